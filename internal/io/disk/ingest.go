@@ -52,6 +52,8 @@ func (s *Store) Ingest(pairs iter.Seq2[[]byte, []byte]) error {
 // writeTables ends a table with each space, so that it overlaps few others.
 func (s *Store) writeTables(pairs iter.Seq2[[]byte, []byte]) (paths []string, err error) {
 	o := s.ingester.options
+	form := o.MakeWriterOptions(0, s.db.TableFormat())
+	form.DisableValueBlocks = true // as keepValuesInline has it
 	var table *sstable.Writer
 	var space byte
 	for key, value := range pairs {
@@ -66,7 +68,7 @@ func (s *Store) writeTables(pairs iter.Seq2[[]byte, []byte]) (paths []string, er
 			if err != nil {
 				return nil, err
 			}
-			table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), o.MakeWriterOptions(0, s.db.TableFormat()))
+			table = sstable.NewWriter(objstorageprovider.NewFileWritable(newTableFile(file)), form)
 			paths, space = append(paths, path), key[0]
 		}
 		if err := table.Set(key, value); err != nil {

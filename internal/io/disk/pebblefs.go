@@ -27,7 +27,7 @@ func (fs pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return f, err
 	}
-	return tableFile{f, bufio.NewWriterSize(f, 256<<10)}, nil
+	return newTableFile(f), nil
 }
 
 func (fs pebbleFS) Unwrap() vfs.FS { return fs.FS }
@@ -37,6 +37,8 @@ type tableFile struct {
 	vfs.File
 	buffer *bufio.Writer
 }
+
+func newTableFile(f vfs.File) tableFile { return tableFile{f, bufio.NewWriterSize(f, 256<<10)} }
 
 func (f tableFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
 func (f tableFile) Sync() error                 { return cmp.Or(f.buffer.Flush(), f.File.Sync()) }

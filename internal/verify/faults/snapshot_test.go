@@ -38,20 +38,22 @@ func TestASnapshotIsQuickOnHalfACore(t *testing.T) {
 			us := startUsers(t, memories, 16, 100*time.Millisecond)
 
 			c.must(away.Start())
-			c.confine("cpu", away).limitCPU(*percent)
+			cpu := c.confine("cpu", away)
+			cpu.limitCPU(*percent)
 			c.awaitShard(away, func(wire.GroupState) bool { return true })
-			began, cpu := time.Now(), c.cpuSeconds(away)
+			began, used := time.Now(), c.cpuSeconds(away)
 			c.awaitShard(away, func(g wire.GroupState) bool { return g.Snapshots > 0 })
 			took := time.Since(began).Seconds()
 			rate := float64(*snapshotMB<<20) / 1e6 / took
-			t.Logf("%d MiB took %.2f s and %.2f s of CPU: %.0f MB a second.", *snapshotMB, took, c.cpuSeconds(away)-cpu, rate)
+			t.Logf("%d MiB took %.2f s and %.2f s of CPU: %.0f MB a second.", *snapshotMB, took, c.cpuSeconds(away)-used, rate)
 			if rate < leastSnapshotMBPerSecond {
 				t.Errorf("that is less than %d", leastSnapshotMBPerSecond)
 			}
 
 			us.verify()
+			cpu.limitCPU(400) // each hash must be done before the next begins
 			for _, node := range c.Nodes[:2] {
-				c.must(errors.Join(node.Stop(), node.Start("--digest-every=2s"), c.Ready(devtest.Context(t))))
+				c.must(errors.Join(node.Stop(), node.Start("--digest-every=12s"), c.Ready(devtest.Context(t))))
 			}
 			c.awaitShard(away, func(g wire.GroupState) bool { return g.Digests > 0 })
 		})
