@@ -45,18 +45,28 @@ It costs a run one get for each owner that it writes to without having read them
 Two errors are left, and both fall on the safe side:
 
 - The erase seems later by a reply's way back, while the erase's own reply took about as long. So a run that begins at once after an erase would be refused by chance. The gateway holds that reply
-  for 20 ms, and the SDK looks up to three times.
-- A former leader may have stamped the erase with a clock that was 1 s behind. A leader therefore counts such an erase as 1 s later, but no later than its own takeover.
+  for 50 ms, and the SDK looks up to eight times.
+- A former leader may have stamped the erase with a clock that was 1 s behind. A leader therefore counts such an erase from when it applied it as a follower, by its own clock.
+  Without that it counts it as 1 s later, but no later than its own takeover. At first that was the whole rule, with three looks, and the test in which a node dies found a run refused that had begun after the erase.
 
 Eight Python threads each made 100 runs that erased their owner and then put, and 100 that began at once after an erase, on three nodes of one busy machine:
 
 | | Saved after an erase | Refused though it began later |
 |---|---|---|
-| Without the 20 ms | 0 of 800 | 4 of 800 |
-| With them | 0 of 800 | 0 of 800 |
-| With them, while a node and a gateway are killed | 0 of 800 | 1 of 800, at the change of leader |
+| With no margin | 0 of 800 | 4 of 800 |
+| With 20 ms | 0 of 800 | 0 of 800 |
+| With 20 ms, while a node and a gateway are killed | 0 of 800 | 1 of 800, at the change of leader |
 
-My first trial erased owners who had just been read. Those erases wait for the reads to lapse, which hid the difference: it refused none of 800 without the 20 ms, and one with them.
+My first trial erased owners who had just been read. Those erases wait for the reads to lapse, which hid the difference: it refused none of 800 without the margin, and one with it.
+
+For the change of leader, 30 runs began at once after an erase, and put only after a node was killed. Another 30 were erased midway, and none of those ever saved. The margin was 20 ms:
+
+| A new leader counts an erase from | Refused though it began later |
+|---|---|
+| Its takeover, or 1 s after the stamp | 35 of 90 |
+| When it applied it | 32 of 90. I had forgotten that followers learn of a commit only at the next heartbeat. |
+| The same, with held appends sent at once | 25 of 300. The follower that had the entry already was sent nothing. |
+| **The same, with one more entry logged after the erase** | 1 of 210, by 4 ms. So the margin became 50 ms. |
 
 An erase of a namespace does not count from the start. A run that clears a namespace and fills it again has read nothing of it, and must work.
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,12 +26,12 @@ type group struct {
 	lagging bool // as the last advance began
 	applied int  // entries, and rows in batches, since the last advance ended
 
-	term       uint64        // in which this node leads, or zero
-	tookOver   time.Duration // when it last began to
-	tookOverAt atomic.Int64  // the same by the agreed clock, or zero, for readers off the loop
-	proposals  []proposal    // of that term, in log order
-	waiting    []waitingRead
-	proposed   uint64
+	term      uint64        // in which this node leads, or zero
+	tookOver  time.Duration // when it last began to
+	erases    eraseClock
+	proposals []proposal // of that term, in log order
+	waiting   []waitingRead
+	proposed  uint64
 
 	snapshots  snapshots
 	digests    digests
@@ -163,7 +162,7 @@ func (g *group) noteTerm(now time.Duration) {
 	if term != 0 {
 		g.node.cfg.Logger.Info("leading", "group", g.id, "term", term)
 		g.tookOver, g.node.peers.confirmAfter = since, now
-		g.tookOverAt.Store(int64(g.node.clock.Present(now)))
+		g.erases.tookOver(g.node.clock.Present(now))
 	}
 }
 

@@ -87,6 +87,9 @@ func (s *shardGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (ap
 		return applied{Outcome: outcome}, s.divide(b, next, outcome.Child)
 	}
 	err = s.adopt(next, b.Commit)
+	if outcome.Hid {
+		s.erases.applied(next.Time(), s.node.clock.Present(s.node.host.Elapsed()))
+	}
 	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry || e.Kind == wire.KeysEntry {
 		s.rulesChangedAt = s.node.host.Elapsed()
 	}

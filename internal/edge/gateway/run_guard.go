@@ -8,8 +8,8 @@ import (
 )
 
 // ownerEraseMargin holds back the reply to an owner's erase. A run knows when that erase was only to within
-// a read's round trip, and is refused in doubt. With the margin, one that begins after the reply is not in doubt.
-const ownerEraseMargin = 20 * time.Millisecond
+// a read's round trip or a new leader's lag, and is refused in doubt. The margin spares one that begins after the reply.
+const ownerEraseMargin = 50 * time.Millisecond
 
 func guardOf(g *api.Guard) *client.Guard {
 	if g == nil {

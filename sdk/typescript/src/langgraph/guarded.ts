@@ -14,7 +14,7 @@ import { conditioned, needsFloor } from "./floor4.js";
 import type { Guard, Notes } from "./runs.js";
 
 /** A slow reply leaves it open whether an erase just before the run's start came before it. */
-const LOOKS = 3;
+const LOOKS = 8;
 
 /** Sends one owner's batch under the guard of its run. Without one, as outside any run, it only sends. */
 export class Sender {

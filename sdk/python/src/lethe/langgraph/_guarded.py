@@ -22,7 +22,7 @@ from .._session import Plan, Session
 from . import _floor4
 from ._runs import Guard, Notes
 
-_LOOKS = 3  # a slow reply leaves it open whether an erase just before the run's start came before it
+_LOOKS = 8  # a slow reply leaves it open whether an erase just before the run's start came before it
 
 
 class Sender:
