@@ -33,6 +33,9 @@ Measured by `go test ./internal/store/shard -run TestErasesAndPoliciesMeanWhatTh
 The refused live names showed no memory, or were asked by a release that was rolled back, or waited for floor 5. Version 4 refused under 0.2% of policies on a namespace in use;
 the rule refuses up to 0.7%, and 5.6% where selectors overlap. That is its price.
 
+With `-oracle-first 3000 -oracle-seeds 600`, no answer was wrong in 4,800 further histories. With odd patterns 1.5% of those policies were refused there, which is over the test's bound of 1%.
+`go test ./internal/store/rekey -run NoShortName -histories 6000` holds the patterns alone against every short name. Of 36,000 namespaces none was misjudged, 572 live ones were in doubt, and 1,691 took no policy.
+
 
 - **The rule** removes the three stories that destroyed memories, and the empty list of a retired namespace.
 - **A memory proves its namespace live.** Patterns alone leave some live namespaces in doubt. With the owner's rows, no namespace that shows a memory is refused, which the oracle now demands.
