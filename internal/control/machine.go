@@ -119,7 +119,15 @@ func (m *Machine) View() *wire.View { return m.view }
 func (m *Machine) Tick() wire.Tick { return m.leases.Now }
 
 func (m *Machine) mayAnswer(call *wire.Call) *memory.Error {
-	return cmp.Or(m.admitActor(call.By), m.check(call), m.admitWhileRestoring(call.Verb))
+	return cmp.Or(m.admitActor(call.By), m.check(call), m.checkKnown(call.Verb), m.admitWhileRestoring(call.Verb))
+}
+
+// checkKnown refuses a newer verb just as older replicas do. An older leader logs it unchecked.
+func (m *Machine) checkKnown(verb wire.Verb) *memory.Error {
+	if m.floors.Store.Fence() < verb.Since() {
+		return errNoVerb(verb)
+	}
+	return nil
 }
 
 func (m *Machine) answer(call *wire.Call) wire.Reply {

@@ -91,6 +91,14 @@ func (v Verb) Administers() bool {
 	return !v.Reads() && v != GrantLease && v != RenewLease && v != ReleaseLease
 }
 
+// Since returns the store version that brought the verb, if a binary that lacks it can still be a replica.
+func (v Verb) Since() memory.Version {
+	if v == AdoptTarget {
+		return memory.PlainVersion
+	}
+	return 0
+}
+
 // A Call is a request to the control group.
 type Call struct {
 	Cluster       uint64         `json:"cluster,omitempty"` // as in Request

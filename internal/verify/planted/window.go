@@ -22,6 +22,12 @@ var windowBugs = []bug{
 		test:    test{"node", "TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite"},
 	},
 	{
+		name: "new-verb-below-its-version", promise: check.Fenced,
+		mistake: "A newer replica applies a verb that an older leader has logged, and its state then differs.",
+		edits:   []edit{{"control/machine.go", ` m.checkKnown(call.Verb),`, ``}},
+		test:    test{"control", "TestAVerbIsUnknownToTheLogBelowItsVersion"},
+	},
+	{
 		name: "lease-below-the-window", promise: check.Fenced,
 		mistake: "A client calls nodes that would answer it by older rules.",
 		edits:   []edit{{"edge/session/lease.go", `case l.wanted && s.belowWindow():`, `case false:`}},
