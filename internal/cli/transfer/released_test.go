@@ -10,7 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
-// releasedExport was written by a store version's binary. From version 3 on, ana has had another name.
+// releasedExport was written by a store version's binary, and then dated back to 2020. From version 3 on, ana has had another name.
 func releasedExport(t *testing.T, version int) string {
 	file, err := os.ReadFile(fmt.Sprintf("testdata/store-%d.jsonl", version))
 	if err != nil {

@@ -187,6 +187,7 @@ func TestAnImportKeepsADeadlineThatARestoreShortened(t *testing.T) {
 		return err
 	})
 	s.imports(file, Imported{Unchanged: 3})
+	s.imports(strings.ReplaceAll(exportOfVersion2(t), `"ana"`, `"acme:ana"`), Imported{Changed: 1, Refused: 2}) // the mark is restored too
 	if got := s.contents("bo")[0].Expiry; got != touched.Expiry {
 		t.Errorf("it has %+v, want %+v", got, touched.Expiry)
 	}

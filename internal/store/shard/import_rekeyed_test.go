@@ -338,6 +338,21 @@ func TestACopyThatWentStaysOutThoughItComesByTwoWays(t *testing.T) {
 	}
 }
 
+func TestAnErasedCopyStaysOutOfItsSourcesFileThoughAThirdClusterBroughtItReKeyed(t *testing.T) {
+	atAllFloors(t, func(a, b *site) {
+		c := newSite(t, 3, a.state.StoreFence())
+		a.ok("ana", put("notes/1", "1", forever))
+		c.takes(a.file(), "saved")
+		c.ok("ana", touch("notes/1"))
+		c.rekey("notes", "archive", nil)
+		b.takes(c.file(), "saved")
+		b.ok("ana", eraseNamespace("archive"))
+		pass(time.Minute, a, b, c)
+		b.upgrade()
+		b.takes(a.file(), "conflict")
+	})
+}
+
 // The third cluster takes a write under its later name, and then an older one under the earlier name.
 func TestAnErasedCopyStaysOutThoughAThirdClusterExportsItsOlderWriteLater(t *testing.T) {
 	a, b, c := newSite(t, 1, memory.StrictVersion), newSite(t, 2, newest), newSite(t, 3, memory.StrictVersion)

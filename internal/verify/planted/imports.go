@@ -81,7 +81,7 @@ var importBugs = []bug{
 		name: "import-marks-only-the-exporter", promise: check.Gone,
 		mistake: "A relayed line leaves no mark on the cluster where it was put, whose own file then brings it back.",
 		edits:   []edit{{"store/shard/import_mirror.go", `range line.Path(c.Derives()) {`, `range line.Path(c.Derives())[:1] {`}},
-		test:    test{"store/shard", "TestTheMirrorRuleRevivesNothingAndDropsNothing"},
+		test:    test{"store/shard", "TestAnErasedCopyStaysOutOfItsSourcesFileThoughAThirdClusterBroughtItReKeyed"},
 	},
 	{
 		name: "derived-line-counts-from-its-put", promise: check.Gone,
