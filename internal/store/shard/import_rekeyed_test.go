@@ -121,10 +121,10 @@ func TestAnErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport(t *testing.T) 
 				a.raiseFloor(max(a.state.StoreFence(), min(b.state.StoreFence(), memory.MendedVersion)))
 				a.rekey("notes", "archive", nil)
 				pass(time.Hour, a, b)
-				if b.state.StoreFence() == newest {
-					b.takes(vouched(a.file()), "saved") // which was wrong
-				} else if b.offer(a.file()[0]) != "saved" {
-					return
+				third := vouched(a.file())           // wrongly
+				if b.offer(third[0]) == "conflict" { // as store version 4 may have
+					b.upgrade()
+					b.takes(third, "saved")
 				}
 				b.ok("ana", eraseNamespace("archive"))
 				b.upgrade()

@@ -1,0 +1,69 @@
+# The mirror rule for imports
+
+## The problem
+
+Store version 4 judged a copy by its name, and then tried to tie together the names that a re-key at its source had given it: by
+pedigrees, by notices to an owner's former names, by searching all the owner's copies for one whose times fit, and by notes for restores.
+Each of those closed some histories. Eight rows of known issues still brought an erased or expired memory back, and four refused good files.
+Six tests showed why no further case would help: two histories end in the same bytes in the shard and in the line, and the line must be saved in only one.
+So a sound rule has to refuse some good lines, and the question was which.
+
+## Options
+
+These were first run in a model of three clusters, with an oracle that knows every put.
+
+| Option | Result in the model |
+|---|---|
+| Version 4's rule | Files of version 3 with re-keys revived a memory in 45 of 490 histories, and 7% of good lines were refused. |
+| A mark for each owner | A source can rename the owner. It revived in 6% of histories. |
+| A mark for the whole cluster, for each series and source | No revival in 1.4 million histories, but for three in which the source itself held one memory under two names. |
+
+The last is [the rule](../docs/imports.md#the-mirror-rule). Version 4's code stays, frozen, for the entries that it logged.
+
+## Who raises a mark
+
+The first design had the gateway ask the control group for a mark, by a new verb, and a shard take a line once the backup target had it. Two things changed.
+
+- **Every shard must have the mark first.** Otherwise one shard takes a line, its copy is erased, and a shard that lags takes the same memory under its owner's new name.
+  So an order has two lists: the marks that count against lines, and the settled ones that let lines in. The price is that a shard which is down holds up a new series for all.
+- **The shard asks, in its report.** Only the shard knows that a line would be taken, and a refused line must raise no mark, or it would block the series that came first.
+  The raise to floor 5 and a restore have marks to add too, and use the same list. That needs no verb, no permission and no code in clients, which already retry `unavailable`.
+
+Marks go to the target as notes of their own. As part of a shard's rules they would have begun an era each minute, and a restore takes each row through every era.
+
+`--same-names` was to name a series, so that it could not be left in a script. But a pipe's series is drawn at random, and a daily file of version 3 meets the marks of all earlier days. It is a plain flag.
+
+## The real shard under the oracle
+
+`go test ./internal/store/shard -run TestTheMirrorRule -v -mirror-first 5000 -mirror-seeds 700` plays 4,900 histories of 200 steps on real shards, with real backups.
+No line revived anything or was dropped in silence, and each first import was whole. Half of the histories give `--same-names` whenever that is true.
+
+| Repeated imports from | Lines that had to stay out | Good lines refused | With `--same-names` |
+|---|---|---|---|
+| Version 4 or 5, without re-keys | 25,214 each | 0 of 2,083 | 2 of 2,200 |
+| Version 5, with re-keys and restores | 15,968 | 9% | 2% |
+| Three clusters of version 5 | 11,753 | 10% | 3% |
+| Version 3 | 21,074 | 30% | 8% |
+| Version 2 | 13,315 | 84% | 39% |
+| Three clusters of any versions | 6,794 | 23% | 9% |
+
+The test runs 40 seeds by default. Those catch three planted bugs: no mark is heeded, a restore loses the marks, and a series counts against itself.
+Three others first show at seeds 107 to 360: only the exporter is marked, a derived line counts from its own put, and the upgrade sets no marks. Each of those has a story of its own.
+
+## Wrong guesses
+
+| Guess | What showed it |
+|---|---|
+| After a restore, early erases need count only against lines that are older than the restore, as in version 4. | Seed 407. The source derives a fact after the restore, from a copy whose import was lost, and the copy's name is then erased here. Now all erases since a line's put count in a restored cluster. |
+| A line of version 2 may be skipped as expired if a policy ran in the time that a restore lost. | Seed 351 dropped a good line so. It has no times, so it is refused. |
+| The limit of a source that holds one memory twice concerns only that memory. | Seed 288. What was made of it under one name outlives an erase of the other. The oracle and the docs now say so. |
+| A field tagged `json:"-"` stays out of an export. | The released binary refused a file from floor 4: the gateway's own JSON writer took the tag for a name. No test had both binaries. Files of each release are test data now. |
+
+## Cost
+
+Measured with `lethe dev`, three nodes and 12 shards on three cores, without a backup target, on a machine that others shared.
+
+| | Version 4 | Version 5 |
+|---|---|---|
+| 50,000 lines of 500 owners into a new cluster, three runs in turn | 4.7, 4.6 and 4.5 s | 4.9, 3.9 and 3.7 s |
+| One line of a new series, which waits for its mark | | 0.40 to 0.46 s |
