@@ -270,10 +270,10 @@ def test_a_spare_copy_of_a_read_renews_nothing(connect, proxy, lethe, owner):
     assert written.expires_at < shown == lethe.get(owner, [], "k").memory.expires_at
 
 
-def test_a_read_renews_what_has_come_into_its_page_since_a_lost_reply(connect, proxy, lethe, owner):
-    written = lethe.put(owner, [], "old", 1, ttl=60)
-    lethe.put(owner, [], "new", 1, ttl=60)
-    proxy.faults = [lambda forward: (forward(), lethe.erase_key(owner, [], "new"), None)[-1]]
+def test_a_read_renews_what_has_come_into_its_page_since_a_lost_reply(connect, proxy, other, owner):
+    written = other.put(owner, [], "old", 1, ttl=60)
+    other.put(owner, [], "new", 1, ttl=60)
+    proxy.faults = [lambda forward: (forward(), other.erase_key(owner, [], "new"), None)[-1]]
     (memory,) = connect(proxy.url).list(owner, limit=1, refresh_ttl=True)
     assert memory.key == "old"
     assert memory.expires_at > written.expires_at
