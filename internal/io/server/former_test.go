@@ -22,9 +22,9 @@ func (r *rig) runElsewhere(p *dev.Process, flags ...string) {
 }
 
 // startAndAsk reports whether the node takes its disk for current.
-func (r *rig) startAndAsk(p *dev.Process, flags ...string) (current bool) {
+func (r *rig) startAndAsk(p *dev.Process) (current bool) {
 	r.t.Helper()
-	r.must(p.Start(flags...))
+	r.must(p.Start())
 	devtest.Eventually(r.t, func() error {
 		if !strings.Contains(p.Output(), "node opened") {
 			return fmt.Errorf("%s has not opened: %s", p.Name, p.Output())

@@ -38,10 +38,9 @@ var derivedBugs = []bug{
 		test: test{"store/shard", "TestAWideEraseIsOneSmallEntryAndHidesAtOnce"},
 	},
 	{
-		name: "sources-logged-before-the-fence", promise: check.Fenced,
-		mistake: "A new leader logs a put with sources, which its old followers cannot read.",
-		edits:   []edit{{"node/request.go", `case req.needs > 1 && (req.Writes() || !s.fenced(req.needs)):`, `case req.needs > n.cfg.StoreVersion:`}},
-		sign:    stopped,
+		name: "feature-served-before-the-fence", promise: check.Fenced,
+		mistake: "A shard goes by its binary, and takes a write that its older replicas could not read.",
+		edits:   []edit{{"store/shard/admit.go", `if version <= s.StoreFence() {`, `if version <= s.binary {`}},
 	},
 	{
 		name: "old-node-keeps-its-vote", promise: check.Fenced,

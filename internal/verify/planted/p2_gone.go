@@ -55,7 +55,7 @@ var goneBugs = []bug{
 		edits: []edit{{"store/barrier/write.go",
 			`o.schedule(row, expiresAt)`,
 			``}},
-		test: test{"store/shard", "TestARunOfDeadRows"},
+		test: test{"store/shard", "TestStoriesOnOlderRows"},
 	},
 	{
 		name: "expiry-waits-for-log", promise: check.Gone,
