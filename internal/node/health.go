@@ -47,12 +47,13 @@ type health struct {
 	dueAt          time.Duration // of the tick whose mail has yet to leave, or zero
 	late, lastLate time.Duration // such mail is: on average, and last time
 
-	state     replica.Health
-	slow      wire.Resource
-	slowUntil time.Duration
-	probation time.Duration
-	wellAt    time.Duration // when that ends
-	backBy    time.Duration // when it leads all its shards again
+	state           replica.Health
+	slow            wire.Resource
+	slowUntil       time.Duration
+	catchingUpUntil time.Duration
+	probation       time.Duration
+	wellAt          time.Duration // when that ends
+	backBy          time.Duration // when it leads all its shards again
 }
 
 func average(old, sample, step, over time.Duration) time.Duration {
@@ -143,10 +144,13 @@ func (h *health) conclude(now time.Duration) {
 	if h.state, h.wellAt = replica.Overworked, now+h.probation; cause == wire.SyncSign {
 		h.state = replica.SlowDisk
 	}
+	if h.sickBy[wire.LagSign] { // heartbeats queue behind what it lacks, and their average takes time to fall
+		h.catchingUpUntil = now + firstProbation
+	}
 	switch network := signs[cause].of == wire.Network; {
 	case network && sickTimes*h.late > h.waits[wire.TripSign]:
 		h.slow, h.slowUntil = wire.Processor, now+firstProbation
-	case cause == wire.LagSign || network && h.sickBy[wire.LagSign]: // heartbeats queue behind what it lacks
+	case cause == wire.LagSign || network && now < h.catchingUpUntil:
 	default:
 		h.slow, h.slowUntil = signs[cause].of, now+firstProbation
 	}

@@ -1,0 +1,50 @@
+# When a node gives up its shards
+
+**Problem.** A node that answers slowly led on. It gave way only if one sync took 3 s, or if its log had a queue for 5 s, so a lossy link or a starved processor
+went unseen, and the status said that the release could go on. Leadership also returned shard by shard to a node that was still behind in others.
+
+## The rule
+
+Each node measures five waits, tells its peers with each answer to a heartbeat, and is sick while one is long and four times its peers'. The node decides, since
+it alone sees all its shards. It refuses shards with a word that version 4 already had (`Strained`), so it can pace their return without the leaders' agreeing on anything.
+
+| Option | Verdict |
+|---|---|
+| Fixed limits, such as a second of slow syncs | Tried first. Three tests failed, since a cluster whose disks are all slow changed leaders in vain. |
+| The control group judges | Not built. It hears of a node four times a second at best, and may itself be led by the sick one. |
+| A trial, as before: hand over, and see whether the successor does better | Deleted. It needed 5 s of refused puts to begin, and 5 minutes to end. |
+| Each node compares itself with its peers | Kept |
+
+## What the first version missed
+
+It passed every test on simulated delays, and on real nodes it saw nothing. Three nodes served 1,000 calls a second from `lethe bench`, and one had a fault for 45 s.
+Eight such clusters ran at once on ten cores of a busy machine, old and new side by side. Each figure is of one run, and is the p99 in ms from 10 to 40 s into the fault.
+
+| Fault | Version 4: read, put | Its own average round trip | With the peers' account of the link | With late heartbeats counted |
+|---|---|---|---|---|
+| 5% loss | 200, 64; leads on | 113, 54; leads on | Leads on | 6, 10; gives way after 8 s |
+| Runs for 5 ms in each 100 | 94, 103, and 9% of calls fail; leads on | 94, 102, and 19% fail; leads on | 71, 8; gives way, takes back, gives way | 32, 97; gives way after 14 s, and stays away |
+| None | 5, 8 | 3, 31 | 2, 7 | 5, 16 |
+
+The two middle columns had loss in only one direction on the connections that the node opened. Nineteen busy loops on the node's core raised that read p99 to 23 ms at most, and it led on in both versions.
+
+- **A node cannot see its own pauses.** It sends heartbeats while it runs, and has the answers before it stops again. Only its peers saw 40 ms. So each tells the other what it measures.
+- **An average hides loss.** TCP repairs most losses quickly, and the mean was 3 to 7 ms. The harm is in the rare stop of 200 ms, so those are counted.
+- **A node without shards looks better.** Its average fell from 40 ms to between 17 and 29. So the limit went from 30 ms to 20, after these runs, and half the limit prolongs the probation.
+- **An outage is not slowness.** After a cut the averages stood at a second, and the node was called slow for 15 s. They now begin anew.
+
+## Who takes the shards
+
+Leading may be what slows a node, and then its successor falls sick in turn. So an overworked node hands over only to one that is well, or back to the preferred leader, and each relapse
+makes the probation four times as long. That is looser than the old trial's 5 minutes, which kept a node idle for as long after any hiccup. A slow disk is as slow for a follower, so its shards go to anyone who can lead.
+
+The poll that asks whether a successor would win without the leader was at first used for all. With one replica down it can never succeed, and a full node that had won an election kept its shard. Only a slow disk needs it.
+
+## By itself
+
+In one run of `.ci/spiral` at `5bb2c39c` no call failed, and the put p99 beside the slow disk was 537 ms, since that node gave way within about 2 s. In one with only this rule
+switched off, 230 calls failed then, and that p99 was 8,913 ms.
+
+## Not solved
+
+A node that is always over 20 ms from peers that are close together is sick for good, and the release's verdict stays `wait`.
