@@ -31,7 +31,7 @@ These are single runs of `.ci/spiral` at `5bb2c39c`, each with one rule switched
 |---|---|---|---|
 | With all | 78 | 0 | 0 |
 | Bulk writes do not wait | 30 | 6 | 295, long after the load, in a stall of puts that was not explained |
-| Logs stay short | 67 | 9 | 236 in the cut |
+| Logs stay short | 67 | 9 | 236 in the cut, for [another cause](sick-nodes.md#who-takes-the-shards) |
 | [A sick node](sick-nodes.md) leads on | 83 | 2 | 230 beside the slow disk |
 
 So waiting has its price: the load goes at the pace of the node with half a core.
@@ -42,7 +42,7 @@ So waiting has its price: the load goes at the pace of the node with half a core
 |---|---|
 | A follower reads ahead for 256 writes a round, not 16 | One with a turn every 100 ms could apply at most 170 writes a second to cold owners. It now keeps up with the test's 320. |
 | Shards that lag share 1,024 rows a turn | Twelve shards applied 12 batches in a turn, and now at most 8 entries. The slow node's heartbeats took about 300 ms before, and 140 to 190 after. |
-| A leader reads stored entries off the loop, 512 at a time | Before it, one of two runs had 144 calls refused just after the cut, with a put p99 of 606 ms. Whether that was the cause was not shown. |
+| A leader reads stored entries off the loop, 512 at a time | Before it, one of two runs had 144 calls refused just after the cut, with a put p99 of 606 ms. The cause may instead have been a node that led too many shards. |
 
 On half a core the node applied very roughly 20,000 records a second. In its profile, evaluating entries was 44%, committing them 11%, and nothing else stood out.
 

@@ -38,6 +38,9 @@ The two middle columns had loss in only one direction on the connections that th
 Leading may be what slows a node, and then its successor falls sick in turn. So an overworked node hands over only to one that is well, or back to the preferred leader, and each relapse
 makes the probation four times as long. That is looser than the old trial's 5 minutes, which kept a node idle for as long after any hiccup. A slow disk is as slow for a follower, so its shards go to anyone who can lead.
 
+In two runs of the spiral, the node with half a core had recovered, won half of a cut node's shards, and then led 12 and not its 8. Clients refused 144 and 236 of their own calls, probably to that node.
+So a node that has been sick in the last 10 minutes campaigns last for shards that are not its own. If it alone can win, that delays the election by 400 ms.
+
 The poll that asks whether a successor would win without the leader was at first used for all. With one replica down it can never succeed, and a full node that had won an election kept its shard. Only a slow disk needs it.
 
 ## By itself

@@ -176,6 +176,7 @@ func (n *Node) tellReplicas(now time.Duration) {
 	backAt := h.wellAt
 	for _, g := range n.groups {
 		r := g.replica
+		r.Frail = h.probation != 0 && now < h.wellAt+relapseWithin
 		if r.Health, r.Syncing = h.state, n.syncingFor(now); h.probation == 0 || r.Preferred != n.cfg.ID {
 			continue
 		}

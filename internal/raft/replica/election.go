@@ -44,7 +44,7 @@ func (r *Replica) promise(to wire.NodeID, now time.Duration) {
 	if r.Preferred != r.Self || r.Health != Well {
 		r.election.campaignAt += BeatEvery + r.env.Jitter(campaignSpread)
 	}
-	if r.sick() {
+	if r.sick() || r.Frail && r.Preferred != r.Self {
 		r.election.campaignAt += campaignSpread + BeatEvery // after any other
 	}
 }

@@ -54,14 +54,16 @@ func TestThePreferredLeaderGetsItsGroupBackOnceItIsWellOrItsSuccessorIsNot(t *te
 	}
 }
 
-func TestASickFollowerLetsAnotherCampaignFirst(t *testing.T) {
+func TestAFollowerThatIsOrLatelyWasSickLetsAnotherCampaignFirst(t *testing.T) {
 	for sick := wire.NodeID(2); sick <= 3; sick++ {
-		g := newGroup(t)
-		g.members[sick].Health = replica.Overworked
-		g.run(time.Second)
-		g.isolate(1)
-		g.run(3 * time.Second)
-		g.wantServing(5 - sick)
+		for _, health := range []replica.Health{replica.Overworked, replica.Well} {
+			g := newGroup(t)
+			g.members[sick].Health, g.members[sick].Frail = health, health == replica.Well
+			g.run(time.Second)
+			g.isolate(1)
+			g.run(3 * time.Second)
+			g.wantServing(5 - sick)
+		}
 	}
 }
 
