@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -209,5 +210,28 @@ func TestANodeThatMissedTheRaiseIntoItsWindowCatchesUp(t *testing.T) {
 	away.restartOn(memory.StoreVersion)
 	c.awaitSameState()
 	c.members[0].kill()
+	c.expectOldRecords()
+}
+
+// The newer binary has marked each replica as rejoining, and the older one keeps to that.
+func TestGoingBackFromAnUpgradeNeedsOnlyAMajority(t *testing.T) {
+	if openbug.Reproduces(t, "the two nodes that served before have no leader") {
+		return
+	}
+	c := newOldCluster(t, 3)
+	c.members[2].kill()
+	c.expectOldRecords()
+	for _, binary := range []memory.Version{memory.StoreVersion, 3} {
+		for _, m := range c.members[:2] {
+			m.kill()
+		}
+		for _, m := range c.members[:2] {
+			m.restartOn(binary)
+		}
+		c.wait(10 * time.Second)
+	}
+	if c.leader() == nil {
+		t.Fatal("the two nodes that served before have no leader")
+	}
 	c.expectOldRecords()
 }
