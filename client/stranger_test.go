@@ -102,3 +102,18 @@ func TestAClientTakesTheClusterThatItIsToldOf(t *testing.T) {
 		t.Errorf("among strangers alone it gets %v", err)
 	}
 }
+
+func TestAClientKnowsASilentMemberByAnotherName(t *testing.T) {
+	t.Parallel()
+	own := devtest.Start(t, dev.Config{Shards: 1})
+	var names []string
+	for _, node := range own.Nodes[:2] {
+		names = append(names, strings.Replace(node.Address, "127.0.0.1", "localhost", 1))
+	}
+	own.Nodes[0].Kill()
+	c, err := client.Dial(devtest.Context(t), client.Options{Nodes: names})
+	if err != nil || slices.Contains(own.Addresses(), names[0]) {
+		t.Fatalf("given %v for %v, it gets %v", names, own.Addresses(), err)
+	}
+	_ = c.Close()
+}

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -16,12 +18,15 @@ import (
 // strangerPatience is how long the addresses have to answer for themselves, before a cluster's list speaks for them.
 const strangerPatience = 500 * time.Millisecond
 
+const lookupPatience = 2 * time.Second
+
 // A canvass asks each address whose it is.
 type canvass struct {
 	Options
 	answers map[string]*Client // by address
 	patient bool
-	silent  bool // some address has not answered in time
+	ips     map[string][]string // by address, each with its port
+	silent  bool                // some address has not answered in time
 }
 
 func findCluster(ctx context.Context, options Options) (*Client, error) {
@@ -30,7 +35,7 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 		client  *Client
 		err     error
 	}
-	v := &canvass{Options: options, answers: map[string]*Client{}, patient: true}
+	v := &canvass{Options: options, answers: map[string]*Client{}, patient: true, ips: map[string][]string{}}
 	v.Nodes = slices.Compact(slices.Sorted(slices.Values(v.Nodes)))
 	ctx, cancel := context.WithCancel(ctx)
 	answers := make(chan answer, len(v.Nodes))
@@ -54,7 +59,10 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 			v.patient = false
 		}
 		v.patient = v.patient && awaited > 0
-		found = v.choice()
+		if found = v.choice(); found == nil && !v.patient && len(v.answers) < len(v.Nodes) {
+			v.lookUp(ctx)
+			found = v.choice()
+		}
 	}
 	for cancel(); awaited > 0; awaited-- {
 		if late := <-answers; late.client != nil {
@@ -95,8 +103,39 @@ func (v *canvass) addressesOf(c *Client) []string {
 		if answer := v.answers[address]; answer != nil {
 			return answer.ClusterID() != id
 		}
-		return v.patient || !slices.ContainsFunc(members, func(m wire.Member) bool { return m.Address == address })
+		return v.patient || !slices.ContainsFunc(members, func(m wire.Member) bool {
+			return m.Address == address || slices.ContainsFunc(v.ips[m.Address], func(ip string) bool { return slices.Contains(v.ips[address], ip) })
+		})
 	})
+}
+
+// lookUp is for silent addresses that a cluster lists under another name.
+func (v *canvass) lookUp(ctx context.Context) {
+	var addresses []string
+	for _, c := range v.answers {
+		addresses = append(addresses, v.Nodes...)
+		for _, m := range c.Members() {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) bool { return v.ips[address] != nil })
+	ctx, cancel := context.WithTimeout(ctx, lookupPatience)
+	defer cancel()
+	ips := make([][]string, len(addresses))
+	var lookups sync.WaitGroup
+	for i, address := range addresses {
+		lookups.Go(func() {
+			name, port, _ := net.SplitHostPort(address)
+			found, _ := net.DefaultResolver.LookupHost(ctx, name) // without an answer, only its name counts
+			for _, ip := range found {
+				ips[i] = append(ips[i], net.JoinHostPort(ip, port))
+			}
+		})
+	}
+	lookups.Wait()
+	for i, address := range addresses {
+		v.ips[address] = append(ips[i], address)
+	}
 }
 
 // failure is final once every address has answered.
