@@ -16,7 +16,13 @@ On three local nodes of a busy machine, the medians of 1,000 gets in a row were,
 A first guess was to draw a new id whenever a reply lapsed. A held-up gateway would then draw one too, and renew. So the id lasts until the shard refuses it,
 and only the process that the caller waits on draws another. A ranking does not end an id, or the fetch that follows it could renew nothing.
 
-A client does not know the store floor. It always sends the id, which a shard ignores below its fence. A node of version 4 answers `needs_floor`, and that call goes on without one.
+A node of version 4 cannot read the id, and a running client does not hear that the store floor has risen.
+
+| Option | Outcome |
+|---|---|
+| Always send it, and go on without after `needs_floor` | The first design. Against three nodes of the released version 4, all 400 of 400 renewing reads were refused once. |
+| Learn the floor with each renewal of the lease | Leaves some seconds after the raise in which copies still renew. |
+| Send none until the floor is known to be 5, and have a shard with that fence refuse a read without one | Chosen. A process that outlives the raise pays one round trip, once. A copy from before the raise is refused too. |
 
 ## Snapshots on full disks
 

@@ -170,3 +170,17 @@ func (c *cluster) deadlineOf(resp *wire.Response) memory.Time {
 	}
 	return record.ExpiresAt
 }
+
+func TestFromStoreFloor5AReadWithoutAnIDRenewsNothing(t *testing.T) {
+	c, anyone := newCurrentCluster(t, 1, nil), new(wire.Credential)
+	written := c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	read := c.keyed(1, c.owner, renewing("k"))
+	read.ID = memory.Hash{}
+	if resp := c.sendWith(anyone, read); resp.Err == nil || resp.Err.Code != memory.NotRepeatable {
+		t.Errorf("it gets %+v", resp)
+	}
+	if c.deadlineOf(new(c.sendWith(anyone, c.keyed(2, c.owner, get("k"))))) != written.ExpiresAt {
+		t.Error("it has renewed the record")
+	}
+}

@@ -29,7 +29,7 @@ type Request struct {
 
 	// Only for requests that write. They are the same in every attempt. A read that
 	// renews has a NotAfter too, which is at most RenewWithin from each attempt's send.
-	// From store version 5 it has an ID as well, which a shard heeds once it has that fence.
+	// From store floor 5 it has an ID as well, and gets NotRepeatable without one.
 	ID       memory.Hash
 	NotAfter memory.Time
 	// Fingerprint is a hash of Ops if the caller chose ID, and otherwise zero.

@@ -7,8 +7,30 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+func TestARenewingReadHasAnIDOnlyFromStoreFloor5(t *testing.T) {
+	w, none := newWorld(t), memory.Hash{}
+	read := request(wire.Get)
+	read.Ops[0].Renew, read.IdempotencyKey = true, "k"
+	w.expect(read, "")
+	equal(w, "the id below that floor, which a node of version 4 cannot read", w.attempts[0].ID, none)
+
+	w.script(refusal(memory.NotRepeatable), served)
+	w.expect(read, "")
+	equal(w, "it has one once a shard demands that", w.last().ID != none, true)
+	before := len(w.attempts)
+	w.expect(read, "")
+	equal(w, "the next call's first attempt has one", w.attempts[before].ID != none, true)
+}
+
 func TestARenewingReadKeepsItsIDUntilThatIsRefused(t *testing.T) {
 	w, none := newWorld(t), memory.Hash{}
+	w.session.config.Versions.Store = memory.StoreVersion
+	w.control = func(_ string, call *wire.Call) *outcome {
+		if call.Verb != wire.GetFloor {
+			return nil
+		}
+		return &outcome{reply: wire.Reply{Floor: &wire.FloorStatus{Floor: memory.PlainVersion}}}
+	}
 	w.expect(request(wire.Get), "")
 	equal(w, "a plain read's id", w.last().ID, none)
 	read := request(wire.Get)
@@ -24,9 +46,6 @@ func TestARenewingReadKeepsItsIDUntilThatIsRefused(t *testing.T) {
 	}
 	if first, last := ids(read, memory.NotRepeatable, ""); last == none || first == last {
 		t.Errorf("once %s has ended, it has %s", first, last)
-	}
-	if _, last := ids(read, memory.NeedsFloor, ""); last != none {
-		t.Errorf("it sends %s to a node that cannot read that", last)
 	}
 
 	read.IdempotencyKey = "k"

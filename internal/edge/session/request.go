@@ -154,7 +154,7 @@ func (j *dataJob) route(c *Call) *group {
 		j.attempt.Validity = j.firstValidity(c)
 		if c.writes {
 			j.identify(c, routes.Hasher)
-		} else if j.attempt.Renews() {
+		} else if j.attempt.Renews() && c.session.identifiesReads.Load() {
 			j.identifyRead(c, routes.Hasher)
 		}
 	}

@@ -33,6 +33,8 @@ type renewBatch struct {
 var errReadBefore = memory.Errorf(memory.NotRepeatable,
 	"a read with this idempotency key has been answered, and this one finds records that it did not renew; read again under a new key")
 
+var errNoReadID = memory.Errorf(memory.NotRepeatable, "from store floor %d a read that renews needs an id", memory.PlainVersion)
+
 var errRenewedBefore = memory.Errorf(memory.NotRepeatable,
 	"the batch had been applied before, and this read now finds records that it did not renew then; read again to renew them")
 
@@ -129,10 +131,14 @@ func NewRenewal(req *wire.Request, resp *wire.Response) *Renewal {
 // A late copy of it could otherwise renew what it finds then.
 func (r *Renewal) RememberedBy(s *State, arrived memory.Time) *Renewal {
 	if s.StoreFence() >= memory.PlainVersion && r.resp.Err == nil && r.req.Renews() {
-		if !r.req.Writes() && r.req.ID != (memory.Hash{}) {
-			r.since = arrived
+		switch {
+		case r.req.Writes():
+			r.unfinished = r.final && r.resp.Now != 0
+		case r.req.ID == memory.Hash{}: // its sender has yet to hear of that floor
+			return &Renewal{req: r.req, resp: wire.Refusal(errNoReadID)}
+		default:
+			r.since, r.unfinished = arrived, r.final
 		}
-		r.unfinished = r.final && (r.since != 0 || r.req.Writes() && r.resp.Now != 0)
 	}
 	return r
 }
