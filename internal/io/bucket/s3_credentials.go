@@ -6,13 +6,17 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// fetchPatience bounds a fetch of credentials, for which all calls to the store wait.
-const fetchPatience = 10 * time.Second
+// All calls to the store wait for a fetch of credentials, but only briefly while the last ones hold.
+const (
+	fetchPatience   = 10 * time.Second
+	renewalPatience = 250 * time.Millisecond
+)
 
 var errNoCredentials = errors.New("no credentials for S3: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or, for ones that are renewed, AWS_WEB_IDENTITY_TOKEN_FILE, " +
 	"AWS_CONTAINER_CREDENTIALS_FULL_URI, AWS_PROFILE or AWS_EC2_METADATA_SERVICE_ENDPOINT; every node needs them, and so do backup list and verify")
@@ -54,16 +58,52 @@ func credentialsFromEnvironment() (*credentials.Credentials, error) {
 type renewing struct {
 	fetch    func() (credentials.Value, error)
 	watchdog watchdog
-	// The library's lock guards these.
-	last    credentials.Value
-	renewAt time.Time
+
+	mu       sync.Mutex
+	last     credentials.Value
+	failure  error // of the latest fetch
+	renewAt  time.Time
+	fetching chan struct{} // closed when the fetch under way ends
 }
 
-func (r *renewing) IsExpired() bool { return time.Now().After(r.renewAt) }
+// IsExpired keeps the library from holding on to credentials while they are being replaced.
+func (r *renewing) IsExpired() bool { return true }
 
 func (r *renewing) Retrieve() (credentials.Value, error) { return r.RetrieveWithCredContext(nil) }
 
 func (r *renewing) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.fetching == nil && time.Now().After(r.renewAt) {
+		r.fetching = make(chan struct{})
+		go r.renew()
+		r.await(time.After(renewalPatience))
+	}
+	if r.fetching != nil && !r.holds() {
+		r.await(nil)
+	}
+	if r.failure != nil && !r.holds() {
+		return credentials.Value{}, fmt.Errorf("fetch credentials for S3: %w", r.failure)
+	}
+	return r.last, nil
+}
+
+func (r *renewing) holds() bool {
+	return r.last.AccessKeyID != "" && (r.last.Expiration.IsZero() || time.Now().Before(r.last.Expiration))
+}
+
+// await lets go of the lock until the fetch has ended, or the time is up.
+func (r *renewing) await(timeUp <-chan time.Time) {
+	ended := r.fetching
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	select {
+	case <-ended:
+	case <-timeUp:
+	}
+}
+
+func (r *renewing) renew() {
 	var fresh credentials.Value
 	err := r.watchdog.run(func(func()) (err error) {
 		if fresh, err = r.fetch(); err == nil && (fresh.AccessKeyID == "" || fresh.SecretAccessKey == "") {
@@ -71,14 +111,16 @@ func (r *renewing) RetrieveWithCredContext(*credentials.CredContext) (credential
 		}
 		return err
 	})
-	switch now := time.Now(); {
-	case err == nil:
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.failure = err; err == nil {
 		r.last = fresh
-	case r.last.AccessKeyID == "", !r.last.Expiration.IsZero() && now.After(r.last.Expiration):
-		return credentials.Value{}, fmt.Errorf("fetch credentials for S3: %w", err)
 	}
-	if r.renewAt = time.Now().Add(time.Until(r.last.Expiration) / 2); r.last.Expiration.IsZero() {
+	if !r.last.Expiration.IsZero() {
+		r.renewAt = time.Now().Add(time.Until(r.last.Expiration) / 2)
+	} else if r.holds() {
 		r.renewAt = time.Now().Add(time.Second)
 	}
-	return r.last, nil
+	close(r.fetching)
+	r.fetching = nil
 }

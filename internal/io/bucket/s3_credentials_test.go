@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ func onlyCredentials(t *testing.T, pairs ...string) {
 type issuer struct {
 	token     atomic.Int64
 	down      atomic.Bool
+	silence   sync.Mutex // a fetch hangs while it is held
+	fetches   atomic.Int64
 	lifetime  time.Duration
 	url, file string
 }
@@ -53,6 +56,11 @@ func (i *issuer) rotate(t *testing.T) {
 }
 
 func (i *issuer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !strings.HasPrefix(r.URL.Path, "/backups/") {
+		i.fetches.Add(1)
+		i.silence.Lock()
+		defer i.silence.Unlock()
+	}
 	token, until := fmt.Sprint(i.token.Load()), time.Now().Add(i.lifetime).Format(time.RFC3339Nano)
 	switch path := r.URL.Path; {
 	case strings.HasPrefix(path, "/backups/") && r.Header.Get("X-Amz-Security-Token") == token:
@@ -127,4 +135,22 @@ func TestCredentialsOutlastTheirSourceUntilTheyExpire(t *testing.T) {
 	if err := b.Delete("pulse"); err != nil {
 		t.Errorf("once the source is back: %v", err)
 	}
+}
+
+// A call that waited for the fetch to give up would find them expired.
+func TestNoCallWaitsForASilentSourceWhileCredentialsHold(t *testing.T) {
+	i := newIssuer(t, 6*time.Second)
+	onlyCredentials(t, "AWS_CONTAINER_CREDENTIALS_FULL_URI", i.url+"/task")
+	b := i.store(t)
+	if err := b.Delete("pulse"); err != nil {
+		t.Fatal(err)
+	}
+	i.silence.Lock()
+	defer i.silence.Unlock()
+	awaitCall(t, b, func(err error) bool {
+		if err != nil {
+			t.Fatal(err)
+		}
+		return i.fetches.Load() > 1
+	})
 }

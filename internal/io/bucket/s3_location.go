@@ -62,7 +62,7 @@ func (l *s3Location) checkRegion() error {
 		return err
 	}
 	used, err := client.PresignedGetObject(context.Background(), "bucket", "object", time.Minute, nil)
-	if err == nil && !strings.Contains(used.Host, "."+l.region+".") {
+	if err == nil && !strings.Contains(used.Host, l.region+".") {
 		return fmt.Errorf("requests for the region %q would go to %s; correct it, or use a bucket in a region that this binary knows", l.region, strings.TrimPrefix(used.Host, "bucket."))
 	}
 	return err
