@@ -137,8 +137,9 @@ func TestAReadWaitsOnlyForItsOwnersEvidenceInALongBacklog(t *testing.T) {
 				target.down = true
 				c.eraseManyKeys()
 				c.confirms(shorten)
-				then(c)
-				c.wait(5 * time.Second)
+				if then(c); name != "under the same leader" {
+					c.wait(5 * time.Second) // for an election
+				}
 				code := wire.Misrouted
 				for i := 0; code == wire.Misrouted; i++ { // until one is in the same shard
 					code = c.codeOf(fmt.Sprint("another", i), ops...)
