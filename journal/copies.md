@@ -35,3 +35,15 @@ A bucket was first left without an identity. But an object's date is one: no cli
 
 A first version of `adopt` only replaced the identity. A copy that had missed the last erases then looked complete. Each shard now logs a note at an adoption,
 which shows a restore the gap, and a new backup begins. `TestAnAdoptedCopyBringsBackNothingThatItHasMissed` holds both.
+
+## What a test with the real binaries then found
+
+| Done | Result | Now |
+|---|---|---|
+| The target was rolled back in place, and adopted | The note was logged only if the identity had changed. The older backup brought an erased record back, and the new one could not be restored. | The order counts adoptions, and each leaves the note. |
+| A copy was adopted that held a backup which had been deleted since | It stayed until the next deletion, while receipts said that none was left. | An adoption deletes all before the oldest that is kept. |
+| `find -type d -empty -delete` ran in the target | The empty folder went, and with it every erase's answer. | The folder holds a file. The file's own inode will not do, since a copy by hard links shares it. |
+| A lone node's `--dir`, or its `store`, was a link that was turned to a copy and back | The path was the same, so the original served without the copy's writes. | The store records its path without links. |
+
+A copy marks its original before it opens, so one whose start then fails has still locked the original out. Marking later would leave a moment in which
+the copy has changed and neither is marked. The copy then holds all that the original does, and the refusal says how to go back.

@@ -7,7 +7,7 @@
 // that happened after its backup.
 //
 //	lineage                              the streams that have used the target, and the claims to it
-//	identity                             its inode or its date tells the target from a copy
+//	identity/about                       its date, or its folder's inode, tells the target from a copy
 //	pulse                                when its cluster was last alive
 //	evidence/STREAM/SHARD/notes/FROM-TO  a run of a journal
 //	evidence/STREAM/SHARD/end/TO         how far the journal goes, at least

@@ -17,15 +17,17 @@ func (m *Machine) checkAdoption() *memory.Error {
 	return memory.Errorf(memory.NeedsFloor, "below store floor %d the cluster takes any copy for its target, so there is nothing to adopt", memory.PlainVersion)
 }
 
-// adopted takes a new backup in a target that has moved, since the copy may lack evidence that the
-// older ones need. The one under way may have parts in the former directory.
+// adopted takes the operator's target for an old copy, whatever its identity. That may lack evidence
+// which the older backups need, and parts of the one under way. It may hold some that were deleted since.
 func (m *Machine) adopted(identity wire.TargetIdentity) {
 	b := &m.backups
 	b.order(func(o *wire.BackupOrder) { o.Identity = identity })
 	if b.Adopting && b.State == wire.TargetActive {
+		b.Order.Adoptions++
 		if b.Order.Take = 0; len(b.Kept) < maxKept {
 			m.takeBackup()
 		}
+		b.Prune = max(b.Prune, b.Kept[0].Time-1)
 	}
 	b.Identified, b.Adopting, b.Silence = true, false, ""
 }

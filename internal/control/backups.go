@@ -212,10 +212,10 @@ func (m *Machine) Task() *wire.Task {
 		}
 	case b.Prune != 0:
 		e.Kind, e.Backup = wire.PruneTask, b.Prune
+	case !b.Identified && m.knowsIdentities(): // a full target needs the prune first, and a node at a copy fails every seal
+		e.Kind = wire.AdoptTask
 	case b.Order.Take != 0 && floor.Everywhere(m.shards, b.hasPart):
 		e.Kind, e.Backup, e.Parts, e.Places = wire.SealTask, b.Order.Take, m.parts(), m.cluster.Placer()
-	case !b.Identified && m.knowsIdentities():
-		e.Kind = wire.AdoptTask
 	default:
 		return nil
 	}

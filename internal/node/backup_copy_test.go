@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,26 +75,66 @@ func TestAMachineThatKnowsLessOfTheTargetUsesIt(t *testing.T) {
 	}
 }
 
-func TestAnAdoptedCopyBringsBackNothingThatItHasMissed(t *testing.T) {
-	c, original := newClusterWithDirectory(t)
-	moved := original.copied()
-	c.do(wire.Op{Kind: wire.EraseOwner})
-	c.do(put("later", time.Hour))
-
-	c.bucket = moved
+func (c *cluster) adopt(target directory) {
+	c.bucket = target
+	before := c.backups()
 	c.call(wire.Call{Verb: wire.AdoptTarget})
-	c.until("it has a new backup", func() bool { return len(c.backups()) == 2 && c.backups()[1].Complete })
-	if c.wait(5 * time.Second); c.restorable(moved) != 1 || c.problem() != "" {
-		t.Errorf("a restore has %d records, and the problem is %q", c.restorable(moved), c.problem())
+	c.until("it has a new backup", func() bool {
+		latest := c.backups()[len(c.backups())-1]
+		return latest.Complete && latest.Time > before[len(before)-1].Time
+	})
+	c.wait(5 * time.Second)
+}
+
+func TestAnAdoptedCopyBringsBackNothingThatItHasMissed(t *testing.T) {
+	for name, story := range map[string]struct{ rolledBack, split bool }{
+		"a copy": {}, "the target, rolled back": {rolledBack: true}, "a copy from before a split": {split: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, original := newClusterWithDirectory(t)
+			c.wait(5 * time.Second)
+			moved := original.copied()
+			if story.rolledBack {
+				moved.identity = original.identity
+			}
+			if story.split {
+				c.split()
+				c.wait(5 * time.Second)
+			}
+			c.do(wire.Op{Kind: wire.EraseOwner})
+			c.do(put("later", time.Hour))
+
+			c.wait(5 * time.Second)
+			if c.adopt(moved); c.restorable(moved) != 1 || c.problem() != "" {
+				t.Errorf("a restore has %d records, and the problem is %q", c.restorable(moved), c.problem())
+			}
+			older := &wire.Task{Kind: wire.PlanTask, Backup: c.backups()[0].Time, Rehearsal: true}
+			if _, err := backup.Run(moved, older, dawn.Add(c.now), 1); err == nil {
+				t.Error("the older backup can be restored without the erase")
+			}
+			if !c.confirms(eraseKey("later")) {
+				t.Error("no erase is confirmed at the adopted directory")
+			}
+			if c.bucket = original; !story.rolledBack && c.confirms(eraseKey("later")) {
+				t.Error("an erase is confirmed at the former directory")
+			}
+		})
 	}
-	older := &wire.Task{Kind: wire.PlanTask, Backup: c.backups()[0].Time, Rehearsal: true}
-	if _, err := backup.Run(moved, older, dawn.Add(c.now), 1); err == nil {
-		t.Error("the older backup can be restored without the erase")
+}
+
+// Receipts say that its bytes have left the target.
+func TestAnAdoptedCopyKeepsNoBackupThatHadBeenDeleted(t *testing.T) {
+	c, original := newClusterWithDirectory(t)
+	moved, first := original.copied(), c.backups()[0].Time
+	keepFor := func(seconds int64) {
+		c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups", EverySeconds: seconds / 2, RetentionSeconds: seconds}}})
 	}
-	if !c.confirms(eraseKey("later")) {
-		t.Error("no erase is confirmed at the adopted directory")
-	}
-	if c.bucket = original; c.confirms(eraseKey("later")) {
-		t.Error("an erase is confirmed at the former directory")
+	keepFor(10)
+	c.until("the first backup is deleted", func() bool { return c.backups()[0].Time > first })
+	keepFor(3600)
+	stale := slices.DeleteFunc(slices.Collect(maps.Keys(moved.Bucket)), func(name string) bool { return !backup.HoldsRows(name) })
+	c.wait(5 * time.Second)
+	if c.adopt(moved); len(stale) == 0 || moved.Bucket[stale[0]] != nil {
+		t.Errorf("the target still has %v", stale)
 	}
 }

@@ -66,7 +66,8 @@ type BackupOrder struct {
 	Restore *RestorePlan `json:"restore,omitempty"` // for closed shards to load
 	Kept    Keeping      `json:"kept,omitzero"`
 	// Identity is the target's, from store floor 5.
-	Identity TargetIdentity `json:"identity,omitzero"`
+	Identity  TargetIdentity `json:"identity,omitzero"`
+	Adoptions uint64         `json:"adoptions,omitzero"` // by the operator, each of a target that may lack evidence
 }
 
 // Keeping is what a receipt needs to know of the backups at the target.

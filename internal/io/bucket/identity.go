@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"errors"
+	"io/fs"
 	"net/http"
 
 	"github.com/lanternway/lethe/internal/backup"
@@ -9,18 +10,26 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// identityName is an empty folder in a directory, whose own inode may be a file system's root, and so like
-// any other's. In a bucket it is an object that is never written again.
-const identityName = "identity"
+// The object identityName is never written again. A directory goes by its folder: the directory's own inode may be
+// a file system's root, and so like any other's, and a copy by hard links shares the file's.
+const (
+	identityFolder = "identity"
+	identityName   = identityFolder + "/about"
+	identityText   = "This object and its folder tell the target from its copies. Leave them as they are.\n"
+)
 
-// Identity implements backup.Identifier. A copy that has dropped the empty folder gets a new one.
+// Identity implements backup.Identifier.
 func (d *directory) Identity() (wire.TargetIdentity, error) {
 	var id wire.TargetIdentity
 	err := d.in(false, func(f files) error {
-		if err := f.makeFolder(identityName); err != nil {
+		_, err := f.root.Stat(identityName)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = f.put(identityName, []byte(identityText))
+		}
+		if err != nil {
 			return err
 		}
-		folder, err := f.root.Open(identityName)
+		folder, err := f.root.Open(identityFolder)
 		if err != nil {
 			return err
 		}
@@ -38,7 +47,7 @@ func (d *directory) Identity() (wire.TargetIdentity, error) {
 func (s *s3) Identity() (wire.TargetIdentity, error) {
 	_, header, err := s.get(identityName)
 	if err == nil && header == nil {
-		if _, err = s.putIf(identityName, "", []byte("The date of this object tells the target from its copies.\n")); err == nil || errors.Is(err, backup.ErrChanged) {
+		if _, err = s.putIf(identityName, "", []byte(identityText)); err == nil || errors.Is(err, backup.ErrChanged) {
 			_, header, err = s.get(identityName)
 		}
 	}

@@ -18,6 +18,7 @@ func TestADirectoryIsToldFromItsCopyButNotFromItselfRenamed(t *testing.T) {
 	} else if known.Inode == 0 {
 		t.Skipf("this file system keeps no inodes: %+v", known)
 	}
+	_ = os.Remove(filepath.Join(dir, "identity")) // as a sweep of empty folders would
 	if err := os.CopyFS(dir+"-copy", os.DirFS(dir)); err != nil {
 		t.Fatal(err)
 	}
@@ -36,8 +37,8 @@ func TestABucketIsToldFromItsCopy(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	objects, err := target.Get("identity")
-	if err = errors.Join(err, copied.Put("identity", objects[0]), backup.CheckIdentity(target, known)); err != nil {
+	objects, err := target.Get("identity/about")
+	if err = errors.Join(err, copied.Put("identity/about", objects[0]), backup.CheckIdentity(target, known)); err != nil {
 		t.Fatal(err)
 	}
 	if err := backup.CheckIdentity(copied, known); err == nil || !strings.Contains(err.Error(), "a copy") {

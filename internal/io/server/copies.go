@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -17,46 +18,58 @@ import (
 // to that, but a lone node has none. So a store records where it last ran. One that starts elsewhere looks
 // there, and marks one of the two as left: the other if that is stopped and unchanged, and otherwise itself.
 
-// A home is the same in all copies of a store, until one of them starts.
+// A home is the same in all copies of a store, until one of them starts. Its paths go through
+// no link, since that may lead to a copy the next time.
 type home struct {
-	Store string `json:"store"` // a random name
-	Dir   string `json:"dir"`   // the node's
+	Name  string `json:"name"` // random
+	Dir   string `json:"dir"`  // the node's, which has the lock
+	Store string `json:"store"`
 }
 
-func homeFile(dir string) string { return filepath.Join(StoreDir(dir), "home") }
+// Files in a store's folder.
+const (
+	homeName = "home"
+	// leftName names the store that has taken its place. It lasts until the node has dealt with it.
+	leftName = "left"
+)
 
-// leftFile names the directory that has taken a store's place. It lasts until the node has dealt with it.
-func leftFile(dir string) string { return filepath.Join(StoreDir(dir), "left") }
-
-func readHome(dir string) (h home) {
-	data, _ := os.ReadFile(homeFile(dir)) // what cannot be read is no sign
+func readHome(store string) (h home) {
+	data, _ := os.ReadFile(filepath.Join(store, homeName)) // what cannot be read is no sign
 	_ = json.Unmarshal(data, &h)
 	return h
 }
 
+func realPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}
+
 // settleHome reports whether the store has been left. It comes before any write to it.
 func settleHome(cfg Config) (left bool, err error) {
-	here, err := filepath.Abs(cfg.Dir)
-	if err != nil {
+	dir, dirErr := realPath(cfg.Dir)
+	store, err := realPath(StoreDir(cfg.Dir))
+	if err = cmp.Or(dirErr, err); err != nil {
 		return false, err
 	}
-	last := readHome(here)
+	last := readHome(store)
+	here := home{cmp.Or(last.Name, rand.Text()), dir, store}
 	switch {
-	case last.Store == "":
-		last.Store = rand.Text()
-	case last.Dir == here, isSameFile(StoreDir(last.Dir), StoreDir(here)):
-	case readHome(last.Dir).Store != last.Store:
-		cfg.Node.Logger.Warn("the store has come from another directory; if that is still anywhere, delete it", "from", last.Dir)
+	case last.Name == "", isSameFile(last.Store, here.Store):
+	case readHome(last.Store).Name != last.Name:
+		cfg.Node.Logger.Warn("the store has come from another directory; if that is still anywhere, delete it", "from", last.Store)
 	default:
-		if err := succeed(cfg, last.Dir, here); err != nil {
+		if err := succeed(cfg, last, here); err != nil {
 			return false, err
 		}
 	}
-	if last.Dir != here {
-		data, _ := json.Marshal(home{last.Store, here})
-		err = host.ReplaceFile(homeFile(here), data)
+	if last != here {
+		data, _ := json.Marshal(here)
+		err = host.ReplaceFile(filepath.Join(store, homeName), data)
 	}
-	successor, missing := os.ReadFile(leftFile(here))
+	successor, missing := os.ReadFile(filepath.Join(store, leftName))
 	if missing == nil {
 		cfg.Node.Logger.Warn("this store has gone on in another directory", "there", string(successor))
 	}
@@ -64,30 +77,33 @@ func settleHome(cfg Config) (left bool, err error) {
 }
 
 // succeed marks the original as left, or else the copy.
-func succeed(cfg Config, original, copied string) error {
-	lock, err := host.LockDir(original)
-	if err == nil {
-		defer lock.Close()
+func succeed(cfg Config, original, copied home) (err error) {
+	if isSameFile(StoreDir(original.Dir), original.Store) { // or else no node can be running on it there
+		var lock io.Closer
+		if lock, err = host.LockDir(original.Dir); err == nil {
+			defer lock.Close()
+		}
 	}
-	successor, unmarked := os.ReadFile(leftFile(original))
-	_, notBehind := os.Stat(behindFile(original))
-	if errors.Is(err, host.ErrDirInUse) || unmarked == nil && string(successor) != copied || notBehind == nil || !hasCommitsOf(copied, original) {
-		return host.ReplaceFile(leftFile(copied), []byte(original))
+	mark := filepath.Join(original.Store, leftName)
+	successor, unmarked := os.ReadFile(mark)
+	_, notBehind := os.Stat(filepath.Join(original.Store, behindName))
+	if errors.Is(err, host.ErrDirInUse) || unmarked == nil && string(successor) != copied.Store || notBehind == nil || !hasCommitsOf(copied.Store, original.Store) {
+		return host.ReplaceFile(filepath.Join(copied.Store, leftName), []byte(original.Store))
 	}
 	if err == nil {
-		err = host.ReplaceFile(leftFile(original), []byte(copied))
+		err = host.ReplaceFile(mark, []byte(copied.Store))
 	}
 	if err != nil { // as on a disk that has failed, which is a reason to copy
-		cfg.Node.Logger.Warn("the store is a copy, and its original cannot be marked as left; delete it", "original", original, "error", err)
+		cfg.Node.Logger.Warn("the store is a copy, and its original cannot be marked as left; delete it", "original", original.Store, "error", err)
 	}
 	return nil
 }
 
 // hasCommitsOf goes by the commit log, which every write and every start changes.
 func hasCommitsOf(copied, original string) bool {
-	logs, _ := fs.Glob(os.DirFS(StoreDir(original)), "commits-0*.log") // the pattern is sound
+	logs, _ := fs.Glob(os.DirFS(original), "commits-0*.log") // the pattern is sound
 	for _, name := range logs {
-		if theirs := digestOf(filepath.Join(StoreDir(original), name)); theirs == "" || theirs != digestOf(filepath.Join(StoreDir(copied), name)) {
+		if theirs := digestOf(filepath.Join(original, name)); theirs == "" || theirs != digestOf(filepath.Join(copied, name)) {
 			return false
 		}
 	}
@@ -115,4 +131,4 @@ func isSameFile(a, b string) bool {
 }
 
 // forgetLeft follows a start that has begun to rejoin, or a refusal that has been recorded.
-func forgetLeft(dir string) error { return os.RemoveAll(leftFile(dir)) }
+func forgetLeft(dir string) error { return os.RemoveAll(filepath.Join(StoreDir(dir), leftName)) }

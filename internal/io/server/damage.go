@@ -38,7 +38,9 @@ func damageFile(dir string) string { return filepath.Join(dir, "damaged") }
 
 // behindFile keeps a store refused that its witness has shown to be old, since a reboot
 // voids the witness. It goes with the store's folder.
-func behindFile(dir string) string { return filepath.Join(StoreDir(dir), "behind") }
+func behindFile(dir string) string { return filepath.Join(StoreDir(dir), behindName) }
+
+const behindName = "behind"
 
 // advise adds the way out to the error that stopped a node, and records damage.
 func advise(cfg Config, err error) error {

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -171,6 +172,33 @@ func TestALoneNodeRefusesACopyThatHasBeenOvertaken(t *testing.T) {
 			d.must(os.Remove(filepath.Join(server.StoreDir(copied), "behind")))
 			d.startOn(p, copied) // on purpose
 			d.counts(diarist, "notes", 10)
+		})
+	}
+}
+
+func TestALoneNodeRefusesAnOriginalThatALinkHadLeft(t *testing.T) {
+	for name, linked := range map[string]func(string) string{"to its directory": filepath.Clean, "to its store": server.StoreDir} {
+		t.Run(name, func(t *testing.T) {
+			d, p := loneNode(t)
+			d.fill(diarist, "notes", 10, untilErased)
+			link, original, copied := linked(p.Dir), filepath.Join(t.TempDir(), "a"), filepath.Join(t.TempDir(), "b")
+			point := func(to string) {
+				d.must(errors.Join(os.RemoveAll(link), os.Symlink(to, link), p.ForgetWitness()))
+			}
+			p.Kill()
+			d.must(os.Rename(link, original))
+			point(original)
+			d.startOn(p, p.Dir)
+			d.counts(diarist, "notes", 10)
+
+			p.Kill()
+			d.must(os.CopyFS(copied, os.DirFS(original)))
+			point(copied)
+			d.startOn(p, p.Dir)
+			d.fill(diarist, "notes", 20, untilErased)
+			p.Kill()
+			point(original)
+			d.refusesOn(p, p.Dir)
 		})
 	}
 }

@@ -17,11 +17,12 @@ import (
 // copying is how far the shard has come with a backup or a restore.
 type copying struct {
 	wire.BackupProgress
-	Take     memory.Time         `json:"take,omitzero"`
-	Plan     *wire.RestorePlan   `json:"plan,omitzero"`
-	From     memory.Hash         `json:"from,omitzero"` // where loading goes on
-	Kept     wire.Keeping        `json:"kept,omitzero"`
-	Identity wire.TargetIdentity `json:"identity,omitzero"`
+	Take      memory.Time         `json:"take,omitzero"`
+	Plan      *wire.RestorePlan   `json:"plan,omitzero"`
+	From      memory.Hash         `json:"from,omitzero"` // where loading goes on
+	Kept      wire.Keeping        `json:"kept,omitzero"`
+	Identity  wire.TargetIdentity `json:"identity,omitzero"`
+	Adoptions uint64              `json:"adoptions,omitzero"`
 	// Terms outlast the restores that brought them. The pointer keeps work comparable.
 	Terms *wire.PolicyTerms `json:"policy_terms,omitzero"`
 }
@@ -102,10 +103,10 @@ func (st *step) orderBackup(order *wire.BackupOrder) error {
 	if order.Stream != j.Stream {
 		j.Forget(st.batch, j.Last.Note)
 		*j = journal{Journal: backup.Journal{Stream: order.Stream, Last: backup.Position{Shard: st.id}}}
-	} else if order.Identity != w.Identity && w.Identity != (wire.TargetIdentity{}) {
+	} else if order.Adoptions != w.Adoptions {
 		st.noteEra(0) // in a copy that lacks earlier notes, this one shows a restore the gap
 	}
-	w.Identity = order.Identity
+	w.Identity, w.Adoptions = order.Identity, order.Adoptions
 	w.Step, w.Take, w.Kept, w.Problem = order.Step, order.Take, order.Kept, ""
 	w.Closed = order.Closed && (w.Closed || st.neverUsed())
 	if !w.Closed {

@@ -13,14 +13,20 @@ var copyBugs = []bug{
 	{
 		name: "adoption-hides-its-gap", promise: check.Gone,
 		mistake: "An adopted copy that has missed the last erases looks complete.",
-		edits:   []edit{{"store/shard/backup.go", `order.Identity != w.Identity && `, `false && `}},
+		edits:   []edit{{"store/shard/backup.go", `order.Adoptions != w.Adoptions`, `false`}},
 		test:    test{"node", "TestAnAdoptedCopyBringsBackNothingThatItHasMissed"},
 	},
 	{
 		name: "stale-copy-takes-over", promise: check.Saved,
 		mistake: "A lone node's copy serves although its original has gone on.",
-		edits:   []edit{{"io/server/copies.go", ` || !hasCommitsOf(copied, original)`, ``}},
+		edits:   []edit{{"io/server/copies.go", ` || !hasCommitsOf(copied.Store, original.Store)`, ``}},
 		test:    test{"io/server", "TestALoneNodeRefusesACopyThatHasBeenOvertaken"},
+	},
+	{
+		name: "link-hides-a-copy", promise: check.Saved,
+		mistake: "A lone node takes a copy for its original, since a link gives both one path.",
+		edits:   []edit{{"io/server/copies.go", `return filepath.EvalSymlinks(path)`, `return path, nil`}},
+		test:    test{"io/server", "TestALoneNodeRefusesAnOriginalThatALinkHadLeft"},
 	},
 	{
 		name: "empty-renewal-forgotten", promise: check.Gone,
