@@ -45,4 +45,15 @@ And after the last fixes:
 
 No answer was wrong or missing. The medians are 7% lower for turns and 4% for puts, and each p99 is about 0.6 ms higher. Turns were lower in all four pairs.
 
+Store version 5's rules, and its changes for slow replicas, against version 4:
+
+| Each run, in order | `6314015` | `a5bbc672` |
+|---|---|---|
+| Turns per CPU-second | 787, 762, 864, 855 | 885, 911, 885, 845 |
+| List p99, ms | 4.38, 4.29, 3.31, 3.44 | 3.01, 3.02, 3.35, 3.40 |
+| Puts per CPU-second | 2,830, 3,157, 2,975, 3,097 | 2,853, 3,048, 3,300, 2,947 |
+| Put p99 when only putting, ms | 8.58, 6.41, 6.82, 6.69 | 8.26, 6.49, 5.01, 7.50 |
+
+No answer was wrong or missing. They cost nothing that these runs can show. The median of turns is 8% higher, but the ranges overlap, and nothing was done to make it so.
+
 These runs use the Go client, so no gateway's cost is in them. They have no purge, backup or re-key in them.
