@@ -143,7 +143,7 @@ func (c *Call) queued() bool {
 // a long queue would never shrink.
 func (c *Call) surplus() bool {
 	t, refusing := &c.ticket, c.now < time.Duration(c.session.gauges.refusingTo.Load())
-	return refusing && c.class == smallRead && !c.stranded && t.limited(c.now) && t.under.Load() > t.limit.Load()
+	return refusing && c.class == smallRead && c.strand == nil && t.limited(c.now) && t.under.Load() > t.limit.Load()
 }
 
 // Refusal returns the error that a call with this one operation would get from a

@@ -57,17 +57,17 @@ type flight struct {
 // the Session.
 type Call struct {
 	mailbox
-	session  *Session
-	sender   Sender
-	job      job
-	key      *wire.Credential
-	ownCall  bool
-	writes   bool // so the caller must be told if its outcome is in doubt
-	keyed    bool // an earlier request may have had its id
-	class    class
-	place    memory.Hash // the owner's, at the latest attempt
-	ticket   ticket
-	stranded bool
+	session *Session
+	sender  Sender
+	job     job
+	key     *wire.Credential
+	ownCall bool
+	writes  bool // so the caller must be told if its outcome is in doubt
+	keyed   bool // an earlier request may have had its id
+	class   class
+	place   memory.Hash // the owner's, at the latest attempt
+	ticket  ticket
+	strand  *strand // once it is stranded, in place of its ticket
 
 	started, now time.Duration
 	polled       bool
@@ -343,9 +343,6 @@ func mayFollowSuccess(code memory.Code) bool {
 }
 
 func (c *Call) end(err *memory.Error) {
-	if c.ticket.release(); c.stranded {
-		c.stranded = false
-		c.session.stranded.Add(-1)
-	}
+	c.leaveQueues()
 	c.done, c.err = true, err
 }

@@ -96,3 +96,29 @@ func TestAStrandedReadThatLapsesIsRepeatedThoughOthersAreRefused(t *testing.T) {
 		t.Fatal("the read was not repeated")
 	}
 }
+
+func TestAShardThatWasOnceDownIsNotRefusedForAnother(t *testing.T) {
+	w := newWorld(t)
+	point := w.shardMap.Hasher.Owner("ada").Point()
+	w.shardMap.Shards = []wire.Shard{
+		{ID: 1, Range: wire.Range{Last: point - 1}, Replicas: []wire.NodeID{3}, Changed: 1},
+		{ID: 2, Range: wire.Range{First: point, Last: point}, Replicas: []wire.NodeID{1}, Changed: 1},
+		{ID: 3, Range: wire.Range{First: point + 1, Last: wire.Everywhere.Last}, Replicas: []wire.NodeID{3}, Changed: 1},
+	}
+	r := request(wire.Get)
+	r.Owner = "ada"
+	w.expect(r, "")
+	w.down["n1"] = refusedDial
+	w.expect(r, memory.Unavailable)
+	delete(w.down, "n1")
+	w.runFor(time.Minute)
+
+	w.down["n3"] = refusedDial
+	for i := range maxStranded {
+		r.Owner = fmt.Sprint("owner", i)
+		w.start(r)
+	}
+	w.runFor(3 * time.Second)
+	r.Owner = "ada"
+	w.expect(r, "")
+}

@@ -30,8 +30,7 @@ type group struct {
 	nodes     []wire.NodeID // empty where nodes are known only by address
 	addresses []string
 	leader    atomic.Int32 // an index
-	// strandedSince is zero unless it has served no call since one was stranded.
-	strandedSince atomic.Int64
+	strand    *strand      // nil unless it is a group of the map
 }
 
 // newRoutes keeps the hints of the old routes. It searches for any node in a random
@@ -65,7 +64,7 @@ func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes,
 }
 
 func newGroup(m *wire.Map, id wire.GroupID, nodes []wire.NodeID) *group {
-	g := &group{id: id}
+	g := &group{id: id, strand: new(strand)}
 	for _, node := range nodes {
 		if member := m.Member(node); member != nil && !member.Lost {
 			g.nodes, g.addresses = append(g.nodes, node), append(g.addresses, member.Address)
@@ -93,11 +92,13 @@ func (g *group) hint(leader wire.NodeID) { g.point(slices.Index(g.nodes, leader)
 
 func (g *group) answeredBy(address string) {
 	g.point(slices.Index(g.addresses, address))
-	g.noteServed()
+	g.strand.noteServed()
 }
 
 func (g *group) follow(old *group) {
-	g.strandedSince.Store(old.strandedSince.Load())
+	if g.id == old.id {
+		g.strand = old.strand
+	}
 	if len(old.nodes) > 0 {
 		g.hint(old.nodes[old.leader.Load()])
 	}
