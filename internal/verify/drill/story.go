@@ -168,13 +168,12 @@ func (d *drill) expiry(ctx context.Context) error {
 	d.heading("3. Lifetimes run out while a leader is down")
 	const lifetime, grace = 3 * time.Second, 2 * time.Second
 	sample := d.sample()
-	revisions := make([]uint64, len(sample))
+	saved := make([]check.Result, len(sample))
 	if err := inOrder(ctx, d.whole, d.omitLifetime); err != nil {
 		return err
 	}
-	err := d.withClerk(ctx, len(sample), func(ctx context.Context, c *clerk, i int) error {
-		_, saved, err := c.insist(ctx, c.put(sample[i], memory.Lifetime{TTL: lifetime}))
-		revisions[i] = saved.Revision
+	err := d.withClerk(ctx, len(sample), func(ctx context.Context, c *clerk, i int) (err error) {
+		_, saved[i], err = c.insist(ctx, c.put(sample[i], memory.Lifetime{TTL: lifetime}))
 		return err
 	})
 	if err != nil {
@@ -188,7 +187,11 @@ func (d *drill) expiry(ctx context.Context) error {
 	var returned atomic.Int64
 	err = d.withClerk(ctx, len(sample), func(ctx context.Context, c *clerk, i int) error {
 		_, found, err := c.insist(ctx, c.byKey(wire.Get, sample[i]))
-		if len(found.Rows) > 0 && found.Rows[0].Revision == revisions[i] {
+		if len(found.Rows) == 0 || found.Rows[0].Revision != saved[i].Revision {
+			return err
+		}
+		// One that the fleet has renewed has not expired. The checker holds its deadline to those reads.
+		if found.Rows[0].ExpiresAt == saved[i].ExpiresAt || !d.world.MayBeRenewed(sample[i]) {
 			returned.Add(1)
 		}
 		return err

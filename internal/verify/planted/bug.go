@@ -35,7 +35,6 @@ var (
 	twoLeaders = sign{"a former leader served", "had won term"}
 	diverged   = sign{"replicas differ", "state differs"}
 	lostLog    = sign{"Raft found a log cut short", "Was the raft log corrupted, truncated, or lost?"}
-	stopped    = sign{"a node stopped without cause", " stopped: "}
 	stuck      = sign{"no progress", "no progress"}
 )
 

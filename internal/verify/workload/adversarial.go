@@ -66,7 +66,7 @@ func (p *Process) adversarial(r *Releases, now check.Time) *Call {
 		}
 		call.Ops, writes = append(call.Ops, op), writes || kind.Writes()
 	}
-	if !writes && p.Renews && owner%2 == 0 && p.oneIn(8) { // the other owners' deadlines stay exact
+	if !writes && p.Renews && renewed(owner) && p.oneIn(8) {
 		op := &call.Ops[0]
 		op.Renew = op.Kind != wire.ListNamespaces
 	}

@@ -114,6 +114,17 @@ func (w *World) bearsMark(record Record) bool {
 // Records returns how many logical records there are.
 func (w *World) Records() int { return cmp.Or(len(w.Input), w.Owners*w.Keys) }
 
+// renewed reports whether reads may renew an owner's records. The other owners' deadlines stay exact.
+func renewed(owner int) bool { return owner%2 == 0 }
+
+// MayBeRenewed reports whether a read may prolong the i'th of the Records.
+func (w *World) MayBeRenewed(i int) bool {
+	if len(w.Input) == 0 {
+		return renewed(i % w.Owners)
+	}
+	return renewed(slices.IndexFunc(w.byOwner, func(records []*Record) bool { return records[0].Owner == w.Input[i].Owner }))
+}
+
 // keys returns how many records an owner has.
 func (w *World) keys(owner int) int {
 	if w.byOwner != nil {
