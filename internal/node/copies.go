@@ -179,8 +179,8 @@ func (g *group) noteCopying(from wire.NodeID, copying *wire.Copying, now time.Du
 		if o != nil && o.Transfer == copying.Transfer {
 			g.offerDeclined(o, copying.Stage, now)
 		}
-	case at.Index < log.Base() || o != nil && (at.Index > log.Last().Index || log.Position(at.Index) != at):
-		if o != nil {
+	case at.Index < log.Base() || g.outruns(copying) || o != nil && (at.Index > log.Last().Index || log.Position(at.Index) != at):
+		if g.forgetCopy(from, at.Index); o != nil {
 			g.Send(from, wire.ApprovalTopic, &wire.Approval{Transfer: copying.Transfer})
 		}
 	case o != nil && copying.Stage == wire.CopyWhole && at.Index <= log.Applied():

@@ -96,6 +96,22 @@ func TestAnOfferIsUrgentOnceItsGroupCannotCommit(t *testing.T) {
 	}
 }
 
+func TestNoLogIsKeptForACopyThatItOutruns(t *testing.T) {
+	f := startSlowFetch(t)
+	const writes = 100
+	for range writes {
+		f.do(putOfSize("k", 1000<<10))
+		f.wait(100 * time.Millisecond)
+	}
+	for _, m := range []*member{f.source, f.other} {
+		if kept := m.shard().LogLength; kept >= writes*3/4 {
+			t.Errorf("node %d keeps %d entries", m.id, kept)
+		}
+	}
+	f.losesFetch = nil
+	f.finish(f.other)
+}
+
 func TestACopyWhoseSenderHasRestartedBeginsAnew(t *testing.T) {
 	f := startSlowFetch(t)
 	f.source.kill()

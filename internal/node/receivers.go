@@ -47,6 +47,17 @@ func (g *group) keepLogForCopy(id wire.NodeID, index uint64, now time.Duration) 
 	}
 }
 
+// outruns reports whether the log has grown so much faster than a copy that its receiver would
+// never catch up, or so long that the disk cannot spare it.
+func (g *group) outruns(copying *wire.Copying) bool {
+	_, after := g.replica.Log().Size(copying.At.Index, g.replica.Log().Applied())
+	return copying.Stage == wire.CopyFetching && uint64(after) > lostGroundBytes+min(2*copying.Bytes, g.node.space.spare/sparePerLongLog)
+}
+
+func (g *group) forgetCopy(id wire.NodeID, index uint64) {
+	g.snapshots.receivers = slices.DeleteFunc(g.snapshots.receivers, func(r receiver) bool { return r.id == id && r.has == index && r.dueAt != 0 })
+}
+
 // doubtReceiver has it report again, or lose its claim on the log.
 func (g *group) doubtReceiver(id wire.NodeID, now time.Duration) {
 	if r := g.receiver(id); r != nil && r.dueAt == 0 {

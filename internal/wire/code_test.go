@@ -74,7 +74,7 @@ func messages() []codec.Codable {
 		&wire.Block{Answer: wire.BlockFollows, Data: []byte{1}, Next: []byte{2}, Label: wire.Label{
 			At: wire.LogPosition{Term: 3, Index: 4}, Range: wire.Range{First: 5, Last: 6}, Split: wire.LogPosition{Term: 7, Index: 8},
 		}},
-		&wire.Copying{Transfer: 1, Stage: wire.CopyWhole, At: wire.LogPosition{Term: 2, Index: 3}},
+		&wire.Copying{Transfer: 1, Stage: wire.CopyWhole, At: wire.LogPosition{Term: 2, Index: 3}, Bytes: 4},
 		&wire.Approval{Transfer: 1, Message: []byte{2}},
 		&wire.Digest{Index: 1, Sum: memory.Hash{2}},
 		&wire.CheckIn{View: 1, Leading: []wire.GroupID{2, 3}, Report: []byte{4}, Loads: []wire.ShardLoad{{Shard: 2, Bytes: 5, Requests: 6, BytesCut: 7, RequestsCut: 8}}},

@@ -80,6 +80,7 @@ type Copying struct {
 	Transfer uint64
 	Stage    CopyStage
 	At       LogPosition // of the copy, in the first two stages
+	Bytes    uint64      // that it has so far
 }
 
 // A CopyStage is how far.
@@ -98,6 +99,7 @@ func (cp *Copying) Code(c *codec.Coder) {
 	codec.Word(c, &cp.Transfer)
 	codec.Uint(c, &cp.Stage)
 	cp.At.Code(c)
+	codec.Uint(c, &cp.Bytes)
 }
 
 // An Approval is a leader's word on a copy, whoever that came from.

@@ -153,7 +153,9 @@ func (r *Receiver) Tick(now time.Duration) {
 }
 
 func (r *Receiver) announce(c *Copy, at wire.LogPosition, now time.Duration) {
-	copying := &wire.Copying{Transfer: c.Transfer, Stage: wire.CopyFetching, At: at}
+	r.mu.Lock()
+	copying := &wire.Copying{Transfer: c.Transfer, Stage: wire.CopyFetching, At: at, Bytes: c.bytes}
+	r.mu.Unlock()
 	if c.announceAt = now + RepeatEvery; c.whole {
 		copying.Stage = wire.CopyWhole
 	}

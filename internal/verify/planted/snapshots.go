@@ -48,6 +48,12 @@ var snapshotBugs = []bug{
 		test:    test{"node", "TestACopyOutlivesItsLeadersTerm"},
 	},
 	{
+		name: "slow-copy-fills-the-disks", promise: check.Available,
+		mistake: "All members keep their logs for a copy that comes more slowly than those grow.",
+		edits:   []edit{{"node/copies.go", `g.outruns(copying) || `, ``}},
+		test:    test{"node", "TestNoLogIsKeptForACopyThatItOutruns"},
+	},
+	{
 		name: "copy-below-the-floor", promise: check.Saved,
 		mistake: "A node that version 4 may yet run on switches to a copy that only version 5 can finish.",
 		edits:   []edit{{"node/copies.go", `case n.storeFence() < memory.PlainVersion:`, `case false:`}},

@@ -1,0 +1,69 @@
+# Snapshots as files
+
+**Problem.** A snapshot went as mail, one chunk of 256 KiB at a time, read on the sender's loop. The receiver saved each chunk in the commit log and in Pebble,
+read it back on its loop, logged each row into a tail, and later wrote that to a segment. In the spiral, a node with half a core took 9 MB a second, and its tails were
+full meanwhile, so its other shards applied one entry a second and needed snapshots in turn. Each change of leader began a copy anew.
+
+## The roofline
+
+For 400 MiB of 400-byte values, which are 547 MB with their names and slots:
+
+| Limit | Measured by | Gives, in MB of values a second |
+|---|---|---|
+| The disk, in synced writes of 1 MiB | `dd oflag=dsync`, twice on a busy machine: 995 and 381 MB/s | 290 to 760 |
+| The kernel's work at the receiver, on half a core | 0.43 s of system calls in a profile | About 490 |
+| Our own work, both ends on one core | `BenchmarkTravel`, on a store in memory: 1,150 MB/s | About 880 |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Send segment files whole | A segment mixes all of a node's shards, and holds garbage. Not built. |
+| Send an owner's values whole, dead rows too, and have the receiver confirm its purge anew | A `purged` receipt would have to turn back. Not built. |
+| Send rows, and fold them at the receiver off the loop | Each row costs hashes and postings again, and a huge owner's index is rewritten with each block. Not built. |
+| **Send values as stored, each tier less its own dead rows** | No tier is merged. A clean page costs one scan of its slots. A page that loses rows brings the changes to its postings, which the index already takes as toggles. |
+| Load keys through batches | Embeddings can be most of a shard. They would fill the commit log and the memtables, which holds up all shards' writes. Not built. |
+| **Ingest keys as tables** | They are written twice, as segments and as tables. In return there is one way to stage, and a crash after the switch just loads again. |
+| The leader pushes | Order, rate and memory are the receiver's affair, across all its leaders. Not built. |
+| **The receiver fetches**, and names where to go on | The sender keeps no window, a repeat is harmless, and an offer that waits holds nothing open. |
+| After a change of leader, the receiver makes up Raft's message itself | Sound in plain Raft, but not if the sender is later declared lost with entries that no other has. So the new leader checks the copy against its log. |
+
+## Results
+
+`TestASnapshotIsQuickOnHalfACore`, alternately, on three cores of a busy machine. It includes the wait for the first offer.
+
+| | MB a second | The receiver's CPU-seconds |
+|---|---|---|
+| Rows, version 4 | 17, 14, 13 | 11.6, 14.4, 16.0 |
+| Rows, now | 137, 148, 160 | 1.1, 1.2, 1.1 |
+| Embeddings, version 4 | 25, 26, 20; 59 and 24 in earlier runs | 7.7, 7.4, 9.6 |
+| Embeddings, now | 122, 89, 86 | 1.5, 2.0, 2.2 |
+| Rows, now, on all three cores; one run | 190 | 1.2 |
+
+The old form ran faster here than in the spiral, where the node had other work. The spiral itself passed once with no failed call and no snapshot, since the longer log
+had come by then. So it says nothing of this design.
+
+Two small steps came after the first version, whose two cases ran at 73 and 86. The runs differ too much to give either a firm figure.
+
+| Step | Seen |
+|---|---|
+| Blocks of 896 KiB, since a connection copies a reply again once it passes 1 MiB | Rows: 1.3 and 1.35 CPU-seconds; 1.5 in a profiled run before |
+| Tables are written in pieces of 256 KiB, and without value blocks | Writes of 4 KiB had been 23% of the profile. Embeddings went from 67, 67 and 89 to 122, 89 and 86. |
+
+**What is left.** Rows are at about a third of the kernel's limit. In the profile, about a third of the receiver's time went to a new buffer for each reply: clearing it, collecting it
+and returning its pages. A call that reads into the caller's buffer would save that. With more cores, one block in flight and a sync for each stream's write are the
+likely limit; that was not measured. Embeddings would gain most from being written once.
+
+## What went wrong
+
+- The simulator and all tests in memory passed, and the first real node died in its first install. Pebble compares file systems with `==` as it links a table, and ours held a function.
+  The test of `Ingest` now opens its store as a node does.
+- The drill's relays carried only mail, so no copy ever came there.
+- Each copy was allowed all of the disk's room, and two could each get half and never end. A tight disk now fetches one at a time.
+- Pebble without its log queues ingested tables behind a memtable, where they are not durable. `Ingest` flushes before it returns.
+- The bound on the log that is kept for a receiver began only at the switch. A copy of one block a second made both healthy voters keep 286 MB for a shard of 7 MB.
+  The receiver now reports its bytes, and the members give up a copy that their log outruns.
+
+## Not done
+
+A copy does not outlive its sender's process, or its receiver's. Another replica has other pages, so it could go on only from an owner's start, and would need a state of the same index.
