@@ -39,7 +39,8 @@ Leading may be what slows a node, and then its successor falls sick in turn. So 
 makes the probation four times as long. That is looser than the old trial's 5 minutes, which kept a node idle for as long after any hiccup. A slow disk is as slow for a follower, so its shards go to anyone who can lead.
 
 In two runs of the spiral, the node with half a core had recovered, won half of a cut node's shards, and then led 12 and not its 8. Clients refused 144 and 236 of their own calls, probably to that node.
-So a node that has been sick in the last 10 minutes campaigns last for shards that are not its own. If it alone can win, that delays the election by 400 ms.
+The first answer was to have a node that has lately been sick campaign last. That failed: it still won four of seven, likely with the longer logs, only 400 ms later, and 48 calls were refused in a run at half the size.
+It now campaigns as any other, and then passes on what is not its own. The next run at that size had no failure.
 
 The poll that asks whether a successor would win without the leader was at first used for all. With one replica down it can never succeed, and a full node that had won an election kept its shard. Only a slow disk needs it.
 

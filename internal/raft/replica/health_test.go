@@ -54,16 +54,31 @@ func TestThePreferredLeaderGetsItsGroupBackOnceItIsWellOrItsSuccessorIsNot(t *te
 	}
 }
 
-func TestAFollowerThatIsOrLatelyWasSickLetsAnotherCampaignFirst(t *testing.T) {
+func TestASickFollowerLetsAnotherCampaignFirst(t *testing.T) {
 	for sick := wire.NodeID(2); sick <= 3; sick++ {
-		for _, health := range []replica.Health{replica.Overworked, replica.Well} {
-			g := newGroup(t)
-			g.members[sick].Health, g.members[sick].Frail = health, health == replica.Well
-			g.run(time.Second)
-			g.isolate(1)
-			g.run(3 * time.Second)
-			g.wantServing(5 - sick)
+		g := newGroup(t)
+		g.members[sick].Health = replica.Overworked
+		term := g.members[1].Term()
+		g.run(time.Second)
+		g.isolate(1)
+		g.run(3 * time.Second)
+		if g.wantServing(5 - sick); g.members[sick].Term() != term+1 {
+			t.Error("it has taken more than one election")
 		}
+	}
+}
+
+func TestAFrailWinnerPassesOnAGroupThatIsNotItsOwnOnce(t *testing.T) {
+	g := newGroup(t)
+	g.members[2].Frail, g.members[3].Frail = true, true
+	g.sever(1, 3)
+	g.write(1, "so that only node 2 can win")
+	g.isolate(1)
+	g.run(3 * time.Second)
+	g.wantServing(3)
+	term := g.members[3].Term()
+	if g.run(time.Minute); g.members[3].Term() != term {
+		t.Error("there has been another election")
 	}
 }
 

@@ -37,6 +37,7 @@ type leadership struct {
 	caughtUp  bool            // an entry of this term is applied, and so is all before it
 	owes      uint64          // and all up to this index, which it had logged when it last lost touch
 	inTouch   bool
+	invited   bool   // its predecessor handed over
 	changing  bool   // it has logged a roster that it has yet to apply
 	changedAt uint64 // the index of the last that it has applied
 	// gaveUpLease is set by a transfer. The successor may campaign at any later
@@ -82,7 +83,7 @@ func (r *Replica) noteRole(now time.Duration) {
 		r.awaitElection(now)
 	}
 	if leads && r.leader == nil {
-		r.leader = &leadership{term: status.GetTerm(), since: now, inTouch: true}
+		r.leader = &leadership{term: status.GetTerm(), since: now, inTouch: true, invited: r.election.invited}
 		for i := range r.leader.appliedLately {
 			r.leader.appliedLately[i] = r.log.Last().Index
 		}
@@ -247,6 +248,9 @@ func (r *Replica) tickLeader(now time.Duration) {
 		r.offer(now, func(f *follower) bool { return now-f.wellSince >= timedFor })
 	case r.sick():
 		r.giveWay(now)
+	case r.Frail && !l.invited && r.Preferred != r.Self:
+		// It may have had the only log that could win. One that was invited stays, or two would pass it to and fro.
+		r.offer(now, func(f *follower) bool { return f.willing(now) })
 	case r.Preferred != r.Self:
 		wait := SettleFor
 		if r.Answering {
