@@ -40,7 +40,8 @@ makes the probation four times as long. That is looser than the old trial's 5 mi
 
 In two runs of the spiral, the node with half a core had recovered, won half of a cut node's shards, and then led 12 and not its 8. Clients refused 144 and 236 of their own calls, probably to that node.
 The first answer was to have a node that has lately been sick campaign last. That failed: it still won four of seven, likely with the longer logs, only 400 ms later, and 48 calls were refused in a run at half the size.
-It now campaigns as any other, and then passes on what is not its own. The next run at that size had no failure.
+It now campaigns as any other, and then passes on what is not its own. The next run at that size had no failure. One at full size, with a load average of 100, had 180 refused in the cut. A stall of the shared disk had made
+other nodes sick too, and they passed shards on to the slow one: a winner does not know which followers have been sick.
 
 The poll that asks whether a successor would win without the leader was at first used for all. With one replica down it can never succeed, and a full node that had won an election kept its shard. Only a slow disk needs it.
 
