@@ -124,14 +124,17 @@ func TestWhenABatchsReplyStillHolds(t *testing.T) {
 		then func(*bench)
 		want bool
 	}{
-		"nothing happens":             {func(*bench) {}, true},
-		"a record is overwritten":     {func(b *bench) { b.ok("ada", put("notes/n", `9`, forever)) }, true},
-		"another key is erased":       {func(b *bench) { b.ok("ada", on(wire.EraseKey, "other")) }, true},
-		"what it took is erased":      {func(b *bench) { b.ok("ada", on(wire.EraseKey, "jobs/a")) }, false},
-		"what it replaced is erased":  {func(b *bench) { b.ok("ada", eraseNamespace("state")) }, false},
-		"what it listed is erased":    {func(b *bench) { b.ok("ada", eraseNamespace("notes")) }, false},
-		"the owner is erased":         {func(b *bench) { b.ok("ada", wire.Op{Kind: wire.EraseOwner}) }, false},
-		"what it replaced expires":    {func(b *bench) { b.wait(time.Minute) }, false},
+		"nothing happens":            {func(*bench) {}, true},
+		"a record is overwritten":    {func(b *bench) { b.ok("ada", put("notes/n", `9`, forever)) }, true},
+		"another key is erased":      {func(b *bench) { b.ok("ada", on(wire.EraseKey, "other")) }, true},
+		"what it took is erased":     {func(b *bench) { b.ok("ada", on(wire.EraseKey, "jobs/a")) }, false},
+		"what it replaced is erased": {func(b *bench) { b.ok("ada", eraseNamespace("state")) }, false},
+		"what it listed is erased":   {func(b *bench) { b.ok("ada", eraseNamespace("notes")) }, false},
+		"the owner is erased":        {func(b *bench) { b.ok("ada", wire.Op{Kind: wire.EraseOwner}) }, false},
+		"what it replaced expires":   {func(b *bench) { b.wait(time.Minute) }, false},
+		"a record is cut short, and nothing is logged after its end": {
+			func(b *bench) { b.ok("ada", put("notes/n", `9`, ttl(time.Second))); b.wait(5 * time.Second) }, false,
+		},
 		"a policy comes":              {func(b *bench) { b.setPolicies(wire.Policy{Namespace: ns("jobs"), MaxTTLSeconds: 1}) }, false},
 		"its caller's version is out": {func(b *bench) { b.orders.Fences.App = 2; b.obey() }, false},
 	} {

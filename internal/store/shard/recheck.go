@@ -39,7 +39,8 @@ func (s *State) StillHolds(r packed.Reader, earlier *State, req *wire.Request, r
 			holds = holds && record.ExpiresAt > latest && stands(op, &record)
 		})
 	}
-	return holds, v.Err()
+	// The barrier calls a row alive until the log has passed its deadline, which an idle shard may not have.
+	return holds && !v.NeedsTime(), v.Err()
 }
 
 // sight returns nil unless a live record has the name.

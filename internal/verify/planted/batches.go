@@ -27,6 +27,12 @@ var batchBugs = []bug{
 		test:    test{"node", "TestASlowBatchShowsNoMemoryThatHasGoneMeanwhile"},
 	},
 	{
+		name: "batch-trusts-the-logged-time", promise: check.Gone,
+		mistake: "A slow batch shows a memory that has expired since the shard's last entry.",
+		edits:   []edit{{"store/shard/recheck.go", ` && !v.NeedsTime()`, ``}},
+		test:    test{"store/shard", "TestWhenABatchsReplyStillHolds"},
+	},
+	{
 		name: "follow-up-keeps-old-deadlines", promise: check.Gone,
 		mistake: "A lapsed list gets a new validity, but shows the deadlines that its records had before a renewal.",
 		edits:   []edit{{"edge/session/ranking.go", `case result.Records.Len() > 0:`, `case result.Records.Len() > 0 && r.followUp[i].Kind == wire.Get:`}},
