@@ -134,7 +134,7 @@ func (v *canvass) lookUp(ctx context.Context) {
 	}
 	lookups.Wait()
 	for i, address := range addresses {
-		v.ips[address] = append(ips[i], address)
+		v.ips[address] = append([]string{address}, ips[i]...)
 	}
 }
 
