@@ -35,7 +35,7 @@ func MaxReplyBytes(bytes int) CallOption {
 // IdempotencyKey makes a repeat of this write or erase, from any process within
 // MaxNotAfter, return the first result and change nothing. Keys count per owner,
 // and another request under the same key gets ErrConflict. The repeat of
-// a read with RefreshTTL reads again, but renews nothing.
+// a read with RefreshTTL reads again, but for a minute renews nothing.
 //
 // An error speaks for its own call only. After ErrOutcomeUnknown, an
 // ErrUnavailable or ErrBelowFloor from the repeat leaves the first call in doubt.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -182,5 +184,30 @@ func TestFromStoreFloor5AReadWithoutAnIDRenewsNothing(t *testing.T) {
 	}
 	if c.deadlineOf(new(c.sendWith(anyone, c.keyed(2, c.owner, get("k"))))) != written.ExpiresAt {
 		t.Error("it has renewed the record")
+	}
+}
+
+// Nothing slows such reads down on a full disk, so their ids must not gather as those of writes do.
+func TestAReadsIDIsKeptForAMinuteAndGoneAfterTwo(t *testing.T) {
+	c, anyone := newCurrentCluster(t, 1, nil), new(wire.Credential)
+	ids := func() (count int) {
+		snapshot := c.leader().disk.Snapshot()
+		defer snapshot.Close()
+		for range snapshot.Scan(kv.Under(kv.In(layout.RequestSpace))) {
+			count++
+		}
+		return count
+	}
+	c.do(put("k", time.Hour))
+	c.wait(50 * time.Second)
+	before, read := ids(), c.keyed(1, c.owner, renewing("k"))
+	shown := c.deadlineOf(new(c.sendWith(anyone, read)))
+	c.wait(wire.ReadRemembered - time.Second)
+	if c.deadlineOf(new(c.sendWith(anyone, c.keyed(1, c.owner, renewing("k"))))) != shown || ids() != before+1 {
+		t.Errorf("a copy has renewed the record, or %d ids have become %d", before, ids())
+	}
+	c.wait(wire.ReadRemembered - time.Second)
+	if c.wait(6 * time.Second); ids() != before {
+		t.Errorf("%d ids have become %d", before, ids())
 	}
 }

@@ -58,6 +58,10 @@ func (r *Request) Erases() bool {
 // then its reply has lapsed, whatever the clocks' error.
 const RenewWithin = 2 * time.Second
 
+// ReadRemembered is how long a shard keeps the id of a read that renews, at least. Reads are many,
+// and go on when disks are full, so it is much shorter than for a write.
+const ReadRemembered = time.Minute
+
 // Renews reports whether the reply must wait until its records are renewed.
 func (r *Request) Renews() bool {
 	return r.has(func(op *Op) bool { return op.Renew })

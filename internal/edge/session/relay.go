@@ -45,7 +45,7 @@ func (r relay) renewBy(c *Call) (_ memory.Time, inTime bool) {
 	now := c.session.clock.at(c.now)
 	last := now.Add(wire.RenewWithin)
 	if r.relayed {
-		last = min(last, r.notAfter(c))
+		last = min(last, r.notAfter(c), c.session.clock.at(r.start).Add(wire.ReadRemembered-wire.ClockSlack))
 	}
 	return last, last >= now
 }

@@ -41,4 +41,7 @@ func TestARelayedReadRenewsOnlyWhileAWriteCouldApply(t *testing.T) {
 	equal(w, "its not-after time", w.last().NotAfter, present.Add(time.Second))
 	w.ends(waited(time.Minute), memory.Unavailable)
 	equal(w, "the last that was sent", w.last().NotAfter, present.Add(time.Second))
+	w.ends(w.begin(func(wake func()) *Call { // its id may be forgotten, whatever its stamp
+		return w.session.Start(&read, wake).Relayed(w.now-wire.ReadRemembered, present.Add(time.Minute))
+	}), memory.Unavailable)
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -68,19 +69,29 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 }
 
 // finishRenewal remembers a call's last entry, and reports whether one had come before.
-// The copy of a read then goes by the time of the attempt that ended it.
 func (st *step) finishRenewal(b *renewBatch) (before bool, _ error) {
-	if b.Once == 0 && b.Since == 0 {
+	if b.Since != 0 {
+		return st.finishRead(b), nil
+	} else if b.Once == 0 {
 		return false, nil
 	}
 	mark := &wire.Request{ID: st.rules.Hasher.Text(fmt.Sprintf("renewed:%s%d", b.Batch[:], int64(b.Once))), Fingerprint: 1}
 	m, err := st.recall(b.Place, mark)
 	if m == nil && err == nil && b.Last {
-		st.remember(mark, &wire.Response{Place: b.Place, Now: b.Since})
-	} else if m != nil && b.Since != 0 {
-		b.Once = m.response.Now
+		st.remember(mark, &wire.Response{Place: b.Place})
 	}
 	return m != nil, err
+}
+
+// finishRead has a copy go by the time of the attempt that ended the read.
+func (st *step) finishRead(b *renewBatch) (before bool) {
+	ended := st.work.Reads.find(st.batch, b.Place, b.Batch, st.time)
+	if ended != nil {
+		b.Once = memory.Time(binary.BigEndian.Uint64(ended))
+	} else if b.Last {
+		st.batch.Set(st.open(&st.work.Reads, readWindowOf(st.time)).key(b.Place, b.Batch), binary.BigEndian.AppendUint64(nil, uint64(b.Since)))
+	}
+	return ended != nil
 }
 
 func (b *renewBatch) renew(live barrier.Live, finished bool) wire.Result {

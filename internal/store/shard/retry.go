@@ -19,14 +19,25 @@ const (
 	windowLength  = wire.MaxNotAfter + 2*notAfterSlack
 )
 
-// A window counts windowLengths, from 1.
+// A window counts windowLengths, from 1. Those of reads are shorter, and count from firstReadWindow.
 type window uint64
+
+const firstReadWindow window = 1 << 40
+
+func readWindowOf(t memory.Time) window {
+	return firstReadWindow + window(t)/window(wire.ReadRemembered.Microseconds())
+}
 
 func windowOf(t memory.Time) window { return 1 + window(t)/window(windowLength.Microseconds()) }
 
 func (w window) key(place, id memory.Hash) []byte { return layout.Request(uint64(w), place, id) }
 
-func (w window) outdated(now memory.Time) bool { return w != 0 && w+1 < windowOf(now) }
+func (w window) outdated(now memory.Time) bool {
+	if w >= firstReadWindow {
+		return w+1 < readWindowOf(now)
+	}
+	return w != 0 && w+1 < windowOf(now)
+}
 
 // windows are those that hold outcomes, the older first. Zero is none.
 type windows [2]window
@@ -132,12 +143,17 @@ func inDoubt(why string) Outcome {
 	return Outcome{Response: &wire.Response{Err: memory.Errorf(memory.OutcomeUnknown, "%s", why), Settled: true}}
 }
 
-func (st *step) remember(req *wire.Request, response *wire.Response) {
-	ws, now := &st.work.Windows, windowOf(st.time)
+// open makes the present window the newer of the two.
+func (st *step) open(ws *windows, now window) window {
 	if ws[1] != now {
 		ws.forget(st.batch, st.rules.Range, st.time)
 		*ws = windows{ws[1], now}
 	}
+	return now
+}
+
+func (st *step) remember(req *wire.Request, response *wire.Response) {
+	now := st.open(&st.work.Windows, windowOf(st.time))
 	if req.Fingerprint == 0 {
 		st.latestNotAfter = max(st.latestNotAfter, req.NotAfter)
 	}

@@ -79,6 +79,7 @@ type work struct {
 	Converting bool                 `json:"converting,omitzero"` // keyed rows are being packed
 	Convert    barrier.Cursor       `json:"convert,omitzero"`
 	Windows    windows              `json:"request_windows"`
+	Reads      windows              `json:"read_windows,omitzero"` // of those that renew, from store floor 5
 	Journal    journal              `json:"journal,omitzero"`
 	Copying    copying              `json:"copying,omitzero"`
 	Survey     survey               `json:"survey,omitzero"`
@@ -204,7 +205,8 @@ func (s *State) Spans(r kv.Reader) []kv.Span {
 	if !s.Founded() {
 		return []kv.Span{layout.Shard(s.id)}
 	}
-	spans := append(s.work.Windows.spans(s.rules.Range), layout.Owners(s.rules.Range), layout.PendingOwners(s.rules.Range))
+	spans := append(s.work.Windows.spans(s.rules.Range), s.work.Reads.spans(s.rules.Range)...)
+	spans = append(spans, layout.Owners(s.rules.Range), layout.PendingOwners(s.rules.Range))
 	if s.strict() {
 		spans = append(spans, layout.PackedRows(s.rules.Range))
 	}

@@ -26,7 +26,7 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time, rows int) *wire.Entr
 		return nil
 	}
 	w, now := s.work, max(s.time, present)
-	if w.Erased || w.Reviewing || w.Windows.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
+	if w.Erased || w.Reviewing || w.Windows.outdated(now) || w.Reads.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
 		return Sweep(rows)
 	}
 	return nil
@@ -74,6 +74,7 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 	}
 	w, v := &st.work, st.edit()
 	w.Windows.forget(st.batch, st.rules.Range, st.time)
+	w.Reads.forget(st.batch, st.rules.Range, st.time)
 
 	v.Allow(batch.Rows)
 	noneExpired := v.SweepExpired(&w.Expiry)
