@@ -22,7 +22,7 @@ func (c *Client) answerTo(reply session.Reply, op int) answer {
 func validityOf(reply session.Reply) Validity { return Validity{reply.Validity, reply.ValidUntil} }
 
 func (a answer) get() (GetResult, error) {
-	result := GetResult{Epoch: a.reply.Epoch, Validity: a.validity, OwnerID: a.reply.Place, OwnerErasedAgo: a.ownerErasedAgo()}
+	result := GetResult{Epoch: a.reply.Epoch, Validity: a.validity, OwnerID: a.reply.Place, OwnerErasedAgo: a.ownerErasedAgo(), Era: a.reply.Era}
 	memories, err := a.memories()
 	if len(memories) > 0 {
 		result.Memory = &memories[0]
@@ -33,14 +33,14 @@ func (a answer) get() (GetResult, error) {
 func (a answer) list() (ListResult, error) {
 	memories, err := a.memories()
 	result := ListResult{Memories: memories, Cursor: encodeCursor(a.Cursor), Epoch: a.reply.Epoch, Validity: a.validity, OwnerID: a.reply.Place}
-	result.OwnerErasedAgo = a.ownerErasedAgo()
+	result.OwnerErasedAgo, result.Era = a.ownerErasedAgo(), a.reply.Era
 	copy(result.Layout[:], a.Report)
 	return result, err
 }
 
 func (a answer) search() (SearchResult, error) {
 	memories, err := a.memories()
-	return SearchResult{memories, a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo()}, err
+	return SearchResult{memories, a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo(), a.reply.Era}, err
 }
 
 func (a answer) namespaces(limit int) (NamespacesResult, error) {
@@ -51,7 +51,7 @@ func (a answer) namespaces(limit int) (NamespacesResult, error) {
 			cursor = codec.Append(nil, new(r.Namespace))
 		}
 	})
-	return NamespacesResult{namespaces, encodeCursor(cursor), a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo()}, err
+	return NamespacesResult{namespaces, encodeCursor(cursor), a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo(), a.reply.Era}, err
 }
 
 func (a answer) write() (WriteResult, error) {
@@ -60,7 +60,7 @@ func (a answer) write() (WriteResult, error) {
 
 func (a answer) erase() (EraseResult, error) {
 	r := receipt{place: a.reply.Place, epoch: a.Epoch, at: a.ExpiresAt}
-	return EraseResult{r.sealed(a.hasher), a.Epoch}, nil
+	return EraseResult{r.sealed(a.hasher), a.Epoch, a.reply.Place, a.reply.Era}, nil
 }
 
 func (c *Client) batchResult(ops []wire.Op, reply session.Reply) (result BatchResult, err error) {

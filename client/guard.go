@@ -11,19 +11,27 @@ import (
 type Guard struct {
 	OwnerID OwnerID
 	Epoch   uint64 // of its first read
+	Era     uint64 // likewise
 	Reads   []Read
-	Deletes []Basis // its own, each with the epoch that it made
+	Deletes []Deleted
 	// Partial says that the lists have only the names that are put, and the first read in each
-	// namespace. That gets ErrConflict once a re-key has renamed records.
+	// namespace. That gets ErrConflict if a re-key of records has been open since the Era.
 	Partial bool
 }
 
 // A Read is a Memory as the work has seen it.
 type Read struct {
 	Basis
+	Era       uint64 // the read's
 	Revision  uint64
 	Derived   bool
 	Ancestors []Source // if the read showed them
+}
+
+// Deleted is a Memory that the work has erased, with the Epoch and the Era of the EraseResult.
+type Deleted struct {
+	Basis
+	Era uint64
 }
 
 // Guarded refuses a call's puts with ErrStaleEpoch if they could bring back what was erased since
@@ -32,9 +40,12 @@ func Guarded(g *Guard) CallOption {
 	if g == nil {
 		return func(*session.Request) {}
 	}
-	guard := &wire.Guard{OwnerID: g.OwnerID, Epoch: g.Epoch, Deletes: packBases(g.Deletes), Partial: g.Partial}
+	guard := &wire.Guard{OwnerID: g.OwnerID, Epoch: g.Epoch, Era: g.Era, Partial: g.Partial}
 	for _, read := range g.Reads {
-		guard.Reads = append(guard.Reads, wire.Read{Basis: read.pack(), Revision: read.Revision, Derived: read.Derived, Ancestors: packSources(read.Ancestors)})
+		guard.Reads = append(guard.Reads, wire.Read{Basis: read.pack(), Era: read.Era, Revision: read.Revision, Derived: read.Derived, Ancestors: packSources(read.Ancestors)})
+	}
+	for _, deleted := range g.Deletes {
+		guard.Deletes = append(guard.Deletes, wire.Deleted{Basis: deleted.pack(), Era: deleted.Era})
 	}
 	return func(r *session.Request) { r.Guard = guard }
 }

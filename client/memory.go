@@ -87,6 +87,8 @@ type GetResult struct {
 	// OwnerErasedAgo is at least how long before this read the whole owner was last erased.
 	// It is zero if they never were, and below store floor 5.
 	OwnerErasedAgo time.Duration
+	// Era grows whenever a re-key of records begins or ends; see Guard. It is zero below store floor 5.
+	Era uint64
 }
 
 // A ListRequest reads an owner's records, last written first.
@@ -111,6 +113,7 @@ type ListResult struct {
 	Layout   [16]byte // beside embeddings; pages that differ in it go by other re-keys, and must not be mixed in one copy
 
 	OwnerErasedAgo time.Duration // as in GetResult
+	Era            uint64        // likewise
 }
 
 // A SearchRequest ranks an owner's records by their words, by the cosine
@@ -135,6 +138,7 @@ type SearchResult struct {
 	OwnerID  OwnerID
 
 	OwnerErasedAgo time.Duration // as in GetResult
+	Era            uint64        // likewise
 }
 
 // A NamespacesRequest lists the namespaces in which an owner has a live record.
@@ -156,6 +160,7 @@ type NamespacesResult struct {
 	OwnerID    OwnerID
 
 	OwnerErasedAgo time.Duration // as in GetResult
+	Era            uint64        // likewise
 }
 
 // An OwnersRequest lists the owners that have a live record, in no useful order.
@@ -243,6 +248,8 @@ type EraseKeyRequest struct {
 type EraseResult struct {
 	Receipt string // holds no names; see Client.Receipt
 	Epoch   uint64
+	OwnerID OwnerID
+	Era     uint64 // as in GetResult
 }
 
 // An Operation is part of a batch: a GetRequest, ListRequest, SearchRequest,

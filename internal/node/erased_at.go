@@ -1,58 +1,62 @@
 package node
 
 import (
-	"cmp"
-	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/clock"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A read tells how long ago its owner was erased, and must not make that seem longer than it was.
-// But a former leader may have stamped the erase, with a clock that was behind this node's.
+// A read tells how long ago its owner was erased, and must not make that seem longer than it was. The erase's
+// stamp says that only to within the clocks' error, even on the node that made it. The elapsed clock is exact,
+// so each node notes by that when it has applied the latest erases of owners.
 
 const (
-	clocksApart = time.Second // at most, of two leaders
-	erasesNoted = 64
+	erasesNoted = 4096 // at least, and at most twice as many
+	driftRatio  = 500  // between a node's elapsed clock and a caller's
 )
 
-// A sighting is an erase's logged time, and this node's own present when it applied that.
-type sighting struct{ stamped, seen memory.Time }
-
-// A takeover is what a leader knows of its predecessors' erases. It is immutable.
-type takeover struct {
-	at     memory.Time // zero if the node did not know the present
-	before []sighting
+type ownerErase struct {
+	place   memory.Hash
+	stamped memory.Time
 }
 
-// An eraseClock belongs to the loop, but for byOwnClock.
-type eraseClock struct {
-	latest   []sighting // in order
-	takeover atomic.Pointer[takeover]
+// eraseAges is safe for concurrent use.
+type eraseAges struct {
+	mu             sync.Mutex
+	latest, former map[ownerErase]time.Duration
 }
 
-func (c *eraseClock) applied(stamped, present memory.Time) {
-	if present != 0 {
-		c.latest = append(c.latest[max(len(c.latest)+1-erasesNoted, 0):], sighting{stamped, present})
+func (a *eraseAges) applied(e ownerErase, now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.latest == nil || len(a.latest) == erasesNoted {
+		a.latest, a.former = map[ownerErase]time.Duration{}, a.latest
 	}
+	a.latest[e] = now
 }
 
-func (c *eraseClock) tookOver(present memory.Time) {
-	c.takeover.Store(&takeover{present, slices.Clone(c.latest)})
-}
-
-// byOwnClock returns the latest that this leader's clock can have shown when an erase was stamped.
-// That was before the node took over, and before it applied that erase or any later one.
-func (c *eraseClock) byOwnClock(stamped memory.Time) memory.Time {
-	latest := stamped.Add(clocksApart)
-	if t := c.takeover.Load(); t != nil {
-		latest = min(latest, cmp.Or(t.at, latest))
-		if i := slices.IndexFunc(t.before, func(s sighting) bool { return s.stamped >= stamped }); i >= 0 {
-			latest = min(latest, t.before[i].seen)
-		}
+// atLeast returns how long ago an erase surely was.
+func (a *eraseAges) atLeast(e ownerErase, present memory.Time, now time.Duration) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	at, noted := a.latest[e]
+	if !noted {
+		at, noted = a.former[e]
 	}
-	return max(stamped, latest)
+	age := max(present.Sub(e.stamped)-clock.MaxSpread, 0)
+	if noted {
+		age = max(age, now-at-(now-at)/driftRatio)
+	}
+	return age
+}
+
+// dateErase puts the owner's last erase as late as it can have been.
+func (n *Node) dateErase(resp *wire.Response) {
+	age := n.eraseAges.atLeast(ownerErase{resp.Place, resp.OwnerErasedAt}, resp.Now, n.host.Elapsed())
+	resp.OwnerErasedAt = resp.Now.Add(-age)
 }
 
 // announceErase has the followers apply an owner's erase now, and not at the next heartbeat. Should one of them

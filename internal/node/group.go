@@ -28,8 +28,7 @@ type group struct {
 
 	term      uint64        // in which this node leads, or zero
 	tookOver  time.Duration // when it last began to
-	erases    eraseClock
-	proposals []proposal // of that term, in log order
+	proposals []proposal    // of that term, in log order
 	waiting   []waitingRead
 	proposed  uint64
 
@@ -162,7 +161,6 @@ func (g *group) noteTerm(now time.Duration) {
 	if term != 0 {
 		g.node.cfg.Logger.Info("leading", "group", g.id, "term", term)
 		g.tookOver, g.node.peers.confirmAfter = since, now
-		g.erases.tookOver(g.node.clock.Present(now))
 	}
 }
 

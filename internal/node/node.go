@@ -116,6 +116,7 @@ type Node struct {
 	stopped  atomic.Bool
 
 	generations generations
+	eraseAges   eraseAges
 
 	identity       identity
 	syncer         syncer

@@ -127,7 +127,7 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 func (req *request) answer(resp *wire.Response) {
 	resp.Now, resp.Validity = req.Present, req.validityFromSend(resp.Validity)
 	if resp.OwnerErasedAt != 0 {
-		resp.OwnerErasedAt = req.shard.erases.byOwnClock(resp.OwnerErasedAt)
+		req.shard.node.dateErase(resp)
 	}
 	if req.observe(resp.Err); resp.Err == nil || resp.Settled && req.shard != nil {
 		req.shard.count(req)

@@ -86,10 +86,10 @@ func (s *shardGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (ap
 	if outcome.Child != nil {
 		return applied{Outcome: outcome}, s.divide(b, next, outcome.Child)
 	}
-	err = s.adopt(next, b.Commit)
-	if outcome.Hid {
-		s.erases.applied(next.Time(), s.node.clock.Present(s.node.host.Elapsed()))
+	if outcome.ErasedOwner {
+		s.node.eraseAges.applied(ownerErase{outcome.Response.Place, next.Time()}, s.node.host.Elapsed())
 	}
+	err = s.adopt(next, b.Commit)
 	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry || e.Kind == wire.KeysEntry {
 		s.rulesChangedAt = s.node.host.Elapsed()
 	}

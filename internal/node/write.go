@@ -190,7 +190,7 @@ func (w *write) applied(result *applied) {
 	if result.Hid {
 		confirmAt = n.reads.Horizon.ClearAt(resp.Place, w.shard.tookOver)
 	}
-	if result.Hid && w.Ops[0].Kind == wire.EraseOwner {
+	if result.ErasedOwner {
 		n.post(w.shard.announceErase)
 	}
 	if w.snapshot == nil {

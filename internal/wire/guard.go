@@ -10,8 +10,9 @@ import (
 type Guard struct {
 	OwnerID memory.Hash
 	Epoch   uint64 // of the first read
+	Era     uint64 // likewise, or zero if that gave none
 	Reads   []Read
-	Deletes []Basis // the work's own, each with the epoch that it made
+	Deletes []Deleted
 	// Partial says that the lists have only the names that are put, and the first read in each namespace.
 	Partial bool
 }
@@ -19,9 +20,16 @@ type Guard struct {
 // A Read is a record as the work has seen it.
 type Read struct {
 	Basis
+	Era       uint64
 	Revision  uint64
 	Derived   bool
 	Ancestors []memory.Source // if the read showed them
+}
+
+// Deleted is a record that the work has erased, with the epoch and the era of that response.
+type Deleted struct {
+	Basis
+	Era uint64
 }
 
 // MaxGuarded bounds a Guard's reads, and its deletes.
@@ -55,17 +63,20 @@ func (g *Guard) Check() *memory.Error {
 func (g *Guard) Code(c *codec.Coder) {
 	codec.Fixed(c, g.OwnerID[:])
 	codec.Uint(c, &g.Epoch)
+	codec.Uint(c, &g.Era)
 	codec.Bool(c, &g.Partial)
 	codec.Each(c, &g.Reads, func(read *Read, c *codec.Coder) {
 		c.Require(len(g.Reads) <= MaxGuarded)
 		read.code(c)
+		codec.Uint(c, &read.Era)
 		codec.Uint(c, &read.Revision)
 		codec.Bool(c, &read.Derived)
 		memory.CodeSources(c, &read.Ancestors)
 	})
-	codec.Each(c, &g.Deletes, func(deleted *Basis, c *codec.Coder) {
+	codec.Each(c, &g.Deletes, func(deleted *Deleted, c *codec.Coder) {
 		c.Require(len(g.Deletes) <= MaxGuarded)
 		deleted.code(c)
+		codec.Uint(c, &deleted.Era)
 	})
 }
 

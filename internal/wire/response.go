@@ -26,6 +26,8 @@ type Response struct {
 	Results  []Result    // one for each Op
 	// OwnerErasedAt is when the whole owner was last erased, at the latest, or zero. Reads have it from store floor 5.
 	OwnerErasedAt memory.Time
+	// Era grows whenever a re-key of rows begins or ends. Reads and erases have it from store floor 5.
+	Era uint64
 
 	// DeadRun is where a read began to step over many dead rows. It is for the node, and is not sent.
 	DeadRun RowRef
@@ -61,9 +63,13 @@ func (r *Response) Code(c *codec.Coder) {
 	codec.Fixed(c, r.Place[:])
 	codec.Uint(c, &r.Epoch)
 	codec.Each(c, &r.Results, (*Result).Code)
-	if codec.Tail(c, r.OwnerErasedAt != 0) {
-		codec.Word(c, &r.OwnerErasedAt)
-		c.Require(r.OwnerErasedAt != 0)
+	if codec.Tail(c, r.Era != 0) {
+		codec.Uint(c, &r.Era)
+		c.Require(r.Era != 0)
+		if codec.Tail(c, r.OwnerErasedAt != 0) {
+			codec.Word(c, &r.OwnerErasedAt)
+			c.Require(r.OwnerErasedAt != 0)
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 type Guard struct {
 	OwnerID memory.Hash `json:"owner_id"`
 	Epoch   uint64      `json:"epoch"`
+	Era     uint64      `json:"era,omitzero"`
 	Reads   []Read      `json:"reads,omitzero"`
 	Deletes []Deleted   `json:"deletes,omitzero"`
 	Partial bool        `json:"partial,omitzero"`
@@ -18,13 +19,17 @@ type Guard struct {
 // A Read is a memory as the sender of a Guard has seen it.
 type Read struct {
 	Basis
+	Era       uint64   `json:"era,omitzero"`
 	Revision  uint64   `json:"revision"`
 	Derived   bool     `json:"derived,omitzero"`
 	Ancestors []Source `json:"ancestors,omitzero"`
 }
 
-// Deleted is a memory that the sender of a Guard has erased, and the epoch which that made.
-type Deleted Basis
+// Deleted is a memory that the sender of a Guard has erased, with the epoch and the era of that reply.
+type Deleted struct {
+	Basis
+	Era uint64 `json:"era,omitzero"`
+}
 
 func (b *Batch) checkGuard() *memory.Error {
 	switch {

@@ -38,6 +38,7 @@ type Found struct {
 	Epoch     uint64      `json:"epoch"`
 	OwnerID   memory.Hash `json:"owner_id,omitzero"`
 	ErasedAgo float64     `json:"owner_erased_seconds_ago,omitzero"`
+	Era       uint64      `json:"era,omitzero"`
 }
 
 // A Page answers a List.
@@ -47,6 +48,7 @@ type Page struct {
 	Epoch     uint64      `json:"epoch"`
 	OwnerID   memory.Hash `json:"owner_id,omitzero"`
 	ErasedAgo float64     `json:"owner_erased_seconds_ago,omitzero"`
+	Era       uint64      `json:"era,omitzero"`
 	Layout    memory.Hash `json:"layout,omitzero"` // beside embeddings; the same in pages that go by the same re-keys
 }
 
@@ -56,12 +58,15 @@ type Hits struct {
 	Epoch     uint64      `json:"epoch"`
 	OwnerID   memory.Hash `json:"owner_id,omitzero"`
 	ErasedAgo float64     `json:"owner_erased_seconds_ago,omitzero"`
+	Era       uint64      `json:"era,omitzero"`
 }
 
 // Erased answers an Erase.
 type Erased struct {
-	Receipt string `json:"receipt"`
-	Epoch   uint64 `json:"epoch"`
+	Receipt string      `json:"receipt"`
+	Epoch   uint64      `json:"epoch"`
+	OwnerID memory.Hash `json:"owner_id,omitzero"`
+	Era     uint64      `json:"era,omitzero"`
 }
 
 // Results answers a Batch. Each is the reply that its operation gets alone, or the
@@ -77,6 +82,7 @@ type Namespaces struct {
 	Epoch      uint64      `json:"epoch"`
 	OwnerID    memory.Hash `json:"owner_id,omitzero"`
 	ErasedAgo  float64     `json:"owner_erased_seconds_ago,omitzero"`
+	Era        uint64      `json:"era,omitzero"`
 }
 
 // Owners answers ListOwners. A page may be short, or empty, before the end.

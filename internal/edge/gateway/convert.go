@@ -111,7 +111,7 @@ func written(r *client.WriteResult) *api.Written {
 }
 
 func found(r *client.GetResult) *api.Found {
-	reply := &api.Found{Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds()}
+	reply := &api.Found{Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era}
 	if r.Memory != nil {
 		reply.Memory = new(memoryOf(r.Memory))
 	}
@@ -119,7 +119,7 @@ func found(r *client.GetResult) *api.Found {
 }
 
 func page(r *client.ListResult) *api.Page {
-	reply := &api.Page{Memories: make([]api.Memory, len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Layout: r.Layout}
+	reply := &api.Page{Memories: make([]api.Memory, len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era, Layout: r.Layout}
 	for i := range r.Memories {
 		reply.Memories[i] = memoryOf(&r.Memories[i])
 	}
@@ -127,7 +127,7 @@ func page(r *client.ListResult) *api.Page {
 }
 
 func hits(r *client.SearchResult) *api.Hits {
-	reply := &api.Hits{Memories: make([]api.Memory, len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds()}
+	reply := &api.Hits{Memories: make([]api.Memory, len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era}
 	for i := range r.Memories {
 		reply.Memories[i] = memoryOf(&r.Memories[i])
 		reply.Memories[i].Score = &r.Memories[i].Score

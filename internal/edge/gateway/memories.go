@@ -66,7 +66,7 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Na
 		return slices.ContainsFunc(found.Namespaces, func(other []string) bool { return slices.Equal(name, other) }), found.Validity, err
 	}))
 	return api.Namespaces{
-		Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch, OwnerID: result.OwnerID, ErasedAgo: result.OwnerErasedAgo.Seconds(),
+		Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch, OwnerID: result.OwnerID, ErasedAgo: result.OwnerErasedAgo.Seconds(), Era: result.Era,
 	}, nil
 }
 

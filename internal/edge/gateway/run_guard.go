@@ -15,14 +15,14 @@ func guardOf(g *api.Guard) *client.Guard {
 	if g == nil {
 		return nil
 	}
-	guard := &client.Guard{OwnerID: g.OwnerID, Epoch: g.Epoch, Partial: g.Partial}
+	guard := &client.Guard{OwnerID: g.OwnerID, Epoch: g.Epoch, Era: g.Era, Partial: g.Partial}
 	for _, read := range g.Reads {
 		guard.Reads = append(guard.Reads, client.Read{
-			Basis: client.Basis(read.Basis), Revision: read.Revision, Derived: read.Derived, Ancestors: sources[client.Source](read.Ancestors),
+			Basis: client.Basis(read.Basis), Era: read.Era, Revision: read.Revision, Derived: read.Derived, Ancestors: sources[client.Source](read.Ancestors),
 		})
 	}
 	for _, deleted := range g.Deletes {
-		guard.Deletes = append(guard.Deletes, client.Basis(deleted))
+		guard.Deletes = append(guard.Deletes, client.Deleted{Basis: client.Basis(deleted.Basis), Era: deleted.Era})
 	}
 	return guard
 }

@@ -25,6 +25,24 @@ func (h *History) Era() Era {
 	return Era(2 * len(h.rows))
 }
 
+// Open reports whether a migration of rows is.
+func (e Era) Open() bool { return e%2 == 1 }
+
+// GivenSince reports whether a migration that began after an era has n as a new name. Unless one
+// has, n reaches the record that it reached then.
+func (h *History) GivenSince(era Era, n memory.Name) bool {
+	if !h.renamesRows() {
+		return false
+	}
+	rows := h.rowsOf(n.Owner)
+	for i := int(era+1) / 2; i < len(h.rows); i++ {
+		if side, twin, _ := rows.pair(i, n); side == New && twin != n {
+			return true
+		}
+	}
+	return false
+}
+
 // Shows reports whether a read of the namespace, in an era, would have shown the
 // record with a live name.
 func (h *History) Shows(era Era, ns memory.Namespace, live memory.Name) bool {

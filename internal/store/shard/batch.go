@@ -64,7 +64,7 @@ func (s *State) Complete(most int, r packed.Reader, pace search.Pace, req *wire.
 	resp.Results = slices.Clone(resp.Results)
 	v := barrier.Read(r, &s.rules.barrier, s.time, 0)
 	rd := reading{State: s, reader: r, view: v, owner: v.Owner(resp.Place), req: req, most: most, pace: pace}
-	resp.Epoch, resp.OwnerErasedAt = rd.owner.Epoch(), rd.ownerErasedAt()
+	resp.Epoch, resp.OwnerErasedAt, resp.Era = rd.owner.Epoch(), rd.ownerErasedAt(), s.era()
 	var first footprint
 	if applied.repeat {
 		first = rd.footprint(resp.Results)

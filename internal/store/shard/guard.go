@@ -22,6 +22,7 @@ var (
 	errSourceUnknown = memory.Errorf(memory.StaleEpoch, "the item has lost a source since the run read it, and the guard does not say which it had; "+
 		"redo the work in a new run, which gets the item and puts it under that name")
 	errSourceErased = memory.Errorf(memory.StaleEpoch, "a source that the item had when the run read it was erased; redo the work in a new run")
+	errNameReused   = memory.Errorf(memory.StaleEpoch, "a re-key has given a name that the run has read to another item; redo the work in a new run")
 	errPartialGuard = memory.Errorf(memory.Conflict, "a re-key may have given the items other names, so the guard cannot be partial; list all that was read")
 	errLongGuard    = memory.Errorf(memory.TooLarge, "the guard's items have had more than %d names and namespaces; do the work in shorter runs", maxLooks)
 )
@@ -49,14 +50,14 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 		return nil, wire.ErrAnotherOwner
 	case w.owner.ErasedSince(guard.Epoch):
 		return nil, errOwnerErased
-	case guard.Partial && w.hasRenamedRows():
+	case guard.Partial && !w.hasOneNameEach(guard.Era):
 		return nil, errPartialGuard
 	case (len(guard.Reads)+len(guard.Deletes))*(1+len(w.names().Past())/8) > maxLooks: // each is followed through every re-key
 		return nil, errLongGuard
 	}
 	deletedAt := map[memory.Source]uint64{}
 	for _, deleted := range guard.Deletes {
-		if origin, known := w.originOf(deleted.Source); known {
+		if origin, known := w.originOf(deleted.Source); known && !w.givenSince(deleted.Era, deleted.Source) {
 			deletedAt[origin] = max(deletedAt[origin], deleted.Epoch)
 		}
 	}
@@ -68,6 +69,9 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 		}
 		if w.hasLookedTooLong() {
 			return nil, errLongGuard
+		}
+		if reused := func(name memory.Source) bool { return w.givenSince(read.Era, name) }; reused(read.Source) || slices.ContainsFunc(read.Ancestors, reused) {
+			return nil, errNameReused
 		}
 		origin, known := w.originOf(read.Source)
 		if !known && read.Derived {
@@ -81,13 +85,15 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 	return g, nil
 }
 
-func (w *writing) hasRenamedRows() bool {
-	for _, migration := range w.names().Past() {
-		if !migration.RenamesOwners() {
-			return true
-		}
-	}
-	return false
+// hasOneNameEach reports whether no record has had two names since the era of a read.
+func (w *writing) hasOneNameEach(era uint64) bool {
+	now := w.names().Era()
+	return now == 0 || !now.Open() && era == uint64(now)+1
+}
+
+// givenSince reports whether a name may mean another record now than in the era of a read.
+func (w *writing) givenSince(era uint64, name memory.Source) bool {
+	return era != 0 && era <= uint64(w.names().Era()) && w.names().GivenSince(rekey.Era(era-1), name.Of(w.req.Owner))
 }
 
 // originOf takes a live or a retired name.
@@ -167,4 +173,12 @@ func (r *reading) ownerErasedAt() memory.Time {
 		return 0
 	}
 	return r.owner.ErasedAt()
+}
+
+// era is for the response to a read or an erase. It counts from 1, so that one from below store floor 5 has none.
+func (s *State) era() uint64 {
+	if s.StoreFence() < memory.PlainVersion {
+		return 0
+	}
+	return uint64(s.names().Era()) + 1
 }

@@ -98,7 +98,7 @@ func (m *taintModel) runPuts(path string) (saved bool) {
 }
 
 func (m *taintModel) runDeleted(path string, epoch uint64) {
-	m.guard.Deletes = append(m.guard.Deletes, wire.Basis{Source: source(m.anyName(path)), Epoch: epoch})
+	m.guard.Deletes = append(m.guard.Deletes, wire.Deleted{Basis: wire.Basis{Source: source(m.anyName(path)), Epoch: epoch}, Era: runOn(m.bench).guard.Era})
 	m.erased(path)
 	delete(m.held, path)
 }

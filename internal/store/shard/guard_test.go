@@ -26,7 +26,7 @@ func newRun(t *testing.T) *graphRun {
 
 func runOn(b *bench) *graphRun {
 	first := b.send(b.request("ana", on(wire.Get, "absent")))
-	return &graphRun{b, wire.Guard{OwnerID: first.Place, Epoch: first.Epoch}}
+	return &graphRun{b, wire.Guard{OwnerID: first.Place, Epoch: first.Epoch, Era: first.Era}}
 }
 
 func (r *graphRun) read(op wire.Op) {
@@ -37,8 +37,8 @@ func (r *graphRun) read(op wire.Op) {
 	}
 	for _, record := range records(resp.Results[0]) {
 		r.guard.Reads = append(r.guard.Reads, wire.Read{
-			Basis:    wire.Basis{Source: record.Source(), Epoch: resp.Epoch},
-			Revision: record.Revision, Derived: record.Derived || len(record.Ancestors) > 0, Ancestors: record.Ancestors,
+			Basis: wire.Basis{Source: record.Source(), Epoch: resp.Epoch},
+			Era:   resp.Era, Revision: record.Revision, Derived: record.Derived || len(record.Ancestors) > 0, Ancestors: record.Ancestors,
 		})
 	}
 }
@@ -47,7 +47,8 @@ func (r *graphRun) gets(path string) { r.Helper(); r.read(on(wire.Get, path)) }
 func (r *graphRun) searches()        { r.Helper(); r.read(list("facts", wire.MaxLimit)) }
 
 func (r *graphRun) deletes(path string) {
-	r.guard.Deletes = append(r.guard.Deletes, wire.Basis{Source: source(path), Epoch: r.erase(path)})
+	resp := r.send(r.request("ana", on(wire.EraseKey, path)))
+	r.guard.Deletes = append(r.guard.Deletes, wire.Deleted{Basis: wire.Basis{Source: source(path), Epoch: resp.Results[0].Epoch}, Era: resp.Era})
 }
 
 func (r *graphRun) guarded(ops []wire.Op) *wire.Request {
@@ -387,4 +388,127 @@ func TestOnlyARekeyOfRowsNeedsTheWholeGuard(t *testing.T) {
 
 	r.guard.Reads = slices.Repeat(r.guard.Reads, 2)
 	r.refused(memory.TooLarge, r.guarded([]wire.Op{copyOf("summary")}))
+}
+
+func TestAGuardMayBePartialUnlessARekeyWasOpenDuringItsRun(t *testing.T) {
+	before := newRun(t)
+	before.openRekey("facts", "kept")
+	during := runOn(before.bench)
+	during.guard.Partial = true
+	during.refused(memory.Conflict, during.guarded([]wire.Op{copyOf("summary")}))
+	before.run(renaming("facts", "kept"), wire.Commit)
+	after := runOn(before.bench)
+	before.guard.Partial, after.guard.Partial = true, true
+	for _, r := range []*graphRun{before, during} {
+		r.refused(memory.Conflict, r.guarded([]wire.Op{copyOf("summary")}))
+	}
+	after.saves(copyOf("summary"))
+}
+
+// No re-key reuses a name that one has retired, but it may take one whose record has gone.
+func TestARunIsRefusedOnceANameThatItReadIsAnotherRecords(t *testing.T) {
+	for _, name := range []string{"facts", "turns"} {
+		b := newBench(t)
+		b.ok("ana", put("chat/1", `{}`, forever), deriving("other/f", source("chat/1")))
+		b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/f", source("turns/1")))
+		r := runOn(b)
+		r.gets("facts/f")
+		if name == "facts" {
+			r.erase("turns/1")
+		} else {
+			r.resaves("facts/f")
+			r.expire("turns/1")
+		}
+		r.openRekey("other", name)
+		r.isRefused("another item", copyOf("facts/f"))
+
+		r = runOn(b)
+		r.gets(name + "/f")
+		r.saves(copyOf(name+"/f"), copyOf("facts/f"))
+	}
+}
+
+func TestADeleteDoesNotCountForARecordThatGotItsNameLater(t *testing.T) {
+	eachRead(t, func(r *graphRun, _ bool) {
+		r.deletes("kept/f")
+		r.erase("turns/1")
+		r.openRekey("facts", "kept")
+		r.isRefused("has gone", copyOf("kept/f"))
+	})
+}
+
+func TestARunOutlastsTheStartOfARekeyAndTheRaiseOfTheFloor(t *testing.T) {
+	b := newBenchAt(t, memory.MendedVersion)
+	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/f", source("turns/1")))
+	b.run(renaming("facts", "kept"), wire.Check, wire.Move, wire.Commit)
+	r := runOn(b)
+	r.gets("kept/f")
+	r.fenceStore(memory.PlainVersion)
+	r.saves(copyOf("kept/f"))
+	r.gets("kept/f")
+	r.openRekey("kept", "moved")
+	r.gets("moved/f")
+	r.saves(copyOf("moved/f"), copyOf("kept/f"))
+	r.hasAncestors("kept/f", "1")
+}
+
+func TestARunPutsManyDerivedItemsUnderTheirOtherNames(t *testing.T) {
+	const count = 450
+	for _, afresh := range []bool{false, true} {
+		r := newRun(t)
+		var facts, deletes, copies []wire.Op
+		for i := range count {
+			key := strconv.Itoa(i)
+			facts = append(facts, deriving("old/"+key, source("turns/1")))
+			deletes, copies = append(deletes, on(wire.EraseKey, "old/"+key)), append(copies, copyOf("new/"+key))
+		}
+		r.ok("ana", facts...)
+		r.openRekey("old", "new")
+		r.read(list("old", count))
+		r.erase("absent")
+		want := 0
+		if afresh {
+			copies, want = append(deletes, copies...), count
+		}
+		r.saves(copies...)
+		r.erase("turns/1")
+		if left := r.ok("ana", list("new", wire.MaxLimit)).Records; left.Len() != want {
+			t.Errorf("%d copies outlive the source, want %d", left.Len(), want)
+		}
+	}
+}
+
+func TestACopyUnderItsOtherNameGetsBackItsSourcesUnlessOneIsErased(t *testing.T) {
+	r := newRun(t)
+	r.openRekey("facts", "kept")
+	r.gets("facts/f")
+	r.resaves("facts/f")
+	r.gets("kept/f")
+	r.saves(copyOf("kept/f"))
+	r.hasAncestors("kept/f", "1")
+	r.resaves("facts/f")
+	r.erase("turns/1")
+	r.isRefused("source", copyOf("kept/f"))
+}
+
+func TestARunsDeleteTakesNoSourcesFromALaterItem(t *testing.T) {
+	r := newRun(t)
+	r.gets("facts/a")
+	r.deletes("facts/a")
+	r.resaves("facts/a", "turns/1")
+	r.saves(copyOf("facts/a"))
+	r.hasAncestors("facts/a", "1")
+}
+
+func TestAnItemThatWasReadStandsForItsNamespaceThoughARekeyChangesItsKey(t *testing.T) {
+	r := newRun(t)
+	r.ok("ana", put("notes/1", `{}`, forever))
+	move := notesToEpisodic
+	move.Version = 1
+	r.run(move, wire.Check, wire.Move)
+	r.gets("notes/1")
+	r.deletes("notes/1")
+	r.saves(copyOf("summary"))
+	r.ok("ana", eraseNamespace("episodic"))
+	r.isRefused("namespace", copyOf("summary"))
 }

@@ -86,7 +86,7 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 	case refusal != nil:
 		return Found{Response: wire.Refusal(refusal)}
 	}
-	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results, OwnerErasedAt: erasedAt, FirstDeadline: v.FirstDeadline()}
+	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results, OwnerErasedAt: erasedAt, Era: rd.era(), FirstDeadline: v.FirstDeadline()}
 	if recalls { // a name's former place may be another tenant's
 		resp.Epoch, resp.OwnerErasedAt = 0, 0
 	}

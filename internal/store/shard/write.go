@@ -63,13 +63,14 @@ func (st *step) write(body []byte) (Outcome, error) {
 	st.work.Erased = st.work.Erased || o.Unfinished()
 	if req.Erases() {
 		st.noteErase()
+		response.Era = st.era()
 	}
 	if req.Renews() && st.StoreFence() >= memory.MendedVersion {
 		response.Now = st.time // for the renewals of all its attempts
 	}
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
-	return Outcome{Response: response, Hid: req.Erases(), Note: st.record(w.notes), Rows: rows}, st.settle(v)
+	return Outcome{Response: response, Hid: req.Erases(), ErasedOwner: req.Ops[0].Kind == wire.EraseOwner, Note: st.record(w.notes), Rows: rows}, st.settle(v)
 }
 
 // A writing is the writes of one request.

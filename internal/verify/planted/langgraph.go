@@ -105,6 +105,18 @@ var langGraphBugs = []bug{
 		test:    test{"store/shard", "TestAReadTellsWhenItsOwnerWasErased"},
 	},
 	{
+		name: "guard-follows-a-reused-name", promise: check.Gone,
+		mistake: "A run's read is taken for that of the record to which a later re-key has given its name.",
+		edits:   []edit{{"store/rekey/era.go", `side == New && twin != n`, `side == New && twin == n`}},
+		test:    test{"store/shard", "TestARunIsRefusedOnceANameThatItReadIsAnotherRecords"},
+	},
+	{
+		name: "a-clocks-step-ages-an-erase", promise: check.Gone,
+		mistake: "An erase's age is taken from its stamp, so after a step of the clocks a run that began before it saves.",
+		edits:   []edit{{"node/erased_at.go", `present.Sub(e.stamped)-clock.MaxSpread`, `present.Sub(e.stamped)-0*clock.MaxSpread`}},
+		test:    test{"node", "TestNoClockOrLeaderMovesAnOwnersErase"},
+	},
+	{
 		name: "a-read-names-no-owner", promise: check.Gone,
 		mistake: "A search's reply lacks the owner's id, so a run that searched under one name can save under another after an erase.",
 		edits:   []edit{{"edge/gateway/convert.go", `len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID,`, `len(r.Memories)), Epoch: r.Epoch,`}},

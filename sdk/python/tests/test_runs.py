@@ -194,6 +194,61 @@ def test_neither_a_wrong_clock_nor_a_delay_moves_a_runs_start(other, proxy, owne
         assert keys(store, (owner,)) == ["said"]
 
 
+def test_no_delay_fails_a_run_that_follows_an_erase_by_its_own_process(other, proxy, owner):
+    def slow(forward):
+        reply = forward()
+        time.sleep(0.3 * (b'"put"' not in proxy.seen[-1][1]))
+        return reply
+
+    with LetheStore(proxy.url, owner="{owner}", ttl={"default_ttl": 5}) as store:
+        proxy.faults = [slow] * 100
+        other.erase_owner(owner)
+        chain(lambda: store.put((owner,), "said", {})).invoke({})
+        proxy.faults = []
+        with pytest.raises(StaleEpochError):
+            chain(lambda: other.erase_owner(owner), lambda: store.put((owner,), "said", {})).invoke({})
+
+
+@pytest.mark.parametrize("awaited", [False, True])
+def test_a_run_begins_before_it_loads_its_checkpoint(store, home, owner, awaited):
+    class Slow(InMemorySaver):
+        def get_tuple(self, config):
+            store.client.erase_owner(owner)
+            return super().get_tuple(config)
+
+    graph, config = chain(lambda: store.put(home, "said", {}), checkpointer=Slow()), {"thread_id": "1"}
+    with pytest.raises(StaleEpochError):
+        asyncio.run(graph.ainvoke({}, config)) if awaited else graph.invoke({}, config)
+    assert keys(store, home) == []
+
+
+BATCHES = {
+    "batch": lambda graph, *args: graph.batch(*args),
+    "abatch": lambda graph, *args: asyncio.run(graph.abatch(*args)),
+    "as completed": lambda graph, *args: list(graph.batch_as_completed(*args)),
+    "as completed, awaited": lambda graph, *args: asyncio.run(collected(graph.abatch_as_completed(*args))),
+}
+
+
+@pytest.mark.parametrize("batch", BATCHES.values(), ids=BATCHES)
+def test_an_input_that_waits_its_turn_begins_with_its_batch(store, home, owner, batch):
+    save = partial(store.put, home, "said", {})
+    turns = [save, save, save, partial(store.client.erase_owner, owner)]
+    graph = chain(lambda: turns.pop()())
+    with pytest.raises(StaleEpochError):
+        batch(graph, [{}, {}], {"max_concurrency": 1})
+    assert keys(store, home) == []
+    assert len(batch(graph, [{}, {}], {"max_concurrency": 1})) == 2
+    assert (keys(store, home), batch(graph, [])) == (["said"], [])
+
+
+def test_whoever_takes_a_batchs_results_is_outside_it(store, home, owner):
+    for _ in chain(lambda: None).batch_as_completed([{}, {}]):
+        store.client.erase_owner(owner)
+        chain(lambda: store.put(home, "back", {})).invoke({})
+    assert keys(store, home) == ["back"]
+
+
 @pytest.mark.parametrize("awaited", [False, True])
 def test_the_store_leaves_a_programs_callbacks_alone(awaited):
     events = []
@@ -676,6 +731,7 @@ def test_no_number_of_reads_lets_a_run_put_back_what_was_erased(store, home, own
 
 
 STORED = ["memories", "{owner}"]
+OLD_TO_NEW = '--from={"namespace": ["{{owner}}", "old"]}', '--to={"namespace": ["{{owner}}", "new"]}'
 
 
 def rederive(store, owner, *sources):
@@ -702,6 +758,41 @@ def test_a_copy_has_the_sources_that_were_read_or_is_refused(store, home, owner,
     assert ancestors(store, owner) == (["1", "a"] if saved else ["a"])
     chain(lambda: store.get(home, "fact"), lambda: store.put(home, "fact", {"n": 3})).invoke({})
     assert store.get(home, "fact").value == {"n": 3}
+
+
+def test_each_hit_of_an_item_counts_though_the_run_has_got_it_before(store, home, owner, source):
+    def node():
+        store.search(home)
+        store.get(home, "fact")
+        rederive(store, owner, "a")
+        store.search(home)
+        rederive(store, owner)
+        store.client.erase_key(owner, STORED, "a")
+        store.put(home, "fact", {"made of": "a"})
+
+    with pytest.raises(StaleEpochError):
+        chain(node).invoke({})
+
+
+def test_a_run_is_held_to_what_a_name_meant_when_it_read(own_cluster):
+    def node():
+        store.get(("ana", "new"), "fact")
+        store.client.erase_key("ana", ["chat"], "new")
+        migrate(store_url, "start", "move", "--version=4", *OLD_TO_NEW)
+        store.put(("ana", "new"), "fact", {"copy": True})
+
+    store_url = own_cluster.endpoints[0]
+    with LetheStore(store_url, owner="{owner}", ttl={"default_ttl": 5}, ttl_none="default") as store:
+        for label in "old", "new":
+            store.client.put("ana", ["chat"], label, "I drink tea", ttl=600)
+            store.client.put("ana", ["{owner}", label], "fact", {}, ttl=600, derived_from=[(["chat"], label)])
+        with pytest.raises(StaleEpochError, match="another item"):
+            chain(node).invoke({})
+
+        migrate(store_url, "rollback", "move")  # once no re-key is open, a run may read any number of items
+        store.batch([PutOp(("ana",), str(i), {}) for i in range(8200)])
+        reads = [partial(store.search, ("ana",), limit=100, offset=i) for i in range(0, 8200, 100)]
+        chain(lambda: [read() for read in reads], lambda: store.put(("ana",), "summary", {})).invoke({})
 
 
 @at_floors_4_and_5
@@ -789,8 +880,7 @@ def test_below_floor_5_a_put_outlasts_a_lost_refusal_of_its_guard(proxy, owner, 
 def moving(request, tmp_path_factory):
     """Gives a store to which the namespaces "old" and "new" are one, and whether its store floor is 5."""
     with request.param(tmp_path_factory.mktemp("lethe")) as cluster:
-        names = '--from={"namespace": ["{{owner}}", "old"]}', '--to={"namespace": ["{{owner}}", "new"]}'
-        migrate(cluster.endpoints[0], "start", "move", "--version=4", *names)
+        migrate(cluster.endpoints[0], "start", "move", "--version=4", *OLD_TO_NEW)
         with LetheStore(cluster.endpoints[0], owner="{owner}", ttl={"default_ttl": 5}, ttl_none="default") as store:
             yield store, request.param is not dev_of_release_4
 
@@ -923,6 +1013,32 @@ def test_a_run_can_change_what_langmem_has_merged_in_it(store, owner):
 
     merge_by_langmem(store, owner, lambda: None, call, (STORED, "b"))
     assert (store.get(("memories", owner), "fact").value, ancestors(store, owner)) == ({"n": 2}, ["b"])
+
+
+@pytest.mark.parametrize("has_got", [False, True])
+def test_a_run_cannot_put_back_a_merge_that_went_with_its_source_at_once(watched, proxy, other, owner, has_got):
+    def erase_after_the_deletes(forward):
+        reply = forward()
+        if b'"touch"' in proxy.seen[-1][1]:
+            if not has_got:
+                erase()
+        else:
+            proxy.faults.append(erase_after_the_deletes)
+        return reply
+
+    def call(manager, talk):
+        get, merge = lambda: watched.get(("memories", owner), "fact"), lambda: manager.invoke(talk)
+        steps = [get, merge, erase] if has_got else [merge]
+        chain(*steps, lambda: watched.put(("memories", owner), "fact", {})).invoke({})
+
+    def erase():
+        other.erase_key(owner, ["chat"], "1")
+
+    other.erase_namespace(owner, STORED)
+    proxy.faults.append(erase_after_the_deletes)
+    with pytest.raises(StaleEpochError):
+        merge_by_langmem(watched, owner, lambda: None, call)
+    assert keys(watched, ("memories", owner)) == []
 
 
 def test_langmem_deletes_nothing_for_a_merge_into_an_item_that_is_made_plain(store, owner):

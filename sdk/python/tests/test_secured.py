@@ -126,3 +126,23 @@ def test_a_run_whose_key_cannot_read_saves_only_for_an_owner_who_was_never_erase
         ana.erase_owner("ana")
         with pytest.raises(StaleEpochError, match="let the key read"):
             run.invoke("ana")
+
+
+def test_a_key_that_cannot_read_is_held_to_what_its_run_has_read_with_another(secured):
+    def summarize(erased):
+        reader.get(("ana", "health"), "k")
+        reader.client.erase_namespace("ana", ["{owner}", erased])
+        writer.put(("cy",), "unrelated", {}, ttl=1)
+        writer.put(("ana",), erased, {}, ttl=1)
+
+    reader, writer = (
+        LetheStore(Lethe(secured.url, api_key=key, ca=secured.ca), owner="{owner}")
+        for key in (secured.key, secured.writer)
+    )
+    with reader, writer:
+        reader.client.erase_owner("ana")
+        reader.put(("ana", "health"), "k", {}, ttl=1)
+        RunnableLambda(summarize).invoke("unread")
+        with pytest.raises(StaleEpochError, match="namespace"):
+            RunnableLambda(summarize).invoke("health")
+        assert [item.key for item in reader.search(("ana",))] == ["unread"]

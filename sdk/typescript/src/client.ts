@@ -1,3 +1,4 @@
+import { noteErase } from "./erases.js";
 import { MAX_VALIDITY_MS } from "./clock.js";
 import { LetheError, OutcomeUnknownError } from "./errors.js";
 import { errorFor, type Kind, Session } from "./session.js";
@@ -122,7 +123,9 @@ export class Lethe {
 
   /** Erases all that an owner has. */
   eraseOwner(request: t.Owned, options?: t.CallOptions): Promise<t.Erased> {
-    return this.#call("/v1/erase", { ...request, scope: "owner" }, wire.erased, options, { writes: true });
+    return this.#call("/v1/erase", { ...request, scope: "owner" }, wire.erased, options, { writes: true }).then(
+      noteErase,
+    );
   }
 
   /** Asks how far an erase has come. */

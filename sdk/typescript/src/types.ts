@@ -80,8 +80,13 @@ export interface Basis extends Name {
   epoch: number;
 }
 
+/** A memory, and the epoch and era of the reply that told of it. */
+export interface Dated extends Basis {
+  era?: number;
+}
+
 /** A memory as the sender of a guard has seen it. */
-export interface Seen extends Basis {
+export interface Seen extends Dated {
   revision: number;
   derived?: boolean;
   ancestors?: readonly Name[];
@@ -91,8 +96,9 @@ export interface Seen extends Basis {
 export interface Guard {
   ownerId: string;
   epoch: number;
+  era?: number;
   reads?: readonly Seen[];
-  deletes?: readonly Basis[];
+  deletes?: readonly Dated[];
   partial?: boolean;
 }
 
@@ -165,6 +171,8 @@ export interface Read {
   ownerId: string;
   /** At least so long ago, the whole owner was last erased. Absent if never, and below store floor 5. */
   ownerErasedSecondsAgo?: number;
+  /** Grows whenever a re-key of namespaces or keys begins or ends. A guard needs it. Absent below store floor 5. */
+  era?: number;
   validity: Validity;
 }
 
@@ -200,6 +208,9 @@ export interface Written {
 export interface Erased {
   receipt: string;
   epoch: number;
+  /** Absent from a gateway of store version 4. */
+  ownerId?: string;
+  era?: number;
 }
 
 export interface Receipt {

@@ -59,10 +59,12 @@ function memory<V>(body: Json): Memory<V> {
   return result;
 }
 
+const eraOf = (body: Json) => (body.era === undefined ? {} : { era: body.era as number });
+
 function read(body: Json, validity: Validity): Read {
   const ownerErasedSecondsAgo = body.owner_erased_seconds_ago as number | undefined;
   const erased = ownerErasedSecondsAgo === undefined ? {} : { ownerErasedSecondsAgo };
-  return { epoch: body.epoch as number, ownerId: body.owner_id as string, ...erased, validity };
+  return { epoch: body.epoch as number, ownerId: body.owner_id as string, ...erased, ...eraOf(body), validity };
 }
 
 const cursorOf = (body: Json) => (body.cursor as string | undefined) ?? null;
@@ -107,7 +109,8 @@ export function written(body: Json): Written {
 }
 
 export function erased(body: Json): Erased {
-  return { receipt: required(body, "receipt"), epoch: epochOf(body) };
+  const owner = body.owner_id === undefined ? {} : { ownerId: body.owner_id as string };
+  return { receipt: required(body, "receipt"), epoch: epochOf(body), ...owner, ...eraOf(body) };
 }
 
 export function receipt(body: Json): Receipt {

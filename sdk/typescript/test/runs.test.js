@@ -373,6 +373,12 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     });
   }
 
+  test(`floor ${floor}: each hit of an item counts, though the run has got it before`, async () => {
+    const { home, read, get, change, derive } = await withFact();
+    const nodes = [read, get, () => derive("b"), read, () => derive(), () => open().delete(home, "b"), change];
+    await assert.rejects(chain(nodes, { store }).invoke({}), StaleEpochError);
+  });
+
   test(`floor ${floor}: a run is held to each namespace that it read`, async () => {
     const { owner, read, save } = await newUser();
     const erase = () => lethe.eraseNamespace({ owner, namespace: ["memories"] });
@@ -576,6 +582,65 @@ test("no delay moves a run's start", async (t) => {
     await erase();
     await chain([save], { store }).invoke({});
   }
+});
+
+test("no delay fails a run that follows an erase by its own process", async (t) => {
+  const [owner, faults] = [newOwner(), []];
+  const store = storeOn((await proxy(t, clusters[5].endpoint, faults)).url);
+  await store.client.eraseOwner({ owner });
+  faults.push(...Array(100).fill((forward) => forward().then((reply) => sleep(300, reply))));
+  await chain([(given) => given.put(["memories", owner], "said", {})], { store }).invoke({});
+});
+
+test("a run begins before it loads its checkpoint, or has its turn in a batch", async () => {
+  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[5].endpoint, version: 2 })), newOwner()];
+  const [erase, save] = [() => store.client.eraseOwner({ owner }), () => store.put(["memories", owner], "said", {})];
+  class Slow extends MemorySaver {
+    getTuple = (config) => erase().then(() => super.getTuple(config));
+  }
+  const config = { configurable: { thread_id: "1" }, version: "v2" };
+  for (const how of ["invoke", "stream", "streamEvents"]) {
+    await assert.rejects(async () => {
+      for await (const chunk of await chain([save], { checkpointer: new Slow() })[how]({}, config)) assert.ok(chunk);
+    }, StaleEpochError);
+  }
+  const turns = [erase, save, save, save];
+  const batch = () => chain([() => turns.shift()()]).batch([{}, {}], { maxConcurrency: 1 });
+  await assert.rejects(batch(), StaleEpochError);
+  assert.deepEqual(await store.search(["memories", owner]), []);
+  await batch();
+});
+
+test("a run is held to what a name meant when it read", async (t) => {
+  const { endpoint } = await dev((cleanUp) => t.after(cleanUp));
+  const [store, owner, home] = [storeOn(endpoint), "ana", ["memories", "ana"]];
+  const stored = (label) => ["memories", "{{owner}}", label];
+  const names = [
+    `--from=${JSON.stringify({ namespace: stored("old") })}`,
+    `--to=${JSON.stringify({ namespace: stored("new") })}`,
+  ];
+  for (const key of ["old", "new"]) {
+    const [turn, lasting] = [
+      { namespace: ["chat"], key },
+      { owner, value: {}, ttlSeconds: 600 },
+    ];
+    await store.client.put({ ...lasting, ...turn });
+    await store.client.put({ ...lasting, namespace: ["memories", "{owner}", key], key: "fact", derivedFrom: [turn] });
+  }
+  const nodes = [
+    () => store.get([...home, "new"], "fact"),
+    () => store.client.eraseKey({ owner, namespace: ["chat"], key: "new" }),
+    () => migrate(endpoint, "start", "move", "--version=4", ...names),
+    () => store.put([...home, "new"], "fact", { copy: true }),
+  ];
+  await assert.rejects(chain(nodes).invoke({}), /another item/);
+
+  await migrate(endpoint, "rollback", "move"); // once no re-key is open, a run may read any number of items
+  await store.batch(Array.from({ length: 8200 }, (_, i) => ({ namespace: home, key: `${i}`, value: {} })));
+  async function read() {
+    for (let offset = 0; offset < 8200; offset += 100) await store.search(home, { limit: 100, offset });
+  }
+  await chain([read, () => store.put(home, "summary", {})]).invoke({});
 });
 
 test("only a run that has not read the owner pays a read", async (t) => {

@@ -8,7 +8,9 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { RunnableLambda } from "@langchain/core/runnables";
 import { ForbiddenError, Lethe, UnauthenticatedError } from "@lanternway/lethe";
+import { LetheStore } from "@lanternway/lethe/langgraph";
 
 const [cwd, port] = [mkdtempSync(join(tmpdir(), "lethe-")), await freePorts()];
 const [node, gateway] = [`127.0.0.1:${port}`, `127.0.0.1:${port + 1}`];
@@ -67,4 +69,27 @@ test("the stock LangGraph client", () => {
       await connect(null).getItem(["ana"], "stock").catch(status),
     );`;
   assert.equal(execFileSync(process.execPath, ["--input-type=module"], { input, env }).toString(), "tea 403 401\n");
+});
+
+test("a key that cannot read is held to what its run has read with another", async () => {
+  const keys = [apiKey, run(`key create writer --roles=write --tls=node --nodes=${node}`)];
+  const [reader, writer] = keys.map(
+    (apiKey) =>
+      new LetheStore({ client: new Lethe({ endpoint, apiKey, ca }), owner: "{owner}", ttl: { defaultTtl: 1 } }),
+  );
+  const summarize = RunnableLambda.from(async (erased) => {
+    await reader.get(["ana", "health"], "k");
+    await reader.client.eraseNamespace({ owner: "ana", namespace: ["{owner}", erased] });
+    await writer.put(["cy"], "unrelated", {});
+    await writer.put(["ana"], erased, {});
+  });
+  await reader.client.eraseOwner({ owner: "ana" });
+  await reader.put(["ana", "health"], "k", {});
+  await summarize.invoke("unread");
+  await assert.rejects(summarize.invoke("health"), /namespace/);
+  await assert.rejects(RunnableLambda.from(() => writer.put(["ana"], "k", {})).invoke({}), /let the key read/);
+  assert.deepEqual(
+    (await reader.search(["ana"])).map(({ key }) => key),
+    ["unread"],
+  );
 });

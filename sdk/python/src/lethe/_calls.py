@@ -7,7 +7,7 @@ from datetime import datetime, timedelta
 from functools import partial
 from typing import Any
 
-from . import _results
+from . import _erases, _results
 from ._clock import MAX_VALIDITY, Validity
 from ._errors import LetheError, OutcomeUnknownError, error_for
 from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Put, Search, Source, Touch
@@ -278,7 +278,8 @@ def erase_namespace(
 def erase_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[Erased]:
     """Erases all that an owner has."""
     body = {"owner": owner, "scope": "owner"}
-    return session._call("/v1/erase", body, _results.erased, Options(writes=True, idempotency_key=idempotency_key))
+    options = Options(writes=True, idempotency_key=idempotency_key)
+    return _erases.note((yield from session._call("/v1/erase", body, _results.erased, options)))
 
 
 def receipt(session: Session, receipt: str) -> Plan[Receipt]:

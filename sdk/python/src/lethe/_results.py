@@ -48,6 +48,8 @@ class Found:
     """The same under all of the owner's names."""
     owner_erased_ago: float | None = None
     """At least so many seconds ago, the whole owner was last erased. None if never, and below store floor 5."""
+    era: int = 0
+    """Grows whenever a re-key of namespaces or keys begins or ends. A guard needs it. 0 below store floor 5."""
 
     def __bool__(self) -> bool:
         return self.memory is not None
@@ -64,6 +66,7 @@ class Page:
     validity: Validity = field(repr=False)
     owner_id: str = ""
     owner_erased_ago: float | None = None
+    era: int = 0
 
     def __iter__(self) -> Iterator[Memory]:
         return iter(self.memories)
@@ -83,6 +86,7 @@ class Namespaces:
     """Where the listing goes on; None at its end."""
     owner_id: str = ""
     owner_erased_ago: float | None = None
+    era: int = 0
 
 
 @dataclass(slots=True)
@@ -109,6 +113,9 @@ class Erased:
 
     receipt: str
     epoch: int
+    owner_id: str = ""
+    """Empty from a gateway of store version 4."""
+    era: int = 0
 
 
 @dataclass(slots=True)
@@ -152,8 +159,8 @@ def memory(body: Json) -> Memory:
     )
 
 
-def _owner(body: Json) -> tuple[str, float | None]:
-    return body["owner_id"], body.get("owner_erased_seconds_ago")
+def _owner(body: Json) -> tuple[str, float | None, int]:
+    return body["owner_id"], body.get("owner_erased_seconds_ago"), body.get("era", 0)
 
 
 def found(body: Json, validity: Validity) -> Found:
@@ -179,7 +186,7 @@ def written(body: Json, _: Validity) -> Written:
 
 
 def erased(body: Json, _: Validity) -> Erased:
-    return Erased(body["receipt"], body["epoch"])
+    return Erased(body["receipt"], body["epoch"], body.get("owner_id", ""), body.get("era", 0))
 
 
 def receipt(body: Json, _: Validity) -> Receipt:

@@ -11,14 +11,17 @@ import * as runnables from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
 import * as tools from "@langchain/core/tools";
 import type { Lethe } from "../client.js";
-import { type Guard, Run } from "./runs.js";
+import { type Guard, Run, Start } from "./runs.js";
 
 const runs = new AsyncLocalStorage<Run>();
+const batches = new AsyncLocalStorage<{ start?: Start }>();
+
+const currentStart = () => batches.getStore()?.start ?? new Start();
 
 /** A call outside any run holds nothing from before it, and needs none. */
 export const currentGuard = (client: Lethe): Guard | undefined => runs.getStore()?.through(client);
 
-const currentRun = (): Run => runs.getStore() ?? new Run();
+const currentRun = (): Run => runs.getStore() ?? new Run(currentStart());
 
 /** LangChain enters with a config, or with no trace. LangSmith enters with the trace of a function, which is no run. */
 function isRunnable(trace: { extra?: object } = {}): boolean {
@@ -29,7 +32,9 @@ provider.initializeGlobalInstance(new AsyncLocalStorage());
 const storage = provider.getInstance();
 const enter = storage.run.bind(storage);
 storage.run = (trace: object | undefined, ...rest) =>
-  runs.getStore() || !isRunnable(trace) ? enter(trace, ...rest) : runs.run(new Run(), () => enter(trace, ...rest));
+  runs.getStore() || !isRunnable(trace)
+    ? enter(trace, ...rest)
+    : runs.run(new Run(currentStart()), () => enter(trace, ...rest));
 
 // Many runnables enter it for each of their parts, or for each chunk, and never as a whole. So their calls begin the run too.
 
@@ -44,6 +49,16 @@ function wrap(target: object, name: string, around: (call: () => unknown) => unk
 }
 
 const inRun = (call: () => unknown) => runs.run(currentRun(), call);
+
+/** Each input of a batch is a run, and all begin at its call. What outlives the batch does not. */
+async function startingTogether(call: () => unknown): Promise<unknown> {
+  const batch: { start?: Start } = { start: currentStart() };
+  try {
+    return await batches.run(batch, call);
+  } finally {
+    delete batch.start;
+  }
+}
 
 function eachChunkInRun(call: () => unknown): AsyncGenerator {
   const [run, chunks] = [currentRun(), call() as AsyncGenerator];
@@ -66,6 +81,7 @@ export function follow(build: Build): void {
     if (Object.hasOwn(prototype, "transform")) wrap(prototype, "transform", eachChunkInRun);
   }
   wrap(build.Runnable.prototype, "_callWithConfig", inRun); // which a program's own runnables use
+  wrap(build.Runnable.prototype, "batch", startingTogether);
   // Any other batch makes one call for each input, and so one run.
   for (const kind of [build.RunnableSequence, build.RunnableWithFallbacks, build.RunnableRetry])
     wrap(kind.prototype, "batch", inRun);

@@ -16,7 +16,7 @@ export function conditioned(operations: t.Operation[], notes: Notes): t.Operatio
   if (reads.length > MANY_READS) {
     if (reads.some(({ derived }) => derived))
       throw new NeedsFloorError(needsFloor(`put once it has read over ${MANY_READS} items, some of them derived`));
-    const terms = { ifOwnerId: notes.ownerId, ifEpoch: notes.epoch };
+    const terms = { ifOwnerId: notes.ownerId, ifEpoch: notes.since() };
     return operations.map((op) => ("put" in op ? { put: { ...op.put, ...terms } } : op));
   }
   const held = new Map<string, t.Seen[]>();
@@ -28,7 +28,7 @@ export function conditioned(operations: t.Operation[], notes: Notes): t.Operatio
   return operations.map((op) => {
     if (!("put" in op)) return op;
     // The batch fails as a whole, so only its first put takes the basis.
-    const put = { ...op.put, ifOwnerId: notes.ownerId, ifOwnerEpoch: notes.epoch, basedOn: basis.splice(0) };
+    const put = { ...op.put, ifOwnerId: notes.ownerId, ifOwnerEpoch: notes.since(), basedOn: basis.splice(0) };
     if (!put.keepSources) return { put };
     const name = nameOf(put);
     const own = held.get(name) ?? [];

@@ -40,31 +40,22 @@ export class Sender {
   }
 
   async #put(guard: Guard, operations: t.Operation[], puts: t.Name[]): Promise<unknown[]> {
-    let notes;
-    try {
-      notes = await this.#unerased(guard, puts[0]!);
-    } catch (error) {
-      if (error instanceof ForbiddenError) return this.#putBlindly(operations);
-      throw error;
-    }
-    try {
-      return await this.#attempt(guard, notes, operations, puts, false);
-    } catch (error) {
-      // By a re-key, the name stands for another owner, or the guard must be whole.
-      if (!(error instanceof ConflictError)) throw error;
-      await this.#look(guard, puts[0]!);
-      return this.#attempt(guard, await this.#unerased(guard, puts[0]!), operations, puts, true);
-    }
+    const attempt = async (again: boolean) => {
+      if (again) await this.#look(guard, puts[0]!);
+      return this.#attempt(guard, await this.#notes(guard, puts[0]!), operations, puts, again);
+    };
+    return (
+      attempt(false)
+        // By a re-key, the name stands for another owner, or the guard must be whole.
+        .catch(on(ConflictError, () => attempt(true)))
+        .catch(on(ForbiddenError, () => this.#putBlindly(guard, operations, puts)))
+    );
   }
 
   /** A run's input may be its user's data, so an erase counts from its start, whatever it has read. */
-  async #unerased(guard: Guard, put: t.Name): Promise<Notes> {
-    for (let looks = 0; ; looks++) {
-      const notes = guard.owners.get(this.owner);
-      if (notes?.unerased) return notes;
-      if (looks === LOOKS) throw new StaleEpochError("the owner was erased during the run; drop what the run holds");
-      await this.#look(guard, put);
-    }
+  async #notes(guard: Guard, put: t.Name): Promise<Notes> {
+    for (let looks = 0; looks < LOOKS && !guard.owners.get(this.owner)?.unerased; looks++) await this.#look(guard, put);
+    return guard.owners.get(this.owner)!;
   }
 
   /** Reads the owner's id and epoch. The run does not see the item. */
@@ -72,7 +63,14 @@ export class Sender {
     guard.read(this.owner, await this.client.get({ owner: this.owner, namespace, key }), []);
   }
 
-  async #putBlindly(operations: t.Operation[]): Promise<unknown[]> {
+  /** The key cannot ask who the owner is, but the run may have read them with another. */
+  async #putBlindly(guard: Guard, operations: t.Operation[], puts: t.Name[]): Promise<unknown[]> {
+    for (const notes of [...guard.run.byId.values()].reverse()) {
+      const results = await this.#attempt(guard, notes, operations, puts, true).catch(on(ConflictError, () => {}));
+      if (!results) continue; // they are another owner's
+      guard.owners.set(this.owner, notes);
+      return results;
+    }
     try {
       return await this.#batch(operations.map((op) => ("put" in op ? { put: { ...op.put, ifOwnerEpoch: 0 } } : op)));
     } catch (cause) {
@@ -121,6 +119,15 @@ export class Sender {
   }
 }
 
+/** Gives a handler for one kind of error. */
+const on =
+  <T>(kind: new (...args: never[]) => Error, handle: () => T) =>
+  (error: unknown): T => {
+    if (error instanceof kind) return handle();
+    throw error;
+  };
+
 /** A gateway of store version 4 refuses the field. */
 const knowsNoGuard = (error: unknown) =>
-  error instanceof NeedsFloorError || (error instanceof InvalidRequestError && error.message.includes("guard"));
+  error instanceof NeedsFloorError ||
+  (error instanceof InvalidRequestError && error.message.includes('unknown field "guard"'));

@@ -2,9 +2,10 @@
 
 import type { Lethe } from "../client.js";
 import { Stopwatch } from "../clock.js";
+import { confirmedErases } from "../erases.js";
 import type * as t from "../types.js";
 
-/** Beyond these, a put first tries with only those that matter unless there was a re-key. */
+/** Beyond these, a put first tries with only those that matter unless a re-key has been open. */
 export const MANY_READS = 1024;
 
 export const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
@@ -16,6 +17,12 @@ const firsts = (reads: t.Seen[]) => [
   ...new Map([...reads].reverse().map((read) => [JSON.stringify(read.namespace), read])).values(),
 ];
 
+/** The moment at which a run was called. */
+export class Start {
+  readonly age = new Stopwatch();
+  readonly erases = confirmedErases();
+}
+
 /** What a run knows of one owner. */
 export class Notes {
   /** A read has shown that the owner was not erased since the run began. */
@@ -23,7 +30,7 @@ export class Notes {
   /** The first of each item, in each form that it was seen in. */
   readonly reads = new Map<string, t.Seen>();
   /** The run's last of each item, with the epoch that it made. */
-  readonly deletes = new Map<string, t.Basis>();
+  readonly deletes = new Map<string, t.Dated>();
   /** The revision of the run's last. */
   readonly puts = new Map<string, number>();
 
@@ -31,7 +38,19 @@ export class Notes {
     readonly ownerId: string,
     /** Of its first read. */
     public epoch: number,
+    /** Likewise. */
+    public era: number,
+    private readonly start: Start,
   ) {}
+
+  /** The epoch after which an erase of the owner counts. In doubt, it is one that surely preceded the run. */
+  since(): number {
+    if (this.unerased) return this.epoch;
+    return Math.max(
+      0,
+      ...this.start.erases.filter(({ ownerId }) => ownerId === this.ownerId).map(({ epoch }) => epoch),
+    );
+  }
 
   /** The earliest first. */
   allReads(): t.Seen[] {
@@ -45,15 +64,16 @@ export class Notes {
     const partial = !whole && Math.max(reads.length, deletes.length) > MANY_READS;
     if (partial) [reads, deletes] = [[...new Set([...firsts(reads), ...reads.filter(isPut)])], deletes.filter(isPut)];
     reads = reads.map((read) => (isPut(read) ? read : { ...read, ancestors: undefined }));
-    return { ownerId: this.ownerId, epoch: this.epoch, reads, deletes, partial };
+    return { ownerId: this.ownerId, epoch: this.since(), era: this.era, reads, deletes, partial };
   }
 }
 
 /** Its nodes may use it through several clients. */
 export class Run {
-  readonly began = new Stopwatch();
   readonly byId = new Map<string, Notes>();
   readonly #guards = new Map<Lethe, Guard>();
+
+  constructor(readonly start: Start) {}
 
   through(client: Lethe): Guard {
     return this.#guards.get(client) ?? this.#guards.set(client, new Guard(this)).get(client)!;
@@ -68,16 +88,18 @@ export class Guard {
 
   constructor(readonly run: Run) {}
 
-  read(owner: string, { ownerId, epoch, ownerErasedSecondsAgo }: t.Read, memories: t.Memory[]): void {
-    const notes = this.run.byId.get(ownerId) ?? new Notes(ownerId, epoch);
+  read(owner: string, { ownerId, epoch, era = 0, ownerErasedSecondsAgo }: t.Read, memories: t.Memory[]): void {
+    const notes = this.run.byId.get(ownerId) ?? new Notes(ownerId, epoch, era, this.run.start);
     this.run.byId.set(ownerId, notes);
     this.owners.set(owner, notes);
     notes.epoch = Math.min(notes.epoch, epoch);
+    notes.era = Math.min(notes.era, era);
     // Only durations are compared, and a delay on the way can only make the erase seem later.
-    notes.unerased ||= 1000 * (ownerErasedSecondsAgo ?? Infinity) > this.run.began.ms;
+    notes.unerased ||= 1000 * (ownerErasedSecondsAgo ?? Infinity) > this.run.start.age.ms;
     for (const { namespace, key, revision, createdAt, derived, ancestors } of memories) {
-      const read = { namespace, key, epoch, revision, derived, ancestors };
-      const form = JSON.stringify([namespace, key, createdAt, derived, ancestors]);
+      const read = { namespace, key, epoch, era, revision, derived, ancestors };
+      // A hit shows no sources, so each of its revisions may have had others.
+      const form = JSON.stringify([namespace, key, createdAt, derived && (ancestors ?? revision)]);
       if (byAge(read, notes.reads.get(form) ?? read) <= 0) notes.reads.set(form, read);
     }
   }
@@ -89,8 +111,9 @@ export class Guard {
       notes?.puts.set(name, Math.max((result as t.Written).revision, notes.puts.get(name) ?? 0));
     } else if ("erase" in op) {
       const { namespace, key } = op.erase;
-      const epoch = Math.max((result as t.Erased).epoch, notes?.deletes.get(nameOf(op.erase))?.epoch ?? 0);
-      notes?.deletes.set(nameOf(op.erase), { namespace: [...namespace], key, epoch });
+      const [{ epoch, era }, name] = [result as t.Erased, nameOf(op.erase)];
+      if (epoch > (notes?.deletes.get(name)?.epoch ?? 0))
+        notes?.deletes.set(name, { namespace: [...namespace], key, epoch, era });
     } else if (!(result instanceof Error)) {
       this.read(owner, result as t.Read, memoriesOf(result as t.Found | t.Page));
     }

@@ -4,29 +4,39 @@ LangGraph has no object that is new for each outermost run and reaches all of it
 manager may serve many runs, and a tool's own config replaces the one that it would inherit. But each part gets its
 callbacks from get_child of the run above it, so this module wraps that method. Some things call the store
 without those callbacks, and are wrapped too: a sequence's batch, a retriever, and LangMem's manager and executor.
+
+A run may wait before it has any part, for its checkpoint or for its turn in a batch. So its start is noted sooner.
 """
 
 import contextlib
 import functools
 import inspect
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any, cast
 
-from langchain_core.callbacks import AsyncParentRunManager, BaseCallbackHandler, ParentRunManager
+from langchain_core.callbacks import (
+    AsyncCallbackManager,
+    AsyncParentRunManager,
+    BaseCallbackHandler,
+    CallbackManager,
+    ParentRunManager,
+)
 from langchain_core.retrievers import BaseRetriever
-from langchain_core.runnables import RunnableConfig, RunnableSequence
+from langchain_core.runnables import Runnable, RunnableConfig, RunnableSequence
 from langchain_core.runnables.config import var_child_runnable_config
 
 from .._client import Lethe
 from ._merges import deleting_last
-from ._runs import Guard, Run
+from ._runs import Guard, Run, Start
 
 _JOBS_RUN = "__lethe_run"
+_START = "_lethe_start"
 
 _lock = threading.Lock()
 _wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
+_batch_start: ContextVar[list[Start] | None] = ContextVar("lethe_start", default=None)  # emptied at the batch's end
 
 
 class _Carrier(BaseCallbackHandler):
@@ -65,9 +75,14 @@ def current_guard(client: Lethe) -> Guard | None:
     return run.through(client) if (run := _enclosing_run()) else None
 
 
-def current_run(given: object = None) -> Run:
+def _start() -> Start:
+    return next(iter(_batch_start.get() or ()), None) or Start()
+
+
+def current_run(given: object = None, start: Start | None = None) -> Run:
     """Outside any runnable, a call belongs to the run of the config that it was given, or begins one."""
-    return _enclosing_run() or (isinstance(given, dict) and _run_of(cast(RunnableConfig, given))) or Run()
+    run = _enclosing_run() or (isinstance(given, dict) and _run_of(cast(RunnableConfig, given)))
+    return run or Run(start or _start())
 
 
 def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
@@ -75,12 +90,80 @@ def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
     def wrapper(parent: ParentRunManager | AsyncParentRunManager, *args: Any, **kwargs: Any) -> Any:
         if not _carried(parent.inheritable_handlers):
             # The list may be that of the caller's manager, which outlives the run. Of two carriers the first counts.
-            carrier = _Carrier(current_run())
+            carrier = _Carrier(current_run(start=getattr(parent, _START, None)))
             with _lock:
                 parent.inheritable_handlers = [*parent.inheritable_handlers, carrier]
         return get_child(parent, *args, **kwargs)
 
     return wrapper
+
+
+def _noting_the_start(on_chain_start: Callable[..., Any]) -> Callable[..., Any]:
+    def noted(start: Start, manager: object) -> object:
+        setattr(manager, _START, start)
+        return manager
+
+    def called(*args: Any, **kwargs: Any) -> Any:
+        return noted(_start(), on_chain_start(*args, **kwargs))
+
+    async def awaited(*args: Any, **kwargs: Any) -> Any:
+        return noted(_start(), await on_chain_start(*args, **kwargs))
+
+    return functools.wraps(on_chain_start)(awaited if inspect.iscoroutinefunction(on_chain_start) else called)
+
+
+@contextlib.contextmanager
+def _in_batch(start: list[Start]) -> Iterator[None]:
+    token = _batch_start.set(start)
+    try:
+        yield
+    finally:
+        _batch_start.reset(token)
+
+
+def _starting_together(method: Callable[..., Any]) -> Callable[..., Any]:
+    """Each input of a batch is a run, and all begin at its call. What outlives the batch does not."""
+
+    @contextlib.contextmanager
+    def lasting() -> Iterator[list[Start]]:
+        start = [_start()]
+        try:
+            yield start
+        finally:
+            start.clear()
+
+    def called(*args: Any, **kwargs: Any) -> Any:
+        with lasting() as start, _in_batch(start):
+            return method(*args, **kwargs)
+
+    async def awaited(*args: Any, **kwargs: Any) -> Any:
+        with lasting() as start, _in_batch(start):
+            return await method(*args, **kwargs)
+
+    # These hand out all their inputs before the first result, and whoever takes that is outside the batch.
+
+    def iterated(*args: Any, **kwargs: Any) -> Iterator[Any]:
+        with lasting() as start, contextlib.closing(method(*args, **kwargs)) as results:
+            with _in_batch(start):
+                first = next(results, None)
+            if first:
+                yield first
+                yield from results
+
+    async def streamed(*args: Any, **kwargs: Any) -> AsyncIterator[Any]:
+        with lasting() as start:
+            async with contextlib.aclosing(method(*args, **kwargs)) as results:
+                with _in_batch(start):
+                    result = await anext(results, None)
+                while result:
+                    yield result
+                    result = await anext(results, None)
+
+    if inspect.isgeneratorfunction(method):
+        return functools.wraps(method)(iterated)
+    if inspect.isasyncgenfunction(method):
+        return functools.wraps(method)(streamed)
+    return functools.wraps(method)(awaited if inspect.iscoroutinefunction(method) else called)
 
 
 @contextlib.contextmanager
@@ -122,6 +205,9 @@ def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
 
 _wrap(ParentRunManager, _handing_down, "get_child")
 _wrap(AsyncParentRunManager, _handing_down, "get_child")
+_wrap(CallbackManager, _noting_the_start, "on_chain_start")
+_wrap(AsyncCallbackManager, _noting_the_start, "on_chain_start")
+_wrap(Runnable, _starting_together, "batch", "abatch", "batch_as_completed", "abatch_as_completed")
 _wrap(RunnableSequence, _as_one_run, "batch", "abatch")
 _wrap(BaseRetriever, _as_one_run, "invoke", "ainvoke")
 

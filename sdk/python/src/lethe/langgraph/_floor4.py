@@ -18,17 +18,17 @@ def conditioned(ops: list[Operation], notes: Notes) -> list[Operation]:
             raise NeedsFloorError(
                 NEEDS_FLOOR.format(f"put once it has read over {MANY_READS} items, some of them derived")
             )
-        terms: dict[str, Any] = {"if_owner_id": notes.owner_id, "if_epoch": notes.epoch}
+        terms: dict[str, Any] = {"if_owner_id": notes.owner_id, "if_epoch": notes.since()}
         return [replace(op, **terms) if isinstance(op, Put) else op for op in ops]
     held: dict[Name, list[Read]] = {}
     for read in reads:
-        if read.epoch >= notes.deletes.get(read.name, 0):
+        if read.epoch >= notes.deletes.get(read.name, (0, 0))[0]:
             held.setdefault(read.name, []).append(read)
     based_on, ops = [(*read.name, read.epoch) for read in reads], list(ops)
     for i, op in enumerate(ops):
         if not isinstance(op, Put):
             continue
-        put = replace(op, if_owner_id=notes.owner_id, if_owner_epoch=notes.epoch, based_on=based_on)
+        put = replace(op, if_owner_id=notes.owner_id, if_owner_epoch=notes.since(), based_on=based_on)
         if put.keep_sources:
             put = replace(put, if_epoch=_UNDER_THE_NAME_READ)
         if put.keep_sources and (own := held.pop(name_of(put), None)):

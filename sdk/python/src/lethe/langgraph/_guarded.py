@@ -49,24 +49,23 @@ class Sender:
 
     def _put(self, guard: Guard, ops: list[Operation], puts: list[Put]) -> Plan[list[Any]]:
         try:
-            notes = yield from self._unerased(guard, puts[0])
+            try:
+                notes = yield from self._notes(guard, puts[0])
+                return (yield from self._attempt(guard, notes, ops, puts, again=False))
+            except ConflictError:  # by a re-key, the name stands for another owner, or the guard must be whole
+                yield from self._look(guard, puts[0])
+                notes = yield from self._notes(guard, puts[0])
+                return (yield from self._attempt(guard, notes, ops, puts, again=True))
         except ForbiddenError:
-            return (yield from self._put_blindly(ops))
-        try:
-            return (yield from self._attempt(guard, notes, ops, puts, again=False))
-        except ConflictError:  # by a re-key, the name stands for another owner, or the guard must be whole
-            yield from self._look(guard, puts[0])
-            notes = yield from self._unerased(guard, puts[0])
-            return (yield from self._attempt(guard, notes, ops, puts, again=True))
+            return (yield from self._put_blindly(guard, ops, puts))
 
-    def _unerased(self, guard: Guard, put: Put) -> Plan[Notes]:
+    def _notes(self, guard: Guard, put: Put) -> Plan[Notes]:
         """A run's input may be its user's data, so an erase counts from its start, whatever it has read."""
-        looks = 0
-        while not ((notes := guard.owners.get(self._owner)) and notes.unerased):
-            if (looks := looks + 1) > _LOOKS:
-                raise StaleEpochError("the owner was erased during the run; drop what the run holds")
+        for _ in range(_LOOKS):
+            if (notes := guard.owners.get(self._owner)) and notes.unerased:
+                break
             yield from self._look(guard, put)
-        return notes
+        return guard.owners[self._owner]
 
     def _look(self, guard: Guard, write: Put | EraseKey) -> Plan[None]:
         """Reads the owner's id and epoch. The run does not see the item."""
@@ -74,7 +73,13 @@ class Sender:
             self._owner, (yield from _calls.single(self._session, self._owner, Get(write.namespace, write.key))), []
         )
 
-    def _put_blindly(self, ops: list[Operation]) -> Plan[list[Any]]:
+    def _put_blindly(self, guard: Guard, ops: list[Operation], puts: list[Put]) -> Plan[list[Any]]:
+        """The key cannot ask who the owner is, but the run may have read them with another."""
+        for notes in reversed(guard.run.by_id.copy().values()):
+            with contextlib.suppress(ConflictError):  # they are another owner's
+                results = yield from self._attempt(guard, notes, ops, puts, again=True)
+                guard.owners[self._owner] = notes
+                return results
         try:
             return (
                 yield from self._batch([replace(op, if_owner_epoch=0) if isinstance(op, Put) else op for op in ops])
@@ -122,4 +127,6 @@ class Sender:
 
 def _knows_no_guard(error: BaseException | None) -> bool:
     """A gateway of store version 4 refuses the field."""
-    return isinstance(error, NeedsFloorError) or (isinstance(error, InvalidRequestError) and "guard" in str(error))
+    return isinstance(error, NeedsFloorError) or (
+        isinstance(error, InvalidRequestError) and 'unknown field "guard"' in str(error)
+    )

@@ -17,7 +17,7 @@ from .._errors import NotFoundError, RevisionMismatchError, StaleEpochError
 from .._operations import EraseKey, Get, Operation, Put, Touch
 from .._results import Found, Json, Memory
 from .._session import Plan
-from ._runs import Guard, Name, Run, as_json
+from ._runs import Guard, Name, Read, Run, as_json, name_of
 
 _MAX_TRIES = 8  # beside others' writes
 
@@ -64,12 +64,12 @@ def _delete_around(client: Lethe, guard: Guard, owner: str, merged: list[Name], 
         except (NotFoundError, RevisionMismatchError, StaleEpochError):
             if tries == _MAX_TRIES:
                 raise
-    # To the run, a merged item that the deletes have reached is now one that it has deleted, and read anew.
-    again = [Get(m.namespace, m.key) for m, _ in derived]
-    for delete in [*deletes, *(EraseKey(get.namespace, get.key) for get in again)]:
-        guard.note(owner, delete, results[-1])
-    for get, result in zip(again, (yield from _calls.batch(client, owner, again)) if again else [], strict=True):
-        guard.note(owner, get, result)
+    erased, copies = results[len(derived) + len(deletes) - 1], results[len(derived) + len(deletes) :]
+    for delete in deletes:
+        guard.note(owner, delete, erased)
+    if notes := guard.owners.get(owner):
+        for (memory, _), copied in zip(derived, copies, strict=True):
+            notes.saved_anew(Read(name_of(memory), erased.epoch, copied.revision, True, memory.ancestors, erased.era))
 
 
 class _Merge:

@@ -5,13 +5,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from .. import _erases
 from .._client import Lethe
 from .._clock import elapsed
 from .._operations import EraseKey, Operation, Put
-from .._results import Found, Json, Memory, Namespaces, Page
+from .._results import Erased, Found, Json, Memory, Namespaces, Page
 from ._templates import Labels
 
-MANY_READS = 1024  # beyond these, a put first tries with only those that matter unless there was a re-key
+MANY_READS = 1024  # beyond these, a put first tries with only those that matter unless a re-key has been open
 
 Name = tuple[Labels, str]
 
@@ -28,6 +29,15 @@ class Read(NamedTuple):
     revision: int
     derived: bool
     ancestors: tuple[Name, ...]  # only a get shows them
+    era: int
+
+
+@dataclass(frozen=True, slots=True)
+class Start:
+    """The moment at which a run was called."""
+
+    elapsed: float = field(default_factory=elapsed)
+    erases: tuple[Erased, ...] = field(default_factory=_erases.confirmed)
 
 
 @dataclass(slots=True)
@@ -35,12 +45,26 @@ class Notes:
     """What a run knows of one owner."""
 
     owner_id: str
+    start: Start
     epoch: int  # of its first read
+    era: int  # likewise
     unerased: bool = False  # a read has shown that the owner was not erased since the run began
     reads: dict[object, Read] = field(default_factory=dict)  # the first of each item, in each form that it was seen in
-    deletes: dict[Name, int] = field(default_factory=dict)  # the epoch that the run's last made
+    deletes: dict[Name, tuple[int, int]] = field(default_factory=dict)  # the epoch and era of the run's last
     puts: dict[Name, int] = field(default_factory=dict)  # the revision of the run's last
     lock: threading.Lock = field(default_factory=threading.Lock)
+
+    def since(self) -> int:
+        """The epoch after which an erase of the owner counts. In doubt, it is one that surely preceded the run."""
+        with self.lock:
+            if self.unerased:
+                return self.epoch
+        return max((each.epoch for each in self.start.erases if each.owner_id == self.owner_id), default=0)
+
+    def saved_anew(self, read: Read) -> None:
+        """Counts the item as deleted by the run, and then read."""
+        with self.lock:
+            self.deletes[read.name], self.reads[read] = (read.epoch, read.era), read
 
     def all_reads(self) -> list[Read]:
         """The earliest first."""
@@ -56,14 +80,15 @@ class Notes:
             deletes = [delete for delete in deletes if delete[0] in names]
         return {
             "owner_id": self.owner_id,
-            "epoch": self.epoch,
+            "epoch": self.since(),
+            "era": self.era,
             "reads": [
                 as_json(read.name)
-                | {"epoch": read.epoch, "revision": read.revision, "derived": read.derived}
+                | {"epoch": read.epoch, "era": read.era, "revision": read.revision, "derived": read.derived}
                 | ({"ancestors": [as_json(each) for each in read.ancestors]} if read.name in names else {})
                 for read in reads
             ],
-            "deletes": [as_json(name) | {"epoch": epoch} for name, epoch in deletes],
+            "deletes": [as_json(name) | {"epoch": epoch, "era": era} for name, (epoch, era) in deletes],
             "partial": partial,
         }
 
@@ -80,8 +105,8 @@ def as_json(name: Name) -> Json:
 class Run:
     """Its nodes may use it from several threads, and through several clients."""
 
-    def __init__(self) -> None:
-        self.began = elapsed()
+    def __init__(self, start: Start | None = None) -> None:
+        self.start = start or Start()
         self.by_id: dict[str, Notes] = {}
         self._guards: dict[Lethe, Guard] = {}
 
@@ -106,14 +131,17 @@ class Guard:
         self.below_floor_5 = False
 
     def read(self, owner: str, reply: Found | Page | Namespaces, memories: Sequence[Memory]) -> None:
-        notes = self.owners[owner] = self.run.by_id.setdefault(reply.owner_id, Notes(reply.owner_id, reply.epoch))
+        first = Notes(reply.owner_id, self.run.start, reply.epoch, reply.era)
+        notes = self.owners[owner] = self.run.by_id.setdefault(reply.owner_id, first)
         with notes.lock:
-            notes.epoch = min(notes.epoch, reply.epoch)
+            notes.epoch, notes.era = min(notes.epoch, reply.epoch), min(notes.era, reply.era)
             # Only durations are compared, and a delay on the way can only make the erase seem later.
-            notes.unerased |= reply.owner_erased_ago is None or reply.owner_erased_ago > elapsed() - self.run.began
+            age = elapsed() - self.run.start.elapsed
+            notes.unerased |= reply.owner_erased_ago is None or reply.owner_erased_ago > age
             for memory in memories:
-                read = Read(name_of(memory), reply.epoch, memory.revision, memory.derived, memory.ancestors)
-                form = read.name, memory.created_at, read.derived, read.ancestors
+                read = Read(name_of(memory), reply.epoch, memory.revision, memory.derived, memory.ancestors, reply.era)
+                # A hit shows no sources, so each of its revisions may have had others.
+                form = read.name, memory.created_at, read.derived and (read.ancestors or read.revision)
                 notes.reads[form] = min(read, notes.reads.get(form, read))
 
     def note(self, owner: str, op: Operation, result: Any) -> None:
@@ -122,6 +150,9 @@ class Guard:
         elif isinstance(result, Page):
             self.read(owner, result, result.memories)
         elif isinstance(op, Put | EraseKey) and (notes := self.owners.get(owner)):
-            last, now = (notes.puts, result.revision) if isinstance(op, Put) else (notes.deletes, result.epoch)
+            name = name_of(op)
             with notes.lock:
-                last[name_of(op)] = max(now, last.get(name_of(op), 0))
+                if isinstance(op, Put):
+                    notes.puts[name] = max(result.revision, notes.puts.get(name, 0))
+                else:
+                    notes.deletes[name] = max((result.epoch, result.era), notes.deletes.get(name, (0, 0)))
