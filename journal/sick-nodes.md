@@ -41,7 +41,11 @@ makes the probation four times as long. That is looser than the old trial's 5 mi
 In two runs of the spiral, the node with half a core had recovered, won half of a cut node's shards, and then led 12 and not its 8. Clients refused 144 and 236 of their own calls, probably to that node.
 The first answer was to have a node that has lately been sick campaign last. That failed: it still won four of seven, likely with the longer logs, only 400 ms later, and 48 calls were refused in a run at half the size.
 It now campaigns as any other, and then passes on what is not its own. The next run at that size had no failure. One at full size, with a load average of 100, had 180 refused in the cut. A stall of the shared disk had made
-other nodes sick too, and they passed shards on to the slow one: a winner does not know which followers have been sick.
+other nodes sick too, and they passed shards on to the slow one: a winner did not know which followers had been sick.
+
+Two changes followed, and were measured only together. Each node now says for how long it has been sick, and a shard goes only to one that was sick for less than half as long.
+That order also ends any passing to and fro, so the rule about invited leaders went. And clients began to refuse within 50 ms of a queue, while a slow node takes 3 s to give way:
+so for 5 s after a failover a client allows that node 1,024 calls.
 
 The poll that asks whether a successor would win without the leader was at first used for all. With one replica down it can never succeed, and a full node that had won an election kept its shard. Only a slow disk needs it.
 

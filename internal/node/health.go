@@ -51,6 +51,7 @@ type health struct {
 	slow            wire.Resource
 	slowUntil       time.Duration
 	catchingUpUntil time.Duration
+	sickFor         time.Duration // in all, until a relapse would no longer count as one
 	probation       time.Duration
 	wellAt          time.Duration // when that ends
 	backBy          time.Duration // when it leads all its shards again
@@ -102,6 +103,11 @@ func (n *Node) judgeHealth(now time.Duration) {
 	if h.conclude(now); (h.state > replica.Recovering) != (was > replica.Recovering) {
 		n.cfg.Logger.Warn("the node has become slower than its peers, or has recovered", "sick", h.state > replica.Recovering, "slow", h.slowPart(now),
 			"sync", h.waits[wire.SyncSign], "heartbeat", h.waits[wire.TripSign], "hiccups", h.waits[wire.HiccupSign], "apply", h.waits[wire.ApplySign], "lag", h.waits[wire.LagSign])
+	}
+	if h.state > replica.Recovering {
+		h.sickFor += step
+	} else if now > h.wellAt+relapseWithin {
+		h.sickFor = 0
 	}
 	n.tellReplicas(now)
 }
@@ -174,9 +180,13 @@ func (h *health) mailLeft(now time.Duration) {
 func (n *Node) tellReplicas(now time.Duration) {
 	h := &n.health
 	backAt := h.wellAt
+	var sturdier func(wire.NodeID) bool
+	if h.sickFor > 0 {
+		sturdier = func(id wire.NodeID) bool { return 2*n.peer(id).health.said.SickFor < h.sickFor }
+	}
 	for _, g := range n.groups {
 		r := g.replica
-		r.Frail = h.probation != 0 && now < h.wellAt+relapseWithin
+		r.Sturdier = sturdier
 		if r.Health, r.Syncing = h.state, n.syncingFor(now); h.probation == 0 || r.Preferred != n.cfg.ID {
 			continue
 		}

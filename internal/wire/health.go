@@ -28,6 +28,8 @@ type Health struct {
 	// Link is what the sender's own heartbeats show of the receiver. A node that runs only now and
 	// then does not see that: it sends its heartbeats while it runs, and has their answers at once.
 	Link Link
+	// SickFor is how long the sender has been sick in all, since it was last well for long.
+	SickFor time.Duration
 }
 
 // A Link is the TripSign and the HiccupSign between two nodes.
@@ -44,4 +46,5 @@ func (h *Health) Code(c *codec.Coder) {
 	codec.Int(c, &h.Link.Trip)
 	codec.Int(c, &h.Link.Hiccups)
 	codec.Int(c, &h.Link.Latest)
+	codec.Int(c, &h.SickFor)
 }

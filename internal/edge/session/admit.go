@@ -38,8 +38,9 @@ func (gs *gates) of(c class) *gate { return &gs[c-smallRead] }
 type gate struct {
 	gauge
 	// byOwner counts the calls that were admitted under a limit. Owners share slots.
-	byOwner  [256]atomic.Int32
-	noisiest atomic.Pointer[atomic.Int32] // the slot that was last found full
+	byOwner    [256]atomic.Int32
+	noisiest   atomic.Pointer[atomic.Int32] // the slot that was last found full
+	reprieveTo atomic.Int64
 }
 
 // A ticket is a call's admission.
@@ -92,6 +93,16 @@ func (gs *gauges) of(address string) *gates {
 	return found.(*gates)
 }
 
+// reprieveFor is how long a node that has taken over a shard has to work off its backlog or, if it is too slow, to give it away.
+const reprieveFor = 5 * time.Second
+
+// reprieve follows a failover to this node.
+func (gs *gates) reprieve(now time.Duration) {
+	for i := range gs {
+		gs[i].reprieveTo.Store(int64(now + reprieveFor))
+	}
+}
+
 // full refuses writes whenever it refuses reads, or they would crowd those out.
 func (gs *gates) full(place memory.Hash, c class, now time.Duration) bool {
 	return gs.of(smallRead).full(place, now) || c != smallRead && gs.of(c).full(place, now)
@@ -100,7 +111,7 @@ func (gs *gates) full(place memory.Hash, c class, now time.Duration) bool {
 func (g *gate) slotOf(place memory.Hash) *atomic.Int32 { return &g.byOwner[place[len(place)-1]] }
 
 func (g *gate) full(place memory.Hash, now time.Duration) bool {
-	if !g.limited(now) {
+	if !g.limited(now) || now < time.Duration(g.reprieveTo.Load()) && g.under.Load() < manyCalls {
 		return false
 	}
 	limit := g.limit.Load()
@@ -121,6 +132,7 @@ func (g *gate) full(place memory.Hash, now time.Duration) bool {
 // admit gets the call its ticket, or refuses it. One that has waited for a map or a
 // lease is a stall's backlog rather than new load, and is only counted.
 func (c *Call) admit(g *group, address string) bool {
+	c.firstAsked = address
 	if gs := &c.session.gauges; c.session.hasNoRoomFor(g, c.now) {
 		c.fail(errShardStopped)
 	} else if c.now > c.started {

@@ -78,13 +78,14 @@ type Call struct {
 	leisure      time.Duration // a backoff that would cost it nothing
 	resend       time.Duration // firstResend, or more for a scan
 
-	attempts int
-	first    firstAttempt
-	disowned int // attempts whose key was refused
-	flights  []flight
-	tried    []string      // in this round
-	doubt    bool          // an attempt that is no longer in flight may have applied
-	obstacle *memory.Error // the latest reason for another attempt
+	attempts   int
+	firstAsked string
+	first      firstAttempt
+	disowned   int // attempts whose key was refused
+	flights    []flight
+	tried      []string      // in this round
+	doubt      bool          // an attempt that is no longer in flight may have applied
+	obstacle   *memory.Error // the latest reason for another attempt
 
 	done  bool
 	err   *memory.Error

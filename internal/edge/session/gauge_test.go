@@ -110,6 +110,38 @@ func TestABurstIsNoFlood(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasTakenOverAShardGetsTimeToGiveItAway(t *testing.T) {
+	m := newMill(24)
+	m.offer(0.9, time.Second)
+	for i := range m.gauges {
+		m.gauges[i].of("node").reprieve(m.now)
+	}
+	if _, refused, _ := m.offer(1.2, reprieveFor-time.Second); refused > 0 {
+		t.Errorf("%d were refused just after a failover", refused)
+	}
+	m.offer(1.2, 5*time.Second)
+	if _, refused, slowest := m.offer(1.2, time.Second); refused == 0 || slowest > wire.MaxValidity/2 {
+		t.Errorf("long after it %d are refused, and a call takes %v", refused, slowest)
+	}
+}
+
+func TestOnlyAFailoverEarnsAReprieve(t *testing.T) {
+	for _, successor := range []string{"n1", "n2"} {
+		w := newWorld(t)
+		servesFrom := w.now + 2*strandedAfter
+		w.data = func(a attempt) outcome {
+			if w.now < servesFrom || a.address != successor {
+				return refusal(memory.Unavailable)
+			}
+			return serve(a, "fresh")
+		}
+		w.expect(request(wire.Get), "")
+		if reprieved := w.session.gauges.of(successor).of(smallRead).reprieveTo.Load() != 0; reprieved != (successor != w.attempts[0].address) {
+			t.Errorf("after a stall at %s, %s is reprieved: %v", w.attempts[0].address, successor, reprieved)
+		}
+	}
+}
+
 func TestAStallOrASlowLinkIsNoFlood(t *testing.T) {
 	m := newMill(1)
 	m.offer(0.5, time.Second)

@@ -235,6 +235,9 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		c.end(errLateRepeat)
 		return nil
 	}
+	if c.strand != nil && f.address != c.firstAsked {
+		c.session.gauges.of(f.address).reprieve(c.now)
+	}
 	if f.group.answeredBy(f.address); f.address == c.ticket.address {
 		if likely := c.ticket.observe(c.ticket.ahead, f.sent, c.now); likely > 0 && !c.writes {
 			c.session.link.observe(likely, c.now)

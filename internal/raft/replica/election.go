@@ -26,7 +26,6 @@ type election struct {
 	campaignAt    time.Duration
 	campaigns     int    // since it last heard from a leader
 	setbacks      int    // the campaigns that got past the pre-vote, and the ticks that they waited for a sync
-	invited       bool   // to its latest campaign
 	leaderApplied uint64 // as of the heartbeat that got the promise
 }
 
@@ -151,7 +150,6 @@ func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 		return r.Votes(r.Self)
 	case raftpb.MsgTimeoutNow:
 		r.awaitElection(now)
-		r.election.invited = true
 		return r.canLead()
 	default:
 	}
@@ -191,7 +189,6 @@ func (r *Replica) tickFollower(now time.Duration) {
 	// election backs off, and a group that has waited long for a voter is quick once it is back.
 	r.election.campaignAt = now + campaignRetry + r.env.Jitter(campaignRetry)
 	r.election.campaigns++
-	r.election.invited = false
 	for _, id := range r.Peers() {
 		r.showRoster(id)
 	}

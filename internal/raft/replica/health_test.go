@@ -68,17 +68,21 @@ func TestASickFollowerLetsAnotherCampaignFirst(t *testing.T) {
 	}
 }
 
-func TestAFrailWinnerPassesOnAGroupThatIsNotItsOwnOnce(t *testing.T) {
-	g := newGroup(t)
-	g.members[2].Frail, g.members[3].Frail = true, true
-	g.sever(1, 3)
-	g.write(1, "so that only node 2 can win")
-	g.isolate(1)
-	g.run(3 * time.Second)
-	g.wantServing(3)
-	term := g.members[3].Term()
-	if g.run(time.Minute); g.members[3].Term() != term {
-		t.Error("there has been another election")
+func TestAFrailWinnerPassesAGroupThatIsNotItsOwnOnlyToASturdierNode(t *testing.T) {
+	for _, sturdy := range []wire.NodeID{2, 3} {
+		g := newGroup(t)
+		for _, m := range g.running() {
+			m.Sturdier = func(id wire.NodeID) bool { return id == sturdy && m.Self != sturdy }
+		}
+		g.sever(1, 3)
+		g.write(1, "so that only node 2 can win")
+		g.isolate(1)
+		g.run(3 * time.Second)
+		g.wantServing(sturdy)
+		term := g.members[sturdy].Term()
+		if g.run(time.Minute); g.members[sturdy].Term() != term {
+			t.Error("there has been another election")
+		}
 	}
 }
 

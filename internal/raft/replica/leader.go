@@ -37,7 +37,6 @@ type leadership struct {
 	caughtUp  bool            // an entry of this term is applied, and so is all before it
 	owes      uint64          // and all up to this index, which it had logged when it last lost touch
 	inTouch   bool
-	invited   bool   // its predecessor handed over
 	changing  bool   // it has logged a roster that it has yet to apply
 	changedAt uint64 // the index of the last that it has applied
 	// gaveUpLease is set by a transfer. The successor may campaign at any later
@@ -83,7 +82,7 @@ func (r *Replica) noteRole(now time.Duration) {
 		r.awaitElection(now)
 	}
 	if leads && r.leader == nil {
-		r.leader = &leadership{term: status.GetTerm(), since: now, inTouch: true, invited: r.election.invited}
+		r.leader = &leadership{term: status.GetTerm(), since: now, inTouch: true}
 		for i := range r.leader.appliedLately {
 			r.leader.appliedLately[i] = r.log.Last().Index
 		}
@@ -248,10 +247,10 @@ func (r *Replica) tickLeader(now time.Duration) {
 		r.offer(now, func(f *follower) bool { return now-f.wellSince >= timedFor })
 	case r.sick():
 		r.giveWay(now)
-	case r.Frail && !l.invited && r.Preferred != r.Self:
-		// It may have had the only log that could win. One that was invited stays, or two would pass it to and fro.
-		r.offer(now, func(f *follower) bool { return f.willing(now) })
 	case r.Preferred != r.Self:
+		if r.Sturdier != nil { // it may have had the only log that could win, and should lead no more than its share
+			r.offer(now, func(f *follower) bool { return r.Sturdier(f.id) && f.willing(now) })
+		}
 		wait := SettleFor
 		if r.Answering {
 			wait += answersFor

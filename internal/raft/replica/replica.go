@@ -74,9 +74,10 @@ type Replica struct {
 	Preferred wire.NodeID   // as the leader
 	Answering bool          // some request that a change of leader would spoil
 	Syncing   time.Duration // how long the node's running sync has taken
-	Frail     bool          // the node has lately been sick, and so should lead no more than its share
-	Health    Health
-	Timeless  bool // the node has no agreed time, and so can serve nothing
+	// Sturdier tells the peers that have lately been far less sick than this node. It is nil if this one has not been.
+	Sturdier func(wire.NodeID) bool
+	Health   Health
+	Timeless bool // the node has no agreed time, and so can serve nothing
 
 	env   Env
 	store kv.Store
