@@ -7,7 +7,7 @@ import (
 
 // Templates and lists of namespaces take * for any label, and re-keys {id} for any text. Erases and
 // policies take both as they are, so they look out for callers who expect otherwise.
-var wildcard = regexp.MustCompile(`\*|\{\w+\}`)
+var wildcard = regexp.MustCompile(`\*+|\$?\{+[\w-]+\}+`)
 
 // HasWildcard reports whether a label or a key looks like a pattern. OwnerLabel is none.
 func HasWildcard(text string) bool {

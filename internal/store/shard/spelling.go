@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -49,20 +50,7 @@ func (s *State) doubtWildcard(p *Proof, op *wire.Op) []doubt {
 	if wildcard == "" {
 		return nil
 	}
-	var labels []func(string) bool
-	for _, label := range op.Namespace.Labels() {
-		labels = append(labels, memory.AsPattern(label))
-	}
-	key := memory.AsPattern(op.Key)
-	fits := func(name memory.Name) bool {
-		has := name.Namespace.Labels()
-		if len(has) < len(labels) || op.Kind == wire.EraseKey && (len(has) > len(labels) || !key(name.Key)) {
-			return false
-		}
-		return slices.EqualFunc(labels, has[:len(labels)], func(fits func(string) bool, label string) bool {
-			return fits(label) || label == memory.OwnerLabel && fits(req.Owner) || label == name.Owner && fits(memory.OwnerLabel)
-		})
-	}
+	fits := asPattern(req, op)
 	everFit := func(live memory.Name) bool { return slices.ContainsFunc(s.names().Aliases(live), fits) }
 	d := doubt{against: rowSearch{among: []rows{storedUnder(barrier.Anywhere)}, fits: func(r record) bool { return slices.ContainsFunc(r, everFit) }}}
 	if d.unless = s.searchCovered(op.Namespace, s.eraOf(req, op.Namespace)); op.Kind == wire.EraseKey {
@@ -77,6 +65,36 @@ func (s *State) doubtWildcard(p *Proof, op *wire.Op) []doubt {
 			"nothing was erased. List the namespaces or keys that fit and erase each, or erase their parent", wildcard)
 	}
 	return []doubt{d}
+}
+
+// asPattern returns a test of what an erase would cover, if a wildcard stood for any text, and a label of stars for any number of labels.
+func asPattern(req *wire.Request, op *wire.Op) func(memory.Name) bool {
+	labels, key := op.Namespace.Labels(), memory.AsPattern(op.Key)
+	var patterns []func(string) bool
+	for _, label := range labels {
+		patterns = append(patterns, memory.AsPattern(label))
+	}
+	return func(name memory.Name) bool {
+		has := name.Namespace.Labels()
+		spans := make([]bool, len(has)+1) // whether the patterns so far fit so many labels
+		spans[0] = true
+		for i, fits := range patterns {
+			if strings.Trim(labels[i], "*") == "" && labels[i] != "" {
+				for n := range has {
+					spans[n+1] = spans[n+1] || spans[n]
+				}
+				continue
+			}
+			for n, label := range slices.Backward(has) {
+				spans[n+1] = spans[n] && (fits(label) || label == memory.OwnerLabel && fits(req.Owner) || label == name.Owner && fits(memory.OwnerLabel))
+			}
+			spans[0] = false
+		}
+		if op.Kind == wire.EraseKey {
+			return spans[len(has)] && key(name.Key)
+		}
+		return slices.Contains(spans, true)
+	}
 }
 
 // wildcardIn returns the first label or key of an erase that looks like a pattern, or nothing.

@@ -20,6 +20,8 @@ func TestAnEraseByAPatternIsRefused(t *testing.T) {
 		}{
 			{eraseNamespace("chats/*/turns"), `"*"`}, {eraseNamespace("chats/{id}/turns"), `"{id}"`}, {eraseNamespace("chats/c*"), `"c*"`},
 			{eraseNamespace("memories/*/{owner}"), `"*"`}, {eraseNamespace("memories/*/ana"), `"*"`},
+			{eraseNamespace("chats/c1/turns/*"), `"*"`}, {eraseNamespace("**/turns"), `"**"`}, {on(wire.EraseKey, "chats/**/1"), `"**"`},
+			{eraseNamespace("chats/{chat-id}/turns"), `"{chat-id}"`}, {eraseNamespace("chats/${id}"), `"${id}"`}, {eraseNamespace("chats/{{id}}"), `"{{id}}"`},
 			{eraseNamespace("notes/*"), `"*"`}, {eraseNamespace("expired/*"), `"*"`},
 			{on(wire.EraseKey, "chats/*/turns/1"), `"*"`}, {on(wire.EraseKey, "chats/c1/turns/{id}"), `"{id}"`},
 		} {
