@@ -16,11 +16,11 @@ import (
 // Leaders ask, and log the answer. Applying asks only whether an older version's policy is in doubt.
 
 // A Meaning is what a namespace stands for: the records that a read of it showed in an era.
+// A record in it proves it live, whatever the patterns say.
 type Meaning struct {
 	Status Status // Live, Retired or InDoubt
 	Era    Era    // the present, or the last in which a Retired namespace was live
 	// Withdrawn says that it is Retired by the rollback of the caller's own release.
-	// Otherwise a record in it proves it live, whatever the patterns say.
 	Withdrawn bool
 }
 

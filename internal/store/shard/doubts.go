@@ -60,14 +60,24 @@ func (s *State) doubtNamespace(p *Proof, owner string, ns memory.Namespace) []do
 	} else if m.Status == rekey.Live && former == nil {
 		return nil
 	}
-	if owner == p.req.Owner && !m.Withdrawn { // a record that it shows proves it live
+	if owner == p.req.Owner { // a record that it shows proves it live
 		d.unless, d.cleared = s.searchShown(ns, now), func() { p.era = now }
 	}
 	if m.Status != rekey.Retired {
 		return []doubt{d}
 	}
-	return []doubt{d, {unless: d.unless, against: s.searchCovered(ns, now), refusal: func(record) *memory.Error { return errPartlyRetired }}}
+	doubts := []doubt{d, {unless: d.unless, against: s.searchCovered(ns, now), refusal: func(record) *memory.Error { return errPartlyRetired }}}
+	if m.Withdrawn { // its release may still mean what the rollback took out
+		left := s.searchLeft(ns, now, m.Era)
+		isLeft := left.fits
+		left.fits = func(r record) bool { return p.era == now && isLeft(r) }
+		doubts = append(doubts, doubt{against: left, refusal: func(record) *memory.Error { return errMeantByRelease }})
+	}
+	return doubts
 }
+
+var errMeantByRelease = memory.Errorf(memory.Conflict, "this version's migration was rolled back, so the namespace may mean its own records, or also those that went back; "+
+	"nothing was erased. Erase by key, or as another version, to which it means only its own")
 
 // checkVersion4 refuses an erase that the log would aim otherwise than the proof, since it cannot be told yet.
 func (s *State) checkVersion4(p *Proof) *memory.Error {

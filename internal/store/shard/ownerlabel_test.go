@@ -35,7 +35,12 @@ func (b *bench) eraseBySpelling() {
 }
 
 func TestRecordsThatReallyHaveTheirOwnersNameAsALabelStayErasable(t *testing.T) {
-	b := newBenchAt(t, memory.StrictVersion)
+	for floor := memory.StrictVersion; floor <= memory.StoreVersion; floor++ {
+		newBenchAt(t, floor).eraseWhatHasItsOwnersName()
+	}
+}
+
+func (b *bench) eraseWhatHasItsOwnersName() {
 	b.ok("ana", put("users/ana/a", `{}`, forever), put("memories/ana/files/a", `{}`, forever), put("memories/ana/notes/a", `{}`, forever))
 	b.ok("ana", put("memories/{owner}/notes/a", `{}`, forever), put("{owner}/ana/a", `{}`, forever))
 	b.ok("ana", on(wire.EraseKey, "{owner}/ana/a"))
@@ -46,6 +51,11 @@ func TestRecordsThatReallyHaveTheirOwnersNameAsALabelStayErasable(t *testing.T) 
 	b.refused(memory.InvalidRequest, b.request("ana", eraseNamespace("memories/ana/notes")))
 	b.ok("ana", on(wire.EraseKey, "memories/ana/notes/a"))
 	b.holds("ana", "memories/{owner}/notes/a")
+
+	b.keep("ana", "memories/ana/notes/b")
+	b.ok("ana", eraseNamespace("memories/{owner}/notes"))
+	b.ok("ana", eraseNamespace("memories/ana/notes"))
+	b.holds("ana")
 }
 
 func TestAnEraseLoggedByVersion2IsNeverRefusedForItsLabels(t *testing.T) {

@@ -438,3 +438,18 @@ func TestAListOfANamespaceInDoubtIsRefusedOnlyIfItHasNoRecord(t *testing.T) {
 	b.ok("ana", filtered)
 	b.refused(memory.NameRetired, b.request("bo", filtered))
 }
+
+func TestARolledBackReleaseErasesALiveNamespaceUnlessItMayMeanOtherRecords(t *testing.T) {
+	b := newBench(t)
+	b.keep("ana", "notes/1", "episodic/other")
+	b.keep("bo", "drafts/1", "episodic/other")
+	b.version = b.rekey("notes#{i}<episodic#note:{i}")[0].Version
+	b.leadsTo("", "", "bo", eraseNamespace("episodic"))
+	b.holds("bo", "drafts/1")
+
+	b.leadsTo(memory.Conflict, "by key", "ana", eraseNamespace("episodic"))
+	b.holds("ana", "episodic/other", "notes/1")
+	b.version++
+	b.leadsTo("", "", "ana", eraseNamespace("episodic"))
+	b.holds("ana", "notes/1")
+}
