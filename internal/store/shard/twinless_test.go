@@ -16,12 +16,14 @@ func TestAnEraseOfANamespaceThatIsLiveByANameWithoutATwinTakesNoOther(t *testing
 		{intoARetiredNamespace, "app/v2", "app/v2/v2/m:k", "old/keep"},
 		{"a/v/v>b a/v#{k}>a#m:{k}", "a/v", "a/v/m:m:k", "a/m:keep"},
 	} {
-		b := newBench(t)
-		b.keep("ana", c.erased+"/keep")
-		b.rekey(c.story)
-		b.keep("bo", c.live)
-		_ = b.asLeader("ana", eraseNamespace(c.erased)) // it may be refused
-		b.holds("ana", c.stays)
+		for floor := memory.MendedVersion; floor <= memory.StoreVersion; floor++ {
+			b := newBenchAt(t, floor)
+			b.keep("ana", c.erased+"/keep")
+			b.rekey(c.story)
+			b.keep("bo", c.live)
+			_ = b.asLeader("ana", eraseNamespace(c.erased)) // it may be refused
+			b.holds("ana", c.stays)
+		}
 	}
 }
 
@@ -44,7 +46,12 @@ func TestAnEraseMissesNothingThatWasDerivedFromANameWithoutATwin(t *testing.T) {
 }
 
 func TestAnEraseTakesNoOtherNamespaceThoughARollbackLeftNamesWithoutATwin(t *testing.T) {
-	b := newBench(t)
+	for floor := memory.MendedVersion; floor <= memory.StoreVersion; floor++ {
+		newBenchAt(t, floor).eraseBesideNamesWithoutATwin()
+	}
+}
+
+func (b *bench) eraseBesideNamesWithoutATwin() {
 	b.rekey("a#m:{k}>a/v/v#m:{k} a<a/v")
 	b.keep("ana", "a/v/v/m:1")
 	b.rekey("a#m:{k}>b#{k}")
@@ -53,6 +60,10 @@ func TestAnEraseTakesNoOtherNamespaceThoughARollbackLeftNamesWithoutATwin(t *tes
 	b.leadsTo(memory.Conflict, `"a<a/v"`, "ana", eraseNamespace("a/v"))
 	b.holds("ana", "b/v/v/1")
 	b.leadsTo("", "", "ana", eraseNamespace("b/v/v"))
+	if b.state.StoreFence() < memory.PlainVersion {
+		b.leadsTo(memory.NeedsFloor, "by key", "bo", eraseNamespace("a/v"))
+		b.fenceStore(memory.PlainVersion)
+	}
 	b.leadsTo("", "", "bo", eraseNamespace("a/v")) // which a record of his shows to be live
 	b.holds("ana")
 	b.holds("bo")
