@@ -109,6 +109,13 @@ func (c *Client) RaiseFloor(ctx context.Context, fleet Fleet, version Version, e
 	return reply.Floor, err
 }
 
+// RaiseFloorDespiteDoubts is RaiseFloor, but begins a raise to store floor 5 although stored policies
+// are in doubt. It then waits for those behind its fence, where it cannot be withdrawn.
+func (c *Client) RaiseFloorDespiteDoubts(ctx context.Context, fleet Fleet, version Version, evict bool) (*FloorStatus, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.RaiseFloor, Fleet: fleet, Version: version, Evict: evict, DespiteDoubts: true})
+	return reply.Floor, err
+}
+
 // WithdrawRaise calls off a raise whose fence has not begun.
 func (c *Client) WithdrawRaise(ctx context.Context, fleet Fleet) (*FloorStatus, error) {
 	reply, err := c.control(ctx, wire.Call{Verb: wire.WithdrawRaise, Fleet: fleet})

@@ -33,7 +33,9 @@ Measured by `go test ./internal/store/shard -run TestErasesAndPoliciesMeanWhatTh
 The refused live names showed no memory, or were asked by a release that was rolled back, or waited for floor 5. Version 4 refused under 0.2% of policies on a namespace in use;
 the rule refuses up to 0.7%, and 5.6% where selectors overlap. That is its price.
 
-With `-oracle-first 3000 -oracle-seeds 600`, no answer was wrong in 4,800 further histories. With odd patterns 1.5% of those policies were refused there, which is over the test's bound of 1%.
+With `-oracle-first 3000 -oracle-seeds 600`, no answer was wrong in 4,800 further histories. The test's bound on those policies had been raised to 1% and 7%, and odd patterns failed even that.
+Nearly all the refusals had one of three causes, which the docs now state. The oracle works those out from the patterns by itself, holds all other policies to the first bound of 0.2%, and checks
+what `--current-names` caps after each refusal. In that run 57 of 158,990 were refused without such a cause; 35 of them were among the 18,923 with overlapping selectors, which is close to the bound.
 `go test ./internal/store/rekey -run NoShortName -histories 6000` holds the patterns alone against every short name. Of 36,000 namespaces none was misjudged, 572 live ones were in doubt, and 1,691 took no policy.
 
 
@@ -58,19 +60,31 @@ A stored policy in doubt must be named, and wait for the operator. There were th
 |---|---|
 | The leader refuses the raise | A leader of version 4 would log it all the same, and a confirmation could not be stored below the floor. |
 | Before the fence | A replica of version 4 would begin the fence where one of version 5 does not. |
-| **After the fence, before the floor rises** | No older binary is left, so the list can be stored and `--current-names` applied. The price is that the raise can no longer be withdrawn. |
+| After the fence, before the floor rises | No older binary is left, so the list can be stored and `--current-names` applied. Built first, in `d3e791d0`. The operator learned of the doubt only once the way back had gone. |
+| **Both the first and the last** | The leader refuses, which logs nothing and so needs no floor. `--despite-doubts` goes on, and the wait behind the fence takes the answers, and a raise that version 4 began. |
+
+At first the fence ran the rule while it applied, which would have frozen the rule with version 5. Now applying only knows which policies are still in an older form. The leader logs those that it upholds, with
+its tick, and the doubts are worked out when someone asks.
+
+Naming the policies that cap a bare key was not enough. One in no doubt kept version 4's cover, and so would have got the fault from the next re-key that adds a prefix. So the leader
+restates it: the same steps, in today's form. That costs each shard one review of its rows. It also made imports take the policies for changed, and refuse a renewed line, until the revision said that it only restates.
 
 ## Wildcards
 
 An erase of `chats/*/turns` could be refused always, refused unless a memory has that very name, or refused only if it covers nothing as text and something as a pattern.
 The first makes a label `*` unerasable. The second fails the repeat of a right erase, and LangGraph's delete of an absent item. The third gives a receipt only where both readings agree, or the text was found.
 It would let a key that may only erase spell out names by its refusals, so such a key gets the second.
+At first `*` stood for one label, so `chats/c1/turns/*` still got a receipt beside the memories right in `chats/c1/turns`.
+Owners are not looked at: a shard cannot see the others, and an erase of an owner without memories must still stop the work that is under way for them.
 A policy has no rows to look at, so it is refused unless it is confirmed.
 
 ## What failed, and wrong guesses
 
 - The test against every short name was meant for the new rule, but found an old fault. A policy's cover is kept as areas of names, and the area `m:...` has the bare key `m:`, which no old key maps to. So a policy
   that followed `{k}` to `m:{k}` capped a stranger. From floor 5, a name with a part that ends as some prefix does is taken back through each re-key.
+- That fix went by a name's last character, which a later re-key of the literal key `m:` takes away. And it overlooked doubled names, such as `m:m:x`. A test that carries
+  concrete names through random histories now holds both the cover and the check of older policies.
+- A rolled-back release was refused any erase of a namespace that had other keys. If the rollback has taken none of that owner's memories out, both readings agree, so it now passes.
 - At first, floor 4 demanded that version 4 follow exactly the same re-keys. That refused a policy from the docs: version 4 also "follows" later re-keys that find the namespace empty. Those are now left out of the comparison.
 - The check for a spelled-out owner moved from applying to the proof, and at once refused an erase for a memory that had expired. The proof had read at the logged time, and now reads at the present.
 - The fetch after a slow scan seemed to need a new field on the wire. But the session can drop the filter itself, and compare the layouts that the two replies state.

@@ -89,6 +89,7 @@ func (m *Machine) admitPolicy(call wire.Call) (*wire.Call, *memory.Error) {
 		return nil, invalid("a policy takes %q as plain text, and not as a pattern, so this one would cap nothing else; "+
 			"set it on the parent namespace or on each one, or give --confirm if that really is the label", label)
 	case old != nil && (!call.Naming.CurrentNames || old.Follows == wire.FollowsNone):
+		call.Binding = m.restatedBy(&call, active && waits)
 		return &call, nil // it means what it did
 	case active && call.Naming == (wire.Naming{Confirm: true}) && slices.Contains(ps.Ordered.Active, *p):
 		return &call, nil // one of store version 2, which stays as it is

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -28,12 +29,43 @@ func (c *cluster) bindingOf(path string) wire.Binding {
 
 var raiseTo5 = wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.PlainVersion}
 
-func (c *cluster) beginRaiseTo5() {
+func (c *cluster) upgradeNodes() {
 	for _, member := range c.View().Map.Members {
 		c.apply(wire.Command{Reports: []wire.NodeReport{{Node: member.ID, StoreVersion: memory.PlainVersion}}})
 	}
+}
+
+func (c *cluster) beginRaiseTo5() {
+	c.upgradeNodes()
+	despite := raiseTo5
+	despite.DespiteDoubts = true
+	want(c.t, "the logged raise", string(wire.JSON(c.admitted(despite))), string(wire.JSON(raiseTo5)))
 	c.ok(raiseTo5)
+	c.leadATick()
+}
+
+// leadATick logs one as a leader does.
+func (c *cluster) leadATick() {
+	cmd := wire.Command{Tick: true}
+	new(control.Queue).Fill(&cmd, c.Machine)
+	c.apply(cmd)
 	c.settle()
+	c.Machine = load(c.t, c.store)
+}
+
+func (c *cluster) inDoubt() (paths []string) {
+	for _, p := range c.ok(wire.Call{Verb: wire.GetStatus}).Status.Policies {
+		if p.InDoubt {
+			paths = append(paths, strings.Join(p.Namespace.Labels(), "/"))
+		}
+	}
+	return paths
+}
+
+func (c *cluster) prefixKeys(from, to string) {
+	call := moving(from, to, 1)
+	call.Migration.From.Key, call.Migration.To.Key = new("{k}"), new("m:{k}")
+	c.migrate(call, wire.CommitMigration)
 }
 
 func TestTheLeaderLogsWhatAPolicyFollows(t *testing.T) {
@@ -68,6 +100,18 @@ func TestAtFloor4APolicyIsLoggedOnlyIfVersion4AgreesWithTheRule(t *testing.T) {
 	c.refusedByLeader(policyOn("a/v", 1), memory.Conflict, "a/v to a")
 	c.refusedByLeader(naming(policyOn("a/v", 1), wire.Naming{CurrentNames: true}), memory.NeedsFloor, "store 5")
 	want(t, "the logged binding", c.admitted(policyOn("b", 1)).Binding, nil)
+}
+
+// Store version 3 took chat for retired here.
+func TestANamespaceThatAPatternFillsTakesAPolicyAtEachFloor(t *testing.T) {
+	for floor := memory.MendedVersion; floor <= memory.StoreVersion; floor++ {
+		c := foundAt(t, floor)
+		all := moving("x", "v2", 1)
+		all.Migration.From.Namespace = &[]string{}
+		c.migrate(all, wire.CommitMigration)
+		c.migrate(moving("{r}/turns", "chat/{r}", 1), wire.CommitMigration)
+		c.ok(c.admitted(policyOn("chat", 1)))
+	}
 }
 
 func TestTheRaiseToFloor5WaitsForEachPolicyInDoubt(t *testing.T) {
@@ -119,4 +163,92 @@ func TestAPolicyOnAPatternIsRefusedUnlessItIsConfirmedAsText(t *testing.T) {
 	c.ok(policyOn("chats/*/turns", 1))
 	c.beginRaiseTo5()
 	want(t, "the raise beside a stored one", c.ok(raiseTo5).Floor.State, wire.Fencing)
+}
+
+func TestARaiseNamesThePoliciesInDoubtBeforeItBegins(t *testing.T) {
+	c := foundAt(t, memory.MendedVersion)
+	c.ok(policyOn("notes", 1))
+	c.ok(policyOn("a/v", 1))
+	c.admitted(raiseTo5)
+	c.leaveATwinlessName()
+	c.ok(policyOn("chats/*", 1))
+	want(t, "what is in doubt at floor 4", fmt.Sprint(c.inDoubt()), "[a/v chats/*]")
+	for _, words := range []string{`policy on ["a", "v"]`, `policy on ["chats", "*"]`, "--despite-doubts"} {
+		c.refusedByLeader(raiseTo5, memory.Conflict, words)
+	}
+
+	c.upgradeNodes() // only now, since their reports may come between the leader's check and the log
+	old := grant("old", 1)
+	old.Lease.Versions.Store = memory.MendedVersion
+	c.ok(old)
+	c.ok(raiseTo5) // as a leader of version 4 logs it
+	c.wantFloor(memory.StoreFleet, wire.Draining, `policy on ["a", "v"]`)
+	c.ok(wire.Call{Verb: wire.WithdrawRaise, Fleet: memory.StoreFleet})
+	for _, path := range c.inDoubt() {
+		c.ok(wire.Call{Verb: wire.DeletePolicy, Policy: policyOn(path, 1).Policy})
+	}
+	c.admitted(raiseTo5)
+}
+
+func TestAStoredPolicyThatCapsABarePrefixIsInDoubtUntilItIsSetAgain(t *testing.T) {
+	c := foundAt(t, memory.MendedVersion)
+	c.ok(policyOn("notes", 1))
+	c.prefixKeys("notes", "episodic")
+	c.ok(c.admitted(policyOn("episodic", 1)))
+	c.ok(c.admitted(policyOn("notes/work", 1)))
+	want(t, "what is in doubt", fmt.Sprint(c.inDoubt()), "[notes notes/work]")
+	c.beginRaiseTo5()
+	for path, follows := range map[string]string{"notes": "[]", "notes/work": "[0]"} {
+		c.wantFloor(memory.StoreFleet, wire.Fencing, "bare or doubled prefix")
+		commits := c.bindingOf(path).Commits
+		c.ok(c.admitted(policyOn(path, 1)))
+		if b := c.bindingOf(path); b.Follows == "" || fmt.Sprint(b.Follows.Steps(0)) != follows || b.Commits != commits {
+			t.Errorf("the policy on %s has %+v", path, b)
+		}
+	}
+	c.settle()
+	c.wantFloor(memory.StoreFleet, wire.Raised, "")
+}
+
+// By version 4's rule it would cap the bare prefix of a later re-key.
+func TestTheLeaderRestatesAStoredPolicyThatIsInNoDoubt(t *testing.T) {
+	c := foundAt(t, memory.MendedVersion)
+	c.migrate(moving("chat", "talk", 1), wire.CommitMigration)
+	c.ok(policyOn("chat", 1))
+	c.upgradeNodes()
+	c.leadATick()
+	want(t, "what it follows at floor 4", c.bindingOf("chat").Follows, "")
+	c.ok(c.admitted(raiseTo5))
+	c.settle()
+	c.wantFloor(memory.StoreFleet, wire.Fencing, "uphold")
+	before := c.View().Orders.Policies.Revision
+	c.leadATick()
+	c.leadATick()
+	c.wantFloor(memory.StoreFleet, wire.Raised, "")
+	want(t, "what it follows", fmt.Sprint(c.bindingOf("chat").Follows.Steps(0)), "[0]")
+	want(t, "the revision", c.View().Orders.Policies.Revision, before+1)
+	want(t, "the one that it restates", c.View().Orders.Policies.Restates, before)
+}
+
+func TestARestoreKeepsWhatPoliciesFollow(t *testing.T) {
+	c := withBackups(t, memory.StoreVersion, wire.Call{Verb: wire.RestoreBackup, Backup: atTarget})
+	c.endTask(wire.ListenTask, wire.TaskResult{})
+	plan := &wire.RestorePlan{Waiting: []wire.Policy{*policyOn("chat/later", 2).Policy}}
+	plan.Renames = []wire.Rename{{Migration: *moving("chat", "talk", 1).Migration, State: wire.NewNames}}
+	for path, follows := range map[string]wire.Follows{"chat": "[[0]]", "chat/now": wire.FollowsNone, "chat/later": "[[0]]", "chat/old": "", "chat/*": ""} {
+		p := *policyOn(path, 1).Policy
+		if plan.Policies.Bindings = append(plan.Policies.Bindings, wire.Binding{Namespace: p.Namespace, Commits: 1, Proved: follows == "", Follows: follows}); path != "chat/later" {
+			plan.Policies.Active = append(plan.Policies.Active, p)
+		}
+	}
+	c.endTask(wire.PlanTask, wire.TaskResult{Plan: plan})
+	c.obeyBackups()
+	c.endTask(wire.OwnTask, wire.TaskResult{})
+	c.obeyBackups()
+	want(t, "the restore", c.backups().Restore.State, wire.Restored)
+	c.leadATick()
+	for path, follows := range map[string]string{"chat": "[0]", "chat/now": "[]", "chat/later": "[0]", "chat/old": "[0]"} {
+		want(t, path, fmt.Sprint(c.bindingOf(path).Follows.Steps(0)), follows)
+	}
+	want(t, "what is in doubt", fmt.Sprint(c.inDoubt()), "[chat/*]")
 }

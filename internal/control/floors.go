@@ -46,10 +46,10 @@ func (m *Machine) advanceFloor(f *floor.Floor) {
 		f.BeginFence(m.leases.Now)
 		m.saveFloor(f)
 		if f.Fleet == memory.StoreFleet && f.Version < memory.PlainVersion && m.bindsPlainly() {
-			m.noteDoubts()
+			m.bindWaiting()
 		}
 	}
-	if m.awaitsDoubts(f.Fleet) {
+	if m.awaitsPolicies(f.Fleet) {
 		return
 	}
 	raise := f.Raise
@@ -129,10 +129,13 @@ func (m *Machine) floorStatus(f *floor.Floor) *wire.FloorStatus {
 		Fleet: f.Fleet, State: f.State(), Floor: f.Version, Target: f.Target(), Evict: f.Raise.Evict, Holdouts: m.holders(f.Shuts),
 	}
 	if f.State() == wire.Fencing {
-		status.WaitingFor = append(m.waitForShards(f.Fenced, fmt.Sprint("fence at version ", f.Target())), m.waitForDoubts(f.Fleet)...)
+		status.WaitingFor = append(m.waitForShards(f.Fenced, fmt.Sprint("fence at version ", f.Target())), m.waitForPolicies(f.Fleet)...)
 		return status
 	}
 	status.WaitingFor = append(waitForLeases(status.Holdouts, f.Fleet, "upgrade or stop it, or raise with evict"), m.obstacles(f)...)
+	for _, line := range m.waitForPolicies(f.Fleet) {
+		status.WaitingFor = append(status.WaitingFor, "once it is fencing and cannot be withdrawn, "+line)
+	}
 	if f.Fleet == memory.StoreFleet && !f.Raise.Evict {
 		status.Holdouts = append(status.Holdouts, m.oldNodes(f.Target())...)
 	}

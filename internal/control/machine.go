@@ -40,6 +40,7 @@ type Machine struct {
 	keys       wire.Keys
 	trail      []wire.AuditEntry // oldest first
 	calls      []remembered
+	verdicts   verdicts // not stored
 
 	// Of the entry being applied. Its time only ends calls that come too late; no
 	// lease, floor or migration moves by it.
@@ -80,6 +81,7 @@ func (m *Machine) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, 
 	for i := range cmd.Tasks {
 		m.taskDone(&cmd.Tasks[i])
 	}
+	m.uphold(cmd.Upheld)
 	m.advance()
 	for i := range cmd.Calls {
 		replies[i] = m.once(&cmd.Calls[i])

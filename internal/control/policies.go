@@ -17,8 +17,8 @@ type policies struct {
 	Ordered wire.Policies `json:"ordered"` // shared with Views, so never changed in place
 	// Unlogged is the ordered changes that some shard has yet to report.
 	Unlogged []policyChange `json:"unlogged"`
-	// InDoubt is the policies of older store versions that nobody has confirmed.
-	InDoubt []memory.Namespace `json:"in_doubt,omitempty"`
+	// Kept is the policies that go on by an older store version's rule, since they were upheld or confirmed so.
+	Kept []memory.Namespace `json:"kept,omitempty"`
 }
 
 type policyChange struct {
@@ -39,7 +39,10 @@ func (m *Machine) setPolicy(call *wire.Call) wire.Reply {
 	if !known && len(ps.Waiting)+len(ps.Ordered.Active) >= maxPolicies {
 		return refuse(memory.Errorf(memory.TooLarge, "there are %d policies, which is the limit; delete one, or cover several namespaces by their parent", maxPolicies))
 	}
-	rebound := m.bindsPlainly() && m.rebind(call)
+	rebound := m.bindsPlainly() && ps.rebind(call.Binding)
+	if call.Naming.Confirm {
+		ps.keep(p.Namespace)
+	}
 	if call.Naming.Confirm && known && ps.Ordered.BindingOf(p.Namespace) == nil {
 		m.save(layout.ControlPolicies.Key(), ps) // one of store version 2 stays as it is
 		return wire.Reply{Policy: m.policyStatus(p, wire.PolicyActive)}
@@ -75,7 +78,6 @@ func (m *Machine) deletePolicy(ns memory.Namespace) wire.Reply {
 		m.orderPolicy(ns)
 	}
 	ps.unbind(ns)
-	ps.settle(ns)
 	m.save(layout.ControlPolicies.Key(), ps)
 	return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: ns}, wire.PolicyDeleted)}
 }
@@ -93,7 +95,7 @@ func (m *Machine) shardsNoteWaiting() bool { return m.mended() && m.backups.Stat
 
 func (m *Machine) revisePolicies() {
 	ps := &m.policies
-	ps.Ordered.Revision, ps.Ordered.Waiting = ps.Ordered.Revision+1, nil
+	ps.Ordered.Revision, ps.Ordered.Waiting, ps.Ordered.Restates = ps.Ordered.Revision+1, nil, 0
 	if m.shardsNoteWaiting() {
 		ps.Ordered.Waiting = &wire.WaitingPolicies{Policies: slices.Clone(ps.Waiting), Bindings: ps.Ordered.Bindings}
 	}
@@ -139,7 +141,7 @@ func (m *Machine) deleting() []wire.PolicyStatus {
 
 // policyStatus reports the given state, unless the change is still on its way.
 func (m *Machine) policyStatus(p wire.Policy, state wire.PolicyState) *wire.PolicyStatus {
-	status := &wire.PolicyStatus{Policy: p, State: wire.PolicyWaiting, WaitingFor: []string{}, InDoubt: slices.Contains(m.policies.InDoubt, p.Namespace)}
+	status := &wire.PolicyStatus{Policy: p, State: wire.PolicyWaiting, WaitingFor: []string{}}
 	early := p.Version > m.floors.App.Version
 	at := slices.IndexFunc(m.policies.Unlogged, func(c policyChange) bool { return c.Namespace == p.Namespace && (early || !c.OfWaiting) })
 	if at >= 0 {

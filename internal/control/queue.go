@@ -82,6 +82,9 @@ func (q *Queue) Fill(cmd *wire.Command, m *Machine) (replies []func(wire.Reply))
 	for size := 0; len(q.reports) > 0 && size < commandBytes; q.reports = q.reports[1:] {
 		cmd.Reports, size = append(cmd.Reports, q.reports[0]), size+len(wire.JSON(q.reports[0]))
 	}
+	if cmd.Tick {
+		cmd.Upheld = m.upheld()
+	}
 	leases := m.leases.Forecast()
 	for size := 0; len(q.calls) > 0 && size < commandBytes; {
 		next := q.pop()

@@ -187,7 +187,7 @@ func (m *Machine) inherit(plan *wire.RestorePlan) {
 	}
 	m.changeMap(func(next *wire.Map) { next.Places, next.OwnerRenames = &plan.Places, ownerRenames })
 	if m.bindsPlainly() {
-		m.noteDoubts()
+		m.bindWaiting()
 	}
 }
 

@@ -21,6 +21,9 @@ func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
 	if call.Verb == wire.SetPolicy || call.Binding != nil || call.Naming != (wire.Naming{}) {
 		return m.admitPolicy(*call)
 	}
+	if call.Verb == wire.RaiseFloor || call.DespiteDoubts {
+		return m.admitRaise(*call)
+	}
 	if call.Verb == wire.AdoptTarget {
 		return call, m.checkAdoption()
 	}

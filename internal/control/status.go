@@ -50,8 +50,11 @@ func (m *Machine) status() *wire.Status {
 		s.Migrations = append(s.Migrations, *m.migrationStatus(g))
 	}
 	dropOldReports(s.Migrations)
+	inDoubt := m.inDoubt()
 	for _, p := range slices.Concat(m.policies.Ordered.Active, m.policies.Waiting) {
-		s.Policies = append(s.Policies, *m.policyStatus(p, wire.PolicyActive))
+		status := m.policyStatus(p, wire.PolicyActive)
+		status.InDoubt = slices.Contains(inDoubt, p.Namespace)
+		s.Policies = append(s.Policies, *status)
 	}
 	return s
 }

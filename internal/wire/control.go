@@ -9,6 +9,7 @@ type Command struct {
 	Reports []NodeReport `json:"reports,omitempty"`
 	Moves   []MoveOrder  `json:"moves,omitempty"`
 	Tasks   []TaskResult `json:"errands,omitempty"`
+	Upheld  []Binding    `json:"upheld,omitempty"` // stored policies in no doubt; from store version 5
 	Calls   []Call       `json:"calls,omitempty"`
 	Tick    bool         `json:"tick,omitempty"` // advances lease time by one
 }
@@ -56,7 +57,7 @@ const (
 
 	GetStatus Verb = "status" // → Status
 
-	RaiseFloor    Verb = "floor/raise"    // Fleet, Version, Evict → Floor
+	RaiseFloor    Verb = "floor/raise"    // Fleet, Version, Evict, DespiteDoubts → Floor
 	WithdrawRaise Verb = "floor/withdraw" // Fleet → Floor
 	GetFloor      Verb = "floor/get"      // Fleet → Floor
 	ListProofs    Verb = "floor/proofs"   // → Proofs
@@ -114,7 +115,8 @@ type Call struct {
 	RowsPerSecond *int           `json:"rows_per_second,omitempty"` // nil: as it is
 	Policy        *Policy        `json:"policy,omitempty"`
 	Naming        Naming         `json:"naming,omitzero"`
-	Binding       *Binding       `json:"binding,omitempty"` // only the leader gives it
+	DespiteDoubts bool           `json:"despite_doubts,omitzero"` // of a raise; never logged
+	Binding       *Binding       `json:"binding,omitempty"`       // only the leader gives it
 	Backup        *BackupCall    `json:"backup,omitempty"`
 	Node          *Member        `json:"node,omitempty"`
 	Key           *Key           `json:"key,omitempty"`

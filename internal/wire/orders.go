@@ -22,6 +22,8 @@ type Policies struct {
 	Bindings []Binding `json:"bindings,omitempty"`
 	// Waiting is set from store version 4 on, while there is a backup target. Shards only put it in their evidence.
 	Waiting *WaitingPolicies `json:"waiting,omitempty"`
+	// Restates is the revision before, if this one only gives its policies the form of store version 5.
+	Restates uint64 `json:"restates,omitzero"`
 }
 
 // WaitingPolicies are those that waited for a floor when a revision was made.

@@ -19,6 +19,8 @@ type Raise struct {
 	Fleet
 	Version memory.Version `json:"version"`
 	Evict   bool           `json:"evict,omitzero"`
+
+	DespiteDoubts bool `json:"despite_doubts,omitzero"`
 }
 
 // Proofs is every stored drain proof, oldest first.

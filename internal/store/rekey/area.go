@@ -29,6 +29,21 @@ func (s stem) includes(other stem) bool { return s.has(other.text) && (!s.whole 
 // Two stems are apart unless one includes the other.
 func (s stem) meets(other stem) bool { return s.includes(other) || other.includes(s) }
 
+// within returns what two stems that meet have in common.
+func (s stem) within(other stem) stem {
+	if s.includes(other) {
+		return other
+	}
+	return s
+}
+
+func (s stem) example() string {
+	if s.whole {
+		return s.text
+	}
+	return s.text + anyText
+}
+
 func areaOf(ns memory.Namespace) (a area) {
 	for label := range ns.All() {
 		a.labels = append(a.labels, stem{label, true})
@@ -41,6 +56,14 @@ func (a *area) label(i int) stem {
 		return a.labels[i]
 	}
 	return stem{}
+}
+
+func (a *area) parts() []*stem {
+	parts := []*stem{&a.owner, &a.key}
+	for i := range a.labels {
+		parts = append(parts, &a.labels[i])
+	}
+	return parts
 }
 
 func (a *area) has(n memory.Name) bool {

@@ -44,18 +44,20 @@ type rule struct {
 func (h *History) Cover(ns memory.Namespace, commits int, earlier []int) Cover {
 	c := h.CoverInVersion4(ns, commits, Retirements{ForAll: earlier})
 	c.stepwise = new(trail)
+	endsTell := c.followed.step == nil && !h.mistakes(ns, commits, earlier, (*Mapping).doubled)
 	for i, s := range h.Lasting().Past() {
-		if c.stepwise = (&trail{step: s.Mapping, before: c.stepwise}); s.namespaces && (i >= commits || slices.Contains(earlier, i)) {
-			c.stepwise.left = &ns
-		}
-		names, _ := s.to.area()
-		for _, part := range append(names.labels, names.owner, names.key) {
-			if end := part.text[max(0, len(part.text)-1):]; !part.whole && !strings.Contains(c.prefixEnds, end) {
-				c.prefixEnds += end
+		c.stepwise = &trail{step: s.Mapping, before: c.stepwise, left: s.leaves(ns, i >= commits || slices.Contains(earlier, i))}
+		from, _ := s.from.area()
+		to, _ := s.to.area()
+		// A variable keeps the end of its text, and a literal does not.
+		endsTell = endsTell && !slices.ContainsFunc(from.parts(), func(part *stem) bool { return part.whole && c.endsAsAPrefix(part.text) })
+		for _, part := range to.parts() {
+			if !part.whole && part.text != "" && !c.endsAsAPrefix(part.text) {
+				c.prefixEnds += part.text[len(part.text)-1:]
 			}
 		}
 	}
-	if c.followed.step != nil {
+	if !endsTell {
 		c.followed = c.stepwise
 	}
 	return c
@@ -74,13 +76,17 @@ func (h *History) CoverInVersion4(ns memory.Namespace, commits int, past Retirem
 func (h *History) follow(ns memory.Namespace, commits int, steps []int) *trail {
 	followed := new(trail)
 	for i, s := range h.Lasting().Past() {
-		var left *memory.Namespace
-		if s.namespaces && (i >= commits || slices.Contains(steps, i)) {
-			left = &ns
-		}
-		followed = followed.through(s.Mapping, left)
+		followed = followed.through(s.Mapping, s.leaves(ns, i >= commits || slices.Contains(steps, i)))
 	}
 	return followed
+}
+
+// leaves returns the namespace if a policy follows the step out of it, or else nil.
+func (s step) leaves(ns memory.Namespace, follows bool) *memory.Namespace {
+	if !s.namespaces || !follows {
+		return nil
+	}
+	return &ns
 }
 
 // Has reports whether the record with a live name is covered.
@@ -103,13 +109,16 @@ func (c *Cover) mayBeBare(n memory.Name) bool {
 	if c.prefixEnds == "" {
 		return false
 	}
-	ends := func(text string) bool { return text != "" && strings.IndexByte(c.prefixEnds, text[len(text)-1]) >= 0 }
 	for label := range n.Namespace.All() {
-		if ends(label) {
+		if c.endsAsAPrefix(label) {
 			return true
 		}
 	}
-	return ends(n.Key) || ends(n.Owner)
+	return c.endsAsAPrefix(n.Key) || c.endsAsAPrefix(n.Owner)
+}
+
+func (c *Cover) endsAsAPrefix(text string) bool {
+	return text != "" && strings.IndexByte(c.prefixEnds, text[len(text)-1]) >= 0
 }
 
 func (t *trail) has(n memory.Name) bool {

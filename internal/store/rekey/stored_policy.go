@@ -29,17 +29,13 @@ func (h *History) Upholds(ns memory.Namespace, b *wire.Binding) bool {
 			continue // a spelling that Follows passes over
 		}
 		var past Retirements
-		switch {
-		case b == nil:
-			for i, s := range h.all {
-				if at == 0 && s.movesOut(ns) {
-					past.ForAll = append(past.ForAll, i)
-				}
+		if b != nil {
+			past = h.retirementsOf(ns, b, &work)
+		}
+		for i, s := range h.all {
+			if b == nil && at == 0 && s.movesOut(ns) {
+				past.ForAll = append(past.ForAll, i)
 			}
-		case b.Proved:
-			past = h.Retirements(ns, b.Commits)
-		default:
-			past.ForAll = countRetirements(h.all, ns, &work)
 		}
 		if last := len(follows[at]) - 1; last >= 0 && !h.all[follows[at][last]].singlesOut() { // later steps found nothing there
 			past.ForAll = slices.DeleteFunc(past.ForAll, func(i int) bool { return i > follows[at][last] })
@@ -102,4 +98,25 @@ func escapes(steps []step, part, ns memory.Namespace) bool {
 		}
 	}
 	return slices.ContainsFunc(followed.rules, func(r rule) bool { return r.covered && !own.includes(&r.area) })
+}
+
+// Restate returns, in the form of Follows, just what a policy of store version 3 or 4 reaches back through.
+// It cannot if that depends on the owner.
+func (h *History) Restate(ns memory.Namespace, b *wire.Binding) (follows [][]int, ok bool) {
+	work := maxCensus
+	for _, ns := range spellings(ns) {
+		past := h.retirementsOf(ns, b, &work)
+		if past.forSome != nil || work < 0 {
+			return nil, false
+		}
+		follows = append(follows, past.ForAll)
+	}
+	return follows, true
+}
+
+func (h *History) retirementsOf(ns memory.Namespace, b *wire.Binding, work *int) Retirements {
+	if b.Proved {
+		return h.Retirements(ns, b.Commits)
+	}
+	return Retirements{ForAll: countRetirements(h.asOf(b.Commits).all, ns, work)}
 }

@@ -59,7 +59,13 @@ func (st *step) setPolicies(policies *wire.Policies) error {
 	return st.amend(func(r *rules) {
 		st.endPolicies(r, func(p barrier.Policy) bool { return !slices.ContainsFunc(active, p.Is) })
 		r.PolicyRevision, r.Policies, r.Waiting = policies.Revision, st.datePolicies(active, r.Policies), policies.Waiting
+		r.Restated = policies.Restates
 	})
+}
+
+// policiesAreAsIn reports whether they mean what they did in a revision.
+func (r *rules) policiesAreAsIn(revision uint64) bool {
+	return revision == r.PolicyRevision || revision == r.Restated && revision != 0
 }
 
 // datePolicies returns policies that begin now, but for those that go on.

@@ -217,3 +217,27 @@ func TestARestoreDropsNoTighterPolicyThatWasSetRightAfterAnother(t *testing.T) {
 		t.Errorf("without the pulse the plan has %+v, and waits with %+v", plan.Policies, plan.Waiting)
 	}
 }
+
+func TestARestoredPolicyCapsWhatItFollowsAndNoMore(t *testing.T) {
+	for _, setFirst := range []bool{true, false} { // so in the backup, or only in its evidence
+		k := newKept(t)
+		k.fenceStore(memory.PlainVersion)
+		k.rekey("chat#{k}>talk#m:{k} notes>archive")
+		k.keep("ana", "talk/m:1", "talk/m:", "talk/other", "archive/1")
+		if !setFirst {
+			k.backUp()
+		}
+		k.orders.Policies = wire.Policies{
+			Revision: 1, Active: []wire.Policy{{Namespace: ns("chat"), MaxTTLSeconds: 600}, {Namespace: ns("notes"), MaxTTLSeconds: 600}},
+			Bindings: []wire.Binding{{Namespace: ns("chat"), Commits: 2, Follows: "[[0]]"}, {Namespace: ns("notes"), Commits: 2, Follows: wire.FollowsNone}},
+		}
+		if k.obey(); setFirst {
+			k.backUp()
+		}
+		k.ship()
+		n := k.restored()
+		n.holds("ana", "archive/1", "talk/other", "talk/m:", "talk/m:1")
+		n.wait(time.Hour)
+		n.holds("ana", "archive/1", "talk/other", "talk/m:")
+	}
+}

@@ -44,6 +44,7 @@ type rules struct {
 	Fences         memory.PerFleet[wire.Fence] `json:"fences"`
 	Keys           uint64                      `json:"keys,omitempty"` // the revision of the API keys
 	PolicyRevision uint64                      `json:"policy_revision"`
+	Restated       uint64                      `json:"restated,omitzero"` // an earlier revision that meant the same, or zero
 	Policies       []barrier.Policy            `json:"policies,omitempty"`
 	Waiting        *wire.WaitingPolicies       `json:"waiting_policies,omitempty"`
 	Ended          []barrier.EndedPolicy       `json:"ended_policies,omitempty"`

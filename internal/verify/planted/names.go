@@ -100,7 +100,7 @@ var nameBugs = []bug{
 	{
 		name: "policy-stays-behind", promise: check.Gone,
 		mistake: "A policy loses the records that a migration takes out of its namespace.",
-		edits:   []edit{{"store/rekey/cover.go", `(i >= commits || slices.Contains(steps`, `(i < commits && slices.Contains(steps`}},
+		edits:   []edit{{"store/rekey/cover.go", `i >= commits || slices.Contains(steps`, `i < commits && slices.Contains(steps`}},
 	},
 	{
 		name: "twinless-names-taken-for-retired", promise: check.Saved,
@@ -123,8 +123,14 @@ var nameBugs = []bug{
 	{
 		name: "raise-overlooks-a-policy-in-doubt", promise: check.Saved,
 		mistake: "The store floor rises to 5 although a stored policy may cap other records than it means.",
-		edits:   []edit{{"control/floors.go", `if m.awaitsDoubts(f.Fleet) {`, `if false {`}},
+		edits:   []edit{{"control/floors.go", `if m.awaitsPolicies(f.Fleet) {`, `if false {`}},
 		test:    test{"control", "TestTheRaiseToFloor5WaitsForEachPolicyInDoubt"},
+	},
+	{
+		name: "raise-fences-before-it-names-a-doubt", promise: check.Available,
+		mistake: "A raise to store floor 5 ends the way back, and only then names a policy in doubt.",
+		edits:   []edit{{"control/doubts.go", `if despite || f.Raise != nil`, `if true || despite || f.Raise != nil`}},
+		test:    test{"control", "TestARaiseNamesThePoliciesInDoubtBeforeItBegins"},
 	},
 	{
 		name: "confined-key-follows-a-name", promise: check.Saved,

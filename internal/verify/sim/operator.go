@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -160,8 +161,10 @@ func (w *world) finishRekey(verb wire.Verb, name string) bool {
 func (w *world) patience() time.Duration { return pick(w.dice, 0, w.between(0, 5*time.Second)) }
 
 func (w *world) raise(fleet memory.Fleet, version memory.Version) {
+	despite := false
 	for patientUntil := w.now + w.patience(); ; w.sleep(w.between(0, pollEvery)) {
-		reply := w.ask(wire.Call{Verb: wire.RaiseFloor, Fleet: fleet, Version: version, Evict: w.now >= patientUntil})
+		reply := w.ask(wire.Call{Verb: wire.RaiseFloor, Fleet: fleet, Version: version, Evict: w.now >= patientUntil, DespiteDoubts: despite})
+		despite = despite || reply.Err != nil && strings.Contains(reply.Err.Message, "--despite-doubts")
 		if reply.Err == nil && reply.Floor.State == wire.Raised && reply.Floor.Floor >= version {
 			w.verified(floor.Verify(reply.Floor.Proof))
 			for _, end := range reply.Floor.Proof.Leases {
