@@ -74,6 +74,8 @@ func (r *NodeRunCmd) founder() (wire.Member, error) {
 		return self, fmt.Errorf("%w; to add a node to a running cluster, use --join", err)
 	case r.Joining.Advertise != "" || r.Joining.Zone != "":
 		return self, errors.New("--advertise and --zone go with --join; a founder's address and zone are in --peers")
+	case r.Joining.Cluster != "":
+		return self, errors.New("--cluster goes with --join; a founder's directory says which cluster it is of")
 	}
 	return self, nil
 }

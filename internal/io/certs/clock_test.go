@@ -18,6 +18,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/io/transport"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -174,4 +175,26 @@ func TestALoneNodeKnowsFromItsStoreWhatHasExpired(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// To that node, its peers look just like the holders of a certificate that has expired.
+func TestAClockPastOnlyThePeersCertificatesStopsNoCluster(t *testing.T) {
+	t.Parallel()
+	if openbug.Reproduces(t, "nothing is served") {
+		return
+	}
+	cluster, clock := devtest.Start(t, dev.Config{Secure: true, Shards: 1}), filepath.Join(t.TempDir(), "clock")
+	c := devtest.Dial(t, cluster, cluster.AsNode())
+	for _, node := range cluster.Nodes {
+		node.Kill()
+		must(t, node.ForgetWitness())
+	}
+	wild, lasting := cluster.Nodes[2], dated(t, cluster.Certs(""), "node", time.Now().Add(-time.Hour), time.Now().Add(22000*time.Hour))
+	must(t, os.WriteFile(clock, []byte("21000h"), 0o600), wild.Start("--clock-file", clock, "--tls", lasting), cluster.Nodes[0].Start(), cluster.Nodes[1].Start())
+	_, err := c.Get(t.Context(), client.GetRequest{Owner: "ada", Key: "k"})
+	if err != nil && !strings.Contains(wild.Output(), "expired by this machine's clock") {
+		t.Fatalf("a get gives %v, and the node's log does not say why", err)
+	} else if err != nil {
+		t.Errorf("nothing is served: %v", err)
+	}
 }

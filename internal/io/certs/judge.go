@@ -26,6 +26,7 @@ type Judge struct {
 	undated   map[string]chain // of the peers that were dialled before then
 	refusal   error            // a peer's, of this node's certificate
 	ownJudged bool
+	warn      func(error) // nil once it has been called
 }
 
 // NewJudge returns nil for a nil Bundle.
@@ -48,6 +49,16 @@ func (j *Judge) NotePassed(t time.Time) {
 	}
 }
 
+// WarnOnce has f told of the first certificate that is refused on the word of the machine's clock alone.
+func (j *Judge) WarnOnce(f func(error)) {
+	if j == nil {
+		return
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.warn = f
+}
+
 // verifyUndated refuses what has expired by the machine's clock, or by a time that has passed. Its holder
 // could otherwise pose as most of the clocks, and turn the time back. Either of the two is in doubt if it
 // rules out the node's own certificate as well, and then counts only together with the other.
@@ -58,6 +69,10 @@ func (j *Judge) verifyUndated(c chain) error {
 	byClock, byStore := b.verifyFrom(c, wall), b.verifyFrom(c, j.passed)
 	switch {
 	case byClock != nil && (byStore != nil || b.verifyAt(b.own, wall) == nil):
+		if byStore == nil && j.warn != nil {
+			j.warn(byClock)
+			j.warn = nil
+		}
 		return byClock
 	case b.verifyAt(b.own, j.passed) == nil:
 		return byStore

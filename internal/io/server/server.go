@@ -93,6 +93,9 @@ func serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	m := newMachine(events, store, cfg.Faults, cfg.TLS)
+	m.judge.WarnOnce(func(err error) {
+		cfg.Node.Logger.Warn("refusing a certificate that has expired by this machine's clock", "error", err)
+	})
 	m.peers.MailBytes = shares.outboxBytes()
 
 	// The node runs apart, because a failed disk may never let it return.
