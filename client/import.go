@@ -37,7 +37,8 @@ type Line struct {
 	// File names the file of a line from below store floor 5: the same text for all its lines, and another
 	// for any other export. Without it, the lines of each Import count as a file of their own.
 	File string
-	// SameNames is your word that whatever of this export has been in this cluster had the same name here.
+	// SameNames is your word that whatever of this export has been in this cluster had the same name here,
+	// and came at store floor 3 or later.
 	SameNames bool
 }
 

@@ -59,6 +59,42 @@ Three others first show at seeds 107 to 360: only the exporter is marked, a deri
 | The limit of a source that holds one memory twice concerns only that memory. | Seed 288. What was made of it under one name outlives an erase of the other. The oracle and the docs now say so. |
 | A field tagged `json:"-"` stays out of an export. | The released binary refused a file from floor 4: the gateway's own JSON writer took the tag for a name. No test had both binaries. Files of each release are test data now. |
 
+## The attack
+
+An independent tester ran the released binaries of versions 1 to 4 and this one against each other. Five stories brought an erased or expired memory back.
+
+| Story | Cause | Fix |
+|---|---|---|
+| A copy came at floor 2 and was shortened there. After the upgrade the same file saved it again. | Such an import was a plain put. | The raise marks every source up to floor 3, if the shard has any owner. Evidence by name is missing too, so `--same-names` now also vouches that nothing came then. |
+| A relay took a file of version 2, then this cluster's. It derived a fact, re-keyed, and sent that back after the source's erase. | "Any cluster" swallowed each later source, and a cluster founded after version 2 took it to mean others. | From floor 5 it swallows none. For relays below that, the raise marks the cluster itself, which only such paths meet. |
+| The same with 17 sources. | The list collapsed into "any cluster". | A list that overflows stays full, and a derived line with one is refused. A pedigree that overflows keeps the cluster of the put; that was found by reading. |
+| A rehearsal and its cluster each made a re-key, with one name and different patterns. | A layout was a count and a name. | It is a hash of all patterns. |
+| Two old exports came through one pipe, with an erase between. | They were one series. | The command stops at a write that comes again with another name or a later `exported_at`. |
+
+Joined exports cannot always be told. If the source touched all that it re-keyed, and nothing else recurs, one export of two memories has the same bytes.
+Splitting a file at gaps in `exported_at`, or where an owner recurs, would refuse sorted and filtered files and slow exports, which must import whole.
+
+### How far a first import can be whole
+
+A file of version 2 was refused after any other import. Its `record` is a hash of the exporter's id and the name, so it can be tried against each mark's cluster, and now meets only its own source's.
+That leaves the blind spot that version 3's lines have anyway: a copy made between two other clusters below floor 3. To close that, every line without a pedigree would have to match every mark.
+
+The other direction stays. To try a later source against a mark of version 2, the mark would have to keep a name, and marks outlive purges.
+I guessed that a line with a pedigree could skip such marks. But a row that was put once at floor 2 gets a pedigree at floor 4.
+
+The mark of a restore from below floor 5 stays too. Three narrowings were weighed.
+
+| Narrowing | Why it is unsound |
+|---|---|
+| Only the sources in the backup | Imports since then are the ones that were lost. |
+| No mark if the target shows no erase, policy or shortened deadline since the backup | The backup does not say whether its cluster had been restored, or began below floor 3. And an erase after the restore must cover a lost copy, as seed 407 showed. |
+| Let first-named lines pass | The lost copy may have come from a later file, under its new name. |
+
+### A flood
+
+A confined key sent lines of ever new series and rising `exported_at` from 8 threads for 20 s, to `lethe dev` with 3 nodes, 24 shards and a directory as target, on three cores of a busy machine.
+That drove about 23 rounds, and the target grew by 2 MB, which goes with the backups' retention. Another owner's puts all succeeded, with a median of 3.2 ms and a p99 of 41 ms, against 4.4 and 28 ms before. So rounds got no pacing of their own.
+
 ## Cost
 
 Measured with `lethe dev`, three nodes and 12 shards on three cores, without a backup target, on a machine that others shared.

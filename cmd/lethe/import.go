@@ -16,7 +16,7 @@ import (
 type ImportCmd struct {
 	File      string `arg:"" help:"JSON Lines of put bodies, or - for standard input."`
 	Name      string `name:"file" placeholder:"NAME" help:"Names an export from below store floor 5, so that its parts or edited copies count as one file. The default is a hash of its bytes."`
-	SameNames bool   `help:"Give your word that whatever of this export has been in this cluster had the same name here."`
+	SameNames bool   `help:"Give your word that whatever of this export has been in this cluster had the same name here, and came at store floor 3 or later."`
 	RemoteFlags
 }
 
@@ -46,6 +46,9 @@ func (c *ImportCmd) Run(ctx context.Context) error {
 			},
 		}
 		counts, err := importer.Run(ctx, input)
+		if errors.Is(err, transfer.ErrJoined) {
+			return err
+		}
 		if (err != nil || counts.Refused > 0) && counts.Imported > 0 && importer.NeedsName() {
 			fmt.Fprintf(os.Stderr, "To go on with this export from a pipe, in parts or edited, give --file %s.\n", show.Safe(importer.File))
 		}

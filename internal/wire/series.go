@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 )
@@ -51,6 +52,24 @@ func (l *Line) Path(derived bool) []memory.Hash {
 		return []memory.Hash{memory.AnyCluster}
 	}
 	return l.Clusters
+}
+
+// MayHaveBeenIn reports whether a cluster, or memory.AnyCluster, may be on the path of a line with this name.
+// A line of store version 2 does not name its exporter, but its Record fits no other cluster.
+func (l *Line) MayHaveBeenIn(cluster memory.Hash, name memory.Name, derived bool) bool {
+	switch path := l.Path(derived); {
+	case cluster == memory.AnyCluster:
+		return true
+	case len(l.Clusters) == 0 && l.Pedigree == nil:
+		return l.Record == RecordID(cluster.String(), name)
+	default:
+		return slices.Contains(path, cluster) || slices.Contains(path, memory.AnyCluster)
+	}
+}
+
+// LeavesOutClusters reports whether the line's owner may have had records from more clusters than it can list.
+func (l *Line) LeavesOutClusters() bool {
+	return len(l.Clusters) == memory.MaxTrailClusters && slices.Contains(l.Clusters, memory.AnyCluster)
 }
 
 // IsFirstNamed reports whether the line comes straight from where its content was put, under the names that it had then.

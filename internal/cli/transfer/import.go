@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"io"
 	"math"
@@ -120,7 +121,7 @@ func (im *Importer) deal(ctx context.Context, input io.Reader, queues []chan *ap
 	for _, queue := range queues {
 		defer close(queue)
 	}
-	seed := maphash.MakeSeed()
+	seed, first := maphash.MakeSeed(), witness{seen: map[write]showing{}}
 	for line, err := range api.ReadLines(input) {
 		if err != nil {
 			return err
@@ -128,6 +129,9 @@ func (im *Importer) deal(ctx context.Context, input io.Reader, queues []chan *ap
 		if line.Err != nil {
 			im.refuse(line, line.Err)
 			continue
+		}
+		if !im.SameNames && first.provesJoin(&line.Put) {
+			return fmt.Errorf("stopped at line %d: %w", line.Number, ErrJoined)
 		}
 		if err := window.Acquire(ctx, weight(line)); err != nil {
 			return err

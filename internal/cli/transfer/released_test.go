@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -43,5 +44,38 @@ func TestALineOfVersion4IsWrittenAsThatVersionWroteIt(t *testing.T) {
 	}
 	if string(again) != file {
 		t.Errorf("it has become\n%s", again)
+	}
+}
+
+func TestTwoOldExportsInOneInputStopTheImport(t *testing.T) {
+	t.Parallel()
+	first := func(version int) string {
+		return strings.ReplaceAll(releasedExport(t, version), `"exported_at":"2020`, `"exported_at":"2021`)
+	}
+	rekeyed := strings.NewReplacer(`"turns"`, `"chats"`, `"record":"4ff1`, `"record":"0000`)
+	for version, second := range map[int]string{2: rekeyed.Replace(first(2)), 3: releasedExport(t, 3), 4: releasedExport(t, 4)} {
+		s := newSite(t)
+		im := Importer{Gateway: s.gateway, Progress: func(Imported) {}}
+		if counts, err := im.Run(t.Context(), strings.NewReader(first(version)+second)); !errors.Is(err, ErrJoined) || counts.Imported != 3 {
+			t.Errorf("version %d: %+v, %v", version, counts, err)
+		}
+	}
+}
+
+func TestNoSingleExportPassesForTwo(t *testing.T) {
+	for version := 1; version <= 4; version++ {
+		file := releasedExport(t, version)
+		for why, more := range map[string]string{
+			"parts overlap":             file,
+			"lines are copied by hand":  strings.ReplaceAll(file, `"key":"`, `"key":"copy of `),
+			"a new write is read again": strings.ReplaceAll(file, `"exported_at":"2020`, `"exported_at":"2021`), // each is under 2 s old
+		} {
+			w := witness{seen: map[write]showing{}}
+			for line := range api.ReadLines(strings.NewReader(file + more)) {
+				if w.provesJoin(&line.Put) {
+					t.Errorf("version %d, where %s: line %d", version, why, line.Number)
+				}
+			}
+		}
 	}
 }

@@ -91,7 +91,7 @@ func FuzzImport(f *testing.F) {
 	for _, floor := range exportingFloors {
 		here, lines := travelled(f, floor)
 		sites[uint32(floor)] = here
-		for range 1000 {
+		for range 1500 {
 			line := anyOf(rng, lines...)
 			req := here.request(anyOf(rng, "ana", "bea"), garbled(rng, line, here), garbled(rng, anyOf(rng, line, anyOf(rng, lines...)), here))
 			if req.Ops = req.Ops[:1+rng.IntN(2)]; shard.Check(req) == nil {

@@ -340,7 +340,7 @@ func (x *exchange) checkSafety(o *offering) {
 		x.require(!o.isLive, "content came back")
 	case o.isLive:
 		x.require(s == nil || l.UpdatedAt > s.line.UpdatedAt || l.RenewedAt > s.line.RenewedAt, "content came back that nobody had kept alive")
-		x.require(o.written >= o.past.offered || x.upgrades || x.rekeyed, "content came in after newer content") // an expired line that is in doubt leaves no note
+		x.require(o.written >= o.past.offered || x.upgrades || o.crossed, "content came in after newer content") // an expired line that is in doubt leaves no note
 	}
 	for other, r := range o.before {
 		if _, stays := o.after[other]; !stays && other != o.content && r.ExpiresAt > o.now {

@@ -21,7 +21,7 @@ import (
 // markStep is what marks are rounded up to, so that an import from a running export seldom waits for one.
 const markStep = memory.Time(time.Minute / time.Microsecond)
 
-const orSameNames = "; if it can only have had this name here, say so with --same-names (same_names)"
+const orSameNames = "; if it can only have had this name here, and was not imported below store floor 3, say so with --same-names (same_names)"
 
 var (
 	errMadeOfOurs = memory.Errorf(memory.Conflict, "the line may be derived from this cluster's own memories, which may have had other names here and have been erased"+orSameNames)
@@ -49,14 +49,13 @@ func (im *importing) checkMarks(c *candidate) *memory.Error {
 	if born = min(born, line.UpdatedAt); derived { // an edit is as old as the write that it changes
 		born = 0
 	}
-	if derived && im.mayHaveExported(c) {
+	if derived && (im.mayHaveExported(c) || line.LeavesOutClusters()) {
 		return errMadeOfOurs
 	}
-	series, path, firstNamed := line.Series(), line.Path(derived), line.IsFirstNamed(derived)
+	series, firstNamed := line.Series(), line.IsFirstNamed(derived)
 	for _, mark := range slices.Concat(im.rules.Marks.All(), im.rules.WantedMarks) {
 		namesAgree := mark.Series == series && series != memory.Hash{} || mark.FirstNamed && firstNamed
-		onPath := mark.Cluster == memory.AnyCluster || slices.Contains(path, memory.AnyCluster) || slices.Contains(path, mark.Cluster)
-		if !namesAgree && onPath && born <= mark.Until {
+		if !namesAgree && born <= mark.Until && line.MayHaveBeenIn(mark.Cluster, c.names[0], derived) {
 			return errOtherSeries(mark)
 		}
 	}
@@ -66,7 +65,7 @@ func (im *importing) checkMarks(c *candidate) *memory.Error {
 func errOtherSeries(mark wire.Mark) *memory.Error {
 	taken := fmt.Sprintf("has taken files of another series (%s) from its source", mark.Series)
 	if mark.Series == (memory.Hash{}) {
-		taken = "may have taken files from its source whose names are not known, as before store floor 5"
+		taken = "may have held memories of its source under names that it has not noted, as below store floor 5 or in the time that a restore lost"
 	}
 	return memory.Errorf(memory.Conflict, "the memory may have been here under another name, since this cluster %s, up to %s"+orSameNames, taken, mark.Until)
 }
@@ -100,8 +99,8 @@ func (im *importing) pedigreeToStore(c *candidate) *memory.Pedigree {
 	if p := c.Line.Pedigree; p != nil && c.mirrored {
 		stored.Been = slices.DeleteFunc(slices.Clone(p.Been), func(cluster memory.Hash) bool { return cluster == here })
 	}
-	if len(stored.Been) == memory.MaxTrailClusters {
-		stored.Been = []memory.Hash{memory.AnyCluster}
+	if len(stored.Been) == memory.MaxTrailClusters { // the last is where it was put, and must know it again
+		stored.Been = []memory.Hash{memory.AnyCluster, stored.Been[len(stored.Been)-1]}
 	}
 	stored.WrittenAt = knownPut(c.Line)
 	return stored

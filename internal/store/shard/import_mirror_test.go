@@ -95,7 +95,7 @@ type fileLine struct {
 	holding
 	op        wire.Op
 	exporter  *mirror
-	heldTwice bool // its exporter has had the record, or what it was made of, under two names, and shows two memories
+	heldTwice []*content // the first of each record, its own or one that it was made of, that its exporter has had under two names
 }
 
 const mirrorStep = 61 * time.Second // so that no put falls into the minute to which a mark is rounded
@@ -322,7 +322,12 @@ func (w *mirrors) linesOf(c *mirror, only string) (lines []fileLine) {
 			for _, ancestor := range op.Ancestors {
 				h.ancestors = append(h.ancestors, name{"", ancestor.Namespace.Labels()[0], ancestor.Key})
 			}
-			twice := slices.ContainsFunc(append([]*content{h.content}, h.content.madeOf...), c.hasHeldTwice)
+			var twice []*content
+			for _, each := range append([]*content{h.content}, h.content.madeOf...) {
+				if c.hasHeldTwice(each) {
+					twice = append(twice, each.first)
+				}
+			}
 			if c.floor == 2 {
 				op = ofVersion2(op)
 			}
@@ -404,7 +409,7 @@ func (w *mirrors) offer(c *mirror, l fileLine, sameNames bool) {
 
 func (w *mirrors) judge(c *mirror, l fileLine, got string, isNew bool) {
 	switch {
-	case c.forbids(l.holding, c.now) && isNew && l.heldTwice:
+	case c.forbids(l.holding, c.now) && isNew && !c.forbids(l.holding, c.now, l.heldTwice...):
 		w.heldTwice++
 	case c.forbids(l.holding, c.now):
 		w.forbidden++

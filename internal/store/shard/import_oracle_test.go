@@ -65,10 +65,13 @@ func lastErase(erased map[name]memory.Time, h holding) (at memory.Time) {
 }
 
 // forbids reports whether saving a line would bring back what has gone from the cluster.
-func (o *clusterPast) forbids(l holding, now memory.Time) bool {
+// It passes over the other name of a record that the line's exporter has held under two.
+func (o *clusterPast) forbids(l holding, now memory.Time, heldTwice ...*content) bool {
 	return slices.ContainsFunc(o.spells, func(s *spell) bool {
 		ranOut := s.deadline <= now && s.replacedAt == 0
 		switch {
+		case slices.Contains(heldTwice, s.content.first) && s.hasOtherName(l):
+			return false
 		case slices.Contains(l.content.madeOf, s.content):
 			return s.erasedAt > l.content.putAt
 		case s.content == l.content && (s.erasedAt != 0 || s.capped || ranOut && s.cut):
@@ -95,11 +98,13 @@ func (o *clusterPast) wants(l holding, now memory.Time) bool {
 
 // hasOtherName is the opposite of --same-names: the line, or what it was made of, has been here under another name.
 func (o *clusterPast) hasOtherName(l holding) bool {
-	return slices.ContainsFunc(o.spells, func(s *spell) bool {
-		unnamed := func(n name) bool { return !slices.Contains(l.ancestors, name{"", n.ns, n.key}) }
-		asAncestor := s.name.owner == l.name.owner && !unnamed(s.name) && !slices.ContainsFunc(s.ancestors, unnamed)
-		return s.content.first == l.content.first && s.name != l.name || slices.Contains(l.content.madeOf, s.content) && !asAncestor
-	})
+	return slices.ContainsFunc(o.spells, func(s *spell) bool { return s.hasOtherName(l) })
+}
+
+func (s *spell) hasOtherName(l holding) bool {
+	unnamed := func(n name) bool { return !slices.Contains(l.ancestors, name{"", n.ns, n.key}) }
+	asAncestor := s.name.owner == l.name.owner && !unnamed(s.name) && !slices.ContainsFunc(s.ancestors, unnamed)
+	return s.content.first == l.content.first && s.name != l.name || slices.Contains(l.content.madeOf, s.content) && !asAncestor
 }
 
 func (o *clusterPast) hasHeldTwice(c *content) bool {

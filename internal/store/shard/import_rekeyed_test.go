@@ -195,16 +195,24 @@ func TestWhatASourceMadeOfAnErasedCopyStaysOutThoughItsAncestorIsReKeyed(t *test
 }
 
 func TestATouchReplacesNoAncestorsThatItsSourceHasReKeyed(t *testing.T) {
-	fromEachFloor(t, func(a, b *site, or func(string, string) string) {
-		a.ok("ana", put("notes/1", "1", forever), factFrom("facts/1", "notes/1"))
-		b.takes(a.file(), "saved", "saved")
-		a.rekey("notes", "archive", nil)
-		pass(time.Minute, a, b)
-		a.ok("ana", touch("facts/1"))
-		b.takes(a.file()[1:], or("saved", "conflict"))
-		b.ok("ana", eraseNamespace("notes"))
-		b.has()
-	})
+	for _, follows := range []bool{false, true} {
+		fromEachFloor(t, func(a, b *site, or func(string, string) string) {
+			a.ok("ana", put("notes/1", "1", forever), factFrom("facts/1", "notes/1"))
+			b.takes(a.file(), "saved", "saved")
+			a.rekey("notes", "archive", nil)
+			pass(time.Minute, a, b)
+			a.ok("ana", touch("facts/1"))
+			b.takes(a.file()[1:], or("saved", "conflict"))
+			erased := "notes"
+			if follows {
+				b.rekey("notes", "archive", nil)
+				b.takes(vouched(a.file()), "unchanged", or("unchanged", "saved"))
+				erased = "archive"
+			}
+			b.ok("ana", eraseNamespace(erased))
+			b.has()
+		})
+	}
 }
 
 // While a re-key is open, a caller may ask by the name that its own version is not shown.

@@ -142,13 +142,16 @@ func TestAMoveKeepsWhatRenewalKeepsAlive(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fromEachFloor(t, func(a, b *site, or func(string, string) string) {
 				a.ok("ana", put("a/1", "1", ttl(time.Hour)))
-				b.takes(a.file(), "saved")
+				first := a.file()
+				b.takes(first, "saved")
 				test.meanwhile(b)
 				for range 2 {
 					pass(40*time.Minute, a, b)
 					a.renew("a/1")
 				}
 				b.takes(a.file(), or(test.with, test.without))
+				a.upgrade()
+				a.takes(edited(first, "3"), "saved")
 			})
 		})
 	}

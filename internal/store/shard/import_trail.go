@@ -33,16 +33,38 @@ func (r *reading) trailOf(h *hit) memory.Trail {
 	return trail
 }
 
-// layoutOf is the layout of a list, unless a caller has asked by a name that an open re-key does not show to its version.
-func (r *reading) layoutOf(h *hit) memory.Hash {
-	layout := memory.Hash(r.layout())
-	if open := r.names().Open(); open != nil {
-		m, side := r.rules.Migration, open.Side(h.name)
-		if side != rekey.Neither && (side == rekey.New) != (r.req.Lease.Versions.App >= m.Version) {
-			return r.rules.Hasher.Text(layout.String() + m.Name)
+// layouts stand for a cluster's names without its open re-key, and with it.
+type layouts struct{ old, new memory.Hash }
+
+// sumLayouts goes by patterns. A rehearsal shares its cluster's id, and may give another re-key the same name.
+func (r *rules) sumLayouts() layouts {
+	sum := r.Hasher.Text("layout")
+	l := layouts{sum, sum}
+	for _, m := range r.Renames {
+		if m.State != wire.OldNames {
+			l.new = r.Hasher.Text(l.new.String() + string(wire.JSON([]wire.Pattern{m.From, m.To})))
+		}
+		if m.State == wire.NewNames {
+			l.old = l.new
 		}
 	}
-	return layout
+	return l
+}
+
+// layoutOf is that of the caller's version, or a third if it has asked by a name that an open re-key does not show to that.
+func (r *reading) layoutOf(h *hit) memory.Hash {
+	l, open := r.rules.sumLayouts(), r.names().Open()
+	if open == nil {
+		return l.new
+	}
+	shown, other, unusual := l.old, l.new, rekey.New
+	if r.req.Lease.Versions.App >= r.rules.Migration.Version {
+		shown, other, unusual = l.new, l.old, rekey.Old
+	}
+	if open.Side(h.name) == unusual {
+		return r.rules.Hasher.Text(shown.String() + other.String())
+	}
+	return shown
 }
 
 // isRekeyed reports whether a re-key has touched a record's owner, its name or its ancestors.
@@ -84,18 +106,22 @@ func (im *importing) hasBeenHere(line *wire.Line) bool {
 }
 
 // noteClusters reports whether the owner has got records from any cluster for the first time.
+// From store floor 5 only a full list leaves one out, which wire.Line.LeavesOutClusters tells.
 func (im *importing) noteClusters(line *wire.Line) (news bool) {
 	clusters, from := line.Clusters, &im.imports.From
 	if len(clusters) == 0 && line.Record != (memory.Hash{}) {
 		clusters = []memory.Hash{memory.AnyCluster} // store version 2 did not say
 	}
 	for _, cluster := range clusters {
+		full, hasAny, plain := len(*from) == memory.MaxTrailClusters-1, slices.Contains(*from, memory.AnyCluster), im.StoreFence() >= memory.PlainVersion
 		switch {
-		case cluster == wire.ClusterHash(im.rules.Hasher), slices.Contains(*from, cluster), slices.Contains(*from, memory.AnyCluster):
-		case len(*from) == memory.MaxTrailClusters-1:
-			*from, news = []memory.Hash{memory.AnyCluster}, true
-		default:
+		case cluster == wire.ClusterHash(im.rules.Hasher), slices.Contains(*from, cluster), hasAny && (full || !plain):
+		case !full:
 			*from, news = append(*from, cluster), true
+		case plain:
+			(*from)[0], news = memory.AnyCluster, true
+		default:
+			*from, news = []memory.Hash{memory.AnyCluster}, true
 		}
 	}
 	return news

@@ -50,7 +50,7 @@ func TestTooManyClustersCountAsAny(t *testing.T) {
 	other.now = b.now
 	other.ok("ana", eraseNamespace("a"))
 	line := other.foreign("a/0", 1)
-	if line.Line.Trail = b.trail("a/0"); len(line.Line.Clusters) != 2 {
+	if line.Line.Trail = b.trail("a/0"); !line.Line.LeavesOutClusters() {
 		t.Errorf("the trail is %v", line.Line.Trail)
 	}
 	other.imports(line, wire.LineErased)

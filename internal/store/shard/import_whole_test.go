@@ -84,6 +84,33 @@ func TestALaterFileIsTakenTwiceThoughCopiesHaveGone(t *testing.T) {
 	})
 }
 
+func TestALaterFileIsTakenTwiceThoughItsRewritesWereSkipped(t *testing.T) {
+	fromEachFloor(t, func(a, b *site, _ func(string, string) string) {
+		a.ok("ana", put("facts/erased", "1", forever), put("facts/derived", "1", forever), put("facts/last", "1", forever))
+		b.takes(pagedFile(a, b), "saved", "saved", "saved")
+		pass(time.Minute, a, b)
+		a.ok("ana", put("facts/erased", "2", forever), factFrom("facts/derived", "facts/erased"), put("facts/last", "2", ttl(time.Hour)))
+		pass(time.Minute, a, b)
+		b.ok("ana", on(wire.EraseKey, "facts/erased"))
+		later := vouched(pagedFile(a, b))
+		b.takes(later, "erased", "erased", "saved")
+		pass(2*time.Hour, a, b)
+		b.takes(later, "erased", "erased", "expired")
+	})
+}
+
+func TestARefusedLineIsSavedAsItsRefusalAdvises(t *testing.T) {
+	withLostImports(t, func(a, b *site, restore func()) {
+		a.ok("ana", put("notes/1", "1", forever))
+		b.takes(a.file(), "saved")
+		a.rekey("notes", "archive", nil)
+		restore()
+		rekeyed := a.file()
+		b.takes(rekeyed, "conflict")
+		b.takes(amended(rekeyed, func(line *wire.Line) { *line = wire.Line{UpdatedAt: line.UpdatedAt} }), "saved")
+	})
+}
+
 func TestTwoUnrelatedClustersMergeThoughACopyHasGone(t *testing.T) {
 	atAllFloors(t, func(x, b *site) {
 		y := newSite(t, 3, memory.StrictVersion)
@@ -150,10 +177,14 @@ func TestAClusterThatMergedRenamedOwnersMovesWhole(t *testing.T) {
 
 func TestARenamedOwnerMovesOnAndBack(t *testing.T) {
 	a, b, c := newSite(t, 1, newest), newSite(t, 2, newest), newSite(t, 3, newest)
+	erased := newSite(t, 4, newest)
 	a.ok("ana", put("notes/1", "1", forever))
+	erased.takes(a.file(), "saved")
+	erased.ok("ana", wire.Op{Kind: wire.EraseOwner})
 	for i := range 70 {
 		a.renameOwner(fmt.Sprint("ana", i))
 	}
+	erased.takesAs(a.owner, a.file(), "conflict")
 	b.owner, c.owner = a.owner, a.owner
 	b.takes(a.file(), "saved")
 	b.ok(b.owner, put("notes/2", "2", forever))

@@ -86,7 +86,7 @@ func (st *step) survey() error {
 		return nil
 	}
 	var found wire.Marks
-	v := st.edit()
+	v, untraced := st.edit(), st.untracedMarks()
 	st.work.Survey = survey{}
 	for o := range v.Owners(run.From) {
 		if seen++; seen > surveyedPerEntry {
@@ -94,6 +94,7 @@ func (st *step) survey() error {
 			break
 		}
 		imports := importsOf(st.batch, o)
+		found = found.With(untraced...)
 		for _, cluster := range imports.From {
 			found = found.With(wire.Mark{Cluster: cluster, Until: imports.Last.Add(clockError)})
 		}
@@ -102,4 +103,14 @@ func (st *step) survey() error {
 		return err
 	}
 	return st.wantMarks(found...)
+}
+
+// untracedMarks stand for what may have happened to any owner without a trace. Below store floor 5 another cluster
+// could lose this one from a path, and below floor 3 an import was a plain put.
+func (st *step) untracedMarks() wire.Marks {
+	marks := wire.Marks{{Cluster: wire.ClusterHash(st.rules.Hasher), Until: st.work.Survey.Began.Add(clockError)}}
+	if since := st.rules.StrictSince; since != 0 {
+		return marks.With(unknownImports(since))
+	}
+	return marks
 }

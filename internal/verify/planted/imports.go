@@ -74,7 +74,7 @@ var importBugs = []bug{
 	{
 		name: "import-heeds-no-mark", promise: check.Gone,
 		mistake: "A line is judged by its name alone, so an erased copy comes back once its source has re-keyed it.",
-		edits:   []edit{{"store/shard/import_mirror.go", `if !namesAgree && onPath &&`, `if false && !namesAgree && onPath &&`}},
+		edits:   []edit{{"store/shard/import_mirror.go", `if !namesAgree && born`, `if false && !namesAgree && born`}},
 		test:    test{"store/shard", "TestTheMirrorRuleRevivesNothingAndDropsNothing"},
 	},
 	{
@@ -100,6 +100,24 @@ var importBugs = []bug{
 		mistake: "The raise to store floor 5 overlooks the imports from before it.",
 		edits:   []edit{{"store/shard/marks.go", `return st.wantMarks(found...)`, `return st.wantMarks(found[:0]...)`}},
 		test:    test{"store/shard", "TestTheRaiseToFloor5MarksEveryOwnersSources"},
+	},
+	{
+		name: "upgrade-overlooks-floor-2", promise: check.Gone,
+		mistake: "The raise to store floor 5 goes by evidence alone, of which an import below floor 3 left none.",
+		edits:   []edit{{"store/shard/marks.go", `since := st.rules.StrictSince; since != 0`, `since := st.rules.StrictSince; false`}},
+		test:    test{"store/shard", "TestACopyThatCameBelowFloor3StaysOut"},
+	},
+	{
+		name: "relay-forgets-a-source", promise: check.Gone,
+		mistake: "An owner who has had a line of version 2 notes no later source, which then takes back what was made of its erased memory.",
+		edits:   []edit{{"store/shard/import_trail.go", `hasAny && (full || !plain):`, `hasAny:`}},
+		test:    test{"store/shard", "TestWhatWasMadeOfAnErasedMemoryStaysOutWhateverElseARelayHasTaken"},
+	},
+	{
+		name: "long-path-loses-its-start", promise: check.Gone,
+		mistake: "After many relays a line no longer says where its content was put, and returns there under another name.",
+		edits:   []edit{{"store/shard/import_mirror.go", `memory.AnyCluster, stored.Been[len(stored.Been)-1]}`, `memory.AnyCluster}`}},
+		test:    test{"store/shard", "TestWhatWasPutHereStaysOutAfterManyRelays"},
 	},
 	{
 		name: "mark-settles-early", promise: check.Gone,
