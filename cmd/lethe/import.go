@@ -49,7 +49,8 @@ func (c *ImportCmd) Run(ctx context.Context) error {
 		if errors.Is(err, transfer.ErrJoined) {
 			return err
 		}
-		if (err != nil || counts.Refused > 0) && counts.Imported > 0 && importer.NeedsName() {
+		// One that has given up may have raised its mark, though nothing got in.
+		if (err != nil || counts.Refused > 0 && counts.Imported > 0) && importer.NeedsName() {
 			fmt.Fprintf(os.Stderr, "To go on with this export from a pipe, in parts or edited, give --file %s.\n", show.Safe(importer.File))
 		}
 		if err != nil {

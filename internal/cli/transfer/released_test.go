@@ -71,8 +71,8 @@ func TestNoSingleExportPassesForTwo(t *testing.T) {
 			"a new write is read again": strings.ReplaceAll(file, `"exported_at":"2020`, `"exported_at":"2021`), // each is under 2 s old
 		} {
 			w := witness{seen: map[write]showing{}}
-			for line := range api.ReadLines(strings.NewReader(file + more)) {
-				if w.provesJoin(&line.Put) {
+			for line, err := range api.ReadLines(strings.NewReader(file + more)) {
+				if err != nil || w.provesJoin(&line.Put) {
 					t.Errorf("version %d, where %s: line %d", version, why, line.Number)
 				}
 			}
