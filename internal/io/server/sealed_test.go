@@ -132,20 +132,15 @@ func TestARenamedOwnerLeavesNoName(t *testing.T) {
 	d.forget(married)
 }
 
-// upgradedWithNames has a rename that was committed below the store floor, and one that is open.
+// upgradedWithNames opens what version 2 left after it had renamed maiden to married, and begun to rename her to third.
+// That version stored the names as they are. backup-2-renamed.zip is a target with a backup of the same, at floor 2.
 func upgradedWithNames(t *testing.T) diary {
-	d := openArchive(t, memory.DerivedVersion, dev.Config{NodeArgs: purgingOften})
-	d.rollBack(toDialogue.Name)
-	d.saveFor(maiden)
-	d.commit(renaming("first", 2, maiden, married))
-	d.move(renaming("open", 3, married, third))
-	return d
+	return openArchiveAt(t, "testdata/store-2-renamed.zip", memory.DerivedVersion, dev.Config{NodeArgs: purgingOften})
 }
 
 func TestAnOwnerRenamedByVersion2LeavesNoName(t *testing.T) {
 	t.Parallel()
 	d := upgradedWithNames(t)
-	d.raise(memory.StoreFleet, memory.StrictVersion)
 	d.move(renaming("open", 3, married, third))
 	d.wantLetter(third, "letters")
 	d.rollBack("open")
@@ -154,13 +149,17 @@ func TestAnOwnerRenamedByVersion2LeavesNoName(t *testing.T) {
 }
 
 func TestARestoreBringsBackNoName(t *testing.T) {
-	for _, floor := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {
+	for _, floor := range []memory.Version{memory.DerivedVersion, memory.MendedVersion} {
 		t.Run(fmt.Sprint("a backup at floor ", floor), func(t *testing.T) {
 			t.Parallel()
-			lost, target := upgradedWithNames(t), t.TempDir()
-			lost.raise(memory.StoreFleet, floor)
-			lost.backUp(target)
-			lost.ok(nil, errors.Join(lost.Close(), lost.cluster.Close()))
+			target := t.TempDir()
+			if floor == memory.DerivedVersion {
+				unpack(t, "testdata/backup-2-renamed.zip", target)
+			} else {
+				lost := upgradedWithNames(t)
+				lost.backUp(target)
+				lost.ok(nil, errors.Join(lost.Close(), lost.cluster.Close()))
+			}
 
 			d := open(t, dev.Config{NodeArgs: purgingOften}, 2)
 			devtest.Eventually(t, func() error {

@@ -40,16 +40,24 @@ func TestDirectoryOfEveryStoreVersionOpens(t *testing.T) {
 	}
 }
 
-func openArchive(t *testing.T, version memory.Version, cfg dev.Config) diary {
-	archive, err := zip.OpenReader(archiveOf(version))
+func unpack(t *testing.T, path, into string) {
+	archive, err := zip.OpenReader(path)
 	if err != nil {
 		t.Fatalf("%v; docs/store-versions.md says how to add it", err)
 	}
 	defer archive.Close()
-	cfg.Dir = t.TempDir()
-	if err := os.CopyFS(filepath.Join(cfg.Dir, "node-1"), archive); err != nil {
+	if err := os.CopyFS(into, archive); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func openArchive(t *testing.T, version memory.Version, cfg dev.Config) diary {
+	return openArchiveAt(t, archiveOf(version), version, cfg)
+}
+
+func openArchiveAt(t *testing.T, path string, version memory.Version, cfg dev.Config) diary {
+	cfg.Dir = t.TempDir()
+	unpack(t, path, filepath.Join(cfg.Dir, "node-1"))
 	d := open(t, cfg, 2)
 	devtest.Eventually(t, func() error {
 		if floor := d.storeFloor(); floor != max(version, memory.StoreVersion.OldestFloor()) {

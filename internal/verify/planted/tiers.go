@@ -275,7 +275,7 @@ var tierBugs = []bug{
 		name: "capped-row-just-lapses", promise: check.Gone,
 		mistake: "A packed row whose life a policy has cut stays on disk until its own deadline.",
 		edits:   []edit{{"store/barrier/expiry.go", ` && deadline == row.deadline {`, ` {`}},
-		test:    test{"store/shard", "TestStoriesOnOlderRows"},
+		test:    test{"store/shard", "TestTighteningAPolicyGetsExistingRowsSwept"},
 	},
 	{
 		name: "rows-lapse-by-the-wall-clock", promise: check.Saved,
