@@ -53,7 +53,7 @@ func (r *rules) sumLayouts() layouts {
 
 // layoutOf is that of the caller's version, or a third if it has asked by a name that an open re-key does not show to that.
 func (r *reading) layoutOf(h *hit) memory.Hash {
-	l, open := r.rules.sumLayouts(), r.names().Open()
+	l, open := r.rules.layouts, r.names().Open()
 	if open == nil {
 		return l.new
 	}

@@ -68,6 +68,7 @@ type rules struct {
 	// Compiled from the above.
 	barrier barrier.Rules
 	mapping *rekey.Mapping
+	layouts layouts
 }
 
 // work is how far the shard has come with what it does in batches.
@@ -143,6 +144,7 @@ func (r *rules) compile(id wire.GroupID) error {
 	}
 	names.Recall(r.Censuses)
 	r.barrier = barrier.Rules{Shard: id, Range: r.Range, Hasher: r.Hasher, Names: names, RevisionBase: r.RevisionBase}.WithPolicies(r.Policies, r.Ended)
+	r.layouts = r.sumLayouts()
 	r.barrier.Strict = r.Fences.Store.Version >= memory.StrictVersion
 	if r.Fences.Store.Version >= memory.MendedVersion {
 		r.Censuses = r.barrier.Censuses()
