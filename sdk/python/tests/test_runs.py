@@ -774,25 +774,76 @@ def test_each_hit_of_an_item_counts_though_the_run_has_got_it_before(store, home
         chain(node).invoke({})
 
 
-def test_a_run_is_held_to_what_a_name_meant_when_it_read(own_cluster):
+@pytest.mark.parametrize("cluster", [dev, dev_of_release_4])
+def test_a_run_is_held_to_what_a_name_meant_when_it_read(tmp_path, cluster):
     def node():
         store.get(("ana", "new"), "fact")
         store.client.erase_key("ana", ["chat"], "new")
-        migrate(store_url, "start", "move", "--version=4", *OLD_TO_NEW)
+        migrate(url, "start", "move", "--version=4", *OLD_TO_NEW)
         store.put(("ana", "new"), "fact", {"copy": True})
 
-    store_url = own_cluster.endpoints[0]
-    with LetheStore(store_url, owner="{owner}", ttl={"default_ttl": 5}, ttl_none="default") as store:
+    with (
+        cluster(tmp_path) as started,
+        LetheStore(url := started.endpoints[0], owner="{owner}", ttl={"default_ttl": 5}) as store,
+    ):
         for label in "old", "new":
             store.client.put("ana", ["chat"], label, "I drink tea", ttl=600)
             store.client.put("ana", ["{owner}", label], "fact", {}, ttl=600, derived_from=[(["chat"], label)])
-        with pytest.raises(StaleEpochError, match="another item"):
+        with pytest.raises(StaleEpochError):
             chain(node).invoke({})
+        assert store.get(("ana", "new"), "fact").value == {}
 
-        migrate(store_url, "rollback", "move")  # once no re-key is open, a run may read any number of items
+
+def test_a_run_may_read_any_number_of_items_once_a_rekey_has_ended(own_cluster):
+    migrate(url := own_cluster.endpoints[0], "start", "move", "--version=4", *OLD_TO_NEW)
+    migrate(url, "rollback", "move")
+    with LetheStore(url, owner="{owner}", ttl={"default_ttl": 5}, ttl_none="default") as store:
         store.batch([PutOp(("ana",), str(i), {}) for i in range(8200)])
         reads = [partial(store.search, ("ana",), limit=100, offset=i) for i in range(0, 8200, 100)]
         chain(lambda: [read() for read in reads], lambda: store.put(("ana",), "summary", {})).invoke({})
+        assert store.get(("ana",), "summary")
+
+
+@at_floors_4_and_5
+def test_a_search_beside_a_put_of_its_derived_item_comes_first_and_counts(store, home, owner, source):
+    def node():
+        found, _ = store.batch([SearchOp(home, {"n": 1}), PutOp(home, "fact", {"n": 2})])
+        assert [item.value for item in found] == [{"n": 1}]
+        rederive(store, owner)
+        with pytest.raises(StaleEpochError):  # the copy would have no sources
+            store.put(home, "fact", {"n": 3})
+
+    chain(node).invoke({})
+    assert (store.get(home, "fact").value, ancestors(store, owner)) == ({"n": 0}, [])
+
+
+@at_floors_4_and_5
+@pytest.mark.parametrize("anew", [False, True])
+def test_an_item_that_was_read_as_plain_and_then_as_derived_is_derived(store, home, owner, anew):
+    def node():
+        store.get(home, "fact")
+        if anew:
+            elsewhere(store.delete, home, "fact")
+        rederive(store, owner, "a")
+        store.get(home, "fact")
+        elsewhere(store.delete, home, "fact")
+        store.put(home, "fact", {})
+
+    rederive(store, owner)
+    with pytest.raises(StaleEpochError):
+        chain(node).invoke({})
+
+
+def test_a_run_saves_a_hit_that_another_has_changed(store, home, owner, source):
+    def node():
+        for n in 2, 3:
+            store.search(home, query="tea")
+            elsewhere(store.put, home, "fact", {"n": 0})
+            elsewhere(store.delete, home, "b")
+            store.put(home, "fact", {"n": n})
+
+    chain(node).invoke({})
+    assert (store.get(home, "fact").value, ancestors(store, owner)) == ({"n": 3}, ["1"])
 
 
 @at_floors_4_and_5
@@ -805,12 +856,15 @@ def test_a_run_is_held_to_each_namespace_that_it_read(store, home, owner):
 
 
 @at_floors_4_and_5
+@pytest.mark.parametrize("has_read", [False, True])
 @pytest.mark.parametrize("by_search", [False, True])
 @pytest.mark.parametrize("puts", [0, 1])
 def test_a_read_beside_its_delete_does_not_keep_an_item_from_starting_afresh(
-    store, home, owner, source, by_search, puts
+    store, home, owner, source, has_read, by_search, puts
 ):
     def node():
+        if has_read:
+            store.get(home, "a")
         store.batch([read, PutOp(home, "fact", None), *[PutOp(home, "fact", {})] * puts])
         store.put(home, "fact", {"n": 2})
 
@@ -874,9 +928,11 @@ def test_below_floor_5_a_put_outlasts_a_lost_refusal_of_its_guard(proxy, owner, 
         assert keys(store, (owner,)) == ["k"]
 
 
-@pytest.fixture(
-    scope="module", params=[lambda directory: dev(directory, "--nodes=1"), dev_of_release_4], ids=["5", "4"]
-)
+def one_node(directory):
+    return dev(directory, "--nodes=1")
+
+
+@pytest.fixture(scope="module", params=[one_node, dev_of_release_4], ids=["5", "4"])
 def moving(request, tmp_path_factory):
     """Gives a store to which the namespaces "old" and "new" are one, and whether its store floor is 5."""
     with request.param(tmp_path_factory.mktemp("lethe")) as cluster:
@@ -904,6 +960,29 @@ def test_a_run_knows_a_derived_item_under_its_other_name(moving, owner, count):
         store.client.batch(owner, facts[i : i + 550])
     chain(node).invoke({})
     assert store.get((owner, "new"), "0").value == ({"afresh": True} if at_floor_5 else {})
+
+
+@pytest.mark.parametrize("moving", [one_node], indirect=True)
+def test_a_run_that_has_read_many_derived_items_puts_them_under_their_other_names(moving, owner):
+    store, _ = moving
+    store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+    facts = [Put(["{owner}", "old"], str(i), {}, ttl=60, derived_from=[(["chat"], "1")]) for i in range(1100)]
+    for half in facts[:550], facts[550:]:
+        store.client.batch(owner, half)
+    copies = [PutOp((owner, "new"), fact.key, {"copy": True}) for fact in facts[::5]]
+
+    def node():
+        store.search((owner, "old"), limit=1100)
+        elsewhere(store.delete, (owner,), "absent")
+        store.batch(copies)
+        assert len(store.search((owner, "new"), filter={"copy": True}, limit=1000)) == len(copies)
+        store.client.erase_key(owner, ["chat"], "1")
+        store.put((owner,), "summary", {})
+        with pytest.raises(StaleEpochError):
+            store.put((owner, "new"), "7", {})
+
+    chain(node).invoke({})
+    assert keys(store, (owner,)) == ["summary"]
 
 
 @pytest.mark.parametrize("store", ["endpoint_of_release_4"], indirect=True)

@@ -373,6 +373,49 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     });
   }
 
+  test(`floor ${floor}: a read beside its delete does not keep an item from starting afresh`, async () => {
+    for (const bySearch of [false, true]) {
+      const { home, change, has } = await withFact();
+      const read = bySearch ? { namespacePrefix: home } : { namespace: home, key: "fact" };
+      await chain([() => store.batch([read, { namespace: home, key: "fact", value: null }]), change], { store }).invoke(
+        {},
+      );
+      await has();
+    }
+  });
+
+  test(`floor ${floor}: a search beside a put of its derived item comes first, and counts`, async () => {
+    const { home, derive, change, has } = await withFact();
+    async function both() {
+      const [found] = await store.batch([{ namespacePrefix: home }, { namespace: home, key: "fact", value: { n: 2 } }]);
+      assert.deepEqual(found.find(({ key }) => key === "fact").value, {});
+    }
+    await assert.rejects(chain([both, () => derive(), change], { store }).invoke({}), StaleEpochError);
+    await has();
+  });
+
+  test(`floor ${floor}: an item is held by each read of it since the run's delete`, async () => {
+    const { home, get, derive, change } = await withFact();
+    const own = (given) => given.delete(home, "fact");
+    const anothers = () => lethe.eraseKey({ owner: home[1], namespace: ["memories", "{owner}"], key: "fact" });
+    const nodes = [get, own, () => derive(), get, () => derive("a"), get, anothers, change];
+    await assert.rejects(chain(nodes, { store }).invoke({}), StaleEpochError);
+  });
+
+  test(`floor ${floor}: a run cannot put back an item that went with its source and was saved anew`, async () => {
+    const { home, get, derive, change } = await withFact();
+    const nodes = [get, (given) => given.delete(home, "a"), () => derive("b"), get, change];
+    await assert.rejects(chain(nodes, { store }).invoke({}), StaleEpochError);
+    assert.deepEqual((await get(store)).value, {});
+  });
+
+  test(`floor ${floor}: a search of derived items in a run is one request`, async (t) => {
+    const [{ home }, { url, seen }] = [await withFact(), await proxy(t, endpoint)];
+    await chain([(given) => given.search(home)], { store: storeOn(url) }).invoke({});
+    assert.ok(!seen.some(({ body }) => /"get"|"with_embeddings":true/.test(body)));
+    assert.equal(new Set(seen.map(({ body }) => body)).size, 1);
+  });
+
   test(`floor ${floor}: each hit of an item counts, though the run has got it before`, async () => {
     const { home, read, get, change, derive } = await withFact();
     const nodes = [read, get, () => derive("b"), read, () => derive(), () => open().delete(home, "b"), change];
