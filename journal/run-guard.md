@@ -42,7 +42,7 @@ The shard must tell whether the owner's last erase came after the run began. Clo
 
 It costs a run one get for each owner that it writes to without having read them. A read of an owner who has been erased looks up one more key.
 
-Two errors are left, and both fall on the safe side:
+As first built, it had two errors, which I took to be on the safe side. [One was not](#an-independent-attack).
 
 - The erase seems later by a reply's way back, while the erase's own reply took about as long. So a run that begins at once after an erase would be refused by chance. The gateway holds that reply
   for 50 ms, and the SDK looks up to eight times.
@@ -113,3 +113,35 @@ The released Python package passed its own tests of runs against the new binary 
 | 8,000 | 14 ms | 44 ms |
 
 That work is on the node's loop, so the limit is 8,192 reads and not the 16,384 that I began with.
+
+## An independent attack
+
+Real graphs on the real binaries found seven ways to save what was erased. Each was reproduced before it was fixed.
+
+| The way | The cause | The rule now |
+|---|---|---|
+| The clocks step ahead by 1 s after an owner's erase, which the fault model allows | Only a former leader's stamp was doubted, though a leader's own agreed time moves too | Every node notes by its elapsed clock when it applied an owner's erase. Without a note, the stamp counts as 1.2 s later. |
+| The erase comes while a Python graph loads its checkpoint | The run began at its first node | It begins at `on_chain_start` |
+| Or while an input waits its turn in `batch` | Likewise | All inputs begin at the call |
+| A run reads with one key, and puts with one that cannot read | That put had no guard | It tries the guard of each owner that the run knows, and the shard refuses the wrong ones |
+| A search, a get, a change of sources, a search, another change | Only an item's first hit was kept, and the get vouched for that | A hit of a derived item counts at each revision |
+| A source is erased just after LangMem's deletes, or the run had got the merged item before | The run took the item for its own delete, and its read afterwards found nothing, or was dropped as a repeat | The batch's own result is noted as the read |
+| An item goes with its source, and a re-key gives its name to another | The guard's names were resolved at the put | Reads and deletes carry an `era`, and a name that a later re-key has given out is refused |
+
+The suspected story, of a second re-key that takes a name which the first has retired, cannot be told: the control group refuses that re-key. The era also shows that no re-key was open during a run,
+so a cluster that has once re-keyed no longer limits every run to 8,192 reads.
+
+Sixteen Python threads ran graphs for 60 s on three nodes, while each clock stepped between 500 ms behind and ahead, a node was killed every 8 s, and shards split:
+
+| | Saved after an erase | Refused, though it began after another process's erase | Or after its own process's |
+|---|---|---|---|
+| By stamps | 13 of 239 | 20 of 233 | 26 of 226 |
+| By elapsed clocks | 0 of 219 | 0 of 245 | 0 of 243 |
+
+**No margin rules out a false refusal,** since a reply may be slower than any. But the order of an erase and a run in one process needs no clock. So the clients keep the epochs of their latest erases of owners,
+and a run that is still in doubt sends the last that it began with. That is the case of tests and demos, and of the fault test, which now depends on no delay.
+
+| What callers pay | Medians, on one busy machine | Could it go? |
+|---|---|---|
+| The 50 ms after an owner's erase | 55 ms, or 7 ms without | Without it, 1 of 213 runs that followed another process's erase at once was refused; with it, 0 of 203. Owners are seldom erased, so it stays. |
+| The get before a run's first put to an unread owner | 3.8 ms for a run with one put, and 2.0 ms for a put outside any run | A first put could go with `if_owner_epoch=0` instead. That adds a logged refusal for each returning user, and a second path, to save 2 ms beside a model's seconds. Not built. |
