@@ -78,6 +78,7 @@ type member struct {
 	stalls            func() bool // whether a sync that begins now will never end; may be nil
 	// These are added to its syncs, and to the mail that it sends or gets.
 	syncDelay, mailDelay time.Duration
+	nextWorkTakes        time.Duration // off the loop, once
 }
 
 // newCluster starts nodes of the newest store version.
@@ -237,6 +238,11 @@ func (c *cluster) after(d time.Duration, f func()) {
 }
 
 func (m *member) Go(f func()) {
+	if delays := m.nextWorkTakes; delays > 0 {
+		m.nextWorkTakes = 0
+		m.after(delays, func() { m.Go(f) })
+		return
+	}
 	disk := m.disk // each incarnation has its own
 	m.queue = append(m.queue, func() {
 		if m.disk == disk {

@@ -24,8 +24,12 @@ type slowFetch struct {
 
 const fetchedRows = 20
 
-func startSlowFetch(t *testing.T) *slowFetch {
-	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.CacheBytes, cfg.DigestEvery = 128<<10, time.Hour })
+func startSlowFetch(t *testing.T) *slowFetch { return startSlowFetchWith(t, 0) }
+
+func startSlowFetchWith(t *testing.T, purgeWithin time.Duration) *slowFetch {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) {
+		cfg.CacheBytes, cfg.DigestEvery, cfg.PurgeWithin = 128<<10, time.Hour, purgeWithin
+	})
 	c.wait(5 * time.Second)
 	f := &slowFetch{cluster: c, source: c.awaitLead(), transfers: map[uint64]bool{}}
 	f.other, f.receiver = c.members[f.source.id%3], c.members[(f.source.id+1)%3]
@@ -136,13 +140,7 @@ func TestACopyWhoseReceiverHasRestartedBeginsAnewSoon(t *testing.T) {
 // The receiver takes no other copy, so only the end of the first can remove what it has written.
 func TestACopyThatStandsStillIsRemovedAtBothEnds(t *testing.T) {
 	f := startSlowFetch(t)
-	staged := func() (bytes int64) {
-		sizes, _ := f.receiver.disk.ListSegments()
-		for _, size := range sizes {
-			bytes += size
-		}
-		return bytes
-	}
+	staged := f.receiver.segmentBytes
 	if staged() < 16<<10 {
 		t.Fatalf("it has staged only %d bytes", staged())
 	}
@@ -155,6 +153,14 @@ func TestACopyThatStandsStillIsRemovedAtBothEnds(t *testing.T) {
 			t.Errorf("the sender answers %d", answer)
 		}
 	}
+}
+
+func (m *member) segmentBytes() (bytes int64) {
+	sizes, _ := m.disk.ListSegments()
+	for _, size := range sizes {
+		bytes += size
+	}
+	return bytes
 }
 
 func (m *member) fetch(transfer uint64, from []byte) wire.BlockAnswer {

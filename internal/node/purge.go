@@ -21,7 +21,7 @@ import (
 const (
 	passesEvery = 3  // and up to half as much again by id, so that replicas drift apart
 	sweepsEvery = 16 // a leader logs that nothing is left, if no sweep has said so
-	waitsUpTo   = 16 // at each of the first two steps, for a replica that is catching up
+	waitsUpTo   = 16 // at each of the first two steps, for a replica that is catching up, and for another leader's copy
 	spreadsOver = 8
 )
 
@@ -79,10 +79,24 @@ func (n *Node) tickPurge(now time.Duration) {
 		}
 	case p.running != nil && !p.running.trimmed && now >= p.running.trimAt:
 		// A snapshot that begins now needs none of these entries, so this waits for one round of copies at most.
-		if !slices.ContainsFunc(p.running.trims, func(t trim) bool { return n.group(t.group.id) == t.group && !t.group.mayTrim(t.applied) }) {
+		if !slices.ContainsFunc(p.running.trims, func(t trim) bool {
+			return n.group(t.group.id) == t.group && !t.group.mayTrim(t.applied) && n.waitsForCopy(t.group.id, now-p.running.trimAt)
+		}) {
 			n.finishPass(p.running, now)
 		}
+	case p.running != nil && p.running.trimmed:
+		// The last two steps wait for the files that a copy is read from.
+		n.transfers.sender.Keep(func(id wire.GroupID, openedAt time.Duration) bool {
+			return n.waitsForCopy(id, now-max(openedAt, p.running.trimAt))
+		})
 	}
+}
+
+// waitsForCopy reports whether a pass goes on waiting for a copy of a group. Only the leader must, or a slow copy would never end.
+// Another member just spares it a new start at a change of leader, which is not worth the deadline of all its node's shards.
+func (n *Node) waitsForCopy(id wire.GroupID, waited time.Duration) bool {
+	g := n.group(id)
+	return g != nil && g.replica.Leading() || waited < n.purgeShare(waitsUpTo)
 }
 
 // waited reports whether a step may go ahead: all is ready, or its patience has run out.

@@ -35,6 +35,8 @@ type Sender struct {
 
 type source struct {
 	transfer uint64
+	group    wire.GroupID
+	openedAt time.Duration
 	label    wire.Label
 	from     []byte        // of the furthest Fetch
 	askedAt  time.Duration // when that first came
@@ -85,7 +87,7 @@ func (s *Sender) open(fetch *wire.Fetch, now time.Duration) {
 	if open := len(s.sources); offer == nil || open >= maxSources && !offer.Urgent || open >= 2*maxSources {
 		return
 	}
-	src := &source{transfer: fetch.Transfer, askedAt: now}
+	src := &source{transfer: fetch.Transfer, group: fetch.Group, openedAt: now, askedAt: now}
 	src.state, src.label = s.offers.Open(fetch.Group, fetch.Transfer)
 	s.store.Lend(s.sourceBytes())
 	s.mu.Lock()
@@ -153,6 +155,11 @@ func (src *source) read(from []byte, size int) (reply []byte, err error) {
 // End closes a transfer, if it is open.
 func (s *Sender) End(transfer uint64) {
 	s.end(func(src *source) bool { return src.transfer == transfer })
+}
+
+// Keep closes the transfers that are not worth the files that they keep on the disk.
+func (s *Sender) Keep(worth func(group wire.GroupID, openedAt time.Duration) bool) {
+	s.end(func(src *source) bool { return !worth(src.group, src.openedAt) })
 }
 
 // Tick closes those that have stood still.

@@ -65,4 +65,22 @@ var snapshotBugs = []bug{
 		edits:   []edit{{"node/transfer/receiver.go", `if first.need > c.need {`, `if false {`}},
 		test:    test{"node/transfer", "TestCopiesGoByNeed"},
 	},
+	{
+		name: "copy-holds-up-a-followers-purge", promise: check.Available,
+		mistake: "A follower's pass waits for as long as a copy takes, and all its node's shards miss their deadline.",
+		edits:   []edit{{"node/purge.go", ` && n.waitsForCopy(t.group.id, now-p.running.trimAt)`, ``}},
+		test:    test{"node", "TestASlowCopyHoldsUpNoFollowersPurge"},
+	},
+	{
+		name: "former-leader-keeps-purged-files", promise: check.Available,
+		mistake: "A former leader keeps the files of a slow copy, so its pass does not end.",
+		edits:   []edit{{"node/transfer/sender.go", `!worth(src.group, src.openedAt)`, `false`}},
+		test:    test{"node", "TestASlowCopyHoldsUpNoFollowersPurge"},
+	},
+	{
+		name: "cleared-beside-a-staged-copy", promise: check.Gone,
+		mistake: "A node whose move was called off says that it has nothing, while the copy is still on its disk.",
+		edits:   []edit{{"node/transfer/receiver.go", `if c.group != wire.ControlGroup {`, `if false {`}},
+		test:    test{"node", "TestANodeIsNotClearedBesideAStagedCopy"},
+	},
 }
