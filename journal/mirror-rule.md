@@ -71,7 +71,7 @@ An independent tester ran the released binaries of versions 1 to 4 and this one 
 | A rehearsal and its cluster each made a re-key, with one name and different patterns. | A layout was a count and a name. | It is a hash of all patterns. |
 | Two old exports came through one pipe, with an erase between. | They were one series. | The command stops at a write that comes again with another name or a later `exported_at`. |
 
-Joined exports cannot always be told. If the source touched all that it re-keyed, and nothing else recurs, one export of two memories has the same bytes.
+Joined exports cannot always be told. If a source below floor 4 renamed all owners, or touched all that it re-keyed, one export of two memories has the same bytes.
 Splitting a file at gaps in `exported_at`, or where an owner recurs, would refuse sorted and filtered files and slow exports, which must import whole.
 
 ### How far a first import can be whole

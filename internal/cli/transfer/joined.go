@@ -19,14 +19,17 @@ type witness struct {
 	seen  map[write]showing
 }
 
+// A write goes by its pedigree, which outlasts touches and an owner's rename, or else by its owner and revision.
 type write struct {
-	cluster  memory.Hash
-	owner    string
-	revision uint64
+	cluster, pedigree memory.Hash
+	writtenAt         memory.Time
+	owner             string
+	revision          uint64
 }
 
 type showing struct {
 	record     memory.Hash
+	revision   uint64
 	exportedAt time.Time
 }
 
@@ -41,7 +44,10 @@ func (w *witness) provesJoin(line *api.Put) bool {
 	if origin == nil || origin.Layout != (memory.Hash{}) {
 		return false
 	}
-	key, now := write{owner: line.Owner, revision: origin.Revision}, showing{record: origin.Record}
+	key, now := write{owner: line.Owner, revision: origin.Revision}, showing{record: origin.Record, revision: origin.Revision}
+	if p := origin.Pedigree; p != nil {
+		key = write{pedigree: p.Record, writtenAt: p.WrittenAt}
+	}
 	if len(origin.Clusters) > 0 {
 		name := memory.Name{Owner: line.Owner, Namespace: memory.NewNamespace(line.Namespace...), Key: line.Key}
 		if key.cluster = origin.Clusters[0]; origin.Record != wire.RecordID(key.cluster.String(), name) {
@@ -60,5 +66,5 @@ func (w *witness) provesJoin(line *api.Put) bool {
 	if !found && len(w.seen) < witnessedLines {
 		w.seen[key] = now
 	}
-	return found && before != now
+	return found && (before.record != now.record || before.revision == now.revision && before != now)
 }

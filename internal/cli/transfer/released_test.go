@@ -8,7 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // releasedExport was written by a store version's binary, and then dated back to 2020. From version 3 on, ana has had another name.
@@ -76,6 +78,24 @@ func TestNoSingleExportPassesForTwo(t *testing.T) {
 					t.Errorf("version %d, where %s: line %d", version, why, line.Number)
 				}
 			}
+		}
+	}
+}
+
+func TestAPedigreeShowsASecondExportThoughItsOwnerIsRenamed(t *testing.T) {
+	w := witness{seen: map[write]showing{}}
+	for line, err := range api.ReadLines(strings.NewReader(releasedExport(t, 4))) {
+		put, origin := &line.Put, line.Put.Origin
+		if err != nil || w.provesJoin(put) {
+			t.Fatalf("line %d: %v", line.Number, err)
+		}
+		if origin.Revision++; w.provesJoin(put) {
+			t.Errorf("line %d may not be touched during its export", line.Number)
+		}
+		put.Owner = "acme:" + put.Owner
+		origin.Record = wire.RecordID(origin.Clusters[0].String(), memory.Name{Owner: put.Owner, Namespace: memory.NewNamespace(put.Namespace...), Key: put.Key})
+		if !w.provesJoin(put) {
+			t.Errorf("line %d passes under its owner's new name", line.Number)
 		}
 	}
 }
