@@ -24,6 +24,19 @@ A node of version 4 cannot read the id, and a running client does not hear that 
 | Learn the floor with each renewal of the lease | Leaves some seconds after the raise in which copies still renew. |
 | Send none until the floor is known to be 5, and have a shard with that fence refuse a read without one | Chosen. A process that outlives the raise pays one round trip, once. A copy from before the raise is refused too. |
 
+### How long the id is kept
+
+The ids were first kept as those of writes are, for 12 to 24 minutes. But puts stop on a full disk, and these reads do not. One node on a tmpfs of 360 MB was filled until it refused puts,
+which left 177 MB free. 256 callers then sent renewing gets of missing keys. After 6.06 million, in about seven minutes, the disk was full to the end and the node had stopped.
+
+| Option | Outcome |
+|---|---|
+| Remember no id on a full disk | A late copy then renews again. |
+| Ration these reads on a full disk | About 200 a second would fit, and records would expire while their renewals waited. |
+| Keep a read's id for one to two minutes, in windows of its own | Chosen. A gateway sends no copy after one minute, whatever its stamp. The same run then served 9.3 million in 560 s, and never had under 149 MB free. |
+
+The room that the ids take still grows with the rate of such reads, and nothing bounds that.
+
 ## Snapshots on full disks
 
 A backup or a slow list keeps the garbage that a touch waits for, and the record can expire meanwhile.
