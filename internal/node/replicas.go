@@ -26,7 +26,7 @@ func (n *Node) openReplicas(view *wire.View) error {
 		}
 		if g := n.group(info.ID); g != nil {
 			g.listed = info
-			g.replica.Preferred = info.Destined()[0]
+			g.replica.Preferred, g.replica.Destined = info.Destined()[0], info.Destined()
 			if err := g.replica.Adopt(info.Roster()); err != nil {
 				return err
 			}

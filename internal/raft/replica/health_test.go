@@ -72,6 +72,7 @@ func TestAFrailWinnerPassesAGroupThatIsNotItsOwnOnlyToASturdierNode(t *testing.T
 	for _, sturdy := range []wire.NodeID{2, 3} {
 		g := newGroup(t)
 		for _, m := range g.running() {
+			m.Destined = m.Voters
 			m.Sturdier = func(id wire.NodeID) bool { return id == sturdy && m.Self != sturdy }
 		}
 		g.sever(1, 3)

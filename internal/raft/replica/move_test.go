@@ -25,7 +25,7 @@ func (g *group) order(to ...wire.NodeID) {
 		}
 	}
 	for _, m := range g.running() {
-		m.Preferred = to[0]
+		m.Preferred, m.Destined = to[0], to
 	}
 }
 
@@ -269,4 +269,17 @@ func TestCandidateThatHasBecomeTheLearnerIsNotElected(t *testing.T) {
 		t.Fatalf("node 3 leads the roster %+v", candidate.Roster)
 	}
 	g.wantConverged()
+}
+
+// That one would hand the group back, before the move could take a step.
+func TestAFrailLeaderPassesNoGroupToAReplicaThatIsLeaving(t *testing.T) {
+	g := newGroup(t)
+	g.order(4, 2, 3)
+	for _, id := range []wire.NodeID{2, 3} {
+		g.members[id].Sturdier = func(id wire.NodeID) bool { return id == 1 }
+	}
+	term := g.members[1].Term()
+	if g.finish(); g.members[2].Term() > term+1 {
+		t.Errorf("the move has taken %d elections", g.members[2].Term()-term)
+	}
 }

@@ -72,6 +72,7 @@ type Config struct {
 type Replica struct {
 	Config
 	Preferred wire.NodeID   // as the leader
+	Destined  []wire.NodeID // the voters that it is to have, once a move is over
 	Answering bool          // some request that a change of leader would spoil
 	Syncing   time.Duration // how long the node's running sync has taken
 	// Sturdier tells the peers that have lately been far less sick than this node. It is nil if this one has not been.

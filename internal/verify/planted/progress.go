@@ -55,6 +55,12 @@ var progressBugs = []bug{
 		test:    test{"node", "TestASickNodeGivesUpItsShardsAndTakesThemBackSlowly"},
 	},
 	{
+		name: "shard-goes-to-and-fro", promise: check.Available,
+		mistake: "A frail leader passes its shard to a replica that a move is removing, which hands it back.",
+		edits:   []edit{{"raft/replica/leader.go", ` && slices.Contains(r.Destined, f.id)`, ` && (slices.Contains(r.Destined, f.id) || true)`}},
+		test:    test{"raft/replica", "TestAFrailLeaderPassesNoGroupToAReplicaThatIsLeaving"},
+	},
+	{
 		name: "all-are-sick", promise: check.Available,
 		mistake: "A node judges its waits without its peers', so a slow cluster changes leaders in vain.",
 		edits:   []edit{{"node/health.go", ` && h.waits[sign] >= sickTimes*usual`, ``}},
