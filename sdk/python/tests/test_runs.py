@@ -202,8 +202,10 @@ def test_no_delay_fails_a_run_that_follows_an_erase_by_its_own_process(other, pr
 
     with LetheStore(proxy.url, owner="{owner}", ttl={"default_ttl": 5}) as store:
         proxy.faults = [slow] * 100
-        other.erase_owner(owner)
-        chain(lambda: store.put((owner,), "said", {})).invoke({})
+        graph = chain(lambda: store.put((owner,), "said", {}))
+        for _ in range(2):  # a new leader answers its first erase late, which would hide the delay
+            other.erase_owner(owner)
+        graph.invoke({})
         proxy.faults = []
         with pytest.raises(StaleEpochError):
             chain(lambda: other.erase_owner(owner), lambda: store.put((owner,), "said", {})).invoke({})
