@@ -47,6 +47,9 @@ Two changes followed, and were measured only together. Each node now says for ho
 That order also ends any passing to and fro, so the rule about invited leaders went. And clients began to refuse within 50 ms of a queue, while a slow node takes 3 s to give way:
 so for 5 s after a failover a client allows that node 1,024 calls.
 
+That the order ends all passing to and fro was wrong, and the change went in without a run of the simulator. A move hands the lead away from the node that it removes, and a once-sick leader
+handed it back: 2,800 times in 145 s on real nodes, and 3% of seeds stalled. A shard now goes only to a voter that is to stay.
+
 The poll that asks whether a successor would win without the leader was at first used for all. With one replica down it can never succeed, and a full node that had won an election kept its shard. Only a slow disk needs it.
 
 ## By itself
