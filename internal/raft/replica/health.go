@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
@@ -43,7 +44,10 @@ func (r *Replica) diskIsSlow() bool { return r.Health == SlowDisk || r.Syncing >
 
 func (r *Replica) sick() bool { return r.Health == Overworked || r.diskIsSlow() }
 
-func (f *follower) willing(now time.Duration) bool { return now >= f.strainedUntil }
+// willing reports whether a follower would keep the group. One that is moving out would hand it back.
+func (r *Replica) willing(f *follower, now time.Duration) bool {
+	return now >= f.strainedUntil && (r.Destined == nil || slices.Contains(r.Destined, f.id))
+}
 
 // offer is a transfer that can wait. It may need this replica's vote, and so waits while a sync is overdue.
 func (r *Replica) offer(now time.Duration, suitable func(*follower) bool) {
@@ -62,7 +66,7 @@ func (r *Replica) giveWay(now time.Duration) {
 		}
 	}
 	wins := func(f *follower) bool { return !polls || now < f.winsUntil }
-	r.transfer(now, func(f *follower) bool { return wins(f) && f.willing(now) })
+	r.transfer(now, func(f *follower) bool { return wins(f) && r.willing(f, now) })
 	r.transfer(now, func(f *follower) bool { return wins(f) && (f.id == r.Preferred || r.diskIsSlow()) })
 }
 

@@ -102,3 +102,13 @@ func TestNoGroupIsHandedToAReplicaThatHasOnlyReceivedItsLog(t *testing.T) {
 	g.run(5 * time.Second)
 	g.wantServing(2)
 }
+
+func TestAnOverworkedLeaderPassesNoGroupToAVoterThatIsMovingOut(t *testing.T) {
+	g := newGroup(t)
+	leader := g.members[1]
+	term := leader.Term()
+	leader.Preferred, leader.Destined, leader.Health = 4, []wire.NodeID{4, 1, 5}, replica.Overworked
+	if g.run(5 * time.Second); leader.Term() != term {
+		t.Error("it has handed over, and would get the group straight back")
+	}
+}

@@ -249,14 +249,14 @@ func (r *Replica) tickLeader(now time.Duration) {
 		r.giveWay(now)
 	case r.Preferred != r.Self:
 		if r.Sturdier != nil { // it may have had the only log that could win, and should lead no more than its share
-			r.offer(now, func(f *follower) bool { return r.Sturdier(f.id) && slices.Contains(r.Destined, f.id) && f.willing(now) })
+			r.offer(now, func(f *follower) bool { return r.Sturdier(f.id) && r.willing(f, now) })
 		}
 		wait := SettleFor
 		if r.Answering {
 			wait += answersFor
 		}
 		r.offer(now, func(f *follower) bool {
-			return f.id == r.Preferred && now-f.wellSince >= wait && f.willing(now)
+			return f.id == r.Preferred && now-f.wellSince >= wait && r.willing(f, now)
 		})
 	}
 }

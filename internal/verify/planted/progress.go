@@ -57,7 +57,7 @@ var progressBugs = []bug{
 	{
 		name: "shard-goes-to-and-fro", promise: check.Available,
 		mistake: "A frail leader passes its shard to a replica that a move is removing, which hands it back.",
-		edits:   []edit{{"raft/replica/leader.go", ` && slices.Contains(r.Destined, f.id)`, ` && (slices.Contains(r.Destined, f.id) || true)`}},
+		edits:   []edit{{"raft/replica/health.go", `r.Destined == nil || `, `true || `}},
 		test:    test{"raft/replica", "TestAFrailLeaderPassesNoGroupToAReplicaThatIsLeaving"},
 	},
 	{
