@@ -112,15 +112,18 @@ func (s *shardGroup) reviewWaits(now time.Duration) bool {
 }
 
 // defersRewrite reports whether a follower leaves an entry until it has freed its garbage. One that its
-// group needs goes on rather than stop all commits, for as long as leaders let renewals trickle.
+// group needs stops no commits, for as long as leaders let renewals trickle. It applies what it has room for,
+// and otherwise acknowledges without applying: its leader logs little but erases meanwhile.
 func (s *shardGroup) defersRewrite(e *wire.Entry) bool {
-	sp, last := &s.node.space, uint8(2) // it may have put off any number of large touches
-	if e.Kind == wire.RenewEntry {
-		last = freePerLent - 1
+	sp := &s.node.space
+	defers := !s.replica.Ready() && sp.cramped() &&
+		(e.Kind == wire.RenewEntry || e.Kind == wire.MigrateEntry || e.Kind == wire.SweepEntry && s.state.Reviewing() || touchWeight(e) > 0)
+	if !defers || !s.replica.Withholds() || sp.loansGone() >= freePerLent-1 || s.node.host.Elapsed() >= sp.neededTil {
+		return defers
 	}
-	if s.replica.Withholds() && sp.loansGone() < last && s.node.host.Elapsed() < sp.neededTil {
+	if e.Kind == wire.RenewEntry || sp.loansGone() == 1 { // it may have put off any number of large touches
 		return false
 	}
-	return !s.replica.Ready() && sp.cramped() &&
-		(e.Kind == wire.RenewEntry || e.Kind == wire.MigrateEntry || e.Kind == wire.SweepEntry && s.state.Reviewing() || touchWeight(e) > 0)
+	s.replica.Relent()
+	return true
 }

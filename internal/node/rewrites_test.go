@@ -12,7 +12,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -174,36 +173,40 @@ func TestNoTrickleOfRenewalsStopsErasesOnFullDisks(t *testing.T) {
 	}
 }
 
-// behindWithTouches leaves a shard with its leader, and a follower that has put off many touches.
-func behindWithTouches(t *testing.T, left uint64) (erase *memory.Error) {
+// behindWithTouches leaves a shard with its leader, and a follower that has put off many touches. An erase must be served.
+func behindWithTouches(t *testing.T, left uint64) (appliesSome bool) {
 	c, hosts := newSlowlyPurgingCluster(t)
 	c.do(put("k", time.Hour))
 	leader := c.awaitLead()
-	c.crampTo(left, hosts[int(leader.id)%3])
+	follower := hosts[int(leader.id)%3]
+	release := c.crampTo(left, follower)
 	for range 100 {
 		c.servedIn(50*time.Millisecond, 100, []wire.Op{touch("k")})
 	}
+	before := follower.shard().Applied
 	c.members[(int(leader.id)+1)%3].kill()
 	c.wait(5 * time.Second)
 	answer := leader.submit(c.request(eraseKey("k")))
 	if c.wait(20 * time.Second); len(answer.Results) == 0 {
-		return memory.Errorf(memory.Unavailable, "the erase is not served")
+		t.Fatal("the erase is not served")
 	}
-	return nil
+	appliesSome = follower.shard().Applied > before
+	c.expect("k", 0)
+	erased := leader.shard().Applied
+	release()
+	c.until("the follower has caught up", func() bool { return follower.shard().Applied >= erased })
+	return appliesSome
 }
 
 func TestANeededFollowerAppliesTheTouchesThatItHasPutOff(t *testing.T) {
-	if err := behindWithTouches(t, nearlyFull*3/4); err != nil {
-		t.Error(err)
+	if !behindWithTouches(t, nearlyFull*3/4) {
+		t.Error("it has applied none")
 	}
 }
 
 func TestErasesGoOnThoughANeededFollowerHasNoRoomForItsTouches(t *testing.T) {
-	if openbug.Reproduces(t, "the erase is not served") {
-		return
-	}
-	if err := behindWithTouches(t, nearlyFull/4); err != nil {
-		t.Error(err)
+	if behindWithTouches(t, nearlyFull/4) {
+		t.Error("it has applied touches without the room")
 	}
 }
 

@@ -31,7 +31,8 @@ Slices do not help a disk that was filled before this change, or by one owner. O
 
 **A trickle that stopped erases.** A tester sent 1,000 small renewals a second beside a backup. Leaders logged them, and cramped followers put them off until they withheld their acknowledgements,
 so erases stalled for 5 to 21 s. A follower that is needed now applies them rather than withhold, down to the last eighth of its room (`TestNoTrickleOfRenewalsStopsErasesOnFullDisks`).
-A tester of that saw a follower with a backlog of large touches fill its disk and exit, in 3 of 9 runs, so other rewrites stop at three quarters. Its shard then waits for the snapshot, as it did before:
-`TestErasesGoOnThoughANeededFollowerHasNoRoomForItsTouches` is expected to fail.
+A tester of that saw a follower with a backlog of large touches fill its disk and exit, in 3 of 9 runs, so other rewrites stop at three quarters. Its shard then waited for the snapshot.
+Such a follower now acknowledges without applying, also down to the last eighth (`TestErasesGoOnThoughANeededFollowerHasNoRoomForItsTouches`). A commit needs only the log, and
+its leader already refuses puts and touches, so little but erases is added. Below that eighth it still withholds, since a node that exits stops all its shards. This was not run on real disks.
 
 **Open.** Touches and large renewals still wait for such a snapshot: 42 s in one run. `TestASmallTouchPassesWhileGarbageCannotBeFreed` is expected to fail.
