@@ -57,6 +57,24 @@ The poll that asks whether a successor would win without the leader was at first
 In one run of `.ci/spiral` at `5bb2c39c` no call failed, and the put p99 beside the slow disk was 537 ms, since that node gave way within about 2 s. In one with only this rule
 switched off, 230 calls failed then, and that p99 was 8,913 ms.
 
-## Not solved
+## A node that is far away
 
-A node that is always over 20 ms from peers that are close together is sick for good, and the release's verdict stays `wait`.
+It was sick for good, and the release's verdict stayed `wait`: on three real nodes, with round trips of 120 ms to one, also after each restart.
+
+| Option | Verdict |
+|---|---|
+| It leads nothing, but the verdict ignores it | Not built. The planner and the alerts would each need the same exception. |
+| Slowness that has lasted for minutes is excused | Not built. Each restart in a release would begin those minutes anew. |
+| A trip counts for what exceeds twice the quickest of the last 2 to 4 minutes | Kept. The first answer gives the distance, and loss or a starved processor leave the quickest trip short. |
+
+The same nodes then said `go` throughout, and the far one led its share. The price is that a link which is evenly slow for over 4 minutes gets its shards back.
+
+## The slowest links were not sick
+
+With round trips of 600 ms, 900 ms and 1.2 s a node led on, though past 750 ms it can serve no read. There were two causes. A leader takes a follower whose answers need 500 ms for unfit, so a
+sick one saw no successor; it now blames its own end. And a trip of a second counted as an outage, which only silence now does.
+
+## A shard that slows any leader
+
+With a probation of 10 s it had 6 elections in the first minute and 6 in the next four, where the old trial allowed 4 and none. A longer probation would idle a node after any hiccup.
+So the 5 minutes now bind only the pair of a node and another's shard that it led while sick, and the old bound holds again.

@@ -93,6 +93,7 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Duration) {
 	p := n.peer(from)
 	p.beatPending, p.heardAt, p.health.lastTrip = false, now, now-back.SentAt
+	p.health.distance.note(p.health.lastTrip, now)
 	n.clock.Observe(from, back.Wall, back.SentAt, now)
 	for _, support := range back.Supports {
 		if g := n.group(support.Group); g != nil {

@@ -31,6 +31,8 @@ type group struct {
 	proposals []proposal    // of that term, in log order
 	waiting   []waitingRead
 	proposed  uint64
+	// Until then it asks not to be handed the group, which is not its own and may have made it sick.
+	shunnedUntil time.Duration
 
 	snapshots  snapshots
 	digests    digests

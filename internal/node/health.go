@@ -187,13 +187,18 @@ func (n *Node) tellReplicas(now time.Duration) {
 	for _, g := range n.groups {
 		r := g.replica
 		r.Sturdier = sturdier
-		if r.Health, r.Syncing = h.state, n.syncingFor(now); h.probation == 0 || r.Preferred != n.cfg.ID {
+		if r.Health, r.Syncing = h.state, n.syncingFor(now); h.probation == 0 {
 			continue
 		}
-		if now < backAt {
+		until := g.shunnedUntil
+		if r.Preferred == n.cfg.ID {
+			until, backAt = backAt, backAt+takesBackEvery
+		} else if h.state == replica.Overworked && r.Leading() {
+			g.shunnedUntil = now + longestProbation
+		}
+		if now < until {
 			r.Health = max(r.Health, replica.Recovering)
 		}
-		backAt += takesBackEvery
 	}
 	if h.probation != 0 {
 		h.backBy = backAt + replica.SettleFor

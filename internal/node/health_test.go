@@ -94,6 +94,64 @@ func TestNoLeaderChangesWhereAllAreSlow(t *testing.T) {
 	}
 }
 
+// wantNoneAiling also demands that the first node leads its share.
+func (c *cluster) wantNoneAiling(t *testing.T, when string) {
+	t.Helper()
+	status, leads := c.status(), c.members[0].vitals().Leading
+	if status.Release.Signal != wire.Go || status.Nodes[0].Ails() || leads < 4 {
+		t.Fatalf("%s node 1 leads %d groups and has %+v, and the status says %v", when, leads, status.Nodes[0].Troubles, status.Release)
+	}
+}
+
+func TestANodeThatIsFarAwayIsNotSick(t *testing.T) {
+	for _, oneWay := range []time.Duration{15 * time.Millisecond, 60 * time.Millisecond} {
+		c := newClusterOfShards(t)
+		far := c.members[0]
+		for _, m := range c.members {
+			m.kill()
+		}
+		far.mailDelay = oneWay
+		for _, m := range c.members {
+			m.start()
+		}
+		c.busy(20 * time.Second)
+		c.wantNoneAiling(t, "at first")
+		for _, m := range c.members[:2] { // as in a release
+			m.kill()
+			m.start()
+			c.busy(12 * time.Second)
+			c.wantNoneAiling(t, "after a restart")
+		}
+		far.mailDelay = 4 * oneWay
+		if c.busy(10 * time.Second); far.vitals().Slow != wire.Network || far.vitals().Leading > 0 {
+			t.Errorf("its link has become four times as slow, its %q is slow, and it leads %d groups", far.vitals().Slow, far.vitals().Leading)
+		}
+	}
+}
+
+func TestANodeGivesUpItsShardsHoweverSlowItsLink(t *testing.T) {
+	for _, oneWay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond} {
+		c := newClusterOfShards(t)
+		m := c.members[0]
+		m.mailDelay = oneWay
+		if c.busy(10 * time.Second); m.vitals().Leading > 0 {
+			t.Errorf("with round trips of %v it leads %d groups", 2*oneWay, m.vitals().Leading)
+		}
+	}
+}
+
+func TestALinkThatStaysLongerBecomesTheUsualOne(t *testing.T) {
+	c := newClusterOfShards(t)
+	ailments[wire.Network](c.members[0])
+	if c.wait(50 * time.Second); c.members[0].vitals().Slow != wire.Network {
+		t.Error("it is not slow at first")
+	}
+	for range 4 {
+		c.wait(55 * time.Second)
+	}
+	c.wantNoneAiling(t, "in the end")
+}
+
 func TestANodeWhoseLinkKeepsStoppingGivesUpItsShards(t *testing.T) {
 	c := newClusterOfShards(t)
 	m := c.members[0]
@@ -150,8 +208,8 @@ func TestAShardThatSlowsAnyLeaderChangesHandsEverMoreSeldom(t *testing.T) {
 		}
 		return c.members[0].shard().Term - term
 	}
-	if first, later := elections(5*time.Minute), elections(4*time.Minute); first < 2 || first > 20 || later > 4 {
-		t.Errorf("there have been %d elections at first, and %d later", first, later)
+	if first, next, later := elections(time.Minute), elections(4*time.Minute), elections(4*time.Minute); first < 2 || first > 4 || next != 0 || later > 4 {
+		t.Errorf("there have been %d elections in the first minute, %d in the next four, and %d in four more", first, next, later)
 	}
 }
 

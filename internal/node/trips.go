@@ -8,14 +8,41 @@ import (
 )
 
 const (
-	// A link that takes this long is not slow but down, and its average begins anew.
+	// A link that is silent for this long is not slow but down, and its average begins anew.
 	longestTrip = time.Second
 	// TCP repairs most losses at once, so they hardly show in an average. The rest stop the link for 200 ms.
 	// Each time that a heartbeat is later than usual by hiccup counts as that much, however long it lasts.
 	hiccup      = 80 * time.Millisecond
 	mostHiccups = 6 * hiccup
 	hiccupsFade = 30 * time.Second
+
+	// The quickest trip counts as a peer's distance for once to twice this long.
+	distanceLasts = 2 * time.Minute
+	// Long paths also vary more.
+	tripPerDistance = 2
 )
+
+// A distance is the part of a round trip that comes of where two nodes stand. It is no fault, and waiting does not end it.
+type distance struct {
+	quickest, quickestBefore time.Duration
+	renewAt                  time.Duration
+}
+
+func (d *distance) note(trip, now time.Duration) {
+	switch {
+	case d.renewAt == 0:
+		*d = distance{trip, trip, now + distanceLasts}
+	case now >= d.renewAt:
+		*d = distance{trip, d.quickest, now + distanceLasts}
+	default:
+		d.quickest = min(d.quickest, trip)
+	}
+}
+
+// excess returns how much of a trip the distance does not explain.
+func (d *distance) excess(trip time.Duration) time.Duration {
+	return max(trip-tripPerDistance*min(d.quickest, d.quickestBefore), 0)
+}
 
 // peerHealth is what a node knows of another's, and of the link to it.
 type peerHealth struct {
@@ -24,6 +51,7 @@ type peerHealth struct {
 
 	link         wire.Link
 	lastTrip     time.Duration
+	distance     distance
 	inHiccup     bool
 	doubtedUntil time.Duration
 }
@@ -41,14 +69,16 @@ func (p *peer) watch(weLag bool, step, now time.Duration) {
 	if now-p.heardAt > silentAfter || h.said.Waits[wire.LagSign] > toleratedLag || p.drag.value(now) > 0 {
 		h.doubtedUntil = now + lagShowsWithin
 	}
-	if l.Latest = h.lastTrip; p.beatPending {
-		l.Latest = max(l.Latest, now-p.askedAt)
+	var silence time.Duration
+	if p.beatPending {
+		silence = now - p.askedAt
 	}
+	l.Latest = min(h.distance.excess(max(h.lastTrip, silence)), longestTrip)
 	late := l.Latest > l.Trip+hiccup
 	if l.Hiccups = average(l.Hiccups, 0, step, hiccupsFade); late && !h.inHiccup && !weLag && !h.mayLag(now) {
 		l.Hiccups = min(l.Hiccups+hiccup, mostHiccups)
 	}
-	if h.inHiccup, l.Trip = late, average(l.Trip, l.Latest, step, signs[wire.TripSign].averaged); l.Latest >= longestTrip {
+	if h.inHiccup, l.Trip = late, average(l.Trip, l.Latest, step, signs[wire.TripSign].averaged); silence >= longestTrip {
 		l.Trip = 0
 	}
 }

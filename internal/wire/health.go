@@ -12,7 +12,7 @@ type Sign uint8
 // The signs.
 const (
 	SyncSign   Sign = iota // for the disk
-	TripSign               // for the answer to a heartbeat
+	TripSign               // for the answer to a heartbeat, beyond what the distance explains
 	HiccupSign             // for the few answers that take far longer, as on a link that loses packets; a fading sum
 	ApplySign              // of a committed entry, in a shard that the node leads
 	LagSign                // of an entry that the leader has applied, in a shard that it follows

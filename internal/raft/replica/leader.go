@@ -206,7 +206,7 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 		return
 	}
 	switch {
-	case !support.CanLead || now-sentAt > outOfTouchAfter/2:
+	case !support.CanLead || now-sentAt > outOfTouchAfter/2 && r.Health != Overworked: // then it may be this end that is slow
 		f.wellSince = never
 	case f.wellSince == never || now-f.heardAt > outOfTouchAfter:
 		f.wellSince = now

@@ -67,6 +67,18 @@ var progressBugs = []bug{
 		test:    test{"node", "TestNoLeaderChangesWhereAllAreSlow"},
 	},
 	{
+		name: "far-node-is-sick", promise: check.Available,
+		mistake: "A node's distance from its peers counts as a slow link, so no release may go on.",
+		edits:   []edit{{"node/trips.go", `tripPerDistance = 2`, `tripPerDistance = 0`}},
+		test:    test{"node", "TestANodeThatIsFarAwayIsNotSick"},
+	},
+	{
+		name: "hot-shard-goes-round", promise: check.Available,
+		mistake: "A node soon takes again another's shard that has made it sick.",
+		edits:   []edit{{"node/health.go", `g.shunnedUntil = now + longestProbation`, `g.shunnedUntil = now`}},
+		test:    test{"node", "TestAShardThatSlowsAnyLeaderChangesHandsEverMoreSeldom"},
+	},
+	{
 		name: "catching-up-holds-the-loop", promise: check.Available,
 		mistake: "A node that is behind in many shards applies a batch of each in every turn, while its other shards wait.",
 		edits:   []edit{{"node/prepare.go", `g.waitsInLine()`, `false`}},
