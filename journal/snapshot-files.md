@@ -54,6 +54,33 @@ Two small steps came after the first version, whose two cases ran at 73 and 86. 
 and returning its pages. A call that reads into the caller's buffer would save that. With more cores, one block in flight and a sync for each stream's write are the
 likely limit; that was not measured. Embeddings would gain most from being written once.
 
+## What the other shards feel
+
+`TestSnapshotsOnHalfACoreFailNoCallAndKeepWithinMemory`: four nodes and 12 shards on one busy machine and one disk. One node has half a core and `--memory-mb 256`.
+It returns to its 9 shards, and later gets 3 more from a drain while it leads others. 64 owners in all shards each put and get, about 1,100 times a second together.
+
+| Data | Cores | p99 of a put with a get, ms: away | While it returns | Back | While it is given shards | Its peak, MB |
+|---|---|---|---|---|---|---|
+| 900 MiB of rows | 10 | 11 | **642**, for 14.9 s | 9 | 66 | 103 |
+| 900 MiB with embeddings | 10 | 11 | 7, for 11.5 s | 6 | 41 | 95 |
+| 700 MiB of rows | 3 | 12 | 14, for 6.2 s | 16 | 65 | 101 |
+| 900 MiB of rows | 3 | 17 | 29, for 9.8 s | 11 | 48 | 103 |
+| 900 MiB of rows | 3 | 16 | 57, for 7.0 s | 11 | 41 | 98 |
+
+No call failed. The 642 ms came once, and that run's logs were not kept, so its cause is unknown. Other clusters were writing to the same disk then.
+The figures for moves include their changes of leader, and the copies that the other nodes take.
+
+## Purges beside a slow copy
+
+A pass is of a whole node. Once followers kept the log for a copy, and a former leader kept its files open, one slow copy held up all shards of all its members, where
+version 4 held up only the leader's node. `TestASlowCopyHoldsUpNoFollowersPurge` missed `--purge-within` both ways.
+
+| Option | Verdict |
+|---|---|
+| No pass waits for a copy | A copy that takes longer than a third of the period would never end. Not built. |
+| Only the leader's pass waits | A pass's last steps can last an eighth of the period, and all through them a change of leader would end a copy. Not built. |
+| **The others wait for a sixteenth of the period** | That is 90 minutes by default. With the other shares of a pass, it stays within the period. |
+
 ## What went wrong
 
 - The simulator and all tests in memory passed, and the first real node died in its first install. Pebble compares file systems with `==` as it links a table, and ours held a function.
