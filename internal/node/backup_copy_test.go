@@ -87,12 +87,17 @@ func (c *cluster) adopt(target directory) {
 }
 
 func TestAnAdoptedCopyBringsBackNothingThatItHasMissed(t *testing.T) {
-	for name, story := range map[string]struct{ rolledBack, split bool }{
-		"a copy": {}, "the target, rolled back": {rolledBack: true}, "a copy from before a split": {split: true},
+	for name, story := range map[string]struct{ rolledBack, split, atOnce bool }{
+		"a copy": {}, "a copy at once": {atOnce: true}, "the target, rolled back": {rolledBack: true}, "a copy from before a split": {split: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, original := newClusterWithDirectory(t)
-			c.wait(5 * time.Second)
+			settle := func() {
+				if !story.atOnce {
+					c.wait(5 * time.Second)
+				}
+			}
+			settle()
 			moved := original.copied()
 			if story.rolledBack {
 				moved.identity = original.identity
@@ -104,7 +109,7 @@ func TestAnAdoptedCopyBringsBackNothingThatItHasMissed(t *testing.T) {
 			c.do(wire.Op{Kind: wire.EraseOwner})
 			c.do(put("later", time.Hour))
 
-			c.wait(5 * time.Second)
+			settle()
 			if c.adopt(moved); c.restorable(moved) != 1 || c.problem() != "" {
 				t.Errorf("a restore has %d records, and the problem is %q", c.restorable(moved), c.problem())
 			}

@@ -191,7 +191,7 @@ func (d *drill) expiry(ctx context.Context) error {
 			return err
 		}
 		// One that the fleet has renewed has not expired. The checker holds its deadline to those reads.
-		if found.Rows[0].ExpiresAt == saved[i].ExpiresAt || !d.world.MayBeRenewed(sample[i]) {
+		if found.Rows[0].ExpiresAt <= saved[i].ExpiresAt || !d.world.MayBeRenewed(sample[i]) {
 			returned.Add(1)
 		}
 		return err
