@@ -59,9 +59,9 @@ Three others first show at seeds 107 to 360: only the exporter is marked, a deri
 | The limit of a source that holds one memory twice concerns only that memory. | Seed 288. What was made of it under one name outlives an erase of the other. The oracle and the docs now say so. |
 | A field tagged `json:"-"` stays out of an export. | The released binary refused a file from floor 4: the gateway's own JSON writer took the tag for a name. No test had both binaries. Files of each release are test data now. |
 
-## The attack
+## Against the released binaries
 
-An independent tester ran the released binaries of versions 1 to 4 and this one against each other. Five stories brought an erased or expired memory back.
+The released binaries of versions 1 to 4 and this one imported each other's files. Five stories brought an erased or expired memory back.
 
 | Story | Cause | Fix |
 |---|---|---|

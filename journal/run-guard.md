@@ -42,7 +42,7 @@ The shard must tell whether the owner's last erase came after the run began. Clo
 
 It costs a run one get for each owner that it writes to without having read them. A read of an owner who has been erased looks up one more key.
 
-As first built, it had two errors, which I took to be on the safe side. [One was not](#an-independent-attack).
+As first built, it had two errors, which I took to be on the safe side. [One was not](#seven-gaps).
 
 - The erase seems later by a reply's way back, while the erase's own reply took about as long. So a run that begins at once after an erase would be refused by chance. The gateway holds that reply
   for 50 ms, and the SDK looks up to eight times.
@@ -114,7 +114,7 @@ The released Python package passed its own tests of runs against the new binary 
 
 That work is on the node's loop, so the limit is 8,192 reads and not the 16,384 that I began with.
 
-## An independent attack
+## Seven gaps
 
 Real graphs on the real binaries found seven ways to save what was erased. Each was reproduced before it was fixed.
 
