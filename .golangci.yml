@@ -42,6 +42,8 @@ linters:
   exclusions:
     presets: [std-error-handling] # Close, Flush, os.Remove and prints
     rules:
+      - linters: [dupl]
+        path: ^internal/verify/planted/ # tables of bugs all have one shape
       - linters: [unparam]
         path: ^cmd/
         text: '\.Run - ' # kong fixes that signature
