@@ -99,7 +99,7 @@ var linearizableBugs = []bug{
 		mistake: "A shard does not remember the ids of the writes that it has applied.",
 		edits: []edit{{"store/shard/retry.go",
 			`st.batch.Set(now.key(response.Place, req.ID), c.Buffer())`,
-			``}},
+			`_ = now`}},
 	},
 	{
 		name: "doubt-reported-as-refusal", promise: check.Linearizable,
