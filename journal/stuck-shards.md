@@ -36,3 +36,21 @@ The meter counted attempts, so a stuck shard looked hot, and was split and moved
   lags for want of room would keep new nodes empty. So the wait ends after `--replace-after`.
 
 `TestBurstsAtOneNodeCopyNothingAndComeToRest` plans for 12 nodes for 30 minutes, while one node's shards count fivefold for 15 s a minute.
+
+The changes on this page were not measured apart from each other on real nodes. The pages on [sick nodes](sick-nodes.md) and the others have runs without their rule.
+
+## Two faults of the client's bound
+
+- A stranded read had given its ticket back, and a lapse beside refusals then used it: a panic in the Go client, found by the simulator and the spiral.
+- The mark of a stopped shard was cleared only by a served call. If the last waiting call gave up, it stayed, and that shard was refused during another's outage, with no call left to clear it. It now goes with the last stranded call.
+
+## The spiral
+
+[The figures](../docs/scale.md#one-replica-that-falls-behind) are from a quiet machine. Two runs with all the rules failed, and neither was repeated until it passed:
+
+| Run | Failed | What is known |
+|---|---|---|
+| Half the size, at `4964bcb3` | 11,544, nearly all in the cut | Its load took 65 s against 32, and its p99 was 70 ms or more in every part. The machine's processors waited 215 s for their host in that pair of runs, against 16 and 62. No snapshot was installed. So the nodes were probably short of processor time, but no log was kept to show it. |
+| Full size, at `5505abfa`, beside other work | 227, with no fault of the test's | One node logged syncs of over a second just then, on a disk that everything shared. Clients refused their own calls. |
+
+In both, a client refuses at once what could have waited. One run at `0a855a30` on that second machine had no failure and no snapshot.
