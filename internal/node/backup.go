@@ -55,7 +55,7 @@ func (job *copyJob) step(began time.Duration) {
 		return
 	}
 	if job.snapshot == nil && s.outOfSpace(began) {
-		s.node.timers.add(began+TickEvery, job.step)
+		s.node.loop.At(began+TickEvery, job.step)
 		return
 	}
 	var e *wire.Entry
@@ -70,7 +70,7 @@ func (job *copyJob) step(began time.Duration) {
 		case done:
 			job.end(e, now, job.release)
 		case e == nil:
-			s.node.timers.add(now+min(backupRest*(now-began), time.Second), job.step)
+			s.node.loop.At(now+min(backupRest*(now-began), time.Second), job.step)
 		default:
 			s.node.space.logged += int64(len(e.Body))
 			job.log(e, now, job.step)
@@ -87,7 +87,7 @@ func (job *copyJob) log(e *wire.Entry, now time.Duration, next func(time.Duratio
 		if result == nil {
 			next = job.release
 		}
-		s.node.timers.add(now, next)
+		s.node.loop.At(now, next)
 	})
 	if !logged {
 		job.release(now)

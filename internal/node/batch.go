@@ -78,7 +78,7 @@ func (w *write) previews(e *wire.Entry, now time.Duration) bool {
 		case first != 0 && first < n.clock.Latest(now):
 			w.refuse(errMayHaveExpired)
 		default:
-			n.post(func(now time.Duration) { s.write(w.request, now) })
+			n.loop.Post(func(now time.Duration) { s.write(w.request, now) })
 		}
 	})
 	return true
@@ -96,7 +96,7 @@ func (w *write) runReads(confirmAt time.Duration, outcome *shard.Outcome) {
 		if w.Validity < wire.BatchValidity && showsReplaced(w.wire(), resp) {
 			w.Validity = wire.BatchValidity // answerFresh extends the reply's to this
 		}
-		n.post(func(now time.Duration) { w.renewReads(confirmAt, now, resp) })
+		n.loop.Post(func(now time.Duration) { w.renewReads(confirmAt, now, resp) })
 	})
 }
 
@@ -134,7 +134,7 @@ func (w *write) answerFresh(resp *wire.Response) {
 			if taken := now - w.Arrived; holds {
 				resp.Validity = taken - taken/1000 + granted // the caller's clock may run slower
 			}
-			n.post(func(time.Duration) { w.answer(resp) })
+			n.loop.Post(func(time.Duration) { w.answer(resp) })
 		})
 	})
 }

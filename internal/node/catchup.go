@@ -28,7 +28,7 @@ func (g *group) waitsInLine() bool {
 		return false
 	}
 	if len(c.line) == 0 {
-		n.post(func(time.Duration) {}) // so that there is one
+		n.loop.Post(func(time.Duration) {}) // so that there is one
 	}
 	if !slices.Contains(c.line, g) {
 		c.line = append(c.line, g)
@@ -51,7 +51,7 @@ func (g *group) Preload(lo, hi uint64, done func()) {
 	n := g.node
 	n.host.Go(func() {
 		err := n.keys.ReadEntries(g.id, lo, hi, func([]byte) error { return nil })
-		n.post(func(time.Duration) {
+		n.loop.Post(func(time.Duration) {
 			n.stop(err)
 			done()
 		})

@@ -205,7 +205,7 @@ func (g *group) unpackChunks(b kv.Batch, done func()) {
 			done()
 		}
 	}
-	n.post(unpack)
+	n.loop.Post(unpack)
 }
 
 // unpackChunk moves the first staged chunk that is left into place. A scan from the

@@ -130,7 +130,7 @@ func (c *controlGroup) submit(now time.Duration) {
 			}
 		}
 		c.inFlight = false
-		c.node.timers.add(now, c.submitNext)
+		c.node.loop.At(now, c.submitNext)
 	}})
 	if !c.inFlight {
 		for _, reply := range append(replies, c.queue.Drain()...) {
@@ -204,7 +204,7 @@ func (c *controlGroup) enqueue(call *wire.Call, now time.Duration, reply func(wi
 	}
 	if c.queue.Len() == 1 {
 		// If this node stops leading, no tick will come to answer for it.
-		c.node.timers.add(now+2*wire.TickPeriod, c.hurry)
+		c.node.loop.At(now+2*wire.TickPeriod, c.hurry)
 	}
 	if call.Verb != wire.RenewLease || c.queue.Full() {
 		c.hurry(now)

@@ -39,7 +39,7 @@ func (n *Node) measureRoom(now time.Duration) {
 			places := s.state.Range()
 			n.host.Go(func() {
 				needed, free := n.store.Size(places), n.store.Spare()
-				n.post(func(now time.Duration) { g.tellRoom(needed, free, now) })
+				n.loop.Post(func(now time.Duration) { g.tellRoom(needed, free, now) })
 			})
 		}
 	}

@@ -40,7 +40,7 @@ func (t *transfers) tick(now time.Duration) {
 
 func (t *transfers) Elapsed() time.Duration         { return t.node.host.Elapsed() }
 func (t *transfers) Go(f func())                    { t.node.host.Go(f) }
-func (t *transfers) Post(f func(now time.Duration)) { t.node.post(f) }
+func (t *transfers) Post(f func(now time.Duration)) { t.node.loop.Post(f) }
 func (t *transfers) Fail(err error)                 { t.node.stop(err) }
 
 // The leader's side.

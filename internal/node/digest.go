@@ -46,7 +46,7 @@ func (g *group) startDigest(index uint64) {
 			hash.Write(pairs)
 		}
 		digest, err := wire.Digest{Index: index, Sum: memory.Hash(hash.Sum(nil))}, state.Close()
-		n.post(func(time.Duration) {
+		n.loop.Post(func(time.Duration) {
 			if n.stop(err); err != nil {
 				return
 			}

@@ -9,7 +9,7 @@ import "time"
 
 // awaitDoubt goes on with a request as if it had arrived after the wait.
 func (s *shardGroup) awaitDoubt(req *request, doubt time.Duration) {
-	wait := func() { s.node.timers.add(req.Arrived+doubt, func(now time.Duration) { s.takeAnew(req, now) }) }
+	wait := func() { s.node.loop.At(req.Arrived+doubt, func(now time.Duration) { s.takeAnew(req, now) }) }
 	s.onLoop(req, func(now time.Duration) {
 		switch {
 		case !s.replica.Leading():

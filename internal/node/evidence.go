@@ -148,13 +148,13 @@ func (s *shardGroup) awaitNote(stream wire.Stream, note uint64, done func(unconf
 		giveUpAt = max(sh.failingSince+evidencePatience, now+2*targetRetry)
 	}
 	sh.waiting = append(sh.waiting, awaited)
-	s.node.timers.add(giveUpAt, func(time.Duration) {
+	s.node.loop.At(giveUpAt, func(time.Duration) {
 		if i := slices.Index(sh.waiting, awaited); i >= 0 {
 			sh.waiting = slices.Delete(sh.waiting, i, i+1)
 			done(sh.unconfirmed())
 		}
 	})
-	s.node.timers.add(now, s.ship) // after the other entries that apply with this one
+	s.node.loop.At(now, s.ship) // after the other entries that apply with this one
 }
 
 func (sh *shipper) cause() string {

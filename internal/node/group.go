@@ -135,7 +135,7 @@ func (g *group) advance(now time.Duration) {
 		return
 	}
 	if g.applied = 0; g.replica.Behind() {
-		g.node.post(func(time.Duration) { g.touch() })
+		g.node.loop.Post(func(time.Duration) { g.touch() })
 	}
 	g.noteTerm(now)
 	waiting := g.waiting

@@ -85,7 +85,7 @@ func handleJSON[T any](n *Node, from sender, body []byte, reply func([]byte), an
 	} else if reply, ok := n.admitCall(from, len(body), reply); !ok {
 		reply(jsonRefusal(errOverloaded))
 	} else {
-		n.post(func(now time.Duration) { answer(from, call, now, func(result any) { reply(asJSON(result)) }) })
+		n.loop.Post(func(now time.Duration) { answer(from, call, now, func(result any) { reply(asJSON(result)) }) })
 	}
 }
 

@@ -64,7 +64,7 @@ func (w *write) held(e *wire.Entry, now time.Duration) bool {
 func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	req := h.by
 	// A timer runs before the next batch of a migration is logged, so the erase finds a gap.
-	resume := func() { s.node.timers.add(now, func(now time.Duration) { s.resume(h, now) }) }
+	resume := func() { s.node.loop.At(now, func(now time.Duration) { s.resume(h, now) }) }
 	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) || p.kind == wire.PolicyEntry }, resume) {
 		return true
 	}
@@ -84,7 +84,7 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	}
 	if !s.awaitLast(matters, resume) {
 		s.reads.Prove(req.Owner, h.proof, req.Present, func(err error) {
-			s.node.post(func(now time.Duration) {
+			s.node.loop.Post(func(now time.Duration) {
 				if s.node.stop(err); err != nil {
 					req.refuse(errStopped)
 				} else {

@@ -49,7 +49,7 @@ func (s *shardGroup) hurryIfBehind(last *applied, now time.Duration) {
 func (s *shardGroup) sweepRound(last *applied, now time.Duration) {
 	rows := min(max(last.Rows, shard.SweepRows), maxGrowth*shard.SweepRows)
 	batches := min(1+int(roundWork/max(last.took, 1)), maxRoundRows/rows)
-	s.node.timers.add(now, func(now time.Duration) {
+	s.node.loop.At(now, func(now time.Duration) {
 		waiting := 0
 		for range batches {
 			e := shard.Sweep(rows)

@@ -104,7 +104,7 @@ func (s *shardGroup) putsOff(req *request, now time.Duration) bool {
 		s.held.bytes.Add(-bytes)
 	}
 	setAside(int64(req.size()))
-	n.timers.add(now+wait, func(now time.Duration) {
+	n.loop.At(now+wait, func(now time.Duration) {
 		setAside(-int64(req.size()))
 		s.write(req, now)
 	})

@@ -73,7 +73,7 @@ func (n *Node) reviewLoan(now time.Duration) {
 		n.host.Go(func() {
 			err := n.keys.Purge(0)
 			free := n.keys.Free()
-			n.post(func(time.Duration) {
+			n.loop.Post(func(time.Duration) {
 				if n.stop(err); !l.relieved {
 					l.of = free
 				}

@@ -35,7 +35,7 @@ func (n *Node) listenFor(id wire.NodeID, arrived, now time.Duration, then func(n
 		then(now)
 		return
 	}
-	n.timers.add(now+replica.BeatEvery, func(now time.Duration) { n.listenFor(id, arrived, now, then) })
+	n.loop.At(now+replica.BeatEvery, func(now time.Duration) { n.listenFor(id, arrived, now, then) })
 }
 
 func (n *Node) lastMail(from wire.NodeID) time.Duration {

@@ -71,7 +71,7 @@ func (n *Node) measureIfDue(now time.Duration) {
 		for i := range loads {
 			loads[i].Bytes, loads[i].BytesCut = n.weigh(loads[i].Range)
 		}
-		n.post(func(time.Duration) { n.gauges.busy, n.gauges.fresh = false, loads })
+		n.loop.Post(func(time.Duration) { n.gauges.busy, n.gauges.fresh = false, loads })
 	})
 }
 

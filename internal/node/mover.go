@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -76,5 +77,5 @@ func (n *Node) batchMoved(result *applied, rate int, began time.Duration) {
 	// A batch that began late lets the next begin early.
 	onSchedule := max(m.nextAt, began-TickEvery) + time.Duration(result.Rows)*time.Second/time.Duration(rate)
 	m.nextAt = max(onSchedule, now+rest)
-	n.timers.wake(m.nextAt)
+	sched.Wake(n.loop, m.nextAt)
 }

@@ -24,7 +24,7 @@ func (c *controlGroup) takeTurn(now time.Duration) {
 	call := c.naming[0]
 	end := func(reply wire.Reply) {
 		call.reply(reply)
-		c.node.timers.add(now, func(now time.Duration) {
+		c.node.loop.At(now, func(now time.Duration) {
 			if c.naming = c.naming[1:]; len(c.naming) > 0 {
 				c.takeTurn(now)
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node/read"
+	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -96,6 +97,7 @@ type Host interface {
 type Node struct {
 	cfg           Config
 	host          Host
+	loop          *sched.Scheduler
 	keys          kv.Store // for all but the shards' state
 	store         *packed.Store
 	random        *rand.Rand
@@ -144,7 +146,6 @@ type Node struct {
 	copying        int           // shards that it is backing up or restoring
 	copyAt         time.Duration // when the next step of a copy to a newcomer is due
 	installs       uint64        // snapshots that it has switched to
-	timers         timers
 	control        *controlGroup // nil unless this node votes there
 	groups         []*group      // by id
 	dirty          []*group      // those that may have work for Flush
@@ -170,6 +171,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	var seed [32]byte
 	host.Random(seed[:])
 	n := &Node{cfg: cfg, host: host, keys: keys, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
+	n.loop = sched.New(host, n.run)
 	n.keepsLongLogs = keepsLongLogs
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
 	n.load.fit(cfg.CacheBytes)
@@ -240,7 +242,7 @@ func (n *Node) Flush() error {
 				n.awaitRoom()
 			}
 			n.dirty = n.dirty[:0]
-			n.timers.fire(now)
+			n.loop.Fire(now)
 			n.moveRows(now)
 			n.sweepRows(now)
 			n.budget.CatchUp(now, func(id wire.GroupID) { n.group(id).touch() })
@@ -262,16 +264,11 @@ func (n *Node) NextTick() time.Duration {
 	if later := at - replica.BeatEvery + calmTickEvery; n.calmUntil(later) {
 		at = later
 	}
-	if len(n.timers) > 0 {
-		at = min(at, n.timers[0].at)
-	}
+	at = min(at, n.loop.Next())
 	// Setting an alarm is a system call, so many writes share one time.
 	at = min(at, (n.lateAt + time.Millisecond - 1).Truncate(time.Millisecond))
 	return at
 }
-
-// post runs f on the loop.
-func (n *Node) post(f func(now time.Duration)) { n.host.Post(func() { n.run(f) }) }
 
 // run is the way into every piece of work on the loop.
 func (n *Node) run(f func(now time.Duration)) {

@@ -10,14 +10,14 @@ const copyShare = 5
 // copyStep runs one step of a snapshot: soon, or in its turn if it is for a newcomer.
 func (n *Node) copyStep(paced bool, step func(now time.Duration)) {
 	if !paced {
-		n.post(step)
+		n.loop.Post(step)
 		return
 	}
 	var try func(now time.Duration)
 	try = func(time.Duration) {
 		began := n.host.Elapsed()
 		if began < n.copyAt {
-			n.timers.add(n.copyAt, try)
+			n.loop.At(n.copyAt, try)
 			return
 		}
 		step(began)
@@ -25,5 +25,5 @@ func (n *Node) copyStep(paced bool, step func(now time.Duration)) {
 		took := n.host.Elapsed() - began
 		n.copyAt = max(n.copyAt, began-TickEvery) + min(copyShare*took, resendAfter/2)
 	}
-	n.post(try)
+	n.loop.Post(try)
 }

@@ -88,7 +88,7 @@ func (n *Node) takePassedCall(from wire.NodeID, call *wire.Passed, now time.Dura
 	p.taken[from] = number
 	reply := func(frame []byte) {
 		number.Frame = bytes.Clone(frame)
-		n.post(func(time.Duration) { n.send(from, wire.PassedReplyTopic, 0, &number) })
+		n.loop.Post(func(time.Duration) { n.send(from, wire.PassedReplyTopic, 0, &number) })
 	}
 	if n.control == nil || n.control.replica.Leader(now) != n.cfg.ID {
 		reply(wire.JSON(wire.Reply{Err: errNotLeader, Leader: n.controlLeader(now)}))

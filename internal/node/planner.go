@@ -46,7 +46,7 @@ func (c *controlGroup) planMoves(now time.Duration) {
 	facts := p.trends.Steady(c.facts(now), now)
 	n.host.Go(func() {
 		orders := placement.Plan(facts)
-		n.post(func(now time.Duration) {
+		n.loop.Post(func(now time.Duration) {
 			for _, order := range orders {
 				n.cfg.Logger.Info("ordering a move", "group", order.Group, "voters", order.Voters)
 				next, held := p.pauses[order.Group], facts.Map.Group(order.Group).Replicas

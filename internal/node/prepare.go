@@ -168,7 +168,7 @@ func (s *shardGroup) readAhead(first uint64) {
 				result := n.draft(state, n.store.DraftOffLoop(), w.index, w.Entry)
 				result.abandon()
 			}
-			n.post(func(time.Duration) { s.endTask() })
+			n.loop.Post(func(time.Duration) { s.endTask() })
 		})
 	}
 }
@@ -189,7 +189,7 @@ func (s *shardGroup) draftOffLoop(index uint64, e *wire.Entry) {
 			result.abandon()
 		}
 		if s.endTask(); weight > 0 {
-			n.timers.add(0, func(time.Duration) { n.endDraft(weight) }) // once it has applied
+			n.loop.At(0, func(time.Duration) { n.endDraft(weight) }) // once it has applied
 		}
 	}
 	p.queued = true
@@ -200,7 +200,7 @@ func (s *shardGroup) draftOffLoop(index uint64, e *wire.Entry) {
 		}
 		n.host.Go(func() {
 			result := n.draft(state, n.store.DraftOffLoop(), index, e)
-			n.post(func(time.Duration) { end(result) })
+			n.loop.Post(func(time.Duration) { end(result) })
 		})
 	})
 }

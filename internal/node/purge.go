@@ -184,7 +184,7 @@ func (n *Node) rewriteFiles(p *pass) {
 	}
 	n.host.Go(func() {
 		err := n.keys.Purge(spread)
-		n.post(func(now time.Duration) {
+		n.loop.Post(func(now time.Duration) {
 			if n.stop(err); n.err == nil {
 				n.cfg.Logger.Info("purged", "through", p.through())
 				n.purger.running, n.purger.done = nil, p

@@ -67,7 +67,7 @@ func (req *request) Finish(resp *wire.Response) {
 	s := req.shard
 	req.endByDeadline(resp)
 	if deadRun := resp.DeadRun; deadRun.Revision != 0 {
-		s.node.post(func(time.Duration) { s.noteDeadRun(deadRun) })
+		s.node.loop.Post(func(time.Duration) { s.noteDeadRun(deadRun) })
 	}
 	switch {
 	case resp.Err == nil && s.mayBeOverdue(req.wire(), resp) && s.indexOverdue():
@@ -94,6 +94,6 @@ func (req *request) endByDeadline(resp *wire.Response) {
 
 // failRead stops the node, from any goroutine, because its disk has failed a read.
 func (n *Node) failRead(req *request, err error, refusal *memory.Error) {
-	n.post(func(time.Duration) { n.stop(err) })
+	n.loop.Post(func(time.Duration) { n.stop(err) })
 	req.refuse(refusal)
 }

@@ -30,7 +30,7 @@ func (s *shardGroup) answerReceipt(req *request, resp *wire.Response, now time.D
 			req.refuse(errEraseUnconfirmed)
 			return
 		}
-		n.timers.add(confirmAt, func(time.Duration) { req.answer(resp) })
+		n.loop.At(confirmAt, func(time.Duration) { req.answer(resp) })
 	}
 	if owed {
 		s.awaitNote(j.Stream, j.Last.Note, answer)

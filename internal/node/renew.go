@@ -82,7 +82,7 @@ func (s *shardGroup) renewNext(req *request, renewal *shard.Renewal, t *turn, no
 			done(result.Response)
 		default:
 			renewal.Applied(result.Response.Results, s.state.Time())
-			s.node.post(func(now time.Duration) { s.renew(req, renewal, now, done) })
+			s.node.loop.Post(func(now time.Duration) { s.renew(req, renewal, now, done) })
 		}
 	}
 	if e.Time, e.Keys = s.node.clock.Present(now), req.Permit.Keys(); e.Time == 0 {

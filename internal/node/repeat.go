@@ -49,7 +49,7 @@ func (w *write) proposeStandIn(e *wire.Entry, now time.Duration) bool {
 			w.applied(&applied{Outcome: outcome})
 		default:
 			w.endReadErase()
-			s.node.timers.add(now, func(now time.Duration) {
+			s.node.loop.At(now, func(now time.Duration) {
 				delete(s.answering, w.batch)
 				s.write(w.request, now)
 			})

@@ -23,7 +23,7 @@ func (n *Node) postMail(size int, receive func(now time.Duration)) {
 		return
 	}
 	n.inbox.bytes.Add(int64(size))
-	n.post(func(now time.Duration) {
+	n.loop.Post(func(now time.Duration) {
 		n.inbox.bytes.Add(-int64(size))
 		receive(now)
 	})

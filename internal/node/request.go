@@ -93,7 +93,7 @@ func (s *shardGroup) take(req *request) {
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():
 		if n.hold(req) {
-			n.post(func(now time.Duration) { s.write(req, now) })
+			n.loop.Post(func(now time.Duration) { s.write(req, now) })
 		}
 	case req.held: // and so on the loop
 		s.serveLater(req)
@@ -133,7 +133,7 @@ func (req *request) answer(resp *wire.Response) {
 		req.shard.count(req)
 	}
 	if t := req.turn; t != nil { // which has not ended if it was never logged
-		t.of.shard.node.post(func(time.Duration) { t.end() })
+		t.of.shard.node.loop.Post(func(time.Duration) { t.end() })
 	}
 	if req.exchange != nil {
 		req.exchange.Respond(resp)
@@ -161,7 +161,7 @@ func (n *Node) hold(req *request) bool {
 // onLoop goes on with a request on the loop.
 func (s *shardGroup) onLoop(req *request, f func(now time.Duration)) {
 	if s.node.hold(req) {
-		s.node.post(f)
+		s.node.loop.Post(f)
 	}
 }
 

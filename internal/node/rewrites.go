@@ -77,7 +77,7 @@ func (t *turn) end() {
 	r.weight -= t.weight
 	n.space.rewriting[r.kind] -= t.weight
 	if t.weight = 0; len(r.owners) > 0 {
-		n.timers.add(0, r.giveTurns)
+		n.loop.At(0, r.giveTurns)
 	}
 }
 
@@ -124,7 +124,7 @@ func (r *rewrites) giveTurns(now time.Duration) {
 func (r *rewrites) pollForTurns(now time.Duration) {
 	if !r.polling {
 		r.polling = true
-		r.shard.node.timers.add(now+TickEvery, func(now time.Duration) {
+		r.shard.node.loop.At(now+TickEvery, func(now time.Duration) {
 			r.polling = false
 			r.giveTurns(now)
 		})

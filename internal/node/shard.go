@@ -155,7 +155,7 @@ func (s *shardGroup) followOrders(now time.Duration) {
 	} else if places, ok := view.Map.FoundingRange(s.id); ok {
 		e = wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: places, Hasher: view.Map.Hasher, Fences: view.Orders.Fences, Replicas: s.replica.Members()})
 	}
-	s.chore(e, now, &s.ordering, func(*applied) { s.node.timers.add(now, s.followOrders) })
+	s.chore(e, now, &s.ordering, func(*applied) { s.node.loop.At(now, s.followOrders) })
 }
 
 // advanceTime calls done once the logged time has reached present, or cannot.

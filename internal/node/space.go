@@ -77,7 +77,7 @@ func (n *Node) measureSpace(now time.Duration) {
 	sp.measuring = true
 	n.host.Go(func() {
 		free, spare := n.keys.Free(), n.store.Spare()
-		n.post(func(now time.Duration) { n.spaceMeasured(free, spare, now) })
+		n.loop.Post(func(now time.Duration) { n.spaceMeasured(free, spare, now) })
 	})
 }
 

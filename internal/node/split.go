@@ -46,7 +46,7 @@ func (s *shardGroup) followSplit(now time.Duration) {
 	order := wire.Splitting{Split: *info.Split, Roster: info.Roster(), Leader: s.node.cfg.ID, Term: s.replica.Term()}
 	s.chore(wire.JSONEntry(wire.SplitEntry, order), now, &s.ordering, func(result *applied) {
 		if result != nil && result.Child != nil {
-			s.node.timers.add(now, func(now time.Duration) { s.takeChild(order.Child, now) })
+			s.node.loop.At(now, func(now time.Duration) { s.takeChild(order.Child, now) })
 		}
 	})
 }

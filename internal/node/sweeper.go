@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -26,7 +27,7 @@ func (n *Node) sweepRows(now time.Duration) {
 		return s.chore(e, now, &n.sweeper.busy, func(result *applied) {
 			finished := n.host.Elapsed()
 			n.sweeper.nextAt = finished + n.sweeper.share.restAfter(result, finished-now, 1)
-			n.timers.wake(n.sweeper.nextAt)
+			sched.Wake(n.loop, n.sweeper.nextAt)
 			if s.sweptDeadRun {
 				s.deadRun = wire.RowRef{}
 				if result != nil {

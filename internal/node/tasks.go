@@ -70,6 +70,6 @@ func (n *Node) atTarget(location string, known wire.TargetIdentity, work func(ba
 		if err == nil {
 			err = work(b)
 		}
-		n.post(func(now time.Duration) { done(err, now) })
+		n.loop.Post(func(now time.Duration) { done(err, now) })
 	})
 }

@@ -62,7 +62,7 @@ func (w *write) weighTouches(most int, now time.Duration, then func(weight func(
 		weighed(bytes, now)
 		return
 	}
-	s.reads.Weigh(w.wire(), func(bytes int) { s.node.post(func(now time.Duration) { weighed(bytes, now) }) })
+	s.reads.Weigh(w.wire(), func(bytes int) { s.node.loop.Post(func(now time.Duration) { weighed(bytes, now) }) })
 }
 
 // touchWeight returns the most that an entry's touches may write.

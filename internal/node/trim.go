@@ -82,7 +82,7 @@ func (s *shardGroup) outgrewItsShard(now time.Duration) bool {
 		places := s.state.Range()
 		n.host.Go(func() {
 			bytes := n.store.Size(places)
-			n.post(func(now time.Duration) { t.shardBytes, t.measureAt = max(t.shardBytes, bytes, 1), now+measureEvery })
+			n.loop.Post(func(now time.Duration) { t.shardBytes, t.measureAt = max(t.shardBytes, bytes, 1), now+measureEvery })
 		})
 	}
 	return t.shardBytes != 0 && uint64(s.logLength().Bytes) > max(longLogPerShardByte*t.shardBytes, shortLogBytes)

@@ -51,7 +51,7 @@ func (s *shardGroup) takeIfFenced(req *request, now time.Duration) {
 	}
 	s.refuseUnfenced(req, now, func() {
 		if req.Writes() {
-			s.node.post(func(now time.Duration) { s.write(req, now) })
+			s.node.loop.Post(func(now time.Duration) { s.write(req, now) })
 		} else {
 			s.serveLater(req)
 		}

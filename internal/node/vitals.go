@@ -52,7 +52,7 @@ type Vitals struct {
 
 // Vitals is safe for concurrent use. It calls done on the loop, unless the node has stopped.
 func (n *Node) Vitals(done func(*Vitals)) {
-	n.post(func(now time.Duration) {
+	n.loop.Post(func(now time.Duration) {
 		v := &Vitals{Present: n.clock.Present(now), Replicas: len(n.groups), PurgeWithin: n.cfg.PurgeWithin, Obstacle: n.obstacle(now)}
 		v.SpareBytes, v.SnapshotsInstalled = n.space.spare, n.installs
 		v.Slow, v.ShardsBehind = n.health.slowPart(now), len(n.shardsBehind(now))

@@ -84,7 +84,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case present == 0:
 		req.refuse(s.node.clock.Refusal())
 	case !req.Erases() && s.indexOwed():
-		s.node.post(func(now time.Duration) { s.write(req, now) })
+		s.node.loop.Post(func(now time.Duration) { s.write(req, now) })
 	case req.Reads() && w.refusesReads():
 	case w.mayNotRun(entry):
 		w.log(w.proposeStandIn, entry, now)
@@ -153,7 +153,7 @@ func (s *shardGroup) look(req *request) (done bool) {
 	req.looked = true
 	if req.fresh, done = s.reads.LookCached(req.wire()); !done {
 		s.reads.Look(req.wire(), func(fresh *wire.Fresh) {
-			s.node.post(func(now time.Duration) {
+			s.node.loop.Post(func(now time.Duration) {
 				req.fresh = fresh
 				s.write(req, now)
 			})
@@ -191,7 +191,7 @@ func (w *write) applied(result *applied) {
 		confirmAt = n.reads.Horizon.ClearAt(resp.Place, w.shard.tookOver)
 	}
 	if result.ErasedOwner {
-		n.post(w.shard.announceErase)
+		n.loop.Post(w.shard.announceErase)
 	}
 	if w.snapshot == nil {
 		w.answerAt(confirmAt, resp)
@@ -226,6 +226,6 @@ func (w *write) answerAt(at time.Duration, resp *wire.Response) {
 	if at == 0 {
 		w.answerFresh(resp)
 	} else {
-		w.shard.node.timers.add(at, func(time.Duration) { w.answerFresh(resp) })
+		w.shard.node.loop.At(at, func(time.Duration) { w.answerFresh(resp) })
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -54,13 +55,13 @@ func (n *Node) writeBack(now time.Duration) {
 	w.job = job
 	n.host.Go(func() {
 		job.Run()
-		n.post(func(ended time.Duration) {
+		n.loop.Post(func(ended time.Duration) {
 			if w.job == job {
 				n.finishJob()
 			}
 			if job.OfPass() && ended < w.hurryAt && !n.space.full() {
 				w.resumeAt = min(ended+passRest*(ended-now), w.hurryAt)
-				n.timers.wake(w.resumeAt)
+				sched.Wake(n.loop, w.resumeAt)
 			}
 		})
 	})
@@ -71,7 +72,7 @@ func (n *Node) removeLitter() {
 		w.removing = true
 		n.host.Go(func() {
 			err := n.store.RemoveLitter()
-			n.post(func(time.Duration) {
+			n.loop.Post(func(time.Duration) {
 				w.removing = false
 				n.stop(err)
 			})
@@ -101,7 +102,7 @@ func (w *writer) awaitedBy(g *group) {
 	}
 	if !w.looking {
 		w.looking = true
-		g.node.timers.add(g.node.host.Elapsed()+lookForRoomEvery, func(time.Duration) {
+		g.node.loop.At(g.node.host.Elapsed()+lookForRoomEvery, func(time.Duration) {
 			w.looking = false
 			w.wake()
 		})

@@ -6,7 +6,7 @@ var confirmationBugs = []bug{
 	{
 		name: "receipt-skips-the-horizon", promise: check.Gone,
 		mistake: "A receipt says erased while a reply with the record is still valid.",
-		edits:   []edit{{"node/receipt.go", `n.timers.add(confirmAt,`, `n.timers.add(min(confirmAt, now),`}},
+		edits:   []edit{{"node/receipt.go", `n.loop.At(confirmAt,`, `n.loop.At(min(confirmAt, now),`}},
 		test:    test{"node", "TestAGuessedReceiptWaitsForEarlierReplies"},
 	},
 	{
