@@ -41,9 +41,9 @@ func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Ex
 	if len(frame) == 0 {
 		return
 	}
-	switch body := frame[1:]; wire.Kind(frame[0]) {
+	switch kind, timeout, body := wire.Open(frame); kind {
 	case wire.DataFrame:
-		n.handleRequest(n.identify(standing, credential), body, exchange)
+		n.handleRequest(n.identify(standing, credential), timeout, body, exchange)
 	case wire.PeerFrame:
 		if mail := new(wire.Mail); standing.MayMail() && codec.Decode(body, mail) == nil {
 			n.postMail(len(body), func(now time.Duration) {

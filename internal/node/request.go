@@ -40,10 +40,10 @@ var (
 // spareRequests were answered where they arrived, so nothing refers to them.
 var spareRequests = sync.Pool{New: func() any { return new(request) }}
 
-func (n *Node) handleRequest(from sender, body []byte, exchange wire.Exchange) {
+func (n *Node) handleRequest(from sender, timeout time.Duration, body []byte, exchange wire.Exchange) {
 	req := spareRequests.Get().(*request)
 	req.body, req.exchange, req.observer = body, exchange, n.cfg.Observer
-	req.Node, req.Arrived = req, n.host.Elapsed()
+	req.Node, req.Arrived, req.Timeout = req, n.host.Elapsed(), timeout
 	req.Present = n.clock.Present(req.Arrived)
 	if n.route(from, req); req.exchange != nil && cap(req.Ops) <= spareOps {
 		ops := req.Ops
@@ -126,6 +126,7 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 
 func (req *request) answer(resp *wire.Response) {
 	resp.Now, resp.Validity = req.Present, req.validityFromSend(resp.Validity)
+	resp.Timed = req.Timeout > 0
 	if resp.OwnerErasedAt != 0 {
 		req.shard.node.dateErase(resp)
 	}

@@ -25,6 +25,7 @@ const (
 	PeerFrame                    // Mail, not answered
 	KeyedFrame                   // a Credential, and then any other frame
 	FetchFrame                   // Fetch, answered by Block; the node that has made the Offer
+	TimedFrame                   // a timeout, and then a DataFrame's Request; from store floor 5
 )
 
 // JSONFrame returns a frame of one of the kinds that are JSON.

@@ -13,7 +13,7 @@ const KindBytes = 2 + len(Credential{})
 // RefusalFrame returns the answer that refuses a frame, of which only the first
 // KindBytes are needed.
 func RefusalFrame(frame []byte, err *memory.Error) []byte {
-	if _, inner := Unkeyed(frame); len(inner) > 0 && Kind(inner[0]) == DataFrame {
+	if _, inner := Unkeyed(frame); len(inner) > 0 && (Kind(inner[0]) == DataFrame || Kind(inner[0]) == TimedFrame) {
 		return codec.Append(nil, Refusal(err))
 	}
 	return JSON(Reply{Err: err})
@@ -25,7 +25,7 @@ func OnlyReads(frame []byte) bool {
 	if len(inner) == 0 {
 		return true
 	}
-	switch body := inner[1:]; Kind(inner[0]) {
+	switch kind, _, body := Open(inner); kind {
 	case DataFrame:
 		var request Request
 		return codec.Decode(body, &request) == nil && !request.Writes()
@@ -33,6 +33,6 @@ func OnlyReads(frame []byte) bool {
 		var call Call
 		return json.Unmarshal(body, &call) == nil && call.Verb.Reads()
 	default:
-		return Kind(inner[0]) == MapFrame
+		return kind == MapFrame
 	}
 }

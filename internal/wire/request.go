@@ -25,6 +25,10 @@ type Request struct {
 	Validity time.Duration // asked for; counted from this attempt's send
 	Ops      []Op
 
+	// Timeout is how long from this attempt's send its caller still waits, or zero. It may be set
+	// from store floor 5. It is in the frame, and not in the binary form.
+	Timeout time.Duration
+
 	MaxReplyBytes int // of records, for a request that only reads; 0 for no limit of its own
 
 	// Only for requests that write. They are the same in every attempt. A read that
@@ -156,7 +160,7 @@ func (r *Request) AppendFrame(buf []byte, c *codec.Coder) []byte {
 	for i := range r.Ops {
 		size += 32 + len(r.Ops[i].Value) + len(r.Ops[i].Embedding)
 	}
-	*c = codec.Encoder(append(slices.Grow(buf, size), byte(DataFrame)))
+	*c = codec.Encoder(r.appendHead(slices.Grow(buf, size)))
 	r.Code(c)
 	return c.Buffer()
 }

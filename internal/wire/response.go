@@ -28,6 +28,9 @@ type Response struct {
 	OwnerErasedAt memory.Time
 	// Era grows whenever a re-key of rows begins or ends. Reads and erases have it from store floor 5.
 	Era uint64
+	// Timed answers a request with a Timeout. Only then are Waited, and the Err's Scope and RetryAfter, sent.
+	Timed  bool
+	Waited time.Duration // for a turn at the node
 
 	// DeadRun is where a read began to step over many dead rows. It is for the node, and is not sent.
 	DeadRun RowRef
@@ -63,13 +66,15 @@ func (r *Response) Code(c *codec.Coder) {
 	codec.Fixed(c, r.Place[:])
 	codec.Uint(c, &r.Epoch)
 	codec.Each(c, &r.Results, (*Result).Code)
-	if codec.Tail(c, r.Era != 0) {
+	if codec.Tail(c, r.Era != 0 || r.Timed) {
 		codec.Uint(c, &r.Era)
-		c.Require(r.Era != 0)
-		if codec.Tail(c, r.OwnerErasedAt != 0) {
-			codec.Word(c, &r.OwnerErasedAt)
-			c.Require(r.OwnerErasedAt != 0)
+		if codec.Tail(c, r.OwnerErasedAt != 0 || r.Timed) {
+			if codec.Word(c, &r.OwnerErasedAt); codec.Tail(c, r.Timed) {
+				r.codeGates(c)
+			}
+			c.Require(r.OwnerErasedAt != 0 || r.Timed)
 		}
+		c.Require(r.Era != 0 || r.Timed)
 	}
 }
 

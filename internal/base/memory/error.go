@@ -3,6 +3,7 @@ package memory
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // A Code is the kind of a refusal. A write that fails with OutcomeUnknown may
@@ -39,11 +40,26 @@ func (c Code) Error() string { return string(c) }
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+
+	// A refusal for want of capacity may say whose share is full, and how soon it is worth trying again.
+	Scope      Scope         `json:"scope,omitzero"`
+	RetryAfter time.Duration `json:"-"`
 }
+
+// A Scope says whose calls are being refused.
+type Scope string
+
+// The scopes.
+const (
+	OwnerShare  Scope = "owner"
+	TenantShare Scope = "tenant"
+	ShardShare  Scope = "shard"
+	NodeShare   Scope = "node"
+)
 
 // Errorf returns a refusal.
 func Errorf(code Code, format string, args ...any) *Error {
-	return &Error{code, fmt.Sprintf(format, args...)}
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

@@ -160,9 +160,10 @@ func (w *world) Send(address string, frame []byte, done func([]byte, error)) {
 func (w *world) handle(address string, frame []byte) outcome {
 	failure, down := w.down[address]
 	_, frame = wire.Unkeyed(frame)
-	switch kind, body := wire.Kind(frame[0]), frame[1:]; {
+	switch kind, timeout, body := wire.Open(frame); {
 	case kind == wire.DataFrame:
 		a := attempt{address: address, at: w.now}
+		a.Timeout = timeout
 		w.must(codec.Decode(body, &a.Request))
 		if w.attempts = append(w.attempts, a); !down {
 			return w.data(a)

@@ -51,10 +51,10 @@ func (c *client) Random(b []byte) { c.world.fill(b) }
 
 func (c *client) Send(address string, frame []byte, done func([]byte, error)) {
 	var req wire.Request
-	switch kind := wire.Kind(frame[0]); {
+	switch kind, _, body := wire.Open(frame); {
 	case c.adrift && kind == wire.ControlFrame:
 		return
-	case c.adrift && kind == wire.DataFrame && codec.Decode(frame[1:], &req) == nil:
+	case c.adrift && kind == wire.DataFrame && codec.Decode(body, &req) == nil:
 		req.Lease.LastTick = math.MaxUint64
 		frame = req.Frame()
 	}
