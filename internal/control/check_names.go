@@ -56,6 +56,9 @@ func (m *Machine) checkStart(call *wire.Call) *memory.Error {
 	for _, p := range slices.Concat(m.policies.Ordered.Active, m.policies.Waiting) {
 		switch ns := p.Namespace; {
 		case m.policies.Ordered.BindingOf(ns) != nil:
+			if !m.bindsPlainly() && m.wouldMistakePrefix(ns, after) {
+				return errPrefixUnderPolicy(ns)
+			}
 		case after.Forgets(ns, m.commits()):
 			return errUnbound(ns, memory.StrictVersion)
 		case slices.Contains(m.policies.Waiting, p) && !after.KeepsPolicy(before, ns):
@@ -63,6 +66,16 @@ func (m *Machine) checkStart(call *wire.Call) *memory.Error {
 		}
 	}
 	return nil
+}
+
+// wouldMistakePrefix reports whether a longer history would put a sound policy of store version 3 or 4 in doubt.
+func (m *Machine) wouldMistakePrefix(ns memory.Namespace, after *rekey.History) bool {
+	return m.verdictOn(ns).doubt == "" && judge(after, ns, m.policies.Ordered.BindingOf(ns)).doubt != ""
+}
+
+func errPrefixUnderPolicy(ns memory.Namespace) *memory.Error {
+	return memory.Errorf(memory.NeedsFloor, "below store floor %[2]d, a policy on %[1]s cannot follow a re-key that adds a prefix, since it would be wrong about a memory "+
+		"whose name is just that prefix; run `lethe floor raise --fleet store %[2]d`, or have the policy only on the re-key's new namespace", ns, memory.PlainVersion)
 }
 
 func errUnbound(ns memory.Namespace, floor memory.Version) *memory.Error {
@@ -118,15 +131,25 @@ func (m *Machine) decide(call *wire.Call, bindsLate bool) *memory.Error {
 	case !history.Upholds(ns, &wire.Binding{Commits: m.commits(), Proved: true}) || !history.VouchesForPolicy(ns):
 		return memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this policy might not cover what its namespace means; "+
 			"set it on narrower, current namespaces, or run `lethe floor raise --fleet store %[1]d`", memory.PlainVersion)
+	case history.MistakesTwinless(ns, m.commits(), follows) || m.ifCommitted().MistakesTwinless(ns, m.commits(), follows):
+		return errPrefixUnderPolicy(ns)
 	case bindsLate:
 		return m.checkLateBinding(ns)
 	}
 	return nil
 }
 
+// ifCommitted returns the history as it will be if the open migration, if any, commits.
+func (m *Machine) ifCommitted() *rekey.History {
+	if g := m.latest(); g != nil && g.mayYetCommit() {
+		return m.history(g.Order.Migration)
+	}
+	return m.history()
+}
+
 // checkLateBinding is for a policy of store version 2, which version 4 binds only once its replacement is ordered.
 func (m *Machine) checkLateBinding(ns memory.Namespace) *memory.Error {
-	if g := m.latest(); g != nil && g.mayYetCommit() && !m.history(g.Order.Migration).KeepsPolicy(m.history(), ns) {
+	if g := m.latest(); g != nil && g.mayYetCommit() && !m.ifCommitted().KeepsPolicy(m.history(), ns) {
 		return memory.Errorf(memory.Conflict, "while it waits for its floor, this policy might not follow its records through migration %q; "+
 			"set it for the current floor, or on the namespaces that have them once that has ended", g.Order.Name)
 	}

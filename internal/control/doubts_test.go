@@ -62,11 +62,13 @@ func (c *cluster) inDoubt() (paths []string) {
 	return paths
 }
 
-func (c *cluster) prefixKeys(from, to string) {
+func prefixing(from, to string) wire.Call {
 	call := moving(from, to, 1)
 	call.Migration.From.Key, call.Migration.To.Key = new("{k}"), new("m:{k}")
-	c.migrate(call, wire.CommitMigration)
+	return call
 }
+
+func (c *cluster) prefixKeys(from, to string) { c.migrate(prefixing(from, to), wire.CommitMigration) }
 
 func TestTheLeaderLogsWhatAPolicyFollows(t *testing.T) {
 	c := foundAt(t, memory.StoreVersion)
@@ -195,7 +197,7 @@ func TestAStoredPolicyThatCapsABarePrefixIsInDoubtUntilItIsSetAgain(t *testing.T
 	c.ok(policyOn("notes", 1))
 	c.prefixKeys("notes", "episodic")
 	c.ok(c.admitted(policyOn("episodic", 1)))
-	c.ok(c.admitted(policyOn("notes/work", 1)))
+	c.ok(policyOn("notes/work", 1)) // by a leader of version 4
 	want(t, "what is in doubt", fmt.Sprint(c.inDoubt()), "[notes notes/work]")
 	c.beginRaiseTo5()
 	for path, follows := range map[string]string{"notes": "[]", "notes/work": "[0]"} {
@@ -208,6 +210,42 @@ func TestAStoredPolicyThatCapsABarePrefixIsInDoubtUntilItIsSetAgain(t *testing.T
 	}
 	c.settle()
 	c.wantFloor(memory.StoreFleet, wire.Raised, "")
+}
+
+// Version 4's replicas would cap a memory with the bare key m: too.
+func TestBelowFloor5NoPolicyComesToFollowAPrefix(t *testing.T) {
+	policy, rekey := policyOn("notes", 1), prefixing("notes", "episodic")
+	for name, story := range map[string]struct {
+		first func(*cluster)
+		then  wire.Call
+	}{
+		"a re-key under a policy":         {func(c *cluster) { c.ok(c.admitted(policy)) }, rekey},
+		"a re-key under a waiting policy": {func(c *cluster) { c.ok(c.admitted(policyOn("notes", 9))) }, rekey},
+		"a policy beside the re-key":      {func(c *cluster) { c.ok(rekey) }, policy},
+		"a policy after the re-key":       {func(c *cluster) { c.migrate(rekey, wire.CommitMigration) }, policy},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := foundAt(t, memory.MendedVersion)
+			story.first(old)
+			old.refusedByLeader(story.then, memory.NeedsFloor, "just that prefix")
+			old.admitted(policyOn("episodic", 1))
+
+			c := foundAt(t, memory.StoreVersion)
+			story.first(c)
+			c.admitted(story.then)
+		})
+	}
+}
+
+func TestBelowFloor5APrefixMayBeAddedBesideOtherPolicies(t *testing.T) {
+	c := foundAt(t, memory.MendedVersion)
+	for _, path := range []string{"chat", "episodic"} {
+		c.ok(c.admitted(policyOn(path, 1)))
+	}
+	for _, rekey := range []wire.Call{prefixing("notes", "episodic"), moving("chat", "talk", 1), renaming("tenant", "{id}", "acme:{id}")} {
+		c.migrate(c.admitted(rekey), wire.CommitMigration)
+	}
+	want(t, "what is in doubt", fmt.Sprint(c.inDoubt()), "[]")
 }
 
 // By version 4's rule it would cap the bare prefix of a later re-key.

@@ -2,11 +2,8 @@ package shard_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A re-key leaves a new name without a twin alone, so that name keeps its namespace live.
@@ -70,19 +67,4 @@ func (b *bench) eraseBesideNamesWithoutATwin() {
 	b.leadsTo("", "", "bo", eraseNamespace("a/v")) // which a record of his shows to be live
 	b.holds("ana")
 	b.holds("bo")
-}
-
-func TestAPolicyCapsNoBareKeyBesideThoseThatItFollowsAtFloor4(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds []") {
-		return
-	}
-	b := newBenchAt(t, memory.MendedVersion)
-	b.orders.Policies = wire.Policies{
-		Revision: 1, Active: []wire.Policy{{Namespace: ns("notes"), MaxTTLSeconds: 60}}, Bindings: []wire.Binding{{Namespace: ns("notes"), Proved: true}},
-	}
-	b.obey()
-	b.rekey("notes#{i}>episodic#note:{i}")
-	b.keep("ana", "episodic/note:1", "episodic/note:")
-	b.wait(time.Hour)
-	b.holds("ana", "episodic/note:")
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -14,9 +15,10 @@ import (
 const (
 	NameReused    Case = "re-keys refused for giving a retired name to other records"
 	PolicyInDoubt Case = "policies refused since their namespace is in doubt for some owners"
+	PrefixUnsafe  Case = "policies and re-keys refused since a policy cannot follow a prefix below store floor 5"
 )
 
-var nameRefusals = []Case{EraseRefused, NameReused, PolicyInDoubt}
+var nameRefusals = []Case{EraseRefused, NameReused, PolicyInDoubt, PrefixUnsafe}
 
 // checkAdmissions demands a cause for each such refusal.
 func (j *judge) checkAdmissions() {
@@ -56,20 +58,55 @@ func (j *judge) causeForPolicy(step *Step) Case {
 			return PolicyInDoubt
 		}
 	}
+	if step.Reply.Err.Code == memory.NeedsFloor && followsAPrefix(ns, slices.Concat(committed, open)) {
+		return PrefixUnsafe
+	}
 	return ""
 }
 
 func (j *judge) causeForRekey(step *Step) Case {
-	if step.Reply.Err.Code != memory.Conflict {
-		return ""
-	}
 	spec := *step.Call.Migration
 	next := &migration{Migration: spec, from: newPattern(spec.From, spec.From), to: newPattern(spec.To, spec.From), outcome: wire.Committed}
+	if step.Reply.Err.Code == memory.NeedsFloor {
+		return j.causeBelowFloor5(step, next)
+	}
 	earlier := slices.DeleteFunc(slices.Clone(j.active), func(m *migration) bool { return m.ended.earliest > step.End })
 	if j.model(append(earlier, next)).lastReuses() {
 		return NameReused
 	}
 	return ""
+}
+
+func (j *judge) causeBelowFloor5(step *Step, next *migration) Case {
+	committed, open := j.commitsDuring(step)
+	wouldFollow := func(set *Step) bool {
+		return set.Call.Verb == wire.SetPolicy && set.Start <= step.End && !set.wasRefused() &&
+			followsAPrefix(set.Call.Policy.Namespace, slices.Concat(committed, open, []*migration{next}))
+	}
+	if j.mayBeBelow(memory.PlainVersion, step.Start) && next.to.hasPrefix() && slices.ContainsFunc(j.steps, wouldFollow) {
+		return PrefixUnsafe
+	}
+	return ""
+}
+
+// followsAPrefix reports whether records of a namespace may come to a migration whose new names have a prefix.
+func followsAPrefix(ns memory.Namespace, migrations []*migration) bool {
+	ways := []memory.Namespace{ns}
+	for _, m := range migrations {
+		if slices.ContainsFunc(ways, func(way memory.Namespace) bool { return areNear(way, m.from.probe().Namespace) }) {
+			if m.to.hasPrefix() {
+				return true
+			}
+			ways = append(ways, m.to.probe().Namespace)
+		}
+	}
+	return false
+}
+
+func (p *pattern) hasPrefix() bool {
+	return slices.ContainsFunc(append([]*template{p.owner, p.key}, p.labels...), func(t *template) bool {
+		return t != nil && strings.Index(t.text, variableMark) > 0
+	})
 }
 
 func areNear(a, b memory.Namespace) bool { return a.Covers(b) || b.Covers(a) }

@@ -17,6 +17,9 @@ func sketch(text string) (p wire.Pattern) {
 	if owner, rest, ok := strings.Cut(text, "@"); ok {
 		p.Owner, text = &owner, rest
 	}
+	if rest, key, ok := strings.Cut(text, "#"); ok {
+		p.Key, text = &key, rest
+	}
 	if text != "" {
 		p.Namespace = new(path(text).Labels())
 	}
@@ -133,6 +136,10 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 	rekey := func(from, to string, before ...check.Step) []check.Step {
 		return append(before, refused(memory.Conflict, wire.Call{Verb: wire.StartMigration, Migration: &wire.Migration{Name: "next", From: sketch(from), To: sketch(to)}}))
 	}
+	early := func(steps []check.Step) []check.Step {
+		steps[len(steps)-1].Reply.Err.Code = memory.NeedsFloor
+		return steps
+	}
 	beside := func(open string, steps []check.Step) []check.Step { return append(told(open)[:1], steps...) }
 	waiting := setting("a", 5, wire.PolicyWaiting)
 	for i, c := range []struct {
@@ -156,6 +163,13 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 		{5, "u{id}@a>b v{id}@a>c", policy(memory.Conflict, "a", 1), check.PolicyInDoubt},
 
 		{4, "", rekey("a/b", "c", waiting), ""},
+		{4, "", early(rekey("a#{k}", "c#m:{k}", waiting)), check.PrefixUnsafe},
+		{5, "", early(rekey("a#{k}", "c#m:{k}", waiting)), ""},
+		{4, "", early(rekey("a#{k}", "c#m:{k}")), ""},
+		{4, "", early(rekey("b#{k}", "c#m:{k}", waiting)), ""},
+		{4, "", early(rekey("a", "c", waiting)), ""},
+		{4, "a#{k}>c#m:{k}", policy(memory.NeedsFloor, "a", 1), check.PrefixUnsafe},
+		{4, "a#{k}>c#m:{k}", policy(memory.NeedsFloor, "c", 1), ""},
 
 		{4, "a>b", rekey("c", "a"), check.NameReused},
 		{4, "a<b", rekey("c", "b/c"), check.NameReused},

@@ -89,7 +89,8 @@ func (d *drill) startRekey(ctx context.Context, version memory.Version, rowsPerS
 	migration := d.world.DrawRekey(names, d.rng, version, forms...)
 	d.fleet.announce(names)
 	if _, err := d.pursue(ctx, wire.Call{Verb: wire.StartMigration, Migration: &migration, RowsPerSecond: &rowsPerSecond}, answered); err != nil {
-		if names = d.fleet.names(); memory.CodeOf(err) != memory.Conflict || !names.Refuse() {
+		names = d.fleet.names()
+		if reuses := names.Refuse() && errors.Is(err, memory.Conflict); !reuses && !errors.Is(err, memory.NeedsFloor) { // the checker demands the cause
 			return nil, err
 		}
 		d.fleet.announce(names)

@@ -79,8 +79,7 @@ func (w *world) takeBack(old, next memory.Version, rekey string) bool {
 	return ended
 }
 
-// startRekey returns the name of the migration that it has started, or nothing if that
-// was refused for reusing a name.
+// startRekey returns the name of the migration that it has started, or nothing if that was refused.
 func (w *world) startRekey(version memory.Version) string {
 	var spec wire.Migration
 	w.changeReleases(func(r *workload.Releases) { spec = w.records.DrawRekey(r, w.Rand, version) })
@@ -120,11 +119,12 @@ func (w *world) start(call wire.Call) bool {
 	}
 	w.changeReleases(func(r *workload.Releases) { justly = r.Refuse() })
 	// The checker demands the cause.
-	if !justly || reply.Err.Code != memory.Conflict {
+	if justly && reply.Err.Code == memory.Conflict {
+		w.count(reuseRefused)
+	} else if reply.Err.Code != memory.NeedsFloor {
 		w.fail("%s was refused: %w", wire.JSON(call), reply.Err)
 	}
 	w.openRekey = ""
-	w.count(reuseRefused)
 	return false
 }
 
