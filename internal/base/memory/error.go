@@ -55,6 +55,7 @@ const (
 	TenantShare Scope = "tenant"
 	ShardShare  Scope = "shard"
 	NodeShare   Scope = "node"
+	ServerShare Scope = "server" // all calls to whatever has answered
 )
 
 // Errorf returns a refusal.

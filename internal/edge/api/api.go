@@ -48,6 +48,7 @@ const (
 	HeaderIdempotencyKey = "Idempotency-Key"
 	HeaderNotAfter       = "Lethe-Not-After"
 	HeaderDate           = "Lethe-Date"
+	HeaderTimeout        = "Lethe-Timeout-Ms"
 )
 
 // MaxBodyBytes limits a request's body, and so a line of an import.

@@ -19,7 +19,16 @@ var (
 	timeType      = reflect.TypeFor[time.Time]()
 	instantType   = reflect.TypeFor[memory.Time]()
 	namespaceType = reflect.TypeFor[memory.Namespace]()
+	errorType     = reflect.TypeFor[memory.Error]()
 )
+
+// errorBody is a memory.Error as callers over HTTP get it.
+type errorBody struct {
+	Code         memory.Code  `json:"code"`
+	Message      string       `json:"message"`
+	Scope        memory.Scope `json:"scope,omitzero"`
+	RetryAfterMs int64        `json:"retry_after_ms,omitzero"`
+}
 
 func encode(dst []byte, v reflect.Value) []byte {
 	switch v.Type() {
@@ -28,6 +37,9 @@ func encode(dst []byte, v reflect.Value) []byte {
 	case timeType:
 		t, _ := reflect.TypeAssert[time.Time](v)
 		return append(t.AppendFormat(append(dst, '"'), time.RFC3339Nano), '"')
+	case errorType:
+		e, _ := reflect.TypeAssert[memory.Error](v)
+		return Append(dst, errorBody{e.Code, e.Message, e.Scope, e.RetryAfter.Milliseconds()})
 	case instantType, namespaceType:
 		return append(dst, wire.JSON(v.Interface())...)
 	}

@@ -1,0 +1,65 @@
+package admit
+
+import "time"
+
+// The limit moves once in each span, by the least wait in it: a burst leaves some waits
+// short, and a queue that stands leaves none.
+const (
+	steeringSpan = 50 * time.Millisecond
+	steepestFall = 0.7
+	steepestRise = 1.25
+)
+
+type steering struct {
+	began, least time.Duration
+	samples      int
+}
+
+// Observe takes in how long some work queued behind the gate, and moves the limit so that
+// this comes to the Target. It must not be given time that more work would not lengthen.
+func (g *Gate) Observe(queued time.Duration) {
+	calm := queued <= g.config.Target && g.limit.Load() >= g.config.Limit
+	if calm && !g.steered.Load() {
+		return
+	}
+	g.mu.Lock()
+	defer g.unlock()
+	s := &g.steering
+	if g.steered.Store(!calm); calm {
+		*s = steering{}
+		return
+	}
+	now := g.config.Now()
+	if s.samples == 0 {
+		s.began, s.least = now, queued
+	}
+	if s.samples, s.least = s.samples+1, min(s.least, queued); now-s.began < steeringSpan {
+		return
+	}
+	limit, factor := g.limit.Load(), float64(g.config.Target)/float64(max(s.least, 1))
+	if *s = (steering{}); factor < 1 {
+		// A limit far above what is held would take long to bite.
+		limit = int64(float64(min(limit, max(2*g.Held(), limit/2))) * max(factor, steepestFall))
+	} else {
+		limit = int64(float64(limit)*min(factor, steepestRise)) + 1
+	}
+	g.setLimit(min(max(limit, g.config.Least, 1), g.config.Limit))
+}
+
+// SetLimit is for a gate that is not steered by Observe. At zero nothing enters.
+func (g *Gate) SetLimit(limit int64) {
+	g.mu.Lock()
+	defer g.unlock()
+	g.setLimit(limit)
+}
+
+// Limit returns the most that tickets may hold at present.
+func (g *Gate) Limit() int64 { return g.limit.Load() }
+
+// setLimit leaves a party that is at its share to find its new one when it next gives something back.
+func (g *Gate) setLimit(limit int64) {
+	if g.limit.Store(limit); g.Crowded() {
+		g.review(&g.classes[Bulk])
+		g.dispatch(g.config.Now())
+	}
+}
