@@ -38,23 +38,6 @@ func (s *sender) admit(req *request, binary memory.Version) (err *memory.Error) 
 // errRetiredMeanwhile replaces an outcome that could tell a confined key about another tenant.
 var errRetiredMeanwhile = memory.Errorf(memory.OutcomeUnknown, "a migration retired the owner's name while the write waited in the log")
 
-// refusesReach reports whether a write's name leads beyond its key, and if so refuses
-// it. That is confirmed as a read is, since a former leader's names may be out of date.
-func (s *shardGroup) refusesReach(req *request) bool {
-	refusal := cmp.Or(s.state.CheckReach(req.wire(), req.Permit), s.state.CheckReuse(req.wire(), req.Permit, req.Present))
-	if refusal == nil {
-		return false
-	}
-	s.confirm(req.Arrived, func(confirmed bool) {
-		if confirmed {
-			req.refuse(refusal)
-		} else {
-			s.redirect(req, s.node.host.Elapsed())
-		}
-	})
-	return true
-}
-
 // callCost is how many operations a call that is JSON counts for. Each takes the loop.
 const callCost = 20
 

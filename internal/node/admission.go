@@ -35,25 +35,12 @@ func (l *loggedWrites) mostlyAnothers(w *write) bool {
 
 func (w *write) queueWeight() int { return len(w.body) + replica.EntryWeight }
 
-// refusesForRoom reports whether a write has a put that there is no room for, and then answers it.
-// It comes after mayNotRun, so no earlier attempt has applied or waits in this leader's log.
-func (s *shardGroup) refusesForRoom(w *write, now time.Duration) bool {
-	req, want := w.request, s.wantOfRoom(w, now)
-	if want == nil || !slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }) {
-		s.node.space.logged += int64(len(req.body))
-		return false
+// admit refuses a write with a put that there is no room for.
+// It comes after screen, so no earlier attempt has applied or waits in this leader's log.
+func (w *write) admit(now time.Duration) verdict {
+	if want := w.shard.wantOfRoom(w, now); want != nil && slices.ContainsFunc(w.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }) {
+		return refuseIfLeading(want)
 	}
-	s.refuseIfLeading(req, want, now)
-	return true
-}
-
-// refuseIfLeading is for a refusal that rests on the state. As with a read, a former leader's may be old.
-func (s *shardGroup) refuseIfLeading(req *request, refusal *memory.Error, now time.Duration) {
-	s.confirm(req.Arrived, func(confirmed bool) {
-		if confirmed {
-			req.refuse(refusal)
-		} else {
-			s.redirect(req, now)
-		}
-	})
+	w.shard.node.space.logged += int64(len(w.body))
+	return next
 }

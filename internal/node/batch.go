@@ -61,27 +61,29 @@ func showsReplaced(batch *wire.Request, resp *wire.Response) (shows bool) {
 	return shows
 }
 
-// previews reports whether a batch waits for a first run of its reads, after which it begins
-// again or is refused. While the node is unsure of the present, a reply cannot show a record
-// that may have expired. That must be found out before the writes apply.
-func (w *write) previews(e *wire.Entry, now time.Duration) bool {
-	s, n := w.shard, w.shard.node
-	if w.previewed || !w.Reads() || n.clock.Latest(now).Sub(e.Time) <= commitAllowance {
-		return false
+// preview has a batch wait for a first run of its reads. While the node is unsure of the present, a reply
+// cannot show a record that may have expired. That must be found out before the writes apply.
+func (w *write) preview(now time.Duration) verdict {
+	s, n, at := w.shard, w.shard.node, w.entry.Time
+	if w.unshowable != nil {
+		return refuse(w.unshowable)
+	}
+	if w.previewed || !w.Reads() || n.clock.Latest(now).Sub(at) <= commitAllowance {
+		return next
 	}
 	w.previewed = true
 	unwritten := &shard.Outcome{Response: &wire.Response{Place: w.place, Results: make([]wire.Result, len(w.Ops))}}
-	n.reads.Complete(&w.Request, s.state.At(e.Time), n.store.SnapshotOf(w.place), unwritten, func(resp *wire.Response, corrupt error) {
-		switch first := resp.FirstDeadline; {
-		case corrupt != nil:
+	n.reads.Complete(&w.Request, s.state.At(at), n.store.SnapshotOf(w.place), unwritten, func(resp *wire.Response, corrupt error) {
+		if corrupt != nil {
 			n.failRead(w.request, corrupt, errStopped)
-		case first != 0 && first < n.clock.Latest(now):
-			w.refuse(errMayHaveExpired)
-		default:
-			n.loop.Post(func(now time.Duration) { s.write(w.request, now) })
+			return
 		}
+		if first := resp.FirstDeadline; first != 0 && first < n.clock.Latest(now) {
+			w.unshowable = errMayHaveExpired
+		}
+		n.loop.Post(w.run)
 	})
-	return true
+	return wait
 }
 
 // runReads runs the reads of a batch that has been applied, and answers it.

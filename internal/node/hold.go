@@ -16,48 +16,41 @@ import (
 
 // A hold is one erase's turn with its owner.
 type hold struct {
-	by      *request
+	by      *write
 	place   memory.Hash
-	waiting bool       // the erase has more to wait for
-	behind  []*request // in order
+	waiting bool     // the erase has more to wait for
+	behind  []*write // in order
 
 	proof *shard.Proof
 	term  uint64 // in which that began
 }
 
-// held reports whether a write cannot be logged now. It then begins again later, or is answered.
-func (w *write) held(e *wire.Entry, now time.Duration) bool {
-	s, req := w.shard, w.request
-	proves := req.Erases()
-	if len(s.holds) == 0 && !proves {
-		return false
-	}
-	place := s.state.Place(req.Owner)
-	h := s.holds[place]
+// order has a write wait for its owner's erase, and an erase for its proof.
+func (w *write) order(now time.Duration) verdict {
+	s, e, proves := w.shard, &w.entry, w.Erases()
+	h := s.holds[w.place]
 	switch {
-	case h != nil && h.by != req:
-		h.behind = append(h.behind, req)
-		return true
+	case h != nil && h.by != w:
+		h.behind = append(h.behind, w)
+		return wait
 	case !proves:
-		return false
+		return next
 	case h == nil:
-		h = &hold{by: req, place: place}
+		h = &hold{by: w, place: w.place}
 	}
 	if h.waiting = s.awaitProof(h, now); h.waiting {
-		s.holds[place] = h
-		return true
+		s.holds[w.place] = h
+		return wait
 	}
 	if h.proof == nil || h.proof.Refusal == nil {
 		e.Aim = s.state.Aim(h.proof)
-		return false
+		return next
 	}
-	if e.Body = shard.RefusedBody(req.wire(), h.proof.Refusal); e.Body == nil {
-		s.refuseIfLeading(req, h.proof.Refusal, now)
-	} else {
-		w.refusal, e.Fresh = h.proof.Refusal, nil
-		w.log(w.propose, e, now)
+	if e.Body = shard.RefusedBody(w.wire(), h.proof.Refusal); e.Body == nil {
+		return refuseIfLeading(h.proof.Refusal)
 	}
-	return true
+	w.refusal, e.Fresh = h.proof.Refusal, nil
+	return verdict{action: logRefusal}
 }
 
 // awaitProof takes an erase one step toward its proof, and reports false once none is left.
@@ -116,12 +109,12 @@ func (g *group) awaitLast(among func(*proposal) bool, then func()) (found bool) 
 // resume goes on with a held erase and, once that waits no more, with the writes behind it.
 func (s *shardGroup) resume(h *hold, now time.Duration) {
 	h.waiting = false
-	if s.write(h.by, now); h.waiting {
+	if h.by.run(now); h.waiting {
 		return
 	}
 	delete(s.holds, h.place)
-	for i, req := range h.behind {
-		if s.write(req, now); s.holds[h.place] != nil {
+	for i, w := range h.behind {
+		if w.run(now); s.holds[h.place] != nil {
 			next := s.holds[h.place]
 			next.behind = append(next.behind, h.behind[i+1:]...)
 			return

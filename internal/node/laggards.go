@@ -85,28 +85,28 @@ func (r *roundRobin) admits(s *shardGroup, now time.Duration) bool {
 // caller refused. Once it is full, further ones do not wait.
 const waitingBulkPart = 2
 
-// putsOff reports whether a write waits for a laggard. It then begins again.
-func (s *shardGroup) putsOff(req *request, now time.Duration) bool {
-	if req.paced {
-		return false
+// pace has a bulk write wait for a laggard, once.
+func (w *write) pace(now time.Duration) verdict {
+	if w.paced {
+		return next
 	}
-	if req.paced = true; !wire.Bulk(req.Ops) || !s.replica.Leading() {
-		return false
+	if w.paced = true; !wire.Bulk(w.Ops) {
+		return next
 	}
-	n := s.node
-	wait := min(s.drag(now), req.NotAfter.Sub(n.clock.Present(now))/4)
-	if wait <= 0 || n.waitingBulk > n.load.maxBytes/waitingBulkPart || n.load.requests.Load() > n.load.maxRequests/8 {
-		return false
+	s, n := w.shard, w.shard.node
+	delay := min(s.drag(now), w.NotAfter.Sub(n.clock.Present(now))/4)
+	if delay <= 0 || n.waitingBulk > n.load.maxBytes/waitingBulkPart || n.load.requests.Load() > n.load.maxRequests/8 {
+		return next
 	}
 	setAside := func(bytes int64) {
 		n.waitingBulk += bytes
 		n.load.bytes.Add(-bytes)
 		s.held.bytes.Add(-bytes)
 	}
-	setAside(int64(req.size()))
-	n.loop.At(now+wait, func(now time.Duration) {
-		setAside(-int64(req.size()))
-		s.write(req, now)
+	setAside(int64(w.size()))
+	n.loop.At(now+delay, func(now time.Duration) {
+		setAside(-int64(w.size()))
+		w.run(now)
 	})
-	return true
+	return wait
 }

@@ -41,12 +41,15 @@ type loggedWrites struct {
 	shares   ownerTally
 }
 
-// inTime reports whether a write may be logged. It tells reads of the write before it looks
+// inTime refuses a write that may be late. It tells reads of the write before it looks
 // at the clock, so a read that has not heard of it arrived before that look.
-func (w *write) inTime() bool {
+func (w *write) inTime(time.Duration) verdict {
 	due := &w.shard.logged.firstDue
 	due.Store(min(due.Load(), int64(w.NotAfter)))
-	return !w.shard.mayHavePassed(w.NotAfter)
+	if w.shard.mayHavePassed(w.NotAfter) {
+		return refuse(errMayBeLate)
+	}
+	return next
 }
 
 func (l *loggedWrites) add(w *write) {

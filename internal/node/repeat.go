@@ -13,35 +13,38 @@ import (
 // An entry that holds only the time stands in for it. When that applies, so has all that
 // was logged before, and the write is judged as if it stood there.
 
-// mayNotRun is true of every repeat, also of one whose first attempt has yet to apply. So the
-// checks that follow it can count on the tenure's proposals being all that waits in the log.
-func (w *write) mayNotRun(e *wire.Entry) bool {
+// screen catches every repeat, also one whose first attempt has yet to apply. So the
+// stages that follow it can count on the tenure's proposals being all that waits in the log.
+func (w *write) screen(time.Duration) verdict {
 	s, sameID := w.shard, func(other *write) bool { return other.ID == w.ID }
 	if !s.replica.Ready() || slices.ContainsFunc(s.logged.byOwner[w.place], sameID) {
-		return true
+		return verdict{action: logStandIn}
 	}
-	outcome, err := w.screen(e)
-	return err != nil || outcome.Response != nil
+	if outcome, err := w.judge(); err != nil || outcome.Response != nil {
+		return verdict{action: logStandIn}
+	}
+	return next
 }
 
-func (w *write) screen(e *wire.Entry) (shard.Outcome, error) {
+// judge returns a response only if the write would not run.
+func (w *write) judge() (shard.Outcome, error) {
 	n := w.shard.node
 	b := n.store.Batch()
-	outcome, err := w.shard.state.Screen(b, w.wire(), e)
+	outcome, err := w.shard.state.Screen(b, w.wire(), &w.entry)
 	err = discard(b, err)
 	n.stop(err)
 	return outcome, err
 }
 
 // proposeStandIn is propose for a write that may not run. If it will after all, it begins again.
-func (w *write) proposeStandIn(e *wire.Entry, now time.Duration) bool {
-	s := w.shard
+func (w *write) proposeStandIn(now time.Duration) bool {
+	s, e := w.shard, &w.entry
 	return s.propose(&wire.Entry{Kind: wire.TimeEntry, Time: e.Time}, now, proposal{done: func(result *applied) {
 		if result == nil {
 			w.applied(nil)
 			return
 		}
-		switch outcome, err := w.screen(e); {
+		switch outcome, err := w.judge(); {
 		case err != nil:
 			w.applied(nil)
 		case outcome.Response != nil:
@@ -51,7 +54,7 @@ func (w *write) proposeStandIn(e *wire.Entry, now time.Duration) bool {
 			w.endReadErase()
 			s.node.loop.At(now, func(now time.Duration) {
 				delete(s.answering, w.batch)
-				s.write(w.request, now)
+				w.run(now)
 			})
 		}
 	}})

@@ -14,19 +14,15 @@ import (
 // A request is one attempt at a wire.Request, from its arrival to its answer.
 type request struct {
 	read.Request
-	body      []byte
-	decoder   codec.Coder // of the body; here it needs no allocation
-	shard     *shardGroup
-	exchange  wire.Exchange // until it is held
-	reply     func([]byte)  // from then on
-	observer  Observer
-	needs     memory.Version // the first store version that can read it
-	looked    bool           // whether its names are new
-	fresh     *wire.Fresh
-	previewed bool          // its reads, while the present was unsure
-	waited    time.Duration // for the same reason, before it counted as arrived
-	paced     bool          // for a replica that lags
-	held      bool          // it counts toward the node's load
+	body     []byte
+	decoder  codec.Coder // of the body; here it needs no allocation
+	shard    *shardGroup
+	exchange wire.Exchange // until it is held
+	reply    func([]byte)  // from then on
+	observer Observer
+	needs    memory.Version // the first store version that can read it
+	waited   time.Duration  // while the present was unsure, before it counted as arrived
+	held     bool           // it counts toward the node's load
 
 	turn       *turn // of its touches
 	missedTurn bool

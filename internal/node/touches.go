@@ -24,27 +24,28 @@ func (req *request) putBytes() int {
 	return 0
 }
 
-// awaitsTurn reports whether a write has touches that have had no turn. It then begins again, or is answered.
-func (w *write) awaitsTurn(now time.Duration) bool {
-	s, req, line := w.shard, w.request, &w.shard.rewrites[otherRewrite]
+// takeTurn has a write with touches wait for their turn.
+func (w *write) takeTurn(now time.Duration) verdict {
+	req, line := w.request, &w.shard.rewrites[otherRewrite]
 	most := min(req.MostRewritten(), loggedRewriteBytes) // more would be refused as too much work
+	if most == 0 || req.turn != nil {
+		return next
+	}
 	await := func(weight func() int, now time.Duration) {
 		line.awaitTurn(w.place, weight, now, touchPatience, func(t *turn, now time.Duration) {
 			req.turn, req.missedTurn = t, t == nil
-			s.write(req, now)
+			w.run(now)
 		})
 	}
 	switch {
-	case most == 0 || req.turn != nil:
-		return false
 	case req.missedTurn:
-		s.refuseIfLeading(req, errNoTurnToTouch, now)
+		return refuseIfLeading(errNoTurnToTouch)
 	case len(line.owners) == 0 && line.weight+most <= loggedRewriteBytes/2:
 		await(func() int { return most }, now)
 	default:
 		w.weighTouches(most, now, await)
 	}
-	return true
+	return wait
 }
 
 // weighTouches calls then, perhaps at once, with what tells their weight at any later moment.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -15,6 +14,14 @@ import (
 type write struct {
 	*request
 	place memory.Hash // the owner's
+	entry wire.Entry  // as far as this pass through the stages has made it
+
+	looked     bool // whether its names are new
+	fresh      *wire.Fresh
+	previewed  bool          // its reads, while the present was unsure
+	unshowable *memory.Error // what that found
+	paced      bool          // for a replica that lags
+
 	// The state just before its entry, if it also reads.
 	state    *shard.State
 	snapshot packed.Snapshot
@@ -51,85 +58,17 @@ func (w *write) beginReadErase(now time.Duration) bool {
 
 func (w *write) endReadErase() {
 	if w.readErase {
+		w.readErase = false
 		w.shard.reads.EndReadErase(w.place)
 	}
 }
 
-func (s *shardGroup) write(req *request, now time.Duration) {
-	if s.putsOff(req, now) {
-		return
-	}
-	if !req.looked && s.replica.Leading() && s.state.WantsLook(req.wire()) && !s.look(req) {
-		return
-	}
-	w := &write{request: req, place: s.state.Place(req.Owner)}
-	if req.Reads() {
-		req.Validity = max(req.Validity, leastValidity(req.wire()))
-		w.batch = batchID{w.place, req.ID}
-	}
-	s.noteTerm(now)
-	present := s.node.clock.Present(now)
-	entry := &wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.Present), Keys: req.Permit.Keys(), Body: req.body, Fresh: req.fresh}
-	switch {
-	case !s.replica.Leading():
-		s.redirect(req, now)
-	case !s.state.Founded():
-		req.refuse(errUnfounded)
-	case s.state.GaveAway(req.Owner) != nil:
-		// Applying it would refuse it too, but leave its content in a log that its purge does not wait for.
-		req.answer(s.state.GaveAway(req.Owner))
-	case s.mayBeGivingAway(req.Owner):
-		req.refuse(errUnsettled)
-	case s.refusesReach(req):
-	case present == 0:
-		req.refuse(s.node.clock.Refusal())
-	case !req.Erases() && s.indexOwed():
-		s.node.loop.Post(func(now time.Duration) { s.write(req, now) })
-	case req.Reads() && w.refusesReads():
-	case w.mayNotRun(entry):
-		w.log(w.proposeStandIn, entry, now)
-	case w.previews(entry, now):
-	case w.awaitsTurn(now):
-	case w.held(entry, now):
-	case s.refusesForRoom(w, now):
-	case !w.inTime():
-		req.refuse(errMayBeLate)
-	default:
-		w.log(w.propose, entry, now)
-	}
-}
+// write begins a request's way through the stages.
+func (s *shardGroup) write(req *request, now time.Duration) { (&write{request: req}).run(now) }
 
-// refusesReads reports whether the node cannot run a batch's reads now, and then answers it.
-func (w *write) refusesReads() bool {
-	switch s := w.shard; {
-	case !s.node.reads.HasRoomFor(&w.Request):
-		w.refuse(read.ErrNoLane)
-	case s.answering[w.batch]:
-		w.refuse(errAnswering)
-	case s.node.leaveBy != 0:
-		w.refuse(errStopping)
-	default:
-		return false
-	}
-	return true
-}
-
-// log proposes a write in one way or the other, or else answers it.
-func (w *write) log(propose func(*wire.Entry, time.Duration) bool, e *wire.Entry, now time.Duration) {
-	switch s := w.shard; {
-	case w.Reads() && w.Erases() && !w.beginReadErase(now):
-		w.refuse(errRepliesOut)
-	case !propose(e, now):
-		w.endReadErase()
-		s.redirect(w.request, now)
-	case w.Reads():
-		w.term, s.answering[w.batch] = s.term, true
-	}
-}
-
-func (w *write) propose(e *wire.Entry, now time.Duration) (proposed bool) {
+func (w *write) propose(now time.Duration) (proposed bool) {
 	s := w.shard
-	proposed = s.propose(e, now, proposal{request: w.request, before: w.keepState, done: func(result *applied) {
+	proposed = s.propose(&w.entry, now, proposal{request: w.request, before: w.keepState, done: func(result *applied) {
 		s.logged.remove(w)
 		w.applied(result)
 	}})
@@ -145,21 +84,6 @@ func (w *write) keepState(e *wire.Entry) {
 	if s := w.shard; w.Reads() {
 		w.state, w.snapshot = s.state.At(e.Time), s.node.store.SnapshotOf(s.state.Place(w.Owner))
 	}
-}
-
-// look finds out whether a request's names are new. If that takes the disk it reports
-// false, and the write begins again afterwards.
-func (s *shardGroup) look(req *request) (done bool) {
-	req.looked = true
-	if req.fresh, done = s.reads.LookCached(req.wire()); !done {
-		s.reads.Look(req.wire(), func(fresh *wire.Fresh) {
-			s.node.loop.Post(func(now time.Duration) {
-				req.fresh = fresh
-				s.write(req, now)
-			})
-		})
-	}
-	return done
 }
 
 // answer ends a write that has been proposed.

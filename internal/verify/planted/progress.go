@@ -33,13 +33,13 @@ var progressBugs = []bug{
 	{
 		name: "bulk-outruns-a-follower", promise: check.Available,
 		mistake: "Large batches go at the pace of a majority, and leave a slower follower ever further behind.",
-		edits:   []edit{{"node/write.go", `s.putsOff(req, now)`, `false`}},
+		edits:   []edit{{"node/stages.go", `(*write).pace,`, ``}},
 		test:    test{"node", "TestABusyFollowerKeepsUpWithBulkWrites"},
 	},
 	{
 		name: "put-waits-for-a-laggard", promise: check.Available,
 		mistake: "Single puts and erases wait for a slow follower, as bulk work does.",
-		edits:   []edit{{"node/laggards.go", `!wire.Bulk(req.Ops) || `, ``}},
+		edits:   []edit{{"node/laggards.go", `!wire.Bulk(w.Ops)`, `false`}},
 		test:    test{"node", "TestOneSlowFollowerHoldsUpNoForegroundWrite"},
 	},
 	{
