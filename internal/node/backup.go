@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -116,5 +117,5 @@ func (job *copyJob) discard(now time.Duration) {
 
 func (job *copyJob) release(now time.Duration) {
 	s := job.shard
-	s.copying, s.copyAt, s.node.copying = false, now+targetRetry, s.node.copying-1
+	s.copying, s.copyAt, s.node.copying = false, now+evidence.Retry, s.node.copying-1
 }

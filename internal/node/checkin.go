@@ -113,7 +113,7 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 		if s, ok := g.machine.(*shardGroup); ok && g.replica.Leading() {
 			in.Leading = append(in.Leading, g.id)
 			if shardReport, ok := s.report(now); ok {
-				shardReport.Backup.Problem = cmp.Or(s.shipper.reported, shardReport.Backup.Problem)
+				shardReport.Backup.Problem = cmp.Or(s.evidence.Problem(), shardReport.Backup.Problem)
 				report.Leads = append(report.Leads, shardReport)
 			}
 		}

@@ -69,11 +69,11 @@ func (req *request) Finish(resp *wire.Response) {
 	if deadRun := resp.DeadRun; deadRun.Revision != 0 {
 		s.node.loop.Post(func(time.Duration) { s.noteDeadRun(deadRun) })
 	}
-	switch {
-	case resp.Err == nil && s.mayBeOverdue(req.wire(), resp) && s.indexOverdue():
+	switch refusal, again := s.evidence.CheckRead(req.wire(), resp); {
+	case again:
 		s.onLoop(req, func(time.Duration) { req.Finish(resp) })
-	case resp.Err == nil && s.isOverdue(req.wire(), resp):
-		req.answer(&wire.Response{Err: errOverdue, Settled: s.shipper.overdue.lasting.Load()})
+	case refusal != nil:
+		req.answer(refusal)
 	case resp.Err == nil && req.Renews():
 		s.renewRead(req, resp)
 	case resp.Err == nil && req.Ops[0].Kind == wire.GetPurge:

@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -19,22 +18,17 @@ func (s *shardGroup) answerReceipt(req *request, resp *wire.Response, now time.D
 		s.redirect(req, now)
 		return
 	}
-	j, owed := s.journal(), false
-	if err := n.read(func(r kv.Reader) (err error) { owed, err = j.MayOwe(r, op.ErasedAt); return err }); err != nil {
+	note, err := s.evidence.NoteOfErase(op.ErasedAt)
+	if err != nil {
 		n.failRead(req, err, errStopped)
 		return
 	}
 	confirmAt := n.reads.Horizon.ClearAt(op.Row.Place, s.tookOver)
-	answer := func(unconfirmed *memory.Error) {
+	s.evidence.Await(note, func(unconfirmed *memory.Error) {
 		if unconfirmed != nil {
 			req.refuse(errEraseUnconfirmed)
 			return
 		}
 		n.loop.At(confirmAt, func(time.Duration) { req.answer(resp) })
-	}
-	if owed {
-		s.awaitNote(j.Stream, j.Last.Note, answer)
-	} else {
-		answer(nil)
-	}
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/store/horizon"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -38,9 +39,9 @@ type shardGroup struct {
 
 	askAboutPurgesAt time.Duration
 
-	shipper shipper
-	copying bool
-	copyAt  time.Duration
+	evidence *evidence.Shipper
+	copying  bool
+	copyAt   time.Duration
 
 	sweepAt      time.Duration
 	cleanAt      time.Duration // when it last found nothing to sweep
@@ -57,6 +58,7 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 		s.rewrites[kind] = rewrites{shard: s, kind: kind, waiting: map[memory.Hash][]waiter{}}
 	}
 	s.reads = n.reads.NewShard()
+	s.evidence = evidence.NewShipper(s, n.loop, n.cfg.ID, n.cfg.Logger)
 	s.group = n.newGroup(id, s)
 	if err := s.start(roster, diskCurrent); err != nil {
 		return err
@@ -112,7 +114,7 @@ func (s *shardGroup) load(r kv.Reader) error {
 
 // clear leaves the shard unfounded, for any read that was confirmed long ago.
 func (s *shardGroup) clear(b kv.Batch) error {
-	defer s.settleNotes()
+	defer s.evidence.Settle()
 	return s.adopt(shard.Unfounded(s.id, s.node.cfg.StoreVersion), b.Commit)
 }
 
@@ -121,7 +123,7 @@ func (s *shardGroup) adopt(next *shard.State, commit func() error) error {
 	err := s.reads.Commit(next, commit)
 	if err == nil {
 		s.state = next
-		s.shipper.overdue.adopted(next)
+		s.evidence.Adopted(next)
 	}
 	return err
 }
@@ -140,7 +142,7 @@ func (s *shardGroup) lead(now time.Duration) {
 	s.askAboutPurges(now)
 	s.followOrders(now)
 	s.followSplit(now)
-	s.ship(now)
+	s.evidence.Ship(now)
 	s.startCopying(now)
 }
 

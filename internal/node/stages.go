@@ -158,7 +158,7 @@ func (w *write) look(time.Duration) verdict {
 // ready asks whether the evidence is indexed, and whether the node could run the write's reads now.
 func (w *write) ready(time.Duration) verdict {
 	switch s := w.shard; {
-	case !w.Erases() && s.indexOwed():
+	case !w.Erases() && s.evidence.IndexOwed():
 		s.node.loop.Post(w.run)
 		return wait
 	case !w.Reads():

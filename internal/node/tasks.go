@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/wire"
 )
-
-// targetRetry is the rest after a failure at the backup target.
-const targetRetry = 500 * time.Millisecond
 
 // A runner does one task at a time for the control group's leader.
 type runner struct {
@@ -22,7 +20,7 @@ type runner struct {
 // runTasks does the control group's work at the backup target. The pulse has a
 // runner of its own, since other tasks can take long.
 func (c *controlGroup) runTasks(now time.Duration) {
-	c.run(&c.tasks, c.state.Task, 2*targetRetry, now)
+	c.run(&c.tasks, c.state.Task, 2*evidence.Retry, now)
 	c.run(&c.pulses, c.state.Pulse, backup.PulseEvery, now)
 }
 

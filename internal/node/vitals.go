@@ -86,9 +86,7 @@ func (v *Vitals) add(g *group, now time.Duration) {
 	if now-s.tookOver > 2*sweepEvery {
 		v.SweepLag = max(v.SweepLag, s.sweepLag(now))
 	}
-	if owedSince := s.shipper.owedSince; owedSince != 0 {
-		v.EvidenceLag = max(v.EvidenceLag, now-max(owedSince, s.tookOver))
-	}
+	v.EvidenceLag = max(v.EvidenceLag, s.evidence.Lag(now))
 }
 
 func (req *request) observe(refusal *memory.Error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -23,13 +24,11 @@ type write struct {
 	paced      bool          // for a replica that lags
 
 	// The state just before its entry, if it also reads.
-	state    *shard.State
-	snapshot packed.Snapshot
-	term     uint64 // in which it was logged
-	batch    batchID
-	// The note that the backup target must have before it is answered, or zero.
-	stream    wire.Stream
-	note      uint64
+	state     *shard.State
+	snapshot  packed.Snapshot
+	term      uint64 // in which it was logged
+	batch     batchID
+	note      evidence.Note // that the backup target must have before it is answered
 	readErase bool
 	refusal   *memory.Error // if that is all that its entry holds
 }
@@ -106,7 +105,7 @@ func (w *write) applied(result *applied) {
 	if meant := shard.StandsFor(resp.Err); meant != resp.Err {
 		resp.Err = cmp.Or(w.refusal, meant)
 	}
-	w.stream, w.note = w.shard.state.Journal().Stream, w.shard.noteFor(w.wire(), &result.Outcome)
+	w.note = w.shard.evidence.NoteFor(w.wire(), &result.Outcome)
 
 	// An erase has hidden its records by now, but is confirmed only once every
 	// reply that could hold them has lapsed.
@@ -125,7 +124,7 @@ func (w *write) applied(result *applied) {
 	// The batch's own reads stay valid through that wait. Any later erase is
 	// applied after this note, on this same loop.
 	validity := w.Validity + max(confirmAt, n.host.Elapsed()) - w.Arrived
-	if w.note > w.shard.journal().Shipped {
+	if w.shard.evidence.Lacks(w.note) {
 		validity = max(validity, evidenceValidity)
 	}
 	resp.Validity = n.reads.Horizon.Grant(w.shard.state.Place(w.Owner), w.Arrived, validity).Validity()
@@ -135,11 +134,11 @@ func (w *write) applied(result *applied) {
 // answerAt answers no sooner than the given time, and only once the backup target
 // has the write's evidence.
 func (w *write) answerAt(at time.Duration, resp *wire.Response) {
-	if note := w.note; note != 0 {
-		w.note = 0
-		w.shard.awaitNote(w.stream, note, func(unconfirmed *memory.Error) {
+	if note := w.note; !note.IsZero() {
+		w.note = evidence.Note{}
+		w.shard.evidence.Await(note, func(unconfirmed *memory.Error) {
 			if unconfirmed != nil && resp.Err != nil && resp.Err.Code != memory.OutcomeUnknown {
-				resp = wire.Refusal(errRefusalOverdue)
+				resp = wire.Refusal(evidence.ErrRefusalOverdue)
 			} else if unconfirmed != nil {
 				resp = wire.Refusal(unconfirmed)
 			}

@@ -22,7 +22,7 @@ var backupBugs = []bug{
 		name: "erase-confirmed-before-its-evidence", promise: check.Gone,
 		mistake: "An erase is acknowledged while its evidence is on the way to the backup target.",
 		edits: []edit{{"node/write.go",
-			`if note := w.note; note != 0 {`,
+			`if note := w.note; !note.IsZero() {`,
 			`if note := w.note; false {`}},
 		sign: undone,
 	},
@@ -37,7 +37,7 @@ var backupBugs = []bug{
 	{
 		name: "deadline-confirmed-before-earlier-evidence", promise: check.Gone,
 		mistake: "A write that shortens nothing is acknowledged while the target lacks the note of the one before it.",
-		edits:   []edit{{"node/evidence.go", `&& s.owes(s.state, req) {`, `&& false {`}},
+		edits:   []edit{{"node/evidence/await.go", `&& s.owes(s.shard.State(), req) {`, `&& false {`}},
 		test:    test{"node", "TestADeadlineWaitsForEarlierEvidenceOfItsRecord"},
 	},
 	{

@@ -62,7 +62,7 @@ var callingBugs = []bug{
 	{
 		name: "batch-lapses-at-the-target", promise: check.Available,
 		mistake: "A batch's validity does not allow for the backup target, so an erase during that wait costs it its reads.",
-		edits:   []edit{{"node/write.go", `if w.note > w.shard.journal().Shipped {`, `if false {`}},
+		edits:   []edit{{"node/write.go", `if w.shard.evidence.Lacks(w.note) {`, `if false {`}},
 		test:    test{"node", "TestABatchStaysValidWhileItWaitsForTheTarget"},
 	},
 }

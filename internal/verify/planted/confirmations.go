@@ -18,7 +18,7 @@ var confirmationBugs = []bug{
 	{
 		name: "deleted-replica-confirms", promise: check.Gone,
 		mistake: "A replica whose state is gone takes its lack of a journal for the end of backups, and acknowledges the erases that wait.",
-		edits:   []edit{{"node/evidence.go", `case !s.state.Founded():`, `case false:`}},
+		edits:   []edit{{"node/evidence/await.go", `case !s.shard.State().Founded():`, `case false:`}},
 		test:    test{"node", "TestAReplicaThatLosesItsStateConfirmsNoErase"},
 	},
 	{

@@ -43,7 +43,7 @@ var copyBugs = []bug{
 	{
 		name: "reads-outrun-their-index", promise: check.Available,
 		mistake: "A read behind a long backlog of evidence does not wait for its index, and is refused for another owner's note.",
-		edits:   []edit{{"node/read.go", ` && s.indexOverdue():`, ` && false:`}},
+		edits:   []edit{{"node/evidence/overdue.go", ` && s.indexOverdue():`, ` && false:`}},
 		test:    test{"node", "TestAReadWaitsOnlyForItsOwnersEvidenceInALongBacklog"},
 	},
 	{

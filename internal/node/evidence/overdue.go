@@ -1,4 +1,4 @@
-package node
+package evidence
 
 import (
 	"sync"
@@ -16,8 +16,8 @@ const overdueWords = "the answer may lack a record that a shortened lifetime or 
 
 var (
 	errOverdue = memory.Errorf(memory.Unavailable, overdueWords)
-	// A refusal that the log has made is remembered, so the caller must not be told to try another attempt.
-	errRefusalOverdue = memory.Errorf(wire.Unconfirmed, overdueWords)
+	// ErrRefusalOverdue replaces a refusal that the log has made. That is remembered, so the caller must not be told to try another attempt.
+	ErrRefusalOverdue = memory.Errorf(wire.Unconfirmed, overdueWords)
 )
 
 // overdue is a shard.Overdue for reads, which run off the loop.
@@ -26,12 +26,13 @@ type overdue struct {
 	index shard.Overdue
 	clear atomic.Pointer[shard.State] // the last whose policies the target had, or nil
 
-	lasting atomic.Bool // the target has been away for evidencePatience, so callers are to stop trying
+	lasting atomic.Bool // the target has been away for patience, so callers are to stop trying
 }
 
-func (o *overdue) adopted(next *shard.State) {
+// Adopted follows each change of the state.
+func (s *Shipper) Adopted(next *shard.State) {
 	if next.HasShippedRules() {
-		o.clear.Store(next)
+		s.overdue.clear.Store(next)
 	}
 }
 
@@ -41,28 +42,36 @@ func (o *overdue) shipped(stream wire.Stream, note uint64) {
 	o.index.Shipped(stream, note)
 }
 
-// mayBeOverdue reports whether isOverdue would need the index.
-func (s *shardGroup) mayBeOverdue(req *wire.Request, resp *wire.Response) bool {
-	return s.reads.State().MayBeOverdue() && shard.ShowsAbsence(req, resp)
+// CheckRead returns a refusal in place of a response that rests on evidence which the target may lack.
+// If it reports again, it has done a turn's work on its index, and must be asked once more.
+func (s *Shipper) CheckRead(req *wire.Request, resp *wire.Response) (refusal *wire.Response, again bool) {
+	switch {
+	case resp.Err != nil:
+	case s.shard.Shown().MayBeOverdue() && shard.ShowsAbsence(req, resp) && s.indexOverdue():
+		return nil, true
+	case s.isOverdue(req, resp):
+		return &wire.Response{Err: errOverdue, Settled: s.overdue.lasting.Load()}, false
+	}
+	return nil, false
 }
 
 // indexOverdue does a turn's work on that index, on any goroutine, and reports whether more is left.
 // An answer that came before then would have to wait for every note.
-func (s *shardGroup) indexOverdue() (more bool) {
-	own, o := s.reads.State(), &s.shipper.overdue
+func (s *Shipper) indexOverdue() (more bool) {
+	own, o := s.shard.Shown(), &s.overdue
 	o.mu.Lock()
-	j, more := o.catchUp(s.node, own)
+	j, more := o.catchUp(s.shard, own)
 	o.mu.Unlock()
 	if more || !j.AwaitsParent() {
 		return more
 	}
-	parent := (*s.node.shards.Load())[j.Parent.Shard]
-	return parent != nil && holdsSplit(parent.reads.State(), j) && parent.indexOverdue()
+	parent := s.shard.ShipperOf(j.Parent.Shard)
+	return parent != nil && holdsSplit(parent.shard.Shown(), j) && parent.indexOverdue()
 }
 
 // isOverdue reports, on any goroutine, whether a response rests on evidence that the target may lack.
-func (s *shardGroup) isOverdue(req *wire.Request, resp *wire.Response) bool {
-	state := s.reads.State()
+func (s *Shipper) isOverdue(req *wire.Request, resp *wire.Response) bool {
+	state := s.shard.Shown()
 	if !state.Founded() { // its journal has gone since the read
 		return shard.ShowsAbsence(req, resp)
 	}
@@ -70,20 +79,20 @@ func (s *shardGroup) isOverdue(req *wire.Request, resp *wire.Response) bool {
 }
 
 // owesEnd looks at this shard's journal, for itself or for a child.
-func (s *shardGroup) owesEnd(own, answering *shard.State, req *wire.Request, resp *wire.Response) bool {
-	o := &s.shipper.overdue
+func (s *Shipper) owesEnd(own, answering *shard.State, req *wire.Request, resp *wire.Response) bool {
+	o := &s.overdue
 	o.mu.Lock()
-	j, _ := o.catchUp(s.node, own)
+	j, _ := o.catchUp(s.shard, own)
 	owes := o.index.Lacks(own) || o.index.Concerns(answering, req, resp)
 	o.mu.Unlock()
 	if owes || !j.AwaitsParent() {
 		return owes
 	}
-	parent := (*s.node.shards.Load())[j.Parent.Shard]
+	parent := s.shard.ShipperOf(j.Parent.Shard)
 	if parent == nil {
 		return true
 	}
-	theirs := parent.reads.State()
+	theirs := parent.shard.Shown()
 	return !holdsSplit(theirs, j) || parent.owesEnd(theirs, answering, req, resp)
 }
 
@@ -94,10 +103,10 @@ func holdsSplit(parent *shard.State, child backup.Journal) bool {
 
 // catchUp returns the journal with all that is known to be shipped. It leaves a failure of the disk
 // to the shipper, which reads the same notes.
-func (o *overdue) catchUp(n *Node, own *shard.State) (j backup.Journal, more bool) {
+func (o *overdue) catchUp(of Shard, own *shard.State) (j backup.Journal, more bool) {
 	j = own.Journal()
 	if j.Shipped = o.index.Shipped(j.Stream, j.Shipped); o.index.Lacks(own) {
-		_ = n.read(func(r kv.Reader) error {
+		_ = of.Read(func(r kv.Reader) error {
 			more = o.index.CatchUp(r, own, o.clear.Load())
 			return nil
 		})

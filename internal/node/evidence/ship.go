@@ -1,0 +1,185 @@
+// Package evidence sends a shard's journal to the backup target, and holds back every answer
+// that a restore could still undo: a write's in await.go, and a read's in overdue.go.
+package evidence
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/node/sched"
+	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// patience is how long a write waits for the backup target before its
+// caller is told so.
+const patience = 3 * time.Second
+
+// probeNotes is the size of a shipment after one has failed. Notes pile up in an
+// outage, and every try reads its own on the loop.
+const probeNotes = 16
+
+// Retry is the rest after a failure at the backup target.
+const Retry = 500 * time.Millisecond
+
+// A Shard is what a Shipper needs of its replica.
+type Shard interface {
+	State() *shard.State
+	TookOver() time.Duration
+	// Chore logs an entry, and keeps busy set until it is over.
+	Chore(e *wire.Entry, now time.Duration, busy *bool, over func())
+	// AtTarget runs work off the loop, and then done on it.
+	AtTarget(work func(backup.Bucket) error, done func(err error, now time.Duration))
+	// Stop ends the node if err is not nil.
+	Stop(err error)
+
+	// The rest may be called from any goroutine.
+
+	// Shown is the state that reads see.
+	Shown() *shard.State
+	// Read runs f on a snapshot of the node's keys.
+	Read(f func(kv.Reader) error) error
+	// ShipperOf returns that of another shard on this node, or nil.
+	ShipperOf(wire.GroupID) *Shipper
+}
+
+// A Shipper sends a shard's journal to the backup target, one shipment at a time,
+// so the notes that gather meanwhile share the next. All but CheckRead belongs to the loop.
+type Shipper struct {
+	shard  Shard
+	loop   sched.Loop
+	node   wire.NodeID
+	logger *slog.Logger
+
+	stream  wire.Stream
+	shipped uint64 // of that stream; the log may not say so yet
+	waiting []*awaitedNote
+	owed    shard.Owed
+	overdue overdue
+
+	busy, logging bool
+	retryAt       time.Duration
+	failure       error // of the last shipment
+	failingSince  time.Duration
+	owedSince     time.Duration // the first try since the last success; zero if nothing is owed
+
+	reported   string // why erases wait, as the control group is told
+	reportedAt time.Duration
+	reporting  bool
+}
+
+// NewShipper returns the Shipper of a shard on a node.
+func NewShipper(of Shard, loop sched.Loop, node wire.NodeID, logger *slog.Logger) *Shipper {
+	return &Shipper{shard: of, loop: loop, node: node, logger: logger}
+}
+
+// read reports whether f and the disk have succeeded, and otherwise stops the node.
+func (s *Shipper) read(f func(kv.Reader) error) (ok bool) {
+	err := s.shard.Read(f)
+	s.shard.Stop(err)
+	return err == nil
+}
+
+// journal returns the shard's, with all that this node knows to be shipped.
+func (s *Shipper) journal() backup.Journal {
+	j := s.shard.State().Journal()
+	if j.Stream != s.stream {
+		s.stream, s.shipped, s.failure = j.Stream, 0, nil
+	}
+	j.Shipped = max(j.Shipped, s.shipped)
+	return j
+}
+
+func (s *Shipper) cause() string {
+	if s.failure != nil {
+		return s.failure.Error()
+	}
+	return "it is slow to answer"
+}
+
+// Problem is why erases wait, as the control group is to be told, or empty.
+func (s *Shipper) Problem() string { return s.reported }
+
+// Lag is for how long this leader has had notes that the target lacks.
+func (s *Shipper) Lag(now time.Duration) time.Duration {
+	if s.owedSince == 0 {
+		return 0
+	}
+	return now - max(s.owedSince, s.shard.TookOver())
+}
+
+// reportDelay keeps the shard's report saying whether erases wait for the target. The
+// control group believes only a report with a higher index, so a change takes an entry.
+func (s *Shipper) reportDelay(now time.Duration) {
+	delay := ""
+	if s.Lag(now) >= patience {
+		delay = fmt.Sprintf("erases wait for the target, as node %d cannot send their evidence: %s", s.node, s.cause())
+	}
+	s.overdue.lasting.Store(delay != "")
+	if delay == s.reported || s.reporting || delay != "" && now < s.reportedAt+patience {
+		return
+	}
+	s.shard.Chore(&wire.Entry{Kind: wire.TimeEntry}, now, &s.reporting, func() { s.reported, s.reportedAt = delay, now })
+}
+
+// Ship logs what has been shipped, and ships what has not.
+func (s *Shipper) Ship(now time.Duration) {
+	j := s.journal()
+	s.Settle()
+	s.reportDelay(now)
+	if !s.logging && j.Shipped > s.shard.State().Journal().Shipped {
+		s.shard.Chore(s.shard.State().Shipped(j.Shipped), now, &s.logging, func() {})
+	}
+	if j.Shipped >= j.Last.Note {
+		s.owedSince = 0
+		return
+	}
+	if s.owedSince = cmp.Or(s.owedSince, now); s.busy || now < s.retryAt {
+		return
+	}
+	if s.failure != nil {
+		j.Last.Note = min(j.Last.Note, j.Shipped+probeNotes)
+	}
+	var shipment *backup.Shipment
+	if !s.read(func(r kv.Reader) error { shipment = j.Unshipped(r); return nil }) {
+		return
+	}
+	s.busy, shipment.Unserved = true, s.shard.State().Closed()
+	s.shard.AtTarget(shipment.Ship, func(err error, now time.Duration) {
+		rest := Retry
+		if shipment.AwaitsParent() && s.failure == nil { // most likely it has only overtaken the parent's
+			rest = 0
+		}
+		s.shipmentEnded(shipment, err, now)
+		if err != nil {
+			s.busy, s.retryAt = false, now+rest
+			return
+		}
+		// A mark that is left behind does no harm, and goes with the next.
+		s.shard.AtTarget(shipment.Tidy, func(_ error, now time.Duration) {
+			if s.busy = false; len(s.waiting) > 0 {
+				s.Ship(now)
+			}
+		})
+	})
+}
+
+func (s *Shipper) shipmentEnded(shipment *backup.Shipment, err error, now time.Duration) {
+	if shipment.Stream != s.stream {
+		return
+	}
+	if err != nil && s.failure == nil {
+		s.logger.Warn("evidence cannot reach the backup target, so erases are not acknowledged", "group", shipment.Last.Shard, "error", err)
+		s.failingSince = now
+	}
+	if s.failure = err; err != nil {
+		return
+	}
+	s.shipped, s.owedSince = max(s.shipped, shipment.Last.Note), 0
+	s.overdue.shipped(s.stream, s.shipped)
+	s.Settle()
+}
