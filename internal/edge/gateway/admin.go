@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 )
 
 func (c *call) status(ctx context.Context, _ *struct{}) (any, error) { return c.client.Status(ctx) }
@@ -55,7 +56,7 @@ func (c *call) locate(ctx context.Context, row *client.RowRef) (any, error) {
 	c.rely(result.Validity, func(ctx context.Context) ([]client.Validity, error) {
 		again, err := c.client.Locate(ctx, *row, client.ValidFor(client.MaxValidity))
 		if err == nil && again.Memory == nil && result.Memory != nil {
-			err = errWithdrawn
+			err = httpserver.ErrWithdrawn
 		}
 		return []client.Validity{again.Validity}, err
 	})

@@ -37,7 +37,8 @@ type inner struct {
 // newInner has an owner "many" with 1,000 small memories, and "few" with 10.
 func newInner(t *testing.T) inner {
 	g := inner{&gateway{
-		Options: Options{Doors: doors(t)}, metrics: newMetrics(), intake: newIntake(smallGatewayBytes, false), places: ration.NewPlaces(maxRequests),
+		Options: Options{Doors: doors(t), MemoryBytes: smallGatewayBytes}, metrics: newMetrics(),
+		replies: ration.NewRoom(smallGatewayBytes / 16), allowances: newAllowances(smallGatewayBytes), places: ration.NewPlaces(maxRequests),
 		connected: make(chan struct{}), client: devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1}), client.Options{}),
 	}, t}
 	g.doorman.ring.Store(new(access.Keyring))
@@ -85,7 +86,7 @@ func TestOnlySmallRepliesNeedNoAllowance(t *testing.T) {
 		{api.PathSearch, `{"owner": "many", "query": "fact", "limit": 500}`},
 		{"/store/items/search", `{"namespace_prefix": ["memories", "many"], "limit": 1000}`},
 	}
-	for _, pool := range []*semaphore.Weighted{g.intake.allowances.spare, g.intake.allowances.queued.Weighted} {
+	for _, pool := range []*semaphore.Weighted{g.allowances.spare, g.allowances.queued.Weighted} {
 		for _, read := range large {
 			g.serves(read[0], read[1])
 		}
@@ -122,7 +123,7 @@ func TestManyEmbeddingsWaitForMemory(t *testing.T) {
 	g := newInner(t)
 	g.Embedder = petModel(t)
 	g.serves(api.PathBatch, batchOf("few", 100, shortPut))
-	g.takeAll(g.intake.allowances.embeddings.Weighted, smallGatewayBytes/16)
+	g.takeAll(g.allowances.embeddings.Weighted, smallGatewayBytes/16)
 	g.serves(api.PathBatch, batchOf("few", 100, shortPut)) // the model has shown that its embeddings are small
 
 	g.Embedder = petModel(t)
@@ -132,7 +133,7 @@ func TestManyEmbeddingsWaitForMemory(t *testing.T) {
 	for i := range operations {
 		operations[i].Put = &api.Put{Value: []byte(`"a fact"`)}
 	}
-	c := &call{doors: &g.Doors, allowances: g.intake.allowances}
+	c := &call{doors: &g.Doors, allowances: g.allowances}
 	if _, err := embedded(gone, c, func() (any, error) { return nil, nil }, operations...); !errors.Is(err, memory.Overloaded) {
 		t.Errorf("got %v, though there is no memory for the embeddings", err)
 	}
@@ -211,7 +212,7 @@ func TestAToolsResultCountsUntilItIsSent(t *testing.T) {
 		t.Fatal(err)
 	}
 	// MCP's library has yet to encode it.
-	if g.intake.allowances.spare.TryAcquire(smallGatewayBytes/8) && g.intake.replies.Take(smallGatewayBytes/16, 0, func() {}) != nil {
+	if g.allowances.spare.TryAcquire(smallGatewayBytes/8) && g.replies.Take(smallGatewayBytes/16, 0, func() {}) != nil {
 		t.Error("the result counts nowhere")
 	}
 }

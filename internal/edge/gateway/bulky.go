@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/brake"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/io/ration"
 )
 
@@ -56,14 +57,14 @@ func (g *gateway) makeRoom(w http.ResponseWriter, room *replyRoom, size int, wai
 		return true
 	}
 	cutOff := func() {} // a tool takes its reply at once
-	if x, ok := w.(*exchange); ok {
-		cutOff = func() { room.evicted.Store(true); x.cutOff() }
+	if x, ok := w.(*httpserver.Exchange); ok {
+		cutOff = func() { room.evicted.Store(true); x.CutOff() }
 	}
-	patience := roomPatience
+	patience := ration.Patience
 	if !wait {
 		patience = 0
 	}
 	room.share.Release()
-	room.bytes, room.share = size, g.intake.replies.Take(int64(size), patience, cutOff)
+	room.bytes, room.share = size, g.replies.Take(int64(size), patience, cutOff)
 	return room.share != nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/io/ration"
 )
 
@@ -77,7 +78,7 @@ func door[Body, Reply any](
 		buffer := buffers.Get().(*bytes.Buffer)
 		defer recycle(buffer)
 
-		c, body := &call{doors: &g.Doors, allowances: g.intake.allowances, caller: caller, arrived: host.Elapsed()}, new(Body)
+		c, body := &call{doors: &g.Doors, allowances: g.allowances, caller: caller, arrived: host.Elapsed()}, new(Body)
 		if c.headers, err = g.readHeaders(r); err != nil {
 			return err
 		}
@@ -142,7 +143,7 @@ func recycle(buffer *bytes.Buffer) {
 
 // readBody does not look at the content type, so that `curl -d` works.
 func readBody[Body any](w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, body *Body) error {
-	if err := readAll(w, r, buffer, api.MaxBodyBytes); err != nil {
+	if err := httpserver.ReadAll(w, r, buffer, api.MaxBodyBytes); err != nil {
 		return err
 	}
 	if buffer.Len() == 0 {
@@ -191,13 +192,13 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 			g.date(w)
 		}
 		c.leave() // a slow reader keeps nobody out
-		c.room.share.Await(transferLimit)
+		c.room.share.Await(httpserver.TransferLimit)
 		write := func() { writeJSON(w, http.StatusOK, buffer.Bytes()) }
 		if held, ok := w.(*heldReply); ok {
 			held.call.Store(c)
 		}
-		if x, ok := w.(*exchange); ok && c.validity != nil {
-			x.sendWhile(func() bool { return c.mayShow(ctx) }, write)
+		if x, ok := w.(*httpserver.Exchange); ok && c.validity != nil {
+			x.SendWhile(func() bool { return c.mayShow(ctx) }, write)
 		} else {
 			write()
 		}

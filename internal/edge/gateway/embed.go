@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -86,7 +87,7 @@ type embedding struct {
 func (c *call) startEmbedding(ctx context.Context, texts []string) *embedding {
 	work, endpoint := &embedding{done: make(chan struct{})}, c.doors.Embedder
 	if !c.allowances.awaitEmbeddings(ctx, c.owner, &c.forEmbeddings, endpoint.Bytes(len(texts))) {
-		work.err = errNoRoomForBody
+		work.err = httpserver.ErrNoRoomForBody
 	} else if c.caller.Spend(len(texts), host.Elapsed()) != nil {
 		work.err = errEmbedsTooFast
 	}

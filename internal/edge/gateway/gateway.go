@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net/http"
 	"time"
 
 	"github.com/lanternway/lethe/client"
@@ -17,6 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/edge/embed"
 	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/io/ration"
 )
 
@@ -49,18 +49,19 @@ type Doors struct {
 }
 
 const (
-	requestTimeout = 90 * time.Second
+	requestTimeout = httpserver.WorkLimit
 	connectTimeout = 5 * time.Second // that a request waits for a gateway which has just started
 	drainTimeout   = 15 * time.Second
 )
 
 type gateway struct {
 	Options
-	guard   guard
-	doorman doorman
-	metrics *metrics
-	intake  *intake
-	places  *ration.Places
+	guard      guard
+	doorman    doorman
+	metrics    *metrics
+	replies    *ration.Room
+	allowances *allowances
+	places     *ration.Places
 
 	connected chan struct{}
 	client    *client.Client // set before connected is closed
@@ -70,25 +71,26 @@ type gateway struct {
 // under way and releases its leases. The nodes need not be up when it starts.
 func Serve(ctx context.Context, listener *arrival.Listener, options Options) error {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, 1<<30)
 	g := &gateway{
-		Options:   options,
-		guard:     newGuard(options),
-		metrics:   newMetrics(),
-		intake:    newIntake(cmp.Or(options.MemoryBytes, 1<<30), options.HTTPS != nil),
-		places:    ration.NewPlaces(maxRequests),
-		connected: make(chan struct{}),
+		Options:    options,
+		guard:      newGuard(options),
+		metrics:    newMetrics(),
+		replies:    ration.NewRoom(options.MemoryBytes / 16),
+		allowances: newAllowances(options.MemoryBytes),
+		places:     ration.NewPlaces(maxRequests),
+		connected:  make(chan struct{}),
 	}
 	if g.doorman.ring.Store(new(access.Keyring)); options.TLS != "" {
 		g.doorman.standing = access.Stranger
 	}
-	server := g.intake.server(g)
-	server.ErrorLog = slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn)
+	server := httpserver.New(g, g.MemoryBytes, g.HTTPS, g.Logger)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go ration.Patrol(ctx, g.intake.connections, g.intake.heads, g.intake.parts, g.intake.bodies, g.intake.replies)
+	go ration.Patrol(ctx, g.replies)
 	failed := make(chan error, 1)
 	go func() {
-		failed <- server.Serve(headListener{lingeringListener{listener}, g.HTTPS, g.intake.heads})
+		failed <- server.Serve(listener)
 		stop()
 	}()
 
@@ -99,14 +101,8 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 	}
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
-	if server.Shutdown(drain) != nil {
-		server.Close()
-	}
-	serving := <-failed
-	if g.intake.finish(drain); !errors.Is(serving, http.ErrServerClosed) {
-		return serving
-	}
-	return err
+	server.Shutdown(drain)
+	return cmp.Or(<-failed, err)
 }
 
 // connect tries until a node answers or ctx ends.

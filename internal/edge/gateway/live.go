@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 )
 
 // A key pays for each operation, and a list of a thousand memories is one. So a recheck of memories
@@ -95,7 +96,7 @@ func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
 			}
 			for i, result := range batch.Results {
 				if !stands(group[i].first, result.Get) {
-					return nil, errWithdrawn
+					return nil, httpserver.ErrWithdrawn
 				}
 			}
 			validities = append(validities, batch.Validity)

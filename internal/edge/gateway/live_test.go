@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -16,8 +15,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/io/arrival"
-	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 )
 
 const manyNotes = 400
@@ -110,7 +108,7 @@ func TestARecheckFitsTheRateThatItsReadFitted(t *testing.T) {
 			if c.misses == 0 {
 				t.Fatal("a reply is cut short because its key has just passed its rate")
 			}
-			err = errWithdrawn
+			err = httpserver.ErrWithdrawn
 		}
 		return err
 	})
@@ -199,37 +197,6 @@ func under(put client.PutRequest, key string) client.PutRequest {
 	return put
 }
 
-// Whoever evicts a connection holds the lock of a room that all share.
-func TestAConnectionIsCutOffDuringItsRecheck(t *testing.T) {
-	listener, err := arrival.Listen("127.0.0.1:0", host.Elapsed)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	far, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer far.Close()
-	accepted, err := lingeringListener{listener}.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	conn, cut := accepted.(*lingeringConn), make(chan struct{})
-	conn.gate.Store(new(func() bool {
-		go func() { conn.cutOff(); close(cut) }()
-		select {
-		case <-cut:
-		case <-devtest.Context(t).Done():
-			t.Error("it waits for the recheck")
-		}
-		return true
-	}))
-	if _, err := conn.Write([]byte("x")); err == nil {
-		t.Error("it sends on")
-	}
-}
-
 func TestNoToolsReplyLapsesWhileAnothersIsRechecked(t *testing.T) {
 	var replies toolReplies
 	var rechecked []*call
@@ -237,7 +204,7 @@ func TestNoToolsReplyLapsesWhileAnothersIsRechecked(t *testing.T) {
 		c, held := &call{validity: &client.Validity{}}, new(heldReply)
 		c.rechecks = []recheck{func(context.Context) ([]client.Validity, error) {
 			if slices.Contains(rechecked, c) {
-				return nil, errWithdrawn
+				return nil, httpserver.ErrWithdrawn
 			}
 			if rechecked = append(rechecked, c); len(rechecked) == 2 {
 				rechecked[0].validity = &client.Validity{}

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternway/lethe/internal/edge/toolbox"
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 )
 
 const (
@@ -63,14 +64,14 @@ func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 		Stateless: true, JSONResponse: true, PropagateRequestCancellation: true,
 		DisableLocalhostProtection: true, // the guard has seen to it, and knows --allow-host
 	})
-	w.(*exchange).sendWhile(shown.mayShow, func() { handler.ServeHTTP(w, r) })
+	w.(*httpserver.Exchange).SendWhile(shown.mayShow, func() { handler.ServeHTTP(w, r) })
 	return nil
 }
 
 // readMessages holds a body to the limits before the SDK sees it.
 func readMessages(w http.ResponseWriter, r *http.Request) error {
 	var body bytes.Buffer
-	if err := readAll(w, r, &body, maxMCPBytes); err != nil {
+	if err := httpserver.ReadAll(w, r, &body, maxMCPBytes); err != nil {
 		return err
 	}
 	if err := memory.CheckNesting("the body", body.Bytes()); err != nil {

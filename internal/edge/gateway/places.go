@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -18,7 +19,7 @@ var errNoPlace = memory.Errorf(memory.Overloaded,
 // all the room for bodies either. Those in hand come to at most half of the places.
 // A key's requests about nobody's memories count as one owner's.
 func (g *gateway) takePlace(r *http.Request, owner string, size int) (ration.Hold, error) {
-	count := 1 + int64(size)*(maxRequests/2)/g.intake.bodyBytes
+	count := 1 + int64(size)*(maxRequests/2)/httpserver.BodyBytes(g.MemoryBytes)
 	credential := wire.ParseCredential(keyOf(r)) // its text has many spellings
 	key := string(credential.ID())
 	hold, ok := g.places.Take(cmp.Or(owner, key), key, count)

@@ -14,7 +14,7 @@ import (
 )
 
 func TestANoisyOwnerIsRefusedAloneAtEveryDoor(t *testing.T) {
-	g := &gateway{Options: Options{Doors: doors(t)}, intake: newIntake(1<<30, false), places: ration.NewPlaces(maxRequests)}
+	g := &gateway{Options: Options{Doors: doors(t), MemoryBytes: 1 << 30}, places: ration.NewPlaces(maxRequests)}
 	admitted := func(body any) bool {
 		hold, err := g.takePlace(httptest.NewRequest(http.MethodPost, "/", nil), g.needsOf(body).Owner, 0)
 		hold.Release()
@@ -43,7 +43,7 @@ func TestANoisyOwnerIsRefusedAloneAtEveryDoor(t *testing.T) {
 }
 
 func TestAKeyHasOneShareOfThePlacesHoweverItIsSpelled(t *testing.T) {
-	g := &gateway{intake: newIntake(1<<30, false), places: ration.NewPlaces(maxRequests)}
+	g := &gateway{Options: Options{MemoryBytes: 1 << 30}, places: ration.NewPlaces(maxRequests)}
 	key := wire.Credential(bytes.Repeat([]byte{0xab}, len(wire.Credential{})))
 	taken := 0
 	for n := range 2 * maxRequests {

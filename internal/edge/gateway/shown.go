@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 )
 
 // A client may take a minute over a reply, and no validity lasts that long. So each
@@ -83,7 +84,7 @@ func stillListed[Name any](shown []Name, equal func(a, b Name) bool,
 			}
 			found, validity, err := find(ctx, name)
 			if err != nil || !found {
-				return nil, cmp.Or(err, errWithdrawn)
+				return nil, cmp.Or(err, httpserver.ErrWithdrawn)
 			}
 			validities = append(validities, validity)
 		}

@@ -17,6 +17,8 @@ const (
 	SmallBytes = 64 << 10
 	// Grace is how long a client may keep a share waiting before others can have it.
 	Grace = time.Second
+	// Patience lets a newcomer wait until a stalled client can be put out.
+	Patience = Grace + 100*time.Millisecond
 
 	retryEvery = 20 * time.Millisecond
 )

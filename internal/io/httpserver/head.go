@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"bytes"
@@ -109,11 +109,11 @@ func (c *headConn) shakeHands() {
 
 func (c *headConn) makeRoom() bool {
 	for c.weight > freeHeadBytes+len(c.shares)*headStepBytes {
-		share := c.room.Take(headStepBytes, roomPatience, c.socket.cutOff)
+		share := c.room.Take(headStepBytes, ration.Patience, c.socket.cutOff)
 		if share == nil {
 			return false
 		}
-		share.Await(headerLimit + workAllowance + transferLimit) // also while it is served, which may be a wait for its body
+		share.Await(headerLimit + workAllowance + TransferLimit) // also while it is served, which may be a wait for its body
 		c.shares = append(c.shares, share)
 	}
 	return true

@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"errors"
@@ -60,7 +60,7 @@ func (c *lingeringConn) linger(idle bool) {
 	if idle {
 		quiet = lingerQuiet / 100
 	}
-	for end := time.Now().Add(transferLimit); time.Now().Before(end); quiet = lingerQuiet {
+	for end := time.Now().Add(TransferLimit); time.Now().Before(end); quiet = lingerQuiet {
 		if c.SetReadDeadline(time.Now().Add(quiet)) != nil {
 			return
 		}

@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"cmp"
@@ -8,11 +8,12 @@ import (
 	"syscall"
 )
 
-var errWithdrawn = errors.New("the rest of the reply may no longer be shown")
+// ErrWithdrawn ends a reply that is partly sent.
+var ErrWithdrawn = errors.New("the rest of the reply may no longer be shown")
 
-// sendWhile asks mayShow just before each system call that sends some of what write
+// SendWhile asks mayShow just before each system call that sends some of what write
 // writes. Once that says no, the connection ends, and its client finds the reply cut short.
-func (x *exchange) sendWhile(mayShow func() bool, write func()) {
+func (x *Exchange) SendWhile(mayShow func() bool, write func()) {
 	x.socket.gate.Store(&mayShow)
 	defer x.socket.gate.Store(nil)
 	write()
@@ -32,7 +33,7 @@ func (c *lingeringConn) Write(data []byte) (sent int, _ error) {
 	for sent < len(data) && err == nil {
 		// Not inside raw.Write: closing the socket waits for that, and a recheck can take long.
 		if !(*mayShow)() {
-			return sent, errWithdrawn
+			return sent, ErrWithdrawn
 		}
 		full := false
 		waiting := raw.Write(func(fd uintptr) (done bool) {
