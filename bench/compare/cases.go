@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"time"
 
@@ -40,19 +39,29 @@ func letheOnly(run func(context.Context, *trial, *lethe) error) func(context.Con
 	}
 }
 
-// turn measures the number that matters, at the shape's rate. It is zero for a run
-// that misses a condition, such as read p99 within 10 ms.
+// turn measures the number that matters. If a run misses a condition, such as read p99
+// within 10 ms, Lethe scores zero. A peer keeps its figure, or the ratio would flatter Lethe.
 func turn(ctx context.Context, t *trial) error {
-	r, err := t.steady(ctx, t.Duration)
+	rate := t.shape.rate
+	if t.shape.share > 0 {
+		highest, err := t.highestRate(ctx)
+		if err != nil {
+			return err
+		}
+		rate = max(1, t.shape.share*highest.TurnsPerSecond)
+		t.note("turns/s", rate)
+		t.rota.yield()
+	}
+	r, err := t.sideBySide(ctx, t.openLoop(t.shape.mix, rate, t.Duration))
 	if err != nil {
 		return err
 	}
-	if len(r.Unmet) == 0 {
-		t.score("turns per CPU-s", r.TurnsPerCPUSecond)
-	} else {
-		t.score("turns per CPU-s", 0)
-		fmt.Println("      it would count with", strings.Join(r.Unmet, " and "))
+	if len(r.Unmet) > 0 {
+		if t.say("    it would count with %s", strings.Join(r.Unmet, " and ")); t.system.ours {
+			r.TurnsPerCPUSecond = 0
+		}
 	}
+	t.score("turns per CPU-s", r.TurnsPerCPUSecond)
 	t.note("clients' µs a turn", 1e6*r.CPU.Bench/r.Turns)
 	t.note("servers' µs a turn", 1e6*(r.CPU.Total-r.CPU.Bench)/r.Turns)
 	for i, calls := range []bench.Calls{r.Read, r.Put, r.Turn} {
@@ -92,35 +101,43 @@ func (t *trial) peak(ctx context.Context, m mix) (best *bench.Report, _ error) {
 	return best, nil
 }
 
-// rate halves its way to the highest open loop whose figure would count.
 func rate(ctx context.Context, t *trial) error {
 	if t.system.kind == "null" {
 		return nil
 	}
+	highest, err := t.highestRate(ctx)
+	if err == nil {
+		t.score("turns/s with read p99 within 10 ms", highest.TurnsPerSecond)
+		t.score("turns per CPU-s there", highest.TurnsPerCPUSecond)
+	}
+	return err
+}
+
+// highestRate halves its way to the highest open loop whose figure would count.
+func (t *trial) highestRate(ctx context.Context) (*bench.Report, error) {
 	peak, err := t.peak(ctx, standardTurn)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	highest := new(bench.Report)
 	for low, step := 0.0, 0.55*peak.TurnsPerSecond; step > peak.TurnsPerSecond/32; step /= 2 {
 		r, err := t.measure(ctx, t.openLoop(standardTurn, low+step, probe))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if len(r.Unmet) == 0 {
 			highest, low = r, low+step
 		}
 	}
-	t.score("turns/s with read p99 within 10 ms", highest.TurnsPerSecond)
-	t.score("turns per CPU-s there", highest.TurnsPerCPUSecond)
-	return nil
+	return highest, nil
 }
 
 func peakOf(m mix) func(context.Context, *trial) error {
 	return func(ctx context.Context, t *trial) error {
 		peak, err := t.peak(ctx, m)
 		if err == nil {
-			peak, err = t.measure(ctx, t.closedLoop(m, peak.Config.Concurrency, t.Duration))
+			t.rota.yield()
+			peak, err = t.sideBySide(ctx, t.closedLoop(m, peak.Config.Concurrency, t.Duration))
 		}
 		if err != nil {
 			return err

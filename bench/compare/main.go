@@ -20,13 +20,15 @@ import (
 )
 
 type options struct {
-	Shape   []string `default:"fleet,concurrent,single,light,cold" help:"Of those, batch and churn."`
+	Shape   []string `default:"fleet,concurrent,single,light,cold" help:"Of those, batch, busy and churn."`
 	Systems []string `default:"lethe,valkey,valkey-sharded,postgres,null" help:"Of: ${systems}."`
 	Lethe   []string `default:"lethe" sep:"none" placeholder:"'BINARY [FLAG...]'" help:"A lethe binary, with more flags for its nodes. May be repeated; ratios are of the last."`
+	Clients []string `type:"existingfile" placeholder:"BINARY" help:"For each --lethe, the compare whose Go client makes the turns (default: this one)."`
 	Case    []string `default:"turn,rate" help:"Run in this order on each cluster. Of: ${cases}."`
 	Repeats int      `placeholder:"N" help:"Runs of each system, each on a new cluster with new data (default: 3, but 1 of cold and churn)."`
 
 	Duration time.Duration `default:"15s" help:"The length of a measurement."`
+	Slice    time.Duration `default:"1s" help:"How long a system is measured before the next has its turn."`
 	Rate     float64       `placeholder:"N" help:"Turns a second, in place of the shape's."`
 	Owners   int           `placeholder:"N" help:"Owners, in place of the shape's."`
 	Working  int           `placeholder:"N" help:"The turns' records that are alive at any time, in place of the shape's."`
@@ -37,7 +39,6 @@ type options struct {
 	JudgeCores  string `default:"12-15" help:"The cores of this process, which loads the data and judges the calls."`
 	Cgroup      string `type:"existingdir" placeholder:"DIR" help:"The control group under which memory is limited (default: this process's)."`
 	Dir         string `type:"existingdir" help:"Where the clusters keep their data (default: the temporary directory)."`
-	Lock        string `type:"path" placeholder:"FILE" help:"Runs that share this file may load at the same time, but each is measured alone."`
 	Plot        string `type:"path" placeholder:"FILE" help:"Draw the curve case there, as SVG."`
 	Profiles    string `type:"existingdir" placeholder:"DIR" help:"Write CPU profiles there: of one client throughout, and of a Lethe node in each case. They cost a little speed."`
 }
@@ -112,18 +113,22 @@ func (o *options) run(ctx context.Context) (failures error) {
 
 func (o *options) runShape(ctx context.Context, shape shape, chosen []system, all *results) (failures error) {
 	for run := range shape.repeats {
-		seed := rand.Uint64N(1 << 48)
+		fmt.Printf("\n%s: run %d of %d\n", shape.name, run+1, shape.repeats)
+		seed, turns := rand.Uint64N(1<<48), new(rota)
+		var trials []func()
 		for _, s := range chosen {
-			if ctx.Err() != nil || s.inMemory && shape.memoryMB > 0 || s.kind == "null" && run > 0 {
+			if ctx.Err() != nil || s.inMemory && shape.memoryMB > 0 || s.kind == "null" && (run > 0 || shape.share > 0) {
 				continue
 			}
-			fmt.Printf("\n%s: %s, run %d of %d\n", shape.name, s.name, run+1, shape.repeats)
-			t := &trial{options: o, shape: shape, system: s, results: all}
-			if err := t.run(ctx, seed); err != nil {
-				fmt.Println("  failed:", err)
-				failures = errors.Join(failures, fmt.Errorf("%s: run %d of %s failed", shape.name, run+1, s.name))
-			}
+			t := &trial{options: o, shape: shape, system: s, results: all, rota: turns}
+			trials = append(trials, func() {
+				if err := t.run(ctx, seed); err != nil {
+					t.say("failed: %v", err)
+					failures = errors.Join(failures, fmt.Errorf("%s: run %d of %s failed", shape.name, run+1, s.name))
+				}
+			})
 		}
+		turns.run(trials)
 	}
 	return failures
 }
@@ -145,6 +150,9 @@ func (o *options) systems() (chosen []system, err error) {
 		for i, command := range commands {
 			if s.command = strings.Fields(command); len(s.command) == 0 {
 				return nil, errors.New("--lethe needs a binary")
+			}
+			if s.clients = ""; s.ours && i < len(o.Clients) {
+				s.clients = o.Clients[i]
 			}
 			if len(commands) > 1 {
 				s.name = fmt.Sprintf("%s#%d", name, i+1)

@@ -27,7 +27,7 @@ func (t *trial) score(name string, value float64) {
 
 // note also prints the figure at once, so that an interrupted run still shows it.
 func (t *trial) note(name string, value float64) *figure {
-	fmt.Printf("      %s: %s\n", name, number(value))
+	t.say("    %s: %s", name, number(value))
 	return t.results.add(t.current+": "+name, t.system.name, value)
 }
 
@@ -46,19 +46,25 @@ func median(values []float64) float64 {
 	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
 }
 
-// ratio divides the last Lethe's median by the best peer's.
+// ratio is the median, over the runs, of the last Lethe's figure divided by that of the best peer beside it.
 func (f *figure) ratio(systems []system) (ratio float64, ok bool) {
-	var ours, best float64
+	var ours, best, ratios []float64
 	for _, s := range systems {
 		switch runs := f.runs[s.name]; {
 		case len(runs) == 0 || s.kind == "null":
 		case s.ours:
-			ours, ok = median(runs), true
-		default:
-			best = max(best, median(runs))
+			ours = runs
+		case best == nil || median(runs) > median(best):
+			best = runs
 		}
 	}
-	return ours / best, ok && f.scored && best > 0
+	if !f.scored || len(ours) == 0 || len(ours) != len(best) {
+		return 0, false
+	}
+	for run := range ours {
+		ratios = append(ratios, ours[run]/best[run])
+	}
+	return median(ratios), true
 }
 
 // print writes each figure's median for each system, and then every run.

@@ -194,15 +194,20 @@ func cpuSeconds(pid int) float64 {
 	return seconds
 }
 
-// settle waits, for up to a minute, until the servers have done what a load left them.
+// settle waits until the servers, and the kernel, have done what a load left them.
 func (s *servers) settle(ctx context.Context) {
-	const step, idleCores = 250 * time.Millisecond, 0.3
+	s.awaitIdle(ctx)
+	unix.Sync()
+}
+
+// awaitIdle gives up after a minute.
+func (s *servers) awaitIdle(ctx context.Context) {
+	const step, idleCores = 125 * time.Millisecond, 0.2
 	for range time.Minute / step {
 		if before := s.totalCPUSeconds(); !sleep(ctx, step) || s.totalCPUSeconds()-before < idleCores*step.Seconds() {
-			break
+			return
 		}
 	}
-	unix.Sync()
 }
 
 func freePorts(n int) (ports []string, err error) {

@@ -14,6 +14,7 @@ type shape struct {
 	mix       mix
 	reads     bench.Sending
 	rate      float64 // turns a second, for every system
+	share     float64 // if set, each system is measured at that share of its own highest rate
 	repeats   int
 
 	owners  int
@@ -32,6 +33,7 @@ var shapes = []shape{
 	{name: "light", processes: 20, reads: bench.InSequence, rate: 333},
 	{name: "cold", rate: 333, owners: 16_000, uniform: 0.5, working: 300_000, memoryMB: 192, repeats: 1},
 	{name: "batch", processes: 48, reads: bench.InBatch},
+	{name: "busy", rate: 8000, share: 0.7},
 	{name: "churn", mix: mix{puts: 1}, rate: 15_000, working: 1_200_000, repeats: 1},
 }
 

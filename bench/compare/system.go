@@ -20,6 +20,7 @@ type system struct {
 	ours       bool
 	inMemory   bool     // it cannot hold more than its memory
 	command    []string // the server's binary, and for Lethe more flags
+	clients    string   // another build of this program, if that is to make the turns
 	start      func(context.Context, *servers) (target, error)
 	// dial returns a client, which is closed with the servers. A worker has none of them.
 	dial func(context.Context, target, *servers) (bench.Store, error)

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
@@ -20,32 +18,21 @@ type trial struct {
 	shape   shape
 	system  system
 	results *results
+	rota    *rota // of all systems' trials in this run
 
-	lockFile *os.File // nil without --lock
-	servers  *servers
-	store    bench.Store // this process's client, for all but the turns
-	bench    *bench.Bench
-	current  string // the case
+	servers *servers
+	store   bench.Store // this process's client, for all but the turns
+	bench   *bench.Bench
+	current string // the case
 
-	before, after usage   // the last measurement
-	peakRate      float64 // standard turns a second; 0 until measured
+	used     usage   // in the last measurement
+	peakRate float64 // standard turns a second; 0 until measured
 }
 
 // warmup fills caches, opens connections, and lets the first records expire.
 const warmup = 4 * time.Second
 
 func (t *trial) run(ctx context.Context, seed uint64) error {
-	if t.Lock != "" {
-		lock, err := os.OpenFile(t.Lock, os.O_CREATE|os.O_RDONLY, 0o600)
-		if err != nil {
-			return err
-		}
-		defer lock.Close()
-		t.lockFile = lock
-	}
-	if err := t.lock(unix.LOCK_SH); err != nil {
-		return err
-	}
 	dir, err := os.MkdirTemp(t.Dir, "lethe-compare-")
 	if err != nil {
 		return err
@@ -55,21 +42,20 @@ func (t *trial) run(ctx context.Context, seed uint64) error {
 		measured: t.Duration, rate: t.shape.rate,
 	}
 	defer t.servers.close()
+	defer t.rota.yield() // the others' last slices come first
 	if err := t.runCases(ctx, seed); err != nil {
 		return fmt.Errorf("%w%s", err, t.servers.lastWords())
 	}
 	return nil
 }
 
-func (t *trial) lock(how int) error {
-	if t.lockFile == nil {
-		return nil
-	}
-	return unix.Flock(int(t.lockFile.Fd()), how)
+func (t *trial) say(format string, args ...any) {
+	fmt.Printf("  %-14s %s\n", t.system.name, fmt.Sprintf(format, args...))
 }
 
 func (t *trial) runCase(ctx context.Context, name string) error {
-	fmt.Printf("  %s\n", name)
+	t.rota.yield()
+	t.say("%s", name)
 	t.current = name
 	defer func() { t.current = "" }()
 	if err := cases[name](ctx, t); err != nil {
@@ -112,7 +98,7 @@ func (t *trial) load(ctx context.Context, seed uint64) (to target, err error) {
 	if t.bench, err = bench.New(ctx, t.store, config, io.Discard); err != nil {
 		return to, err
 	}
-	t.bench.OnStart, t.bench.OnEnd = func() { t.before = t.servers.usage() }, func() { t.after = t.servers.usage() }
+	t.watchSlices(ctx)
 	if err := t.settle(ctx); err != nil || !to.ShortOfMemory {
 		return to, err
 	}
@@ -122,12 +108,29 @@ func (t *trial) load(ctx context.Context, seed uint64) (to target, err error) {
 	return to, t.servers.restartNodes(ctx)
 }
 
+// watchSlices has each slice wait for its turn. The servers' clocks run on until they have done what the slice left them.
+func (t *trial) watchSlices(ctx context.Context) {
+	var before reading
+	t.bench.OnStart = func() {
+		if t.bench.Slice > 0 {
+			t.rota.yield()
+		}
+		before = t.servers.read()
+	}
+	t.bench.OnEnd = func() {
+		if t.bench.Slice > 0 {
+			t.servers.awaitIdle(ctx)
+		}
+		t.used.add(before, t.servers.read())
+	}
+}
+
 // stage prints how long a step took, unless it loaded nothing.
 func (t *trial) stage(what string) (done func()) {
 	began := time.Now()
 	return func() {
 		if t.bench != nil && t.bench.Loaded() > 0 {
-			fmt.Printf("  %s in %.1f s: %d so far, in %.0f MiB a replica\n", what, time.Since(began).Seconds(), t.bench.Loaded(), t.servers.fileBytes()/replicas/(1<<20))
+			t.say("%s in %.1f s: %d so far, in %.0f MiB a replica", what, time.Since(began).Seconds(), t.bench.Loaded(), t.servers.fileBytes()/replicas/(1<<20))
 		}
 	}
 }
@@ -135,12 +138,14 @@ func (t *trial) stage(what string) (done func()) {
 // reachSteadyState leaves the system as if it had long been taking the shape's turns.
 // Nothing empties its write buffers after the past has filled them.
 func (t *trial) reachSteadyState(ctx context.Context, to target) error {
+	t.rota.yield()
 	if err := t.loadPast(ctx); err != nil {
 		return err
 	}
 	if err := t.servers.limitMemory(ctx); err != nil {
 		return err
 	}
+	t.rota.yield()
 	to.Processes = t.shape.processes
 	if err := t.hire(to); err != nil { // last, since an idle process gives its heap back
 		return err
@@ -164,9 +169,6 @@ func (t *trial) loadPast(ctx context.Context) error {
 	}
 	t.servers.settle(ctx) // or the measurement would pay for a backlog that only the load's speed made
 	done()
-	if err := t.lock(unix.LOCK_EX); err != nil {
-		return err
-	}
 	if store, ok := t.store.(maintainer); ok {
 		return store.maintain(ctx, t.Duration)
 	}
@@ -202,12 +204,23 @@ func (t *trial) openLoop(m mix, rate float64, length time.Duration) bench.Load {
 	return load
 }
 
+// sideBySide measures in slices, which alternate with the other systems'. So all see the same moods of the machine.
+// A profile needs its time in one piece.
+func (t *trial) sideBySide(ctx context.Context, load bench.Load) (*bench.Report, error) {
+	if t.Profiles == "" {
+		t.bench.Slice = t.Slice
+		defer func() { t.bench.Slice = 0 }()
+	}
+	return t.measure(ctx, load)
+}
+
 // measure prints each measurement, also those that only look for a load. A wrong
 // answer is an error.
 func (t *trial) measure(ctx context.Context, load bench.Load) (*bench.Report, error) {
 	if t.bench.Load = load; t.current != "" && load.Duration >= t.Duration {
 		defer t.profileNode(ctx, load.Duration)()
 	}
+	t.used = usage{}
 	r, err := t.bench.Measure(ctx)
 	if err != nil {
 		return nil, err
@@ -216,10 +229,10 @@ func (t *trial) measure(ctx context.Context, load bench.Load) (*bench.Report, er
 	if load.Rate > 0 {
 		asked = fmt.Sprintf("%.0f turns/s", load.Rate)
 	}
-	fmt.Printf("    %14s %4.1f s: %6.0f turns/s, %5.0f per CPU-s (client %2.0f%%), read p50 %.2f p99 %.2f ms, put p50 %.1f p99 %.1f ms, %.2f%% answered\n",
+	t.say("%16s %4.1f s: %6.0f turns/s, %5.0f per CPU-s (client %2.0f%%), read p50 %.2f p99 %.2f ms, put p50 %.1f p99 %.1f ms, %.2f%% answered",
 		asked, r.Seconds, r.TurnsPerSecond, r.TurnsPerCPUSecond, 100*r.CPU.Bench/r.CPU.Total, r.Read.P50, r.Read.P99, r.Put.P50, r.Put.P99, 100*r.Answered)
 	for _, f := range r.Failures {
-		fmt.Printf("      %d failed like this: %s\n", f.Calls, f.Example)
+		t.say("    %d failed like this: %s", f.Calls, f.Example)
 	}
 	if len(r.CPU.Unknown) > 0 {
 		return nil, fmt.Errorf("%v died", r.CPU.Unknown)

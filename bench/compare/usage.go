@@ -15,17 +15,37 @@ import (
 	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
-// usage is a reading of what the servers have used, beside their own CPU time.
+// usage is what the servers have used, beside their own CPU time.
 type usage struct {
 	readBytes, writtenBytes float64 // by their processes, from and to the disk
 
 	// Whatever else runs on the machine is in these too.
-	at                                   time.Time
-	cores                                int
-	idleSeconds                          float64         // of the servers' cores
-	kernelSeconds                        map[int]float64 // of each kernel thread, on any core
-	deviceReads, deviceRead, deviceWrote float64         // a count, and bytes
+	busySeconds                          float64 // of the servers' cores
+	kernelSeconds                        float64 // of the kernel's threads, on any core
+	deviceReads, deviceRead, deviceWrote float64 // a count, and bytes
 }
+
+// A reading is the counters at one moment.
+type reading struct {
+	usage
+	kernelThreads map[int]float64 // which come and go
+}
+
+func (u *usage) add(before, after reading) {
+	u.readBytes += after.readBytes - before.readBytes
+	u.writtenBytes += after.writtenBytes - before.writtenBytes
+	u.busySeconds += after.busySeconds - before.busySeconds
+	u.deviceReads += after.deviceReads - before.deviceReads
+	u.deviceRead += after.deviceRead - before.deviceRead
+	u.deviceWrote += after.deviceWrote - before.deviceWrote
+	for pid, seconds := range after.kernelThreads {
+		if used := seconds - before.kernelThreads[pid]; used > 0 {
+			u.kernelSeconds += used
+		}
+	}
+}
+
+var started = time.Now()
 
 const (
 	ticksPerSecond = 100 // in /proc
@@ -33,9 +53,9 @@ const (
 	kthreadd       = 2   // the parent of the kernel's threads
 )
 
-// usage leaves at zero what this machine does not tell.
-func (s *servers) usage() usage {
-	u := usage{at: time.Now(), kernelSeconds: map[int]float64{}}
+// read leaves at zero what this machine does not tell.
+func (s *servers) read() reading {
+	u := reading{kernelThreads: map[int]float64{}}
 	var cores unix.CPUSet
 	for _, server := range s.pids {
 		_ = unix.SchedGetaffinity(server, &cores) // the same for all
@@ -50,11 +70,11 @@ func (s *servers) usage() usage {
 		var core int
 		var skip, idle, waiting float64
 		if _, err := fmt.Sscanf(line, "cpu%d %f %f %f %f %f", &core, &skip, &skip, &skip, &idle, &waiting); err == nil && line[3] != ' ' && cores.IsSet(core) {
-			u.cores, u.idleSeconds = u.cores+1, u.idleSeconds+(idle+waiting)/ticksPerSecond
+			u.busySeconds += time.Since(started).Seconds() - (idle+waiting)/ticksPerSecond
 		}
 	}
 	for _, pid := range children(kthreadd) {
-		u.kernelSeconds[pid] = cpuSeconds(pid)
+		u.kernelThreads[pid] = cpuSeconds(pid)
 	}
 	var dir unix.Stat_t
 	if unix.Stat(s.dir, &dir) == nil {
@@ -85,27 +105,19 @@ func children(pid int) (pids []int) {
 
 // noteUsage is of the last measurement, and of all replicas together.
 func (t *trial) noteUsage(r *bench.Report) {
-	before, after := t.before, t.after
-	if after.cores == 0 {
+	if len(t.servers.pids) == 0 {
 		return
 	}
-	var kernel float64
-	for pid, seconds := range after.kernelSeconds {
-		if used := seconds - before.kernelSeconds[pid]; used > 0 {
-			kernel += used
-		}
-	}
-	busy := float64(after.cores)*after.at.Sub(before.at).Seconds() - (after.idleSeconds - before.idleSeconds)
-	t.note("servers' whole cores, µs a turn", 1e6*busy/r.Turns)
-	t.note("all kernel threads, µs a turn", 1e6*kernel/r.Turns)
+	t.note("servers' whole cores, µs a turn", 1e6*t.used.busySeconds/r.Turns)
+	t.note("all kernel threads, µs a turn", 1e6*t.used.kernelSeconds/r.Turns)
 	if t.shape.memoryMB == 0 && t.shape.mix == standardTurn {
 		return
 	}
-	t.note("disk reads a turn", (after.deviceReads-before.deviceReads)/r.Turns)
-	t.note("KB read a turn", (after.readBytes-before.readBytes)/1000/r.Turns)
-	t.note("KB read a turn, whole device", (after.deviceRead-before.deviceRead)/1000/r.Turns)
-	t.note("KB written a turn", (after.writtenBytes-before.writtenBytes)/1000/r.Turns)
-	t.note("KB written a turn, whole device", (after.deviceWrote-before.deviceWrote)/1000/r.Turns)
+	t.note("disk reads a turn", t.used.deviceReads/r.Turns)
+	t.note("KB read a turn", t.used.readBytes/1000/r.Turns)
+	t.note("KB read a turn, whole device", t.used.deviceRead/1000/r.Turns)
+	t.note("KB written a turn", t.used.writtenBytes/1000/r.Turns)
+	t.note("KB written a turn, whole device", t.used.deviceWrote/1000/r.Turns)
 	t.note("files over live values", t.servers.fileBytes()/replicas/t.liveBytes())
 	if t.shape.memoryMB > 0 {
 		t.note("live values over memory", t.liveBytes()/float64(t.shape.memoryMB<<20))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"os"
@@ -36,7 +37,7 @@ func (t *trial) hire(to target) error {
 			a.Profile = t.profilePath("client")
 		}
 		text, _ := json.Marshal(a) // plain fields
-		cmd := exec.Command("taskset", "-c", t.ClientCores, self)
+		cmd := exec.Command("taskset", "-c", t.ClientCores, cmp.Or(t.system.clients, self))
 		cmd.Env, cmd.Stderr = append(os.Environ(), workerVariable+"="+string(text)), os.Stderr
 		if t.shape.processes > 1 {
 			cmd.Env = append(cmd.Env, "GOMAXPROCS=1")

@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -16,7 +17,9 @@ import (
 type Bench struct {
 	// Config's Load and Warmup may be changed between measurements.
 	Config
-	// OnStart and OnEnd, if set, are called at the two ends of the measured time.
+	// Slice, if not zero, cuts the measured time into parts of that length.
+	Slice time.Duration
+	// OnStart and OnEnd, if set, are called at the two ends of each part, just before the servers' clocks are read.
 	OnStart, OnEnd func()
 
 	store    Store
@@ -72,27 +75,40 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	b.judgeWorkers()
-	if b.OnStart != nil {
-		b.OnStart()
+	measured, cpu, wrongBefore := outcome{Tally: newTally()}, CPU{Servers: map[string]float64{}, Unknown: []string{}}, b.faults.wrongSoFar()
+	for left, slice := b.Duration, cmp.Or(b.Slice, b.Duration); left > 0; left -= slice {
+		if err := b.measureSlice(ctx, min(left, slice), &measured, &cpu); err != nil {
+			return nil, err
+		}
 	}
-	before, wrongBefore := b.store.CPUSeconds(ctx), b.faults.wrongSoFar()
-	measured, err := b.stretch(ctx, "measuring", b.Duration)
-	if err != nil {
-		return nil, err
-	}
-	cpu := cpuBetween(before, b.store.CPUSeconds(ctx), measured.CPUSeconds)
-	if b.OnEnd != nil {
-		b.OnEnd()
-	}
-	b.judgeWorkers()
 	wrong := b.faults.wrongSoFar() - wrongBefore
 	rollback, err := b.rekey(ctx)
 	if err != nil {
 		return nil, err
 	}
-	report := b.report(measured.Tally, wrong, max(measured.Took, b.Duration), cpu, rollback)
+	report := b.report(measured.Tally, wrong, measured.Took, cpu, rollback)
 	b.faults = faults{}
 	return report, nil
+}
+
+// measureSlice adds to the sums.
+func (b *Bench) measureSlice(ctx context.Context, length time.Duration, sum *outcome, cpu *CPU) error {
+	if b.OnStart != nil {
+		b.OnStart()
+	}
+	before := b.store.CPUSeconds(ctx)
+	slice, err := b.stretch(ctx, "measuring", length)
+	if err != nil {
+		return err
+	}
+	if b.OnEnd != nil {
+		b.OnEnd()
+	}
+	cpu.add(before, b.store.CPUSeconds(ctx), slice.CPUSeconds)
+	sum.Tally.merge(slice.Tally)
+	sum.Took += max(slice.Took, length)
+	b.judgeWorkers()
+	return nil
 }
 
 // An outcome is what came of a stretch of turns.

@@ -273,8 +273,27 @@ func TestOpenLoop(t *testing.T) {
 	}
 }
 
+func TestSlicesCountNothingThatHappensBetweenThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &fake{records: map[string][]Record{}}
+		b, err := New(t.Context(), store, standard(), io.Discard)
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.Slice, b.OnStart = b.Duration/4, func() {
+			time.Sleep(time.Minute)
+			store.cpu.Add(1e6)
+		}
+		r, err := b.Measure(t.Context())
+		if err != nil || r.Err() != nil || r.CPU.Servers["server"] != 4*1000 || r.Seconds < 0.5 || r.Seconds > 0.6 {
+			t.Errorf("%v: %+v", err, r)
+		}
+	})
+}
+
 func TestServersThatCannotBeMetered(t *testing.T) {
-	cpu := cpuBetween(map[string]float64{"up": 1, "died": 1, "restarted": 9}, map[string]float64{"up": 3, "died": math.NaN(), "restarted": 2}, 0.5)
+	cpu := CPU{Servers: map[string]float64{}}
+	cpu.add(map[string]float64{"up": 1, "died": 1, "restarted": 9}, map[string]float64{"up": 3, "died": math.NaN(), "restarted": 2}, 0.5)
 	if cpu.Total != 2.5 || !slices.Equal(cpu.Unknown, []string{"died", "restarted"}) {
 		t.Errorf("got %+v", cpu)
 	}

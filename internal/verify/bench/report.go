@@ -71,18 +71,17 @@ type CPU struct {
 	Unknown []string           `json:"unknown"` // servers that were down, or had restarted
 }
 
-func cpuBetween(before, after map[string]float64, own float64) CPU {
-	cpu := CPU{Total: own, Bench: own, Servers: map[string]float64{}, Unknown: []string{}}
+func (cpu *CPU) add(before, after map[string]float64, own float64) {
+	cpu.Total, cpu.Bench = cpu.Total+own, cpu.Bench+own
 	all := maps.Clone(after)
 	maps.Copy(all, before)
 	for _, server := range slices.Sorted(maps.Keys(all)) {
 		if used := after[server] - before[server]; used >= 0 {
-			cpu.Servers[server], cpu.Total = used, cpu.Total+used
-		} else {
+			cpu.Servers[server], cpu.Total = cpu.Servers[server]+used, cpu.Total+used
+		} else if !slices.Contains(cpu.Unknown, server) {
 			cpu.Unknown = append(cpu.Unknown, server)
 		}
 	}
-	return cpu
 }
 
 func (t *tally) of(kinds ...kind) (c Calls) {
