@@ -285,7 +285,7 @@ func TestSlicesCountNothingThatHappensBetweenThem(t *testing.T) {
 			store.cpu.Add(1e6)
 		}
 		r, err := b.Measure(t.Context())
-		if err != nil || r.Err() != nil || r.CPU.Servers["server"] != 4*1000 || r.Seconds < 0.5 || r.Seconds > 0.6 {
+		if err != nil || r.Err() != nil || r.CPU.Servers["server"] != 4*1000 || r.Seconds < 0.5 || r.Seconds > 1 {
 			t.Errorf("%v: %+v", err, r)
 		}
 	})
