@@ -6,7 +6,8 @@ import (
 )
 
 // An Error has a Code, and a Message that names the cause and the way out. The
-// message may quote the caller's names, so think before you log it.
+// message may quote the caller's names, so think before you log it. With
+// ErrOverloaded, its Scope and RetryAfter may say whose share is full, and for how long.
 //
 // Every error from a Client's methods wraps an *Error. One that a context
 // caused wraps the context's error too.

@@ -107,10 +107,9 @@ func (l *link) await(ctx context.Context, start func(wake func()) *session.Call)
 	w := l.waiters.Get().(*transport.Waiter)
 	defer l.waiters.Put(w)
 	call := start(w.Wake).Through(w)
-	if w.Repeatable = call.Repeatable(); call.Changes() {
-		if request, ok := arrival.From(ctx); ok {
-			call.Relayed(request.Start(), request.NotAfter)
-		}
+	w.Repeatable = call.Repeatable()
+	if request, ok := arrival.From(ctx); ok {
+		call.Relayed(request.Start(), request.NotAfter)
 	}
 	defer call.Release()
 	defer w.Leave()

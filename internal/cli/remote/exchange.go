@@ -57,6 +57,7 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 		var failure api.Failure
 		if json.Unmarshal(body, &failure) == nil && failure.Error != nil && failure.Error.Code != "" &&
 			(response.StatusCode < http.StatusInternalServerError || Passing(failure.Error)) { // any other is a proxy's
+			failure.Error.RetryAfter = retryAfter(response.Header, body)
 			return reply{}, failure.Error
 		}
 		if bytes.HasPrefix(body, []byte("Client sent an HTTP request to an HTTPS server")) {
@@ -86,6 +87,7 @@ func (g *Gateway) newRequest(ctx context.Context, req Request, version memory.Ve
 		request.GetBody = nil
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(api.HeaderTimeout, strconv.FormatInt(max(timeLeft(ctx, callTimeout).Milliseconds(), 1), 10))
 	if version != 0 {
 		request.Header.Set(api.HeaderVersion, strconv.FormatUint(uint64(version), 10))
 	}

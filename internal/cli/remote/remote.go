@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/certs"
@@ -35,6 +36,7 @@ type Gateway struct {
 	Options
 	http    *http.Client
 	floor   floorFollower
+	retries admit.Budget
 	changed atomic.Bool
 }
 
@@ -73,6 +75,7 @@ type Request struct {
 	Body           any // a pointer to a body of package api, or nil for a GET
 	IdempotencyKey string
 	Validity       time.Duration // 0: the gateway's default
+	InDoubt        bool          // it repeats a write that may have been applied
 
 	notAfter string
 }
@@ -103,7 +106,7 @@ func (g *Gateway) Show(ctx context.Context, req Request, prepare func(reply []by
 		return Shown{}, err
 	}
 	for range maxLapses {
-		reply, err := g.exchangeAboveFloor(ctx, req)
+		reply, err := g.exchangeInBudget(ctx, req)
 		if errors.Is(err, errWithdrawn) {
 			req.Validity = wire.MaxValidity
 			continue
@@ -135,4 +138,11 @@ func (r Request) writes() bool {
 		return slices.ContainsFunc(batch.Operations, api.Operation.Writes)
 	}
 	return r.Path == api.PathPut || r.Path == api.PathImport || r.Path == api.PathTouch || r.Path == api.PathErase
+}
+
+func (r Request) erases() bool {
+	if batch, ok := r.Body.(*api.Batch); ok {
+		return slices.ContainsFunc(batch.Operations, func(op api.Operation) bool { return op.Erase != nil })
+	}
+	return r.Path == api.PathErase
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -150,5 +151,28 @@ func TestABinaryBelowTheStoreFloorMakesNoCopy(t *testing.T) {
 		if err := g.CheckStoreFloor(t.Context()); (err != nil) != refused {
 			t.Errorf("at store floor %d, got %v", floor, err)
 		}
+	}
+}
+
+func TestARefusalForOverloadIsRetriedIfThereIsTime(t *testing.T) {
+	var calls atomic.Uint64
+	g, _ := fakeGateway(t, 1, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(api.HeaderTimeout) == "" {
+			t.Error("the call does not say how long it has")
+		}
+		if ms, refused := map[uint64]int{1: 1, 2: 1, 4: 60_000}[calls.Add(1)]; refused {
+			w.Header().Set("Retry-After", "600")
+			w.WriteHeader(http.StatusTooManyRequests)
+			fmt.Fprintf(w, `{"error": {"code": "overloaded", "scope": "tenant", "retry_after_ms": %d}}`, ms)
+			return
+		}
+		fmt.Fprint(w, "{}")
+	})
+	if _, err := Call[api.Found](t.Context(), g, api.PathGet, &api.Get{}); err != nil || calls.Load() != 3 {
+		t.Errorf("got %v after %d calls", err, calls.Load())
+	}
+	_, err := Call[api.Found](t.Context(), g, api.PathGet, &api.Get{})
+	if refusal, _ := errors.AsType[*memory.Error](err); refusal == nil || refusal.Scope != memory.TenantShare || refusal.RetryAfter != time.Minute {
+		t.Errorf("got %#v", err)
 	}
 }

@@ -3,14 +3,12 @@ package remote
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -98,17 +96,6 @@ type Again struct {
 	Stands bool // what was read before may still be shown
 }
 
-const maxRests = 10
-
-// Patiently asks again while it gets Overloaded. A second's rest renews a key's rate.
-func Patiently[T any](ctx context.Context, ask func() (T, error)) (T, error) {
-	answer, err := ask()
-	for rests := 0; errors.Is(err, memory.Overloaded) && rests < maxRests && host.Sleep(ctx, time.Second) == nil; rests++ {
-		answer, err = ask()
-	}
-	return answer, err
-}
-
 // GetAgain gets some of one owner's memories, and says when that lapses, on host.Elapsed.
 func (g *Gateway) GetAgain(ctx context.Context, seen []Sighting, withEmbeddings bool) (now []Again, validUntil time.Duration, _ error) {
 	batch := &api.Batch{Owner: seen[0].Owner}
@@ -117,11 +104,9 @@ func (g *Gateway) GetAgain(ctx context.Context, seen []Sighting, withEmbeddings 
 		batch.Operations = append(batch.Operations, api.Operation{Get: get})
 	}
 	var found api.Results[api.Found]
-	shown, err := Patiently(ctx, func() (Shown, error) {
-		return g.Show(ctx, Request{Path: api.PathBatch, Body: batch, Validity: wire.MaxValidity}, func(reply []byte) error {
-			found.Results = nil
-			return json.Unmarshal(reply, &found)
-		})
+	shown, err := g.Show(ctx, Request{Path: api.PathBatch, Body: batch, Validity: wire.MaxValidity}, func(reply []byte) error {
+		found.Results = nil
+		return json.Unmarshal(reply, &found)
 	})
 	if err != nil {
 		return nil, 0, err

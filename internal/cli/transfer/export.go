@@ -52,7 +52,7 @@ const exportPageSize = 200
 // All exports every owner.
 func (e *Exporter) All(ctx context.Context) error {
 	for request := (api.ListOwners{}); ; {
-		page, err := remote.Patiently(ctx, func() (*api.Owners, error) { return remote.Call[api.Owners](ctx, e.Gateway, api.PathOwners, &request) })
+		page, err := remote.Call[api.Owners](ctx, e.Gateway, api.PathOwners, &request)
 		if err != nil {
 			return err
 		}
@@ -72,7 +72,7 @@ func (e *Exporter) All(ctx context.Context) error {
 // once, the newest last.
 func (e *Exporter) Owner(ctx context.Context, owner string) error {
 	if e.cluster == "" {
-		nodes, err := remote.Patiently(ctx, func() (*api.Nodes, error) { return remote.Call[api.Nodes](ctx, e.Gateway, api.PathNodes, nil) })
+		nodes, err := remote.Call[api.Nodes](ctx, e.Gateway, api.PathNodes, nil)
 		if err != nil {
 			return err
 		}

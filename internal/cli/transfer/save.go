@@ -91,6 +91,7 @@ func (im *Importer) post(ctx context.Context, path string, body, reply any) erro
 		if !remote.Passing(err) || time.Since(start) > patience {
 			return err
 		}
+		request.InDoubt = request.InDoubt || memory.CodeOf(err) == memory.OutcomeUnknown
 		select {
 		case <-time.After(retryPause):
 		case <-ctx.Done():

@@ -122,9 +122,7 @@ func (e *Exporter) read(ctx context.Context, owner, cursor string, prepare func(
 			out = prepare(&page)
 			return e.checkLayout(&page)
 		}
-		shown, err := remote.Patiently(ctx, func() (remote.Shown, error) {
-			return e.Gateway.Show(ctx, remote.Request{Path: api.PathList, Body: list, Validity: wire.MaxValidity}, take)
-		})
+		shown, err := e.Gateway.Show(ctx, remote.Request{Path: api.PathList, Body: list, Validity: wire.MaxValidity}, take)
 		if out.validUntil = shown.ValidUntil(); !errors.Is(err, remote.ErrLapsed) || e.pageSize == 1 {
 			return out, err
 		}

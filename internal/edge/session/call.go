@@ -189,6 +189,9 @@ func (c *Call) attempt() {
 		c.rest()
 		return
 	}
+	if !c.affords(address) {
+		return
+	}
 	if c.class != ungauged && c.attempts == 0 && !c.admit(g, address) {
 		return
 	}
@@ -290,9 +293,10 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 			c.fail(err)
 		}
 	case wire.RateLimited:
-		c.fail(memory.Errorf(memory.Overloaded, "%s", err.Message))
+		c.fail(&memory.Error{Code: memory.Overloaded, Message: err.Message, Scope: err.Scope, RetryAfter: err.RetryAfter})
 	case memory.Overloaded, wire.LeaseLapsed:
 		c.rest()
+		c.next += err.RetryAfter
 	case memory.NeedsFloor:
 		// It takes a leader long enough for another attempt to have left. That one's
 		// answer will most likely lift the doubt.

@@ -66,6 +66,7 @@ type dataJob struct {
 	scans   bool
 	renames int // of owners, that it has inquired about
 	relay   relay
+	debt    debt
 
 	overloadedUntil time.Duration // when its patience ends; zero before the first such refusal
 
@@ -225,7 +226,7 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		return err
 	}
 	c.session.clock.observe(response.Now, f.sent, c.now)
-	switch {
+	switch j.account(c, f, response.Err); {
 	case response.Err != nil:
 		j.refused(c, f, response)
 		return nil
@@ -264,7 +265,7 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 		c.end(err)
 	case response.SplitChild != 0 && response.SplitChild != j.attempt.Shard:
 		j.followSplit(c, f, response.SplitChild)
-	case err.Code == memory.Overloaded && !c.writes && len(c.flights) == 0 && c.now > j.overloadedUntil:
+	case err.Code == memory.Overloaded && j.yields(c, err):
 		c.fail(err)
 	case err.Code == wire.Unconfirmed:
 		c.end(memory.Errorf(memory.OutcomeUnknown, "%s", err.Message))

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -73,6 +74,7 @@ type Session struct {
 	clock    clusterClock
 	link     linkSpeed
 	gauges   gauges
+	retries  admit.Budget
 	stranded atomic.Int64 // calls
 	closed   atomic.Bool
 	own      atomic.Pointer[wire.Token] // of the process's own lease, while that is not in doubt

@@ -5,6 +5,8 @@ import { errorFor, type Kind, Session } from "./session.js";
 import type * as t from "./types.js";
 import * as wire from "./wire.js";
 
+const ERASE: Kind = { writes: true, erases: true };
+
 /** A client. A process needs one, and it opens no connection before the first call. */
 export class Lethe {
   readonly #session: Session;
@@ -92,6 +94,7 @@ export class Lethe {
     const results = await this.#call("/v1/memories/batch", { ...request, operations, guard }, decode, options, {
       reads: operations.some((op) => op.get ?? op.list ?? op.search),
       writes: operations.some((op) => op.put ?? op.touch ?? op.erase),
+      erases: operations.some((op) => op.erase),
       renews: operations.some((op) => (op.get ?? op.list ?? op.search)?.refresh_ttl),
       scans: operations.some((op) => op.search ?? op.list?.filter),
     });
@@ -113,19 +116,17 @@ export class Lethe {
 
   /** Erases one memory. Once this resolves, no reader gets it. */
   eraseKey(request: t.Owned & t.Name, options?: t.CallOptions): Promise<t.Erased> {
-    return this.#call("/v1/erase", { ...request, scope: "key" }, wire.erased, options, { writes: true });
+    return this.#call("/v1/erase", { ...request, scope: "key" }, wire.erased, options, ERASE);
   }
 
   /** Erases the memories in a namespace and below it. */
   eraseNamespace(request: t.Owned & { namespace: t.Namespace }, options?: t.CallOptions): Promise<t.Erased> {
-    return this.#call("/v1/erase", { ...request, scope: "namespace" }, wire.erased, options, { writes: true });
+    return this.#call("/v1/erase", { ...request, scope: "namespace" }, wire.erased, options, ERASE);
   }
 
   /** Erases all that an owner has. */
   eraseOwner(request: t.Owned, options?: t.CallOptions): Promise<t.Erased> {
-    return this.#call("/v1/erase", { ...request, scope: "owner" }, wire.erased, options, { writes: true }).then(
-      noteErase,
-    );
+    return this.#call("/v1/erase", { ...request, scope: "owner" }, wire.erased, options, ERASE).then(noteErase);
   }
 
   /** Asks how far an erase has come. */

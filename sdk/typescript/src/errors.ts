@@ -82,9 +82,13 @@ export class ConflictError extends LetheError {
   override readonly code = "conflict";
 }
 
-/** The cluster turned the call away until its timeout. */
+/** The cluster turned the call away until its timeout, or turns away so many that the client held it back. */
 export class OverloadedError extends LetheError {
   override readonly code = "overloaded";
+  /** Whose share is full, if that is known: "owner", "tenant", "shard" or "server". */
+  declare scope?: string;
+  /** After how long another try makes sense, if that is known. */
+  declare retryAfterMs?: number;
 }
 
 /** The call was not served before its timeout. */

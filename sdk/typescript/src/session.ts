@@ -5,6 +5,7 @@ import { readFileSync, statSync } from "node:fs";
 import { hostname } from "node:os";
 import { basename, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Budget } from "./budget.js";
 import { MAX_VALIDITY_MS, Stopwatch, Validity } from "./clock.js";
 import * as errors from "./errors.js";
 import { Gateway, type NoReply, type Reply } from "./http.js";
@@ -16,6 +17,7 @@ const { InvalidRequestError, LetheError, OutcomeUnknownError, TooLargeError, Una
 
 const VALID_FOR = "lethe-valid-for-ms";
 const CALLS_AT_ONCE = 64;
+const OVERTAKEN_AFTER_MS = 500;
 const MAX_BODY = 8 << 20;
 const MAX_LAPSES = 8;
 const SCAN_FACTOR = 6; // how many times longer than others a read that scans may take
@@ -30,6 +32,7 @@ const FAULTS = new Map<string, Failure["fault"]>([
 ]);
 // The cluster remembers these under the write's id, so they speak for every attempt at it.
 const SETTLED = new Set(["revision_mismatch", "stale_epoch", "not_found", "expiry_required"]);
+const SHARED_SCOPES = new Set<unknown>(["tenant", "server"]); // any other refusal holds back only its own owner's calls
 const BY_CODE = new Map(Object.values(errors).map((kind) => [new kind().code, kind]));
 
 /** The request as a whole is over the limit, and was not sent. */
@@ -40,11 +43,19 @@ export class BodyTooLargeError extends TooLargeError {
 export interface Kind {
   reads?: boolean;
   writes?: boolean;
+  erases?: boolean;
   renews?: boolean;
   scans?: boolean;
 }
 
 type Call = Kind & CallOptions;
+
+interface Begun extends Call {
+  owner: string;
+  /** Whether it has waited for its turn while newer calls kept coming. */
+  overtaken: boolean;
+}
+
 type DecodeReply<T> = (reply: Json, validity: Validity) => T;
 
 interface Failure {
@@ -61,6 +72,8 @@ export class Session {
   readonly #headers: Record<string, string> = { "content-type": "application/json" };
   readonly #timeoutMs: number;
   readonly #turns = new Turns(CALLS_AT_ONCE);
+  readonly #budget = new Budget();
+  #lastArrival = 0;
   #current = 0; // of the gateways
   #skewMs = 0; // how far their clocks are ahead of ours
 
@@ -82,10 +95,12 @@ export class Session {
 
   async call<T>(path: string, body: Json, decode: Decode<T>, call: Call): Promise<T> {
     const data = serialize(body);
+    const arrival = (this.#lastArrival = performance.now());
     // A call waits here before its clocks start, or a long queue would use up each reply's validity.
     await this.#turns.take(call.signal);
     try {
-      return await this.#attempts(path, data, (reply, validity) => decode(reply, validity, body), call);
+      const begun = { ...call, owner: String(body.owner), overtaken: this.#lastArrival - arrival > OVERTAKEN_AFTER_MS };
+      return await this.#attempts(path, data, (reply, validity) => decode(reply, validity, body), begun);
     } finally {
       this.#turns.give();
     }
@@ -95,21 +110,32 @@ export class Session {
     for (const gateway of this.#gateways) gateway.close();
   }
 
-  async #attempts<T>(path: string, data: Buffer, decode: DecodeReply<T>, call: Call): Promise<T> {
+  async #attempts<T>(path: string, data: Buffer, decode: DecodeReply<T>, call: Begun): Promise<T> {
     const { reads = false, writes = false, scans, signal } = call;
     const headers = this.#headersFor(call);
-    const budget = this.#timeoutMs * (scans && !writes ? SCAN_FACTOR : 1);
+    const allowed = this.#timeoutMs * (scans && !writes ? SCAN_FACTOR : 1);
     // A silent gateway must leave time to ask another.
-    const patience = this.#gateways.length === 1 ? budget : budget / 3;
+    const patience = this.#gateways.length === 1 ? allowed : allowed / 3;
     const began = new Stopwatch();
-    let [deadline, skew, inDoubt, failures, lapses] = [budget, this.#skewMs, false, 0, 0];
+    let [deadline, skew, inDoubt, failures, lapses] = [allowed, this.#skewMs, false, 0, 0];
     const ruledOut = new Set<number>(); // the gateways that cannot serve this call
+    const kind = writes ? "write" : scans ? "scan" : "read";
+    // The budget counts first attempts, and those that follow a refusal for overload.
+    let counted = !call.erases;
     for (;;) {
       const current = this.#nextGateway(this.#current, ruledOut);
       const gateway = this.#gateways[current]!;
+      const parties: [string, string] = [`${kind} of ${call.owner}`, `${kind} at ${current}`];
+      const wait =
+        counted && this.#budget.take(parties, performance.now(), call.overtaken && !failures ? 0 : deadline - began.ms);
+      if (wait) await sleep(wait, undefined, { signal }).catch(() => signal?.throwIfAborted());
       const sent = new Stopwatch();
       const timeout = Math.min(patience, Math.max(deadline - began.ms, 1000));
+      headers["lethe-timeout-ms"] = String(Math.ceil(timeout));
       const reply = await gateway.post(path, headers, data, timeout, signal);
+      const refused = "status" in reply && reply.status === 429;
+      if (counted && !refused) this.#budget.served(parties, performance.now());
+      counted = refused && !call.erases && !inDoubt;
       const outcome =
         "status" in reply && reply.status === 200 ? accept(reply, gateway, sent, reads, decode) : judge(reply, gateway);
 
@@ -118,10 +144,10 @@ export class Session {
         // An erase is acknowledged once the validities before it have run out, so
         // nothing slow may come between this look at the clock and the caller.
         if (!outcome.validity.lapsed) return outcome.result;
-        const extended = deadline > budget; // once, as the cause may be a long pause
+        const extended = deadline > allowed; // once, as the cause may be a long pause
         if (++lapses === MAX_LAPSES || (extended && began.ms >= deadline)) throw final(lapseError(), inDoubt);
         headers[VALID_FOR] = wholeMs(lapses > 1 ? MAX_VALIDITY_MS : 3 * sent.ms);
-        if (!extended) deadline = Math.max(deadline, began.ms + Math.min(budget, 1000));
+        if (!extended) deadline = Math.max(deadline, began.ms + Math.min(allowed, 1000));
         continue;
       }
 
@@ -135,7 +161,13 @@ export class Session {
       const skewed = writes && !inDoubt && Math.abs(this.#learnSkew(reply) - skew) > CLOCK_SLACK_MS;
       if (skewed) [skew, headers["lethe-not-after"]] = [this.#skewMs, this.#notAfter(deadline - began.ms)];
       // The first retry is at once: most often an idle connection had been closed.
-      const rest = failures++ && Math.min(25 * 2 ** (failures - 1), 1000) * (1 - Math.random() / 2);
+      let rest = failures++ || refused ? Math.min(25 * 2 ** (failures - 1), 1000) * (1 - Math.random() / 2) : 0;
+      if (refused) {
+        const { scope, retryAfterMs = 0 } = adviceIn(reply);
+        this.#budget.refused(parties[SHARED_SCOPES.has(scope) ? 1 : 0], scope, performance.now());
+        const anotherMayHaveRoom = scope === "server" && failures < this.#gateways.length;
+        if (!anotherMayHaveRoom) rest = Math.max(rest, retryAfterMs * (1 + Math.random() / 2));
+      }
       if (!signal?.aborted) {
         if (fault === "gateway") ruledOut.add(current);
         if ((fault === "request" && !skewed) || ruledOut.size === this.#gateways.length) throw final(error, inDoubt);
@@ -211,6 +243,7 @@ function judge(reply: Reply | NoReply, gateway: Gateway): Failure {
     return { error, unsure: reply.sent, fault: reply.hopeless ? "gateway" : "passing" };
   }
   const error = refusalIn(reply.body);
+  if (error instanceof errors.OverloadedError) Object.assign(error, adviceIn(reply));
   // A code that is unknown here may be a proxy's.
   if (error && BY_CODE.has(error.code))
     return { error, unsure: error.code === "outcome_unknown", fault: FAULTS.get(error.code) ?? "request" };
@@ -231,6 +264,18 @@ function refusalIn(body: string): errors.LetheError | undefined {
   } catch {
     return undefined;
   }
+}
+
+/** Gives whose share is full, and how long to stay away for. A proxy sends only the header. */
+function adviceIn({ body, headers }: Reply): { scope?: string; retryAfterMs?: number } {
+  try {
+    const { scope, retry_after_ms: ms } = (JSON.parse(body) as { error: Json }).error;
+    if (typeof scope === "string") return { scope, retryAfterMs: Number(ms) || 0 };
+  } catch {
+    // not a gateway's JSON
+  }
+  const seconds = Number(headers["retry-after"]);
+  return seconds >= 0 ? { retryAfterMs: 1000 * seconds } : {};
 }
 
 function foreign(gateway: Gateway, how: string, cause?: unknown): Error {

@@ -64,6 +64,7 @@ class AsyncPool:
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         # A call waits here before its clocks start, or a long queue would use up each reply's validity.
         self.turn = asyncio.Semaphore(CONNECTIONS)
+        self.last_arrival = 0.0
         connector = aiohttp.TCPConnector(limit=0, ssl=tls or True, socket_factory=_open_socket)
         self._session = aiohttp.ClientSession(
             connector=connector, cookie_jar=aiohttp.DummyCookieJar(), trace_configs=[_noting_connections()]

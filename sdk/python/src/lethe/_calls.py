@@ -19,6 +19,7 @@ def _options(ops: Sequence[Operation], valid_for: float | None, idempotency_key:
     return Options(
         reads=not all(op.writes for op in ops),
         writes=any(op.writes for op in ops),
+        erases=any(isinstance(op, EraseKey) for op in ops),
         renews=any(isinstance(op, Get | List | Search) and op.refresh_ttl for op in ops),
         scans=any(isinstance(op, Search) or (isinstance(op, List) and op.filter) for op in ops),
         valid_for=valid_for,
@@ -272,13 +273,14 @@ def erase_namespace(
 ) -> Plan[Erased]:
     """Erases the memories in a namespace and below it."""
     body = {"owner": owner, "scope": "namespace", "namespace": namespace}
-    return session._call("/v1/erase", body, _results.erased, Options(writes=True, idempotency_key=idempotency_key))
+    options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
+    return session._call("/v1/erase", body, _results.erased, options)
 
 
 def erase_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[Erased]:
     """Erases all that an owner has."""
     body = {"owner": owner, "scope": "owner"}
-    options = Options(writes=True, idempotency_key=idempotency_key)
+    options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
     return _erases.note((yield from session._call("/v1/erase", body, _results.erased, options)))
 
 

@@ -13,13 +13,15 @@ from ._clock import MAX_VALIDITY, elapsed
 from ._http import BlockingPool
 from ._operations import List, Namespace
 from ._results import Memory
-from ._session import NoReply, Plan, Reply, Request, Session
+from ._session import NoReply, Plan, Reply, Request, Session, overtaken
 
 if TYPE_CHECKING:
     from ._aiohttp import AsyncPool
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+_OVERTAKEN_AFTER = 0.5  # seconds
 
 
 def _this_loop() -> tuple[int, asyncio.AbstractEventLoop]:
@@ -60,13 +62,17 @@ class Runner(Session):
     async def _arun(self, plan: Plan[T]) -> T:
         pool = self._async_pools.get(_this_loop()) or await self._open_async_pool()
         outcome = None
+        arrival = pool.last_arrival = elapsed()
         async with pool.turn:
+            overtaken.set(pool.last_arrival - arrival > _OVERTAKEN_AFTER)
             while True:
                 try:
                     step = plan.send(outcome)
                 except StopIteration as end:
                     result: T = end.value
                     return result
+                finally:
+                    overtaken.set(False)
                 if isinstance(step, Request):
                     outcome = await (self._send_beside_loop(step) if step.urgent else pool.send(step))
                 else:

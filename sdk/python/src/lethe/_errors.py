@@ -103,9 +103,13 @@ class ConflictError(LetheError):
 
 
 class OverloadedError(LetheError):
-    """The cluster turned the call away until its timeout."""
+    """The cluster turned the call away until its timeout, or turns away so many that the client held it back."""
 
     code = "overloaded"
+    scope: str | None = None
+    """Whose share is full, if that is known: "owner", "tenant", "shard" or "server"."""
+    retry_after: float | None = None
+    """The seconds after which another try makes sense, if that is known."""
 
 
 class UnavailableError(LetheError):

@@ -15,6 +15,7 @@ import sys
 import time
 from collections.abc import Callable, Generator, Mapping, Sequence
 from contextlib import suppress
+from contextvars import ContextVar
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -24,8 +25,17 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
+from ._budget import Budget
 from ._clock import MAX_VALIDITY, Validity, elapsed
-from ._errors import InvalidRequestError, LetheError, OutcomeUnknownError, TooLargeError, UnavailableError, error_for
+from ._errors import (
+    InvalidRequestError,
+    LetheError,
+    OutcomeUnknownError,
+    OverloadedError,
+    TooLargeError,
+    UnavailableError,
+    error_for,
+)
 from ._results import Json
 
 T = TypeVar("T")
@@ -36,6 +46,9 @@ _MAX_LAPSES = 8
 _SCAN_FACTOR = 6  # how many times longer than others a read that scans may take
 _MAX_TIMEOUT = 300  # well inside the ten minutes for which the cluster remembers a write's id
 _CLOCK_SLACK = 2  # seconds; a Date header is cut to whole ones
+
+overtaken = ContextVar("overtaken", default=False)
+"""Whether the call that now begins has waited for its turn while newer ones kept coming."""
 
 
 class _Fault(Enum):
@@ -54,6 +67,7 @@ _FAULTS = {
 }
 # The cluster remembers these under the write's id, so they speak for every attempt at it.
 _SETTLED = {"revision_mismatch", "stale_epoch", "not_found", "expiry_required"}
+_SHARED_SCOPES = ("tenant", "server")  # any other refusal holds back only its own owner's calls
 
 
 @dataclass(slots=True)
@@ -97,6 +111,7 @@ Plan = Generator[Request | float, Any, T]
 class Options:
     reads: bool = False
     writes: bool = False
+    erases: bool = False
     renews: bool = False
     scans: bool = False
     valid_for: float | None = None
@@ -150,19 +165,33 @@ class Session:
             self._headers["Authorization"] = "Bearer " + _check_header("api_key", api_key.strip())
         self._current = 0  # of the endpoints
         self._skew = 0.0  # how far the gateways' clocks are ahead of ours
+        self._budget = Budget()
 
     def _call(self, path: str, body: Json, decode: Callable[[Json, Validity], T], options: Options) -> Plan[T]:
         data, skew, headers = _encode(body), self._skew, self._headers_for(options)
-        budget = self._timeout * (_SCAN_FACTOR if options.scans and not options.writes else 1)
+        allowed = self._timeout * (_SCAN_FACTOR if options.scans and not options.writes else 1)
         # A silent gateway must leave time to ask another.
-        patience = budget if len(self._endpoints) == 1 else budget / 3
-        deadline = elapsed() + budget
+        patience = allowed if len(self._endpoints) == 1 else allowed / 3
+        deadline = elapsed() + allowed
         in_doubt, extended, failures, lapses = False, False, 0, 0
         ruled_out: set[int] = set()  # the gateways that cannot serve this call
+        # The budget counts first attempts, and those that follow a refusal for overload.
+        counted = not options.erases
         while True:
-            endpoint, sent = self._next_gateway(self._current, ruled_out), elapsed()
+            endpoint, kind = self._next_gateway(self._current, ruled_out), (options.writes, options.scans)
+            parties = ("owner", str(body.get("owner")), kind), ("gateway", endpoint, kind)
+            if counted:
+                now = elapsed()
+                if wait := self._budget.take(parties, now, 0 if overtaken.get() else deadline - now):
+                    yield wait
+            sent = elapsed()
             url, timeout = self._endpoints[endpoint], max(min(patience, deadline - sent), min(patience, 1))
+            headers["Lethe-Timeout-Ms"] = str(math.ceil(timeout * 1000))
             reply = yield Request(url + path, headers, data, timeout, urgent=lapses > 1)
+            refused = isinstance(reply, Reply) and reply.status == 429
+            if counted and not refused:
+                self._budget.served(parties, elapsed())
+            counted = refused and not options.erases and not in_doubt
 
             if isinstance(reply, Reply) and reply.status == 200:
                 in_doubt = options.writes
@@ -182,7 +211,7 @@ class Session:
                     if (lapses := lapses + 1) == _MAX_LAPSES or (extended and elapsed() >= deadline):
                         raise _final(lapse_error(), in_doubt)
                     headers[_VALID_FOR] = _milliseconds(MAX_VALIDITY if lapses > 1 else 3 * (elapsed() - sent))
-                    if not extended and (later := elapsed() + min(budget, 1)) > deadline:
+                    if not extended and (later := elapsed() + min(allowed, 1)) > deadline:
                         deadline, extended = later, True  # the cause may be a long pause
                     continue
             else:
@@ -202,7 +231,12 @@ class Session:
                 raise _final(error, in_doubt)
             self._current = self._next_gateway(endpoint + 1, ruled_out)
             # The first retry is at once: most often an idle connection had been closed.
-            rest = min(0.025 * 2**failures, 1) * random.uniform(0.5, 1) if failures else 0.0
+            rest = min(0.025 * 2**failures, 1) * random.uniform(0.5, 1) if failures or refused else 0.0
+            if refused:
+                scope, retry_after = _advice(reply)
+                self._budget.refused(parties[scope in _SHARED_SCOPES], scope, elapsed())
+                if scope != "server" or failures + 1 >= len(self._endpoints):  # or else the next gateway may have room
+                    rest = max(rest, (retry_after or 0) * random.uniform(1, 1.5))
             if elapsed() + rest >= deadline:
                 raise _final(error, in_doubt)
             failures += 1
@@ -256,9 +290,21 @@ def _judge(reply: Reply | NoReply, endpoint: str) -> tuple[LetheError, bool, _Fa
     except (KeyError, TypeError, ValueError):
         error = _foreign(endpoint, f"HTTP {reply.status}")
     else:
+        if isinstance(error, OverloadedError):
+            error.scope, error.retry_after = _advice(reply)
         if type(error) is not LetheError:  # a code that is unknown here may be a proxy's
             return error, error.code == "outcome_unknown", _FAULTS.get(error.code, _Fault.REQUEST)
     return error, reply.status >= 500, _Fault.PASSING if reply.status >= 500 or reply.status == 429 else _Fault.GATEWAY
+
+
+def _advice(reply: Reply) -> tuple[str | None, float | None]:
+    """Gives whose share is full, and the seconds to stay away for. A proxy sends only the header."""
+    with suppress(KeyError, TypeError, ValueError):
+        refusal = json.loads(reply.body)["error"]
+        return str(refusal["scope"]), refusal.get("retry_after_ms", 0) / 1000
+    with suppress(KeyError, ValueError):
+        return None, int(reply.headers["Retry-After"])
+    return None, None
 
 
 def _foreign(endpoint: str, how: str) -> LetheError:

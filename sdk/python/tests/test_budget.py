@@ -1,0 +1,172 @@
+"""Many calls at once against a made-up gateway, in made-up time."""
+
+import asyncio
+import heapq
+import itertools
+import json
+from collections import Counter
+
+import pytest
+
+from lethe import AsyncLethe, LetheError, OverloadedError, _aiohttp, _client, _clock, _session
+from lethe._session import NoReply, Options, Reply, Request, Session
+
+SERVED = Reply(200, {"Lethe-Valid-For-Ms": "750"}, b"{}")
+PUT, GET, ERASE = Options(writes=True), Options(reads=True), Options(writes=True, erases=True)
+
+
+def refusal(scope, ms=20):
+    error = {"code": "overloaded", "message": "no", "scope": scope, "retry_after_ms": ms}
+    return Reply(429, {"Retry-After": "1"}, json.dumps({"error": error}).encode())
+
+
+class World:
+    def __init__(self):
+        self.now, self.due, self.order = 100.0, [], itertools.count()
+        self.session, self.sent, self.ends = Session("http://a"), [], []
+        self.answer = lambda _: SERVED
+
+    def start(self, owner, options, after=0):
+        plan = self.session._call("/", {"owner": owner}, lambda *_: None, options)
+        heapq.heappush(self.due, (self.now + after, next(self.order), plan, None, owner, self.now + after))
+
+    def run(self):
+        while self.due:
+            self.now, _, plan, outcome, owner, began = heapq.heappop(self.due)
+            try:
+                step = plan.send(outcome)
+            except (StopIteration, LetheError) as end:
+                self.ends.append((owner, end if isinstance(end, LetheError) else None, self.now - began))
+                continue
+            if isinstance(step, Request):
+                self.sent.append((self.now, dict(step.headers)))
+                step, outcome = 0.01, self.answer(step)
+            heapq.heappush(self.due, (self.now + step, next(self.order), plan, outcome, owner, began))
+
+    def slowest(self, owner):
+        """Of calls that must all have been served."""
+        assert {error for name, error, _ in self.ends if name == owner} == {None}
+        return max(took for name, _, took in self.ends if name == owner)
+
+    def serve_each_trip(self, count):
+        served = Counter()
+
+        def answer(_):
+            served[int(self.now * 100)] += 1
+            return SERVED if served[int(self.now * 100)] <= count else refusal("server")
+
+        self.answer = answer
+
+
+@pytest.fixture
+def world(monkeypatch):
+    world = World()
+    for module in _session, _client, _clock:
+        monkeypatch.setattr(module, "elapsed", lambda: world.now)
+    return world
+
+
+def test_a_flood_sends_little_more_than_is_served_and_ends_with_its_cause(world):
+    world.serve_each_trip(10)
+    for i in range(12_000):
+        world.start("flood", GET, i / 4000)
+    for i in range(500):
+        world.start("later", GET, 3.5 + i / 500)
+    world.run()
+    served = sum(error is None for _, error, _ in world.ends)
+    assert served > 3400
+    assert len(world.sent) < 1.25 * served
+    assert world.slowest("later") < 0.02
+
+
+def test_patient_callers_are_slowed_and_not_failed(world):
+    world.serve_each_trip(1)
+    for _ in range(64):
+        world.start("ana", PUT)
+    world.run()
+    assert world.slowest("ana") < 5
+
+
+@pytest.mark.parametrize("scope", ["owner", "shard"])
+def test_one_owners_refusals_hold_back_no_other(world, scope):
+    world.answer = lambda request: refusal(scope) if b"noisy" in request.body else SERVED
+    for i in range(1000):
+        world.start("noisy", PUT, i / 1000)
+        world.start("quiet", PUT, i / 1000)
+    world.run()
+    assert world.slowest("quiet") < 0.02
+
+
+@pytest.mark.parametrize(
+    ("options", "replies", "after"),
+    [
+        (ERASE, [refusal("server")], 0.5),
+        (GET, [], 0.5),
+        (PUT, [NoReply(OSError(), sent=True), refusal("server")], 0),
+        (PUT, [NoReply(OSError(), sent=False)] * 2, 0),
+        (Options(reads=True, writes=True), [Reply(200, {"Lethe-Valid-For-Ms": "0"}, b"{}")] * 5, 0),
+    ],
+    ids=["erase", "another kind", "in doubt", "failover", "lapse"],
+)
+def test_what_a_spent_budget_lets_pass(world, options, replies, after):
+    script = iter(replies)
+    world.answer = lambda request: refusal("server") if b"flood" in request.body else next(script, SERVED)
+    world.start("ana", options, after)
+    for i in range(6000):
+        world.start("flood", PUT, i / 10_000)
+    world.run()
+    assert world.slowest("ana") < 0.1
+
+
+def test_a_full_gateway_is_left_for_another(world):
+    world.session = Session(["http://full", "http://free"])
+    world.answer = lambda request: refusal("server", 5000) if "full" in request.url else SERVED
+    for _ in range(500):
+        world.start("ana", PUT)
+    world.run()
+    assert world.slowest("ana") < 0.1
+
+
+@pytest.mark.parametrize("reply", [refusal("tenant", 6000), Reply(429, {"Retry-After": "6"}, b"slow down")])
+def test_a_client_stays_away_as_long_as_it_is_asked_to(world, reply):
+    world.answer = lambda _: reply
+    world.start("ana", PUT)
+    world.run()
+    (first, _), (second, headers) = world.sent
+    assert second - first >= 6
+    assert int(headers["Lethe-Timeout-Ms"]) == pytest.approx(10_000 - 1000 * (second - first), abs=2)
+
+
+def test_the_error_says_whose_share_is_full(world):
+    world.answer = lambda _: refusal("tenant", 60_000)
+    world.start("ana", PUT)
+    world.run()
+    [(_, error, took)] = world.ends
+    assert (error.scope, error.retry_after, took < 0.02) == ("tenant", 60, True)
+
+
+@pytest.mark.parametrize(("gap", "sheds"), [(0, False), (0.01, True)], ids=["all at once", "ever more"])
+def test_an_event_loop_sheds_its_queue_only_if_that_keeps_growing(world, monkeypatch, gap, sheds):
+    replies = iter([refusal("server")])
+
+    async def main():
+        everyone_waits = asyncio.Event()
+
+        async def send(*_):
+            await everyone_waits.wait()
+            return next(replies, SERVED)
+
+        async def call():
+            world.now += gap
+            await lethe._arun(lethe._call("/", {}, lambda *_: None, PUT))
+
+        monkeypatch.setattr(_aiohttp.AsyncPool, "send", send)
+        async with AsyncLethe("http://a") as lethe:
+            calls = asyncio.gather(*(call() for _ in range(300)), return_exceptions=True)
+            await asyncio.sleep(0)
+            everyone_waits.set()
+            return await calls
+
+    ends = asyncio.run(main())
+    assert {type(end) for end in ends if end} == ({OverloadedError} if sheds else set())
+    assert not any(ends[:64] + ends[-40:])
