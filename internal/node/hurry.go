@@ -53,7 +53,7 @@ func (s *shardGroup) sweepRound(last *applied, now time.Duration) {
 		waiting := 0
 		for range batches {
 			e := shard.Sweep(rows)
-			if s.reviewWaits(now) || !s.chore(e, now, new(bool), func(result *applied) {
+			if s.reviewWaits() || !s.chore(e, now, new(bool), func(result *applied) {
 				if waiting--; waiting > 0 {
 					return
 				}

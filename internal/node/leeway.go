@@ -1,15 +1,17 @@
 package node
 
 import (
+	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A rewrite adds no data, but its old copy is garbage until the store gets to it. So a full node
-// lends rewrites a part of what it keeps back. Once that is gone it is cramped: leaders log no
-// more, it applies none as a follower, and it frees its garbage. What that does not bring back was
+// Touches, renewals, a rollback and a policy's review are rewrites: they add no data, but the old
+// rows are garbage until the store gets to them. So a full node lends them a part of what it keeps back. Once
+// that is gone it is cramped: leaders log no more, and it frees its garbage. What that does not bring back was
 // no garbage, and it then lends a part of the rest. So no lack of space stops rewrites for good.
 // Renewals may slowly take as much again, so that other rewrites do not stop them. After that
 // small ones trickle. An open snapshot keeps the garbage, and a record may expire while its touch waits.
@@ -21,6 +23,27 @@ const (
 	leewayPerSlowed    = 16
 	leewayPerTrickle   = 256
 )
+
+var errNoLeeway = memory.Errorf(memory.Unavailable, "the shard's nodes are freeing disk space for touches and renewals; try again shortly")
+
+type rewriteKind uint8
+
+const (
+	touches rewriteKind = iota
+	largeRenewal
+	smallRenewal
+	rewriteKinds
+)
+
+// smallRenewalBytes covers a dozen records.
+const smallRenewalBytes = 96 << 10
+
+func renewalOf(bytes int) rewriteKind {
+	if bytes <= smallRenewalBytes {
+		return smallRenewal
+	}
+	return largeRenewal
+}
 
 // A loan is what a node has lent of its disk.
 type loan struct {
@@ -87,7 +110,7 @@ func (a allowance) leewayFor(kind rewriteKind) uint64 {
 	switch {
 	case a.loans == 0:
 		return a.leeway
-	case a.loans == 1 && kind != otherRewrite:
+	case a.loans == 1 && kind != touches:
 		return a.leeway / leewayPerSlowed
 	case a.loans < freePerLent-1 && kind == smallRenewal:
 		return a.leeway / leewayPerTrickle
@@ -98,32 +121,41 @@ func (a allowance) leewayFor(kind rewriteKind) uint64 {
 // lacksLeeway reports whether a node has no room for more rewrites.
 func (sp *space) lacksLeeway(kind rewriteKind, id wire.NodeID) bool {
 	allowed, tight := sp.tight[id]
-	return tight && uint64(sp.rewriting[kind]+sp.rewritten[kind])*leewayPerRewritten >= allowed.leewayFor(kind)
+	return tight && uint64(sp.rewritten[kind])*leewayPerRewritten >= allowed.leewayFor(kind)
 }
 
-// outOfLeeway counts the leader as needed, since it must apply what it logs.
-func (g *group) outOfLeeway(kind rewriteKind, now time.Duration) bool {
-	lacks := func(id wire.NodeID) bool { return g.node.space.lacksLeeway(kind, id) }
-	return lacks(g.node.cfg.ID) || g.outOf(lacks, now)
-}
-
-func (s *shardGroup) reviewWaits(now time.Duration) bool {
-	return s.state.Reviewing() && s.outOfLeeway(otherRewrite, now)
-}
-
-// defersRewrite reports whether a follower leaves an entry until it has freed its garbage. One that its
-// group needs stops no commits, for as long as leaders let renewals trickle. It applies what it has room for,
-// and otherwise acknowledges without applying: its leader logs little but erases meanwhile.
-func (s *shardGroup) defersRewrite(e *wire.Entry) bool {
-	sp := &s.node.space
-	defers := !s.replica.Ready() && sp.cramped() &&
-		(e.Kind == wire.RenewEntry || e.Kind == wire.MigrateEntry || e.Kind == wire.SweepEntry && s.state.Reviewing() || touchWeight(e) > 0)
-	if !defers || !s.replica.Withholds() || sp.loansGone() >= freePerLent-1 || s.node.host.Elapsed() >= sp.neededTil {
-		return defers
-	}
-	if e.Kind == wire.RenewEntry || sp.loansGone() == 1 { // it may have put off any number of large touches
+// lends takes the room for a rewrite, or reports false. It counts the leader as needed, since that must apply what it logs.
+func (g *group) lends(kind rewriteKind, bytes int, now time.Duration) bool {
+	sp := &g.node.space
+	lacks := func(id wire.NodeID) bool { return sp.lacksLeeway(kind, id) }
+	if bytes > 0 && (lacks(g.node.cfg.ID) || g.outOf(lacks, now)) {
 		return false
 	}
-	s.replica.Relent()
+	sp.rewritten[kind] += bytes
 	return true
 }
+
+// A request is refused with the cause a little before it would be too late.
+const (
+	touchPatience   = wire.DefaultNotAfter - time.Second
+	renewalPatience = wire.RenewWithin - time.Second
+)
+
+// borrow has a write wait until the disks have room for its touches.
+func (w *write) borrow(now time.Duration) verdict {
+	switch s := w.shard; {
+	case s.lends(touches, s.state.Rewritten(w.wire()), now):
+		return next
+	case now < w.Arrived+touchPatience:
+		s.node.loop.At(now+TickEvery, w.run)
+		return wait
+	}
+	return refuseIfLeading(errNoLeeway)
+}
+
+// anyIsCramped is for rewrites that can wait, and so should fill no replica's disk.
+func (g *group) anyIsCramped() bool {
+	return slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool { return g.node.space.tight[id].loans > 0 })
+}
+
+func (s *shardGroup) reviewWaits() bool { return s.state.Reviewing() && s.anyIsCramped() }

@@ -49,7 +49,7 @@ func (n *Node) moveRows(now time.Duration) {
 		if order.Phase == wire.Move && s.anyLacksSpace() { // it leaves a copy of each row in quarantine
 			return false
 		}
-		if order.Phase == wire.Restore && s.outOfLeeway(otherRewrite, now) { // a batch is small, and the node logs one at a time
+		if order.Phase == wire.Restore && s.anyIsCramped() {
 			return false
 		}
 		// A batch grows slowly, so that a follower can say that it lags before it gets one that stops it for long.

@@ -120,38 +120,36 @@ type Node struct {
 	generations generations
 	eraseAges   eraseAges
 
-	identity       identity
-	syncer         syncer
-	health         health
-	catchingUp     catchingUp
-	peers          peers
-	thrift         replica.Thrift
-	budget         *replica.Budget
-	inbox          inbox
-	lateAt         time.Duration // when a follower that writes wait for will be late
-	checkIn        checkIn
-	passing        passing
-	deltas         deltas
-	rest           rest
-	gauges         gauges
-	mover          mover
-	sweeper        roundRobin
-	transfers      transfers
-	purger         purger
-	writer         writer
-	space          space
-	drafts         drafts
-	waitingReplies int           // bytes, of the reads that await a turn to renew
-	waitingBulk    int64         // bytes, of the writes that wait for a laggard
-	copying        int           // shards that it is backing up or restoring
-	copyAt         time.Duration // when the next step of a copy to a newcomer is due
-	installs       uint64        // snapshots that it has switched to
-	control        *controlGroup // nil unless this node votes there
-	groups         []*group      // by id
-	dirty          []*group      // those that may have work for Flush
-	beatAt         time.Duration
-	latestPresent  memory.Time // that a read may have had, though the clock has since gone back
-	err            error
+	identity      identity
+	syncer        syncer
+	health        health
+	catchingUp    catchingUp
+	peers         peers
+	thrift        replica.Thrift
+	budget        *replica.Budget
+	inbox         inbox
+	lateAt        time.Duration // when a follower that writes wait for will be late
+	checkIn       checkIn
+	passing       passing
+	deltas        deltas
+	rest          rest
+	gauges        gauges
+	mover         mover
+	sweeper       roundRobin
+	transfers     transfers
+	purger        purger
+	writer        writer
+	space         space
+	waitingBulk   int64         // bytes, of the writes that wait for a laggard
+	copying       int           // shards that it is backing up or restoring
+	copyAt        time.Duration // when the next step of a copy to a newcomer is due
+	installs      uint64        // snapshots that it has switched to
+	control       *controlGroup // nil unless this node votes there
+	groups        []*group      // by id
+	dirty         []*group      // those that may have work for Flush
+	beatAt        time.Duration
+	latestPresent memory.Time // that a read may have had, though the clock has since gone back
+	err           error
 }
 
 // Open loads a node from its store, which may be empty or an old copy.

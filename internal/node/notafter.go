@@ -126,3 +126,8 @@ func (c *controlGroup) callIsDue(now time.Duration) bool {
 	}
 	return false
 }
+
+// An ownerTally counts by owner. Owners may share a count.
+type ownerTally [256]int
+
+func (t *ownerTally) of(place memory.Hash) *int { return &t[place[len(place)-1]] }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -72,7 +73,6 @@ func (v *evaluation) abandon() {
 type preparation struct {
 	result      evaluation
 	tasks       int    // off the loop
-	queued      bool   // one of those has yet to begin
 	warmThrough uint64 // the entries up to this index have had their reads
 
 	waiting uint64 // the index of the last entry that had to
@@ -97,12 +97,11 @@ func (g *group) Prepare(raw *raftpb.Entry) bool {
 	}
 	p := &s.preparation
 	e, reads := readsRows(raw)
-	deferred := reads && p.tasks == 0 && p.result.index != raw.GetIndex() && s.defersRewrite(e) // until a later tick
-	if !deferred && s.prepare(raw.GetIndex(), e, reads) {
+	if s.prepare(raw.GetIndex(), e, reads) {
 		return true
 	}
 	now := g.node.host.Elapsed()
-	if p.waiting != raw.GetIndex() || deferred || p.queued { // neither is a sign of a disk that hangs
+	if p.waiting != raw.GetIndex() {
 		p.waiting, p.since = raw.GetIndex(), now
 	}
 	return now-p.since > maxPreparation
@@ -127,7 +126,7 @@ func (s *shardGroup) prepare(index uint64, e *wire.Entry, reads bool) (ready boo
 		return true
 	}
 	s.draftOffLoop(index, e)
-	if e.Kind == wire.WriteEntry && touchWeight(e) == 0 {
+	if e.Kind == wire.WriteEntry && !s.copiesValues(e) {
 		s.readAhead(index + 1)
 	}
 	return false
@@ -151,7 +150,7 @@ func (s *shardGroup) readAhead(first uint64) {
 	entries, _ := log.Entries(first, end, times*aheadBytes) // they follow the applied one, so the log has them
 	for _, raw := range entries {
 		e, reads := readsRows(raw)
-		if !reads || e.Kind != wire.WriteEntry || raw.GetType() != raftpb.EntryNormal || len(e.Body) > aheadBytes || touchWeight(e) > 0 {
+		if !reads || e.Kind != wire.WriteEntry || raw.GetType() != raftpb.EntryNormal || len(e.Body) > aheadBytes || s.copiesValues(e) {
 			break
 		}
 		result := n.draft(s.state, n.store.DraftInMemory(), raw.GetIndex(), e)
@@ -180,29 +179,25 @@ func (s *shardGroup) endTask() {
 }
 
 func (s *shardGroup) draftOffLoop(index uint64, e *wire.Entry) {
-	n, p, state, weight := s.node, &s.preparation, s.state, touchWeight(e)
+	n, p, state := s.node, &s.preparation, s.state
 	p.tasks, p.warmThrough = p.tasks+1, index
-	end := func(result evaluation) {
-		if s.state == state {
-			p.result = result
-		} else {
-			result.abandon()
-		}
-		if s.endTask(); weight > 0 {
-			n.loop.At(0, func(time.Duration) { n.endDraft(weight) }) // once it has applied
-		}
-	}
-	p.queued = true
-	n.awaitDraft(weight, func() {
-		if p.queued = false; s.state != state {
-			end(evaluation{})
-			return
-		}
-		n.host.Go(func() {
-			result := n.draft(state, n.store.DraftOffLoop(), index, e)
-			n.loop.Post(func(time.Duration) { end(result) })
+	n.host.Go(func() {
+		result := n.draft(state, n.store.DraftOffLoop(), index, e)
+		n.loop.Post(func(time.Duration) {
+			if s.state == state {
+				p.result = result
+			} else {
+				result.abandon()
+			}
+			s.endTask()
 		})
 	})
+}
+
+// copiesValues is true of touches below store floor 5, whose drafts may each hold megabytes.
+func (s *shardGroup) copiesValues(e *wire.Entry) bool {
+	var req wire.Request
+	return s.state.StoreFence() < memory.PlainVersion && codec.Decode(e.Body, &req) == nil && s.state.Rewritten(&req) > 0
 }
 
 // evaluated returns what Prepare has left, or else evaluates the entry here.

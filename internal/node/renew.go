@@ -46,36 +46,27 @@ func (w *write) renewReads(confirmAt, now time.Duration, resp *wire.Response) {
 // renew logs a renewal's entries one at a time. It calls done on the loop, with nil
 // if all have applied.
 func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
-	n, weight, kept := s.node, renewal.MostRewritten(), renewal.ReplyBytes()
-	line := &s.rewrites[renewalOf(weight)]
-	switch {
+	n := s.node
+	switch bytes := renewal.MostRewritten(); {
 	case renewal.Done():
 		done(nil)
-		return
-	case weight == 0: // it rewrites no row, and so waits for no room
-		s.renewNext(req, renewal, nil, now, done)
-		return
-	case len(line.owners) > 0 && n.waitingReplies > n.replicationBytes():
-		done(wire.Refusal(errNoTurnToRenew))
-		return
+	case !s.replica.Leading() || s.lends(renewalOf(bytes), bytes, now):
+		s.renewNext(req, renewal, now, done)
+	case now >= req.Arrived+renewalPatience || n.space.waitingReplies > n.replicationBytes():
+		done(wire.Refusal(errNoLeeway))
+	default:
+		n.space.waitingReplies += renewal.ReplyBytes()
+		n.loop.At(now+TickEvery, func(now time.Duration) {
+			n.space.waitingReplies -= renewal.ReplyBytes()
+			s.renew(req, renewal, now, done)
+		})
 	}
-	n.waitingReplies += kept
-	line.awaitTurn(s.state.Place(req.Owner), func() int { return weight }, now, renewalPatience, func(t *turn, now time.Duration) {
-		switch n.waitingReplies -= kept; {
-		case t != nil:
-			s.renewNext(req, renewal, t, now, done)
-		case s.replica.Leading():
-			done(wire.Refusal(errNoTurnToRenew))
-		default:
-			done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
-		}
-	})
 }
 
-func (s *shardGroup) renewNext(req *request, renewal *shard.Renewal, t *turn, now time.Duration, done func(refusal *wire.Response)) {
+func (s *shardGroup) renewNext(req *request, renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
 	e := renewal.Next()
 	next := func(result *applied) {
-		switch t.end(); {
+		switch {
 		case result == nil:
 			done(wire.Refusal(errNotLeader))
 		case result.Response.Err != nil:
@@ -86,10 +77,8 @@ func (s *shardGroup) renewNext(req *request, renewal *shard.Renewal, t *turn, no
 		}
 	}
 	if e.Time, e.Keys = s.node.clock.Present(now), req.Permit.Keys(); e.Time == 0 {
-		t.end()
 		done(wire.Refusal(s.node.clock.Refusal()))
 	} else if !s.propose(e, now, proposal{done: next}) {
-		t.end()
 		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
 	}
 }

@@ -24,8 +24,6 @@ type request struct {
 	waited   time.Duration  // while the present was unsure, before it counted as arrived
 	held     bool           // it counts toward the node's load
 
-	turn       *turn // of its touches
-	missedTurn bool
 }
 
 var (
@@ -128,9 +126,6 @@ func (req *request) answer(resp *wire.Response) {
 	}
 	if req.observe(resp.Err); resp.Err == nil || resp.Settled && req.shard != nil {
 		req.shard.count(req)
-	}
-	if t := req.turn; t != nil { // which has not ended if it was never logged
-		t.of.shard.node.loop.Post(func(time.Duration) { t.end() })
 	}
 	if req.exchange != nil {
 		req.exchange.Respond(resp)

@@ -87,15 +87,26 @@ func (c *cluster) crampTo(left uint64, hosts ...*slowPurger) (release func()) {
 	}
 }
 
+// largeRenewal puts 160 KB in rows, and returns a list that renews them.
+func (c *cluster) largeRenewal() wire.Op {
+	op := putOfSize("", 8000)
+	op.Namespace = memory.NewNamespace("large")
+	for i := range 20 {
+		op.Key = fmt.Sprint(i)
+		c.do(op)
+	}
+	return wire.Op{Kind: wire.List, Namespace: op.Namespace, Limit: 20, Renew: true}
+}
+
 func TestTouchesAndLargeRenewalsWaitWhileFullDisksFreeTheirGarbage(t *testing.T) {
 	c, hosts := newSlowlyPurgingCluster(t)
 	c.do(put("k", time.Hour))
-	c.do(largePut("large", time.Hour))
+	large := c.largeRenewal()
 	c.do(put("other", time.Hour))
 	leader, earlier := c.awaitLead(), c.request(touch("k"))
 	leader.exchange(earlier)
 	release := c.cramp(hosts...)
-	for _, op := range []wire.Op{touch("k"), renewing("large")} {
+	for _, op := range []wire.Op{touch("k"), large} {
 		if err := leader.refusalOf(c.request(op)); err == nil || !strings.Contains(err.Message, "disk") {
 			t.Errorf("%+v gets %v", op, err)
 		}
@@ -107,7 +118,7 @@ func TestTouchesAndLargeRenewalsWaitWhileFullDisksFreeTheirGarbage(t *testing.T)
 	c.do(wire.Op{Kind: wire.EraseKey, Key: "other"})
 
 	release() // which frees nothing
-	for _, op := range []wire.Op{touch("k"), renewing("large")} {
+	for _, op := range []wire.Op{touch("k"), large} {
 		if err := leader.refusalOf(c.request(op)); err != nil {
 			t.Errorf("afterwards %+v gets %v", op, err)
 		}
@@ -173,126 +184,41 @@ func TestNoTrickleOfRenewalsStopsErasesOnFullDisks(t *testing.T) {
 	}
 }
 
-// behindWithTouches leaves a shard with its leader, and a follower that has put off many touches. An erase must be served.
-func behindWithTouches(t *testing.T, left uint64) (appliesSome bool) {
-	c, hosts := newSlowlyPurgingCluster(t)
-	c.do(put("k", time.Hour))
-	leader := c.awaitLead()
-	follower := hosts[int(leader.id)%3]
-	release := c.crampTo(left, follower)
-	for range 100 {
-		c.servedIn(50*time.Millisecond, 100, []wire.Op{touch("k")})
-	}
-	before := follower.shard().Applied
-	c.members[(int(leader.id)+1)%3].kill()
-	c.wait(5 * time.Second)
-	answer := leader.submit(c.request(eraseKey("k")))
-	if c.wait(20 * time.Second); len(answer.Results) == 0 {
-		t.Fatal("the erase is not served")
-	}
-	appliesSome = follower.shard().Applied > before
-	c.expect("k", 0)
-	erased := leader.shard().Applied
-	release()
-	c.until("the follower has caught up", func() bool { return follower.shard().Applied >= erased })
-	return appliesSome
-}
-
-func TestANeededFollowerAppliesTheTouchesThatItHasPutOff(t *testing.T) {
-	if !behindWithTouches(t, nearlyFull*3/4) {
-		t.Error("it has applied none")
-	}
-}
-
-func TestErasesGoOnThoughANeededFollowerHasNoRoomForItsTouches(t *testing.T) {
-	if behindWithTouches(t, nearlyFull/4) {
-		t.Error("it has applied touches without the room")
-	}
-}
-
-func TestAFollowerWithNoRoomForItsTouchesAppliesNoneOnceItsLeaderDies(t *testing.T) {
-	for full := 1; full <= 2; full++ { // either may win the election
-		for _, mustWin := range []bool{false, true} {
-			c, hosts := newSlowlyPurgingCluster(t)
-			c.do(put("k", time.Hour))
-			leader := c.awaitLead()
-			c.crampTo(nearlyFull/4, hosts[full])
-			c.servedIn(time.Second, 100, []wire.Op{touch("k")})
-			touched := leader.shard().Applied
-			if c.wait(5 * time.Second); hosts[full].shard().Applied >= touched {
-				t.Fatal("it has put none off")
+func TestAFullFollowerThatHasHadManyTouchesHoldsUpNoErase(t *testing.T) {
+	for victim := range 2 { // the leader, or the other follower
+		c, hosts := newSlowlyPurgingCluster(t)
+		c.do(largePut("k", time.Hour))
+		leader := c.awaitLead()
+		full := hosts[int(leader.id)%3]
+		c.crampTo(nearlyFull/4, full)
+		for range 100 {
+			if served := c.servedIn(50*time.Millisecond, 100, []wire.Op{touch("k")}); served != 100 {
+				t.Fatalf("beside a well majority, %d of 100 touches are served", served)
 			}
-			if mustWin { // it has the longest log
-				c.severed = func(_, to wire.NodeID) bool { return to == hosts[3-full].id }
-				leader.submit(c.request(eraseKey("other")))
-				c.wait(200 * time.Millisecond)
-			}
-			leader.kill()
-			c.severed = nil
-			if c.wait(10 * time.Second); hosts[full].shard().Applied >= touched {
-				t.Errorf("node %d has applied them all, and node %d leads", hosts[full].id, c.leader().id)
-			}
-			c.expect("k", 1)
 		}
-	}
-}
-
-func TestOneFullFollowerPutsOffItsTouchesAndHoldsNoneUp(t *testing.T) {
-	c, hosts := newSlowlyPurgingCluster(t)
-	c.do(put("k", time.Hour))
-	leader := c.awaitLead()
-	follower := hosts[int(leader.id)%3]
-	release := c.cramp(follower)
-	if err := leader.refusalOf(c.request(touch("k"))); err != nil {
-		t.Fatal(err)
-	}
-	touched := leader.shard().Applied
-	if c.wait(5 * time.Second); follower.shard().Applied >= touched {
-		t.Error("it has applied the touch")
-	}
-	if release(); follower.shard().Applied < touched {
-		t.Error("it has not caught up")
+		c.members[(int(leader.id)+2-victim)%3].kill()
+		c.wait(5 * time.Second)
+		if err := c.leader().refusalOf(c.request(eraseKey("k"))); err != nil {
+			t.Fatal(err)
+		}
+		c.expect("k", 0)
 	}
 }
 
 func TestABurstOfTouchesCannotOutrunTheNewsOfAFullDisk(t *testing.T) {
-	const free, each = nearlyFull, 500 << 10
+	const free, each = nearlyFull, 8000
 	c := newCurrentCluster(t, 3, nil)
 	c.do(putOfSize("k", each))
 	leader := c.awaitLead()
 	c.setFree(free, c.members...)
 	var answers []*wire.Response
-	for range free / each {
+	for range free / each / 4 {
 		answers = append(answers, leader.submit(c.request(touch("k"))))
 	}
 	c.wait(200 * time.Millisecond)
 	taken := len(slices.DeleteFunc(answers, func(resp *wire.Response) bool { return len(resp.Results) == 0 })) * each
 	if taken == 0 || taken > free/8 {
 		t.Errorf("with %d bytes free, %d were copied at once", free, taken)
-	}
-}
-
-func TestBatchesOfTouchesWaitBeforeTheLogAndOwnersTakeTurns(t *testing.T) {
-	c := newCurrentCluster(t, 3, nil)
-	batch := c.touchesOf(putOfSize("", 600<<10))
-	flooder := c.owner
-	c.owner = "light"
-	c.do(put("k", time.Hour))
-	leader, light := c.awaitLead(), c.request(touch("k"))
-	c.owner, c.syncTakes = flooder, 100*time.Millisecond
-	var answers []*wire.Response
-	for range 150 {
-		answers = append(answers, leader.submit(c.request(batch...)))
-	}
-	c.wait(200 * time.Millisecond) // until the batches are weighed, and in line
-	resp := leader.submit(light)
-	if c.wait(time.Second); len(resp.Results) == 0 {
-		t.Errorf("another owner's touch is not served within a second: %v", resp.Err)
-	}
-	c.until("all are answered", func() bool { return !slices.ContainsFunc(answers, func(r *wire.Response) bool { return !answered(r) }) })
-	refused := slices.DeleteFunc(answers, func(resp *wire.Response) bool { return resp.Err == nil || resp.Err.Code != memory.Overloaded })
-	if len(refused) < 50 || len(refused) == 150 {
-		t.Errorf("%d of 150 were refused, though each copies 15 MiB, and a second has ten syncs", len(refused))
 	}
 }
 
@@ -317,24 +243,14 @@ func (c *cluster) servedIn(wait time.Duration, times int, batch []wire.Op) int {
 	return len(slices.DeleteFunc(answers, func(resp *wire.Response) bool { return len(resp.Results) == 0 }))
 }
 
-func TestBatchesOfSmallTouchesShareTheLog(t *testing.T) {
-	for _, bytes := range []int{1, 10 << 10} { // in the row, and apart
+func TestBatchesOfTouchesShareTheLog(t *testing.T) {
+	for _, bytes := range []int{1, 600 << 10} { // in the row, and apart
 		c := newCurrentCluster(t, 3, nil)
 		batch := c.touchesOf(putOfSize("", bytes))
 		c.syncTakes = 100 * time.Millisecond
 		if served := c.servedIn(time.Second, 64, batch); served != 64 {
 			t.Errorf("with values of %d bytes, ten syncs serve %d of 64", bytes, served)
 		}
-	}
-}
-
-func TestTouchesWeighThePutsAheadOfThem(t *testing.T) {
-	c := newCurrentCluster(t, 3, nil)
-	c.do(put("k", time.Hour))
-	c.syncTakes = 100 * time.Millisecond
-	c.awaitLead().submit(c.request(putOfSize("k", 1000<<10)))
-	if served := c.servedIn(350*time.Millisecond, 200, []wire.Op{touch("k")}); served == 0 || served > 4*32 {
-		t.Errorf("%d MB were copied within four syncs", served)
 	}
 }
 
@@ -352,9 +268,9 @@ func TestARenewalDoesNotWaitForItsOwnersTouches(t *testing.T) {
 
 func TestRenewalsGoOnWhenTouchesHaveUsedUpTheLoan(t *testing.T) {
 	c, hosts := newSlowlyPurgingCluster(t)
-	c.do(largePut("k", time.Hour))
+	large := c.largeRenewal()
 	c.crampTo(nearlyFull*13/16, hosts...)
-	if err := c.awaitLead().refusalOf(c.request(renewing("k"))); err != nil {
+	if err := c.awaitLead().refusalOf(c.request(large)); err != nil {
 		t.Error(err)
 	}
 	if c.awaitLead().refusalOf(c.request(touch("k"))) == nil {
@@ -367,9 +283,9 @@ func TestSmallRenewalsTrickleWhileGarbageCannotBeFreed(t *testing.T) {
 	c, hosts := newSlowlyPurgingCluster(t)
 	c.do(put("k", time.Hour))
 	c.do(putOfSize("4 KiB", 4<<10))
-	c.do(largePut("large", time.Hour))
+	large := c.largeRenewal()
 	c.cramp(hosts...)
-	c.servedIn(100*time.Millisecond, 1, []wire.Op{renewing("large")})
+	c.servedIn(100*time.Millisecond, 1, []wire.Op{large})
 	if err := c.awaitLead().refusalOf(c.request(renewing("k"))); err != nil {
 		t.Error(err)
 	}
@@ -383,51 +299,4 @@ func TestSmallRenewalsTrickleWhileGarbageCannotBeFreed(t *testing.T) {
 	if err := c.awaitLead().refusalOf(c.request(renewing("k"))); err == nil || !strings.Contains(err.Message, "disk") {
 		t.Errorf("with a tenth left it gets %v", err)
 	}
-}
-
-// Each draft holds a copy of its values.
-func TestTouchesAreNotReadAhead(t *testing.T) {
-	c := newCluster(t, 1)
-	for i := range 8 {
-		c.do(largePut(fmt.Sprint(i), time.Hour))
-	}
-	w, answers := restartWatched(c, 0), 0
-	w.hung = true
-	c.wait(200 * time.Millisecond)
-	idle := len(w.tasks)
-	for i := range 8 {
-		w.begin(touch(fmt.Sprint(i)), &answers)
-	}
-	if c.wait(200 * time.Millisecond); len(w.tasks)-idle > 2 {
-		t.Errorf("%d tasks have begun", len(w.tasks)-idle)
-	}
-	w.resume()
-	c.until("the touches are answered", func() bool { return answers == 8 })
-}
-
-func TestShardsDraftLargeTouchesOneAtATime(t *testing.T) {
-	const owners = 16
-	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.Shards = 4 })
-	shards := c.status().Shards
-	visit := func(i int) {
-		c.owner = fmt.Sprint("owner", i)
-		c.target = shards[slices.IndexFunc(shards, func(s wire.ShardStatus) bool { return s.Range.Contains(c.hasher.Owner(c.owner)) })].ID
-	}
-	for i := range owners {
-		visit(i)
-		c.do(largePut("k", time.Hour))
-	}
-	w, answers := restartWatched(c, 4<<20), 0
-	w.hung = true
-	c.wait(200 * time.Millisecond)
-	idle := len(w.tasks)
-	for i := range owners {
-		visit(i)
-		w.begin(touch("k"), &answers)
-	}
-	if c.wait(200 * time.Millisecond); len(w.tasks)-idle != 1 {
-		t.Errorf("%d tasks have begun", len(w.tasks)-idle)
-	}
-	w.resume()
-	c.until("the touches are answered", func() bool { return answers == owners })
 }

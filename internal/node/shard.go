@@ -26,8 +26,6 @@ type shardGroup struct {
 
 	preparation preparation
 	logged      loggedWrites
-	rewrites    [rewriteKinds]rewrites
-	puts        ownerTally // all that it has logged as a leader
 
 	answering map[batchID]bool      // the batches that read and write, from their proposal to their answer
 	holds     map[memory.Hash]*hold // by the owner's place
@@ -54,9 +52,6 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 	s := &shardGroup{answering: map[batchID]bool{}, holds: map[memory.Hash]*hold{}}
 	s.logged.byOwner = map[memory.Hash][]*write{}
 	s.logged.review()
-	for kind := range rewriteKinds {
-		s.rewrites[kind] = rewrites{shard: s, kind: kind, waiting: map[memory.Hash][]waiter{}}
-	}
 	s.reads = n.reads.NewShard()
 	s.evidence = evidence.NewShipper(s, n.loop, n.cfg.ID, n.cfg.Logger)
 	s.group = n.newGroup(id, s)
@@ -76,13 +71,6 @@ func (s *shardGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (ap
 	b, next, outcome, err := result.batch, result.next, result.Outcome, result.err
 	if err != nil {
 		return applied{}, discard(b, err)
-	}
-	if s.term != 0 {
-		kind := otherRewrite
-		if e.Kind == wire.RenewEntry {
-			kind = renewalOf(b.Written())
-		}
-		s.node.space.rewritten[kind] += max(b.Written()-len(e.Body), 0)
 	}
 	mark(b)
 	if outcome.Child != nil {

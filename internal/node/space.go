@@ -39,9 +39,9 @@ type space struct {
 	logged int64                     // bytes, by this node as a leader
 	tight  map[wire.NodeID]allowance // those that have lately had less than ampleBytes
 
-	loan      loan
-	rewriting [rewriteKinds]int // the most that the rewrites may write whose turns have not ended
-	rewritten [rewriteKinds]int // by its entries as a leader, and so lately that no report may show it
+	loan           loan
+	rewritten      [rewriteKinds]int // the most that it has let in as a leader, so lately that no report may show it
+	waitingReplies int               // bytes, of the reads that wait for room to renew
 }
 
 type allowance struct {

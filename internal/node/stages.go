@@ -24,8 +24,8 @@ func init() { // a stage that waits refers to run, and so to this list
 		(*write).ready,
 		(*write).screen,
 		(*write).preview,
-		(*write).takeTurn,
 		(*write).order,
+		(*write).borrow,
 		(*write).admit,
 		(*write).inTime,
 	)

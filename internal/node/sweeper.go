@@ -20,7 +20,7 @@ func (n *Node) sweepRows(now time.Duration) {
 		n.measureRoom(now)
 	}
 	n.sweeper.next(n, now, func(s *shardGroup) bool {
-		if s.reviewWaits(now) {
+		if s.reviewWaits() {
 			return false
 		}
 		e := s.nextSweep(now)

@@ -73,7 +73,6 @@ func (w *write) propose(now time.Duration) (proposed bool) {
 	}})
 	if proposed {
 		s.logged.add(w)
-		*s.puts.of(w.place) += w.putBytes()
 	}
 	return proposed
 }
@@ -94,7 +93,7 @@ func (w *write) answer(resp *wire.Response) {
 // applied answers a write whose entry a majority has synced.
 func (w *write) applied(result *applied) {
 	defer w.endReadErase()
-	if w.turn.end(); result == nil {
+	if result == nil {
 		w.answer(wire.Refusal(errUnknown))
 		return
 	}

@@ -71,19 +71,6 @@ func (r *Request) Renews() bool {
 	return r.has(func(op *Op) bool { return op.Renew })
 }
 
-// MostTouched is how many bytes one touch may copy.
-const MostTouched = memory.MaxValueBytes + memory.MaxEmbeddingsBytes
-
-// MostRewritten returns how many bytes its touches may copy, whose records it does not carry.
-func (r *Request) MostRewritten() (bytes int) {
-	for i := range r.Ops {
-		if r.Ops[i].Kind == Touch {
-			bytes += MostTouched
-		}
-	}
-	return bytes
-}
-
 // has copies no Op, as slices.ContainsFunc would. They are large.
 func (r *Request) has(is func(*Op) bool) bool {
 	for i := range r.Ops {

@@ -16,27 +16,11 @@ func (s *Shard) LookCached(req *wire.Request) (fresh *wire.Fresh, hit bool) {
 
 // Look does it in a lane. An error only means that the replicas will look for themselves.
 func (s *Shard) Look(req *wire.Request, done func(*wire.Fresh)) {
-	lookInLane(s, req, nil, (*shard.State).Look, done)
-}
-
-// WeighCached is shard.State.WeighTouches on memory alone, for the node's loop.
-func (s *Shard) WeighCached(req *wire.Request) (bytes int, hit bool) {
-	hit = s.onCached(s.state.Place(req.Owner), func(r packed.Reader) { bytes = s.state.WeighTouches(r, req) })
-	return bytes, hit
-}
-
-// Weigh does it in a lane.
-func (s *Shard) Weigh(req *wire.Request, done func(bytes int)) {
-	lookInLane(s, req, req.MostRewritten(), (*shard.State).WeighTouches, done)
-}
-
-// lookInLane passes done what look returns, or else unknown.
-func lookInLane[T any](s *Shard, req *wire.Request, unknown T, look func(*shard.State, packed.Reader, *wire.Request) T, done func(T)) {
 	host, lanes := s.server.host, s.server.lanes[short]
 	lanes.add(party{owner: req.Owner}, host.Elapsed(), func(in *line) {
-		found := unknown
+		var found *wire.Fresh
 		if state, snapshot := s.viewOf(req.Owner); snapshot != nil {
-			if result := look(state, snapshot, req); snapshot.Close() == nil {
+			if result := state.Look(snapshot, req); snapshot.Close() == nil {
 				found = result
 			}
 		}

@@ -76,17 +76,6 @@ func (r *Replica) account() {
 	r.acknowledge(nil)
 }
 
-// Withholds reports whether the replica keeps an acknowledgement back.
-func (r *Replica) Withholds() bool { return r.withheld != nil }
-
-// Relent sends the acknowledgement that the replica withholds, if any.
-func (r *Replica) Relent() {
-	if m := r.withheld; m != nil {
-		r.withheld = nil
-		r.env.SendRaft(m)
-	}
-}
-
 // acknowledge sends an acknowledgement, or the one that it has withheld. While the node is far
 // behind in applying, a replica that has a part in that withholds them. Its leader then
 // soon stops sending, and commits no faster than a majority applies.
@@ -95,6 +84,7 @@ func (r *Replica) acknowledge(m *raftpb.Message) {
 		m = old
 	}
 	if r.withheld = m; m != nil && (r.backlog == 0 || r.Budget.backlog <= r.Budget.bytes/2) {
-		r.Relent()
+		r.withheld = nil
+		r.env.SendRaft(m)
 	}
 }

@@ -1,6 +1,7 @@
 package barrier
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -20,10 +21,10 @@ const (
 // valid only until the loop's next turn.
 func (o *Owner) embeddings(records iter.Seq[Live]) iter.Seq2[uint64, memory.Vector] {
 	return func(yield func(uint64, memory.Vector) bool) {
-		var revisions []uint64
+		var revisions []embedded
 		for live := range records {
 			if live.Searchable() {
-				revisions = append(revisions, live.Revision())
+				revisions = append(revisions, embedded{live.Revision(), live.row.contentRevision()})
 			}
 			if len(revisions) == embeddingChunk {
 				if !o.embeddingsOf(revisions, yield) {
@@ -36,21 +37,23 @@ func (o *Owner) embeddings(records iter.Seq[Live]) iter.Seq2[uint64, memory.Vect
 	}
 }
 
-func (o *Owner) embeddingsOf(wanted []uint64, yield func(uint64, memory.Vector) bool) (more bool) {
-	slices.Sort(wanted)
-	slices.Reverse(wanted)
+// embedded is a row's revision, and the one that its embedding lies under.
+type embedded struct{ revision, at uint64 }
+
+func (o *Owner) embeddingsOf(wanted []embedded, yield func(uint64, memory.Vector) bool) (more bool) {
+	slices.SortFunc(wanted, func(a, b embedded) int { return cmp.Compare(b.at, a.at) })
 	for wanted = slices.Compact(wanted); len(wanted) > 0; {
 		before, steps := len(wanted), 0
-		span := kv.Span{Start: o.key(layout.EmbeddingPart, wanted[0]), End: o.key(layout.EmbeddingPart, wanted[len(wanted)-1]-1)}
+		span := kv.Span{Start: o.key(layout.EmbeddingPart, wanted[0].at), End: o.key(layout.EmbeddingPart, wanted[len(wanted)-1].at-1)}
 		for key, embedding := range o.reader.Scan(span) {
-			if layout.RevisionIn(key) != wanted[0] {
+			if layout.RevisionIn(key) != wanted[0].at {
 				if steps++; steps == stepsPerSeek {
 					break
 				}
 				continue
 			}
 			o.budget.bytes += len(embedding)
-			if !yield(wanted[0], embedding) {
+			if !yield(wanted[0].revision, embedding) {
 				return false
 			}
 			if wanted, steps = wanted[1:], 0; len(wanted) == 0 {
@@ -58,7 +61,7 @@ func (o *Owner) embeddingsOf(wanted []uint64, yield func(uint64, memory.Vector) 
 			}
 		}
 		if len(wanted) == before {
-			o.Corrupt(wanted[0], "has lost its embedding")
+			o.Corrupt(wanted[0].revision, "has lost its embedding")
 			return false
 		}
 	}

@@ -23,6 +23,15 @@ func (l Live) Quarantine() {
 // Quarantined returns the quarantined row with this revision, or nil.
 func (o *Owner) Quarantined(revision uint64) *Row { return o.load(layout.QuarantinePart, revision) }
 
+// Kept returns the record's quarantined copy with the lifetime that renewals have since given it, or nil.
+func (l Live) Kept() *Row {
+	kept := l.owner.Quarantined(l.row.revision)
+	if kept != nil && l.owner.Plain {
+		kept.renewal, kept.deadline = l.row.renewal, l.row.deadline
+	}
+	return kept
+}
+
 // Quarantine yields the quarantined rows, from the given revision down.
 func (o *Owner) Quarantine(from uint64) iter.Seq[*Row] { return o.scan(layout.QuarantinePart, from, 0) }
 

@@ -45,8 +45,8 @@ func (l Live) Renew() (expiresAt memory.Time) {
 	row.deadline = max(row.deadline, min(o.Now.Add(l.TTL()), memory.LastTime))
 	expiresAt = o.deadline(&row)
 	o.reschedule(&row, expiresAt)
-	if row.movedAt != 0 {
-		// A rollback judges the quarantined copy by its own deadline.
+	if row.movedAt != 0 && !o.Plain {
+		// A rollback of store version 4 judges the quarantined copy by its own deadline.
 		if kept := o.Quarantined(row.revision); kept != nil {
 			kept.renewal, kept.deadline = row.renewal, row.deadline
 			o.batch.Set(o.key(layout.QuarantinePart, kept.revision), kept.encode())

@@ -39,6 +39,7 @@ type Row struct {
 	pedigree []byte // from store version 4 on; few reads need it decoded
 
 	sourcesFrom uint64 // from store version 5 on; see Lineage.From
+	contentAt   uint64 // likewise, in a touched row: see contentRevision
 }
 
 type flags uint32
@@ -52,6 +53,7 @@ const (
 	renewed
 	pedigreed
 	keepsSources
+	borrows
 	knownFlags = 1<<iota - 1
 )
 
@@ -111,6 +113,11 @@ func (r *Row) codeOptional(c *codec.Coder) {
 	} else {
 		r.sourcesFrom = 0
 	}
+	if r.flags&borrows != 0 {
+		codec.Uint(c, &r.contentAt)
+	} else {
+		r.contentAt = 0
+	}
 }
 
 // flag announces the optional fields.
@@ -126,6 +133,9 @@ func (r *Row) flag() {
 	}
 	if r.sourcesFrom != 0 {
 		r.flags |= keepsSources
+	}
+	if r.contentAt != 0 {
+		r.flags |= borrows
 	}
 }
 
@@ -166,7 +176,7 @@ func (l Live) Value() []byte {
 	if l.row.flags&valueApart == 0 {
 		return l.row.inline
 	}
-	return l.owner.apart(layout.ValuePart, l.row.revision)
+	return l.owner.apart(layout.ValuePart, l.row.contentRevision())
 }
 
 // Embedding is the record's embedding, or nil.
@@ -174,13 +184,7 @@ func (l Live) Embedding() memory.Vector {
 	if l.row.flags&hasEmbedding == 0 {
 		return nil
 	}
-	return l.owner.apart(layout.EmbeddingPart, l.row.revision)
-}
-
-// ContentBytes is the size of what a row holds beside its header, dead or alive.
-func (o *Owner) ContentBytes(row *Row) int {
-	content := Live{owner: o, row: row}
-	return len(content.Value()) + len(content.Embedding()) + len(row.lineage) + len(row.pedigree)
+	return l.owner.apart(layout.EmbeddingPart, l.row.contentRevision())
 }
 
 // Header is the record without its value and embedding.

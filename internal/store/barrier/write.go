@@ -16,6 +16,12 @@ func (o *Owner) Save() { o.state.Store(o.batch, o.place) }
 // deadline; Put returns the one that policies leave it. Replaced is the live row
 // that it takes over from, or nil. Store version 2 knows neither that nor a TTL.
 func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revision uint64, expiresAt memory.Time) {
+	row := o.nextRow(record, replaced)
+	return row.revision, o.insert(&row, record, lineage)
+}
+
+// nextRow returns a record's row under the next revision, without its content.
+func (o *Owner) nextRow(record *memory.Record, replaced *Row) Row {
 	if o.Strict {
 		o.state.Underived = o.state.Underived || o.state.Revision == 0
 		o.state.BeginPacking()
@@ -37,7 +43,7 @@ func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revi
 	if row.updatedAt < o.Now {
 		row.movedAt = o.Now // it is imported, and no earlier erase or ended policy has met it
 	}
-	return row.revision, o.insert(&row, record, lineage)
+	return row
 }
 
 // insert stores a row with its record's content.
@@ -49,8 +55,13 @@ func (o *Owner) insert(row *Row, record *memory.Record, lineage Lineage) (expire
 		row.flags |= hasEmbedding
 		o.batch.Set(o.key(layout.EmbeddingPart, row.revision), record.Embedding)
 	}
-	expiresAt = o.deadline(row)
 	o.setValue(row, record.Value)
+	return o.list(row, lineage)
+}
+
+// list stores a row whose content is in place, and the ways to it.
+func (o *Owner) list(row *Row, lineage Lineage) (expiresAt memory.Time) {
+	expiresAt = o.deadline(row)
 	o.setLineage(row, lineage)
 	o.schedule(row, expiresAt)
 	o.store(row)
@@ -60,21 +71,25 @@ func (o *Owner) insert(row *Row, record *memory.Record, lineage Lineage) (expire
 
 // Delete removes a row with all that belongs to it, its quarantined copy included.
 func (o *Owner) Delete(row *Row, why Fate) {
-	o.remove(row)
+	o.unlist(row)
 	if row.flags&valueApart != 0 {
-		o.batch.Delete(o.key(layout.ValuePart, row.revision))
+		o.batch.Delete(o.key(layout.ValuePart, row.contentRevision()))
 	}
 	if row.flags&hasEmbedding != 0 {
-		o.batch.Delete(o.key(layout.EmbeddingPart, row.revision))
-	}
-	if row.flags&derived != 0 {
-		o.countDerived(row)
-		o.dropLineage(row)
+		o.batch.Delete(o.key(layout.EmbeddingPart, row.contentRevision()))
 	}
 	if row.movedAt != 0 {
 		if kept := o.Quarantined(row.revision); kept != nil {
 			o.Release(kept, why)
 		}
+	}
+}
+
+// unlist undoes list.
+func (o *Owner) unlist(row *Row) {
+	if o.remove(row); row.flags&derived != 0 {
+		o.countDerived(row)
+		o.dropLineage(row)
 	}
 }
 
@@ -102,12 +117,12 @@ func (l Live) Rename(name memory.Name, value []byte) {
 
 func (o *Owner) setValue(row *Row, value []byte) {
 	if len(value) > MaxInlineBytes || len(value) > maxKeyedInlineBytes && o.isKeyed(row.revision) {
-		o.batch.Set(o.key(layout.ValuePart, row.revision), value)
+		o.batch.Set(o.key(layout.ValuePart, row.contentRevision()), value)
 		row.flags, row.inline = row.flags|valueApart, nil
 		return
 	}
 	if row.flags&valueApart != 0 {
-		o.batch.Delete(o.key(layout.ValuePart, row.revision))
+		o.batch.Delete(o.key(layout.ValuePart, row.contentRevision()))
 	}
 	row.flags, row.inline = row.flags&^valueApart, value
 }

@@ -56,7 +56,7 @@ func (p pass) restore(o *barrier.Owner, from uint64) uint64 {
 // has a copy there that passes the same proof, and otherwise by mapping it back.
 func (p pass) restoreRow(o *barrier.Owner, evidence erase.Dossier, live barrier.Live) {
 	p.Restored++
-	if kept := o.Quarantined(live.Revision()); kept != nil {
+	if kept := live.Kept(); kept != nil {
 		o.Release(kept, barrier.Alive)
 		old, fate := prove(o, evidence, kept)
 		if twin, _ := p.mapping.Twin(live.Name()); fate == barrier.Alive && old.Name() == twin && evidence.Whole() {

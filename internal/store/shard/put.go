@@ -40,12 +40,13 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 
 	var revision uint64
 	var replaced *barrier.Row
+	var touched barrier.Live
 	if row := w.findReplaced(op, record.Name); row != nil {
 		if live, alive := o.Reap(row); alive {
 			old := live.Header()
 			revision, record.CreatedAt = old.Revision, old.CreatedAt
 			if op.Kind == wire.Touch {
-				record.Value, record.Embedding, record.Unindexed = valueAs(o, live, record.Name), live.Embedding(), old.Unindexed
+				w.takeOver(live, &record)
 				lineage = live.Lineage()
 				if err := w.spend(len(lineage.Ancestors)); err != nil {
 					return err
@@ -57,7 +58,9 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			if w.StoreFence() >= memory.PlainVersion && live.Derived() && lineage.Includes(live.Lineage()) {
 				lineage.From = live.SourcesFrom()
 			}
-			if o.Delete(row, barrier.Replaced); w.strict() {
+			if op.Kind == wire.Touch && o.Plain {
+				touched = live
+			} else if o.Delete(row, barrier.Replaced); w.strict() {
 				replaced = row
 			}
 		}
@@ -66,6 +69,10 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 		return err
 	}
 	w.date(op, &record)
+	if touched != (barrier.Live{}) {
+		result.Revision, result.ExpiresAt = touch(touched, &record, lineage)
+		return nil
+	}
 	result.Revision, result.ExpiresAt = o.Put(&record, lineage, replaced)
 	return nil
 }

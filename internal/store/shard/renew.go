@@ -106,13 +106,15 @@ func (b *renewBatch) renew(live barrier.Live, finished bool) wire.Result {
 
 // A Renewal takes one reply through the entries that renew its records.
 type Renewal struct {
-	req     *wire.Request
-	resp    *wire.Response
-	waiting []uint64
-	shown   map[uint64]memory.Time // each revision's deadline
-	refused map[uint64]*memory.Error
+	req      *wire.Request
+	resp     *wire.Response
+	waiting  []uint64
+	rowBytes int                    // of the values that lie in their rows
+	shown    map[uint64]memory.Time // each revision's deadline
+	refused  map[uint64]*memory.Error
 
 	since      memory.Time // of a read that has an id
+	plain      bool        // the shard is at store floor 5
 	final      bool        // no fetch of a ranking will follow
 	unfinished bool        // the shard is to remember it, and its last entry has yet to apply
 
@@ -132,6 +134,9 @@ func NewRenewal(req *wire.Request, resp *wire.Response) *Renewal {
 		_ = resp.Results[i].Records.Each(func(record memory.Record) { // just encoded
 			if _, met := r.shown[record.Revision]; !met && record.ExpiresAt != memory.UntilErased {
 				r.shown[record.Revision], r.waiting = record.ExpiresAt, append(r.waiting, record.Revision)
+				if len(record.Value) <= barrier.MaxInlineBytes {
+					r.rowBytes += len(record.Value)
+				}
 			}
 		})
 	}
@@ -141,7 +146,7 @@ func NewRenewal(req *wire.Request, resp *wire.Response) *Renewal {
 // RememberedBy has a call with an id take an entry even if it has found nothing, from store floor 5.
 // A late copy of it could otherwise renew what it finds then.
 func (r *Renewal) RememberedBy(s *State, arrived memory.Time) *Renewal {
-	if s.StoreFence() >= memory.PlainVersion && r.resp.Err == nil && r.req.Renews() {
+	if r.plain = s.StoreFence() >= memory.PlainVersion; r.plain && r.resp.Err == nil && r.req.Renews() {
 		switch {
 		case r.req.Writes():
 			r.unfinished = r.final && r.resp.Now != 0
@@ -157,13 +162,15 @@ func (r *Renewal) RememberedBy(s *State, arrived memory.Time) *Renewal {
 // ReplyBytes is the size of the reply that it holds back.
 func (r *Renewal) ReplyBytes() int { return r.resp.RecordBytes() }
 
-// MostRewritten returns about the most that the next entry may write, or zero if there is none.
-// A row may hold a value that the reply leaves out, and its quarantined copy holds one of any size.
+// MostRewritten returns about the most that the next entry may write beyond its own size, or zero if there is none.
 func (r *Renewal) MostRewritten() int {
-	if len(r.waiting) == 0 {
+	switch {
+	case len(r.waiting) == 0:
 		return 0
+	case !r.plain: // it writes quarantined copies too, of any size
+		return r.rowBytes + r.resp.RecordBytes()
 	}
-	return min(len(r.waiting), renewRows)*barrier.MaxInlineBytes + r.ReplyBytes()
+	return min(r.rowBytes, renewRows*barrier.MaxInlineBytes)
 }
 
 // Done reports whether it needs no further entry.

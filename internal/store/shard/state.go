@@ -146,6 +146,7 @@ func (r *rules) compile(id wire.GroupID) error {
 	r.barrier = barrier.Rules{Shard: id, Range: r.Range, Hasher: r.Hasher, Names: names, RevisionBase: r.RevisionBase}.WithPolicies(r.Policies, r.Ended)
 	r.layouts = r.sumLayouts()
 	r.barrier.Strict = r.Fences.Store.Version >= memory.StrictVersion
+	r.barrier.Plain = r.Fences.Store.Version >= memory.PlainVersion
 	if r.Fences.Store.Version >= memory.MendedVersion {
 		r.Censuses = r.barrier.Censuses()
 	}

@@ -48,18 +48,17 @@ func TestNoScanHoldsUpTheLog(t *testing.T) {
 }
 
 func TestTouchesOfLargeValuesAreBounded(t *testing.T) {
-	eachFence(t, func(b *bench) {
-		revision := b.ok("ada", put("big", megabyte, forever)).Revision
-		touch := on(wire.Touch, "big")
-		touch.Lifetime = forever
-		b.costs(workKeys, memory.TooLarge, slices.Repeat([]wire.Op{touch}, 100)...)
-		touch.IfRevision = &revision // so the refused batch has left nothing
-		b.costs(workKeys, "", touch)
-	})
+	b := newBenchAt(t, memory.MendedVersion) // where they are copied
+	revision := b.ok("ada", put("big", megabyte, forever)).Revision
+	touch := on(wire.Touch, "big")
+	touch.Lifetime = forever
+	b.costs(workKeys, memory.TooLarge, slices.Repeat([]wire.Op{touch}, 100)...)
+	touch.IfRevision = &revision // so the refused batch has left nothing
+	b.costs(workKeys, "", touch)
 }
 
 func TestABatchThatWasTooMuchWorkStaysRefused(t *testing.T) {
-	b := newBench(t)
+	b := newBenchAt(t, memory.MendedVersion)
 	b.ok("ada", put("big", megabyte, forever))
 	touch := on(wire.Touch, "big")
 	touch.Lifetime = ttl(time.Second)

@@ -10,13 +10,9 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestOneBatchOfTouchesFitsTheSmallestNode(t *testing.T) {
-	if openbug.Reproduces(t, "the batch takes the node") {
-		return
-	}
 	const memoryMB = 64
 	c := newCluster(t)
 	memories := c.start(dev.Config{Nodes: 1, Shards: 1}, fmt.Sprint("--memory-mb=", memoryMB))

@@ -69,6 +69,18 @@ var batchBugs = []bug{
 		test:    test{"store/shard", "TestNoScanHoldsUpTheLog"},
 	},
 	{
+		name: "touch-forgets-its-content", promise: check.Saved,
+		mistake: "A second touch looks for the value under the revision of the first.",
+		edits:   []edit{{"store/barrier/touch.go", `old.contentRevision()`, `old.revision`}},
+		test:    test{"store/shard", "TestATouchedRecordsContentGoesWithIt"},
+	},
+	{
+		name: "rollback-forgets-renewals", promise: check.Saved,
+		mistake: "A rollback judges a quarantined copy by the deadline that it had before its renewals.",
+		edits:   []edit{{"store/barrier/quarantine.go", `kept != nil && l.owner.Plain`, `false`}},
+		test:    test{"store/shard", "TestRenewalLastsThroughARollback"},
+	},
+	{
 		name: "request-work-unbounded", promise: check.Available,
 		mistake: "A small request may make every replica copy gigabytes.",
 		edits:   []edit{{"store/shard/work.go", ` || m.bytes > maxWorkBytes`, ``}},
