@@ -20,6 +20,7 @@ type request struct {
 	exchange wire.Exchange // until it is held
 	reply    func([]byte)  // from then on
 	observer Observer
+	queued   time.Duration  // in its socket, and for the loop
 	needs    memory.Version // the first store version that can read it
 	waited   time.Duration  // while the present was unsure, before it counted as arrived
 	held     bool           // it counts toward the node's load
@@ -38,6 +39,7 @@ func (n *Node) handleRequest(from sender, timeout time.Duration, body []byte, ex
 	req := spareRequests.Get().(*request)
 	req.body, req.exchange, req.observer = body, exchange, n.cfg.Observer
 	req.Node, req.Arrived, req.Timeout = req, n.host.Elapsed(), timeout
+	req.queued = exchange.Waited()
 	req.Present = n.clock.Present(req.Arrived)
 	if n.route(from, req); req.exchange != nil && cap(req.Ops) <= spareOps {
 		ops := req.Ops
@@ -120,7 +122,7 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 
 func (req *request) answer(resp *wire.Response) {
 	resp.Now, resp.Validity = req.Present, req.validityFromSend(resp.Validity)
-	resp.Timed = req.Timeout > 0
+	resp.Timed, resp.Waited = req.Timeout > 0, req.queued
 	if resp.OwnerErasedAt != 0 {
 		req.shard.node.dateErase(resp)
 	}

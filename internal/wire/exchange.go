@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // An Exchange is the way back to the sender of the frame that is being handled. It may
 // be used only by the handler's goroutine, and until the handler returns. The frame gets
 // at most one reply, by Respond or by Later.
@@ -12,6 +14,8 @@ type Exchange interface {
 	// StepAside comes before work that may wait for the disk, so that other senders do not.
 	// It never blocks, and reports false if too many are at such work already.
 	StepAside() bool
+	// Waited is about how long the frame was in its socket, or zero if that is not known.
+	Waited() time.Duration
 }
 
 // A ReplyFunc is an Exchange whose sender has a goroutine to itself.
@@ -25,3 +29,6 @@ func (f ReplyFunc) Later() func(frame []byte) { return f }
 
 // StepAside implements Exchange.
 func (ReplyFunc) StepAside() bool { return true }
+
+// Waited implements Exchange.
+func (ReplyFunc) Waited() time.Duration { return 0 }

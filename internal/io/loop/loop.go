@@ -31,7 +31,9 @@ type Loop struct {
 	calling  int           // those under way, unless their worker has left
 	workers  []*Worker
 	polling  *Worker
-	sleeping bool // that worker is, and no one has roused it
+	polledAt time.Duration // when the last poll ended
+	eventsAt time.Duration // about when those came that it found
+	sleeping bool          // that worker is, and no one has roused it
 	guard    guard
 	closed   bool
 }

@@ -23,6 +23,7 @@ type Task struct {
 
 	queued, running bool
 	woken           bool          // since its turn began
+	wokenAt         time.Duration // about when the event came that woke it
 	turnTime        time.Duration // a moving average
 }
 
@@ -120,6 +121,9 @@ func (l *Loop) deliver(fd, serial int32, events Events) {
 		w.note(events)
 	}
 	if events&Readable != 0 {
+		if !w.task.queued && !w.task.woken {
+			w.task.wokenAt = l.eventsAt
+		}
 		w.task.wake()
 	}
 }

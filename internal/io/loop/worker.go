@@ -12,16 +12,22 @@ const (
 	// calls, or longer than longTurn behind one task.
 	longestWait = 200 * time.Microsecond
 	longTurn    = 500 * time.Microsecond
+	// A poll that ends sooner has found its events waiting.
+	leastSleep = 20 * time.Microsecond
 )
 
 // A Worker is a goroutine that takes turns for a loop, whose lock guards it.
 type Worker struct {
 	loop    *Loop
 	began   time.Duration // its turn, or zero between turns
+	wokenAt time.Duration // that turn's task
 	removed bool
 	thread  int  // in a turn that may wait, or else zero
 	calling bool // it counts toward the loop's
 }
+
+// Times returns about when the event came that has led to this turn, and when the turn began.
+func (w *Worker) Times() (woken, began time.Duration) { return w.wokenAt, w.began }
 
 // Leave comes before a turn waits for anything. Another worker goes on with the other tasks.
 func (w *Worker) Leave() {
@@ -110,7 +116,7 @@ func (l *Loop) next() *Task {
 // takeTurn lets go of the lock meanwhile, and returns the time after it.
 func (w *Worker) takeTurn(t *Task, began time.Duration) (now time.Duration) {
 	l := w.loop
-	t.queued, t.running, w.began = false, true, began
+	t.queued, t.running, w.began, w.wokenAt = false, true, began, t.wokenAt
 	if w.calling = t.line == Calls; w.calling {
 		l.calling++
 	}
@@ -150,9 +156,13 @@ func (w *Worker) poll(now time.Duration) time.Duration {
 	default:
 		l.poller.sleep(now)
 	}
-	now = l.now()
+	began, now := now, l.now()
 	l.mu.Lock()
-	l.polling, l.sleeping = nil, false
+	l.polling, l.sleeping, l.eventsAt = nil, false, now
+	if !idle || now-began < leastSleep { // they came while nobody looked
+		l.eventsAt = (l.polledAt + now) / 2
+	}
+	l.polledAt = now
 	if l.closed {
 		_ = l.poller.close()
 		return now

@@ -28,13 +28,14 @@ var (
 // An answerer is one incoming connection. It is served a turn at a time, by one of the
 // loop's workers or by a goroutine of its own, and is the wire.Exchange of its frames.
 type answerer struct {
-	socket *inbound
-	frames *frameReader
-	out    replyQueue
-	handle Receiver
-	cutOff func() // ends the connection at once
-	hungUp sync.Once
-	ended  func() // is called once it is closed
+	socket  *inbound
+	frames  *frameReader
+	backlog backlog // only a loop keeps it
+	out     replyQueue
+	handle  Receiver
+	cutOff  func() // ends the connection at once
+	hungUp  sync.Once
+	ended   func() // is called once it is closed
 
 	connection *ration.Share
 	readBuffer *ration.Share // once it is more than tiny

@@ -80,8 +80,12 @@ func (p *polledPort) takeTurn(w *loop.Worker) (more bool) {
 	if !p.adopted.Load() {
 		return false
 	}
+	backlog := &p.answerer.backlog
+	backlog.wokenAt, backlog.now = w.Times()
 	left := p.answerer.takeTurn(w)
-	if left == broken {
+	if left == drained {
+		backlog.drained()
+	} else if left == broken {
 		p.adopted.Store(false)
 		go p.answerer.close()
 	}
@@ -111,10 +115,17 @@ func (p *polledPort) read(buf []byte, wait bool) (int, error) {
 		case err == nil && n == 0:
 			return 0, io.EOF
 		default:
+			p.answerer.backlog.read(n, n == len(buf), p.unread)
 			return n, os.NewSyscallError("read", err)
 		}
 	}
 	return 0, net.ErrClosed
+}
+
+// unread returns how many bytes the socket holds, or zero if it has failed.
+func (p *polledPort) unread() int {
+	bytes, _ := unix.IoctlGetInt(p.fd, unreadRequest)
+	return bytes
 }
 
 func (p *polledPort) write(buf []byte, wait bool) (written int, err error) {

@@ -10,6 +10,7 @@ import (
 const (
 	deadAfterOption = unix.TCP_RXT_CONNDROPTIME
 	deadAfterUnit   = time.Second
+	unreadRequest   = 0x4004667f // FIONREAD
 )
 
 // quiet changes nothing here, where system calls must go through the C library.

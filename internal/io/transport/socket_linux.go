@@ -9,4 +9,5 @@ import (
 const (
 	deadAfterOption = unix.TCP_USER_TIMEOUT
 	deadAfterUnit   = time.Millisecond
+	unreadRequest   = unix.SIOCINQ
 )
