@@ -170,7 +170,8 @@ func (r *Renewal) MostRewritten() int {
 	case !r.plain: // it writes quarantined copies too, of any size
 		return r.rowBytes + r.resp.RecordBytes()
 	}
-	return min(r.rowBytes, renewRows*barrier.MaxInlineBytes)
+	const entryBytes = 128 // which the log has counted
+	return min(max(r.rowBytes-entryBytes, 1), renewRows*barrier.MaxInlineBytes)
 }
 
 // Done reports whether it needs no further entry.

@@ -11,9 +11,9 @@ import (
 
 var largeNote = `{"text":` + megabyte[:500_000] + `"}`
 
-func touching(path string, d time.Duration) wire.Op {
-	op := on(wire.Touch, path)
-	op.Lifetime = ttl(d)
+func touchOfNote() wire.Op {
+	op := on(wire.Touch, "notes/1")
+	op.Lifetime = ttl(time.Hour)
 	return op
 }
 
@@ -39,7 +39,7 @@ func TestATouchNeitherReadsNorWritesALargeValue(t *testing.T) {
 		}
 		for range 2 {
 			b.store.bytes = 0
-			if b.ok("ana", touching("notes/1", time.Hour)); b.store.bytes > 4<<10 {
+			if b.ok("ana", touchOfNote()); b.store.bytes > 4<<10 {
 				t.Errorf("%s, a touch takes %d bytes", name, b.store.bytes)
 			}
 		}
@@ -59,7 +59,7 @@ func TestATouchedRecordsContentGoesWithIt(t *testing.T) {
 	} {
 		b := newBench(t)
 		b.putLargeNote("notes/1", append(make([]float32, 4095), 1)...)
-		b.ok("ana", touching("notes/1", time.Hour), touching("notes/1", time.Hour))
+		b.ok("ana", touchOfNote(), touchOfNote())
 		end(b)
 		if b.sweep(); b.ownerBytes() > 1<<10 {
 			t.Errorf("after %s, %d bytes are left", name, b.ownerBytes())
@@ -71,7 +71,7 @@ func TestASearchFindsATouchedRecordByItsOwnEmbedding(t *testing.T) {
 	b := newBench(t)
 	b.putLargeNote("notes/1", 1, 0)
 	b.putLargeNote("notes/2", 0, 1)
-	revision := b.ok("ana", touching("notes/1", time.Hour)).Revision
+	revision := b.ok("ana", touchOfNote()).Revision
 	search := wire.Op{Kind: wire.Search, Embedding: memory.VectorOf([]float32{1, 0}), Limit: 2}
 	if found := records(b.ok("ana", search)); len(found) != 2 || found[0].Revision != revision {
 		t.Errorf("it finds %d records, and revision %d is not the first", len(found), revision)
