@@ -35,9 +35,6 @@ func (s *sender) admit(req *request, binary memory.Version) (err *memory.Error) 
 	return err
 }
 
-// errRetiredMeanwhile replaces an outcome that could tell a confined key about another tenant.
-var errRetiredMeanwhile = memory.Errorf(memory.OutcomeUnknown, "a migration retired the owner's name while the write waited in the log")
-
 // callCost is how many operations a call that is JSON counts for. Each takes the loop.
 const callCost = 20
 

@@ -5,19 +5,20 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // wantOfRoom returns why the shard's leader takes no puts in such a write now, or nil. It runs for every put, so it must be quick.
-func (s *shardGroup) wantOfRoom(w *write, now time.Duration) *memory.Error {
+func (s *shardGroup) wantOfRoom(w *write.Write, now time.Duration) *memory.Error {
 	if s.outOfSpace(now) {
 		return errDisksFull
 	}
 	if s.outrunsSweeper(now) {
 		return errUnswept
 	}
-	if s.backlogged(now) && (s.node.load.crowded() || !s.logged.mostlyAnothers(w)) {
+	if s.backlogged(now) && (s.node.load.crowded() || !s.mostlyAnothers(w)) {
 		return errBacklog
 	}
 	return nil
@@ -25,22 +26,23 @@ func (s *shardGroup) wantOfRoom(w *write, now time.Duration) *memory.Error {
 
 // mostlyAnothers reports whether one other owner would still hold over half of the queue with
 // this write in it. So what is let in beside an owner's backlog can at most double it.
-func (l *loggedWrites) mostlyAnothers(w *write) bool {
-	all, most := w.queueWeight(), 0
-	for _, share := range &l.shares {
-		all, most = all+share, max(most, share)
+func (s *shardGroup) mostlyAnothers(w *write.Write) bool {
+	weight := func(w *write.Write) int { return len(w.Body) + replica.EntryWeight }
+	var shares [256]int // owners that share a count only weigh more
+	all := weight(w)
+	for _, other := range s.writes.Logged() {
+		shares[other.Place[len(other.Place)-1]] += weight(other)
+		all += weight(other)
 	}
-	return 2*most > all && *l.shares.of(w.place) < most
+	most := slices.Max(shares[:])
+	return 2*most > all && shares[w.Place[len(w.Place)-1]] < most
 }
 
-func (w *write) queueWeight() int { return len(w.body) + replica.EntryWeight }
-
-// admit refuses a write with a put that there is no room for.
-// It comes after screen, so no earlier attempt has applied or waits in this leader's log.
-func (w *write) admit(now time.Duration) verdict {
-	if want := w.shard.wantOfRoom(w, now); want != nil && slices.ContainsFunc(w.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }) {
-		return refuseIfLeading(want)
+// Admit implements write.Gate. It refuses a write with a put that there is no room for.
+func (s *shardGroup) Admit(w *write.Write, now time.Duration) write.Verdict {
+	if want := s.wantOfRoom(w, now); want != nil && slices.ContainsFunc(w.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }) {
+		return write.RefuseIfLeading(want)
 	}
-	w.shard.node.space.logged += int64(len(w.body))
-	return next
+	s.node.space.logged += int64(len(w.Body))
+	return write.Next
 }

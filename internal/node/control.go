@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/control/release"
+	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -124,7 +125,7 @@ func (c *controlGroup) submit(now time.Duration) {
 	c.inFlight = c.propose(e, now, proposal{done: func(result *applied) {
 		for i, reply := range replies {
 			if result == nil {
-				reply(wire.Reply{Err: errUnknown})
+				reply(wire.Reply{Err: write.ErrUnknown})
 			} else {
 				reply(result.replies[i])
 			}
@@ -168,7 +169,7 @@ func (c *controlGroup) call(call *wire.Call, now time.Duration, reply func(wire.
 	case call.Verb.Reads() && c.callIsDue(now):
 		reply(wire.Reply{Err: errCallIsDue})
 	case c.mayBeLate(call, now):
-		reply(wire.Reply{Err: errMayBeLate})
+		reply(wire.Reply{Err: write.ErrMayBeLate})
 	case call.Verb.Reads():
 		c.confirm(now, func(confirmed bool) {
 			if confirmed {

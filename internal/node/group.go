@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -64,15 +65,24 @@ type applied struct {
 }
 
 type proposal struct {
-	id      uint64
-	kind    wire.EntryKind
-	at      time.Duration
-	time    memory.Time
-	request *request // of a WriteEntry
-	// before, if set, runs just before the entry applies.
-	before func(e *wire.Entry)
-	// done gets nil if the term ended first. The entry may then still apply.
+	id    uint64
+	kind  wire.EntryKind
+	at    time.Duration
+	time  memory.Time
+	write write.Proposer // or nil
+	// done may be nil. It gets nil if the term ended first, and the entry may then still apply.
 	done func(*applied)
+}
+
+func (p *proposal) end(result *applied) {
+	if p.write != nil && result == nil {
+		p.write.Applied(nil)
+	} else if p.write != nil {
+		p.write.Applied(&result.Outcome)
+	}
+	if p.done != nil {
+		p.done(result)
+	}
 }
 
 type waitingRead struct {
@@ -158,7 +168,7 @@ func (g *group) noteTerm(now time.Duration) {
 	abandoned := g.proposals
 	g.term, g.proposals = term, nil
 	for _, p := range abandoned {
-		p.done(nil)
+		p.end(nil)
 	}
 	if term != 0 {
 		g.node.cfg.Logger.Info("leading", "group", g.id, "term", term)
@@ -211,8 +221,8 @@ func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
 		waiting, g.proposals[0] = g.proposals[0], proposal{}
 		g.proposals = g.proposals[1:]
 	}
-	if waiting.before != nil {
-		waiting.before(&e)
+	if waiting.write != nil {
+		waiting.write.Before()
 	}
 
 	var result applied
@@ -234,8 +244,8 @@ func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
 	if g.applied += 1 + result.Rows; e.Kind == wire.DigestEntry {
 		g.startDigest(raw.GetIndex())
 	}
-	if waiting.done != nil {
-		waiting.done(new(result))
+	if waiting.kind != 0 {
+		waiting.end(new(result))
 	}
 	return nil
 }

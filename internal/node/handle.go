@@ -25,7 +25,6 @@ var (
 	errStranger  = memory.Errorf(memory.Unavailable, "the node at this address belongs to another cluster, or to none yet")
 	errStopped   = memory.Errorf(memory.Unavailable, "the node has stopped")
 	errNotLeader = memory.Errorf(wire.NotLeader, "the node does not lead this group")
-	errUnknown   = memory.Errorf(memory.OutcomeUnknown, "the leader changed before the entry was committed")
 )
 
 // Handle takes a frame from a client or a peer, and keeps it. It calls reply at

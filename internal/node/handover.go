@@ -3,8 +3,6 @@ package node
 import (
 	"cmp"
 	"time"
-
-	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // A change of leader turns a batch that reads and writes into a repeat, which may lose
@@ -14,14 +12,12 @@ import (
 // batchesLimit bounds that wait, since a batch may itself wait for the backup target.
 const batchesLimit = 2 * time.Second
 
-var errStopping = memory.Errorf(memory.Unavailable, "the node is about to stop; the next leader will take this batch")
-
 // HandOver prepares a planned stop by giving leadership away. Call it until it
 // reports true, which is once the node leads nothing and owes no reply.
 func (n *Node) HandOver() (done bool) {
 	done = n.load.idle()
 	n.run(func(now time.Duration) {
-		n.leaveBy = cmp.Or(n.leaveBy, now+batchesLimit)
+		n.leaveBy, n.writes.Leaving = cmp.Or(n.leaveBy, now+batchesLimit), true
 		for _, g := range n.groups {
 			if now >= n.leaveBy || !g.replica.Leading() || !g.answersBatches() {
 				g.replica.Leave(now)
@@ -35,5 +31,5 @@ func (n *Node) HandOver() (done bool) {
 
 func (g *group) answersBatches() bool {
 	s, ok := g.machine.(*shardGroup)
-	return ok && len(s.answering) > 0
+	return ok && s.writes.Answering()
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -85,28 +86,29 @@ func (r *roundRobin) admits(s *shardGroup, now time.Duration) bool {
 // caller refused. Once it is full, further ones do not wait.
 const waitingBulkPart = 2
 
-// pace has a bulk write wait for a laggard, once.
-func (w *write) pace(now time.Duration) verdict {
-	if w.paced {
-		return next
+// Pace implements write.Gate. It has a bulk write wait for a laggard, once.
+func (s *shardGroup) Pace(w *write.Write, now time.Duration) write.Verdict {
+	req := w.Caller.(*request)
+	if req.paced {
+		return write.Next
 	}
-	if w.paced = true; !wire.Bulk(w.Ops) {
-		return next
+	if req.paced = true; !wire.Bulk(w.Ops) {
+		return write.Next
 	}
-	s, n := w.shard, w.shard.node
+	n := s.node
 	delay := min(s.drag(now), w.NotAfter.Sub(n.clock.Present(now))/4)
 	if delay <= 0 || n.waitingBulk > n.load.maxBytes/waitingBulkPart || n.load.requests.Load() > n.load.maxRequests/8 {
-		return next
+		return write.Next
 	}
 	setAside := func(bytes int64) {
 		n.waitingBulk += bytes
 		n.load.bytes.Add(-bytes)
 		s.held.bytes.Add(-bytes)
 	}
-	setAside(int64(w.size()))
+	setAside(int64(req.size()))
 	n.loop.At(now+delay, func(now time.Duration) {
-		setAside(-int64(w.size()))
-		w.run(now)
+		setAside(-int64(req.size()))
+		w.Run(now)
 	})
-	return wait
+	return write.Wait
 }

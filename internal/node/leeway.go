@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
+	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -141,16 +142,16 @@ const (
 	renewalPatience = wire.RenewWithin - time.Second
 )
 
-// borrow has a write wait until the disks have room for its touches.
-func (w *write) borrow(now time.Duration) verdict {
-	switch s := w.shard; {
-	case s.lends(touches, s.state.Rewritten(w.wire()), now):
-		return next
+// Borrow implements write.Gate. It has a write wait until the disks have room for its touches.
+func (s *shardGroup) Borrow(w *write.Write, now time.Duration) write.Verdict {
+	switch {
+	case s.lends(touches, s.state.Rewritten(&w.Request.Request), now):
+		return write.Next
 	case now < w.Arrived+touchPatience:
-		s.node.loop.At(now+TickEvery, w.run)
-		return wait
+		s.node.loop.At(now+TickEvery, w.Run)
+		return write.Wait
 	}
-	return refuseIfLeading(errNoLeeway)
+	return write.RefuseIfLeading(errNoLeeway)
 }
 
 // anyIsCramped is for rewrites that can wait, and so should fill no replica's disk.

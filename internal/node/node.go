@@ -22,6 +22,7 @@ import (
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/sched"
+	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -120,6 +121,7 @@ type Node struct {
 	generations generations
 	eraseAges   eraseAges
 
+	writes        write.Server
 	identity      identity
 	syncer        syncer
 	health        health
@@ -172,6 +174,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	n.loop = sched.New(host, n.run)
 	n.keepsLongLogs = keepsLongLogs
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
+	n.writes = write.Server{Loop: n.loop, Clock: &n.clock, Store: store, Reads: n.reads}
 	n.load.fit(cfg.CacheBytes)
 	n.openSpace()
 	n.openTransfers()

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/evidence"
+	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -44,3 +47,53 @@ func (s *shardGroup) ShipperOf(id wire.GroupID) *evidence.Shipper {
 	}
 	return nil
 }
+
+// Tenure implements write.Log.
+func (g *group) Tenure() (term uint64, since time.Duration) { return g.term, g.tookOver }
+
+// Route implements write.Log.
+func (s *shardGroup) Route(place memory.Hash, now time.Duration) *wire.Response {
+	s.noteTerm(now)
+	switch moved := s.state.GaveAway(place); {
+	case !s.replica.Leading():
+		return s.Redirection()
+	case !s.state.Founded():
+		return wire.Refusal(errUnfounded)
+	case moved != nil:
+		// Applying it would refuse it too, but leave its content in a log that its purge does not wait for.
+		return moved
+	case s.mayBeGivingAway(place):
+		return wire.Refusal(errUnsettled)
+	}
+	return nil
+}
+
+// Redirection implements write.Log.
+func (g *group) Redirection() *wire.Response {
+	return &wire.Response{Err: errNotLeader, Leader: g.replica.Leader(g.node.host.Elapsed())}
+}
+
+// Propose implements write.Log.
+func (g *group) Propose(e *wire.Entry, now time.Duration, p write.Proposer) bool {
+	return g.propose(e, now, proposal{write: p})
+}
+
+// AwaitLast implements write.Log.
+func (g *group) AwaitLast(among func(wire.EntryKind) bool, then func()) (found bool) {
+	for i := range slices.Backward(g.proposals) {
+		if p := &g.proposals[i]; among(p.kind) {
+			done := p.done
+			p.done = func(result *applied) {
+				if done != nil {
+					done(result)
+				}
+				then()
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// Confirm implements write.Log.
+func (g *group) Confirm(arrived time.Duration, done func(leads bool)) { g.confirm(arrived, done) }

@@ -15,7 +15,7 @@ var errUnfounded = memory.Errorf(memory.Unavailable, "the shard is still startin
 // read answers a request that has no writes. Under a leader lease that takes no
 // part of the loop.
 func (s *shardGroup) read(req *request) {
-	mayMiss := s.logged.mayMissDue(req)
+	mayMiss := s.writes.MayMissDue(&req.Request)
 	if leads, ok := s.replica.LeadsAt(req.Arrived); ok && !mayMiss {
 		s.reads.Serve(&req.Request, leads)
 	} else {
@@ -25,7 +25,7 @@ func (s *shardGroup) read(req *request) {
 
 // serveLater takes a read off the loop once this node is known to have led at its arrival.
 func (s *shardGroup) serveLater(req *request) {
-	s.awaitDue(req, func() {
+	s.writes.AwaitDue(&req.Request, func() {
 		s.awaitLeadership(req.Arrived, func(leads replica.Leadership, ok bool) {
 			if ok {
 				s.reads.ServeLater(&req.Request, leads)
@@ -65,7 +65,7 @@ func (req *request) AdvanceTime(then func()) {
 // Finish implements read.Node.
 func (req *request) Finish(resp *wire.Response) {
 	s := req.shard
-	req.endByDeadline(resp)
+	req.EndByDeadline(resp, &s.node.clock)
 	if deadRun := resp.DeadRun; deadRun.Revision != 0 {
 		s.node.loop.Post(func(time.Duration) { s.noteDeadRun(deadRun) })
 	}
@@ -80,15 +80,6 @@ func (req *request) Finish(resp *wire.Response) {
 		s.onLoop(req, func(now time.Duration) { s.answerReceipt(req, resp, now) })
 	default:
 		req.answer(resp)
-	}
-}
-
-// endByDeadline keeps a reply from outlasting a deadline by more than the longest validity.
-// It shortens one only while the node is unsure of the present. The caller then reads again.
-func (req *request) endByDeadline(resp *wire.Response) {
-	latest := req.shard.node.clock.Latest(req.Arrived)
-	if first := resp.FirstDeadline; first != 0 && first < latest {
-		resp.Validity = min(resp.Validity, max(wire.MaxValidity-latest.Sub(first), 0))
 	}
 }
 

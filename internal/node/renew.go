@@ -25,22 +25,9 @@ func (s *shardGroup) renewRead(req *request, resp *wire.Response) {
 	})
 }
 
-// renewReads renews what the reads of an applied batch have found, and answers it.
-// Its writes stand whatever happens here, so a failure leaves its outcome open.
-func (w *write) renewReads(confirmAt, now time.Duration, resp *wire.Response) {
-	if w.Fingerprint != 0 && w.Present > w.NotAfter {
-		// A late repeat gets its first result, but may be a copy that was held up, and so changes nothing.
-		w.answerAt(confirmAt, resp)
-		return
-	}
-	renewal := shard.NewRenewal(w.wire(), resp).RememberedBy(w.shard.state, w.Present)
-	w.shard.renew(w.request, renewal, now, func(refusal *wire.Response) {
-		if refusal != nil {
-			w.answer(wire.Refusal(errUnknown))
-		} else {
-			w.answerAt(confirmAt, renewal.Response())
-		}
-	})
+// Renew implements write.Caller.
+func (req *request) Renew(renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
+	req.shard.renew(req, renewal, now, done)
 }
 
 // renew logs a renewal's entries one at a time. It calls done on the loop, with nil

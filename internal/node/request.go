@@ -23,6 +23,7 @@ type request struct {
 	queued   time.Duration  // in its socket, and for the loop
 	needs    memory.Version // the first store version that can read it
 	waited   time.Duration  // while the present was unsure, before it counted as arrived
+	paced    bool           // for a replica that lags
 	held     bool           // it counts toward the node's load
 
 }
@@ -97,6 +98,14 @@ func (s *shardGroup) take(req *request) {
 		s.read(req)
 	}
 }
+
+// write begins a request's way through the stages.
+func (s *shardGroup) write(req *request, now time.Duration) {
+	s.writes.New(&req.Request, req.body, req).Run(now)
+}
+
+// Answer implements write.Caller.
+func (req *request) Answer(resp *wire.Response) { req.answer(resp) }
 
 func (req *request) wire() *wire.Request { return &req.Request.Request }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/node/read"
+	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/store/horizon"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -25,10 +26,7 @@ type shardGroup struct {
 	state *shard.State // the loop's copy of what reads see
 
 	preparation preparation
-	logged      loggedWrites
-
-	answering map[batchID]bool      // the batches that read and write, from their proposal to their answer
-	holds     map[memory.Hash]*hold // by the owner's place
+	writes      *write.Shard
 
 	rulesChangedAt time.Duration // when a fence or policy was last applied
 	ordering       bool          // each of these two has an entry in the log
@@ -49,11 +47,10 @@ type shardGroup struct {
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
-	s := &shardGroup{answering: map[batchID]bool{}, holds: map[memory.Hash]*hold{}}
-	s.logged.byOwner = map[memory.Hash][]*write{}
-	s.logged.review()
+	s := new(shardGroup)
 	s.reads = n.reads.NewShard()
 	s.evidence = evidence.NewShipper(s, n.loop, n.cfg.ID, n.cfg.Logger)
+	s.writes = n.writes.NewShard(s, s, s.reads, s.evidence)
 	s.group = n.newGroup(id, s)
 	if err := s.start(roster, diskCurrent); err != nil {
 		return err
@@ -78,6 +75,9 @@ func (s *shardGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (ap
 	}
 	if outcome.ErasedOwner {
 		s.node.eraseAges.applied(ownerErase{outcome.Response.Place, next.Time()}, s.node.host.Elapsed())
+		if s.term != 0 {
+			s.node.loop.Post(s.announceErase)
+		}
 	}
 	err = s.adopt(next, b.Commit)
 	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry || e.Kind == wire.KeysEntry {
@@ -126,7 +126,7 @@ func (s *shardGroup) snapshot() kv.Snapshot {
 func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }
 
 func (s *shardGroup) lead(now time.Duration) {
-	s.logged.review()
+	s.writes.Review()
 	s.askAboutPurges(now)
 	s.followOrders(now)
 	s.followSplit(now)

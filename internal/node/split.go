@@ -54,10 +54,10 @@ func (s *shardGroup) followSplit(now time.Duration) {
 var errUnsettled = memory.Errorf(memory.Unavailable, "the shard is splitting, or its leader is new")
 
 // mayBeGivingAway reports whether the log may hold a split, not yet applied, that
-// takes the owner away.
-func (s *shardGroup) mayBeGivingAway(owner string) bool {
+// takes the place away.
+func (s *shardGroup) mayBeGivingAway(place memory.Hash) bool {
 	info := s.listed
-	return !s.replica.Ready() || s.ordering && info != nil && info.Split != nil && s.state.Place(owner).Point() >= info.Split.At
+	return !s.replica.Ready() || s.ordering && info != nil && info.Split != nil && place.Point() >= info.Split.At
 }
 
 // takeChild campaigns in the child once it can win. Followers learn of a commit

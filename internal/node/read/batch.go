@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 
+	"github.com/lanternway/lethe/internal/base/clock"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/search"
@@ -47,4 +48,20 @@ func (s *Server) Complete(req *Request, state *shard.State, snapshot packed.Snap
 			run(usualReplyBytes, p)
 		}
 	})
+}
+
+// EndByDeadline keeps a reply from outlasting a deadline by more than the longest validity.
+// It shortens one only while the node is unsure of the present. The caller then reads again.
+func (req *Request) EndByDeadline(resp *wire.Response, agreed *clock.Agreement) {
+	latest := agreed.Latest(req.Arrived)
+	if first := resp.FirstDeadline; first != 0 && first < latest {
+		resp.Validity = min(resp.Validity, max(wire.MaxValidity-latest.Sub(first), 0))
+	}
+}
+
+// View returns the state and an owner's rows, from one moment.
+func (s *Shard) View(place memory.Hash) (*shard.State, packed.Snapshot) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.state, s.server.store.SnapshotOf(place)
 }

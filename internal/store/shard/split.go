@@ -60,11 +60,11 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 }
 
 // GaveAway returns the refusal for an owner that a split has taken, or nil.
-func (s *State) GaveAway(owner string) *wire.Response {
+func (s *State) GaveAway(place memory.Hash) *wire.Response {
 	if s.SplitChild() == nil {
 		return nil
 	}
-	if place := s.Place(owner); !s.rules.Range.Contains(place) {
+	if !s.rules.Range.Contains(place) {
 		return s.refusal(place, s.errElsewhere())
 	}
 	return nil

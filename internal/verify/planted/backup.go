@@ -21,9 +21,9 @@ var backupBugs = []bug{
 	{
 		name: "erase-confirmed-before-its-evidence", promise: check.Gone,
 		mistake: "An erase is acknowledged while its evidence is on the way to the backup target.",
-		edits: []edit{{"node/write.go",
-			`if note := w.note; !note.IsZero() {`,
-			`if note := w.note; false {`}},
+		edits: []edit{{"node/write/release.go",
+			`case !note.IsZero():`,
+			`case false:`}},
 		sign: undone,
 	},
 	{

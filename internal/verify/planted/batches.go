@@ -41,7 +41,7 @@ var batchBugs = []bug{
 	{
 		name: "repeat-overtakes-batch", promise: check.Gone,
 		mistake: "A repeat is acknowledged while the first attempt may still hand on what it erased.",
-		edits:   []edit{{"node/stages.go", `case s.answering[w.batch]`, `case false`}},
+		edits:   []edit{{"node/write/stages.go", `case s.answering[w.id()]`, `case false`}},
 		test:    test{"node", "TestNoRepeatOvertakesABatchThatIsBeingAnswered"},
 	},
 	{

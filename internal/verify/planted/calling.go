@@ -56,13 +56,13 @@ var callingBugs = []bug{
 	{
 		name: "replaced-page-lapses-early", promise: check.Available,
 		mistake: "A batch that lists a record and replaces it gets a short validity, although a repeat would lose its page.",
-		edits:   []edit{{"node/batch.go", `&& showsReplaced(w.wire(), resp) {`, `&& false {`}},
+		edits:   []edit{{"node/write/batch.go", `&& showsReplaced(w.wire(), resp) {`, `&& false {`}},
 		test:    test{"node", "TestABatchWithAPutDelaysTheNextEraseNoMoreThanARead"},
 	},
 	{
 		name: "batch-lapses-at-the-target", promise: check.Available,
 		mistake: "A batch's validity does not allow for the backup target, so an erase during that wait costs it its reads.",
-		edits:   []edit{{"node/write.go", `if w.shard.evidence.Lacks(w.note) {`, `if false {`}},
+		edits:   []edit{{"node/write/batch.go", `if s.evidence.Lacks(w.note) {`, `if false {`}},
 		test:    test{"node", "TestABatchStaysValidWhileItWaitsForTheTarget"},
 	},
 }

@@ -62,7 +62,7 @@ var goneBugs = []bug{
 		mistake: "A read goes by logged time alone, which stands still in an idle shard.",
 		edits: []edit{{"store/barrier/barrier.go",
 			`o.needsTime = true`,
-			``}, {"node/read.go",
+			``}, {"node/read/batch.go",
 			`first != 0 && first < latest`,
 			`false`}},
 	},
@@ -123,8 +123,8 @@ var goneBugs = []bug{
 	{
 		name: "erase-skips-horizon", promise: check.Gone,
 		mistake: "An erase is confirmed while replies that hold its records are still valid.",
-		edits: []edit{{"node/write.go",
-			`if result.Hid {`,
+		edits: []edit{{"node/write/release.go",
+			`if outcome.Hid {`,
 			`if false {`}},
 	},
 	{

@@ -33,7 +33,7 @@ var progressBugs = []bug{
 	{
 		name: "bulk-outruns-a-follower", promise: check.Available,
 		mistake: "Large batches go at the pace of a majority, and leave a slower follower ever further behind.",
-		edits:   []edit{{"node/stages.go", `(*write).pace,`, ``}},
+		edits:   []edit{{"node/write/stages.go", `(*Write).pace,`, ``}},
 		test:    test{"node", "TestABusyFollowerKeepsUpWithBulkWrites"},
 	},
 	{

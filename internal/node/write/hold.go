@@ -1,4 +1,4 @@
-package node
+package write
 
 import (
 	"slices"
@@ -16,74 +16,71 @@ import (
 
 // A hold is one erase's turn with its owner.
 type hold struct {
-	by      *write
+	by      *Write
 	place   memory.Hash
 	waiting bool     // the erase has more to wait for
-	behind  []*write // in order
+	behind  []*Write // in order
 
 	proof *shard.Proof
 	term  uint64 // in which that began
 }
 
 // order has a write wait for its owner's erase, and an erase for its proof.
-func (w *write) order(now time.Duration) verdict {
+func (w *Write) order(now time.Duration) Verdict {
 	s, e, proves := w.shard, &w.entry, w.Erases()
-	h := s.holds[w.place]
+	h := s.holds[w.Place]
 	switch {
 	case h != nil && h.by != w:
 		h.behind = append(h.behind, w)
-		return wait
+		return Wait
 	case !proves:
-		return next
+		return Next
 	case h == nil:
-		h = &hold{by: w, place: w.place}
+		h = &hold{by: w, place: w.Place}
 	}
 	if h.waiting = s.awaitProof(h, now); h.waiting {
-		s.holds[w.place] = h
-		return wait
+		s.holds[w.Place] = h
+		return Wait
 	}
 	if h.proof == nil || h.proof.Refusal == nil {
-		e.Aim = s.state.Aim(h.proof)
-		return next
+		e.Aim = s.log.State().Aim(h.proof)
+		return Next
 	}
 	if e.Body = shard.RefusedBody(w.wire(), h.proof.Refusal); e.Body == nil {
-		return refuseIfLeading(h.proof.Refusal)
+		return RefuseIfLeading(h.proof.Refusal)
 	}
 	w.refusal, e.Fresh = h.proof.Refusal, nil
-	return verdict{action: logRefusal}
+	return Verdict{action: logRefusal}
 }
 
 // awaitProof takes an erase one step toward its proof, and reports false once none is left.
-func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
-	req := h.by
+func (s *Shard) awaitProof(h *hold, now time.Duration) (waiting bool) {
+	erase, state := h.by, s.log.State()
 	// A timer runs before the next batch of a migration is logged, so the erase finds a gap.
-	resume := func() { s.node.loop.At(now, func(now time.Duration) { s.resume(h, now) }) }
-	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) || p.kind == wire.PolicyEntry }, resume) {
+	resume := func() { s.Loop.At(now, func(now time.Duration) { s.resume(h, now) }) }
+	if s.log.AwaitLast(func(kind wire.EntryKind) bool { return state.MayRename(kind) || kind == wire.PolicyEntry }, resume) {
 		return true
 	}
-	ofOwner := func(p *proposal) bool { return p.request != nil && s.state.Place(p.request.Owner) == h.place }
-	if h.proof == nil || h.term != s.term || !h.proof.Stands(s.state) {
-		if h.proof, h.term = s.state.NewProof(req.wire()), s.term; h.proof == nil {
+	if term, _ := s.log.Tenure(); h.proof == nil || h.term != term || !h.proof.Stands(state) {
+		if h.proof, h.term = state.NewProof(erase.wire()), term; h.proof == nil {
 			return false
 		}
-		h.proof.Blind = !req.Permit.MayRead()
+		h.proof.Blind = !erase.Permit.MayRead()
 	}
 	if h.proof.Done {
 		return false
 	}
 	// Other erases only take records away, but an earlier attempt has the answer.
-	matters := func(p *proposal) bool {
-		return ofOwner(p) && (slices.ContainsFunc(p.request.Ops, saves) || p.request.ID == req.ID)
+	matters := func(w *Write) bool {
+		return (slices.ContainsFunc(w.Ops, saves) || w.ID == erase.ID) && state.Place(w.Owner) == h.place
 	}
-	if !s.awaitLast(matters, resume) {
-		s.reads.Prove(req.Owner, h.proof, req.Present, func(err error) {
-			s.node.loop.Post(func(now time.Duration) {
-				if s.node.stop(err); err != nil {
-					req.refuse(errStopped)
-				} else {
-					s.resume(h, now)
-				}
-			})
+	if !s.logged.awaitLast(matters, resume) {
+		s.rows.Prove(erase.Owner, h.proof, erase.Present, func(err error) {
+			if err != nil {
+				erase.Node.Fail(err)
+			} else {
+				s.Loop.Post(func(now time.Duration) { s.resume(h, now) })
+			}
 		})
 	}
 	return true
@@ -91,30 +88,15 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 
 func saves(op wire.Op) bool { return op.Kind.Writes() && !op.Kind.Erases() }
 
-// awaitLast calls then once the last of some proposals is over, or reports that there is none.
-func (g *group) awaitLast(among func(*proposal) bool, then func()) (found bool) {
-	for i := range slices.Backward(g.proposals) {
-		if p := &g.proposals[i]; among(p) {
-			done := p.done
-			p.done = func(result *applied) {
-				done(result)
-				then()
-			}
-			return true
-		}
-	}
-	return false
-}
-
 // resume goes on with a held erase and, once that waits no more, with the writes behind it.
-func (s *shardGroup) resume(h *hold, now time.Duration) {
+func (s *Shard) resume(h *hold, now time.Duration) {
 	h.waiting = false
-	if h.by.run(now); h.waiting {
+	if h.by.Run(now); h.waiting {
 		return
 	}
 	delete(s.holds, h.place)
 	for i, w := range h.behind {
-		if w.run(now); s.holds[h.place] != nil {
+		if w.Run(now); s.holds[h.place] != nil {
 			next := s.holds[h.place]
 			next.behind = append(next.behind, h.behind[i+1:]...)
 			return

@@ -1,0 +1,63 @@
+package write
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternway/lethe/internal/store/shard"
+)
+
+// A write that will not run stays out of the log. It may be a repeat or a late copy of
+// what has been erased since, and would put that back on disks whose purge is confirmed.
+// An entry that holds only the time stands in for it. When that applies, so has all that
+// was logged before, and the write is judged as if it stood there.
+
+// screen catches every repeat, also one whose first attempt has yet to apply.
+func (w *Write) screen(time.Duration) Verdict {
+	if _, waits := w.shard.logged.ids[w.id()]; !waits {
+		if outcome, err := w.judge(); err == nil && outcome.Response == nil {
+			return Next
+		}
+	}
+	return Verdict{action: logStandIn}
+}
+
+// judge returns a response only if the write would not run.
+func (w *Write) judge() (shard.Outcome, error) {
+	s := w.shard
+	b := s.Store.Batch()
+	outcome, err := s.log.State().Screen(b, w.wire(), &w.entry)
+	b.Reset()
+	err = cmp.Or(b.Commit(), err)
+	s.log.Stop(err)
+	return outcome, err
+}
+
+// A standIn is the Proposer for a write that may not run. If it will after all, it begins again.
+type standIn struct{ w *Write }
+
+// Reads is true, since the write is judged by the rows as of this entry.
+func (standIn) Reads() bool { return true }
+
+func (standIn) Before() {}
+
+func (p standIn) Applied(applied *shard.Outcome) {
+	w, s := p.w, p.w.shard
+	if applied == nil {
+		w.conclude(nil)
+		return
+	}
+	switch outcome, err := w.judge(); {
+	case err != nil:
+		w.conclude(nil)
+	case outcome.Response != nil:
+		w.Before()
+		w.conclude(&outcome)
+	default:
+		w.endReadErase()
+		s.Loop.At(0, func(now time.Duration) {
+			delete(s.answering, w.id())
+			w.Run(now)
+		})
+	}
+}
