@@ -65,7 +65,9 @@ func (r *Response) Code(c *codec.Coder) {
 	codec.Int(c, &r.Validity)
 	codec.Fixed(c, r.Place[:])
 	codec.Uint(c, &r.Epoch)
-	codec.Each(c, &r.Results, (*Result).Code)
+	for result := range codec.All(c, &r.Results) {
+		result.Code(c)
+	}
 	if codec.Tail(c, r.Era != 0 || r.Timed) {
 		codec.Uint(c, &r.Era)
 		if codec.Tail(c, r.OwnerErasedAt != 0 || r.Timed) {
@@ -92,14 +94,15 @@ func (r *Response) Send(send func(frame []byte)) {
 
 // AppendTo appends the response's binary form to buf, and uses the response up.
 func (r *Response) AppendTo(buf []byte) []byte {
-	buf = codec.Append(buf, r)
+	c := codec.Encoder(buf)
+	r.Code(&c)
 	for i := range r.Results {
 		if records := &r.Results[i].Records; cap(records.packed) == len(buffer{}) {
 			buffers.Put((*buffer)(records.packed[:len(buffer{})]))
 			*records = Records{}
 		}
 	}
-	return buf
+	return c.Buffer()
 }
 
 // Size is about that of the binary form.
@@ -169,9 +172,13 @@ func (r *Result) Code(c *codec.Coder) {
 	codec.Bytes(c, &r.Records.packed)
 	c.Require(0 <= r.Records.count && r.Records.count <= min(len(r.Records.packed), MaxLimit))
 	codec.Bytes(c, &r.Cursor)
-	codec.Each(c, &r.Ranked, func(revision *uint64, c *codec.Coder) { codec.Uint(c, revision) })
+	for revision := range codec.All(c, &r.Ranked) {
+		codec.Uint(c, revision)
+	}
 	if len(r.Ranked) > 0 {
-		codec.Each(c, &r.Scores, func(score *float64, c *codec.Coder) { codec.Float(c, score) })
+		for score := range codec.All(c, &r.Scores) {
+			codec.Float(c, score)
+		}
 		c.Require(len(r.Scores) == 0 || len(r.Scores) == len(r.Ranked))
 	}
 	codec.Bytes(c, &r.Report)

@@ -9,6 +9,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 	"unsafe"
 )
@@ -236,15 +237,26 @@ func Optional(c *Coder, v **uint64) {
 	Uint(c, *v)
 }
 
-// Each codes a slice, with code for each element. A decoded slice grows as its
-// elements arrive, so a false length allocates nothing.
-func Each[T any](c *Coder, v *[]T, code func(*T, *Coder)) {
-	n := uint64(len(*v))
-	Uint(c, &n)
-	for i := uint64(0); i < n && !c.failed; i++ {
-		if c.decoding {
-			*v = append(*v, *new(T))
+// All codes a slice's length, and yields its elements for the caller to code. A decoded
+// slice grows as they arrive, so a false length allocates nothing.
+func All[T any](c *Coder, v *[]T) iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		n := uint64(len(*v))
+		Uint(c, &n)
+		for i := uint64(0); i < n && !c.failed; i++ {
+			if c.decoding {
+				*v = append(*v, *new(T))
+			}
+			if !yield(&(*v)[i]) {
+				return
+			}
 		}
-		code(&(*v)[i], c)
+	}
+}
+
+// Each is a loop over All. It moves the Coder to the heap, which the loop itself does not.
+func Each[T any](c *Coder, v *[]T, code func(*T, *Coder)) {
+	for element := range All(c, v) {
+		code(element, c)
 	}
 }

@@ -77,7 +77,9 @@ type OwnerList []string
 
 // Code is the binary form.
 func (l *OwnerList) Code(c *codec.Coder) {
-	codec.Each(c, (*[]string)(l), func(owner *string, c *codec.Coder) { codec.String(c, owner) })
+	for owner := range codec.All(c, (*[]string)(l)) {
+		codec.String(c, owner)
+	}
 	c.Require(len(*l) > 0)
 }
 

@@ -12,7 +12,11 @@ import (
 	"github.com/lanternway/lethe/internal/io/host"
 )
 
-const checkEvery = time.Millisecond
+// A look at the heap costs as much as a read. So the next waits until the limit could have been reached.
+const (
+	checkEvery, checkAtLeastEvery = time.Millisecond, 50 * time.Millisecond
+	mostBytesPerCheck             = 8 << 20
+)
 
 type brake struct {
 	measure  func() (held, limit uint64)
@@ -30,22 +34,24 @@ var heap = &brake{measure: measureHeap, collect: debug.FreeOSMemory, patience: t
 func Wait() { heap.wait(host.Elapsed()) }
 
 func (b *brake) wait(now time.Duration) {
-	if at := b.checkAt.Load(); int64(now) >= at && b.checkAt.CompareAndSwap(at, int64(now+checkEvery)) && b.overdue() {
-		b.begin()
+	if at := b.checkAt.Load(); int64(now) >= at && b.checkAt.CompareAndSwap(at, int64(now+checkEvery)) {
+		b.check(now)
 	}
 	if pause := b.pause.Load(); pause != nil {
 		<-(*pause).Done()
 	}
 }
 
-// overdue lets the usual overshoot of a collection pass. What the last could not free is in use, and no cause for another.
-func (b *brake) overdue() bool {
-	held, limit := b.measure()
-	if held <= limit {
+// check lets the usual overshoot of a collection pass. What the last could not free is in use, and no cause for another.
+func (b *brake) check(now time.Duration) {
+	switch held, limit := b.measure(); {
+	case held <= limit:
 		b.kept.Store(0)
+		checks := min(1+(limit-held)/mostBytesPerCheck, uint64(checkAtLeastEvery/checkEvery))
+		b.checkAt.Store(int64(now + time.Duration(checks)*checkEvery))
+	case held > max(limit+limit/16, b.kept.Load()*5/4):
+		b.begin()
 	}
-	kept := b.kept.Load()
-	return held > max(limit+limit/16, kept+kept/4)
 }
 
 func (b *brake) begin() {

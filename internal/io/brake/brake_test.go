@@ -80,3 +80,16 @@ func TestTheRealHeapIsMeasured(t *testing.T) {
 		t.Fatalf("%d bytes were held before a collection and %d after, of %d", before, after, limit)
 	}
 }
+
+func TestTheHeapIsLookedAtMoreOftenTheNearerItsLimit(t *testing.T) {
+	for free, want := range map[uint64]int{0: 100, 9 * mostBytesPerCheck: 10, math.MaxInt64: 2} {
+		looks := 0
+		b := brake{measure: func() (uint64, uint64) { looks++; return 1, 1 + free }}
+		for i := range 100 {
+			b.wait(time.Duration(i) * checkEvery)
+		}
+		if looks != want {
+			t.Errorf("with %d bytes free it looked %d times, want %d", free, looks, want)
+		}
+	}
+}

@@ -124,9 +124,13 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Unswept)
 	codec.Uint(c, &s.Migration)
 	codec.Uint(c, &s.MigrationEpoch)
-	codec.Each(c, &s.Pending, (*Pending).Code)
+	for pending := range codec.All(c, &s.Pending) {
+		pending.Code(c)
+	}
 	if codec.Tail(c, len(s.Cascades) > 0 || s.Packed) {
-		codec.Each(c, &s.Cascades, (*Cascade).Code)
+		for cascade := range codec.All(c, &s.Cascades) {
+			cascade.Code(c)
+		}
 	}
 	if s.Packed = codec.Tail(c, s.Packed); s.Packed {
 		codec.Uint(c, &s.Unpacked)

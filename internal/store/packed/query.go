@@ -75,6 +75,8 @@ type cursor struct {
 	run
 	at   int
 	next uint64 // its revision, or zero at the end
+	warm int    // so many of its next leads have been fetched
+	sum  byte   // keeps the compiler from dropping those loads
 }
 
 func (c *cursor) seek(f *filter, n int) {
@@ -119,6 +121,9 @@ func (o *owner) each(q *Query, onTop []run, yield func(Row) bool) {
 			return
 		}
 		c := &cursors[newest]
+		if len(q.Under) > 0 {
+			c.fetchAhead(&f)
+		}
 		row := c.row(c.at)
 		if !hides(cursors[:newest], revision) && f.selects(row.Bytes) && !yield(row) {
 			return

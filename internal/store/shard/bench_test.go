@@ -129,9 +129,8 @@ func BenchmarkCached(b *testing.B) {
 	anyone, _ := new(access.Keyring).Identify(access.Plain, nil)
 	for name, op := range map[string]wire.Op{"list20/head": list("notes", 20), "list20/tail": list("turns", 20), "get/page": on(wire.Get, "notes/7")} {
 		var requests []*wire.Request
-		zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, benchOwners-1)
-		for range 1 << 12 {
-			requests = append(requests, s.request(fmt.Sprint("user-", zipf.Uint64()), op))
+		for _, i := range rand.Perm(benchOwners) { // so that the processor's cache holds few of them
+			requests = append(requests, s.request(fmt.Sprint("user-", i), op))
 		}
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
