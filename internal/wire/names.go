@@ -61,3 +61,8 @@ func (r *Result) SetLayout(renames int, open bool) {
 
 // Layout is the same for two scans of an owner only if values had the same fields in both. It is zero if the shard does not say.
 func (r *Result) Layout() uint64 { return r.Revision }
+
+// NameOf returns the name that one of the request's operations gives.
+func (r *Request) NameOf(op *Op) memory.Name {
+	return memory.Name{Owner: r.Owner, Namespace: op.Namespace, Key: op.Key}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
@@ -57,7 +58,7 @@ func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) 
 	case wire.Locate, wire.GetPurge:
 		place = op.Row.Place
 	case wire.Recall, wire.GetTraces:
-		if place = op.Row.Place; place != s.Place(req.Owner) && !slices.Contains(s.formerPlaces(req.Owner), place) {
+		if place = op.Row.Place; place != s.Place(req.Owner) && !slices.Contains(s.rules.FormerPlaces(req.Owner), place) {
 			return place, s.errElsewhere()
 		}
 	default:
@@ -73,27 +74,10 @@ func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) 
 	return place, nil
 }
 
-// StoreFence is the store version that the shard's log has switched on.
-func (s *State) StoreFence() memory.Version {
-	if !s.Founded() {
-		return 0
-	}
-	return s.rules.Fences.Store.Version
-}
-
-// CheckNeeds refuses a request that needs a later store version than that.
-func (s *State) CheckNeeds(version memory.Version) *memory.Error {
-	if version <= s.StoreFence() {
-		return nil
-	}
-	return memory.Errorf(memory.NeedsFloor, "the request uses a feature of store version %[1]d, and the cluster's store floor is lower; "+
-		"upgrade every node, gateway and Go client, then run `lethe floor raise --fleet store %[1]d`", version)
-}
-
 // RefuseUnfenced is CheckNeeds for a request that has not been admitted. The fence
 // says nothing of an owner that is elsewhere, since shards get theirs one by one.
 func (s *State) RefuseUnfenced(req *wire.Request, needs memory.Version) *wire.Response {
-	unfenced := s.CheckNeeds(needs)
+	unfenced := s.rules.CheckNeeds(needs)
 	if unfenced == nil {
 		return nil
 	}
@@ -110,7 +94,7 @@ func (s *State) errElsewhere() *memory.Error {
 // closedOwner reports whether a migration that is being prepared will give this
 // name to an owner.
 func (s *State) closedOwner(owner string) bool {
-	m := s.rules.mapping
+	m := s.rules.Mapping()
 	return s.work.Migration.Closed() && m.RenamesOwners() && m.OwnerSide(owner) == rekey.New
 }
 
@@ -122,7 +106,7 @@ func (s *State) checkOpen(req *wire.Request) *memory.Error {
 	closed := s.closedOwner(req.Owner)
 	for i := range req.Ops {
 		op := &req.Ops[i]
-		closed = closed || op.Kind.Writes() && op.Key != "" && s.rules.mapping.Side(nameOf(req, op)) == rekey.New
+		closed = closed || op.Kind.Writes() && op.Key != "" && s.rules.Mapping().Side(req.NameOf(op)) == rekey.New
 	}
 	if closed {
 		return memory.Errorf(memory.Unavailable,
@@ -130,3 +114,19 @@ func (s *State) checkOpen(req *wire.Request) *memory.Error {
 	}
 	return nil
 }
+
+// CheckReach holds a confined key to the owner that its request really reaches.
+func (s *State) CheckReach(req *wire.Request, permit access.Permit) *memory.Error {
+	return s.rules.CheckReach(req, permit)
+}
+
+// CheckReuse refuses a request whose answer would tell a confined key which requests another tenant has made.
+func (s *State) CheckReuse(req *wire.Request, permit access.Permit, present memory.Time) *memory.Error {
+	return s.rules.CheckReuse(req, permit, present)
+}
+
+// CheckNeeds refuses a request that needs a later store version than the log has switched on.
+func (s *State) CheckNeeds(version memory.Version) *memory.Error { return s.rules.CheckNeeds(version) }
+
+// AdmitKeys refuses a request that was let in by an older revision of the API keys than the log has.
+func (s *State) AdmitKeys(revision uint64) *memory.Error { return s.rules.AdmitKeys(revision) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outc
 func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 	switch e.Kind {
 	case wire.WriteEntry:
-		if refusal := st.AdmitKeys(e.Keys); refusal != nil {
+		if refusal := st.rules.AdmitKeys(e.Keys); refusal != nil {
 			return Outcome{Response: wire.Refusal(refusal)}, nil
 		}
 		return st.write(e.Body)
@@ -121,7 +122,7 @@ func order[T any](e *wire.Entry, inSeason bool, apply func(*T) error) error {
 }
 
 // edit returns the rows as this entry sees them. The caller ends with settle.
-func (st *step) edit() *barrier.View { return barrier.Edit(st.batch, &st.rules.barrier, st.time) }
+func (st *step) edit() *barrier.View { return barrier.Edit(st.batch, st.rules.Barrier(), st.time) }
 
 // settle takes in what was done to the rows.
 func (st *step) settle(v *barrier.View) error {
@@ -131,14 +132,7 @@ func (st *step) settle(v *barrier.View) error {
 }
 
 // amend changes a copy of the rules.
-func (st *step) amend(change func(*rules)) error {
-	var amended rules
-	if st.Founded() {
-		amended = *st.rules
-	}
-	change(&amended)
-	amended.sealOwners()
-	amended.dateOwnersNames(st.time)
-	st.rules = &amended
-	return cmp.Or(st.checkBinary(), amended.compile(st.id))
+func (st *step) amend(change func(*rules.Rules)) (err error) {
+	st.rules, err = st.rules.Amend(st.id, st.time, change)
+	return cmp.Or(st.rules.CheckBinary(st.id, st.binary), err)
 }

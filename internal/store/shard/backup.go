@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/migrate"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -132,7 +133,7 @@ func (st *step) beginRestore(plan *wire.RestorePlan) error {
 	if len(plan.Terms) > 0 && max(st.StoreFence(), plan.Fences.Store) >= memory.StrictVersion {
 		st.work.Copying.Terms = new(plan.Terms.EndedBy(plan.Time))
 	}
-	err := st.amend(func(r *rules) {
+	err := st.amend(func(r *rules.Rules) {
 		r.Hasher, r.RevisionBase, r.Renames = plan.Places, uint64(st.time), plan.Renames
 		r.PolicyRevision, r.Policies = plan.Policies.Revision, barrier.PoliciesOf(plan.Policies)
 		if len(plan.Renames) > 0 {
@@ -185,9 +186,9 @@ func (s *State) NewJob(r packed.Reader, nonce uint64) *Job {
 		return job
 	}
 	job.Location, job.after = j.Stream.Location, j.Last.Note
-	ordered := s.rules.ordered()
+	ordered := s.rules.Ordered()
 	ordered.Terms, ordered.Marks = w.terms(), s.marksForBackup()
-	job.writer = backup.NewWriter(w.Take, r, &s.rules.barrier, ordered, s.time, &j.Journal, nonce)
+	job.writer = backup.NewWriter(w.Take, r, s.rules.Barrier(), ordered, s.time, &j.Journal, nonce)
 	return job
 }
 

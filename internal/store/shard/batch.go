@@ -62,9 +62,9 @@ func (r *reading) rehearse() *memory.Error {
 func (s *State) Complete(most int, r packed.Reader, pace search.Pace, req *wire.Request, applied *Outcome) (*wire.Response, error) {
 	resp := *applied.Response
 	resp.Results = slices.Clone(resp.Results)
-	v := barrier.Read(r, &s.rules.barrier, s.time, 0)
+	v := barrier.Read(r, s.rules.Barrier(), s.time, 0)
 	rd := reading{State: s, reader: r, view: v, owner: v.Owner(resp.Place), req: req, most: most, pace: pace}
-	resp.Epoch, resp.OwnerErasedAt, resp.Era = rd.owner.Epoch(), rd.ownerErasedAt(), s.era()
+	resp.Epoch, resp.OwnerErasedAt, resp.Era = rd.owner.Epoch(), rd.ownerErasedAt(), s.rules.Era()
 	var first footprint
 	if applied.repeat {
 		first = rd.footprint(resp.Results)

@@ -22,15 +22,15 @@ func (w *writing) trace(op *wire.Op) (lineage barrier.Lineage, _ *memory.Error) 
 	if !op.Derives() {
 		return lineage, nil
 	}
-	self, kept := w.names().Origin(nameOf(w.req, op)), 0
+	self, kept := w.names().Origin(w.req.NameOf(op)), 0
 	for i, source := range slices.Concat(op.Sources, op.Ancestors) {
 		name := source.Of(w.req.Owner)
-		if err := w.checkName(name); err != nil {
+		if err := w.rules.CheckName(name); err != nil {
 			return lineage, err
 		}
 		origin, inherited := w.names().Origin(name), barrier.Lineage{}
 		if i < len(op.Sources) {
-			live, alive := w.live(name)
+			live, alive := w.owner.Alive(name)
 			if !alive {
 				return lineage, memory.Errorf(memory.NotFound,
 					"source %d of derived_from is not a live record, and may have been erased; read again and redo the work", i+1)
@@ -65,14 +65,6 @@ func (w *writing) spend(names int) *memory.Error {
 	return nil
 }
 
-func (w *writing) live(name memory.Name) (barrier.Live, bool) {
-	if row := find(w.owner, name); row != nil {
-		live, fate := w.owner.Judge(row)
-		return live, fate == barrier.Alive
-	}
-	return barrier.Live{}, false
-}
-
 func checkLineage(lineage barrier.Lineage, mostBytes int) *memory.Error {
 	const remedy = "derive it from fewer or earlier records"
 	switch {
@@ -90,7 +82,7 @@ func checkLineage(lineage barrier.Lineage, mostBytes int) *memory.Error {
 func (w *writing) checkMovable(lineage barrier.Lineage) *memory.Error {
 	if run := &w.work.Migration; run.Closed() || run.Open() {
 		ancestors, _ := w.names().Ancestors(w.req.Owner, lineage)
-		if problem := cmp.Or(migrate.Strands(w.rules.mapping, ancestors), w.taken(ancestors...)); problem != "" {
+		if problem := cmp.Or(migrate.Strands(w.rules.Mapping(), ancestors), w.taken(ancestors...)); problem != "" {
 			return w.errUnmovable(problem)
 		}
 	}

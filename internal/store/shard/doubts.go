@@ -17,7 +17,7 @@ func (s *State) doubtMeaning(p *Proof, op *wire.Op) []doubt {
 	names, req := s.names(), p.req
 	owner, status := names.ResolveOwner(req.Owner)
 	switch {
-	case names.AmbiguousOwner(req.Owner), s.importsKnownFrom() != 0 && names.SharedOwner(req.Owner):
+	case names.AmbiguousOwner(req.Owner), s.rules.ImportsKnownFrom() != 0 && names.SharedOwner(req.Owner):
 		return refuseWith(errReused)
 	case status == rekey.Gone || op.Kind == wire.EraseOwner:
 		return nil
@@ -26,7 +26,7 @@ func (s *State) doubtMeaning(p *Proof, op *wire.Op) []doubt {
 	case names.Ambiguous(memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}):
 		return refuseWith(errReused)
 	}
-	return s.doubtKey(req, nameOf(req, op))
+	return s.doubtKey(req, req.NameOf(op))
 }
 
 func refuseWith(refusal *memory.Error) []doubt {
@@ -39,7 +39,7 @@ func (s *State) doubtKey(req *wire.Request, name memory.Name) []doubt {
 		return nil
 	}
 	d := doubt{stands: !proved, refusal: s.errInDoubt(req, name.Namespace)}
-	if s.checkName(name) == nil {
+	if s.rules.CheckName(name) == nil {
 		d.unless = s.searchNamed(name)
 	}
 	if proved {

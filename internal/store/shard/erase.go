@@ -11,7 +11,7 @@ import (
 // erase applies an erase of any scope that has passed checkErase. It reaches records
 // by their retired names too.
 func (w *writing) erase(op *wire.Op) {
-	o, name := w.owner, nameOf(w.req, op)
+	o, name := w.owner, w.req.NameOf(op)
 	record := func(scope memory.Hash) memory.Hash {
 		o.RecordErase(scope, w.openMigration())
 		w.rememberErase(o, scope)
@@ -39,7 +39,7 @@ func (w *writing) erase(op *wire.Op) {
 		reached, cascade := memory.Hash{}, false
 		if current, status := w.names().Resolve(name); status != rekey.Gone {
 			reached = erase.Scope(o.Hasher, o.Place(), current.Namespace, current.Key)
-			if row := find(o, current); row != nil {
+			if row := o.Find(current); row != nil {
 				if _, alive := o.Reap(row); alive {
 					o.Delete(row, barrier.Erased)
 				}

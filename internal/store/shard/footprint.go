@@ -26,7 +26,7 @@ func (r *reading) footprint(results []wire.Result) footprint {
 		if !op.Kind.Writes() {
 			continue
 		}
-		names := r.kin(nameOf(r.req, op))
+		names := r.kin(r.req.NameOf(op))
 		f.everywhere = f.everywhere || len(names) > maxKin
 		for _, name := range names {
 			f.names[name.Source()], f.namespaces[memory.Namespace{}] = true, true

@@ -35,11 +35,11 @@ func (s *State) Look(r packed.Reader, req *wire.Request) *wire.Fresh {
 	if !s.WantsLook(req) {
 		return nil
 	}
-	v := barrier.Read(r, &s.rules.barrier, s.time, 0)
+	v := barrier.Read(r, s.rules.Barrier(), s.time, 0)
 	o, fresh := v.Owner(s.Place(req.Owner)), true
 	for i := range req.Ops {
 		// It goes on after a find, since that brings what the entry will need into the cache.
-		if op := &req.Ops[i]; isPlainPut(*op) && find(o, nameOf(req, op)) != nil {
+		if op := &req.Ops[i]; isPlainPut(*op) && o.Find(req.NameOf(op)) != nil {
 			fresh = false
 		}
 	}
@@ -54,7 +54,7 @@ func (s *State) Look(r packed.Reader, req *wire.Request) *wire.Fresh {
 func (w *writing) findReplaced(op *wire.Op, name memory.Name) *barrier.Row {
 	fresh, names := w.fresh, w.names().Moment(0)
 	if fresh == nil || !isPlainPut(*op) || fresh.Renames != names.Renames || fresh.Open != names.Open {
-		return find(w.owner, name)
+		return w.owner.Find(name)
 	}
-	return findAbove(w.owner, name, fresh.Revision)
+	return w.owner.FindAbove(name, fresh.Revision)
 }

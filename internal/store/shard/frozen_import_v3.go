@@ -14,7 +14,7 @@ func (im *importing) judgeAsVersion3(c *candidate) wire.Verdict {
 		return wire.LineExpired
 	}
 	im.identify(c)
-	live, alive := im.live(c.names[0])
+	live, alive := im.owner.Alive(c.names[0])
 	switch {
 	case alive && im.isSameWrite(c, live):
 		return im.judgeEdit(c, live)

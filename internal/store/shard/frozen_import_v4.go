@@ -29,7 +29,7 @@ var (
 // judgeAsVersion4 returns a copy's verdict, or refuses it.
 func (im *importing) judgeAsVersion4(c *candidate) (wire.Verdict, *memory.Error) {
 	im.identify(c)
-	c.live, c.alive = im.live(c.names[0])
+	c.live, c.alive = im.owner.Alive(c.names[0])
 	if c.ours {
 		return im.judgeOwn(c)
 	}

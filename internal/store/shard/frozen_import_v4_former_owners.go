@@ -46,7 +46,7 @@ func (w *writing) saveFormerOwners() *memory.Error {
 }
 
 func (w *writing) forgetFormerOwners() {
-	if !w.keepsPedigrees() {
+	if !w.rules.KeepsPedigrees() {
 		return
 	}
 	if w.batch.Delete(layout.FormerOwners(w.owner.Place())); w.importing != nil {

@@ -17,7 +17,7 @@ func (im *importing) lineAsVersion4(op *wire.Op, result *wire.Result) *memory.Er
 	if op.Line.IsNotice() {
 		return im.takeNotice(op.Line)
 	}
-	if err := cmp.Or(im.checkName(nameOf(im.req, op)), im.checkClock(op.Line)); err != nil {
+	if err := cmp.Or(im.rules.CheckName(im.req.NameOf(op)), im.checkClock(op.Line)); err != nil {
 		return err
 	}
 	c := im.candidateOf(op)
@@ -26,7 +26,7 @@ func (im *importing) lineAsVersion4(op *wire.Op, result *wire.Result) *memory.Er
 	switch {
 	case !op.Line.Copies():
 		verdict = im.judgeNewWrite(c)
-	case im.keepsPedigrees():
+	case im.rules.KeepsPedigrees():
 		verdict, refusal = im.judgeAsVersion4(c)
 	default:
 		verdict = im.judgeAsVersion3(c)
@@ -64,7 +64,7 @@ func (im *importing) noteImport(op *wire.Op, c *candidate, fate erase.CopyFate, 
 	if !c.edited { // or the file that it was edited from could undo the edit
 		imported.SavedAs = savedAs
 	}
-	if im.keepsPedigrees() {
+	if im.rules.KeepsPedigrees() {
 		p := c.Line.Pedigree
 		imported.Sequel = erase.Sequel{Fate: fate, WrittenAt: p.WrittenAt, RenewedAt: line.RenewedAt, Policies: im.rules.PolicyRevision}
 		if im.noteUntraced(line, &imported); wasCopy(&imported) && p.Rekeyed {

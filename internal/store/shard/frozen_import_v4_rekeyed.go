@@ -174,7 +174,7 @@ func (im *importing) hasUnknownAncestors(c *candidate) bool {
 	}
 	return slices.ContainsFunc(c.Ancestors, func(ancestor memory.Source) bool {
 		name := ancestor.Of(im.req.Owner)
-		_, alive := im.live(name)
+		_, alive := im.owner.Alive(name)
 		return !alive && (im.looks > maxLooks || im.lastImport(im.namesOf(name)) == nil)
 	})
 }

@@ -29,8 +29,8 @@ func (s *State) missesOwnerLabel(o *barrier.Owner, req *wire.Request, op *wire.O
 	holds := func(ns memory.Namespace) (found, sure bool) { return o.Holds(ns, s.meaningInVersion4(req, ns).Era) }
 	stored := op.Namespace.WithOwnerLabel(at)
 	if op.Kind == wire.EraseKey {
-		current, _ := s.names().Resolve(nameOf(req, op))
-		if row := find(o, current); row != nil {
+		current, _ := s.names().Resolve(req.NameOf(op))
+		if row := o.Find(current); row != nil {
 			if _, fate := o.Judge(row); fate == barrier.Alive {
 				return false
 			}

@@ -107,16 +107,16 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 	if g == nil || op.Kind != wire.Put && op.Kind != wire.EraseKey {
 		return op, nil
 	}
-	name := nameOf(g.req, op)
+	name := g.req.NameOf(op)
 	origin, known := g.originOf(name.Source())
 	if known && op.Kind == wire.EraseKey {
 		g.deleted[origin] = true
 	}
-	if !known || g.deleted[origin] || len(g.reads[origin]) == 0 || g.checkName(name) != nil {
+	if !known || g.deleted[origin] || len(g.reads[origin]) == 0 || g.rules.CheckName(name) != nil {
 		return op, nil
 	}
 	held := *op
-	live, alive := g.live(name)
+	live, alive := g.owner.Alive(name)
 	for _, read := range g.reads[origin] {
 		switch livesOn := alive && live.First() <= read.Revision; {
 		case !read.Derived:
@@ -173,12 +173,4 @@ func (r *reading) ownerErasedAt() memory.Time {
 		return 0
 	}
 	return r.owner.ErasedAt()
-}
-
-// era is for the response to a read or an erase. It counts from 1, so that one from below store floor 5 has none.
-func (s *State) era() uint64 {
-	if s.StoreFence() < memory.PlainVersion {
-		return 0
-	}
-	return uint64(s.names().Era()) + 1
 }

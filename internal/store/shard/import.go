@@ -54,7 +54,7 @@ func (im *importing) line(op *wire.Op, result *wire.Result) *memory.Error {
 	if im.StoreFence() < memory.PlainVersion {
 		return im.lineAsVersion4(op, result)
 	}
-	if err := cmp.Or(im.checkName(nameOf(im.req, op)), im.checkClock(op.Line)); err != nil {
+	if err := cmp.Or(im.rules.CheckName(im.req.NameOf(op)), im.checkClock(op.Line)); err != nil {
 		return err
 	}
 	c := im.candidateOf(op)
@@ -78,7 +78,7 @@ func (im *importing) judge(c *candidate) (wire.Verdict, *memory.Error) {
 		return im.judgeNewWrite(c), nil
 	}
 	im.identify(c)
-	if c.live, c.alive = im.live(c.names[0]); c.ours {
+	if c.live, c.alive = im.owner.Alive(c.names[0]); c.ours {
 		return im.judgeOwn(c)
 	}
 	verdict, refusal := im.judgeCopy(c)
@@ -103,7 +103,7 @@ func (im *importing) judgeLifetime(c *candidate, verdict wire.Verdict, refusal *
 func (im *importing) end(c *candidate) erase.CopyFate {
 	if c.alive {
 		im.noteDeadline(c.live, im.time)
-		im.owner.Delete(find(im.owner, c.names[0]), barrier.Expired)
+		im.owner.Delete(im.owner.Find(c.names[0]), barrier.Expired)
 	} else if c.imported == nil || c.imported.Fate == erase.TooLate {
 		return erase.TooLate
 	}
@@ -157,7 +157,7 @@ func (im *importing) judgeNewWrite(c *candidate) wire.Verdict {
 // identify finds out what the shard knows of a copy.
 func (im *importing) identify(c *candidate) {
 	c.IfEpoch, c.IfOwnerEpoch, c.IfSourcesEpoch, c.BasedOn = nil, nil, nil, nil // they count another cluster's erases, or another owner's
-	c.names = im.namesOf(nameOf(im.req, &c.Op))
+	c.names = im.namesOf(im.req.NameOf(&c.Op))
 	cluster := wire.ClusterID(im.rules.Hasher)
 	for _, n := range c.names {
 		id := wire.RecordID(cluster, n)

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (im *importing) isErased(c *candidate, written memory.Time) bool {
 func (im *importing) coveredFrom(line *wire.Line, hasImports bool, firstImport memory.Time) memory.Time {
 	written := earliestWrite(line.UpdatedAt)
 	switch {
-	case written <= im.importsKnownFrom(), im.hasBeenHere(line):
+	case written <= im.rules.ImportsKnownFrom(), im.hasBeenHere(line):
 		return written
 	case im.rules.RevisionBase != 0 && im.StoreFence() >= memory.PlainVersion: // a restore may have lost the import of what it was made of
 		return written
@@ -49,12 +50,6 @@ func (im *importing) coveredFrom(line *wire.Line, hasImports bool, firstImport m
 
 // earliestWrite is when a line was written at the earliest, on this cluster's clock. It is not zero.
 func earliestWrite(dated memory.Time) memory.Time { return max(dated.Add(-clockError), 1) }
-
-// importsKnownFrom is the time before which imports may have left no evidence:
-// that of the upgrade to store version 3, or of a restore.
-func (s *State) importsKnownFrom() memory.Time {
-	return max(s.rules.StrictSince, memory.Time(s.rules.RevisionBase))
-}
 
 // mayHaveBeenHidden reports whether a policy had run out for a line that was last written or
 // renewed at some time, in the time that a restore has lost. Nothing tells whether its record was here then.
@@ -92,7 +87,7 @@ func (st *step) noteUpgrade(before *State) error {
 		return nil
 	}
 	st.work.Converting = true
-	return st.amend(func(r *rules) { r.StrictSince = st.time })
+	return st.amend(func(r *rules.Rules) { r.StrictSince = st.time })
 }
 
 // lastImport returns the evidence of the newest line that was saved under any of the names, or nil.
@@ -141,7 +136,7 @@ func load(r kv.Reader, o *barrier.Owner, key []byte, into interface{ Code(*codec
 func (im *importing) mayHaveExported(c *candidate) bool {
 	clusters := c.Line.Clusters
 	return len(clusters) > 0 && !isRenamedInFile(c, clusters[0]) &&
-		(slices.Contains(clusters[1:], wire.ClusterHash(im.rules.Hasher)) || im.hasBeenHere(c.Line) && im.importsKnownFrom() != 0)
+		(slices.Contains(clusters[1:], wire.ClusterHash(im.rules.Hasher)) || im.hasBeenHere(c.Line) && im.rules.ImportsKnownFrom() != 0)
 }
 
 // isRenamedInFile reports whether a line has another name than its exporter gave it. It is then a new memory.

@@ -130,8 +130,8 @@ func (w *writing) awaitMarks() (Outcome, error) {
 // checkMirrors is the leader's refusal of another cluster's lines below store floor 5.
 func (s *State) checkMirrors(req *wire.Request) *memory.Error {
 	for i := range req.Ops {
-		if op := &req.Ops[i]; op.Line != nil && (op.Line.IsNotice() || op.Line.Mirrors(wire.ClusterHash(s.rules.Hasher), nameOf(req, op))) {
-			return s.CheckNeeds(memory.PlainVersion)
+		if op := &req.Ops[i]; op.Line != nil && (op.Line.IsNotice() || op.Line.Mirrors(wire.ClusterHash(s.rules.Hasher), req.NameOf(op))) {
+			return s.rules.CheckNeeds(memory.PlainVersion)
 		}
 	}
 	return nil

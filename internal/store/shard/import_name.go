@@ -62,7 +62,7 @@ func (im *importing) judgeAge(c *candidate) (wire.Verdict, *memory.Error) {
 	case c.isIntact() && c.isNextOfSource() && line.Pedigree == nil && last.WrittenAt == 0 && len(line.Clusters) <= 1: // its source has rewritten it
 	case last.Fate == erase.TooLate && !c.alive && c.isSameLine(): // it has never been live here, and its deadline may have been edited
 	case c.isKeptAlive():
-		if restored := last.SavedAs != 0 && last.SavedAs <= im.rules.RevisionBase; restored || !im.rules.policiesAreAsIn(last.Policies) {
+		if restored := last.SavedAs != 0 && last.SavedAs <= im.rules.RevisionBase; restored || !im.rules.PoliciesAreAsIn(last.Policies) {
 			return "", errMayBeHidden
 		}
 	case latest <= surely, line.Record == memory.Hash{}:

@@ -80,5 +80,5 @@ func (im *importing) judgeEdit(c *candidate, live barrier.Live) wire.Verdict {
 
 func (im *importing) hasSameBytes(c *candidate, live barrier.Live) bool {
 	return c.Unindexed == live.Header().Unindexed && bytes.Equal(c.Embedding, live.Embedding()) &&
-		bytes.Equal(memory.OnOneLine(c.Value), memory.OnOneLine(valueAs(im.owner, live, c.names[0])))
+		bytes.Equal(memory.OnOneLine(c.Value), memory.OnOneLine(im.owner.ValueAs(live, c.names[0])))
 }

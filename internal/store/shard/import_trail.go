@@ -20,7 +20,7 @@ import (
 func (r *reading) trailOf(h *hit) memory.Trail {
 	here := wire.ClusterHash(r.rules.Hasher)
 	trail := memory.Trail{First: r.firstOf(r.reader, r.owner, h.Live), Clusters: append([]memory.Hash{here}, importsOf(r.reader, r.owner).From...)}
-	if !r.keepsPedigrees() {
+	if !r.rules.KeepsPedigrees() {
 		return trail
 	}
 	p := pedigreeOf(h.Live, func() memory.Hash { return trail.First })
@@ -33,33 +33,15 @@ func (r *reading) trailOf(h *hit) memory.Trail {
 	return trail
 }
 
-// layouts stand for a cluster's names without its open re-key, and with it.
-type layouts struct{ old, new memory.Hash }
-
-// sumLayouts goes by patterns. A rehearsal shares its cluster's id, and may give another re-key the same name.
-func (r *rules) sumLayouts() layouts {
-	sum := r.Hasher.Text("layout")
-	l := layouts{sum, sum}
-	for _, m := range r.Renames {
-		if m.State != wire.OldNames {
-			l.new = r.Hasher.Text(l.new.String() + string(wire.JSON([]wire.Pattern{m.From, m.To})))
-		}
-		if m.State == wire.NewNames {
-			l.old = l.new
-		}
-	}
-	return l
-}
-
 // layoutOf is that of the caller's version, or a third if it has asked by a name that an open re-key does not show to that.
 func (r *reading) layoutOf(h *hit) memory.Hash {
-	l, open := r.rules.layouts, r.names().Open()
+	l, open := r.rules.Layouts(), r.names().Open()
 	if open == nil {
-		return l.new
+		return l.New
 	}
-	shown, other, unusual := l.old, l.new, rekey.New
+	shown, other, unusual := l.Old, l.New, rekey.New
 	if r.req.Lease.Versions.App >= r.rules.Migration.Version {
-		shown, other, unusual = l.new, l.old, rekey.Old
+		shown, other, unusual = l.New, l.Old, rekey.Old
 	}
 	if open.Side(h.name) == unusual {
 		return r.rules.Hasher.Text(shown.String() + other.String())

@@ -42,17 +42,8 @@ func (j *journal) holdBack(report *wire.ShardReport) {
 	}
 }
 
-func (r *rules) ordered() wire.Rules {
-	policies := barrier.OrderOf(r.PolicyRevision, r.Policies)
-	policies.Waiting = r.Waiting
-	return wire.Rules{
-		Fences:   memory.Versions{App: r.Fences.App.Version, Store: r.Fences.Store.Version},
-		Policies: policies, Renames: r.Renames,
-	}
-}
-
 func (st *step) noteEra(child wire.GroupID) {
-	st.work.Journal.Append(st.batch, backup.Note{Time: st.time, Era: &backup.Era{Range: st.rules.Range, Rules: st.rules.ordered(), Child: child}})
+	st.work.Journal.Append(st.batch, backup.Note{Time: st.time, Era: &backup.Era{Range: st.rules.Range, Rules: st.rules.Ordered(), Child: child}})
 }
 
 // noteRules begins an era if the entry has changed the rules or begun a journal.
@@ -80,7 +71,7 @@ func (st *step) splitJournal(child *step, kept wire.Range) {
 	if !j.On() {
 		return
 	}
-	j.Append(st.batch, backup.Note{Time: st.time, Era: &backup.Era{Range: kept, Rules: st.rules.ordered(), Child: child.id}})
+	j.Append(st.batch, backup.Note{Time: st.time, Era: &backup.Era{Range: kept, Rules: st.rules.Ordered(), Child: child.id}})
 	splitChild.Journal = backup.Journal{Stream: j.Stream, Last: backup.Position{Shard: child.id}, Parent: j.Last}
 	splitChild.Era, splitChild.Shortened, splitChild.Part = 1, 1, 1
 	splitChild.Marks = min(splitChild.Marks, 1)

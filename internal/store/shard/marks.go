@@ -3,20 +3,18 @@ package shard
 import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A shard that lacks a mark asks for it in its report. The control group orders it for all shards,
 // and calls it settled once they have reported it, which they do when the backup target has it.
 
-// knownMarks are all that count against a line.
-func (r *rules) knownMarks() wire.Marks { return r.Marks.All().With(r.WantedMarks...) }
-
 func (st *step) wantMarks(marks ...wire.Mark) error {
-	if wire.Marks(marks).Beyond(st.rules.knownMarks()) == nil {
+	if wire.Marks(marks).Beyond(st.rules.KnownMarks()) == nil {
 		return nil
 	}
-	return st.amend(func(r *rules) { r.WantedMarks = r.WantedMarks.With(marks...).Beyond(r.Marks.All()) })
+	return st.amend(func(r *rules.Rules) { r.WantedMarks = r.WantedMarks.With(marks...).Beyond(r.Marks.All()) })
 }
 
 func (st *step) setMarks(order *wire.MarksOrder) error {
@@ -27,7 +25,7 @@ func (st *step) setMarks(order *wire.MarksOrder) error {
 		j.Append(st.batch, backup.Note{Time: st.time, Marks: news})
 		j.Marks = j.Last.Note
 	}
-	return st.amend(func(r *rules) { r.Marks, r.WantedMarks = *order, r.WantedMarks.Beyond(order.All()) })
+	return st.amend(func(r *rules.Rules) { r.Marks, r.WantedMarks = *order, r.WantedMarks.Beyond(order.All()) })
 }
 
 // reportMarks holds up the round until the survey has found all that it must add.
@@ -41,9 +39,9 @@ func (s *State) reportMarks(report *wire.ShardReport) {
 // marksForBackup stand for all that the shard has taken so far.
 func (s *State) marksForBackup() wire.Marks {
 	if began := s.work.Survey.Began; began != 0 {
-		return s.rules.knownMarks().With(unknownImports(began))
+		return s.rules.KnownMarks().With(unknownImports(began))
 	}
-	return s.rules.knownMarks()
+	return s.rules.KnownMarks()
 }
 
 // restoreMarks follows the start of a restore. Below store floor 5 an import left nothing at the target.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (st *step) beginPhase(order *wire.MigrationOrder) error {
 	}
 	if order.Seq != run.Seq {
 		run.Begin(order)
-		return st.amend(func(r *rules) { r.Migration, r.Vetted = &order.Migration, order.Vetted })
+		return st.amend(func(r *rules.Rules) { r.Migration, r.Vetted = &order.Migration, order.Vetted })
 	}
 	before := run.Names()
 	run.Begin(order)
@@ -46,7 +47,7 @@ func (st *step) migrate(batch *migrateBatch, outcome *Outcome) error {
 	}
 	before, v := run.Names(), st.edit()
 	v.Allow(batch.Rows)
-	run.Batch(v, st.rules.mapping, st.strict())
+	run.Batch(v, st.rules.Mapping(), st.strict())
 	outcome.Rows = v.Worked()
 	if err := st.settle(v); err != nil {
 		return err
@@ -61,7 +62,7 @@ func (st *step) switchNames(before wire.RenameState) error {
 	if names == before {
 		return nil
 	}
-	return st.amend(func(r *rules) {
+	return st.amend(func(r *rules.Rules) {
 		earlier := r.Renames
 		if before != "" {
 			earlier = earlier[:len(earlier)-1]
@@ -72,8 +73,8 @@ func (st *step) switchNames(before wire.RenameState) error {
 			st.endPolicies(r, func(barrier.Policy) bool { return true })
 			r.Policies = st.datePolicies(r.Policies, nil)
 		}
-		if r.mapping.RenamesOwners() {
-			r.OwnersNamedBy, r.ownersSeenNamedBy = 0, st.time
+		if r.Mapping().RenamesOwners() {
+			r.RenameOwners(st.time)
 		}
 		r.Renames = append(slices.Clip(earlier), wire.Rename{Migration: *r.Migration, State: names, Vetted: r.Vetted})
 	})

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/migrate"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
@@ -13,74 +12,6 @@ import (
 // While a migration is open a record has two names, and is stored under one of
 // them. This file takes requests to the stored name, and rows back to the name
 // that was asked for.
-
-func nameOf(req *wire.Request, op *wire.Op) memory.Name {
-	return memory.Name{Owner: req.Owner, Namespace: op.Namespace, Key: op.Key}
-}
-
-// checkName refuses a name that is out of use.
-func (s *State) checkName(name memory.Name) *memory.Error {
-	switch current, status := s.names().Resolve(name); status {
-	case rekey.Retired:
-		return memory.Errorf(memory.NameRetired, "a migration has retired this name; use %s", current)
-	case rekey.Gone:
-		return memory.Errorf(memory.NameRetired, "a migration has retired this name, and it has no successor; choose another")
-	default:
-		return nil
-	}
-}
-
-// checkOwner refuses an owner's name that is out of use.
-func (s *State) checkOwner(owner string) *memory.Error {
-	switch current, status := s.names().ResolveOwner(owner); status {
-	case rekey.Retired:
-		return memory.Errorf(memory.NameRetired, "a migration has retired this owner's name; use %q", current)
-	case rekey.Gone:
-		return memory.Errorf(memory.NameRetired, "a migration has retired this owner's name, and it has no successor; choose another")
-	default:
-		return nil
-	}
-}
-
-// twin returns a record's other live name, if it has one.
-func twin(names *barrier.Names, name memory.Name) (memory.Name, bool) {
-	if open := names.Open(); open != nil {
-		return open.Twin(name)
-	}
-	return name, false
-}
-
-// find returns the row of a live name, dead or alive, or nil.
-func find(o *barrier.Owner, name memory.Name) *barrier.Row { return findAbove(o, name, 0) }
-
-// findAbove is find for a caller who knows that it is not among the rows up to a revision.
-func findAbove(o *barrier.Owner, name memory.Name, revision uint64) *barrier.Row {
-	row := o.Named(name, revision)
-	if row == nil {
-		if other, ok := twin(o.Names, name); ok {
-			return o.Named(other, revision)
-		}
-	}
-	return row
-}
-
-// valueAs returns a record's value in the layout of one of its live names.
-func valueAs(o *barrier.Owner, live barrier.Live, name memory.Name) []byte {
-	return valueIn(new([]byte), o, live, name)
-}
-
-// valueIn is valueAs with a buffer for the result, which its next use overwrites.
-func valueIn(buffer *[]byte, o *barrier.Owner, live barrier.Live, name memory.Name) []byte {
-	if name == live.Name() {
-		return live.Value()
-	}
-	open := o.Names.Open()
-	value, ok := open.ValueIn(buffer, live.Value(), open.Side(name))
-	if !ok {
-		o.Corrupt(live.Revision(), "has a value that does not fit the open migration")
-	}
-	return value
-}
 
 // layOut gives a record the name and value that it is to be stored under. It
 // refuses one that a migration could not move.
@@ -92,11 +23,11 @@ func (s *State) layOut(record *memory.Record) *memory.Error {
 	if problem := s.taken(record.Name); problem != "" {
 		return s.errUnmovable(problem)
 	}
-	side := s.rules.mapping.Side(record.Name)
+	side := s.rules.Mapping().Side(record.Name)
 	if side == rekey.Neither {
 		return nil
 	}
-	name, value, problem := migrate.Translate(s.rules.mapping, record.Name, record.Value)
+	name, value, problem := migrate.Translate(s.rules.Mapping(), record.Name, record.Value)
 	if problem != "" {
 		return s.errUnmovable(problem)
 	}
@@ -112,7 +43,7 @@ func (s *State) taken(live ...memory.Name) (problem string) {
 	if !s.strict() || !s.work.Migration.Closed() {
 		return ""
 	}
-	return migrate.Takes(s.rules.mapping, s.names(), live...)
+	return migrate.Takes(s.rules.Mapping(), s.names(), live...)
 }
 
 func (s *State) errUnmovable(problem string) *memory.Error {
@@ -147,7 +78,7 @@ func (r *reading) shownAs(stored memory.Name, fits func(memory.Name) bool) (memo
 		return other, true
 	}
 	wantsNew := r.req.Lease.Versions.App >= r.rules.Migration.Version
-	if wantsNew == (r.rules.mapping.Side(stored) == rekey.New) {
+	if wantsNew == (r.rules.Mapping().Side(stored) == rekey.New) {
 		return stored, true
 	}
 	return other, true

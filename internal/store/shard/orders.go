@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func (s *State) NextOrder(orders *wire.Orders) *wire.Entry {
 
 func (st *step) found(founding *wire.Founding) error {
 	st.work.Swept = st.time
-	if err := st.amend(func(r *rules) {
+	if err := st.amend(func(r *rules.Rules) {
 		r.Range, r.Hasher, r.Holders = founding.Range, founding.Hasher, r.Holders.With(founding.Replicas, st.time)
 	}); err != nil {
 		return err
@@ -42,7 +43,7 @@ func (st *step) found(founding *wire.Founding) error {
 }
 
 func (st *step) fence(versions *memory.Versions) error {
-	return st.amend(func(r *rules) {
+	return st.amend(func(r *rules.Rules) {
 		for _, fleet := range memory.Fleets {
 			if fence, version := r.Fences.Of(fleet), *versions.Of(fleet); version > fence.Version {
 				*fence = wire.Fence{Version: version, Index: st.index}
@@ -56,16 +57,11 @@ func (st *step) setPolicies(policies *wire.Policies) error {
 		return nil
 	}
 	active := barrier.PoliciesOf(*policies)
-	return st.amend(func(r *rules) {
+	return st.amend(func(r *rules.Rules) {
 		st.endPolicies(r, func(p barrier.Policy) bool { return !slices.ContainsFunc(active, p.Is) })
 		r.PolicyRevision, r.Policies, r.Waiting = policies.Revision, st.datePolicies(active, r.Policies), policies.Waiting
 		r.Restated = policies.Restates
 	})
-}
-
-// policiesAreAsIn reports whether they mean what they did in a revision.
-func (r *rules) policiesAreAsIn(revision uint64) bool {
-	return revision == r.PolicyRevision || revision == r.Restated && revision != 0
 }
 
 // datePolicies returns policies that begin now, but for those that go on.
@@ -84,12 +80,16 @@ func (st *step) datePolicies(policies, goingOn []barrier.Policy) []barrier.Polic
 // endPolicies keeps what the chosen policies have hidden so far hidden, and
 // starts a review of every row. The review deletes those rows, and files the
 // others under the deadlines that they have from now on.
-func (st *step) endPolicies(r *rules, ends func(barrier.Policy) bool) {
-	now := r.barrier.Names.Moment(st.time)
+func (st *step) endPolicies(r *rules.Rules, ends func(barrier.Policy) bool) {
+	now := r.Names().Moment(st.time)
 	for _, p := range r.Policies {
 		if ends(p) {
 			r.Ended = append(slices.Clip(r.Ended), barrier.EndedPolicy{Policy: p, At: now})
 		}
 	}
 	st.work.Reviewing, st.work.Review = true, barrier.Cursor{}
+}
+
+func (st *step) fenceKeys(revision *uint64) error {
+	return st.amend(func(r *rules.Rules) { r.Keys = max(r.Keys, *revision) })
 }

@@ -43,12 +43,12 @@ func (o *Owed) Concerns(r kv.Reader, s *State, shipped uint64, writer *State, re
 	}
 	whole := o.read >= s.work.Journal.Last.Note
 	noted := erase.Indexed(writer.Place(req.Owner), uint64(len(o.scopes)), func(scope memory.Hash) (uint64, bool) { return o.scopes[scope], true })
-	rules := writer.rules.barrier.WithPolicies(o.policies, nil)
+	rules := writer.rules.Barrier().WithPolicies(o.policies, nil)
 	return slices.ContainsFunc(req.Ops, func(op wire.Op) bool {
 		if !op.Kind.Writes() || op.Kind.Erases() {
 			return false
 		}
-		name, status := writer.names().Resolve(nameOf(req, &op))
+		name, status := writer.names().Resolve(req.NameOf(&op))
 		if !whole || status == rekey.Gone {
 			return true
 		}

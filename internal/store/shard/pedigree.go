@@ -15,12 +15,10 @@ import (
 // import which content it has before it. The record's pedigree does. Most rows need
 // none: they were put once, here.
 
-func (s *State) keepsPedigrees() bool { return s.StoreFence() >= memory.MendedVersion }
-
 // descend gives a record that replaces a live one its pedigree, unless a line brings another.
 // If that one was a copy, no later line may take up where it ends.
 func (w *writing) descend(op *wire.Op, replaced barrier.Live, record *memory.Record) {
-	if !w.keepsPedigrees() {
+	if !w.rules.KeepsPedigrees() {
 		return
 	}
 	if record.Pedigree = (&memory.Pedigree{WrittenAt: w.time}); op.Kind == wire.Touch {

@@ -65,7 +65,7 @@ func (p *Proof) Stands(s *State) bool { return s.Founded() && p.basis == s.basis
 // Prove makes the next slice of a proof that Stands. The reader goes with the State.
 func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
 	now := max(s.time, present) // by which records have run out when the entry applies
-	o := barrier.Read(r, &s.rules.barrier, now, now).Owner(s.Place(p.req.Owner))
+	o := barrier.Read(r, s.rules.Barrier(), now, now).Owner(s.Place(p.req.Owner))
 	// A repeat gets its first result from the log, which must still know it by then.
 	if !p.begun && s.work.Windows.find(r, o.Place(), p.req.ID, now.Add(notAfterSlack)) == nil {
 		p.raiseDoubts(s)
@@ -93,7 +93,7 @@ func (p *Proof) raiseDoubts(s *State) {
 		op := &p.req.Ops[i]
 		if !op.Kind.Erases() {
 			// With a retired name the log refuses it, and says why.
-			retired := func(name memory.Name) bool { return s.checkName(name) != nil }
+			retired := func(name memory.Name) bool { return s.rules.CheckName(name) != nil }
 			if op.Kind == wire.Put && !slices.ContainsFunc(recordOf(p.req, op), retired) {
 				puts = append(puts, recordOf(p.req, op))
 			}
@@ -139,7 +139,7 @@ type record []memory.Name
 
 // recordOf leaves out the ancestors of a put's sources. Those are rows, and so are searched.
 func recordOf(req *wire.Request, put *wire.Op) record {
-	names := record{nameOf(req, put)}
+	names := record{req.NameOf(put)}
 	for _, source := range slices.Concat(put.Sources, put.Ancestors) {
 		names = append(names, source.Of(req.Owner))
 	}
@@ -192,7 +192,7 @@ func derivedFrom(source memory.Source) rows {
 func called(live memory.Name) rows {
 	return func(o *barrier.Owner, _ uint64) iter.Seq[*barrier.Row] {
 		return func(yield func(*barrier.Row) bool) {
-			if row := find(o, live); row != nil {
+			if row := o.Find(live); row != nil {
 				yield(row)
 			}
 		}

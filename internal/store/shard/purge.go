@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (s *State) NextPurge(claim *wire.PurgeClaim) *wire.Entry {
 
 // noteHolders comes before a newcomer is sent anything.
 func (st *step) noteHolders(change *wire.RosterChange) error {
-	return st.amend(func(r *rules) {
+	return st.amend(func(r *rules.Rules) {
 		r.Holders = r.Holders.With(change.From.Members(), st.time).With(change.To.Members(), st.time)
 	})
 }
@@ -54,5 +55,5 @@ func (st *step) confirmPurge(claim *wire.PurgeClaim, outcome *Outcome) error {
 		return nil
 	}
 	outcome.Trim = min(claim.Trimmed, st.index)
-	return st.amend(func(r *rules) { r.Holders = r.Holders.Confirm(st.batch, st.id, claim, st.time) })
+	return st.amend(func(r *rules.Rules) { r.Holders = r.Holders.Confirm(st.batch, st.id, claim, st.time) })
 }

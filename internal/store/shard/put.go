@@ -13,13 +13,13 @@ import (
 func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 	o := w.owner
 	record := memory.Record{
-		Name:      nameOf(w.req, op),
+		Name:      w.req.NameOf(op),
 		Value:     op.Value,
 		Embedding: op.Embedding,
 		Unindexed: op.Unindexed,
 		ExpiresAt: op.Lifetime.DeadlineAt(w.time),
 	}
-	if err := cmp.Or(op.Lifetime.Check(), w.checkName(record.Name)); err != nil {
+	if err := cmp.Or(op.Lifetime.Check(), w.rules.CheckName(record.Name)); err != nil {
 		return err
 	}
 	if record.ExpiresAt <= w.time {

@@ -36,7 +36,7 @@ func (a Admission) WithPace(pace search.Pace) Admission {
 
 // Admit takes a request that has passed Check, or returns its refusal.
 func (s *State) Admit(req *wire.Request, permit access.Permit) (Admission, *wire.Response) {
-	if refusal := s.AdmitKeys(permit.Keys()); refusal != nil {
+	if refusal := s.rules.AdmitKeys(permit.Keys()); refusal != nil {
 		return Admission{}, wire.Refusal(refusal)
 	}
 	place, refusal := s.admit(req)
@@ -73,7 +73,7 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 	}
 	m := spareReadings.Get().(*readingMemory)
 	defer m.release()
-	o := m.barrier.Begin(r, &a.state.rules.barrier, a.state.time, present, a.place)
+	o := m.barrier.Begin(r, a.state.rules.Barrier(), a.state.time, present, a.place)
 	place, v, rd := a.place, o.View(), &m.reading
 	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, present: present, slow: slow, most: most, rewrites: a.rewrites, pace: a.pace}
 	results, refusal := rd.run()
@@ -86,7 +86,7 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 	case refusal != nil:
 		return Found{Response: wire.Refusal(refusal)}
 	}
-	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results, OwnerErasedAt: erasedAt, Era: rd.era(), FirstDeadline: v.FirstDeadline()}
+	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results, OwnerErasedAt: erasedAt, Era: rd.rules.Era(), FirstDeadline: v.FirstDeadline()}
 	if recalls { // a name's former place may be another tenant's
 		resp.Epoch, resp.OwnerErasedAt = 0, 0
 	}
@@ -188,8 +188,8 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 	}
 	switch op.Kind {
 	case wire.Get:
-		name := nameOf(r.req, op)
-		if live, ok := r.visible(find(r.owner, name)); ok {
+		name := r.req.NameOf(op)
+		if live, ok := r.visible(r.owner.Find(name)); ok {
 			r.add(op, result, &hit{Live: live, name: name})
 		}
 	case wire.Locate:
@@ -214,9 +214,9 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 func (r *reading) checkNames(op *wire.Op) *memory.Error {
 	switch op.Kind {
 	case wire.Get:
-		return r.checkName(nameOf(r.req, op))
+		return r.rules.CheckName(r.req.NameOf(op))
 	case wire.List, wire.Search, wire.ListNamespaces:
-		return r.checkOwner(r.req.Owner)
+		return r.rules.CheckOwner(r.req.Owner)
 	default:
 		return nil
 	}
@@ -268,7 +268,7 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 		record.First = h.First()
 	}
 	if h.value == nil {
-		record.Value = valueIn(&r.mapped, r.owner, h.Live, h.name)
+		record.Value = r.owner.ValueIn(&r.mapped, h.Live, h.name)
 	}
 	if op.WithEmbeddings {
 		if record.Embedding = h.Embedding(); r.strict() {

@@ -36,7 +36,7 @@ func (r *reading) checkReceipt(op *wire.Op) *memory.Error {
 		return nil
 	}
 	// The name may have passed to another owner since.
-	if r.Place(owner) != place && !slices.Contains(r.formerPlaces(owner), place) || !r.owner.Aimed(evidence, op.Namespace, op.Key) {
+	if r.Place(owner) != place && !slices.Contains(r.rules.FormerPlaces(owner), place) || !r.owner.Aimed(evidence, op.Namespace, op.Key) {
 		return errOtherErase
 	}
 	return nil

@@ -16,7 +16,7 @@ func (s *State) StillHolds(r packed.Reader, earlier *State, req *wire.Request, r
 		len(s.rules.Renames) != len(earlier.rules.Renames) || s.work.Migration.Names() != earlier.work.Migration.Names() {
 		return false, nil
 	}
-	v := barrier.Read(r, &s.rules.barrier, s.time, present)
+	v := barrier.Read(r, s.rules.Barrier(), s.time, present)
 	o, ownEpoch, latest := v.Owner(resp.Place), resp.Epoch, max(s.time, present)
 	for i := range resp.Results {
 		ownEpoch = max(ownEpoch, resp.Results[i].Epoch)
@@ -45,7 +45,7 @@ func (s *State) StillHolds(r packed.Reader, earlier *State, req *wire.Request, r
 
 // sight returns nil unless a live record has the name.
 func sight(o *barrier.Owner, name memory.Name) *memory.Sighting {
-	row := find(o, name)
+	row := o.Find(name)
 	if row == nil {
 		return nil
 	}
@@ -64,8 +64,8 @@ func (r *reading) taken(results []wire.Result) map[uint64]bool {
 	erased, taken := map[memory.Source]bool{}, map[uint64]bool{}
 	for i := range r.req.Ops {
 		if op := &r.req.Ops[i]; op.Kind == wire.EraseKey {
-			name, _ := r.names().Resolve(nameOf(r.req, op))
-			if other, ok := twin(r.view.Names, name); ok {
+			name, _ := r.names().Resolve(r.req.NameOf(op))
+			if other, ok := r.view.Names.OtherName(name); ok {
 				erased[other.Source()] = true
 			}
 			erased[name.Source()] = true

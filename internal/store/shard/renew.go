@@ -44,7 +44,7 @@ const renewRows = 256
 func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 	req := &wire.Request{Lease: wire.Token{Versions: batch.Versions}, Ops: []wire.Op{{Kind: wire.Locate, Row: wire.RowRef{Place: batch.Place}}}}
 	_, refusal := st.admit(req)
-	if refusal = cmp.Or(refusal, st.AdmitKeys(keys)); refusal == nil && st.time > batch.NotAfter {
+	if refusal = cmp.Or(refusal, st.rules.AdmitKeys(keys)); refusal == nil && st.time > batch.NotAfter {
 		refusal = memory.Errorf(memory.Unavailable, "the read took too long to renew its records")
 	}
 	if refusal != nil {

@@ -44,10 +44,10 @@ func (w *writing) checkResent() (*memory.Error, error) {
 		}
 		written := first.response.Epoch
 		since := w.recentErases(o, written)
-		if o.Erased(since, nameOf(req, op), barrier.Lineage{}, written) {
+		if o.Erased(since, req.NameOf(op), barrier.Lineage{}, written) {
 			return errRecentlyErased, nil
 		}
-		if w.StoreFence() >= memory.MendedVersion && w.wouldRevive(nameOf(req, op), w.beforeWindow(written)) {
+		if w.StoreFence() >= memory.MendedVersion && w.wouldRevive(req.NameOf(op), w.beforeWindow(written)) {
 			return errRecentlyErased, nil
 		}
 	}

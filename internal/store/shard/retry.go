@@ -2,12 +2,12 @@ package shard
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -15,7 +15,7 @@ import (
 // it applied, and kept through the next window. That is longer than any attempt
 // can be accepted, and lets a whole window be deleted at once.
 const (
-	notAfterSlack = time.Minute // for the sender's view of the present
+	notAfterSlack = rules.NotAfterSlack
 	windowLength  = wire.MaxNotAfter + 2*notAfterSlack
 )
 
@@ -108,7 +108,7 @@ func (st *step) recall(place memory.Hash, req *wire.Request) (*memo, error) {
 
 // reportRemembered answers a Recall.
 func (r *reading) reportRemembered(op *wire.Op, result *wire.Result) {
-	if r.leftForGood(r.req.Owner, op.Row.Place, r.present) {
+	if r.rules.LeftForGood(r.req.Owner, op.Row.Place, r.present) {
 		return
 	}
 	var id memory.Hash
@@ -117,19 +117,14 @@ func (r *reading) reportRemembered(op *wire.Op, result *wire.Result) {
 	}
 }
 
-// formerPlaces are where an owner's name led before migrations.
-func (s *State) formerPlaces(owner string) []memory.Hash {
-	return s.names().FormerPlaces(s.rules.Hasher, owner)
-}
-
 // checkFormerPlaces refuses a request that is remembered where the owner's name led
 // before a migration. The session asks about the places of other shards.
 func (st *step) checkFormerPlaces(req *wire.Request) (Outcome, error) {
 	if !st.strict() {
 		return Outcome{}, nil
 	}
-	for _, place := range st.formerPlaces(req.Owner) {
-		if st.rules.Range.Contains(place) && (st.asksFormerHolders() || !st.leftForGood(req.Owner, place, st.time)) {
+	for _, place := range st.rules.FormerPlaces(req.Owner) {
+		if st.rules.Range.Contains(place) && (st.rules.AsksFormerHolders() || !st.rules.LeftForGood(req.Owner, place, st.time)) {
 			if m, err := st.recall(place, req); err != nil || m != nil {
 				return inDoubt(wire.UsedBeforeRename), err
 			}

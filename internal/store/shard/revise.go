@@ -23,11 +23,11 @@ func (w *writing) checkEpochs(op *wire.Op) *memory.Error {
 	if op.IfSourcesEpoch == nil || !w.owner.CascadeSince(*op.IfSourcesEpoch) {
 		return nil
 	}
-	if _, alive := w.live(nameOf(w.req, op)); !alive {
+	if _, alive := w.owner.Alive(w.req.NameOf(op)); !alive {
 		return memory.Errorf(memory.StaleEpoch,
 			"the record is gone, and may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
 	}
-	if w.StoreFence() >= memory.MendedVersion && w.wouldRevive(nameOf(w.req, op), *op.IfSourcesEpoch) {
+	if w.StoreFence() >= memory.MendedVersion && w.wouldRevive(w.req.NameOf(op), *op.IfSourcesEpoch) {
 		return memory.Errorf(memory.StaleEpoch,
 			"the record is a new one, and the old may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
 	}
@@ -67,8 +67,8 @@ func (w *writing) keepingSources(op *wire.Op) *wire.Op {
 	if !op.KeepSources {
 		return op
 	}
-	name := nameOf(w.req, op)
-	if live, alive := w.live(name); !alive || len(live.Lineage().Ancestors) == 0 {
+	name := w.req.NameOf(op)
+	if live, alive := w.owner.Alive(name); !alive || len(live.Lineage().Ancestors) == 0 {
 		return op
 	}
 	return &wire.Op{Namespace: op.Namespace, Key: op.Key, Sources: append(slices.Clip(op.Sources), name.Source()), Ancestors: op.Ancestors}

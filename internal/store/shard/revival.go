@@ -22,7 +22,7 @@ func (w *writing) wouldRevive(name memory.Name, epoch uint64) bool {
 	if !w.owner.CascadeSince(epoch) {
 		return false
 	}
-	live, alive := w.live(name)
+	live, alive := w.owner.Alive(name)
 	return !alive || w.mayHaveBegunAfter(epoch, live)
 }
 
@@ -49,7 +49,7 @@ func (w *writing) checkOtherNames() *memory.Error {
 	var pairs []string
 	for i := range w.req.Ops {
 		if op := &w.req.Ops[i]; op.AsksOtherNames() && len(pairs) < maxOtherNames {
-			name := nameOf(w.req, op)
+			name := w.req.NameOf(op)
 			for _, j := range byOrigin[w.names().Origin(name)] {
 				if bases[j].Source != name.Source() && len(pairs) < 2*maxOtherNames {
 					pairs = append(pairs, fmt.Sprintf("%d=%d", i+1, j+1))

@@ -171,7 +171,7 @@ func (s *selection) match(row *barrier.Row) (h hit, ok bool) {
 	if !ok || s.filter == nil {
 		return h, ok
 	}
-	h.value = valueAs(s.owner, h.Live, h.name)
+	h.value = s.owner.ValueAs(h.Live, h.name)
 	return h, s.filter.MatchAt(s.pace, h.value)
 }
 

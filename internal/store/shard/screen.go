@@ -13,7 +13,7 @@ import (
 // a repeat, late, or shut out. For any other the Response is nil. It only reads the batch.
 func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcome, error) {
 	st := step{State: s.At(e.Time), work: *s.work, batch: b}
-	if refusal := st.AdmitKeys(e.Keys); refusal != nil {
+	if refusal := st.rules.AdmitKeys(e.Keys); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}
 	_, outcome, err := st.screen(req)
@@ -43,7 +43,7 @@ func (st *step) screen(req *wire.Request) (place memory.Hash, _ Outcome, _ error
 	if outcome, err := st.checkFormerPlaces(req); err != nil || outcome.Response != nil {
 		return place, outcome, err
 	}
-	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req), st.CheckNeeds(needs)); refusal != nil {
+	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req), st.rules.CheckNeeds(needs)); refusal != nil {
 		return place, Outcome{Response: wire.Refusal(refusal)}, nil
 	}
 	return place, Outcome{}, nil

@@ -54,7 +54,7 @@ func (s *State) doubtWildcard(p *Proof, op *wire.Op) []doubt {
 	everFit := func(live memory.Name) bool { return slices.ContainsFunc(s.names().Aliases(live), fits) }
 	d := doubt{against: rowSearch{among: []rows{storedUnder(barrier.Anywhere)}, fits: func(r record) bool { return slices.ContainsFunc(r, everFit) }}}
 	if d.unless = s.searchCovered(op.Namespace, s.eraOf(req, op.Namespace)); op.Kind == wire.EraseKey {
-		current, _ := s.names().Resolve(nameOf(req, op))
+		current, _ := s.names().Resolve(req.NameOf(op))
 		d.unless = s.searchReached(current)
 	}
 	if p.Blind {
@@ -108,7 +108,7 @@ func wildcardIn(op *wire.Op) string {
 // searchGiven is for a record that has an erase's name as it is given.
 func (s *State) searchGiven(req *wire.Request, op *wire.Op) rowSearch {
 	if op.Kind == wire.EraseKey {
-		current, _ := s.names().Resolve(nameOf(req, op))
+		current, _ := s.names().Resolve(req.NameOf(op))
 		return s.searchNamed(current)
 	}
 	return s.searchShown(op.Namespace, s.eraOf(req, op.Namespace))

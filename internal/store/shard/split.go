@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -11,15 +12,7 @@ import (
 // that belongs to the shard as a whole is copied, but for its journal.
 
 // A SplitChild is the child of a shard's latest split.
-type SplitChild struct {
-	wire.Splitting
-	Range wire.Range `json:"range"`
-	Index uint64     `json:"index"` // of the SplitEntry
-}
-
-// Entry is where the parent's log split. The child's log goes on from there, so
-// that the indexes in proofs keep their order.
-func (h *SplitChild) Entry() wire.LogPosition { return wire.LogPosition{Term: h.Term, Index: h.Index} }
+type SplitChild = rules.SplitChild
 
 // SplitChild returns the child of the latest split, or nil. A shard is not ordered to
 // split again until the map has that child.
@@ -41,7 +34,7 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 	}
 	child := step{State: new(*st.State), work: st.work, batch: st.batch, index: st.index}
 	child.id = order.Child
-	if err := child.amend(func(r *rules) { r.Range, r.SplitChild = given, nil }); err != nil {
+	if err := child.amend(func(r *rules.Rules) { r.Range, r.SplitChild = given, nil }); err != nil {
 		return err
 	}
 	// A pass goes on from the same cursor in both, each within its range, so every
@@ -56,7 +49,9 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 	st.splitJournal(&child, kept)
 	child.store(st.batch, Unfounded(child.id, child.binary))
 	outcome.Child = child.State
-	return st.amend(func(r *rules) { r.Range, r.SplitChild = kept, &SplitChild{*order, given, st.index} })
+	return st.amend(func(r *rules.Rules) {
+		r.Range, r.SplitChild = kept, &SplitChild{Splitting: *order, Range: given, Index: st.index}
+	})
 }
 
 // GaveAway returns the refusal for an owner that a split has taken, or nil.

@@ -16,8 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/migrate"
-	"github.com/lanternway/lethe/internal/store/purge"
-	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -33,42 +32,8 @@ type State struct {
 	// latestNotAfter is the latest of any remembered request whose id is random.
 	latestNotAfter memory.Time
 	work           *work
-	rules          *rules // nil until the shard is founded
-	justLoaded     bool   // no entry has applied since
-}
-
-// rules are the orders that the shard has logged.
-type rules struct {
-	Range          wire.Range                  `json:"range"`
-	Hasher         memory.Hasher               `json:"hasher"`
-	Fences         memory.PerFleet[wire.Fence] `json:"fences"`
-	Keys           uint64                      `json:"keys,omitempty"` // the revision of the API keys
-	PolicyRevision uint64                      `json:"policy_revision"`
-	Restated       uint64                      `json:"restated,omitzero"` // an earlier revision that meant the same, or zero
-	Policies       []barrier.Policy            `json:"policies,omitempty"`
-	Waiting        *wire.WaitingPolicies       `json:"waiting_policies,omitempty"`
-	Ended          []barrier.EndedPolicy       `json:"ended_policies,omitempty"`
-	Renames        []wire.Rename               `json:"renames,omitempty"`
-	Migration      *wire.Migration             `json:"migration,omitempty"` // the latest, active or not
-	Vetted         bool                        `json:"vetted,omitzero"`     // of that migration
-	Holders        purge.Ledger                `json:"holders"`
-	SplitChild     *SplitChild                 `json:"heir,omitempty"`
-	RevisionBase   uint64                      `json:"revision_base,omitempty"`
-	StrictSince    memory.Time                 `json:"strict_since,omitzero"` // when it was upgraded to store version 3
-	Marks          wire.MarksOrder             `json:"marks,omitzero"`
-	WantedMarks    wire.Marks                  `json:"wanted_marks,omitempty"`
-
-	// These are no earlier than the last change of owners' names. The first is set from store
-	// version 4 on. Until then each replica goes by what it has seen since its start.
-	OwnersNamedBy     memory.Time `json:"owners_named_by,omitzero"`
-	ownersSeenNamedBy memory.Time
-	// Censuses spare a start their cost. Store version 3 has no place for them.
-	Censuses []barrier.Census `json:"censuses,omitempty"`
-
-	// Compiled from the above.
-	barrier barrier.Rules
-	mapping *rekey.Mapping
-	layouts layouts
+	rules          *rules.Rules // nil until the shard is founded
+	justLoaded     bool         // no entry has applied since
 }
 
 // work is how far the shard has come with what it does in batches.
@@ -102,23 +67,21 @@ func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, e
 	if storedRules == nil {
 		return s, nil
 	}
-	s.rules = new(rules)
+	s.rules = new(rules.Rules)
 	err := json.Unmarshal(storedRules, s.rules)
-	if fenced := s.checkBinary(); fenced != nil {
+	if fenced := s.rules.CheckBinary(id, binaryVersion); fenced != nil {
 		return nil, fenced
 	}
 	s.justLoaded = true
-	err = errors.Join(err, json.Unmarshal(r.Get(layout.ShardWork(id)), s.work), s.rules.recallCensuses(r), s.rules.compile(id))
-	storedTime := r.Get(layout.ShardTime(id))
-	if len(storedTime) != 16 {
+	if storedTime := r.Get(layout.ShardTime(id)); len(storedTime) == 16 {
+		s.time = memory.Time(binary.BigEndian.Uint64(storedTime))
+		s.latestNotAfter = memory.Time(binary.BigEndian.Uint64(storedTime[8:]))
+	} else {
 		err = errors.Join(err, errors.New("it has no logged time"))
 	}
-	if err != nil {
+	if err = errors.Join(err, json.Unmarshal(r.Get(layout.ShardWork(id)), s.work), s.rules.Resume(r, id, s.time)); err != nil {
 		return nil, fmt.Errorf("the state of shard %d is corrupt: %w", id, err)
 	}
-	s.time = memory.Time(binary.BigEndian.Uint64(storedTime))
-	s.latestNotAfter = memory.Time(binary.BigEndian.Uint64(storedTime[8:]))
-	s.rules.ownersSeenNamedBy = s.time
 	return s, nil
 }
 
@@ -133,37 +96,8 @@ func (s *State) store(b kv.Batch, before *State) {
 		b.Set(layout.ShardRules(s.id), wire.JSON(s.rules))
 	}
 	if s.rules != before.rules || before.justLoaded {
-		s.rules.keepCensuses(b)
+		s.rules.KeepCensuses(b)
 	}
-}
-
-func (r *rules) compile(id wire.GroupID) error {
-	names, err := r.barrier.Names.Then(r.Renames)
-	if err != nil {
-		return err
-	}
-	names.Recall(r.Censuses)
-	r.barrier = barrier.Rules{Shard: id, Range: r.Range, Hasher: r.Hasher, Names: names, RevisionBase: r.RevisionBase}.WithPolicies(r.Policies, r.Ended)
-	r.layouts = r.sumLayouts()
-	r.barrier.Strict = r.Fences.Store.Version >= memory.StrictVersion
-	r.barrier.Plain = r.Fences.Store.Version >= memory.PlainVersion
-	if r.Fences.Store.Version >= memory.MendedVersion {
-		r.Censuses = r.barrier.Censuses()
-	}
-	if r.Migration != nil {
-		var invalid *memory.Error
-		if r.mapping, invalid = rekey.Compile(*r.Migration); invalid != nil {
-			return fmt.Errorf("the latest migration: %w", invalid.Code)
-		}
-	}
-	return nil
-}
-
-func (s *State) checkBinary() error {
-	if fence := s.rules.Fences.Store.Version; fence > s.binary {
-		return fmt.Errorf("shard %d needs store version %d, and this binary has %d; upgrade it", s.id, fence, s.binary)
-	}
-	return nil
 }
 
 // Founded reports whether the shard has applied its FoundEntry.
@@ -180,15 +114,18 @@ func (s *State) At(t memory.Time) *State {
 	return &next
 }
 
-// Place returns where an owner's rows lie, or zero before the shard is founded.
-func (s *State) Place(owner string) memory.Hash {
-	if !s.Founded() {
-		return memory.Hash{}
-	}
-	return s.rules.Hasher.Owner(s.names().Root(owner))
-}
+// Rules are nil until the shard is founded.
+func (s *State) Rules() *rules.Rules { return s.rules }
 
-func (s *State) names() *barrier.Names { return s.rules.barrier.Names }
+// Place returns where an owner's rows lie, or zero before the shard is founded.
+func (s *State) Place(owner string) memory.Hash { return s.rules.Place(owner) }
+
+// StoreFence is the store version that the shard's log has switched on.
+func (s *State) StoreFence() memory.Version { return s.rules.StoreFence() }
+
+func (s *State) strict() bool { return s.rules.Strict() }
+
+func (s *State) names() *barrier.Names { return s.rules.Names() }
 
 // Report says what the shard's log holds, except for the Index.
 func (s *State) Report() wire.ShardReport {
@@ -214,5 +151,5 @@ func (s *State) Spans(r kv.Reader) []kv.Span {
 	if s.strict() {
 		spans = append(spans, layout.PackedRows(s.rules.Range))
 	}
-	return append(append(spans, layout.Shard(s.id)), s.rules.barrier.ExpirySpans(r)...)
+	return append(append(spans, layout.Shard(s.id)), s.rules.Barrier().ExpirySpans(r)...)
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time, rows int) *wire.Entr
 		return nil
 	}
 	w, now := s.work, max(s.time, present)
-	if w.Erased || w.Reviewing || w.Windows.outdated(now) || w.Reads.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
+	if w.Erased || w.Reviewing || w.Windows.outdated(now) || w.Reads.outdated(now) || s.rules.Barrier().ExpiryDue(r, w.Expiry, now) {
 		return Sweep(rows)
 	}
 	return nil
@@ -97,5 +98,5 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 	if err := st.settle(v); err != nil || w.Reviewing || len(st.rules.Ended) == 0 {
 		return err
 	}
-	return st.amend(func(r *rules) { r.Ended = nil })
+	return st.amend(func(r *rules.Rules) { r.Ended = nil })
 }

@@ -121,9 +121,6 @@ func (m *meter) DeleteRow(place memory.Hash, revision uint64) {
 	}
 }
 
-// strict reports whether a request applies by the rules of store version 3.
-func (s *State) strict() bool { return s.StoreFence() >= memory.StrictVersion }
-
 func isLoneErase(req *wire.Request) bool { return len(req.Ops) == 1 && req.Erases() }
 
 // startMeter counts the rest of the step's work. A lone erase needs no meter to

@@ -63,7 +63,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	st.work.Erased = st.work.Erased || o.Unfinished()
 	if req.Erases() {
 		st.noteErase()
-		response.Era = st.era()
+		response.Era = st.rules.Era()
 	}
 	if req.Renews() && st.StoreFence() >= memory.MendedVersion {
 		response.Now = st.time // for the renewals of all its attempts

@@ -6,8 +6,8 @@ var accessBugs = []bug{
 	{
 		name: "old-keys-serve", promise: check.Fenced,
 		mistake: "A shard serves what a node let in before it heard of a change of keys.",
-		edits: []edit{{"store/shard/keys.go",
-			`revision < s.rules.Keys`,
+		edits: []edit{{"store/shard/rules/fences.go",
+			`revision < r.Keys`,
 			`false`}},
 		test: test{"node", "TestARequestLetInByOldKeysIsRefused"},
 	},

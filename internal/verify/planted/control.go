@@ -104,8 +104,8 @@ var controlBugs = []bug{
 		name: "receipt-of-any-scope", promise: check.Gone,
 		mistake: "The receipt of one key's erase passes for that of its owner's.",
 		edits: []edit{{"store/shard/receipt.go",
-			`r.formerPlaces(owner), place) ||`,
-			`r.formerPlaces(owner), place) || false &&`}},
+			`r.rules.FormerPlaces(owner), place) ||`,
+			`r.rules.FormerPlaces(owner), place) || false &&`}},
 		sign: sign{"a forged receipt verified", "a forged receipt was answered"},
 	},
 }

@@ -16,7 +16,7 @@ var derivedBugs = []bug{
 	{
 		name: "erased-source-accepted", promise: check.Gone,
 		mistake: "A summary is saved although its source has been erased meanwhile.",
-		edits:   []edit{{"store/shard/derive.go", `if i < len(op.Sources) {`, `if _, alive := w.live(name); alive && i < len(op.Sources) {`}},
+		edits:   []edit{{"store/shard/derive.go", `if i < len(op.Sources) {`, `if _, alive := w.owner.Alive(name); alive && i < len(op.Sources) {`}},
 	},
 	{
 		name: "source-forgets-other-name", promise: check.Gone,
@@ -40,7 +40,7 @@ var derivedBugs = []bug{
 	{
 		name: "feature-served-before-the-fence", promise: check.Fenced,
 		mistake: "A shard goes by its binary, and takes a write that its older replicas could not read.",
-		edits:   []edit{{"store/shard/admit.go", `if version <= s.StoreFence() {`, `if version <= s.binary {`}},
+		edits:   []edit{{"store/shard/rules/fences.go", `if version <= r.StoreFence() {`, `if version <= r.binary {`}},
 	},
 	{
 		name: "old-node-keeps-its-vote", promise: check.Fenced,

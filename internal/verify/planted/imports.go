@@ -16,7 +16,7 @@ var importBugs = []bug{
 	{
 		name: "import-saves-a-line-twice", promise: check.Gone,
 		mistake: "A line is saved again after its record has expired, which leaves no evidence.",
-		edits:   []edit{{"store/shard/import_name.go", `i < len(names) && im.imports.First != 0`, `i < len(names) && find(im.owner, names[0]) != nil`}},
+		edits:   []edit{{"store/shard/import_name.go", `i < len(names) && im.imports.First != 0`, `i < len(names) && im.owner.Find(names[0]) != nil`}},
 	},
 	{
 		name: "import-forgets-other-names", promise: check.Gone,

@@ -161,7 +161,7 @@ var goneBugs = []bug{
 		name: "erase-skips-other-name", promise: check.Gone,
 		mistake: "During a re-key, a key erase looks only under the name that it was given.",
 		edits: []edit{{"store/shard/erase.go",
-			`if row := find(o, current); row != nil {`,
+			`if row := o.Find(current); row != nil {`,
 			`if row := o.Named(current, 0); row != nil {`}},
 	},
 	{

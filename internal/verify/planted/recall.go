@@ -25,7 +25,7 @@ var recallBugs = []bug{
 	{
 		name: "resent-put-forgets-other-name", promise: check.Gone,
 		mistake: "During a re-key, a put that is sent again is held only to the erases of the name that it gives.",
-		edits:   []edit{{"store/shard/resent.go", `o.Erased(since, nameOf(req, op), barrier.Lineage{}, written)`, `since.Covers(o.Hasher, []memory.Name{nameOf(req, op)}, written)`}},
+		edits:   []edit{{"store/shard/resent.go", `o.Erased(since, req.NameOf(op), barrier.Lineage{}, written)`, `since.Covers(o.Hasher, []memory.Name{req.NameOf(op)}, written)`}},
 		test:    test{"store/shard", "TestAResentPutIsRefusedAfterAnEraseOfItsOtherName"},
 	},
 	{

@@ -12,7 +12,7 @@ var sealBugs = []bug{
 	{
 		name: "shard-keeps-old-patterns", promise: check.Gone,
 		mistake: "A shard's fence leaves the owners' names that store version 2 put in its rules.",
-		edits:   []edit{{"store/shard/apply.go", `amended.sealOwners()`, ``}},
+		edits:   []edit{{"store/shard/rules/rules.go", `amended.sealOwners()`, ``}},
 		test:    test{"io/server", "TestAnOwnerRenamedByVersion2LeavesNoName"},
 	},
 	{

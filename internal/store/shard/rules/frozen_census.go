@@ -1,4 +1,4 @@
-package shard
+package rules
 
 import (
 	"encoding/json"
@@ -13,7 +13,8 @@ import (
 // At store floor 3 the rules have no place for their censuses. So a node keeps those among its own keys,
 // which no snapshot or state hash has. They hold for every shard and for good, since no commit is taken back.
 
-func (r *rules) keepCensuses(b kv.Batch) {
+// KeepCensuses stores them there.
+func (r *Rules) KeepCensuses(b kv.Batch) {
 	if r.Fences.Store.Version >= memory.MendedVersion {
 		return
 	}
@@ -23,7 +24,7 @@ func (r *rules) keepCensuses(b kv.Batch) {
 }
 
 // recallCensuses spares the first compile those that the node has kept.
-func (r *rules) recallCensuses(from kv.Reader) error {
+func (r *Rules) recallCensuses(from kv.Reader) error {
 	r.barrier.Names, _ = barrier.NewNames(nil)
 	for _, value := range from.Scan(layout.Censuses()) {
 		var c barrier.Census

@@ -1,4 +1,4 @@
-package shard
+package rules
 
 import (
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -10,27 +10,27 @@ import (
 // CheckReach holds a confined key to the owner that its request really reaches. The
 // permit was given for a name, and only the shard knows where a retired one leads.
 // The log knows no caller, so the leader calls this for writes, as Admit does for reads.
-func (s *State) CheckReach(req *wire.Request, permit access.Permit) *memory.Error {
-	if !s.Founded() || req.Owner == "" {
+func (r *Rules) CheckReach(req *wire.Request, permit access.Permit) *memory.Error {
+	if r == nil || req.Owner == "" {
 		return nil
 	}
-	switch current, status := s.names().ResolveOwner(req.Owner); status {
+	switch current, status := r.Names().ResolveOwner(req.Owner); status {
 	case rekey.Retired:
 		return permit.MayReach(current)
 	case rekey.Gone:
-		return permit.MayReach(s.names().Root(req.Owner))
+		return permit.MayReach(r.Names().Root(req.Owner))
 	default:
-		return s.checkFormerHolder(req, permit)
+		return r.checkFormerHolder(req, permit)
 	}
 }
 
 // checkFormerHolder keeps the traces at a name's former place from a key that may not
 // use the owner who lives there.
-func (s *State) checkFormerHolder(req *wire.Request, permit access.Permit) *memory.Error {
+func (r *Rules) checkFormerHolder(req *wire.Request, permit access.Permit) *memory.Error {
 	if len(req.Ops) == 0 || req.Ops[0].Kind != wire.GetTraces {
 		return nil
 	}
-	if holder, live := s.formerHolder(req.Owner, req.Ops[0].Row.Place); live {
+	if holder, live := r.formerHolder(req.Owner, req.Ops[0].Row.Place); live {
 		return permit.MayReach(holder)
 	}
 	return nil
