@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/migrate"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -81,7 +82,7 @@ func (st *step) applyBackup(body []byte) error {
 		return st.orderBackup(change.Order)
 	case change.Shipped != 0:
 		if change.Stream == st.work.Journal.Stream.ID {
-			st.shipped(change.Shipped)
+			st.work.Journal.Arrived(st.batch, change.Shipped)
 		}
 	case change.Job != w.job() || change.Range != st.rules.Range:
 	case change.Part != nil:
@@ -103,9 +104,9 @@ func (st *step) orderBackup(order *wire.BackupOrder) error {
 	}
 	if order.Stream != j.Stream {
 		j.Forget(st.batch, j.Last.Note)
-		*j = journal{Journal: backup.Journal{Stream: order.Stream, Last: backup.Position{Shard: st.id}}}
+		*j = journal.Journal{Journal: backup.Journal{Stream: order.Stream, Last: backup.Position{Shard: st.id}}}
 	} else if order.Adoptions != w.Adoptions {
-		st.noteEra(0) // in a copy that lacks earlier notes, this one shows a restore the gap
+		st.noteEra() // in a copy that lacks earlier notes, this one shows a restore the gap
 	}
 	w.Identity, w.Adoptions = order.Identity, order.Adoptions
 	w.Step, w.Take, w.Kept, w.Problem = order.Step, order.Take, order.Kept, ""
@@ -234,3 +235,6 @@ func (s *State) Outlived(job *Job) bool {
 
 // Discard deletes those objects.
 func (job *Job) Discard(b backup.Bucket) error { return job.writer.Discard(b) }
+
+// Journal returns the shard's journal, which is off unless there is a target.
+func (s *State) Journal() backup.Journal { return s.work.Journal.Journal }

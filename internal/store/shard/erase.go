@@ -21,19 +21,19 @@ func (w *writing) erase(op *wire.Op) {
 		return scope
 	}
 	if _, status := w.names().ResolveOwner(name.Owner); status == rekey.Gone {
-		w.noteErase(record(memory.Hash{}), false)
+		w.notes.Erase(record(memory.Hash{}), false)
 		return
 	}
 	switch op.Kind {
 	case wire.EraseOwner:
-		w.noteErase(record(erase.Scope(o.Hasher, o.Place(), memory.Namespace{}, "")), false)
+		w.notes.Erase(record(erase.Scope(o.Hasher, o.Place(), memory.Namespace{}, "")), false)
 		o.EraseOwner()
 		w.forgetFormerOwners()
 	case wire.EraseNamespace:
 		at := w.aimed(name.Namespace)
 		scope := record(erase.NamespaceScope(o.Hasher, o.Place(), name.Namespace, at))
 		o.EraseNamespace(name.Namespace, at)
-		w.noteErase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}, at))
+		w.notes.Erase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}, at))
 	default:
 		record(erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key))
 		reached, cascade := memory.Hash{}, false
@@ -46,6 +46,6 @@ func (w *writing) erase(op *wire.Op) {
 			}
 			cascade = w.eraseDerived(w.names().Origin(current), w.names().Moment(w.time))
 		}
-		w.noteErase(reached, cascade)
+		w.notes.Erase(reached, cascade)
 	}
 }

@@ -68,7 +68,7 @@ func (im *importing) noteImport(op *wire.Op, c *candidate, fate erase.CopyFate, 
 		p := c.Line.Pedigree
 		imported.Sequel = erase.Sequel{Fate: fate, WrittenAt: p.WrittenAt, RenewedAt: line.RenewedAt, Policies: im.rules.PolicyRevision}
 		if im.noteUntraced(line, &imported); wasCopy(&imported) && p.Rekeyed {
-			im.noteRekeyed(c.names[0])
+			im.notes.Rekeyed(c.names[0], len(im.rules.Renames))
 		}
 		if p.Record != (memory.Hash{}) && fate != erase.TooLate && !im.wasSavedElsewhere(c) { // or it would forget later content
 			im.batch.Set(layout.Imported(place, p.Record), codec.Append(nil, &erase.Imported{UpdatedAt: p.WrittenAt}))

@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -44,9 +43,7 @@ func (im *importing) close(scopes ...memory.Hash) {
 	for _, scope := range slices.DeleteFunc(scopes, im.isClosed) {
 		im.closed[scope] = true
 		im.batch.Set(layout.Imported(place, scope), codec.Append(nil, new(erase.Imported)))
-		if im.work.Journal.On() { // a restore makes such evidence of a deadline's note
-			im.notes = append(im.notes, backup.Note{Time: im.time, Place: place, Scope: scope, Deadline: im.time})
-		}
+		im.notes.Closure(scope)
 	}
 	im.batch.Set(layout.Imports(place), codec.Append(nil, &im.imports)) // or no backup would look for it
 }

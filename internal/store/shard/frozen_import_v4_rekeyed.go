@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -184,17 +183,4 @@ func (im *importing) mayBeErased(c *candidate, written memory.Time) bool {
 	line := new(*c.Line)
 	line.UpdatedAt = written
 	return erase.TimeOf(im.batch, im.owner.Place(), im.epoch, im.time) >= im.coveredFrom(line, im.imports.First != 0, im.imports.First)
-}
-
-// noteRekeyed notes an import that a restore would lose, and with it all that ties an erase of the copy to its other names.
-func (w *writing) noteRekeyed(name memory.Name) {
-	if !w.work.Journal.On() {
-		return
-	}
-	if len(w.notes) == 0 || !w.notes[len(w.notes)-1].Rekeyed {
-		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place(), Rekeyed: true})
-	}
-	if w.names().Origin(name) == name.Source() {
-		w.notes[len(w.notes)-1].Renames = uint64(len(w.rules.Renames))
-	}
 }

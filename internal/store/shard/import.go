@@ -102,7 +102,7 @@ func (im *importing) judgeLifetime(c *candidate, verdict wire.Verdict, refusal *
 // end applies a line that has expired, as its write would have by now.
 func (im *importing) end(c *candidate) erase.CopyFate {
 	if c.alive {
-		im.noteDeadline(c.live, im.time)
+		im.notes.Deadline(c.live, im.time)
 		im.owner.Delete(im.owner.Find(c.names[0]), barrier.Expired)
 	} else if c.imported == nil || c.imported.Fate == erase.TooLate {
 		return erase.TooLate

@@ -53,8 +53,8 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 				}
 			}
 			w.descend(op, live, &record)
-			w.noteDeadline(live, record.ExpiresAt)
-			w.noteLineage(live, lineage)
+			w.notes.Deadline(live, record.ExpiresAt)
+			w.notes.Lineage(live, lineage)
 			if w.StoreFence() >= memory.PlainVersion && live.Derived() && lineage.Includes(live.Lineage()) {
 				lineage.From = live.SourcesFrom()
 			}

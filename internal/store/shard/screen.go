@@ -58,7 +58,7 @@ func (st *step) repeat(req *wire.Request, m *memo) Outcome {
 	}
 	outcome := Outcome{Response: &m.response, Hid: applied && req.Erases(), repeat: true}
 	if applied {
-		outcome.Note = st.work.Journal.noteBehind(req)
+		outcome.Note = st.work.Journal.NoteBehind(req)
 	}
 	return outcome
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/migrate"
+	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -47,7 +48,7 @@ type work struct {
 	Convert    barrier.Cursor       `json:"convert,omitzero"`
 	Windows    windows              `json:"request_windows"`
 	Reads      windows              `json:"read_windows,omitzero"` // of those that renew, from store floor 5
-	Journal    journal              `json:"journal,omitzero"`
+	Journal    journal.Journal      `json:"journal,omitzero"`
 	Copying    copying              `json:"copying,omitzero"`
 	Survey     survey               `json:"survey,omitzero"`
 	Swept      memory.Time          `json:"swept"`       // when a sweep last left nothing to do
@@ -136,7 +137,7 @@ func (s *State) Report() wire.ShardReport {
 		report.Holders, report.Unpurged = s.rules.Holders.Nodes(), s.unpurged()
 		s.reportMarks(&report)
 	}
-	s.work.Journal.holdBack(&report)
+	s.work.Journal.HoldBack(&report)
 	return report
 }
 

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -30,7 +30,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	o := v.Owner(place)
 	st.meter.backlog = o.Backlog()
 	response := &wire.Response{Settled: true, Place: place, Epoch: o.Epoch()}
-	w := writing{step: st, owner: o, req: req, epoch: o.Epoch()}
+	w := writing{step: st, owner: o, req: req, epoch: o.Epoch(), notes: st.work.Journal.Begin(o, st.StoreFence(), st.time)}
 	resent, err := w.checkResent()
 	if err != nil {
 		return Outcome{}, err
@@ -70,7 +70,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	}
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
-	return Outcome{Response: response, Hid: req.Erases(), ErasedOwner: req.Ops[0].Kind == wire.EraseOwner, Note: st.record(w.notes), Rows: rows}, st.settle(v)
+	return Outcome{Response: response, Hid: req.Erases(), ErasedOwner: req.Ops[0].Kind == wire.EraseOwner, Note: st.work.Journal.Record(st.batch, &w.notes), Rows: rows}, st.settle(v)
 }
 
 // A writing is the writes of one request.
@@ -79,7 +79,7 @@ type writing struct {
 	owner  *barrier.Owner
 	req    *wire.Request
 	epoch  uint64 // the owner's, before the request
-	notes  []backup.Note
+	notes  journal.Notes
 	traced int // sources and ancestors so far
 
 	erases    *eraseTimes // nil unless it needs them

@@ -63,7 +63,7 @@ var derivedBugs = []bug{
 	{
 		name: "restore-forgets-later-sources", promise: check.Gone,
 		mistake: "A record that was given a source after the backup comes back, although it went with that source.",
-		edits:   []edit{{"store/shard/put.go", `w.noteLineage(live, lineage)`, ``}},
+		edits:   []edit{{"store/shard/put.go", `w.notes.Lineage(live, lineage)`, ``}},
 		test:    test{"store/shard", "TestRestoreLeavesOutWhatWentWithItsSource"},
 	},
 }
