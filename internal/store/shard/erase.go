@@ -28,7 +28,7 @@ func (w *writing) erase(op *wire.Op) {
 	case wire.EraseOwner:
 		w.notes.Erase(record(erase.Scope(o.Hasher, o.Place(), memory.Namespace{}, "")), false)
 		o.EraseOwner()
-		w.forgetFormerOwners()
+		w.evidence().ForgetFormerOwners(w.batch, w.importing)
 	case wire.EraseNamespace:
 		at := w.aimed(name.Namespace)
 		scope := record(erase.NamespaceScope(o.Hasher, o.Place(), name.Namespace, at))

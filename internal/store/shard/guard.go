@@ -24,7 +24,7 @@ var (
 	errSourceErased = memory.Errorf(memory.StaleEpoch, "a source that the item had when the run read it was erased; redo the work in a new run")
 	errNameReused   = memory.Errorf(memory.StaleEpoch, "a re-key has given a name that the run has read to another item; redo the work in a new run")
 	errPartialGuard = memory.Errorf(memory.Conflict, "a re-key may have given the items other names, so the guard cannot be partial; list all that was read")
-	errLongGuard    = memory.Errorf(memory.TooLarge, "the guard's items have had more than %d names and namespaces; do the work in shorter runs", maxLooks)
+	errLongGuard    = memory.Errorf(memory.TooLarge, "the guard's items have had more than %d names and namespaces; do the work in shorter runs", erase.MaxLooks)
 )
 
 // A guarding holds one request's puts to its guard. Items are known by their origins.
@@ -52,7 +52,7 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 		return nil, errOwnerErased
 	case guard.Partial && !w.hasOneNameEach(guard.Era):
 		return nil, errPartialGuard
-	case (len(guard.Reads)+len(guard.Deletes))*(1+len(w.names().Past())/8) > maxLooks: // each is followed through every re-key
+	case (len(guard.Reads)+len(guard.Deletes))*(1+len(w.names().Past())/8) > erase.MaxLooks: // each is followed through every re-key
 		return nil, errLongGuard
 	}
 	deletedAt := map[memory.Source]uint64{}
@@ -67,7 +67,7 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 		if w.namespaceErasedSince(read.Basis) {
 			return nil, errNamespaceErased
 		}
-		if w.hasLookedTooLong() {
+		if w.erases.LookedTooLong() {
 			return nil, errLongGuard
 		}
 		if reused := func(name memory.Source) bool { return w.givenSince(read.Era, name) }; reused(read.Source) || slices.ContainsFunc(read.Ancestors, reused) {
@@ -134,7 +134,7 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 				return nil, err
 			}
 		}
-		if g.hasLookedTooLong() {
+		if g.erases.LookedTooLong() {
 			return nil, errLongGuard
 		}
 		held.KeepSources = held.KeepSources || read.Derived
@@ -164,7 +164,7 @@ func (w *writing) keyErasedSince(basis wire.Basis) bool {
 		return false
 	}
 	missedFrom := erase.TimeOf(w.batch, w.owner.Place(), basis.Epoch+1, 0)
-	return slices.ContainsFunc(w.erases.namesOf(basis.Of(w.req.Owner)), func(name memory.Name) bool { return w.erases.of(name.Source()) >= missedFrom })
+	return slices.ContainsFunc(w.erases.NamesOf(basis.Of(w.req.Owner)), func(name memory.Name) bool { return w.erases.Of(name.Source()) >= missedFrom })
 }
 
 // ownerErasedAt is for the response to a read, by which a run tells whether it began before that erase.

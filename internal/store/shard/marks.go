@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard/imports"
 	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -53,7 +54,9 @@ func (st *step) restoreMarks(plan *wire.RestorePlan) error {
 }
 
 // unknownImports stands for imports from anywhere, up to a time on this cluster's clock.
-func unknownImports(until memory.Time) wire.Mark { return wire.Mark{Until: until.Add(clockError)} }
+func unknownImports(until memory.Time) wire.Mark {
+	return wire.Mark{Until: until.Add(imports.ClockError)}
+}
 
 // A survey goes through a shard's owners as the store floor rises to 5, and
 // asks for marks on every cluster that they have had lines from.
@@ -91,10 +94,10 @@ func (st *step) survey() error {
 			st.work.Survey = survey{Began: run.Began, From: o.Place()}
 			break
 		}
-		imports := importsOf(st.batch, o)
+		had := imports.EvidenceOf(st.rules, st.batch, o).Summary()
 		found = found.With(untraced...)
-		for _, cluster := range imports.From {
-			found = found.With(wire.Mark{Cluster: cluster, Until: imports.Last.Add(clockError)})
+		for _, cluster := range had.From {
+			found = found.With(wire.Mark{Cluster: cluster, Until: had.Last.Add(imports.ClockError)})
 		}
 	}
 	if err := v.Err(); err != nil {
@@ -106,7 +109,7 @@ func (st *step) survey() error {
 // untracedMarks stand for what may have happened to any owner without a trace. Below store floor 5 another cluster
 // could lose this one from a path, and below floor 3 an import was a plain put.
 func (st *step) untracedMarks() wire.Marks {
-	marks := wire.Marks{{Cluster: wire.ClusterHash(st.rules.Hasher), Until: st.work.Survey.Began.Add(clockError)}}
+	marks := wire.Marks{{Cluster: wire.ClusterHash(st.rules.Hasher), Until: st.work.Survey.Began.Add(imports.ClockError)}}
 	if since := st.rules.StrictSince; since != 0 {
 		return marks.With(unknownImports(since))
 	}

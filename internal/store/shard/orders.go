@@ -93,3 +93,11 @@ func (st *step) endPolicies(r *rules.Rules, ends func(barrier.Policy) bool) {
 func (st *step) fenceKeys(revision *uint64) error {
 	return st.amend(func(r *rules.Rules) { r.Keys = max(r.Keys, *revision) })
 }
+
+func (st *step) noteUpgrade(before *State) error {
+	if !before.Founded() || before.strict() || !st.strict() {
+		return nil
+	}
+	st.work.Converting = true
+	return st.amend(func(r *rules.Rules) { r.StrictSince = st.time })
+}

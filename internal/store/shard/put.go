@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/shard/imports"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 					return err
 				}
 			}
-			w.descend(op, live, &record)
+			w.evidence().Descend(w.batch, w.time, op, live, &record)
 			w.notes.Deadline(live, record.ExpiresAt)
 			w.notes.Lineage(live, lineage)
 			if w.StoreFence() >= memory.PlainVersion && live.Derived() && lineage.Includes(live.Lineage()) {
@@ -68,7 +69,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record), w.checkMovable(lineage)); err != nil {
 		return err
 	}
-	w.date(op, &record)
+	imports.Date(op, &record, w.time)
 	if touched != (barrier.Live{}) {
 		result.Revision, result.ExpiresAt = touch(touched, &record, lineage)
 		return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
@@ -12,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/store/search"
+	"github.com/lanternway/lethe/internal/store/shard/imports"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -119,7 +121,7 @@ type reading struct {
 	rewrites  *Rewrites // or nil
 	selection selection // of the Op in hand, if that scans
 
-	formers map[string][]string // by owner, as far as an export has looked them up
+	export *imports.Export // nil until a record needs it
 
 	rehearsal bool
 	corrupt   error
@@ -205,7 +207,7 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 	case wire.Recall:
 		r.reportRemembered(op, result)
 	case wire.GetTraces:
-		r.reportTraces(result)
+		result.Report = codec.Append(nil, imports.EvidenceOf(r.rules, r.reader, r.owner).Traces(r.time))
 	default:
 	}
 	return nil
@@ -273,7 +275,7 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	if op.WithEmbeddings {
 		if record.Embedding = h.Embedding(); r.strict() {
 			record.ForExport = h.ForExport()
-			record.ForExport.Trail = r.trailOf(h)
+			record.ForExport.Trail = r.trailOf(h, ancestors)
 		}
 	}
 	r.append(result, &record)
@@ -283,4 +285,11 @@ func (r *reading) append(result *wire.Result, record *memory.Record) {
 	before := result.Records.Size()
 	result.Records.Add(record)
 	r.bytes += result.Records.Size() - before
+}
+
+func (r *reading) trailOf(h *hit, ancestors []memory.Source) memory.Trail {
+	if r.export == nil {
+		r.export = imports.EvidenceOf(r.rules, r.reader, r.owner).ExportAs(r.req.Lease.Versions.App)
+	}
+	return r.export.TrailOf(h.Live, h.name, ancestors)
 }

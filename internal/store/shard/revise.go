@@ -43,10 +43,8 @@ func (w *writing) namespaceErasedSince(basis wire.Basis) bool {
 		return false
 	}
 	missedFrom := erase.TimeOf(w.batch, w.owner.Place(), basis.Epoch+1, 0)
-	return w.erases.aboveRecord(w.erases.namesOf(basis.Of(w.req.Owner))) >= missedFrom
+	return w.erases.AboveRecord(w.erases.NamesOf(basis.Of(w.req.Owner))) >= missedFrom
 }
-
-func (w *writing) hasLookedTooLong() bool { return w.erases != nil && w.erases.looks > maxLooks }
 
 func (w *writing) checkBases(op *wire.Op) *memory.Error {
 	for i, basis := range op.BasedOn {
@@ -54,8 +52,8 @@ func (w *writing) checkBases(op *wire.Op) *memory.Error {
 			return memory.Errorf(memory.StaleEpoch,
 				"memory %d of based_on was in a namespace that was erased after epoch %d; drop what was read before that", i+1, basis.Epoch)
 		}
-		if w.erasedAnySince(basis) && w.hasLookedTooLong() {
-			return memory.Errorf(memory.TooLarge, "the memories of based_on have had more than %d names and namespaces; name fewer", maxLooks)
+		if w.erasedAnySince(basis) && w.erases.LookedTooLong() {
+			return memory.Errorf(memory.TooLarge, "the memories of based_on have had more than %d names and namespaces; name fewer", erase.MaxLooks)
 		}
 	}
 	return nil
@@ -72,4 +70,26 @@ func (w *writing) keepingSources(op *wire.Op) *wire.Op {
 		return op
 	}
 	return &wire.Op{Namespace: op.Namespace, Key: op.Key, Sources: append(slices.Clip(op.Sources), name.Source()), Ancestors: op.Ancestors}
+}
+
+// indexedPerEntry bounds one entry that looks up erases, however many its owner has had.
+const indexedPerEntry = 4096
+
+// indexErases readies a request that needs eraseTimes. Its refusal is not remembered,
+// and what it has written stays, so that the next attempt gets further.
+func (w *writing) indexErases() *memory.Error {
+	needed := w.guardMissesErases()
+	for i := range w.req.Ops {
+		op := &w.req.Ops[i]
+		needed = needed || op.Line != nil || slices.ContainsFunc(op.BasedOn, w.erasedAnySince)
+	}
+	if !needed {
+		return nil
+	}
+	index := erase.Index{Batch: w.batch, Hasher: w.rules.Hasher, Place: w.owner.Place()}
+	w.erases = erase.NewTimes(index, w.names().History)
+	if left := index.CatchUp(w.epoch, indexedPerEntry, w.time); left > 0 {
+		return memory.Errorf(memory.Unavailable, "%d of the owner's erases are still to be indexed for this request; try again", left)
+	}
+	return nil
 }

@@ -72,9 +72,7 @@ func (s *State) mayHaveOtherNames(req *wire.Request) bool {
 func (w *writing) mayHaveBegunAfter(epoch uint64, live barrier.Live) bool {
 	began := live.Header().CreatedAt
 	if live.Epoch() > epoch {
-		for range w.importsUnder(w.batch, w.owner, live.Name()) {
-			began = max(began, importsOf(w.batch, w.owner).Last)
-		}
+		began = max(began, w.evidence().LatestArrival(live.Name()))
 	}
 	return began >= erase.TimeOf(w.batch, w.owner.Place(), epoch+1, 0)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard/imports"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -18,7 +19,7 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 	}
 	_, outcome, err := st.screen(req)
 	if err == nil && outcome.Response == nil {
-		if refusal := st.checkMirrors(req); refusal != nil {
+		if refusal := imports.CheckMirrors(st.rules, req); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
 		}
 	}

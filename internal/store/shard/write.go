@@ -7,6 +7,8 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/shard/imports"
 	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -51,7 +53,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 		}
 		return Outcome{Response: refused, Rows: rows}, nil
 	}
-	if response.Err == nil && w.importing != nil && w.importing.unsettled != nil {
+	if response.Err == nil && w.importing.Unsettled() != nil {
 		return w.awaitMarks()
 	}
 	if response.Err != nil {
@@ -82,8 +84,8 @@ type writing struct {
 	notes  journal.Notes
 	traced int // sources and ancestors so far
 
-	erases    *eraseTimes // nil unless it needs them
-	importing *importing  // nil unless it has lines
+	erases    *erase.Times    // nil unless it needs them
+	importing *imports.Import // nil unless it has lines
 }
 
 func (w *writing) run() ([]wire.Result, *memory.Error) {
@@ -105,7 +107,7 @@ func (w *writing) run() ([]wire.Result, *memory.Error) {
 			w.erase(op)
 			result.ExpiresAt = w.time
 		case op.Line != nil:
-			if err := w.importing.line(op, result); err != nil {
+			if err := w.importing.Line(op, result); err != nil {
 				return nil, wire.InOp(err, i, len(results))
 			}
 		case op.Kind.Writes():
@@ -117,7 +119,7 @@ func (w *writing) run() ([]wire.Result, *memory.Error) {
 		}
 		result.Epoch = w.owner.Epoch()
 	}
-	if err := w.saveFormerOwners(); err != nil {
+	if err := w.importing.End(); err != nil {
 		return nil, err
 	}
 	return results, nil

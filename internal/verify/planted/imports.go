@@ -6,36 +6,36 @@ var importBugs = []bug{
 	{
 		name: "import-ignores-erases", promise: check.Gone,
 		mistake: "A line is held against no evidence, so the rest of a file comes in after its owner's erase.",
-		edits:   []edit{{"store/shard/import_evidence.go", `return im.epoch > 0 && (`, `return false && (`}},
+		edits:   []edit{{"store/shard/imports/erased.go", `return im.epoch > 0 && (`, `return false && (`}},
 	},
 	{
 		name: "import-trusts-the-files-epoch", promise: check.Saved,
 		mistake: "A line is skipped because its owner has had more erases here than where it was exported.",
-		edits:   []edit{{"store/shard/import.go", `if !c.Line.Copies() {`, `if !c.Line.Copies() || im.judgeNewWrite(c) == wire.LineErased {`}},
+		edits:   []edit{{"store/shard/imports/imports.go", `if !c.Line.Copies() {`, `if !c.Line.Copies() || im.judgeNewWrite(c) == wire.LineErased {`}},
 	},
 	{
 		name: "import-saves-a-line-twice", promise: check.Gone,
 		mistake: "A line is saved again after its record has expired, which leaves no evidence.",
-		edits:   []edit{{"store/shard/import_name.go", `i < len(names) && im.imports.First != 0`, `i < len(names) && im.owner.Find(names[0]) != nil`}},
+		edits:   []edit{{"store/shard/imports/name.go", `i < len(names) && im.imports.First != 0`, `i < len(names) && im.owner.Find(names[0]) != nil`}},
 	},
 	{
 		name: "import-forgets-other-names", promise: check.Gone,
 		mistake: "A line is held only against the erases of the name that it has.",
-		edits:   []edit{{"store/shard/erase_times.go", `names := past.Names(name)`, `names := []memory.Name{name}`}},
+		edits:   []edit{{"store/erase/times.go", `names := past.Names(name)`, `names := []memory.Name{name}`}},
 		test:    test{"store/shard", "TestALineMeetsTheErasesOfEveryNameOfItsRecord"},
 	},
 	{
 		name: "import-forgets-former-owners", promise: check.Gone,
 		mistake: "A line goes to the owner who now has its name, although the one who had it was erased.",
-		edits:   []edit{{"store/shard/import_evidence.go", `result.Report = codec.Append(nil, &traces)`, "traces = wire.Traces{}\nresult.Report = codec.Append(nil, &traces)"}},
+		edits:   []edit{{"store/shard/imports/evidence.go", `return &wire.Traces{Erased:`, "return new(wire.Traces)\nreturn &wire.Traces{Erased:"}},
 		test:    test{"store/shard", "TestAFormerHoldersEraseKeepsItsLinesOut"},
 	},
 	{
 		name: "restore-forgets-an-ended-policy", promise: check.Gone,
 		mistake: "After a restore, a line comes in again that a policy had hidden before it was deleted.",
 		edits: []edit{
-			{"store/shard/import.go", ` || im.mayHaveBeenHidden(c, max(c.Line.UpdatedAt, c.Line.RenewedAt))`, ``},
-			{"store/shard/import_name.go", `if im.mayHaveBeenHidden(`, `if false && im.mayHaveBeenHidden(`},
+			{"store/shard/imports/imports.go", ` || im.mayHaveBeenHidden(c, max(c.Line.UpdatedAt, c.Line.RenewedAt))`, ``},
+			{"store/shard/imports/name.go", `if im.mayHaveBeenHidden(`, `if false && im.mayHaveBeenHidden(`},
 		},
 		test: test{"store/shard", "TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy"},
 	},
@@ -43,50 +43,50 @@ var importBugs = []bug{
 		name: "import-misses-its-own-record", promise: check.Gone,
 		mistake: "A record that has expired here is saved again from the export of a cluster that it was copied to.",
 		edits: []edit{
-			{"store/shard/import_name.go", `case taken, im.isOurContent(c), `, `case taken, `},
+			{"store/shard/imports/name.go", `case taken, im.isOurContent(c), `, `case taken, `},
 		},
 		test: test{"cli/transfer", "TestWhatComesBackThroughOtherClustersRevivesNothing"},
 	},
 	{
 		name: "import-misses-its-own-owner", promise: check.Gone,
 		mistake: "An erase here does not cover what another cluster has made of this one's records.",
-		edits:   []edit{{"store/shard/import_evidence.go", `, im.hasBeenHere(line):`, `:`}},
+		edits:   []edit{{"store/shard/imports/erased.go", `, im.hasBeenHere(line):`, `:`}},
 		test:    test{"cli/transfer", "TestWhatComesBackThroughOtherClustersRevivesNothing"},
 	},
 	{
 		name: "touch-makes-new-content", promise: check.Gone,
 		mistake: "A touch gives a record a new pedigree, so its line passes for a put that followed the erase.",
-		edits:   []edit{{"store/shard/pedigree.go", `op.Kind == wire.Touch {`, `op.Kind == wire.Touch && false {`}},
+		edits:   []edit{{"store/shard/imports/pedigree.go", `op.Kind == wire.Touch {`, `op.Kind == wire.Touch && false {`}},
 		test:    test{"store/shard", "TestClustersThatExchangeFilesReviveNothingAndLoseNothing"},
 	},
 	{
 		name: "expired-line-ends-nothing", promise: check.Gone,
 		mistake: "A line that has expired is skipped, and the value that it replaced stays for ever.",
-		edits:   []edit{{"store/shard/import.go", `verdict != wire.LineSaved && !c.latest:`, `verdict != wire.LineSaved && (!c.latest || c.alive):`}},
+		edits:   []edit{{"store/shard/imports/imports.go", `verdict != wire.LineSaved && !c.latest:`, `verdict != wire.LineSaved && (!c.latest || c.alive):`}},
 		test:    test{"store/shard", "TestClustersThatExchangeFilesReviveNothingAndLoseNothing"},
 	},
 	{
 		name: "import-skips-everything", promise: check.Saved,
 		mistake: "No copy from elsewhere is ever saved, which revives nothing.",
-		edits:   []edit{{"store/shard/import_name.go", `case taken, im.isOurContent(c), `, `case taken, c.mirrored, `}},
+		edits:   []edit{{"store/shard/imports/name.go", `case taken, im.isOurContent(c), `, `case taken, c.mirrored, `}},
 		test:    test{"store/shard", "TestClustersThatExchangeFilesReviveNothingAndLoseNothing"},
 	},
 	{
 		name: "import-heeds-no-mark", promise: check.Gone,
 		mistake: "A line is judged by its name alone, so an erased copy comes back once its source has re-keyed it.",
-		edits:   []edit{{"store/shard/import_mirror.go", `if !namesAgree && born`, `if false && !namesAgree && born`}},
+		edits:   []edit{{"store/shard/imports/mirror.go", `if !namesAgree && born`, `if false && !namesAgree && born`}},
 		test:    test{"store/shard", "TestTheMirrorRuleRevivesNothingAndDropsNothing"},
 	},
 	{
 		name: "import-marks-only-the-exporter", promise: check.Gone,
 		mistake: "A relayed line leaves no mark on the cluster where it was put, whose own file then brings it back.",
-		edits:   []edit{{"store/shard/import_mirror.go", `range line.Path(c.Derives()) {`, `range line.Path(c.Derives())[:1] {`}},
+		edits:   []edit{{"store/shard/imports/mirror.go", `range line.Path(c.Derives()) {`, `range line.Path(c.Derives())[:1] {`}},
 		test:    test{"store/shard", "TestAnErasedCopyStaysOutOfItsSourcesFileThoughAThirdClusterBroughtItReKeyed"},
 	},
 	{
 		name: "derived-line-counts-from-its-put", promise: check.Gone,
 		mistake: "A line that was made of an erased copy passes the marks, since it was put after them.",
-		edits:   []edit{{"store/shard/import_mirror.go", `born = min(born, line.UpdatedAt); derived {`, `born = min(born, line.UpdatedAt); false {`}},
+		edits:   []edit{{"store/shard/imports/mirror.go", `born = min(born, line.UpdatedAt); derived {`, `born = min(born, line.UpdatedAt); false {`}},
 		test:    test{"store/shard", "TestWhatASourceMadeOfAnErasedCopyStaysOutThoughItsAncestorIsReKeyed"},
 	},
 	{
@@ -110,13 +110,13 @@ var importBugs = []bug{
 	{
 		name: "relay-forgets-a-source", promise: check.Gone,
 		mistake: "An owner who has had a line of version 2 notes no later source, which then takes back what was made of its erased memory.",
-		edits:   []edit{{"store/shard/import_trail.go", `hasAny && (full || !plain):`, `hasAny:`}},
+		edits:   []edit{{"store/shard/imports/trail.go", `hasAny && (full || !plain):`, `hasAny:`}},
 		test:    test{"store/shard", "TestWhatWasMadeOfAnErasedMemoryStaysOutWhateverElseARelayHasTaken"},
 	},
 	{
 		name: "long-path-loses-its-start", promise: check.Gone,
 		mistake: "After many relays a line no longer says where its content was put, and returns there under another name.",
-		edits:   []edit{{"store/shard/import_mirror.go", `memory.AnyCluster, stored.Been[len(stored.Been)-1]}`, `memory.AnyCluster}`}},
+		edits:   []edit{{"store/shard/imports/mirror.go", `memory.AnyCluster, stored.Been[len(stored.Been)-1]}`, `memory.AnyCluster}`}},
 		test:    test{"store/shard", "TestWhatWasPutHereStaysOutAfterManyRelays"},
 	},
 	{
@@ -128,7 +128,7 @@ var importBugs = []bug{
 	{
 		name: "import-refuses-its-own-series", promise: check.Saved,
 		mistake: "A mark counts against the files of its own series, so no import is whole.",
-		edits:   []edit{{"store/shard/import_mirror.go", `mark.Series == series && series != memory.Hash{} ||`, `mark.Series == series && false ||`}},
+		edits:   []edit{{"store/shard/imports/mirror.go", `mark.Series == series && series != memory.Hash{} ||`, `mark.Series == series && false ||`}},
 		test:    test{"store/shard", "TestTheMirrorRuleRevivesNothingAndDropsNothing"},
 	},
 	{

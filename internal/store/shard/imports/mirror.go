@@ -1,4 +1,4 @@
-package shard
+package imports
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -23,13 +24,10 @@ const markStep = memory.Time(time.Minute / time.Microsecond)
 
 const orSameNames = "; if it can only have had this name here, and was not imported below store floor 3, say so with --same-names (same_names)"
 
-var (
-	errMadeOfOurs = memory.Errorf(memory.Conflict, "the line may be derived from this cluster's own memories, which may have had other names here and have been erased"+orSameNames)
-	errUnsettled  = memory.Errorf(memory.Unavailable, "the import waits until every shard, and any backup target, has noted its source; try again, and see `lethe status` if that lasts")
-)
+var errMadeOfOurs = memory.Errorf(memory.Conflict, "the line may be derived from this cluster's own memories, which may have had other names here and have been erased"+orSameNames)
 
 // judgeCopy judges a copy that this cluster did not export, as if it had not expired.
-func (im *importing) judgeCopy(c *candidate) (wire.Verdict, *memory.Error) {
+func (im *Import) judgeCopy(c *candidate) (wire.Verdict, *memory.Error) {
 	c.mirrored = c.Line.Mirrors(wire.ClusterHash(im.rules.Hasher), c.names[0])
 	verdict, refusal := im.judgeByName(c)
 	if verdict == wire.LineSaved && c.bringsContent() && c.mirrored && !c.Line.SameNames {
@@ -43,9 +41,9 @@ func (im *importing) judgeCopy(c *candidate) (wire.Verdict, *memory.Error) {
 func (c *candidate) bringsContent() bool { return c.Kind == wire.Put }
 
 // checkMarks refuses content that may have been here under another name.
-func (im *importing) checkMarks(c *candidate) *memory.Error {
+func (im *Import) checkMarks(c *candidate) *memory.Error {
 	line, derived := c.Line, c.Derives()
-	born, _ := line.PutBetween(im.time)
+	born, _ := line.PutBetween(im.entry.Time)
 	if born = min(born, line.UpdatedAt); derived { // an edit is as old as the write that it changes
 		born = 0
 	}
@@ -71,7 +69,7 @@ func errOtherSeries(mark wire.Mark) *memory.Error {
 }
 
 // take applies a copy that is saved or that ends its elder, and keeps the evidence.
-func (im *importing) take(line *wire.Line, c *candidate, result *wire.Result) *memory.Error {
+func (im *Import) take(line *wire.Line, c *candidate, result *wire.Result) *memory.Error {
 	fate := erase.LeftAlone
 	if c.bringsContent() {
 		c.Line.Pedigree = im.pedigreeToStore(c)
@@ -83,18 +81,18 @@ func (im *importing) take(line *wire.Line, c *candidate, result *wire.Result) *m
 		if im.end(c) == erase.TooLate {
 			fate = erase.TooLate
 		}
-	} else if err := im.put(&c.Op, result); err != nil {
+	} else if err := im.entry.Put(&c.Op, result); err != nil {
 		return err
 	}
 	im.noteLine(line, c, &erase.Imported{
 		Record: line.Record, Revision: line.Revision, UpdatedAt: line.UpdatedAt, ExportedAt: line.ExportedAt,
-		SavedAs: result.Revision, First: firstRecord(line), Dated: im.dateOf(line),
+		SavedAs: result.Revision, First: firstRecord(line), Dated: dateOf(line, im.entry.Time),
 		Sequel: erase.Sequel{Fate: fate, WrittenAt: c.Line.Pedigree.WrittenAt, RenewedAt: line.RenewedAt, Policies: im.rules.PolicyRevision},
 	})
 	return nil
 }
 
-func (im *importing) pedigreeToStore(c *candidate) *memory.Pedigree {
+func (im *Import) pedigreeToStore(c *candidate) *memory.Pedigree {
 	stored, here := &memory.Pedigree{Imported: true}, wire.ClusterHash(im.rules.Hasher)
 	if p := c.Line.Pedigree; p != nil && c.mirrored {
 		stored.Been = slices.DeleteFunc(slices.Clone(p.Been), func(cluster memory.Hash) bool { return cluster == here })
@@ -107,11 +105,11 @@ func (im *importing) pedigreeToStore(c *candidate) *memory.Pedigree {
 }
 
 // needMarks notes the marks that must be settled before the line may stay.
-func (im *importing) needMarks(line *wire.Line, c *candidate) {
+func (im *Import) needMarks(line *wire.Line, c *candidate) {
 	if !c.mirrored {
 		return
 	}
-	until := max(cmp.Or(line.ExportedAt, im.time.Add(clockError)), line.UpdatedAt, writtenAt(line))
+	until := max(cmp.Or(line.ExportedAt, im.entry.Time.Add(ClockError)), line.UpdatedAt, writtenAt(line))
 	for _, cluster := range line.Path(c.Derives()) {
 		mark := wire.Mark{Series: line.Series(), Cluster: cluster, FirstNamed: line.IsFirstNamed(c.Derives()), Until: until}
 		if !im.rules.Marks.Settled.Cover(mark) {
@@ -121,17 +119,11 @@ func (im *importing) needMarks(line *wire.Line, c *candidate) {
 	}
 }
 
-// awaitMarks undoes a request that lacks marks, and asks for them. Its refusal is not remembered.
-func (w *writing) awaitMarks() (Outcome, error) {
-	w.batch.Reset()
-	return Outcome{Response: wire.Refusal(errUnsettled)}, w.wantMarks(w.importing.unsettled...)
-}
-
-// checkMirrors is the leader's refusal of another cluster's lines below store floor 5.
-func (s *State) checkMirrors(req *wire.Request) *memory.Error {
+// CheckMirrors is the leader's refusal of another cluster's lines below store floor 5.
+func CheckMirrors(r *rules.Rules, req *wire.Request) *memory.Error {
 	for i := range req.Ops {
-		if op := &req.Ops[i]; op.Line != nil && (op.Line.IsNotice() || op.Line.Mirrors(wire.ClusterHash(s.rules.Hasher), req.NameOf(op))) {
-			return s.rules.CheckNeeds(memory.PlainVersion)
+		if op := &req.Ops[i]; op.Line != nil && (op.Line.IsNotice() || op.Line.Mirrors(wire.ClusterHash(r.Hasher), req.NameOf(op))) {
+			return r.CheckNeeds(memory.PlainVersion)
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package shard
+package imports
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Frozen, as frozen_import_v4.go says.
+// Frozen, as frozen_v4.go says.
 //
 // Where a line or an earlier copy lacks a pedigree, nothing ties the names together that a
 // re-key at its source has given it. But a re-key keeps the times, and they can rule it out.
@@ -32,7 +32,7 @@ type exposedCopy struct {
 }
 
 // mayHaveGoneUnderOtherName reports whether a line with new content may be of the same record as such a copy, which has gone.
-func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
+func (im *Import) mayHaveGoneUnderOtherName(c *candidate) bool {
 	line, place := c.Line, im.owner.Place()
 	if len(line.Clusters) > 0 && isRenamedInFile(c, line.Clusters[0]) {
 		return false
@@ -41,7 +41,7 @@ func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 	if im.mayBeLostCopy(c, knownName) {
 		return true
 	}
-	if knownName && !precedesUntracedCopy(im.batch, place, line) {
+	if knownName && !precedesUntracedCopy(im.entry.Batch, place, line) {
 		return false
 	}
 	if im.exposed == nil {
@@ -58,14 +58,14 @@ func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 
 // mayBeLostCopy reports whether an erase may have met a copy of the line whose evidence a restore has lost.
 // A re-key of its name here passes for the source's, unless it is known not to be.
-func (im *importing) mayBeLostCopy(c *candidate, knownName bool) bool {
+func (im *Import) mayBeLostCopy(c *candidate, knownName bool) bool {
 	written, rekeyedHere := earliestContent(c.Line), len(c.names) > 1
 	if earliestWrite(written) > memory.Time(im.rules.RevisionBase) {
 		return false
 	} else if !knownName && !rekeyedHere {
 		return im.mayBeErased(c, written)
 	}
-	lost := importedAs(im.batch, im.owner, erase.LostCopies)
+	lost := im.importedAs(erase.LostCopies)
 	return lost != nil && c.Line.Record != memory.Hash{} && earliestWrite(written) <= lost.UpdatedAt &&
 		(!rekeyedHere || lost.Revision == uint64(len(im.rules.Renames)))
 }
@@ -106,7 +106,7 @@ func lastUntracedExport(r kv.Reader, place memory.Hash) (at memory.Time, noted b
 	}
 	var imports erase.Imports
 	if stored := r.Get(layout.Imports(place)); stored != nil && codec.Decode(stored, &imports) == nil && imports.Last != 0 {
-		at = imports.Last.Add(clockError)
+		at = imports.Last.Add(ClockError)
 	}
 	return at, false
 }
@@ -117,13 +117,13 @@ func precedesUntracedCopy(r kv.Reader, place memory.Hash, line *wire.Line) bool 
 	return line.Record != memory.Hash{} && line.ExportedAt < at
 }
 
-func (im *importing) noteUntraced(line *wire.Line, imported *erase.Imported) {
-	at, noted := lastUntracedExport(im.batch, im.owner.Place())
+func (im *Import) noteUntraced(line *wire.Line, imported *erase.Imported) {
+	at, noted := lastUntracedExport(im.entry.Batch, im.owner.Place())
 	if wasCopy(imported) && !hasFirstName(line) && imported.ExportedAt > at {
 		at, noted = imported.ExportedAt, false
 	}
 	if !noted {
-		im.batch.Set(layout.Imported(im.owner.Place(), erase.UntracedCopies), codec.Append(nil, &erase.Imported{ExportedAt: at}))
+		im.entry.Batch.Set(layout.Imported(im.owner.Place(), erase.UntracedCopies), codec.Append(nil, &erase.Imported{ExportedAt: at}))
 	}
 }
 
@@ -148,14 +148,14 @@ func (e *exposedCopy) endedContentOf(o *barrier.Owner, line *wire.Line) bool {
 // Scopes are spread evenly, so the first sampledCopies show if there are far too many.
 const sampledCopies = 256
 
-func (im *importing) findExposure() *exposure {
+func (im *Import) findExposure() *exposure {
 	found, looks := new(exposure), 0
-	erasedAt := erase.TimeOf(im.batch, im.owner.Place(), im.epoch, im.time)
+	erasedAt := erase.TimeOf(im.entry.Batch, im.owner.Place(), im.epoch, im.entry.Time)
 	if im.imports.First == 0 {
 		return found
 	}
-	for scope, earlier := range erase.AllImported(im.batch, im.owner.Place(), memory.Hash{}) {
-		if looks++; looks > maxLooks || looks == sampledCopies && scope.Point() < math.MaxUint32/(2*maxLooks)*sampledCopies {
+	for scope, earlier := range erase.AllImported(im.entry.Batch, im.owner.Place(), memory.Hash{}) {
+		if looks++; looks > erase.MaxLooks || looks == sampledCopies && scope.Point() < math.MaxUint32/(2*erase.MaxLooks)*sampledCopies {
 			return &exposure{tooMany: erasedAt >= im.imports.First}
 		}
 		if wasCopy(&earlier) {
@@ -167,20 +167,20 @@ func (im *importing) findExposure() *exposure {
 
 // hasUnknownAncestors reports whether a line names an ancestor that is not live here and was never
 // imported, although its owner's records have been here before.
-func (im *importing) hasUnknownAncestors(c *candidate) bool {
+func (im *Import) hasUnknownAncestors(c *candidate) bool {
 	if c.Line.Record == (memory.Hash{}) || im.imports.First == 0 && !im.hasBeenHere(c.Line) {
 		return false
 	}
 	return slices.ContainsFunc(c.Ancestors, func(ancestor memory.Source) bool {
 		name := ancestor.Of(im.req.Owner)
 		_, alive := im.owner.Alive(name)
-		return !alive && (im.looks > maxLooks || im.lastImport(im.namesOf(name)) == nil)
+		return !alive && (im.entry.Erases.LookedTooLong() || im.lastImport(im.entry.Erases.NamesOf(name)) == nil)
 	})
 }
 
 // mayBeErased is isErased for an erase of any names.
-func (im *importing) mayBeErased(c *candidate, written memory.Time) bool {
+func (im *Import) mayBeErased(c *candidate, written memory.Time) bool {
 	line := new(*c.Line)
 	line.UpdatedAt = written
-	return erase.TimeOf(im.batch, im.owner.Place(), im.epoch, im.time) >= im.coveredFrom(line, im.imports.First != 0, im.imports.First)
+	return erase.TimeOf(im.entry.Batch, im.owner.Place(), im.epoch, im.entry.Time) >= im.coveredFrom(line, im.imports.First != 0, im.imports.First)
 }

@@ -1,4 +1,4 @@
-package shard
+package imports
 
 import (
 	"bytes"
@@ -19,7 +19,7 @@ var (
 )
 
 // judgeOwn judges a line that this cluster exported. Its record is still here, or has died.
-func (im *importing) judgeOwn(c *candidate) (wire.Verdict, *memory.Error) {
+func (im *Import) judgeOwn(c *candidate) (wire.Verdict, *memory.Error) {
 	verdict := wire.LineChanged
 	if c.alive && im.isSameWrite(c, c.live) {
 		verdict, c.Line.Pedigree = im.judgeEdit(c, c.live), nil
@@ -27,7 +27,7 @@ func (im *importing) judgeOwn(c *candidate) (wire.Verdict, *memory.Error) {
 		verdict = wire.LineErased
 	}
 	switch {
-	case c.Lifetime.Deadline <= im.time:
+	case c.Lifetime.Deadline <= im.entry.Time:
 		return wire.LineExpired, nil
 	case verdict != wire.LineSaved:
 	case im.hasSameBytes(c, c.live):
@@ -39,7 +39,7 @@ func (im *importing) judgeOwn(c *candidate) (wire.Verdict, *memory.Error) {
 }
 
 // mayHaveOtherFields reports whether a re-key may have changed the live record's value since the line's export.
-func (im *importing) mayHaveOtherFields(c *candidate) bool {
+func (im *Import) mayHaveOtherFields(c *candidate) bool {
 	movedAt := c.live.MovedAt()
 	if base := im.rules.RevisionBase; c.live.Revision() <= base {
 		movedAt = max(movedAt, memory.Time(base)) // a backup does not keep it
@@ -48,7 +48,7 @@ func (im *importing) mayHaveOtherFields(c *candidate) bool {
 }
 
 // isSameWrite reports whether a live record is the one that a line was copied from or to.
-func (im *importing) isSameWrite(c *candidate, live barrier.Live) bool {
+func (im *Import) isSameWrite(c *candidate, live barrier.Live) bool {
 	line, sameTime := c.Line, live.Header().UpdatedAt == c.Line.UpdatedAt
 	switch last := c.imported; {
 	case c.ours: // revisions count by place, so without a time the line may be a former holder's
@@ -64,7 +64,7 @@ func (im *importing) isSameWrite(c *candidate, live barrier.Live) bool {
 // judgeEdit lets a line that was edited in the file change its record. The record
 // keeps its deadline where that may be newer than the line's: a renewal or a
 // restore can have moved it, and a line without times may have a policy's.
-func (im *importing) judgeEdit(c *candidate, live barrier.Live) wire.Verdict {
+func (im *Import) judgeEdit(c *candidate, live barrier.Live) wire.Verdict {
 	old := live.Header()
 	if c.Line.UpdatedAt == 0 || live.Revision() <= im.rules.RevisionBase || live.RenewedAt() > c.Line.RenewedAt {
 		c.Lifetime.Deadline, c.Line.RenewedAt, c.Line.Renewal = live.OwnDeadline(), live.RenewedAt(), live.TTL()
@@ -78,7 +78,7 @@ func (im *importing) judgeEdit(c *candidate, live barrier.Live) wire.Verdict {
 	return wire.LineSaved
 }
 
-func (im *importing) hasSameBytes(c *candidate, live barrier.Live) bool {
+func (im *Import) hasSameBytes(c *candidate, live barrier.Live) bool {
 	return c.Unindexed == live.Header().Unindexed && bytes.Equal(c.Embedding, live.Embedding()) &&
 		bytes.Equal(memory.OnOneLine(c.Value), memory.OnOneLine(im.owner.ValueAs(live, c.names[0])))
 }

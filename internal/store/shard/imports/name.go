@@ -1,4 +1,4 @@
-package shard
+package imports
 
 import (
 	"cmp"
@@ -22,12 +22,12 @@ var (
 )
 
 // judgeByName is right wherever a name has always meant the same memory.
-func (im *importing) judgeByName(c *candidate) (wire.Verdict, *memory.Error) {
+func (im *Import) judgeByName(c *candidate) (wire.Verdict, *memory.Error) {
 	line := c.Line
 	if c.imported = im.lastTaken(c.names); c.alive && im.isLiveContent(c) {
 		return im.judgeNewDeadline(c)
 	}
-	earliest, latest := line.PutBetween(im.time)
+	earliest, latest := line.PutBetween(im.entry.Time)
 	earliest, latest = min(earliest, line.UpdatedAt), min(latest, line.UpdatedAt) // an edit goes with the write that it changes
 	switch taken := c.wasTaken(); {
 	case latest != 0 && im.isErased(c, latest), taken && im.isErased(c, earliest):
@@ -49,9 +49,9 @@ func (im *importing) judgeByName(c *candidate) (wire.Verdict, *memory.Error) {
 }
 
 // judgeAge saves content that is newer than all that is known under its name.
-func (im *importing) judgeAge(c *candidate) (wire.Verdict, *memory.Error) {
+func (im *Import) judgeAge(c *candidate) (wire.Verdict, *memory.Error) {
 	line, last := c.Line, cmp.Or(c.imported, new(erase.Imported))
-	earliest, latest := line.PutBetween(im.time)
+	earliest, latest := line.PutBetween(im.entry.Time)
 	surely, perhaps := last.WrittenAt, latestPut(last) // when the newest content here was put
 	if c.alive && !c.isIntact() {
 		written := im.pedigreeOf(c.live).WrittenAt
@@ -87,9 +87,9 @@ func latestPut(taken *erase.Imported) memory.Time {
 }
 
 // lastTaken returns the evidence of the newest content that lines have brought under any of the names, or nil.
-func (im *importing) lastTaken(names []memory.Name) (last *erase.Imported) {
+func (im *Import) lastTaken(names []memory.Name) (last *erase.Imported) {
 	for i := 0; i < len(names) && im.imports.First != 0; i++ {
-		found := importedAs(im.batch, im.owner, im.scope(names[i].Namespace, names[i].Key))
+		found := im.importedAs(im.entry.Erases.Scope(names[i].Namespace, names[i].Key))
 		if found != nil && (last == nil || latestPut(found) > latestPut(last) || latestPut(found) == latestPut(last) && found.IsAfter(last)) {
 			last = found
 		}
@@ -126,7 +126,7 @@ func (c *candidate) wasTaken() bool {
 }
 
 // isOurContent reports whether the line's content was put in this cluster, or is an edit of such content that has gone.
-func (im *importing) isOurContent(c *candidate) bool {
+func (im *Import) isOurContent(c *candidate) bool {
 	p := c.Line.Pedigree
 	return c.returned && !c.alive || c.mirrored && p != nil && p.Been[len(p.Been)-1] == wire.ClusterHash(im.rules.Hasher)
 }
@@ -139,7 +139,7 @@ func (c *candidate) isKeptAlive() bool {
 }
 
 // isLiveContent reports whether the live record has the line's content, but perhaps for an edit of the file.
-func (im *importing) isLiveContent(c *candidate) bool {
+func (im *Import) isLiveContent(c *candidate) bool {
 	if held, written := im.pedigreeOf(c.live).WrittenAt, knownPut(c.Line); held != 0 && written != 0 {
 		return held == written
 	}
@@ -147,7 +147,7 @@ func (im *importing) isLiveContent(c *candidate) bool {
 }
 
 // judgeNewDeadline makes a touch of a line that shows a later touch or renewal of the live content.
-func (im *importing) judgeNewDeadline(c *candidate) (wire.Verdict, *memory.Error) {
+func (im *Import) judgeNewDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 	line, live, last := c.Line, c.live, cmp.Or(c.imported, new(erase.Imported))
 	updatedAt := max(live.Header().UpdatedAt, last.UpdatedAt) // which may be ahead of this cluster's clock
 	moves, longer := c.Lifetime.Deadline != live.OwnDeadline(), c.Lifetime.Deadline > live.OwnDeadline()

@@ -1,4 +1,4 @@
-package shard
+package imports
 
 import (
 	"cmp"
@@ -9,8 +9,8 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The files named frozen_import apply the lines that were logged below store floor 5,
-// and must keep their effect. Today's rule is in import_mirror.go.
+// The files named frozen apply the lines that were logged below store floor 5,
+// and must keep their effect. Today's rule is in mirror.go.
 //
 // The rule of store version 4. Content comes in once: if it has never been here, is newer than
 // all that is known under its name, and no erase has followed its put. After that, its
@@ -27,7 +27,7 @@ var (
 )
 
 // judgeAsVersion4 returns a copy's verdict, or refuses it.
-func (im *importing) judgeAsVersion4(c *candidate) (wire.Verdict, *memory.Error) {
+func (im *Import) judgeAsVersion4(c *candidate) (wire.Verdict, *memory.Error) {
 	im.identify(c)
 	c.live, c.alive = im.owner.Alive(c.names[0])
 	if c.ours {
@@ -38,7 +38,7 @@ func (im *importing) judgeAsVersion4(c *candidate) (wire.Verdict, *memory.Error)
 }
 
 // judgeForeign judges any other copy, as if it had not expired.
-func (im *importing) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
+func (im *Import) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
 	strangeAncestors := im.hasStrangeAncestors(c)
 	beenHere, line := im.adoptPedigree(c), c.Line
 	if c.alive && im.holdsContent(c) {
@@ -71,9 +71,9 @@ func (im *importing) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
 }
 
 // wasPutHere reports whether the line's content was put under its name here, or is an edit of such content that has gone.
-func (im *importing) wasPutHere(c *candidate) bool {
+func (im *Import) wasPutHere(c *candidate) bool {
 	p := c.Line.Pedigree
-	return p.Record == im.pedigreeRecord(im.owner, c.names[0]) || c.returned && (!c.alive || p.WrittenAt == 0)
+	return p.Record == im.pedigreeRecord(c.names[0]) || c.returned && (!c.alive || p.WrittenAt == 0)
 }
 
 // hadDeadlineFromLine reports whether the last line that applied under the name had this very content or, without a pedigree, this write.
@@ -83,13 +83,13 @@ func (c *candidate) hadDeadlineFromLine() bool {
 }
 
 // holdsContent reports whether the live record has the line's content, or may have but for an edit.
-func (im *importing) holdsContent(c *candidate) bool {
+func (im *Import) holdsContent(c *candidate) bool {
 	held := im.pedigreeOf(c.live)
 	if held.WrittenAt != 0 && c.Line.Pedigree.WrittenAt != 0 {
 		if held.WrittenAt != c.Line.Pedigree.WrittenAt {
 			return false
 		}
-		held.Record = cmp.Or(held.Record, im.pedigreeRecord(im.owner, c.names[0])) // a row that a line has saved names it
+		held.Record = cmp.Or(held.Record, im.pedigreeRecord(c.names[0])) // a row that a line has saved names it
 		c.Line.Pedigree = held
 		return true
 	}
@@ -110,7 +110,7 @@ func (c *candidate) followsLast() bool {
 func (c *candidate) followsLive() bool { return c.isIntact() && c.followsLast() }
 
 // isNewerThanLive gives a line the benefit of the doubt where a pedigree is missing.
-func (im *importing) isNewerThanLive(c *candidate) bool {
+func (im *Import) isNewerThanLive(c *candidate) bool {
 	live := c.live.Header()
 	return c.followsLive() || c.Line.UpdatedAt >= live.UpdatedAt && writtenAt(c.Line) > cmp.Or(im.pedigreeOf(c.live).WrittenAt, live.CreatedAt)
 }
@@ -132,14 +132,14 @@ func (c *candidate) wasSeen() bool {
 }
 
 // wasSavedElsewhere reports whether the content has come before, under a name that its source has re-keyed since.
-func (im *importing) wasSavedElsewhere(c *candidate) bool {
+func (im *Import) wasSavedElsewhere(c *candidate) bool {
 	p := c.Line.Pedigree
-	before := importedAs(im.batch, im.owner, p.Record)
+	before := im.importedAs(p.Record)
 	return before != nil && p.WrittenAt <= before.UpdatedAt
 }
 
 // judgeDeadline lets a later touch or renewal of the live content move its deadline.
-func (im *importing) judgeDeadline(c *candidate) (wire.Verdict, *memory.Error) {
+func (im *Import) judgeDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 	line, live := c.Line, c.live
 	updatedAt, renewedAt := live.Header().UpdatedAt, live.RenewedAt()
 	if last := c.imported; c.isIntact() && (last.UpdatedAt != 0 || line.UpdatedAt == 0) {
@@ -172,7 +172,7 @@ func (im *importing) judgeDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 }
 
 // judgeSequel lets content back in whose copy ran out here while its source kept it alive.
-func (im *importing) judgeSequel(c *candidate) (wire.Verdict, *memory.Error) {
+func (im *Import) judgeSequel(c *candidate) (wire.Verdict, *memory.Error) {
 	line, last := c.Line, c.imported
 	switch {
 	case c.alive, writtenAt(line) < last.WrittenAt, last.Fate == erase.Rewritten:
@@ -200,7 +200,7 @@ func (c *candidate) isLaterThanLast() bool {
 }
 
 // ranOut reports whether nothing but its own lifetime can have ended a line's record, if no erase has.
-func (im *importing) ranOut(last *erase.Imported) bool {
+func (im *Import) ranOut(last *erase.Imported) bool {
 	restored := last.SavedAs != 0 && last.SavedAs <= im.rules.RevisionBase
 	return last.Fate == erase.TooLate || last.Fate == erase.LeftAlone && last.Policies == im.rules.PolicyRevision && !restored
 }

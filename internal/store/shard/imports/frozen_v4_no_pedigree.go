@@ -1,4 +1,4 @@
-package shard
+package imports
 
 import (
 	"cmp"
@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Frozen, as frozen_import_v4.go says.
+// Frozen, as frozen_v4.go says.
 //
 // A line from below store floor 4 has no pedigree. Its content was put at some time from
 // its created_at to its updated_at. It is judged by the latest, and refused if that matters.
@@ -33,7 +33,7 @@ func (c *candidate) latestLiveContent() memory.Time {
 }
 
 // mayBeOlderContent reports whether a line that would be saved as a put would stay out as a touch.
-func (im *importing) mayBeOlderContent(c *candidate) bool {
+func (im *Import) mayBeOlderContent(c *candidate) bool {
 	line, last, earliest := c.Line, c.imported, earliestContent(c.Line)
 	mayBeTouch := earliest < line.UpdatedAt || line.UpdatedAt == 0
 	switch {

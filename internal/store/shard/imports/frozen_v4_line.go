@@ -1,4 +1,4 @@
-package shard
+package imports
 
 import (
 	"cmp"
@@ -10,10 +10,10 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Frozen, as frozen_import_v4.go says.
+// Frozen, as frozen_v4.go says.
 
 // lineAsVersion4 saves or skips one line below store floor 5.
-func (im *importing) lineAsVersion4(op *wire.Op, result *wire.Result) *memory.Error {
+func (im *Import) lineAsVersion4(op *wire.Op, result *wire.Result) *memory.Error {
 	if op.Line.IsNotice() {
 		return im.takeNotice(op.Line)
 	}
@@ -31,7 +31,7 @@ func (im *importing) lineAsVersion4(op *wire.Op, result *wire.Result) *memory.Er
 	default:
 		verdict = im.judgeAsVersion3(c)
 	}
-	if im.looks > maxLooks {
+	if im.entry.Erases.LookedTooLong() {
 		return errTooManyLooks
 	}
 	result.Report = []byte(verdict)
@@ -46,7 +46,7 @@ func (im *importing) lineAsVersion4(op *wire.Op, result *wire.Result) *memory.Er
 			im.noteFormerOwners(c.formerOwners) // an earlier file may have brought the record without them
 		}
 	default:
-		if err := im.put(&c.Op, result); err != nil {
+		if err := im.entry.Put(&c.Op, result); err != nil {
 			return err
 		}
 		if op.Line.Copies() && !c.ours {
@@ -57,10 +57,10 @@ func (im *importing) lineAsVersion4(op *wire.Op, result *wire.Result) *memory.Er
 	return nil
 }
 
-func (im *importing) noteImport(op *wire.Op, c *candidate, fate erase.CopyFate, savedAs uint64) {
+func (im *Import) noteImport(op *wire.Op, c *candidate, fate erase.CopyFate, savedAs uint64) {
 	line, place := op.Line, im.owner.Place()
 	imported := erase.Imported{Record: line.Record, Revision: line.Revision, UpdatedAt: line.UpdatedAt, ExportedAt: line.ExportedAt}
-	imported.First, imported.Dated = firstRecord(line), im.dateOf(c.Line)
+	imported.First, imported.Dated = firstRecord(line), dateOf(c.Line, im.entry.Time)
 	if !c.edited { // or the file that it was edited from could undo the edit
 		imported.SavedAs = savedAs
 	}
@@ -68,10 +68,10 @@ func (im *importing) noteImport(op *wire.Op, c *candidate, fate erase.CopyFate, 
 		p := c.Line.Pedigree
 		imported.Sequel = erase.Sequel{Fate: fate, WrittenAt: p.WrittenAt, RenewedAt: line.RenewedAt, Policies: im.rules.PolicyRevision}
 		if im.noteUntraced(line, &imported); wasCopy(&imported) && p.Rekeyed {
-			im.notes.Rekeyed(c.names[0], len(im.rules.Renames))
+			im.entry.Notes.Rekeyed(c.names[0], len(im.rules.Renames))
 		}
 		if p.Record != (memory.Hash{}) && fate != erase.TooLate && !im.wasSavedElsewhere(c) { // or it would forget later content
-			im.batch.Set(layout.Imported(place, p.Record), codec.Append(nil, &erase.Imported{UpdatedAt: p.WrittenAt}))
+			im.entry.Batch.Set(layout.Imported(place, p.Record), codec.Append(nil, &erase.Imported{UpdatedAt: p.WrittenAt}))
 		}
 	}
 	im.noteLine(line, c, &imported)

@@ -1,4 +1,4 @@
-package shard
+package imports
 
 import (
 	"maps"
@@ -8,29 +8,27 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
 )
 
-// Frozen, as frozen_import_v4.go says.
+// Frozen, as frozen_v4.go says.
 //
 // Any record may be made of a copy, which another cluster may have erased under a former name
 // of its owner. So the names that lines bring are kept once for the owner, and go out with each
 // of their records. They are sealed, since they outlast the records, and go with the owner's erase.
 
-func (im *importing) noteFormerOwners(names []string) {
+func (im *Import) noteFormerOwners(names []string) {
 	for _, name := range names {
 		im.formers[name] = true
 	}
 }
 
-// saveFormerOwners ends a request, so that its lines cost one write together.
-func (w *writing) saveFormerOwners() *memory.Error {
-	im := w.importing
+// End ends a request, so that its lines cost one write together. The Import may be nil.
+func (im *Import) End() *memory.Error {
 	if im == nil || len(im.formers) == 0 {
 		return nil
 	}
-	kept := w.keptFormerOwners(w.batch, w.owner, w.req.Owner)
+	kept := im.keptFormerOwners(im.req.Owner)
 	if im.noteFormerOwners(kept); len(im.formers) == len(kept) {
 		return nil
 	}
@@ -41,38 +39,39 @@ func (w *writing) saveFormerOwners() *memory.Error {
 	}
 	slices.Sort(names)
 	text := codec.Append(nil, (*memory.OwnerList)(&names))
-	w.batch.Set(layout.FormerOwners(w.owner.Place()), rekey.SealUnder(w.rules.Hasher, w.names().Root(w.req.Owner), text))
+	im.entry.Batch.Set(layout.FormerOwners(im.owner.Place()), rekey.SealUnder(im.rules.Hasher, im.names().Root(im.req.Owner), text))
 	return nil
 }
 
-func (w *writing) forgetFormerOwners() {
-	if !w.rules.KeepsPedigrees() {
+// ForgetFormerOwners follows an erase of the owner. The Import, of the same request, may be nil.
+func (e Evidence) ForgetFormerOwners(b kv.Batch, im *Import) {
+	if !e.rules.KeepsPedigrees() {
 		return
 	}
-	if w.batch.Delete(layout.FormerOwners(w.owner.Place())); w.importing != nil {
-		clear(w.importing.formers)
+	if b.Delete(layout.FormerOwners(e.owner.Place())); im != nil {
+		clear(im.formers)
 	}
 }
 
-func (s *State) keptFormerOwners(r kv.Reader, o *barrier.Owner, owner string) (names memory.OwnerList) {
-	sealed := r.Get(layout.FormerOwners(o.Place()))
+func (e Evidence) keptFormerOwners(owner string) (names memory.OwnerList) {
+	sealed := e.reader.Get(layout.FormerOwners(e.owner.Place()))
 	if sealed == nil {
 		return nil
 	}
-	if text, ok := rekey.OpenUnder(s.rules.Hasher, s.names().Root(owner), sealed); !ok || codec.Decode(text, &names) != nil {
-		o.Corrupt(0, "has former owners that cannot be decoded")
+	if text, ok := rekey.OpenUnder(e.rules.Hasher, e.names().Root(owner), sealed); !ok || codec.Decode(text, &names) != nil {
+		e.owner.Corrupt(0, "has former owners that cannot be decoded")
 	}
 	return names
 }
 
 // formerOwnersOf returns the other names that an owner has had, here or elsewhere.
-func (r *reading) formerOwnersOf(owner string) []string {
-	names, known := r.formers[owner]
+func (x *Export) formerOwnersOf(owner string) []string {
+	names, known := x.formers[owner]
 	if !known {
-		names = append(r.names().OtherNames(owner), r.keptFormerOwners(r.reader, r.owner, owner)...)
+		names = append(x.names().OtherNames(owner), x.keptFormerOwners(owner)...)
 		slices.Sort(names)
 		names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == owner })
-		r.formers = map[string][]string{owner: names}
+		x.formers = map[string][]string{owner: names}
 	}
 	return names
 }

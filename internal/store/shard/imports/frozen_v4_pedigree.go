@@ -1,4 +1,4 @@
-package shard
+package imports
 
 import (
 	"cmp"
@@ -6,22 +6,21 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Frozen, as frozen_import_v4.go says.
+// Frozen, as frozen_v4.go says.
 
 // pedigreeRecord stands for one of this cluster's records, through all re-keys.
-func (s *State) pedigreeRecord(o *barrier.Owner, name memory.Name) memory.Hash {
-	origin := s.names().Origin(name)
-	return s.rules.Hasher.Text("pedigree " + erase.Scope(s.rules.Hasher, o.Place(), origin.Namespace, origin.Key).String())
+func (e Evidence) pedigreeRecord(name memory.Name) memory.Hash {
+	origin := e.names().Origin(name)
+	return e.rules.Hasher.Text("pedigree " + erase.Scope(e.rules.Hasher, e.owner.Place(), origin.Namespace, origin.Key).String())
 }
 
 // adoptPedigree gives a line from elsewhere the pedigree that its row would store, and
 // reports whether its content says that it has been here.
-func (im *importing) adoptPedigree(c *candidate) (beenHere bool) {
+func (im *Import) adoptPedigree(c *candidate) (beenHere bool) {
 	line, here := c.Line, wire.ClusterHash(im.rules.Hasher)
 	p := line.Pedigree
 	switch {
@@ -31,7 +30,7 @@ func (im *importing) adoptPedigree(c *candidate) (beenHere bool) {
 		if line.Pedigree = new(memory.Pedigree); len(line.Clusters) > 0 && !isRenamedInFile(c, line.Clusters[0]) {
 			c.formerOwners = line.FormerOwners
 		}
-	case p.Record != im.pedigreeRecord(im.owner, c.names[0]) && isRenamedInFile(c, p.Been[0]):
+	case p.Record != im.pedigreeRecord(c.names[0]) && isRenamedInFile(c, p.Been[0]):
 		line.Pedigree = &memory.Pedigree{Record: im.pedigreeOfCopy(c, p.Record), WrittenAt: p.WrittenAt}
 	default:
 		others := slices.DeleteFunc(slices.Clone(p.Been), func(cluster memory.Hash) bool { return cluster == here })
@@ -46,8 +45,8 @@ func (im *importing) adoptPedigree(c *candidate) (beenHere bool) {
 }
 
 // pedigreeOfCopy stands for a record that an import makes, of another or of none.
-func (im *importing) pedigreeOfCopy(c *candidate, of memory.Hash) memory.Hash {
-	return im.rules.Hasher.Text(of.String() + im.pedigreeRecord(im.owner, c.names[0]).String())
+func (im *Import) pedigreeOfCopy(c *candidate, of memory.Hash) memory.Hash {
+	return im.rules.Hasher.Text(of.String() + im.pedigreeRecord(c.names[0]).String())
 }
 
 // sumOf hashes a set of names alike in every cluster.
@@ -61,7 +60,7 @@ func sumOf(sources []memory.Source) (sum memory.Hash) {
 
 // hasStrangeAncestors reports whether the line's exporter may have re-keyed its ancestors otherwise
 // than this cluster, whose erases would then know them by other names.
-func (im *importing) hasStrangeAncestors(c *candidate) bool {
+func (im *Import) hasStrangeAncestors(c *candidate) bool {
 	p := c.Line.Pedigree
 	if p == nil {
 		return im.hasUnknownAncestors(c)
@@ -72,12 +71,12 @@ func (im *importing) hasStrangeAncestors(c *candidate) bool {
 }
 
 // trailOfVersion4 ends trailOf at store floor 4, where an export holds only what that version reads.
-func (r *reading) trailOfVersion4(h *hit, trail memory.Trail, p *memory.Pedigree) memory.Trail {
-	trail.FormerOwners = r.formerOwnersOf(h.name.Owner)
+func (x *Export) trailOfVersion4(h *shown, trail memory.Trail, p *memory.Pedigree) memory.Trail {
+	trail.FormerOwners = x.formerOwnersOf(h.name.Owner)
 	if p.WrittenAt != 0 {
-		p.Record, p.Been = cmp.Or(p.Record, r.pedigreeRecord(r.owner, h.Name())), append([]memory.Hash{trail.Clusters[0]}, p.Been...)
-		p.Rekeyed = p.Rekeyed || r.names().Origin(h.name) != h.name.Source()
-		if origins := h.Lineage().Ancestors; !slices.Equal(origins, r.ancestorsAs(*h)) {
+		p.Record, p.Been = cmp.Or(p.Record, x.pedigreeRecord(h.Name())), append([]memory.Hash{trail.Clusters[0]}, p.Been...)
+		p.Rekeyed = p.Rekeyed || x.names().Origin(h.name) != h.name.Source()
+		if origins := h.Lineage().Ancestors; !slices.Equal(origins, h.ancestors) {
 			p.Ancestors = sumOf(origins)
 		}
 		trail.Pedigree = p

@@ -1,4 +1,4 @@
-package shard
+package imports
 
 import (
 	"slices"
@@ -10,7 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Frozen, as frozen_import_v4.go says.
+// Frozen, as frozen_v4.go says.
 //
 // An owner of another cluster comes in under one name, so that all evidence of their copies
 // lies at one place. A notice is refused if they have come under this name. Otherwise it
@@ -23,7 +23,7 @@ var (
 		"export anew, or, if that was someone else, remove former_owners from every line and import the file into an empty cluster"+orForce)
 )
 
-func (im *importing) takeNotice(line *wire.Line) *memory.Error {
+func (im *Import) takeNotice(line *wire.Line) *memory.Error {
 	if im.hasBeenHere(line) && im.owner.LastRevision() > 0 || im.mayBeErased(&candidate{Op: wire.Op{Line: line}}, earliestContent(line)) {
 		return errFormerOwner
 	}
@@ -38,17 +38,17 @@ func (im *importing) takeNotice(line *wire.Line) *memory.Error {
 	return nil
 }
 
-func (im *importing) close(scopes ...memory.Hash) {
+func (im *Import) close(scopes ...memory.Hash) {
 	place := im.owner.Place()
 	for _, scope := range slices.DeleteFunc(scopes, im.isClosed) {
 		im.closed[scope] = true
-		im.batch.Set(layout.Imported(place, scope), codec.Append(nil, new(erase.Imported)))
-		im.notes.Closure(scope)
+		im.entry.Batch.Set(layout.Imported(place, scope), codec.Append(nil, new(erase.Imported)))
+		im.entry.Notes.Closure(scope)
 	}
-	im.batch.Set(layout.Imports(place), codec.Append(nil, &im.imports)) // or no backup would look for it
+	im.entry.Batch.Set(layout.Imports(place), codec.Append(nil, &im.imports)) // or no backup would look for it
 }
 
-func (im *importing) mayHaveImportedFrom(clusters []memory.Hash) bool {
+func (im *Import) mayHaveImportedFrom(clusters []memory.Hash) bool {
 	from := im.imports.From
 	return im.imports.First != 0 && (len(from) == 0 || slices.Contains(clusters, memory.AnyCluster) ||
 		slices.ContainsFunc(from, func(cluster memory.Hash) bool {
@@ -57,7 +57,7 @@ func (im *importing) mayHaveImportedFrom(clusters []memory.Hash) bool {
 }
 
 // cameUnderOtherName reports whether a notice has closed the owner's name to a line.
-func (im *importing) cameUnderOtherName(c *candidate) bool {
+func (im *Import) cameUnderOtherName(c *candidate) bool {
 	clusters := c.Line.Clusters
 	if len(clusters) == 0 {
 		return c.Line.Record != memory.Hash{} && im.isClosedTo(memory.AnyCluster)
@@ -65,14 +65,14 @@ func (im *importing) cameUnderOtherName(c *candidate) bool {
 	return slices.ContainsFunc(clusters, im.isClosedTo) && !isRenamedInFile(c, clusters[0])
 }
 
-func (im *importing) isClosedTo(cluster memory.Hash) bool {
+func (im *Import) isClosedTo(cluster memory.Hash) bool {
 	return im.isClosed(im.closure(cluster, anyPlace))
 }
 
-func (im *importing) isClosed(scope memory.Hash) bool {
+func (im *Import) isClosed(scope memory.Hash) bool {
 	closed, known := im.closed[scope]
 	if !known {
-		closed = importedAs(im.batch, im.owner, scope) != nil
+		closed = im.importedAs(scope) != nil
 		im.closed[scope] = closed
 	}
 	return closed
@@ -82,6 +82,6 @@ var anyPlace memory.Hash
 
 // closure is the scope of the evidence that a cluster's owner of this name has come to a
 // place. Its key is not UTF-8, so no record has it.
-func (im *importing) closure(cluster, place memory.Hash) memory.Hash {
-	return im.scope(memory.Namespace{}, "\xfe"+cluster.String()+place.String()+im.req.Owner)
+func (im *Import) closure(cluster, place memory.Hash) memory.Hash {
+	return im.entry.Erases.Scope(memory.Namespace{}, "\xfe"+cluster.String()+place.String()+im.req.Owner)
 }

@@ -1,9 +1,10 @@
-package shard
+package imports
 
 import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -15,22 +16,22 @@ import (
 // import which content it has before it. The record's pedigree does. Most rows need
 // none: they were put once, here.
 
-// descend gives a record that replaces a live one its pedigree, unless a line brings another.
+// Descend gives a record that replaces a live one its pedigree, unless a line brings another.
 // If that one was a copy, no later line may take up where it ends.
-func (w *writing) descend(op *wire.Op, replaced barrier.Live, record *memory.Record) {
-	if !w.rules.KeepsPedigrees() {
+func (e Evidence) Descend(b kv.Batch, now memory.Time, op *wire.Op, replaced barrier.Live, record *memory.Record) {
+	if !e.rules.KeepsPedigrees() {
 		return
 	}
-	if record.Pedigree = (&memory.Pedigree{WrittenAt: w.time}); op.Kind == wire.Touch {
-		record.Pedigree = w.pedigreeOf(replaced)
+	if record.Pedigree = (&memory.Pedigree{WrittenAt: now}); op.Kind == wire.Touch {
+		record.Pedigree = e.pedigreeOf(replaced)
 	}
 	if p := replaced.Pedigree(); p == nil || p.Record == (memory.Hash{}) && !p.Imported && p.WrittenAt != 0 {
 		return
 	}
-	for scope, imported := range w.importsUnder(w.batch, w.owner, replaced.Name()) {
+	for scope, imported := range e.importsUnder(replaced.Name()) {
 		if imported.Fate == erase.LeftAlone {
 			imported.Fate = erase.Rewritten
-			w.batch.Set(layout.Imported(w.owner.Place(), scope), codec.Append(nil, imported))
+			b.Set(layout.Imported(e.owner.Place(), scope), codec.Append(nil, imported))
 		}
 	}
 }
@@ -48,12 +49,12 @@ func pedigreeOf(live barrier.Live, first func() memory.Hash) *memory.Pedigree {
 	return &memory.Pedigree{WrittenAt: h.UpdatedAt}
 }
 
-func (w *writing) pedigreeOf(live barrier.Live) *memory.Pedigree {
-	return pedigreeOf(live, func() memory.Hash { return w.firstOf(w.batch, w.owner, live) })
+func (e Evidence) pedigreeOf(live barrier.Live) *memory.Pedigree {
+	return pedigreeOf(live, func() memory.Hash { return e.firstOf(live) })
 }
 
 // originsOf returns what records were first called here, in order.
-func (im *importing) originsOf(sources []memory.Source) []memory.Source {
+func (im *Import) originsOf(sources []memory.Source) []memory.Source {
 	origins := make([]memory.Source, len(sources))
 	for i, source := range sources {
 		origins[i] = im.names().Origin(source.Of(im.req.Owner))

@@ -1,16 +1,16 @@
-package shard
+package imports
 
 import (
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Frozen, as frozen_import_v4.go says.
+// Frozen, as frozen_v4.go says.
 
 // judgeAsVersion3 is how a copy applies below store floor 4.
 // It takes updated_at for the time of the content, and any difference for an edit.
-func (im *importing) judgeAsVersion3(c *candidate) wire.Verdict {
-	if c.Lifetime.Deadline <= im.time {
+func (im *Import) judgeAsVersion3(c *candidate) wire.Verdict {
+	if c.Lifetime.Deadline <= im.entry.Time {
 		return wire.LineExpired
 	}
 	im.identify(c)

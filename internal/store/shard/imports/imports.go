@@ -1,0 +1,213 @@
+// Package imports judges the lines of an import as they apply, by the shard's records, evidence
+// and time, and says what an export must hand on for that. A line that this cluster exported
+// goes by own.go, and any other copy by the rule in mirror.go.
+package imports
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/shard/journal"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// ClockError is more than two clusters' clocks may differ by. A line from further
+// in the future is refused, so no clock can date a line after an erase that
+// followed its import.
+const ClockError = 2 * time.Second
+
+// An Entry is what lines need of the log entry that brings them.
+type Entry struct {
+	Batch  kv.Batch
+	Time   memory.Time
+	Terms  wire.PolicyTerms // of the policies in the time that restores have lost
+	Erases *erase.Times
+	Notes  *journal.Notes
+	Put    func(*wire.Op, *wire.Result) *memory.Error // applies a Put or a Touch
+}
+
+// An Import is the lines of one request.
+type Import struct {
+	Evidence
+	entry     Entry
+	req       *wire.Request
+	epoch     uint64 // the owner's, before the request
+	imports   erase.Imports
+	unsettled wire.Marks
+
+	// Below store floor 5.
+	exposed *exposure            // nil until a line needs it
+	closed  map[memory.Hash]bool // by scope, as far as looked up
+	formers map[string]bool      // the former owners that its lines have brought
+}
+
+// Begin comes before any of the request's operations.
+func Begin(e Evidence, req *wire.Request, entry Entry) (*Import, *memory.Error) {
+	im := &Import{Evidence: e, entry: entry, req: req, epoch: e.owner.Epoch(), imports: e.Summary(), closed: map[memory.Hash]bool{}, formers: map[string]bool{}}
+	formers := len(e.names().FormerRoots(req.Owner))
+	if slices.ContainsFunc(req.Ops, func(op wire.Op) bool {
+		return op.Line != nil && op.Line.Copies() && !op.Line.IsNotice() && op.Line.FormerPlaces < formers
+	}) {
+		return nil, memory.Errorf(memory.Conflict, "a migration has just given this name to another owner; send the lines again")
+	}
+	return im, nil
+}
+
+// Unsettled returns the marks without which its lines may not stay. The nil Import needs none.
+func (im *Import) Unsettled() wire.Marks {
+	if im == nil {
+		return nil
+	}
+	return im.unsettled
+}
+
+var errTooManyLooks = memory.Errorf(memory.TooLarge, "the lines and their ancestors have had more than %d names and namespaces; send fewer lines at once", erase.MaxLooks)
+
+// Line saves or skips one line.
+func (im *Import) Line(op *wire.Op, result *wire.Result) *memory.Error {
+	if im.rules.StoreFence() < memory.PlainVersion {
+		return im.lineAsVersion4(op, result)
+	}
+	if err := cmp.Or(im.rules.CheckName(im.req.NameOf(op)), im.checkClock(op.Line)); err != nil {
+		return err
+	}
+	c := im.candidateOf(op)
+	verdict, refusal := im.judge(c)
+	switch result.Report = []byte(verdict); {
+	case im.entry.Erases.LookedTooLong():
+		return errTooManyLooks
+	case refusal != nil:
+		return refusal
+	case verdict != wire.LineSaved && !c.latest:
+		result.Revision, result.ExpiresAt = c.found.Revision, c.found.ExpiresAt
+		return nil
+	case c.ours || !op.Line.Copies():
+		return im.entry.Put(&c.Op, result)
+	}
+	return im.take(op.Line, c, result)
+}
+
+func (im *Import) judge(c *candidate) (wire.Verdict, *memory.Error) {
+	if !c.Line.Copies() {
+		return im.judgeNewWrite(c), nil
+	}
+	im.identify(c)
+	if c.live, c.alive = im.owner.Alive(c.names[0]); c.ours {
+		return im.judgeOwn(c)
+	}
+	verdict, refusal := im.judgeCopy(c)
+	return im.judgeLifetime(c, verdict, refusal)
+}
+
+// judgeLifetime amends the verdict on a copy that has expired. That still ends what it replaces.
+func (im *Import) judgeLifetime(c *candidate, verdict wire.Verdict, refusal *memory.Error) (wire.Verdict, *memory.Error) {
+	switch {
+	case refusal != nil && c.alive:
+	case c.Lifetime.Deadline <= im.entry.Time:
+		c.latest, c.found = verdict == wire.LineSaved, memory.Record{}
+		return wire.LineExpired, nil
+	case verdict == wire.LineSaved && im.isCapped(c):
+		c.latest = c.alive // or else it may come once the policy has gone
+		return wire.LineExpired, nil
+	}
+	return verdict, refusal
+}
+
+// end applies a line that has expired, as its write would have by now.
+func (im *Import) end(c *candidate) erase.CopyFate {
+	if c.alive {
+		im.entry.Notes.Deadline(c.live, im.entry.Time)
+		im.owner.Delete(im.owner.Find(c.names[0]), barrier.Expired)
+	} else if c.imported == nil || c.imported.Fate == erase.TooLate {
+		return erase.TooLate
+	}
+	return erase.LeftAlone
+}
+
+func (im *Import) checkClock(line *wire.Line) *memory.Error {
+	if max(line.UpdatedAt, line.RenewedAt, line.ExportedAt, writtenAt(line)) > im.entry.Time.Add(ClockError) {
+		return memory.Errorf(memory.InvalidRequest,
+			"the line was written or exported in the future, since this cluster's time is %s; check the clocks of both clusters", im.entry.Time)
+	}
+	return nil
+}
+
+// A candidate is a line as it would be saved, and what the shard knows of it.
+type candidate struct {
+	wire.Op
+	names    []memory.Name
+	ours     bool            // this cluster exported it
+	returned bool            // this cluster wrote it, and another exported it
+	imported *erase.Imported // the last line that was saved under any of its names
+	edited   bool            // it changes the very record that it was copied from or to
+	found    memory.Record   // if it leaves that unchanged
+
+	// From store version 4 on.
+	live         barrier.Live // under its name
+	alive        bool
+	latest       bool     // it has expired, and would have been saved otherwise
+	mirrored     bool     // see wire.Line.Mirrors; from store version 5 on
+	formerOwners []string // in store version 4; none unless it is from elsewhere, and has the name that its exporter gave it
+}
+
+// candidateOf copies a line, so that judging may change it.
+func (im *Import) candidateOf(op *wire.Op) *candidate {
+	c := &candidate{Op: *op}
+	c.Line, c.Lifetime = new(*op.Line), memory.Lifetime{Deadline: op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, im.entry.Time))}
+	return c
+}
+
+// judgeNewWrite judges a line that is no copy.
+func (im *Import) judgeNewWrite(c *candidate) wire.Verdict {
+	switch {
+	case c.Lifetime.Deadline <= im.entry.Time:
+		return wire.LineExpired
+	case c.IfEpoch != nil && im.epoch > *c.IfEpoch:
+		return wire.LineErased
+	}
+	return wire.LineSaved
+}
+
+// identify finds out what the shard knows of a copy.
+func (im *Import) identify(c *candidate) {
+	c.IfEpoch, c.IfOwnerEpoch, c.IfSourcesEpoch, c.BasedOn = nil, nil, nil, nil // they count another cluster's erases, or another owner's
+	c.names = im.entry.Erases.NamesOf(im.req.NameOf(&c.Op))
+	cluster := wire.ClusterID(im.rules.Hasher)
+	for _, n := range c.names {
+		id := wire.RecordID(cluster, n)
+		c.ours, c.returned = c.ours || id == c.Line.Record, c.returned || id == c.Line.First
+	}
+	c.imported = im.lastImport(c.names)
+}
+
+// isCapped reports whether a policy has ended a line.
+func (im *Import) isCapped(c *candidate) bool {
+	record := memory.Record{Name: c.names[0], ExpiresAt: c.Lifetime.Deadline}
+	Date(&c.Op, &record, im.entry.Time)
+	return im.owner.DeadlineOf(&record) <= im.entry.Time || im.mayHaveBeenHidden(c, max(c.Line.UpdatedAt, c.Line.RenewedAt))
+}
+
+// Date gives a record the times of its line, so that no policy counts anew, and a
+// renewal gives what it gave before.
+func Date(op *wire.Op, record *memory.Record, now memory.Time) {
+	if line := op.Line; line != nil {
+		record.UpdatedAt = dateOf(line, now)
+		record.CreatedAt = min(cmp.Or(record.CreatedAt, line.CreatedAt, record.UpdatedAt), record.UpdatedAt)
+		record.RenewedAt, record.TTL = min(line.RenewedAt, now), line.Renewal
+		record.Pedigree = cmp.Or(line.Pedigree, record.Pedigree)
+	}
+}
+
+func dateOf(line *wire.Line, now memory.Time) memory.Time {
+	return min(cmp.Or(line.UpdatedAt, now), now)
+}
+
+// isIntact reports whether the live record is as the last line left it.
+func (c *candidate) isIntact() bool {
+	return c.alive && c.imported != nil && c.live.Revision() == c.imported.SavedAs
+}
