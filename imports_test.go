@@ -90,6 +90,8 @@ func TestImportsPointUpTheTable(t *testing.T) {
 			case !ours || other == pkg:
 			case table[other].rank > table[pkg].rank, pkg == "cmd/lethe" && (other == "verify/sim" || other == "verify/planted"):
 				t.Errorf("%s imports %s", path, dir)
+			case other == "store/shard/query" && pkg != "store/shard":
+				t.Errorf("%s imports %s, but a read must pass its shard's fences", path, dir)
 			case pkg == "verify/check" && other != "base/memory" && other != "wire":
 				t.Errorf("%s imports %s, but the checker must share only words with the store", path, dir)
 			}

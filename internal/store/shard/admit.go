@@ -6,7 +6,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/store/rekey"
-	"github.com/lanternway/lethe/internal/store/search"
+	"github.com/lanternway/lethe/internal/store/shard/query"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -17,18 +17,11 @@ func Check(req *wire.Request) *memory.Error {
 		return err
 	}
 	for i := range req.Ops {
-		if err := checkOp(&req.Ops[i]); err != nil {
+		if err := query.Check(&req.Ops[i]); err != nil {
 			return wire.InOp(err, i, len(req.Ops))
 		}
 	}
 	return nil
-}
-
-func checkOp(op *wire.Op) *memory.Error {
-	if _, err := search.ParseFilter(op.Filter); err != nil {
-		return err
-	}
-	return checkCursor(op)
 }
 
 // admit refuses a request that this shard must not serve as it stands, and

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/migrate"
-	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -87,23 +86,6 @@ func (w *writing) checkMovable(lineage barrier.Lineage) *memory.Error {
 		}
 	}
 	return nil
-}
-
-// ancestorsAs names a record's ancestors in the layout that the record is shown
-// in or, if the open migration leaves it alone, in that of the caller's version.
-func (r *reading) ancestorsAs(h hit) (sources []memory.Source) {
-	open := r.view.Names.Open()
-	wantsNew := open != nil && !open.RenamesOwners() &&
-		(open.Side(h.name) == rekey.New || open.Side(h.name) == rekey.Neither && r.req.Lease.Versions.App >= r.rules.Migration.Version)
-	for _, name := range h.Ancestors() {
-		if wantsNew {
-			if other, ok := open.Twin(name); ok {
-				name = other
-			}
-		}
-		sources = append(sources, name.Source())
-	}
-	return sources
 }
 
 // eraseDerived follows an erase of a key's origin or of a namespace, and reports

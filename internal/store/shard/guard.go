@@ -166,11 +166,3 @@ func (w *writing) keyErasedSince(basis wire.Basis) bool {
 	missedFrom := erase.TimeOf(w.batch, w.owner.Place(), basis.Epoch+1, 0)
 	return slices.ContainsFunc(w.erases.NamesOf(basis.Of(w.req.Owner)), func(name memory.Name) bool { return w.erases.Of(name.Source()) >= missedFrom })
 }
-
-// ownerErasedAt is for the response to a read, by which a run tells whether it began before that erase.
-func (r *reading) ownerErasedAt() memory.Time {
-	if r.StoreFence() < memory.PlainVersion || r.req.Owner == "" {
-		return 0
-	}
-	return r.owner.ErasedAt()
-}

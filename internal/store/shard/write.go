@@ -40,7 +40,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
-	if response.Err = cmp.Or(resent, st.checkReads(o, req), w.checkOtherNames()); response.Err == nil {
+	if response.Err = cmp.Or(resent, st.queried().CheckReads(o, req), w.checkOtherNames()); response.Err == nil {
 		response.Results, response.Err = w.run()
 	}
 	rows := st.meter.keys / keysPerRow

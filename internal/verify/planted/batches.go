@@ -6,18 +6,18 @@ var batchBugs = []bug{
 	{
 		name: "repeat-reads-own-writes", promise: check.Linearizable,
 		mistake: "The repeat of a batch answers its reads from after its writes.",
-		edits:   []edit{{"store/shard/batch.go", `if applied.repeat {`, `if false {`}},
+		edits:   []edit{{"store/shard/query/batch.go", `if repeat {`, `if false {`}},
 	},
 	{
 		name: "repeat-overlooks-derived", promise: check.Linearizable,
 		mistake: "A repeat says that there was no record where its own erase took a derived one.",
-		edits:   []edit{{"store/shard/footprint.go", `derivedCount > 0 || !final`, `derivedCount > 0 && !final`}},
+		edits:   []edit{{"store/shard/query/footprint.go", `derivedCount > 0 || !final`, `derivedCount > 0 && !final`}},
 		test:    test{"store/shard", "TestARepeatRefusesTheReadOfWhatWentWithItsSource"},
 	},
 	{
 		name: "batch-renewed-past-an-erase", promise: check.Gone,
 		mistake: "A slow batch's reply gets a new validity although its records have been erased.",
-		edits:   []edit{{"store/shard/recheck.go", `o.Epoch() != ownEpoch &&`, `o.Epoch() < ownEpoch &&`}},
+		edits:   []edit{{"store/shard/query/recheck.go", `o.Epoch() != ownEpoch &&`, `o.Epoch() < ownEpoch &&`}},
 		test:    test{"store/shard", "TestWhenABatchsReplyStillHolds"},
 	},
 	{
@@ -29,7 +29,7 @@ var batchBugs = []bug{
 	{
 		name: "batch-trusts-the-logged-time", promise: check.Gone,
 		mistake: "A slow batch shows a memory that has expired since the shard's last entry.",
-		edits:   []edit{{"store/shard/recheck.go", ` && !v.NeedsTime()`, ``}},
+		edits:   []edit{{"store/shard/query/recheck.go", ` && !v.NeedsTime()`, ``}},
 		test:    test{"store/shard", "TestWhenABatchsReplyStillHolds"},
 	},
 	{
@@ -65,7 +65,7 @@ var batchBugs = []bug{
 	{
 		name: "batch-scans-as-it-applies", promise: check.Available,
 		mistake: "Every replica runs a batch's scans while it applies the entry.",
-		edits:   []edit{{"store/shard/batch.go", `if st.strict() {`, `if false {`}},
+		edits:   []edit{{"store/shard/query/batch.go", `if s.Rules.Strict() {`, `if false {`}},
 		test:    test{"store/shard", "TestNoScanHoldsUpTheLog"},
 	},
 	{

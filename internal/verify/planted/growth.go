@@ -78,19 +78,19 @@ var growthBugs = []bug{
 	{
 		name: "slow-search-starts-over", promise: check.Available,
 		mistake: "A slow search scans everything again when one of its results is rewritten, and so never ends.",
-		edits:   []edit{{"store/shard/shortlist.go", `if l == nil || !s.stillHas(&l.walk) {`, `if true {`}},
+		edits:   []edit{{"store/shard/query/shortlist.go", `if l == nil || !s.stillHas(&l.walk) {`, `if true {`}},
 		test:    test{"store/shard", "TestASlowScanIsFoundAgainAtACostThatDoesNotGrow"},
 	},
 	{
 		name: "search-keeps-to-its-shortlist", promise: check.Linearizable,
 		mistake: "A search that is found again misses the record that should replace one of its results.",
-		edits:   []edit{{"store/shard/shortlist.go", ` && search.ByRank(best[keep-1], l.last) <= 0`, ``}},
+		edits:   []edit{{"store/shard/query/shortlist.go", ` && search.ByRank(best[keep-1], l.last) <= 0`, ``}},
 		test:    test{"store/shard", "TestAScanThatIsFoundAgainEqualsAFreshOne"},
 	},
 	{
 		name: "namespaces-keep-to-their-shortlist", promise: check.Linearizable,
 		mistake: "A listing that is found again drops a namespace whose newest record has gone.",
-		edits:   []edit{{"store/shard/shortlist.go", `return missing == 0`, `return true`}},
+		edits:   []edit{{"store/shard/query/shortlist.go", `return missing == 0`, `return true`}},
 		test:    test{"store/shard", "TestAScanThatIsFoundAgainEqualsAFreshOne"},
 	},
 	{
@@ -102,19 +102,19 @@ var growthBugs = []bug{
 	{
 		name: "owners-list-skips-keyed-rows", promise: check.Linearizable,
 		mistake: "A list of owners leaves out those whose rows have yet to be converted.",
-		edits:   []edit{{"store/shard/scan.go", ` || r.work.Converting {`, ` {`}},
+		edits:   []edit{{"store/shard/query/scan.go", ` || r.converting {`, ` {`}},
 		test:    test{"store/shard", "TestOwnersAreListedBeforeTheirRowsAreConverted"},
 	},
 	{
 		name: "walk-sorts-for-every-page", promise: check.Available,
 		mistake: "Each of a walk's last pages looks through all writes since the walk began.",
-		edits:   []edit{{"store/shard/rewrites.go", `known.upTo, fresh = last, nil`, `fresh = nil`}},
+		edits:   []edit{{"store/shard/query/rewrites.go", `known.upTo, fresh = last, nil`, `fresh = nil`}},
 		test:    test{"store/shard", "TestAWalksLastPagesCostTheSameAfterAnyNumberOfRewrites"},
 	},
 	{
 		name: "walk-trusts-its-sorted-rewrites", promise: check.Linearizable,
 		mistake: "A walk misses a record that is rewritten again after its rewrites were sorted.",
-		edits:   []edit{{"store/shard/rewrites.go", `merged(stopsFrom(fresh, from),`, `merged(nil,`}},
+		edits:   []edit{{"store/shard/query/rewrites.go", `merged(stopsFrom(fresh, from),`, `merged(nil,`}},
 		test:    test{"store/shard", "TestSortedRewritesChangeNoPage"},
 	},
 	{

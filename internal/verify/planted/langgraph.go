@@ -101,7 +101,7 @@ var langGraphBugs = []bug{
 	{
 		name: "a-read-hides-the-owners-erase", promise: check.Gone,
 		mistake: "A read does not say when its owner was erased, so a run that began before that saves.",
-		edits:   []edit{{"store/shard/guard.go", `return r.owner.ErasedAt()`, `return 0`}},
+		edits:   []edit{{"store/shard/query/query.go", `return r.owner.ErasedAt()`, `return 0`}},
 		test:    test{"store/shard", "TestAReadTellsWhenItsOwnerWasErased"},
 	},
 	{

@@ -8,7 +8,7 @@ func skipBarrier(kinds string) []edit {
 		{"store/barrier/barrier.go",
 			`// Judge returns`,
 			"func (o *Owner) Unjudged(row *Row) Live { return Live{o, row, row.deadline} }\n// Judge returns"},
-		{"store/shard/read.go",
+		{"store/shard/query/query.go",
 			`live, fate := r.owner.Judge(row)`,
 			`switch r.req.Ops[0].Kind { case ` + kinds + `: return r.owner.Unjudged(row), true }; live, fate := r.owner.Judge(row)`},
 	}

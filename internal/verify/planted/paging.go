@@ -7,24 +7,24 @@ var pagingBugs = []bug{
 	{
 		name: "walk-skips-rewritten", promise: check.Linearizable,
 		mistake: "A walk does not come back for a record that was rewritten before its turn.",
-		edits:   []edit{{"store/shard/scan.go", `s.owed(yield)`, ``}},
+		edits:   []edit{{"store/shard/query/scan.go", `s.owed(yield)`, ``}},
 	},
 	{
 		name: "rescan-skips-new-writes", promise: check.Linearizable,
 		mistake: "A slow page is found again without a look at what was written since its scan.",
-		edits:   []edit{{"store/shard/rescan.go", `s.rowsAbove(found.upTo)`, `s.rowsAbove(barrier.Newest)`}},
+		edits:   []edit{{"store/shard/query/rescan.go", `s.rowsAbove(found.upTo)`, `s.rowsAbove(barrier.Newest)`}},
 		test:    test{"store/shard", "TestAWalkOfRescannedPagesShowsEveryRecord"},
 	},
 	{
 		name: "walk-trusts-a-second-rewrite", promise: check.Linearizable,
 		mistake: "A record that was rewritten twice between two pages is taken for one that was shown.",
-		edits:   []edit{{"store/shard/walk.go", ` && row.Previous() <= w.seen`, ``}},
+		edits:   []edit{{"store/shard/query/walk.go", ` && row.Previous() <= w.seen`, ``}},
 		test:    test{"store/shard", "TestAWalkShowsWhatWasRewrittenBeforeItsTurn"},
 	},
 	{
 		name: "walk-outlives-its-name", promise: check.Linearizable,
 		mistake: "A walk ends quietly after its namespace was retired, because records below it fill the page.",
-		edits:   []edit{{"store/shard/walk.go", `case retired:`, `case retired && false:`}},
+		edits:   []edit{{"store/shard/query/walk.go", `case retired:`, `case retired && false:`}},
 		test:    test{"store/shard", "TestAWalkFailsOnceItsNameIsRetired"},
 	},
 	{

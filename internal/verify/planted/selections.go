@@ -18,7 +18,7 @@ var selectionBugs = []bug{
 	{
 		name: "other-dimension-is-empty", promise: check.Linearizable,
 		mistake: "A search with another model's embedding finds nothing, and does not say why.",
-		edits:   []edit{{"store/shard/search.go", `return s.errMisfit()`, `return nil`}},
+		edits:   []edit{{"store/shard/query/search.go", `return s.errMisfit()`, `return nil`}},
 		test:    test{"store/shard", "TestSearchAmongEmbeddingsOfAnotherSizeIsRefused"},
 	},
 	{

@@ -1,4 +1,4 @@
-package shard
+package query
 
 import (
 	"cmp"
@@ -74,10 +74,10 @@ func parseWalk(cursor []byte) (w walk, _ *memory.Error) {
 func (s *selection) beginPage() (err *memory.Error) {
 	w, last := &s.walk, s.lastRevision()
 	if len(s.op.Cursor) == 0 {
-		*w = walk{top: last, next: barrier.Newest, plain: !s.strict()}
+		*w = walk{top: last, next: barrier.Newest, plain: !s.rules.Strict()}
 	} else if *w, err = parseWalk(s.op.Cursor); err != nil {
 		return err
-	} else if w.plain && s.strict() {
+	} else if w.plain && s.rules.Strict() {
 		return errBadCursor
 	} else if w.plain {
 		return nil
@@ -91,7 +91,7 @@ func (s *selection) beginPage() (err *memory.Error) {
 	if !s.stillHas(w) {
 		w.found = nil
 	}
-	w.seen, w.names = last, s.names().Moment(0)
+	w.seen, w.names = last, s.view.Names.Moment(0)
 	return nil
 }
 
@@ -99,7 +99,7 @@ func (s *selection) lastRevision() uint64 { return max(s.owner.LastRevision(), s
 
 // stillHas reports whether a row that was no hit at a walk's latest page is none now.
 func (s *selection) stillHas(w *walk) bool {
-	return w.names == s.names().Moment(0) && w.seen >= s.rules.RevisionBase
+	return w.names == s.view.Names.Moment(0) && w.seen >= s.rules.RevisionBase
 }
 
 // checkWalk refuses to go on if the walk could end without having shown its records.
@@ -109,7 +109,7 @@ func (s *selection) checkWalk() *memory.Error {
 	}
 	// Every mapping since counts, since a later re-key can give a retired name to other records.
 	wasRetired := true
-	for names := range s.names().Since(s.walk.names) {
+	for names := range s.view.Names.Since(s.walk.names) {
 		current, retired := names.RetiredNamespace(s.req.Owner, s.scope, s.req.Lease.Versions.App)
 		_, owner := names.ResolveOwner(s.req.Owner)
 		ownerRetired := owner == rekey.Retired || owner == rekey.Gone
@@ -146,7 +146,7 @@ func (s *selection) noteOwed() {
 
 func (s *selection) rowsAbove(revision uint64) iter.Seq[*barrier.Row] {
 	return func(yield func(*barrier.Row) bool) {
-		for row := range s.owner.Rows(s.names().Reach(s.scope, false), barrier.Newest) {
+		for row := range s.owner.Rows(s.view.Names.Reach(s.scope, false), barrier.Newest) {
 			if row.Revision() <= revision || !yield(row) {
 				return
 			}

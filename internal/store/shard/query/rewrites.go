@@ -1,4 +1,4 @@
-package shard
+package query
 
 import (
 	"cmp"
@@ -32,12 +32,6 @@ func WalkOf(op *wire.Op) (id uint64, ok bool) {
 	}
 	w, err := parseWalk(op.Cursor)
 	return w.top, err == nil && !w.plain && w.next != barrier.Newest && w.top > 0
-}
-
-// WithRewrites lends those of its walk to a request of one Op, which brings them up to date.
-func (a Admission) WithRewrites(r *Rewrites) Admission {
-	a.rewrites = r
-	return a
 }
 
 // maxUnsorted is how many writes a page looks through before it adds them to the Rewrites.

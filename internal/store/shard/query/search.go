@@ -1,4 +1,4 @@
-package shard
+package query
 
 import (
 	"slices"
@@ -95,10 +95,6 @@ func (s *selection) byEmbedding(keep int) []search.Hit {
 	s.misfit = nearest.Misfit()
 	return nearest.Best()
 }
-
-// Naming is the same in two states only if each name and namespace means the same
-// records in both.
-func (s *State) Naming() any { return s.names() }
 
 // byText takes each value in its stored layout: another differs only in the names of fields.
 func (s *selection) byText(scale *search.Scale, keep int) []search.Hit {

@@ -1,4 +1,4 @@
-package shard
+package query
 
 import (
 	"slices"
@@ -45,9 +45,9 @@ func (r *reading) footprint(results []wire.Result) footprint {
 // kin returns every name that a record may have had since it was written under this
 // one. When that was is not remembered, so each migration may have come since.
 func (r *reading) kin(name memory.Name) []memory.Name {
-	current, _ := r.names().Resolve(name)
+	current, _ := r.view.Names.Resolve(name)
 	names := slices.Compact([]memory.Name{name, current})
-	for _, migration := range r.names().Past() {
+	for _, migration := range r.view.Names.Past() {
 		for _, known := range names {
 			if other, ok := migration.Twin(known); ok && len(names) <= maxKin && !slices.Contains(names, other) {
 				names = append(names, other)

@@ -1,4 +1,4 @@
-package shard
+package query
 
 import (
 	"encoding/binary"
@@ -52,8 +52,8 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	// who is told the layout sees to that, and sends no filter with the fetch.
 	if renamed := slices.ContainsFunc(r.rules.Renames, renamesFields); !renamed && op.Only != nil && !r.rehearsal {
 		s.filter = nil
-	} else if renamed && r.StoreFence() >= memory.PlainVersion {
-		result.SetLayout(len(r.rules.Renames), r.names().Open() != nil)
+	} else if renamed && r.rules.StoreFence() >= memory.PlainVersion {
+		result.SetLayout(len(r.rules.Renames), r.view.Names.Open() != nil)
 	}
 	switch op.Kind {
 	case wire.List:
@@ -82,16 +82,16 @@ func (r *reading) retiredScope(op *wire.Op) *memory.Error {
 	switch {
 	case op.Only != nil:
 		return nil
-	case later && !r.strict() && r.req.Writes():
+	case later && !r.rules.Strict() && r.req.Writes():
 		return nil // as replicas of store version 2 apply such a batch
 	case later && op.Kind == wire.ListNamespaces:
 		scope = op.Prefix
 	case op.Kind != wire.List && op.Kind != wire.Search:
 		return nil
 	}
-	isRetired := r.names().RetiredNamespace
-	if !r.strict() && r.req.Writes() {
-		isRetired = r.names().RetiredNamespaceInVersion2
+	isRetired := r.view.Names.RetiredNamespace
+	if !r.rules.Strict() && r.req.Writes() {
+		isRetired = r.view.Names.RetiredNamespaceInVersion2
 	}
 	if current, retired := isRetired(r.req.Owner, scope, r.req.Lease.Versions.App); retired && !r.provesLive(scope) {
 		return r.errRetiredScope(scope, current)
@@ -101,17 +101,17 @@ func (r *reading) retiredScope(op *wire.Op) *memory.Error {
 
 // provesLive reports whether the owner has a record in a namespace that the patterns do not show to be live.
 func (r *reading) provesLive(ns memory.Namespace) bool {
-	if !r.strict() && r.req.Writes() || r.names().Meaning(r.req.Owner, ns, r.req.Lease.Versions.App).Withdrawn {
+	if !r.rules.Strict() && r.req.Writes() || r.view.Names.Meaning(r.req.Owner, ns, r.req.Lease.Versions.App).Withdrawn {
 		return false
 	}
-	holds, _ := r.owner.Holds(ns, r.names().Era())
+	holds, _ := r.owner.Holds(ns, r.view.Names.Era())
 	return holds
 }
 
 func (r *reading) errRetiredScope(ns, current memory.Namespace) *memory.Error {
 	problem := "a migration has retired this namespace"
-	if r.strict() && r.names().Meaning(r.req.Owner, ns, r.req.Lease.Versions.App).Status == rekey.InDoubt {
-		problem = "after " + r.names().Blame(ns) + ", this namespace seems to be out of use"
+	if r.rules.Strict() && r.view.Names.Meaning(r.req.Owner, ns, r.req.Lease.Versions.App).Status == rekey.InDoubt {
+		problem = "after " + r.view.Names.Blame(ns) + ", this namespace seems to be out of use"
 	}
 	if current == ns {
 		return memory.Errorf(memory.NameRetired, "%s; list the owner's namespaces to find its records", problem)
@@ -150,7 +150,7 @@ func (s *selection) hits() iter.Seq[hit] {
 			unscanned = min(unscanned, found.next)
 		}
 		if !s.ended {
-			s.owner.Rows(s.names().Reach(s.scope, false), unscanned)(offer)
+			s.owner.Rows(s.view.Names.Reach(s.scope, false), unscanned)(offer)
 		}
 		if !s.ended {
 			s.owed(yield)
@@ -265,7 +265,7 @@ func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 	copy(from[:], op.Cursor)
 	skip, started := op.Offset, false
 	owners := r.view.Holders
-	if !r.strict() || r.work.Converting {
+	if !r.rules.Strict() || r.converting {
 		owners = r.view.Owners
 	}
 	for o := range owners(from) {
@@ -295,4 +295,12 @@ func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 		binary.BigEndian.PutUint32(result.Cursor, last+1)
 	}
 	return nil
+}
+
+// Check refuses a filter or a cursor that is wrong whatever the shard holds.
+func Check(op *wire.Op) *memory.Error {
+	if _, err := search.ParseFilter(op.Filter); err != nil {
+		return err
+	}
+	return checkCursor(op)
 }

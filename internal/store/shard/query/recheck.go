@@ -1,4 +1,4 @@
-package shard
+package query
 
 import (
 	"slices"
@@ -9,15 +9,10 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// StillHolds reports whether a batch's response, which was completed on an earlier State, may be handed
-// on as if it had been read now. The reader goes with this State.
-func (s *State) StillHolds(r packed.Reader, earlier *State, req *wire.Request, resp *wire.Response, present memory.Time) (bool, error) {
-	if place, refusal := s.admit(req); refusal != nil || place != resp.Place || s.rules.PolicyRevision != earlier.rules.PolicyRevision ||
-		len(s.rules.Renames) != len(earlier.rules.Renames) || s.work.Migration.Names() != earlier.work.Migration.Names() {
-		return false, nil
-	}
-	v := barrier.Read(r, s.rules.Barrier(), s.time, present)
-	o, ownEpoch, latest := v.Owner(resp.Place), resp.Epoch, max(s.time, present)
+// StillHolds reports whether every record in a batch's response, which was read under the same rules, still stands.
+func (s Shard) StillHolds(r packed.Reader, req *wire.Request, resp *wire.Response, present memory.Time) (bool, error) {
+	v := barrier.Read(r, s.Rules.Barrier(), s.Time, present)
+	o, ownEpoch, latest := v.Owner(resp.Place), resp.Epoch, max(s.Time, present)
 	for i := range resp.Results {
 		ownEpoch = max(ownEpoch, resp.Results[i].Epoch)
 	}
@@ -64,7 +59,7 @@ func (r *reading) taken(results []wire.Result) map[uint64]bool {
 	erased, taken := map[memory.Source]bool{}, map[uint64]bool{}
 	for i := range r.req.Ops {
 		if op := &r.req.Ops[i]; op.Kind == wire.EraseKey {
-			name, _ := r.names().Resolve(r.req.NameOf(op))
+			name, _ := r.view.Names.Resolve(r.req.NameOf(op))
 			if other, ok := r.view.Names.OtherName(name); ok {
 				erased[other.Source()] = true
 			}

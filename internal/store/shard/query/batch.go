@@ -1,4 +1,4 @@
-package shard
+package query
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
-	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -17,18 +16,19 @@ import (
 var errNotRepeatable = memory.Errorf(memory.NotRepeatable,
 	"the batch had been applied before, and its writes may have changed what this read first saw; read again to see what is there now")
 
-// checkReads refuses a request with writes if its reads are sure to fail.
-func (st *step) checkReads(o *barrier.Owner, req *wire.Request) *memory.Error {
+// CheckReads refuses a request with writes if its reads are sure to fail.
+func (s Shard) CheckReads(o *barrier.Owner, req *wire.Request) *memory.Error {
 	if !req.Reads() {
 		return nil
 	}
-	r := reading{State: st.State, view: o.View(), owner: o, req: req, most: wire.MaxRecordsBytes, rehearsal: true}
+	r := reading{rehearsal: true}
+	r.begin(s, o, req, Options{Most: wire.MaxRecordsBytes})
 	for i := range req.Ops {
 		if err := r.checkNames(&req.Ops[i]); err != nil {
 			return wire.InOp(err, i, len(req.Ops))
 		}
 	}
-	if st.strict() {
+	if s.Rules.Strict() {
 		return nil
 	}
 	return r.rehearse()
@@ -57,16 +57,16 @@ func (r *reading) rehearse() *memory.Error {
 }
 
 // Complete returns the response to a request whose writes have been applied, with
-// the Results of its reads. The State and the reader are from just before its entry.
-// Like Admission.Read, it may refuse with ErrBulky.
-func (s *State) Complete(most int, r packed.Reader, pace search.Pace, req *wire.Request, applied *Outcome) (*wire.Response, error) {
-	resp := *applied.Response
+// the Results of its reads. The Shard is from just before its entry, which may have been a repeat.
+func (s Shard) Complete(r packed.Reader, req *wire.Request, applied *wire.Response, repeat bool, options Options) (*wire.Response, error) {
+	resp := *applied
 	resp.Results = slices.Clone(resp.Results)
-	v := barrier.Read(r, s.rules.Barrier(), s.time, 0)
-	rd := reading{State: s, reader: r, view: v, owner: v.Owner(resp.Place), req: req, most: most, pace: pace}
-	resp.Epoch, resp.OwnerErasedAt, resp.Era = rd.owner.Epoch(), rd.ownerErasedAt(), s.rules.Era()
+	v := barrier.Read(r, s.Rules.Barrier(), s.Time, 0)
+	rd := reading{reader: r}
+	rd.begin(s, v.Owner(resp.Place), req, options)
+	resp.Epoch, resp.OwnerErasedAt, resp.Era = rd.owner.Epoch(), rd.ownerErasedAt(), s.Rules.Era()
 	var first footprint
-	if applied.repeat {
+	if repeat {
 		first = rd.footprint(resp.Results)
 	}
 	for i := range req.Ops {

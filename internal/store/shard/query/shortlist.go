@@ -1,4 +1,4 @@
-package shard
+package query
 
 import (
 	"cmp"
@@ -38,12 +38,12 @@ func (l *shortlist) Code(c *codec.Coder) {
 
 // newShortlist returns nil if there are too many for a cursor, or older binaries may be asked.
 func (s *selection) newShortlist(revisions []uint64) *shortlist {
-	if !s.strict() || len(revisions) > wire.MaxLimit {
+	if !s.rules.Strict() || len(revisions) > wire.MaxLimit {
 		return nil
 	}
 	last := s.lastRevision()
 	revisions = slices.SortedFunc(slices.Values(revisions), func(a, b uint64) int { return cmp.Compare(b, a) }) // as a scan has them
-	return &shortlist{walk: walk{seen: last, next: barrier.Newest, names: s.names().Moment(0), found: &findings{upTo: last, revisions: revisions}}}
+	return &shortlist{walk: walk{seen: last, next: barrier.Newest, names: s.view.Names.Moment(0), found: &findings{upTo: last, revisions: revisions}}}
 }
 
 // narrowTo narrows the selection while it calls try, and reports whether that did.
