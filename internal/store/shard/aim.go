@@ -1,25 +1,51 @@
 package shard
 
 import (
-	"cmp"
-
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/store/shard/proof"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // From store version 5 on, an erase applies as its leader's Proof has aimed it. An entry without an
 // Aim applies as in version 4: it was proved before the fence, or its shard has had no re-key.
 
-func (s *State) logsAims() bool { return s.StoreFence() >= memory.PlainVersion }
+// A Proof is a leader's case for logging a request's erases.
+type Proof struct {
+	*proof.Proof
+	req *wire.Request
+}
+
+// NewProof returns one that has yet to be made, or nil if the request needs none.
+func (s *State) NewProof(req *wire.Request) *Proof {
+	if _, refusal := s.admit(req); refusal == nil && s.binary >= memory.StrictVersion {
+		if p := proof.New(s.rules, req); p != nil {
+			return &Proof{p, req}
+		}
+	}
+	return nil
+}
+
+// Stands reports whether names still mean what they did when the proof began.
+func (p *Proof) Stands(s *State) bool { return p.Proof.Stands(s.rules) }
+
+// Prove makes the next slice of a proof that Stands. The reader goes with the State.
+func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
+	now := max(s.time, present) // by which records have run out when the entry applies
+	o := barrier.Read(r, s.rules.Barrier(), now, now).Owner(s.Place(p.req.Owner))
+	// The log must still know a repeat by the time that it applies.
+	return p.Prove(s.rules, o, func() bool { return s.work.Windows.find(r, o.Place(), p.req.ID, now.Add(notAfterSlack)) != nil })
+}
 
 // Aim returns what to log with a request that its Proof has not refused. The Proof may be nil.
 func (s *State) Aim(p *Proof) *wire.Aim {
-	if p == nil || !s.logsAims() || !p.req.Erases() {
+	if p == nil || s.StoreFence() < memory.PlainVersion || !p.req.Erases() {
 		return nil
 	}
-	return &wire.Aim{Renames: p.basis.names.Renames, Open: p.basis.names.Open, Era: int(p.era)}
+	return p.Aim()
 }
 
 // checkAim refuses an erase that a re-key has overtaken. That is not remembered, so the next attempt is proved anew.
@@ -35,7 +61,7 @@ func (w *writing) checkErase(op *wire.Op) *memory.Error {
 	if w.aim != nil || !w.strict() {
 		return nil
 	}
-	return cmp.Or(w.checkMeaning(w.owner, w.req, op), w.checkOwnerLabel(w.owner, w.req, op))
+	return proof.CheckAsVersion4(w.rules, w.owner, w.req, op)
 }
 
 // aimed returns the moment by which an erase of a namespace chooses its records.
@@ -44,7 +70,14 @@ func (w *writing) aimed(ns memory.Namespace) erase.Moment {
 	case w.aim != nil:
 		return w.names().Exactly(w.time, rekey.Era(w.aim.Era))
 	case w.strict():
-		return w.names().Exactly(w.time, w.meaningInVersion4(w.req, ns).Era)
+		return w.names().Exactly(w.time, proof.EraInVersion4(w.rules, w.req, ns))
 	}
 	return w.names().Moment(w.time)
+}
+
+// MayRename reports whether an entry of this kind may change what an erase covers.
+func (s *State) MayRename(kind wire.EntryKind) bool {
+	return kind == wire.MigrationEntry || kind == wire.FenceEntry ||
+		kind == wire.MigrateEntry && s.work.Migration.Phase == wire.Restore || // the last batch ends the rollback
+		kind == wire.BackupEntry && s.Closed()
 }

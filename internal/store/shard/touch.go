@@ -13,9 +13,9 @@ import (
 func (w *writing) takeOver(live barrier.Live, record *memory.Record) {
 	switch {
 	case !w.owner.Plain:
-		record.Value, record.Embedding, record.Unindexed = valueAs(w.owner, live, record.Name), live.Embedding(), live.Header().Unindexed
+		record.Value, record.Embedding, record.Unindexed = w.owner.ValueAs(live, record.Name), live.Embedding(), live.Header().Unindexed
 	case w.mayRespell(live.Name()):
-		record.Value = valueAs(w.owner, live, record.Name)
+		record.Value = w.owner.ValueAs(live, record.Name)
 	}
 }
 
@@ -25,7 +25,7 @@ func (s *State) mayRespell(stored memory.Name) bool {
 	if !run.Closed() && !run.Open() || len(s.rules.Migration.Fields) == 0 {
 		return false
 	}
-	side := s.rules.mapping.Side(stored)
+	side := s.rules.Mapping().Side(stored)
 	return side != rekey.Neither && (run.Closed() || side != run.Toward())
 }
 

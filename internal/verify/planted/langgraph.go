@@ -6,7 +6,7 @@ var langGraphBugs = []bug{
 	{
 		name: "erase-misses-the-owner-label", promise: check.Gone,
 		mistake: "An erase of memories/ana gets a receipt, although ana's records lie under memories/{owner}.",
-		edits:   []edit{{"store/shard/spelling.go", `label != req.Owner ||`, `label != "" ||`}},
+		edits:   []edit{{"store/shard/proof/spelling.go", `label != req.Owner ||`, `label != "" ||`}},
 		test:    test{"store/shard", "TestAnEraseThatSpellsOutTheOwnerLabelIsRefused"},
 	},
 	{

@@ -43,7 +43,7 @@ var nameBugs = []bug{
 	{
 		name: "ambiguous-erase-acknowledged", promise: check.Gone,
 		mistake: "An erase by a name that store version 2 reused picks one of its meanings.",
-		edits:   []edit{{"store/shard/aim.go", `w.checkMeaning(w.owner, w.req, op), `, ``}},
+		edits:   []edit{{"store/shard/proof/frozen_meaning.go", `prover{r}.checkMeaning(o, req, op), `, ``}},
 		test:    test{"store/shard", "TestANameThatVersion2ReusedIsLiveOrRefused"},
 	},
 	{
@@ -55,7 +55,7 @@ var nameBugs = []bug{
 	{
 		name: "proof-forgets-an-earlier-meaning", promise: check.Gone,
 		mistake: "A leader logs an erase although a record that its name once meant would be left.",
-		edits:   []edit{{"store/shard/doubts.go", `if others == nil {`, `if true {`}},
+		edits:   []edit{{"store/shard/proof/doubts.go", `if others == nil {`, `if true {`}},
 		test:    test{"store/shard", "TestErasesAndPoliciesMeanWhatTheDocsSay"},
 	},
 	{
@@ -67,7 +67,7 @@ var nameBugs = []bug{
 	{
 		name: "proof-skips-derived-records", promise: check.Saved,
 		mistake: "An erase's proof looks at no record that is only derived from its namespace.",
-		edits:   []edit{{"store/shard/doubts.go", `found.among = append(found.among, derivedFrom(memory.Source{Namespace: ns}))`, ``}},
+		edits:   []edit{{"store/shard/proof/doubts.go", `found.among = append(found.among, derivedFrom(memory.Source{Namespace: ns}))`, ``}},
 		test:    test{"store/shard", "TestErasesAndPoliciesMeanWhatTheDocsSay"},
 	},
 	{
@@ -113,7 +113,7 @@ var nameBugs = []bug{
 	{
 		name: "pattern-erased-in-vain", promise: check.Gone,
 		mistake: "An erase of chats/*/turns gets a receipt, and covers nothing.",
-		edits:   []edit{{"store/shard/spelling.go", `if wildcard == "" {`, `if wildcard != "?" {`}},
+		edits:   []edit{{"store/shard/proof/spelling.go", `if wildcard == "" {`, `if wildcard != "?" {`}},
 		test:    test{"store/shard", "TestAnEraseByAPatternIsRefused"},
 	},
 	{

@@ -1,4 +1,4 @@
-package shard
+package proof
 
 import (
 	"slices"
@@ -13,7 +13,7 @@ import (
 // so they may hold names.
 
 // doubtMeaning returns the ways in which migrations may have made an erase wrong.
-func (s *State) doubtMeaning(p *Proof, op *wire.Op) []doubt {
+func (s prover) doubtMeaning(p *Proof, op *wire.Op) []doubt {
 	names, req := s.names(), p.req
 	owner, status := names.ResolveOwner(req.Owner)
 	switch {
@@ -33,7 +33,7 @@ func refuseWith(refusal *memory.Error) []doubt {
 	return []doubt{{stands: true, refusal: func(record) *memory.Error { return refusal }}}
 }
 
-func (s *State) doubtKey(req *wire.Request, name memory.Name) []doubt {
+func (s prover) doubtKey(req *wire.Request, name memory.Name) []doubt {
 	others, proved := s.names().VouchesForKey(name)
 	if proved && others == nil {
 		return nil
@@ -49,7 +49,7 @@ func (s *State) doubtKey(req *wire.Request, name memory.Name) []doubt {
 }
 
 // doubtNamespace also aims the erase.
-func (s *State) doubtNamespace(p *Proof, owner string, ns memory.Namespace) []doubt {
+func (s prover) doubtNamespace(p *Proof, owner string, ns memory.Namespace) []doubt {
 	names, caller, now := s.names(), p.req.Lease.Versions.App, s.names().Era()
 	m := names.Meaning(owner, ns, caller)
 	p.era = m.Era
@@ -80,9 +80,9 @@ var errMeantByRelease = memory.Errorf(memory.Conflict, "this version's migration
 	"nothing was erased. Erase by key, or as another version, to which it means only its own")
 
 // checkVersion4 refuses an erase that the log would aim otherwise than the proof, since it cannot be told yet.
-func (s *State) checkVersion4(p *Proof) *memory.Error {
+func (s prover) checkVersion4(p *Proof) *memory.Error {
 	op := &p.req.Ops[0]
-	if _, owner := s.names().ResolveOwner(p.req.Owner); s.logsAims() || op.Kind != wire.EraseNamespace || owner == rekey.Gone || s.meaningInVersion4(p.req, op.Namespace).Era == p.era {
+	if _, owner := s.names().ResolveOwner(p.req.Owner); s.rules.StoreFence() >= memory.PlainVersion || op.Kind != wire.EraseNamespace || owner == rekey.Gone || s.meaningInVersion4(p.req, op.Namespace).Era == p.era {
 		return nil
 	}
 	return memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this erase might not cover what its namespace means; nothing was erased. "+
@@ -90,13 +90,13 @@ func (s *State) checkVersion4(p *Proof) *memory.Error {
 }
 
 // searchNamed is for the record with a live name.
-func (s *State) searchNamed(live memory.Name) rowSearch {
+func (s prover) searchNamed(live memory.Name) rowSearch {
 	origin := s.names().Origin(live)
 	return rowSearch{among: []rows{called(live)}, fits: func(r record) bool { return s.names().Origin(r[0]) == origin }}
 }
 
 // searchReached is for a record that an erase of any of some live names would cover.
-func (s *State) searchReached(live ...memory.Name) (found rowSearch) {
+func (s prover) searchReached(live ...memory.Name) (found rowSearch) {
 	origins := map[memory.Source]bool{}
 	for _, name := range live {
 		origin := s.names().Origin(name)
@@ -109,13 +109,13 @@ func (s *State) searchReached(live ...memory.Name) (found rowSearch) {
 }
 
 // searchShown is for a record that a read of a namespace showed in an era.
-func (s *State) searchShown(ns memory.Namespace, era rekey.Era) rowSearch {
+func (s prover) searchShown(ns memory.Namespace, era rekey.Era) rowSearch {
 	scope := s.names().Reach(ns, era != s.names().Era())
 	return rowSearch{among: []rows{storedUnder(scope)}, fits: func(r record) bool { return s.names().Shows(era, ns, r[0]) }}
 }
 
 // searchCovered is searchShown, and also for what is derived from such a record.
-func (s *State) searchCovered(ns memory.Namespace, era rekey.Era) rowSearch {
+func (s prover) searchCovered(ns memory.Namespace, era rekey.Era) rowSearch {
 	found := s.searchShown(ns, era)
 	found.among = append(found.among, derivedFrom(memory.Source{Namespace: ns}))
 	found.fits = func(r record) bool { return s.covers(era, ns, r) }
@@ -124,7 +124,7 @@ func (s *State) searchCovered(ns memory.Namespace, era rekey.Era) rowSearch {
 
 // searchLeft is for a record that an erase of a namespace would leave, though one aimed
 // at any of some other eras would cover it.
-func (s *State) searchLeft(ns memory.Namespace, aim rekey.Era, others ...rekey.Era) rowSearch {
+func (s prover) searchLeft(ns memory.Namespace, aim rekey.Era, others ...rekey.Era) rowSearch {
 	if others == nil {
 		return rowSearch{}
 	}
@@ -136,7 +136,7 @@ func (s *State) searchLeft(ns memory.Namespace, aim rekey.Era, others ...rekey.E
 }
 
 // searchMoved is for a record that a commit has taken out of a namespace, and that it did not show in an era.
-func (s *State) searchMoved(ns memory.Namespace, era rekey.Era) rowSearch {
+func (s prover) searchMoved(ns memory.Namespace, era rekey.Era) rowSearch {
 	return rowSearch{among: []rows{storedUnder(s.names().Reach(ns, true))}, fits: func(r record) bool {
 		for _, shown := range s.names().Lasting().Shown(r[0]) {
 			if ns.Covers(shown) {
@@ -147,11 +147,11 @@ func (s *State) searchMoved(ns memory.Namespace, era rekey.Era) rowSearch {
 	}}
 }
 
-func (s *State) covers(era rekey.Era, ns memory.Namespace, r record) bool {
+func (s prover) covers(era rekey.Era, ns memory.Namespace, r record) bool {
 	return slices.ContainsFunc(r, func(name memory.Name) bool { return s.names().Shows(era, ns, name) })
 }
 
-func (s *State) errInDoubt(req *wire.Request, ns memory.Namespace) func(record) *memory.Error {
+func (s prover) errInDoubt(req *wire.Request, ns memory.Namespace) func(record) *memory.Error {
 	return func(found record) *memory.Error {
 		const problem = "after %s, this name may mean more than one set of records; nothing was erased. "
 		owner, _ := s.names().ResolveOwner(req.Owner)

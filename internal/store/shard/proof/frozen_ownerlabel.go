@@ -1,4 +1,4 @@
-package shard
+package proof
 
 import (
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -9,7 +9,7 @@ import (
 // checkOwnerLabel is doubtOwnerLabel as store versions 3 and 4 apply it. It refuses an erase that spells out the owner's name where that
 // owner's records have memory.OwnerLabel. It would miss them, and still get a
 // receipt. The refusal is remembered, so it holds no name.
-func (s *State) checkOwnerLabel(o *barrier.Owner, req *wire.Request, op *wire.Op) *memory.Error {
+func (s prover) checkOwnerLabel(o *barrier.Owner, req *wire.Request, op *wire.Op) *memory.Error {
 	for at, label := range op.Namespace.Labels() {
 		if label == req.Owner && !op.Namespace.HasOwnerLabel() && s.missesOwnerLabel(o, req, op, at) {
 			return errOwnerLabel(at)
@@ -25,7 +25,7 @@ func errOwnerLabel(at int) *memory.Error {
 
 // An erase that finds a record under the name as it is given goes ahead, unless it
 // is of a namespace that has records under both spellings.
-func (s *State) missesOwnerLabel(o *barrier.Owner, req *wire.Request, op *wire.Op, at int) bool {
+func (s prover) missesOwnerLabel(o *barrier.Owner, req *wire.Request, op *wire.Op, at int) bool {
 	holds := func(ns memory.Namespace) (found, sure bool) { return o.Holds(ns, s.meaningInVersion4(req, ns).Era) }
 	stored := op.Namespace.WithOwnerLabel(at)
 	if op.Kind == wire.EraseKey {

@@ -1,11 +1,13 @@
-package shard
+package proof
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -22,13 +24,13 @@ var (
 )
 
 // meaningInVersion4 returns what one of the namespaces of a request's owner stands for.
-func (s *State) meaningInVersion4(req *wire.Request, ns memory.Namespace) rekey.Version4Meaning {
+func (s prover) meaningInVersion4(req *wire.Request, ns memory.Namespace) rekey.Version4Meaning {
 	owner, _ := s.names().ResolveOwner(req.Owner)
 	return s.names().MeaningInVersion4(owner, ns, req.Lease.Versions.App)
 }
 
 // checkMeaning refuses an erase by a name that could mean two things.
-func (s *State) checkMeaning(o *barrier.Owner, req *wire.Request, op *wire.Op) *memory.Error {
+func (s prover) checkMeaning(o *barrier.Owner, req *wire.Request, op *wire.Op) *memory.Error {
 	owner, status := s.names().ResolveOwner(req.Owner)
 	switch {
 	case s.names().AmbiguousOwner(req.Owner):
@@ -48,7 +50,7 @@ func (s *State) checkMeaning(o *barrier.Owner, req *wire.Request, op *wire.Op) *
 	mayHold := func(era rekey.Era) bool {
 		// Store version 3 takes a doubt for a yes. Otherwise the leader's proof has settled it.
 		holds, sure := o.HoldsFurther(op.Namespace, era)
-		return holds || !sure && s.StoreFence() == memory.StrictVersion
+		return holds || !sure && s.rules.StoreFence() == memory.StrictVersion
 	}
 	switch shows, sure := o.Holds(op.Namespace, s.names().Era()); {
 	case m.Reused, m.Mixed && !shows && sure:
@@ -59,4 +61,14 @@ func (s *State) checkMeaning(o *barrier.Owner, req *wire.Request, op *wire.Op) *
 		return errWithdrawn
 	}
 	return nil
+}
+
+// CheckAsVersion4 is the log's refusal of an erase that has no Aim.
+func CheckAsVersion4(r *rules.Rules, o *barrier.Owner, req *wire.Request, op *wire.Op) *memory.Error {
+	return cmp.Or(prover{r}.checkMeaning(o, req, op), prover{r}.checkOwnerLabel(o, req, op))
+}
+
+// EraInVersion4 is where the log aims such an erase of a namespace.
+func EraInVersion4(r *rules.Rules, req *wire.Request, ns memory.Namespace) rekey.Era {
+	return prover{r}.meaningInVersion4(req, ns).Era
 }

@@ -1,4 +1,4 @@
-package shard
+package proof
 
 import (
 	"slices"
@@ -21,7 +21,7 @@ func mayBeMisspelled(req *wire.Request) bool {
 	})
 }
 
-func (s *State) doubtOwnerLabel(req *wire.Request, op *wire.Op) (doubts []doubt) {
+func (s prover) doubtOwnerLabel(req *wire.Request, op *wire.Op) (doubts []doubt) {
 	for at, label := range op.Namespace.Labels() {
 		if label != req.Owner || op.Namespace.HasOwnerLabel() {
 			continue
@@ -45,7 +45,7 @@ func (s *State) doubtOwnerLabel(req *wire.Request, op *wire.Op) (doubts []doubt)
 
 // doubtWildcard refuses an erase that covers nothing as text, and something as a pattern. A caller
 // who may not read is refused even without that, or it could spell out names by its refusals.
-func (s *State) doubtWildcard(p *Proof, op *wire.Op) []doubt {
+func (s prover) doubtWildcard(p *Proof, op *wire.Op) []doubt {
 	req, wildcard := p.req, wildcardIn(op)
 	if wildcard == "" {
 		return nil
@@ -106,7 +106,7 @@ func wildcardIn(op *wire.Op) string {
 }
 
 // searchGiven is for a record that has an erase's name as it is given.
-func (s *State) searchGiven(req *wire.Request, op *wire.Op) rowSearch {
+func (s prover) searchGiven(req *wire.Request, op *wire.Op) rowSearch {
 	if op.Kind == wire.EraseKey {
 		current, _ := s.names().Resolve(req.NameOf(op))
 		return s.searchNamed(current)
@@ -114,7 +114,7 @@ func (s *State) searchGiven(req *wire.Request, op *wire.Op) rowSearch {
 	return s.searchShown(op.Namespace, s.eraOf(req, op.Namespace))
 }
 
-func (s *State) eraOf(req *wire.Request, ns memory.Namespace) rekey.Era {
+func (s prover) eraOf(req *wire.Request, ns memory.Namespace) rekey.Era {
 	owner, _ := s.names().ResolveOwner(req.Owner)
 	return s.names().Meaning(owner, ns, req.Lease.Versions.App).Era
 }

@@ -1,4 +1,5 @@
-package shard
+// Package proof shows that an erase covers what its name means, before its leader logs it.
+package proof
 
 import (
 	"cmp"
@@ -8,8 +9,8 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
-	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -17,7 +18,7 @@ import (
 // nothing which their names do not mean, and the owner's rows that they miss nothing.
 //
 // It is made a slice at a time, and is good only if no put or touch of that owner and no entry
-// that MayRename lies between its first slice and the request in the log.
+// that may rename lies between its first slice and the request in the log.
 type Proof struct {
 	// Blind keeps the names of records out of the Refusal, for a caller who may not read.
 	Blind bool
@@ -33,41 +34,42 @@ type Proof struct {
 	era    rekey.Era // at which an erase of a namespace is aimed
 }
 
-// A basis is all in a State that decides what an erase covers.
+// A basis is all in the rules that decides what an erase covers.
 type basis struct {
 	names erase.Moment
 	fence memory.Version
 }
 
-func (s *State) basis() basis { return basis{s.names().Moment(0), s.StoreFence()} }
+func basisOf(r *rules.Rules) basis { return basis{r.Names().Moment(0), r.StoreFence()} }
 
 // proofSlice is how many rows one call of Prove looks at.
 const proofSlice = 512
 
-// MayRename reports whether an entry of this kind may change what an erase covers.
-func (s *State) MayRename(kind wire.EntryKind) bool {
-	return kind == wire.MigrationEntry || kind == wire.FenceEntry ||
-		kind == wire.MigrateEntry && s.work.Migration.Phase == wire.Restore || // the last batch ends the rollback
-		kind == wire.BackupEntry && s.Closed()
-}
+// A prover has the patterns and the searches that some rules call for.
+type prover struct{ rules *rules.Rules }
 
-// NewProof returns one that has yet to be made, or nil if the request needs none.
-func (s *State) NewProof(req *wire.Request) *Proof {
-	if _, refusal := s.admit(req); refusal != nil || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !mayBeMisspelled(req) {
+func (s prover) names() *barrier.Names { return s.rules.Names() }
+
+// New returns one that has yet to be made, or nil if the request needs none.
+func New(r *rules.Rules, req *wire.Request) *Proof {
+	if len(r.Renames) == 0 && !mayBeMisspelled(req) {
 		return nil
 	}
-	return &Proof{req: req, basis: s.basis(), era: s.names().Era()}
+	return &Proof{req: req, basis: basisOf(r), era: r.Names().Era()}
+}
+
+// Aim returns what to log with a request that it has not refused, from store floor 5.
+func (p *Proof) Aim() *wire.Aim {
+	return &wire.Aim{Renames: p.basis.names.Renames, Open: p.basis.names.Open, Era: int(p.era)}
 }
 
 // Stands reports whether names still mean what they did when the proof began.
-func (p *Proof) Stands(s *State) bool { return s.Founded() && p.basis == s.basis() }
+func (p *Proof) Stands(r *rules.Rules) bool { return r != nil && p.basis == basisOf(r) }
 
-// Prove makes the next slice of a proof that Stands. The reader goes with the State.
-func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
-	now := max(s.time, present) // by which records have run out when the entry applies
-	o := barrier.Read(r, s.rules.Barrier(), now, now).Owner(s.Place(p.req.Owner))
-	// A repeat gets its first result from the log, which must still know it by then.
-	if !p.begun && s.work.Windows.find(r, o.Place(), p.req.ID, now.Add(notAfterSlack)) == nil {
+// Prove makes the next slice of a proof that Stands. A repeat needs none, since it gets its first result.
+func (p *Proof) Prove(r *rules.Rules, o *barrier.Owner, isRepeat func() bool) error {
+	s := prover{r}
+	if !p.begun && !isRepeat() {
 		p.raiseDoubts(s)
 		p.first = true
 	}
@@ -87,7 +89,7 @@ func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
 	return o.Err()
 }
 
-func (p *Proof) raiseDoubts(s *State) {
+func (p *Proof) raiseDoubts(s prover) {
 	var puts []record
 	for i := range p.req.Ops {
 		op := &p.req.Ops[i]
