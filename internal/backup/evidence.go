@@ -38,22 +38,62 @@ func openJournals(b Bucket, stream, successor uint64) (j *journals, err error) {
 	return j, err
 }
 
-// family returns the notes after a position, and those of every shard that has
+// One fetch takes so many runs at most, and stops at the run that brings so many notes.
+const fetchedRuns, fetchedNotes = 256, 8192
+
+// family visits the notes after a position, and those of every shard that has
 // been split off since.
-func (j *journals) family(after Position) ([]Note, error) {
-	notes, err := j.notes(after)
-	for _, note := range notes {
-		if err == nil && note.Era != nil && note.Era.Child != 0 {
-			var more []Note
-			more, err = j.family(Position{Shard: note.Era.Child})
-			notes = append(notes, more...)
+func (j *journals) family(after Position, visit func(Note)) error {
+	var children []wire.GroupID
+	err := j.notes(after, func(note Note) {
+		if visit(note); note.Era != nil && note.Era.Child != 0 {
+			children = append(children, note.Era.Child)
 		}
+	})
+	for i := 0; i < len(children) && err == nil; i++ {
+		err = j.family(Position{Shard: children[i]}, visit)
 	}
-	return notes, err
+	return err
 }
 
-// notes returns one shard's notes after a position, if none is missing.
-func (j *journals) notes(after Position) (notes []Note, _ error) {
+// notes visits one shard's notes after a position, if none is missing.
+func (j *journals) notes(after Position, visit func(Note)) error {
+	runs, err := j.runsAfter(after)
+	if err != nil {
+		return err
+	}
+	end, isCut := j.cut[after.Shard]
+	have := after.Note
+	for len(runs) > 0 {
+		var names []string
+		for i := 0; i < min(len(runs), fetchedRuns) && runs[i].first <= have+fetchedNotes; i++ {
+			names = append(names, runs[i].name)
+		}
+		contents, err := getJSON[[]Note](j.bucket, names...)
+		if unusable(err) {
+			return fmt.Errorf("%w: %w", ErrGap, err)
+		} else if err != nil {
+			return err
+		}
+		for i, content := range contents {
+			fresh := runs[i].last - have
+			if uint64(len(content)) < fresh {
+				return fmt.Errorf("%w: %s %w", ErrGap, names[i], ErrDamaged)
+			}
+			for _, note := range content[len(content)-int(fresh):] {
+				if have++; !isCut || have <= end {
+					visit(note)
+				}
+			}
+		}
+		runs = runs[len(names):]
+	}
+	j.reached[after.Shard] = have
+	return nil
+}
+
+// runsAfter returns runs that hold all of a shard's notes after a position. Each adds some.
+func (j *journals) runsAfter(after Position) (needed []run, _ error) {
 	b, stream := j.bucket, j.stream
 	// Marks come first, so that they promise no run that was written meanwhile.
 	marks, err := listMarks(b, stream, after.Shard)
@@ -85,8 +125,6 @@ func (j *journals) notes(after Position) (notes []Note, _ error) {
 	}
 
 	// Runs overlap where a new leader has sent notes again.
-	var names []string
-	var wanted []uint64 // how many at the end of each are new
 	have := after.Note
 	for _, r := range runs {
 		if isCut && have >= end {
@@ -96,29 +134,13 @@ func (j *journals) notes(after Position) (notes []Note, _ error) {
 			return nil, missing(have+1, r.first-1)
 		}
 		if r.last > have {
-			names, wanted, have = append(names, r.name), append(wanted, r.last-have), r.last
+			needed, have = append(needed, r), r.last
 		}
 	}
 	if have < end {
 		return nil, missing(have+1, end)
 	}
-
-	contents, err := getJSON[[]Note](b, names...)
-	if unusable(err) {
-		return nil, fmt.Errorf("%w: %w", ErrGap, err)
-	} else if err != nil {
-		return nil, err
-	}
-	for i, content := range contents {
-		if uint64(len(content)) < wanted[i] {
-			return nil, fmt.Errorf("%w: %s %w", ErrGap, names[i], ErrDamaged)
-		}
-		notes = append(notes, content[len(content)-int(wanted[i]):]...)
-	}
-	if j.reached[after.Shard] = have; isCut {
-		notes = notes[:max(end, after.Note)-after.Note]
-	}
-	return notes, nil
+	return needed, nil
 }
 
 // settled lists again if runs go beyond the mark. A listing may miss a run that is written
@@ -146,11 +168,11 @@ func (j *journals) shards() (shards []wire.GroupID, _ error) {
 	return shards, err
 }
 
-// all returns every note of a cluster that began with a restore.
-func (j *journals) all() (notes []Note, _ error) {
+// all visits every note of a cluster that began with a restore.
+func (j *journals) all(visit func(Note)) error {
 	shards, err := j.shards()
 	if err != nil {
-		return nil, err
+		return err
 	}
 
 	// A shard's id is higher than its parent's, so it has been read by its turn.
@@ -160,19 +182,17 @@ func (j *journals) all() (notes []Note, _ error) {
 		if read[shard] {
 			continue
 		}
-		family, err := j.family(Position{Shard: shard})
-		if err != nil {
-			return nil, err
-		}
-		for _, note := range family {
-			if note.Era != nil {
+		err := j.family(Position{Shard: shard}, func(note Note) {
+			if visit(note); note.Era != nil {
 				ranges, read[note.Era.Child] = append(ranges, note.Era.Range), true
 			}
+		})
+		if err != nil {
+			return err
 		}
-		notes = append(notes, family...)
 	}
 	if err := floor.Cover(ranges); err != nil {
-		return nil, fmt.Errorf("%w: in %s, %w", ErrGap, streamPrefix(j.stream), err)
+		return fmt.Errorf("%w: in %s, %w", ErrGap, streamPrefix(j.stream), err)
 	}
-	return notes, nil
+	return nil
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
 
@@ -34,6 +33,8 @@ type Load struct {
 type Loader struct {
 	// Version2 keeps out what a replica of that store version could not read: renewals, and the evidence of imports.
 	Version2 bool
+	// MaxNotes bounds the evidence that it holds at once.
+	MaxNotes int
 
 	plan   *wire.RestorePlan
 	places wire.Range
@@ -43,6 +44,7 @@ type Loader struct {
 
 	part  *partReader
 	owner *history
+	lost  erase.Imported // its evidence for erase.LostCopies, or zero
 	// The owner's notes become items, of which there may be too many for one Load.
 	queued    []item
 	shortened map[memory.Hash]bool // by scope
@@ -54,24 +56,23 @@ type Loader struct {
 // A partReader is the part that a Loader is in.
 type partReader struct {
 	wire.Part
-	chunks []memory.Hash
-	chunk  int    // the next to fetch
-	items  []byte // the rest of the last
+	index index
+	chunk int    // the next to fetch
+	items []byte // the rest of the last
 
 	eras  []*era
-	notes map[memory.Hash][]Note
-	noted []memory.Hash // the places that have notes, and have yet to be loaded
+	notes sheaf // of the owners that have yet to be loaded
 }
 
 // NewLoader returns a Loader that goes on from a checkpoint.
 func NewLoader(plan *wire.RestorePlan, places wire.Range, from Checkpoint) *Loader {
-	return &Loader{plan: plan, places: places, from: from.Place, tally: from.Tally, load: Load{Next: from}}
+	return &Loader{MaxNotes: maxSheaf, plan: plan, places: places, from: from.Place, tally: from.Tally, load: Load{Next: from}}
 }
 
 // Step returns the next Load. After an error the Loader is of no more use.
 func (l *Loader) Step(b Bucket) (_ Load, err error) {
 	if l.source == nil {
-		if l.source, err = openSource(b, l.plan.Backup, l.plan.Claim); err != nil {
+		if l.source, err = openSource(b, l.plan.Backup, l.plan.Claim, l.MaxNotes); err != nil {
 			return Load{}, err
 		}
 		l.parts = l.source.Parts
@@ -96,11 +97,13 @@ func (l *Loader) advance() (err error) {
 		}
 	case len(p.items) > 0:
 		err = l.nextItem(p)
-	case p.chunk < len(p.chunks) && (p.chunk == 0 || p.chunks[p.chunk-1].Point() <= l.places.Last):
+	case p.chunk < len(p.index.Chunks) && (p.chunk == 0 || p.index.Chunks[p.chunk-1].Point() <= l.places.Last):
 		p.items, err = get(l.source.bucket, chunkName(p.Part, p.chunk))
 		p.chunk++
-	case len(p.noted) > 0:
-		err = l.beginOwner(item{kind: ownerItem, place: p.noted[0]})
+	case len(p.notes.owned) > 0:
+		err = l.beginOwner(item{kind: ownerItem, place: p.notes.owned[0].Place})
+	case p.notes.end != nil:
+		err = l.readNotes(*p.notes.end)
 	default:
 		l.part = nil
 	}
@@ -114,26 +117,35 @@ func (l *Loader) before(place memory.Hash) bool {
 func (l *Loader) wants(place memory.Hash) bool { return !l.before(place) && l.places.Contains(place) }
 
 func (l *Loader) openPart(part wire.Part) error {
-	idx, notes, err := l.source.open(part)
+	idx, err := l.source.index(part)
 	if err != nil {
 		return err
 	}
-	p := &partReader{Part: part, chunks: idx.Chunks, notes: map[memory.Hash][]Note{}}
-	p.chunk = sort.Search(len(p.chunks), func(i int) bool { return !l.before(p.chunks[i]) })
+	l.part = &partReader{Part: part, index: idx}
+	l.part.chunk = sort.Search(len(idx.Chunks), func(i int) bool { return !l.before(idx.Chunks[i]) })
+	return l.readNotes(l.from)
+}
 
+// readNotes replaces the part's notes by those from a place on.
+func (l *Loader) readNotes(from memory.Hash) error {
+	p := l.part
+	wants := func(place memory.Hash) bool {
+		return place.Compare(from) >= 0 && l.wants(place) && p.Range.Contains(place)
+	}
+	p.eras, p.notes = nil, sheaf{wants: wants, limit: l.MaxNotes}
+	if err := l.source.gather(p.index.After, &p.notes); err != nil {
+		return err
+	}
 	last := Note{Time: l.plan.Time, Era: &Era{Range: wire.Everywhere, Rules: l.plan.Rules}}
-	for _, note := range append(withFirstEra(part, idx.Rules, notes), last) {
+	for _, note := range append(withFirstEra(p.Part, p.index.Rules, p.notes.general), last) {
 		if note.Era != nil {
 			e, err := compile(*note.Era, note.Time, l.plan.Places)
 			if err != nil {
 				return err
 			}
 			p.eras = append(p.eras, e)
-		} else if note.Marks == nil && l.wants(note.Place) {
-			p.notes[note.Place] = append(p.notes[note.Place], note)
 		}
 	}
-	p.noted, l.part = slices.SortedFunc(maps.Keys(p.notes), memory.Hash.Compare), p
 	return nil
 }
 
@@ -143,17 +155,18 @@ func (l *Loader) nextItem(p *partReader) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s %w", chunkName(p.Part, p.chunk-1), ErrDamaged)
-	case len(p.noted) > 0 && p.noted[0].Compare(it.place) < 0:
+	case len(p.notes.owned) > 0 && p.notes.owned[0].Place.Compare(it.place) < 0:
 		// This owner is newer than the backup. Its epoch must not fall either.
-		return l.beginOwner(item{kind: ownerItem, place: p.noted[0]})
+		return l.beginOwner(item{kind: ownerItem, place: p.notes.owned[0].Place})
+	case !p.notes.covers(it.place):
+		return l.readNotes(*p.notes.end)
 	}
 	switch p.items = rest; {
 	case !l.wants(it.place):
 	case it.kind == ownerItem:
 		return l.beginOwner(it)
 	case it.kind == importedItem && it.scope == erase.LostCopies: // of an earlier restore, which still counts
-		lost := p.lostCopies(it.place)
-		it.imported.UpdatedAt, it.imported.Revision = max(it.imported.UpdatedAt, lost.UpdatedAt), max(it.imported.Revision, lost.Revision)
+		it.imported.UpdatedAt, it.imported.Revision = max(it.imported.UpdatedAt, l.lost.UpdatedAt), max(it.imported.Revision, l.lost.Revision)
 		l.add(it)
 	case (it.kind == importedItem || it.kind == sequelItem) && l.shortened[it.scope]: // which is newer
 	case it.kind == formerOwnersItem:
@@ -173,11 +186,9 @@ func (l *Loader) nextItem(p *partReader) error {
 }
 
 func (l *Loader) beginOwner(owner item) (err error) {
-	p := l.part
-	if len(p.noted) > 0 && p.noted[0] == owner.place {
-		p.noted = p.noted[1:]
-	}
-	if l.owner, err = newHistory(owner.place, owner.epoch, p.eras, p.notes[owner.place]); err != nil {
+	notes := l.part.notes.take(owner.place)
+	l.lost = lostCopies(notes)
+	if l.owner, err = newHistory(owner.place, owner.epoch, l.part.eras, notes); err != nil {
 		return err
 	}
 	l.load.Next = Checkpoint{Place: owner.place, Tally: l.tally}
@@ -190,18 +201,17 @@ func (l *Loader) beginOwner(owner item) (err error) {
 		return nil
 	}
 	l.shortened = map[memory.Hash]bool{}
-	if lost := p.lostCopies(owner.place); lost.UpdatedAt != 0 {
+	if l.lost.UpdatedAt != 0 {
 		l.queued = append(l.queued, item{kind: importsItem, place: owner.place}, // or no backup would look for it
-			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: lost})
+			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: l.lost})
 	}
-	l.queueShortened(asDeadlines(p.notes[owner.place]))
+	l.queueShortened(asDeadlines(notes))
 	return nil
 }
 
-// lostCopies returns the evidence for erase.LostCopies, or zero.
-func (p *partReader) lostCopies(place memory.Hash) (lost erase.Imported) {
+func lostCopies(notes []Note) (lost erase.Imported) {
 	imported, renames := false, uint64(0)
-	for _, note := range p.notes[place] {
+	for _, note := range notes {
 		if imported, renames = imported || note.Rekeyed, max(renames, note.Renames); imported && note.Epoch != 0 {
 			lost = erase.Imported{UpdatedAt: note.Time, Revision: renames}
 		}

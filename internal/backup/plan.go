@@ -29,7 +29,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 			return nil, nil, err
 		}
 	}
-	s, err := openSource(b, backup, claim)
+	s, err := openSource(b, backup, claim, 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -44,10 +44,15 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	plan.Marked = true
 	logged, beforePulse := revisions{}, uint64(0)
 	for _, part := range s.Parts {
-		idx, notes, err := s.open(part)
+		idx, err := s.index(part)
 		if err != nil {
 			return nil, nil, err
 		}
+		var notes sheaf
+		if err := s.gather(idx.After, &notes); err != nil {
+			return nil, nil, err
+		}
+		plan.Time = max(plan.Time, notes.latest)
 		names, err := b.List(partPrefix(part))
 		if err != nil {
 			return nil, nil, err
@@ -57,9 +62,9 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 				return nil, nil, fmt.Errorf("%s %w", chunkName(part, i), ErrMissing)
 			}
 		}
-		addTerms(plan, part, idx.Rules, notes)
+		addTerms(plan, part, idx.Rules, notes.general)
 		plan.Marks, plan.Marked = plan.Marks.With(idx.Rules.Marks...), plan.Marked && idx.Rules.Fences.Store >= memory.PlainVersion
-		for _, note := range withFirstEra(part, idx.Rules, notes) {
+		for _, note := range withFirstEra(part, idx.Rules, notes.general) {
 			plan.Marks = plan.Marks.With(note.Marks...)
 			if plan.Time = max(plan.Time, note.Time); note.Era != nil {
 				takeFurthest(&plan.Rules, note.Era.Rules)

@@ -100,14 +100,15 @@ func (s *source) checkBases(backup memory.Time) error {
 type source struct {
 	bucket Bucket
 	manifest
-	own, last  *journals // of the backup's stream, and of the target's last
-	successors []uint64  // the streams of the clusters that were restored from this one
-	later      []Note    // theirs
+	own, last  *journals   // of the backup's stream, and of the target's last
+	successors []uint64    // the streams of the clusters that were restored from this one
+	later      []*journals // theirs
+	laterNotes sheaf       // as far as they fit, since every part needs them
 }
 
 // openSource takes the stream of the restore that has claimed the target, or zero.
-func openSource(b Bucket, backup memory.Time, claim uint64) (s *source, err error) {
-	s = &source{bucket: b}
+func openSource(b Bucket, backup memory.Time, claim uint64, maxNotes int) (s *source, err error) {
+	s = &source{bucket: b, laterNotes: sheaf{wants: wire.Everywhere.Contains, limit: maxNotes}}
 	if s.manifest, err = getOne[manifest](b, backupPrefix(backup)+manifestName); err != nil {
 		return nil, err
 	}
@@ -140,11 +141,10 @@ func openSource(b Bucket, backup memory.Time, claim uint64) (s *source, err erro
 			s.own = s.last
 			continue
 		}
-		notes, err := s.last.all()
-		if err != nil {
+		if err := s.last.all(s.laterNotes.add); err != nil {
 			return nil, err
 		}
-		s.later = append(s.later, notes...)
+		s.later = append(s.later, s.last)
 	}
 	return s, checkCover(s.Parts)
 }
@@ -157,19 +157,23 @@ func checkCover(parts []wire.Part) error {
 	return floor.Cover(ranges)
 }
 
-// open returns a part's index, and all notes that have followed it, by time. The
-// logged time of a place never goes back, through splits and restores.
-func (s *source) open(part wire.Part) (index, []Note, error) {
-	idx, err := getOne[index](s.bucket, partPrefix(part)+indexName)
-	if err != nil {
-		return idx, nil, err
-	}
-	notes, err := s.own.family(idx.After)
-	for _, note := range s.later {
-		if note.Era != nil || note.Marks != nil || part.Range.Contains(note.Place) {
-			notes = append(notes, note)
+func (s *source) index(part wire.Part) (index, error) {
+	return getOne[index](s.bucket, partPrefix(part)+indexName)
+}
+
+// gather fills a sheaf from the notes that have followed a part. One without a limit gets only those about whole shards.
+func (s *source) gather(after Position, notes *sheaf) error {
+	err := s.own.family(after, notes.add)
+	if kept := &s.laterNotes; kept.end == nil || notes.limit == 0 {
+		notes.general, notes.latest = append(notes.general, kept.general...), max(notes.latest, kept.latest)
+		for _, note := range kept.owned {
+			notes.add(note)
+		}
+	} else {
+		for i := 0; i < len(s.later) && err == nil; i++ {
+			err = s.later[i].all(notes.add)
 		}
 	}
-	slices.SortStableFunc(notes, func(a, b Note) int { return cmp.Compare(a.Time, b.Time) })
-	return idx, notes, err
+	notes.sort()
+	return err
 }

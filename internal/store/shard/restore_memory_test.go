@@ -2,10 +2,10 @@ package shard_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -26,9 +26,6 @@ func (b *weighedBucket) Get(names ...string) ([][]byte, error) {
 }
 
 func TestARestoreTakesALongJournalInParts(t *testing.T) {
-	if openbug.Reproduces(t, "at once") {
-		return
-	}
 	largestFetch := func(runs int) int {
 		k := newKept(t)
 		at := k.backUp()
@@ -47,5 +44,40 @@ func TestARestoreTakesALongJournalInParts(t *testing.T) {
 	}
 	if short, long := largestFetch(500), largestFetch(2000); long > 2*short {
 		t.Errorf("a loader holds %d bytes of a journal at once, and %d of one that is four times as long", short, long)
+	}
+}
+
+func TestARestoreLoadsTheSameHoweverFewNotesItHolds(t *testing.T) {
+	k := newKept(t)
+	for owner := range 40 {
+		k.keep(fmt.Sprint("owner", owner), "a/1", "b/1", "c/1")
+	}
+	at := k.backUp()
+	for i := range 200 { // of owners with many notes and with few, in the backup and newer
+		k.ok(fmt.Sprint("owner", i*i%61), wire.Op{Kind: wire.EraseNamespace, Namespace: ns([]string{"a", "b"}[i%2])})
+	}
+	k.ship()
+	plan, _, err := backup.NewPlan(k.target, at)
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan.Time = k.tick()
+	load := func(maxNotes int) (items []byte, tally wire.Tally) {
+		loader := backup.NewLoader(plan, wire.Everywhere, backup.Checkpoint{})
+		for loader.MaxNotes = maxNotes; ; {
+			step := must(loader.Step(k.target))
+			if items = append(items, step.Items...); step.Next.Done {
+				return items, step.Next.Tally
+			}
+		}
+	}
+	whole, tally := load(1000)
+	if tally.Erased < 20 || tally.Restored < 40 {
+		t.Fatalf("the restore counts %+v", tally)
+	}
+	for maxNotes := 1; maxNotes < 200; maxNotes *= 3 {
+		if items, inParts := load(maxNotes); !slices.Equal(items, whole) || inParts != tally {
+			t.Errorf("with %d notes at a time it loads %d bytes and counts %+v; want %d and %+v", maxNotes, len(items), inParts, len(whole), tally)
+		}
 	}
 }

@@ -124,6 +124,7 @@ func (r *restored) load(b backup.Bucket) error {
 	}
 	r.rules = barrier.Rules{Range: wire.Everywhere, Hasher: r.plan.Places, Names: names, Strict: true}
 	loader := backup.NewLoader(r.plan, wire.Everywhere, backup.Checkpoint{})
+	loader.MaxNotes = 8 // so that short histories are read in parts too
 	for done := false; err == nil && !done; {
 		var load backup.Load
 		if load, err = loader.Step(b); err == nil {
