@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/loss"
+	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -69,12 +70,12 @@ func (ask nodeAsker) declareLost(ctx context.Context, address string, lost NodeI
 // all asks the nodes at once.
 func (ask nodeAsker) all(ctx context.Context) loss.Ask {
 	return func(nodes []Member, call wire.NodeCall) []loss.Answer {
-		ctx, cancel := context.WithTimeout(ctx, lossAnswerLimit)
-		defer cancel()
 		answers := make([]loss.Answer, len(nodes))
 		var asking sync.WaitGroup
 		for i, node := range nodes {
 			asking.Go(func() {
+				ctx, cancel := transport.WithTimeoutAfterLookup(ctx, lossAnswerLimit, node.Address)
+				defer cancel()
 				reply, err := ask(ctx, node.Address, call)
 				answers[i] = loss.Answer{Node: node, Reply: reply, Err: err}
 			})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/placement"
+	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -78,13 +79,13 @@ func (c *Client) StopHazards(ctx context.Context, id NodeID) ([]string, error) {
 		return nil, memory.Errorf(memory.NotFound, "the cluster has no node %d; lethe status lists them", id)
 	}
 	const answerLimit = 2 * time.Second
-	asking, cancel := context.WithTimeout(ctx, answerLimit)
-	defer cancel()
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	accounts := map[NodeID]*NodeState{}
 	for _, peer := range cluster.Neighbourhood(id) {
 		all.Go(func() {
+			asking, cancel := transport.WithTimeoutAfterLookup(ctx, answerLimit, cluster.Member(peer).Address)
+			defer cancel()
 			if account, err := c.Node(asking, cluster.Member(peer).Address); err == nil && account.Node == peer {
 				mu.Lock()
 				defer mu.Unlock()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/io/server"
+	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -31,12 +32,12 @@ type nodeAnswer struct {
 
 // askEach asks all the nodes at once.
 func askEach(ctx context.Context, nodes peers, ask func(ctx context.Context, address string) (*client.NodeState, error)) []nodeAnswer {
-	ctx, cancel := context.WithTimeout(ctx, nodeAnswerLimit)
-	defer cancel()
 	answers := make([]nodeAnswer, len(nodes))
 	var asking sync.WaitGroup
 	for i, m := range nodes {
 		asking.Go(func() {
+			ctx, cancel := transport.WithTimeoutAfterLookup(ctx, nodeAnswerLimit, m.Address)
+			defer cancel()
 			a := nodeAnswer{ID: m.ID, Address: m.Address}
 			switch state, err := ask(ctx, m.Address); {
 			case err != nil:

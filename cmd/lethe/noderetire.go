@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func awaitDrained(ctx context.Context, c *client.Client, node *client.NodeStatus
 }
 
 func stillHolds(ctx context.Context, c *client.Client, node *client.NodeStatus) bool {
-	ctx, cancel := context.WithTimeout(ctx, nodeAnswerLimit)
+	ctx, cancel := transport.WithTimeoutAfterLookup(ctx, nodeAnswerLimit, node.Address)
 	defer cancel()
 	state, err := c.Node(ctx, node.Address)
 	return err == nil && state.Node == node.ID && len(state.Groups)+node.OwesPurges > 0

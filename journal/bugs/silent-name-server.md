@@ -10,7 +10,7 @@
 
 **Cost.** A connect to a silent machine by its name fails after 4 s, the limit on unacknowledged packets, in place of 2 s.
 
-**Still open,** as a tester of the fix showed. A first `--join`, `node status` and `node declare-lost` give each try a new connection and at most 5 s. Longer limits would slow them beside every dead node, and were not tried.
-`TestALossCanBeDeclaredThoughLookupsAreSlow` is expected to fail.
+A first `--join`, `node status` and `node declare-lost` still failed, since they give each try a new connection and at most 5 s. Longer limits would slow them beside every dead node.
+So their time now begins after the lookup, and a process keeps a slow answer for a minute. Each use renews it in the background, and a quick answer is never kept.
 
 **Test.** `TestALookupMayTakeLongerThanAConnect`.

@@ -25,7 +25,7 @@ func (s *Membership) joinFirst(ctx context.Context, cfg Config) error {
 
 // anyNodeAnswers counts a refusal too: a node that lacks a majority has no time, and gives no map.
 func anyNodeAnswers(ctx context.Context, cfg Config) bool {
-	ctx, cancel := context.WithTimeout(ctx, laterTry)
+	ctx, cancel := transport.WithTimeoutAfterLookup(ctx, laterTry, cfg.Cluster.Nodes...)
 	defer cancel()
 	bundle, err := certs.Load(cfg.Cluster.TLS)
 	if err != nil {

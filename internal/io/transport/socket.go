@@ -26,10 +26,13 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 
 func dial(ctx context.Context, resolver *net.Resolver, address string) (*eagerSocket, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, Resolver: resolver, KeepAliveConfig: keepAlive, Control: limitRetransmission}
-	if hostName(address) != "" {
-		dialer.Timeout = lookupTimeout
+	var socket net.Conn
+	var err error
+	if hostName(address) == "" {
+		socket, err = dialer.DialContext(ctx, "tcp", address)
+	} else {
+		socket, err = dialByName(ctx, dialer, address)
 	}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
