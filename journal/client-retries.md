@@ -70,4 +70,6 @@ the repeat erased that owner.
 | Refuse keyed writes under new names for that long | The Python and TypeScript clients key every write. |
 | **Ask the former place first** | Chosen. It costs keyed writes under a new name one more round trip, for 30 minutes after a client hears of the rename. |
 
+A client that had just started could not tell an old rename from a new one, and so depended on the former place's shard. From store floor 5 the map dates the last rename.
+
 Clients and leaders of store version 2 neither ask nor answer, so the gap stays until they are gone.

@@ -196,6 +196,7 @@ func (m *Machine) advance() {
 	m.advancePolicies()
 	m.advanceBackups()
 	m.advanceMarks()
+	m.dateRenames()
 }
 
 // publish makes a new View if the map or the orders have changed.

@@ -106,10 +106,18 @@ func (m *Machine) stepCheck(g *migration, done bool) bool {
 		if renamesOwners(g) {
 			m.changeMap(func(next *wire.Map) {
 				next.OwnerRenames = append(next.OwnerRenames, wire.Rename{Migration: g.Order.Migration, State: wire.BothNames})
+				next.RenamedBy = 0 // see dateRenames
 			})
 		}
 	}
 	return true
+}
+
+// dateRenames lets a client that has just started know that no id from before them is remembered.
+func (m *Machine) dateRenames() {
+	if len(m.cluster.OwnerRenames) > 0 && m.cluster.RenamedBy == 0 && m.floors.Store.Fence() >= memory.PlainVersion {
+		m.changeMap(func(next *wire.Map) { next.RenamedBy = m.time })
+	}
 }
 
 func (m *Machine) stepMove(g *migration, done bool) bool {

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
@@ -152,6 +153,23 @@ func TestTamperedReportFails(t *testing.T) {
 		want(t, "verdict on a copy", control.VerifyRollback(r), nil)
 		if tamper(r); control.VerifyRollback(r) == nil {
 			t.Errorf("%s: the report still holds", name)
+		}
+	}
+}
+
+func TestTheMapDatesEachRenameOfOwnersFromFloor5(t *testing.T) {
+	for floor, dated := range map[memory.Version]memory.Time{memory.MendedVersion: 0, memory.PlainVersion: 1} {
+		g := genesis(3, 3, 3)
+		g.StoreVersion = floor
+		c := found(t, g)
+		for i, name := range []string{"first", "second"} {
+			c.time = c.time.Add(time.Hour)
+			c.ok(start(name, memory.Version(2+i)))
+			c.settle()
+			want(t, "renames", len(c.View().Map.OwnerRenames), i+1)
+			want(t, "their date", c.View().Map.RenamedBy, dated*c.time)
+			c.ok(named(wire.RollBackMigration, name))
+			c.settle()
 		}
 	}
 }

@@ -58,6 +58,8 @@ type Map struct {
 	// OwnerRenames are the migrations of whole owners that have ever been
 	// active, oldest first. An owner's place is found through them.
 	OwnerRenames []Rename `json:"owner_renames,omitempty"`
+	// RenamedBy is a time by which the last of those had begun. It is zero below store floor 5.
+	RenamedBy memory.Time `json:"renamed_by,omitzero"`
 	// Places is set in a restored cluster, whose owners keep the places that they had.
 	Places *memory.Hasher `json:"places,omitempty"`
 }

@@ -14,7 +14,7 @@ import (
 // so does one that was sent to such a place and never answered. Their answers are
 // final, since every shard closed the name before the map had the rename.
 
-// inquireFor is how long after it has heard of a rename a session asks. By then no
+// inquireFor is how long after a rename a session asks. By then no
 // place remembers an id from before it.
 const inquireFor = 3 * wire.MaxNotAfter
 
@@ -30,7 +30,7 @@ var errRenamedMeanwhile = memory.Errorf(memory.Unavailable, "a migration renamed
 
 // inquire begins an inquiry if a keyed write needs one, and reports whether it did.
 func (j *dataJob) inquire(c *Call, routes *routes) bool {
-	if !c.keyed || j.renames == len(routes.OwnerRenames) || c.inDoubt() || c.now-routes.renamedAt > inquireFor {
+	if !c.keyed || j.renames == len(routes.OwnerRenames) || c.inDoubt() || routes.renameAge(c) > inquireFor {
 		return false
 	}
 	places := j.formerPlaces(routes)
@@ -38,6 +38,14 @@ func (j *dataJob) inquire(c *Call, routes *routes) bool {
 		c.job, c.writes = &inquiry{write: j, places: places}, false
 	}
 	return len(places) > 0
+}
+
+// renameAge returns how old the latest rename of owners is, at the least.
+func (r *routes) renameAge(c *Call) time.Duration {
+	if r.RenamedBy == 0 {
+		return c.now - r.renamedAt
+	}
+	return max(c.now-r.renamedAt, c.session.clock.at(c.now).Sub(r.RenamedBy))
 }
 
 // followRename takes a write that is in doubt at one place to another, which would

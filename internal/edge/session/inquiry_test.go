@@ -2,17 +2,24 @@ package session
 
 import (
 	"testing"
+	"time"
 
-	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The rename is an hour older than the session. A fix must have the map say so.
 func TestAnOldRenameTiesNoWriteToAnotherShard(t *testing.T) {
-	if openbug.Reproduces(t, "the call ended with unavailable") {
-		return
-	}
+	expectBesideDeadFormerPlace(t, genesis, "") // an hour ago
+}
+
+func TestARecentOrUndatedRenameHasTheFormerPlaceAsked(t *testing.T) {
+	expectBesideDeadFormerPlace(t, genesis.Add(time.Hour-2*wire.MaxNotAfter), memory.Unavailable)
+	expectBesideDeadFormerPlace(t, 0, memory.Unavailable)
+}
+
+func expectBesideDeadFormerPlace(t *testing.T, renamedBy memory.Time, want memory.Code) {
 	w := newWorld(t)
+	w.shardMap.RenamedBy = renamedBy
 	point := w.shardMap.Hasher.Owner("ada").Point()
 	w.shardMap.Shards = []wire.Shard{
 		{ID: 1, Range: wire.Range{Last: point - 1}, Replicas: []wire.NodeID{3}, Changed: 1},
@@ -26,5 +33,5 @@ func TestAnOldRenameTiesNoWriteToAnotherShard(t *testing.T) {
 		t.Fatalf("a put without a key gets %s", err.Code)
 	}
 	r.IdempotencyKey = "once"
-	w.expect(r, "")
+	w.expect(r, want)
 }
