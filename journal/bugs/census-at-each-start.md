@@ -17,6 +17,9 @@ question, but asks about a namespace for each subset of the nestings: 595 questi
 **Still open: the first start.** The check of the promises measured it on one node of four shards, on shared cores: 2.8 s after 22 re-keys, 29 s after 25, and over 90 s after 29. Version 3 took 64 s after 22.
 To share one answer among a node's shards would only divide that time, and was not tried. `TestAPolicyOfVersion3TakesNoCensusAtTheFirstStart` is expected to fail.
 
+That is mended for a namespace that is still in use. The answer there is only that it has some tenant, and a census that follows no retired name back finds a subset of the tenants in linear time.
+To show that a retired namespace has none still takes the whole census.
+
 **Tests.** `TestAPolicyOfVersion3TakesNoCensusAtAStart`, `TestAPolicyOfVersion3TakesNoCensusAtAStartAtFloor3`, `TestANodeKeepsACensusThatItHadToTakeAtAStart`, `TestAStoredCensusCapsWhatItDid`.
 
 **Found by.** Work on the fixes for names.

@@ -16,6 +16,8 @@ type census struct {
 	chain
 	brought map[arrivalAt][]memory.Name
 	work    *int // left to spend; once it is negative, no answer counts
+	// A partial census follows no retired name back. It is quick, and each tenant that it finds is one.
+	partial bool
 }
 
 type arrivalAt struct {
@@ -27,7 +29,9 @@ type arrivalAt struct {
 // noRelease is a version at which no migration was rolled back.
 const noRelease = ^memory.Version(0)
 
-func newCensus(c chain) census { return census{c, map[arrivalAt][]memory.Name{}, new(math.MaxInt)} }
+func newCensus(c chain) census {
+	return census{c, map[arrivalAt][]memory.Name{}, new(math.MaxInt), false}
+}
 
 // tenants returns the most general names that are in use in or below a namespace.
 // If there is none, it returns the step that retired the last, and that name.
@@ -83,6 +87,9 @@ func (c census) arrivals(i int, ns memory.Namespace, general memory.Name) (names
 	_, source, _ := c.pair(i, general)
 	if c.live(source, i) {
 		return []memory.Name{general}
+	}
+	if c.partial {
+		return nil
 	}
 	before := c
 	before.steps = c.steps[:i]

@@ -1,7 +1,7 @@
 package rekey
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -151,21 +151,28 @@ func (h *History) retiredWith(ns memory.Namespace, commits int, steps []int) fun
 }
 
 // RetirementsByCensus is Retirements for a policy of store version 3. It can be wrong,
-// and after renames of owners its cost can grow exponentially.
+// and after renames of owners its cost for a retired namespace can grow exponentially.
 func (h *History) RetirementsByCensus(ns memory.Namespace, commits int) Retirements {
-	return Retirements{ForAll: countRetirements(h.asOf(commits).all, ns, new(math.MaxInt))}
+	return Retirements{ForAll: countRetirements(h.asOf(commits).all, ns, nil)}
 }
 
+// countRetirements takes nil for work that nobody counts.
 func countRetirements(steps []step, ns memory.Namespace, work *int) (retirements []int) {
 	c, retiredBy := newCensus(chain{steps: steps}), map[string]int{}
-	c.work = work
+	c.work = cmp.Or(work, c.work)
+	quick := newCensus(c.chain)
+	quick.partial = true
 	for i, s := range steps {
 		if _, overlaps := s.from.matchLabels(ns, new(bindings)); !s.namespaces || !overlaps {
 			continue
 		}
 		owner := s.from.example().Owner
 		if _, known := retiredBy[owner]; !known {
-			tenants, step, _ := c.tenants(memory.Name{Owner: owner, Namespace: ns, Key: anyText}, 0)
+			anyKey := memory.Name{Owner: owner, Namespace: ns, Key: anyText}
+			tenants, step, _ := quick.tenants(anyKey, 0)
+			if len(tenants) == 0 || work != nil {
+				tenants, step, _ = c.tenants(anyKey, 0)
+			}
 			if retiredBy[owner] = step; len(tenants) > 0 {
 				retiredBy[owner] = -1
 			}

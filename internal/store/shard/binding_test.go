@@ -12,17 +12,22 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// costlyHistory commits re-keys that make the census of the namespace n long, and counts its allocations.
-func (b *bench) costlyHistory() (commits int, census float64) {
+// nestings returns re-keys within the namespace n, each of which makes its census longer.
+func nestings(count int) string {
 	story, path := "{i}@>t:{i}@", "n"
-	for i := range 12 {
+	for i := range count {
 		story, path = fmt.Sprintf("%s %s>%[2]s/v%d", story, path, i), fmt.Sprintf("%s/v%d", path, i)
 		if i%3 == 2 {
 			story, path = fmt.Sprintf("%s %s>n/w%d", story, path, i), fmt.Sprintf("n/w%d", i)
 		}
 	}
+	return story
+}
+
+// costlyHistory commits such re-keys and then retires n. It counts the allocations of its census.
+func (b *bench) costlyHistory() (commits int, census float64) {
 	var renames []wire.Rename
-	for _, m := range b.rekey(story) {
+	for _, m := range b.rekey(nestings(12) + " n>m") {
 		renames = append(renames, wire.Rename{Migration: m, State: wire.NewNames})
 	}
 	h := must(rekey.NewHistory(renames))
@@ -70,6 +75,18 @@ func TestANodeKeepsACensusThatItHadToTakeAtAStart(t *testing.T) {
 	b.keep("t:ana", "other/1")
 	if second := testing.AllocsPerRun(1, b.reload); first-second < census/2 {
 		t.Errorf("the first start takes %v allocations, the second %v, and the census %v", first, second, census)
+	}
+}
+
+func TestAPolicyOfVersion3OnALiveNamespaceTakesNoCensusAtTheFirstStart(t *testing.T) {
+	_, census := newBenchAt(t, memory.StrictVersion).costlyHistory()
+	b := newBenchAt(t, memory.StrictVersion)
+	commits := len(b.rekey(nestings(24)))
+	without := testing.AllocsPerRun(1, b.reload)
+	b.bindPolicy("n", 60, commits)
+	b.forgetCensuses()
+	if added := testing.AllocsPerRun(1, b.reload) - without; added > census/2 {
+		t.Errorf("the policy adds %v allocations to the first start, and a census of half as many re-keys takes %v", added, census)
 	}
 }
 
