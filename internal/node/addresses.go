@@ -24,8 +24,6 @@ const (
 	callOutEvery = 2 * time.Second
 	// foundersMeetWithin is how long an empty founder hears nobody before it doubts that it is one.
 	foundersMeetWithin = 10 * time.Second
-	// longestPause is the silence on a detour after which a founder may have gone back to its listed address.
-	longestPause = 5 * time.Second
 )
 
 // A detour is a peer's address, where that is not the listed one.
@@ -33,8 +31,7 @@ type detour struct {
 	wire.NodeAddress
 	listed    string // when it was learned
 	firstHand bool
-	process   uint64        // the incarnation that has last hailed from there
-	heardAt   time.Duration // when that one last sent anything
+	process   uint64 // the incarnation that has last hailed from there
 }
 
 func (n *Node) clusterID() string {
@@ -100,12 +97,12 @@ func (n *Node) fromFormerMachine(mail *wire.Mail, now time.Duration) bool {
 		return false
 	}
 	// Its rejoin could not end without those, and would void a store that may only be pausing.
+	// No silence shows that it is not, so only their return or an operator's word ends this.
 	absent := func(id wire.NodeID) bool {
-		at := n.peer(id).seenAt
+		at := max(n.peer(id).seenAt, n.peer(id).givenUpAt)
 		return id != mail.From && (at == 0 || now-at >= Lately)
 	}
-	mayPause := d.firstHand && now-max(d.heardAt, n.startedAt) < longestPause
-	return n.fromSecondProcess(mail, now) || mayPause && slices.ContainsFunc(n.peers.neighbours, absent)
+	return n.fromSecondProcess(mail, now) || d.firstHand && slices.ContainsFunc(n.peers.neighbours, absent)
 }
 
 func (n *Node) addressLetter(said wire.Addresses) wire.Letter {

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -217,9 +216,6 @@ func TestAFormerMachineDisplacesNoFounderWhileAPeerIsDown(t *testing.T) {
 }
 
 func TestAFormerMachineDisplacesNoFounderThatPausesLong(t *testing.T) {
-	if openbug.Reproduces(t, "has voided the store that served") {
-		return
-	}
 	c := newCurrentCluster(t, 3, nil)
 	m := c.members[2]
 	m.kill()
@@ -269,10 +265,9 @@ func TestAFormerMachineDisplacesNoFounderAtAPeerThatHasRestarted(t *testing.T) {
 	}
 }
 
-// Without that, neither survivor could declare the third lost.
-func TestAFounderIsHeardBackAtItsListedAddressWhileAPeerIsGone(t *testing.T) {
+func TestAFounderBackAtItsListedAddressServesOnceAMissingPeerIsDeclaredLost(t *testing.T) {
 	c := newCurrentCluster(t, 3, nil)
-	m, heard := c.members[2], false
+	m := c.members[2]
 	m.kill()
 	m.movedTo, c.configure = "elsewhere", c.tellsOnlyItself
 	m.start()
@@ -281,13 +276,10 @@ func TestAFounderIsHeardBackAtItsListedAddressWhileAPeerIsGone(t *testing.T) {
 	c.members[1].kill()
 	c.cutPower(func() { m.movedTo = "" })
 	c.wait(15 * time.Second)
-	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
-		heard = heard || from == 1 && to == m.id && letter.Topic == wire.BeatBackTopic
-		return false
+	if err := c.declare(2, everyNode); err != nil {
+		t.Fatal(err)
 	}
-	if c.wait(2 * time.Second); !heard {
-		t.Fatal("node 1 does not answer it")
-	}
+	c.expect("k", 1)
 }
 
 func TestFoundersGoBackToTheirListedAddressesTogether(t *testing.T) {

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -129,5 +130,15 @@ func TestARepairEndsThoughTheOnlySpareIsCutFromAHolder(t *testing.T) {
 		if slices.Contains(shard.Replicas, dead) && !slices.Contains(shard.Replicas, spare) {
 			t.Errorf("shard %d stays on %v, moving to %v", shard.ID, shard.Replicas, shard.MovingTo)
 		}
+	}
+}
+
+func TestTheStatusNamesTheCutThatHoldsUpARepair(t *testing.T) {
+	c := newCutCluster(t, 4, 1, 3)
+	c.members[3].kill()
+	c.wait(30 * time.Second)
+	findings := c.status().Release.Findings
+	if !slices.ContainsFunc(findings, func(f wire.Finding) bool { return strings.Contains(f.Fact, "Nodes 1 and 3 get no answers") }) {
+		t.Errorf("the status says %v", findings)
 	}
 }

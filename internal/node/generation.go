@@ -134,6 +134,7 @@ func (n *Node) checkGenerations(from wire.NodeID, letterhead wire.Letter, now ti
 }
 
 func (n *Node) rejoinAbove(latest wire.Generation, now time.Duration) (err error) {
+	n.held = false
 	for _, g := range n.groups {
 		g.stopSending()
 		g.touch()

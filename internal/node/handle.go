@@ -167,7 +167,7 @@ func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duratio
 		reply(wire.NodeReply{Err: refusal})
 		return
 	}
-	n.listenFor(subjectOf(call), now, now, func(now time.Duration) { n.tellState(call, now, reply) })
+	n.listenFor(call, now, now, func(now time.Duration) { n.tellState(call, now, reply) })
 }
 
 func (n *Node) tellState(call *wire.NodeCall, now time.Duration, reply func(any)) {

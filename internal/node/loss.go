@@ -27,15 +27,22 @@ func subjectOf(call *wire.NodeCall) wire.NodeID {
 	return cmp.Or(call.DeclareLost, call.Loss.Subject)
 }
 
-// listenFor calls then once it is clear whether a node has fallen silent: mail has come from
+// listenFor calls then once it is clear whether a call's subject has fallen silent: mail has come from
 // it since the call arrived, or none for a while in which this node ran.
-func (n *Node) listenFor(id wire.NodeID, arrived, now time.Duration, then func(now time.Duration)) {
+func (n *Node) listenFor(call *wire.NodeCall, arrived, now time.Duration, then func(now time.Duration)) {
+	id := subjectOf(call)
 	last := n.lastMail(id)
-	if id == 0 || n.isLost(id) || last > arrived || now-max(last, n.startedAt) >= Lately {
+	silent := now-max(last, n.startedAt) >= Lately
+	if call.DeclareLost != 0 && len(n.detoured()) > 0 && slices.Contains(n.peers.neighbours, id) {
+		// A founder that is back at its listed address is heard from now on, and may be the only other survivor.
+		n.peer(id).givenUpAt = now
+		silent = silent && (n.hearsAnyone(now) || now-arrived >= Lately)
+	}
+	if id == 0 || n.isLost(id) || last > arrived || silent {
 		then(now)
 		return
 	}
-	n.loop.At(now+replica.BeatEvery, func(now time.Duration) { n.listenFor(id, arrived, now, then) })
+	n.loop.At(now+replica.BeatEvery, func(now time.Duration) { n.listenFor(call, arrived, now, then) })
 }
 
 func (n *Node) lastMail(from wire.NodeID) time.Duration {

@@ -119,6 +119,7 @@ type Node struct {
 	stopped  atomic.Bool
 
 	generations generations
+	held        bool // see window.go
 	eraseAges   eraseAges
 
 	writes        write.Server

@@ -44,6 +44,7 @@ type peer struct {
 	heardAt     time.Duration // when it last answered one
 	mailAt      time.Duration // when it last sent anything that its link let through
 	seenAt      time.Duration // or did not
+	givenUpAt   time.Duration // when an operator last asked to bar it
 	stalledAt   time.Duration // when it last said that its disk has stalled
 	drag        drag
 	health      peerHealth
@@ -123,6 +124,7 @@ func (n *Node) flushMail(now time.Duration) {
 	n.health.mailLeft(now)
 	n.beatForReads(now)
 	n.callOut(now)
+	n.releaseIfAnswered(now)
 	for _, p := range n.peers.withMail {
 		n.hailIfUnheard(p, now)
 		p.Flush()
@@ -147,9 +149,6 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 			p.Flush()
 			p.refuseAt = ""
 		}()
-	}
-	if d := n.detourTo(mail.From); d != nil && d.process == mail.FromIncarnation {
-		d.heardAt = now
 	}
 	if n.addressOf(mail.From) == "" || n.fromFormerMachine(mail, now) || !n.peer(mail.From).Accept(mail) {
 		return

@@ -56,8 +56,6 @@ func storedSyncCount(r kv.Reader) (count uint64, ok bool) {
 	return 0, false
 }
 
-// openSyncer takes no disk below the window for current, since an older binary leaves no sign of
-// a run from another directory. Such a cluster waits for all its members anyway.
 func (n *Node) openSyncer(witness Witness, view *wire.View) error {
 	s := &n.syncer
 	s.witness = witness
@@ -78,11 +76,11 @@ func (n *Node) openSyncer(witness Witness, view *wire.View) error {
 		}
 		return nil
 	})
-	belowWindow := view != nil && view.Orders.Fences.Store < n.oldestFloor()
-	s.diskBehind, s.diskCurrent = ok && !s.diskCurrent && !movedHere || leftBehind, s.diskCurrent && !voided && !belowWindow
+	s.diskBehind, s.diskCurrent = ok && !s.diskCurrent && !movedHere || leftBehind, s.diskCurrent && !voided
 	if n.cfg.Left {
 		s.diskBehind, s.diskCurrent = true, false
 	}
+	n.held = s.diskCurrent && view != nil && !n.inWindow(view)
 	// A random start, so that no other copy of the disk fits the counts to come. A
 	// current disk needs one too: a copy may share its count and lack its last writes,
 	// which were never acknowledged and now will be.

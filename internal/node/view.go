@@ -62,6 +62,11 @@ func (n *Node) learn(tick wire.Tick, view *wire.View) error {
 	if known := n.view.Load(); view == nil || known != nil && known.Version >= view.Version {
 		return nil
 	}
+	if n.inWindow(view) {
+		if err := n.release(n.host.Elapsed()); err != nil { // no later start would
+			return err
+		}
+	}
 	b := n.store.Batch()
 	b.Set(layout.NodeView.Key(), withoutMap(view))
 	if view.Orders.Keys > n.keyring.Load().Revision {

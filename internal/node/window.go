@@ -19,6 +19,29 @@ func (n *Node) oldestFloor() memory.Version { return n.cfg.StoreVersion.OldestFl
 // belowWindow is false while the node knows no floor.
 func (n *Node) belowWindow() bool { return n.view.Load() != nil && n.storeFence() < n.oldestFloor() }
 
+func (n *Node) inWindow(view *wire.View) bool { return view.Orders.Fences.Store >= n.oldestFloor() }
+
+// A disk from below the window must rejoin even if its witness fits, since an older binary leaves no
+// sign of a run from another directory. But that binary would keep to a rejoin once it had begun. So
+// the node holds its replicas as they were until it can end, and going back costs nothing until then.
+
+func (n *Node) releaseIfAnswered(now time.Duration) {
+	waits := func(g *group) bool {
+		_, silent := g.replica.Rejoining()
+		return len(silent) > 0
+	}
+	if n.held && !slices.ContainsFunc(n.groups, waits) {
+		n.stop(n.release(now))
+	}
+}
+
+func (n *Node) release(now time.Duration) error {
+	if !n.held {
+		return nil
+	}
+	return n.rejoinAbove(n.generations.latest[n.cfg.ID], now)
+}
+
 func (n *Node) errBelowWindow() *memory.Error {
 	return memory.Errorf(memory.Unavailable, "store version %d serves once the store floor is %d; the floor rises by itself "+
 		"when every node runs this version or is declared lost, and `lethe status` or `lethe node status` names the others", n.cfg.StoreVersion, n.oldestFloor())

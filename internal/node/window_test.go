@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -215,9 +214,6 @@ func TestANodeThatMissedTheRaiseIntoItsWindowCatchesUp(t *testing.T) {
 
 // The newer binary has marked each replica as rejoining, and the older one keeps to that.
 func TestGoingBackFromAnUpgradeNeedsOnlyAMajority(t *testing.T) {
-	if openbug.Reproduces(t, "the two nodes that served before have no leader") {
-		return
-	}
 	c := newOldCluster(t, 3)
 	c.members[2].kill()
 	c.expectOldRecords()

@@ -14,8 +14,8 @@ since its rejoin could not end then. A detour is kept in the identity, so it out
 **Cost.** A founder that leaves its detour for yet another address is believed only after 1.5 s of silence. One that goes back to its listed address with another store or after a reboot waits until the peer hears
 all its neighbours, or [for 5 s](founder-back-at-its-listed-address.md). If all are up and the real node pauses, the former machine still takes the id, with a rejoin.
 
-**What is left.** After 5 s of silence the former machine takes the id even while a peer is down. `TestAFormerMachineDisplacesNoFounderThatPausesLong` is expected to fail.
-Ignoring it without a bound was tried, and shut out a founder that had really gone back.
+**The rule since.** The bound of 5 s is gone: silence never changes which machine is a node. A founder that has really gone back is heard once the missing peer
+returns, or once `declare-lost` asks to bar that peer, which then waits up to 1.5 s to hear it. The price is that such a founder waits out a cut between its two peers.
 
 **Option that failed.** Send to the listed address only while the peer is silent. By reasoning: a founder behind a proxy is reached only there, and would be lost each time that it was heard.
 

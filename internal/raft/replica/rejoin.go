@@ -31,6 +31,7 @@ type rejoin struct {
 	askAt   time.Duration
 	best    wire.LogPosition // valid from step 2
 	stuck   bool             // in step 2, there is no leader and the round does not close
+	held    bool             // see Config.Held
 }
 
 // askAgainAfter is the pause between rounds in step 2.
@@ -138,6 +139,9 @@ func (r *Replica) closeRound(now time.Duration) error {
 	j := r.rejoin
 	if !r.Has(r.Self) {
 		return nil // until it is added, or deleted
+	}
+	if j.held {
+		return nil
 	}
 	if len(r.unanswered()) > 0 {
 		return nil

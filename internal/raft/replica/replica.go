@@ -63,6 +63,7 @@ type Config struct {
 	Group       wire.GroupID
 	wire.Roster         // to begin with, unless the store has one; the replica keeps it current
 	DiskCurrent bool    // the disk is known to be as the last process left it
+	Held        bool    // such a replica asks as if it rejoined, but changes nothing until Rejoin
 	QuorumReads bool    // take no leader lease
 	Thrift      *Thrift // the node's; without one, every append leaves at once
 	Budget      *Budget // the node's; without one, only Raft's bounds hold
@@ -128,6 +129,10 @@ func Open(cfg Config, env Env, store kv.Store, now time.Duration) (*Replica, err
 		l.Cache = &cfg.Budget.cache
 	}
 	r.forgetPromises(now)
+	if cfg.DiskCurrent && l.Header.Vouched && cfg.Held {
+		r.rejoin = &rejoin{round: uint64(env.Jitter(never)), held: true}
+		return r, nil
+	}
 	if cfg.DiskCurrent && l.Header.Vouched {
 		return r, r.startRaft()
 	}

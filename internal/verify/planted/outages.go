@@ -1,0 +1,25 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+// These aim at the rules that keep a burst, an old rename or a long journal from becoming an outage.
+var outageBugs = []bug{
+	{
+		name: "budget-limits-a-write-in-doubt", promise: check.Saved,
+		mistake: "The retry budget ends a write whose outcome is unknown.",
+		edits:   []edit{{"edge/session/budget.go", `return c.inDoubt() || slices`, `return slices`}},
+		test:    test{"edge/session", "TestASpentBudgetStopsNoRepeatRedirectFailoverOrReRead"},
+	},
+	{
+		name: "second-rename-keeps-the-first-date", promise: check.Linearizable,
+		mistake: "A new rename of owners passes for old, so a repeat asks no former place.",
+		edits:   []edit{{"control/migration.go", `next.RenamedBy = 0`, `_ = next`}},
+		test:    test{"control", "TestTheMapDatesEachRenameOfOwnersFromFloor5"},
+	},
+	{
+		name: "restore-outruns-its-notes", promise: check.Gone,
+		mistake: "A restore loads owners whose notes it has yet to read.",
+		edits:   []edit{{"backup/load.go", `case !p.notes.covers(it.place):`, `case false:`}},
+		test:    test{"store/shard", "TestARestoreLoadsTheSameHoweverFewNotesItHolds"},
+	},
+}
