@@ -47,7 +47,7 @@ var bugs = slices.Concat(
 	selectionBugs, pagingBugs, langGraphBugs,
 	thriftBugs, progressBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
-	growthBugs, windowBugs, copyBugs,
+	growthBugs, windowBugs, outageBugs, copyBugs,
 )
 
 func named(name string) (*bug, error) {
