@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,12 +69,12 @@ func TestABatchThatWasTooMuchWorkStaysRefusedAtEveryFloor(t *testing.T) {
 				m.binary = memory.StoreVersion
 				m.start()
 			}
-			c.do(putOfSize("big", 1000<<10))
+			c.do(dearToTouch("big"))
 			batch := c.keyed(1, c.owner, append(slices.Repeat([]wire.Op{touch("big")}, 100), reads...)...)
 			refused := func(what string) {
 				c.awaitLead()
 				c.wait(time.Second) // until no earlier reply stands in the way of its erase
-				if err := c.sendWith(new(wire.Credential), batch).Err; err == nil || err.Code != memory.TooLarge {
+				if err := c.sendWith(new(wire.Credential), batch).Err; err == nil || err.Code != memory.TooLarge || !strings.Contains(err.Message, "stored keys") {
 					t.Errorf("at floor %d, %s got %v", floor, what, err)
 				}
 			}
@@ -92,7 +94,7 @@ func TestABatchThatWasTooMuchWorkStaysRefusedAtEveryFloor(t *testing.T) {
 
 func TestTwoCopiesOfABatchThatIsTooMuchWorkAtFirstGetOneAnswer(t *testing.T) {
 	c := newCluster(t, 1)
-	c.do(putOfSize("big", 1000<<10))
+	c.do(dearToTouch("big"))
 	c.expect("big", 1) // or the put would wait for a look at the disk
 	c.syncTakes = 100 * time.Millisecond
 	leader, batch := c.awaitLead(), c.request(slices.Repeat([]wire.Op{touch("big")}, 100)...)
@@ -104,4 +106,14 @@ func TestTwoCopiesOfABatchThatIsTooMuchWorkAtFirstGetOneAnswer(t *testing.T) {
 	if (first.Err == nil) != (second.Err == nil) {
 		t.Errorf("one got %v, and the other %v", first.Err, second.Err)
 	}
+}
+
+// dearToTouch has a value for store floor 4 to copy, and ancestors for every floor to file anew.
+func dearToTouch(key string) wire.Op {
+	op := putOfSize(key, 1000<<10)
+	for i := range 80 { // too few for the limit on sources to refuse a hundred touches
+		deep := memory.NewNamespace(slices.Repeat([]string{fmt.Sprint(i)}, 12)...)
+		op.Ancestors = append(op.Ancestors, memory.Source{Namespace: deep, Key: "turn"})
+	}
+	return op
 }

@@ -22,7 +22,7 @@ type Store interface {
 	Snapshot() Snapshot
 	// SnapshotOf is Snapshot for a reader that keeps to one Place, and can be cheaper.
 	SnapshotOf(place Place) Snapshot
-	// Batch starts a set of writes. The core has one open at a time.
+	// Batch starts a set of writes. Those that are open together must not depend on each other's keys.
 	Batch() Batch
 	// Ingest stores many pairs, which come in order, after all commits so far. It returns once they
 	// are durable, and a crash before that may keep any of them. It is slow, but holds up no commit.
@@ -76,7 +76,9 @@ type Batch interface {
 	Delete(key []byte)
 	// DeleteSpan is for long runs of keys that are not read again soon.
 	DeleteSpan(span Span)
-	// Reset drops the writes so far. A read error stays.
+	// Keep puts the writes so far beyond the reach of Reset.
+	Keep()
+	// Reset drops the writes since the last Keep. A read error stays.
 	Reset()
 	// Commit applies the writes and ends the batch. After a read error it
 	// applies nothing.

@@ -16,10 +16,10 @@ import (
 //
 // It holds nothing open between calls, so it may be dropped without a commit.
 type batch struct {
-	store   *Store
-	writes  *writes
-	indexed *pebble.Batch
-	copied  int // writes
+	store        *Store
+	writes       *writes
+	indexed      *pebble.Batch
+	copied, kept int // so many writes
 }
 
 // maxSearched is the longest list that a get looks through.
@@ -106,8 +106,10 @@ func (b *batch) DeleteSpan(span kv.Span) {
 	}
 }
 
+func (b *batch) Keep() { b.kept = len(b.writes.list) }
+
 func (b *batch) Reset() {
-	if b.writes.reset(); b.indexed != nil {
+	if b.writes.cut(b.kept); b.indexed != nil {
 		b.store.blow(b.indexed.Close())
 		b.indexed, b.copied = nil, 0
 	}
@@ -118,6 +120,7 @@ func (b *batch) Commit() error {
 	if s.Err() == nil && len(b.writes.list) > 0 {
 		s.commit(b.writes)
 	}
+	b.kept = 0
 	b.Reset()
 	if !s.spareList.CompareAndSwap(nil, b.writes) {
 		spareLists.Put(b.writes)

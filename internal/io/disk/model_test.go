@@ -54,7 +54,7 @@ func followModel(t *rapid.T, store kv.Store, flush func()) {
 	committed := model{}
 	t.Repeat(map[string]func(*rapid.T){
 		"batch": func(t *rapid.T) {
-			b, want := store.Batch(), maps.Clone(committed)
+			b, want, kept := store.Batch(), maps.Clone(committed), committed
 			for range rapid.IntRange(0, 20).Draw(t, "steps") {
 				switch step := rapid.IntRange(0, 20).Draw(t, "step"); {
 				case step < 14:
@@ -62,8 +62,13 @@ func followModel(t *rapid.T, store kv.Store, flush func()) {
 				case step < 20:
 					read(t, b, want, 2, func() { write(t, b, want) })
 				default:
-					b.Reset()
-					want = maps.Clone(committed)
+					if rapid.Bool().Draw(t, "keep") {
+						b.Keep()
+						kept = maps.Clone(want)
+					} else {
+						b.Reset()
+						want = maps.Clone(kept)
+					}
 				}
 			}
 			if rapid.IntRange(0, 9).Draw(t, "abandon") < 9 {

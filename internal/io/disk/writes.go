@@ -117,3 +117,12 @@ func (ws *writes) copyTo(b *pebble.Batch, w write) error {
 }
 
 func (ws *writes) reset() { ws.list, ws.data = ws.list[:0], ws.keeper.Emptied(ws.data) }
+
+// cut leaves the first n.
+func (ws *writes) cut(n int) {
+	if n == 0 {
+		ws.reset()
+	} else {
+		ws.list, ws.data = ws.list[:n], ws.data[:ws.list[n-1].end]
+	}
+}

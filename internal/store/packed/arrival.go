@@ -212,8 +212,8 @@ func (a *Arrival) Finish(places wire.Range) error {
 	s := a.store
 	b := s.keys.Batch()
 	b.Delete(layout.Arrival(a.group))
-	s.committing.Lock()
-	defer s.committing.Unlock()
+	s.lockAll()
+	defer s.unlockAll()
 	if err := b.Commit(); err != nil {
 		return err
 	}

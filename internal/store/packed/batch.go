@@ -2,7 +2,6 @@ package packed
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -14,22 +13,22 @@ import (
 )
 
 // A batch keeps its changes of rows as the record that goes into the log of tails. Only if
-// it reads rows after changing some does it also sort them into runs.
+// it reads rows that it may have changed does it also sort those into runs.
 type batch struct {
 	kv.Batch
-	source source
-	owner  *owner // the last that was read
-	reach  reach
-	opened []*snapshot // off the loop, one for each owner
+	source     source
+	owner      *owner // the last that was read
+	memoryOnly bool   // and keys that the store's filter mostly knows to be absent
+	pin        pin
+	pinned     bool
 
-	record  record
-	own     map[memory.Hash]tail
-	indexed int // bytes of the record
-	set     int // bytes of keys and their values
-
-	states  []stateWrite
-	cleared bool // erase states may have gone with a span
-	dropped bool // rows have
+	record        record
+	rows          []rowWrite
+	states        []stateWrite
+	own           map[memory.Hash]ownChanges
+	indexed, kept progress
+	cleared       bool // erase states may have gone with a span
+	dropped       bool // rows have
 }
 
 type stateWrite struct {
@@ -37,14 +36,34 @@ type stateWrite struct {
 	value []byte
 }
 
+// A rowWrite is where a change lies in the record.
+type rowWrite struct {
+	place      memory.Hash
+	row        Row // without its bytes
+	start, end int
+	previous   int // of that owner, counted from 1
+}
+
+// ownChanges are a batch's to one owner. Writes are counted from 1.
+type ownChanges struct {
+	state, row int // the last of each
+	tail       tail
+	inTail     int // the last row there
+}
+
+// progress is how many writes a batch has had.
+type progress struct{ record, rows, states int }
+
+func (b *batch) progress() progress { return progress{len(b.record), len(b.rows), len(b.states)} }
+
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
-// Batch starts a set of writes. Nothing else may commit meanwhile.
-func (s *Store) Batch() Batch { return s.batch(anywhere) }
+// Batch starts a set of writes. It must be committed, if need be empty.
+func (s *Store) Batch() Batch { return s.batch() }
 
-func (s *Store) batch(reach reach) *batch {
+func (s *Store) batch() *batch {
 	b := spareBatches.Get().(*batch)
-	b.Batch, b.reach = s.keys.Batch(), reach
+	b.Batch, b.memoryOnly = s.keys.Batch(), false
 	b.source = source{store: s, keys: b.Batch, states: latest, values: latest}
 	return b
 }
@@ -54,11 +73,11 @@ func (b *batch) Get(key []byte) []byte {
 	switch {
 	case !isState && layout.Family(key) == nil && !b.mayReadDisk():
 		return nil
-	case !isState || b.cleared || len(b.states) > 16 || slices.ContainsFunc(b.states, func(w stateWrite) bool { return w.place == place }):
+	case !isState || b.cleared:
 		return b.Batch.Get(key)
-	case b.reach == offLoop:
-		o, _ := b.ownerAt(place)
-		return o.state(place)
+	}
+	if at := b.changesOf(place).state; at > 0 {
+		return b.states[at-1].value
 	}
 	return b.source.state(place)
 }
@@ -72,7 +91,6 @@ func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 
 func (b *batch) Set(key, value []byte) {
 	b.Batch.Set(key, value)
-	b.set += len(key) + len(value)
 	if place, ok := stateKey(key); ok {
 		b.states = append(b.states, stateWrite{place, bytes.Clone(value)})
 	}
@@ -92,6 +110,7 @@ func (b *batch) DeleteSpan(span kv.Span) {
 
 func (b *batch) SetRow(place memory.Hash, row Row) {
 	b.record.add(&change{kind: rowChanged, place: place, row: row})
+	b.rows = append(b.rows, rowWrite{place: place, row: Row{row.Revision, row.Lapses, nil}, start: len(b.record) - len(row.Bytes), end: len(b.record)})
 }
 
 func (b *batch) DeleteRow(place memory.Hash, revision uint64) {
@@ -104,24 +123,48 @@ func (b *batch) DropRows(places wire.Range) {
 	b.record.add(&change{kind: rangeDropped, places: places})
 }
 
-func (b *batch) Written() int { return b.set + len(b.record) }
-
 // ownerAt also returns the batch's own changes to that owner.
 func (b *batch) ownerAt(place memory.Hash) (*owner, []run) {
 	if b.owner == nil || b.owner.place != place {
 		b.owner = b.open(place)
 	}
-	if b.indexed < len(b.record) {
-		if b.own == nil {
-			b.own = map[memory.Hash]tail{}
-		}
-		b.source.err = cmp.Or(b.source.err, b.record[b.indexed:].each(func(c *change) {
-			e := entryOf(c.place, c.row)
-			b.own[c.place] = b.own[c.place].with(&e)
-		}))
-		b.indexed = len(b.record)
+	own := b.changesOf(place)
+	if own.inTail < own.row {
+		own.tail, own.inTail = b.withRows(own.tail, own.inTail, own.row), own.row
+		b.own[place] = own
 	}
-	return b.owner, b.own[place].runs
+	return b.owner, own.tail.runs
+}
+
+// withRows adds an owner's writes after one, up to another.
+func (b *batch) withRows(t tail, after, last int) tail {
+	writes := make([]*rowWrite, 0, 8)
+	for ; last > after; last = b.rows[last-1].previous {
+		writes = append(writes, &b.rows[last-1])
+	}
+	for _, w := range slices.Backward(writes) {
+		e := entryOf(w.place, Row{w.row.Revision, w.row.Lapses, b.record[w.start:w.end]})
+		t = t.with(&e)
+	}
+	return t
+}
+
+func (b *batch) changesOf(place memory.Hash) ownChanges {
+	if b.own == nil && b.indexed != b.progress() {
+		b.own = map[memory.Hash]ownChanges{}
+	}
+	for i := b.indexed.rows; i < len(b.rows); i++ {
+		own := b.own[b.rows[i].place]
+		b.rows[i].previous, own.row = own.row, i+1
+		b.own[b.rows[i].place] = own
+	}
+	for i := b.indexed.states; i < len(b.states); i++ {
+		own := b.own[b.states[i].place]
+		own.state = i + 1
+		b.own[b.states[i].place] = own
+	}
+	b.indexed = b.progress()
+	return b.own[place]
 }
 
 func (b *batch) Rows(q Query, yield func(Row) bool) {
@@ -134,40 +177,71 @@ func (b *batch) Newest(q Query) (Row, bool) {
 	return o.newest(&q, own)
 }
 
-func (b *batch) Reset() {
-	b.Batch.Reset()
-	b.forget()
+func (b *batch) Keep() {
+	b.Batch.Keep()
+	b.kept = b.progress()
 }
 
-func (b *batch) forget() {
-	const maxSpareBytes = 256 << 10
-	if cap(b.record) > maxSpareBytes {
-		b.record, b.states = nil, nil
+// Reset leaves cleared and dropped as they are, which only costs the caches.
+func (b *batch) Reset() {
+	b.Batch.Reset()
+	b.cut(b.kept)
+}
+
+func (b *batch) cut(to progress) {
+	if b.indexed.rows > to.rows || b.indexed.states > to.states {
+		clear(b.own)
+		b.indexed = progress{}
 	}
-	b.record, b.own, b.indexed, b.set, b.states, b.cleared, b.dropped = b.record[:0], nil, 0, 0, b.states[:0], false, false
+	clear(b.states[to.states:])
+	b.record, b.rows, b.states = b.record[:to.record], b.rows[:to.rows], b.states[:to.states]
 }
 
 func (b *batch) Commit() error {
 	b.Sound()
 	err := b.commit()
-	b.forget()
-	b.Batch, b.source, b.owner, b.opened = nil, source{}, nil, nil
-	spareBatches.Put(b)
+	const maxSpareBytes = 256 << 10
+	if b.cut(progress{}); cap(b.record) <= maxSpareBytes {
+		*b = batch{record: b.record, rows: b.rows, states: b.states, own: b.own}
+		spareBatches.Put(b)
+	}
 	return err
+}
+
+func (b *batch) stripes() (set stripeSet) {
+	if b.cleared || b.dropped {
+		return allStripes
+	}
+	for i := range b.rows {
+		set.add(b.rows[i].place)
+	}
+	for i := range b.states {
+		set.add(b.states[i].place)
+	}
+	return set
+}
+
+// commitKeys keeps the log's records in the order of their indexes.
+func (b *batch) commitKeys(s *Store) error {
+	if len(b.record) > 0 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.log.append(b.Batch, b.record)
+		s.measureLog()
+	}
+	return b.Batch.Commit()
 }
 
 func (b *batch) commit() error {
 	s := b.source.store
 	if b.source.err != nil {
-		b.Reset()
+		return b.source.err
 	}
-	if len(b.record) > 0 {
-		s.log.append(b.Batch, b.record)
-	}
-	s.committing.Lock()
-	defer s.committing.Unlock()
+	stripes := b.stripes()
+	s.committing.lock(stripes)
+	defer s.committing.unlock(stripes)
 	b.outdate(s)
-	if err := b.source.end(b.Batch.Commit()); err != nil {
+	if err := b.source.end(b.commitKeys(s)); err != nil {
 		return err
 	}
 	for _, w := range b.states {
@@ -196,7 +270,9 @@ func (s *Store) apply(c *change) {
 		e := entryOf(c.place, c.row)
 		t := s.tails.get(c.place).with(&e)
 		if s.tails.set(t); t.size() > s.sizes.tail {
+			s.mu.Lock()
 			s.writeBack.hurry(c.place)
+			s.mu.Unlock()
 		}
 	case rangeDropped:
 		s.values.forgetAll(c.places.Contains)

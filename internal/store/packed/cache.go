@@ -81,7 +81,7 @@ type version uint64
 
 const (
 	noVersion version = 0
-	latest    version = math.MaxUint64 // of a reader beside which none changes
+	latest    version = math.MaxUint64 // of a reader that has no moment
 )
 
 func (c *cache) changesOf(place memory.Hash) *atomic.Uint64 {

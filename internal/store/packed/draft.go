@@ -1,60 +1,57 @@
 package packed
 
 import (
-	"cmp"
-
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A Draft is a Batch whose reads may turn out to be of no use. It may be filled and reset
-// beside other commits, provided that none of those changes its owners' keys or rows.
+// A Draft is a Batch whose reads may turn out to be of no use.
 type Draft interface {
 	Batch
-	// Sound ends its reading. If it reports false, nothing that was read may be used, and
-	// the Draft must be reset.
+	// Sound ends its reading. If it reports false, nothing that was read since the last Keep may be used.
 	Sound() bool
+	// Rewind is Reset that also forgets those reads, so that the Draft is sound again.
+	Rewind()
 }
 
-// A reach is where a batch may read.
-type reach uint8
-
-const (
-	anywhere   reach = iota
-	memoryOnly       // and keys that the store's filter mostly knows to be absent
-	offLoop          // anywhere, while Jobs commit
-)
-
-// DraftInMemory returns a Draft for the loop, which is unsound if it would need the disk.
+// DraftInMemory returns a Draft that is unsound if it would need the disk.
 func (s *Store) DraftInMemory() Draft {
-	b := s.batch(memoryOnly)
-	b.source.keys = nil
+	b := s.batch()
+	b.source.keys, b.memoryOnly = nil, true
 	return b
 }
 
-// DraftOffLoop returns a Draft for any goroutine. What it reads is cached. Only the loop may
-// commit its writes.
-func (s *Store) DraftOffLoop() Draft { return s.batch(offLoop) }
+// DraftOffLoop returns a Draft that may wait for the disk. What it reads is cached.
+func (s *Store) DraftOffLoop() Draft { return s.batch() }
 
-// open returns an owner as of now.
+// open returns an owner as of now. Its root is read later, so a write-back in between leaves
+// the tail's rows in both, not in neither.
 func (b *batch) open(place memory.Hash) *owner {
 	s := b.source.store
-	if b.reach != offLoop {
-		return &owner{source: &b.source, place: place, tail: s.tails.get(place).runs}
+	if !b.memoryOnly && !b.pinned {
+		s.committing.of(place).RLock()
+		s.retired.pin(&b.pin, wire.Everywhere)
+		s.committing.of(place).RUnlock()
+		b.pinned = true
 	}
-	b.opened = append(b.opened, s.snapshotOf(place))
-	return b.opened[len(b.opened)-1].owner
+	return &owner{source: &b.source, place: place, tail: s.tails.get(place).runs}
 }
 
 // mayReadDisk reports false, and makes the Draft unsound, if it must keep to memory.
 func (b *batch) mayReadDisk() bool {
-	b.source.missed = b.source.missed || b.reach == memoryOnly
+	b.source.missed = b.source.missed || b.memoryOnly
 	return !b.source.missed
 }
 
 func (b *batch) Sound() bool {
-	for _, snapshot := range b.opened {
-		b.source.err = cmp.Or(b.source.err, snapshot.Close())
+	if b.pinned {
+		b.source.store.retired.unpin(&b.pin)
 	}
-	b.opened = nil
+	b.owner, b.pinned = nil, false
 	return !b.source.missed
+}
+
+func (b *batch) Rewind() {
+	b.Reset()
+	b.source.missed, b.owner = false, nil
 }

@@ -136,10 +136,10 @@ func (j *Job) Commit() error {
 			b.Delete(layout.Root(r.place))
 		}
 	}
-	j.logProgress(b)
 
-	s.committing.Lock()
-	defer s.committing.Unlock()
+	s.lockAll()
+	defer s.unlockAll()
+	j.logProgress(b)
 	for _, r := range j.results {
 		s.values.outdate(r.place)
 	}

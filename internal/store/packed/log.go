@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -18,8 +19,9 @@ import (
 // holds effects, not requests, and commits with the batch's keys. So a start evaluates
 // nothing again, and what is written back can never be ahead of the Raft log or the keys.
 type tailLog struct {
-	first uint64 // the index of the oldest record
-	end   position
+	first  uint64 // the index of the oldest record
+	end    position
+	needed atomic.Int64 // bytes that cannot be trimmed yet; it is read without the lock
 }
 
 // A position lies before a record.
@@ -107,7 +109,7 @@ func (s *Store) replay() error {
 	written, dropped := map[memory.Hash]uint64{}, []change(nil)
 	s.log = tailLog{end: position{index: 1}}
 	err := s.eachLogged(0, math.MaxUint64, func(index uint64, r record) error {
-		s.log = tailLog{cmp.Or(s.log.first, index), position{index + 1, s.log.end.bytes + int64(len(r))}}
+		s.log.first, s.log.end = cmp.Or(s.log.first, index), position{index + 1, s.log.end.bytes + int64(len(r))}
 		return r.each(func(ch *change) {
 			switch ch.kind {
 			case tailWritten:
@@ -120,6 +122,7 @@ func (s *Store) replay() error {
 	})
 	s.log.first = cmp.Or(s.log.first, s.log.end.index)
 	s.writeBack.round.begin(position{index: s.log.first})
+	s.measureLog()
 
 	for lo, end := s.log.first, s.log.end.index; err == nil && lo < end; lo += replayStep {
 		hi := min(lo+replayStep, end)

@@ -69,10 +69,8 @@ type Batch interface {
 	SetRow(place memory.Hash, row Row)
 	DeleteRow(place memory.Hash, revision uint64)
 	// DropRows deletes all rows of a range of places. The batch may then neither read nor
-	// set rows.
+	// set rows, and commits on the loop.
 	DropRows(places wire.Range)
-	// Written returns the bytes of the keys and rows that it sets.
-	Written() int
 }
 
 // Options size a Store. Zero is the default.
@@ -81,25 +79,26 @@ type Options struct {
 	PageBytes   int   // the unit of all sizes on disk
 }
 
-// A Store is one node's keys and rows. Snapshots are safe for concurrent use. Batches
-// and write-back belong to one goroutine at a time, which is the node's loop.
+// A Store is one node's keys and rows. Snapshots and batches may be on any goroutines, provided
+// that no commit changes an owner of a batch that is open. Write-back is steered from the node's loop.
 type Store struct {
 	keys  kv.Store
 	sizes sizes
 
-	// committing makes a commit to the keys and to memory one step, for snapshots.
-	committing sync.RWMutex
+	committing stripeLocks
 	tails      tails
 	states     cache // the owners' erase states, which every call needs first
 	values     cache // roots, and what they lead to
 
+	mu        sync.Mutex // after the stripes' locks
 	log       tailLog
 	writeBack writeBack
-	passes    passes
-	appender  appender
-	numbers   numbers
-	retired   retired
-	weights   weights
+
+	passes   passes
+	appender appender
+	numbers  numbers
+	retired  retired
+	weights  weights
 }
 
 // maxTailsBytes bounds what a start must replay.

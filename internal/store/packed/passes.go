@@ -52,6 +52,8 @@ func (s *Store) Reclaim() {
 // Scrub starts the work after which no key, log or segment holds a row that is deleted,
 // replaced or lapsed now. It waits for the snapshots that can read such a segment.
 func (s *Store) Scrub() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.writeBack.flushTo = s.log.end.index
 	s.passes.asked, s.passes.owed = &pass{kind: clearing, asked: true, thorough: true}, nil
 }
@@ -60,7 +62,11 @@ func (s *Store) Scrub() {
 func (s *Store) Passing() bool { return s.passes.asked != nil || s.retired.anyOf(s.passes.owed) }
 
 // Tidy starts to write all tails back, and to collect the garbage of segments.
-func (s *Store) Tidy() { s.writeBack.flushTo, s.passes.censusIn = s.log.end.index, 0 }
+func (s *Store) Tidy() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writeBack.flushTo, s.passes.censusIn = s.log.end.index, 0
+}
 
 // Tidying reports whether any such work is left. It waits for the snapshots that can read an emptied segment.
 func (s *Store) Tidying() bool {

@@ -2,6 +2,7 @@ package packed
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -96,4 +97,56 @@ func TestReadersBesideCommitsAndJobs(t *testing.T) {
 	}
 	done.Store(true)
 	readers.Wait()
+}
+
+// Each writer has its own owner, and commits runs of changes, of which it takes some back.
+func TestBatchesCommitSideBySide(t *testing.T) {
+	keys := memkv.New()
+	store, models := must(Open(keys, Options{MemoryBytes: 24 << 10, PageBytes: 128})), make([]model, len(places))
+	var writers sync.WaitGroup
+	var left atomic.Int32
+	left.Store(int32(len(places)))
+	for i, place := range places {
+		writers.Go(func() {
+			defer left.Add(-1)
+			writer, m := &trial{T: t, random: rand.New(rand.NewPCG(uint64(i), 0))}, model{now: 1}
+			for range 150 {
+				b := store.Batch()
+				for range 1 + writer.random.IntN(4) {
+					next := m.editing(place)
+					if writer.change(b, next, place, 60); writer.random.IntN(2) == 0 {
+						b.Get(layout.EraseState(place))
+					}
+					if writer.random.IntN(4) > 0 {
+						b.Keep()
+						m = next
+					}
+					b.Reset()
+					if err := writer.checkSome(b, m, place); err != nil {
+						t.Error(err)
+					}
+				}
+				must(0, b.Commit())
+			}
+			models[i] = m
+		})
+	}
+	for left.Load() > 0 {
+		if !store.Passing() {
+			store.Scrub()
+		}
+		if store.HasJob() {
+			must(0, store.NextJob(func(memory.Hash) memory.Time { return 1 }).Commit())
+		}
+		must(0, store.RemoveLitter())
+	}
+	writers.Wait()
+	for _, s := range []*Store{store, must(Open(keys.Copy(), Options{}))} {
+		for i, place := range places {
+			snapshot := s.SnapshotOf(place)
+			if err := errors.Join(models[i].differs(snapshot, models[i].all(place)), snapshot.Close()); err != nil {
+				t.Error(err)
+			}
+		}
+	}
 }

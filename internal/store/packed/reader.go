@@ -41,6 +41,12 @@ func (s *source) get(c *cache, as version, key cacheKey, stored func() []byte) [
 		s.missed = true
 		return nil
 	}
+	if as == latest { // but a commit may come between the read and the fill
+		lock := s.store.committing.of(key.place)
+		lock.RLock()
+		as = c.version(key.place)
+		lock.RUnlock()
+	}
 	value := s.keys.Get(stored())
 	if value != nil {
 		c.fill(key, value, as)

@@ -25,8 +25,8 @@ func (s *Store) Snapshot() Snapshot { return s.SnapshotOfRange(wire.Everywhere) 
 func (s *Store) SnapshotOfRange(places wire.Range) Snapshot { return s.snapshotOfRange(places) }
 
 func (s *Store) snapshotOfRange(places wire.Range) *snapshot {
-	s.committing.RLock()
-	defer s.committing.RUnlock()
+	s.committing.lock(allStripes)
+	defer s.committing.unlock(allStripes)
 	snap := &snapshot{Snapshot: s.keys.Snapshot(), tails: new([stripes]*tailTree)}
 	s.retired.pin(&snap.pin, places)
 	snap.source = source{store: s, keys: snap.Snapshot}
@@ -40,8 +40,8 @@ func (s *Store) snapshotOfRange(places wire.Range) *snapshot {
 func (s *Store) SnapshotOf(place memory.Hash) Snapshot { return s.snapshotOf(place) }
 
 func (s *Store) snapshotOf(place memory.Hash) *snapshot {
-	s.committing.RLock()
-	defer s.committing.RUnlock()
+	s.committing.of(place).RLock()
+	defer s.committing.of(place).RUnlock()
 	snap := &snapshot{Snapshot: s.keys.SnapshotOf(kv.Place(place))}
 	s.retired.pin(&snap.pin, wire.Range{First: place.Point(), Last: place.Point()})
 	snap.source = source{store: s, keys: snap.Snapshot, states: s.states.version(place), values: s.values.version(place)}

@@ -54,8 +54,11 @@ func (s *Store) Full() bool { return s.overBudget(s.sizes.tails * 2) }
 
 // A round's log is about twice its tails, which are half grown on average.
 func (s *Store) overBudget(budget int64) bool {
-	return s.tails.bytes.Load() > budget || s.log.end.bytes-s.writeBack.round.needed().bytes > 2*budget
+	return s.tails.bytes.Load() > budget || s.log.needed.Load() > 2*budget
 }
+
+// measureLog follows each change of the log or the round.
+func (s *Store) measureLog() { s.log.needed.Store(s.log.end.bytes - s.writeBack.round.needed().bytes) }
 
 func (s *Store) wantsRound() bool {
 	needless := s.tails.bytes.Load() == 0 && s.log.first < s.log.end.index
@@ -63,7 +66,11 @@ func (s *Store) wantsRound() bool {
 }
 
 // HasJob reports whether there is anything to write back.
-func (s *Store) HasJob() bool { return len(s.writeBack.long) > 0 || s.wantsRound() || s.wantsPass() }
+func (s *Store) HasJob() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.writeBack.long) > 0 || s.wantsRound() || s.wantsPass()
+}
 
 // maxJobOwners and maxJobPages keep a Job's commit short.
 const (
@@ -74,6 +81,9 @@ const (
 // NextJob returns the Job that HasJob has reported. It must be committed before the next.
 // Now gives the logged time of a place as committed so far, or any earlier one.
 func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
+	s.lockAll()
+	defer s.unlockAll()
+	defer s.measureLog()
 	w := &s.writeBack
 	job := &Job{store: s, now: now, before: s.log.end.index, drops: w.drops}
 	if s.numbers.handOver(s.appender.sizes) {
@@ -153,4 +163,5 @@ func (s *Store) advance(job *Job) {
 		w.hurry(place)
 	}
 	s.weights.follow(job)
+	s.measureLog()
 }

@@ -5,15 +5,15 @@ import "github.com/lanternway/lethe/internal/verify/check"
 // Entries that are evaluated in memory, or off the loop.
 var draftBugs = []bug{
 	{
-		name: "draft-has-no-moment", promise: check.Linearizable,
-		mistake: "An entry is evaluated off the loop on a tail and a root of different moments.",
-		edits:   []edit{{"store/packed/draft.go", `if b.reach != offLoop {`, `if true {`}},
+		name: "batch-pins-nothing", promise: check.Linearizable,
+		mistake: "A batch keeps no segment, so write-back removes what it is about to read.",
+		edits:   []edit{{"store/packed/draft.go", `if !b.memoryOnly && !b.pinned {`, `if false {`}},
 		test:    test{"store/packed", "TestASoundDraftHasReadRight"},
 	},
 	{
 		name: "draft-misses-unnoticed", promise: check.Linearizable,
 		mistake: "An entry applies as if what memory lacks did not exist.",
-		edits:   []edit{{"store/packed/draft.go", "b.opened = nil\n\treturn !b.source.missed", "b.opened = nil\n\treturn true"}},
+		edits:   []edit{{"store/packed/draft.go", "nil, false\n\treturn !b.source.missed", "nil, false\n\treturn true"}},
 	},
 	{
 		name: "owner-stays-underived", promise: check.Gone,

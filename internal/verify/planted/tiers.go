@@ -45,7 +45,7 @@ var tierBugs = []bug{
 	{
 		name: "fill-outlives-snapshot", promise: check.Linearizable,
 		mistake: "A value that was being read when its range was dropped is cached afterwards.",
-		edits:   []edit{{"store/packed/batch.go", `if b.cleared || b.dropped {`, `if false {`}},
+		edits:   []edit{{"store/packed/batch.go", "if b.cleared || b.dropped {\n\t\ts.states", "if false {\n\t\ts.states"}},
 		test:    packedModel,
 	},
 

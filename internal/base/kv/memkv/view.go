@@ -57,6 +57,7 @@ type batch struct {
 	snapshot
 	base   *tree
 	writes []write
+	kept   int // so many of those
 }
 
 // A write sets a key if it has a value, deletes a span if it has an end, and
@@ -100,13 +101,32 @@ func (b *batch) DeleteSpan(span kv.Span) {
 }
 
 func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) { b.scan(b.tree.Clone(), span, yield) }
+	return func(yield func(key, value []byte) bool) {
+		b.catchUp()
+		b.scan(b.tree.Clone(), span, yield)
+	}
 }
 
 func (b *batch) Reset() {
+	b.base, b.writes = nil, b.writes[:b.kept]
+	b.catchUp()
+}
+
+func (b *batch) Keep() { b.kept = len(b.writes) }
+
+// catchUp has the batch read what others have committed since it began, as a disk's does.
+func (b *batch) catchUp() {
 	b.store.mu.Lock()
 	defer b.store.mu.Unlock()
-	b.base, b.tree, b.writes = b.store.current, b.store.current.Clone(), nil
+	if b.base != b.store.current {
+		b.base, b.tree = b.store.current, b.store.current.Clone()
+		applyAll(b.tree, b.writes)
+	}
+}
+
+func (b *batch) Get(key []byte) []byte {
+	b.catchUp()
+	return b.snapshot.Get(key)
 }
 
 func (b *batch) Commit() error {
