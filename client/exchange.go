@@ -96,10 +96,6 @@ func (e *exchange[T]) do(ctx context.Context, options []CallOption) (T, error) {
 	for _, option := range options {
 		option(&e.request)
 	}
-	if err := c.link.slots.take(); err != nil {
-		return e.result, err
-	}
-	defer c.link.slots.release()
 	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&e.request, wake).As(c.key) }); err != nil {
 		return *new(T), err // the result may hold what has lapsed
 	}

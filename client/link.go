@@ -25,7 +25,6 @@ type link struct {
 	pool    *transport.Pool
 	waiters sync.Pool // of the pool's
 	alarm   host.Alarm
-	slots   slots
 	gateway *gateway // nil unless the nodes were found through one
 
 	stop    context.CancelFunc
@@ -110,6 +109,9 @@ func (l *link) await(ctx context.Context, start func(wake func()) *session.Call)
 	w.Repeatable = call.Repeatable()
 	if request, ok := arrival.From(ctx); ok {
 		call.Relayed(request.Start(), request.NotAfter)
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		call.Within(time.Until(deadline))
 	}
 	defer call.Release()
 	defer w.Leave()

@@ -22,29 +22,11 @@ func (o operation) fill(op *wire.Op) (string, *Error) {
 	return o.owner, o.err
 }
 
-// refusal sheds a call before any work goes into it. A write with options goes the
-// long way, since its error must speak of its idempotency key.
-func (l *link) refusal(owner string, op *wire.Op, options []CallOption) *Error {
-	if op.Kind.Writes() && len(options) > 0 {
-		return nil
-	}
-	if l.slots.taken.Load() >= maxCalls {
-		return new(errNoSlot)
-	}
-	if err := l.session.Refusal(owner, op); err != nil {
-		return new(*err)
-	}
-	return nil
-}
-
 // one runs a single operation.
 func one[R Operation, T any](ctx context.Context, c *Client, r R, options []CallOption, decode func(answer) (T, error)) (T, error) {
 	e := newExchange[T](c, "", 1)
 	op := &e.request.Ops[0]
 	owner, err := r.fill(op)
-	if err == nil {
-		err = c.link.refusal(owner, op, options)
-	}
 	if err != nil {
 		e.release()
 		return *new(T), err

@@ -15,7 +15,8 @@ type Config struct {
 	// Limit is the most that all tickets hold together.
 	Limit int64
 
-	// Observe lowers the limit, as far as Least, while work queues for longer than Target behind the gate.
+	// Observe lowers the limit while work queues for longer than Target behind the gate.
+	// It goes below Least only for a queue many times as long.
 	Least  int64
 	Target time.Duration
 
@@ -23,6 +24,10 @@ type Config struct {
 	// Each is the part of the limit that an owner or a tenant may hold in one class, or Bulk in all.
 	// Zero is all of it. Who holds nothing may pass its share, and what entered an idle gate is nobody's.
 	OwnerShare, TenantShare, BulkShare float64
+
+	// Grace is how long a queue may stand before it is shed, where capacity may well come back.
+	// Each owner's newest work goes first meanwhile.
+	Grace time.Duration
 
 	// MaxWaiting bounds the queue, of which an owner gets half, and a tenant eight ninths. Zero is 16,384.
 	MaxWaiting int
@@ -116,6 +121,10 @@ func (g *Gate) Wait(w Work, then func(Ticket, *Refusal)) *Waiter {
 	w.Cost = max(w.Cost, 1)
 	g.mu.Lock()
 	defer g.unlock()
+	if refusal := g.refuseSurplus(&w); refusal != nil {
+		g.settled = append(g.settled, &Waiter{then: then, refusal: refusal})
+		return g.settled[0]
+	}
 	now := g.config.Now()
 	waiter := &Waiter{work: w, then: then, since: now, owner: g.ownerOf(&w)}
 	full := g.queueIsFull(waiter.owner)

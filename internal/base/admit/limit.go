@@ -1,18 +1,22 @@
 package admit
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // The limit moves once in each span, by the least wait in it: a burst leaves some waits
 // short, and a queue that stands leaves none.
 const (
 	steeringSpan = 50 * time.Millisecond
-	steepestFall = 0.7
-	steepestRise = 1.25
+	steepestFall = 0.5
+	steepestRise = 1.4
+
+	farPastTarget = 8
 )
 
 type steering struct {
 	began, least time.Duration
-	samples      int
 }
 
 // Observe takes in how long some work queued behind the gate, and moves the limit so that
@@ -25,25 +29,28 @@ func (g *Gate) Observe(queued time.Duration) {
 	g.mu.Lock()
 	defer g.unlock()
 	s := &g.steering
-	if g.steered.Store(!calm); calm {
-		*s = steering{}
+	underWay := g.steered.Swap(!calm)
+	if calm {
 		return
 	}
 	now := g.config.Now()
-	if s.samples == 0 {
+	if !underWay {
 		s.began, s.least = now, queued
 	}
-	if s.samples, s.least = s.samples+1, min(s.least, queued); now-s.began < steeringSpan {
+	if s.least = min(s.least, queued); now-s.began < steeringSpan {
 		return
 	}
 	limit, factor := g.limit.Load(), float64(g.config.Target)/float64(max(s.least, 1))
-	if *s = (steering{}); factor < 1 {
-		// A limit far above what is held would take long to bite.
-		limit = int64(float64(min(limit, max(2*g.Held(), limit/2))) * max(factor, steepestFall))
+	if s.began, s.least = now, math.MaxInt64; factor < 1 {
+		limit = min(limit, 2*g.Held()) // one far above what is held would take long to bite
 	} else {
-		limit = int64(float64(limit)*min(factor, steepestRise)) + 1
+		limit++
 	}
-	g.setLimit(min(max(limit, g.config.Least, 1), g.config.Limit))
+	limit = int64(float64(limit) * min(max(math.Sqrt(factor), steepestFall), steepestRise))
+	// Thousands of gates may feed one queue, and their Least be too much together.
+	short := min(farPastTarget*factor, 1)
+	least := min(int64(float64(g.config.Least)*short*short), g.limit.Load())
+	g.setLimit(min(max(limit, least, 1), g.config.Limit))
 }
 
 // SetLimit is for a gate that is not steered by Observe. At zero nothing enters.

@@ -68,8 +68,11 @@ func (p *party) next() *Waiter {
 	for len(p.ready) > 0 {
 		p = p.ready[0]
 	}
-	if !p.name.isOwner {
+	switch {
+	case !p.name.isOwner || p.waiting == 0:
 		return nil
+	case p.parent.trend.stands:
+		return p.queue.Back().Value.(*Waiter)
 	}
 	return p.oldest()
 }

@@ -12,7 +12,7 @@ import (
 const (
 	burstWait    = 400 * time.Millisecond
 	standingWait = 50 * time.Millisecond
-	standsFor    = 500 * time.Millisecond
+	standsFor    = time.Second
 
 	// A trend is judged over two spans, with no stall in them.
 	trendSpan = 250 * time.Millisecond
@@ -22,39 +22,82 @@ const (
 )
 
 type trend struct {
-	served   time.Duration // when one last entered
-	began    time.Duration // this span
-	length   int           // of the queue, then
-	grown    int           // spans in a row in which it has not shrunk
-	standsTo time.Duration
+	served          time.Duration // when one last entered
+	gap, earlierGap time.Duration // the longest between two turns, in this span and the last
+	began           time.Duration // this span
+	length          int           // of the queue, then
+	turns           int           // since then
+	grown           int           // spans in a row in which it has not shrunk
+
+	stands                bool
+	standsSince, standsTo time.Duration
+	room                  int // for as many as are served in half of a standingWait
 }
 
 // note takes in that one has entered, and left so many in the queue.
 func (t *trend) note(length int, now time.Duration) {
-	switch {
-	case t.length == 0 || length == 0 || now-t.served > stallGap:
-		t.began, t.length, t.grown = now, length, 0
-	case now-t.began < trendSpan:
-	case length < t.length:
-		t.began, t.length, t.grown = now, length, 0
-	default:
-		t.began, t.length, t.grown = now, length, t.grown+1
+	gap := now - t.served
+	stalled := gap > max(stallGap, 4*t.earlierGap)
+	if t.served = now; t.length > 0 {
+		t.gap = max(t.gap, gap)
 	}
-	t.served = now
+	switch t.turns++; {
+	case t.length == 0 || length == 0 || stalled:
+		t.grown = 0
+	case now-t.began < trendSpan:
+		return
+	default:
+		t.room = 1 + int(time.Duration(t.turns)*standingWait/2/(now-t.began))
+		if t.grown++; length < t.length {
+			t.grown = 0
+		}
+	}
+	t.began, t.length, t.turns, t.gap, t.earlierGap = now, length, 0, 0, t.gap
 }
 
 // shed follows each turn of a tenant.
 func (g *Gate) shed(tenant *party, now time.Duration) {
 	t := &tenant.trend
 	t.note(tenant.waiting, now)
-	for w := tenant.oldest(); w != nil; w = tenant.oldest() {
-		waited := now - w.since
-		if stands := now < t.standsTo || t.grown >= 2 && waited > burstWait; !stands || waited <= standingWait {
-			return
+	if t.stands = now < t.standsTo; t.grown >= 2 && now-tenant.oldest().since > burstWait {
+		if !t.stands {
+			t.stands, t.standsSince = true, now
 		}
+		t.standsTo = now + standsFor
+	}
+	if !t.stands || now-t.standsSince < g.config.Grace {
+		return
+	}
+	for w := tenant.oldest(); w != nil && now-w.since > standingWait; w = tenant.oldest() {
 		t.standsTo = now + standsFor
 		g.refuse(w, now)
 	}
+}
+
+// Refuses returns the refusal that work would get at once from Wait because its tenant is being shed,
+// or nil. It is for callers that can tell what the work is before they have spent much on it.
+func (g *Gate) Refuses(w Work) *Refusal {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.refuseSurplus(&w)
+}
+
+// refuseSurplus spares work a wait that would end in a refusal. An owner with less in the queue than most may still join it.
+func (g *Gate) refuseSurplus(w *Work) *Refusal {
+	tenant := g.parties[name{class: w.Class, tenant: w.Tenant}]
+	if tenant == nil || !tenant.trend.stands || tenant.waiting < tenant.trend.room {
+		return nil
+	}
+	t, now, waiting := &tenant.trend, g.config.Now(), 0
+	if owner := g.parties[name{w.Class, true, w.Owner, w.Tenant}]; owner != nil {
+		waiting = owner.waiting
+	}
+	if now >= t.standsTo || now-t.standsSince < g.config.Grace || 2*(waiting+1)*max(len(tenant.ready), 1) <= tenant.waiting {
+		return nil
+	}
+	t.standsTo = t.served + standsFor
+	g.stats[w.Class].Refused++
+	return &Refusal{Scope: blame(tenant, waiting), RetryAfter: leastRetryAfter}
 }
 
 // queueIsFull lets each have a part of what is still free, so however many are greedy,
@@ -66,7 +109,7 @@ func (g *Gate) queueIsFull(owner *party) bool {
 
 func (g *Gate) refuse(w *Waiter, now time.Duration) {
 	w.refusal = &Refusal{
-		Scope:      blame(w.owner),
+		Scope:      blame(w.owner.parent, w.owner.waiting),
 		RetryAfter: min(max(now-w.owner.parent.oldest().since, leastRetryAfter), mostRetryAfter),
 		Late:       w.work.Deadline != 0 && w.work.Deadline <= now,
 	}
@@ -76,9 +119,9 @@ func (g *Gate) refuse(w *Waiter, now time.Duration) {
 }
 
 // blame returns the narrowest party that has most of its class's queue.
-func blame(owner *party) memory.Scope {
-	switch tenant, half := owner.parent, max(owner.parent.parent.waiting/2, 1); {
-	case owner.waiting > half:
+func blame(tenant *party, ofOwner int) memory.Scope {
+	switch half := max(tenant.parent.waiting/2, 1); {
+	case ofOwner > half:
 		return memory.OwnerShare
 	case tenant.waiting > half:
 		return memory.TenantShare

@@ -21,7 +21,7 @@ type ClassStats struct {
 	Waiting int // at present
 
 	Waited             uint64 // waits that have ended
-	Refused, Abandoned uint64 // those of them that ended without a ticket
+	Refused, Abandoned uint64 // work that got no ticket
 	WaitTime           time.Duration
 	Waits              [len(WaitBounds) + 1]uint64 // by length; the last has no bound
 }
@@ -42,4 +42,17 @@ func (g *Gate) Stats() Stats {
 		stats.Classes[class].Waiting = g.classes[class].waiting
 	}
 	return stats
+}
+
+// Add counts another gate in.
+func (s *Stats) Add(other Stats) {
+	s.Limit, s.Held = s.Limit+other.Limit, s.Held+other.Held
+	for class, o := range other.Classes {
+		c := &s.Classes[class]
+		c.Waiting, c.Waited, c.WaitTime = c.Waiting+o.Waiting, c.Waited+o.Waited, c.WaitTime+o.WaitTime
+		c.Refused, c.Abandoned = c.Refused+o.Refused, c.Abandoned+o.Abandoned
+		for i, count := range o.Waits {
+			c.Waits[i] += count
+		}
+	}
 }

@@ -18,7 +18,8 @@ type Keyring struct {
 
 type key struct {
 	wire.Key
-	paidUntil atomic.Int64 // the elapsed time at which its use so far is within its rate
+	paidUntil    atomic.Int64 // the elapsed time at which its use so far is within its rate
+	relayedUntil atomic.Int64 // the same at a gateway, for all nodes together
 }
 
 // With returns the keyring at another revision. Keys keep what they have used.
@@ -40,15 +41,37 @@ const burst = time.Second
 
 // Spend counts operations against the caller's rate, or refuses them.
 func (c Caller) Spend(operations int, now time.Duration) *memory.Error {
-	for k := c.key; k != nil; {
-		paid := k.paidUntil.Load()
-		from := max(time.Duration(paid), now)
-		if from > now+burst {
-			return memory.Errorf(wire.RateLimited, "key %s is past its %d operations a second on this node; slow down, or use a key with a higher rate", k.ID, k.Rate)
-		}
-		if k.paidUntil.CompareAndSwap(paid, int64(from+time.Duration(operations)*time.Second/time.Duration(k.Rate))) {
-			break
-		}
+	if k := c.key; k != nil && charge(&k.paidUntil, time.Duration(operations)*time.Second/time.Duration(k.Rate), now) > 0 {
+		return memory.Errorf(wire.RateLimited, "key %s is past its %d operations a second on this node; slow down, or use a key with a higher rate", k.ID, k.Rate)
 	}
 	return nil
+}
+
+// SpendOver is Spend at a gateway, for a cluster of so many nodes.
+func (c Caller) SpendOver(nodes, operations int, now time.Duration) *memory.Error {
+	k := c.key
+	if k == nil {
+		return nil
+	}
+	excess := charge(&k.relayedUntil, time.Duration(operations)*time.Second/time.Duration(k.Rate)/time.Duration(nodes), now)
+	if excess == 0 {
+		return nil
+	}
+	refusal := memory.Errorf(memory.Overloaded, "key %s is past its %d operations a second on each node; slow down, or use a key with a higher rate", k.ID, k.Rate)
+	refusal.Scope, refusal.RetryAfter = memory.TenantShare, excess+time.Millisecond
+	return refusal
+}
+
+// charge returns zero, or else by how much the use so far is too far ahead to add to.
+func charge(paidUntil *atomic.Int64, cost, now time.Duration) (excess time.Duration) {
+	for {
+		paid := paidUntil.Load()
+		from := max(time.Duration(paid), now)
+		if from > now+burst {
+			return from - now - burst
+		}
+		if paidUntil.CompareAndSwap(paid, int64(from+cost)) {
+			return 0
+		}
+	}
 }

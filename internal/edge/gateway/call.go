@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -18,7 +18,6 @@ import (
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/httpserver"
-	"github.com/lanternway/lethe/internal/io/ration"
 )
 
 // A call is one request on its way to the cluster.
@@ -28,12 +27,11 @@ type call struct {
 	caller  access.Caller
 	client  *client.Client // at the caller's version
 	arrived time.Duration  // on host.Elapsed
-	place   ration.Hold
-	room    replyRoom
 
-	allowances              *allowances
-	owner                   string // whose turn it takes in their queues
-	forReply, forEmbeddings allowance
+	gates                             *gates
+	demand                            demand
+	forCPU, forRequest, forEmbeddings admit.Ticket
+	room                              replyRoom
 
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
 	rechecks []recheck
@@ -48,59 +46,112 @@ type call struct {
 func (c *call) options() []client.CallOption {
 	return []client.CallOption{
 		client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter), client.ComputedEmbeddings(c.embedded),
-		client.MaxReplyBytes(cmp.Or(c.forReply.leanBytes, replySizes[c.room.step])),
+		client.MaxReplyBytes(c.maxReplyBytes()),
 		func(r *session.Request) { r.OnlyRepeat = c.onlyRepeat },
 	}
 }
 
+// enter takes the call through the gates that come before its body is decoded.
+func (c *call) enter(ctx context.Context) (err error) {
+	if c.forCPU, err = c.gates.cpu.enter(ctx, &c.demand); err != nil {
+		return err
+	}
+	cost := c.gates.leanBytes + c.demand.decodedBytes()
+	var entered bool
+	if c.forRequest, entered = c.gates.requests.EnterIdle(c.demand.class, cost); !entered {
+		ctx, cancel := context.WithTimeout(ctx, c.demand.deadline-host.Elapsed())
+		defer cancel()
+		c.forRequest, err = enter(ctx, c.gates.requests, c.demand.work(c.demand.class, cost))
+	}
+	return err
+}
+
+// timeLeft spares a call that has passed only idle gates a look at the clock.
+func (c *call) timeLeft() time.Duration {
+	if c.demand.owner == (memory.Hash{}) {
+		return c.timeout
+	}
+	return c.demand.deadline - host.Elapsed()
+}
+
+// awaitBulk reports whether a call that has turned out large has got its ticket.
+func (c *call) awaitBulk(ctx context.Context, gate *admit.Gate, ticket *admit.Ticket, cost int64, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var err error
+	*ticket, err = enter(ctx, gate, c.demand.work(admit.Bulk, cost))
+	return err == nil
+}
+
 // leave gives back what the call holds while the gateway works on it.
 func (c *call) leave() {
-	c.place.Release()
-	c.forReply.release()
-	c.forEmbeddings.release()
+	c.forCPU.Leave()
+	c.forRequest.Leave()
+	c.forEmbeddings.Leave()
 }
 
 // post makes a route of a function from a request's body to a reply's.
 func post[Body, Reply any](handle func(*call, context.Context, *Body) (Reply, error)) route {
-	return route{http.MethodPost: door(readBody[Body], handle)}
+	return route{http.MethodPost: door(decodeBody[Body], handle)}
 }
 
 // door is the one way from a request to the cluster.
 func door[Body, Reply any](
-	read func(http.ResponseWriter, *http.Request, *bytes.Buffer, *Body) error,
+	decode func(*http.Request, []byte, *Body) error,
 	handle func(*call, context.Context, *Body) (Reply, error),
 ) handler {
 	return func(g *gateway, w http.ResponseWriter, r *http.Request) error {
-		caller, cluster, err := g.admit(r)
+		caller, cluster, err := g.identify(r)
 		if err != nil {
 			return err
 		}
 		buffer := buffers.Get().(*bytes.Buffer)
 		defer recycle(buffer)
-
-		c, body := &call{doors: &g.Doors, allowances: g.allowances, caller: caller, arrived: host.Elapsed()}, new(Body)
-		if c.headers, err = g.readHeaders(r); err != nil {
+		c := &call{doors: &g.Doors, gates: g.gates, caller: caller, arrived: host.Elapsed()}
+		defer c.leave()
+		if err := g.admit(w, r, c, buffer, (*Body)(nil)); err != nil {
 			return err
 		}
-		if err := read(w, r, buffer, body); err != nil {
+		body := new(Body)
+		if err := decode(r, buffer.Bytes(), body); err != nil {
 			return err
 		}
-		// The nodes judge the key again. This is so that what they would refuse takes no
-		// place, lease or embedding.
+		// The nodes judge the key again. This is so that what they would refuse takes no lease or embedding.
 		needs := g.needsOf(body)
 		if refusal := caller.MayRequest(&needs); refusal != nil {
 			return refusal
 		}
-		if c.place, err = g.takePlace(r, needs.Owner, buffer.Len()+decodedRecordBytes*len(needs.Ops)); err != nil {
-			return err
+		if len(needs.Ops) > 1 {
+			_ = g.doorman.spend(caller, len(needs.Ops)-1, c.arrived) // the next call is refused for it
 		}
-		c.owner, c.forReply = needs.Owner, c.allowances.take(recordsOf(body))
-		defer c.leave()
-		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), requestTimeout)
+		c.expect(recordsOf(body))
+		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), c.timeLeft())
 		defer cancel()
 		c.client = cluster.As(c.version, c.process)
 		return g.explainFloor(r, g.respond(ctx, w, c, buffer, func() (any, error) { return handle(c, ctx, body) }))
 	}
+}
+
+// admit receives a request, and refuses it or waits for its turn.
+func (g *gateway) admit(w http.ResponseWriter, r *http.Request, c *call, buffer *bytes.Buffer, kind any) (err error) {
+	if c.headers, err = g.readHeaders(r); err != nil {
+		return err
+	}
+	if err := httpserver.ReadAll(w, r, buffer, api.MaxBodyBytes); err != nil {
+		return err
+	}
+	if refusal := g.doorman.spend(c.caller, 1, c.arrived); refusal != nil {
+		return refusal
+	}
+	c.demand = demand{tenant: c.caller.Actor().Key, deadline: c.arrived + c.timeout, body: buffer.Bytes(), url: r.URL, templates: g.Templates}
+	c.demand.glance(kind)
+	if err := c.enter(r.Context()); err != nil {
+		return err
+	}
+	if x, ok := w.(*httpserver.Exchange); ok {
+		x.Admitted()
+	}
+	return nil
 }
 
 // itemAllowance keeps a LangGraph put, which is known only by its content, well inside
@@ -141,15 +192,12 @@ func recycle(buffer *bytes.Buffer) {
 	}
 }
 
-// readBody does not look at the content type, so that `curl -d` works.
-func readBody[Body any](w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, body *Body) error {
-	if err := httpserver.ReadAll(w, r, buffer, api.MaxBodyBytes); err != nil {
-		return err
+// decodeBody does not look at the content type, so that `curl -d` works.
+func decodeBody[Body any](_ *http.Request, data []byte, body *Body) error {
+	if len(data) == 0 {
+		data = []byte("{}")
 	}
-	if buffer.Len() == 0 {
-		buffer.WriteString("{}")
-	}
-	if err := api.Decode(buffer.Bytes(), body); err != nil {
+	if err := api.Decode(data, body); err != nil {
 		return err
 	}
 	return nil
@@ -165,7 +213,12 @@ type noContent struct{}
 // respond writes a reply only if it is still valid once it has been encoded.
 // Otherwise an erase may have been acknowledged meanwhile, and it reads again.
 func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, buffer *bytes.Buffer, handle func() (any, error)) error {
-	defer func() { c.room.share.Release() }()
+	held, _ := w.(*heldReply)
+	defer func() {
+		if held == nil || held.call.Load() == nil { // or else the reply has yet to be sent
+			c.room.release()
+		}
+	}()
 	for range maxLapses {
 		reply, err := g.inRoom(ctx, w, c, handle)
 		if err != nil {
@@ -179,7 +232,7 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 		encoded := api.Append(buffer.AvailableBuffer(), reply)
 		*buffer = *bytes.NewBuffer(encoded) // it may have outgrown the old one
 		if c.validity != nil {
-			if !g.makeRoom(w, &c.room, buffer.Len(), false) {
+			if !g.makeRoom(w, &c.room, buffer.Len(), 0) {
 				return c.failure(errNoRoomForReply)
 			}
 			taken, left := host.Elapsed()-c.arrived, c.validity.Remaining()
@@ -191,12 +244,12 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 			w.Header().Set(api.HeaderValidFor, strconv.FormatInt(validFor(c.validity.Granted, taken, left).Milliseconds(), 10))
 			g.date(w)
 		}
-		c.leave() // a slow reader keeps nobody out
-		c.room.share.Await(httpserver.TransferLimit)
-		write := func() { writeJSON(w, http.StatusOK, buffer.Bytes()) }
-		if held, ok := w.(*heldReply); ok {
+		if c.leave(); held != nil {
 			held.call.Store(c)
+		} else {
+			c.room.awaitClient()
 		}
+		write := func() { writeJSON(w, http.StatusOK, buffer.Bytes()) }
 		if x, ok := w.(*httpserver.Exchange); ok && c.validity != nil {
 			x.SendWhile(func() bool { return c.mayShow(ctx) }, write)
 		} else {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/host"
@@ -86,7 +87,7 @@ type embedding struct {
 
 func (c *call) startEmbedding(ctx context.Context, texts []string) *embedding {
 	work, endpoint := &embedding{done: make(chan struct{})}, c.doors.Embedder
-	if !c.allowances.awaitEmbeddings(ctx, c.owner, &c.forEmbeddings, endpoint.Bytes(len(texts))) {
+	if !c.awaitEmbeddings(ctx, endpoint.Bytes(len(texts))) {
 		work.err = httpserver.ErrNoRoomForBody
 	} else if c.caller.Spend(len(texts), host.Elapsed()) != nil {
 		work.err = errEmbedsTooFast
@@ -98,6 +99,15 @@ func (c *call) startEmbedding(ctx context.Context, texts []string) *embedding {
 		}
 	}()
 	return work
+}
+
+// embeddingPatience is long, since those ahead may wait so long for the endpoint.
+const embeddingPatience = 30 * time.Second
+
+// awaitEmbeddings is for a call that is about to have so many bytes of them computed.
+func (c *call) awaitEmbeddings(ctx context.Context, bytes int64) bool {
+	c.forEmbeddings.Leave()
+	return bytes <= admit.BulkBytes || c.awaitBulk(ctx, c.gates.embeddings, &c.forEmbeddings, min(bytes, api.MaxBodyBytes), embeddingPatience)
 }
 
 func (e *embedding) succeedsWithin(patience time.Duration) bool {

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/lethe/internal/edge/embed"
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/httpserver"
+	shared "github.com/lanternway/lethe/internal/io/metrics"
 	"github.com/lanternway/lethe/internal/io/ration"
 )
 
@@ -56,12 +57,11 @@ const (
 
 type gateway struct {
 	Options
-	guard      guard
-	doorman    doorman
-	metrics    *metrics
-	replies    *ration.Room
-	allowances *allowances
-	places     *ration.Places
+	guard   guard
+	doorman doorman
+	metrics *metrics
+	replies *ration.Room
+	gates   *gates
 
 	connected chan struct{}
 	client    *client.Client // set before connected is closed
@@ -73,17 +73,20 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, 1<<30)
 	g := &gateway{
-		Options:    options,
-		guard:      newGuard(options),
-		metrics:    newMetrics(),
-		replies:    ration.NewRoom(options.MemoryBytes / 16),
-		allowances: newAllowances(options.MemoryBytes),
-		places:     ration.NewPlaces(maxRequests),
-		connected:  make(chan struct{}),
+		Options:   options,
+		guard:     newGuard(options),
+		metrics:   newMetrics(),
+		replies:   ration.NewRoom(options.MemoryBytes / 16),
+		gates:     newGates(options.MemoryBytes),
+		connected: make(chan struct{}),
 	}
 	if g.doorman.ring.Store(new(access.Keyring)); options.TLS != "" {
 		g.doorman.standing = access.Stranger
 	}
+	g.metrics.registry.MustRegister(shared.Gates(g.gateStats))
+	serving, served := context.WithCancel(context.WithoutCancel(ctx))
+	defer served()
+	go g.gates.cpu.run(serving)
 	server := httpserver.New(g, g.MemoryBytes, g.HTTPS, g.Logger)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

@@ -18,6 +18,7 @@ type headers struct {
 	version        memory.Version // at which it runs; never zero
 	process        string
 	validFor       time.Duration
+	timeout        time.Duration
 	idempotencyKey string
 	notAfter       time.Time
 }
@@ -25,24 +26,21 @@ type headers struct {
 const maxHeaderText = 255
 
 func (g *gateway) readHeaders(r *http.Request) (headers, error) {
-	h := headers{version: 1}
+	h := headers{version: 1, timeout: requestTimeout}
 	if g.Sidecar {
 		h.version = g.Version
 	}
 	h.process, _, _ = net.SplitHostPort(r.RemoteAddr) // a holdout without a name can still be found
 
-	const wantText = "UTF-8 of 1 to 255 bytes"
+	const wantText, wantMilliseconds = "UTF-8 of 1 to 255 bytes", "a whole number of milliseconds from 1"
 	err := cmp.Or(
 		header(r, api.HeaderVersion, "a whole number from 1, the caller's app version", func(text string) bool {
 			version, err := strconv.ParseUint(text, 10, 32)
 			h.version = memory.Version(version)
 			return err == nil && version > 0
 		}),
-		header(r, api.HeaderValidFor, "a whole number of milliseconds from 1", func(text string) bool {
-			ms, err := strconv.ParseUint(text, 10, 32)
-			h.validFor = min(time.Duration(ms)*time.Millisecond, client.MaxValidity)
-			return err == nil && ms > 0
-		}),
+		header(r, api.HeaderValidFor, wantMilliseconds, millisecondsInto(&h.validFor, client.MaxValidity)),
+		header(r, api.HeaderTimeout, wantMilliseconds, millisecondsInto(&h.timeout, requestTimeout)),
 		header(r, api.HeaderNotAfter, "an RFC 3339 time at most 10 minutes ahead", func(text string) (ok bool) {
 			h.notAfter, ok = memory.ParseInstant(text)
 			return ok && !h.notAfter.IsZero()
@@ -65,6 +63,14 @@ func header(r *http.Request, name, want string, parse func(string) bool) error {
 		return memory.Errorf(memory.InvalidRequest, "the header %s must be %s, not %.40q", name, want, values[0])
 	}
 	return nil
+}
+
+func millisecondsInto(field *time.Duration, most time.Duration) func(string) bool {
+	return func(text string) bool {
+		ms, err := strconv.ParseUint(text, 10, 32)
+		*field = min(time.Duration(ms)*time.Millisecond, most)
+		return err == nil && ms > 0
+	}
 }
 
 func textInto(field *string) func(string) bool {

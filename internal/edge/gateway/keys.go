@@ -24,6 +24,7 @@ type doorman struct {
 	ring     atomic.Pointer[access.Keyring]
 	fetching sync.Mutex
 	askedAt  atomic.Int64 // on host.Elapsed; zero before the first time
+	nodes    atomic.Int64 // in the cluster
 	heard    atomic.Bool  // until then, no keys does not mean that the cluster has none
 }
 
@@ -42,8 +43,8 @@ func keyOf(r *http.Request) string {
 	return r.Header.Get("X-Api-Key")
 }
 
-// admit returns who is calling, and the cluster as that caller may use it.
-func (g *gateway) admit(r *http.Request) (access.Caller, *client.Client, error) {
+// identify returns who is calling, and the cluster as that caller may use it.
+func (g *gateway) identify(r *http.Request) (access.Caller, *client.Client, error) {
 	cluster, err := g.cluster(r.Context())
 	if err != nil {
 		return access.Caller{}, nil, err
@@ -74,6 +75,11 @@ func (g *gateway) admit(r *http.Request) (access.Caller, *client.Client, error) 
 	return caller, cluster.WithKey(key), nil
 }
 
+// spend refuses what the nodes would, however evenly it were spread over them.
+func (d *doorman) spend(caller access.Caller, operations int, now time.Duration) *memory.Error {
+	return caller.SpendOver(int(max(d.nodes.Load(), 1)), operations, now)
+}
+
 // fetch renews keys that were asked for before a time, and releases the lock.
 func (d *doorman) fetch(cluster *client.Client, before time.Duration) {
 	defer d.fetching.Unlock()
@@ -84,6 +90,7 @@ func (d *doorman) fetch(cluster *client.Client, before time.Duration) {
 	defer cancel()
 	if keys, err := cluster.KeyDigests(ctx, d.ring.Load().Revision); err == nil { // without a node, nothing can be served anyway
 		d.ring.Store(d.ring.Load().With(keys))
+		d.nodes.Store(int64(len(cluster.Members())))
 		d.heard.Store(true)
 	}
 	d.askedAt.Store(int64(cmp.Or(host.Elapsed(), 1)))

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -24,9 +23,9 @@ import (
 const tryTimeout = 5 * time.Second
 
 var itemRoute = route{
-	http.MethodGet:    door(readItemQuery, (*call).getItem),
-	http.MethodPut:    door(readBody[api.PutItem], (*call).putItem),
-	http.MethodDelete: door(readBody[api.ItemName], (*call).deleteItem),
+	http.MethodGet:    door(decodeItemQuery, (*call).getItem),
+	http.MethodPut:    door(decodeBody[api.PutItem], (*call).putItem),
+	http.MethodDelete: door(decodeBody[api.ItemName], (*call).deleteItem),
 }
 
 func (h home) name(key string) api.Name {
@@ -68,7 +67,7 @@ func (c *call) deleteItem(ctx context.Context, body *api.ItemName) (noContent, e
 	return noContent{}, err
 }
 
-func readItemQuery(_ http.ResponseWriter, r *http.Request, _ *bytes.Buffer, body *api.GetItem) error {
+func decodeItemQuery(r *http.Request, _ []byte, body *api.GetItem) error {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err == nil {
 		body.RefreshTTL, err = strconv.ParseBool(cmp.Or(query.Get("refresh_ttl"), "false"))

@@ -37,14 +37,15 @@ func init() { routes[pathMCP] = route{http.MethodPost: (*gateway).serveMCP} }
 // serveMCP keeps no session, so that any gateway can take any request, and no
 // events, which would be replies kept for replay.
 func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
-	caller, _, err := g.admit(r)
+	caller, _, err := g.identify(r)
 	if err != nil {
 		return err
 	}
 	if err := readMessages(w, r); err != nil {
 		return err
 	}
-	shown := new(toolReplies)
+	shown := &toolReplies{client: w}
+	defer shown.release()
 	tools := &toolbox.Toolbox{DefaultLifetime: g.DefaultLifetime, ForgetAll: g.MCPForgetAll, Store: g.storeFor(r, shown)}
 	tools.IdempotencyKey = r.Header.Get(api.HeaderIdempotencyKey)
 	named := r.Header.Values(headerOwner)
@@ -96,11 +97,12 @@ func (g *gateway) storeFor(outer *http.Request, shown *toolReplies) toolbox.Stor
 		r.URL.Path = path
 		for range maxLapses {
 			r.Body = io.NopCloser(bytes.NewReader(api.Append(nil, body)))
-			reply, sent := &heldReply{header: http.Header{}}, host.Elapsed()
-			shown.latest.Store(ctx, reply)
+			reply, sent := &heldReply{header: http.Header{}, client: shown.client}, host.Elapsed()
+			shown.expect(ctx, reply)
 			if err := routes[path][http.MethodPost](g, reply, r); err != nil {
 				return err
 			}
+			shown.hold(&reply.call.Load().room)
 			if err := prepare(reply.Bytes()); err != nil {
 				return err
 			}
@@ -119,10 +121,55 @@ func (g *gateway) storeFor(outer *http.Request, shown *toolReplies) toolbox.Stor
 // it acts, so only its latest reply counts.
 type toolReplies struct {
 	latest sync.Map // from a tool's context to its *heldReply
+	client http.ResponseWriter
+
+	mu             sync.Mutex
+	rooms          []*replyRoom // which count until the results are sent
+	sending, ended bool
+}
+
+// expect comes before a tool's next reply is made.
+func (t *toolReplies) expect(tool context.Context, reply *heldReply) {
+	if earlier, ok := t.latest.Swap(tool, reply); ok {
+		if c := earlier.(*heldReply).call.Load(); c != nil {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			c.room.release()
+		}
+	}
+}
+
+func (t *toolReplies) hold(room *replyRoom) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.rooms = append(t.rooms, room); t.ended { // a tool may outlive a request that was cancelled
+		room.release()
+	}
+}
+
+func (t *toolReplies) awaitClient() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.sending {
+		t.sending = true
+		for _, room := range t.rooms {
+			room.awaitClient()
+		}
+	}
+}
+
+func (t *toolReplies) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.ended = true
+	for _, room := range t.rooms {
+		room.release()
+	}
 }
 
 // mayShow looks again after any recheck, during which another reply may have lapsed.
 func (t *toolReplies) mayShow() bool {
+	t.awaitClient()
 	for range maxLapses {
 		rechecked := false
 		for ctx, reply := range t.latest.Range {
@@ -143,9 +190,12 @@ func (t *toolReplies) mayShow() bool {
 type heldReply struct {
 	bytes.Buffer
 	header http.Header
+	client http.ResponseWriter  // of the MCP request
 	call   atomic.Pointer[call] // that has made it
 }
 
 func (h *heldReply) Header() http.Header { return h.header }
+
+func (h *heldReply) CutOff() { cutOff(h.client) }
 
 func (*heldReply) WriteHeader(int) {}

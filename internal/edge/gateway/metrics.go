@@ -12,6 +12,7 @@ import (
 
 // metrics are labelled by route and error code, never by anything a caller wrote.
 type metrics struct {
+	registry *prometheus.Registry
 	handler  http.Handler
 	requests *prometheus.CounterVec
 	seconds  *prometheus.HistogramVec
@@ -22,7 +23,7 @@ func newMetrics() *metrics {
 	registry, handler := shared.NewRegistry()
 	register := promauto.With(registry)
 	return &metrics{
-		handler: handler,
+		registry: registry, handler: handler,
 		requests: register.NewCounterVec(prometheus.CounterOpts{
 			Name: "lethe_gateway_requests_total",
 			Help: `Requests answered, by path and by error code or "ok".`,

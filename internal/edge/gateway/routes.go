@@ -111,6 +111,9 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if status == http.StatusUnauthorized {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		}
+		if status == http.StatusTooManyRequests {
+			w.Header()["Retry-After"] = []string{strconv.Itoa(int(max(refusal.RetryAfter-1, 0)/time.Second) + 1)}
+		}
 		g.date(w)
 		writeJSON(w, status, api.Append(nil, api.Failure{Error: refusal}))
 		outcome = string(refusal.Code)
@@ -183,7 +186,7 @@ func (g *gateway) describe(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (g *gateway) nodes(w http.ResponseWriter, r *http.Request) error {
-	_, c, err := g.admit(r)
+	_, c, err := g.identify(r)
 	if err == nil {
 		err = c.Ping(r.Context()) // so that a node judges the key
 	}

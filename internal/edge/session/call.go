@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -57,35 +58,37 @@ type flight struct {
 // the Session.
 type Call struct {
 	mailbox
-	session *Session
-	sender  Sender
-	job     job
-	key     *wire.Credential
-	ownCall bool
-	writes  bool // so the caller must be told if its outcome is in doubt
-	keyed   bool // an earlier request may have had its id
-	class   class
-	place   memory.Hash // the owner's, at the latest attempt
-	ticket  ticket
-	strand  *strand // once it is stranded, in place of its ticket
+	session  *Session
+	sender   Sender
+	job      job
+	key      *wire.Credential
+	ownCall  bool
+	writes   bool // so the caller must be told if its outcome is in doubt
+	keyed    bool // an earlier request may have had its id
+	demand   demand
+	place    memory.Hash // the owner's, at the latest attempt
+	seat     seat
+	counted  admit.Ticket // among all of the process
+	stranded admit.Ticket // while its shard has stopped
 
 	started, now time.Duration
 	polled       bool
 	budget       time.Duration // how much longer to keep trying
+	spent        time.Duration // of that, which leaves out pauses
+	timeout      time.Duration // its caller's, from the start, or zero
 	next         time.Duration // when to send another attempt
 	waiting      bool          // for a map or a lease
 	backoff      time.Duration
 	leisure      time.Duration // a backoff that would cost it nothing
 	resend       time.Duration // firstResend, or more for a scan
 
-	attempts   int
-	firstAsked string
-	first      firstAttempt
-	disowned   int // attempts whose key was refused
-	flights    []flight
-	tried      []string      // in this round
-	doubt      bool          // an attempt that is no longer in flight may have applied
-	obstacle   *memory.Error // the latest reason for another attempt
+	attempts int
+	first    firstAttempt
+	disowned int // attempts whose key was refused
+	flights  []flight
+	tried    []string      // in this round
+	doubt    bool          // an attempt that is no longer in flight may have applied
+	obstacle *memory.Error // the latest reason for another attempt
 
 	done  bool
 	err   *memory.Error
@@ -108,6 +111,9 @@ func (c *Call) Through(sender Sender) *Call {
 	return c
 }
 
+// Within tells nodes that the caller stops waiting after so long. It must come before the first Poll.
+func (c *Call) Within(timeout time.Duration) { c.timeout = max(timeout, 1) }
+
 // Poll takes the call as far as it can go, and reports whether it has ended. If
 // not, wake will be called when there is more to do. Polling early does no harm.
 //
@@ -129,7 +135,7 @@ func (c *Call) Poll() (done bool) {
 			c.fail(memory.Errorf(memory.Unavailable, "the client has been closed"))
 		case c.budget <= 0:
 			c.giveUp()
-		case c.now >= c.next || c.waiting:
+		case c.now >= c.next || c.waiting || c.seat.hasItsTurn():
 			c.attempt()
 		}
 		if !c.done && s.sleep(c, min(c.next, c.now+c.budget), c.waiting, news) {
@@ -165,8 +171,8 @@ func (c *Call) readClock() {
 			c.stripe = &c.session.stripes[uint64(now)%stripes]
 		}
 	}
-	c.budget -= min(now-c.now, longestGap)
-	c.now = now
+	step := min(now-c.now, longestGap)
+	c.budget, c.spent, c.now = c.budget-step, c.spent+step, now
 }
 
 func (c *Call) attempt() {
@@ -176,23 +182,21 @@ func (c *Call) attempt() {
 	}
 	g := c.job.route(c)
 	if c.waiting = g == nil; c.waiting {
+		c.seat.leave()
 		c.next = c.now + patience
 		return
 	}
-	c.strandIfOld(g)
 	address, ok := g.first(func(address string) bool {
 		return !slices.Contains(c.tried, address) &&
 			!slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == address && c.now < f.resendAt })
 	})
 	if !ok {
+		c.seat.leave()
 		c.session.suspectMap(unreachableMapGap)
 		c.rest()
 		return
 	}
-	if !c.affords(address) {
-		return
-	}
-	if c.class != ungauged && c.attempts == 0 && !c.admit(g, address) {
+	if !c.mayWaitFor(g) || !c.affords(address) || !c.seated(address) {
 		return
 	}
 	resend := c.resend
@@ -260,6 +264,9 @@ func (c *Call) receiveAll() {
 		c.flights = slices.Delete(c.flights, i, i+1)
 		if a.err == nil {
 			a.err = c.job.receive(c, f, a.reply)
+		}
+		if f.address == c.seat.address {
+			c.seat.leave()
 		}
 		if errors.Is(a.err, wire.ErrNotSent) && errors.Is(a.err, memory.TooLarge) {
 			c.fail(wire.ErrFrameTooLarge)
@@ -348,6 +355,8 @@ func mayFollowSuccess(code memory.Code) bool {
 }
 
 func (c *Call) end(err *memory.Error) {
-	c.leaveQueues()
+	c.seat.leave()
+	c.stranded.Leave()
+	c.counted.Leave()
 	c.done, c.err = true, err
 }

@@ -12,7 +12,7 @@ import (
 
 // A gateway holds a place for each call until it ends, and refuses every owner once one key has so many.
 func TestCallsToADeadShardDoNotFillAGateway(t *testing.T) {
-	const placesOfAKey, callsPerSecond = 4096 * 8 / 9, 450
+	const placesOfAKey, callsPerSecond = 4096 * 7 / 8, 450
 	w := newWorld(t)
 	point := w.shardMap.Hasher.Owner("ada").Point()
 	w.shardMap.Shards = []wire.Shard{
@@ -43,14 +43,14 @@ func TestAShardThatComesBackIsRefusedNoLonger(t *testing.T) {
 	for range maxStranded {
 		w.start(request(wire.Get))
 	}
-	w.runFor(3 * time.Second)
+	w.runFor(stoppedAfter + time.Second)
 	if c := w.expect(request(wire.Get), memory.Unavailable); c.Err() != errShardStopped {
 		t.Fatalf("one call too many got %v", c.Err())
 	}
 	w.script(served)
 	w.runFor(time.Second)
-	if w.expect(request(wire.Get), ""); w.session.stranded.Load() != 0 {
-		t.Fatalf("%d calls still count as stranded", w.session.stranded.Load())
+	if w.expect(request(wire.Get), ""); w.session.stranded.Held() != 0 {
+		t.Fatalf("%d calls still count as stranded", w.session.stranded.Held())
 	}
 }
 
@@ -79,12 +79,11 @@ func TestFetchesThatBringNoNewMapGrowRare(t *testing.T) {
 	}
 }
 
-func TestAStrandedReadThatLapsesIsRepeatedThoughOthersAreRefused(t *testing.T) {
+func TestAStrandedReadThatLapsesIsRepeated(t *testing.T) {
 	w := newWorld(t)
-	w.session.gauges.refusingTo.Store(int64(w.now + time.Hour))
 	began, lapses := w.now, 1
 	w.data = func(a attempt) outcome {
-		if w.now-began < 2*strandedAfter {
+		if w.now-began < 2*time.Second {
 			return refusal(memory.Unavailable)
 		}
 		if lapses--; lapses == 0 {
@@ -118,7 +117,7 @@ func TestAShardThatWasOnceDownIsNotRefusedForAnother(t *testing.T) {
 		r.Owner = fmt.Sprint("owner", i)
 		w.start(r)
 	}
-	w.runFor(3 * time.Second)
+	w.runFor(stoppedAfter + time.Second)
 	r.Owner = "ada"
 	w.expect(r, "")
 }

@@ -88,8 +88,8 @@ func (s *Session) Start(r *Request, wake func()) *Call {
 	c.flights, c.tried, c.arrivals = j.flight[:0], j.tried[:0], j.arrival[:0]
 	c.writes = j.attempt.Writes()
 	c.keyed = c.writes && r.IdempotencyKey != ""
-	c.class = classify(r.Ops)
-	if j.scans = c.class == ungauged && slices.ContainsFunc(r.Ops, scans); j.scans {
+	c.demand = demandOf(r.Ops)
+	if j.scans = c.demand.kind == lengthy && slices.ContainsFunc(r.Ops, scans); j.scans {
 		c.budget, c.resend = scanFactor*c.budget, scanFactor*c.resend
 	}
 	if err := checkSize(r); err != nil {
@@ -130,6 +130,9 @@ func checkSize(r *Request) *memory.Error {
 }
 
 func (j *dataJob) route(c *Call) *group {
+	if c.counted.Cost() == 0 && !j.count(c) {
+		return nil
+	}
 	routes := c.mappedRoutes()
 	if routes == nil {
 		return nil
@@ -205,7 +208,12 @@ func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 	j.attempt.Fingerprint = binary.LittleEndian.Uint64(digest[:]) | 1 // zero would mean none
 }
 
-func (j *dataJob) appendFrame(buf []byte, _ *Call) []byte {
+func (j *dataJob) appendFrame(buf []byte, c *Call) []byte {
+	if c.session.timesCalls.Load() {
+		if j.attempt.Timeout = c.budget; c.timeout != 0 {
+			j.attempt.Timeout = max(min(c.budget, c.started+c.timeout-c.now), 1)
+		}
+	}
 	return j.attempt.AppendFrame(buf, &j.coder)
 }
 
@@ -226,6 +234,12 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		return err
 	}
 	c.session.clock.observe(response.Now, f.sent, c.now)
+	if response.Era != 0 && !c.session.timesCalls.Load() {
+		c.session.timesCalls.Store(true)
+	}
+	if f.address == c.seat.address {
+		c.seat.lane.answered(response, c.now-f.sent, c.now)
+	}
 	switch j.account(c, f, response.Err); {
 	case response.Err != nil:
 		j.refused(c, f, response)
@@ -236,13 +250,8 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		c.end(errLateRepeat)
 		return nil
 	}
-	if c.strand != nil && f.address != c.firstAsked {
-		c.session.gauges.of(f.address).reprieve(c.now)
-	}
-	if f.group.answeredBy(f.address); f.address == c.ticket.address {
-		if likely := c.ticket.observe(c.ticket.ahead, f.sent, c.now); likely > 0 && !c.writes {
-			c.session.link.observe(likely, c.now)
-		}
+	if f.group.answeredBy(f.address); f.group.pulse != nil {
+		f.group.pulse.served.note(c.now)
 	}
 	if j.attempt.Reads() && j.Ops[0].Kind != wire.GetPurge { // a receipt holds nothing that can lapse
 		return j.receiveContent(c, f, response)

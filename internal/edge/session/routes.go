@@ -30,7 +30,7 @@ type group struct {
 	nodes     []wire.NodeID // empty where nodes are known only by address
 	addresses []string
 	leader    atomic.Int32 // an index
-	strand    *strand      // nil unless it is a group of the map
+	pulse     *pulse       // nil unless it is a group of the map
 }
 
 // newRoutes keeps the hints of the old routes. It searches for any node in a random
@@ -64,7 +64,7 @@ func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes,
 }
 
 func newGroup(m *wire.Map, id wire.GroupID, nodes []wire.NodeID) *group {
-	g := &group{id: id, strand: new(strand)}
+	g := &group{id: id, pulse: new(pulse)}
 	for _, node := range nodes {
 		if member := m.Member(node); member != nil && !member.Lost {
 			g.nodes, g.addresses = append(g.nodes, node), append(g.addresses, member.Address)
@@ -90,14 +90,11 @@ func (g *group) first(usable func(address string) bool) (string, bool) {
 
 func (g *group) hint(leader wire.NodeID) { g.point(slices.Index(g.nodes, leader)) }
 
-func (g *group) answeredBy(address string) {
-	g.point(slices.Index(g.addresses, address))
-	g.strand.noteServed()
-}
+func (g *group) answeredBy(address string) { g.point(slices.Index(g.addresses, address)) }
 
 func (g *group) follow(old *group) {
 	if g.id == old.id {
-		g.strand = old.strand
+		g.pulse = old.pulse
 	}
 	if len(old.nodes) > 0 {
 		g.hint(old.nodes[old.leader.Load()])

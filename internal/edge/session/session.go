@@ -73,9 +73,10 @@ type Session struct {
 	routes   atomic.Pointer[routes]
 	clock    clusterClock
 	link     linkSpeed
-	gauges   gauges
+	lanes    lanes
 	retries  admit.Budget
-	stranded atomic.Int64 // calls
+	calls    *admit.Gate
+	stranded *admit.Gate // for the calls to shards that have stopped
 	closed   atomic.Bool
 	own      atomic.Pointer[wire.Token] // of the process's own lease, while that is not in doubt
 	alarm    atomic.Int64               // when Tick is next asked for; changed under the lock
@@ -83,6 +84,7 @@ type Session struct {
 	news     atomic.Uint64              // counts new maps and lease outcomes, which parked calls wait for
 
 	identifiesReads atomic.Bool // see renewal.go
+	timesCalls      atomic.Bool // it has seen store floor 5, so nodes can read a timeout
 
 	stripes [stripes]stripe
 	// The runtime keeps a pool alive for one more collection, and so whatever it lies within.
@@ -102,6 +104,8 @@ type Session struct {
 func New(config Config, host Host) *Session {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	s := &Session{config: config, host: host, chores: never, released: new(sync.Pool)}
+	s.calls = admit.NewGate(admit.Config{Now: host.Elapsed, Limit: maxCalls, OwnerShare: 0.5, TenantShare: 0.625})
+	s.stranded = admit.NewGate(admit.Config{Now: host.Elapsed, Limit: maxStranded, OwnerShare: 0.5})
 	s.alarm.Store(int64(never))
 	s.SetSeeds(config.Seeds)
 	return s

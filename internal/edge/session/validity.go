@@ -49,10 +49,6 @@ func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) err
 	// An erase is acknowledged once the validities before it have run out, so
 	// nothing may come between this look at the clock and the caller.
 	if c.readClock(); c.now >= reply.ValidUntil {
-		if c.surplus() {
-			c.fail(errQueueStands)
-			return nil
-		}
 		needed := 2 * (c.now - f.sent)
 		if j.scans && j.ranking == nil {
 			j.ranking, needed = newRanking(j.Ops, response), 0

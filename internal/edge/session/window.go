@@ -28,6 +28,7 @@ func (s *Session) askFloor(l *lease, now time.Duration) (next time.Duration) {
 		}
 		if s.storeFloor >= memory.PlainVersion {
 			s.identifiesReads.Store(true)
+			s.timesCalls.Store(true)
 		}
 		l.settle(wire.GrantLease, nil, err)
 		s.announce()

@@ -18,11 +18,12 @@ var ErrNoRoomForBody = memory.Errorf(memory.Overloaded, "this gateway has too ma
 type Exchange struct {
 	http.ResponseWriter
 	*visitor
-	server   *Server
-	body     *ration.Share
-	answered bool
+	server      *Server
+	start, body *ration.Share
+	answered    bool
 }
 
+// WriteHeader closes a connection whose next request could be too old to date.
 func (x *Exchange) WriteHeader(status int) {
 	if x.answered = true; x.socket.Age() > maxReusedAge {
 		x.Header().Set("Connection", "close")
@@ -35,6 +36,7 @@ func (x *Exchange) Write(data []byte) (int, error) {
 		x.WriteHeader(http.StatusOK)
 	}
 	x.connection.Await(TransferLimit)
+	x.start.Await(TransferLimit)
 	x.body.Await(TransferLimit)
 	return x.ResponseWriter.Write(data)
 }
@@ -45,7 +47,11 @@ func (x *Exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 // CutOff ends the connection at once.
 func (x *Exchange) CutOff() { x.cutOff() }
 
+// Admitted says that the handler now accounts for a body of up to ration.SmallBytes.
+func (x *Exchange) Admitted() { x.start.Release() }
+
 func (x *Exchange) end() {
+	x.start.Release()
 	x.body.Release()
 	x.connection.Await(TransferLimit) // the server has yet to flush, and to skip what was not read
 }
@@ -81,19 +87,19 @@ func (x *Exchange) receive(body io.Reader, length int64, buffer *bytes.Buffer, l
 	if _, err := buffer.ReadFrom(io.LimitReader(body, ration.TinyBytes+1)); err != nil || buffer.Len() <= ration.TinyBytes {
 		return err
 	}
-	start := x.server.parts.Take(2*min(limit, ration.SmallBytes), ration.Patience, x.cutOff) // the buffer doubles
-	if start == nil {
+	x.start = x.server.parts.Take(2*min(limit, ration.SmallBytes), ration.Patience, x.cutOff) // the buffer doubles
+	if x.start == nil {
 		return skip(body, ErrNoRoomForBody)
 	}
-	start.Await(TransferLimit)
-	defer start.Release()
+	x.start.Await(TransferLimit)
+	defer x.start.Serve()
 	if _, err := buffer.ReadFrom(io.LimitReader(body, ration.SmallBytes-ration.TinyBytes)); err != nil || buffer.Len() <= ration.SmallBytes {
 		return err
 	}
 	if x.body = x.server.bodies.Take(limit, ration.Patience, x.cutOff); x.body == nil {
 		return skip(body, ErrNoRoomForBody)
 	}
-	start.Release()
+	x.start.Release()
 	x.body.Await(TransferLimit)
 	defer x.body.Serve()
 	buffer.Grow(max(int(length)-buffer.Len(), 0) + bytes.MinRead)

@@ -1,7 +1,6 @@
 package ration
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -48,40 +47,5 @@ func TestAShareExpiresOnlyWhileItsClientIsAwaited(t *testing.T) {
 	room.Expire(host.Elapsed() + 2*time.Minute)
 	if !slices.Equal(evicted, []time.Duration{time.Minute}) || room.Take(1, 0, nil) == nil {
 		t.Fatalf("evicted %v", evicted)
-	}
-}
-
-func TestTheGreedyLeavePlacesForOthers(t *testing.T) {
-	places := NewPlaces(1000)
-	var holds []Hold
-	grab := func(owner func(int) string) (taken int) {
-		for i := range 2000 {
-			if hold, ok := places.Take(owner(i), "greedy", 1); ok {
-				holds, taken = append(holds, hold), taken+1
-			}
-		}
-		return taken
-	}
-	// Of a few names, at least one does not hash like those of the greedy.
-	admits := func(key string) bool {
-		return slices.ContainsFunc([]string{"a", "b", "c", "d"}, func(name string) bool {
-			hold, ok := places.Take(name, fmt.Sprintf(key, name), 1)
-			if ok {
-				hold.Release()
-			}
-			return ok
-		})
-	}
-	if taken := grab(func(int) string { return "noisy" }); taken != 201 || !admits("greedy%.0s") {
-		t.Fatalf("one owner took %d places, or others with its key get none", taken)
-	}
-	if grab(func(i int) string { return fmt.Sprint(i) }); len(holds) != 889 || admits("greedy%.0s") || !admits("%s") {
-		t.Fatalf("one key took %d places, or other keys get none", len(holds))
-	}
-	for _, hold := range holds {
-		hold.Release()
-	}
-	if _, ok := places.Take("noisy", "greedy", 1001); ok || places.free.Load() != 1000 {
-		t.Fatalf("%d places are free", places.free.Load())
 	}
 }

@@ -1,5 +1,5 @@
 // Package ration shares out what a server has only so much of: connections,
-// memory for what is on its way in or out, and places for requests.
+// and memory for what is on its way in or out.
 package ration
 
 import (

@@ -1,55 +1,76 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A mill is a node that serves one read at a time, and its clients' gauges.
+// A mill is a node that serves one call at a time, and its clients' lanes.
 type mill struct {
-	class      class
+	*world
+	demand     demand
 	cost, link time.Duration
 	noisy      bool // one owner makes most calls, and its refusals are not counted
-	gauges     []gauges
-	now, free  time.Duration
+	lanes      []*lane
+	free       time.Duration
 	queue      []milled
+	refused    int
 }
 
 type milled struct {
-	ticket
-	sent, done time.Duration
+	admit.Ticket
+	*lane
+	sent, waited, done time.Duration
 }
 
 func newMill(clients int) *mill {
-	return &mill{class: smallRead, cost: 100 * time.Microsecond, gauges: make([]gauges, clients)}
+	m := &mill{world: newWorld(nil), demand: demandOf([]wire.Op{{Kind: wire.Get}}), cost: 100 * time.Microsecond}
+	for i := range clients {
+		m.lanes = append(m.lanes, m.session.laneTo(fmt.Sprint(i), shortRead))
+	}
+	return m
 }
 
-// offer sends a multiple of what the node can serve.
+// offer sends a multiple of what the node can serve. The slowest is counted from when it was sent.
 func (m *mill) offer(load float64, length time.Duration) (served, refused int, slowest time.Duration) {
+	m.refused = 0
 	for i, end := 0, m.now+length; m.now < end; i, m.now = i+1, m.now+time.Duration(float64(m.cost)/load) {
-		for ; len(m.queue) > 0 && m.queue[0].done <= m.now; m.queue = m.queue[1:] {
+		for len(m.queue) > 0 && m.queue[0].done <= m.now {
 			call := m.queue[0]
-			call.observe(call.ahead, call.sent, call.done)
-			call.release()
+			m.queue = m.queue[1:]
+			call.answered(&wire.Response{Timed: true, Waited: call.waited}, call.done-call.sent, m.now)
+			call.Leave()
 			served, slowest = served+1, max(slowest, call.done-call.sent)
 		}
-		place := memory.Hash{15: byte(i % 251)}
+		work := admit.Work{Class: m.demand.class, Owner: memory.Hash{byte(i % 251)}, Cost: m.demand.cost, Deadline: m.now + DefaultTimeout/2}
 		if m.noisy && i%8 != 0 {
-			place[15] = 255
+			work.Owner[0] = 255
 		}
-		if g := m.gauges[i%len(m.gauges)].admit("node", place, m.class, m.now); g.gauge != nil {
-			m.free = max(m.free, m.now) + m.cost
-			m.queue = append(m.queue, milled{g, m.now, m.free + m.link})
-		} else if place[15] != 255 {
-			refused++
+		m.send(m.lanes[i%len(m.lanes)], work)
+	}
+	return served, m.refused, slowest
+}
+
+func (m *mill) send(l *lane, work admit.Work) {
+	then := func(ticket admit.Ticket, refusal *admit.Refusal) {
+		if begins := max(m.free, m.now); refusal == nil {
+			m.free = begins + m.cost
+			m.queue = append(m.queue, milled{ticket, l, m.now, begins - m.now, m.free + m.link})
+		} else if work.Owner[0] != 255 {
+			m.refused++
 		}
 	}
-	return served, refused, slowest
+	if ticket, ok := l.TryEnter(work); ok {
+		then(ticket, nil)
+	} else {
+		l.Wait(work, then)
+	}
 }
 
 func TestAFloodIsRefusedAndTheNodeStaysBusy(t *testing.T) {
@@ -85,7 +106,7 @@ func TestAFleetOfModestClientsIsHeldBack(t *testing.T) {
 
 func TestLargeBatchesAreRefusedBeforeTheyTimeOut(t *testing.T) {
 	m := newMill(1)
-	m.class, m.cost = classify(slices.Repeat([]wire.Op{{Kind: wire.Put}}, 100)), 20*time.Millisecond
+	m.demand, m.cost = demandOf(slices.Repeat([]wire.Op{{Kind: wire.Put}}, 100)), 20*time.Millisecond
 	if served, _, slowest := m.offer(3, time.Minute); served < 2900 || slowest > DefaultTimeout/2 {
 		t.Errorf("%d of a possible 3,000 were served, the slowest in %v", served, slowest)
 	}
@@ -113,32 +134,12 @@ func TestABurstIsNoFlood(t *testing.T) {
 func TestANodeThatHasTakenOverAShardGetsTimeToGiveItAway(t *testing.T) {
 	m := newMill(24)
 	m.offer(0.9, time.Second)
-	for i := range m.gauges {
-		m.gauges[i].of("node").reprieve(m.now)
-	}
-	if _, refused, _ := m.offer(1.2, reprieveFor-time.Second); refused > 0 {
+	if _, refused, _ := m.offer(1.2, 4*time.Second); refused > 0 {
 		t.Errorf("%d were refused just after a failover", refused)
 	}
 	m.offer(1.2, 5*time.Second)
 	if _, refused, slowest := m.offer(1.2, time.Second); refused == 0 || slowest > wire.MaxValidity/2 {
 		t.Errorf("long after it %d are refused, and a call takes %v", refused, slowest)
-	}
-}
-
-func TestOnlyAFailoverEarnsAReprieve(t *testing.T) {
-	for _, successor := range []string{"n1", "n2"} {
-		w := newWorld(t)
-		servesFrom := w.now + 2*strandedAfter
-		w.data = func(a attempt) outcome {
-			if w.now < servesFrom || a.address != successor {
-				return refusal(memory.Unavailable)
-			}
-			return serve(a, "fresh")
-		}
-		w.expect(request(wire.Get), "")
-		if reprieved := w.session.gauges.of(successor).of(smallRead).reprieveTo.Load() != 0; reprieved != (successor != w.attempts[0].address) {
-			t.Errorf("after a stall at %s, %s is reprieved: %v", w.attempts[0].address, successor, reprieved)
-		}
 	}
 }
 
@@ -195,36 +196,80 @@ func TestANodeThatIsAtWorkGetsNoMoreAttempts(t *testing.T) {
 	}
 }
 
-func TestALapsedReadIsNotRepeatedPastTheLimit(t *testing.T) {
+func TestALapsedReadWaitsForAnotherTurn(t *testing.T) {
 	w := newWorld(t)
 	w.expect(request(wire.Get), "")
-	w.data = func(a attempt) outcome { return serve(a, "fresh").delayed(2 * wire.DefaultValidity) }
-	first, second := w.start(request(wire.Get)), w.start(request(wire.Get))
-	w.runFor(ms)
-	g := w.session.gauges.of(w.last().address).of(smallRead)
-	g.limit.Store(1)
-	g.limitTo.Store(int64(w.now + limitLife))
-	w.expect(request(wire.Get), memory.Overloaded)
-	w.ends(first, memory.Overloaded)
+	l := w.session.laneTo(w.last().address, shortRead)
+	l.SetLimit(1)
+	w.attempts, w.data = nil, func(a attempt) outcome { return serve(a, "fresh").delayed(2 * wire.DefaultValidity) }
+	first, second := w.start(request(wire.Get)), w.start(request(wire.List))
+	w.ends(first, "")
 	w.ends(second, "")
+	if len(w.attempts) < 3 || w.attempts[1].Ops[0].Kind != wire.List || w.attempts[2].at < w.attempts[1].at+2*wire.DefaultValidity || l.Held() != 0 {
+		t.Errorf("%d are held after %+v", l.Held(), w.attempts)
+	}
 }
 
-// A node bounds only its long reads.
-func TestEveryReadThatANodeTakesForShortIsGauged(t *testing.T) {
+func TestACallThatWaitsForItsTurn(t *testing.T) {
+	begin := func() (*world, *lane, *Call) {
+		w := newWorld(t)
+		w.expect(request(wire.Get), "")
+		l := w.session.laneTo("n1", write)
+		l.SetLimit(0)
+		c := w.start(request(wire.Put))
+		w.runFor(ms)
+		return w, l, c
+	}
+	w, l, c := begin()
+	w.ends(c, memory.Overloaded) // at its timeout, and not in doubt
+	equal(w, "it is still in the queue", l.Crowded(), false)
+
+	w, l, c = begin()
+	l.SetLimit(1)
+	c.Abort()
+	equal(w, "held after an abort", l.Held(), 0)
+
+	w, l, c = begin()
+	w.down["n1"] = redirect(2)
+	w.expect(request(wire.Get), "")
+	w.ends(c, "")
+	equal(w, "it is still in the former leader's queue", l.Crowded(), false)
+}
+
+func TestOnlyNodesAtStoreFloor5AreToldTheTimeout(t *testing.T) {
+	w := newWorld(t)
+	w.data = func(a attempt) outcome {
+		o := serve(a, "fresh")
+		o.reply.(*wire.Response).Era = 1
+		return o
+	}
+	w.expect(request(wire.Get), "")
+	equal(w, "the first timeout", w.last().Timeout, 0)
+	w.expect(request(wire.Get), "")
+	equal(w, "the session's timeout", w.last().Timeout, DefaultTimeout)
+	c := w.start(request(wire.Get))
+	c.Within(300 * ms)
+	w.ends(c, "")
+	equal(w, "the caller's timeout", w.last().Timeout, 300*ms)
+}
+
+func TestEveryReadThatANodeTakesForShortIsSteered(t *testing.T) {
 	lists, gets := slices.Repeat([]wire.Op{{Kind: wire.List, Limit: 20}}, 6), slices.Repeat([]wire.Op{{Kind: wire.Get}}, 3)
 	for name, c := range map[string]struct {
 		ops  []wire.Op
-		want class
+		want demand
 	}{
-		"a turn's reads":         {slices.Concat(lists, gets), smallRead},
-		"many gets":              {slices.Repeat(gets[:1], wire.ShortRecords), smallRead},
-		"the longest short list": {[]wire.Op{{Kind: wire.List, Limit: wire.ShortRecords}}, smallRead},
-		"a long list":            {[]wire.Op{{Kind: wire.List, Limit: wire.ShortRecords + 1}}, ungauged},
-		"a whole turn":           {slices.Concat(lists, gets, []wire.Op{{Kind: wire.Put}}), largeWrite},
-		"ten puts":               {slices.Repeat([]wire.Op{{Kind: wire.Put}}, 10), smallWrite},
+		"a turn's reads":         {slices.Concat(lists, gets), demand{shortRead, admit.Read, 3}},
+		"many gets":              {slices.Repeat(gets[:1], wire.ShortRecords), demand{shortRead, admit.Read, 65}},
+		"the longest short list": {[]wire.Op{{Kind: wire.List, Limit: wire.ShortRecords}}, demand{shortRead, admit.Read, 1}},
+		"a long list":            {[]wire.Op{{Kind: wire.List, Limit: wire.ShortRecords + 1}}, demand{lengthy, admit.Read, 1}},
+		"a whole turn":           {slices.Concat(lists, gets, []wire.Op{{Kind: wire.Put}}), demand{write, admit.Write, 3}},
+		"ten puts":               {slices.Repeat([]wire.Op{{Kind: wire.Put}}, 10), demand{write, admit.Write, 3}},
+		"many puts":              {slices.Repeat([]wire.Op{{Kind: wire.Put}}, 100), demand{write, admit.Bulk, 26}},
+		"an erase":               {[]wire.Op{{Kind: wire.EraseKey}}, demand{lengthy, admit.Control, 1}},
 	} {
-		if got := classify(c.ops); got != c.want {
-			t.Errorf("%s has class %d, want %d", name, got, c.want)
+		if got := demandOf(c.ops); got != c.want {
+			t.Errorf("%s demands %v, want %v", name, got, c.want)
 		}
 	}
 }
@@ -244,18 +289,17 @@ func TestASlowReadIsTriedAgainAfterItsFirstOverload(t *testing.T) {
 
 // The lists were let in before there was a limit. Their replies lapse, so they renew again and stay.
 func TestOneOwnersRenewingListsHaveNoOtherOwnersPutRefused(t *testing.T) {
-	if openbug.Reproduces(t, "quiet puts are refused") {
-		return
-	}
 	w := newWorld(t)
 	w.expect(request(wire.Get), "")
 	w.down["n2"], w.down["n3"] = redirect(1), redirect(1)
 	var free time.Duration
 	w.data = func(a attempt) outcome {
+		o := serve(a, "fresh")
+		o.reply.(*wire.Response).Timed, o.reply.(*wire.Response).Waited = true, max(free-w.now, 0)
 		if free = max(free, w.now); a.Owner == "noisy" {
 			free += 4 * ms
 		}
-		return serve(a, "fresh").delayed(free - w.now)
+		return o.delayed(free - w.now)
 	}
 	list := Request{Owner: "noisy", Ops: []wire.Op{{Kind: wire.List, Limit: 100, Renew: true}}}
 	lists, puts := make([]*Call, 700), make([]*Call, 100)
@@ -268,7 +312,7 @@ func TestOneOwnersRenewingListsHaveNoOtherOwnersPutRefused(t *testing.T) {
 		puts[i] = w.start(request(wire.Put))
 		w.runFor(100 * ms)
 	}
-	if refused := slices.DeleteFunc(puts, func(c *Call) bool { return c.Err() != errQueueStands }); len(refused) > 0 {
+	if refused := slices.DeleteFunc(puts, func(c *Call) bool { return w.finish(c).Err() == nil }); len(refused) > 0 {
 		t.Errorf("%d of 100 quiet puts are refused", len(refused))
 	}
 }

@@ -13,9 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
@@ -23,7 +22,7 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/io/ration"
-	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 const smallGatewayBytes = 256 << 20
@@ -38,11 +37,12 @@ type inner struct {
 func newInner(t *testing.T) inner {
 	g := inner{&gateway{
 		Options: Options{Doors: doors(t), MemoryBytes: smallGatewayBytes}, metrics: newMetrics(),
-		replies: ration.NewRoom(smallGatewayBytes / 16), allowances: newAllowances(smallGatewayBytes), places: ration.NewPlaces(maxRequests),
+		replies: ration.NewRoom(smallGatewayBytes / 16), gates: newGates(smallGatewayBytes),
 		connected: make(chan struct{}), client: devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1}), client.Options{}),
 	}, t}
 	g.doorman.ring.Store(new(access.Keyring))
 	close(g.connected)
+	go g.gates.cpu.run(t.Context())
 	g.serves(api.PathBatch, batchOf("many", 1000, shortPut))
 	g.serves(api.PathBatch, batchOf("few", 10, shortPut))
 	return g
@@ -70,14 +70,14 @@ func (g inner) serves(path, body string) {
 	}
 }
 
-func (g inner) takeAll(from *semaphore.Weighted, bytes int64) {
+func (g inner) take(from *admit.Gate, bytes int64) {
 	g.t.Helper()
-	if !from.TryAcquire(bytes) {
+	if _, ok := from.TryEnter(admit.Work{Tenant: wire.KeyID(fmt.Sprint(from.Held())), Cost: bytes}); !ok {
 		g.t.Fatal("a call that has ended still holds memory")
 	}
 }
 
-func TestOnlySmallRepliesNeedNoAllowance(t *testing.T) {
+func TestOnlySmallRepliesNeedNoTurn(t *testing.T) {
 	t.Parallel()
 	g := newInner(t)
 	large := [][2]string{
@@ -86,11 +86,11 @@ func TestOnlySmallRepliesNeedNoAllowance(t *testing.T) {
 		{api.PathSearch, `{"owner": "many", "query": "fact", "limit": 500}`},
 		{"/store/items/search", `{"namespace_prefix": ["memories", "many"], "limit": 1000}`},
 	}
-	for _, pool := range []*semaphore.Weighted{g.allowances.spare, g.allowances.queued.Weighted} {
+	for range 2 {
 		for _, read := range large {
 			g.serves(read[0], read[1])
 		}
-		g.takeAll(pool, smallGatewayBytes/8)
+		g.take(g.gates.replies, smallGatewayBytes/8)
 	}
 
 	g.serves(api.PathList, `{"owner": "few", "limit": 1000}`)
@@ -109,12 +109,14 @@ func TestOnlySmallRepliesNeedNoAllowance(t *testing.T) {
 func TestABatchTakesPlacesByItsOperations(t *testing.T) {
 	t.Parallel()
 	g := newInner(t)
-	g.places = ration.NewPlaces(32)
+	g.take(g.gates.requests, g.gates.requests.Limit()-32*g.gates.leanBytes)
 	const get = `{"get": {"key": "k%d"}}`
-	if err := g.post(api.PathBatch, batchOf("few", 1000, get)); !errors.Is(err, errNoPlace) {
+	r := httptest.NewRequest(http.MethodPost, api.PathBatch, strings.NewReader(batchOf("few", 1000, get)))
+	r.Header.Set(api.HeaderTimeout, "500")
+	if err := routes[api.PathBatch][http.MethodPost](g.gateway, httptest.NewRecorder(), r); !errors.Is(err, errNoTurn) {
 		t.Errorf("got %v, though 1,000 operations need over 32 places", err)
 	}
-	g.places = ration.NewPlaces(1)
+	g.take(g.gates.requests, 30*g.gates.leanBytes)
 	g.serves(api.PathBatch, batchOf("few", 10, get))
 }
 
@@ -123,7 +125,7 @@ func TestManyEmbeddingsWaitForMemory(t *testing.T) {
 	g := newInner(t)
 	g.Embedder = petModel(t)
 	g.serves(api.PathBatch, batchOf("few", 100, shortPut))
-	g.takeAll(g.allowances.embeddings.Weighted, smallGatewayBytes/16)
+	g.take(g.gates.embeddings, smallGatewayBytes/16)
 	g.serves(api.PathBatch, batchOf("few", 100, shortPut)) // the model has shown that its embeddings are small
 
 	g.Embedder = petModel(t)
@@ -133,7 +135,7 @@ func TestManyEmbeddingsWaitForMemory(t *testing.T) {
 	for i := range operations {
 		operations[i].Put = &api.Put{Value: []byte(`"a fact"`)}
 	}
-	c := &call{doors: &g.Doors, allowances: g.allowances}
+	c := &call{doors: &g.Doors, gates: g.gates, demand: demandFor("few")}
 	if _, err := embedded(gone, c, func() (any, error) { return nil, nil }, operations...); !errors.Is(err, memory.Overloaded) {
 		t.Errorf("got %v, though there is no memory for the embeddings", err)
 	}
@@ -141,14 +143,16 @@ func TestManyEmbeddingsWaitForMemory(t *testing.T) {
 
 // turnsOf has calls queue for embeddings, and returns their owners in the order of service. One of bulk's takes all the room.
 func turnsOf(t *testing.T, owners ...string) (order []string) {
+	all := newGates(0)
+	go all.cpu.run(t.Context())
 	synctest.Test(t, func(t *testing.T) {
-		all, turns := newAllowances(0), make(chan string)
+		turns := make(chan string)
 		sizes := map[string]int64{"bulk": api.MaxBodyBytes, "quiet": api.MaxBodyBytes, "small": 120 << 10}
 		for _, owner := range owners {
 			go func() {
-				var a allowance
-				defer a.release()
-				if !all.awaitEmbeddings(t.Context(), owner, &a, sizes[owner]) {
+				c := &call{gates: all, demand: demandFor(owner)}
+				defer c.leave()
+				if !c.awaitEmbeddings(t.Context(), sizes[owner]) {
 					t.Error("a call has had no turn")
 				}
 				turns <- owner
@@ -176,15 +180,13 @@ func TestAnOwnersSmallCallsShareOneTurn(t *testing.T) {
 }
 
 func TestASmallBatchIsEmbeddedInTimeBesideManyOwnersBulkSaves(t *testing.T) {
-	if openbug.Reproduces(t, "a client has given up") {
-		return
-	}
+	all := newGates(smallGatewayBytes)
+	go all.cpu.run(t.Context())
 	synctest.Test(t, func(t *testing.T) {
-		all := newAllowances(smallGatewayBytes)
 		embed := func(owner string, bytes int64) bool {
-			var a allowance
-			defer a.release()
-			admitted := all.awaitEmbeddings(t.Context(), owner, &a, bytes)
+			c := &call{gates: all, demand: demandFor(owner)}
+			defer c.leave()
+			admitted := c.awaitEmbeddings(t.Context(), bytes)
 			time.Sleep(time.Second) // at the endpoint
 			return admitted
 		}
@@ -202,17 +204,20 @@ func TestASmallBatchIsEmbeddedInTimeBesideManyOwnersBulkSaves(t *testing.T) {
 
 func TestAToolsResultCountsUntilItIsSent(t *testing.T) {
 	t.Parallel()
-	if openbug.Reproduces(t, "the result counts nowhere") {
-		return
-	}
-	g := newInner(t)
-	store := g.storeFor(httptest.NewRequest(http.MethodPost, pathMCP, nil), new(toolReplies))
+	g, shown := newInner(t), new(toolReplies)
+	store := g.storeFor(httptest.NewRequest(http.MethodPost, pathMCP, nil), shown)
 	list := &api.List{Selection: api.Selection{Owner: "many", Limit: new(1000)}}
 	if err := store(devtest.Context(t), api.PathList, list, func([]byte) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	// MCP's library has yet to encode it.
-	if g.allowances.spare.TryAcquire(smallGatewayBytes/8) && g.replies.Take(smallGatewayBytes/16, 0, func() {}) != nil {
+	free := func() bool {
+		return g.gates.replies.Held() == 0 && g.replies.Take(smallGatewayBytes/16, 0, func() {}) != nil
+	}
+	if free() {
 		t.Error("the result counts nowhere")
+	}
+	if shown.release(); !free() {
+		t.Error("the result still counts")
 	}
 }

@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// decodedRecordBytes is what a record or an operation takes on its way through a gateway, beside its content.
+const decodedRecordBytes = 512
+
+// A demand is what a glance tells of a request that has yet to be decoded. It decides
+// only whose turn the request takes within its tenant, and what it is charged.
+type demand struct {
+	class      admit.Class
+	tenant     wire.KeyID
+	deadline   time.Duration
+	operations int // at most
+
+	body      []byte
+	url       *url.URL
+	templates Templates
+	owner     memory.Hash // zero until a gate has asked
+}
+
+// glance takes a pointer to the kind of body that the request should have.
+func (d *demand) glance(kind any) {
+	d.class, d.operations = admit.Control, 1
+	switch kind.(type) {
+	case *api.Get, *api.List, *api.Search, *api.ListNamespaces, *api.GetItem, *api.SearchItems, *api.ListItemNamespaces:
+		d.class = admit.Read
+	case *api.Put, *api.Touch, *api.PutItem:
+		d.class = admit.Write
+	case *api.Import, *api.ListOwners:
+		d.class = admit.Bulk
+	case *api.Batch:
+		d.operations = min(bytes.Count(d.body, []byte("{"))/2, wire.MaxOps)
+		switch {
+		case bytes.Contains(d.body, []byte(`"erase"`)):
+		case bytes.Contains(d.body, []byte(`"put"`)):
+			d.class = admit.Write
+		default:
+			d.class = admit.Read
+		}
+	}
+	if len(d.body) > admit.BulkBytes {
+		d.class = admit.Bulk
+	}
+}
+
+// cpuCost is in small puts.
+func (d *demand) cpuCost() int64 { return int64(1 + len(d.body)>>12 + d.operations/4) }
+
+func (d *demand) decodedBytes() int64 { return int64(len(d.body) + decodedRecordBytes*d.operations) }
+
+var ownerSeed = maphash.MakeSeed()
+
+func (d *demand) work(class admit.Class, cost int64) admit.Work {
+	if d.owner == (memory.Hash{}) {
+		binary.LittleEndian.PutUint64(d.owner[:], maphash.String(ownerSeed, d.ownerName()))
+	}
+	return admit.Work{Class: class, Tenant: d.tenant, Owner: d.owner, Cost: cost, Deadline: d.deadline}
+}
+
+// ownerName is empty for a request about nobody's memories.
+func (d *demand) ownerName() string {
+	if !strings.HasPrefix(d.url.Path, "/store/") {
+		return gjson.GetBytes(d.body, "owner").Str
+	}
+	var labels []string
+	if len(d.body) == 0 {
+		labels = strings.Split(d.url.Query().Get("namespace"), ".")
+	}
+	for _, field := range []string{"namespace", "namespace_prefix", "prefix"} {
+		for _, label := range gjson.GetBytes(d.body, field).ForEach {
+			if labels = append(labels, label.Str); len(labels) > 2*memory.MaxLabels {
+				return ""
+			}
+		}
+	}
+	home, _ := d.templates.homeOf(labels) // its handler will refuse one that has none
+	return home.owner
+}

@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/host"
+)
+
+// maxRequests small requests may be under way. Each may have a lean reply without asking.
+const maxRequests = 4096
+
+// gates share out a gateway's processors and memory.
+type gates struct {
+	cpu *rounds
+	// These count bytes.
+	requests, replies, embeddings *admit.Gate
+	leanBytes                     int64
+}
+
+func newGates(memoryBytes int64) *gates {
+	return &gates{
+		cpu: newRounds(),
+		// Requests stay for as long as a node is silent.
+		requests:   admit.NewGate(admit.Config{Now: host.Elapsed, Limit: memoryBytes / 8, OwnerShare: 1.0 / 8, TenantShare: 5.0 / 8, BulkShare: 1.0 / 2}),
+		replies:    admit.NewGate(admit.Config{Now: host.Elapsed, Limit: memoryBytes / 4}),
+		embeddings: admit.NewGate(admit.Config{Now: host.Elapsed, Limit: max(memoryBytes/16, api.MaxBodyBytes)}),
+		leanBytes:  min(memoryBytes/8/maxRequests, int64(replySizes[0])),
+	}
+}
+
+func (g *gateway) gateStats(yield func(string, admit.Stats) bool) {
+	for name, gate := range map[string]*admit.Gate{"cpu": g.gates.cpu.gate, "requests": g.gates.requests, "replies": g.gates.replies, "embeddings": g.gates.embeddings} {
+		if !yield(name, gate.Stats()) {
+			return
+		}
+	}
+	select {
+	case <-g.connected:
+		g.client.Gates(yield)
+	default:
+	}
+}
+
+var errNoTurn = (&admit.Refusal{Scope: memory.ServerShare, RetryAfter: time.Second}).Err("this gateway")
+
+// enter waits until the work has entered or is refused, or ctx ends.
+func enter(ctx context.Context, gate *admit.Gate, work admit.Work) (admit.Ticket, error) {
+	if ticket, ok := gate.TryEnter(work); ok {
+		return ticket, nil
+	}
+	var ticket admit.Ticket
+	settled := make(chan *admit.Refusal, 1)
+	waiter := gate.Wait(work, func(t admit.Ticket, refusal *admit.Refusal) {
+		ticket = t
+		settled <- refusal
+	})
+	var refusal *admit.Refusal
+	select {
+	case refusal = <-settled:
+	case <-ctx.Done():
+		if gate.Cancel(waiter) {
+			return admit.Ticket{}, errNoTurn
+		}
+		refusal = <-settled
+	}
+	if refusal != nil {
+		return ticket, refusal.Err("this gateway")
+	}
+	return ticket, nil
+}

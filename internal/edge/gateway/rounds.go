@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"context"
+	"runtime"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/io/host"
+)
+
+// roundCost is what one processor is given in a round, which is about 3 ms of work.
+const roundCost = 48
+
+// rounds share out the processors. Left to itself, a flood would queue in Go's scheduler, which
+// knows no tenants and refuses nobody. So only a round's work is let in at a time. A round ends when
+// an alarm that is set to go off at once has come through the poller. That is when a processor
+// has run out of work, and the sockets that were ready have had their turn.
+//
+// So no limit has to be found: with time to spare a round takes microseconds, and calls that
+// wait for a node keep nobody out.
+type rounds struct {
+	gate  *admit.Gate
+	alarm host.Alarm
+
+	mu      sync.Mutex
+	tickets []admit.Ticket // of this round
+	kept    int64          // what they hold
+	ending  bool
+}
+
+func newRounds() *rounds {
+	return &rounds{gate: admit.NewGate(admit.Config{Now: host.Elapsed, Limit: roundCost * int64(runtime.GOMAXPROCS(0))}), alarm: host.NewAlarm()}
+}
+
+// run must outlast all calls of enter.
+func (r *rounds) run(ctx context.Context) { r.alarm.Run(ctx, r.end) }
+
+// enter returns an empty ticket unless the gate is idle, since the round keeps it.
+func (r *rounds) enter(ctx context.Context, d *demand) (admit.Ticket, error) {
+	// This always fits beside what has entered idly, which may stay for long.
+	cost := min(d.cpuCost(), r.gate.Limit()/2)
+	if ticket, ok := r.gate.EnterIdle(d.class, cost); ok {
+		return ticket, nil
+	}
+	ticket, err := enter(ctx, r.gate, d.work(d.class, cost))
+	if err == nil {
+		r.keep(ticket)
+	}
+	return admit.Ticket{}, err
+}
+
+// keep lets a round go on until somebody may have to wait.
+func (r *rounds) keep(ticket admit.Ticket) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tickets, r.kept = append(r.tickets, ticket), r.kept+ticket.Cost()
+	if !r.ending && r.kept > r.gate.Limit()/4 {
+		r.ending = true
+		r.alarm.Set(0)
+	}
+}
+
+func (r *rounds) end() {
+	r.mu.Lock()
+	tickets := r.tickets
+	r.tickets, r.kept, r.ending = nil, 0, false
+	r.mu.Unlock()
+	for i := range tickets {
+		tickets[i].Leave()
+	}
+}

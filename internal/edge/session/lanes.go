@@ -1,0 +1,132 @@
+package session
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A node shares itself fairly among the calls that it has read, but not among those in its sockets.
+// A queue there makes every tenant wait, and every reply lapse. So this process keeps its excess
+// here, at gates whose limits follow the wait that the node reports. The time that calls take
+// would not do: a slow link, a slow disk or a queue in this very process lengthens that too.
+
+// A kind of call has a lane of its own to each node, since it waits for its own things there.
+type kind uint8
+
+const (
+	ungated kind = iota // leases, maps and admin calls
+	shortRead
+	write
+	lengthy // erases and long reads, which take their time at an idle node too
+)
+
+var laneNames = [...]string{shortRead: "node_reads", write: "node_writes", lengthy: "node_lengthy"}
+
+const (
+	laneLimit, leastLaneLimit = 8192, 128
+	nodeWaitTarget            = 15 * time.Millisecond
+	// laneGrace is how long a node that has taken over shards has to catch up or, if it is too slow, to give them away.
+	laneGrace = 3 * time.Second
+)
+
+type lane struct {
+	*admit.Gate
+	steered bool
+	heard   lately
+	took    atomic.Int64 // by a call that was served then
+}
+
+// lately is when something last happened. It is coarse, so that calls seldom write to it.
+type lately struct{ atomic.Int64 }
+
+func (l *lately) note(now time.Duration) (news bool) {
+	if news = l.ago(now) > 10*time.Millisecond; news {
+		l.Store(int64(now))
+	}
+	return news
+}
+
+func (l *lately) ago(now time.Duration) time.Duration { return now - time.Duration(l.Load()) }
+
+type nodeLanes [lengthy + 1]lane
+
+// lanes holds the *nodeLanes of each address.
+type lanes struct{ sync.Map }
+
+func (s *Session) laneTo(address string, k kind) *lane {
+	found, ok := s.lanes.Load(address)
+	if !ok {
+		node := new(nodeLanes)
+		for k := shortRead; k <= lengthy; k++ {
+			node[k].steered = k != lengthy
+			node[k].Gate = admit.NewGate(admit.Config{
+				Now: s.host.Elapsed, Limit: laneLimit, Least: leastLaneLimit, Target: nodeWaitTarget, Grace: laneGrace, BulkShare: 0.5,
+			})
+		}
+		found, _ = s.lanes.LoadOrStore(address, node)
+	}
+	return &found.(*nodeLanes)[k]
+}
+
+// answered takes in a reply to an attempt that was sent so long ago.
+func (l *lane) answered(response *wire.Response, took, now time.Duration) {
+	if response.Err == nil && l.heard.note(now) {
+		l.took.Store(int64(took))
+	}
+	if l.steered && response.Timed {
+		l.Observe(response.Waited)
+	}
+}
+
+// working reports whether the node is still serving calls, so that one which is overdue
+// by so much most likely just waits its turn.
+func (l *lane) working(overdue, now time.Duration) bool {
+	took := time.Duration(l.took.Load())
+	return l.steered && l.heard.ago(now) < max(patience, took) && overdue < 2*took
+}
+
+// Gates sums up each kind of lane over all nodes, for metrics.
+func (s *Session) Gates(yield func(string, admit.Stats) bool) {
+	for k := shortRead; k <= lengthy; k++ {
+		var sum admit.Stats
+		for _, node := range s.lanes.Range {
+			sum.Add(node.(*nodeLanes)[k].Stats())
+		}
+		if !yield(laneNames[k], sum) {
+			return
+		}
+	}
+}
+
+// A demand is what each attempt of a call asks of a node.
+type demand struct {
+	kind  kind
+	class admit.Class
+	cost  int64 // in small calls
+}
+
+func demandOf(ops []wire.Op) demand {
+	var records, bytes int
+	var writes, erases, long bool
+	for i := range ops {
+		op := &ops[i]
+		records, bytes = records+max(op.Limit, 1), bytes+len(op.Value)+len(op.Embedding)
+		writes, erases, long = writes || op.Kind.Writes() || op.Renew, erases || op.Kind.Erases(), long || scans(*op)
+	}
+	d := demand{shortRead, admit.Read, int64(1 + len(ops)/4 + bytes>>12)}
+	switch {
+	case erases:
+		d.kind, d.class = lengthy, admit.Control
+	case long, !writes && records > wire.ShortRecords:
+		d.kind = lengthy
+	case writes && (bytes > admit.BulkBytes || wire.Bulk(ops)):
+		d.kind, d.class = write, admit.Bulk
+	case writes:
+		d.kind, d.class = write, admit.Write
+	}
+	return d
+}

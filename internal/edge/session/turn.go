@@ -1,0 +1,163 @@
+package session
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Each attempt waits for its turn in the lane to its node, so an owner pays for its repeats too.
+// Only one that asks elsewhere while another is unanswered goes at once. The call then
+// gives its place back, so a silent node's lanes never stay full.
+
+// A seat is a call's place in a lane.
+type seat struct {
+	lane    *lane // of the latest attempt that needed one
+	address string
+	ticket  admit.Ticket
+	turn    *turn // while it waits
+	waited  bool  // ever, so that a wake-up may yet come
+}
+
+// A turn is settled by whoever leaves the lane.
+type turn struct {
+	waiter  *admit.Waiter
+	ticket  admit.Ticket
+	refusal *admit.Refusal
+	over    atomic.Bool // it is settled, or the call has given it up
+}
+
+var errWaitsForTurn = refusedAtLane(&admit.Refusal{Scope: memory.ServerShare})
+
+// refusedAtLane speaks for no calls but those that go the same way.
+func refusedAtLane(refusal *admit.Refusal) *memory.Error {
+	err := refusal.Err("a node")
+	if err.Scope != memory.OwnerShare {
+		err.Scope = memory.ShardShare
+	}
+	return err
+}
+
+// seated reports whether an attempt may go to the address now. If not, the call waits or has ended.
+func (c *Call) seated(address string) bool {
+	s := &c.seat
+	if s.turn == nil || s.address != address {
+		if s.leave(); c.demand.kind == ungated || len(c.flights) > 0 || c.takeSeat(address) {
+			return true
+		}
+	}
+	t := s.turn
+	if !t.over.Load() {
+		c.next, c.obstacle = c.now+patience, errWaitsForTurn // by then another node may lead
+		return false
+	}
+	if s.turn, s.ticket = nil, t.ticket; t.refusal != nil {
+		c.fail(refusedAtLane(t.refusal))
+	}
+	return !c.done
+}
+
+// takeSeat queues the call unless it reports true.
+func (c *Call) takeSeat(address string) (taken bool) {
+	s := &c.seat
+	s.lane, s.address = c.session.laneTo(address, c.demand.kind), address
+	cost := min(c.demand.cost, s.lane.Limit()/2) // or it would have a narrow lane to itself
+	if s.ticket, taken = s.lane.EnterIdle(c.demand.class, cost); taken {
+		return true
+	}
+	work := admit.Work{Class: c.demand.class, Tenant: c.tenant(), Owner: c.place, Cost: cost}
+	if c.inDoubt() && work.Class != admit.Bulk { // to shed it would leave it so
+		work.Class = admit.Control
+	}
+	if s.ticket, taken = s.lane.TryEnter(work); taken {
+		return true
+	}
+	t, session := new(turn), c.session
+	s.turn, s.waited = t, true
+	t.waiter = s.lane.Wait(work, func(ticket admit.Ticket, refusal *admit.Refusal) {
+		if t.ticket, t.refusal = ticket, refusal; t.over.Swap(true) {
+			ticket.Leave()
+		} else {
+			session.deliver(c, arrival{})
+		}
+	})
+	return false
+}
+
+func (s *seat) leave() {
+	if t := s.turn; t != nil && !s.lane.Cancel(t.waiter) && t.over.Swap(true) {
+		t.ticket.Leave()
+	}
+	s.turn = nil
+	s.ticket.Leave()
+}
+
+func (s *seat) hasItsTurn() bool { return s.turn != nil && s.turn.over.Load() }
+
+// queued reports whether the call has an attempt with a node that is slow but at
+// work. More attempts would then only feed the queue, and keep it going for ever.
+func (c *Call) queued() bool {
+	i := slices.IndexFunc(c.flights, func(f flight) bool { return f.address == c.seat.address })
+	return i >= 0 && c.seat.lane.working(c.now-c.flights[i].resendAt, c.now)
+}
+
+// maxCalls bounds a process's memory while nodes are silent.
+const maxCalls = 16 << 10
+
+var errTooManyCalls = memory.Errorf(memory.Overloaded, "this client has over 12,000 calls under way, more than the cluster keeps up with; slow down and try again")
+
+// count ends the call if the process has too many, or its owner or key too many of those.
+func (j *dataJob) count(c *Call) (ok bool) {
+	if c.counted, ok = c.session.calls.EnterIdle(admit.Control, 1); ok {
+		return true
+	}
+	owner := sha256.Sum256([]byte(j.Owner)) // there may be no map yet to place it by
+	if c.counted, ok = c.session.calls.TryEnter(admit.Work{Tenant: c.tenant(), Owner: memory.Hash(owner[:])}); !ok {
+		c.fail(errTooManyCalls)
+	}
+	return ok
+}
+
+func (c *Call) tenant() wire.KeyID {
+	if c.key == nil {
+		return ""
+	}
+	return c.key.ID()
+}
+
+// A shard has stopped once it has served nothing for longer than a failover takes, although it was asked.
+// Only so many calls then wait for it, or they would fill a gateway.
+const (
+	stoppedAfter = 4 * time.Second
+	maxStranded  = 512 // for all such shards, and half of that for one
+)
+
+var errShardStopped = memory.Errorf(memory.Unavailable,
+	"the owner's shard has served nothing for seconds, and too many calls wait for it; check that a majority of its nodes are up, and try again")
+
+// A pulse is what calls have found of one shard.
+type pulse struct{ served, stopped lately }
+
+// mayWaitFor ends the call unless it reports true.
+func (c *Call) mayWaitFor(g *group) bool {
+	p := g.pulse
+	if c.demand.kind == ungated || p == nil || p.served.ago(c.now) < stoppedAfter {
+		return true
+	}
+	if c.attempts > 0 && c.spent >= stoppedAfter && (c.demand.kind != lengthy || len(c.flights) == 0) {
+		p.stopped.note(c.now)
+	}
+	if c.stranded.Cost() > 0 || p.stopped.Load() == 0 || p.stopped.ago(c.now) > longestGap {
+		return true
+	}
+	var ok bool
+	if c.stranded, ok = c.session.stranded.TryEnter(admit.Work{Class: admit.Bulk, Owner: memory.Hash{byte(g.id), byte(g.id >> 8), byte(g.id >> 16)}}); !ok {
+		c.fail(errShardStopped)
+	}
+	return ok
+}
