@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -51,7 +52,7 @@ func (n *Node) beat(to wire.NodeID, claims []wire.Claim, now time.Duration) {
 // unreached returns the neighbours that have answered no heartbeat for as long as a node counts as up.
 func (n *Node) unreached(now time.Duration) (silent []wire.NodeID) {
 	for _, id := range n.peers.neighbours {
-		if p := n.peer(id); p.beatPending && now-p.askedAt > upFor {
+		if p := n.peer(id); p.beatPending && now-p.askedAt > controller.UpFor {
 			silent = append(silent, id)
 		}
 	}

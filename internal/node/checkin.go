@@ -96,7 +96,7 @@ func (n *Node) checkInBeside(leader wire.NodeID, in *wire.CheckIn, unreached []w
 // takePassedCheckIn is for one that another node has answered.
 func (n *Node) takePassedCheckIn(passed *wire.PassedCheckIn, now time.Duration) {
 	if n.control != nil && n.control.replica.Ready() && !n.isLost(passed.Node) {
-		n.control.checkedIn(passed.Node, &passed.CheckIn, now)
+		n.control.controller.CheckedIn(passed.Node, &passed.CheckIn, now)
 	}
 }
 
@@ -136,8 +136,8 @@ func (n *Node) brief(from wire.NodeID, in *wire.CheckIn, now time.Duration) *wir
 	}
 	switch leader := n.controlLeader(now); {
 	case n.control != nil && n.control.replica.Ready():
-		n.control.checkedIn(from, in, now)
-		n.control.noteWell(from, now)
+		n.control.controller.CheckedIn(from, in, now)
+		n.control.controller.NoteWell(from, now)
 	case leader != 0 && leader != n.cfg.ID && leader != from:
 		n.send(leader, wire.PassedCheckInTopic, 0, &wire.PassedCheckIn{Node: from, CheckIn: *in})
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -21,10 +22,10 @@ const (
 )
 
 var (
-	errStarting  = memory.Errorf(memory.Unavailable, "the node has not joined a cluster yet; a new cluster needs all its nodes up once")
+	errStarting  = controller.ErrStarting
 	errStranger  = memory.Errorf(memory.Unavailable, "the node at this address belongs to another cluster, or to none yet")
 	errStopped   = memory.Errorf(memory.Unavailable, "the node has stopped")
-	errNotLeader = memory.Errorf(wire.NotLeader, "the node does not lead this group")
+	errNotLeader = controller.ErrNotLeader
 )
 
 // Handle takes a frame from a client or a peer, and keeps it. It calls reply at
@@ -95,11 +96,8 @@ func (n *Node) admitCall(from sender, size int, reply func([]byte)) (func([]byte
 	return n.load.admit(size, reply)
 }
 
-// readyJSON is a reply that is encoded already. A json.RawMessage would be parsed again.
-type readyJSON []byte
-
 func asJSON(result any) []byte {
-	if ready, ok := result.(readyJSON); ok {
+	if ready, ok := result.(controller.ReadyJSON); ok {
 		return ready
 	}
 	return wire.JSON(result)
@@ -117,7 +115,7 @@ func (n *Node) answerMap(from sender, req *wire.MapRequest, now time.Duration, r
 			rest.Keys = view.Keys
 		}
 		others := wire.JSON(rest)
-		reply(readyJSON(slices.Concat([]byte(`{"delta":`), n.deltas.encoded(view.Map, req.Since), []byte(","), others[1:])))
+		reply(controller.ReadyJSON(slices.Concat([]byte(`{"delta":`), n.deltas.encoded(view.Map, req.Since), []byte(","), others[1:])))
 	}
 }
 
@@ -130,14 +128,14 @@ func (n *Node) answerCall(from sender, call *wire.Call, asSent wire.Passed, now 
 		reply(wire.Reply{Err: errStranger})
 	case n.control == nil:
 		reply(wire.Reply{Err: n.withClockCause(errNotLeader), Leader: n.controlLeader(now)})
-	case n.passOn(from, call, asSent, now, reply):
+	case n.relay.Pass(n.control.Leader(now), call, from.MayWatch() == nil, asSent, now, reply):
 	default:
 		call.PassOn = false
-		answers := n.control.answers
-		n.control.call(call, now, func(r wire.Reply) {
+		leader := n.control.controller
+		leader.Call(call, now, func(r wire.Reply) {
 			r.Err = n.withClockCause(r.Err)
 			n.observeCall(call, now, r.Err)
-			reply(answers.encoded(from.redact(r)))
+			reply(leader.Encoded(from.redact(r)))
 		})
 	}
 }

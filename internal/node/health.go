@@ -229,23 +229,3 @@ func (n *Node) shardsBehind(now time.Duration) (behind []wire.GroupID) {
 	}
 	return behind
 }
-
-// ailing returns the nodes that are up, and should be given no more work.
-func (c *controlGroup) ailing(now time.Duration) (nodes []wire.NodeID) {
-	for _, m := range c.state.View().Map.Members {
-		if c.up(m.ID, now) && c.reports[m.ID].Ails() {
-			nodes = append(nodes, m.ID)
-		}
-	}
-	return nodes
-}
-
-// notCurrent returns the replicas of a shard that could not make up its majority now.
-func (c *controlGroup) notCurrent(shard *wire.ShardStatus, now time.Duration) (nodes []wire.NodeID) {
-	for _, id := range shard.Replicas {
-		if report := c.reports[id]; !c.up(id, now) || report.DiskStalled || slices.Contains(report.Behind, shard.ID) {
-			nodes = append(nodes, id)
-		}
-	}
-	return nodes
-}

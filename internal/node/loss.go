@@ -102,11 +102,3 @@ func (n *Node) checkLoss(call *wire.NodeCall, vote wire.LossVote, now time.Durat
 	}
 	return nil
 }
-
-// confirmedLosses leaves of a node's report the losses that enough others report too.
-func (c *controlGroup) confirmedLosses(report *wire.NodeReport) []wire.NodeID {
-	cluster := c.state.View().Map
-	return slices.DeleteFunc(slices.Clone(report.Lost), func(id wire.NodeID) bool {
-		return cluster.IsLost(id) || !loss.Confirmed(cluster, func(by wire.NodeID) bool { return slices.Contains(c.reports[by].Lost, id) })
-	})
-}

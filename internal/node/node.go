@@ -20,6 +20,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/node/write"
@@ -133,7 +134,7 @@ type Node struct {
 	inbox         inbox
 	lateAt        time.Duration // when a follower that writes wait for will be late
 	checkIn       checkIn
-	passing       passing
+	relay         controller.Relay
 	deltas        deltas
 	rest          rest
 	gauges        gauges
@@ -183,6 +184,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	n.keyring.Store(new(access.Keyring))
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
 	n.peers.incarnation = n.random.Uint64() | 1
+	n.relay = controller.Relay{Self: n.cfg.ID, Incarnation: n.peers.incarnation, Loop: n.loop, Send: n.send}
 
 	view, err := n.loadIdentity()
 	if err == nil {
@@ -228,7 +230,7 @@ func (n *Node) Tick() {
 		n.measureIfDue(now)
 		n.measureSpace(now)
 		n.checkInIfDue(now)
-		n.dropPassedCalls(now)
+		n.relay.Expire(n.controlLeader(now), now)
 		n.tickPurge(now)
 	})
 }

@@ -5,14 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/base/spare"
 	"github.com/lanternway/lethe/internal/raft/link"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // peers is the node's side of its exchanges with other nodes.
@@ -207,7 +206,7 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	case wire.PassedCallTopic:
 		decoded(letter, func(call *wire.Passed) { n.takePassedCall(from, call, now) })
 	case wire.PassedReplyTopic:
-		decoded(letter, n.takePassedReply)
+		decoded(letter, n.relay.Answered)
 	case wire.PurgeAskTopic:
 		decoded(letter, func(ask *wire.PurgeAsk) {
 			n.answerPurgeAsk(letter.Group, ask, func(claim *wire.PurgeClaim) { n.send(from, wire.PurgeClaimTopic, letter.Group, claim) })

@@ -5,26 +5,10 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
-
-// orderSplits has the control group's leader act on the loads that it has heard.
-func (c *controlGroup) orderSplits(now time.Duration) {
-	if view := c.state.View(); view != nil && now >= c.splitAt {
-		c.splitAt = now + measureEvery
-		// A voter that misses a split may need a snapshot of each half.
-		waits := func(s *wire.Shard) bool {
-			lags := func(id wire.NodeID) bool { return !c.up(id, now) || slices.Contains(c.reports[id].Behind, s.ID) }
-			return c.loads[s.ID].Bytes < 2*c.node.cfg.ShardBytes && slices.ContainsFunc(s.Replicas, lags)
-		}
-		for _, call := range control.DueSplits(view.Map, c.loads, waits) {
-			c.call(&call, now, func(wire.Reply) {})
-		}
-	}
-}
 
 // preventReplay has the leader of a shard that has split send snapshots to empty
 // replicas; see wouldReplay. It cannot wait until it is ready, which may need them.

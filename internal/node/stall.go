@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -22,7 +23,7 @@ func (n *Node) DiskStalled() bool { return n.syncingFor(n.host.Elapsed()) >= rep
 // peerStalled reports whether a peer has lately said so of its own disk.
 func (n *Node) peerStalled(id wire.NodeID, now time.Duration) bool {
 	at := n.peer(id).stalledAt
-	return at != 0 && now-at < upFor
+	return at != 0 && now-at < controller.UpFor
 }
 
 // syncWait returns how long syncs take now, unless there has been none for a while.

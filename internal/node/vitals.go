@@ -61,9 +61,9 @@ func (n *Node) Vitals(done func(*Vitals)) {
 		for _, g := range n.groups {
 			v.add(g, now)
 		}
-		if c := n.control; c != nil && c.replica.Ready() && c.state.View() != nil {
-			v.Cluster = c.query(&wire.Call{Verb: wire.GetStatus}, now).Status
-			v.Backups = c.query(&wire.Call{Verb: wire.GetBackups}, now).Backups
+		if c := n.control; c != nil && c.replica.Ready() && c.controller.State().View() != nil {
+			v.Cluster = c.controller.Query(&wire.Call{Verb: wire.GetStatus}, now).Status
+			v.Backups = c.controller.Query(&wire.Call{Verb: wire.GetBackups}, now).Backups
 		}
 		done(v)
 	})

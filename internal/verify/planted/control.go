@@ -23,7 +23,7 @@ var controlBugs = []bug{
 	{
 		name: "lease-time-waits-for-a-gap", promise: check.Available,
 		mistake: "Lease time advances only when no command of the control group is in flight.",
-		edits:   []edit{{"node/control.go", `c.leadOwed && c.replica.Ready()`, `false`}},
+		edits:   []edit{{"node/controller/controller.go", `c.leadOwed && c.group.Ready()`, `false`}},
 		test:    test{"node", "TestLeasesLapseWhileRefusedCallersKeepAsking"},
 	},
 	{

@@ -1,4 +1,4 @@
-package node
+package controller
 
 import (
 	"time"
@@ -14,23 +14,23 @@ type waitingCall struct {
 	reply func(wire.Reply)
 }
 
-func (c *controlGroup) awaitTurn(call waitingCall, now time.Duration) {
+func (c *Controller) awaitTurn(call waitingCall, now time.Duration) {
 	if c.naming = append(c.naming, call); len(c.naming) == 1 {
 		c.takeTurn(now)
 	}
 }
 
-func (c *controlGroup) takeTurn(now time.Duration) {
+func (c *Controller) takeTurn(now time.Duration) {
 	call := c.naming[0]
 	end := func(reply wire.Reply) {
 		call.reply(reply)
-		c.node.loop.At(now, func(now time.Duration) {
+		c.Loop.At(now, func(now time.Duration) {
 			if c.naming = c.naming[1:]; len(c.naming) > 0 {
 				c.takeTurn(now)
 			}
 		})
 	}
-	c.confirm(now, func(confirmed bool) {
+	c.group.Confirm(now, func(confirmed bool) {
 		if confirmed {
 			c.enqueue(call.Call, now, end)
 		} else {

@@ -1,10 +1,11 @@
-package node
+package controller
 
 import (
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -33,9 +34,9 @@ type planner struct {
 // replicas from moving, or a full node would wait on its own changes of leader.
 type pause struct{ replicas, leader time.Duration }
 
-func (c *controlGroup) planMoves(now time.Duration) {
-	n, p := c.node, &c.planner
-	if now-p.lastAt > upFor || p.pauses == nil {
+func (c *Controller) planMoves(now time.Duration) {
+	p := &c.planner
+	if now-p.lastAt > UpFor || p.pauses == nil {
 		// Silence counts only while this node was there to hear.
 		p.since, p.pauses, p.cuts, p.trends = now, map[wire.GroupID]pause{}, cuts{}, placement.Trends{}
 	}
@@ -44,13 +45,13 @@ func (c *controlGroup) planMoves(now time.Duration) {
 	}
 	p.running, p.dueAt = true, now+planEvery
 	facts := p.trends.Steady(c.facts(now), now)
-	n.host.Go(func() {
+	c.Loop.Go(func() {
 		orders := placement.Plan(facts)
-		n.loop.Post(func(now time.Duration) {
+		c.Loop.Post(func(now time.Duration) {
 			for _, order := range orders {
-				n.cfg.Logger.Info("ordering a move", "group", order.Group, "voters", order.Voters)
+				c.Logger.Info("ordering a move", "group", order.Group, "voters", order.Voters)
 				next, held := p.pauses[order.Group], facts.Map.Group(order.Group).Replicas
-				next.leader = now + min(restFor, n.cfg.ReplaceAfter)
+				next.leader = now + min(restFor, c.ReplaceAfter)
 				if slices.ContainsFunc(order.Voters, func(id wire.NodeID) bool { return !slices.Contains(held, id) }) {
 					next.replicas = next.leader
 				}
@@ -62,15 +63,15 @@ func (c *controlGroup) planMoves(now time.Duration) {
 }
 
 // facts returns copies for use off the loop, but for the loads, which Trends replaces.
-func (c *controlGroup) facts(now time.Duration) placement.Facts {
-	p, replaceAfter := &c.planner, c.node.cfg.ReplaceAfter
+func (c *Controller) facts(now time.Duration) placement.Facts {
+	p, replaceAfter := &c.planner, c.ReplaceAfter
 	maps.DeleteFunc(p.pauses, func(_ wire.GroupID, until pause) bool { return until.leader <= now })
 	since, wellAt, pauses := p.since, maps.Clone(c.wellAt), maps.Clone(p.pauses)
 	return placement.Facts{
-		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.node.random.Uint64(),
+		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.Random.Uint64(),
 		Cuts: c.noteCuts(now), Aside: c.aside(now), Ailing: c.ailing(now),
 		Health: func(id wire.NodeID) (bool, time.Duration) {
-			if at, heard := wellAt[id]; heard && now-at < upFor {
+			if at, heard := wellAt[id]; heard && now-at < UpFor {
 				return true, 0
 			}
 			return false, now - max(wellAt[id], since)
@@ -79,5 +80,20 @@ func (c *controlGroup) facts(now time.Duration) placement.Facts {
 			warm := now-since >= min(warmUpFor, replaceAfter)
 			return warm && pauses[id].replicas <= now, warm && pauses[id].leader <= now
 		},
+	}
+}
+
+// orderSplits has the control group's leader act on the loads that it has heard.
+func (c *Controller) orderSplits(now time.Duration) {
+	if view := c.state.View(); view != nil && now >= c.splitAt {
+		c.splitAt = now + c.MeasureEvery
+		// A voter that misses a split may need a snapshot of each half.
+		waits := func(s *wire.Shard) bool {
+			lags := func(id wire.NodeID) bool { return !c.up(id, now) || slices.Contains(c.reports[id].Behind, s.ID) }
+			return c.loads[s.ID].Bytes < 2*c.ShardBytes && slices.ContainsFunc(s.Replicas, lags)
+		}
+		for _, call := range control.DueSplits(view.Map, c.loads, waits) {
+			c.Call(&call, now, func(wire.Reply) {})
+		}
 	}
 }

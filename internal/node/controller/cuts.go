@@ -1,4 +1,4 @@
-package node
+package controller
 
 import (
 	"slices"
@@ -18,7 +18,7 @@ type cuts map[placement.Link]cut
 type cut struct{ since, lastAt time.Duration }
 
 // noteCuts takes in the latest reports, and returns how long each cut has lasted.
-func (c *controlGroup) noteCuts(now time.Duration) map[placement.Link]time.Duration {
+func (c *Controller) noteCuts(now time.Duration) map[placement.Link]time.Duration {
 	known := c.planner.cuts
 	for id := range c.reports {
 		for _, other := range c.unreachedBy(id, now) {
@@ -36,7 +36,7 @@ func (c *controlGroup) noteCuts(now time.Duration) map[placement.Link]time.Durat
 	lasted := map[placement.Link]time.Duration{}
 	for link, cut := range known {
 		span, ago := cut.lastAt-cut.since, now-cut.lastAt
-		if ago <= upFor || span >= placement.GiveUpAfter && ago <= rememberCutFor {
+		if ago <= UpFor || span >= placement.GiveUpAfter && ago <= rememberCutFor {
 			lasted[link] = span
 		} else {
 			delete(known, link)
@@ -46,9 +46,9 @@ func (c *controlGroup) noteCuts(now time.Duration) map[placement.Link]time.Durat
 }
 
 // aside returns the nodes that are heard, and whose disks work, but that this leader's answers miss.
-func (c *controlGroup) aside(now time.Duration) (nodes []wire.NodeID) {
+func (c *Controller) aside(now time.Duration) (nodes []wire.NodeID) {
 	for _, m := range c.state.View().Map.Members {
-		if c.up(m.ID, now) && !c.reports[m.ID].DiskStalled && slices.Contains(c.unreachedBy(m.ID, now), c.node.cfg.ID) {
+		if c.up(m.ID, now) && !c.reports[m.ID].DiskStalled && slices.Contains(c.unreachedBy(m.ID, now), c.Self) {
 			nodes = append(nodes, m.ID)
 		}
 	}
@@ -63,7 +63,7 @@ func (known cuts) forgetMended(cluster *wire.Map, now time.Duration) {
 	for group := range cluster.Groups {
 		for i, a := range group.Replicas {
 			for _, b := range group.Replicas[:i] {
-				if link := placement.Between(a, b); now-known[link].lastAt > upFor {
+				if link := placement.Between(a, b); now-known[link].lastAt > UpFor {
 					delete(known, link)
 				}
 			}

@@ -1,7 +1,6 @@
-package node
+package controller
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -19,23 +18,23 @@ type runner struct {
 
 // runTasks does the control group's work at the backup target. The pulse has a
 // runner of its own, since other tasks can take long.
-func (c *controlGroup) runTasks(now time.Duration) {
+func (c *Controller) runTasks(now time.Duration) {
 	c.run(&c.tasks, c.state.Task, 2*evidence.Retry, now)
 	c.run(&c.pulses, c.state.Pulse, backup.PulseEvery, now)
 }
 
-func (c *controlGroup) run(r *runner, next func() *wire.Task, every, now time.Duration) {
+func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Duration) {
 	if r.busy {
 		return
 	}
-	task, present := next(), c.node.clock.Present(now)
+	task, present := next(), c.group.Present(now)
 	if task == nil || present == 0 || task.Kind == r.last && now < r.nextAt {
 		return
 	}
 	r.busy, r.last = true, task.Kind
 	var result wire.TaskResult
-	nonce := c.node.nonce()
-	c.node.atTarget(task.Target.Location, task.Identity, func(b backup.Bucket) (err error) {
+	nonce := c.group.Nonce()
+	c.group.AtTarget(task, func(b backup.Bucket) (err error) {
 		result, err = backup.Run(b, task, present, nonce)
 		return err
 	}, func(err error, now time.Duration) {
@@ -43,31 +42,10 @@ func (c *controlGroup) run(r *runner, next func() *wire.Task, every, now time.Du
 		if err != nil {
 			result.Problem = err.Error()
 		}
-		if !errors.Is(err, backup.ErrTooSoon) && c.replica.Leading() && c.state.TaskNews(&result) {
+		if !errors.Is(err, backup.ErrTooSoon) && c.group.Leading() && c.state.TaskNews(&result) {
 			result.Plan = c.state.SealPlan(result.Plan)
 			c.next.Tasks, c.urgent = append(c.next.Tasks, result), true
 			c.submit(now)
 		}
-	})
-}
-
-// nonce tells one attempt at the target from every other.
-func (n *Node) nonce() uint64 {
-	var random [8]byte
-	n.host.Random(random[:])
-	return binary.LittleEndian.Uint64(random[:])
-}
-
-// atTarget runs work off the loop, and then done on it.
-func (n *Node) atTarget(location string, known wire.TargetIdentity, work func(backup.Bucket) error, done func(err error, now time.Duration)) {
-	n.host.Go(func() {
-		b, err := n.cfg.OpenTarget(location)
-		if err == nil {
-			err = backup.CheckIdentity(b, known)
-		}
-		if err == nil {
-			err = work(b)
-		}
-		n.loop.Post(func(now time.Duration) { done(err, now) })
 	})
 }

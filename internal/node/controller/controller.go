@@ -1,0 +1,166 @@
+// Package controller runs the control group on one of its voters. The leader gathers calls
+// and reports, plans moves and splits, and logs them with one command in flight at a time.
+package controller
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control"
+	"github.com/lanternway/lethe/internal/node/sched"
+	"github.com/lanternway/lethe/internal/node/write"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Group is this node's replica of the control group.
+type Group interface {
+	Leading() bool
+	// Ready reports whether it leads, and has applied all that earlier leaders committed.
+	Ready() bool
+	Leader(now time.Duration) wire.NodeID
+	// NoteTerm ends the commands of a term that is over.
+	NoteTerm(now time.Duration)
+	// Log reports whether the entry was proposed. If so, done follows, also if the term ends first.
+	Log(e *wire.Entry, now time.Duration, done func(replies []wire.Reply, applied bool)) bool
+	Confirm(arrived time.Duration, done func(leads bool))
+
+	Present(now time.Duration) memory.Time
+	MayHavePassed(memory.Time) bool
+	BelowWindow() bool
+	Genesis() *wire.Genesis
+	// Nonce tells one attempt at the backup target from every other.
+	Nonce() uint64
+	// AtTarget runs work off the loop, and then done on it.
+	AtTarget(task *wire.Task, work func(backup.Bucket) error, done func(err error, now time.Duration))
+}
+
+// Config is what a Controller needs of its node.
+type Config struct {
+	Self   wire.NodeID
+	Loop   sched.Loop
+	Logger *slog.Logger
+	Random *rand.Rand
+
+	StoreVersion   memory.Version
+	ErrBelowWindow *memory.Error
+	ReplaceAfter   time.Duration
+	ShardBytes     uint64
+	MeasureEvery   time.Duration // how often shards report their loads
+}
+
+// ErrStarting refuses a call to a cluster that has not been founded.
+var ErrStarting = memory.Errorf(memory.Unavailable, "the node has not joined a cluster yet; a new cluster needs all its nodes up once")
+
+// A Controller belongs to its node's loop.
+type Controller struct {
+	Config
+	group   Group
+	state   *control.Machine
+	answers sharedAnswers // of that state
+
+	next     wire.Command // the leader's own part of it
+	queue    control.Queue
+	dated    map[*wire.Call]struct{} // the calls with a not-after time, until their reply
+	urgent   bool                    // more is waiting than some renewals, which can wait for a tick
+	inFlight bool
+	leadOwed bool // a round of lead was put off for the command in flight
+	raising  bool // into the window
+	tickAt   time.Duration
+	splitAt  time.Duration
+	planner  planner
+	naming   []waitingCall // the first is having its turn
+
+	tasks, pulses runner
+
+	// What only the leader knows, from check-ins.
+	heardAt map[wire.NodeID]time.Duration
+	leaders map[wire.GroupID]wire.NodeID   // the latest that each group has had
+	leading map[wire.NodeID][]wire.GroupID // at each node's last check-in
+	loads   map[wire.GroupID]wire.ShardLoad
+	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses and troubles
+	wellAt  map[wire.NodeID]time.Duration   // see NoteWell
+}
+
+// New returns a Controller that has yet to Load its state.
+func New(cfg Config, group Group) *Controller {
+	return &Controller{
+		Config: cfg, group: group, answers: sharedAnswers{}, dated: map[*wire.Call]struct{}{},
+		heardAt: map[wire.NodeID]time.Duration{}, wellAt: map[wire.NodeID]time.Duration{}, reports: map[wire.NodeID]wire.NodeReport{},
+		leaders: map[wire.GroupID]wire.NodeID{}, leading: map[wire.NodeID][]wire.GroupID{}, loads: map[wire.GroupID]wire.ShardLoad{},
+	}
+}
+
+// Load reads the state, at a start or after a snapshot.
+func (c *Controller) Load(r kv.Reader) (err error) {
+	clear(c.answers)
+	c.state, err = control.Load(r, c.StoreVersion)
+	return err
+}
+
+// Apply takes a committed entry.
+func (c *Controller) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, error) {
+	clear(c.answers)
+	return c.state.Apply(b, index, e)
+}
+
+// State returns what has been applied.
+func (c *Controller) State() *control.Machine { return c.state }
+
+// Lead does a leader's periodic work.
+func (c *Controller) Lead(now time.Duration) {
+	c.raiseIntoWindow(now)
+	c.orderSplits(now)
+	c.planMoves(now)
+	if c.leadOwed = c.inFlight; c.leadOwed {
+		return
+	}
+	if c.state.View() == nil {
+		c.next.Found, c.urgent = c.group.Genesis(), true
+	}
+	c.runTasks(now)
+	if now >= c.tickAt {
+		c.next.Tick, c.urgent = true, true
+		c.tickAt = max(c.tickAt, now-wire.TickPeriod/2) + wire.TickPeriod
+	}
+	c.submit(now)
+}
+
+func (c *Controller) submit(now time.Duration) {
+	if c.inFlight || !c.urgent && c.group.Leading() {
+		return
+	}
+	replies := c.queue.Fill(&c.next, c.state)
+	e := wire.JSONEntry(wire.CommandEntry, c.next)
+	e.Time = c.group.Present(now)
+	c.next, c.urgent = wire.Command{}, c.queue.Len() > 0
+	c.inFlight = c.group.Log(e, now, func(results []wire.Reply, applied bool) {
+		for i, reply := range replies {
+			if !applied {
+				reply(wire.Reply{Err: write.ErrUnknown})
+			} else {
+				reply(results[i])
+			}
+		}
+		c.inFlight = false
+		c.Loop.At(now, c.submitNext)
+	})
+	if !c.inFlight {
+		for _, reply := range append(replies, c.queue.Drain()...) {
+			c.redirect(now, reply)
+		}
+	}
+}
+
+// submitNext follows a command. Callers can keep one in flight for ever, and lease
+// time and the backup target's tasks must not wait for a gap.
+func (c *Controller) submitNext(now time.Duration) {
+	if c.leadOwed && c.group.Ready() {
+		c.Lead(now)
+	} else {
+		c.submit(now)
+	}
+}

@@ -1,0 +1,85 @@
+package controller
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/control/loss"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// UpFor is how long a node counts as up after it checks in.
+const UpFor = 2 * time.Second
+
+// CheckedIn takes a node's heartbeat, and logs its report if that holds news.
+func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Duration) {
+	c.heardAt[from], c.leading[from] = now, in.Leading
+	for _, id := range in.Leading {
+		c.leaders[id] = from
+	}
+	for _, load := range in.Loads {
+		c.loads[load.Shard] = load
+	}
+	var report *wire.NodeReport
+	if json.Unmarshal(in.Report, &report) != nil || report == nil || c.state.View() == nil {
+		return
+	}
+	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles, Unbriefed: report.Unbriefed}
+	report.Lost = c.confirmedLosses(report)
+	if news := c.state.News(report); news != nil {
+		c.queue.AddReport(*news)
+		c.hurry(now)
+	}
+}
+
+// NoteWell follows a check-in that came directly. A node is well, and so is not
+// replaced, while the answers to those reach it and its disk works.
+func (c *Controller) NoteWell(id wire.NodeID, now time.Duration) {
+	if report := c.reports[id]; !report.DiskStalled && !report.Unbriefed {
+		c.wellAt[id] = now
+	}
+}
+
+func (c *Controller) up(id wire.NodeID, now time.Duration) bool {
+	heardAt, heard := c.heardAt[id]
+	return heard && now-heardAt < UpFor
+}
+
+// unreachedBy returns the nodes that do not answer one: its neighbours, and this leader.
+func (c *Controller) unreachedBy(id wire.NodeID, now time.Duration) []wire.NodeID {
+	report, self := c.reports[id], c.Self
+	unreached := slices.Clone(report.Unreached)
+	if report.Unbriefed && now-max(c.wellAt[id], c.planner.since) > UpFor && !slices.Contains(unreached, self) {
+		unreached = append(unreached, self)
+	}
+	return unreached
+}
+
+// confirmedLosses leaves of a node's report the losses that enough others report too.
+func (c *Controller) confirmedLosses(report *wire.NodeReport) []wire.NodeID {
+	cluster := c.state.View().Map
+	return slices.DeleteFunc(slices.Clone(report.Lost), func(id wire.NodeID) bool {
+		return cluster.IsLost(id) || !loss.Confirmed(cluster, func(by wire.NodeID) bool { return slices.Contains(c.reports[by].Lost, id) })
+	})
+}
+
+// ailing returns the nodes that are up, and should be given no more work.
+func (c *Controller) ailing(now time.Duration) (nodes []wire.NodeID) {
+	for _, m := range c.state.View().Map.Members {
+		if c.up(m.ID, now) && c.reports[m.ID].Ails() {
+			nodes = append(nodes, m.ID)
+		}
+	}
+	return nodes
+}
+
+// notCurrent returns the replicas of a shard that could not make up its majority now.
+func (c *Controller) notCurrent(shard *wire.ShardStatus, now time.Duration) (nodes []wire.NodeID) {
+	for _, id := range shard.Replicas {
+		if report := c.reports[id]; !c.up(id, now) || report.DiskStalled || slices.Contains(report.Behind, shard.ID) {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
+}
