@@ -84,13 +84,15 @@ func (n *Node) route(from sender, req *request) {
 // take begins the work on a request that has found its shard.
 func (s *shardGroup) take(req *request) {
 	switch n := s.node; {
-	case req.Erases():
-		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
-	case req.needs > 1 && (req.Writes() || !s.fenced(req.needs)):
+	case req.Erases(), req.needs > 1 && !s.fenced(req.needs):
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():
 		if n.hold(req) {
-			n.loop.Post(func(now time.Duration) { s.write(req, now) })
+			w := s.writes.New(&req.Request, req.body, req)
+			if s.replica.ServesAt(req.Arrived) {
+				w.LookAhead()
+			}
+			n.loop.Post(w.Run)
 		}
 	case req.held: // and so on the loop
 		s.serveLater(req)

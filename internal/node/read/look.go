@@ -6,8 +6,13 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// LookCached is shard.State.Look on memory alone, for the node's loop.
+// LookCached is shard.State.Look on memory alone, so it never waits for the disk.
 func (s *Shard) LookCached(req *wire.Request) (fresh *wire.Fresh, hit bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if !s.state.WantsLook(req) {
+		return nil, true
+	}
 	if !s.onCached(s.state.Place(req.Owner), func(r packed.Reader) { fresh = s.state.Look(r, req) }) {
 		return nil, false
 	}

@@ -130,17 +130,23 @@ func (w *Write) route(now time.Duration) Verdict {
 
 func (w *Write) pace(now time.Duration) Verdict { return w.shard.gate.Pace(w, now) }
 
+// LookAhead spares the loop the write's look. It runs where the request arrives, before Run.
+func (w *Write) LookAhead() {
+	fresh, cached := w.shard.rows.LookCached(w.wire())
+	w.fresh, w.looked, w.cold = fresh, true, !cached
+}
+
 // look happens once, and waits if it takes the disk.
 func (w *Write) look(time.Duration) Verdict {
-	if s := w.shard; !w.looked && s.log.State().WantsLook(w.wire()) {
-		fresh, cached := s.rows.LookCached(w.wire())
-		if w.looked, w.fresh = true, fresh; !cached {
-			s.rows.Look(w.wire(), func(fresh *wire.Fresh) {
-				w.fresh = fresh
-				s.Loop.Post(w.Run)
-			})
-			return Wait
-		}
+	if !w.looked {
+		w.LookAhead()
+	}
+	if s := w.shard; w.cold {
+		s.rows.Look(w.wire(), func(fresh *wire.Fresh) {
+			w.fresh, w.cold = fresh, false
+			s.Loop.Post(w.Run)
+		})
+		return Wait
 	}
 	w.entry.Fresh = w.fresh
 	return Next

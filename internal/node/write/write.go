@@ -115,6 +115,7 @@ type Write struct {
 
 	// What earlier passes have found out.
 	looked     bool // whether its names are new
+	cold       bool // memory could not tell
 	fresh      *wire.Fresh
 	previewed  bool          // its reads, while the present was unsure
 	unshowable *memory.Error // why they cannot be answered
