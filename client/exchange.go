@@ -27,7 +27,7 @@ type exchange[T any] struct {
 }
 
 // Each kind of result that a turn has gets a pool of its own. The others share one.
-var gets, lists, searches, writes, batches, others sync.Pool
+var gets, lists, searches, writes, batches, parties, others sync.Pool
 
 func poolOf[T any]() *sync.Pool {
 	switch any((*T)(nil)).(type) {
@@ -41,6 +41,8 @@ func poolOf[T any]() *sync.Pool {
 		return &writes
 	case *BatchResult:
 		return &batches
+	case *session.Reply:
+		return &parties
 	}
 	return &others
 }

@@ -198,7 +198,7 @@ func TestCallsBeyondTheLimitAreRefusedUnsent(t *testing.T) {
 	for range limit + beyond {
 		go func() {
 			ctx := awaited{u.ctx, sync.OnceFunc(func() { waiting <- struct{}{} })}
-			_, err := u.Get(ctx, client.GetRequest{Owner: "ana", Key: "k"})
+			_, err := u.Get(ctx, client.GetRequest{Owner: "ana", Key: "k", WithEmbedding: true}) // which joins no other
 			ended <- err
 		}()
 	}

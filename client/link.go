@@ -25,6 +25,7 @@ type link struct {
 	pool    *transport.Pool
 	waiters sync.Pool // of the pool's
 	alarm   host.Alarm
+	joiner  joiner
 	gateway *gateway // nil unless the nodes were found through one
 
 	stop    context.CancelFunc

@@ -31,7 +31,9 @@ func one[R Operation, T any](ctx context.Context, c *Client, r R, options []Call
 		e.release()
 		return *new(T), err
 	}
-	e.request.Owner, e.decodeOnly = owner, decode
+	if e.request.Owner, e.decodeOnly = owner, decode; len(options) == 0 && mayJoin(op) {
+		return e.doTogether(ctx)
+	}
 	return e.do(ctx, options)
 }
 

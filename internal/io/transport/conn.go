@@ -24,7 +24,7 @@ var (
 // One goroutine at a time writes it, and one reads it. A sender takes either role if
 // it is free, and passes what it cannot finish to the connection's own goroutines.
 type conn struct {
-	company                *company
+	company                *Company
 	mailBytes              int // the Pool's
 	end                    context.CancelCauseFunc
 	wakeWriter, wakeReader chan struct{} // pass a role on
@@ -46,7 +46,7 @@ type conn struct {
 	swept            uint64 // lastCall at that sweep
 }
 
-func newConn(company *company, end context.CancelCauseFunc) *conn {
+func newConn(company *Company, end context.CancelCauseFunc) *conn {
 	return &conn{
 		company: company, end: end, wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
 		writing: true, reading: true, used: true, pending: map[uint64]func([]byte, error){},
@@ -68,7 +68,7 @@ func (c *conn) send(frame []byte, done func([]byte, error), w *Waiter) error {
 		c.wakeReader <- struct{}{}
 	}
 	if write {
-		c.flush(done != nil && (overlaps || c.company.likely()))
+		c.flush(done != nil && (overlaps || c.company.Likely()))
 	}
 	return nil
 }

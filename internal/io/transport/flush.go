@@ -9,18 +9,19 @@ import (
 // inlineBytes is the most that a sender writes itself. More would hold it up.
 const inlineBytes = 256 << 10
 
-// company tells whether calls have lately been issued together. The first of such
+// Company tells whether calls have lately been issued together. The first of such
 // calls cannot see the others coming, and to yield for them costs a lone caller the
 // waking of a thread.
-type company struct{ credit atomic.Int32 }
+type Company struct{ credit atomic.Int32 }
 
 // fruitlessYields in a row end the expectation of company.
 const fruitlessYields = 8
 
-func (c *company) likely() bool { return c.credit.Load() > 0 }
+// Likely reports whether a yield is worth its price.
+func (c *Company) Likely() bool { return c.credit.Load() > 0 }
 
-// note takes in whether a yield brought more frames.
-func (c *company) note(joined bool) {
+// Note takes in whether a yield brought more calls.
+func (c *Company) Note(joined bool) {
 	if credit := c.credit.Load(); joined && credit != fruitlessYields {
 		c.credit.Store(fruitlessYields)
 	} else if !joined && credit > 0 {
@@ -36,7 +37,7 @@ func (c *conn) flush(yield bool) {
 	}
 	c.mu.Lock()
 	if yield {
-		c.company.note(c.lastCall > c.written+1)
+		c.company.Note(c.lastCall > c.written+1)
 	}
 	var batch *[]byte
 	if c.queuedBytes() <= inlineBytes {

@@ -39,7 +39,7 @@ type Pool struct {
 	cancel     context.CancelFunc
 	running    sync.WaitGroup
 	sweeping   sync.Once
-	company    company
+	company    Company
 
 	mu       sync.RWMutex
 	conns    map[string]*conn     // nil once closed

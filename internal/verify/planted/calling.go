@@ -18,6 +18,12 @@ var callingBugs = []bug{
 		test:    test{"edge/session", "TestALateReplyNeverReachesTheNextCall"},
 	},
 	{
+		name: "joined-read-ignores-validity", promise: check.Gone,
+		mistake: "A read that has joined another's request relies on that caller's check of the validity.",
+		edits:   []edit{{"../client/join.go", ` && !validityOf(reply).Lapsed()`, ``}},
+		test:    test{"../client", "TestJoinedReadsAnswerAsLoneOnesDo"},
+	},
+	{
 		name: "reader-leaves-calls-unread", promise: check.Available,
 		mistake: "A caller that has been reading a connection leaves, and no one reads the other calls' replies.",
 		edits:   []edit{{"io/transport/receive.go", `len(c.pending) > 0 || c.mailed`, `c.mailed || c.lastCall == 1 && len(c.pending) > 0`}},
