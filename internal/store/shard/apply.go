@@ -46,30 +46,6 @@ type step struct {
 	aim   *wire.Aim
 }
 
-// Apply applies the entry at this index of the log. The batch must be empty,
-// because a refused request resets it. After an error the replica must stop,
-// and the batch must not be committed.
-func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outcome, error) {
-	st := step{State: s.At(e.Time), work: *s.work, batch: b, index: index, fresh: e.Fresh, aim: e.Aim}
-	outcome, err := st.apply(e)
-	if err != nil {
-		return nil, Outcome{}, fmt.Errorf("shard %d cannot apply entry %d: %w", s.id, index, err)
-	}
-	if !st.Founded() {
-		return s, outcome, nil
-	}
-	if err := cmp.Or(st.noteUpgrade(s), st.beginSurvey(s)); err != nil {
-		return nil, Outcome{}, err
-	}
-	st.noteRules(s)
-	if st.work != *s.work {
-		st.State.work = new(st.work)
-	}
-	st.store(b, s)
-	st.justLoaded = false
-	return st.State, outcome, nil
-}
-
 func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 	switch e.Kind {
 	case wire.WriteEntry:

@@ -8,8 +8,9 @@ import (
 )
 
 // lookedAt returns a write's entry as a leader would make it now.
-func (b *bench) lookedAt(ops ...wire.Op) *wire.Entry {
-	req := b.request("ada", ops...)
+func (b *bench) lookedAt(ops ...wire.Op) *wire.Entry { return b.looked(b.request("ada", ops...)) }
+
+func (b *bench) looked(req *wire.Request) *wire.Entry {
 	e := writeEntry(req)
 	b.view(func(r packed.Reader) { e.Fresh = b.state.Look(r, req) })
 	return e

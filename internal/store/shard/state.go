@@ -111,9 +111,11 @@ func (s *State) Time() memory.Time { return s.time }
 // No two entries get the same, so a time tells what came before an entry.
 func (s *State) At(t memory.Time) *State {
 	next := *s
-	next.time = max(s.time+1, t)
+	next.time = s.timeAt(t)
 	return &next
 }
+
+func (s *State) timeAt(t memory.Time) memory.Time { return max(s.time+1, t) }
 
 // Rules are nil until the shard is founded.
 func (s *State) Rules() *rules.Rules { return s.rules }

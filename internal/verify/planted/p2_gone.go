@@ -77,8 +77,8 @@ var goneBugs = []bug{
 		name: "logged-time-goes-back", promise: check.Gone,
 		mistake: "Logged time is the latest stamp, not the highest.",
 		edits: []edit{{"store/shard/state.go",
-			`next.time = max(s.time+1, t)`,
-			`next.time = t`}},
+			`return max(s.time+1, t)`,
+			`return t`}},
 	},
 	{
 		name: "slow-clock-believed", promise: check.Gone,
