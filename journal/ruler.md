@@ -163,3 +163,14 @@ short run did not flatter it; whether that is the load's aftermath or the other 
 |---|---|
 | Lethe | 545, 598, 718, 651, 706, 682, 721, 723, 672, 625 |
 | Valkey | 1,057, 1,010, 1,106, 993, 912, 919, 1,044, 975, 983, 865 |
+
+## Slices
+
+Equal builds had differed by up to 11% in separate runs, which hid every gain under that. The machine's speed drifts over tens of seconds: in one run
+the same cluster did 890 turns per CPU-second in its warm-up, and 747 ten seconds later. Now all clusters of a run stay up, and take turns of one second.
+Two equal builds then gave 747 and 768, and the clients of three builds, which were the same program, 407, 405 and 409 µs a turn.
+
+- Slices would reward a server that puts work off into the pause. So its clock runs on until it is idle. That charges every system about 125 ms of idling for each slice.
+- Pausing the idle clusters with a signal was not tried, since Lethe would hold elections afterwards.
+- What the clock drives, such as expiry and PostgreSQL's vacuum, goes on in the pauses. It is not charged there, but can disturb the system whose turn it is.
+- The probes for the highest rate do not alternate, since each depends on the last.

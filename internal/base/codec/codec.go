@@ -11,6 +11,7 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"slices"
 	"unsafe"
 )
 
@@ -237,12 +238,16 @@ func Optional(c *Coder, v **uint64) {
 	Uint(c, *v)
 }
 
+const trustedLength = 16
+
 // All codes a slice's length, and yields its elements for the caller to code. A decoded
-// slice grows as they arrive, so a false length allocates nothing.
+// slice grows as they arrive, so a false length allocates little.
 func All[T any](c *Coder, v *[]T) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		n := uint64(len(*v))
-		Uint(c, &n)
+		if Uint(c, &n); c.decoding {
+			*v = slices.Grow(*v, int(min(n, trustedLength)))
+		}
 		for i := uint64(0); i < n && !c.failed; i++ {
 			if c.decoding {
 				*v = append(*v, *new(T))
