@@ -104,8 +104,8 @@ func (a answer) memories() ([]Memory, error) {
 		m.Value, m.Revision, m.Unindexed, m.Score = r.Value, r.Revision, r.Unindexed, r.Score
 		m.CreatedAt, m.UpdatedAt, m.Expiry = r.CreatedAt.UTC(), r.UpdatedAt.UTC(), expiryOf(r.ExpiresAt)
 		m.Derived, m.FirstRevision = r.Derived, r.First
-		if r.Ancestors != nil || r.ForExport != nil || r.Embedding != nil {
-			m.Ancestors, m.ForExport = unpackSources(r.Ancestors), forExport(r.ForExport)
+		if r.Ancestors != nil || r.ForExport != nil || r.Embedding != nil || r.ExpiresWith != nil {
+			m.Ancestors, m.ForExport, m.ExpiresWith = unpackSources(r.Ancestors), forExport(r.ForExport), unpackOptional(r.ExpiresWith)
 			m.unpack(r.Embedding)
 		}
 	}

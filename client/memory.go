@@ -27,6 +27,7 @@ type Memory struct {
 	Ancestors      []Source    // all that it is derived from; in a get, and beside embeddings
 	Derived        bool        // it has ancestors, which the read does not show
 	FirstRevision  uint64      // in a list or a get, the one that it began with; may be zero if that is its Revision
+	ExpiresWith    []string    // the namespace whose lifetime it shares, or nil; shown like Ancestors
 	ForExport      *ForExport  // beside embeddings, from store floor 3 on
 }
 
@@ -91,7 +92,7 @@ type GetResult struct {
 	Era uint64
 }
 
-// A ListRequest reads an owner's records, last written first.
+// A ListRequest reads an owner's records.
 type ListRequest struct {
 	Owner          string
 	Namespace      []string        // covers the namespaces below it; empty is all
@@ -100,7 +101,9 @@ type ListRequest struct {
 	Cursor         string          // from the previous page
 	Offset         int             // records to pass over; a Cursor costs less
 	WithEmbeddings bool
-	RefreshTTL     bool // as in GetRequest
+	RefreshTTL     bool   // as in GetRequest
+	Order          Order  // any but the zero one needs store floor 5
+	Start, End     string // with an order by key, in either direction: Start <= key < End; an empty one is no bound
 }
 
 // A ListResult is one page.
@@ -188,6 +191,10 @@ type PutRequest struct {
 	MoreEmbeddings [][]float32
 	Unindexed      bool // leaves the record out of search
 
+	// ExpiresWith, unless nil, is the Namespace or its first labels. All records that are put with the same
+	// one share a lifetime, and each put, touch or renewal of one gives them all its own. It needs store floor 5.
+	ExpiresWith []string
+
 	// DerivedFrom names the live records that this one came from. An erase that
 	// covers any of them, or of their own sources, covers this one too. A source that
 	// is not live gets ErrNotFound.
@@ -253,7 +260,7 @@ type EraseResult struct {
 }
 
 // An Operation is part of a batch: a GetRequest, ListRequest, SearchRequest,
-// PutRequest, TouchRequest or EraseKeyRequest. Its Owner is empty or the batch's.
+// PutRequest, TouchRequest, CheckRequest or EraseKeyRequest. Its Owner is empty or the batch's.
 type Operation interface {
 	// fill puts it into a zero Op. The node checks that; err is only for what an Op cannot express.
 	fill(op *wire.Op) (owner string, err *Error)
@@ -264,7 +271,7 @@ type OperationResult struct {
 	Get    *GetResult
 	List   *ListResult
 	Search *SearchResult
-	Write  *WriteResult // a put or a touch
+	Write  *WriteResult // a put, a touch or a check
 	Erase  *EraseResult
 	// Err is why a read failed in a batch whose writes were applied. It wraps an *Error.
 	Err error

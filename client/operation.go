@@ -37,7 +37,7 @@ func one[R Operation, T any](ctx context.Context, c *Client, r R, options []Call
 	return e.do(ctx, options)
 }
 
-var _ = []Operation{GetRequest{}, ListRequest{}, SearchRequest{}, PutRequest{}, TouchRequest{}, EraseKeyRequest{}}
+var _ = []Operation{GetRequest{}, ListRequest{}, SearchRequest{}, PutRequest{}, TouchRequest{}, CheckRequest{}, EraseKeyRequest{}}
 
 func (r GetRequest) fill(op *wire.Op) (string, *Error) {
 	op.Kind, op.Namespace, op.Key = wire.Get, memory.NewNamespace(r.Namespace...), r.Key
@@ -49,6 +49,9 @@ func (r ListRequest) fill(op *wire.Op) (_ string, err *Error) {
 	op.Kind, op.Namespace, op.Filter = wire.List, memory.NewNamespace(r.Namespace...), r.Filter
 	op.Limit, op.Offset = cmp.Or(r.Limit, 20), r.Offset
 	op.WithEmbeddings, op.Renew = r.WithEmbeddings, r.RefreshTTL
+	if op.Order, err = r.keyOrder(); err != nil {
+		return r.Owner, err
+	}
 	op.Cursor, err = decodeCursor(r.Cursor)
 	return r.Owner, err
 }
@@ -66,7 +69,7 @@ func (r PutRequest) fill(op *wire.Op) (string, *Error) {
 	op.Kind, op.Value, op.Embedding, op.Unindexed = wire.Put, r.Value, memory.VectorsOf(r.Embedding, r.MoreEmbeddings), r.Unindexed
 	op.MayBeResent, op.Sources, op.Ancestors = r.MayBeResent, packSources(r.DerivedFrom), packSources(r.Ancestors)
 	op.KeepSources, op.IfOwnerEpoch, op.IfSourcesEpoch = r.KeepSources, r.IfOwnerEpoch, r.IfSourcesEpoch
-	op.IfOwnerID, op.BasedOn = r.IfOwnerID, packBases(r.BasedOn)
+	op.IfOwnerID, op.BasedOn, op.ExpiresWith = r.IfOwnerID, packBases(r.BasedOn), packOptional(r.ExpiresWith)
 	return owner, cmp.Or(err, memory.CheckSourceCounts(len(op.Sources), len(op.Ancestors)), wire.CheckBasisCount(len(op.BasedOn)))
 }
 

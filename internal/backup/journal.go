@@ -29,12 +29,18 @@ type Note struct {
 	Rekeyed bool `json:"rekeyed,omitzero"`
 	// Renames, beside it, counts this cluster's re-keys if none of them gave the copy its name.
 	Renames uint64 `json:"renames,omitzero"`
+	// Lifetime is the scope of a shared lifetime, from store floor 5. With a Deadline it is the Scope too.
+	// Without, a write has made the record of the Scope share it.
+	Lifetime memory.Hash `json:"lifetime,omitzero"`
 
 	// Marks are those that an order has brought. Like an Era, they concern the whole shard.
 	Marks wire.Marks `json:"marks,omitempty"`
 
 	Era *Era `json:"era,omitzero"`
 }
+
+// Joins reports whether the note only says that a record has come to share a lifetime.
+func (n *Note) Joins() bool { return n.Lifetime != memory.Hash{} && n.Deadline == 0 }
 
 // An Era is the rules of a range from one note on.
 type Era struct {

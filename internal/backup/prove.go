@@ -104,13 +104,23 @@ func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*hi
 
 // asDeadlines deals with the records that got more ancestors after the backup. The
 // notes do not name those, so the outdated row ends at the owner's next erase that
-// took any derived record: it may have been this one.
+// took any derived record: it may have been this one. Likewise, one that came to share a
+// lifetime has the earliest deadline that this was given since.
 func asDeadlines(notes []Note) (settled []Note) {
 	var nextErase memory.Time
+	var later chapter
 	for _, note := range slices.Backward(notes) {
 		switch {
 		case note.Rekeyed:
 			continue
+		case note.Joins():
+			shortened, ok := later.deadlines[note.Lifetime]
+			if !ok {
+				continue
+			}
+			note.Deadline = shortened.Deadline
+		case note.Lifetime != memory.Hash{}:
+			later.shorten(note)
 		case !note.Derived:
 		case note.Epoch != 0:
 			nextErase = note.Time
@@ -172,12 +182,24 @@ func (h *history) erased(record *barrier.Carried, c *chapter) bool {
 	if c.erases.Found == 0 && c.deadlines == nil {
 		return false
 	}
+	if record.ExpiresWith != nil {
+		c.endSooner(record, c.rules.LifetimeScope(h.place, *record.ExpiresWith))
+	}
 	for _, name := range c.rules.Names.Aliases(record.Name) {
-		if note, ok := c.deadlines[erase.Scope(c.rules.Hasher, h.place, name.Namespace, name.Key)]; ok && note.Deadline < record.ExpiresAt {
-			record.ExpiresAt, record.Renewal.TTL = note.Deadline, note.Deadline.Sub(note.Time)
+		if c.endSooner(record, erase.Scope(c.rules.Hasher, h.place, name.Namespace, name.Key)) {
+			record.ExpiresWith = nil // that deadline is its own
 		}
 	}
 	return c.rules.Erased(c.erases, record.Name, record.Lineage, record.Epoch)
+}
+
+// endSooner reports whether a scope was given a deadline before the record's, which then has it.
+func (c *chapter) endSooner(record *barrier.Carried, scope memory.Hash) bool {
+	if note, ok := c.deadlines[scope]; ok && note.Deadline < record.ExpiresAt {
+		record.ExpiresAt, record.Renewal.TTL = note.Deadline, note.Deadline.Sub(note.Time)
+		return true
+	}
+	return false
 }
 
 // erasedWhole reports whether the owner has been erased since the backup.

@@ -57,14 +57,14 @@ func InOp(err *memory.Error, index, count int) *memory.Error {
 func (op *Op) check(owner string) *memory.Error {
 	name := memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}
 	switch op.Kind {
-	case Get, EraseKey:
+	case Get, EraseKey, CheckKey:
 		return name.Check()
 	case Put:
-		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.CheckParts(), op.checkSources(), op.checkBases(), op.Line.check())
+		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.CheckParts(), op.checkSources(), op.checkBases(), op.checkExpiresWith(), op.Line.check())
 	case Touch:
 		return cmp.Or(name.Check(), op.Lifetime.Check())
 	case List:
-		return cmp.Or(op.checkScope(owner), op.checkScan())
+		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Order.check())
 	case Search:
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.checkQuery())
 	case ListNamespaces:

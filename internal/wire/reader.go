@@ -21,7 +21,7 @@ func (r *RecordReader) Next(record *memory.Record) bool {
 		return false
 	}
 	r.left--
-	record.Ancestors, record.ForExport, record.Derived, record.First = nil, nil, false, 0 // decoding sets the rest
+	record.Ancestors, record.ForExport, record.ExpiresWith, record.Derived, record.First = nil, nil, nil, false, 0 // decoding sets the rest
 	if size := record.DecodePlain(r.rest); size > 0 {
 		r.rest = r.rest[size:]
 		return true

@@ -94,7 +94,7 @@ func (r *Request) Needs() memory.Version {
 	needs := memory.Version(1)
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
-		case op.Line != nil && op.Line.isPlain():
+		case op.Line != nil && op.Line.isPlain(), op.isForThreads():
 			return memory.PlainVersion
 		case op.Line != nil && op.Line.isMended():
 			needs = memory.MendedVersion
@@ -171,10 +171,11 @@ const (
 	EraseOwner     // alone in its request
 	GetTraces      // a read of those at Row.Place, for an import of Request.Owner
 	Recall         // the Result has a Revision if Row.Place, once the owner's, remembers the request whose id is in Key
+	CheckKey       // a write that changes nothing, and is refused unless the record is live
 )
 
-// Writes reports whether the operation changes anything.
-func (k OpKind) Writes() bool { return Put <= k && k <= EraseOwner }
+// Writes reports whether the operation applies in the log.
+func (k OpKind) Writes() bool { return Put <= k && k <= EraseOwner || k == CheckKey }
 
 // Erases reports whether the operation raises the owner's epoch.
 func (k OpKind) Erases() bool { return EraseKey <= k && k <= EraseOwner }
@@ -203,10 +204,14 @@ type Op struct {
 	IfOwnerID      *memory.Hash // refused if the owner has another place
 	BasedOn        []Basis      // refused if a namespace that held one of these was erased after its epoch
 
+	// ExpiresWith names a lifetime that a Put shares with others. It gives them all its own.
+	ExpiresWith *memory.Namespace
+
 	Line *Line // makes a Put a line of an import
 
 	Query          string
-	Filter         []byte // JSON
+	Filter         []byte    // JSON
+	Order          *KeyOrder // of a List, or nil
 	Limit          int
 	Offset         int
 	Cursor         []byte // from the previous page's Result
@@ -258,8 +263,11 @@ func (op *Op) Code(c *codec.Coder) {
 		codec.Bools(c, &op.WithEmbeddings, &op.Renew)
 	case List, ListOwners:
 		codec.Bytes(c, &op.Cursor)
-		op.codeScan(c, &op.Renew)
-		c.Require(op.Kind == List || !op.Renew)
+		byKey := op.Order != nil
+		if op.codeScan(c, &op.Renew, &byKey); byKey {
+			op.codeOrder(c)
+		}
+		c.Require(op.Kind == List || !op.Renew && !byKey)
 	case Search:
 		codec.String(c, &op.Query)
 		codec.Bytes(c, &op.Embedding)
@@ -292,8 +300,11 @@ func (op *Op) Code(c *codec.Coder) {
 			}
 			op.Line.Code(c)
 		}
-		derives, revises := op.Derives(), op.revises()
-		if codec.Bools(c, &op.MayBeResent, &derives, &revises); derives {
+		derives, revises, shares := op.Derives(), op.revises(), op.ExpiresWith != nil
+		if codec.Bools(c, &op.MayBeResent, &derives, &revises, &shares); shares {
+			memory.CodeNamespaceAt(c, &op.ExpiresWith)
+		}
+		if derives {
 			memory.CodeSources(c, &op.Sources)
 			memory.CodeSources(c, &op.Ancestors)
 			c.Require(op.Derives())
@@ -309,6 +320,8 @@ func (op *Op) Code(c *codec.Coder) {
 		op.codeWrite(c)
 	case Touch:
 		op.codeWrite(c)
+	case CheckKey:
+		codec.Optional(c, &op.IfRevision)
 	case EraseKey, EraseNamespace, EraseOwner:
 	default:
 		c.Require(false)

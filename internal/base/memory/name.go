@@ -109,6 +109,14 @@ func (ns Namespace) String() string {
 // Code is the binary form. Check rejects a decoded namespace that is malformed.
 func (ns *Namespace) Code(c *codec.Coder) { codec.String(c, &ns.packed) }
 
+// CodeNamespaceAt codes an optional namespace that a flag has announced.
+func CodeNamespaceAt(c *codec.Coder, ns **Namespace) {
+	if c.Decoding() {
+		*ns = new(Namespace)
+	}
+	(*ns).Code(c)
+}
+
 // MarshalJSON writes the list of labels.
 func (ns Namespace) MarshalJSON() ([]byte, error) { return json.Marshal(ns.Labels()) }
 

@@ -24,6 +24,8 @@ type Record struct {
 	Derived   bool       // it has ancestors, which the read did not ask for
 	First     uint64     // in a list or a get, the revision that it began with; may be zero if that is its Revision
 
+	ExpiresWith *Namespace // whose lifetime it shares; shown like Ancestors, from store version 5 on
+
 	// TTL is what a renewal is to give a record that is being stored, if not the
 	// time from then to its deadline. Code leaves it out.
 	TTL       time.Duration
@@ -40,7 +42,11 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Word(c, &r.UpdatedAt)
 	codec.Word(c, &r.ExpiresAt)
 	derived, exported, hasOwnDeadline, rewritten := len(r.Ancestors) > 0, r.ForExport != nil, false, r.First != 0
-	if codec.Bools(c, &r.Unindexed, &derived, &exported, &hasOwnDeadline, &r.Derived, &rewritten); derived {
+	shares := r.ExpiresWith != nil
+	if codec.Bools(c, &r.Unindexed, &derived, &exported, &hasOwnDeadline, &r.Derived, &rewritten, &shares); shares {
+		CodeNamespaceAt(c, &r.ExpiresWith)
+	}
+	if derived {
 		CodeSources(c, &r.Ancestors)
 	}
 	if hasOwnDeadline { // from version 4, below store floor 3

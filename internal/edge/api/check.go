@@ -67,6 +67,13 @@ func (s *Selection) check() *memory.Error {
 	return checkLimit(s.Limit)
 }
 
+func (l *List) check() *memory.Error {
+	if l.End != nil && *l.End == "" {
+		return invalid("end is empty, and no key comes before that; leave it out for no bound")
+	}
+	return l.Selection.check()
+}
+
 func (s *Search) check() *memory.Error {
 	return cmp.Or(s.Selection.check(), checkEmbedding(s.Embedding))
 }
@@ -116,8 +123,8 @@ func (op Operation) checkInBatch() *memory.Error {
 	var owner string
 	var err *memory.Error
 	switch {
-	case count(op.Get != nil, op.List != nil, op.Search != nil, op.Put != nil, op.Touch != nil, op.Erase != nil) != 1:
-		return invalid("an operation has exactly one of get, list, search, put, touch and erase")
+	case count(op.Get != nil, op.List != nil, op.Search != nil, op.Put != nil, op.Touch != nil, op.Check != nil, op.Erase != nil) != 1:
+		return invalid("an operation has exactly one of get, list, search, put, touch, check and erase")
 	case op.Get != nil:
 		owner = op.Get.Owner
 	case op.List != nil:
@@ -128,6 +135,8 @@ func (op Operation) checkInBatch() *memory.Error {
 		owner, err = op.Put.Owner, op.Put.check()
 	case op.Touch != nil:
 		owner, err = op.Touch.Owner, op.Touch.check()
+	case op.Check != nil:
+		owner = op.Check.Owner
 	default:
 		if op.Erase.Scope = cmp.Or(op.Erase.Scope, KeyScope); op.Erase.Scope != KeyScope {
 			return invalid("a batch erases only keys; send a wider erase to %s", PathErase)

@@ -65,7 +65,7 @@ type ForExport struct {
 func LineOf(cluster string, m *Memory) *Put {
 	line := &Put{
 		Name: m.Name, Value: m.Value, Index: m.Index, Embedding: m.Embedding, MoreEmbeddings: m.MoreEmbeddings, Ancestors: m.Ancestors,
-		Provenance: Provenance{Origin: &Origin{Record: recordID(cluster, m.Name), Revision: m.Revision}},
+		ExpiresWith: m.ExpiresWith, Provenance: Provenance{Origin: &Origin{Record: recordID(cluster, m.Name), Revision: m.Revision}},
 	}
 	own := m.ForExport
 	line.ExpiresAt, line.CreatedAt, line.UpdatedAt, line.RenewedAt, line.ExportedAt = own.ExpiresAt, &m.CreatedAt, &m.UpdatedAt, own.RenewedAt, &own.ReadAt

@@ -54,7 +54,8 @@ type Put struct {
 	Name
 	Value json.RawMessage `json:"value,omitzero"`
 	Lifetime
-	Index *bool `json:"index,omitzero"`
+	ExpiresWith []string `json:"expires_with,omitzero"`
+	Index       *bool    `json:"index,omitzero"`
 	Conditions
 	IfOwnerEpoch   *uint64      `json:"if_owner_epoch,omitzero"`
 	IfSourcesEpoch *uint64      `json:"if_sources_epoch,omitzero"`
@@ -80,6 +81,12 @@ type Touch struct {
 	Conditions
 }
 
+// A Check refuses its Batch unless a memory is live or, if one is given, has a revision.
+type Check struct {
+	Name
+	IfRevision *uint64 `json:"if_revision,omitzero"`
+}
+
 // A Get reads one memory.
 type Get struct {
 	Name
@@ -97,11 +104,14 @@ type Selection struct {
 	RefreshTTL     bool            `json:"refresh_ttl,omitzero"`
 }
 
-// A List reads memories, last written first.
+// A List reads memories, last written first unless it has an Order.
 type List struct {
 	Selection
-	Cursor string `json:"cursor,omitzero"`
-	Offset int    `json:"offset,omitzero"`
+	Order  string  `json:"order,omitzero"`
+	Start  string  `json:"start,omitzero"`
+	End    *string `json:"end,omitzero"`
+	Cursor string  `json:"cursor,omitzero"`
+	Offset int     `json:"offset,omitzero"`
 }
 
 // A Search reads memories, best first.
@@ -144,11 +154,14 @@ type Operation struct {
 	Search *Search `json:"search,omitzero"`
 	Put    *Put    `json:"put,omitzero"`
 	Touch  *Touch  `json:"touch,omitzero"`
+	Check  *Check  `json:"check,omitzero"`
 	Erase  *Erase  `json:"erase,omitzero"`
 }
 
-// Writes reports whether the operation changes anything.
-func (op Operation) Writes() bool { return op.Put != nil || op.Touch != nil || op.Erase != nil }
+// Writes reports whether the operation applies in the log.
+func (op Operation) Writes() bool {
+	return op.Put != nil || op.Touch != nil || op.Check != nil || op.Erase != nil
+}
 
 // Renews reports whether the operation is a read that renews what it finds.
 func (op Operation) Renews() bool {

@@ -21,6 +21,8 @@ func (c *call) operation(owner string, op api.Operation) client.Operation {
 		return c.putRequest(owner, op.Put)
 	case op.Touch != nil:
 		return touchRequest(op.Touch)
+	case op.Check != nil:
+		return client.CheckRequest{Namespace: op.Check.Namespace, Key: op.Check.Key, IfRevision: op.Check.IfRevision}
 	default:
 		return eraseKeyRequest(op.Erase)
 	}
@@ -34,7 +36,7 @@ func (c *call) putRequest(owner string, p *api.Put) client.PutRequest {
 	return client.PutRequest{
 		Owner: owner, Namespace: p.Namespace, Key: p.Key,
 		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, MoreEmbeddings: p.MoreEmbeddings, Unindexed: p.Unindexed(),
-		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch, MayBeResent: c.mayBeResent,
+		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch, MayBeResent: c.mayBeResent, ExpiresWith: p.ExpiresWith,
 		KeepSources: p.KeepSources, IfOwnerEpoch: p.IfOwnerEpoch, IfSourcesEpoch: p.IfSourcesEpoch, IfOwnerID: p.IfOwnerID, BasedOn: basedOn,
 		DerivedFrom: sources[client.Source](p.DerivedFrom), Ancestors: sources[client.Source](p.Ancestors),
 	}
@@ -65,7 +67,7 @@ func (c *call) getRequest(g *api.Get) client.GetRequest {
 func (c *call) listRequest(l *api.List) client.ListRequest {
 	return client.ListRequest{
 		Owner: l.Owner, Namespace: l.Namespace, Filter: l.Filter, Limit: orZero(l.Limit), WithEmbeddings: l.WithEmbeddings,
-		Cursor: l.Cursor, Offset: l.Offset, RefreshTTL: l.RefreshTTL,
+		Cursor: l.Cursor, Offset: l.Offset, RefreshTTL: l.RefreshTTL, Order: client.Order(l.Order), Start: l.Start, End: orZero(l.End),
 	}
 }
 
@@ -139,7 +141,7 @@ func memoryOf(m *client.Memory) api.Memory {
 	reply := api.Memory{
 		Name:  api.Name{Owner: m.Owner, Namespace: m.Namespace, Key: m.Key},
 		Value: m.Value, Revision: m.Revision, CreatedAt: m.CreatedAt, UpdatedAt: m.UpdatedAt, ExpiresAt: expiresAt(&m.Expiry),
-		Ancestors: sources[api.Source](m.Ancestors), Derived: m.Derived, FirstRevision: m.FirstRevision, ForExport: forExport(m.ForExport),
+		Ancestors: sources[api.Source](m.Ancestors), Derived: m.Derived, FirstRevision: m.FirstRevision, ForExport: forExport(m.ForExport), ExpiresWith: m.ExpiresWith,
 	}
 	if len(m.Embedding) > 0 {
 		reply.Embedding, reply.MoreEmbeddings = m.Embedding, m.MoreEmbeddings

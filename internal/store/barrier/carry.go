@@ -22,7 +22,7 @@ func (r *Carried) Code(c *codec.Coder) {
 
 func (r *Carried) row() Row {
 	return Row{
-		revision: r.Revision, name: r.Name, epoch: r.Epoch,
+		revision: r.Revision, name: r.Name, epoch: r.Epoch, sharing: sharingOf(&r.Record),
 		createdAt: r.CreatedAt, updatedAt: r.UpdatedAt, deadline: r.ExpiresAt, renewal: r.Renewal, pedigree: encodePedigree(r.Pedigree),
 	}
 }
@@ -34,7 +34,7 @@ func (l Live) OwnDeadline() memory.Time { return l.row.deadline }
 func (l Live) Carry() Carried {
 	record := l.Header()
 	record.Value, record.Embedding, record.ExpiresAt = l.Value(), l.Embedding(), l.OwnDeadline()
-	record.Pedigree = l.Pedigree()
+	record.Pedigree, record.ExpiresWith = l.Pedigree(), l.ExpiresWith()
 	return Carried{record, l.Epoch(), l.Lineage(), l.row.renewal}
 }
 
@@ -59,5 +59,7 @@ func (v *View) AdoptOwner(place memory.Hash, epoch, revision uint64) {
 // Adopt stores a record as it was. AdoptOwner comes first, and no other row may have its name.
 func (v *View) Adopt(place memory.Hash, record *Carried) {
 	o, row := v.Owner(place), record.row()
-	o.insert(&row, &record.Record, record.Lineage)
+	if row.sharing == nil || o.Row(row.revision) == nil { // a load that is repeated must not count it again
+		o.insert(&row, &record.Record, record.Lineage)
+	}
 }

@@ -112,11 +112,7 @@ func (r *Rules) ExpiryDue(reader kv.Reader, at ExpiryCursor, present memory.Time
 func (v *View) SweepExpired(at *ExpiryCursor) (done bool) {
 	var o *Owner
 	for due := range v.calendar(v.reader, at.Due, uint64(v.Now)/second) {
-		span := layout.Expiries(due, v.Range)
-		if due == at.Due && at.Revision != 0 && at.Place.Point() >= v.Range.First { // a child inherits its cursor
-			span.Start = layout.Expiry(due, at.Place, at.Revision)
-		}
-		for key := range v.reader.Scan(span) {
+		for key, value := range v.entriesOf(due, at) {
 			place, revision := layout.ExpiringRow(key)
 			*at = ExpiryCursor{due, Cursor{place, revision}}
 			if v.spent() {
@@ -125,7 +121,11 @@ func (v *View) SweepExpired(at *ExpiryCursor) (done bool) {
 			if o == nil || o.place != at.Place {
 				o = v.Owner(at.Place)
 			}
-			if row := o.indexed(at.Revision); row != nil {
+			if revision&lifetimeBit != 0 {
+				if !o.reviewLifetime(key, value) {
+					return false
+				}
+			} else if row := o.indexed(at.Revision); row != nil {
 				o.Review(row)
 			}
 			v.budget.rows++
@@ -137,4 +137,26 @@ func (v *View) SweepExpired(at *ExpiryCursor) (done bool) {
 		}
 	}
 	return true
+}
+
+// entriesOf yields those of a bucket, from a cursor on. It seeks anew after a shared
+// lifetime's, whose review deletes that one and may delete those that follow.
+func (v *View) entriesOf(due uint64, at *ExpiryCursor) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for again := true; again; {
+			span := layout.Expiries(due, v.Range)
+			if due == at.Due && at.Revision != 0 && at.Place.Point() >= v.Range.First { // a child inherits its cursor
+				span.Start = layout.Expiry(due, at.Place, at.Revision)
+			}
+			again = false
+			for key, value := range v.reader.Scan(span) {
+				if !yield(key, value) {
+					return
+				}
+				if again = at.Revision&lifetimeBit != 0; again {
+					break
+				}
+			}
+		}
+	}
 }

@@ -11,7 +11,9 @@ import (
 
 // lapses reports whether a packed row can simply cease to be found at its own deadline. That
 // takes no entry in the expiry index, and no sweep. A row that has keys beside it needs both.
-func (r *Row) lapses() bool { return r.flags&(valueApart|hasEmbedding|derived) == 0 && r.movedAt == 0 }
+func (r *Row) lapses() bool {
+	return r.flags&(valueApart|hasEmbedding|derived) == 0 && r.movedAt == 0 && r.sharing == nil
+}
 
 func (o *Owner) storePacked(row *Row) {
 	stored := packed.Row{Revision: row.revision, Lapses: row.deadline}
@@ -52,6 +54,9 @@ func (o *Owner) unpack(row *Row, stored packed.Row) bool {
 	if row.codeUnsent(&c); c.Finish() != nil || record.Revision != stored.Revision {
 		o.Corrupt(stored.Revision, "cannot be decoded")
 		return false
+	}
+	if row.sharing != nil {
+		o.share(row)
 	}
 	return true
 }

@@ -57,10 +57,17 @@ func OrderOf(revision uint64, active []Policy) wire.Policies {
 }
 
 func (p *Policy) deadline(row *Row) memory.Time {
-	if p.MaxTTLSeconds > int64(memory.LastTime-row.refreshedAt())/second {
+	if row.sharing != nil {
+		return min(p.ranOutFor(row), p.after(row.refreshedAt()))
+	}
+	return p.after(row.refreshedAt())
+}
+
+func (p *Policy) after(refreshed memory.Time) memory.Time {
+	if p.MaxTTLSeconds > int64(memory.LastTime-refreshed)/second {
 		return memory.UntilErased
 	}
-	return row.refreshedAt() + memory.Time(p.MaxTTLSeconds*second)
+	return refreshed + memory.Time(p.MaxTTLSeconds*second)
 }
 
 // WithPolicies returns the rules with these policies.

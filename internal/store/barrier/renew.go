@@ -43,6 +43,9 @@ func (l Live) Renew() (expiresAt memory.Time) {
 	o, row := l.owner, *l.row
 	row.renewal = Renewal{o.Now, l.TTL()}
 	row.deadline = max(row.deadline, min(o.Now.Add(l.TTL()), memory.LastTime))
+	if row.sharing != nil {
+		o.renewShared(&row)
+	}
 	expiresAt = o.deadline(&row)
 	o.reschedule(&row, expiresAt)
 	if row.movedAt != 0 && !o.Plain {

@@ -38,8 +38,9 @@ type Row struct {
 
 	pedigree []byte // from store version 4 on; few reads need it decoded
 
-	sourcesFrom uint64 // from store version 5 on; see Lineage.From
-	contentAt   uint64 // likewise, in a touched row: see contentRevision
+	sourcesFrom uint64   // from store version 5 on; see Lineage.From
+	contentAt   uint64   // likewise, in a touched row: see contentRevision
+	sharing     *sharing // likewise, if it shares a lifetime
 }
 
 type flags uint32
@@ -54,6 +55,7 @@ const (
 	pedigreed
 	keepsSources
 	borrows
+	shares
 	knownFlags = 1<<iota - 1
 )
 
@@ -118,6 +120,11 @@ func (r *Row) codeOptional(c *codec.Coder) {
 	} else {
 		r.contentAt = 0
 	}
+	if r.flags&shares != 0 {
+		r.codeSharing(c)
+	} else {
+		r.sharing = nil
+	}
 }
 
 // flag announces the optional fields.
@@ -136,6 +143,9 @@ func (r *Row) flag() {
 	}
 	if r.contentAt != 0 {
 		r.flags |= borrows
+	}
+	if r.sharing != nil {
+		r.flags |= shares
 	}
 }
 

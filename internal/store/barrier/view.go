@@ -25,6 +25,7 @@ type View struct {
 	needsTime bool
 	err       error
 	spare     *packedScan
+	lifetimes map[lifetimeName]*sharedLifetime // as they are stored
 
 	firstDeadline memory.Time
 
@@ -165,6 +166,9 @@ func (o *Owner) decode(row *Row, revision uint64, stored []byte) bool {
 	if row.code(&c); c.Finish() != nil {
 		o.Corrupt(revision, "cannot be decoded")
 		return false
+	}
+	if row.sharing != nil {
+		o.share(row)
 	}
 	return true
 }

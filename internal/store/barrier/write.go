@@ -36,9 +36,13 @@ func (o *Owner) nextRow(record *memory.Record, replaced *Row) Row {
 		deadline:  record.ExpiresAt,
 		renewal:   Renewal{record.RenewedAt, record.TTL},
 		pedigree:  encodePedigree(record.Pedigree),
+		sharing:   sharingOf(record),
 	}
 	if replaced != nil {
 		row.first, row.previous = replaced.First(), replaced.revision
+	}
+	if row.sharing != nil {
+		row.sharing.lead = o.leadOf(row.name, row.revision)
 	}
 	if row.updatedAt < o.Now {
 		row.movedAt = o.Now // it is imported, and no earlier erase or ended policy has met it
@@ -61,6 +65,9 @@ func (o *Owner) insert(row *Row, record *memory.Record, lineage Lineage) (expire
 
 // list stores a row whose content is in place, and the ways to it.
 func (o *Owner) list(row *Row, lineage Lineage) (expiresAt memory.Time) {
+	if row.sharing != nil {
+		o.join(row)
+	}
 	expiresAt = o.deadline(row)
 	o.setLineage(row, lineage)
 	o.schedule(row, expiresAt)
@@ -87,6 +94,9 @@ func (o *Owner) Delete(row *Row, why Fate) {
 
 // unlist undoes list.
 func (o *Owner) unlist(row *Row) {
+	if row.sharing != nil {
+		o.leave(row)
+	}
 	if o.remove(row); row.flags&derived != 0 {
 		o.countDerived(row)
 		o.dropLineage(row)

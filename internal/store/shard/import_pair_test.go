@@ -73,7 +73,7 @@ func (s *site) file() (lines []wire.Op) {
 	for _, r := range slices.Backward(s.all()) {
 		f := r.ForExport
 		lines = append(lines, wire.Op{
-			Kind: wire.Put, Namespace: r.Namespace, Key: r.Key, Value: r.Value, Ancestors: r.Ancestors, Lifetime: memory.Lifetime{Deadline: f.OwnDeadline},
+			Kind: wire.Put, Namespace: r.Namespace, Key: r.Key, Value: r.Value, Ancestors: r.Ancestors, Lifetime: memory.Lifetime{Deadline: f.OwnDeadline}, ExpiresWith: r.ExpiresWith,
 			Line: &wire.Line{
 				Record: wire.RecordID(wire.ClusterID(s.hasher), r.Name), Revision: r.Revision, Trail: f.Trail, Renewal: f.Renewal,
 				CreatedAt: r.CreatedAt, UpdatedAt: r.UpdatedAt, RenewedAt: f.RenewedAt, ExportedAt: f.ReadAt, File: file,

@@ -157,7 +157,7 @@ func absenceShown(req *wire.Request, resp *wire.Response, i int) (_ memory.Sourc
 		return named, resp.Results[i].Records.Len() == 0
 	case wire.List, wire.Search, wire.ListNamespaces, wire.ListOwners:
 		return named, true
-	case wire.Put:
+	case wire.Put, wire.CheckKey:
 		return named, op.Line != nil || op.IfRevision != nil && *op.IfRevision == 0
 	default:
 		return named, false

@@ -86,10 +86,10 @@ func (o *Owed) add(number uint64, note backup.Note, s *State) {
 			added := slices.DeleteFunc(barrier.PoliciesOf(note.Era.Policies), func(p barrier.Policy) bool { return slices.Contains(o.policies, p) })
 			o.policies, o.lastEra = append(o.policies, added...), number
 		}
-	case note.Marks != nil:
-	case !note.Derived:
+	case note.Marks != nil, note.Joins():
+	case !note.Derived && note.Lifetime == memory.Hash{}:
 		o.scopes[note.Scope] = number
-	case note.Epoch != 0: // which may have taken any of the owner's records with it
+	case note.Epoch != 0 || note.Deadline != 0: // which may take any of the owner's records with it
 		o.scopes[erase.Scope(s.rules.Hasher, note.Place, memory.Namespace{}, "")] = number
 	}
 }

@@ -19,6 +19,8 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 		Embedding: op.Embedding,
 		Unindexed: op.Unindexed,
 		ExpiresAt: op.Lifetime.DeadlineAt(w.time),
+
+		ExpiresWith: w.expiresWith(op),
 	}
 	if err := cmp.Or(op.Lifetime.Check(), w.rules.CheckName(record.Name)); err != nil {
 		return err
@@ -48,6 +50,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			revision, record.CreatedAt = old.Revision, old.CreatedAt
 			if op.Kind == wire.Touch {
 				w.takeOver(live, &record)
+				record.ExpiresWith = live.ExpiresWith()
 				lineage = live.Lineage()
 				if err := w.spend(len(lineage.Ancestors)); err != nil {
 					return err
@@ -56,6 +59,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			w.evidence().Descend(w.batch, w.time, op, live, &record)
 			w.notes.Deadline(live, record.ExpiresAt)
 			w.notes.Lineage(live, lineage)
+			w.notes.Sharing(live, record.ExpiresWith)
 			if w.StoreFence() >= memory.PlainVersion && live.Derived() && lineage.Includes(live.Lineage()) {
 				lineage.From = live.SourcesFrom()
 			}
@@ -68,6 +72,9 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 	}
 	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record), w.checkMovable(lineage)); err != nil {
 		return err
+	}
+	if origin := record.ExpiresWith; origin != nil {
+		defer w.noteShortened(op, *origin, o.SharedDeadline(*origin))
 	}
 	imports.Date(op, &record, w.time)
 	if touched != (barrier.Live{}) {

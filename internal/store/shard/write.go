@@ -106,6 +106,10 @@ func (w *writing) run() ([]wire.Result, *memory.Error) {
 			}
 			w.erase(op)
 			result.ExpiresAt = w.time
+		case op.Kind == wire.CheckKey:
+			if err := w.checkKey(op, result); err != nil {
+				return nil, wire.InOp(err, i, len(results))
+			}
 		case op.Line != nil:
 			if err := w.importing.Line(op, result); err != nil {
 				return nil, wire.InOp(err, i, len(results))

@@ -212,13 +212,14 @@ func (j *judge) checkFence(call *Call) {
 	}
 }
 
-// checkNeedsFloor holds a call with a guard to the store floor. No other may be refused for that.
+// checkNeedsFloor holds a call with a guard or an order to the store floor. No other may be refused for that.
 func (j *judge) checkNeedsFloor(call *Call) {
+	needs5 := call.Guarded || slices.ContainsFunc(call.Ops, func(op Op) bool { return op.Order != nil })
 	switch {
-	case call.Guarded && call.Err == "" && call.End < j.storeFloors.asked(memory.PlainVersion):
+	case needs5 && call.Err == "" && call.End < j.storeFloors.asked(memory.PlainVersion):
 		j.violate(call.End, []Promise{Fenced}, "a call was served below the store floor that allows it").cite(call)
 	case call.Err != memory.NeedsFloor:
-	case call.Guarded && call.Start <= j.storeFloors.raised(memory.PlainVersion):
+	case needs5 && call.Start <= j.storeFloors.raised(memory.PlainVersion):
 		j.excused[call] = true
 		j.test(Fenced, NeededFloor)
 	case j.version4MayMisjudge(call):

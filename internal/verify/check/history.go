@@ -74,10 +74,11 @@ type Op struct {
 	IfOwnerEpoch   *uint64 `json:"if_owner_epoch,omitempty"`
 	IfSourcesEpoch *uint64 `json:"if_sources_epoch,omitempty"`
 
-	Filter string `json:"filter,omitempty"` // top-level fields to literals; operators are not modelled
-	Limit  int    `json:"limit,omitempty"`
-	Renew  bool   `json:"renew,omitempty"`
-	Cursor []byte `json:"cursor,omitempty"`
+	Filter string    `json:"filter,omitempty"` // top-level fields to literals; operators are not modelled
+	Limit  int       `json:"limit,omitempty"`
+	Renew  bool      `json:"renew,omitempty"`
+	Order  *KeyOrder `json:"order,omitempty"`
+	Cursor []byte    `json:"cursor,omitempty"`
 	// After goes with a cursor. The pages before have shown the list down to this revision.
 	After uint64 `json:"after,omitempty"`
 }

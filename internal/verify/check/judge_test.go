@@ -78,12 +78,13 @@ const (
 	losesSources      flaw = "finds no source"
 	neverGuards       flaw = "wants a floor that it has"
 	guardsTooSoon     flaw = "takes guards below their floor"
+	sortsOnlyNewest   flaw = "sorts only the newest by key"
 	walksSkipRewrites flaw = "leaves out of a walk what is rewritten"
 )
 
 // withSources are the stores whose workload derives records.
 var withSources = []flaw{
-	soundWithSources, notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources, putKeepsSources, losesSources, neverGuards, guardsTooSoon,
+	soundWithSources, notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources, putKeepsSources, losesSources, neverGuards, guardsTooSoon, sortsOnlyNewest,
 }
 
 func TestSoundStorePasses(t *testing.T) {
@@ -117,7 +118,7 @@ func TestFlawedStoresFail(t *testing.T) {
 		check.Linearizable: {
 			readsFromOldLeader, repeatsApplyAgain, repeatsReadAgain, halfBatches, deniesWrites, ignoresIfRevision, failsConditions, eraseResetsRevisions,
 			eraseReachesTooFar, listsOldestFirst, listsSkipOne, listsBothNames, ignoresFilters, searchesOnlyNewest, oneValueLayout,
-			walksSkipRewrites, servesRetiredNames, putKeepsSources, losesSources, neverGuards,
+			walksSkipRewrites, servesRetiredNames, putKeepsSources, losesSources, neverGuards, sortsOnlyNewest,
 		},
 		check.Fenced:         {fenceSkipsReads, fenceSkipsWrites, guardsTooSoon},
 		check.ProvenRollback: {rollbackRestoresErased, rollbackRestoresOld, rollbackDropsNew},

@@ -146,7 +146,11 @@ func (h *hearing) hear() {
 	case wire.Get:
 		h.checkGet()
 	case wire.List:
-		h.checkList()
+		if h.op.Order != nil {
+			h.checkListByKey()
+		} else {
+			h.checkList()
+		}
 	case wire.Search:
 		h.checkSearch()
 	case wire.ListNamespaces:
@@ -301,7 +305,9 @@ func (h *hearing) checkMiss(v *write, overlooks func(*write) bool) {
 			return
 		}
 	}
-	v.sawGone(h.Call)
+	if h.op.Order == nil || h.during.first == h.during.last { // by another era's keys it may be off the page
+		v.sawGone(h.Call)
+	}
 }
 
 // surelySelects is selects for a write whose value may be unsure.

@@ -13,7 +13,7 @@ func OpOf(op *wire.Op) Op {
 		Kind: op.Kind, Namespace: op.Namespace, Key: op.Key,
 		Value: string(op.Value), TTL: op.Lifetime.TTL, Deadline: Time(op.Lifetime.Deadline),
 		Embedding: op.Embedding, Unindexed: op.Unindexed, IfRevision: op.IfRevision, IfEpoch: op.IfEpoch,
-		Filter: string(op.Filter), Limit: op.Limit, Sources: op.Sources, Renew: op.Renew, Cursor: op.Cursor,
+		Filter: string(op.Filter), Limit: op.Limit, Sources: op.Sources, Renew: op.Renew, Cursor: op.Cursor, Order: (*KeyOrder)(op.Order),
 		KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch,
 	}
 	if op.Kind == wire.ListNamespaces {

@@ -68,7 +68,8 @@ func (s *store) do(call *workload.Call, version memory.Version) ([]check.Result,
 	if s.flaw == refusesAll || s.flaw == refusesReads && !writes {
 		return nil, memory.Unavailable
 	}
-	if call.Guarded && (!s.guards && s.flaw != guardsTooSoon || s.flaw == neverGuards) {
+	byKey := slices.ContainsFunc(call.Ops, func(op wire.Op) bool { return op.Order != nil })
+	if (call.Guarded || byKey) && (!s.guards && s.flaw != guardsTooSoon || s.flaw == neverGuards) {
 		return nil, memory.NeedsFloor
 	}
 	o := s.owner(call.Owner)
@@ -253,6 +254,9 @@ type walk struct {
 
 // page shows last the records that were rewritten before their turn.
 func (s *store) page(o *owner, all []memory.Record, op wire.Op) (page []memory.Record, cursor []byte) {
+	if op.Order != nil {
+		return s.pageByKey(all, op)
+	}
 	w := walk{top: o.revision, below: math.MaxUint64}
 	if op.Cursor != nil {
 		w = s.walks[binary.BigEndian.Uint64(op.Cursor)]
@@ -276,6 +280,22 @@ func (s *store) page(o *owner, all []memory.Record, op wire.Op) (page []memory.R
 	}
 	s.walks = append(s.walks, w)
 	return page[:op.Limit], binary.BigEndian.AppendUint64(nil, uint64(len(s.walks)-1))
+}
+
+func (s *store) pageByKey(all []memory.Record, op wire.Op) (page []memory.Record, cursor []byte) {
+	page = slices.DeleteFunc(all, func(r memory.Record) bool { return !op.Order.Has(r.Key) })
+	if len(page) > op.Limit {
+		if cursor = []byte("more"); s.flaw == sortsOnlyNewest {
+			page = page[:op.Limit]
+		}
+	}
+	slices.SortFunc(page, func(a, b memory.Record) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), slices.Compare(a.Namespace.Labels(), b.Namespace.Labels()))
+	})
+	if op.Order.Descending {
+		slices.Reverse(page)
+	}
+	return page[:min(len(page), op.Limit)], cursor
 }
 
 func cosine(a, b memory.Vector) float64 {

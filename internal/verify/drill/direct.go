@@ -118,7 +118,10 @@ func operationOf(owner string, op wire.Op) client.Operation {
 	case wire.Get:
 		return client.GetRequest{Owner: owner, Namespace: labels, Key: op.Key, RefreshTTL: op.Renew}
 	case wire.List:
-		return client.ListRequest{Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Cursor: string(op.Cursor), RefreshTTL: op.Renew}
+		order, start, end := orderOf(op.Order)
+		return client.ListRequest{
+			Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Cursor: string(op.Cursor), RefreshTTL: op.Renew, Order: order, Start: start, End: end,
+		}
 	case wire.Search:
 		return client.SearchRequest{Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Embedding: op.Embedding.AppendTo(nil), RefreshTTL: op.Renew}
 	case wire.Put:
@@ -136,6 +139,16 @@ func operationOf(owner string, op wire.Op) client.Operation {
 	default:
 		return client.EraseKeyRequest{Owner: owner, Namespace: labels, Key: op.Key}
 	}
+}
+
+func orderOf(o *wire.KeyOrder) (_ client.Order, start, end string) {
+	switch {
+	case o == nil:
+		return "", "", ""
+	case o.Descending:
+		return client.ByKeyDescending, o.Start, o.End
+	}
+	return client.ByKey, o.Start, o.End
 }
 
 func resultOf(r client.OperationResult) check.Result {

@@ -61,7 +61,11 @@ func bodyOf(owner string, op wire.Op) (path string, body any, batched api.Operat
 		get := &api.Get{Name: name, RefreshTTL: op.Renew}
 		return api.PathGet, get, api.Operation{Get: get}
 	case wire.List:
-		list := &api.List{Selection: selection, Cursor: string(op.Cursor)}
+		order, start, end := orderOf(op.Order)
+		list := &api.List{Selection: selection, Cursor: string(op.Cursor), Order: string(order), Start: start}
+		if end != "" {
+			list.End = &end
+		}
 		return api.PathList, list, api.Operation{List: list}
 	case wire.Search:
 		search := &api.Search{Selection: selection, Embedding: op.Embedding.AppendTo(nil)}

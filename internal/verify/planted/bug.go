@@ -44,7 +44,7 @@ type test struct{ pkg, name string }
 var bugs = slices.Concat(
 	savedBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
-	selectionBugs, pagingBugs, langGraphBugs,
+	selectionBugs, pagingBugs, langGraphBugs, threadBugs,
 	thriftBugs, progressBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
 	growthBugs, windowBugs, outageBugs, copyBugs,

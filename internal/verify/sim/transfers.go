@@ -20,7 +20,7 @@ func (w *world) runTransfers() {
 	}
 }
 
-// A courier is a workload.Courier on a session.
+// A courier is a workload.Courier and Talker on a session.
 type courier struct {
 	*client
 	lines map[string]wire.Op // by key
@@ -30,18 +30,25 @@ var errTransferOver = errors.New("the storm is over, or the store floor is too l
 
 func (c *courier) Now() check.Time { return c.world.time() }
 
-func (c *courier) call(owner string, op wire.Op, visit func(memory.Record)) (*wire.Result, error) {
+func (c *courier) Send(owner string, ops []wire.Op) ([]wire.Result, error) {
 	if c.world.now >= c.world.calmAt {
 		return nil, errTransferOver
 	}
 	call := c.await(func(wake func()) *session.Call {
-		return c.Start(&session.Request{Owner: owner, Ops: []wire.Op{op}}, wake)
+		return c.Start(&session.Request{Owner: owner, Ops: ops}, wake)
 	})
 	if err := call.Err(); err != nil {
 		return nil, err
 	}
-	result := &call.Reply().Results[0]
-	return result, result.Records.Each(visit)
+	return call.Reply().Results, nil
+}
+
+func (c *courier) call(owner string, op wire.Op, visit func(memory.Record)) (*wire.Result, error) {
+	results, err := c.Send(owner, []wire.Op{op})
+	if err != nil {
+		return nil, err
+	}
+	return &results[0], results[0].Records.Each(visit)
 }
 
 func (c *courier) Do(owner string, op wire.Op) (found string, err error) {

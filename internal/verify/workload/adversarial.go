@@ -124,6 +124,8 @@ func (p *Process) op(kind wire.OpKind, record Record, name alias, now check.Time
 		}
 		if kind == wire.Search {
 			op.Embedding = p.embedding(record)
+		} else if p.Guards && p.oneIn(5) {
+			op.Order = p.keyOrder(name.Key)
 		}
 	case wire.ListNamespaces:
 		op.Prefix, op.Limit = p.scope(name), 100

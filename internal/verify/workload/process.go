@@ -46,7 +46,7 @@ type Process struct {
 	Version memory.Version // may be changed while no call is under way
 	Derives bool           // some of its puts name sources
 	Renews  bool           // some of its reads renew and some of its puts revise
-	Guards  bool           // some of its writes have a guard, which takes store version 5
+	Guards  bool           // some of its writes have a guard and some of its lists an order, which take store version 5
 
 	world *World
 	rng   *rand.Rand
@@ -161,7 +161,7 @@ func (p *Process) learn(call *Call, results []check.Result) {
 		switch {
 		case op.Key != "":
 			p.revisions[memory.Name{Owner: call.Owner, Namespace: op.Namespace, Key: op.Key}] = last
-		case op.Kind == wire.List && len(result.Cursor) > 0 && last > 0:
+		case op.Kind == wire.List && op.Order == nil && len(result.Cursor) > 0 && last > 0:
 			if op.Cursor = slices.Clone(result.Cursor); call.after != 0 && last >= call.after {
 				last = 1 // it has come to the records that were rewritten
 			}

@@ -30,9 +30,10 @@ export class Lethe {
     return this.#call("/v1/memories/get", request, wire.found<V>, options, { reads: true });
   }
 
-  /** Reads one page of memories, last written first. */
+  /** Reads one page of memories, last written first or in an order. */
   list<V = unknown>(request: t.Owned & t.List, options?: t.CallOptions): Promise<t.Page<V>> {
-    return this.#call("/v1/memories/list", request, wire.page<V>, options, { reads: true, scans: !!request.filter });
+    const scans = !!(request.filter ?? request.order);
+    return this.#call("/v1/memories/list", request, wire.page<V>, options, { reads: true, scans });
   }
 
   /** Yields every memory that a list covers. Each is valid as it is yielded, however slow the loop. */
@@ -93,10 +94,10 @@ export class Lethe {
     const guard = request.guard && wire.encode(request.guard);
     const results = await this.#call("/v1/memories/batch", { ...request, operations, guard }, decode, options, {
       reads: operations.some((op) => op.get ?? op.list ?? op.search),
-      writes: operations.some((op) => op.put ?? op.touch ?? op.erase),
       erases: operations.some((op) => op.erase),
+      writes: operations.some((op) => op.put ?? op.touch ?? op.check ?? op.erase),
       renews: operations.some((op) => (op.get ?? op.list ?? op.search)?.refresh_ttl),
-      scans: operations.some((op) => op.search ?? op.list?.filter),
+      scans: operations.some((op) => op.search ?? op.list?.filter ?? op.list?.order),
     });
     const failure = results.find((result) => result instanceof LetheError);
     if (!failure) return results as never;

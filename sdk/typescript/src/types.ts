@@ -53,9 +53,14 @@ export interface Conditions {
 
 export type Touch = Name & Lifetime & Conditions;
 
+/** Fails its batch with NotFoundError unless a memory is live. With ifRevision it asks for that instead. */
+export type Check = Name & Pick<Conditions, "ifRevision">;
+
 export type Put = Touch & {
   /** Anything that JSON.stringify takes. */
   value: unknown;
+  /** The namespace, or its first labels. Memories with the same one share a lifetime: each put gives them all its own. */
+  expiresWith?: Namespace;
   embedding?: Embedding;
   /** Of the same dimensions. A search scores the memory by the best of all. */
   moreEmbeddings?: readonly Embedding[];
@@ -121,6 +126,11 @@ export interface Selection {
 
 export interface List extends Selection {
   cursor?: string | null;
+  /** By the keys' bytes in UTF-8, rising or falling. By default the last written comes first. */
+  order?: "key" | "-key";
+  /** In either order by key, these leave the memories with start <= key < end. */
+  start?: string;
+  end?: string;
 }
 
 export interface Search extends Selection {
@@ -139,7 +149,13 @@ export interface ListNamespaces {
 }
 
 export type Operation =
-  { get: Get } | { list: List } | { search: Search } | { put: Put } | { touch: Touch } | { erase: Name };
+  | { get: Get }
+  | { list: List }
+  | { search: Search }
+  | { put: Put }
+  | { touch: Touch }
+  | { check: Check }
+  | { erase: Name };
 
 /** A live record. Its value is taken on trust to be a V. */
 export interface Memory<V = unknown> {
@@ -159,6 +175,8 @@ export interface Memory<V = unknown> {
   moreEmbeddings?: number[][];
   /** All that it is derived from. Set by a get, and beside embeddings. */
   ancestors?: Name[];
+  /** The namespace whose lifetime it shares. Set likewise. */
+  expiresWith?: string[];
   /** Set if it has ancestors, shown or not. */
   derived?: true;
   /** Set by a list if it has been rewritten, and by a get also if it was imported or re-keyed. */

@@ -54,6 +54,7 @@ function memory<V>(body: Json): Memory<V> {
   if (body.embedding !== undefined) result.embedding = body.embedding as number[];
   if (body.more_embeddings !== undefined) result.moreEmbeddings = body.more_embeddings as number[][];
   if (body.ancestors !== undefined) result.ancestors = body.ancestors as Name[];
+  if (body.expires_with !== undefined) result.expiresWith = body.expires_with as string[];
   if (body.derived || body.ancestors) result.derived = true;
   if (body.first_revision !== undefined) result.firstRevision = body.first_revision as number;
   return result;
@@ -129,5 +130,6 @@ export const decoders: Record<string, Decode<unknown>> = {
   search: page,
   put: written,
   touch: written,
+  check: written,
   erase: erased,
 };

@@ -21,6 +21,18 @@ test("a value comes back", async () => {
   assert.equal((await lethe.get(newName())).memory, null);
 });
 
+test("a thread has one lifetime, an order by key, and checks", async () => {
+  const [owner, namespace] = [newOwner(), ["chat"]];
+  const say = (key, ttlSeconds) => ({ put: { namespace, key, value: key, ttlSeconds, expiresWith: namespace } });
+  const check = (key) => ({ check: { namespace, key } });
+  const [, , last] = await lethe.batch({ owner, operations: [say("b", 60), say("c", 60), say("a", 600), check("b")] });
+  await assert.rejects(lethe.batch({ owner, operations: [say("d", 60), check("e")] }), exported.NotFoundError);
+  const shown = [];
+  for await (const { key, expiresAt } of lethe.all({ owner, order: "-key", start: "b" })) shown.push(key, expiresAt);
+  assert.deepEqual(shown, ["c", last.expiresAt, "b", last.expiresAt]);
+  assert.deepEqual((await lethe.get({ owner, namespace, key: "b" })).memory.expiresWith, namespace);
+});
+
 test("a name may be made of what JSON turns into strings", async () => {
   const [owner, key] = [newOwner(), new Date()];
   const place = { owner: { toJSON: () => owner }, namespace: ["a", new URL("lethe:label")] };

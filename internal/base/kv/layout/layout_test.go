@@ -114,11 +114,12 @@ func TestKeysAreThoseOfVersion2(t *testing.T) {
 func TestKeysThatVersion3Added(t *testing.T) {
 	owner, scope := "o"+string(place[:]), string(hash[:])
 	for want, got := range map[string][]byte{
-		owner + "x" + scope: layout.LastErase(place, hash),
-		owner + "x\x00":     layout.ErasesIndexed(place),
-		owner + "y" + scope: layout.Imported(place, hash),
-		owner + "y\x00":     layout.Imports(place),
-		owner + "g\x01\x02\x03\x04\x05\x06\x07\x08":         layout.Audit(place, number),
+		owner + "x" + scope:                         layout.LastErase(place, hash),
+		owner + "x\x00":                             layout.ErasesIndexed(place),
+		owner + "t" + scope:                         layout.Lifetime(place, hash),
+		owner + "y" + scope:                         layout.Imported(place, hash),
+		owner + "y\x00":                             layout.Imports(place),
+		owner + "g\x01\x02\x03\x04\x05\x06\x07\x08": layout.Audit(place, number),
 		owner + "g\x01\x02\x03\x04\x05\x06\x07\x08" + scope: layout.Audited(place, number, hash),
 		"aL": layout.NodeLossVote.Key(),
 	} {

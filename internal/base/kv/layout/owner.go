@@ -19,6 +19,7 @@ const (
 	namespacePart                 = 'n' // hash of a prefix of the stored namespace, revision: nothing
 	QuarantinePart   RevisionPart = 'q' // revision: the row as it was before it moved
 	descendantPart                = 'r' // hash of an ancestor, revision: nothing
+	lifetimePart                  = 't' // hash of a namespace's origin: the lifetime that some rows share
 	ValuePart        RevisionPart = 'v' // revision: a value too large to lie in its row
 	EmbeddingPart    RevisionPart = 'w' // revision: the embedding
 	lastErasePart                 = 'x' // hash of a scope: when it was last erased
@@ -66,6 +67,11 @@ func Namespace(place, prefix memory.Hash, revision uint64) []byte {
 // Descendant lists a derived row under one of its ancestors.
 func Descendant(place, ancestor memory.Hash, revision uint64) []byte {
 	return owner(place).Byte(descendantPart).Bytes(ancestor[:]).Uint64(^revision)
+}
+
+// Lifetime holds one that rows share.
+func Lifetime(place, scope memory.Hash) []byte {
+	return owner(place).Byte(lifetimePart).Bytes(scope[:])
 }
 
 // LastErase leads from a scope to the time of its last erase.

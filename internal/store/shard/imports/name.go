@@ -32,7 +32,7 @@ func (im *Import) judgeByName(c *candidate) (wire.Verdict, *memory.Error) {
 	switch taken := c.wasTaken(); {
 	case latest != 0 && im.isErased(c, latest), taken && im.isErased(c, earliest):
 		return wire.LineErased, nil
-	case taken, im.isOurContent(c), latest != 0 && line.Former.Imported >= earliestWrite(latest):
+	case taken, im.isOurContent(c), im.endedWithOthers(c, earliest), latest != 0 && line.Former.Imported >= earliestWrite(latest):
 		return wire.LineChanged, nil
 	}
 	verdict, refusal := im.judgeAge(c)
@@ -125,6 +125,16 @@ func (c *candidate) wasTaken() bool {
 	return line.UpdatedAt <= last.UpdatedAt && writtenAt(line) <= latestPut(last) && line.RenewedAt <= max(last.RenewedAt, last.ExportedAt)
 }
 
+// endedWithOthers reports whether a line may have been here, and a write here has since shortened the lifetime that it shares.
+func (im *Import) endedWithOthers(c *candidate, put memory.Time) bool {
+	if c.ExpiresWith == nil || c.alive || c.imported == nil && im.rules.RevisionBase == 0 {
+		return false
+	}
+	origin := im.owner.Names.OriginOfLifetime(c.names[0], *c.ExpiresWith)
+	shortened := im.importedAs(im.owner.LifetimeScope(im.owner.Place(), origin))
+	return shortened != nil && earliestWrite(put) <= shortened.UpdatedAt
+}
+
 // isOurContent reports whether the line's content was put in this cluster, or is an edit of such content that has gone.
 func (im *Import) isOurContent(c *candidate) bool {
 	p := c.Line.Pedigree
@@ -159,7 +169,7 @@ func (im *Import) judgeNewDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 	case !im.hasSameBytes(c, live):
 		return "", errForeignEdit
 	case line.UpdatedAt > updatedAt && (current || longer), // a touch
-		line.UpdatedAt == updatedAt && line.RenewedAt > live.RenewedAt() && longer, // a renewal
+		line.UpdatedAt == updatedAt && line.RenewedAt > live.RenewedAt() && (longer || moves && live.ExpiresWith() != nil), // a renewal, or another's put
 		next && current && moves: // an edit of the deadline, or a touch in store version 2
 		c.Kind, c.Ancestors, c.Sources = wire.Touch, nil, nil
 		line.Pedigree, line.RenewedAt = im.pedigreeOf(live), max(line.RenewedAt, live.RenewedAt()) // policies go on counting from that

@@ -51,6 +51,22 @@ func (n *Notes) Lineage(replaced barrier.Live, lineage barrier.Lineage) {
 	}
 }
 
+// Lifetime notes a write that ends a shared lifetime sooner.
+func (n *Notes) Lifetime(scope memory.Hash, deadline memory.Time) {
+	if n.on {
+		n.notes = append(n.notes, backup.Note{Time: n.time, Place: n.owner.Place(), Scope: scope, Lifetime: scope, Deadline: deadline})
+	}
+}
+
+// Sharing notes a write that has a record share a lifetime which the row that it replaces
+// does not. A restore could not tell that the end of that lifetime is that row's too.
+func (n *Notes) Sharing(replaced barrier.Live, origin *memory.Namespace) {
+	if o, name, had := n.owner, replaced.Name(), replaced.ExpiresWith(); n.on && origin != nil && (had == nil || *had != *origin) {
+		scope := erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key)
+		n.notes = append(n.notes, backup.Note{Time: n.time, Place: o.Place(), Scope: scope, Lifetime: o.LifetimeScope(o.Place(), *origin)})
+	}
+}
+
 // Record journals the notes of a request that has succeeded, and returns the
 // last that its answer must wait for.
 func (j *Journal) Record(b kv.Batch, n *Notes) (last uint64) {
@@ -59,7 +75,7 @@ func (j *Journal) Record(b kv.Batch, n *Notes) (last uint64) {
 		switch {
 		case note.Epoch != 0:
 			last = j.Last.Note
-		case !note.Derived && !note.Rekeyed: // which matter only to a later erase, and that waits for them
+		case !note.Derived && !note.Rekeyed && !note.Joins(): // which matter only to a later note, and that waits for them
 			last, j.Shortened = j.Last.Note, j.Last.Note
 		}
 	}

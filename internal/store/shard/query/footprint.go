@@ -23,7 +23,7 @@ func (r *reading) footprint(results []wire.Result) footprint {
 	f := footprint{names: map[memory.Source]bool{}, namespaces: map[memory.Namespace]bool{}}
 	for i := range r.req.Ops {
 		op := &r.req.Ops[i]
-		if !op.Kind.Writes() {
+		if !op.Kind.Writes() || op.Kind == wire.CheckKey {
 			continue
 		}
 		names := r.kin(r.req.NameOf(op))

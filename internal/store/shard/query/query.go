@@ -236,8 +236,9 @@ func (h *hit) mayPassForOverwrite() bool {
 
 func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	var ancestors []memory.Source
+	var expiresWith *memory.Namespace
 	if op.WithEmbeddings || op.Kind == wire.Get {
-		ancestors = r.ancestorsAs(*h)
+		ancestors, expiresWith = r.ancestorsAs(*h), r.expiresWithAs(h)
 	}
 	mended := !r.rehearsal // which must count the bytes that store version 2 did
 	derived := mended && len(ancestors) == 0 && h.Derived()
@@ -250,7 +251,7 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	}
 	record := h.Header()
 	record.Name, record.Value, record.Score, record.Ancestors, record.Derived = h.name, h.value, h.score, ancestors, derived
-	if withFirst {
+	if record.ExpiresWith = expiresWith; withFirst {
 		record.First = h.First()
 	}
 	if h.value == nil {

@@ -180,6 +180,9 @@ func (s *selection) fits(n memory.Name) bool {
 }
 
 func (s *selection) list(result *wire.Result) *memory.Error {
+	if s.op.Order != nil {
+		return s.listByKey(result)
+	}
 	if err := s.beginPage(); err != nil {
 		return err
 	}

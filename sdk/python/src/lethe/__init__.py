@@ -23,13 +23,14 @@ from ._errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Put, Search, Source, Touch
+from ._operations import Basis, Check, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
 from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
 
 __all__ = [
     "AsyncLethe",
     "Basis",
     "BelowFloorError",
+    "Check",
     "ConflictError",
     "EraseKey",
     "Erased",
@@ -49,6 +50,7 @@ __all__ = [
     "NotFoundError",
     "NotRepeatableError",
     "Operation",
+    "Order",
     "OutcomeUnknownError",
     "OverloadedError",
     "Owners",

@@ -10,7 +10,7 @@ from typing import Any
 from . import _erases, _results
 from ._clock import MAX_VALIDITY, Validity
 from ._errors import LetheError, OutcomeUnknownError, error_for
-from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Put, Search, Source, Touch
+from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
 from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
 from ._session import Options, Plan, Session, StrayReplyError
 
@@ -21,7 +21,7 @@ def _options(ops: Sequence[Operation], valid_for: float | None, idempotency_key:
         writes=any(op.writes for op in ops),
         erases=any(isinstance(op, EraseKey) for op in ops),
         renews=any(isinstance(op, Get | List | Search) and op.refresh_ttl for op in ops),
-        scans=any(isinstance(op, Search) or (isinstance(op, List) and op.filter) for op in ops),
+        scans=any(isinstance(op, Search) or (isinstance(op, List) and (op.filter or op.order)) for op in ops),
         valid_for=valid_for,
         idempotency_key=idempotency_key,
     )
@@ -58,6 +58,7 @@ def put(
     ttl: float | timedelta | None = None,
     expires_at: datetime | None = None,
     keep_until_erased: bool = False,
+    expires_with: Namespace | None = None,
     embedding: Collection[float] | None = None,
     more_embeddings: Sequence[Collection[float]] = (),
     index: bool = True,
@@ -78,6 +79,9 @@ def put(
     with if_owner_epoch only that the whole owner was not. To save a changed copy of a derived memory, give
     keep_sources, and the epoch of your read as if_sources_epoch. With based_on, no namespace of those memories may have
     been erased since you read them. With if_owner_id, the name must still stand for the owner of that read.
+
+    Memories that are put with the same expires_with, which is their namespace or its first labels, share one lifetime.
+    Each such put gives them all its own.
     """
     op = Put(
         namespace,
@@ -86,6 +90,7 @@ def put(
         ttl=ttl,
         expires_at=expires_at,
         keep_until_erased=keep_until_erased,
+        expires_with=expires_with,
         embedding=embedding,
         more_embeddings=more_embeddings,
         index=index,
@@ -151,17 +156,26 @@ def list_page(
     limit: int = 20,
     offset: int = 0,
     cursor: str | None = None,
+    order: Order | None = None,
+    start: str | None = None,
+    end: str | None = None,
     with_embeddings: bool = False,
     refresh_ttl: bool = False,
     valid_for: float | None = None,
 ) -> Plan[Page]:
-    """Reads one page of the memories in a namespace and below it, last written first."""
+    """Reads one page of the memories in a namespace and below it, last written first or in an order.
+
+    In either order by key, start and end leave the memories with start <= key < end.
+    """
     op = List(
         namespace,
         filter=filter,
         limit=limit,
         offset=offset,
         cursor=cursor,
+        order=order,
+        start=start,
+        end=end,
         with_embeddings=with_embeddings,
         refresh_ttl=refresh_ttl,
     )

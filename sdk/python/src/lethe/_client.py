@@ -6,12 +6,13 @@ import os
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar
 
 from . import _calls
 from ._clock import MAX_VALIDITY, elapsed
 from ._http import BlockingPool
-from ._operations import List, Namespace
+from ._operations import List, Namespace, Order
 from ._results import Memory
 from ._session import NoReply, Plan, Reply, Request, Session, overtaken
 
@@ -147,13 +148,15 @@ class Lethe(Runner):
         namespace: Namespace = (),
         *,
         filter: Mapping[str, Any] | None = None,
+        order: Order | None = None,
+        start: str | None = None,
+        end: str | None = None,
         page_size: int = 200,
         with_embeddings: bool = False,
     ) -> Iterator[Memory]:
         """Yields every memory that a list covers. Each is valid as it is yielded, however slow the loop."""
-        walk = _calls.Walk(
-            self, owner, List(namespace, filter=filter, limit=page_size, with_embeddings=with_embeddings)
-        )
+        op = List(namespace, filter=filter, limit=page_size, with_embeddings=with_embeddings)
+        walk = _calls.Walk(self, owner, replace(op, order=order, start=start, end=end))
         while self._run(walk.fill()):
             yield from iter(walk.take, None)
 
@@ -190,13 +193,15 @@ class AsyncLethe(Runner):
         namespace: Namespace = (),
         *,
         filter: Mapping[str, Any] | None = None,
+        order: Order | None = None,
+        start: str | None = None,
+        end: str | None = None,
         page_size: int = 200,
         with_embeddings: bool = False,
     ) -> AsyncIterator[Memory]:
         """Yields every memory that a list covers. Each is valid as it is yielded, however slow the loop."""
-        walk = _calls.Walk(
-            self, owner, List(namespace, filter=filter, limit=page_size, with_embeddings=with_embeddings)
-        )
+        op = List(namespace, filter=filter, limit=page_size, with_embeddings=with_embeddings)
+        walk = _calls.Walk(self, owner, replace(op, order=order, start=start, end=end))
         while await self._arun(walk.fill()):
             for memory in iter(walk.take, None):
                 yield memory

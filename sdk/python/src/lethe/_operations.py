@@ -5,7 +5,7 @@ import struct
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from datetime import datetime, timedelta
-from typing import Any, ClassVar
+from typing import Any, ClassVar, Literal
 
 from . import _results
 from ._errors import InvalidRequestError
@@ -17,6 +17,8 @@ Source = tuple[Namespace, str]
 """The namespace and key of another memory of the same owner."""
 Basis = tuple[Namespace, str, int]
 """A Source, and the epoch at which it was read."""
+Order = Literal["key", "-key"]
+"""By the keys' bytes in UTF-8, rising or falling."""
 
 
 def _lifetime(ttl: float | timedelta | None, expires_at: datetime | None, keep_until_erased: bool) -> Json:
@@ -89,14 +91,17 @@ class _Selection:
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class List(_Selection):
-    """Reads memories, last written first, and gives a Page."""
+    """Reads memories, last written first unless it has an order, and gives a Page."""
 
     cursor: str | None = None
+    order: Order | None = None
+    start: str | None = None
+    end: str | None = None
 
     verb: ClassVar = "list"
 
     def body(self) -> Json:
-        return self.selection() | {"cursor": self.cursor}
+        return self.selection() | {"cursor": self.cursor} | _if_set(order=self.order, start=self.start, end=self.end)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -152,6 +157,7 @@ class Put(_Write):
 
     value: Any
     _: KW_ONLY
+    expires_with: Namespace | None = None
     embedding: Collection[float] | None = None
     more_embeddings: Sequence[Collection[float]] = ()
     index: bool = True
@@ -172,10 +178,30 @@ class Put(_Write):
             "more_embeddings": [_vector(each) for each in self.more_embeddings] or None,
             "index": self.index,
             "derived_from": [{"namespace": namespace, "key": key} for namespace, key in self.derived_from] or None,
-            **_if_set(keep_sources=self.keep_sources or None),
+            **_if_set(keep_sources=self.keep_sources or None, expires_with=self.expires_with),
             **_if_set(if_owner_epoch=self.if_owner_epoch, if_sources_epoch=self.if_sources_epoch),
             **_if_set(if_owner_id=self.if_owner_id, based_on=based_on or None),
         }
+
+
+@dataclass(frozen=True, slots=True)
+class Check:
+    """Fails its batch with NotFoundError unless a memory is live, and gives a Written. It changes nothing.
+
+    With if_revision (0: must not exist) it asks for that instead.
+    """
+
+    namespace: Namespace
+    key: str
+    _: KW_ONLY
+    if_revision: int | None = None
+
+    verb: ClassVar = "check"
+    writes: ClassVar = True
+    decode = staticmethod(_results.written)
+
+    def body(self) -> Json:
+        return {"namespace": self.namespace, "key": self.key} | _if_set(if_revision=self.if_revision)
 
 
 @dataclass(frozen=True, slots=True)
@@ -193,4 +219,4 @@ class EraseKey:
         return {"scope": "key", "namespace": self.namespace, "key": self.key}
 
 
-Operation = Get | List | Search | Put | Touch | EraseKey
+Operation = Get | List | Search | Put | Touch | Check | EraseKey

@@ -35,6 +35,8 @@ class Memory:
     """Whether it has ancestors, shown or not."""
     first_revision: int | None = None
     """Set by a list if it has been rewritten, and by a get also if it was imported or re-keyed."""
+    expires_with: tuple[str, ...] | None = None
+    """The namespace whose lifetime it shares. Set by a get, and beside embeddings."""
 
 
 @dataclass(slots=True)
@@ -156,6 +158,7 @@ def memory(body: Json) -> Memory:
         tuple((tuple(each["namespace"]), each["key"]) for each in body["ancestors"]) if "ancestors" in body else (),
         "derived" in body or "ancestors" in body,
         body.get("first_revision"),
+        tuple(body["expires_with"]) if "expires_with" in body else None,
     )
 
 

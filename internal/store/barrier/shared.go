@@ -1,0 +1,270 @@
+package barrier
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+)
+
+// Rows that were put with the same expires_with share one lifetime, which has a key of its own.
+// Such a row takes its deadline and its renewal from there as it is decoded. So all else sees
+// an ordinary row, which has been renewed by each put of another.
+//
+// A lifetime is known by the origin of its namespace, which no migration changes.
+
+// A sharedLifetime is stored for as long as any of its rows is.
+type sharedLifetime struct {
+	deadline memory.Time
+	renewal  Renewal
+	first    uint64  // its lowest revision; a row below belongs to one that has ended
+	rows     uint64  // that are stored, dead or alive
+	due      uint64  // its bucket in the expiry index once it has been shortened, or zero
+	pauses   []pause // never changed in place
+
+	scope memory.Hash // from the key
+}
+
+// A pause is a time between two renewals in which a policy ran out. The second revives nothing that it hid.
+type pause struct{ from, to memory.Time }
+
+// Code is the binary form.
+func (s *sharedLifetime) Code(c *codec.Coder) {
+	codec.Word(c, &s.deadline)
+	s.renewal.Code(c)
+	codec.Uint(c, &s.first)
+	codec.Uint(c, &s.rows)
+	codec.Uint(c, &s.due)
+	codec.Each(c, &s.pauses, func(p *pause, c *codec.Coder) {
+		codec.Word(c, &p.from)
+		codec.Word(c, &p.to)
+	})
+}
+
+func (s *sharedLifetime) has(row *Row) bool { return s.rows > 0 && row.revision >= s.first }
+
+// OriginOfLifetime returns that of the lifetime which a record shares with a namespace. The
+// record's key goes along, since a re-key may have moved only some keys.
+func (n *Names) OriginOfLifetime(record memory.Name, with memory.Namespace) memory.Namespace {
+	record.Namespace = with
+	return n.Origin(record).Namespace
+}
+
+// LifetimeScope stands for a shared lifetime in keys and in evidence.
+func (r *Rules) LifetimeScope(place memory.Hash, origin memory.Namespace) memory.Hash {
+	return erase.Scope(r.Hasher, place, origin, "\xfflifetime") // which is not UTF-8, so no record has it
+}
+
+// ExpiresWith is the origin of the namespace whose lifetime the record shares, or nil.
+func (l Live) ExpiresWith() *memory.Namespace {
+	if l.row.sharing == nil {
+		return nil
+	}
+	return &l.row.sharing.origin
+}
+
+// SharedDeadline is that of a shared lifetime, or zero if no row has it.
+func (o *Owner) SharedDeadline(origin memory.Namespace) memory.Time {
+	return o.lifetime(origin).deadline
+}
+
+// sharing is what only the row of a shared lifetime has.
+type sharing struct {
+	origin memory.Namespace
+	lead   lead
+	pauses []pause // the lifetime's
+}
+
+func (r *Row) codeSharing(c *codec.Coder) {
+	if c.Decoding() {
+		r.sharing = new(sharing)
+	}
+	r.sharing.origin.Code(c)
+	codec.Uint(c, &r.sharing.lead.revisions)
+	codec.Int(c, &r.sharing.lead.era)
+}
+
+func sharingOf(record *memory.Record) *sharing {
+	if record.ExpiresWith == nil {
+		return nil
+	}
+	return &sharing{origin: *record.ExpiresWith}
+}
+
+type lifetimeName struct {
+	place  memory.Hash
+	origin memory.Namespace
+}
+
+// maxLifetimes bounds those that a View remembers.
+const maxLifetimes = 1024
+
+func (o *Owner) lifetime(origin memory.Namespace) *sharedLifetime {
+	s := o.lifetimes[lifetimeName{o.place, origin}]
+	if s == nil {
+		if o.lifetimes == nil || len(o.lifetimes) == maxLifetimes {
+			o.lifetimes = map[lifetimeName]*sharedLifetime{}
+		}
+		s = o.loadLifetime(o.LifetimeScope(o.place, origin))
+		o.lifetimes[lifetimeName{o.place, origin.Clone()}] = s
+	}
+	return s
+}
+
+func (o *Owner) loadLifetime(scope memory.Hash) *sharedLifetime {
+	s := &sharedLifetime{scope: scope}
+	if stored := o.reader.Get(layout.Lifetime(o.place, scope)); stored != nil && codec.Decode(stored, s) != nil {
+		o.Corrupt(s.first, "has a shared lifetime that cannot be decoded")
+	}
+	return s
+}
+
+func (o *Owner) storeLifetime(s *sharedLifetime) {
+	o.batch.Set(layout.Lifetime(o.place, s.scope), codec.Append(nil, s))
+}
+
+// share gives a row the lifetime that it shares.
+func (o *Owner) share(row *Row) {
+	s := o.lifetime(row.sharing.origin)
+	if row.encoded = nil; s.has(row) {
+		row.deadline, row.renewal, row.sharing.pauses = s.deadline, s.renewal, s.pauses
+	} else {
+		row.deadline = row.updatedAt
+	}
+}
+
+// join counts a new row, and gives the others its lifetime unless it is a copy from before their last renewal.
+func (o *Owner) join(row *Row) {
+	s := o.lifetime(row.sharing.origin)
+	if s.deadline <= o.Now {
+		*s = sharedLifetime{scope: s.scope, first: row.revision}
+	}
+	if row.refreshedAt() >= s.renewal.At {
+		o.moveLifetime(s, row.deadline, Renewal{row.refreshedAt(), Live{row: row}.TTL()})
+	}
+	s.first, s.rows = min(s.first, row.revision), s.rows+1
+	o.storeLifetime(s)
+	o.share(row)
+}
+
+// leave undoes the count.
+func (o *Owner) leave(row *Row) {
+	switch s := o.lifetime(row.sharing.origin); {
+	case !s.has(row):
+	case s.rows > 1:
+		s.rows--
+		o.storeLifetime(s)
+	default:
+		o.scheduleLifetime(s, 0)
+		o.batch.Delete(layout.Lifetime(o.place, s.scope))
+		*s = sharedLifetime{scope: s.scope}
+	}
+}
+
+// renewShared follows the renewal of one of its rows.
+func (o *Owner) renewShared(row *Row) {
+	s := o.lifetime(row.sharing.origin)
+	o.moveLifetime(s, row.deadline, row.renewal)
+	o.storeLifetime(s)
+}
+
+func (o *Owner) moveLifetime(s *sharedLifetime, deadline memory.Time, renewal Renewal) {
+	if s.rows > 0 {
+		s.pauses = o.tellingPauses(append(slices.Clip(s.pauses), pause{s.renewal.At, o.Now}))
+	}
+	if deadline < s.deadline {
+		o.scheduleLifetime(s, dueAt(renewal.At, deadline))
+	}
+	s.deadline, s.renewal = deadline, renewal
+}
+
+// tellingPauses keeps, for each policy, the last in which it ran out.
+func (r *Rules) tellingPauses(all []pause) (kept []pause) {
+	keep := func(p *Policy, ended memory.Time) {
+		for _, in := range slices.Backward(all) {
+			if ranOut := p.ranOutIn(in); ranOut <= ended {
+				kept = append(kept, in)
+				return
+			}
+		}
+	}
+	for i := range r.policies {
+		keep(&r.policies[i].Policy, memory.LastTime)
+	}
+	for i := range r.ended {
+		keep(&r.ended[i].Policy, r.ended[i].at)
+	}
+	slices.SortFunc(kept, func(a, b pause) int { return cmp.Or(cmp.Compare(a.to, b.to), cmp.Compare(a.from, b.from)) })
+	return slices.Compact(kept)
+}
+
+// ranOutIn returns when the policy ran out in a pause, or UntilErased.
+func (p *Policy) ranOutIn(in pause) memory.Time {
+	if at := p.after(in.from); at <= in.to && p.Since <= in.to {
+		return at
+	}
+	return memory.UntilErased
+}
+
+// ranOutFor returns when the policy first ran out in a pause that the row has been through, or UntilErased.
+func (p *Policy) ranOutFor(row *Row) memory.Time {
+	first := memory.UntilErased
+	for _, in := range row.sharing.pauses {
+		if row.namedAt() < in.to {
+			first = min(first, p.ranOutIn(in))
+		}
+	}
+	return first
+}
+
+// Each row is in the expiry index, and is filed anew if it is alive when due. That would be late for a
+// lifetime that has been shortened. So that has an entry too, under its first revision with this bit.
+const lifetimeBit = 1 << 63
+
+// A dueLifetime is the value of such an entry.
+type dueLifetime struct {
+	scope   memory.Hash
+	unswept uint64 // the revision at which its sweep goes on
+}
+
+// Code is the binary form.
+func (d *dueLifetime) Code(c *codec.Coder) {
+	codec.Fixed(c, d.scope[:])
+	codec.Uint(c, &d.unswept)
+}
+
+func (o *Owner) scheduleLifetime(s *sharedLifetime, due uint64) {
+	if s.due != 0 {
+		o.batch.Delete(layout.Expiry(s.due, o.place, s.first|lifetimeBit))
+	}
+	if s.due = due; due != 0 {
+		o.batch.Set(layout.Expiry(due, o.place, s.first|lifetimeBit), codec.Append(nil, &dueLifetime{s.scope, Newest}))
+		o.batch.Set(layout.Calendar(o.Shard, due), nil)
+	}
+}
+
+// reviewLifetime is Review for one that has come due. It reports false if the batch has ended first.
+func (o *Owner) reviewLifetime(key, value []byte) (done bool) {
+	var entry dueLifetime
+	first := layout.RevisionIn(key) &^ lifetimeBit
+	if codec.Decode(value, &entry) != nil {
+		o.Corrupt(first, "has an entry in the expiry index that cannot be decoded")
+		return false
+	}
+	if s := o.loadLifetime(entry.scope); s.first == first && s.deadline > o.Now {
+		o.scheduleLifetime(s, dueAt(s.renewal.At, s.deadline))
+		o.storeLifetime(s)
+		clear(o.lifetimes)
+		return true
+	}
+	since := func(yield func(*Row) bool) { o.packedRows(nil, entry.unswept, first-1, yield) }
+	if entry.unswept = o.Visit(since, o.reap); entry.unswept != 0 {
+		o.batch.Set(key, codec.Append(nil, &entry))
+		return false
+	}
+	o.batch.Delete(key)
+	return true
+}

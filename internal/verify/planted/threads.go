@@ -1,0 +1,56 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+// Shared lifetimes, lists by key, and checks.
+var threadBugs = []bug{
+	{
+		name: "put-extends-an-ended-thread", promise: check.Gone,
+		mistake: "A put moves a shared deadline that has passed.",
+		edits:   []edit{{"store/barrier/shared.go", `if s.deadline <= o.Now {`, `if s.rows == 0 {`}},
+	},
+	{
+		name: "put-leaves-its-thread-behind", promise: check.Saved,
+		mistake: "A row keeps the deadline that its thread had when it was put.",
+		edits:   []edit{{"store/barrier/shared.go", `row.deadline, row.renewal, row.sharing.pauses = s.deadline,`, `_, row.renewal, row.sharing.pauses = s.deadline,`}},
+	},
+	{
+		name: "put-revives-what-a-policy-hid", promise: check.Gone,
+		mistake: "A policy counts from a thread's last put, also for the rows that it had hidden before that.",
+		edits:   []edit{{"store/barrier/shared.go", `if row.namedAt() < in.to {`, `if false {`}},
+		test:    test{"store/shard", "TestAPolicyCountsFromAThreadsLastWriteAndWhatItHidStaysHidden"},
+	},
+	{
+		name: "shortened-thread-is-not-swept", promise: check.Gone,
+		mistake: "The rows of a shortened thread wait in the expiry index for their first deadline.",
+		edits:   []edit{{"store/barrier/shared.go", `if deadline < s.deadline {`, `if false {`}},
+		test:    test{"store/shard", "TestAShortenedThreadIsSweptInTime"},
+	},
+	{
+		name: "shortened-thread-leaves-no-evidence", promise: check.Gone,
+		mistake: "A put brings a shared deadline forward, and leaves a note for its own record only.",
+		edits:   []edit{{"store/shard/threads.go", `if deadline >= before {`, `if true {`}},
+		test:    test{"store/shard", "TestARestoreKeepsAThreadWholeAndRevivesNoneThatWasShortened"},
+	},
+	{
+		name: "lead-passes-a-higher-key", promise: check.Linearizable,
+		mistake: "A put takes its key for the highest of its thread.",
+		edits:   []edit{{"store/barrier/lead.go", `older.name.Key > name.Key || `, ``}},
+	},
+	{
+		name: "lead-outlives-a-re-key", promise: check.Linearizable,
+		mistake: "A list by key trusts what a row has noted of the keys before a re-key changed them.",
+		edits:   []edit{{"store/barrier/lead.go", ` && r.sharing.lead.era == era`, ``}},
+		test:    test{"store/shard", "TestAListByKeyIsThePlainListSorted"},
+	},
+	{
+		name: "range-includes-its-end", promise: check.Linearizable,
+		mistake: "A list by key shows the key that is its end.",
+		edits:   []edit{{"wire/threads.go", `|| key < o.End`, `|| key <= o.End`}},
+	},
+	{
+		name: "check-passes-without-a-record", promise: check.Linearizable,
+		mistake: "A check that names no revision always passes.",
+		edits:   []edit{{"store/shard/threads.go", `} else if op.IfRevision == nil {`, `} else if false {`}},
+	},
+}
