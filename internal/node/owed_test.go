@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -157,9 +156,6 @@ func TestAReadWaitsOnlyForItsOwnersEvidenceInALongBacklog(t *testing.T) {
 }
 
 func TestADeadlineWaitsForNoEvidenceThatTheLastLeaderHasJustSent(t *testing.T) {
-	if openbug.Reproduces(t, "a put waits") {
-		return
-	}
 	c := newCluster(t, 3)
 	target := c.setTarget()
 	c.wait(time.Second)

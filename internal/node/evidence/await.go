@@ -158,10 +158,10 @@ func (s *Shipper) settle(a *awaitedNote) (ended bool) {
 		a.done(nil)
 	case !s.shard.State().Founded(): // and so has no journal, whether or not the shard has
 		a.done(errStateGone)
-	case !s.Lacks(a.Note):
-		a.done(nil)
-	default:
+	case s.Lacks(a.Note), a.stream == s.stream && a.number > max(s.released, s.shard.State().Journal().Shipped):
 		return false
+	default:
+		a.done(nil)
 	}
 	return true
 }

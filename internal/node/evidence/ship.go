@@ -55,11 +55,12 @@ type Shipper struct {
 	node   wire.NodeID
 	logger *slog.Logger
 
-	stream  wire.Stream
-	shipped uint64 // of that stream; the log may not say so yet
-	waiting []*awaitedNote
-	owed    shard.Owed
-	overdue overdue
+	stream   wire.Stream
+	shipped  uint64 // of that stream; the log may not say so yet
+	released uint64 // as far as that has been logged, or could not be
+	waiting  []*awaitedNote
+	owed     shard.Owed
+	overdue  overdue
 
 	busy, logging bool
 	retryAt       time.Duration
@@ -88,7 +89,7 @@ func (s *Shipper) read(f func(kv.Reader) error) (ok bool) {
 func (s *Shipper) journal() backup.Journal {
 	j := s.shard.State().Journal()
 	if j.Stream != s.stream {
-		s.stream, s.shipped, s.failure = j.Stream, 0, nil
+		s.stream, s.shipped, s.released, s.failure = j.Stream, 0, 0, nil
 	}
 	j.Shipped = max(j.Shipped, s.shipped)
 	return j
@@ -131,9 +132,7 @@ func (s *Shipper) Ship(now time.Duration) {
 	j := s.journal()
 	s.Settle()
 	s.reportDelay(now)
-	if !s.logging && j.Shipped > s.shard.State().Journal().Shipped {
-		s.shard.Chore(s.shard.State().Shipped(j.Shipped), now, &s.logging, func() {})
-	}
+	s.logShipped(now)
 	if j.Shipped >= j.Last.Note {
 		s.owedSince = 0
 		return
@@ -181,5 +180,25 @@ func (s *Shipper) shipmentEnded(shipment *backup.Shipment, err error, now time.D
 	}
 	s.shipped, s.owedSince = max(s.shipped, shipment.Last.Note), 0
 	s.overdue.shipped(s.stream, s.shipped)
+	s.logShipped(now)
 	s.Settle()
+}
+
+// logShipped comes before the answers that rest on a shipment, so that the next leader knows of it too.
+func (s *Shipper) logShipped(now time.Duration) {
+	j := s.journal()
+	if s.logging || j.Shipped <= s.shard.State().Journal().Shipped {
+		return
+	}
+	release := func() {
+		if s.stream == j.Stream {
+			s.released = j.Shipped
+		}
+		if s.Settle(); s.shipped > s.released {
+			s.loop.At(now, s.logShipped)
+		}
+	}
+	if s.shard.Chore(s.shard.State().Shipped(j.Shipped), now, &s.logging, release); !s.logging {
+		release()
+	}
 }
