@@ -17,6 +17,8 @@ const (
 	pace = 20 * time.Millisecond
 	// So many callers that wait for their answers always find a place in line.
 	longestLine = 64 * pace
+	// In a flood that line would never shrink, and would only make every call late.
+	floodedLine = 5 * pace
 	forgetAfter = time.Second
 )
 
@@ -42,10 +44,11 @@ type Account struct {
 }
 
 type balance struct {
-	scope     memory.Scope // of the last refusal
-	until     time.Duration
-	attempts  float64
-	lastPlace time.Duration
+	scope        memory.Scope // of the last refusal
+	until        time.Duration
+	attempts     float64
+	lastPlace    time.Duration
+	floodedUntil time.Duration
 }
 
 // Take pays for an attempt from each account, or returns the wait for its place in line. It
@@ -71,7 +74,11 @@ func (b *Budget) Take(now, patience time.Duration, accounts ...Account) (wait ti
 
 func (b *balance) queue(now, patience time.Duration) (time.Duration, *memory.Error) {
 	wait := max(b.lastPlace+pace-now, 0)
-	if wait > longestLine || wait >= patience {
+	full := wait > longestLine || wait > floodedLine && now < b.floodedUntil
+	if full {
+		b.floodedUntil = now + forgetAfter
+	}
+	if full || wait >= patience {
 		return 0, &memory.Error{Code: memory.Overloaded, Scope: b.scope, RetryAfter: wait,
 			Message: "this client's calls are being refused, so it has not sent this one; slow down"}
 	}

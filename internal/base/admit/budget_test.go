@@ -107,3 +107,10 @@ func TestARefusalHoldsBackOnlyItsScope(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodLeavesNoLongLine(t *testing.T) {
+	var s sender
+	if s.offer(400, 3*time.Second); len(s.inLine) > 6 {
+		t.Errorf("%d calls are in line", len(s.inLine))
+	}
+}

@@ -164,7 +164,9 @@ def test_an_event_loop_sheds_its_queue_only_if_that_keeps_growing(world, monkeyp
         async with AsyncLethe("http://a") as lethe:
             calls = asyncio.gather(*(call() for _ in range(300)), return_exceptions=True)
             await asyncio.sleep(0)
+            world.now += 1
             everyone_waits.set()
+            await call()  # one latecomer makes no flood
             return await calls
 
     ends = asyncio.run(main())

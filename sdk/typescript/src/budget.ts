@@ -6,6 +6,7 @@ const FULL = 32; // attempts
 const EARNED = 1.1; // by an attempt that is not refused, so ten of them pay for one that is
 const PACE_MS = 20; // between the attempts that have nothing to pay with
 const LINE_MS = 64 * PACE_MS; // so many callers that wait for their answers always find a place
+const FLOODED_LINE_MS = 5 * PACE_MS; // in a flood that line would never shrink, and would only make every call late
 const MEMORY_MS = 1000; // after which a refusal is forgotten
 
 interface Account {
@@ -13,21 +14,24 @@ interface Account {
   until: number;
   balance: number;
   lastPlace: number;
+  floodedUntil: number;
 }
 
 /** Holds an account for each party that was refused lately. */
 export class Budget {
   readonly #accounts = new Map<string, Account>(); // in the order of their ends
 
-  /** Pays for an attempt, or gives the time until its place in line. With no patience it gets neither. */
-  take(parties: string[], now: number, patience: number): number {
+  /** Pays for an attempt, or gives the time until its place in line. An overtaken call gets neither. */
+  take(parties: string[], now: number, patience: number, overtaken = false): number {
     for (const account of this.#open(parties, now)) {
-      if (account.balance >= 1 && patience > 0) {
+      if (account.balance >= 1 && !overtaken) {
         account.balance--;
         continue;
       }
       const wait = Math.max(account.lastPlace + PACE_MS - now, 0);
-      if (wait > LINE_MS || wait >= patience) {
+      const full = overtaken || wait > (now < account.floodedUntil ? FLOODED_LINE_MS : LINE_MS);
+      if (full) account.floodedUntil = now + MEMORY_MS;
+      if (full || wait >= patience) {
         const error = new OverloadedError(
           "this client's calls are being refused, so it has not sent this one; slow down",
         );
@@ -44,9 +48,9 @@ export class Budget {
   }
 
   refused(party: string, scope: string | undefined, now: number): void {
-    const { balance = FULL, lastPlace = -Infinity } = this.#open([party], now)[0] ?? {};
+    const account = this.#open([party], now)[0] ?? { balance: FULL, lastPlace: -Infinity, floodedUntil: 0 };
     this.#accounts.delete(party);
-    this.#accounts.set(party, { scope, until: now + MEMORY_MS, balance: Math.min(balance, FULL), lastPlace });
+    this.#accounts.set(party, { ...account, scope, until: now + MEMORY_MS, balance: Math.min(account.balance, FULL) });
   }
 
   #open(parties: string[], now: number): Account[] {

@@ -73,7 +73,7 @@ export class Session {
   readonly #timeoutMs: number;
   readonly #turns = new Turns(CALLS_AT_ONCE);
   readonly #budget = new Budget();
-  #lastArrival = 0;
+  readonly #arrivals: number[] = []; // of the newest calls
   #current = 0; // of the gateways
   #skewMs = 0; // how far their clocks are ahead of ours
 
@@ -95,11 +95,16 @@ export class Session {
 
   async call<T>(path: string, body: Json, decode: Decode<T>, call: Call): Promise<T> {
     const data = serialize(body);
-    const arrival = (this.#lastArrival = performance.now());
+    const arrival = performance.now();
+    if (this.#arrivals.push(arrival) > CALLS_AT_ONCE) this.#arrivals.shift();
     // A call waits here before its clocks start, or a long queue would use up each reply's validity.
     await this.#turns.take(call.signal);
     try {
-      const begun = { ...call, owner: String(body.owner), overtaken: this.#lastArrival - arrival > OVERTAKEN_AFTER_MS };
+      const begun = {
+        ...call,
+        owner: String(body.owner),
+        overtaken: this.#arrivals[0]! - arrival > OVERTAKEN_AFTER_MS,
+      };
       return await this.#attempts(path, data, (reply, validity) => decode(reply, validity, body), begun);
     } finally {
       this.#turns.give();
@@ -127,7 +132,7 @@ export class Session {
       const gateway = this.#gateways[current]!;
       const parties: [string, string] = [`${kind} of ${call.owner}`, `${kind} at ${current}`];
       const wait =
-        counted && this.#budget.take(parties, performance.now(), call.overtaken && !failures ? 0 : deadline - began.ms);
+        counted && this.#budget.take(parties, performance.now(), deadline - began.ms, call.overtaken && !failures);
       if (wait) await sleep(wait, undefined, { signal }).catch(() => signal?.throwIfAborted());
       const sent = new Stopwatch();
       const timeout = Math.min(patience, Math.max(deadline - began.ms, 1000));

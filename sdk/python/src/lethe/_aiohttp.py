@@ -6,6 +6,7 @@ import os
 import socket
 import ssl
 import sys
+from collections import deque
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 from typing import Any
@@ -64,7 +65,7 @@ class AsyncPool:
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         # A call waits here before its clocks start, or a long queue would use up each reply's validity.
         self.turn = asyncio.Semaphore(CONNECTIONS)
-        self.last_arrival = 0.0
+        self.arrivals: deque[float] = deque(maxlen=CONNECTIONS)  # of the newest calls
         connector = aiohttp.TCPConnector(limit=0, ssl=tls or True, socket_factory=_open_socket)
         self._session = aiohttp.ClientSession(
             connector=connector, cookie_jar=aiohttp.DummyCookieJar(), trace_configs=[_noting_connections()]

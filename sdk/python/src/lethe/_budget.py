@@ -9,6 +9,7 @@ _FULL = 32.0  # attempts
 _EARNED = 1.1  # by an attempt that is not refused, so ten of them pay for one that is
 _PACE = 0.02  # seconds between the attempts that have nothing to pay with
 _LINE = 64 * _PACE  # so many callers that wait for their answers always find a place
+_FLOODED_LINE = 5 * _PACE  # in a flood that line would never shrink, and would only make every call late
 _MEMORY = 1.0  # seconds after which a refusal is forgotten
 
 
@@ -18,6 +19,7 @@ class _Account:
     until: float = 0.0
     balance: float = _FULL
     last_place: float = 0.0
+    flooded_until: float = 0.0
 
 
 class Budget:
@@ -27,14 +29,16 @@ class Budget:
         self._accounts: dict[Hashable, _Account] = {}
         self._tidy_at = 0.0
 
-    def take(self, parties: Sequence[Hashable], now: float, patience: float) -> float:
-        """Pays for an attempt, or gives the seconds until its place in line. With no patience it gets neither."""
+    def take(self, parties: Sequence[Hashable], now: float, patience: float, *, overtaken: bool) -> float:
+        """Pays for an attempt, or gives the seconds until its place in line. An overtaken call gets neither."""
         for account in self._open(parties, now):
-            if account.balance >= 1 and patience > 0:
+            if account.balance >= 1 and not overtaken:
                 account.balance -= 1
                 continue
             wait = max(account.last_place + _PACE - now, 0)
-            if wait > _LINE or wait >= patience:
+            if full := overtaken or wait > (_FLOODED_LINE if now < account.flooded_until else _LINE):
+                account.flooded_until = now + _MEMORY
+            if full or wait >= patience:
                 error = OverloadedError("this client's calls are being refused, so it has not sent this one; slow down")
                 error.scope, error.retry_after = account.scope, wait
                 raise error

@@ -63,9 +63,9 @@ class Runner(Session):
     async def _arun(self, plan: Plan[T]) -> T:
         pool = self._async_pools.get(_this_loop()) or await self._open_async_pool()
         outcome = None
-        arrival = pool.last_arrival = elapsed()
+        pool.arrivals.append(arrival := elapsed())
         async with pool.turn:
-            overtaken.set(pool.last_arrival - arrival > _OVERTAKEN_AFTER)
+            overtaken.set(pool.arrivals[0] - arrival > _OVERTAKEN_AFTER)
             while True:
                 try:
                     step = plan.send(outcome)

@@ -182,7 +182,7 @@ class Session:
             parties = ("owner", str(body.get("owner")), kind), ("gateway", endpoint, kind)
             if counted:
                 now = elapsed()
-                if wait := self._budget.take(parties, now, 0 if overtaken.get() else deadline - now):
+                if wait := self._budget.take(parties, now, deadline - now, overtaken=overtaken.get()):
                     yield wait
             sent = elapsed()
             url, timeout = self._endpoints[endpoint], max(min(patience, deadline - sent), min(patience, 1))
