@@ -85,7 +85,7 @@ func deleteAll(b packed.Batch, r kv.Reader, spans ...kv.Span) {
 	for _, span := range spans {
 		if places, ofRows := layout.RangeOfRows(span); ofRows {
 			b.DropRows(places)
-		} else if reads >= mostReads || !deleteKeys(span) {
+		} else if _, dated := layout.DatedWindowIn(span.Start); dated || reads >= mostReads || !deleteKeys(span) {
 			b.DeleteSpan(span)
 		}
 	}

@@ -25,12 +25,12 @@ type writer struct {
 	waiting []*group // for room
 	looking bool     // a timer will wake them
 
-	reclaimAt time.Duration
-	passBegan time.Duration
-	afterPass func() // nil unless a pass is under way
-	hurryAt   time.Duration
-	resumeAt  time.Duration // the end of its rest
-	removing  bool
+	reclaimAt         time.Duration
+	passBegan         time.Duration
+	afterPass         func() // nil unless a pass is under way
+	hurryAt           time.Duration
+	resumeAt          time.Duration // the end of its rest
+	removing, sealing bool
 }
 
 // writeBack starts the next job, if there is one.
@@ -47,7 +47,12 @@ func (n *Node) writeBack(now time.Duration) {
 		n.store.Reclaim()
 		w.passBegan, w.hurryAt, w.afterPass = now, now+reclaimEvery, func() {}
 	}
-	n.removeLitter()
+	if !w.removing && n.store.HasLitter() {
+		n.tidyStore(&w.removing, n.store.RemoveLitter)
+	}
+	if outcomes := n.store.Outcomes(); !w.sealing && outcomes.HasFullTable() {
+		n.tidyStore(&w.sealing, outcomes.Seal)
+	}
 	if n.store.Pause(now < w.resumeAt); w.job != nil || !n.store.HasJob() {
 		return
 	}
@@ -67,17 +72,15 @@ func (n *Node) writeBack(now time.Duration) {
 	})
 }
 
-func (n *Node) removeLitter() {
-	if w := &n.writer; !w.removing && n.store.HasLitter() {
-		w.removing = true
-		n.host.Go(func() {
-			err := n.store.RemoveLitter()
-			n.loop.Post(func(time.Duration) {
-				w.removing = false
-				n.stop(err)
-			})
+func (n *Node) tidyStore(busy *bool, work func() error) {
+	*busy = true
+	n.host.Go(func() {
+		err := work()
+		n.loop.Post(func(time.Duration) {
+			*busy = false
+			n.stop(err)
 		})
-	}
+	})
 }
 
 func (n *Node) finishJob() {

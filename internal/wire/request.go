@@ -71,6 +71,14 @@ func (r *Request) Renews() bool {
 	return r.has(func(op *Op) bool { return op.Renew })
 }
 
+// Date returns the not-after time that all attempts of a write share, or zero if its id is not random.
+func (r *Request) Date() memory.Time {
+	if r.Fingerprint != 0 {
+		return 0
+	}
+	return r.NotAfter
+}
+
 // has copies no Op, as slices.ContainsFunc would. They are large.
 func (r *Request) has(is func(*Op) bool) bool {
 	for i := range r.Ops {
@@ -170,7 +178,7 @@ const (
 	EraseNamespace // alone in its request
 	EraseOwner     // alone in its request
 	GetTraces      // a read of those at Row.Place, for an import of Request.Owner
-	Recall         // the Result has a Revision if Row.Place, once the owner's, remembers the request whose id is in Key
+	Recall         // the Result has a Revision if Row.Place, once the owner's, remembers the request whose id is in Key, and whose Date is Row.Revision
 	CheckKey       // a write that changes nothing, and is refused unless the record is live
 )
 

@@ -79,7 +79,7 @@ func (q *inquiry) route(c *Call) *group {
 	shard := routes.shardOf(q.places[0])
 	q.question = wire.Request{
 		Lease: token, Cluster: routes.cluster, Shard: shard.id, Owner: j.Owner, Validity: time.Nanosecond,
-		Ops: []wire.Op{{Kind: wire.Recall, Row: wire.RowRef{Place: q.places[0]}, Key: string(j.attempt.ID[:])}},
+		Ops: []wire.Op{{Kind: wire.Recall, Row: wire.RowRef{Place: q.places[0], Revision: uint64(j.attempt.Date())}, Key: string(j.attempt.ID[:])}},
 	}
 	return shard
 }

@@ -101,6 +101,7 @@ func (a *Arrival) flush(leastBytes int) error {
 func (a *Arrival) take(p *piece) bool {
 	if p.kind == pairPiece {
 		inOrder := bytes.Compare(a.keys.lastKey, p.key) < 0
+		a.store.noteLoose(p.key)
 		a.addPair(&a.keys, p.key, p.value)
 		return inOrder
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/outcomes"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -23,6 +24,7 @@ type batch struct {
 	pinned     bool
 
 	record        record
+	outcomes      []outcomes.Change
 	rows          []rowWrite
 	states        []stateWrite
 	own           map[memory.Hash]ownChanges
@@ -52,9 +54,11 @@ type ownChanges struct {
 }
 
 // progress is how many writes a batch has had.
-type progress struct{ record, rows, states int }
+type progress struct{ record, rows, states, outcomes int }
 
-func (b *batch) progress() progress { return progress{len(b.record), len(b.rows), len(b.states)} }
+func (b *batch) progress() progress {
+	return progress{len(b.record), len(b.rows), len(b.states), len(b.outcomes)}
+}
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
@@ -69,6 +73,9 @@ func (s *Store) batch() *batch {
 }
 
 func (b *batch) Get(key []byte) []byte {
+	if _, dated := layout.DatedWindowIn(key); dated {
+		return b.outcome(key)
+	}
 	place, isState := stateKey(key)
 	switch {
 	case !isState && layout.Family(key) == nil && !b.mayReadDisk():
@@ -91,6 +98,7 @@ func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 
 func (b *batch) Set(key, value []byte) {
 	b.Batch.Set(key, value)
+	b.source.store.noteLoose(key)
 	if place, ok := stateKey(key); ok {
 		b.states = append(b.states, stateWrite{place, bytes.Clone(value)})
 	}
@@ -105,6 +113,9 @@ func (b *batch) Delete(key []byte) {
 
 func (b *batch) DeleteSpan(span kv.Span) {
 	b.Batch.DeleteSpan(span)
+	if window, dated := layout.DatedWindowIn(span.Start); dated {
+		b.outcomes = append(b.outcomes, outcomes.Change{Window: window, Places: layout.RangeOfDated(span)})
+	}
 	b.cleared = b.cleared || layout.MayHoldOwners(span)
 }
 
@@ -194,6 +205,7 @@ func (b *batch) cut(to progress) {
 		b.indexed = progress{}
 	}
 	clear(b.states[to.states:])
+	b.outcomes = slices.Delete(b.outcomes, to.outcomes, len(b.outcomes))
 	b.record, b.rows, b.states = b.record[:to.record], b.rows[:to.rows], b.states[:to.states]
 }
 
@@ -202,7 +214,7 @@ func (b *batch) Commit() error {
 	err := b.commit()
 	const maxSpareBytes = 256 << 10
 	if b.cut(progress{}); cap(b.record) <= maxSpareBytes {
-		*b = batch{record: b.record, rows: b.rows, states: b.states, own: b.own}
+		*b = batch{record: b.record, rows: b.rows, states: b.states, outcomes: b.outcomes, own: b.own}
 		spareBatches.Put(b)
 	}
 	return err
@@ -218,6 +230,13 @@ func (b *batch) stripes() (set stripeSet) {
 	for i := range b.states {
 		set.add(b.states[i].place)
 	}
+	for i := range b.outcomes {
+		if b.outcomes[i].Key == nil {
+			return allStripes
+		}
+		place, _, _ := layout.DatedRequestIn(b.outcomes[i].Key)
+		set.add(place)
+	}
 	return set
 }
 
@@ -229,7 +248,7 @@ func (b *batch) commitKeys(s *Store) error {
 		s.log.append(b.Batch, b.record)
 		s.measureLog()
 	}
-	return b.Batch.Commit()
+	return s.outcomes.Commit(b.Batch, b.outcomes)
 }
 
 func (b *batch) commit() error {

@@ -16,10 +16,12 @@ package packed
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/outcomes"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -71,6 +73,9 @@ type Batch interface {
 	// DropRows deletes all rows of a range of places. The batch may then neither read nor
 	// set rows, and commits on the loop.
 	DropRows(places wire.Range)
+	// Remember is a cheap Set of a new layout.DatedRequest, for a shard that has those places. It keeps its arguments.
+	// A batch's scans miss such keys, and only a DeleteSpan of layout.DatedRequests deletes them.
+	Remember(places wire.Range, key, value []byte)
 }
 
 // Options size a Store. Zero is the default.
@@ -86,6 +91,8 @@ type Store struct {
 	sizes sizes
 
 	committing stripeLocks
+	outcomes   *outcomes.Store
+	lastLoose  atomic.Uint64
 	tails      tails
 	states     cache // the owners' erase states, which every call needs first
 	values     cache // roots, and what they lead to
@@ -121,11 +128,15 @@ func Open(keys kv.Store, opts Options) (*Store, error) {
 	s := &Store{keys: keys, sizes: sizes{page: page, head: 4 * page, postings: 6 * page, tail: min(32*page, int(tails/4)), tails: tails, segment: 1024 * page}}
 	s.tails.init()
 	s.states.init(states)
-	s.values.init(memoryBytes - tails - states)
+	table := min(memoryBytes/32, maxOutcomeTableBytes)
+	s.values.init(memoryBytes - tails - states - 2*table)
 	s.writeBack.listed, s.retired.pins, s.appender.limit = map[memory.Hash]bool{}, map[*pin]bool{}, int64(s.sizes.segment)
 	sizes, err := keys.ListSegments()
 	if err == nil {
 		err = s.finishArrivals()
+	}
+	if err == nil {
+		err = s.openOutcomes(int(table))
 	}
 	if err != nil {
 		return nil, err

@@ -4,16 +4,19 @@ import (
 	"fmt"
 
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/outcomes"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 type snapshot struct {
 	kv.Snapshot
-	source source
-	pin    pin
-	tails  *[stripes]*tailTree // nil in the snapshot of one place
-	owner  *owner              // the last that was read
+	source   source
+	outcomes *outcomes.View
+	pin      pin
+	tails    *[stripes]*tailTree // nil in the snapshot of one place
+	owner    *owner              // the last that was read
 }
 
 // Snapshot returns the state as of now. It is for work that passes over many owners, and
@@ -27,7 +30,8 @@ func (s *Store) SnapshotOfRange(places wire.Range) Snapshot { return s.snapshotO
 func (s *Store) snapshotOfRange(places wire.Range) *snapshot {
 	s.committing.lock(allStripes)
 	defer s.committing.unlock(allStripes)
-	snap := &snapshot{Snapshot: s.keys.Snapshot(), tails: new([stripes]*tailTree)}
+	snap := &snapshot{outcomes: s.outcomes.View(), tails: new([stripes]*tailTree)}
+	snap.Snapshot = s.keys.Snapshot()
 	s.retired.pin(&snap.pin, places)
 	snap.source = source{store: s, keys: snap.Snapshot}
 	for i := range snap.tails {
@@ -66,6 +70,9 @@ func (s *snapshot) ownerAt(place memory.Hash) *owner {
 func (s *snapshot) Get(key []byte) []byte {
 	if place, ok := stateKey(key); ok && s.tails == nil && place == s.owner.place {
 		return s.source.state(place)
+	}
+	if _, dated := layout.DatedWindowIn(key); dated {
+		return s.source.outcome(s.Snapshot, key)
 	}
 	return s.Snapshot.Get(key)
 }

@@ -47,7 +47,9 @@ func (w *writeBack) hurry(place memory.Hash) {
 }
 
 // Crowded reports whether write-back, or the store of keys, is so far behind that writes should wait.
-func (s *Store) Crowded() bool { return s.overBudget(s.sizes.tails*3/2) || s.keys.Behind() }
+func (s *Store) Crowded() bool {
+	return s.overBudget(s.sizes.tails*3/2) || s.keys.Behind() || s.outcomes.Behind()
+}
 
 // Full reports whether it is so far behind that all commits should.
 func (s *Store) Full() bool { return s.overBudget(s.sizes.tails * 2) }

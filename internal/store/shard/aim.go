@@ -37,7 +37,9 @@ func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
 	now := max(s.time, present) // by which records have run out when the entry applies
 	o := barrier.Read(r, s.rules.Barrier(), now, now).Owner(s.Place(p.req.Owner))
 	// The log must still know a repeat by the time that it applies.
-	return p.Prove(s.rules, o, func() bool { return s.work.Windows.find(r, o.Place(), p.req.ID, now.Add(notAfterSlack)) != nil })
+	return p.Prove(s.rules, o, func() bool {
+		return s.findRequest(r, &s.work.Windows, o.Place(), p.req.ID, p.req.Date(), now.Add(notAfterSlack)) != nil
+	})
 }
 
 // Aim returns what to log with a request that its Proof has not refused. The Proof may be nil.

@@ -43,6 +43,9 @@ func TestRepeats(t *testing.T) {
 	conditional.IfRevision = new(uint64(1))
 	refused, erasing := b.request("ada", conditional), b.request("ada", on(wire.EraseKey, "k"))
 	b.refused(memory.RevisionMismatch, refused)
+	keyed := b.request("ada", put("other", `1`, ttl(time.Microsecond)))
+	keyed.Fingerprint = 1
+	b.send(keyed)
 	b.send(erasing)
 	b.ok("ada", put("k", `1`, forever))
 
@@ -53,8 +56,8 @@ func TestRepeats(t *testing.T) {
 		t.Error("a repeated erase does not wait out the reply horizon")
 	}
 	b.holds("ada", "k")
-	erasing.Fingerprint++
-	b.refused(memory.Conflict, erasing)
+	keyed.Fingerprint += 2
+	b.refused(memory.Conflict, keyed)
 
 	distant := b.request("ada", put("k", `1`, forever))
 	distant.NotAfter = b.now.Add(time.Hour)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -48,12 +49,37 @@ func (ws *windows) forget(b kv.Batch, r wire.Range, now memory.Time) {
 	for i, w := range ws {
 		if w.outdated(now) {
 			b.DeleteSpan(layout.Requests(uint64(w), r))
+			if w < firstReadWindow {
+				b.DeleteSpan(layout.DatedRequests(uint64(w), r))
+			}
 			ws[i] = 0
 		}
 	}
 }
 
-// find returns the stored memo of a request, or nil.
+// All attempts with a random id share their not-after time. From store version 5 on that is a part
+// of its key, unless it lies further ahead than this. Package outcomes says why that is cheap.
+const datedWithin = time.Minute
+
+// findRequest returns the stored memo of a request, or nil. Its date is zero unless its id is random.
+func (s *State) findRequest(r kv.Reader, ws *windows, place, id memory.Hash, date, now memory.Time) []byte {
+	if date != 0 && s.StoreFence() >= memory.PlainVersion {
+		for _, w := range ws {
+			if w.outdated(now) || w < windowOf(max(date.Add(-datedWithin), 0)) || w > windowOf(date) {
+				continue
+			}
+			if stored := r.Get(layout.DatedRequest(uint64(w), place, id, date)); stored != nil {
+				return stored
+			}
+		}
+	}
+	if date > s.latestNotAfter {
+		return nil
+	}
+	return ws.find(r, place, id, now)
+}
+
+// find returns what is stored under an id without a date, or nil.
 func (ws *windows) find(r kv.Reader, place, id memory.Hash, now memory.Time) []byte {
 	for _, w := range ws {
 		if w == 0 || w.outdated(now) {
@@ -75,6 +101,15 @@ func (ws *windows) spans(r wire.Range) (spans []kv.Span) {
 	return spans
 }
 
+func (ws *windows) datedSpans(r wire.Range) (spans []kv.Span) {
+	for _, w := range ws {
+		if w != 0 {
+			spans = append(spans, layout.DatedRequests(uint64(w), r))
+		}
+	}
+	return spans
+}
+
 // A memo is a remembered outcome. It holds no name and no content. It does hold a refusal's
 // words, so changing those takes a new store version.
 type memo struct {
@@ -90,12 +125,7 @@ func (m *memo) Code(c *codec.Coder) {
 
 // recall returns the remembered outcome of a request, or nil.
 func (st *step) recall(place memory.Hash, req *wire.Request) (*memo, error) {
-	// All attempts with a random id share their not-after time, so one that is
-	// later than any so far is the first. That saves most writes a lookup.
-	if req.Fingerprint == 0 && req.NotAfter > st.latestNotAfter {
-		return nil, nil
-	}
-	stored := st.work.Windows.find(st.batch, place, req.ID, st.time)
+	stored := st.findRequest(st.batch, &st.work.Windows, place, req.ID, req.Date(), st.time)
 	if stored == nil {
 		return nil, nil
 	}
@@ -112,7 +142,7 @@ func (r *reading) reportRemembered(op *wire.Op, result *wire.Result) {
 		return
 	}
 	var id memory.Hash
-	if copy(id[:], op.Key); r.work.Windows.find(r.reader, op.Row.Place, id, r.time) != nil {
+	if copy(id[:], op.Key); r.findRequest(r.reader, &r.work.Windows, op.Row.Place, id, memory.Time(op.Row.Revision), r.time) != nil {
 		result.Revision = 1
 	}
 }
@@ -149,15 +179,18 @@ func (st *step) open(ws *windows, now window) window {
 
 func (st *step) remember(req *wire.Request, response *wire.Response) {
 	now := st.open(&st.work.Windows, windowOf(st.time))
-	if req.Fingerprint == 0 {
-		st.latestNotAfter = max(st.latestNotAfter, req.NotAfter)
-	}
 	m := memo{req.Fingerprint, *response}
 	if response.Err != nil && response.Err.Code == memory.NameRetired {
 		m.response.Err = memory.Errorf(memory.NameRetired, "a migration has retired the name; read it to learn the current one")
 	}
 	c := codec.Encoder(make([]byte, 0, 96))
 	m.Code(&c)
+	date := req.Date()
+	if date >= st.time && date <= st.time.Add(datedWithin) && st.StoreFence() >= memory.PlainVersion {
+		st.batch.Remember(st.rules.Range, layout.DatedRequest(uint64(now), response.Place, req.ID, date), c.Buffer())
+		return
+	}
+	st.latestNotAfter = max(st.latestNotAfter, date)
 	st.batch.Set(now.key(response.Place, req.ID), c.Buffer())
 }
 

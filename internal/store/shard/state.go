@@ -30,7 +30,7 @@ type State struct {
 	id     wire.GroupID
 	binary memory.Version
 	time   memory.Time
-	// latestNotAfter is the latest of any remembered request whose id is random.
+	// latestNotAfter is the latest of any remembered request whose id is random, and which is not dated.
 	latestNotAfter memory.Time
 	work           *work
 	rules          *rules.Rules // nil until the shard is founded
@@ -150,6 +150,7 @@ func (s *State) Spans(r kv.Reader) []kv.Span {
 		return []kv.Span{layout.Shard(s.id)}
 	}
 	spans := append(s.work.Windows.spans(s.rules.Range), s.work.Reads.spans(s.rules.Range)...)
+	spans = append(spans, s.work.Windows.datedSpans(s.rules.Range)...)
 	spans = append(spans, layout.Owners(s.rules.Range), layout.PendingOwners(s.rules.Range))
 	if s.strict() {
 		spans = append(spans, layout.PackedRows(s.rules.Range))

@@ -1,9 +1,12 @@
 package shard_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
+	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -51,6 +54,7 @@ func (s *store) writeBack(id wire.GroupID, state *shard.State) {
 	for s.HasJob() {
 		must(0, s.NextJob(s.now).Commit())
 	}
+	must(0, s.Outcomes().Seal())
 	if s.HasLitter() {
 		must(0, s.RemoveLitter())
 	}
@@ -66,7 +70,7 @@ var allState = []kv.Span{
 
 func (s *store) dump(spans ...kv.Span) (pairs []pair) {
 	snapshot := packed.Logical(s.Snapshot(), 0)
-	for _, span := range spans {
+	for _, span := range byWindow(snapshot, spans) {
 		for key, value := range snapshot.Scan(span) {
 			if place, _, isRow := layout.PackedRowIn(key); !isRow || memory.Time(binary.BigEndian.Uint64(value)) > s.now(place) {
 				pairs = append(pairs, pair{string(key), string(value)})
@@ -75,6 +79,26 @@ func (s *store) dump(spans ...kv.Span) (pairs []pair) {
 	}
 	must(0, snapshot.Close())
 	return pairs
+}
+
+// byWindow divides the span of all requests, since a scan finds the dated ones of only one window.
+func byWindow(r kv.Reader, spans []kv.Span) []kv.Span {
+	if len(spans) == 0 || !bytes.Equal(spans[0].Start, allState[0].Start) {
+		return spans
+	}
+	dated, windows := layout.DatedRequestsAfter(0), map[uint64]bool{}
+	for key := range r.Scan(layout.OutcomeWindows()) {
+		windows[layout.OutcomeNumberIn(key)] = true
+	}
+	for key := range r.Scan(dated) {
+		window, _ := layout.DatedWindowIn(key)
+		windows[window] = true
+	}
+	divided := []kv.Span{{Start: spans[0].Start, End: dated.Start}}
+	for _, window := range slices.Sorted(maps.Keys(windows)) {
+		divided = append(divided, layout.DatedRequests(window, wire.Everywhere))
+	}
+	return append(divided, spans[1:]...)
 }
 
 // plant writes a pair of the logical state behind the shard's back.
@@ -141,6 +165,11 @@ func (b countingBatch) Newest(q packed.Query) (packed.Row, bool)         { retur
 func (b countingBatch) Set(key, value []byte) {
 	b.reads.count(len(key) + len(value))
 	b.Batch.Set(key, value)
+}
+
+func (b countingBatch) Remember(places wire.Range, key, value []byte) {
+	b.reads.count(len(key) + len(value))
+	b.Batch.Remember(places, key, value)
 }
 
 func (b countingBatch) Delete(key []byte) {

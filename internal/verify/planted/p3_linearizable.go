@@ -98,8 +98,25 @@ var linearizableBugs = []bug{
 		name: "retry-applies-twice", promise: check.Linearizable,
 		mistake: "A shard does not remember the ids of the writes that it has applied.",
 		edits: []edit{{"store/shard/retry.go",
-			`st.batch.Set(now.key(response.Place, req.ID), c.Buffer())`,
-			`_ = now`}},
+			`date := req.Date()`,
+			`date := req.Date(); if true { return }`}},
+	},
+	{
+		name: "sealed-outcome-forgotten", promise: check.Linearizable,
+		mistake: "A repeat is looked for only among the outcomes that are still in memory.",
+		edits:   []edit{{"store/outcomes/outcomes.go", `if len(leads) == 0 {`, `if true {`}},
+	},
+	{
+		name: "dropped-outcomes-return", promise: check.Linearizable,
+		mistake: "A start brings back the outcomes of a state that a snapshot has replaced.",
+		edits:   []edit{{"store/outcomes/outcomes.go", `if !w.hides(t.end, key) {`, `if true {`}},
+		test:    test{"store/outcomes", "TestOutcomesMatchAMap"},
+	},
+	{
+		name: "arrived-outcome-missed", promise: check.Linearizable,
+		mistake: "A repeat is not looked for among the outcomes that a snapshot has brought.",
+		edits:   []edit{{"store/packed/arrival.go", `a.store.noteLoose(p.key)`, ``}},
+		test:    test{"store/packed", "TestOutcomesTravelInBothFormsOfSnapshot"},
 	},
 	{
 		name: "doubt-reported-as-refusal", promise: check.Linearizable,

@@ -22,6 +22,7 @@ const (
 	ControlSpace = 'c' // control.go: the control group's state
 	RootSpace    = 'f' // packed.go: the way to each owner's rows
 	SegmentSpace = 'g' // packed.go: segments, in a store that has no files
+	OutcomeSpace = 'h' // outcomes.go: the blocks in which a node keeps most remembered outcomes
 	RequestSpace = 'i' // indexes.go: remembered outcomes of writes
 	LogSpace     = 'l' // log.go: the Raft logs
 	OwnerSpace   = 'o' // owner.go: everything of one owner, under its place

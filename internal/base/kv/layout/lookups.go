@@ -26,7 +26,7 @@ func Family(key []byte) []byte {
 	switch {
 	case len(key) == name && key[0] == OwnerSpace:
 		return key[:name-hashBytes]
-	case len(key) == window+2*hashBytes && key[0] == RequestSpace:
+	case len(key) >= window+2*hashBytes && key[0] == RequestSpace:
 		return key[:window+1]
 	}
 	return nil
