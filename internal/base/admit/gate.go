@@ -26,7 +26,7 @@ type Config struct {
 	OwnerShare, TenantShare, BulkShare float64
 
 	// Grace is how long a queue may stand before it is shed, where capacity may well come back.
-	// Each owner's newest work goes first meanwhile.
+	// New work goes first meanwhile, and work with under a second left is shed all the same.
 	Grace time.Duration
 
 	// MaxWaiting bounds the queue, of which an owner gets half, and a tenant eight ninths. Zero is 16,384.
@@ -202,7 +202,7 @@ func (g *Gate) dispatch(now time.Duration) {
 	for len(g.deadlines) > 0 && g.deadlines[0].work.Deadline <= now {
 		g.refuse(g.deadlines[0], now)
 	}
-	for w := g.root.next(); w != nil && g.take(w.work.Cost); w = g.root.next() {
+	for w := g.next(now); w != nil && g.take(w.work.Cost); w = g.next(now) {
 		owner := w.owner
 		owner.add(w.work.Cost, 0)
 		owner.endTurn(w.work.Cost)
@@ -221,6 +221,7 @@ func (g *Gate) enqueue(w *Waiter) {
 	if w.work.Deadline != 0 {
 		g.deadlines.set(w, int64(w.work.Deadline))
 	}
+	w.owner.stale = false
 	w.owner.add(0, 1)
 	g.review(w.owner)
 }

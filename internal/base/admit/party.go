@@ -22,6 +22,7 @@ type party struct {
 	held    int64
 	waiting int
 	queue   list.List // of an owner's or a tenant's *Waiter, oldest first
+	stale   bool      // an owner has only old work in a queue that stands
 	trend   trend     // of a tenant's queue
 
 	ready       ranking[*party] // the children that wait within their shares
@@ -33,6 +34,8 @@ type party struct {
 
 // grains divide a unit of cost, so that a share of it is not rounded away.
 const grains = 1 << 16
+
+const behindAll = 1 << 60
 
 type name struct {
 	class   Class
@@ -120,7 +123,11 @@ func (g *Gate) review(p *party) {
 				parent.readyWeight += p.weight
 				p.beginTurn()
 			}
-			parent.ready.set(p, p.lastTurn+(p.held+w.work.Cost)*grains/p.weight)
+			key := p.lastTurn + (p.held+w.work.Cost)*grains/p.weight
+			if p.stale {
+				key += behindAll
+			}
+			parent.ready.set(p, key)
 		} else if p.ranked() {
 			parent.readyWeight -= p.weight
 			parent.ready.remove(p)

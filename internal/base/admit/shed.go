@@ -65,12 +65,29 @@ func (g *Gate) shed(tenant *party, now time.Duration) {
 		}
 		t.standsTo = now + standsFor
 	}
-	if !t.stands || now-t.standsSince < g.config.Grace {
+	if !t.stands {
 		return
 	}
-	for w := tenant.oldest(); w != nil && now-w.since > standingWait; w = tenant.oldest() {
+	for w := tenant.oldest(); w != nil && now-w.since > standingWait && !g.spares(t, &w.work, now); w = tenant.oldest() {
 		t.standsTo = now + standsFor
 		g.refuse(w, now)
+	}
+}
+
+// spares reports whether work may stay in a queue that stands, since it has the time.
+func (g *Gate) spares(t *trend, w *Work, now time.Duration) bool {
+	return now-t.standsSince < g.config.Grace && (w.Deadline == 0 || w.Deadline-now > standsFor)
+}
+
+// next returns the waiter whose turn it is, or nil. In a queue that stands, work that can still be prompt goes first.
+func (g *Gate) next(now time.Duration) *Waiter {
+	for {
+		w := g.root.next()
+		if w == nil || w.owner.stale || !w.owner.parent.trend.stands || now-w.since <= standingWait {
+			return w
+		}
+		w.owner.stale = true
+		g.review(w.owner)
 	}
 }
 
@@ -92,7 +109,7 @@ func (g *Gate) refuseSurplus(w *Work) *Refusal {
 	if owner := g.parties[name{w.Class, true, w.Owner, w.Tenant}]; owner != nil {
 		waiting = owner.waiting
 	}
-	if now >= t.standsTo || now-t.standsSince < g.config.Grace || 2*(waiting+1)*max(len(tenant.ready), 1) <= tenant.waiting {
+	if now >= t.standsTo || g.spares(t, w, now) || 2*(waiting+1)*max(len(tenant.ready), 1) <= tenant.waiting {
 		return nil
 	}
 	t.standsTo = t.served + standsFor

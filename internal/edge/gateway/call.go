@@ -110,12 +110,16 @@ func door[Body, Reply any](
 		c := &call{doors: &g.Doors, gates: g.gates, caller: caller, arrived: host.Elapsed()}
 		defer c.leave()
 		if err := g.admit(w, r, c, buffer, (*Body)(nil)); err != nil {
+			if errors.Is(err, memory.Overloaded) {
+				g.screening.until.Store(int64(host.Elapsed() + screenFor))
+			}
 			return err
 		}
 		body := new(Body)
 		if err := decode(r, buffer.Bytes(), body); err != nil {
 			return err
 		}
+		g.gates.cpu.decoded(&c.forCPU, &c.demand)
 		// The nodes judge the key again. This is so that what they would refuse takes no lease or embedding.
 		needs := g.needsOf(body)
 		if refusal := caller.MayRequest(&needs); refusal != nil {

@@ -65,9 +65,14 @@ func (d *demand) decodedBytes() int64 { return int64(len(d.body) + decodedRecord
 
 var ownerSeed = maphash.MakeSeed()
 
+func hashOfOwner(name string) (hash memory.Hash) {
+	binary.LittleEndian.PutUint64(hash[:], maphash.String(ownerSeed, name))
+	return hash
+}
+
 func (d *demand) work(class admit.Class, cost int64) admit.Work {
 	if d.owner == (memory.Hash{}) {
-		binary.LittleEndian.PutUint64(d.owner[:], maphash.String(ownerSeed, d.ownerName()))
+		d.owner = hashOfOwner(d.ownerName())
 	}
 	return admit.Work{Class: class, Tenant: d.tenant, Owner: d.owner, Cost: cost, Deadline: d.deadline}
 }

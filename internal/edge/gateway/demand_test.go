@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -24,6 +27,7 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -115,7 +119,8 @@ func TestCallsThatStayKeepNobodyFromTheProcessors(t *testing.T) {
 		calls.Go(func() {
 			d := demandFor(fmt.Sprint(i))
 			d.class, d.operations = admit.Class(i%4), i%7*i
-			if _, err := cpu.enter(devtest.Context(t), &d); err != nil {
+			ticket, err := cpu.enter(devtest.Context(t), &d)
+			if cpu.decoded(&ticket, &d); err != nil {
 				t.Error(err)
 			}
 		})
@@ -132,5 +137,48 @@ func TestAGatewayRefusesAKeyPastItsRate(t *testing.T) {
 	r := c.do(http.MethodPost, api.PathGet, "not JSON", slow).has(t, "error.[code,scope]", `["overloaded","tenant"]`)
 	if wait := r.Get("error.retry_after_ms").Int(); wait < 30_000 || r.header.Get("Retry-After") == "1" {
 		t.Errorf("100 s of its rate are spent, and it may try again in %d ms: %v", wait, r.header)
+	}
+}
+
+func TestTheScreenRefusesOnlyWhatWouldJoinAStandingQueue(t *testing.T) {
+	t.Parallel()
+	g, now := newInner(t), time.Hour
+	cpu := admit.NewGate(admit.Config{Now: func() time.Duration { return now }, Limit: 1})
+	g.gates.cpu = &rounds{gate: cpu}
+	g.screening.until.Store(math.MaxInt64)
+	noisy := demandFor("noisy")
+	get := httpserver.Glimpse{Path: []byte(api.PathGet), Body: noisy.body}
+	inside, _ := cpu.TryEnter(noisy.work(admit.Read, 1))
+	for step := range 1000 {
+		if step == 300 && g.screen(get) != nil {
+			t.Fatal("a burst is refused")
+		}
+		now += time.Millisecond
+		new(inside).Leave()
+		for range 3 {
+			cpu.Wait(noisy.work(admit.Read, 1), func(ticket admit.Ticket, refusal *admit.Refusal) {
+				if refusal == nil {
+					inside = ticket
+				}
+			})
+		}
+	}
+	reply, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(g.screen(get))), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	if err != nil || reply.StatusCode != http.StatusTooManyRequests || reply.Header.Get("Retry-After") != "1" || reply.Header.Get(api.HeaderDate) == "" ||
+		gjson.GetBytes(body, "error.[code,scope]").Raw != `["overloaded","owner"]` {
+		t.Errorf("%+v %s %v", reply, body, err)
+	}
+	for _, other := range []httpserver.Glimpse{
+		{Path: get.Path, Body: demandFor("quiet").body}, {Path: []byte(api.PathPut), Body: get.Body}, {Path: []byte(api.PathErase), Body: get.Body},
+		{Path: []byte(api.PathBatch), Body: []byte(batchOf("noisy", 1, `{"erase": {"key": "%d"}}`))},
+	} {
+		if g.screen(other) != nil {
+			t.Errorf("%s is refused too", other)
+		}
 	}
 }

@@ -57,11 +57,12 @@ const (
 
 type gateway struct {
 	Options
-	guard   guard
-	doorman doorman
-	metrics *metrics
-	replies *ration.Room
-	gates   *gates
+	guard     guard
+	doorman   doorman
+	metrics   *metrics
+	replies   *ration.Room
+	gates     *gates
+	screening screening
 
 	connected chan struct{}
 	client    *client.Client // set before connected is closed
@@ -87,7 +88,7 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 	serving, served := context.WithCancel(context.WithoutCancel(ctx))
 	defer served()
 	go g.gates.cpu.run(serving)
-	server := httpserver.New(g, g.MemoryBytes, g.HTTPS, g.Logger)
+	server := httpserver.New(g, g.screen, g.MemoryBytes, g.HTTPS, g.Logger)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go ration.Patrol(ctx, g.replies)

@@ -48,6 +48,7 @@ func (g *gateway) readHeaders(r *http.Request) (headers, error) {
 		header(r, api.HeaderProcess, wantText, textInto(&h.process)),
 		header(r, api.HeaderIdempotencyKey, wantText, textInto(&h.idempotencyKey)),
 	)
+	h.timeout -= min(h.timeout/10, 250*time.Millisecond) // so that a refusal comes before its caller hangs up
 	if g.Version != 0 {
 		h.version = min(h.version, g.Version)
 	}

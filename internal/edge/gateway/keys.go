@@ -37,10 +37,14 @@ const (
 var errKeysUnknown = memory.Errorf(memory.Unavailable, "no storage node has told this gateway the cluster's keys yet; try again")
 
 func keyOf(r *http.Request) string {
-	if scheme, key, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+	return keyIn(r.Header.Get("Authorization"), r.Header.Get("X-Api-Key"))
+}
+
+func keyIn(authorization, apiKey string) string {
+	if scheme, key, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
 		return key
 	}
-	return r.Header.Get("X-Api-Key")
+	return apiKey
 }
 
 // identify returns who is calling, and the cluster as that caller may use it.

@@ -15,7 +15,9 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/edge/toolbox"
 	"github.com/lanternway/lethe/internal/io/arrival"
@@ -41,7 +43,16 @@ func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := readMessages(w, r); err != nil {
+	var body bytes.Buffer
+	if err := httpserver.ReadAll(w, r, &body, maxMCPBytes); err != nil {
+		return err
+	}
+	turn, err := g.gates.cpu.enter(r.Context(), demandOfMCP(caller, r, body.Bytes()))
+	if err != nil {
+		return err
+	}
+	defer turn.Leave()
+	if err := checkMessages(r, &body); err != nil {
 		return err
 	}
 	shown := &toolReplies{client: w}
@@ -69,12 +80,17 @@ func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// readMessages holds a body to the limits before the SDK sees it.
-func readMessages(w http.ResponseWriter, r *http.Request) error {
-	var body bytes.Buffer
-	if err := httpserver.ReadAll(w, r, &body, maxMCPBytes); err != nil {
-		return err
+// demandOfMCP is for the SDK's own work. Each tool's call then passes the gates by itself.
+func demandOfMCP(caller access.Caller, r *http.Request, body []byte) *demand {
+	d := &demand{class: admit.Read, tenant: caller.Actor().Key, operations: 32, body: body, owner: hashOfOwner(r.Header.Get(headerOwner))}
+	if bytes.Contains(body, []byte(`"forget`)) {
+		d.class = admit.Control
 	}
+	return d
+}
+
+// checkMessages holds a body to the limits before the SDK sees it.
+func checkMessages(r *http.Request, body *bytes.Buffer) error {
 	if err := memory.CheckNesting("the body", body.Bytes()); err != nil {
 		return err
 	}
@@ -84,7 +100,7 @@ func readMessages(w http.ResponseWriter, r *http.Request) error {
 	case messages > 1 && r.Header.Get(api.HeaderIdempotencyKey) != "":
 		return memory.Errorf(memory.InvalidRequest, "an %s stands for one message; send them one at a time", api.HeaderIdempotencyKey)
 	}
-	r.Body = io.NopCloser(&body)
+	r.Body = io.NopCloser(body)
 	return nil
 }
 

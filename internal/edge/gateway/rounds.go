@@ -30,32 +30,40 @@ type rounds struct {
 }
 
 func newRounds() *rounds {
-	return &rounds{gate: admit.NewGate(admit.Config{Now: host.Elapsed, Limit: roundCost * int64(runtime.GOMAXPROCS(0))}), alarm: host.NewAlarm()}
+	limit := roundCost * int64(runtime.GOMAXPROCS(0))
+	return &rounds{gate: admit.NewGate(admit.Config{Now: host.Elapsed, Limit: limit, BulkShare: 0.25}), alarm: host.NewAlarm()}
 }
 
 // run must outlast all calls of enter.
 func (r *rounds) run(ctx context.Context) { r.alarm.Run(ctx, r.end) }
 
-// enter returns an empty ticket unless the gate is idle, since the round keeps it.
+// enter returns an empty ticket if the round has taken it over.
 func (r *rounds) enter(ctx context.Context, d *demand) (admit.Ticket, error) {
-	// This always fits beside what has entered idly, which may stay for long.
-	cost := min(d.cpuCost(), r.gate.Limit()/2)
+	cost := min(d.cpuCost(), roundCost/2) // which fits beside what has entered idly, and may stay for long
 	if ticket, ok := r.gate.EnterIdle(d.class, cost); ok {
 		return ticket, nil
 	}
 	ticket, err := enter(ctx, r.gate, d.work(d.class, cost))
-	if err == nil {
-		r.keep(ticket)
+	if err == nil && d.class != admit.Bulk {
+		r.takeOver(&ticket, d.class)
 	}
-	return admit.Ticket{}, err
+	return ticket, err
 }
 
-// keep lets a round go on until somebody may have to wait.
-func (r *rounds) keep(ticket admit.Ticket) {
+// decoded follows enter. Bulk work keeps its ticket until then, since Go polls in between work that takes over 10 ms.
+func (r *rounds) decoded(ticket *admit.Ticket, d *demand) {
+	if d.class == admit.Bulk {
+		r.takeOver(ticket, d.class)
+	}
+}
+
+// takeOver lets a round go on until somebody may have to wait.
+func (r *rounds) takeOver(ticket *admit.Ticket, class admit.Class) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.tickets, r.kept = append(r.tickets, ticket), r.kept+ticket.Cost()
-	if !r.ending && r.kept > r.gate.Limit()/4 {
+	r.tickets, r.kept = append(r.tickets, *ticket), r.kept+ticket.Cost()
+	*ticket = admit.Ticket{}
+	if !r.ending && (class == admit.Bulk || r.kept > r.gate.Limit()/4) {
 		r.ending = true
 		r.alarm.Set(0)
 	}

@@ -108,14 +108,8 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if status == 0 {
 			status = api.HTTPStatus(refusal.Code)
 		}
-		if status == http.StatusUnauthorized {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-		}
-		if status == http.StatusTooManyRequests {
-			w.Header()["Retry-After"] = []string{strconv.Itoa(int(max(refusal.RetryAfter-1, 0)/time.Second) + 1)}
-		}
 		g.date(w)
-		writeJSON(w, status, api.Append(nil, api.Failure{Error: refusal}))
+		writeRefusal(w, status, refusal)
 		outcome = string(refusal.Code)
 	}
 	g.metrics.observe(path, outcome, host.Elapsed()-start)
@@ -127,6 +121,16 @@ func refusalOf(err error) *memory.Error {
 		return refusal
 	}
 	return memory.Errorf(memory.OutcomeUnknown, "%v", err)
+}
+
+func writeRefusal(w http.ResponseWriter, status int, refusal *memory.Error) {
+	switch status {
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusTooManyRequests:
+		w.Header().Set("Retry-After", strconv.Itoa(int(max(refusal.RetryAfter-1, 0)/time.Second)+1))
+	}
+	writeJSON(w, status, api.Append(nil, api.Failure{Error: refusal}))
 }
 
 func writeJSON(w http.ResponseWriter, status int, body []byte) {
@@ -166,10 +170,14 @@ func (g *gateway) readiness(w http.ResponseWriter, r *http.Request) error {
 func (g *gateway) date(w http.ResponseWriter) {
 	select {
 	case <-g.connected:
-		date := []string{g.client.Now().Format(http.TimeFormat)}
-		w.Header()["Date"], w.Header()[api.HeaderDate] = date, date // a proxy may replace the first
+		setDate(w, g.client.Now())
 	default:
 	}
+}
+
+func setDate(w http.ResponseWriter, now time.Time) {
+	date := []string{now.Format(http.TimeFormat)}
+	w.Header()["Date"], w.Header()[api.HeaderDate] = date, date // a proxy may replace the first
 }
 
 func (g *gateway) scrape(w http.ResponseWriter, r *http.Request) error {

@@ -71,6 +71,9 @@ func (c *Call) takeSeat(address string) (taken bool) {
 		return true
 	}
 	work := admit.Work{Class: c.demand.class, Tenant: c.tenant(), Owner: c.place, Cost: cost}
+	if c.timeout != 0 {
+		work.Deadline = c.started + c.timeout
+	}
 	if c.inDoubt() && work.Class != admit.Bulk { // to shed it would leave it so
 		work.Class = admit.Control
 	}
@@ -116,8 +119,9 @@ func (j *dataJob) count(c *Call) (ok bool) {
 	if c.counted, ok = c.session.calls.EnterIdle(admit.Control, 1); ok {
 		return true
 	}
-	owner := sha256.Sum256([]byte(j.Owner)) // there may be no map yet to place it by
-	if c.counted, ok = c.session.calls.TryEnter(admit.Work{Tenant: c.tenant(), Owner: memory.Hash(owner[:])}); !ok {
+	owner := sha256.Sum256([]byte(j.Owner))                                                                      // there may be no map yet to place it by
+	work := admit.Work{Class: min(c.demand.class, admit.Read), Tenant: c.tenant(), Owner: memory.Hash(owner[:])} // erases have shares of their own
+	if c.counted, ok = c.session.calls.TryEnter(work); !ok {
 		c.fail(errTooManyCalls)
 	}
 	return ok

@@ -29,6 +29,7 @@ type headListener struct {
 	net.Listener // of lingeringConns
 	https        *tls.Config
 	room         *ration.Room
+	screen       Screen
 }
 
 func (l headListener) Accept() (net.Conn, error) {
@@ -36,7 +37,7 @@ func (l headListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &headConn{Conn: conn, socket: conn.(*lingeringConn), room: l.room}
+	c := &headConn{Conn: conn, socket: conn.(*lingeringConn), room: l.room, screen: l.screen}
 	if l.https != nil {
 		c.unshaken = tls.Server(conn, l.https)
 		c.Conn = c.unshaken
@@ -50,6 +51,8 @@ type headConn struct {
 	socket   *lingeringConn
 	unshaken *tls.Conn // until the first Read
 	room     *ration.Room
+	screen   Screen
+	framing  framing
 
 	serving atomic.Bool // the head is whole
 	weight  int
@@ -78,7 +81,7 @@ func (c *headConn) readFewLines(buffer []byte) (int, error) {
 		c.unread = c.unread[n:]
 		return n, nil
 	}
-	n, err := c.Conn.Read(buffer)
+	n, err := c.readScreened(buffer)
 	if err != nil || len(buffer) > serverBufferBytes { // a larger one takes only a body
 		return n, err
 	}

@@ -37,6 +37,7 @@ const (
 
 // A Server bounds what clients hold of it while it waits for them.
 type Server struct {
+	screen              Screen
 	http                *http.Server
 	https               *tls.Config
 	connections, bodies *ration.Room
@@ -46,12 +47,13 @@ type Server struct {
 }
 
 // New returns a Server for a process with so much memory. Its handler writes to an *Exchange. Without https it speaks plain HTTP.
-func New(handler http.Handler, memoryBytes int64, https *tls.Config, logger *slog.Logger) *Server {
+func New(handler http.Handler, screen Screen, memoryBytes int64, https *tls.Config, logger *slog.Logger) *Server {
 	connectionBytes := int64(ration.HTTPConnectionBytes)
 	if https != nil {
 		connectionBytes = ration.TLSConnectionBytes
 	}
 	s := &Server{
+		screen:      screen,
 		https:       https,
 		connections: ration.NewRoom(ration.Connections(memoryBytes, connectionBytes)),
 		heads:       ration.NewRoom(memoryBytes / 16), parts: ration.NewRoom(memoryBytes / 16),
@@ -70,7 +72,7 @@ func (s *Server) Serve(listener *arrival.Listener) error {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	go ration.Patrol(ctx, s.connections, s.heads, s.parts, s.bodies)
-	if err := s.http.Serve(headListener{lingeringListener{listener}, s.https, s.heads}); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.http.Serve(headListener{lingeringListener{listener}, s.https, s.heads, s.screen}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -136,6 +138,7 @@ func (s *Server) follow(conn net.Conn, state http.ConnState) {
 		v.socket.Serving(true)
 	case http.StateIdle:
 		v.busy = false
+		conn.(*headConn).framing.unanswered--
 		conn.(*headConn).endRequest()
 		v.socket.Serving(false)
 		v.connection.Await(idleLimit + headerLimit)

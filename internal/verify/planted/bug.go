@@ -42,7 +42,7 @@ var (
 type test struct{ pkg, name string }
 
 var bugs = slices.Concat(
-	savedBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
+	savedBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, pagingBugs, langGraphBugs, threadBugs,
 	thriftBugs, progressBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
