@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -24,14 +25,13 @@ const (
 // the only way from a caller to the log. The zero Queue is empty.
 type Queue struct {
 	calls   []queuedCall
-	bytes   int
-	byKey   map[wire.KeyID]int
+	room    *admit.Quota
 	reports []wire.NodeReport // at most one of each node
 }
 
 type queuedCall struct {
 	call  wire.Call
-	bytes int
+	claim admit.Claim
 	reply func(wire.Reply)
 }
 
@@ -42,15 +42,14 @@ func (q *Queue) Add(call *wire.Call, reply func(wire.Reply)) *memory.Error {
 	if err != nil {
 		return err
 	}
-	if q.byKey[call.By.Key] >= maxQueuedBytes-q.bytes {
+	if q.room == nil {
+		q.room = admit.NewQuota(maxQueuedBytes, 1)
+	}
+	claim := admit.Claim{Tenant: call.By.Key, Cost: int64(size + callOverhead)}
+	if q.room.Take(&claim) != nil {
 		return memory.Errorf(memory.Overloaded, "this key has too many calls waiting at the control group; try again shortly")
 	}
-	if q.byKey == nil {
-		q.byKey = map[wire.KeyID]int{}
-	}
-	size += callOverhead
-	q.calls, q.bytes = append(q.calls, queuedCall{vetted, size, reply}), q.bytes+size
-	q.byKey[call.By.Key] += size
+	q.calls = append(q.calls, queuedCall{vetted, claim, reply})
 	return nil
 }
 
@@ -71,7 +70,7 @@ func (q *Queue) AddReport(news wire.NodeReport) {
 func (q *Queue) Len() int { return len(q.calls) + len(q.reports) }
 
 // Full reports whether enough calls wait to fill a command.
-func (q *Queue) Full() bool { return q.bytes >= commandBytes }
+func (q *Queue) Full() bool { return len(q.calls) > 0 && q.room.Held() >= commandBytes }
 
 // Fill moves the oldest reports and calls into a command that will follow the
 // machine's state, and returns whom to answer for each of its calls.
@@ -88,7 +87,7 @@ func (q *Queue) Fill(cmd *wire.Command, m *Machine) (replies []func(wire.Reply))
 	leases := m.leases.Forecast()
 	for size := 0; len(q.calls) > 0 && size < commandBytes; {
 		next := q.pop()
-		if size += next.bytes; m.cluster == nil {
+		if size += int(next.claim.Cost); m.cluster == nil {
 			next.reply(refuse(errUnfounded))
 		} else if err := m.makeRoom(&next.call, leases); err != nil {
 			next.reply(wire.Reply{Err: err, Unlogged: true})
@@ -110,9 +109,7 @@ func (q *Queue) Drain() (replies []func(wire.Reply)) {
 
 func (q *Queue) pop() queuedCall {
 	next := q.calls[0]
-	q.calls[0], q.calls, q.bytes = queuedCall{}, q.calls[1:], q.bytes-next.bytes
-	if q.byKey[next.call.By.Key] -= next.bytes; q.byKey[next.call.By.Key] == 0 {
-		delete(q.byKey, next.call.By.Key)
-	}
+	q.calls[0], q.calls = queuedCall{}, q.calls[1:]
+	q.room.Release(&next.claim)
 	return next
 }

@@ -5,18 +5,15 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A node backs up one shard at a time, and rests backupRest times as long as each
-// step took. A restore has the node to itself.
-const (
-	backupRest      = 3
-	restoringAtOnce = 4
-)
+// A node backs up one shard at a time, and restores so many.
+const restoringAtOnce = 4
 
 var errNeedsRoom = errors.New("its node's disk is nearly full, and its snapshot held the room that touches and renewals need; " +
 	"until the nodes have more space, no backup may finish")
@@ -71,10 +68,11 @@ func (job *copyJob) step(began time.Duration) {
 		case done:
 			job.end(e, now, job.release)
 		case e == nil:
-			s.node.loop.At(now+min(backupRest*(now-began), time.Second), job.step)
+			s.node.loop.At(s.node.pacer.Worked(admit.Backup, admit.Unhurried, began, now), job.step)
 		default:
 			s.node.space.logged += int64(len(e.Body))
-			job.log(e, now, job.step)
+			next := s.node.pacer.Worked(admit.Backup, admit.Unhurried, began, now)
+			job.log(e, now, func(time.Duration) { s.node.loop.At(next, job.step) })
 		}
 	})
 }

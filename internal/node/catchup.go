@@ -3,6 +3,8 @@ package node
 import (
 	"slices"
 	"time"
+
+	"github.com/lanternway/lethe/internal/base/admit"
 )
 
 // A node that is behind in many shards would apply a piece of each in every turn of its loop, and
@@ -18,7 +20,7 @@ type catchingUp struct {
 }
 
 func (g *group) catchesUp(now time.Duration) bool {
-	return !g.replica.Leading() && g.replica.Overdue(now) > toleratedLag
+	return !g.replica.Leading() && g.replica.Overdue(now) > admit.ToleratedLag
 }
 
 // waitsInLine reports whether the group's next entry is left to a later turn.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -102,6 +103,17 @@ func (g *group) chunkTaken(from wire.NodeID, ack *wire.Chunk, now time.Duration)
 		g.endChunks(func(other *outgoing) bool { return other == out })
 		g.replica.SnapshotSent(from, true)
 	}
+}
+
+// copyStep runs one step of a snapshot: soon for a voter, and after the last one's rest for a newcomer.
+func (n *Node) copyStep(newcomer bool, step func(now time.Duration)) {
+	n.loop.Post(func(began time.Duration) {
+		if at := n.pacer.NextAt(admit.Copy); newcomer && began < at {
+			n.loop.At(at, func(time.Duration) { n.copyStep(newcomer, step) })
+		} else if step(began); newcomer {
+			n.pacer.Worked(admit.Copy, admit.Unhurried, began, n.loop.Now())
+		}
+	})
 }
 
 func (g *group) endChunks(ended func(*outgoing) bool) {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
@@ -42,6 +43,10 @@ func (t *transfers) Elapsed() time.Duration         { return t.node.host.Elapsed
 func (t *transfers) Go(f func())                    { t.node.host.Go(f) }
 func (t *transfers) Post(f func(now time.Duration)) { t.node.loop.Post(f) }
 func (t *transfers) Fail(err error)                 { t.node.stop(err) }
+
+func (t *transfers) Share(now time.Duration) float64 {
+	return t.node.pacer.Share(admit.Copy, admit.Unhurried, now)
+}
 
 // The leader's side.
 

@@ -7,12 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // ErrDiverged stops a replica whose state differs from a majority's.
 var ErrDiverged = errors.New("this node's state differs from its peers'")
+
+// A digest works for this long between its rests.
+const digestStep = 20 * time.Millisecond
 
 // digests has the replicas of a group hash their state at one log index, and compare.
 type digests struct {
@@ -39,9 +43,18 @@ func (g *group) startDigest(index uint64) {
 	n := g.node
 	state := g.machine.snapshot()
 	spans := g.machine.spans(state)
-	n.host.Go(func() {
-		hash := sha256.New()
-		for pairs := []byte(nil); len(spans) > 0; {
+	hash, pairs, since := sha256.New(), []byte(nil), n.loop.Now()
+	var work func()
+	work = func() {
+		for began := n.loop.Now(); len(spans) > 0; {
+			if now := n.loop.Now(); now-began >= digestStep {
+				n.loop.Post(func(time.Duration) {
+					// Its snapshot keeps files on the disk, and a purge waiting.
+					next := n.pacer.Worked(admit.Digest, n.urgencyOfFreeing(now-since, n.purgeShare(sweepsWithin)), began, now)
+					n.loop.At(next, func(time.Duration) { n.loop.Go(work) })
+				})
+				return
+			}
 			pairs, spans = n.readPairs(pairs, state, spans)
 			hash.Write(pairs)
 		}
@@ -55,7 +68,8 @@ func (g *group) startDigest(index uint64) {
 			}
 			g.compareDigest(n.cfg.ID, digest)
 		})
-	})
+	}
+	n.loop.Go(work)
 }
 
 func (g *group) compareDigest(from wire.NodeID, digest wire.Digest) {

@@ -14,12 +14,8 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Frames that are JSON. Large ones count against their key, as a request does
-// against its owner.
-const (
-	maxCallBytes   = 1 << 20
-	largeCallBytes = 2 << 10
-)
+// maxCallBytes bounds a frame that is JSON.
+const maxCallBytes = 1 << 20
 
 var (
 	errStarting  = controller.ErrStarting
@@ -80,20 +76,16 @@ func handleJSON[T any](n *Node, from sender, body []byte, reply func([]byte), an
 		reply(jsonRefusal(memory.Errorf(memory.TooLarge, "the call has %d bytes; the limit is %d", len(body), maxCallBytes)))
 	} else if err := json.Unmarshal(body, call); err != nil {
 		reply(jsonRefusal(memory.Errorf(memory.InvalidRequest, "malformed call: %v", err)))
-	} else if reply, ok := n.statuses.admit(from, call, reply); !ok {
-		reply(jsonRefusal(errTooManyStatuses))
-	} else if reply, ok := n.admitCall(from, len(body), reply); !ok {
-		reply(jsonRefusal(errOverloaded))
+	} else if release, refusal := n.holdCall(from, call, len(body)); refusal != nil {
+		reply(jsonRefusal(refusal))
 	} else {
-		n.loop.Post(func(now time.Duration) { answer(from, call, now, func(result any) { reply(asJSON(result)) }) })
+		n.loop.Post(func(now time.Duration) {
+			answer(from, call, now, func(result any) {
+				reply(asJSON(result))
+				release()
+			})
+		})
 	}
-}
-
-func (n *Node) admitCall(from sender, size int, reply func([]byte)) (func([]byte), bool) {
-	if size > largeCallBytes {
-		return n.load.admitFor(string(from.Actor().Key), size, reply)
-	}
-	return n.load.admit(size, reply)
 }
 
 func asJSON(result any) []byte {

@@ -15,7 +15,7 @@ const batchesLimit = 2 * time.Second
 // HandOver prepares a planned stop by giving leadership away. Call it until it
 // reports true, which is once the node leads nothing and owes no reply.
 func (n *Node) HandOver() (done bool) {
-	done = n.load.idle()
+	done = n.admission.memory.Held() == 0
 	n.run(func(now time.Duration) {
 		n.leaveBy, n.writes.Leaving = cmp.Or(n.leaveBy, now+batchesLimit), true
 		for _, g := range n.groups {

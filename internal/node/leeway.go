@@ -95,7 +95,7 @@ func (n *Node) reviewLoan(now time.Duration) {
 	case l.tidying == tidyingRows && !n.store.Tidying():
 		l.tidying = tidyingKeys
 		n.host.Go(func() {
-			err := n.keys.Purge(0)
+			err := n.keys.Purge(nil)
 			free := n.keys.Free()
 			n.loop.Post(func(time.Duration) {
 				if n.stop(err); !l.relieved {

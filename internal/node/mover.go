@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/wire"
@@ -14,68 +15,61 @@ import (
 const (
 	pacedBatch       = 64
 	unthrottledBatch = 256
-	growthStep       = 0.25 // of the usual size
 )
 
 type mover struct {
-	roundRobin
-	// Of the last batch:
-	phase  wire.Phase
-	growth float64
+	rota
+	dueAt time.Duration // the next batch, by the migration's pace
+	took  time.Duration // the last one
 }
 
-// moveRows paces the open migration.
+// moveRows works on the open migration, as fast as its pace and the pacer both allow.
 func (n *Node) moveRows(now time.Duration) {
-	view := n.view.Load()
-	if view == nil || view.Orders.Migration == nil || view.Orders.Migration.Paused {
+	m, view := &n.mover, n.view.Load()
+	if view == nil || view.Orders.Migration == nil || view.Orders.Migration.Paused || now < m.dueAt {
 		return
 	}
 	order := view.Orders.Migration
-	batch, rate := pacedBatch, cmp.Or(order.RowsPerSecond, wire.DefaultRowsPerSecond)
+	usual, rate := pacedBatch, cmp.Or(order.RowsPerSecond, wire.DefaultRowsPerSecond)
 	if order.Phase != wire.Move && order.Phase != wire.Restore {
 		// These passes only look at rows.
-		batch *= barrier.LooksPerRow
+		usual *= barrier.LooksPerRow
 		rate *= barrier.LooksPerRow
 	} else if rate < 0 {
-		batch = unthrottledBatch
+		usual = unthrottledBatch
 	}
-	usual := batch
-	if batch = n.mover.share.batch(usual); rate > 0 {
-		// It grows only as far as the pace needs.
-		batch = min(batch, max(usual, int(float64(rate)*n.mover.share.took.Seconds())), rate)
-	}
-
-	n.mover.next(n, now, func(s *shardGroup) bool {
+	m.next(n, now, func(s *shardGroup) bool {
 		if order.Phase == wire.Move && s.anyLacksSpace() { // it leaves a copy of each row in quarantine
 			return false
 		}
 		if order.Phase == wire.Restore && s.anyIsCramped() {
 			return false
 		}
-		// A batch grows slowly, so that a follower can say that it lags before it gets one that stops it for long.
-		growth := n.mover.growth + growthStep
-		if s.drag(now) > 0 || n.mover.phase != order.Phase {
-			growth = 1
+		rows := usual
+		if n.pacer.Drag(now, s.replica.Voters...) == 0 {
+			rows = n.pacer.Rows(admit.Rekey, admit.Unhurried, usual, now)
 		}
-		rows := min(batch, int(growth*float64(usual)))
+		if rate > 0 { // it grows only as far as the pace needs
+			rows = min(rows, max(usual, int(float64(rate)*m.took.Seconds())), rate)
+		}
 		e := s.state.NextMigrate(rows)
-		return e != nil && n.mover.admits(s, now) && s.chore(e, now, &n.mover.busy, func(result *applied) {
-			n.mover.growth, n.mover.phase = float64(rows)/float64(usual), order.Phase
-			n.batchMoved(result, rate, now)
+		logged := e != nil && n.pacer.Admits(s.replica.Voters, now) && m.log(s, admit.Unhurried, rows, []*wire.Entry{e}, now, func(result *applied) {
+			if m.took = n.loop.Now() - now; result != nil {
+				m.charge(n.loop, result.Rows-rows, rate)
+			}
 		})
+		if logged {
+			m.dueAt = max(m.dueAt, now-TickEvery) // a batch that began late lets the next begin early
+			m.charge(n.loop, rows, rate)
+		}
+		return logged
 	})
 }
 
-// batchMoved sets the time of the next batch. A paced migration keeps to its
-// rate, and gives way to other traffic for up to twice as long as its batch took.
-func (n *Node) batchMoved(result *applied, rate int, began time.Duration) {
-	m, now := &n.mover, n.host.Elapsed()
-	rest := m.share.restAfter(result, now-began, 2)
-	if result == nil || rate < 0 {
-		return
+// charge keeps a migration to its pace, if it has one.
+func (m *mover) charge(loop sched.Loop, rows, rate int) {
+	if rate > 0 && rows != 0 {
+		m.dueAt += time.Duration(rows) * time.Second / time.Duration(rate)
+		sched.Wake(loop, m.dueAt)
 	}
-	// A batch that began late lets the next begin early.
-	onSchedule := max(m.nextAt, began-TickEvery) + time.Duration(result.Rows)*time.Second/time.Duration(rate)
-	m.nextAt = max(onSchedule, now+rest)
-	sched.Wake(n.loop, m.nextAt)
 }

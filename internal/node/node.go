@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/clock"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -108,16 +109,17 @@ type Node struct {
 	leaveBy       time.Duration // in a planned stop, when it waits for batches no longer
 
 	// What reads use, off the loop.
-	view     atomic.Pointer[wire.View]
-	keyring  atomic.Pointer[access.Keyring]
-	shards   atomic.Pointer[map[wire.GroupID]*shardGroup]
-	cluster  atomic.Uint64 // from the view's map; zero before the first
-	tick     atomic.Uint64 // lease time, as last heard
-	clock    clock.Agreement
-	reads    *read.Server
-	load     load
-	statuses statusCalls
-	stopped  atomic.Bool
+	view      atomic.Pointer[wire.View]
+	keyring   atomic.Pointer[access.Keyring]
+	shards    atomic.Pointer[map[wire.GroupID]*shardGroup]
+	cluster   atomic.Uint64 // from the view's map; zero before the first
+	tick      atomic.Uint64 // lease time, as last heard
+	clock     clock.Agreement
+	reads     *read.Server
+	admission admission
+	pacer     *admit.Pacer
+	delays    delays
+	stopped   atomic.Bool
 
 	generations generations
 	held        bool // see window.go
@@ -139,18 +141,17 @@ type Node struct {
 	rest          rest
 	gauges        gauges
 	mover         mover
-	sweeper       roundRobin
+	sweeper       rota
 	transfers     transfers
 	purger        purger
 	writer        writer
 	space         space
-	waitingBulk   int64         // bytes, of the writes that wait for a laggard
 	copying       int           // shards that it is backing up or restoring
-	copyAt        time.Duration // when the next step of a copy to a newcomer is due
 	installs      uint64        // snapshots that it has switched to
 	control       *controlGroup // nil unless this node votes there
 	groups        []*group      // by id
 	dirty         []*group      // those that may have work for Flush
+	turnAt        time.Duration // when the work on the loop began
 	beatAt        time.Duration
 	latestPresent memory.Time // that a read may have had, though the clock has since gone back
 	err           error
@@ -177,7 +178,8 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	n.keepsLongLogs = keepsLongLogs
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
 	n.writes = write.Server{Loop: n.loop, Clock: &n.clock, Store: store, Reads: n.reads}
-	n.load.fit(cfg.CacheBytes)
+	n.openGates()
+	n.pacer, n.sweeper.chore, n.mover.chore = admit.NewPacer(), admit.Sweep, admit.Rekey
 	n.openSpace()
 	n.openTransfers()
 	n.budget = replica.NewBudget(n.replicationBytes())
@@ -229,6 +231,9 @@ func (n *Node) Tick() {
 		n.beatAll(now)
 		n.measureIfDue(now)
 		n.measureSpace(now)
+		n.measureRoom(now)
+		n.tellPacer(now)
+		n.tickGates(now)
 		n.checkInIfDue(now)
 		n.relay.Expire(n.controlLeader(now), now)
 		n.tickPurge(now)
@@ -288,7 +293,8 @@ func (n *Node) run(f func(now time.Duration)) {
 			n.stop(err)
 		}
 	}()
-	f(n.host.Elapsed())
+	n.turnAt = n.host.Elapsed()
+	f(n.turnAt)
 }
 
 // stop ends the node if err is not nil. A node that cannot trust its disk or its

@@ -45,7 +45,6 @@ type peer struct {
 	seenAt      time.Duration // or did not
 	givenUpAt   time.Duration // when an operator last asked to bar it
 	stalledAt   time.Duration // when it last said that its disk has stalled
-	drag        drag
 	health      peerHealth
 	hailedAt    time.Duration
 	doubtedAt   time.Duration
@@ -188,7 +187,7 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	case wire.StalledTopic:
 		n.peer(from).stalledAt = now
 	case wire.LaggingTopic:
-		decoded(letter, func(said *wire.Lagging) { n.peer(from).drag.note(said, now) })
+		decoded(letter, func(said *wire.Lagging) { n.noteLag(from, said, now) })
 	case wire.HealthTopic:
 		p := &n.peer(from).health
 		decoded(letter, func(said *wire.Health) { p.said, p.toldAt = *said, now })

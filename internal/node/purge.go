@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -22,7 +23,7 @@ const (
 	passesEvery = 3  // and up to half as much again by id, so that replicas drift apart
 	sweepsEvery = 16 // a leader logs that nothing is left, if no sweep has said so
 	waitsUpTo   = 16 // at each of the first two steps, for a replica that is catching up, and for another leader's copy
-	spreadsOver = 8
+	spreadsOver = 16 // each of the last two steps, until it is late
 )
 
 // Only a pass frees all that is dead. So while the disk has less than scantBytes to spare, the next is
@@ -64,6 +65,14 @@ type trim struct {
 }
 
 func (n *Node) purgeShare(share time.Duration) time.Duration { return n.cfg.PurgeWithin / share }
+
+// urgencyOfFreeing is that of work which frees space when it ends.
+func (n *Node) urgencyOfFreeing(had, allowed time.Duration) admit.Urgency {
+	if n.space.full() {
+		return admit.Late
+	}
+	return admit.UrgencyOf(had, allowed)
+}
 
 func (n *Node) tickPurge(now time.Duration) {
 	p, present := &n.purger, n.clock.Present(now)
@@ -178,12 +187,12 @@ func (n *Node) finishPass(p *pass, now time.Duration) {
 }
 
 func (n *Node) rewriteFiles(p *pass) {
-	spread := n.purgeShare(spreadsOver) / 2
-	if n.space.full() {
-		spread = 0
-	}
+	since, least := n.loop.Now(), n.urgencyOfFreeing(0, n.purgeShare(spreadsOver))
 	n.host.Go(func() {
-		err := n.keys.Purge(spread)
+		err := n.keys.Purge(func(worked time.Duration) time.Duration {
+			now := n.loop.Now()
+			return n.pacer.Worked(admit.Purge, max(least, admit.UrgencyOf(now-since, n.purgeShare(spreadsOver))), now-worked, now) - now
+		})
 		n.loop.Post(func(now time.Duration) {
 			if n.stop(err); n.err == nil {
 				n.cfg.Logger.Info("purged", "through", p.through())

@@ -3,7 +3,6 @@ package node_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +28,7 @@ func heavyBatch() []wire.Op {
 	return batch
 }
 
-func TestABacklogOfTheMajorityRefusesOnlyNewPuts(t *testing.T) {
+func TestAFloodBeyondTheMajorityRefusesOnlyItself(t *testing.T) {
 	c := newSmallCluster(t)
 	leader, earlier := c.members[0], make([][]byte, 100) // by owner, so that none is noisy
 	for i := range earlier {
@@ -38,39 +37,34 @@ func TestABacklogOfTheMajorityRefusesOnlyNewPuts(t *testing.T) {
 		leader.exchange(earlier[i])
 	}
 	c.members[1].turnEvery, c.members[2].turnEvery = 100*time.Millisecond, 100*time.Millisecond
-	var (
-		key     string
-		refusal *memory.Error
-		answers map[string]*wire.Response
-	)
-	logged, round := earlier[0], 0
-	c.until("a put is refused", func() bool {
-		leader.submit(c.heavyWrite())
-		round = (round + 1) % len(earlier)
-		c.owner, key = fmt.Sprint("owner", round), fmt.Sprint(c.now)
-		frame := c.request(put(key, time.Hour))
-		resp := leader.submit(frame)
-		answers = map[string]*wire.Response{
-			"a repeat":                       leader.submit(earlier[round]),
-			"a repeat of a write that waits": leader.submit(logged),
-			"a touch":                        leader.submit(c.request(wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Hour}})),
-			"an erase":                       leader.submit(c.request(eraseKey("other"))),
+	var flood []*wire.Response
+	answers := map[*wire.Response]string{}
+	for round := range 20 {
+		for range 20 {
+			flood = append(flood, leader.submit(c.heavyWrite()))
+			c.wait(node.TickEvery)
 		}
-		c.wait(0)
-		logged, refusal = frame, resp.Err
-		return refusal != nil
-	})
-	if refusal.Code != memory.Overloaded || !strings.Contains(refusal.Message, "behind in applying") {
-		t.Errorf("a put gets %v", refusal)
+		c.owner = fmt.Sprint("owner", round)
+		frame := c.request(put(fmt.Sprint(round), time.Hour))
+		answers[leader.submit(frame)] = "a put"
+		answers[leader.submit(frame)] = "a repeat of a write that waits"
+		answers[leader.submit(earlier[round])] = "a repeat"
+		answers[leader.submit(c.request(wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Hour}}))] = "a touch"
+		answers[leader.submit(c.request(eraseKey("other")))] = "an erase"
+	}
+	began := c.now
+	if c.do(put("last", time.Hour)); c.now-began > time.Second {
+		t.Errorf("a put waits %v behind the flood", c.now-began)
 	}
 	c.wait(10 * time.Second)
-	for what, resp := range answers {
+	for resp, what := range answers {
 		if resp.Err != nil || resp.Results == nil {
-			t.Errorf("%s gets %+v", what, resp)
+			t.Fatalf("%s gets %+v", what, resp)
 		}
 	}
-	c.expect(key, 0)
-	c.do(put(key, time.Hour))
+	if saved := len(slices.DeleteFunc(flood, func(r *wire.Response) bool { return r.Err != nil && r.Err.Code == memory.Overloaded })); saved < 50 || saved > 250 {
+		t.Errorf("%d of the flood's 400 batches were taken, and the followers can apply 10 a second", saved)
+	}
 }
 
 func TestOneOwnersBacklogRefusesNoOtherOwner(t *testing.T) {
@@ -88,29 +82,40 @@ func TestOneOwnersBacklogRefusesNoOtherOwner(t *testing.T) {
 	}
 }
 
-func TestOtherOwnersAtMostDoubleOneOwnersBacklog(t *testing.T) {
+func TestAStuckShardLogsLittleAndDropsWhatIsLate(t *testing.T) {
 	c := newSmallCluster(t)
 	leader := c.members[0]
 	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool { return letter.Topic == wire.RaftTopic }
-	c.owner = "noisy"
-	leader.submit(c.request(heavyBatch()...))
-	leader.submit(c.request(heavyBatch()...))
+	leader.submit(c.request(put("k", time.Hour)))
+	c.wait(500 * time.Millisecond)
+	answers := make([]*wire.Response, 1100)
+	for i := range answers {
+		c.owner = fmt.Sprint("owner", i)
+		answers[i] = leader.submit(c.timed(time.Second, put("k", time.Hour)))
+	}
 	c.wait(1200 * time.Millisecond)
-	if err := leader.refusalOf(c.request(put("k", time.Hour))); err == nil || !strings.Contains(err.Message, "behind in applying") {
-		t.Fatalf("the noisy owner's put gets %v", err)
-	}
-	quiet := make([]*wire.Response, 500)
-	for i := range quiet {
-		c.owner = fmt.Sprint("quiet", i)
-		quiet[i] = leader.submit(c.request(put("k", time.Hour)))
-	}
-	c.wait(0)
 	c.loses = nil
 	c.wait(5 * time.Second)
-	// The two batches weigh as much as some 200 small puts.
-	if saved := len(slices.DeleteFunc(quiet, func(r *wire.Response) bool { return r.Results == nil })); saved < 150 || saved > 250 {
-		t.Errorf("%d of the other owners' puts are saved", saved)
+	saved := 0
+	for i, resp := range answers {
+		if c.owner = fmt.Sprint("owner", i); resp.Results == nil && (resp.Err == nil || resp.Err.Code != memory.Overloaded || resp.Err.RetryAfter == 0) {
+			t.Fatalf("a put gets %+v", resp)
+		}
+		c.expect("k", len(resp.Results))
+		saved += len(resp.Results)
 	}
+	if saved < 900 || saved > 1000 { // a megabyte, at a good 1 KiB each
+		t.Errorf("%d puts were logged", saved)
+	}
+}
+
+// timed is request for a caller that waits only so long.
+func (c *cluster) timed(timeout time.Duration, ops ...wire.Op) []byte {
+	req := wire.Request{Timeout: timeout}
+	if err := codec.Decode(c.request(ops...)[1:], &req); err != nil {
+		c.Fatal(err)
+	}
+	return req.Frame()
 }
 
 // A batch that also erases is no bulk work, and so keeps the follower far behind.

@@ -14,17 +14,16 @@ import (
 // A request is one attempt at a wire.Request, from its arrival to its answer.
 type request struct {
 	read.Request
+	passage
 	body     []byte
 	decoder  codec.Coder // of the body; here it needs no allocation
 	shard    *shardGroup
 	exchange wire.Exchange // until it is held
 	reply    func([]byte)  // from then on
 	observer Observer
-	queued   time.Duration  // in its socket, and for the loop
 	needs    memory.Version // the first store version that can read it
 	waited   time.Duration  // while the present was unsure, before it counted as arrived
-	paced    bool           // for a replica that lags
-	held     bool           // it counts toward the node's load
+	held     bool           // it has room in the node's memory
 
 }
 
@@ -40,7 +39,9 @@ func (n *Node) handleRequest(from sender, timeout time.Duration, body []byte, ex
 	req := spareRequests.Get().(*request)
 	req.body, req.exchange, req.observer = body, exchange, n.cfg.Observer
 	req.Node, req.Arrived, req.Timeout = req, n.host.Elapsed(), timeout
-	req.queued = exchange.Waited()
+	if req.queued = exchange.Waited(); timeout > 0 {
+		req.Deadline = max(req.Arrived+timeout-req.queued/2, 1) // that wait may have been half as long
+	}
 	req.Present = n.clock.Present(req.Arrived)
 	if n.route(from, req); req.exchange != nil && cap(req.Ops) <= spareOps {
 		ops := req.Ops
@@ -59,6 +60,10 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(err)
 		return
 	}
+	if err := n.sift(req); err != nil {
+		req.refuse(err)
+		return
+	}
 	req.shard = (*n.shards.Load())[req.Shard]
 	switch s, doubt := req.shard, n.clock.Doubt(); {
 	case n.stopped.Load():
@@ -68,6 +73,8 @@ func (n *Node) route(from sender, req *request) {
 	case req.Lease.ID == 0 || uint64(req.Lease.LastTick) < n.tick.Load():
 		// A courtesy, to end stale work early. Safety rests on the shard's fence.
 		req.refuse(errLeaseLapsed)
+	case req.IsLate(req.Arrived):
+		req.refuse(read.ErrLate)
 	case s == nil:
 		req.refuse(errNoReplica)
 	case !s.fenced(n.oldestFloor()):
@@ -144,24 +151,12 @@ func (req *request) answer(resp *wire.Response) {
 		req.exchange.Respond(resp)
 	} else {
 		resp.Send(req.reply)
+		req.ticket.Leave()
+		req.shard.node.admission.memory.Release(&req.claim)
 	}
 }
 
 func (req *request) refuse(err *memory.Error) { req.answer(wire.Refusal(err)) }
-
-func (req *request) size() int { return len(req.body) + len(req.Ops)*decodedOpBytes }
-
-// hold counts a request that will be answered later, or refuses it.
-func (n *Node) hold(req *request) bool {
-	if !req.held {
-		reply := req.exchange.Later()
-		req.exchange = nil
-		if req.reply, req.held = n.load.admitTo(&req.shard.held, req.Owner, req.size(), reply); !req.held {
-			req.refuse(errOverloaded)
-		}
-	}
-	return req.held
-}
 
 // onLoop goes on with a request on the loop.
 func (s *shardGroup) onLoop(req *request, f func(now time.Duration)) {

@@ -36,9 +36,9 @@ type slowlyPurged struct {
 	host *slowPurger
 }
 
-func (d slowlyPurged) Purge(spread time.Duration) error {
+func (d slowlyPurged) Purge(rest kv.Rest) error {
 	d.host.purged = d.host.holds
-	return d.Store.Purge(spread)
+	return d.Store.Purge(rest)
 }
 
 func (p *slowPurger) Post(f func()) {

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/evidence"
+	"github.com/lanternway/lethe/internal/node/gates"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/store/horizon"
@@ -20,7 +22,7 @@ import (
 type shardGroup struct {
 	*group
 	meter meter
-	held  shardLoad
+	gate  *gates.Log
 
 	reads *read.Shard
 	state *shard.State // the loop's copy of what reads see
@@ -39,16 +41,16 @@ type shardGroup struct {
 	copying  bool
 	copyAt   time.Duration
 
+	batches      [admit.Chores]int // entries in the log
 	sweepAt      time.Duration
 	cleanAt      time.Duration // when it last found nothing to sweep
-	hurriedAt    time.Duration // when it fell behind with that, or zero
 	deadRun      wire.RowRef   // of dead rows in the way of reads, or zero
 	sweptDeadRun bool          // with its last batch
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
 	s := new(shardGroup)
-	s.reads = n.reads.NewShard()
+	s.reads, s.gate = n.reads.NewShard(), n.admission.logs.NewLog()
 	s.evidence = evidence.NewShipper(s, n.loop, n.cfg.ID, n.cfg.Logger)
 	s.writes = n.writes.NewShard(s, s, s.reads, s.evidence)
 	s.group = n.newGroup(id, s)

@@ -115,7 +115,7 @@ func (n *Node) noteSpare(of wire.NodeID, spare *wire.Spare, now time.Duration) {
 		return
 	}
 	// The writes in hand may have yet to reach that disk.
-	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.load.bytes.Load(), spare.Leeway, spare.Loans, spare.Needed, now}
+	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.admission.memory.Held(), spare.Leeway, spare.Loans, spare.Needed, now}
 }
 
 // anyLacksSpace is for work that can wait, and so should fill no replica's disk.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -64,9 +65,9 @@ func (p *peerHealth) fresh(now time.Duration) bool {
 func (p *peerHealth) mayLag(now time.Duration) bool { return now < p.doubtedUntil }
 
 // watch runs at each tick. Catching up is cause enough for hiccups.
-func (p *peer) watch(weLag bool, step, now time.Duration) {
+func (p *peer) watch(weLag, drags bool, step, now time.Duration) {
 	h, l := &p.health, &p.health.link
-	if now-p.heardAt > silentAfter || h.said.Waits[wire.LagSign] > toleratedLag || p.drag.value(now) > 0 {
+	if now-p.heardAt > silentAfter || h.said.Waits[wire.LagSign] > admit.ToleratedLag || drags {
 		h.doubtedUntil = now + lagShowsWithin
 	}
 	var silence time.Duration
@@ -88,7 +89,7 @@ func (n *Node) watchPeers(step, now time.Duration) wire.Link {
 	var trips, hiccups, latest []time.Duration
 	for _, id := range n.peers.neighbours {
 		p := n.peer(id)
-		p.watch(n.health.waits[wire.LagSign] > toleratedLag, step, now)
+		p.watch(n.health.waits[wire.LagSign] > admit.ToleratedLag, n.pacer.Drag(now, id) > 0, step, now)
 		if ours, theirs := p.health.link, p.health.said.Link; p.health.fresh(now) {
 			trips, hiccups = append(trips, max(ours.Trip, theirs.Trip)), append(hiccups, max(ours.Hiccups, theirs.Hiccups))
 			latest = append(latest, max(ours.Latest, theirs.Latest))

@@ -36,7 +36,8 @@ type Vitals struct {
 	Slow         wire.Resource // than at its peers, now or lately
 	ShardsBehind int
 
-	SpareBytes uint64 // that its disk can take before it counts as full
+	SpareBytes uint64  // that its disk can take before it counts as full
+	SpareTime  float64 // the part that its requests leave to background work
 
 	ReplicaLag  uint64        // in log entries; the control group counts too
 	SweepLag    time.Duration // since no expired or erased row was left
@@ -54,7 +55,7 @@ type Vitals struct {
 func (n *Node) Vitals(done func(*Vitals)) {
 	n.loop.Post(func(now time.Duration) {
 		v := &Vitals{Present: n.clock.Present(now), Replicas: len(n.groups), PurgeWithin: n.cfg.PurgeWithin, Obstacle: n.obstacle(now)}
-		v.SpareBytes, v.SnapshotsInstalled = n.space.spare, n.installs
+		v.SpareBytes, v.SpareTime, v.SnapshotsInstalled = n.space.spare, n.pacer.Spare(), n.installs
 		v.Slow, v.ShardsBehind = n.health.slowPart(now), len(n.shardsBehind(now))
 		v.ClockOffset = n.host.Wall().Sub(n.clock.Present(n.host.Elapsed()))
 		n.stop(n.loadJSON(layout.NodeLastPurge.Key(), &v.LastPurge))

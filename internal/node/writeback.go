@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -15,8 +16,6 @@ import (
 const (
 	reclaimEvery = 10 * time.Minute
 	reclaimRest  = 200
-	// While it has time, a pass rests for so many times as long as each of its jobs took.
-	passRest = 3
 )
 
 // A writer runs the store's write-back, one job at a time, off the loop.
@@ -28,7 +27,7 @@ type writer struct {
 	reclaimAt         time.Duration
 	passBegan         time.Duration
 	afterPass         func() // nil unless a pass is under way
-	hurryAt           time.Duration
+	passMayTake       time.Duration
 	resumeAt          time.Duration // the end of its rest
 	removing, sealing bool
 }
@@ -45,7 +44,7 @@ func (n *Node) writeBack(now time.Duration) {
 		w.reclaimAt = now + reclaimEvery
 	} else if w.afterPass == nil && now >= w.reclaimAt {
 		n.store.Reclaim()
-		w.passBegan, w.hurryAt, w.afterPass = now, now+reclaimEvery, func() {}
+		w.passBegan, w.passMayTake, w.afterPass = now, reclaimEvery, func() {}
 	}
 	if !w.removing && n.store.HasLitter() {
 		n.tidyStore(&w.removing, n.store.RemoveLitter)
@@ -64,8 +63,8 @@ func (n *Node) writeBack(now time.Duration) {
 			if w.job == job {
 				n.finishJob()
 			}
-			if job.OfPass() && ended < w.hurryAt && !n.space.full() {
-				w.resumeAt = min(ended+passRest*(ended-now), w.hurryAt)
+			if job.OfPass() {
+				w.resumeAt = n.pacer.Worked(admit.Purge, n.urgencyOfFreeing(ended-w.passBegan, w.passMayTake), now, ended)
 				sched.Wake(n.loop, w.resumeAt)
 			}
 		})
@@ -126,7 +125,7 @@ func (n *Node) awaitRoom() {
 // scrub calls done once no key, log or segment of the store has a row that is deleted or lapsed now.
 func (n *Node) scrub(now time.Duration, done func()) {
 	n.store.Scrub()
-	n.writer.passBegan, n.writer.hurryAt, n.writer.afterPass = now, now+n.purgeShare(spreadsOver)/2, done
+	n.writer.passBegan, n.writer.passMayTake, n.writer.afterPass = now, n.purgeShare(spreadsOver), done
 }
 
 // loggedTimes returns each place's logged time as of now, or zero where no shard is.

@@ -74,6 +74,7 @@ type Refusal struct {
 var causes = map[memory.Scope]string{
 	memory.OwnerShare:  " gets more calls for this owner than it keeps up with; slow down and try again",
 	memory.TenantShare: " gets more calls with this API key than it keeps up with; slow down and try again",
+	memory.NodeShare:   " has more calls in hand than it has room for; slow down and try again",
 	memory.ServerShare: " gets more calls than it keeps up with; slow down and try again",
 }
 

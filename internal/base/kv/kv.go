@@ -32,9 +32,8 @@ type Store interface {
 	// calls it off its loop.
 	Sync() error
 	// Purge returns once no file holds what was deleted or overwritten before the
-	// call. It paces itself to take up to about spread, and waits for the snapshots
-	// that are open at the call.
-	Purge(spread time.Duration) error
+	// call. It waits for the snapshots that are open at the call.
+	Purge(Rest) error
 	// Size estimates the bytes that a span takes. Replicas may differ on it, and
 	// it may read the disk, so a node calls it off its loop too.
 	Size(span Span) uint64
@@ -84,3 +83,6 @@ type Batch interface {
 	// applies nothing.
 	Commit() error
 }
+
+// A Rest says how long to pause after a step of work. With nil there are no pauses.
+type Rest func(worked time.Duration) time.Duration

@@ -167,7 +167,7 @@ func TestAPowerLossLeavesASnapshotWholeOrNotAtAll(t *testing.T) {
 			t.Fatalf("loss %s should leave one of %v, and leaves %d rows and keys", loss.at, loss.leaves, len(got))
 		}
 		scrub(t, store)
-		must(t, keys.Purge(0))
+		must(t, keys.Purge(nil))
 		if !maps.Equal(stateOf(t, store, copied), got) {
 			t.Fatalf("after loss %s a purge changes the state", loss.at)
 		}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/lethe/internal/base/kv"
 )
 
 // A deleted or overwritten value stays in Pebble's files until a compaction
@@ -16,17 +18,13 @@ import (
 // level do not overlap, and each has one version of a key, since the store takes
 // no pebble.Snapshot and excises nothing.
 
-// A purge rests for this many times as long as it has worked, while it has time.
-const purgeRest = 9
-
 // Purge implements kv.Store.
-func (s *Store) Purge(spread time.Duration) error {
-	hurryAt := time.Now().Add(spread)
+func (s *Store) Purge(rest kv.Rest) error {
 	if err := s.ShedLog(); err != nil {
 		return err
 	}
 	return s.await(func() error {
-		if err := s.sinkTables(hurryAt); err != nil {
+		if err := s.sinkTables(rest); err != nil {
 			return err
 		}
 		return s.awaitRemoval()
@@ -35,7 +33,7 @@ func (s *Store) Purge(spread time.Duration) error {
 
 // sinkTables pushes all that is in tables now down to the last level, a table at
 // a time and from the top, so that little is rewritten twice.
-func (s *Store) sinkTables(hurryAt time.Time) error {
+func (s *Store) sinkTables(rest kv.Rest) error {
 	var newest pebble.SeqNum
 	for first := true; ; first = false {
 		levels, err := s.db.SSTables()
@@ -56,7 +54,9 @@ func (s *Store) sinkTables(hurryAt time.Time) error {
 		if err := s.db.Compact(context.Background(), key, append(slices.Clip(key), 0), false); err != nil {
 			return err
 		}
-		time.Sleep(min(purgeRest*time.Since(began), time.Until(hurryAt)))
+		if rest != nil {
+			time.Sleep(rest(time.Since(began)))
+		}
 	}
 }
 

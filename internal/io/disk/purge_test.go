@@ -41,7 +41,7 @@ func TestPurgeTakesDeletedBytesOutOfEveryFile(t *testing.T) {
 			}
 		})
 		if round == rounds/3 {
-			must(t, store.Purge(0))
+			must(t, store.Purge(nil))
 		}
 	}
 	expect := func(when, present string) {
@@ -66,7 +66,7 @@ func TestPurgeTakesDeletedBytesOutOfEveryFile(t *testing.T) {
 		}
 	})
 	purged := make(chan error)
-	go func() { purged <- store.Purge(0) }()
+	go func() { purged <- store.Purge(nil) }()
 	select {
 	case err := <-purged:
 		t.Fatal("the purge ended while a snapshot held the old files:", err)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/node"
@@ -33,6 +34,7 @@ var (
 	expiryLag   = newGauge("lethe_node_expiry_lag_seconds", "Time since no expired or erased row awaited deletion, in the worst shard that this node leads.")
 	evidenceLag = newGauge("lethe_node_evidence_lag_seconds", "Time for which erases have waited for the backup target, in the worst shard that this node leads.")
 	diskSpare   = newGauge("lethe_node_disk_spare_bytes", "Free space beyond what erases and purges need. At 0 the node takes no new shard, and a majority of such nodes no puts.")
+	spareTime   = newGauge("lethe_node_spare_time_ratio", "The part of this node's time that its requests leave to background work and bulk writes.")
 	purgeAge    = newGauge("lethe_node_purge_age_seconds", "Time since the start of this node's last complete purge pass.")
 	purgeWithin = newGauge("lethe_node_purge_within_seconds", "This node's --purge-within.")
 
@@ -43,6 +45,7 @@ var (
 type Source interface {
 	Vitals(done func(*node.Vitals))
 	DiskStalled() bool
+	Gates(yield func(string, admit.Stats) bool)
 }
 
 // Node is one storage node's metrics. It serves them as an http.Handler.
@@ -79,7 +82,11 @@ func NewNode() *Node {
 			m.requests.WithLabelValues(name, string(code))
 		}
 	}
-	registry.MustRegister(m)
+	registry.MustRegister(m, Gates(func(yield func(string, admit.Stats) bool) {
+		if source := m.source.Load(); source != nil {
+			(*source).Gates(yield)
+		}
+	}))
 	return m
 }
 
@@ -118,6 +125,7 @@ func (m *Node) Collect(out chan<- prometheus.Metric) {
 	}
 	s.set(evidenceLag, v.EvidenceLag.Seconds())
 	s.set(diskSpare, float64(v.SpareBytes))
+	s.set(spareTime, v.SpareTime)
 	s.set(purgeWithin, v.PurgeWithin.Seconds())
 	if s.set(clockAgreed, oneIf(v.Present != 0)); v.Present == 0 {
 		return

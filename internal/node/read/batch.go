@@ -11,12 +11,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// HasRoomFor reports whether the reads of a request with writes would soon get a lane.
-func (s *Server) HasRoomFor(req *Request) bool {
-	req.length = req.likelyLength()
-	return !s.backedUp(req)
-}
-
 // Complete runs the reads of a request whose writes have been applied, off the loop.
 // The state and the snapshot, which it closes, are from just before its entry.
 func (s *Server) Complete(req *Request, state *shard.State, snapshot packed.Snapshot, outcome *shard.Outcome, done func(_ *wire.Response, corrupt error)) {

@@ -1,8 +1,6 @@
 package read
 
 import (
-	"time"
-
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
@@ -14,13 +12,9 @@ import (
 const (
 	usualReplyBytes = 2 << 20
 	bulkyLaneBytes  = 3 * wire.MaxRecordsBytes
-	bulkyPatience   = 500 * time.Millisecond
 )
 
-var (
-	errPastAsked = memory.Errorf(wire.ReplyTooLarge, "the reply would be larger than the call allows; allow more, or ask for fewer records")
-	errBulky     = memory.Errorf(memory.Overloaded, "the node has too many large replies to make; try again shortly, or ask for less at a time")
-)
+var errPastAsked = memory.Errorf(wire.ReplyTooLarge, "the reply would be larger than the call allows; allow more, or ask for fewer records")
 
 // replyBytes sets how large a try's reply may grow where its read now runs.
 func (s *Server) replyBytes(t *try) int {
@@ -39,20 +33,11 @@ func (s *Server) replyBytes(t *try) int {
 	return t.mostBytes
 }
 
-// inBulkyLane runs f when it is the request's turn, or reports false.
-func (s *Server) inBulkyLane(req *Request, f func(*pace)) (admitted bool) {
-	return s.bulky.queue(req.party(), s.host.Elapsed(), func(in *line) {
-		p := s.newPace(req, s.bulky, in)
-		f(p)
-		p.lanes.leave(p.line, s.host.Elapsed())
-	})
-}
-
 // serveBulky goes on with a read whose reply has passed a number of bytes.
 func (s *Shard) serveBulky(req *Request, leads replica.Leadership, passed int) {
 	if passed == req.MaxReplyBytes {
 		req.Node.Refuse(errPastAsked)
-	} else if req.length = long; req.hold() && !s.server.inBulkyLane(req, func(p *pace) { s.serve(req, leads, p) }) {
-		req.Node.Refuse(errBulky)
+	} else if req.length = long; req.hold() {
+		s.server.runIn(s.server.bulky, req, func(p *pace) { s.serve(req, leads, p) })
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -15,16 +16,13 @@ import (
 // reads wait for the disk, each holds up all that its connection brings after it.
 // They then run in lanes, as many as keep a disk busy.
 const (
-	diskLanes    = 32
-	diskPatience = 250 * time.Millisecond
-	diskRead     = 150 * time.Microsecond // a read that takes longer has waited
-	coldSamples  = 16
+	diskLanes   = 32
+	diskRead    = 150 * time.Microsecond // a read that takes longer has waited
+	coldSamples = 16
 	// A larger reply is slow by its size. In every lane at once, such replies would
 	// outgrow a small node; on their connection they wait for its reader.
 	coldReplyBytes = 256 << 10
 )
-
-var errDiskBusy = memory.Errorf(memory.Overloaded, "the node has too many reads waiting for its disk; try again shortly")
 
 // coldness is how many more of the latest short reads of the store have waited
 // than have not, up to coldSamples.
@@ -46,7 +44,7 @@ func (c *coldness) cold() bool { return c.waited.Load() > coldSamples/2 }
 // The reads of a turn need the same few values, so they take one lane and one trip.
 type loads struct {
 	mu      sync.Mutex
-	waiting map[memory.Hash][]func(admitted bool)
+	waiting map[memory.Hash][]func(refusal *memory.Error)
 }
 
 // maxFollowers is about two turns' reads. More would keep a busy owner to one lane.
@@ -54,7 +52,7 @@ const maxFollowers = 16
 
 // join has a read run after the one under way for its owner, or reports that it is first.
 // If it does neither, the read is on its own.
-func (l *loads) join(place memory.Hash, serve func(admitted bool)) (joined, first bool) {
+func (l *loads) join(place memory.Hash, serve func(refusal *memory.Error)) (joined, first bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	followers, loading := l.waiting[place]
@@ -67,7 +65,7 @@ func (l *loads) join(place memory.Hash, serve func(admitted bool)) (joined, firs
 	return joined, !loading
 }
 
-func (l *loads) end(place memory.Hash) (followers []func(admitted bool)) {
+func (l *loads) end(place memory.Hash) (followers []func(refusal *memory.Error)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	followers = l.waiting[place]
@@ -80,29 +78,24 @@ func (s *Shard) serveCold(req *Request, leads replica.Leadership, place memory.H
 	if !req.hold() {
 		return
 	}
-	serve := func(admitted bool) {
-		if admitted {
+	serve := func(refusal *memory.Error) {
+		if refusal == nil {
 			s.serve(req, leads, nil)
 		} else {
-			req.Node.Refuse(errDiskBusy)
+			req.Node.Refuse(refusal)
 		}
 	}
 	joined, first := s.loads.join(place, serve)
 	if joined {
 		return
 	}
-	serveAll := func(admitted bool) {
-		if serve(admitted); first {
+	serveAll := func(refusal *memory.Error) {
+		if serve(refusal); first {
 			for _, follow := range s.loads.end(place) {
-				follow(admitted)
+				follow(refusal)
 			}
 		}
 	}
-	host, lanes := s.server.host, s.server.lanes[short]
-	if !lanes.queue(party{owner: req.Owner}, host.Elapsed(), func(in *line) {
-		serveAll(true)
-		lanes.leave(in, host.Elapsed())
-	}) {
-		serveAll(false)
-	}
+	lanes := s.server.lanes[short]
+	s.server.inLane(lanes, s.server.work(req, lanes), func(*admit.Ticket) { serveAll(nil) }, serveAll)
 }

@@ -1,171 +1,110 @@
 package read
 
 import (
-	"slices"
-	"sync"
+	"cmp"
+	"crypto/sha256"
+	"math"
 	"time"
 
-	"github.com/lanternway/lethe/internal/wire"
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// lanes runs a bounded number of jobs at a time, and has the keys that wait take
-// turns, and within each key its owners. It is safe for concurrent use.
-type lanes struct {
-	host  Host
-	width int
-	// A job is refused while its owner's first has waited this long, or any
-	// owner of its key has for its turn, or several keys have.
-	patience time.Duration
-
-	mu      sync.Mutex
-	running int
-	lines   map[string]*line // by owner, while it has a job
-	rotas   map[wire.KeyID]*rota
-	turns   []*rota // the same, in their order
+// A lane is one unit of a gate, and runs one read off the loop. No owner has more than half of a gate's lanes.
+func (s *Server) newLanes(count int) *admit.Gate {
+	// The node's memory bounds how many wait.
+	return admit.NewGate(admit.Config{Now: s.host.Elapsed, Limit: int64(max(count, 1)), OwnerShare: 0.5, MaxWaiting: math.MaxInt32})
 }
 
-// A party is whom a job is for.
-type party struct {
-	key   wire.KeyID
-	owner string
+func (s *Server) openLanes(cores int, cacheBytes int64) {
+	// A small node on a large machine has memory for the replies of fewer lanes.
+	cores = min(cores, max(int(s.replyRoom/usualReplyBytes), 4))
+	s.lanes = [...]*admit.Gate{short: s.newLanes(diskLanes), long: s.newLanes(cores - 1 - cores/4), huge: s.newLanes(cores / 4)}
+	s.bulky = s.newLanes(int(cacheBytes / bulkyLaneBytes))
 }
 
-// A rota is one key's lines whose first job needs only a free lane. It is never empty.
-type rota struct {
-	key   wire.KeyID
-	turns []*line
-	since time.Duration // when it last went to the back
+// Gates yields the state of each, by its name.
+func (s *Server) Gates(yield func(string, admit.Stats) bool) {
+	_ = yield("disk_reads", s.lanes[short].Stats()) && yield("long_reads", s.lanes[long].Stats()) &&
+		yield("costly_reads", s.lanes[huge].Stats()) && yield("large_replies", s.bulky.Stats())
 }
 
-// A line is the jobs of one owner.
-type line struct {
-	party   // with the key of its latest job to start
-	running int
-	waiting []job
-	hasTurn bool
-	since   time.Duration // when it joined the turns
-}
-
-// A job must leave its line when it is done.
-type job struct {
-	key   wire.KeyID
-	since time.Duration
-	run   func(*line)
-}
-
-// maxLine keeps one owner's burst from taking up all that a node may hold.
-const maxLine = 1024
-
-func newLanes(host Host, width int, patience time.Duration) *lanes {
-	return &lanes{host: host, width: max(width, 1), patience: patience, lines: map[string]*line{}, rotas: map[wire.KeyID]*rota{}}
-}
-
-// queue has a job run off the loop, unless it would wait too long.
-func (l *lanes) queue(who party, now time.Duration, run func(*line)) (admitted bool) {
-	if l.backedUp(who, now) {
-		return false
+// Tick refuses the reads that have waited until their deadline, and drops the sketches that have not been used lately.
+func (s *Server) Tick(now time.Duration) {
+	for _, gate := range s.lanes {
+		gate.Expire()
 	}
-	l.add(who, now, run)
-	return true
+	s.bulky.Expire()
+	s.shelf.tidy(now)
 }
 
-func (l *lanes) backedUp(who party, now time.Duration) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	in, own := l.lines[who.owner], l.rotas[who.key]
-	return len(l.turns) > 1 && now-l.turns[1].since > l.patience || own != nil && now-own.turns[0].since > l.patience ||
-		in != nil && len(in.waiting) > 0 && (len(in.waiting) >= maxLine || now-in.waiting[0].since > l.patience)
+// ErrLate refuses work for which nobody waits any more.
+var ErrLate = memory.Errorf(memory.Unavailable, "the call's time ran out while it waited or ran at the node")
+
+// Overloaded returns a gate's refusal for its caller.
+func Overloaded(r *admit.Refusal) *memory.Error { return r.Err("a node") }
+
+// IsLate reports whether the caller has given up.
+func (req *Request) IsLate(now time.Duration) bool { return req.Deadline != 0 && now >= req.Deadline }
+
+// forWrite is work that a write needs. It is never refused, since the write has been admitted or logged.
+func forWrite(owner string) admit.Work {
+	name := sha256.Sum256([]byte(owner))
+	return admit.Work{Class: admit.Control, Owner: memory.Hash(name[:])}
 }
 
-func (l *lanes) add(who party, now time.Duration, run func(*line)) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	in := l.lineOf(who.owner)
-	in.waiting = append(in.waiting, job{who.key, now, run})
-	l.advance(in, now)
-}
-
-// enter takes a lane for a job that is running already, or returns nil if it
-// would have to wait.
-func (l *lanes) enter(who party) *line {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if in := l.lines[who.owner]; l.running == l.width || in != nil && !l.mayRunMore(in) {
-		return nil
+// work returns what the request's reads ask of a gate.
+func (s *Server) work(req *Request, gate *admit.Gate) admit.Work {
+	w := forWrite(req.Owner)
+	if w.Tenant = req.Permit.KeyID(); req.Writes() {
+		return w
 	}
-	in := l.lineOf(who.owner)
-	in.key = who.key
-	l.running++
-	in.running++
-	return in
+	if w.Class = admit.Read; gate == s.lanes[huge] || gate == s.bulky {
+		w.Class = admit.Bulk
+	}
+	w.Deadline = min(req.Arrived+longestRead, cmp.Or(req.Deadline, math.MaxInt64))
+	return w
 }
 
-// othersWait reports whether another owner needs only a free lane.
-func (l *lanes) othersWait(in *line) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.turns) > 1 || len(l.turns) == 1 && (len(l.turns[0].turns) > 1 || l.turns[0].turns[0] != in)
-}
-
-func (l *lanes) leave(in *line, now time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.running--
-	if in.running--; in.running == 0 && len(in.waiting) == 0 {
-		delete(l.lines, in.owner)
+// inLane calls either run, off the loop and in its turn, or refuse, which work forWrite does without. Run may change its ticket for another.
+func (s *Server) inLane(gate *admit.Gate, w admit.Work, run func(*admit.Ticket), refuse func(*memory.Error)) {
+	begin := func(ticket admit.Ticket, refusal *admit.Refusal) {
+		if refusal != nil {
+			refuse(Overloaded(refusal))
+			return
+		}
+		s.host.Go(func() {
+			run(&ticket)
+			ticket.Leave()
+		})
 	}
-	if r := l.rotas[in.key]; r != nil { // behind the keys that came while its job ran
-		l.sendBack(r, now)
-	}
-	l.advance(in, now)
-}
-
-func (l *lanes) lineOf(owner string) *line {
-	if l.lines[owner] == nil {
-		l.lines[owner] = &line{party: party{owner: owner}}
-	}
-	return l.lines[owner]
-}
-
-// mayRunMore leaves half the lanes to other owners.
-func (l *lanes) mayRunMore(in *line) bool { return 2*in.running < l.width }
-
-// advance fills the free lanes after a line has changed.
-func (l *lanes) advance(in *line, now time.Duration) {
-	for l.offerTurn(in, now); l.running < l.width && len(l.turns) > 0; {
-		r := l.turns[0]
-		in := r.turns[0]
-		r.turns[0], r.turns = nil, r.turns[1:]
-		l.sendBack(r, now)
-		run := in.waiting[0].run
-		in.key = r.key
-		in.waiting[0], in.waiting, in.hasTurn = job{}, in.waiting[1:], false
-		l.running++
-		in.running++
-		l.host.Go(func() { run(in) })
-		l.offerTurn(in, now)
-	}
-}
-
-func (l *lanes) offerTurn(in *line, now time.Duration) {
-	if in.hasTurn || len(in.waiting) == 0 || !l.mayRunMore(in) {
-		return
-	}
-	key := in.waiting[0].key
-	r := l.rotas[key]
-	if r == nil {
-		r = &rota{key: key, since: now}
-		l.rotas[key], l.turns = r, append(l.turns, r)
-	}
-	in.hasTurn, in.since, r.turns = true, now, append(r.turns, in)
-}
-
-// sendBack puts a rota last, or drops it if it has run out.
-func (l *lanes) sendBack(r *rota, now time.Duration) {
-	i := slices.Index(l.turns, r)
-	if l.turns = slices.Delete(l.turns, i, i+1); len(r.turns) > 0 {
-		r.since, l.turns = now, append(l.turns, r)
+	if ticket, ok := gate.TryEnter(w); ok {
+		begin(ticket, nil)
 	} else {
-		delete(l.rotas, r.key)
+		gate.Wait(w, begin)
 	}
+}
+
+// runIn runs a request's reads in a lane, and with a pace.
+func (s *Server) runIn(gate *admit.Gate, req *Request, f func(*pace)) {
+	s.inLane(gate, s.work(req, gate), func(lane *admit.Ticket) { f(s.newPace(req, gate, lane)) }, func(err *memory.Error) { req.Node.Refuse(err) })
+}
+
+// The reads of a logged write cannot be shed, so the write is refused while such reads wait for
+// longer than this: its owner's, or those of a crowd of its tenant's owners.
+const (
+	batchPatience = 250 * time.Millisecond
+	batchCrowd    = 16
+)
+
+// ErrNoLane refuses a write whose reads would wait too long for their turn.
+var ErrNoLane = memory.Errorf(memory.Overloaded, "the node has too many searches and other long reads waiting; send fewer")
+
+// HasRoomFor reports whether the reads of a request with writes would soon get a lane.
+func (s *Server) HasRoomFor(req *Request) bool {
+	if req.length = req.likelyLength(); req.length == short {
+		return true
+	}
+	line := s.lanes[long].Line(s.work(req, s.lanes[long]))
+	return line.Waited <= batchPatience && (line.TenantWaited <= batchPatience || line.Owners < batchCrowd)
 }

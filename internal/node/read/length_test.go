@@ -61,7 +61,7 @@ func TestAHugeReadMakesWayForLongOnes(t *testing.T) {
 			t.Error("two huge reads run in one lane")
 		}
 	})
-	if !whole || n.lanes[long].running+n.lanes[huge].running != 0 {
+	if !whole || n.lanes[long].Held()+n.lanes[huge].Held() != 0 {
 		t.Error("a huge read with a free lane was cut short, or kept its lane")
 	}
 }
@@ -88,7 +88,7 @@ func TestAHugeReadEndsWhenNobodyWaitsForIt(t *testing.T) {
 			t.Errorf("the read went on for %s", m.now)
 		}
 	})
-	if m.job(); n.lanes[long].running+n.lanes[huge].running != 0 {
+	if m.job(); n.lanes[long].Held()+n.lanes[huge].Held() != 0 {
 		t.Error("the read kept its lane")
 	}
 }
@@ -119,7 +119,7 @@ func TestAReadOfFewButCostlyBytesLeavesItsLane(t *testing.T) {
 		m := new(treadmill)
 		n := NewServer(m, nil, 0, 2)
 		n.offLoop(&Request{length: long}, func(p *pace) {
-			for p.spend(step.bytes) && n.lanes[long].running > 0 {
+			for p.spend(step.bytes) && n.lanes[long].Held() > 0 {
 				m.now += step.takes
 			}
 		})

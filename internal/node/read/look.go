@@ -1,6 +1,7 @@
 package read
 
 import (
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -21,17 +22,15 @@ func (s *Shard) LookCached(req *wire.Request) (fresh *wire.Fresh, hit bool) {
 
 // Look does it in a lane. An error only means that the replicas will look for themselves.
 func (s *Shard) Look(req *wire.Request, done func(*wire.Fresh)) {
-	host, lanes := s.server.host, s.server.lanes[short]
-	lanes.add(party{owner: req.Owner}, host.Elapsed(), func(in *line) {
+	s.server.inLane(s.server.lanes[short], forWrite(req.Owner), func(*admit.Ticket) {
 		var found *wire.Fresh
 		if state, snapshot := s.viewOf(req.Owner); snapshot != nil {
 			if result := state.Look(snapshot, req); snapshot.Close() == nil {
 				found = result
 			}
 		}
-		lanes.leave(in, host.Elapsed())
 		done(found)
-	})
+	}, nil)
 }
 
 // viewOf returns no snapshot if the shard does not hold the owner.

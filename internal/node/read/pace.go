@@ -3,6 +3,7 @@ package read
 import (
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 )
@@ -28,7 +29,7 @@ const (
 // next turn is twice as long, so one that can end does.
 const firstTurn = 2 * time.Second
 
-// longestRead is as long as a session waits for a scan by default. A node does not hear that a caller has gone.
+// longestRead is as long as a session waits for a scan by default.
 const longestRead = time.Minute
 
 // RoomPatience is how long touches and renewals wait for the room that a snapshot holds.
@@ -44,8 +45,8 @@ var (
 // it returned may be used.
 type pace struct {
 	server          *Server
-	lanes           *lanes
-	line            *line
+	lanes           *admit.Gate
+	lane            *admit.Ticket
 	req             *Request
 	began           time.Duration
 	bytes, reviewAt int
@@ -53,8 +54,8 @@ type pace struct {
 	refusal         *memory.Error // if it has overrun for good
 }
 
-func (s *Server) newPace(req *Request, lanes *lanes, in *line) *pace {
-	return &pace{server: s, lanes: lanes, line: in, req: req, began: s.host.Elapsed(), reviewAt: reviewBytes}
+func (s *Server) newPace(req *Request, lanes *admit.Gate, lane *admit.Ticket) *pace {
+	return &pace{server: s, lanes: lanes, lane: lane, req: req, began: s.host.Elapsed(), reviewAt: reviewBytes}
 }
 
 // reader returns one that keeps to the pace.
@@ -74,18 +75,20 @@ func (p *pace) review(now time.Duration) {
 	switch wide := p.server.lanes[huge]; {
 	case now > p.req.Arrived+longestRead:
 		p.overrun, p.refusal = true, errTooLong
+	case p.req.IsLate(now) && !p.req.Writes():
+		p.overrun, p.refusal = true, ErrLate
 	case now-p.began >= RoomPatience && p.server.NeedsRoom.Load():
 		p.overrun, p.refusal = true, errNoRoom
 	case p.lanes == wide:
-		if p.overrun = now-p.began > firstTurn<<p.req.turns && wide.othersWait(p.line); p.overrun {
+		if p.overrun = now-p.began > firstTurn<<p.req.turns && wide.Line(p.server.work(p.req, wide)).Others > 0; p.overrun {
 			p.req.turns++
 		}
 	case now-p.began >= hugeTime && p.bytes >= hugeBytes, now-p.began >= costlyTime:
-		if in := wide.enter(p.req.party()); in == nil {
+		if lane, free := wide.TryEnter(p.server.work(p.req, wide)); !free {
 			p.overrun = true
 		} else {
-			p.lanes.leave(p.line, now)
-			p.lanes, p.line = wide, in
+			p.lane.Leave()
+			p.lanes, *p.lane = wide, lane
 		}
 	}
 }

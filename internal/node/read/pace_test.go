@@ -3,8 +3,7 @@ package read
 import "testing"
 
 func TestOnlyASlowReadGivesWayToADiskThatNeedsRoom(t *testing.T) {
-	server := new(Server)
-	server.lanes[huge] = newTrack(1).lanes
+	server := NewServer(new(treadmill), nil, 0, 2)
 	p := &pace{server: server, lanes: server.lanes[huge], req: new(Request)}
 	if p.review(2 * RoomPatience); p.overrun {
 		t.Error("a read ends although there is room")

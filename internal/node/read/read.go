@@ -27,10 +27,11 @@ import (
 // A Request is one attempt at a wire.Request that has reads.
 type Request struct {
 	wire.Request
-	Permit  access.Permit
-	Arrived time.Duration
-	Present memory.Time // the agreed time at arrival
-	Node    Node
+	Permit   access.Permit
+	Arrived  time.Duration
+	Present  memory.Time   // the agreed time at arrival
+	Deadline time.Duration // when its caller gives up, or zero
+	Node     Node
 
 	length length // as far as is known
 	turns  int    // in the lanes of huge reads, that it has used up
@@ -74,9 +75,7 @@ func (s *Shard) ServeLater(req *Request, leads replica.Leadership) {
 }
 
 func (s *Shard) serveLater(req *Request, leads replica.Leadership) {
-	if s.server.backedUp(req) {
-		req.Node.Refuse(ErrNoLane)
-	} else if req.hold() {
+	if req.hold() {
 		s.server.offLoop(req, func(p *pace) { s.serve(req, leads, p) })
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/horizon"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -25,8 +26,8 @@ type Server struct {
 
 	host  Host
 	store *packed.Store
-	lanes [huge + 1]*lanes // by length
-	bulky *lanes
+	lanes [huge + 1]*admit.Gate // by length
+	bulky *admit.Gate
 	shelf shelf
 
 	replyRoom  int64        // for the replies that are being made, each counted once
@@ -35,10 +36,10 @@ type Server struct {
 
 // NewServer takes the bytes for the owners' caches, and the cores that long reads may use.
 func NewServer(host Host, store *packed.Store, cacheBytes int64, cores int) *Server {
-	s := &Server{host: host, store: store, bulky: newLanes(host, int(cacheBytes/bulkyLaneBytes), bulkyPatience)}
+	s := &Server{host: host, store: store}
 	s.shelf.store, s.shelf.limit = store, cacheBytes
 	s.replyRoom = cacheBytes / 6
-	s.openLanes(cores)
+	s.openLanes(cores, cacheBytes)
 	return s
 }
 
@@ -58,7 +59,7 @@ type Shard struct {
 
 // NewShard returns a Shard that needs a Commit before it serves.
 func (s *Server) NewShard() *Shard {
-	return &Shard{server: s, loads: loads{waiting: map[memory.Hash][]func(bool){}}, readErases: map[memory.Hash]int{}}
+	return &Shard{server: s, loads: loads{waiting: map[memory.Hash][]func(*memory.Error){}}, readErases: map[memory.Hash]int{}}
 }
 
 // State returns the latest that was committed.

@@ -1,8 +1,6 @@
 package read
 
 import (
-	"time"
-
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
@@ -11,9 +9,6 @@ import (
 // maxSketchedHits is the most that a search may want, and still gain by fetching
 // its embeddings one by one.
 const maxSketchedHits = 100
-
-// TidySketches drops those that have not been used lately.
-func (s *Server) TidySketches(now time.Duration) { s.shelf.tidy(now) }
 
 // lendSketches gives a plain search by embedding those of its namespace. It needs
 // the lock under which the snapshot is taken, and returns what to call if the read

@@ -44,6 +44,8 @@ type Replicas interface {
 	Announce(group wire.GroupID, copying *wire.Copying)
 	// Room returns how many bytes all copies together may have, if that of a group is to go on.
 	Room(group wire.GroupID) uint64
+	// Share returns the part of the node's time that a copy may have which no group needs yet.
+	Share(now time.Duration) float64
 }
 
 // A Receiver fetches the copies that a node's replicas are offered. Its methods belong to the loop.
@@ -179,6 +181,8 @@ func (r *Receiver) allow(c *Copy, lasting, now time.Duration) {
 	rate := limits[c.need].bytesPerSecond / max(equals, 1)
 	if first.need > c.need {
 		rate = trickleBytesPerSecond
+	} else if c.need == forNewcomer {
+		rate = min(rate, int64(r.replicas.Share(now)*float64(limits[forVoter].bytesPerSecond)))
 	}
 	share, room := rate*lasting.Milliseconds()/1000, r.replicas.Room(c.group)
 	if room < roomForSeveral && c != first {

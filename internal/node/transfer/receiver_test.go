@@ -58,6 +58,7 @@ func newPair(t *testing.T) *pair {
 func (p *pair) Elapsed() time.Duration         { return p.now }
 func (p *pair) Go(f func())                    { p.queue = append(p.queue, f) }
 func (p *pair) Post(f func(now time.Duration)) { p.Go(func() { f(p.now) }) }
+func (*pair) Share(time.Duration) float64      { return 1 }
 func (p *pair) Room(wire.GroupID) uint64       { return p.room }
 
 func (p *pair) Fail(err error) {

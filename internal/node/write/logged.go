@@ -46,6 +46,7 @@ func (w *Write) Applied(outcome *shard.Outcome) {
 	if l.writes[0], l.writes = nil, l.writes[1:]; len(l.writes) == 0 {
 		w.shard.Review()
 	}
+	w.shard.gate.Leave(w, outcome != nil)
 	w.conclude(outcome)
 	for _, then := range w.followers {
 		then()

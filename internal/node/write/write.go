@@ -66,6 +66,8 @@ type Gate interface {
 	Borrow(w *Write, now time.Duration) Verdict
 	// Admit asks whether there is room. No earlier attempt has applied, or waits in the log.
 	Admit(w *Write, now time.Duration) Verdict
+	// Leave says that a write is no longer in the log.
+	Leave(w *Write, applied bool)
 }
 
 // A Caller is the request that a Write belongs to.

@@ -86,6 +86,8 @@ func (l *leader) Route(memory.Hash, time.Duration) *wire.Response {
 	return nil
 }
 
+func (*leader) Leave(*write.Write, bool) {}
+
 func (l *leader) Admit(w *write.Write, _ time.Duration) write.Verdict {
 	if l.admit != nil {
 		return l.admit(w)

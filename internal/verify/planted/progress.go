@@ -39,7 +39,7 @@ var progressBugs = []bug{
 	{
 		name: "put-waits-for-a-laggard", promise: check.Available,
 		mistake: "Single puts and erases wait for a slow follower, as bulk work does.",
-		edits:   []edit{{"node/laggards.go", `!wire.Bulk(w.Ops)`, `false`}},
+		edits:   []edit{{"node/admission.go", `!wire.Bulk(w.Ops)`, `false`}},
 		test:    test{"node", "TestOneSlowFollowerHoldsUpNoForegroundWrite"},
 	},
 	{
@@ -87,13 +87,13 @@ var progressBugs = []bug{
 	{
 		name: "rekey-starves", promise: check.Available,
 		mistake: "A re-key moves one small batch for each commit, however long commits queue.",
-		edits:   []edit{{"node/mover.go", `n.mover.share.batch(usual)`, `usual`}},
+		edits:   []edit{{"node/mover.go", `n.pacer.Rows(admit.Rekey, admit.Unhurried, usual, now)`, `usual`}},
 		test:    test{"node", "TestARekeyKeepsItsShareOfASaturatedCluster"},
 	},
 	{
 		name: "sweep-starves", promise: check.Available,
 		mistake: "A sweep deletes one small batch for each commit, however long commits queue.",
-		edits:   []edit{{"node/sweeper.go", `s.node.sweeper.share.batch(shard.SweepRows)`, `shard.SweepRows`}},
+		edits:   []edit{{"node/sweeper.go", `n.pacer.Rows(admit.Sweep, urgency, shard.SweepRows, now)`, `shard.SweepRows`}},
 		test:    test{"node", "TestASweepKeepsItsShareOfASaturatedCluster"},
 	},
 }

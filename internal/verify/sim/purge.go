@@ -114,7 +114,7 @@ func (s *openSnapshot) Close() error {
 
 // Purge waits for open snapshots as a real store does, so a backup or a transfer
 // that never lets go of one holds up a receipt.
-func (d slowDisk) Purge(spread time.Duration) error {
+func (d slowDisk) Purge(rest kv.Rest) error {
 	w, open := d.server.world, slices.Clone(d.server.snapshots)
 	if len(open) > 0 {
 		w.count(purgeHeldUp)
@@ -124,7 +124,7 @@ func (d slowDisk) Purge(spread time.Duration) error {
 			w.sleep(20 * time.Millisecond)
 		}
 	}
-	return d.Store.Purge(spread)
+	return d.Store.Purge(rest)
 }
 
 // audit makes a call that the checker does not see, and returns nil if it fails.

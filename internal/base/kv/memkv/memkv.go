@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/google/btree"
 
@@ -88,7 +87,7 @@ func (s *Store) Sync() error {
 }
 
 // Purge implements kv.Store. Only unsynced batches keep what they have deleted.
-func (s *Store) Purge(time.Duration) error { return s.Sync() }
+func (s *Store) Purge(kv.Rest) error { return s.Sync() }
 
 // Unsynced returns the number of batches that a power loss may drop.
 func (s *Store) Unsynced() int {

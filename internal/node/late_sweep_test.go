@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -95,39 +94,28 @@ func (m *member) expectOnlyNewPutsRefused(earlier []byte, cause string) {
 	}
 }
 
-func TestAShardThatCannotCatchUpRefusesOnlyNewPuts(t *testing.T) {
+func TestALateSweepRefusesNoPutAndEnds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it sweeps 150,000 rows")
+	}
 	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = 2*time.Second, time.Hour })
-	m, earlier := c.members[0], c.request(put("k", time.Hour))
-	m.exchange(earlier)
+	m := c.members[0]
+	c.do(put("k", time.Hour))
 	c.putIndexed(150_000, 10*time.Second)
 	c.wait(9 * time.Second)
-	c.syncTakes = 200 * time.Millisecond
-	c.until("a put is refused", func() bool { return m.refusalOf(c.request(put("early", time.Hour))) != nil })
-	m.expectOnlyNewPutsRefused(earlier, "expired and erased")
-	c.expect("new", 0)
-	c.do(put("new", time.Hour))
-}
-
-// These puts add nothing to sweep, so to refuse them brings the purge no nearer.
-func TestASlowSweepRefusesLastingPutsOnlyBriefly(t *testing.T) {
-	if openbug.Reproduces(t, "puts are still refused") {
-		return
-	}
-	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = 40*time.Second, time.Hour })
-	c.do(put("k", time.Hour))
-	c.putIndexed(300_000, 10*time.Second)
-	c.wait(9 * time.Second)
 	c.syncTakes = 2500 * time.Millisecond
-	refused := func() bool {
-		resp := c.members[0].submit(c.request(put("k", time.Hour)))
-		c.wait(node.TickEvery)
-		return resp.Err != nil && strings.Contains(resp.Err.Message, "expired and erased")
+	var answers []*wire.Response
+	var worst time.Duration
+	for end := c.now + 80*time.Second; c.now < end; c.wait(4 * node.TickEvery) {
+		answers, worst = append(answers, m.submit(c.request(put("k", time.Hour)))), max(worst, m.vitals().SweepLag)
 	}
-	for end, since := c.now+time.Minute, c.now; c.now < end; {
-		if !refused() {
-			since = c.now
-		} else if c.now-since > 30*time.Second {
-			t.Fatal("puts are still refused after 30 s")
+	if lag := m.vitals().SweepLag; worst < 20*time.Second || lag > 11*time.Second {
+		t.Errorf("the sweep was %v behind at worst, and is now %v behind", worst, lag)
+	}
+	c.wait(10 * time.Second)
+	for _, resp := range answers {
+		if resp.Results == nil {
+			t.Fatalf("a put gets %v", resp.Err)
 		}
 	}
 }

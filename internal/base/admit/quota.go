@@ -1,0 +1,109 @@
+package admit
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Quota shares room that cannot be waited for, such as the memory of requests that have arrived.
+// A party takes more only while it holds less than a multiple of what is still free, as in a switch's
+// shared buffer. So however many are greedy or stuck, some is left for one that holds little.
+//
+// It is safe for concurrent use.
+type Quota struct {
+	limit     int64
+	ownerPart int64
+	held      atomic.Int64
+
+	mu      sync.Mutex
+	parties map[holder]int64
+}
+
+// A Claim is what one piece of work holds of a Quota.
+type Claim struct {
+	Class  Class
+	Shard  wire.GroupID
+	Tenant wire.KeyID
+	Owner  string
+	Cost   int64
+
+	named bool // it counts for its parties
+}
+
+type holder struct {
+	scope  memory.Scope
+	class  Class
+	shard  wire.GroupID
+	tenant wire.KeyID
+	owner  string
+}
+
+func (c *Claim) holders() [4]holder {
+	return [...]holder{
+		{memory.OwnerShare, c.Class, c.Shard, c.Tenant, c.Owner},
+		{memory.TenantShare, c.Class, c.Shard, c.Tenant, ""},
+		{memory.ShardShare, c.Class, c.Shard, "", ""},
+		{memory.NodeShare, c.Class, 0, "", ""},
+	}
+}
+
+// NewQuota returns one in which an owner may hold one part in ownerPart of what is free.
+func NewQuota(limit, ownerPart int64) *Quota {
+	return &Quota{limit: limit, ownerPart: ownerPart, parties: map[holder]int64{}}
+}
+
+// TakeIdle takes room if that leaves the Quota under a quarter full, in one atomic step. Such room is nobody's.
+func (q *Quota) TakeIdle(c *Claim) bool {
+	for held := q.held.Load(); held+c.Cost <= q.limit/4; held = q.held.Load() {
+		if q.held.CompareAndSwap(held, held+c.Cost) {
+			return true
+		}
+	}
+	return false
+}
+
+// Take returns nil if it has taken the room. The last may pass the limit, so that work of any size can be taken.
+func (q *Quota) Take(c *Claim) *Refusal {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	free, holders := q.limit-q.held.Load(), c.holders()
+	// Each may hold more than those within it, so that none of them uses it up.
+	most := [len(holders)]int64{free / q.ownerPart, free, 2 * free, q.limit}
+	if c.Class == Bulk { // which would otherwise take the last room in one piece
+		most[len(most)-1] = 8 * (free - c.Cost)
+	}
+	for i, h := range holders {
+		if held := q.parties[h]; held > 0 && held >= most[i] || h.scope == memory.NodeShare && free <= 0 {
+			return &Refusal{Scope: h.scope, RetryAfter: leastRetryAfter}
+		}
+	}
+	for _, h := range holders {
+		q.parties[h] += c.Cost
+	}
+	c.named = true
+	q.held.Add(c.Cost)
+	return nil
+}
+
+// Release gives back what a Claim has taken.
+func (q *Quota) Release(c *Claim) {
+	if q.held.Add(-c.Cost); !c.named {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, h := range c.holders() {
+		if q.parties[h] -= c.Cost; q.parties[h] == 0 {
+			delete(q.parties, h)
+		}
+	}
+}
+
+// Held returns what all claims hold.
+func (q *Quota) Held() int64 { return q.held.Load() }
+
+// Stats returns its limit, and what is held. Nothing waits for a Quota.
+func (q *Quota) Stats() Stats { return Stats{Limit: q.limit, Held: q.Held()} }

@@ -1,0 +1,82 @@
+package admit_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestAGreedyPartyLeavesRoomForTheOthers(t *testing.T) {
+	const limit, small = 96 << 20, 6 << 10
+	type party func(i int) admit.Claim
+	owners := func(i int) admit.Claim { return admit.Claim{Class: admit.Write, Owner: fmt.Sprint(i), Cost: small} }
+	but := func(change func(c *admit.Claim, i int)) party {
+		return func(i int) admit.Claim { c := owners(i); change(&c, i); return c }
+	}
+	large := func(c *admit.Claim, _ int) { c.Class, c.Cost = admit.Bulk, 1<<20 }
+	for name, c := range map[string]struct {
+		greedy, quiet party
+		scope         memory.Scope
+	}{
+		"an owner":             {but(func(c *admit.Claim, _ int) { c.Owner = "noisy" }), owners, memory.OwnerShare},
+		"with large requests":  {but(func(c *admit.Claim, i int) { large(c, i); c.Owner = "noisy" }), but(func(c *admit.Claim, i int) { large(c, i); c.Shard = wire.GroupID(i % 4) }), memory.OwnerShare},
+		"a tenant":             {but(func(c *admit.Claim, _ int) { c.Tenant = "noisy" }), owners, memory.TenantShare},
+		"its puts, for erases": {owners, but(func(c *admit.Claim, _ int) { c.Class = admit.Control }), memory.TenantShare},
+		"twenty stuck shards":  {but(func(c *admit.Claim, i int) { c.Shard = wire.GroupID(1 + i%20) }), owners, memory.TenantShare},
+		"of many tenants":      {but(func(c *admit.Claim, i int) { c.Shard, c.Tenant = wire.GroupID(1+i%20), wire.KeyID(c.Owner) }), owners, memory.ShardShare},
+		"bulk work everywhere": {but(func(c *admit.Claim, i int) { c.Class, c.Cost, c.Shard = admit.Bulk, 8<<20, wire.GroupID(i) }), owners, memory.NodeShare},
+	} {
+		q := admit.NewQuota(limit, 8)
+		var claims []*admit.Claim
+		take := func(claim admit.Claim) (refusal *admit.Refusal) {
+			if !q.TakeIdle(&claim) {
+				refusal = q.Take(&claim)
+			}
+			if refusal == nil {
+				claims = append(claims, &claim)
+			}
+			return refusal
+		}
+		var last *admit.Refusal
+		for i := range 2 * limit / small {
+			last = take(c.greedy(i))
+		}
+		if last == nil || last.Scope != c.scope || q.Held() < limit/4 || q.Held() > limit {
+			t.Errorf("%s: it holds %d bytes, and gets %+v", name, q.Held(), last)
+		}
+		for i := range min(64, 40<<20/int(c.quiet(0).Cost)) {
+			if refusal := take(c.quiet(i)); refusal != nil {
+				t.Fatalf("%s: another's request %d gets %+v", name, i, refusal)
+			}
+		}
+		for _, claim := range claims {
+			q.Release(claim)
+		}
+		if q.Held() != 0 || q.Take(new(c.greedy(0))) != nil {
+			t.Errorf("%s: what was held outlasts its release", name)
+		}
+	}
+}
+
+func TestAQuotaTakesOneClaimOfAnySize(t *testing.T) {
+	q := admit.NewQuota(100, 8)
+	if q.Take(&admit.Claim{Class: admit.Bulk, Cost: 1000}) != nil || q.Take(&admit.Claim{Owner: "other", Cost: 1}) == nil {
+		t.Errorf("it holds %d", q.Held())
+	}
+}
+
+func TestAnIdleQuotaAllocatesNothing(t *testing.T) {
+	q := admit.NewQuota(100, 8)
+	if allocations := testing.AllocsPerRun(10, func() {
+		if claim := (admit.Claim{Cost: 1}); q.TakeIdle(&claim) {
+			q.Release(&claim)
+		} else {
+			t.Error("it is refused")
+		}
+	}); allocations > 0 {
+		t.Errorf("%v allocations", allocations)
+	}
+}
