@@ -35,6 +35,7 @@ func (s *shardGroup) startCopying(now time.Duration) {
 	}
 	job := &copyJob{shard: s, term: s.term}
 	if !restoring {
+		s.Settle()
 		job.snapshot = n.store.SnapshotOfRange(s.state.Range())
 	}
 	job.Job = s.state.NewJob(job.snapshot, n.nonce())

@@ -45,6 +45,7 @@ func (g *group) sendChunks(m *raftpb.Message, now time.Duration) {
 	}
 	g.keepLogFor(to, m.GetSnapshot().GetMetadata().GetIndex(), now)
 	// More may have been applied since Raft asked.
+	g.Settle()
 	m.Snapshot, _ = g.replica.Log().Snapshot()
 	out := &outgoing{to: to, message: m, state: g.machine.snapshot(), takenAt: now}
 	out.left, out.chunk.Transfer = g.machine.spans(out.state), g.node.random.Uint64()

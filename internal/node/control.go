@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/wire"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A controlGroup joins package controller to this node's replica of the control group.
@@ -34,9 +36,13 @@ func (n *Node) openControl(roster wire.Roster) error {
 	return nil
 }
 
-func (c *controlGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
+func (c *controlGroup) apply(raw *raftpb.Entry, mark func(kv.Batch)) (applied, error) {
+	var e wire.Entry
+	if err := codec.Decode(raw.GetData(), &e); err != nil {
+		return applied{}, err
+	}
 	b := c.node.store.Batch()
-	replies, err := c.controller.Apply(b, index, e)
+	replies, err := c.controller.Apply(b, raw.GetIndex(), &e)
 	if err != nil {
 		return applied{}, discard(b, err)
 	}

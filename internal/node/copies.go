@@ -163,6 +163,7 @@ func (t *transfers) Offer(id wire.GroupID, number uint64) *wire.Offer {
 // Open implements transfer.Offers.
 func (t *transfers) Open(id wire.GroupID, number uint64) (*packed.Departure, wire.Label) {
 	g, o := t.node.group(id), t.unopened(id, number)
+	g.Settle()
 	label, logged := g.label(), memory.Time(0)
 	if s, ok := g.machine.(*shardGroup); ok {
 		logged = s.state.Time()

@@ -24,12 +24,11 @@ type group struct {
 	machine machine
 	listed  *wire.Shard // its entry in the map, if it has one yet
 	dirty   bool
-	lagging bool // as the last advance began
-	applied int  // entries, and rows in batches, since the last advance ended
+	applied int // entries, and rows in batches, since the last advance ended
 
 	term      uint64        // in which this node leads, or zero
 	tookOver  time.Duration // when it last began to
-	proposals []proposal    // of that term, in log order
+	proposals []proposal    // of that term, in log order and with consecutive ids
 	waiting   []waitingRead
 	proposed  uint64
 	// Until then it asks not to be handed the group, which is not its own and may have made it sick.
@@ -44,7 +43,7 @@ type group struct {
 // A machine is a group's state: a shard's or the control group's.
 type machine interface {
 	// apply adds an entry's effects to a batch, marks it and commits it.
-	apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error)
+	apply(raw *raftpb.Entry, mark func(kv.Batch)) (applied, error)
 	// load reads the state from the store.
 	load(r kv.Reader) error
 	// clear commits a batch that deletes the whole state. Nothing is applied
@@ -140,7 +139,7 @@ func (g *group) tick(now time.Duration) {
 }
 
 func (g *group) advance(now time.Duration) {
-	g.dirty, g.lagging = false, g.catchesUp(now)
+	g.dirty = false
 	if g.node.stop(g.replica.Advance(now)); g.node.err != nil {
 		return
 	}
@@ -184,12 +183,11 @@ func (g *group) propose(e *wire.Entry, now time.Duration, p proposal) bool {
 		return false
 	}
 	g.noteTerm(now)
-	g.proposed++
-	e.Proposal, p.id, p.kind, p.at, p.time = g.proposed, g.proposed, e.Kind, now, e.Time
+	e.Proposal, p.id, p.kind, p.at, p.time = g.proposed+1, g.proposed+1, e.Kind, now, e.Time
 	if !g.replica.Propose(codec.Append(make([]byte, 0, len(e.Body)+32), e)) {
 		return false
 	}
-	g.proposals = append(g.proposals, p)
+	g.proposals, g.proposed = append(g.proposals, p), p.id
 	g.touch()
 	return true
 }
@@ -207,51 +205,6 @@ func (g *group) awaitLeadership(arrived time.Duration, done func(_ replica.Leade
 	}
 	g.touch()
 }
-
-// Apply implements replica.Env.
-func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
-	var e wire.Entry
-	if len(raw.GetData()) > 0 {
-		if err := codec.Decode(raw.GetData(), &e); err != nil {
-			return err
-		}
-	}
-	var waiting proposal
-	if len(g.proposals) > 0 && g.proposals[0].id == e.Proposal && raw.GetTerm() == g.term {
-		waiting, g.proposals[0] = g.proposals[0], proposal{}
-		g.proposals = g.proposals[1:]
-	}
-	if waiting.write != nil {
-		waiting.write.Before()
-	}
-
-	var result applied
-	var err error
-	// A new leader's first entry is empty.
-	if len(raw.GetData()) == 0 || e.Kind == wire.DigestEntry || e.Kind == wire.RosterEntry && g.id == wire.ControlGroup {
-		b := g.node.store.Batch()
-		mark(b)
-		err = b.Commit()
-	} else {
-		result, err = g.machine.apply(raw.GetIndex(), &e, mark)
-	}
-	if err != nil {
-		return err
-	}
-	if g.lagging {
-		g.node.catchingUp.applied += 1 + result.Rows + len(e.Body)/usualRowBytes
-	}
-	if g.applied += 1 + result.Rows; e.Kind == wire.DigestEntry {
-		g.startDigest(raw.GetIndex())
-	}
-	if waiting.kind != 0 {
-		waiting.end(new(result))
-	}
-	return nil
-}
-
-// Tired implements replica.Env. This much takes some milliseconds.
-func (g *group) Tired() bool { return g.applied >= 512 }
 
 // Send implements replica.Env.
 func (g *group) Send(to wire.NodeID, topic wire.Topic, body codec.Codable) {

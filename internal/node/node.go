@@ -1,7 +1,7 @@
 // Package node is a storage node without its I/O: it routes requests and peers'
 // mail to the replicas of many Raft groups, and syncs and beats once for all.
 //
-// Everything runs on one loop, which the Host provides, except reads. Package
+// Everything runs on one loop, which the Host provides, except reads and long runs of writes. Package
 // server hosts a Node on real clocks, sockets and disks, and package sim hosts
 // the same code on simulated ones.
 package node
@@ -21,6 +21,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/node/apply"
 	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/sched"
@@ -56,7 +57,8 @@ type Config struct {
 	CacheBytes   int64         // for the owners' tails and caches; 0 is 128 MiB
 	PageBytes    int           // of packed rows; 0 is 16 KiB
 	ShardBytes   uint64        // above which a shard splits; 0 is 512 MiB
-	Cores        int           // that the node may use; they bound its long reads
+	Cores        int           // that the node may use; they bound its long reads and jobs
+	LongRun      int           // committed writes from which a shard applies them in a job; 0 is apply.LongRun
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
 	ReplaceAfter time.Duration // how long a node may be silent; 0 is five minutes
 	// It is off because followers then read the disk for each put: 6.2 reads a turn, against 3.8 (journal/segments.md).
@@ -129,7 +131,7 @@ type Node struct {
 	identity      identity
 	syncer        syncer
 	health        health
-	catchingUp    catchingUp
+	appliers      apply.Pool
 	peers         peers
 	thrift        replica.Thrift
 	budget        *replica.Budget
@@ -177,6 +179,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	n.loop = sched.New(host, n.run)
 	n.keepsLongLogs = keepsLongLogs
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
+	n.appliers = apply.Pool{Loop: n.loop, Store: store, LongRun: cmp.Or(cfg.LongRun, apply.LongRun), Jobs: max(cfg.Cores, 2), AlwaysLooks: cfg.AlwaysLooks}
 	n.writes = write.Server{Loop: n.loop, Clock: &n.clock, Store: store, Reads: n.reads}
 	n.openGates()
 	n.pacer, n.sweeper.chore, n.mover.chore = admit.NewPacer(), admit.Sweep, admit.Rekey
@@ -244,7 +247,6 @@ func (n *Node) Tick() {
 // and starts a sync. An error means that the node has stopped for good.
 func (n *Node) Flush() error {
 	n.run(func(now time.Duration) {
-		n.beginTurn()
 		for more := true; more && n.err == nil; more = len(n.dirty) > 0 {
 			for i := 0; i < len(n.dirty) && n.err == nil; i++ {
 				n.dirty[i].advance(now)

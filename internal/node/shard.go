@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/apply"
 	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/node/gates"
 	"github.com/lanternway/lethe/internal/node/read"
@@ -25,10 +26,10 @@ type shardGroup struct {
 	gate  *gates.Log
 
 	reads *read.Shard
-	state *shard.State // the loop's copy of what reads see
+	state *shard.State // the loop's; what reads see may be a job ahead
 
-	preparation preparation
-	writes      *write.Shard
+	applier *apply.Shard
+	writes  *write.Shard
 
 	rulesChangedAt time.Duration // when a fence or policy was last applied
 	ordering       bool          // each of these two has an entry in the log
@@ -53,6 +54,7 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 	s.reads, s.gate = n.reads.NewShard(), n.admission.logs.NewLog()
 	s.evidence = evidence.NewShipper(s, n.loop, n.cfg.ID, n.cfg.Logger)
 	s.writes = n.writes.NewShard(s, s, s.reads, s.evidence)
+	s.applier = n.appliers.NewShard(id, s)
 	s.group = n.newGroup(id, s)
 	if err := s.start(roster, diskCurrent); err != nil {
 		return err
@@ -64,37 +66,9 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 	return nil
 }
 
-func (s *shardGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
-	s.node.rest.resting = false
-	result := s.evaluated(index, e)
-	b, next, outcome, err := result.batch, result.next, result.Outcome, result.err
-	if err != nil {
-		return applied{}, discard(b, err)
-	}
-	mark(b)
-	if outcome.Child != nil {
-		return applied{Outcome: outcome}, s.divide(b, next, outcome.Child)
-	}
-	if outcome.ErasedOwner {
-		s.node.eraseAges.applied(ownerErase{outcome.Response.Place, next.Time()}, s.node.host.Elapsed())
-		if s.term != 0 {
-			s.node.loop.Post(s.announceErase)
-		}
-	}
-	err = s.adopt(next, b.Commit)
-	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry || e.Kind == wire.KeysEntry {
-		s.rulesChangedAt = s.node.host.Elapsed()
-	}
-	if err == nil {
-		err = s.replica.Log().TrimThrough(outcome.Trim)
-	}
-	return applied{Outcome: outcome, took: result.took}, err
-}
-
 // discard ends a batch that has failed. A read error comes first, as the cause.
 func discard(b kv.Batch, err error) error {
-	b.Reset()
-	return cmp.Or(b.Commit(), err)
+	return cmp.Or(b.Discard(), err)
 }
 
 func (s *shardGroup) load(r kv.Reader) error {
@@ -112,10 +86,14 @@ func (s *shardGroup) clear(b kv.Batch) error {
 func (s *shardGroup) adopt(next *shard.State, commit func() error) error {
 	err := s.reads.Commit(next, commit)
 	if err == nil {
-		s.state = next
-		s.evidence.Adopted(next)
+		s.adopted(next)
 	}
 	return err
+}
+
+func (s *shardGroup) adopted(next *shard.State) {
+	s.state = next
+	s.evidence.Adopted(next)
 }
 
 func (s *shardGroup) snapshot() kv.Snapshot {

@@ -55,9 +55,7 @@ type Fresh struct {
 
 // Code is the binary form.
 func (e *Entry) Code(c *codec.Coder) {
-	codec.Uint(c, &e.Kind)
-	codec.Word(c, &e.Time)
-	codec.Uint(c, &e.Proposal)
+	e.codeHead(c)
 	codec.Uint(c, &e.Keys)
 	codec.Bytes(c, &e.Body)
 	if codec.Tail(c, e.Fresh != nil || e.Aim != nil) {
@@ -75,6 +73,22 @@ func (e *Entry) Code(c *codec.Coder) {
 		}
 		e.Aim.Code(c)
 	}
+}
+
+// PeekEntry reads the head of an entry's binary form. The kind is zero if that is malformed.
+func PeekEntry(data []byte) (_ EntryKind, proposal uint64) {
+	var e Entry
+	c := codec.Decoder(data)
+	if e.codeHead(&c); c.Failed() {
+		return 0, 0
+	}
+	return e.Kind, e.Proposal
+}
+
+func (e *Entry) codeHead(c *codec.Coder) {
+	codec.Uint(c, &e.Kind)
+	codec.Word(c, &e.Time)
+	codec.Uint(c, &e.Proposal)
 }
 
 // JSONEntry returns an entry of one of the kinds that are JSON.

@@ -82,6 +82,8 @@ type Batch interface {
 	// Commit applies the writes and ends the batch. After a read error it
 	// applies nothing.
 	Commit() error
+	// Discard ends the batch with no write, not even a kept one. It returns any read error.
+	Discard() error
 }
 
 // A Rest says how long to pause after a step of work. With nil there are no pauses.

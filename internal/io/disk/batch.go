@@ -115,6 +115,11 @@ func (b *batch) Reset() {
 	}
 }
 
+func (b *batch) Discard() error {
+	b.writes.cut(0)
+	return b.Commit()
+}
+
 func (b *batch) Commit() error {
 	s := b.store
 	if s.Err() == nil && len(b.writes.list) > 0 {

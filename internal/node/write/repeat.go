@@ -27,8 +27,7 @@ func (w *Write) judge() (shard.Outcome, error) {
 	s := w.shard
 	b := s.Store.Batch()
 	outcome, err := s.log.State().Screen(b, w.wire(), &w.entry)
-	b.Reset()
-	err = cmp.Or(b.Commit(), err)
+	err = cmp.Or(b.Discard(), err)
 	s.log.Stop(err)
 	return outcome, err
 }

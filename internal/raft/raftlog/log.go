@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -57,7 +58,7 @@ type Log struct {
 	slots   []slot
 	applied uint64
 
-	appliedKey, scratch []byte
+	scratch []byte
 }
 
 // maxScratchBytes is the largest buffer that a log keeps between appends.
@@ -196,16 +197,29 @@ func (l *Log) drop(b kv.Batch, first, last uint64) {
 
 // MarkApplied goes into the batch that holds the entry's effects.
 func (l *Log) MarkApplied(b kv.Batch, index uint64) {
-	if l.applied = index; index > l.base.Index {
-		l.Cache.release(l.slots[index-l.base.Index-1:][:1])
+	NewMark(l.group).Set(b, index)
+	l.NoteApplied(index)
+}
+
+// NoteApplied follows a batch in which a Mark was set.
+func (l *Log) NoteApplied(index uint64) {
+	if from := max(l.applied, l.base.Index); index > from {
+		l.Cache.release(l.slots[from-l.base.Index : index-l.base.Index])
 	}
-	if l.appliedKey == nil {
-		l.appliedKey = layout.LogApplied(l.group)
-	}
-	c := codec.Encoder(l.scratch[:0])
-	l.codeApplied(&c)
-	l.scratch = c.Buffer()
-	b.Set(l.appliedKey, l.scratch)
+	l.applied = index
+}
+
+// A Mark stores how far a group has applied. It needs no Log, and so can be used off the loop.
+type Mark struct{ key []byte }
+
+// NewMark returns a group's Mark.
+func NewMark(group wire.GroupID) Mark { return Mark{layout.LogApplied(group)} }
+
+// Set goes into the batch that holds the effects of the entries up to an index.
+func (m Mark) Set(b kv.Batch, index uint64) {
+	c := codec.Encoder(nil)
+	codec.Uint(&c, &index)
+	b.Set(m.key, c.Buffer())
 }
 
 // Restart empties the log, in the batch that installs the state as of a position.
@@ -320,6 +334,11 @@ func (l *Log) EndWithin(lo, hi, maxSize uint64) (end uint64) {
 		end++
 	}
 	return end
+}
+
+// Cached reports whether Entries would read nothing from the store.
+func (l *Log) Cached(lo, hi, maxSize uint64) bool {
+	return lo > l.base.Index && !slices.ContainsFunc(l.slots[lo-l.base.Index-1:l.EndWithin(lo, hi, maxSize)-l.base.Index-1], func(s slot) bool { return s.cached == nil })
 }
 
 // Entries is for Raft.

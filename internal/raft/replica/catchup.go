@@ -16,8 +16,10 @@ import (
 // until its turn. The groups take turns, one append each, in one window for each peer.
 const (
 	maxAppendBytes = 1 << 20
-	// A small entry may be much work, and Advance can stop only between steps of this size.
-	applyStepBytes = 4 << 10
+	// Raft hands over this much for applying, and then waits. It gets less at a time if that must
+	// be read back, since the loop does the reading, and the Budget's cache does not count it.
+	applyStepBytes  = 256 << 10
+	storedStepBytes = 32 << 10
 	// This compiles only while a read for applying is smaller than one for an append, since
 	// pacedLog knows those by their size, and Raft takes an empty answer only for them.
 	_ = uint(maxAppendBytes - applyStepBytes - 1)
@@ -39,6 +41,9 @@ type pacedLog struct {
 // Entries tells a read for an append by its size. If it gets none, Raft sends an empty append or nothing.
 func (l pacedLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	r := l.replica
+	if maxSize != maxAppendBytes && !l.Cached(lo, hi, maxSize) {
+		maxSize = min(maxSize, storedStepBytes)
+	}
 	if r.Budget == nil || maxSize != maxAppendBytes {
 		return l.Log.Entries(lo, hi, maxSize)
 	}

@@ -235,7 +235,9 @@ func (m *member) finishSync() {
 	m.group.queue, m.slowDisk, m.unsynced = append(m.group.queue, m.unsynced...), false, nil
 }
 
-func (m *member) Prepare(*raftpb.Entry) bool { return !m.slowReads }
+func (m *member) Prepare([]*raftpb.Entry) bool { return !m.slowReads }
+
+func (*member) Settle() {}
 
 func (m *member) Apply(entry *raftpb.Entry, mark func(kv.Batch)) error {
 	g, data := m.group, string(entry.GetData())

@@ -36,9 +36,11 @@ type Env interface {
 	// AfterSync calls f once all log writes so far are durable, in the order asked.
 	// wrote says that there are new ones. f may be nil.
 	AfterSync(wrote bool, f func())
-	// Prepare reports whether the next entry can be applied without a wait for the disk.
-	// If not, the node calls Advance once it can. Apply may come without it.
-	Prepare(entry *raftpb.Entry) bool
+	// Prepare takes the committed entries, and reports whether Apply may have the first now. If not, the
+	// node has applied some itself and called NoteApplied, or calls Advance later. Apply may follow Settle without it.
+	Prepare(entries []*raftpb.Entry) bool
+	// Settle ends all applying that Prepare has begun. It may call NoteApplied.
+	Settle()
 	// Apply adds a committed entry's effects to the batch and commits it.
 	// It calls mark on the batch last.
 	Apply(entry *raftpb.Entry, mark func(kv.Batch)) error
@@ -174,6 +176,7 @@ func (r *Replica) Log() *raftlog.Log { return r.log }
 
 // Close ends the replica's part in its group.
 func (r *Replica) Close() {
+	r.env.Settle()
 	r.raft, r.rejoin, r.leader, r.election, r.committed = nil, nil, nil, election{}, nil
 	r.withheld = nil
 	r.account()
@@ -266,9 +269,6 @@ func (r *Replica) Advance(now time.Duration) error {
 		}
 		if requests != nil {
 			r.canvass(requests, now)
-		}
-		if r.behind = r.leader == nil && r.env.Tired(); r.behind {
-			return nil
 		}
 	}
 	r.probing = false

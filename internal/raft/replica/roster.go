@@ -108,6 +108,7 @@ func (r *Replica) StepSnapshot(m *raftpb.Message, now time.Duration) error {
 	if r.leader != nil || m.GetSnapshot().GetMetadata() == nil || codec.Decode(m.GetSnapshot().GetData(), &roster) != nil {
 		return nil
 	}
+	r.env.Settle()
 	if err := r.applyCommitted(false, now); err != nil { // Raft counts on those coming first
 		return err
 	}

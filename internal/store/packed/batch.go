@@ -29,6 +29,7 @@ type batch struct {
 	states        []stateWrite
 	own           map[memory.Hash]ownChanges
 	indexed, kept progress
+	set           int  // bytes of keys and their values
 	cleared       bool // erase states may have gone with a span
 	dropped       bool // rows have
 }
@@ -62,7 +63,7 @@ func (b *batch) progress() progress {
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
-// Batch starts a set of writes. It must be committed, if need be empty.
+// Batch starts a set of writes. It must be committed or discarded.
 func (s *Store) Batch() Batch { return s.batch() }
 
 func (s *Store) batch() *batch {
@@ -99,6 +100,7 @@ func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 func (b *batch) Set(key, value []byte) {
 	b.Batch.Set(key, value)
 	b.source.store.noteLoose(key)
+	b.set += len(key) + len(value)
 	if place, ok := stateKey(key); ok {
 		b.states = append(b.states, stateWrite{place, bytes.Clone(value)})
 	}
@@ -209,15 +211,26 @@ func (b *batch) cut(to progress) {
 	b.record, b.rows, b.states = b.record[:to.record], b.rows[:to.rows], b.states[:to.states]
 }
 
-func (b *batch) Commit() error {
+func (b *batch) Written() int { return b.set + len(b.record) }
+
+func (b *batch) Discard() error {
+	defer b.recycle()
 	b.Sound()
-	err := b.commit()
+	return b.source.end(b.Batch.Discard())
+}
+
+func (b *batch) Commit() error {
+	defer b.recycle()
+	b.Sound()
+	return b.commit()
+}
+
+func (b *batch) recycle() {
 	const maxSpareBytes = 256 << 10
 	if b.cut(progress{}); cap(b.record) <= maxSpareBytes {
 		*b = batch{record: b.record, rows: b.rows, states: b.states, outcomes: b.outcomes, own: b.own}
 		spareBatches.Put(b)
 	}
-	return err
 }
 
 func (b *batch) stripes() (set stripeSet) {

@@ -10,8 +10,6 @@ type Draft interface {
 	Batch
 	// Sound ends its reading. If it reports false, nothing that was read since the last Keep may be used.
 	Sound() bool
-	// Rewind is Reset that also forgets those reads, so that the Draft is sound again.
-	Rewind()
 }
 
 // DraftInMemory returns a Draft that is unsound if it would need the disk.
@@ -20,9 +18,6 @@ func (s *Store) DraftInMemory() Draft {
 	b.source.keys, b.memoryOnly = nil, true
 	return b
 }
-
-// DraftOffLoop returns a Draft that may wait for the disk. What it reads is cached.
-func (s *Store) DraftOffLoop() Draft { return s.batch() }
 
 // open returns an owner as of now. Its root is read later, so a write-back in between leaves
 // the tail's rows in both, not in neither.
@@ -49,9 +44,4 @@ func (b *batch) Sound() bool {
 	}
 	b.owner, b.pinned = nil, false
 	return !b.source.missed
-}
-
-func (b *batch) Rewind() {
-	b.Reset()
-	b.source.missed, b.owner = false, nil
 }

@@ -34,7 +34,7 @@ func TestASoundDraftHasReadRight(t *testing.T) {
 				return isSound
 			}
 			check(tr.store.DraftInMemory())
-			d := tr.store.DraftOffLoop()
+			d := tr.store.batch()
 			writeBack()
 			tr.write()
 			d.Get(layout.EraseState(place))

@@ -76,6 +76,8 @@ type Batch interface {
 	// Remember is a cheap Set of a new layout.DatedRequest, for a shard that has those places. It keeps its arguments.
 	// A batch's scans miss such keys, and only a DeleteSpan of layout.DatedRequests deletes them.
 	Remember(places wire.Range, key, value []byte)
+	// Written is at least the bytes of the keys and rows that it sets.
+	Written() int
 }
 
 // Options size a Store. Zero is the default.

@@ -80,8 +80,8 @@ var progressBugs = []bug{
 	},
 	{
 		name: "catching-up-holds-the-loop", promise: check.Available,
-		mistake: "A node that is behind in many shards applies a batch of each in every turn, while its other shards wait.",
-		edits:   []edit{{"node/prepare.go", `g.waitsInLine()`, `false`}},
+		mistake: "A node that is behind in many shards applies a batch of each at once, and leaves its other shards no core.",
+		edits:   []edit{{"node/apply/apply.go", `case p.running < p.Jobs:`, `case true:`}},
 		test:    test{"node", "TestShardsThatCatchUpTakeTurns"},
 	},
 	{

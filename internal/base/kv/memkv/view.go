@@ -129,6 +129,8 @@ func (b *batch) Get(key []byte) []byte {
 	return b.snapshot.Get(key)
 }
 
+func (b *batch) Discard() error { return b.Close() }
+
 func (b *batch) Commit() error {
 	s, next := b.store, b.tree
 	if err := b.Close(); err != nil {

@@ -1,0 +1,242 @@
+// Package apply decides where a shard's committed entries are evaluated.
+//
+// Writes that follow each other form a run, which has one batch and one commit. A short run
+// is applied on the node's loop, so a node that is not busy wakes no thread. A long one is a job
+// on another goroutine, and so is whatever needs the disk. A shard has one job at a time, and
+// only its own later entries wait for that.
+package apply
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/node/sched"
+	"github.com/lanternway/lethe/internal/raft/raftlog"
+	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// LongRun is the usual weight from which a job is cheaper than the loop's time.
+	LongRun = 16
+	// After this long the loop does the work itself, so that a node whose disk hangs loses its leases.
+	patience = 10 * replica.BeatEvery
+)
+
+// A Pool is what all of a node's shards share.
+type Pool struct {
+	Loop    sched.Loop
+	Store   *packed.Store
+	LongRun int
+	// Jobs bounds those of followers, which may all be far behind at once. A leader's are bounded by what it admits.
+	Jobs int
+	// AlwaysLooks takes no leader's word for what an entry will find.
+	AlwaysLooks bool
+
+	running int      // followers' jobs
+	line    []*Shard // that wait to have one
+}
+
+// A Machine is the replica whose entries a Shard applies.
+type Machine interface {
+	State() *shard.State
+	Leads() bool
+	// Watched reports whether an entry's proposer must see the state just before it, or just after.
+	Watched(term, proposal uint64) bool
+	// Crowded reports whether writes must wait for write-back, and then sees to a later Wake.
+	Crowded() bool
+	// Show makes a commit and its state one step for reads. It may be called from any goroutine.
+	Show(next *shard.State, commit func() error) error
+	// Applied follows the commit of a run. The results are only lent.
+	Applied(next *shard.State, results []Result)
+	// Wake has Prepare called again.
+	Wake()
+	// Stop ends the node if err is not nil.
+	Stop(err error)
+}
+
+// A Shard is how far one replica is with its next entries. It belongs to the loop.
+type Shard struct {
+	pool    *Pool
+	machine Machine
+	mark    raftlog.Mark
+
+	short    run  // the one on the loop
+	job      *job // or nil
+	inLine   bool
+	hasPlace bool // among the pool's running jobs
+	scouts   atomic.Int32
+
+	waiting uint64 // the index of the last entry that had to
+	since   time.Duration
+}
+
+// NewShard returns that of a group.
+func (p *Pool) NewShard(id wire.GroupID, m Machine) *Shard {
+	return &Shard{pool: p, machine: m, mark: raftlog.NewMark(id)}
+}
+
+// Prepare takes the committed entries. If the first ones are a run, it applies them, now or in a job.
+// It reports true if the caller is to apply the first entry now, with Evaluate.
+func (s *Shard) Prepare(entries []*raftpb.Entry) (ready bool) {
+	ready, waits := s.prepare(entries)
+	if s.job == nil || s.job.over {
+		s.leave()
+	}
+	if !waits {
+		return ready
+	}
+	now := s.pool.Loop.Now()
+	if first := entries[0].GetIndex(); s.waiting != first || s.inLine {
+		s.waiting, s.since = first, now
+	}
+	return now-s.since > patience && !s.Settle()
+}
+
+func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits bool) {
+	if j := s.job; j != nil {
+		s.scoutBehind(j, entries)
+		return j.over, !j.over
+	}
+	kind, _ := wire.PeekEntry(entries[0].GetData())
+	background := kind == wire.SweepEntry || kind == wire.MigrateEntry
+	writes := kind == wire.WriteEntry || kind == wire.RenewEntry
+	switch {
+	case !writes && !background: // it reads no rows
+		return true, false
+	case writes && s.machine.Crowded():
+		return false, true
+	}
+
+	members, alone := s.gather(entries)
+	backlog := entries
+	if s.machine.Leads() { // each job would add to its callers' wait
+		backlog = members
+	}
+	switch long := background || weighsAtLeast(backlog, s.pool.LongRun); {
+	case long && !s.enter():
+	case long:
+		s.start(members, alone, false)
+	case s.tryInMemory(members, alone):
+		return alone, false
+	default:
+		s.start(members, alone, true)
+		s.scoutBehind(s.job, entries)
+	}
+	return false, true
+}
+
+// gather returns the run that the entries begin with, or else only the first.
+func (s *Shard) gather(entries []*raftpb.Entry) (members []*raftpb.Entry, alone bool) {
+	for i, raw := range entries {
+		kind, proposal := wire.PeekEntry(raw.GetData())
+		joins := kind == wire.WriteEntry || kind == wire.RenewEntry || kind == wire.TimeEntry
+		if raw.GetType() != raftpb.EntryNormal || !joins || s.machine.Watched(raw.GetTerm(), proposal) {
+			return entries[:max(i, 1)], i == 0
+		}
+	}
+	return entries, false
+}
+
+// An entry weighs one, and one more for each rowBytes of its size.
+const rowBytes = 1 << 10
+
+func weighsAtLeast(entries []*raftpb.Entry, weight int) bool {
+	for _, raw := range entries {
+		if weight -= 1 + len(raw.GetData())/rowBytes; weight <= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// tryInMemory evaluates entries on the loop, unless they need the disk.
+func (s *Shard) tryInMemory(members []*raftpb.Entry, alone bool) bool {
+	r, draft := &s.short, s.pool.Store.DraftInMemory()
+	r.evaluate(s.pool, s.machine.State(), draft, members, draft.Sound)
+	if !draft.Sound() {
+		r.abandon()
+		return false
+	}
+	if !alone {
+		r.commit(s, func() {})
+		s.finish(r)
+	}
+	return true
+}
+
+func (s *Shard) finish(r *run) {
+	if s.machine.Stop(r.err); r.err == nil {
+		s.machine.Applied(r.next, r.results)
+	}
+	r.abandon()
+}
+
+// Evaluate returns an entry's effects, for the caller to commit: those that Prepare has left, if any.
+func (s *Shard) Evaluate(raw *raftpb.Entry) (_ packed.Batch, next *shard.State, _ Result, _ error) {
+	r := &s.short
+	if s.job != nil {
+		r, s.job = &s.job.run, nil
+	} else if r.batch == nil {
+		r.evaluate(s.pool, s.machine.State(), s.pool.Store.Batch(), []*raftpb.Entry{raw}, func() bool { return false })
+	}
+	b := r.batch
+	r.batch = nil
+	defer r.abandon()
+	return b, r.next, r.results[0], r.err
+}
+
+// enter reports whether the shard may have a job that keeps a core busy. If not, it is woken once it may.
+func (s *Shard) enter() bool {
+	switch p := s.pool; {
+	case s.hasPlace || s.machine.Leads():
+	case p.running < p.Jobs:
+		p.running, s.hasPlace = p.running+1, true
+	case s.inLine:
+		return false
+	default:
+		p.line, s.inLine = append(p.line, s), true
+		return false
+	}
+	return true
+}
+
+// leave passes the shard's place on.
+func (s *Shard) leave() {
+	switch p := s.pool; {
+	case !s.hasPlace:
+	case len(p.line) == 0:
+		p.running, s.hasPlace = p.running-1, false
+	default:
+		next := p.line[0]
+		p.line, s.hasPlace = slices.Delete(p.line, 0, 1), false
+		next.inLine, next.hasPlace = false, true
+		next.machine.Wake()
+	}
+}
+
+// Settle ends the shard's job, so that the store holds just the entries that the machine has
+// heard of. It waits for no more than a commit, and reports whether there was one.
+func (s *Shard) Settle() (applied bool) {
+	if s.inLine {
+		s.pool.line, s.inLine = slices.DeleteFunc(s.pool.line, func(other *Shard) bool { return other == s }), false
+		s.machine.Wake()
+	}
+	s.leave()
+	j := s.job
+	if j == nil {
+		return false
+	}
+	s.job = nil
+	s.machine.Wake()
+	if applied = j.cancel(); applied {
+		s.finish(&j.run)
+	} else if j.over {
+		j.abandon()
+	}
+	return applied
+}

@@ -1,0 +1,91 @@
+package apply
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A run ends early once it has done this much, which takes a few milliseconds.
+const (
+	runRows  = 512
+	runBytes = 192 << 10
+)
+
+// A Result is what one entry has returned.
+type Result struct {
+	shard.Outcome
+	Term, Proposal uint64
+	Took           time.Duration // to evaluate it, if it had a job to itself
+}
+
+// A run is the effects of some entries, in one batch.
+type run struct {
+	batch   packed.Batch // until it is committed
+	next    *shard.State
+	results []Result
+	last    uint64 // the index of the last of those
+	err     error
+
+	entry wire.Entry // here it needs no allocation
+}
+
+// evaluate takes at least the first entry, and further ones while goesOn says so.
+func (r *run) evaluate(p *Pool, state *shard.State, b packed.Batch, entries []*raftpb.Entry, goesOn func() bool) {
+	r.batch, r.results = b, slices.Grow(r.results[:0], min(len(entries), runRows))
+	applying, rows := state.Begin(b), 0
+	for _, raw := range entries {
+		result := Result{Term: raw.GetTerm()}
+		if r.err = p.decode(raw, &r.entry); r.err == nil {
+			result.Proposal = r.entry.Proposal
+			result.Outcome, r.err = applying.Apply(raw.GetIndex(), &r.entry)
+		}
+		r.results, r.last, rows = append(r.results, result), raw.GetIndex(), rows+1+result.Rows
+		if r.err != nil {
+			return
+		}
+		if rows >= runRows || b.Written() >= runBytes || !goesOn() {
+			break
+		}
+	}
+	r.next = applying.End()
+}
+
+func (p *Pool) decode(raw *raftpb.Entry, e *wire.Entry) error {
+	*e = wire.Entry{}
+	c := codec.Decoder(raw.GetData())
+	if e.Code(&c); p.AlwaysLooks {
+		e.Fresh = nil
+	}
+	return c.Finish()
+}
+
+// commit calls then before any read can see what it has done.
+func (r *run) commit(s *Shard, then func()) {
+	b := r.batch
+	if r.batch = nil; r.err != nil {
+		r.err = cmp.Or(b.Discard(), r.err) // a read error comes first, as the cause
+		then()
+		return
+	}
+	s.mark.Set(b, r.last)
+	r.err = s.machine.Show(r.next, func() error {
+		defer then()
+		return b.Commit()
+	})
+}
+
+// abandon leaves any read error to the next evaluation.
+func (r *run) abandon() {
+	if r.batch != nil {
+		_ = r.batch.Discard()
+	}
+	clear(r.results)
+	*r = run{results: r.results[:0]}
+}

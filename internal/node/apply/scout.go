@@ -1,0 +1,67 @@
+package apply
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A job would have only one read at the disk at a time. So beside one that is cold, scouts
+// evaluate the writes that follow, only for what that leaves in the caches.
+const (
+	maxScouts      = 16
+	maxScoutedSize = 64 << 10
+)
+
+// scoutBehind takes the entries that have come since the last call, if the job is cold.
+func (s *Shard) scoutBehind(j *job, entries []*raftpb.Entry) {
+	if first, last := entries[0].GetIndex(), entries[len(entries)-1].GetIndex(); j.scouted != 0 && !j.over {
+		s.scout(s.machine.State(), entries[j.scouted+1-first:])
+		j.scouted = last
+	}
+}
+
+// scout may be called from any goroutine.
+func (s *Shard) scout(state *shard.State, entries []*raftpb.Entry) {
+	p, free := s.pool, maxScouts-int(s.scouts.Load())
+	if free <= 0 || len(entries) == 0 {
+		return
+	}
+	for part := range slices.Chunk(slices.Clone(entries), (len(entries)-1)/free+1) {
+		s.scouts.Add(1)
+		p.Loop.Go(func() {
+			defer s.scouts.Add(-1)
+			for _, raw := range part {
+				b := p.Store.Batch()
+				p.try(state, b, raw)
+				_ = b.Discard() // the job will meet the same error
+			}
+		})
+	}
+}
+
+// warm reports whether memory has all that an entry needs.
+func (p *Pool) warm(state *shard.State, raw *raftpb.Entry) bool {
+	draft := p.Store.DraftInMemory()
+	p.try(state, draft, raw)
+	sound := draft.Sound()
+	return draft.Discard() == nil && sound
+}
+
+func (p *Pool) try(state *shard.State, b packed.Batch, raw *raftpb.Entry) {
+	var e wire.Entry
+	if raw.GetType() == raftpb.EntryNormal && p.decode(raw, &e) == nil && e.Kind == wire.WriteEntry && len(e.Body) <= maxScoutedSize && !copiesValues(state, &e) {
+		_, _, _ = state.Apply(b, raw.GetIndex(), &e)
+	}
+}
+
+// copiesValues is true of touches below store floor 5, whose batches may each hold megabytes.
+func copiesValues(state *shard.State, e *wire.Entry) bool {
+	var req wire.Request
+	return state.StoreFence() < memory.PlainVersion && codec.Decode(e.Body, &req) == nil && state.Rewritten(&req) > 0
+}
