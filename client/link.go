@@ -24,6 +24,7 @@ type link struct {
 	session *session.Session
 	pool    *transport.Pool
 	waiters sync.Pool // of the pool's
+	bulk    bulkPool
 	alarm   host.Alarm
 	joiner  joiner
 	gateway *gateway // nil unless the nodes were found through one
@@ -31,6 +32,13 @@ type link struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	closing sync.Once
+}
+
+// A bulkPool has second connections, so that no small call waits in a socket behind megabytes.
+type bulkPool struct{ *transport.Pool }
+
+func (p bulkPool) Send(address string, frame []byte, done func([]byte, error)) {
+	p.Call(address, frame, done)
 }
 
 func newLink(ctx context.Context, options Options) (*link, error) {
@@ -51,6 +59,8 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 	l := new(link)
 	l.pool, l.alarm = transport.NewPool(), host.NewAlarm()
 	l.pool.TLS, l.waiters.New = bundle.ToNodes(), func() any { return l.pool.NewWaiter() }
+	l.bulk.Pool = transport.NewPool()
+	l.bulk.TLS = l.pool.TLS
 	l.session = session.New(session.Config{
 		Key:      key,
 		Seeds:    options.Nodes,
@@ -99,6 +109,7 @@ func (l *link) close() {
 		l.stop()
 		l.running.Wait()
 		l.pool.Close()
+		l.bulk.Close()
 	})
 }
 
@@ -110,6 +121,9 @@ func (l *link) await(ctx context.Context, start func(wake func()) *session.Call)
 	w.Repeatable = call.Repeatable()
 	if request, ok := arrival.From(ctx); ok {
 		call.Relayed(request.Start(), request.NotAfter)
+	}
+	if call.Bulk() {
+		call.Through(l.bulk)
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		call.Within(time.Until(deadline))

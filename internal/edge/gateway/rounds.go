@@ -10,7 +10,7 @@ import (
 )
 
 // roundCost is what one processor is given in a round, which is about 3 ms of work.
-const roundCost = 48
+const roundCost = 32
 
 // rounds share out the processors. Left to itself, a flood would queue in Go's scheduler, which
 // knows no tenants and refuses nobody. So only a round's work is let in at a time. A round ends when

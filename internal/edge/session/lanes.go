@@ -21,10 +21,11 @@ const (
 	ungated kind = iota // leases, maps and admin calls
 	shortRead
 	write
+	bulk
 	lengthy // erases and long reads, which take their time at an idle node too
 )
 
-var laneNames = [...]string{shortRead: "node_reads", write: "node_writes", lengthy: "node_lengthy"}
+var laneNames = [...]string{shortRead: "node_reads", write: "node_writes", bulk: "node_bulk", lengthy: "node_lengthy"}
 
 const (
 	laneLimit, leastLaneLimit = 8192, 128
@@ -64,7 +65,7 @@ func (s *Session) laneTo(address string, k kind) *lane {
 		for k := shortRead; k <= lengthy; k++ {
 			node[k].steered = k != lengthy
 			node[k].Gate = admit.NewGate(admit.Config{
-				Now: s.host.Elapsed, Limit: laneLimit, Least: leastLaneLimit, Target: nodeWaitTarget, Grace: laneGrace, BulkShare: 0.5,
+				Now: s.host.Elapsed, Limit: laneLimit, Least: leastLaneLimit, Target: nodeWaitTarget, Grace: laneGrace,
 			})
 		}
 		found, _ = s.lanes.LoadOrStore(address, node)
@@ -102,6 +103,9 @@ func (s *Session) Gates(yield func(string, admit.Stats) bool) {
 	}
 }
 
+// Bulk reports whether the call should keep out of the connection that small calls use.
+func (c *Call) Bulk() bool { return c.demand.kind == bulk }
+
 // A demand is what each attempt of a call asks of a node.
 type demand struct {
 	kind  kind
@@ -124,7 +128,7 @@ func demandOf(ops []wire.Op) demand {
 	case long, !writes && records > wire.ShortRecords:
 		d.kind = lengthy
 	case writes && (bytes > admit.BulkBytes || wire.Bulk(ops)):
-		d.kind, d.class = write, admit.Bulk
+		d.kind, d.class = bulk, admit.Bulk
 	case writes:
 		d.kind, d.class = write, admit.Write
 	}

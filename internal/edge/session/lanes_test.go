@@ -265,7 +265,7 @@ func TestEveryReadThatANodeTakesForShortIsSteered(t *testing.T) {
 		"a long list":            {[]wire.Op{{Kind: wire.List, Limit: wire.ShortRecords + 1}}, demand{lengthy, admit.Read, 1}},
 		"a whole turn":           {slices.Concat(lists, gets, []wire.Op{{Kind: wire.Put}}), demand{write, admit.Write, 3}},
 		"ten puts":               {slices.Repeat([]wire.Op{{Kind: wire.Put}}, 10), demand{write, admit.Write, 3}},
-		"many puts":              {slices.Repeat([]wire.Op{{Kind: wire.Put}}, 100), demand{write, admit.Bulk, 26}},
+		"many puts":              {slices.Repeat([]wire.Op{{Kind: wire.Put}}, 100), demand{bulk, admit.Bulk, 26}},
 		"an erase":               {[]wire.Op{{Kind: wire.EraseKey}}, demand{lengthy, admit.Control, 1}},
 	} {
 		if got := demandOf(c.ops); got != c.want {
