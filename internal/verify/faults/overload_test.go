@@ -44,12 +44,15 @@ func TestOverload(t *testing.T) {
 	t.Run("gateway", func(t *testing.T) {
 		p := startPlatform(t, two, one)
 		busy, quiet := p.tenant("busy", 2000, p.overHTTP), p.tenant("quiet", 100, p.overHTTP)
-		p.flood("turns", busy.turn, 2, leastAtTwice, busy, quiet)
+		capacity := p.flood("turns", busy.turn, 2, leastAtTwice, busy, quiet)
+		p.stall(capacity, busy.turn, p.Nodes[0])
+		p.stall(capacity, busy.turn, p.Gateways[0])
 	})
 	t.Run("nodes", func(t *testing.T) {
 		p := startPlatform(t, one, two)
 		busy, quiet := p.tenant("busy", 2000, p.overGo), p.tenant("quiet", 100, p.overGo)
-		p.flood("turns", busy.turn, 4, leastAtFourTimes, busy, quiet)
+		capacity := p.flood("turns", busy.turn, 4, leastAtFourTimes, busy, quiet)
+		p.stall(capacity, busy.turn, p.Nodes[0])
 		p.flood("puts", busy.put, 4, leastAtFourTimes, busy, quiet)
 	})
 	t.Run("noise", func(t *testing.T) {
@@ -134,8 +137,8 @@ func (p platform) overGo(key string) way {
 }
 
 // flood sends a multiple of what patient callers get done, and then half of that.
-func (p platform) flood(name string, call timedCall, times, least float64, busy, quiet *tenant) {
-	capacity := max(inLoops(128, 2*time.Second, call), inLoops(768, 2*time.Second, call))
+func (p platform) flood(name string, call timedCall, times, least float64, busy, quiet *tenant) (capacity float64) {
+	capacity = max(inLoops(128, 2*time.Second, call), inLoops(768, 2*time.Second, call))
 	others, erases := atRate(50, floodFor, goodWithin, quiet.turn), atRate(30, floodFor, eraseWithin, busy.erase)
 	flood := atRate(times*capacity, floodFor, goodWithin, call)
 	time.Sleep(floodFor)
@@ -148,6 +151,19 @@ func (p platform) flood(name string, call timedCall, times, least float64, busy,
 	p.Logf("Another tenant: %v. Erases: %v. At half load: %v, and then %v", others.wait(), erases.wait(), ebb.wait(), after)
 	if goodput < least || len(others.failed)+len(erases.failed)+len(after.failed) > 0 {
 		p.Errorf("goodput must be %.0f%%, and nothing fail but the flood", 100*least)
+	}
+	return capacity
+}
+
+// stall stops a process for a second, at half load.
+func (p platform) stall(capacity float64, call timedCall, process *dev.Process) {
+	calls := atRate(capacity/2, 4*time.Second, 5*time.Second, call)
+	time.Sleep(time.Second / 2)
+	p.must(process.Pause())
+	time.Sleep(time.Second)
+	p.must(process.Resume())
+	if p.Logf("Around a stall of %s: %v", process.Name, calls.wait()); len(calls.failed) > 0 {
+		p.Error("calls that could have waited have failed")
 	}
 }
 
