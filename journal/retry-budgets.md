@@ -15,3 +15,28 @@ only a time, so a call that is cancelled leaks nothing. These two were argued, n
 
 The queue before an event loop's 64 turns is such a backlog too. A bulk load and a flood both fill it, and differ only in that a flood keeps
 arriving. Hence the rule that sheds a call which newer ones have followed for half a second.
+
+## Figures
+
+`sdk/python/bench/burst.py` ran in 16 processes on four cores of a shared host. Three nodes had one core. The gateway shared another with three
+busy loops, since Python could not otherwise outrun it, and so served 780 to 1,070 turns a second. Each figure is of one run.
+
+| Gateway and client | Burst | Good in the 1st, 2nd and 3rd second after it | Goodput during it, of capacity |
+|---|---|---|---|
+| Neither changed | 2× | None for 12 s | 4% |
+| Gates alone | 2× | None for 12 s | 8% |
+| Budgets alone | 2× | None for 12 s | 1% |
+| Both, with a line of 64 throughout (`9a8664c1`) | 2× | 38%, 83%, 100% | 51% |
+| **Both, with a line of 5 in a flood** | 2×, threads | 95 to 97%, 100%, 100% | 55%, 59% |
+| | 2×, asyncio | 89 to 98%, 100%, 100% | 39%, 40% |
+| | 4×, threads | 82 to 98%, 100%, 100% | 29%, 60% |
+| | 4×, asyncio | 80%, 100%, 100% | 47% |
+
+Goodput is worst in a burst's second and third seconds, and was 42 to 87% in its last.
+
+**Wrong guesses.**
+
+- *Budgets alone end the outage.* The old gateway's refusals have no scope, so each counts against one owner of 2,000. To count them against
+  all would let one noisy owner fail the others. It also refused only after a second or more.
+- *A line of 64 is short.* In a flood it stands full, and each call in it is 1.3 s late. Its overflow shows that the callers are not the patient kind, so it then shrinks.
+- *An event loop's queue should shrink likewise,* from 0.5 s to 0.1 s. Goodput was 36% at 2× and 54% at 4×, which is no clear gain, so that was left out.
