@@ -64,7 +64,7 @@ func (p *peerHealth) fresh(now time.Duration) bool {
 // mayLag reports whether the peer has lately been silent, or behind in some shard.
 func (p *peerHealth) mayLag(now time.Duration) bool { return now < p.doubtedUntil }
 
-// watch runs at each tick. Catching up is cause enough for hiccups.
+// watch runs at each tick. Catching up is cause enough for hiccups, and so is a peer that is late with all its mail.
 func (p *peer) watch(weLag, drags bool, step, now time.Duration) {
 	h, l := &p.health, &p.health.link
 	if now-p.heardAt > silentAfter || h.said.Waits[wire.LagSign] > admit.ToleratedLag || drags {
@@ -75,8 +75,8 @@ func (p *peer) watch(weLag, drags bool, step, now time.Duration) {
 		silence = now - p.askedAt
 	}
 	l.Latest = min(h.distance.excess(max(h.lastTrip, silence)), longestTrip)
-	late := l.Latest > l.Trip+hiccup
-	if l.Hiccups = average(l.Hiccups, 0, step, hiccupsFade); late && !h.inHiccup && !weLag && !h.mayLag(now) {
+	late, lateToAll := l.Latest > l.Trip+hiccup, h.said.Waits[wire.TripSign] >= signs[wire.TripSign].long
+	if l.Hiccups = average(l.Hiccups, 0, step, hiccupsFade); late && !h.inHiccup && !weLag && !h.mayLag(now) && !lateToAll {
 		l.Hiccups = min(l.Hiccups+hiccup, mostHiccups)
 	}
 	if h.inHiccup, l.Trip = late, average(l.Trip, l.Latest, step, signs[wire.TripSign].averaged); silence >= longestTrip {
