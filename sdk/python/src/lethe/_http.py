@@ -1,96 +1,161 @@
-"""Blocking HTTP."""
+"""Blocking HTTP. A general client took more CPU than all the rest of a call (journal/checkpointer.md)."""
 
-import http.client
-import io
+import contextlib
+import functools
 import socket
 import ssl
-from contextvars import ContextVar
-from typing import Any
+import weakref
+from collections import deque
+from typing import NamedTuple
+from urllib.parse import quote, urlsplit
 
-import urllib3
-from urllib3.connection import HTTPConnection, HTTPSConnection
-from urllib3.exceptions import ConnectTimeoutError, HTTPError, SSLError
+import httptools
 
 from ._clock import elapsed
 from ._session import NoReply, Reply, Request
 
 CONNECTIONS = 64
-_SEND_BYTES = 16 << 10  # one record of TLS
-
-# urllib3's timeout bounds each wait for the socket, so on a slow link a request would last as long as bytes move.
-_deadline: ContextVar[float] = ContextVar("deadline")
+_READ_BYTES = 64 << 10
 
 
-def _hold_to_deadline(sock: socket.socket) -> None:
-    if (left := _deadline.get() - elapsed()) <= 0:
+class _Server(NamedTuple):
+    host: str
+    port: int
+    secure: bool
+
+
+@functools.lru_cache(maxsize=1024)
+def _route(url: str) -> tuple[_Server, str]:
+    """Also gives the first lines of a request."""
+    parts = urlsplit(url)
+    secure, path, host = parts.scheme == "https", quote(parts.path, safe="/%:@"), parts.netloc.encode("idna").decode()
+    server = _Server(parts.hostname or "", parts.port or (443 if secure else 80), secure)
+    return server, f"POST {path} HTTP/1.1\r\nHost: {host}\r\nAccept-Encoding: identity\r\n"
+
+
+def _left(deadline: float) -> float:
+    """A socket's timeout bounds only one wait, so on a slow link a request would last as long as bytes move."""
+    if (left := deadline - elapsed()) <= 0:
         raise TimeoutError("timed out")
-    sock.settimeout(left)
+    return left
 
 
-class _Reader(io.RawIOBase):
-    def __init__(self, sock: socket.socket) -> None:
-        self._sock, self._file = sock, sock.makefile("rb", buffering=0)  # which keeps the socket open
+class _Response:
+    """Takes the parser's events."""
 
-    def readable(self) -> bool:
-        return True
+    def __init__(self) -> None:
+        self.status, self.reusable = 0, False
+        self._headers: dict[str, str] = {}
+        self._body: list[bytes] = []
+        self._reply: Reply | None = None
 
-    def readinto(self, buffer: Any) -> int | None:
-        _hold_to_deadline(self._sock)
-        return self._file.readinto(buffer)
+    def read(self, sock: socket.socket, deadline: float) -> Reply:
+        self._parser = httptools.HttpResponseParser(self)
+        while not self._reply:
+            sock.settimeout(_left(deadline))
+            if data := sock.recv(_READ_BYTES):
+                self._parser.feed_data(data)
+            elif self.status >= 200 and not {"Content-Length", "Transfer-Encoding"} & self._headers.keys():
+                self.on_message_complete()
+            else:
+                raise ConnectionError("the connection was closed before the end of a reply")
+        del self._parser  # which holds this in turn
+        return self._reply
 
-    def close(self) -> None:
-        self._file.close()
-        super().close()
+    def on_message_begin(self) -> None:
+        self._headers, self._body, self.reusable = {}, [], False
 
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self._headers[name.decode("latin-1").title()] = value.decode("latin-1")
 
-class _Response(http.client.HTTPResponse):
-    def __init__(self, sock: socket.socket, *args: Any, **options: Any) -> None:
-        super().__init__(sock, *args, **options)
-        self.fp.close()
-        self.fp = io.BufferedReader(_Reader(sock))
+    def on_headers_complete(self) -> None:
+        self.status = self._parser.get_status_code()
+        self.reusable = self._parser.should_keep_alive() and not self._reply
 
+    def on_body(self, body: bytes) -> None:
+        self._body.append(body)
 
-class _Connection(HTTPConnection):
-    response_class = _Response
-
-    def send(self, data: Any) -> None:
-        for start in range(0, len(data), _SEND_BYTES):
-            if self.sock:
-                _hold_to_deadline(self.sock)
-            super().send(data[start : start + _SEND_BYTES])
-
-
-class _SecureConnection(_Connection, HTTPSConnection):
-    pass
-
-
-class _Pool(urllib3.HTTPConnectionPool):
-    ConnectionCls = _Connection
+    def on_message_complete(self) -> None:
+        if self.status >= 200 and not self._reply:
+            self._reply = Reply(self.status, self._headers, b"".join(self._body))
 
 
-class _SecurePool(urllib3.HTTPSConnectionPool):
-    ConnectionCls = _SecureConnection
+def _write(sock: socket.socket, data: bytes, deadline: float) -> bool:
+    """It is false if the server has hung up, which may have refused the request first."""
+    rest = memoryview(data)
+    with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+        while rest:
+            sock.settimeout(_left(deadline))
+            rest = rest[sock.send(rest) :]
+    return not rest
+
+
+def _is_quiet(sock: socket.socket) -> bool:
+    """Anything on an idle connection is its end, or would pass for the next reply."""
+    sock.setblocking(False)
+    try:
+        sock.recv(1)
+    except OSError as error:
+        return isinstance(error, BlockingIOError | ssl.SSLWantReadError)
+    return False
+
+
+def _close_all(idle: dict[_Server, deque[socket.socket]]) -> None:
+    for sockets in list(idle.values()):
+        with contextlib.suppress(IndexError):
+            while True:
+                sockets.pop().close()
 
 
 class BlockingPool:
     """The connections of one process."""
 
     def __init__(self, tls: ssl.SSLContext | None) -> None:
-        self._manager = urllib3.PoolManager(maxsize=CONNECTIONS, ssl_context=tls, retries=False)
-        self._manager.pool_classes_by_scheme = {"http": _Pool, "https": _SecurePool}
+        self._tls = tls
+        self._idle: dict[_Server, deque[socket.socket]] = {}
+        weakref.finalize(self, _close_all, self._idle)
 
     def send(self, request: Request) -> Reply | NoReply:
-        _deadline.set(elapsed() + request.timeout)
+        deadline = elapsed() + request.timeout
         try:
-            response = self._manager.urlopen(
-                "POST", request.url, body=request.body, headers=request.headers, timeout=request.timeout, redirect=False
-            )
-            return Reply(response.status, response.headers, response.data)
-        except ConnectTimeoutError as cause:  # also a refused connection, and an unknown host
-            return NoReply(cause, sent=False)
-        except HTTPError as cause:
-            untrusted = isinstance(cause, SSLError) and isinstance(cause.args[0], ssl.SSLCertVerificationError)
-            return NoReply(cause, sent=not untrusted, hopeless=untrusted)
+            server, head = _route(request.url)
+            idle = self._idle.setdefault(server, deque())
+            sock = self._reuse(idle) or self._connect(server, deadline)
+        except (OSError, UnicodeError) as cause:
+            return NoReply(cause, sent=False, hopeless=isinstance(cause, ssl.SSLCertVerificationError | UnicodeError))
+        head += "".join([f"{name}: {value}\r\n" for name, value in request.headers.items()])
+        data, reusable = f"{head}Content-Length: {len(request.body)}\r\n\r\n".encode() + request.body, False
+        try:
+            written, response = _write(sock, data, deadline), _Response()
+            reply = response.read(sock, deadline)
+            reusable = written and response.reusable
+            return reply
+        except (OSError, httptools.HttpParserError, httptools.HttpParserUpgrade) as cause:
+            return NoReply(cause, sent=True)
+        finally:
+            if reusable and len(idle) < CONNECTIONS:
+                idle.append(sock)
+            else:
+                sock.close()
+
+    @staticmethod
+    def _reuse(idle: deque[socket.socket]) -> socket.socket | None:
+        with contextlib.suppress(IndexError):
+            while not _is_quiet(sock := idle.pop()):
+                sock.close()
+            return sock
+        return None
+
+    def _connect(self, server: _Server, deadline: float) -> socket.socket:
+        with contextlib.ExitStack() as on_failure:
+            sock = on_failure.enter_context(socket.create_connection((server.host, server.port), _left(deadline)))
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if server.secure:
+                self._tls = self._tls or ssl.create_default_context()
+                sock.settimeout(_left(deadline))
+                sock = self._tls.wrap_socket(sock, server_hostname=server.host.rstrip("."))
+            on_failure.pop_all()
+        return sock
 
     def close(self) -> None:
-        self._manager.clear()
+        _close_all(self._idle)

@@ -135,8 +135,7 @@ class _Write:
         return {
             "namespace": self.namespace,
             "key": self.key,
-            "if_revision": self.if_revision,
-            "if_epoch": self.if_epoch,
+            **_if_set(if_revision=self.if_revision, if_epoch=self.if_epoch),
             **_lifetime(self.ttl, self.expires_at, self.keep_until_erased),
         }
 
@@ -171,17 +170,19 @@ class Put(_Write):
     verb: ClassVar = "put"
 
     def body(self) -> Json:
+        body = self.terms() | {"value": self.value, "index": self.index}
         based_on = [{"namespace": namespace, "key": key, "epoch": epoch} for namespace, key, epoch in self.based_on]
-        return self.terms() | {
-            "value": self.value,
-            "embedding": _vector(self.embedding),
-            "more_embeddings": [_vector(each) for each in self.more_embeddings] or None,
-            "index": self.index,
-            "derived_from": [{"namespace": namespace, "key": key} for namespace, key in self.derived_from] or None,
-            **_if_set(keep_sources=self.keep_sources or None, expires_with=self.expires_with),
-            **_if_set(if_owner_epoch=self.if_owner_epoch, if_sources_epoch=self.if_sources_epoch),
-            **_if_set(if_owner_id=self.if_owner_id, based_on=based_on or None),
-        }
+        return body | _if_set(
+            expires_with=self.expires_with,
+            embedding=_vector(self.embedding),
+            more_embeddings=[_vector(each) for each in self.more_embeddings] or None,
+            derived_from=[{"namespace": namespace, "key": key} for namespace, key in self.derived_from] or None,
+            keep_sources=self.keep_sources or None,
+            if_owner_epoch=self.if_owner_epoch,
+            if_sources_epoch=self.if_sources_epoch,
+            if_owner_id=self.if_owner_id,
+            based_on=based_on or None,
+        )
 
 
 @dataclass(frozen=True, slots=True)

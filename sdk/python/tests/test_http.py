@@ -1,0 +1,65 @@
+"""The blocking transport, against a server that answers as proxies may."""
+
+import contextlib
+import socket
+import threading
+
+import pytest
+
+from lethe._http import BlockingPool
+from lethe._session import NoReply, Request
+
+OK = b"HTTP/1.1 200 OK\r\nlethe-valid-for-ms: 50\r\n"
+WHOLE = OK + b"Content-Length: 2\r\n\r\nhi"
+
+
+def exchange(answer, *, hangs_up):
+    """Sends two requests, and gives what came of them and how many connections they took."""
+    connections, answered = [], threading.Semaphore(0)
+
+    def serve(server):
+        with contextlib.suppress(OSError):
+            while True:
+                with server.accept()[0] as connection:
+                    connections.append(connection)
+                    while connection.recv(4096):
+                        connection.sendall(answer)
+                        if hangs_up:
+                            connection.shutdown(socket.SHUT_WR)
+                        answered.release()
+
+    with socket.create_server(("127.0.0.1", 0)) as server, contextlib.closing(BlockingPool(None)) as pool:
+        threading.Thread(target=serve, args=[server], daemon=True).start()
+        outcomes = []
+        for _ in range(2):
+            outcomes.append(pool.send(Request(f"http://127.0.0.1:{server.getsockname()[1]}/v1", {}, b"{}", 10)))
+            answered.acquire()
+    return outcomes, len(connections)
+
+
+@pytest.mark.parametrize(
+    ("answer", "hangs_up", "connections"),
+    [
+        (WHOLE, False, 1),
+        (WHOLE, True, 2),
+        (OK + b"Transfer-Encoding: chunked\r\n\r\n1\r\nh\r\n1\r\ni\r\n0\r\n\r\n", False, 1),
+        (b"HTTP/1.1 103 Early Hints\r\n\r\n" + WHOLE, False, 1),
+        (OK + b"\r\nhi", True, 2),
+        (OK + b"Connection: close\r\nContent-Length: 2\r\n\r\nhi", False, 2),
+        (WHOLE + WHOLE.replace(b"hi", b"no"), False, 2),
+    ],
+)
+def test_a_reply_is_read_in_any_framing(answer, hangs_up, connections):
+    replies, used = exchange(answer, hangs_up=hangs_up)
+    assert [(each.status, each.headers["Lethe-Valid-For-Ms"], each.body) for each in replies] == [
+        (200, "50", b"hi")
+    ] * 2
+    assert used == connections
+
+
+@pytest.mark.parametrize(
+    "answer", [b"", OK, WHOLE[:-1], OK + b"Transfer-Encoding: chunked\r\n\r\n1\r\nh\r\n", b"SSH-2.0\r\n"]
+)
+def test_half_a_reply_is_none(answer):
+    outcomes, _ = exchange(answer, hangs_up=True)
+    assert [isinstance(each, NoReply) and each.sent for each in outcomes] == [True, True]
