@@ -1,5 +1,22 @@
-"""LangGraph's BaseStore on Lethe. It needs the extra "langgraph"."""
+"""LangGraph's store and checkpointer on Lethe. They need the extra "langgraph"."""
+
+from typing import TYPE_CHECKING
 
 from ._store import LetheStore
 
-__all__ = ["LetheStore"]
+if TYPE_CHECKING:
+    from ._checkpointer import LetheSaver
+else:
+
+    def __getattr__(name: str) -> object:
+        """The store works with older versions of LangGraph than the saver does."""
+        if name != "LetheSaver":
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        try:
+            from ._checkpointer import LetheSaver
+        except ImportError as error:
+            raise ImportError("LetheSaver needs langgraph-checkpoint 4.4.2 or later; upgrade that") from error
+        return LetheSaver
+
+
+__all__ = ["LetheSaver", "LetheStore"]

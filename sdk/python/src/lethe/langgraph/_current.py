@@ -20,6 +20,7 @@ from langchain_core.callbacks import (
     AsyncCallbackManager,
     AsyncParentRunManager,
     BaseCallbackHandler,
+    BaseCallbackManager,
     CallbackManager,
     ParentRunManager,
 )
@@ -63,7 +64,10 @@ def _current_config() -> RunnableConfig:
 
 def _run_of(config: RunnableConfig) -> Run | None:
     jobs: Run | None = (config.get("configurable") or {}).get(_JOBS_RUN)
-    return jobs or _carried(getattr(config.get("callbacks"), "inheritable_handlers", ()))
+    callbacks = config.get("callbacks")
+    return jobs or _carried(
+        callbacks if isinstance(callbacks, list) else getattr(callbacks, "inheritable_handlers", ())
+    )
 
 
 def _enclosing_run() -> Run | None:
@@ -79,10 +83,25 @@ def _start() -> Start:
     return next(iter(_batch_start.get() or ()), None) or Start()
 
 
+def run_if_any(given: object) -> Run | None:
+    """Outside any runnable, a call belongs to the run of the config that it was given."""
+    return _enclosing_run() or (_run_of(cast(RunnableConfig, given)) if isinstance(given, dict) else None)
+
+
 def current_run(given: object = None, start: Start | None = None) -> Run:
-    """Outside any runnable, a call belongs to the run of the config that it was given, or begins one."""
-    run = _enclosing_run() or (isinstance(given, dict) and _run_of(cast(RunnableConfig, given)))
-    return run or Run(start or _start())
+    """A call that belongs to none begins one."""
+    return run_if_any(given) or Run(start or _start())
+
+
+def carrying(config: RunnableConfig, run: Run) -> RunnableConfig:
+    """Gives a copy, since the caller may use its own again."""
+    callbacks = config.get("callbacks")
+    if isinstance(callbacks, BaseCallbackManager):
+        callbacks = callbacks.copy()
+        callbacks.add_handler(_Carrier(run))
+    else:
+        callbacks = [*(callbacks or ()), _Carrier(run)]
+    return {**config, "callbacks": callbacks}
 
 
 def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:

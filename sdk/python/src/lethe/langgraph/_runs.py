@@ -108,6 +108,7 @@ class Run:
     def __init__(self, start: Start | None = None) -> None:
         self.start = start or Start()
         self.by_id: dict[str, Notes] = {}
+        self.chains: dict[object, Any] = {}  # what the saver keeps of each graph's checkpoints
         self._guards: dict[Lethe, Guard] = {}
 
     # A config carries its run. A copy of the config stays in it, and one in another process cannot.
@@ -143,6 +144,13 @@ class Guard:
                 # A hit shows no sources, so each of its revisions may have had others.
                 form = read.name, memory.created_at, read.derived and (read.ancestors or read.revision)
                 notes.reads[form] = min(read, notes.reads.get(form, read))
+
+    def watch(self, owner: str, reply: Found | Page, namespace: Labels) -> None:
+        """Counts a reply as the read of an item in a namespace, whatever it holds."""
+        self.read(owner, reply, ())
+        notes, read = self.owners[owner], Read((namespace, "-"), reply.epoch, 1, False, (), reply.era)
+        with notes.lock:
+            notes.reads[namespace] = min(read, notes.reads.get(namespace, read))
 
     def note(self, owner: str, op: Operation, result: Any) -> None:
         if isinstance(result, Found):

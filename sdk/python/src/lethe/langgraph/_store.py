@@ -40,7 +40,29 @@ class _Done:
         yield from ()
 
 
-class LetheStore(BaseStore):
+class Connected:
+    """What the store and the saver have in common."""
+
+    client: Lethe
+
+    def setup(self) -> Awaitable[None]:
+        """Does nothing, awaited or not, for code that was written for a store with tables to create."""
+        return _Done()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.client.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.client._aclose()
+
+
+class LetheStore(Connected, BaseStore):
     """A LangGraph store whose items expire and are erased for good. It serves blocking and asyncio graphs alike."""
 
     supports_ttl = True
@@ -142,22 +164,6 @@ class LetheStore(BaseStore):
             'a ttl of None could mean the default_ttl or "until erased"; give minutes or math.inf, or tell the store:'
             ' ttl_none="default", as behind a LangGraph server, or ttl_none="until_erased"'
         )
-
-    def setup(self) -> Awaitable[None]:
-        """Does nothing, awaited or not, for code that was written for a store with tables to create."""
-        return _Done()
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.client.close()
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self.client._aclose()
 
     def _plan(self, ops: list[Op], documents: Vectors, queries: Vectors) -> Plan[list[Result]]:
         # Lethe refuses all zeros, which some models give for a text that they know nothing of.

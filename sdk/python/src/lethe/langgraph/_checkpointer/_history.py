@@ -1,0 +1,94 @@
+"""Reads of many checkpoints."""
+
+from collections import deque
+from collections.abc import Sequence
+from typing import Any
+
+from langgraph.checkpoint.base import CheckpointMetadata, CheckpointTuple, DeltaChannelHistory
+
+from ..._operations import List
+from ..._results import Memory, Page
+from ..._session import Plan
+from .._templates import Labels
+from . import _checkpoints, _writes
+from ._checkpoints import Head
+from ._thread import PAGE, GoneError, Thread, between
+
+_FIRST_PAGE = 64
+
+
+class Listing:
+    """A way through a thread's checkpoints, the latest first. Each is loaded when it is due, so it is valid then."""
+
+    def __init__(
+        self, thread: Thread, heads: Labels, start: str | None, end: str | None, filter: dict[str, Any]
+    ) -> None:
+        self._thread, self._heads, self._start, self._end, self._filter = thread, heads, start, end, filter
+        self._page: Page | None = None
+        self._ahead: deque[Head] = deque()
+
+    def peek(self) -> Plan[str | None]:
+        """Gives the id of the next."""
+        if not self._ahead and (self._page is None or self._page.cursor):
+            cursor, limit = (None, _FIRST_PAGE) if self._page is None else (self._page.cursor, PAGE)
+            op = List(self._heads, order="-key", start=self._start, end=self._end, limit=limit, cursor=cursor)
+            self._page = page = yield from self._thread.read(op)
+            self._ahead = deque(Head(record, page.validity) for record in page)
+        return self._ahead[0].record.key if self._ahead else None
+
+    def take(self) -> Plan[CheckpointTuple | None]:
+        """Gives that one, unless it has gone or the filter leaves it out."""
+        head = self._ahead.popleft()
+        return _checkpoints.while_it_lives(
+            self._thread, head, _checkpoints.load(self._thread, head.record, self._wants)
+        )
+
+    def _wants(self, metadata: CheckpointMetadata) -> bool:
+        return all(metadata.get(name) == value for name, value in self._filter.items())
+
+
+def next_of(listings: Sequence[Listing]) -> Plan[CheckpointTuple | None]:
+    while True:
+        ids = []
+        for listing in listings:
+            ids.append((yield from listing.peek()) or "")
+        if not any(ids):
+            return None
+        if found := (yield from listings[ids.index(max(ids))].take()):
+            return found
+
+
+def deltas(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[dict[str, DeltaChannelHistory]]:
+    ns, histories = head.namespace[-1], {name: DeltaChannelHistory(writes=[]) for name in channels}
+    if not (ancestors := (yield from replayed(thread, head, channels, {}))):
+        return histories
+    found = yield from thread.gather([_writes.read(thread, ns, [ancestor.key for ancestor, _ in ancestors])])
+    writes = _writes.by_checkpoint(thread, found.values())
+    for ancestor, names in reversed(ancestors):
+        if seeded := names & _filled(ancestor):
+            seeds = yield from _checkpoints.as_parent(thread, ancestor)
+            for name in seeded:
+                histories[name]["seed"] = seeds.transcripts.get(name) or seeds.values[name].load(thread.codec)
+        for write in (yield from _writes.load(thread, writes.get((ns, ancestor.key), []), names)):
+            histories[write[1]]["writes"].append(write)
+    return histories
+
+
+def replayed(
+    thread: Thread, head: Memory, channels: Sequence[str], known: dict[str, Memory]
+) -> Plan[list[tuple[Memory, set[str]]]]:
+    """Gives the ancestors that DeltaChannels are rebuilt from, the nearest first, each with those that need it."""
+    ancestors, names, limit = [], set(channels), 4 * _FIRST_PAGE
+    while names and (id := head.value["parent"]):
+        if id not in known:
+            page: Page = yield from thread.read(between(head.namespace, None, id, limit))
+            known, limit = known | {each.key: each for each in page}, PAGE
+        if id not in known:
+            raise GoneError
+        ancestors.append((head := known[id], names))
+        names = names - _filled(head)
+    return ancestors
+
+
+def _filled(head: Memory) -> set[str]:
+    return {*head.value["channels"], *head.value.get("transcripts", ())}

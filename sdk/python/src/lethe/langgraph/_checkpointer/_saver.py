@@ -1,0 +1,319 @@
+"""The saver: its settings, and each of LangGraph's calls as a plan."""
+
+import builtins
+import itertools
+import math
+import secrets
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from typing import Any
+
+from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.base import (
+    WRITES_IDX_MAP,
+    BaseCheckpointSaver,
+    ChannelVersions,
+    Checkpoint,
+    CheckpointMetadata,
+    CheckpointTuple,
+    DeltaChannelHistory,
+    get_checkpoint_id,
+    get_checkpoint_metadata,
+)
+from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import _Transcript, _TranscriptRef
+from langgraph.store.base import TTLConfig
+
+from ... import _calls
+from ..._client import Lethe
+from ..._errors import ExpiryRequiredError, InvalidRequestError, NotFoundError, StaleEpochError
+from ..._operations import Check
+from ..._session import Plan
+from .._current import current_run, run_if_any
+from .._options import check_options
+from .._runs import Run
+from .._store import Connected
+from .._templates import Templates
+from . import _checkpoints, _graphs, _history, _transcripts, _upkeep, _writes
+from ._chain import Parcel, chain_of
+from ._codec import Codec
+from ._thread import PAGE, ROOT, Thread, gone
+
+Writes = Sequence[tuple[str, Any]]
+
+
+class LetheSaver(Connected, BaseCheckpointSaver[str]):
+    """A LangGraph checkpointer whose threads expire, and go with their owner. It serves blocking and asyncio graphs."""
+
+    def __init__(
+        self,
+        client: Lethe | str | None = None,
+        *,
+        owner: str | Callable[[str], str],
+        ttl: TTLConfig,
+        serde: SerializerProtocol | None = None,
+        scan_owners: int = 0,
+    ) -> None:
+        """Opens no connection yet.
+
+        Args:
+            client: A client, or a gateway's URL.
+            owner: Where a thread's id names its user, such as "{owner}/*", or a function from the id to the owner.
+            ttl: default_ttl is in minutes from a thread's last write, and math.inf means "until erased".
+                With refresh_on_read it also counts from each get_tuple.
+            serde: As in any checkpointer.
+            scan_owners: Lets a call that names no thread read every owner, if the cluster has at most this many.
+        """
+        super().__init__(serde=serde)
+        check_options(ttl, {})
+        if not (minutes := ttl.get("default_ttl")) or not minutes > 0:
+            raise ExpiryRequiredError(
+                'threads need a lifetime: give ttl={"default_ttl": minutes}, or math.inf for "until erased"'
+            )
+        self.client = client if isinstance(client, Lethe) else Lethe(client)
+        self._owner = owner if callable(owner) else Templates(owner)
+        self._ttl = None if minutes == math.inf else minutes * 60
+        # These two are off by default for the reasons that LetheStore gives.
+        self._refresh, self._scan_owners = bool(ttl.get("refresh_on_read")), scan_owners
+
+    def get_next_version(self, current: str | None, channel: None) -> str:
+        """The random part keeps the versions of two forks apart."""
+        return f"{int(str(current or 0).partition('.')[0]) + 1:010}.{secrets.token_hex(4)}"
+
+    def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
+        return self.client._run(self._get_tuple(config))
+
+    async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
+        return await self.client._arun(self._get_tuple(config))
+
+    def _get_tuple(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
+        thread, ns, id = self._place(config)
+        while head := (yield from _checkpoints.find(thread, ns, id, refresh=self._refresh)):
+            loading = _checkpoints.load(thread, head.record, lambda _: True)
+            if found := (yield from _checkpoints.while_it_lives(thread, head, loading)):
+                return found
+        if id and (chain := chain_of(thread, ns)).last is None:
+            chain.missing = id
+        # LangGraph would start the graph anew, with the answer to a question that has gone.
+        if not ns and config["configurable"].get(_graphs.RESUMES) in (thread.id, ""):
+            raise StaleEpochError(
+                "the thread has been erased or has expired, so there is nothing to resume; start anew"
+            )
+        return None
+
+    def list(
+        self,
+        config: RunnableConfig | None,
+        *,
+        filter: dict[str, Any] | None = None,
+        before: RunnableConfig | None = None,
+        limit: int | None = None,
+    ) -> Iterator[CheckpointTuple]:
+        listings = self.client._run(self._listings(config, filter, before))
+        yield from itertools.islice(iter(lambda: self.client._run(_history.next_of(listings)), None), limit)
+
+    async def alist(
+        self,
+        config: RunnableConfig | None,
+        *,
+        filter: dict[str, Any] | None = None,
+        before: RunnableConfig | None = None,
+        limit: int | None = None,
+    ) -> AsyncIterator[CheckpointTuple]:
+        listings = await self.client._arun(self._listings(config, filter, before))
+        for _ in itertools.islice(itertools.count(), limit):
+            if not (found := await self.client._arun(_history.next_of(listings))):
+                return
+            yield found
+
+    def _listings(
+        self, config: RunnableConfig | None, filter: dict[str, Any] | None, before: RunnableConfig | None
+    ) -> Plan[builtins.list[_history.Listing]]:
+        given = (config or {}).get("configurable", {})
+        threads = [self._place(config)[0]] if config and "thread_id" in given else (yield from self._all_threads())
+        below = [] if given.get("checkpoint_ns") is None else [given["checkpoint_ns"]]
+        id = given.get("checkpoint_id")
+        ends = [end for end in (id and id + "\0", get_checkpoint_id(before) if before else None) if end]
+        end = min(ends, default=None)
+        return [_history.Listing(thread, thread.at("heads", *below), id, end, filter or {}) for thread in threads]
+
+    def put(
+        self,
+        config: RunnableConfig,
+        checkpoint: Checkpoint,
+        metadata: CheckpointMetadata,
+        new_versions: ChannelVersions,
+    ) -> RunnableConfig:
+        metadata = get_checkpoint_metadata(config, metadata)
+        return self.client._run(_checkpoints.save(*self._place(config), checkpoint, metadata, new_versions))
+
+    async def aput(
+        self,
+        config: RunnableConfig,
+        checkpoint: Checkpoint,
+        metadata: CheckpointMetadata,
+        new_versions: ChannelVersions,
+    ) -> RunnableConfig:
+        metadata = get_checkpoint_metadata(config, metadata)
+        return await self.client._arun(_checkpoints.save(*self._place(config), checkpoint, metadata, new_versions))
+
+    def put_writes(self, config: RunnableConfig, writes: Writes, task_id: str, task_path: str = "") -> None:
+        self.client._run(self._put_writes(config, writes, (task_id, task_path)))
+
+    async def aput_writes(self, config: RunnableConfig, writes: Writes, task_id: str, task_path: str = "") -> None:
+        await self.client._arun(self._put_writes(config, writes, (task_id, task_path)))
+
+    def _put_writes(self, config: RunnableConfig, writes: Writes, task: tuple[str, str]) -> Plan[None]:
+        thread, ns, _ = self._place(config)
+        id = config["configurable"]["checkpoint_id"]
+        puts, chain = _writes.record(thread, ns, id, task, writes), chain_of(thread, ns)
+        if chain.missing and chain.last is None:
+            raise gone(chain.missing)
+        if not thread.run:  # a run's writes may come before their checkpoint, and it has its guard instead
+            yield from thread.save(puts, Check(thread.at("heads", ns), id))
+        elif chain.has_deltas or any(channel in WRITES_IDX_MAP for channel, _ in writes):  # LangGraph may wait for them
+            yield from thread.save(puts)
+        else:
+            yield from chain.save_writes(thread, Parcel(puts))
+
+    def get_transcript(self, *, config: RunnableConfig, ref: _TranscriptRef) -> _Transcript:
+        return self.client._run(self._get_transcript(config, ref))
+
+    async def aget_transcript(self, *, config: RunnableConfig, ref: _TranscriptRef) -> _Transcript:
+        return await self.client._arun(self._get_transcript(config, ref))
+
+    def _get_transcript(self, config: RunnableConfig, ref: _TranscriptRef) -> Plan[_Transcript]:
+        thread, ns, id = self._place(config)
+        head = yield from _checkpoints.find(thread, ns, id)
+        try:
+            if head and (
+                found := (yield from _checkpoints.while_it_lives(thread, head, _transcripts.load(thread, ns, ref)))
+            ):
+                return found
+        except NotFoundError as error:
+            raise ValueError(f"transcript {ref.transcript_id} lacks entries up to head {ref.head}") from error
+        raise gone(id or "of this transcript")
+
+    def get_delta_channel_history(
+        self, *, config: RunnableConfig, channels: Sequence[str]
+    ) -> Mapping[str, DeltaChannelHistory]:
+        return self.client._run(self._deltas(config, channels))
+
+    async def aget_delta_channel_history(
+        self, *, config: RunnableConfig, channels: Sequence[str]
+    ) -> Mapping[str, DeltaChannelHistory]:
+        return await self.client._arun(self._deltas(config, channels))
+
+    def _deltas(self, config: RunnableConfig, channels: Sequence[str]) -> Plan[Mapping[str, DeltaChannelHistory]]:
+        thread, ns, id = self._place(config)
+        while channels and (head := (yield from _checkpoints.find(thread, ns, id))):
+            if found := (
+                yield from _checkpoints.while_it_lives(thread, head, _history.deltas(thread, head.record, channels))
+            ):
+                return found
+        if channels and id:  # its caller holds the rest of that checkpoint
+            raise gone(id)
+        return {name: {"writes": []} for name in channels}
+
+    def delete_thread(self, thread_id: str) -> None:
+        self.prune([thread_id], strategy="delete")
+
+    async def adelete_thread(self, thread_id: str) -> None:
+        await self.aprune([thread_id], strategy="delete")
+
+    def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
+        self.client._run(self._prune(thread_ids, strategy))
+
+    async def aprune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
+        await self.client._arun(self._prune(thread_ids, strategy))
+
+    def _prune(self, thread_ids: Sequence[str], strategy: str) -> Plan[None]:
+        if strategy not in ("keep_latest", "delete"):
+            raise ValueError(f'strategy must be "keep_latest" or "delete", not {strategy!r}')
+        for thread in [self._thread(id, None) for id in _ids("thread_ids", thread_ids)]:
+            if strategy == "delete":
+                yield from _calls.erase_namespace(self.client, thread.owner, thread.namespace)
+            else:
+                yield from _upkeep.keep_latest(thread)
+
+    def delete_for_runs(self, run_ids: Sequence[str]) -> None:
+        self.client._run(self._delete_for_runs(run_ids))
+
+    async def adelete_for_runs(self, run_ids: Sequence[str]) -> None:
+        await self.client._arun(self._delete_for_runs(run_ids))
+
+    def _delete_for_runs(self, run_ids: Sequence[str]) -> Plan[None]:
+        doomed, ids = [], set(_ids("run_ids", run_ids))
+        for thread in (yield from self._all_threads()) if ids else []:
+            doomed.append((thread, (yield from _upkeep.of_runs(thread, ids))))
+        for thread, heads in doomed:
+            yield from _upkeep.drop(thread, heads)
+
+    def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
+        self.client._run(self._copy(source_thread_id, target_thread_id))
+
+    async def acopy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
+        await self.client._arun(self._copy(source_thread_id, target_thread_id))
+
+    def _copy(self, source_id: str, target_id: str) -> Plan[None]:
+        run = current_run()
+        source, target = self._thread(source_id, run), self._thread(target_id, run)
+        if source.owner != target.owner:
+            raise InvalidRequestError(
+                "the copy would have another owner, and outlive an erase of the first; keep the owner"
+            )
+        if source.namespace == target.namespace:
+            raise InvalidRequestError("a thread cannot be copied onto itself; give the copy another id")
+        return _upkeep.copy(source, target)
+
+    def _place(self, config: RunnableConfig) -> tuple[Thread, str, str | None]:
+        """Gives the thread, the checkpoint's namespace and its id."""
+        given = config.get("configurable", {})
+        if given.get("thread_id") is None:
+            raise InvalidRequestError('the config names no thread; give {"configurable": {"thread_id": ...}}')
+        thread = self._thread(given["thread_id"], run_if_any(config))
+        return thread, given.get("checkpoint_ns") or "", given.get("checkpoint_id")
+
+    def _thread(self, thread_id: object, run: Run | None) -> Thread:
+        id = label = str(thread_id)
+        if isinstance(self._owner, Templates):
+            try:
+                owner, labels = self._owner.stored(id.split("/"))
+            except InvalidRequestError as error:
+                raise InvalidRequestError(f"the thread id {id!r}, split at each /, has no owner: {error}") from None
+            label = "/".join(labels)  # in which "{owner}" stands for the name, so a re-key can change that
+        else:
+            owner = self._owner(id)
+        return Thread(self.client, Codec(self.serde), id, owner, (ROOT, label), self._ttl, run)
+
+    def _all_threads(self) -> Plan[builtins.list[Thread]]:
+        owners: builtins.list[str] = []
+        page = None
+        while self._scan_owners and len(owners) <= self._scan_owners and (page is None or page.cursor):
+            page = yield from _calls.owners(self.client, limit=PAGE, cursor=page.cursor if page else None)
+            owners += page.owners
+        if not self._scan_owners or len(owners) > self._scan_owners:
+            raise InvalidRequestError(
+                f"this call names no thread, so it must read every owner, and scan_owners allows {self._scan_owners}"
+            )
+        threads = []
+        for owner in owners:
+            names = None
+            while names is None or names.cursor:
+                cursor: str | None = names.cursor if names else None
+                names = yield from _calls.namespaces(
+                    self.client, owner, prefix=[ROOT], max_depth=2, limit=PAGE, cursor=cursor
+                )
+                threads += [self._stored_thread(owner, name[1]) for name in names.namespaces if len(name) == 2]
+        return threads
+
+    def _stored_thread(self, owner: str, label: str) -> Thread:
+        id = (
+            "/".join(self._owner.shown(owner, tuple(label.split("/")))) if isinstance(self._owner, Templates) else label
+        )
+        return Thread(self.client, Codec(self.serde), id, owner, (ROOT, label), self._ttl, None)
+
+
+def _ids(name: str, ids: Sequence[object]) -> list[str]:
+    if isinstance(ids, str):
+        raise TypeError(f"{name} must be a list of ids, not one text")
+    return [str(id) for id in ids]

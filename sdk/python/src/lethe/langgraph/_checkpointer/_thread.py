@@ -1,0 +1,136 @@
+"""The records of one thread: reading them in few requests, and saving them under a run's guard."""
+
+import secrets
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+from ... import _calls
+from ..._client import Lethe
+from ..._errors import NotFoundError, StaleEpochError
+from ..._operations import Check, EraseKey, Get, List, Operation, Put
+from ..._results import Found, Json, Memory, Page
+from ..._session import Plan
+from .._guarded import Sender
+from .._runs import Name, Run
+from .._templates import Labels
+from ._codec import Codec
+
+ROOT = "checkpoints"
+PAGE = 1000
+
+_PIECE_BYTES = 1_000_000
+_BATCH_BYTES = 6_000_000  # which leaves room for the guard
+_BATCH_OPERATIONS = 500
+_READS_AT_ONCE = 8  # each may add a whole record to a reply that is full
+
+
+class GoneError(Exception):
+    """A record that another one names is not there."""
+
+
+def gone(id: str) -> StaleEpochError:
+    return StaleEpochError(f"checkpoint {id} has been erased or has expired; drop what was read from it")
+
+
+@dataclass(frozen=True, slots=True)
+class Thread:
+    client: Lethe
+    codec: Codec
+    id: str
+    owner: str
+    namespace: Labels
+    ttl: float | None  # None means "until erased"
+    run: Run | None
+
+    def at(self, *labels: str) -> Labels:
+        return *self.namespace, *labels
+
+    def read(self, op: Get | List) -> Plan[Any]:
+        """From its first read on, a run saves nothing once the thread has been deleted, even if it was empty."""
+        reply = yield from _calls.single(self.client, self.owner, op)
+        if self.run:
+            self.run.through(self.client).watch(self.owner, reply, self.namespace)
+        return reply
+
+    def gather(self, ops: Sequence[Get | List]) -> Plan[dict[Name, Memory]]:
+        """Gives all that the reads find, on all their pages."""
+        found: dict[Name, Memory] = {}
+        waiting = list(ops)
+        while waiting:
+            sent, waiting = waiting[:_READS_AT_ONCE], waiting[_READS_AT_ONCE:]
+            replies: list[Found | Page] = yield from _calls.batch(self.client, self.owner, sent)
+            for op, reply in zip(sent, replies, strict=True):
+                memories = reply.memories if isinstance(reply, Page) else [reply.memory] if reply.memory else []
+                found |= {(each.namespace, each.key): each for each in memories}
+                if isinstance(op, List) and isinstance(reply, Page) and reply.cursor:
+                    waiting.append(replace(op, cursor=reply.cursor))
+        return found
+
+    def open(self, record: Memory) -> Plan[Any]:
+        """Gives the content that it was made with."""
+        if "text" in record.value:
+            return self.codec.unpack(record.value["text"])
+        names = self.pieces_of(record)
+        found = yield from self.gather([Get(*name) for name in names])
+        if len(found) < len(names):
+            raise GoneError
+        return self.codec.unpack("".join(found[name].value["text"] for name in names))
+
+    def pieces_of(self, record: Memory) -> list[Name]:
+        return [(self.at("pieces"), key) for key in record.value.get("pieces", ())]
+
+    def record(self, name: Name, fields: Json, content: object, *, if_revision: int | None = None) -> list[Put]:
+        """Gives the puts of a record. Any pieces come first, under fresh names, so only the last put shows anything."""
+        text = self.codec.pack(content)
+        if len(text) <= _PIECE_BYTES // 2:
+            return [self.put(name, fields | {"text": text}, if_revision)]
+        pieces = {secrets.token_hex(12): text[at : at + _PIECE_BYTES] for at in range(0, len(text), _PIECE_BYTES)}
+        puts = [self.put((self.at("pieces"), key), {"text": piece}) for key, piece in pieces.items()]
+        return [*puts, self.put(name, fields | {"pieces": list(pieces)}, if_revision)]
+
+    def put(self, name: Name, value: Json, if_revision: int | None = None) -> Put:
+        forever = self.ttl is None
+        return Put(
+            *name,
+            value,
+            ttl=self.ttl,
+            keep_until_erased=forever,
+            expires_with=self.namespace,
+            index=False,
+            if_revision=if_revision,
+        )
+
+    def save(self, puts: Sequence[Put], *checks: Check) -> Plan[None]:
+        """Saves in order, and the last ones together."""
+        guard = self.run.through(self.client) if self.run else None
+        for batch in reversed(list(_batches(puts[::-1]))):
+            ops: list[Operation] = [*checks, *reversed(batch)]
+            try:
+                yield from Sender(self.client, guard, self.owner, None).send(ops)
+            except NotFoundError as error:
+                raise gone(checks[0].key) from error
+
+    def erase(self, names: Sequence[Name]) -> Plan[None]:
+        for at in range(0, len(names), _BATCH_OPERATIONS):
+            ops = [EraseKey(*name) for name in names[at : at + _BATCH_OPERATIONS]]
+            yield from _calls.batch(self.client, self.owner, ops)
+
+
+def between(namespace: Labels, first: str | None, last: str | None, limit: int = PAGE) -> List:
+    """Reads from the last key down to the first, which costs nothing for those below."""
+    return List(namespace, order="-key", start=first, end=last and last + "\0", limit=limit)
+
+
+def _batches(puts: Sequence[Put]) -> Iterator[list[Put]]:
+    batch: list[Put] = []
+    total = 0
+    for put in puts:
+        size = len(put.value.get("text", "")) + 4 * (len(put.key) + sum(map(len, put.namespace)))
+        if batch and (total + size > _BATCH_BYTES or len(batch) == _BATCH_OPERATIONS):
+            yield batch
+            batch, total = [], 0
+        batch.append(put)
+        total += size
+    if batch:
+        yield batch

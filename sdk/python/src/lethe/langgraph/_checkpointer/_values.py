@@ -1,0 +1,154 @@
+"""A channel's values. A list that grows is not saved anew at each step: a record has only what is new.
+
+A value is a list of serialized items; one that is no list has a single item. A record has slices of the items of its
+base, and new items. Reading thus follows a chain of records. To keep that short, every so many steps a leap takes the
+place of the steps since the last leap.
+"""
+
+import secrets
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+from ..._operations import List, Put
+from ..._results import Json, Memory
+from ..._session import Plan
+from .._runs import Name
+from .._templates import Labels
+from ._codec import Codec, Typed, likeness
+from ._thread import GoneError, Thread, between
+
+_INLINE_BYTES = 256  # so much costs less in each head than the way to a record
+_STEPS_A_LEAP = 16
+
+Edit = tuple[int, int] | Typed
+
+
+@dataclass(frozen=True, slots=True)
+class Value:
+    """Its entry in a head has "list", and the first and last key of its "leaps" and "steps". With none it is inline."""
+
+    entry: Json
+    items: list[Typed]
+    leapt: list[Typed] = field(default_factory=list)  # the items as of the last leap
+    leaps_bytes: int = 0  # that a read goes through
+    steps_bytes: tuple[int, ...] = ()  # likewise, for each
+    known: dict[bytes | None, Typed] = field(default_factory=dict)  # the items that are messages, by their likeness
+
+    def load(self, codec: Codec) -> Any:
+        if not self.entry["list"]:
+            return codec.load(self.items[0])
+        loaded = [codec.load(item) for item in self.items]
+        self.learn(map(likeness, loaded))
+        return loaded
+
+    def learn(self, likenesses: Iterable[bytes | None]) -> None:
+        self.known.update(zip(likenesses, self.items, strict=True))
+        self.known.pop(None, None)
+
+
+def is_inline(entry: Json) -> bool:
+    return "leaps" not in entry
+
+
+def save(
+    thread: Thread, namespace: Labels, number: int, value: object, before: Value | None
+) -> tuple[Value, list[Put]]:
+    """The number counts the checkpoint's ancestors, so a chain's keys rise."""
+    dump = thread.codec.dump
+    if type(value) is not list or (value and isinstance(value[0], int | float)):
+        return _save(thread, namespace, number, Value({"list": False}, [dump(value)]), None)
+    objects, known = value.copy(), before.known if before else {}
+    likenesses = [likeness(item) for item in objects]
+    items = []
+    for at, item in enumerate(objects):
+        if not (typed := known.get(likenesses[at])):
+            typed = dump(item)
+            if likeness(item) != likenesses[at]:  # the next step, which may be running, has just changed it
+                likenesses[at] = None
+        items.append(typed)
+    saved, puts = _save(thread, namespace, number, Value({"list": True}, items), before)
+    saved.learn(likenesses)
+    return saved, puts
+
+
+def _save(thread: Thread, namespace: Labels, number: int, new: Value, before: Value | None) -> tuple[Value, list[Put]]:
+    entry, items = new.entry, new.items
+    if (size := _bytes(items)) <= _INLINE_BYTES:
+        return new, []
+
+    def record(kind: str, base: str | None, edits: list[Edit]) -> tuple[str, list[Put]]:
+        key = f"{number:09}.{secrets.token_hex(8)}"  # a fork has the same numbers
+        return key, thread.record(((*namespace, kind), key), {"base": base}, edits)
+
+    # A chain ends once half of what a read would go through is out of use.
+    if before and not is_inline(before.entry):
+        leaps, steps = before.entry["leaps"], before.entry.get("steps")
+        edits = _edits(before.items, items)
+        steps_bytes = *before.steps_bytes, _bytes(edits)
+        if len(steps_bytes) < _STEPS_A_LEAP and before.leaps_bytes + sum(steps_bytes) < 2 * size:
+            key, puts = record("steps", steps[1] if steps else None, edits)
+            chain = {"leaps": leaps, "steps": [steps[0] if steps else key, key]}
+            return Value(entry | chain, items, before.leapt, before.leaps_bytes, steps_bytes), puts
+        edits = _edits(before.leapt, items)
+        if (total := before.leaps_bytes + _bytes(edits)) < 2 * size:
+            key, puts = record("leaps", leaps[1], edits)
+            return Value(entry | {"leaps": [leaps[0], key]}, items, items, total), puts
+    key, puts = record("leaps", None, [*items])
+    return Value(entry | {"leaps": [key, key]}, items, items, size), puts
+
+
+def reads(namespace: Labels, entry: Json) -> list[List]:
+    return [between((*namespace, kind), *entry[kind]) for kind in ("leaps", "steps") if kind in entry]
+
+
+def chain(namespace: Labels, entry: Json, kind: str, found: dict[Name, Memory]) -> list[Memory]:
+    """Gives a value's records of one kind, the first first."""
+    records, key = [], entry[kind][1] if kind in entry else None
+    while key:
+        if not (record := found.get(((*namespace, kind), key))):
+            raise GoneError
+        records.append(record)
+        key = record.value["base"]
+    return records[::-1]
+
+
+def assemble(thread: Thread, namespace: Labels, entry: Json, found: dict[Name, Memory]) -> Plan[Value]:
+    """Takes what its reads have found."""
+    items: list[Typed] = []
+    leaps_bytes = 0
+    for record in chain(namespace, entry, "leaps", found):
+        edits = yield from thread.open(record)
+        items, leaps_bytes = _apply(items, edits), leaps_bytes + _bytes(edits)
+    leapt, steps_bytes = items, []
+    for record in chain(namespace, entry, "steps", found):
+        edits = yield from thread.open(record)
+        items = _apply(items, edits)
+        steps_bytes.append(_bytes(edits))
+    return Value(entry, items, leapt, leaps_bytes, tuple(steps_bytes))
+
+
+def _bytes(edits: list[Edit] | list[Typed]) -> int:
+    return sum([len(data) + 1 for _, data in edits if isinstance(data, bytes | bytearray)])
+
+
+def _edits(base: list[Typed], items: list[Typed]) -> list[Edit]:
+    if items[: len(base)] == base:
+        return [(0, len(base)), *items[len(base) :]]
+    places = {(kind, bytes(data)): at for at, (kind, data) in enumerate(base)}
+    edits: list[Any] = []
+    for kind, data in items:
+        if (at := places.get((kind, bytes(data)))) is None:
+            edits.append((kind, data))
+        elif edits and edits[-1][1] == at:
+            edits[-1] = edits[-1][0], at + 1
+        else:
+            edits.append((at, at + 1))
+    return edits
+
+
+def _apply(base: list[Typed], edits: list[Any]) -> list[Typed]:
+    items: list[Typed] = []
+    for first, second in edits:
+        items += base[first:second] if isinstance(first, int) else [(first, second)]
+    return items

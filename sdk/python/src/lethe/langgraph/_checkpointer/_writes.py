@@ -1,0 +1,46 @@
+"""What tasks have written after a checkpoint."""
+
+import secrets
+from collections.abc import Collection, Iterable, Sequence
+from typing import Any
+
+from langgraph.checkpoint.base import WRITES_IDX_MAP, PendingWrite, writes_sort_key
+
+from ..._operations import List, Put
+from ..._results import Memory
+from ..._session import Plan
+from ._thread import Thread, between
+
+
+def record(thread: Thread, ns: str, id: str, task: tuple[str, str], writes: Sequence[tuple[str, Any]]) -> list[Put]:
+    """The task is its id and its path."""
+    dumped = [(WRITES_IDX_MAP.get(to, i), to, *thread.codec.dump(value)) for i, (to, value) in enumerate(writes)]
+    return thread.record((thread.at("writes", ns), f"{id}/{secrets.token_hex(8)}"), {}, [*task, dumped])
+
+
+def read(thread: Thread, ns: str, ids: Collection[str]) -> List:
+    return between(thread.at("writes", ns), min(id + "/" for id in ids), max(id + "/g" for id in ids))
+
+
+def by_checkpoint(thread: Thread, records: Iterable[Memory]) -> dict[tuple[str, str], list[Memory]]:
+    """Picks the writes among some records, by the namespace and id of their checkpoint."""
+    grouped: dict[tuple[str, str], list[Memory]] = {}
+    for each in records:
+        if each.namespace[:-1] == thread.at("writes"):
+            grouped.setdefault((each.namespace[-1], each.key.rpartition("/")[0]), []).append(each)
+    return grouped
+
+
+def load(thread: Thread, records: list[Memory], channels: Collection[str] | None = None) -> Plan[list[PendingWrite]]:
+    """Takes one checkpoint's. Of a repeated write the first counts, but of an error or an interrupt the last."""
+    kept = {}
+    for each in sorted(records, key=lambda each: each.revision):
+        task, path, writes = yield from thread.open(each)
+        for index, channel, kind, data in writes:
+            if index < 0 or (task, index) not in kept:
+                kept[task, index] = writes_sort_key(path, task, index), task, channel, (kind, data)
+    return [
+        (task, channel, thread.codec.load(value))
+        for _, task, channel, value in sorted(kept.values())
+        if channels is None or channel in channels
+    ]
