@@ -107,7 +107,7 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 	}
 	report := wire.NodeReport{
 		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Lost: n.identity.Lost,
-		Moved: n.movesEnded(), Troubles: wire.Troubles{ClockStep: n.clock.Step(), DiskStalled: n.syncer.stalled, DiskFull: n.space.full(), Unreached: n.unreached(now)},
+		Moved: n.movesEnded(), Troubles: wire.Troubles{ClockStep: n.clock.Step(), DiskStalled: n.stalled, DiskFull: n.space.full(), Unreached: n.unreached(now)},
 	}
 	for _, g := range n.groups {
 		if s, ok := g.machine.(*shardGroup); ok && g.replica.Leading() {

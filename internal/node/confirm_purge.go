@@ -65,7 +65,7 @@ func (n *Node) answerPurgeAsk(id wire.GroupID, ask *wire.PurgeAsk, answer func(*
 	if claim.Absent == 0 {
 		answer(claim)
 	} else { // it rests on the view, which is saved without a sync
-		n.afterSync(true, func() { answer(claim) })
+		n.syncer.AfterSync(true, func() { answer(claim) })
 	}
 	if p := &n.purger; len(*n.shards.Load()) == 0 && p.dueAt != 0 {
 		p.dueAt = 1

@@ -3,6 +3,8 @@ package node
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -11,7 +13,6 @@ import (
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/wire"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A controlGroup joins package controller to this node's replica of the control group.
@@ -28,7 +29,7 @@ func (n *Node) openControl(roster wire.Roster) error {
 		ReplaceAfter: n.cfg.ReplaceAfter, ShardBytes: n.cfg.ShardBytes, MeasureEvery: measureEvery,
 	}, c)
 	c.group = n.newGroup(wire.ControlGroup, c)
-	if err := c.start(roster, n.syncer.diskCurrent); err != nil {
+	if err := c.start(roster, n.syncer.DiskCurrent); err != nil {
 		return err
 	}
 	n.control = c

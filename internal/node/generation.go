@@ -50,7 +50,7 @@ func (n *Node) openGenerations() error {
 		}
 		return nil
 	})
-	if err == nil && !n.syncer.diskCurrent {
+	if err == nil && !n.syncer.DiskCurrent {
 		return n.beginGeneration(n.rankAbove(g.latest[n.cfg.ID]))
 	}
 	return err
@@ -73,7 +73,7 @@ func (n *Node) saveGeneration(id wire.NodeID, latest wire.Generation) error {
 	g := &n.generations
 	g.learn(id, latest)
 	g.unsynced++
-	n.afterSync(true, func() { g.unsynced-- })
+	n.syncer.AfterSync(true, func() { g.unsynced-- })
 	return n.save(layout.Generation(id), codec.Append(nil, &latest))
 }
 

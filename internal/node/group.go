@@ -222,7 +222,7 @@ func (g *group) SendRaft(m *raftpb.Message) {
 
 // AfterSync implements replica.Env.
 func (g *group) AfterSync(wrote bool, f func()) {
-	g.node.afterSync(wrote, func() {
+	g.node.syncer.AfterSync(wrote, func() {
 		if f != nil {
 			f()
 			g.touch()

@@ -185,5 +185,5 @@ func (n *Node) tellState(call *wire.NodeCall, now time.Duration, reply func(any)
 		return
 	}
 	state.Lost = n.identity.Lost
-	n.afterSync(false, func() { reply(state) })
+	n.syncer.AfterSync(false, func() { reply(state) })
 }

@@ -187,7 +187,7 @@ func (n *Node) tellReplicas(now time.Duration) {
 	for _, g := range n.groups {
 		r := g.replica
 		r.Sturdier = sturdier
-		if r.Health, r.Syncing = h.state, n.syncingFor(now); h.probation == 0 {
+		if r.Health, r.Syncing = h.state, n.syncer.SyncingFor(now); h.probation == 0 {
 			continue
 		}
 		until := g.shunnedUntil

@@ -132,6 +132,6 @@ func (n *Node) bar(id wire.NodeID) error {
 	}
 	n.cfg.Logger.Warn("a node is declared lost", "lost", id)
 	n.identity.Lost = append(n.identity.Lost, id)
-	n.afterSync(true, nil)
+	n.syncer.AfterSync(true, nil)
 	return n.saveIdentity()
 }

@@ -81,7 +81,7 @@ func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply, now time.D
 	if reply.Loss = &vote; !reply.Granted {
 		return nil
 	}
-	n.afterSync(true, nil)
+	n.syncer.AfterSync(true, nil)
 	return n.save(layout.NodeLossVote.Key(), wire.JSON(vote))
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node/apply"
 	"github.com/lanternway/lethe/internal/node/controller"
+	"github.com/lanternway/lethe/internal/node/durable"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/node/write"
@@ -68,14 +69,7 @@ type Config struct {
 	Observer    Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
-	// VoidedCount returns what the witness held, if this start has voided it. It may be nil.
-	VoidedCount func() *uint64
-	// CountElsewhere is what the witness of another directory holds, if the node has last run from that one.
-	CountElsewhere *uint64
-	// Arrivals may be nil.
-	Arrivals Arrivals
-	// Left says that a copy of the store has gone on in its place.
-	Left bool
+	durable.Clues
 }
 
 // A Host is a node's world. Its methods are safe for concurrent use.
@@ -129,7 +123,8 @@ type Node struct {
 
 	writes        write.Server
 	identity      identity
-	syncer        syncer
+	syncer        *durable.Syncer
+	stalled       bool // the disk was, at the last tick
 	health        health
 	appliers      apply.Pool
 	peers         peers
@@ -160,7 +155,7 @@ type Node struct {
 }
 
 // Open loads a node from its store, which may be empty or an old copy.
-func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) {
+func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node, error) {
 	keepsLongLogs := cfg.LogEntries == 0
 	cfg.LogEntries = cmp.Or(cfg.LogEntries, shortLogEntries)
 	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
@@ -263,7 +258,7 @@ func (n *Node) Flush() error {
 			n.writeBack(now)
 			n.lateAt = n.thrift.Release(now)
 			n.flushMail(now)
-			n.syncIfNeeded()
+			n.stop(n.syncer.SyncIfNeeded(n.host.Elapsed()))
 		}
 	})
 	return n.err

@@ -40,7 +40,7 @@ const plainLag = time.Second
 // tellLag answers a heartbeat. It says nothing if the disk is stalled or full, since waiting would not help.
 func (n *Node) tellLag(to wire.NodeID, now time.Duration) {
 	switch lag := n.overdue(false, now); {
-	case lag <= admit.ToleratedLag || n.syncer.stalled || n.space.full():
+	case lag <= admit.ToleratedLag || n.stalled || n.space.full():
 	case n.speaksPlain(to):
 		n.send(to, wire.LaggingTopic, 0, &wire.Lagging{By: lag})
 	case lag >= plainLag:

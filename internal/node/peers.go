@@ -5,13 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/base/spare"
+	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/raft/link"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // peers is the node's side of its exchanges with other nodes.
@@ -265,4 +267,10 @@ func decoded[T any, P interface {
 	if body := P(new(T)); codec.Decode(letter.Body, body) == nil {
 		handle(body)
 	}
+}
+
+// peerStalled reports whether a peer has lately said so of its own disk.
+func (n *Node) peerStalled(id wire.NodeID, now time.Duration) bool {
+	at := n.peer(id).stalledAt
+	return at != 0 && now-at < controller.UpFor
 }

@@ -53,7 +53,7 @@ func (n *Node) openGroup(id wire.GroupID, roster wire.Roster) error {
 	if id == wire.ControlGroup {
 		return n.openControl(roster)
 	}
-	return n.openShard(id, roster, n.syncer.diskCurrent)
+	return n.openShard(id, roster, n.syncer.DiskCurrent)
 }
 
 // answerForAbsent answers a returning replica of a group that has none here. The
@@ -125,6 +125,6 @@ func (g *group) destroy(now time.Duration) error {
 		return discard(b, err)
 	}
 	g.replica.Log().Delete(b)
-	n.afterSync(true, nil)
+	n.syncer.AfterSync(true, nil)
 	return cmp.Or(g.machine.clear(b), n.read(g.machine.load))
 }

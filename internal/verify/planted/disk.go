@@ -43,7 +43,7 @@ var diskBugs = []bug{
 	{
 		name: "lone-node-ignores-its-witness", promise: check.Saved,
 		mistake: "A sole voter serves a store that lacks writes which it has confirmed.",
-		edits:   []edit{{"node/sync.go", `return ErrBehindWitness`, `return nil`}},
+		edits:   []edit{{"node/disk.go", `return ErrBehindWitness`, `return nil`}},
 		test:    test{"node", "TestASoleVoterThatIsBehindItsWitnessDoesNotOpen"},
 	},
 	{

@@ -13,7 +13,7 @@ var savedBugs = []bug{
 	{
 		name: "ack-with-running-sync", promise: check.Saved,
 		mistake: "A write counts on the sync that began before it.",
-		edits: []edit{{"node/sync.go",
+		edits: []edit{{"node/durable/syncer.go",
 			`case s.needed:`,
 			`case s.needed && !s.running:`}},
 		sign: lostLog,
@@ -44,17 +44,17 @@ var savedBugs = []bug{
 	{
 		name: "witness-always-trusted", promise: check.Saved,
 		mistake: "Any disk passes for current, whatever the witness says.",
-		edits: []edit{{"node/sync.go",
-			`s.diskCurrent = ok && fits(r, count, witnessed)`,
-			`_, _, s.diskCurrent = ok, witnessed, true`}},
+		edits: []edit{{"node/durable/witness.go",
+			`fitting = ok && fits(r, count, witnessed)`,
+			`fitting = true`}},
 		sign: lostLog,
 	},
 	{
 		name: "count-outlives-a-restart", promise: check.Saved,
 		mistake: "A node that restarts on a current disk goes on with its sync count, which an older copy shares.",
-		edits: []edit{{"node/sync.go",
-			`s.count = n.random.Uint64()`,
-			`if s.count = witnessed; !s.diskCurrent { s.count = n.random.Uint64() }`}},
+		edits: []edit{{"node/durable/syncer.go",
+			`return &Syncer{`,
+			`if found.DiskCurrent { random = found.witnessed }; return &Syncer{`}},
 		test: test{"node", "TestCopyFromBeforeARestartIsNotCurrent"},
 	},
 	{

@@ -18,7 +18,7 @@ var windowBugs = []bug{
 	{
 		name: "old-directory-taken-for-current", promise: check.Saved,
 		mistake: "The witness vouches for a directory from before generations.",
-		edits:   []edit{{"node/sync.go", `view != nil && !n.inWindow(view)`, `false`}},
+		edits:   []edit{{"node/disk.go", `view != nil && !n.inWindow(view)`, `false`}},
 		test:    test{"node", "TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite"},
 	},
 	{

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/node/durable"
+	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// disk is the node as its Syncer sees it.
+type disk struct{ node *Node }
+
+func (d disk) Save(key, value []byte) error { return d.node.save(key, value) }
+func (d disk) Sync() error                  { return d.node.keys.Sync() }
+
+func (d disk) StartSync(done func(now time.Duration)) {
+	d.node.host.Sync(func(err error) {
+		d.node.stop(err)
+		d.node.run(done)
+	})
+}
+
+func (n *Node) openSyncer(witness durable.Witness, view *wire.View) error {
+	return n.read(func(r kv.Reader) error {
+		found := durable.Examine(r, witness, n.cfg.Clues)
+		n.held = found.DiskCurrent && view != nil && !n.inWindow(view)
+		n.syncer = durable.NewSyncer(disk{n}, witness, found, n.random.Uint64())
+		if !found.DiskCurrent {
+			return n.forgetUnserved()
+		}
+		return nil
+	})
+}
+
+// startSyncer runs once every replica has noted whether it must rejoin.
+func (n *Node) startSyncer() error {
+	if err := n.checkWitness(); err != nil {
+		return err
+	}
+	n.cfg.Logger.Info("node opened", "disk_known_current", n.syncer.DiskCurrent, "groups", len(n.groups))
+	n.warnIfBelowWindow()
+	return n.syncer.Start()
+}
+
+// ErrBehindWitness stops a node that has no peer to bring back what its disk has lost.
+var ErrBehindWitness = errors.New("the store lacks writes that this node has confirmed: it is damaged, or an old copy")
+
+// checkWitness deals with a disk that its witness contradicts.
+func (n *Node) checkWitness() error {
+	if !n.syncer.DiskBehind {
+		return nil
+	}
+	if slices.ContainsFunc(n.groups, func(g *group) bool { return slices.Equal(g.replica.Voters, []wire.NodeID{n.cfg.ID}) }) {
+		return ErrBehindWitness
+	}
+	n.cfg.Logger.Warn("the store is behind its witness, so it is damaged or an old copy; catching up from the peers")
+	return nil
+}
+
+// DiskStalled reports whether a sync has taken so long that the node gives way as a leader.
+// It is safe for concurrent use, since the loop too waits for such a disk in the end.
+func (n *Node) DiskStalled() bool {
+	return n.syncer.SyncingFor(n.host.Elapsed()) >= replica.StalledSync
+}
+
+// noteStall tells the operator.
+func (n *Node) noteStall() {
+	was := n.stalled
+	if n.stalled = n.DiskStalled(); n.stalled != was {
+		n.cfg.Logger.Warn("the disk's syncs have stalled, or resumed", "stalled", !was)
+	}
+}
+
+// syncWait returns how long syncs take now, unless there has been none for a while.
+func (n *Node) syncWait(now time.Duration) time.Duration {
+	if wait, known := n.syncer.Wait(now-silentAfter, now); known {
+		return wait
+	}
+	return unknown
+}
