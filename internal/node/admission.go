@@ -178,7 +178,7 @@ func (s *shardGroup) Admit(w *write.Write, now time.Duration) write.Verdict {
 		return write.RefuseIfLeading(refusalOf(req.shed))
 	case req.IsLate(now):
 		return write.RefuseIfLeading(read.ErrLate)
-	case s.outOfSpace(now) && slices.ContainsFunc(w.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }):
+	case s.OutOfSpace(now) && slices.ContainsFunc(w.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }):
 		return write.RefuseIfLeading(errDisksFull)
 	case !s.enterLog(w, req):
 		return write.Wait

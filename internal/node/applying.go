@@ -49,7 +49,7 @@ func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) (err error) {
 		return err
 	}
 	if g.applied += 1 + result.Rows; kind == wire.DigestEntry {
-		g.startDigest(raw.GetIndex())
+		g.upkeep.StartDigest(raw.GetIndex())
 	}
 	if ours {
 		waiting.end(new(result))

@@ -71,7 +71,7 @@ func (n *Node) checkInIfDue(now time.Duration) {
 	} else if gap < every && !searching {
 		return
 	}
-	in.Loads, n.gauges.fresh = n.gauges.fresh, nil
+	in.Loads = n.keeper.TakeLoads()
 	c.sentAt = now
 	if to == n.cfg.ID {
 		n.briefed(to, n.brief(to, in, now), now)

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node/controller"
+	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func (n *Node) openControl(roster wire.Roster) error {
 	c.controller = controller.New(controller.Config{
 		Self: n.cfg.ID, Loop: n.loop, Logger: n.cfg.Logger, Random: n.random,
 		StoreVersion: n.cfg.StoreVersion, ErrBelowWindow: n.errBelowWindow(),
-		ReplaceAfter: n.cfg.ReplaceAfter, ShardBytes: n.cfg.ShardBytes, MeasureEvery: measureEvery,
+		ReplaceAfter: n.cfg.ReplaceAfter, ShardBytes: n.cfg.ShardBytes, MeasureEvery: upkeep.MeasureEvery,
 	}, c)
 	c.group = n.newGroup(wire.ControlGroup, c)
 	if err := c.start(roster, n.syncer.DiskCurrent); err != nil {

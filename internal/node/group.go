@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -34,10 +35,8 @@ type group struct {
 	// Until then it asks not to be handed the group, which is not its own and may have made it sick.
 	shunnedUntil time.Duration
 
-	snapshots  snapshots
-	digests    digests
-	trimming   trimming
-	conversion conversion
+	snapshots snapshots
+	upkeep    *upkeep.Replica
 }
 
 // A machine is a group's state: a shard's or the control group's.
@@ -90,7 +89,10 @@ type waitingRead struct {
 }
 
 func (n *Node) newGroup(id wire.GroupID, m machine) *group {
-	return &group{node: n, id: id, machine: m, proposed: n.random.Uint64()}
+	g := &group{node: n, id: id, machine: m, proposed: n.random.Uint64()}
+	asShard, _ := m.(upkeep.Shard)
+	g.upkeep = n.keeper.NewReplica(id, g, asShard)
+	return g
 }
 
 // start loads the group from the store, and adds it to its node.
@@ -111,6 +113,7 @@ func (g *group) start(roster wire.Roster, diskCurrent bool) (err error) {
 	}
 	i, _ := n.groupIndex(g.id)
 	n.groups = slices.Insert(n.groups, i, g)
+	n.keeper.Add(g.upkeep)
 	return nil
 }
 
@@ -133,9 +136,8 @@ func (g *group) tick(now time.Duration) {
 		if move := g.move(); move != nil {
 			g.replica.Pursue(move, g.node.clock.Present(now), now)
 		}
-		g.proposeDigestIfDue(now)
 	}
-	g.node.stop(g.trim(now))
+	g.upkeep.Tick(now)
 }
 
 func (g *group) advance(now time.Duration) {

@@ -170,7 +170,7 @@ func (n *Node) tellState(call *wire.NodeCall, now time.Duration, reply func(any)
 		group := wire.GroupState{
 			Group: g.id, Term: r.Term(), Leader: r.Leader(now), Serving: r.Ready(),
 			Applied: r.Log().Applied(), LogLength: uint64(r.Log().Len()),
-			Roster: r.Roster, Snapshots: g.snapshots.installed, Digests: g.digests.matched,
+			Roster: r.Roster, Snapshots: g.snapshots.installed, Digests: g.upkeep.DigestsMatched(),
 		}
 		if s, ok := g.machine.(*shardGroup); ok && !s.state.Founded() {
 			group.Serving = false

@@ -154,9 +154,7 @@ func (s *shardGroup) Borrow(w *write.Write, now time.Duration) write.Verdict {
 	return write.RefuseIfLeading(errNoLeeway)
 }
 
-// anyIsCramped is for rewrites that can wait, and so should fill no replica's disk.
-func (g *group) anyIsCramped() bool {
+// AnyIsCramped is for rewrites that can wait, and so should fill no replica's disk.
+func (g *group) AnyIsCramped() bool {
 	return slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool { return g.node.space.tight[id].loans > 0 })
 }
-
-func (s *shardGroup) reviewWaits() bool { return s.state.Reviewing() && s.anyIsCramped() }

@@ -26,6 +26,7 @@ import (
 	"github.com/lanternway/lethe/internal/node/durable"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/sched"
+	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/raft/replica"
@@ -94,15 +95,14 @@ type Host interface {
 // A Node is one storage node. Handle is safe for concurrent use; its other
 // methods belong to the loop.
 type Node struct {
-	cfg           Config
-	host          Host
-	loop          *sched.Scheduler
-	keys          kv.Store // for all but the shards' state
-	store         *packed.Store
-	random        *rand.Rand
-	startedAt     time.Duration
-	keepsLongLogs bool          // see trim.go
-	leaveBy       time.Duration // in a planned stop, when it waits for batches no longer
+	cfg       Config
+	host      Host
+	loop      *sched.Scheduler
+	keys      kv.Store // for all but the shards' state
+	store     *packed.Store
+	random    *rand.Rand
+	startedAt time.Duration
+	leaveBy   time.Duration // in a planned stop, when it waits for batches no longer
 
 	// What reads use, off the loop.
 	view      atomic.Pointer[wire.View]
@@ -136,14 +136,10 @@ type Node struct {
 	relay         controller.Relay
 	deltas        deltas
 	rest          rest
-	gauges        gauges
-	mover         mover
-	sweeper       rota
+	keeper        *upkeep.Keeper
 	transfers     transfers
-	purger        purger
 	writer        writer
 	space         space
-	copying       int           // shards that it is backing up or restoring
 	installs      uint64        // snapshots that it has switched to
 	control       *controlGroup // nil unless this node votes there
 	groups        []*group      // by id
@@ -156,8 +152,6 @@ type Node struct {
 
 // Open loads a node from its store, which may be empty or an old copy.
 func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node, error) {
-	keepsLongLogs := cfg.LogEntries == 0
-	cfg.LogEntries = cmp.Or(cfg.LogEntries, shortLogEntries)
 	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
 	cfg.ShardBytes = cmp.Or(cfg.ShardBytes, 512<<20)
 	cfg.PurgeWithin = cmp.Or(cfg.PurgeWithin, 24*time.Hour)
@@ -172,12 +166,12 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	host.Random(seed[:])
 	n := &Node{cfg: cfg, host: host, keys: keys, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
 	n.loop = sched.New(host, n.run)
-	n.keepsLongLogs = keepsLongLogs
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
 	n.appliers = apply.Pool{Loop: n.loop, Store: store, LongRun: cmp.Or(cfg.LongRun, apply.LongRun), Jobs: max(cfg.Cores, 2), AlwaysLooks: cfg.AlwaysLooks}
 	n.writes = write.Server{Loop: n.loop, Clock: &n.clock, Store: store, Reads: n.reads}
 	n.openGates()
-	n.pacer, n.sweeper.chore, n.mover.chore = admit.NewPacer(), admit.Sweep, admit.Rekey
+	n.pacer = admit.NewPacer()
+	n.openKeeper()
 	n.openSpace()
 	n.openTransfers()
 	n.budget = replica.NewBudget(n.replicationBytes())
@@ -224,17 +218,14 @@ func (n *Node) Tick() {
 			g.tick(now)
 		}
 		n.transfers.tick(now)
-		n.boundLongLogs()
 		n.dropReplicas(now)
 		n.beatAll(now)
-		n.measureIfDue(now)
+		n.keeper.Tick(now)
 		n.measureSpace(now)
-		n.measureRoom(now)
 		n.tellPacer(now)
 		n.tickGates(now)
 		n.checkInIfDue(now)
 		n.relay.Expire(n.controlLeader(now), now)
-		n.tickPurge(now)
 	})
 }
 
@@ -249,8 +240,7 @@ func (n *Node) Flush() error {
 			}
 			n.dirty = n.dirty[:0]
 			n.loop.Fire(now)
-			n.moveRows(now)
-			n.sweepRows(now)
+			n.keeper.Turn(now)
 			n.budget.CatchUp(now, func(id wire.GroupID) { n.group(id).touch() })
 		}
 		if n.err == nil {

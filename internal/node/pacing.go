@@ -20,7 +20,7 @@ type delays struct {
 func (n *Node) tellPacer(now time.Duration) {
 	var served uint64
 	for _, s := range *n.shards.Load() {
-		served += s.meter.count.Load()
+		served += s.upkeep.Served()
 	}
 	d := &n.delays
 	n.pacer.Observe(admit.Signs{

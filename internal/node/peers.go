@@ -210,12 +210,12 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, n.relay.Answered)
 	case wire.PurgeAskTopic:
 		decoded(letter, func(ask *wire.PurgeAsk) {
-			n.answerPurgeAsk(letter.Group, ask, func(claim *wire.PurgeClaim) { n.send(from, wire.PurgeClaimTopic, letter.Group, claim) })
+			n.keeper.AnswerPurgeAsk(letter.Group, ask, func(claim *wire.PurgeClaim) { n.send(from, wire.PurgeClaimTopic, letter.Group, claim) })
 		})
 	case wire.RelayedPurgeTopic:
-		decoded(letter, func(r *wire.RelayedPurge) { n.takeRelayedPurge(from, letter.Group, r, now) })
+		decoded(letter, func(r *wire.RelayedPurge) { n.keeper.TakeRelayedPurge(from, letter.Group, r, now) })
 	case wire.PurgeClaimTopic:
-		decoded(letter, func(claim *wire.PurgeClaim) { n.purgeClaimed(from, letter.Group, claim, now) })
+		decoded(letter, func(claim *wire.PurgeClaim) { n.keeper.PurgeClaimed(from, letter.Group, claim, now) })
 	case wire.BarredTopic:
 		n.stop(ErrDeclaredLost)
 	default:
@@ -253,9 +253,9 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	case wire.ChunkAckTopic:
 		decoded(letter, func(ack *wire.Chunk) { g.chunkTaken(from, ack, now) })
 	case wire.DigestTopic:
-		decoded(letter, func(digest *wire.Digest) { g.compareDigest(from, *digest) })
+		decoded(letter, func(digest *wire.Digest) { g.upkeep.CompareDigest(from, *digest) })
 	case wire.RoomTopic:
-		decoded(letter, func(said *wire.Room) { g.noteRoom(from, said, now) })
+		decoded(letter, func(said *wire.Room) { g.upkeep.NoteRoom(from, said, now) })
 	default:
 	}
 }

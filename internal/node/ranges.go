@@ -16,8 +16,8 @@ import (
 // replica gets a range in two ways, and both are guarded here: from a snapshot,
 // or from the first entries of its log.
 
-// claim returns the places that the replica holds, or that its log may yet fill.
-func (s *shardGroup) claim() (wire.Range, bool) {
+// Claim returns the places that the replica holds, or that its log may yet fill.
+func (s *shardGroup) Claim() (wire.Range, bool) {
 	switch in := s.snapshots.incoming; {
 	case in != nil && in.accepted:
 		return in.places, true
@@ -36,7 +36,7 @@ func (n *Node) claimed(places wire.Range, except wire.GroupID) bool {
 		if !ok || s.id == except {
 			return false
 		}
-		claim, ok := s.claim()
+		claim, ok := s.Claim()
 		return ok && claim.Overlaps(places)
 	})
 }
@@ -45,7 +45,7 @@ func (n *Node) claimed(places wire.Range, except wire.GroupID) bool {
 func (g *group) label() wire.Label {
 	label := wire.Label{At: g.replica.Log().Position(g.replica.Log().Applied())}
 	if s, ok := g.machine.(*shardGroup); ok {
-		label.Range, _ = s.claim()
+		label.Range, _ = s.Claim()
 		if splitChild := s.state.SplitChild(); splitChild != nil {
 			label.Split = splitChild.Entry()
 		}

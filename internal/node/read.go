@@ -67,7 +67,7 @@ func (req *request) Finish(resp *wire.Response) {
 	s := req.shard
 	req.EndByDeadline(resp, &s.node.clock)
 	if deadRun := resp.DeadRun; deadRun.Revision != 0 {
-		s.node.loop.Post(func(time.Duration) { s.noteDeadRun(deadRun) })
+		s.node.loop.Post(func(time.Duration) { s.upkeep.NoteDeadRun(deadRun) })
 	}
 	switch refusal, again := s.evidence.CheckRead(req.wire(), resp); {
 	case again:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func (g *group) keepLogForCopy(id wire.NodeID, index uint64, now time.Duration) 
 // never catch up, or so long that the disk cannot spare it.
 func (g *group) outruns(copying *wire.Copying) bool {
 	_, after := g.replica.Log().Size(copying.At.Index, g.replica.Log().Applied())
-	return copying.Stage == wire.CopyFetching && uint64(after) > lostGroundBytes+min(2*copying.Bytes, g.node.space.spare/sparePerLongLog)
+	return copying.Stage == wire.CopyFetching && uint64(after) > lostGroundBytes+min(2*copying.Bytes, g.node.space.spare/upkeep.SparePerLongLog)
 }
 
 func (g *group) forgetCopy(id wire.NodeID, index uint64) {
@@ -65,7 +66,7 @@ func (g *group) doubtReceiver(id wire.NodeID, now time.Duration) {
 	}
 }
 
-func (n *Node) receiverPatience() time.Duration { return max(giveUpAfter, n.followersNeed()) }
+func (n *Node) receiverPatience() time.Duration { return max(giveUpAfter, n.keeper.FollowersNeed()) }
 
 // followReceivers lets go of those that have caught up, left, fallen silent or lost ground.
 // One whose disk has stalled counts as silent.
@@ -89,13 +90,11 @@ func (g *group) followReceivers(now time.Duration) {
 	g.snapshots.receivers = left
 }
 
-// trimLimit returns the last entry that no receiver needs.
-func (g *group) trimLimit() uint64 {
+// TrimLimit returns the last entry that no receiver needs.
+func (g *group) TrimLimit() uint64 {
 	limit := uint64(math.MaxUint64)
 	for _, r := range g.snapshots.receivers {
 		limit = min(limit, r.has)
 	}
 	return limit
 }
-
-func (g *group) mayTrim(through uint64) bool { return through <= g.trimLimit() }

@@ -112,6 +112,7 @@ func (g *group) destroy(now time.Duration) error {
 	g.advance(now) // answers those who wait
 
 	n.groups = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g })
+	n.keeper.Remove(g.upkeep)
 	if g.id == wire.ControlGroup {
 		n.control = nil
 	}

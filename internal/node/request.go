@@ -145,7 +145,7 @@ func (req *request) answer(resp *wire.Response) {
 		req.shard.node.dateErase(resp)
 	}
 	if req.observe(resp.Err); resp.Err == nil || resp.Settled && req.shard != nil {
-		req.shard.count(req)
+		req.shard.upkeep.Count(func() memory.Hash { return req.shard.Shown().Place(req.Owner) })
 	}
 	if req.exchange != nil {
 		req.exchange.Respond(resp)

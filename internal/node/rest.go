@@ -30,7 +30,7 @@ func (n *Node) noteRest(now time.Duration) {
 	var work uint64
 	for _, g := range n.groups {
 		if s, ok := g.machine.(*shardGroup); ok {
-			work += s.meter.count.Load() + s.replica.Log().Applied()
+			work += s.upkeep.Served() + s.replica.Log().Applied()
 		}
 	}
 	r := &n.rest

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/apply"
@@ -22,8 +21,7 @@ import (
 // A shardGroup is one shard on this node.
 type shardGroup struct {
 	*group
-	meter meter
-	gate  *gates.Log
+	gate *gates.Log
 
 	reads *read.Shard
 	state *shard.State // the loop's; what reads see may be a job ahead
@@ -36,17 +34,7 @@ type shardGroup struct {
 	advancingTime  bool
 	needTime       []func(advanced bool) // reads that wait for the next TimeEntry
 
-	askAboutPurgesAt time.Duration
-
 	evidence *evidence.Shipper
-	copying  bool
-	copyAt   time.Duration
-
-	batches      [admit.Chores]int // entries in the log
-	sweepAt      time.Duration
-	cleanAt      time.Duration // when it last found nothing to sweep
-	deadRun      wire.RowRef   // of dead rows in the way of reads, or zero
-	sweptDeadRun bool          // with its last batch
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
@@ -61,7 +49,6 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 	}
 	shards := maps.Clone(*n.shards.Load())
 	shards[id] = s
-	n.purger.noteNewReplica(id)
 	n.shards.Store(&shards)
 	return nil
 }
@@ -107,11 +94,9 @@ func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }
 
 func (s *shardGroup) lead(now time.Duration) {
 	s.writes.Review()
-	s.askAboutPurges(now)
 	s.followOrders(now)
 	s.followSplit(now)
 	s.evidence.Ship(now)
-	s.startCopying(now)
 }
 
 // followOrders logs whatever the control group has ordered and the shard lacks.

@@ -118,13 +118,13 @@ func (n *Node) noteSpare(of wire.NodeID, spare *wire.Spare, now time.Duration) {
 	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.admission.memory.Held(), spare.Leeway, spare.Loans, spare.Needed, now}
 }
 
-// anyLacksSpace is for work that can wait, and so should fill no replica's disk.
-func (g *group) anyLacksSpace() bool {
+// AnyLacksSpace is for work that can wait, and so should fill no replica's disk.
+func (g *group) AnyLacksSpace() bool {
 	return slices.ContainsFunc(g.replica.Voters, g.node.space.lacks)
 }
 
-// outOfSpace reports whether more rows could stop a node that this group, or another, cannot do without.
-func (g *group) outOfSpace(now time.Duration) bool { return g.outOf(g.node.space.lacks, now) }
+// OutOfSpace reports whether more rows could stop a node that this group, or another, cannot do without.
+func (g *group) OutOfSpace(now time.Duration) bool { return g.outOf(g.node.space.lacks, now) }
 
 func (g *group) outOf(lacks func(wire.NodeID) bool, now time.Duration) bool {
 	sp := &g.node.space

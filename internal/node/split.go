@@ -72,7 +72,7 @@ func (s *shardGroup) divide(b packed.Batch, parent, child *shard.State) error {
 			return discard(b, err)
 		}
 	}
-	s.meter.rounds = 0
+	s.upkeep.Divided()
 	if err := s.adopt(parent, b.Commit); err != nil {
 		return err
 	}

@@ -9,6 +9,11 @@ import (
 )
 
 const (
+	// A peer that has answered no heartbeat for silentAfter may be falling behind.
+	silentAfter = 2 * time.Second
+	// One that is back takes a moment to find out that it has.
+	lagShowsWithin = 3 * time.Second
+
 	// A link that is silent for this long is not slow but down, and its average begins anew.
 	longestTrip = time.Second
 	// TCP repairs most losses at once, so they hardly show in an average. The rest stop the link for 200 ms.

@@ -83,10 +83,7 @@ func (v *Vitals) add(g *group, now time.Duration) {
 	if !ok || !s.state.Founded() {
 		return
 	}
-	// A sweep that finds nothing is seldom logged, so a new leader must first look for itself.
-	if now-s.tookOver > 2*sweepEvery {
-		v.SweepLag = max(v.SweepLag, s.sweepLag(now))
-	}
+	v.SweepLag = max(v.SweepLag, s.upkeep.SweepLag(now))
 	v.EvidenceLag = max(v.EvidenceLag, s.evidence.Lag(now))
 }
 

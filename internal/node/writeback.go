@@ -64,7 +64,7 @@ func (n *Node) writeBack(now time.Duration) {
 				n.finishJob()
 			}
 			if job.OfPass() {
-				w.resumeAt = n.pacer.Worked(admit.Purge, n.urgencyOfFreeing(ended-w.passBegan, w.passMayTake), now, ended)
+				w.resumeAt = n.pacer.Worked(admit.Purge, n.keeper.UrgencyOfFreeing(ended-w.passBegan, w.passMayTake), now, ended)
 				sched.Wake(n.loop, w.resumeAt)
 			}
 		})
@@ -123,9 +123,9 @@ func (n *Node) awaitRoom() {
 }
 
 // scrub calls done once no key, log or segment of the store has a row that is deleted or lapsed now.
-func (n *Node) scrub(now time.Duration, done func()) {
+func (n *Node) scrub(now, mayTake time.Duration, done func()) {
 	n.store.Scrub()
-	n.writer.passBegan, n.writer.passMayTake, n.writer.afterPass = now, n.purgeShare(spreadsOver), done
+	n.writer.passBegan, n.writer.passMayTake, n.writer.afterPass = now, mayTake, done
 }
 
 // loggedTimes returns each place's logged time as of now, or zero where no shard is.

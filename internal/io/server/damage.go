@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/witness"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/node/upkeep"
 )
 
 // StoreDir returns where in a node's directory its store is.
@@ -50,7 +51,7 @@ func advise(cfg Config, err error) error {
 			err = forgetLeft(dir)
 		}
 		return errors.Join(behind(cfg), err)
-	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, node.ErrDiverged):
+	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, upkeep.ErrDiverged):
 		return errors.Join(damaged(dir, err), WriteSynced(damageFile(dir), err.Error()))
 	case errors.Is(err, disk.ErrFull):
 		return fmt.Errorf("%w\nNothing that was acknowledged is lost. Make room for %s and start the node again", err, dir)

@@ -37,7 +37,7 @@ var copyBugs = []bug{
 	{
 		name: "backup-keeps-the-room", promise: check.Available,
 		mistake: "A backup's snapshot keeps touches from their room for as long as it runs.",
-		edits:   []edit{{"node/backup.go", `job.snapshot != nil && s.node.reads.NeedsRoom.Load()`, `false`}},
+		edits:   []edit{{"node/upkeep/backup.go", `job.snapshot != nil && r.keeper.node.Space().NeedsRoom`, `false`}},
 		test:    test{"node", "TestASmallTouchPassesWhileABackupHoldsTheGarbage"},
 	},
 	{

@@ -8,20 +8,20 @@ var progressBugs = []bug{
 	{
 		name: "log-limit-overtakes-a-copy", promise: check.Available,
 		mistake: "A leader keeps its log to the usual length during a copy, so a slow newcomer needs one snapshot after another.",
-		edits: []edit{{"node/trim.go", `return log.Trim(short, g.trimLimit())`, `return log.Trim(short, log.Applied())`},
-			{"node/trim.go", `min(g.replica.Log().Applied(), g.trimLimit())`, `g.replica.Log().Applied()`}},
+		edits: []edit{{"node/upkeep/trim.go", `return log.Trim(short, r.group.TrimLimit())`, `return log.Trim(short, log.Applied())`},
+			{"node/upkeep/trim.go", `min(r.group.Replica().Log().Applied(), r.group.TrimLimit())`, `r.group.Replica().Log().Applied()`}},
 		test: slowCopy,
 	},
 	{
 		name: "purge-overtakes-a-copy", promise: check.Available,
 		mistake: "A leader's purge trims the entries that a newcomer has yet to get.",
-		edits:   []edit{{"node/purge.go", `!t.group.mayTrim(t.applied)`, `false`}},
+		edits:   []edit{{"node/upkeep/purge.go", `!t.of.mayTrim(t.applied)`, `false`}},
 		test:    slowCopy,
 	},
 	{
 		name: "confirmation-overtakes-a-copy", promise: check.Available,
 		mistake: "A follower's purge, once logged, trims the entries that a newcomer has yet to get.",
-		edits:   []edit{{"node/confirm_purge.go", `!s.mayTrim(claim.Trimmed)`, `false`}},
+		edits:   []edit{{"node/upkeep/confirm_purge.go", `!r.mayTrim(claim.Trimmed)`, `false`}},
 		test:    slowCopy,
 	},
 	{
@@ -45,7 +45,7 @@ var progressBugs = []bug{
 	{
 		name: "laggard-loses-the-log", promise: check.Available,
 		mistake: "A log stays short beside a voter that is briefly away, which then needs a snapshot.",
-		edits:   []edit{{"node/trim.go", `min(g.trimLimit(), g.spareThrough(now))`, `g.trimLimit()`}},
+		edits:   []edit{{"node/upkeep/trim.go", `min(r.group.TrimLimit(), r.spareThrough(now))`, `r.group.TrimLimit()`}},
 		test:    test{"node", "TestAVoterThatWasAwayCatchesUpFromTheLog"},
 	},
 	{
@@ -87,13 +87,13 @@ var progressBugs = []bug{
 	{
 		name: "rekey-starves", promise: check.Available,
 		mistake: "A re-key moves one small batch for each commit, however long commits queue.",
-		edits:   []edit{{"node/mover.go", `n.pacer.Rows(admit.Rekey, admit.Unhurried, usual, now)`, `usual`}},
+		edits:   []edit{{"node/upkeep/mover.go", `k.cfg.Pacer.Rows(admit.Rekey, admit.Unhurried, usual, now)`, `usual`}},
 		test:    test{"node", "TestARekeyKeepsItsShareOfASaturatedCluster"},
 	},
 	{
 		name: "sweep-starves", promise: check.Available,
 		mistake: "A sweep deletes one small batch for each commit, however long commits queue.",
-		edits:   []edit{{"node/sweeper.go", `n.pacer.Rows(admit.Sweep, urgency, shard.SweepRows, now)`, `shard.SweepRows`}},
+		edits:   []edit{{"node/upkeep/sweeper.go", `k.cfg.Pacer.Rows(admit.Sweep, urgency, shard.SweepRows, now)`, `shard.SweepRows`}},
 		test:    test{"node", "TestASweepKeepsItsShareOfASaturatedCluster"},
 	},
 }

@@ -8,7 +8,7 @@ var purgeBugs = []bug{
 	{
 		name: "purge-spares-the-log", promise: check.Gone,
 		mistake: "A purge deletes rows, and leaves the entries that wrote them.",
-		edits: []edit{{"node/purge.go",
+		edits: []edit{{"node/upkeep/purge.go",
 			`TrimThrough(t.applied)`,
 			`TrimThrough(0)`}},
 		sign: bytesLeft,
@@ -16,8 +16,8 @@ var purgeBugs = []bug{
 	{
 		name: "purge-claims-its-own-time", promise: check.Gone,
 		mistake: "A node claims the time of its pass, although its replica had not swept that far.",
-		edits: []edit{{"node/purge.go",
-			`mark{places, s.state.Swept(),`,
+		edits: []edit{{"node/upkeep/purge.go",
+			`mark{places, r.shard.State().Swept(),`,
 			`mark{places, present,`}},
 		sign: bytesLeft,
 	},
@@ -32,13 +32,13 @@ var purgeBugs = []bug{
 	{
 		name: "empty-replica-counts-as-absent", promise: check.Gone,
 		mistake: "A node says that it has nothing of a shard, whose replica was empty at its last pass.",
-		edits:   []edit{{"node/confirm_purge.go", `if slices.Contains(p.unknown,`, `if false && slices.Contains(p.unknown,`}},
+		edits:   []edit{{"node/upkeep/confirm_purge.go", `if slices.Contains(p.unknown,`, `if false && slices.Contains(p.unknown,`}},
 		test:    test{"node", "TestAPassDoesNotSpeakForAReplicaThatWasFilledLater"},
 	},
 	{
 		name: "absent-by-an-old-map", promise: check.Gone,
 		mistake: "A node says that it has nothing of a shard, before it has heard of the move that would give it one.",
-		edits:   []edit{{"node/confirm_purge.go", `wire.After(newest) < roster`, `wire.After(newest) < 0`}},
+		edits:   []edit{{"node/upkeep/confirm_purge.go", `wire.After(newest) < roster`, `wire.After(newest) < 0`}},
 		test:    test{"node", "TestANodeThatHasNotHeardOfAMoveIsNotCleared"},
 	},
 	{

@@ -24,7 +24,7 @@ var sealBugs = []bug{
 	{
 		name: "purge-spares-the-control-log", promise: check.Gone,
 		mistake: "A purge trims the shards' logs alone.",
-		edits:   []edit{{"node/purge.go", `if n.group(t.group.id) == t.group {`, `if n.group(t.group.id) == t.group && t.group.id != wire.ControlGroup {`}},
+		edits:   []edit{{"node/upkeep/purge.go", `if k.replica(t.of.id) == t.of {`, `if k.replica(t.of.id) == t.of && t.of.id != wire.ControlGroup {`}},
 		test:    test{"io/server", "TestAnOwnerRenamedByVersion2LeavesNoName"},
 	},
 }

@@ -68,7 +68,7 @@ var snapshotBugs = []bug{
 	{
 		name: "copy-holds-up-a-followers-purge", promise: check.Available,
 		mistake: "A follower's pass waits for as long as a copy takes, and all its node's shards miss their deadline.",
-		edits:   []edit{{"node/purge.go", ` && n.waitsForCopy(t.group.id, now-p.running.trimAt)`, ``}},
+		edits:   []edit{{"node/upkeep/purge.go", ` && k.waitsForCopy(t.of.id, now-p.running.trimAt)`, ``}},
 		test:    test{"node", "TestASlowCopyHoldsUpNoFollowersPurge"},
 	},
 	{

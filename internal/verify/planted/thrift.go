@@ -24,7 +24,7 @@ var thriftBugs = []bug{
 	{
 		name: "log-trimmed-under-a-follower", promise: check.Available,
 		mistake: "A leader drops entries that a follower still lacks, so a short stall costs a snapshot.",
-		edits:   []edit{{"node/trim.go", `index+r.Lag() <=`, `index <=`}},
+		edits:   []edit{{"node/upkeep/trim.go", `index+raft.Lag() <=`, `index <=`}},
 		test:    test{"node", "TestEntriesAreKeptOnlyWhileAMemberMayLackThem"},
 	},
 }

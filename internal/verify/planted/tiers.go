@@ -324,13 +324,13 @@ var tierBugs = []bug{
 	{
 		name: "conversion-ignores-followers-room", promise: check.Available,
 		mistake: "A conversion goes on though a follower's disk is nearly full.",
-		edits:   []edit{{"node/convert.go", `return !c.rooms[id].enough &&`, `return false &&`}},
+		edits:   []edit{{"node/upkeep/convert.go", `return !c.rooms[id].enough &&`, `return false &&`}},
 		test:    test{"node", "TestAConversionWaitsForRoomOnEveryReplica"},
 	},
 	{
 		name: "conversion-waits-for-the-dead", promise: check.Available,
 		mistake: "A conversion waits for ever for the room of a replica that has died.",
-		edits:   []edit{{"node/convert.go", `c.began) < roomLasts`, `c.began) >= 0`}},
+		edits:   []edit{{"node/upkeep/convert.go", `c.began) < roomLasts`, `c.began) >= 0`}},
 		test:    test{"node", "TestADeadReplicaHoldsUpNoConversion"},
 	},
 }

@@ -1,4 +1,4 @@
-package node
+package upkeep
 
 import (
 	"slices"
@@ -33,8 +33,8 @@ const (
 	fullPassRest = 10 * time.Second
 )
 
-// followersNeed is the pause before step 2, unless the deadline leaves less.
-func (n *Node) followersNeed() time.Duration { return min(30*time.Second, n.purgeShare(waitsUpTo)) }
+// FollowersNeed is the pause before step 2, unless the deadline leaves less.
+func (k *Keeper) FollowersNeed() time.Duration { return min(30*time.Second, k.purgeShare(waitsUpTo)) }
 
 type purger struct {
 	dueAt    memory.Time
@@ -60,52 +60,52 @@ type mark struct {
 }
 
 type trim struct {
-	group   *group
+	of      *Replica
 	applied uint64
 }
 
-func (n *Node) purgeShare(share time.Duration) time.Duration { return n.cfg.PurgeWithin / share }
+func (k *Keeper) purgeShare(share time.Duration) time.Duration { return k.cfg.PurgeWithin / share }
 
-// urgencyOfFreeing is that of work which frees space when it ends.
-func (n *Node) urgencyOfFreeing(had, allowed time.Duration) admit.Urgency {
-	if n.space.full() {
+// UrgencyOfFreeing is that of work which frees space when it ends.
+func (k *Keeper) UrgencyOfFreeing(had, allowed time.Duration) admit.Urgency {
+	if k.node.Space().Spare == 0 {
 		return admit.Late
 	}
 	return admit.UrgencyOf(had, allowed)
 }
 
-func (n *Node) tickPurge(now time.Duration) {
-	p, present := &n.purger, n.clock.Present(now)
+func (k *Keeper) tickPurge(now time.Duration) {
+	p, present := &k.purger, k.cfg.Clock.Present(now)
 	switch {
 	case present == 0:
 	case p.dueAt == 0:
-		n.stop(n.resumePurges(present))
-	case p.running == nil && (present >= p.dueAt || n.space.spare < scantBytes && now >= p.restsTil):
-		if p.waited(now, n.purgeShare(waitsUpTo), n.allShards(func(s *shardGroup) bool {
-			return present.Sub(s.state.Swept()) < 2*n.purgeShare(sweepsEvery)
+		k.node.Stop(k.resumePurges(present))
+	case p.running == nil && (present >= p.dueAt || k.node.Space().Spare < scantBytes && now >= p.restsTil):
+		if p.waited(now, k.purgeShare(waitsUpTo), k.allShards(func(r *Replica) bool {
+			return present.Sub(r.shard.State().Swept()) < 2*k.purgeShare(sweepsEvery)
 		})) {
-			p.running = n.markShards(present, now)
+			p.running = k.markShards(present, now)
 		}
 	case p.running != nil && !p.running.trimmed && now >= p.running.trimAt:
 		// A snapshot that begins now needs none of these entries, so this waits for one round of copies at most.
 		if !slices.ContainsFunc(p.running.trims, func(t trim) bool {
-			return n.group(t.group.id) == t.group && !t.group.mayTrim(t.applied) && n.waitsForCopy(t.group.id, now-p.running.trimAt)
+			return k.replica(t.of.id) == t.of && !t.of.mayTrim(t.applied) && k.waitsForCopy(t.of.id, now-p.running.trimAt)
 		}) {
-			n.finishPass(p.running, now)
+			k.finishPass(p.running, now)
 		}
 	case p.running != nil && p.running.trimmed:
 		// The last two steps wait for the files that a copy is read from.
-		n.transfers.sender.Keep(func(id wire.GroupID, openedAt time.Duration) bool {
-			return n.waitsForCopy(id, now-max(openedAt, p.running.trimAt))
+		k.node.KeepCopies(func(id wire.GroupID, openedAt time.Duration) bool {
+			return k.waitsForCopy(id, now-max(openedAt, p.running.trimAt))
 		})
 	}
 }
 
 // waitsForCopy reports whether a pass goes on waiting for a copy of a group. Only the leader must, or a slow copy would never end.
 // Another member just spares it a new start at a change of leader, which is not worth the deadline of all its node's shards.
-func (n *Node) waitsForCopy(id wire.GroupID, waited time.Duration) bool {
-	g := n.group(id)
-	return g != nil && g.replica.Leading() || waited < n.purgeShare(waitsUpTo)
+func (k *Keeper) waitsForCopy(id wire.GroupID, waited time.Duration) bool {
+	r := k.replica(id)
+	return r != nil && r.group.Replica().Leading() || waited < k.purgeShare(waitsUpTo)
 }
 
 // waited reports whether a step may go ahead: all is ready, or its patience has run out.
@@ -120,48 +120,41 @@ func (p *purger) waited(now, patience time.Duration, ready bool) bool {
 	return true
 }
 
-func (n *Node) allShards(holds func(*shardGroup) bool) bool {
-	return !slices.ContainsFunc(n.groups, func(g *group) bool {
-		s, ok := g.machine.(*shardGroup)
-		return ok && !holds(s)
-	})
+func (k *Keeper) allShards(holds func(*Replica) bool) bool {
+	return !slices.ContainsFunc(k.replicas, func(r *Replica) bool { return r.shard != nil && !holds(r) })
 }
 
 // resumePurges keeps to the schedule across restarts. An empty store starts one.
-func (n *Node) resumePurges(present memory.Time) error {
+func (k *Keeper) resumePurges(present memory.Time) error {
 	last := present
-	if err := n.loadJSON(layout.NodeLastPurge.Key(), &last); err != nil {
+	if err := k.node.Load(layout.NodeLastPurge.Key(), &last); err != nil {
 		return err
 	}
-	return n.schedulePass(min(last, present))
+	return k.schedulePass(min(last, present))
 }
 
-func (n *Node) schedulePass(last memory.Time) error {
-	every := n.purgeShare(passesEvery)
-	n.purger.dueAt = last.Add(every + every*time.Duration(n.cfg.ID%8)/16)
-	return n.save(layout.NodeLastPurge.Key(), wire.JSON(last))
+func (k *Keeper) schedulePass(last memory.Time) error {
+	every := k.purgeShare(passesEvery)
+	k.purger.dueAt = last.Add(every + every*time.Duration(k.cfg.ID%8)/16)
+	return k.node.Save(layout.NodeLastPurge.Key(), last)
 }
 
-func (n *Node) markShards(present memory.Time, now time.Duration) *pass {
+func (k *Keeper) markShards(present memory.Time, now time.Duration) *pass {
 	p := &pass{began: present, trimAt: now}
-	for _, g := range n.groups {
+	for _, r := range k.replicas {
 		// The control group's log too: an operator's call may have named an owner.
-		p.trims = append(p.trims, trim{g, g.replica.Log().Applied()})
-		s, ok := g.machine.(*shardGroup)
-		if !ok {
+		p.trims = append(p.trims, trim{r, r.group.Replica().Log().Applied()})
+		if r.shard == nil {
 			continue
 		}
-		p.trimAt = now + n.followersNeed()
-		if places, ok := s.claim(); ok {
-			p.marks = append(p.marks, mark{places, s.state.Swept(), g.replica.Log().Applied()})
+		p.trimAt = now + k.FollowersNeed()
+		if places, ok := r.shard.Claim(); ok {
+			p.marks = append(p.marks, mark{places, r.shard.State().Swept(), r.group.Replica().Log().Applied()})
 		} else {
-			p.unknown = append(p.unknown, s.id)
-		}
-		if in := g.snapshots.incoming; in != nil {
-			p.marks = append(p.marks, mark{places: in.places}) // staged, and of unknown age
+			p.unknown = append(p.unknown, r.id)
 		}
 	}
-	for _, places := range n.transfers.receiver.Holds() {
+	for _, places := range k.node.Staged() { // of unknown age
 		p.marks = append(p.marks, mark{places: places})
 	}
 	return p
@@ -176,29 +169,29 @@ func (p *purger) noteNewReplica(id wire.GroupID) {
 	}
 }
 
-func (n *Node) finishPass(p *pass, now time.Duration) {
+func (k *Keeper) finishPass(p *pass, now time.Duration) {
 	for _, t := range p.trims {
-		if n.group(t.group.id) == t.group {
-			n.stop(t.group.replica.Log().TrimThrough(t.applied))
+		if k.replica(t.of.id) == t.of {
+			k.node.Stop(t.of.group.Replica().Log().TrimThrough(t.applied))
 		}
 	}
 	p.trims, p.trimmed = nil, true
-	n.scrub(now, func() { n.rewriteFiles(p) })
+	k.node.Scrub(now, k.purgeShare(spreadsOver), func() { k.rewriteFiles(p) })
 }
 
-func (n *Node) rewriteFiles(p *pass) {
-	since, least := n.loop.Now(), n.urgencyOfFreeing(0, n.purgeShare(spreadsOver))
-	n.host.Go(func() {
-		err := n.keys.Purge(func(worked time.Duration) time.Duration {
-			now := n.loop.Now()
-			return n.pacer.Worked(admit.Purge, max(least, admit.UrgencyOf(now-since, n.purgeShare(spreadsOver))), now-worked, now) - now
+func (k *Keeper) rewriteFiles(p *pass) {
+	since, least := k.cfg.Loop.Now(), k.UrgencyOfFreeing(0, k.purgeShare(spreadsOver))
+	k.cfg.Loop.Go(func() {
+		err := k.cfg.Keys.Purge(func(worked time.Duration) time.Duration {
+			now := k.cfg.Loop.Now()
+			return k.cfg.Pacer.Worked(admit.Purge, max(least, admit.UrgencyOf(now-since, k.purgeShare(spreadsOver))), now-worked, now) - now
 		})
-		n.loop.Post(func(now time.Duration) {
-			if n.stop(err); n.err == nil {
-				n.cfg.Logger.Info("purged", "through", p.through())
-				n.purger.running, n.purger.done = nil, p
-				n.purger.restsTil = now + max(fullPassRest, now-p.trimAt)
-				n.stop(n.schedulePass(p.began))
+		k.cfg.Loop.Post(func(now time.Duration) {
+			if !k.node.Stop(err) {
+				k.cfg.Logger.Info("purged", "through", p.through())
+				k.purger.running, k.purger.done = nil, p
+				k.purger.restsTil = now + max(fullPassRest, now-p.trimAt)
+				k.node.Stop(k.schedulePass(p.began))
 			}
 		})
 	})

@@ -1,4 +1,4 @@
-package node
+package upkeep
 
 import (
 	"errors"
@@ -22,44 +22,50 @@ var errNeedsRoom = errors.New("its node's disk is nearly full, and its snapshot 
 // If it fails, or the leader changes, it begins again from what the log holds.
 type copyJob struct {
 	*shard.Job
-	shard    *shardGroup
+	of       *Replica
 	term     uint64
 	snapshot packed.Snapshot // nil in a restore
 }
 
 // startCopying starts the shard's job, if it has one and the node has room.
-func (s *shardGroup) startCopying(now time.Duration) {
-	n, restoring := s.node, s.state.Closed()
-	if s.copying || now < s.copyAt || !s.state.HasJob() || n.copying >= restoringAtOnce || !restoring && (n.copying > 0 || n.space.cramped()) {
+func (r *Replica) startCopying(now time.Duration) {
+	k, restoring := r.keeper, r.shard.State().Closed()
+	if r.copying || now < r.copyAt || !r.shard.State().HasJob() || k.copying >= restoringAtOnce || !restoring && (k.copying > 0 || k.node.Space().Cramped) {
 		return
 	}
-	job := &copyJob{shard: s, term: s.term}
+	job := &copyJob{of: r}
+	job.term, _ = r.shard.Tenure()
 	if !restoring {
-		s.Settle()
-		job.snapshot = n.store.SnapshotOfRange(s.state.Range())
+		r.shard.Settle()
+		job.snapshot = k.cfg.Store.SnapshotOfRange(r.shard.State().Range())
 	}
-	job.Job = s.state.NewJob(job.snapshot, n.nonce())
-	s.copying, n.copying = true, n.copying+1
+	job.Job = r.shard.State().NewJob(job.snapshot, k.cfg.Random.Uint64())
+	r.copying, k.copying = true, k.copying+1
 	job.step(now)
 }
 
+func (job *copyJob) leads() bool {
+	term, _ := job.of.group.Replica().Tenure()
+	return term == job.term
+}
+
 func (job *copyJob) step(began time.Duration) {
-	s := job.shard
-	if s.term != job.term || !s.state.Wants(job.Job) {
+	r := job.of
+	if !job.leads() || !r.shard.State().Wants(job.Job) {
 		job.end(nil, began, job.release)
 		return
 	}
-	if job.snapshot != nil && s.node.reads.NeedsRoom.Load() {
+	if job.snapshot != nil && r.keeper.node.Space().NeedsRoom {
 		job.end(job.Failed(errNeedsRoom), began, job.discard)
 		return
 	}
-	if job.snapshot == nil && s.outOfSpace(began) {
-		s.node.loop.At(began+TickEvery, job.step)
+	if job.snapshot == nil && r.shard.OutOfSpace(began) {
+		r.keeper.cfg.Loop.At(began+moment, job.step)
 		return
 	}
 	var e *wire.Entry
 	var done bool
-	s.node.atTarget(job.Location, s.state.TargetIdentity(), func(b backup.Bucket) (err error) {
+	r.keeper.node.AtTarget(job.Location, r.shard.State().TargetIdentity(), func(b backup.Bucket) (err error) {
 		e, done, err = job.Step(b)
 		return err
 	}, func(err error, now time.Duration) {
@@ -69,11 +75,11 @@ func (job *copyJob) step(began time.Duration) {
 		case done:
 			job.end(e, now, job.release)
 		case e == nil:
-			s.node.loop.At(s.node.pacer.Worked(admit.Backup, admit.Unhurried, began, now), job.step)
+			r.keeper.cfg.Loop.At(r.keeper.cfg.Pacer.Worked(admit.Backup, admit.Unhurried, began, now), job.step)
 		default:
-			s.node.space.logged += int64(len(e.Body))
-			next := s.node.pacer.Worked(admit.Backup, admit.Unhurried, began, now)
-			job.log(e, now, func(time.Duration) { s.node.loop.At(next, job.step) })
+			r.keeper.node.UseSpace(len(e.Body))
+			next := r.keeper.cfg.Pacer.Worked(admit.Backup, admit.Unhurried, began, now)
+			job.log(e, now, func(time.Duration) { r.keeper.cfg.Loop.At(next, job.step) })
 		}
 	})
 }
@@ -81,13 +87,12 @@ func (job *copyJob) step(began time.Duration) {
 // log goes on once the entry has applied. Otherwise it ends the job, whose next
 // entry would leave a hole.
 func (job *copyJob) log(e *wire.Entry, now time.Duration, next func(time.Duration)) {
-	s := job.shard
-	s.noteTerm(now)
-	logged := s.term == job.term && s.chore(e, now, new(bool), func(result *applied) {
+	r := job.of
+	logged := job.leads() && r.shard.Log(e, now, func(result *shard.Outcome, _ time.Duration) {
 		if result == nil {
 			next = job.release
 		}
-		s.node.loop.At(now, next)
+		r.keeper.cfg.Loop.At(now, next)
 	})
 	if !logged {
 		job.release(now)
@@ -96,10 +101,11 @@ func (job *copyJob) log(e *wire.Entry, now time.Duration, next func(time.Duratio
 
 // end logs the job's last entry, which may be nil, unless the disk has failed a read.
 func (job *copyJob) end(e *wire.Entry, now time.Duration, next func(time.Duration)) {
+	var err error
 	if job.snapshot != nil {
-		job.shard.node.stop(job.snapshot.Close())
+		err = job.snapshot.Close()
 	}
-	if job.shard.node.err == nil {
+	if !job.of.keeper.node.Stop(err) {
 		job.log(e, now, next)
 	}
 }
@@ -107,14 +113,14 @@ func (job *copyJob) end(e *wire.Entry, now time.Duration, next func(time.Duratio
 // discard frees the room of a failed try, which evidence may need. If that fails too,
 // the objects go with their backup.
 func (job *copyJob) discard(now time.Duration) {
-	if s := job.shard; s.state.Outlived(job.Job) {
-		s.node.atTarget(job.Location, s.state.TargetIdentity(), job.Discard, func(_ error, now time.Duration) { job.release(now) })
+	if r := job.of; r.shard.State().Outlived(job.Job) {
+		r.keeper.node.AtTarget(job.Location, r.shard.State().TargetIdentity(), job.Discard, func(_ error, now time.Duration) { job.release(now) })
 	} else {
 		job.release(now)
 	}
 }
 
 func (job *copyJob) release(now time.Duration) {
-	s := job.shard
-	s.copying, s.copyAt, s.node.copying = false, now+evidence.Retry, s.node.copying-1
+	r := job.of
+	r.copying, r.copyAt, r.keeper.copying = false, now+evidence.Retry, r.keeper.copying-1
 }

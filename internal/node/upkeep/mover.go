@@ -1,4 +1,4 @@
-package node
+package upkeep
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -24,12 +25,11 @@ type mover struct {
 }
 
 // moveRows works on the open migration, as fast as its pace and the pacer both allow.
-func (n *Node) moveRows(now time.Duration) {
-	m, view := &n.mover, n.view.Load()
-	if view == nil || view.Orders.Migration == nil || view.Orders.Migration.Paused || now < m.dueAt {
+func (k *Keeper) moveRows(now time.Duration) {
+	m, order := &k.mover, k.node.Migration()
+	if order == nil || order.Paused || now < m.dueAt {
 		return
 	}
-	order := view.Orders.Migration
 	usual, rate := pacedBatch, cmp.Or(order.RowsPerSecond, wire.DefaultRowsPerSecond)
 	if order.Phase != wire.Move && order.Phase != wire.Restore {
 		// These passes only look at rows.
@@ -38,29 +38,29 @@ func (n *Node) moveRows(now time.Duration) {
 	} else if rate < 0 {
 		usual = unthrottledBatch
 	}
-	m.next(n, now, func(s *shardGroup) bool {
-		if order.Phase == wire.Move && s.anyLacksSpace() { // it leaves a copy of each row in quarantine
+	m.next(k, now, func(r *Replica) bool {
+		if order.Phase == wire.Move && r.shard.AnyLacksSpace() { // it leaves a copy of each row in quarantine
 			return false
 		}
-		if order.Phase == wire.Restore && s.anyIsCramped() {
+		if order.Phase == wire.Restore && r.shard.AnyIsCramped() {
 			return false
 		}
 		rows := usual
-		if n.pacer.Drag(now, s.replica.Voters...) == 0 {
-			rows = n.pacer.Rows(admit.Rekey, admit.Unhurried, usual, now)
+		if k.cfg.Pacer.Drag(now, r.group.Replica().Voters...) == 0 {
+			rows = k.cfg.Pacer.Rows(admit.Rekey, admit.Unhurried, usual, now)
 		}
 		if rate > 0 { // it grows only as far as the pace needs
 			rows = min(rows, max(usual, int(float64(rate)*m.took.Seconds())), rate)
 		}
-		e := s.state.NextMigrate(rows)
-		logged := e != nil && n.pacer.Admits(s.replica.Voters, now) && m.log(s, admit.Unhurried, rows, []*wire.Entry{e}, now, func(result *applied) {
-			if m.took = n.loop.Now() - now; result != nil {
-				m.charge(n.loop, result.Rows-rows, rate)
+		e := r.shard.State().NextMigrate(rows)
+		logged := e != nil && k.cfg.Pacer.Admits(r.group.Replica().Voters, now) && m.log(r, admit.Unhurried, rows, []*wire.Entry{e}, now, func(result *shard.Outcome) {
+			if m.took = k.cfg.Loop.Now() - now; result != nil {
+				m.charge(k.cfg.Loop, result.Rows-rows, rate)
 			}
 		})
 		if logged {
-			m.dueAt = max(m.dueAt, now-TickEvery) // a batch that began late lets the next begin early
-			m.charge(n.loop, rows, rate)
+			m.dueAt = max(m.dueAt, now-moment) // a batch that began late lets the next begin early
+			m.charge(k.cfg.Loop, rows, rate)
 		}
 		return logged
 	})

@@ -1,4 +1,4 @@
-package node
+package upkeep
 
 import (
 	"math"
@@ -7,11 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 const (
-	measureEvery = 2 * time.Second
+	// MeasureEvery is how often leaders measure their shards.
+	MeasureEvery = 2 * time.Second
 	// One request in sampleEvery has its place noted.
 	sampleEvery = 16
 	// A shard may be hot only once it has had busyRate requests a second for as many
@@ -41,45 +43,55 @@ type gauges struct {
 	fresh []wire.ShardLoad // for the next check-in
 }
 
-// count is safe for concurrent use.
-func (s *shardGroup) count(req *request) {
-	m := &s.meter
-	if n := m.count.Add(1); n%sampleEvery == 0 {
-		m.points[n/sampleEvery%uint64(len(m.points))].Store(s.reads.State().Place(req.Owner).Point())
+// Count takes note of a request that was served, and may ask for its owner's place. It is safe for concurrent use.
+func (r *Replica) Count(place func() memory.Hash) {
+	m := &r.meter
+	if nth := m.count.Add(1); nth%sampleEvery == 0 {
+		m.points[nth/sampleEvery%uint64(len(m.points))].Store(place().Point())
 	}
+}
+
+// Served returns how many requests Count has had. It is safe for concurrent use.
+func (r *Replica) Served() uint64 { return r.meter.count.Load() }
+
+// Divided begins the measurement anew, after a split.
+func (r *Replica) Divided() { r.meter.rounds = 0 }
+
+// TakeLoads returns the measurements that have been made since its last call.
+func (k *Keeper) TakeLoads() (loads []wire.ShardLoad) {
+	loads, k.gauges.fresh = k.gauges.fresh, nil
+	return loads
 }
 
 // measureIfDue measures the shards that this node leads. Their sizes may take a
 // read of the disk, so they are found off the loop.
-func (n *Node) measureIfDue(now time.Duration) {
-	elapsed := now - n.gauges.at
-	if n.gauges.busy || elapsed < measureEvery {
+func (k *Keeper) measureIfDue(now time.Duration) {
+	elapsed := now - k.gauges.at
+	if k.gauges.busy || elapsed < MeasureEvery {
 		return
 	}
 	var loads []wire.ShardLoad
-	for _, g := range n.groups {
-		if s, ok := g.machine.(*shardGroup); ok {
-			if load, ok := s.measure(elapsed); ok {
-				loads = append(loads, load)
-			}
+	for r := range k.shards() {
+		if load, ok := r.measure(elapsed); ok {
+			loads = append(loads, load)
 		}
 	}
-	if n.gauges.at, n.gauges.busy = now, loads != nil; loads == nil {
+	if k.gauges.at, k.gauges.busy = now, loads != nil; loads == nil {
 		return
 	}
-	n.host.Go(func() {
+	k.cfg.Loop.Go(func() {
 		for i := range loads {
-			loads[i].Bytes, loads[i].BytesCut = n.weigh(loads[i].Range)
+			loads[i].Bytes, loads[i].BytesCut = k.weigh(loads[i].Range)
 		}
-		n.loop.Post(func(time.Duration) { n.gauges.busy, n.gauges.fresh = false, loads })
+		k.cfg.Loop.Post(func(time.Duration) { k.gauges.busy, k.gauges.fresh = false, loads })
 	})
 }
 
 // measure reports false until this node has led for a whole round.
-func (s *shardGroup) measure(elapsed time.Duration) (wire.ShardLoad, bool) {
-	m, count := &s.meter, s.meter.count.Load()
+func (r *Replica) measure(elapsed time.Duration) (wire.ShardLoad, bool) {
+	m, count := &r.meter, r.meter.count.Load()
 	rate := float64(count-m.counted) / elapsed.Seconds()
-	if m.counted = count; !s.replica.Ready() || !s.state.Founded() {
+	if m.counted = count; !r.group.Replica().Ready() || !r.shard.State().Founded() {
 		m.rounds = 0
 		return wire.ShardLoad{}, false
 	}
@@ -88,7 +100,7 @@ func (s *shardGroup) measure(elapsed time.Duration) (wire.ShardLoad, bool) {
 		return wire.ShardLoad{}, false
 	}
 	m.rate += (rate - m.rate) / float64(min(m.rounds-1, rateMemory))
-	load := wire.ShardLoad{Shard: s.id, Range: s.state.Range(), Requests: uint64(math.Round(m.rate))}
+	load := wire.ShardLoad{Shard: r.id, Range: r.shard.State().Range(), Requests: uint64(math.Round(m.rate))}
 	if m.busyRounds++; rate < busyRate {
 		m.busyRounds = 0
 	} else if m.busyRounds >= rateMemory {
@@ -97,10 +109,10 @@ func (s *shardGroup) measure(elapsed time.Duration) (wire.ShardLoad, bool) {
 	return load, true
 }
 
-func (m *meter) cut(r wire.Range) uint32 {
+func (m *meter) cut(places wire.Range) uint32 {
 	var points []uint32
 	for i := range m.points {
-		if point := m.points[i].Load(); max(r.First, 1) <= point && point <= r.Last {
+		if point := m.points[i].Load(); max(places.First, 1) <= point && point <= places.Last {
 			points = append(points, point)
 		}
 	}
@@ -108,19 +120,19 @@ func (m *meter) cut(r wire.Range) uint32 {
 		return 0
 	}
 	slices.Sort(points)
-	return halve(r, uint64(len(points)), func(point uint32) uint64 {
+	return halve(places, uint64(len(points)), func(point uint32) uint64 {
 		below, _ := slices.BinarySearch(points, point)
 		return uint64(below)
 	})
 }
 
 // weigh returns the bytes in a range and, if they are too many, where to cut it.
-func (n *Node) weigh(r wire.Range) (bytes uint64, cut uint32) {
+func (k *Keeper) weigh(places wire.Range) (bytes uint64, cut uint32) {
 	upTo := func(last uint32) uint64 {
-		return n.store.Size(wire.Range{First: r.First, Last: last})
+		return k.cfg.Store.Size(wire.Range{First: places.First, Last: last})
 	}
-	if bytes = upTo(r.Last); bytes > n.cfg.ShardBytes {
-		cut = halve(r, bytes, func(point uint32) uint64 { return upTo(point - 1) })
+	if bytes = upTo(places.Last); bytes > k.cfg.ShardBytes {
+		cut = halve(places, bytes, func(point uint32) uint64 { return upTo(point - 1) })
 	}
 	return bytes, cut
 }
@@ -128,12 +140,12 @@ func (n *Node) weigh(r wire.Range) (bytes uint64, cut uint32) {
 // halve returns the point that divides a range's weight most evenly, given the
 // weight below each point. An owner cannot be divided, so it returns zero if one
 // is so heavy that a split would take little off it.
-func halve(r wire.Range, total uint64, below func(point uint32) uint64) (cut uint32) {
-	past := r.First + uint32(sort.Search(int(r.Last-r.First), func(i int) bool { return 2*below(r.First+uint32(i)+1) >= total }))
+func halve(places wire.Range, total uint64, below func(point uint32) uint64) (cut uint32) {
+	past := places.First + uint32(sort.Search(int(places.Last-places.First), func(i int) bool { return 2*below(places.First+uint32(i)+1) >= total }))
 	// The owner at the middle lies at past, and may go to either side.
 	best := total / 5
 	for _, point := range []uint32{past, past + 1} {
-		if r.First < point && point <= r.Last {
+		if places.First < point && point <= places.Last {
 			left := min(below(point), total)
 			if lighter := min(left, total-left); lighter > best {
 				cut, best = point, lighter

@@ -1,0 +1,121 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/upkeep"
+	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// This file is the node, its groups and its shards as package upkeep sees them.
+
+func (n *Node) openKeeper() {
+	c := &n.cfg
+	n.keeper = upkeep.New(upkeep.Config{
+		ID: c.ID, PurgeWithin: c.PurgeWithin, DigestEvery: c.DigestEvery, ReplaceAfter: c.ReplaceAfter,
+		LogEntries: c.LogEntries, CacheBytes: c.CacheBytes, ShardBytes: c.ShardBytes,
+		Loop: n.loop, Clock: &n.clock, Random: n.random, Keys: n.keys, Store: n.store, Pacer: n.pacer, Logger: c.Logger,
+	}, kept{n})
+}
+
+// kept is an upkeep.Node.
+type kept struct{ n *Node }
+
+func (k kept) Map() *wire.Map                   { return k.n.knownMap() }
+func (k kept) StoreFence() memory.Version       { return k.n.storeFence() }
+func (k kept) Load(key []byte, value any) error { return k.n.loadJSON(key, value) }
+func (k kept) Save(key []byte, value any) error { return k.n.save(key, wire.JSON(value)) }
+func (k kept) UseSpace(bytes int)               { k.n.space.logged += int64(bytes) }
+func (k kept) AfterSync(then func())            { k.n.syncer.AfterSync(true, then) }
+
+func (k kept) Migration() *wire.MigrationOrder {
+	if view := k.n.view.Load(); view != nil {
+		return view.Orders.Migration
+	}
+	return nil
+}
+
+func (k kept) Peer(id wire.NodeID, now time.Duration) upkeep.Peer {
+	p := k.n.peer(id)
+	return upkeep.Peer{HeardAt: p.heardAt, MailAt: p.mailAt, Silent: now-p.heardAt > silentAfter, MayLag: p.health.mayLag(now)}
+}
+
+func (k kept) Lost(id wire.NodeID) bool { return k.n.isLost(id) }
+
+func (k kept) Send(to wire.NodeID, topic wire.Topic, group wire.GroupID, body codec.Codable) {
+	k.n.send(to, topic, group, body)
+}
+
+func (k kept) Space() upkeep.Space {
+	return upkeep.Space{Spare: k.n.space.spare, Cramped: k.n.space.cramped(), NeedsRoom: k.n.reads.NeedsRoom.Load()}
+}
+
+func (k kept) Scrub(now, mayTake time.Duration, done func()) { k.n.scrub(now, mayTake, done) }
+
+func (k kept) Staged() []wire.Range {
+	places := k.n.transfers.receiver.Holds()
+	for _, g := range k.n.groups {
+		if in := g.snapshots.incoming; in != nil && g.id != wire.ControlGroup {
+			places = append(places, in.places)
+		}
+	}
+	return places
+}
+
+func (k kept) KeepCopies(worth func(wire.GroupID, time.Duration) bool) {
+	k.n.transfers.sender.Keep(worth)
+}
+
+func (k kept) AtTarget(location string, known wire.TargetIdentity, work func(backup.Bucket) error, done func(error, time.Duration)) {
+	k.n.atTarget(location, known, work, done)
+}
+
+func (k kept) Stop(err error) bool {
+	k.n.stop(err)
+	return k.n.err != nil
+}
+
+// Replica implements upkeep.Group.
+func (g *group) Replica() *replica.Replica { return g.replica }
+
+// LogDigest implements upkeep.Group.
+func (g *group) LogDigest(now time.Duration) {
+	g.propose(&wire.Entry{Kind: wire.DigestEntry}, now, proposal{done: func(*applied) {}})
+}
+
+// OpenState implements upkeep.Group.
+func (g *group) OpenState() upkeep.Pieces {
+	state := g.machine.snapshot()
+	return &pieces{Snapshot: state, node: g.node, spans: g.machine.spans(state)}
+}
+
+type pieces struct {
+	kv.Snapshot
+	node  *Node
+	spans []kv.Span // that are left
+	pairs []byte
+}
+
+func (p *pieces) Next() (piece []byte, more bool) {
+	p.pairs, p.spans = p.node.readPairs(p.pairs, p.Snapshot, p.spans)
+	return p.pairs, len(p.spans) > 0
+}
+
+var _ upkeep.Shard = (*shardGroup)(nil)
+
+// Log implements upkeep.Shard.
+func (s *shardGroup) Log(e *wire.Entry, now time.Duration, done func(*shard.Outcome, time.Duration)) bool {
+	return s.chore(e, now, new(bool), func(result *applied) {
+		if result == nil {
+			done(nil, 0)
+		} else {
+			done(&result.Outcome, result.took)
+		}
+	})
+}

@@ -1,0 +1,110 @@
+package upkeep
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// ErrDiverged stops a replica whose state differs from a majority's.
+var ErrDiverged = errors.New("this node's state differs from its peers'")
+
+// A digest works for this long between its rests.
+const digestStep = 20 * time.Millisecond
+
+// digests has the replicas of a group hash their state at one log index, and compare.
+type digests struct {
+	dueAt   time.Duration
+	latest  map[wire.NodeID]wire.Digest
+	matched uint64
+}
+
+// DigestsMatched returns how often the state has been found equal to a peer's.
+func (r *Replica) DigestsMatched() uint64 { return r.digests.matched }
+
+func (r *Replica) proposeDigestIfDue(now time.Duration) {
+	d := &r.digests
+	if now < d.dueAt {
+		return
+	}
+	// An idle group is hashed again only for a replica that skipped the last time, as by a snapshot.
+	unchecked := func(id wire.NodeID) bool { return d.latest[id].Index < r.group.Replica().Log().Applied() }
+	if d.dueAt != 0 && slices.ContainsFunc(r.group.Replica().Voters, unchecked) {
+		r.group.LogDigest(now)
+	}
+	every := r.keeper.cfg.DigestEvery
+	d.dueAt = now + every/2 + time.Duration(r.keeper.cfg.Random.Int64N(int64(every)))
+}
+
+// StartDigest hashes the state, which has just applied a DigestEntry.
+func (r *Replica) StartDigest(index uint64) {
+	k := r.keeper
+	state, hash, since := r.group.OpenState(), sha256.New(), k.cfg.Loop.Now()
+	var work func()
+	work = func() {
+		for began, more := k.cfg.Loop.Now(), true; more; {
+			if now := k.cfg.Loop.Now(); now-began >= digestStep {
+				k.cfg.Loop.Post(func(time.Duration) {
+					// Its snapshot keeps files on the disk, and a purge waiting.
+					next := k.cfg.Pacer.Worked(admit.Digest, k.UrgencyOfFreeing(now-since, k.purgeShare(sweepsWithin)), began, now)
+					k.cfg.Loop.At(next, func(time.Duration) { k.cfg.Loop.Go(work) })
+				})
+				return
+			}
+			var piece []byte
+			piece, more = state.Next()
+			hash.Write(piece)
+		}
+		digest, err := wire.Digest{Index: index, Sum: memory.Hash(hash.Sum(nil))}, state.Close()
+		k.cfg.Loop.Post(func(time.Duration) {
+			if k.node.Stop(err); err != nil {
+				return
+			}
+			for _, id := range r.group.Replica().Peers() {
+				r.send(id, wire.DigestTopic, &digest)
+			}
+			r.CompareDigest(k.cfg.ID, digest)
+		})
+	}
+	k.cfg.Loop.Go(work)
+}
+
+// CompareDigest takes a replica's, and stops the node if a majority contradicts its own.
+func (r *Replica) CompareDigest(from wire.NodeID, digest wire.Digest) {
+	d := &r.digests
+	if digest.Index <= d.latest[from].Index {
+		return
+	}
+	if d.latest == nil {
+		d.latest = map[wire.NodeID]wire.Digest{}
+	}
+	d.latest[from] = digest
+	ours := d.latest[r.keeper.cfg.ID]
+	if ours.Index != digest.Index {
+		return
+	}
+	if from != r.keeper.cfg.ID {
+		r.send(from, wire.DigestTopic, &ours) // it may have been away when that was first sent
+	}
+	votes, agreed := map[memory.Hash]int{}, false
+	for _, id := range r.group.Replica().Peers() {
+		switch theirs := d.latest[id]; {
+		case theirs == ours:
+			agreed = true
+		case theirs.Index == ours.Index:
+			r.keeper.cfg.Logger.Error("a peer's state differs from this node's", "group", r.id, "index", ours.Index, "peer", id)
+			if votes[theirs.Sum]++; 2*votes[theirs.Sum] > len(r.group.Replica().Voters) {
+				r.keeper.node.Stop(fmt.Errorf("%w in group %d at entry %d", ErrDiverged, r.id, ours.Index))
+			}
+		}
+	}
+	if agreed {
+		d.matched++
+	}
+}
