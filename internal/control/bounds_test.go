@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/control/lease"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -143,6 +144,7 @@ func TestOneKeyGetsAtMostHalfOfTheLeases(t *testing.T) {
 
 // With all that callers can add at its limit, a view still fits a frame beside every shard.
 func TestAFullViewFitsAFrame(t *testing.T) {
+	longtest.Mark(t)
 	c := newCluster(t)
 	c.ok(createKey(1<<40, wire.KeySpec{Name: "root", Roles: wire.Roles}))
 	c.fill(20, memory.TooLarge, func(i int) wire.Call {
@@ -185,6 +187,7 @@ func TestReportsOfAThousandNodesTakeSeveralCommands(t *testing.T) {
 }
 
 func TestOneKeyCannotFillTheRememberedCallsOrFlushTheTrail(t *testing.T) {
+	longtest.Mark(t)
 	c, noisy, quiet := twoAdmins(t)
 	once := func(actor wire.Actor, i int) wire.Call {
 		call := by(actor, named(wire.CommitMigration, fmt.Sprint(i)))

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/control/floor"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -101,6 +102,7 @@ func FuzzCall(f *testing.F) {
 // TestRandomHistories mixes calls with reports that come late, twice or never.
 // A second replica restarts before every entry and must stay identical.
 func TestRandomHistories(t *testing.T) {
+	longtest.Mark(t)
 	seen := map[wire.MigrationState]bool{}
 	for seed := range uint64(40) {
 		h := &history{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), tokens: map[wire.LeaseID]wire.Token{}}

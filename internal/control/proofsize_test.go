@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/lease"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -34,6 +35,7 @@ func TestTheLargestProofAndReportFitAFrame(t *testing.T) {
 }
 
 func TestProofsWithLongNamesAreListedOneAtATime(t *testing.T) {
+	longtest.Mark(t)
 	c := newCluster(t)
 	const raises, leases = 5, 6000
 	for version := memory.Version(1); version <= raises; version++ {

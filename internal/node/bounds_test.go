@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -45,6 +46,7 @@ func TestRenewalsWithLongNamesLeaveTheControlGroupWorking(t *testing.T) {
 // Store version 2 could log a command that no frame carries. After a power loss
 // no replica may vote for a shorter log than that one.
 func TestAControlGroupThatLoggedTooLargeAnEntryRecovers(t *testing.T) {
+	longtest.Mark(t)
 	for _, size := range []int{wire.MaxMailBytes + 1, wire.MaxFrameBytes + 1, wire.MaxFrameBytes, wire.MaxFrameBytes - 20} {
 		t.Run(strconv.Itoa(size), func(t *testing.T) { testRecoveryFromAnEntryOf(t, size) })
 	}

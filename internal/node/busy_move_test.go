@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Every replica keeps up, but hundreds of entries are always under way. Repeats are entries too.
 func TestAMoveEndsWhileItsShardIsBusy(t *testing.T) {
+	longtest.Mark(t)
 	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.LogEntries, cfg.DigestEvery = 0, time.Hour })
 	c.wait(5 * time.Second)
 	leader, repeated := c.awaitLead(), c.request(put("k", time.Hour))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 // lagOfABusyFollower writes to one owner after another, while a follower's turns are long.
@@ -27,6 +28,7 @@ func lagOfABusyFollower(t *testing.T, owners int) uint64 {
 }
 
 func TestABusyFollowerKeepsUpWithWritesToColdOwners(t *testing.T) {
+	longtest.Mark(t)
 	if warm, cold := lagOfABusyFollower(t, 1), lagOfABusyFollower(t, 1e6); cold > 2*warm+500 {
 		t.Fatalf("with cold owners it lacks %d entries, and with a warm one %d", cold, warm)
 	}

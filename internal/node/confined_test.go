@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -254,6 +255,7 @@ func (c *cluster) putWith(key *wire.Credential, id byte, owner string) *memory.E
 }
 
 func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
+	longtest.Mark(t)
 	for _, floor := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
 		c, globex := withAKeyToGuess(t, floor)
 		if err := c.putWith(globex, 1, "globex:bo"); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -48,6 +49,7 @@ func (m *member) keyedRows() (count int) {
 }
 
 func TestAConversionWaitsForRoomOnEveryReplica(t *testing.T) {
+	longtest.Mark(t)
 	for i := range 3 {
 		c := upgraded(t)
 		if c.converting() {

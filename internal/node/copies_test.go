@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -101,6 +102,7 @@ func TestAnOfferIsUrgentOnceItsGroupCannotCommit(t *testing.T) {
 }
 
 func TestNoLogIsKeptForACopyThatItOutruns(t *testing.T) {
+	longtest.Mark(t)
 	f := startSlowFetch(t)
 	const writes = 100
 	for range writes {
@@ -187,6 +189,7 @@ func TestOnlyANodeWithTheOfferGetsABlock(t *testing.T) {
 }
 
 func TestAReturningNodeFetchesFewCopiesAtATime(t *testing.T) {
+	longtest.Mark(t)
 	c := newManyShards(t, 2, memory.StoreVersion)
 	back, asked, groups := c.members[2], 0, map[wire.GroupID]bool{}
 	c.losesFetch = func(_, _ wire.NodeID, fetch *wire.Fetch) bool {

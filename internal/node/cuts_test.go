@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Of the four nodes that could take the replica, all but one are cut from a voter that stays.
 func TestARepairGoesRoundCutLinks(t *testing.T) {
+	longtest.Mark(t)
 	for spare := range 4 {
 		c := newCurrentCluster(t, 7, func(cfg *node.Config) { cfg.ReplaceAfter = 10 * time.Second })
 		c.wait(10 * time.Second)
@@ -41,6 +43,7 @@ func TestARepairGoesRoundCutLinks(t *testing.T) {
 
 // A node that is cut from the control group's leader still votes and leads, though it is to be replaced.
 func TestMovesEndBesideACutFromTheControlLeader(t *testing.T) {
+	longtest.Mark(t)
 	for _, tt := range []struct {
 		name         string
 		replaceAfter time.Duration
@@ -113,6 +116,7 @@ func TestAShardThatACutNodeLeavesGetsALeaderThatReachesIt(t *testing.T) {
 }
 
 func TestADrainEndsThoughTheNodeIsCutFromAShardsLeader(t *testing.T) {
+	longtest.Mark(t)
 	drainBesideACut(t, 3, 1)
 	drainBesideACut(t, 3, 2)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/clock"
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -22,6 +23,7 @@ func (c *cluster) eraseAge() time.Duration {
 
 // If the age were too high, a run that began before the erase would save. If too low, a later one would be refused.
 func TestNoClockOrLeaderMovesAnOwnersErase(t *testing.T) {
+	longtest.Mark(t)
 	for name, story := range map[string]struct {
 		then  func(*cluster)
 		doubt time.Duration

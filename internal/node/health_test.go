@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -45,6 +46,7 @@ func (m *member) terms() (sum uint64) {
 }
 
 func TestASickNodeGivesUpItsShardsAndTakesThemBackSlowly(t *testing.T) {
+	longtest.Mark(t)
 	for resource, befall := range ailments {
 		t.Run(string(resource), func(t *testing.T) {
 			c := newClusterOfShards(t)
@@ -80,6 +82,7 @@ func TestASickNodeGivesUpItsShardsAndTakesThemBackSlowly(t *testing.T) {
 }
 
 func TestNoLeaderChangesWhereAllAreSlow(t *testing.T) {
+	longtest.Mark(t)
 	for resource, befall := range ailments {
 		t.Run(string(resource), func(t *testing.T) {
 			c := newClusterOfShards(t)
@@ -104,6 +107,7 @@ func (c *cluster) wantNoneAiling(t *testing.T, when string) {
 }
 
 func TestANodeThatIsFarAwayIsNotSick(t *testing.T) {
+	longtest.Mark(t)
 	for _, oneWay := range []time.Duration{15 * time.Millisecond, 60 * time.Millisecond} {
 		c := newClusterOfShards(t)
 		far := c.members[0]
@@ -130,6 +134,7 @@ func TestANodeThatIsFarAwayIsNotSick(t *testing.T) {
 }
 
 func TestANodeGivesUpItsShardsHoweverSlowItsLink(t *testing.T) {
+	longtest.Mark(t)
 	for _, oneWay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond} {
 		c := newClusterOfShards(t)
 		m := c.members[0]
@@ -141,6 +146,7 @@ func TestANodeGivesUpItsShardsHoweverSlowItsLink(t *testing.T) {
 }
 
 func TestALinkThatStaysLongerBecomesTheUsualOne(t *testing.T) {
+	longtest.Mark(t)
 	c := newClusterOfShards(t)
 	ailments[wire.Network](c.members[0])
 	if c.wait(50 * time.Second); c.members[0].vitals().Slow != wire.Network {
@@ -166,6 +172,7 @@ func TestANodeWhoseLinkKeepsStoppingGivesUpItsShards(t *testing.T) {
 }
 
 func TestNoRestartOrCutMakesANodeSlow(t *testing.T) {
+	longtest.Mark(t)
 	c := newClusterOfShards(t)
 	m := c.members[1]
 	for _, away := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 15 * time.Second} {
@@ -196,6 +203,7 @@ func TestOneSlowSyncChangesNoLeader(t *testing.T) {
 }
 
 func TestAShardThatSlowsAnyLeaderChangesHandsEverMoreSeldom(t *testing.T) {
+	longtest.Mark(t)
 	c := newSmallCluster(t)
 	elections := func(d time.Duration) uint64 {
 		term := c.members[0].shard().Term

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -43,6 +44,7 @@ func (c *cluster) strand(follower *member) {
 }
 
 func TestABusyFollowerKeepsUpWithARekey(t *testing.T) {
+	longtest.Mark(t)
 	c := newClusterWithNotes(t, 5000)
 	busy := c.members[2]
 	busy.turnEvery = 200 * time.Millisecond
@@ -61,6 +63,7 @@ func TestABusyFollowerKeepsUpWithARekey(t *testing.T) {
 }
 
 func TestALaggardSlowsARekeyOnlyWhileWaitingCanHelp(t *testing.T) {
+	longtest.Mark(t)
 	const owners, batches = 640, 10
 	for name, test := range map[string]struct {
 		befall      func(*member)
@@ -87,6 +90,7 @@ func TestALaggardSlowsARekeyOnlyWhileWaitingCanHelp(t *testing.T) {
 }
 
 func TestABusyFollowerKeepsUpWithBulkWrites(t *testing.T) {
+	longtest.Mark(t)
 	c := newSmallCluster(t)
 	leader, busy := c.members[0], c.members[2]
 	busy.turnEvery = 100 * time.Millisecond
@@ -150,6 +154,7 @@ func TestALaggardSlowsABulkWriteOnlyWhileWaitingCanHelp(t *testing.T) {
 }
 
 func TestShardsThatCatchUpTakeTurns(t *testing.T) {
+	longtest.Mark(t)
 	const shards, batches = 12, 6
 	c := newClusterOfShards(t)
 	back := c.members[2]
@@ -245,6 +250,7 @@ func refusedBesideSlowFollowers(t *testing.T, turns time.Duration, rekey bool) (
 }
 
 func TestARekeysBacklogRefusesNoQuietOwner(t *testing.T) {
+	longtest.Mark(t)
 	if refused := refusedBesideSlowFollowers(t, 200*time.Millisecond, false); refused > 0 {
 		t.Fatalf("%d of 600 puts are refused without a re-key", refused)
 	}

@@ -9,11 +9,13 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A writer of short-lived rows has a few batches under way at all times. To refuse some is right.
 func TestOneWriterHoldsUpNoPurge(t *testing.T) {
+	longtest.Mark(t)
 	const within = 15 * time.Second
 	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = within, time.Hour })
 	c.do(put("k", time.Hour))
@@ -42,6 +44,7 @@ func TestOneWriterHoldsUpNoPurge(t *testing.T) {
 
 // Rows that were taken long ago come due together, so no refusal could help.
 func TestAMassExpiryHoldsUpNoPurge(t *testing.T) {
+	longtest.Mark(t)
 	const within = 15 * time.Second
 	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = within, time.Hour })
 	c.do(put("k", time.Hour))
@@ -95,9 +98,7 @@ func (m *member) expectOnlyNewPutsRefused(earlier []byte, cause string) {
 }
 
 func TestALateSweepRefusesNoPutAndEnds(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it sweeps 150,000 rows")
-	}
+	longtest.Mark(t)
 	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = 2*time.Second, time.Hour })
 	m := c.members[0]
 	c.do(put("k", time.Hour))

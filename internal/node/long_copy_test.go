@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -47,6 +48,7 @@ func drainsWithALongCopy(t *testing.T, load bool) bool {
 
 // A slow leader gives its shard away and gets it back every 5 minutes, which is less than the copy takes.
 func TestALongCopyEndsThoughItsLeaderIsSlow(t *testing.T) {
+	longtest.Mark(t)
 	if !drainsWithALongCopy(t, false) {
 		t.Fatal("the drain does not end even without load")
 	}

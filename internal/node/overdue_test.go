@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -30,6 +31,7 @@ func (c *cluster) codeOf(owner string, ops ...wire.Op) memory.Code {
 }
 
 func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
+	longtest.Mark(t)
 	list := wire.Op{Kind: wire.List, Limit: 10}
 	touch := func(c *cluster) {
 		if c.confirms(in("notes", shorten)) {

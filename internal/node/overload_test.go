@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -64,6 +65,7 @@ func liveMB() int {
 }
 
 func TestASlowFollowerKeepsWithinItsMemory(t *testing.T) {
+	longtest.Mark(t)
 	c := newSmallCluster(t)
 	slow := c.members[2]
 	slow.turnEvery = 100 * time.Millisecond
@@ -77,6 +79,7 @@ func TestASlowFollowerKeepsWithinItsMemory(t *testing.T) {
 }
 
 func TestNoNodeCanStopBesideAFollowerWithABacklog(t *testing.T) {
+	longtest.Mark(t)
 	c := newSmallCluster(t)
 	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
 		return to == 3 && letter.Group == c.target && (letter.Topic == wire.RaftTopic || letter.Topic == wire.OfferTopic)
@@ -101,6 +104,7 @@ func TestNoNodeCanStopBesideAFollowerWithABacklog(t *testing.T) {
 }
 
 func TestALeaderTakesNoPutsFarAheadOfItsMajority(t *testing.T) {
+	longtest.Mark(t)
 	c := newSmallCluster(t)
 	second, third := c.members[1], c.members[2]
 	second.turnEvery, third.turnEvery = 100*time.Millisecond, 100*time.Millisecond

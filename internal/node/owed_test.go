@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -125,6 +126,7 @@ func TestAPutWaitsOnlyForItsOwnEvidenceInALongBacklog(t *testing.T) {
 }
 
 func TestAReadWaitsOnlyForItsOwnersEvidenceInALongBacklog(t *testing.T) {
+	longtest.Mark(t)
 	list := wire.Op{Kind: wire.List, Limit: 10}
 	for name, then := range afterABacklog {
 		for _, ops := range [][]wire.Op{{list}, {list, put("other", time.Hour)}} {

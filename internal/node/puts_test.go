@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -84,6 +85,7 @@ func TestPutsThatArriveTogetherShareSyncs(t *testing.T) {
 }
 
 func TestNoPutWaitsForOthers(t *testing.T) {
+	longtest.Mark(t)
 	for _, offer := range []func(int) int{oneAtATime, func(int) int { return 2 }} {
 		if _, longest, _ := newRoomyCluster(t).offerPuts(500*time.Millisecond, offer); longest > time.Millisecond {
 			t.Errorf("a put waited for %v", longest)
@@ -92,6 +94,7 @@ func TestNoPutWaitsForOthers(t *testing.T) {
 }
 
 func TestASilentFollowerDelaysPutsOnceAndBriefly(t *testing.T) {
+	longtest.Mark(t)
 	for silent := range wire.NodeID(2) {
 		c := newRoomyCluster(t)
 		silent = (c.awaitLead().id+silent)%3 + 1

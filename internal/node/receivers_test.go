@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -62,6 +63,7 @@ func TestNoLogIsKeptForADeadNewcomer(t *testing.T) {
 }
 
 func TestNoLogIsKeptForANewcomerThatLosesGround(t *testing.T) {
+	longtest.Mark(t)
 	c, _, _ := startSlowCopy(t, 0)
 	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
 		return to == 4 && letter.Topic == wire.RaftTopic && len(letter.Body) > 512<<10

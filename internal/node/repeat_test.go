@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -61,6 +62,7 @@ func TestARepeatPutsNothingBackIntoTheLog(t *testing.T) {
 }
 
 func TestABatchThatWasTooMuchWorkStaysRefusedAtEveryFloor(t *testing.T) {
+	longtest.Mark(t)
 	for floor := memory.StoreVersion.OldestFloor(); floor <= memory.StoreVersion; floor++ {
 		for _, reads := range [][]wire.Op{nil, {get("other"), eraseKey("other")}} {
 			c := newClusterAt(t, floor, floor, floor)

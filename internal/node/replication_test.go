@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -29,6 +30,7 @@ func heavyBatch() []wire.Op {
 }
 
 func TestAFloodBeyondTheMajorityRefusesOnlyItself(t *testing.T) {
+	longtest.Mark(t)
 	c := newSmallCluster(t)
 	leader, earlier := c.members[0], make([][]byte, 100) // by owner, so that none is noisy
 	for i := range earlier {
@@ -120,6 +122,7 @@ func (c *cluster) timed(timeout time.Duration, ops ...wire.Op) []byte {
 
 // A batch that also erases is no bulk work, and so keeps the follower far behind.
 func TestOneSlowFollowerHoldsUpNoForegroundWrite(t *testing.T) {
+	longtest.Mark(t)
 	c := newSmallCluster(t)
 	leader, slow := c.members[0], c.members[2]
 	slow.turnEvery = 100 * time.Millisecond
@@ -148,6 +151,7 @@ func TestOneSlowFollowerHoldsUpNoForegroundWrite(t *testing.T) {
 }
 
 func TestAFloodOfBulkWritesIsNotRefusedForOneSlowFollower(t *testing.T) {
+	longtest.Mark(t)
 	c := newSmallCluster(t)
 	c.members[2].turnEvery = 100 * time.Millisecond
 	var answers []*wire.Response
@@ -191,6 +195,7 @@ func (c *cluster) aimAt(shard wire.GroupID) {
 }
 
 func TestLeadersSendAReturningNodeLittleAtATime(t *testing.T) {
+	longtest.Mark(t)
 	for name, way := range map[string]struct {
 		logEntries int
 		binary     memory.Version

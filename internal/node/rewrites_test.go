@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -171,6 +172,7 @@ func TestAPolicysReviewWaitsWhileFullDisksFreeTheirGarbage(t *testing.T) {
 
 // Followers that put them all off would withhold their acknowledgements in the end.
 func TestNoTrickleOfRenewalsStopsErasesOnFullDisks(t *testing.T) {
+	longtest.Mark(t)
 	c, hosts := newSlowlyPurgingCluster(t)
 	c.do(put("k", time.Hour))
 	c.cramp(hosts...)
@@ -185,6 +187,7 @@ func TestNoTrickleOfRenewalsStopsErasesOnFullDisks(t *testing.T) {
 }
 
 func TestAFullFollowerThatHasHadManyTouchesHoldsUpNoErase(t *testing.T) {
+	longtest.Mark(t)
 	for victim := range 2 { // the leader, or the other follower
 		c, hosts := newSlowlyPurgingCluster(t)
 		c.do(largePut("k", time.Hour))

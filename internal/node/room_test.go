@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -50,6 +51,7 @@ func (p *slowPurger) passTime() {
 }
 
 func TestASmallTouchPassesWhileABackupHoldsTheGarbage(t *testing.T) {
+	longtest.Mark(t)
 	c, hosts := newSlowlyPurgingCluster(t)
 	until := func(what string, holds func() bool) {
 		c.until(what, func() bool {

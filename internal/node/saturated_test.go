@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -28,6 +29,7 @@ func newSaturatedCluster(t *testing.T) *cluster {
 
 // In batches of the usual size, even with no rests, the rows would need more than 12 s.
 func TestARekeyKeepsItsShareOfASaturatedCluster(t *testing.T) {
+	longtest.Mark(t)
 	c := newSaturatedCluster(t)
 	began := c.now
 	start := wire.Call{Verb: wire.StartMigration, RowsPerSecond: new(100_000), Migration: &wire.Migration{
@@ -41,6 +43,7 @@ func TestARekeyKeepsItsShareOfASaturatedCluster(t *testing.T) {
 
 // In batches of the usual size, even with no rests, the rows would need more than 6 s.
 func TestASweepKeepsItsShareOfASaturatedCluster(t *testing.T) {
+	longtest.Mark(t)
 	c := newSaturatedCluster(t)
 	c.do(wire.Op{Kind: wire.EraseOwner})
 	c.wait(4 * time.Second)

@@ -7,11 +7,13 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // The other two could serve this load, as in TestAFloodOfBulkWritesIsNotRefusedForOneSlowFollower.
 func TestASlowLeaderGivesWayBeforeItRefusesForLong(t *testing.T) {
+	longtest.Mark(t)
 	c := newSmallCluster(t)
 	c.members[0].turnEvery = 300 * time.Millisecond
 	var answers []*wire.Response

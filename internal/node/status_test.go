@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -47,6 +48,7 @@ func TestTheStatusCallsNoServedShardLeaderless(t *testing.T) {
 
 // Whichever link is cut, one way, the status names every leader, and waits if the two share a group.
 func TestTheStatusIsTrueBesideAnyCutLink(t *testing.T) {
+	longtest.Mark(t)
 	const nodes = 5
 	c := newCurrentCluster(t, nodes, func(cfg *node.Config) { cfg.Shards = nodes })
 	for link := range wire.NodeID(nodes * nodes) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -63,6 +64,7 @@ func (c *cluster) putMegabytes(puts, keys int) {
 }
 
 func TestAVoterThatWasAwayCatchesUpFromTheLog(t *testing.T) {
+	longtest.Mark(t)
 	for _, leaderStays := range []bool{true, false} {
 		c, away := awayDuring(t, 40, 40, nil)
 		if away.start(); !leaderStays {
@@ -79,6 +81,7 @@ func TestAVoterThatWasAwayCatchesUpFromTheLog(t *testing.T) {
 }
 
 func TestALongLogEndsWhereItIsOfNoUse(t *testing.T) {
+	longtest.Mark(t)
 	for name, test := range map[string]struct {
 		keys      int
 		configure func(*node.Config)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/loss"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -190,6 +191,7 @@ func TestANodeThatIsBarredAfterTheSurveyStaysListed(t *testing.T) {
 // A declaration may take the other's node off the list, if only its own subject can have barred that.
 // So the one that is lost may still bar the one that stays, but no survivor does.
 func TestRivalDeclarationsNeverEndAMajority(t *testing.T) {
+	longtest.Mark(t)
 	outcomes := map[memory.Code]int{}
 	for seed := range uint64(20_000) {
 		c, dice := newCluster(), rand.New(rand.NewPCG(seed, 0))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/control/placement"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -183,6 +184,7 @@ func TestANewClusterStaysAsItIs(t *testing.T) {
 }
 
 func TestGrowthEvensOutWithFewPeers(t *testing.T) {
+	longtest.Mark(t)
 	for _, zones := range []int{1, 3} {
 		for _, step := range []int{3, 57} {
 			t.Run(fmt.Sprintf("%d zones, %d at a time", zones, step), func(t *testing.T) {

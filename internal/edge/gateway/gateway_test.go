@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 func TestEveryRoute(t *testing.T) {
@@ -238,6 +239,7 @@ func TestVersionOfARequest(t *testing.T) {
 }
 
 func TestWithoutACluster(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := serve(t, Options{Nodes: []string{listen(t).Addr().String()}, AllowHosts: []string{"proxy.test"}})
 	c.do(http.MethodGet, "/readyz", "").isRefusal(t, 503, memory.Unavailable)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -74,6 +75,7 @@ func (m *mill) send(l *lane, work admit.Work) {
 }
 
 func TestAFloodIsRefusedAndTheNodeStaysBusy(t *testing.T) {
+	longtest.Mark(t)
 	for _, clients := range []int{1, 30} {
 		m := newMill(clients)
 		m.offer(0.5, time.Second)
@@ -92,6 +94,7 @@ func TestAFloodIsRefusedAndTheNodeStaysBusy(t *testing.T) {
 
 // Each of these has just a few calls under way, and hears from the node a few times a second.
 func TestAFleetOfModestClientsIsHeldBack(t *testing.T) {
+	longtest.Mark(t)
 	m := newMill(2000)
 	m.offer(0.5, time.Second)
 	m.offer(3, 10*time.Second)

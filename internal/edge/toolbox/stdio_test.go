@@ -18,9 +18,11 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 func TestACallThatWaitedOnStandardInputKeepsItsAge(t *testing.T) {
+	longtest.Mark(t)
 	stdin, host, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)

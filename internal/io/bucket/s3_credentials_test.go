@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 // onlyCredentials sets these variables, in pairs, and no other that could lead to a real service.
@@ -94,6 +95,7 @@ func awaitCall(t *testing.T, b backup.Bucket, ends func(error) bool) {
 }
 
 func TestCredentialsAreRenewed(t *testing.T) {
+	longtest.Mark(t)
 	i := newIssuer(t, 200*time.Millisecond)
 	for _, source := range [][]string{
 		{"AWS_WEB_IDENTITY_TOKEN_FILE", i.file, "AWS_ROLE_ARN", "role", "AWS_ENDPOINT_URL_STS", i.url},
@@ -118,6 +120,7 @@ func TestCredentialsAreRenewed(t *testing.T) {
 }
 
 func TestCredentialsOutlastTheirSourceUntilTheyExpire(t *testing.T) {
+	longtest.Mark(t)
 	i := newIssuer(t, 2*time.Second)
 	onlyCredentials(t, "AWS_CONTAINER_CREDENTIALS_FULL_URI", i.url+"/task")
 	b, expires := i.store(t), time.Now().Add(i.lifetime)
@@ -139,6 +142,7 @@ func TestCredentialsOutlastTheirSourceUntilTheyExpire(t *testing.T) {
 
 // A call that waited for the fetch to give up would find them expired.
 func TestNoCallWaitsForASilentSourceWhileCredentialsHold(t *testing.T) {
+	longtest.Mark(t)
 	i := newIssuer(t, 6*time.Second)
 	onlyCredentials(t, "AWS_CONTAINER_CREDENTIALS_FULL_URI", i.url+"/task")
 	b := i.store(t)

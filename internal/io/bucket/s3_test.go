@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/io/bucket/buckettest"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 func serve(t *testing.T, handler http.HandlerFunc) backup.Bucket {
@@ -26,6 +27,7 @@ func serve(t *testing.T, handler http.HandlerFunc) backup.Bucket {
 }
 
 func TestOnlyTheStoreIsBelieved(t *testing.T) {
+	longtest.Mark(t)
 	for _, answer := range []struct {
 		status int
 		etag   string // which a page has that is served from a file

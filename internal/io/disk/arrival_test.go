@@ -20,6 +20,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -110,6 +111,7 @@ func filesWith(t *testing.T, fs vfs.FS, text string) (found []string) {
 
 // The power fails before each write to a file, from the first block until the old state's segments are gone.
 func TestAPowerLossLeavesASnapshotWholeOrNotAtAll(t *testing.T) {
+	longtest.Mark(t)
 	const before, after = "<state before>", "<state after>"
 	source := openRows(t, memkv.New())
 	fill(t, source, copied, after, 3)

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/lethe/internal/io/disk"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 // A frame is where one sync lies in a file of the commit log.
@@ -56,6 +57,7 @@ func batchesIn(t *testing.T, fs vfs.FS) (int, error) {
 // A damaged store is refused, or has lost nothing. Only the loss of the log's very end
 // may pass for an old copy, and then all before it must be there.
 func TestDamageIsNoticed(t *testing.T) {
+	longtest.Mark(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	refused := map[string]int{}
 	for _, count := range []int{200, 500, 1200} {

@@ -10,10 +10,12 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/disk/disktest"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 // Values are deleted in each way, after they have reached each depth of the store.
 func TestPurgeTakesDeletedBytesOutOfEveryFile(t *testing.T) {
+	longtest.Mark(t)
 	dir := t.TempDir()
 	store, err := disk.Open(dir, disk.Options{CacheBytes: 2 << 20})
 	must(t, err)

@@ -9,11 +9,13 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/io/disk"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 // On a real file system frames are written past the kernel's cache, but for the
 // longest, and entries are read through it.
 func TestEveryWayOfWritingTheLogAgrees(t *testing.T) {
+	longtest.Mark(t)
 	random, dir := rand.New(rand.NewPCG(1, 1)), t.TempDir()
 	var entries [][]byte
 	expect := func(store *disk.Store, from int) {

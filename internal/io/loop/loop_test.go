@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 func newLoop(t *testing.T, width int) *Loop {
@@ -32,6 +34,7 @@ func ping(l *Loop, line Line) func() {
 }
 
 func TestATaskHasOneTurnAtATimeAndMissesNoWake(t *testing.T) {
+	longtest.Mark(t)
 	l := newLoop(t, 4)
 	var wakers sync.WaitGroup
 	for i := range 8 {

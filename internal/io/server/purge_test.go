@@ -21,6 +21,7 @@ import (
 	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -47,6 +48,7 @@ func (noWitness) Store(uint64)         {}
 // A backup's snapshot keeps the tables that it reads from being deleted. The receipt
 // must wait for that, while the node goes on serving and syncing.
 func TestPurgeWaitsForTheSnapshotOfABackup(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	must := func(err error) {
 		t.Helper()

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/loop"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -162,6 +163,7 @@ func TestFramesThatComeInPiecesArriveWhole(t *testing.T) {
 }
 
 func TestACallerThatDoesNotReadIsSlowedAndLosesNothing(t *testing.T) {
+	longtest.Mark(t)
 	const calls, replyBytes = 3000, 40_000 // more than a connection may queue
 	replyTo := func(frame []byte) []byte { return bytes.Repeat(frame[:1], replyBytes) }
 	withAndWithoutTLS(t, func(t *testing.T, start func(Receiver) *stand) {
@@ -192,6 +194,7 @@ func TestACallerThatDoesNotReadIsSlowedAndLosesNothing(t *testing.T) {
 }
 
 func TestRepliesFromManyGoroutinesShareAConnection(t *testing.T) {
+	longtest.Mark(t)
 	withAndWithoutTLS(t, func(t *testing.T, start func(Receiver) *stand) {
 		s := start(func(frame []byte, sender wire.Exchange) {
 			reply := sender.Later()

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
+
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 // ResolverOf takes every name for 127.0.0.x, and asks for x at each lookup.
@@ -49,6 +51,7 @@ func serveUnderAName(t *testing.T) (address, port string) {
 }
 
 func TestAConnectionFollowsItsName(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	address, port := serveUnderAName(t)
 	greet := Handler(func(_ []byte, reply func([]byte)) { reply([]byte("the second")) }).greet
@@ -75,6 +78,7 @@ func TestAConnectionFollowsItsName(t *testing.T) {
 }
 
 func TestALookupMayTakeLongerThanAConnect(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	address, _ := serveUnderAName(t)
 	pool := newPool(t)
@@ -86,6 +90,7 @@ func TestALookupMayTakeLongerThanAConnect(t *testing.T) {
 }
 
 func TestNoLookupHoldsUpAConnectionsEnd(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	address, _ := serveUnderAName(t)
 	pool, answering := newPool(t), ResolverOf(func() byte { return 1 })

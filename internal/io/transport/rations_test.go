@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/ration"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -54,6 +55,7 @@ func TestASilentClientIsHungUpOnBeforeAnIdleOne(t *testing.T) {
 }
 
 func TestWithoutRoomLargeFramesAreRefusedAndTheRestGoOn(t *testing.T) {
+	longtest.Mark(t)
 	large, mail := make([]byte, ration.SmallBytes+1), make(chan int, 1)
 	server, address := serve(t, func(frame []byte, reply func([]byte)) {
 		switch wire.Kind(frame[0]) {

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/io/join"
 	"github.com/lanternway/lethe/internal/io/transport"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 // A lookup takes longer still while the first of two name servers is silent.
@@ -23,9 +24,8 @@ func init() {
 }
 
 func TestALossCanBeDeclaredThoughLookupsAreSlow(t *testing.T) {
-	if t.Parallel(); testing.Short() {
-		t.Skip("it waits for a slow lookup")
-	}
+	t.Parallel()
+	longtest.Mark(t)
 	cluster := devtest.Start(t, dev.Config{Shards: 1})
 	cluster.Nodes[2].Kill()
 	var survivors []client.Member
@@ -38,9 +38,8 @@ func TestALossCanBeDeclaredThoughLookupsAreSlow(t *testing.T) {
 }
 
 func TestANodeJoinsThoughLookupsAreSlow(t *testing.T) {
-	if t.Parallel(); testing.Short() {
-		t.Skip("it waits for a slow lookup")
-	}
+	t.Parallel()
+	longtest.Mark(t)
 	seed := strings.Replace(devtest.Start(t, dev.Config{Shards: 1}).Nodes[0].Address, "127.0.0.1", "seed.test.", 1)
 	own, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 // await makes a call as the client does. It gives up once ctx has ended.
@@ -109,6 +111,7 @@ func TestAReaderThatStopsWaitingLeavesNoCallUnread(t *testing.T) {
 }
 
 func TestReadersChangeInTheMiddleOfFrames(t *testing.T) {
+	longtest.Mark(t)
 	withAndWithoutTLS(t, func(t *testing.T, start func(Receiver) *stand) {
 		s, pool := start(echoing), newPool(t)
 		pool.TLS = s.tls

@@ -1,8 +1,13 @@
 package packed
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lanternway/lethe/internal/verify/longtest"
+)
 
 func TestAStartWithLessMemoryKeepsWithinIt(t *testing.T) {
+	longtest.Mark(t)
 	tr := newTrial(t, 12, map[string]int{})
 	for range 600 {
 		tr.write()

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -44,6 +45,7 @@ const (
 // TestStoreMatchesModel interleaves batches, the two halves of Jobs, snapshots, drops and power
 // losses. After every commit it also opens what a power loss would leave at that point.
 func TestStoreMatchesModel(t *testing.T) {
+	longtest.Mark(t)
 	met := map[string]int{}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { newTrial(t, seed, met).run() })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -113,6 +114,7 @@ func (y *yard) wantPeak(t *testing.T, before, percent int64) {
 }
 
 func TestAScrubNeedsLittleRoom(t *testing.T) {
+	longtest.Mark(t)
 	for name, every := range map[string]uint64{"a few rows": yardRows, "a row in every page": 2, "a row in some pages": 11} {
 		t.Run(name, func(t *testing.T) {
 			y := newYard()
@@ -145,6 +147,7 @@ func (y *yard) changeInTurns(owners int, rows uint64, change func(b Batch, owner
 
 // Nearly every page loses a row, and so must be written anew.
 func TestAMassDeleteFitsADiskThatHasNothingToSpare(t *testing.T) {
+	longtest.Mark(t)
 	for owners, rows := range map[int]uint64{16: 4000, 256: 600} { // of a large owner, each move rewrites the head
 		y := newYard()
 		y.changeInTurns(owners, rows, func(b Batch, owner int, revision uint64) { y.put(b, owner, revision, memory.UntilErased, 40) })
@@ -163,6 +166,7 @@ func TestAMassDeleteFitsADiskThatHasNothingToSpare(t *testing.T) {
 }
 
 func TestAScrubMakesNoSecondCopyBesideASnapshot(t *testing.T) {
+	longtest.Mark(t)
 	y := newYard()
 	before, snapshot := y.fill(), y.Snapshot()
 	y.deleteRows(func(revision uint64) bool { return revision%30 == 1 })
@@ -178,6 +182,7 @@ func TestAScrubMakesNoSecondCopyBesideASnapshot(t *testing.T) {
 }
 
 func TestOnATightDiskCollectingMakesNoSecondCopyBesideASnapshot(t *testing.T) {
+	longtest.Mark(t)
 	y := newYard()
 	before, snapshot := y.fill(), y.Snapshot()
 	y.SetTight(true)
@@ -198,6 +203,7 @@ func TestOnATightDiskCollectingMakesNoSecondCopyBesideASnapshot(t *testing.T) {
 }
 
 func TestAScrubEndsBesideABusyOwner(t *testing.T) {
+	longtest.Mark(t)
 	const rows = 10_000
 	for name, write := range map[string]func(y *yard, b Batch, n uint64){
 		"whose rows keep lapsing": func(y *yard, b Batch, n uint64) { y.put(b, 0, n, y.now+1+memory.Time(y.random.IntN(100)), 0) },
@@ -233,6 +239,7 @@ func TestAScrubEndsBesideABusyOwner(t *testing.T) {
 }
 
 func TestASnapshotHoldsOnlyWhatItCanRead(t *testing.T) {
+	longtest.Mark(t)
 	y := newYard()
 	overwrite := func(from, to int) {
 		for owner := from; owner < to; owner++ {

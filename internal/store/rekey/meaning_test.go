@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -89,6 +90,7 @@ func stagesOf(t *testing.T, renames []wire.Rename) (stages []*rekey.History) {
 }
 
 func TestNoShortNameContradictsWhatANamespaceMeans(t *testing.T) {
+	longtest.Mark(t)
 	dice, names := rand.New(rand.NewPCG(1, 2)), map[string][]memory.Name{"acme:ana": shortNames("acme:ana"), "bo": shortNames("bo")}
 	asked, inDoubt, refused := 0, 0, 0
 	for range *histories {

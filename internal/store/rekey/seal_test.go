@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -77,6 +78,7 @@ func TestSealedNamesAreNotReused(t *testing.T) {
 
 // Store version 2 allowed any history, and the fence seals it as it is.
 func TestSealingChangesNoNamesMeaning(t *testing.T) {
+	longtest.Mark(t)
 	owners, spaces := []string{"ana", "bea", "cy", "t:ana", "t:bea", "u:ana"}, []string{"a", "b", "c"}
 	for seed := range uint64(1000) {
 		rng := rand.New(rand.NewPCG(seed, 0))

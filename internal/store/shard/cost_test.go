@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -66,6 +67,7 @@ func TestTheTurnToTheIndexLosesNoRow(t *testing.T) {
 }
 
 func TestPastErasesDoNotSlowAListEvenWithoutASweeper(t *testing.T) {
+	longtest.Mark(t)
 	b := newBench(t)
 	for i := range 30 {
 		b.fill("ada", fmt.Sprint("large/", i), 100, forever)

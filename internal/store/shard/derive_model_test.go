@@ -8,10 +8,12 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 func TestDerivedRowsMatchModel(t *testing.T) {
+	longtest.Mark(t)
 	matchModel(t, *seeds/2, memory.DerivedVersion, "ancestor", "derivedCount", "derivedCount counted later", "collision", "commit", "rollback", "split", "not_found")
 }
 

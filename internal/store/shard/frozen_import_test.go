@@ -9,12 +9,14 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // As in TestReleasedVersionsStoreTheSameBytes, the hash is the released binary's. It covers every
 // reply and state of histories in which lines of all kinds meet overwrites, touches, erases and a re-key.
 func TestVersion3ImportsTheSameBytes(t *testing.T) {
+	longtest.Mark(t)
 	sum, verdicts := sha256.New(), map[string]int{}
 	for seed := range uint64(60) {
 		rng, b, label := rand.New(rand.NewPCG(seed, 3)), newImporterAt(t, memory.StrictVersion), "notes"

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -107,6 +108,7 @@ func (b *bench) rekeyOften(count int) string {
 func allocations(job func()) int { return int(testing.AllocsPerRun(3, job)) }
 
 func TestAPolicyCostsAReadTheSameAfterAnyNumberOfReKeys(t *testing.T) {
+	longtest.Mark(t)
 	staysFlat(t, 10, func(b *bench, rekeys int) int {
 		b.fill("ada", "v0", 200, forever)
 		b.bindPolicy("v0", 3600, 0)
@@ -122,6 +124,7 @@ func TestAPolicyCostsAReadTheSameAfterAnyNumberOfReKeys(t *testing.T) {
 }
 
 func TestAnEntryOfARollbackProvesABoundedNumberOfNames(t *testing.T) {
+	longtest.Mark(t)
 	for _, rekeys := range []int{10, 100} {
 		b := newCountingBench(t)
 		b.fill("ada", "v0", 200, forever)
@@ -163,6 +166,7 @@ func (b *bench) eraseThread(parent string, i int) (keys int) {
 }
 
 func TestAnEraseOfANamespaceLooksOnlyAtItsOwnDescendants(t *testing.T) {
+	longtest.Mark(t)
 	staysFlat(t, 200, func(b *bench, threads int) int {
 		b.fillThreads(threads)
 		keys := b.eraseThread("threads", 1)

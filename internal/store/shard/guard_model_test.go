@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -104,6 +105,7 @@ func (m *taintModel) runDeleted(path string, epoch uint64) {
 }
 
 func TestNoRunBringsBackWhatWentWithASource(t *testing.T) {
+	longtest.Mark(t)
 	copies := map[bool]int{} // of derived items, by whether they were saved
 	for seed := range uint64(60) {
 		m := &taintModel{graphRun: runOn(newBench(t)), random: rand.New(rand.NewPCG(seed, 0)), stored: map[uint64][]*taint{}, held: map[string][]*taint{}}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -22,6 +23,7 @@ var (
 // The histories below re-key all parties at once if lines may lack pedigrees. Here a source re-keys
 // alone and often, and the other party imports its files in any order.
 func TestASourceThatReKeysAloneRevivesNothing(t *testing.T) {
+	longtest.Mark(t)
 	met := map[string]int{}
 	for seed := *exchangeFirst; seed < *exchangeFirst+*exchangeSeeds; seed++ {
 		x := &exchange{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 2)), written: map[string]memory.Time{}, met: met, upgrades: true, oneWay: true}
@@ -42,6 +44,7 @@ func TestASourceThatReKeysAloneRevivesNothing(t *testing.T) {
 // made so far. Every put has a value of its own, so the model follows contents and knows nothing
 // of pedigrees or evidence. A third of the histories begin at store floor 3, and import once they are upgraded.
 func TestClustersThatExchangeFilesReviveNothingAndLoseNothing(t *testing.T) {
+	longtest.Mark(t)
 	met := map[string]int{}
 	for seed := *exchangeFirst; seed < *exchangeFirst+*exchangeSeeds; seed++ {
 		runExchange(t, seed, met)

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -187,6 +188,7 @@ func TestALineIsSavedOnce(t *testing.T) {
 }
 
 func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
+	longtest.Mark(t)
 	const count = 40_000 // whose evidence fills more than one chunk
 	k := newKept(t)
 	var lines []wire.Op
@@ -412,6 +414,7 @@ func TestALineWithoutOriginIsANewWrite(t *testing.T) {
 }
 
 func TestAnImportIndexesManyErasesInBoundedEntries(t *testing.T) {
+	longtest.Mark(t)
 	const erases = 100_000
 	b := newImporter(t)
 	last, spared := b.foreign(fmt.Sprint("a/", erases-1), 1), b.foreign("a/spared", 2)

@@ -7,12 +7,14 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // These histories reuse names at store version 2, and go on at version 3 with its
 // erases still pending and its policies in force.
 func TestAnUpgradedShardMatchesModel(t *testing.T) {
+	longtest.Mark(t)
 	seen := map[string]int{}
 	for seed := range uint64(*seeds / 2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -17,12 +17,14 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 var seeds = flag.Int("seeds", 20, "how many random histories to hold against the model")
 
 func TestShardMatchesModel(t *testing.T) {
+	longtest.Mark(t)
 	matchModel(t, *seeds, 1,
 		"record", "repeat", "ranked", "erase by a retired name", "collision", "dry run", "commit", "rollback", "second move",
 		"split", "split in a pass", "left out", "mapped back", "name_retired", "conflict", "stale_epoch", "revision_mismatch", "not_found", "unavailable")

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -20,6 +21,7 @@ func (b *bench) slowPage(op wire.Op) wire.Result {
 }
 
 func TestAWalkOfRescannedPagesShowsEveryRecord(t *testing.T) {
+	longtest.Mark(t)
 	for seed := range uint64(300) {
 		b, random := newBench(t), rand.New(rand.NewPCG(seed, 0))
 		due := map[string]bool{} // the keys that have matched throughout

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -48,6 +49,7 @@ func TestAWalksLastPagesCostTheSameAfterAnyNumberOfRewrites(t *testing.T) {
 }
 
 func TestSortedRewritesChangeNoPage(t *testing.T) {
+	longtest.Mark(t)
 	const stored = 700
 	for seed := range uint64(5) {
 		b, random := newCountingBench(t), rand.New(rand.NewPCG(seed, 0))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -29,6 +30,7 @@ func scans(offset, limit int) map[string]wire.Op {
 }
 
 func TestASlowScanIsFoundAgainAtACostThatDoesNotGrow(t *testing.T) {
+	longtest.Mark(t)
 	for name, op := range scans(1, 3) {
 		t.Run(name, func(t *testing.T) {
 			staysFlat(t, 300, func(b *bench, rows int) int {

@@ -9,12 +9,14 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Before store version 3 each row had a key, and a cluster may still be converting those.
 // These stories hold for them too, so they run once more, on benches at version 2.
 func TestStoriesOnOlderRows(t *testing.T) {
+	longtest.Mark(t)
 	for _, story := range []func(*testing.T){
 		TestOneEraseAmongManyLeavesOutItsRow,
 		TestEachAuditLooksAtAllTheEvidenceAgain,

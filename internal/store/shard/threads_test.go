@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -205,6 +206,7 @@ func TestWhatThreadsUseNeedsFloor5(t *testing.T) {
 }
 
 func TestAListByKeyIsThePlainListSorted(t *testing.T) {
+	longtest.Mark(t)
 	reversing := wire.Migration{
 		Name: "reversing", Version: 2,
 		From: wire.Pattern{Namespace: &[]string{"t", "1"}, Key: new("{a}-{b}")}, To: wire.Pattern{Namespace: &[]string{"t", "1"}, Key: new("{b}+{a}")},

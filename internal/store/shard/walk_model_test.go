@@ -10,10 +10,12 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 func TestWalksAndRenewalsMatchModel(t *testing.T) {
+	longtest.Mark(t)
 	matchModel(t, *seeds/2, memory.StrictVersion, "renewed", "renewed under a policy", "walk", "rewritten before its turn", "walk retired", "rollback", "split")
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -99,6 +100,7 @@ func TestTheLargestPlainBatchIsWithinTheBounds(t *testing.T) {
 }
 
 func TestErasesThatOutrunTheSweeperAreBounded(t *testing.T) {
+	longtest.Mark(t)
 	b := newBench(t)
 	b.fill("ada", "notes", 28_000, forever)
 	for range 64 {

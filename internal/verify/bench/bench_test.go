@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 // fake is a right store, until a test gives it a flaw. Its calls take random
@@ -147,6 +148,7 @@ var (
 )
 
 func TestRightStorePasses(t *testing.T) {
+	longtest.Mark(t)
 	for title, change := range map[string]func(*Config){
 		"standard":    func(*Config) {},
 		"puts only":   func(c *Config) { c.Lists, c.Gets = 0, 0 },
@@ -186,6 +188,7 @@ func TestFailedPutsAreNotWrong(t *testing.T) {
 }
 
 func TestWrongStoreIsCaught(t *testing.T) {
+	longtest.Mark(t)
 	onPage := func(spoil func(page []Record)) flaws {
 		return flaws{page: func(page []Record) []Record { spoil(page); return page }}
 	}
@@ -236,6 +239,7 @@ func TestWrongStoreIsCaught(t *testing.T) {
 }
 
 func TestOpenLoop(t *testing.T) {
+	longtest.Mark(t)
 	cfg := standard()
 	cfg.Rate, cfg.Reads, cfg.Duration = 100, AtOnce, 2*time.Second
 	r := runFake(t, cfg, flaws{})

@@ -10,6 +10,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/lanternway/lethe/internal/verify/check"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/verify/workload"
 )
 
@@ -88,6 +89,7 @@ var withSources = []flaw{
 }
 
 func TestSoundStorePasses(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	var total check.Report
 	for seed := range *seeds {

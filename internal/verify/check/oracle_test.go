@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/check"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/verify/workload"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -102,6 +103,7 @@ func smallHistory(rng *rand.Rand, unknowns bool) (history check.History, operati
 // outcomes they must agree. With unknown ones it may miss a little, but must
 // never raise a false alarm.
 func TestAgreesWithPorcupine(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	for _, unknowns := range []bool{false, true} {
 		illegal, missed := 0, 0

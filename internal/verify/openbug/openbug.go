@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 // show, if it is set in the environment, has marked tests run and fail as any other would.
@@ -21,6 +23,7 @@ const show = "LETHE_SHOW_BUGS"
 //	}
 func Reproduces(t *testing.T, failure string) bool {
 	t.Helper()
+	longtest.Mark(t)
 	if os.Getenv(show) != "" {
 		return false
 	}

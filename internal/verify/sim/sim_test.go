@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/verify/sim"
 )
 
@@ -30,6 +31,7 @@ func sweep(t *testing.T, seeds iter.Seq[uint64]) (total sim.Tally) {
 
 // TestSlice also fails if its seeds have missed a hard case.
 func TestSlice(t *testing.T) {
+	longtest.Mark(t)
 	total := sweep(t, sim.Seeds(1, 240))
 	harsh := sweep(t, sim.Seeds(sim.FirstHarshSeed, 120))
 	total.Add(&harsh)
@@ -38,9 +40,15 @@ func TestSlice(t *testing.T) {
 	}
 }
 
-func TestChangedAddresses(t *testing.T) { sweep(t, sim.Seeds(sim.FirstMovingSeed, 30)) }
+func TestAFewSeeds(t *testing.T) { sweep(t, sim.Seeds(241, 24)) }
+
+func TestChangedAddresses(t *testing.T) {
+	longtest.Mark(t)
+	sweep(t, sim.Seeds(sim.FirstMovingSeed, 30))
+}
 
 func TestSeedsThatOnceFailed(t *testing.T) {
+	longtest.Mark(t)
 	text, err := os.ReadFile("testdata/failed-seeds.txt")
 	if err != nil {
 		t.Fatal(err)
@@ -60,6 +68,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestSameSeedSameRun(t *testing.T) {
+	longtest.Mark(t)
 	seeds := map[uint64]uint64{}
 	some := append(slices.Collect(sim.Seeds(1, 6)), sim.FirstHarshSeed, sim.FirstHarshSeed+1)
 	for first := range sim.Sweep(slices.Values(some), runtime.GOMAXPROCS(0)) {

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 	"weak"
+
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 func TestASweepNamesTheSeedThatNeverEnds(t *testing.T) {
@@ -35,6 +37,7 @@ func TestASweepNamesTheSeedThatNeverEnds(t *testing.T) {
 
 // What outlives a collection sets the size of the next, and a sweep would grow without end.
 func TestOneCollectionFreesARun(t *testing.T) {
+	longtest.Mark(t)
 	trace := new(strings.Builder) // which only the run refers to
 	held := weak.Make(trace)
 	Run(1, Options{Trace: trace})

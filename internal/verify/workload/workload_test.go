@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -47,6 +48,7 @@ func release(w *World, rng *rand.Rand, count int) (r *Releases, renames []wire.R
 }
 
 func TestUsualNamesAreLiveAndApart(t *testing.T) {
+	longtest.Mark(t)
 	for seed := range uint64(200) {
 		for _, w := range worlds(seed) {
 			r, renames := release(w, rand.New(rand.NewPCG(seed, 0)), 1+int(seed%10))

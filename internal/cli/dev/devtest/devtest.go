@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -62,6 +63,7 @@ func goCommand(args ...string) (string, error) {
 // Binary returns the path of a lethe binary built from this tree.
 func Binary(t testing.TB) string {
 	t.Helper()
+	longtest.Mark(t)
 	path, err := build()
 	if err != nil {
 		t.Fatal(err)
