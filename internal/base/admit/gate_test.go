@@ -144,6 +144,25 @@ func TestAFloodIsShedAndNobodyElse(t *testing.T) {
 	}
 }
 
+func TestAGraceSparesPatientWorkAndKeepsNewWorkPrompt(t *testing.T) {
+	s := newShop(Config{Limit: 40, Grace: 2 * time.Second})
+	var patient, fresh, impatient tally
+	s.run(1500*time.Millisecond, s.reads(14, &patient))
+	s.run(time.Second, func(step int) {
+		s.reads(14, &patient)(step)
+		if step%10 == 0 {
+			s.offer(Work{Class: Read, Tenant: "busy", Owner: ownerNumber(1000 + step)}, 4*time.Millisecond, &fresh)
+			s.offer(Work{Class: Read, Tenant: "busy", Owner: ownerNumber(step % 500), Impatient: true}, 4*time.Millisecond, &impatient)
+		}
+	})
+	if patient.refused > 0 || impatient.refused < 50 || fresh.served < 90 || fresh.longest > burstWait/4 {
+		t.Errorf("patient: %+v; fresh: %+v; impatient: %+v", patient, fresh, impatient)
+	}
+	if s.run(1500*time.Millisecond, s.reads(11, &patient)); patient.refused == 0 || patient.last.Late {
+		t.Errorf("after the grace: %+v", patient)
+	}
+}
+
 func TestANoisyOwnerIsShedAlone(t *testing.T) {
 	s := newShop(Config{Limit: 40})
 	var noisy, others tally
@@ -253,7 +272,7 @@ func TestTheLimitFollowsTheQueueBehindTheGate(t *testing.T) {
 }
 
 func randomWork(random *rand.Rand, now time.Duration) Work {
-	w := Work{Class(random.IntN(4)), wire.KeyID(fmt.Sprint(random.IntN(2))), ownerNumber(random.IntN(5)), 1 + random.Int64N(1<<random.IntN(6)), 0}
+	w := Work{Class(random.IntN(4)), wire.KeyID(fmt.Sprint(random.IntN(2))), ownerNumber(random.IntN(5)), 1 + random.Int64N(1<<random.IntN(6)), 0, false}
 	if random.IntN(2) == 0 {
 		w.Deadline = now + time.Duration(random.IntN(900))*time.Millisecond
 	}

@@ -29,7 +29,7 @@ type trend struct {
 	turns           int           // since then
 	grown           int           // spans in a row in which it has not shrunk
 
-	stands                bool
+	stands, pastGrace     bool
 	standsSince, standsTo time.Duration
 	room                  int // for as many as are served in half of a standingWait
 }
@@ -63,7 +63,7 @@ func (g *Gate) shed(tenant *party, now time.Duration) {
 		if !t.stands {
 			t.stands, t.standsSince = true, now
 		}
-		t.standsTo = now + standsFor
+		t.standsTo, t.pastGrace = now+standsFor, now-t.standsSince >= g.config.Grace
 	}
 	if !t.stands {
 		return
@@ -76,7 +76,7 @@ func (g *Gate) shed(tenant *party, now time.Duration) {
 
 // spares reports whether work may stay in a queue that stands, since it has the time.
 func (g *Gate) spares(t *trend, w *Work, now time.Duration) bool {
-	return now-t.standsSince < g.config.Grace && (w.Deadline == 0 || w.Deadline-now > standsFor)
+	return !t.pastGrace && !w.Impatient && (w.Deadline == 0 || w.Deadline-now > standsFor)
 }
 
 // next returns the waiter whose turn it is, or nil. In a queue that stands, work that can still be prompt goes first.

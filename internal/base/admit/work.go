@@ -40,6 +40,8 @@ type Work struct {
 	Cost int64
 	// Deadline is when it stops waiting, on the gate's clock, or zero for never.
 	Deadline time.Duration
+	// Impatient work gets no Grace, since its caller may give up at any moment.
+	Impatient bool
 }
 
 // A Ticket is what work holds of a Gate. The zero Ticket holds nothing.

@@ -148,6 +148,7 @@ func (g *gateway) admit(w http.ResponseWriter, r *http.Request, c *call, buffer 
 		return refusal
 	}
 	c.demand = demand{tenant: c.caller.Actor().Key, deadline: c.arrived + c.timeout, body: buffer.Bytes(), url: r.URL, templates: g.Templates}
+	c.demand.impatient = r.Header[api.HeaderTimeout] == nil
 	c.demand.glance(kind)
 	if err := c.enter(r.Context()); err != nil {
 		return err

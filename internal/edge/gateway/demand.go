@@ -25,7 +25,8 @@ type demand struct {
 	class      admit.Class
 	tenant     wire.KeyID
 	deadline   time.Duration
-	operations int // at most
+	impatient  bool // it has told no timeout
+	operations int  // at most
 
 	body      []byte
 	url       *url.URL
@@ -74,7 +75,7 @@ func (d *demand) work(class admit.Class, cost int64) admit.Work {
 	if d.owner == (memory.Hash{}) {
 		d.owner = hashOfOwner(d.ownerName())
 	}
-	return admit.Work{Class: class, Tenant: d.tenant, Owner: d.owner, Cost: cost, Deadline: d.deadline}
+	return admit.Work{Class: class, Tenant: d.tenant, Owner: d.owner, Cost: cost, Deadline: d.deadline, Impatient: d.impatient}
 }
 
 // ownerName is empty for a request about nobody's memories.

@@ -178,7 +178,7 @@ func TestTheScreenRefusesOnlyWhatWouldJoinAStandingQueue(t *testing.T) {
 		{Path: []byte(api.PathBatch), Body: []byte(batchOf("noisy", 1, `{"erase": {"key": "%d"}}`))},
 	} {
 		if g.screen(other) != nil {
-			t.Errorf("%s is refused too", other)
+			t.Errorf("%s %s is refused too", other.Path, other.Body)
 		}
 	}
 }

@@ -13,6 +13,10 @@ import (
 // maxRequests small requests may be under way. Each may have a lean reply without asking.
 const maxRequests = 4096
 
+// grace is for callers that tell how long they wait. After a stall a queue grows for a while,
+// as the backlog comes out of the sockets.
+const grace = 1500 * time.Millisecond
+
 // gates share out a gateway's processors and memory.
 type gates struct {
 	cpu *rounds
@@ -25,7 +29,7 @@ func newGates(memoryBytes int64) *gates {
 	return &gates{
 		cpu: newRounds(),
 		// Requests stay for as long as a node is silent.
-		requests:   admit.NewGate(admit.Config{Now: host.Elapsed, Limit: memoryBytes / 8, OwnerShare: 1.0 / 8, TenantShare: 5.0 / 8, BulkShare: 1.0 / 2}),
+		requests:   admit.NewGate(admit.Config{Now: host.Elapsed, Limit: memoryBytes / 8, OwnerShare: 1.0 / 8, TenantShare: 5.0 / 8, BulkShare: 1.0 / 2, Grace: grace}),
 		replies:    admit.NewGate(admit.Config{Now: host.Elapsed, Limit: memoryBytes / 4}),
 		embeddings: admit.NewGate(admit.Config{Now: host.Elapsed, Limit: max(memoryBytes/16, api.MaxBodyBytes)}),
 		leanBytes:  min(memoryBytes/8/maxRequests, int64(replySizes[0])),

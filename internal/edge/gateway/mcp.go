@@ -82,7 +82,7 @@ func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 
 // demandOfMCP is for the SDK's own work. Each tool's call then passes the gates by itself.
 func demandOfMCP(caller access.Caller, r *http.Request, body []byte) *demand {
-	d := &demand{class: admit.Read, tenant: caller.Actor().Key, operations: 32, body: body, owner: hashOfOwner(r.Header.Get(headerOwner))}
+	d := &demand{class: admit.Read, tenant: caller.Actor().Key, impatient: true, operations: 32, body: body, owner: hashOfOwner(r.Header.Get(headerOwner))}
 	if bytes.Contains(body, []byte(`"forget`)) {
 		d.class = admit.Control
 	}

@@ -31,7 +31,7 @@ type rounds struct {
 
 func newRounds() *rounds {
 	limit := roundCost * int64(runtime.GOMAXPROCS(0))
-	return &rounds{gate: admit.NewGate(admit.Config{Now: host.Elapsed, Limit: limit, BulkShare: 0.25}), alarm: host.NewAlarm()}
+	return &rounds{gate: admit.NewGate(admit.Config{Now: host.Elapsed, Limit: limit, BulkShare: 0.25, Grace: grace}), alarm: host.NewAlarm()}
 }
 
 // run must outlast all calls of enter.

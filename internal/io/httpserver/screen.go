@@ -15,7 +15,10 @@ import (
 type Screen func(Glimpse) (refusal []byte)
 
 // A Glimpse is a POST that has come in one piece. Its bytes are only lent.
-type Glimpse struct{ Path, Authorization, APIKey, Body []byte }
+type Glimpse struct {
+	Path, Authorization, APIKey, Body []byte
+	Timed                             bool // it tells a timeout
+}
 
 // framing is where a connection's input stands.
 type framing struct {
@@ -75,6 +78,8 @@ func parseHead(head []byte) (g Glimpse, length int, plain bool) {
 			length, plain = int(parsed), err == nil && lengths == 1
 		case is("Authorization"):
 			g.Authorization = value
+		case is("Lethe-Timeout-Ms"):
+			g.Timed = true
 		case is("X-Api-Key"):
 			g.APIKey = value
 		}

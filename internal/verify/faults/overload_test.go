@@ -3,7 +3,6 @@
 package faults_test
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -268,11 +267,11 @@ type stream struct {
 	calls  sync.WaitGroup
 	mu     sync.Mutex
 	good   []time.Duration
-	failed map[client.Code]int
+	failed map[string]int
 }
 
 func atRate(rate float64, length, within time.Duration, call timedCall) *stream {
-	s, next := &stream{failed: map[client.Code]int{}}, time.Now()
+	s, next := &stream{failed: map[string]int{}}, time.Now()
 	s.calls.Go(func() {
 		for end := next.Add(length); next.Before(end); next = next.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second))) {
 			due := next
@@ -286,7 +285,7 @@ func atRate(rate float64, length, within time.Duration, call timedCall) *stream 
 				case took >= within:
 					s.failed["late"]++
 				case err != nil:
-					s.failed[cmp.Or(client.CodeOf(err), "broken")]++
+					s.failed[fmt.Sprintf("%.32s", err)]++
 				default:
 					s.good = append(s.good, took)
 				}
