@@ -114,6 +114,13 @@ func (p *party) beginTurn() {
 	p.lastTurn, p.tiebreak = p.parent.given, p.parent.turns
 }
 
+// jumpStandingQueue puts an owner that has nothing else here first. Behind all the busy ones, its work would go stale.
+func (p *party) jumpStandingQueue(cost int64) {
+	if rivals := p.parent.ready; p.parent.trend.stands && p.held == 0 && len(rivals) > 0 {
+		p.lastTurn += min(rivals[0].key-1-cost*grains-p.lastTurn, 0)
+	}
+}
+
 // review ranks a party and those above it anew, after any change to what it holds or asks.
 func (g *Gate) review(p *party) {
 	for limit := g.limit.Load(); p.parent != nil; p = p.parent {
@@ -122,6 +129,7 @@ func (g *Gate) review(p *party) {
 			if !p.ranked() {
 				parent.readyWeight += p.weight
 				p.beginTurn()
+				p.jumpStandingQueue(w.work.Cost)
 			}
 			key := p.lastTurn + (p.held+w.work.Cost)*grains/p.weight
 			if p.stale {
