@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 
@@ -41,16 +40,8 @@ type Entry struct {
 	Proposal uint64      // lets the proposer find who waits for the outcome
 	Keys     uint64      // of a write: the revision of the API keys that let it in
 	Body     []byte
-	Fresh    *Fresh // of a write, from store version 3 on, or nil
-	Aim      *Aim   // of an erase, from store version 5 on, or nil
-}
-
-// Fresh says that no row up to a revision of a write's owner has a name that it puts, so
-// long as the shard has had so many migrations, of which the last is open or not.
-type Fresh struct {
-	Revision uint64
-	Renames  int
-	Open     bool
+	Look     Look // of a write
+	Aim      *Aim // of an erase, from store version 5 on, or nil
 }
 
 // Code is the binary form.
@@ -58,14 +49,8 @@ func (e *Entry) Code(c *codec.Coder) {
 	e.codeHead(c)
 	codec.Uint(c, &e.Keys)
 	codec.Bytes(c, &e.Body)
-	if codec.Tail(c, e.Fresh != nil || e.Aim != nil) {
-		if c.Decoding() {
-			e.Fresh = new(Fresh)
-		}
-		fresh := cmp.Or(e.Fresh, new(Fresh)) // the zero one says nothing
-		codec.Uint(c, &fresh.Revision)
-		codec.Int(c, &fresh.Renames)
-		codec.Bool(c, &fresh.Open)
+	if codec.Tail(c, e.Look.Fresh != Fresh{} || e.Look.Effect != nil || e.Aim != nil) {
+		e.Look.Code(c)
 	}
 	if codec.Tail(c, e.Aim != nil) {
 		if c.Decoding() {

@@ -61,7 +61,7 @@ func (p *Pool) decode(raw *raftpb.Entry, e *wire.Entry) error {
 	*e = wire.Entry{}
 	c := codec.Decoder(raw.GetData())
 	if e.Code(&c); p.AlwaysLooks {
-		e.Fresh = nil
+		e.Look = wire.Look{}
 	}
 	return c.Finish()
 }

@@ -8,24 +8,25 @@ import (
 )
 
 // LookCached is shard.State.Look on memory alone, so it never waits for the disk.
-func (s *Shard) LookCached(req *wire.Request) (fresh *wire.Fresh, hit bool) {
+func (s *Shard) LookCached(req *wire.Request) (look wire.Look, hit bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if !s.state.WantsLook(req) {
-		return nil, true
+		return look, true
 	}
-	if !s.onCached(s.state.Place(req.Owner), func(r packed.Reader) { fresh = s.state.Look(r, req) }) {
-		return nil, false
+	place := s.state.Place(req.Owner)
+	if s.state.Range().Contains(place) && !s.onCached(place, func(r packed.Reader) { look = s.state.Look(r, place, req) }) {
+		return wire.Look{}, false
 	}
-	return fresh, true
+	return look, true
 }
 
 // Look does it in a lane. An error only means that the replicas will look for themselves.
-func (s *Shard) Look(req *wire.Request, done func(*wire.Fresh)) {
+func (s *Shard) Look(req *wire.Request, done func(wire.Look)) {
 	s.server.inLane(s.server.lanes[short], forWrite(req.Owner), func(*admit.Ticket) {
-		var found *wire.Fresh
+		var found wire.Look
 		if state, snapshot := s.viewOf(req.Owner); snapshot != nil {
-			if result := state.Look(snapshot, req); snapshot.Close() == nil {
+			if result := state.Look(snapshot, state.Place(req.Owner), req); snapshot.Close() == nil {
 				found = result
 			}
 		}

@@ -49,7 +49,7 @@ func (w *Write) order(now time.Duration) Verdict {
 	if e.Body = shard.RefusedBody(w.wire(), h.proof.Refusal); e.Body == nil {
 		return RefuseIfLeading(h.proof.Refusal)
 	}
-	w.refusal, e.Fresh = h.proof.Refusal, nil
+	w.refusal, e.Look = h.proof.Refusal, wire.Look{}
 	return Verdict{action: logRefusal}
 }
 

@@ -18,7 +18,7 @@ func (w *Write) pass(now time.Duration) Verdict {
 	for _, stage := range [...]func(*Write, time.Duration) Verdict{
 		(*Write).route,   // Do we lead this owner, and know the time?
 		(*Write).pace,    // Should bulk work wait?
-		(*Write).look,    // Are the names new?
+		(*Write).look,    // What do its puts replace?
 		(*Write).ready,   // Is the evidence indexed, and is there a lane for the reads?
 		(*Write).screen,  // Is it a repeat, late or shut out?
 		(*Write).preview, // Might it read an expired record?
@@ -132,8 +132,8 @@ func (w *Write) pace(now time.Duration) Verdict { return w.shard.gate.Pace(w, no
 
 // LookAhead spares the loop the write's look. It runs where the request arrives, before Run.
 func (w *Write) LookAhead() {
-	fresh, cached := w.shard.rows.LookCached(w.wire())
-	w.fresh, w.looked, w.cold = fresh, true, !cached
+	found, cached := w.shard.rows.LookCached(w.wire())
+	w.found, w.looked, w.cold = found, true, !cached
 }
 
 // look happens once, and waits if it takes the disk.
@@ -142,13 +142,13 @@ func (w *Write) look(time.Duration) Verdict {
 		w.LookAhead()
 	}
 	if s := w.shard; w.cold {
-		s.rows.Look(w.wire(), func(fresh *wire.Fresh) {
-			w.fresh, w.cold = fresh, false
+		s.rows.Look(w.wire(), func(found wire.Look) {
+			w.found, w.cold = found, false
 			s.Loop.Post(w.Run)
 		})
 		return Wait
 	}
-	w.entry.Fresh = w.fresh
+	w.entry.Look = w.found
 	return Next
 }
 

@@ -116,9 +116,9 @@ type Write struct {
 	entry wire.Entry // as far as this pass has made it
 
 	// What earlier passes have found out.
-	looked     bool // whether its names are new
+	looked     bool // for what its puts replace
 	cold       bool // memory could not tell
-	fresh      *wire.Fresh
+	found      wire.Look
 	previewed  bool          // its reads, while the present was unsure
 	unshowable *memory.Error // why they cannot be answered
 

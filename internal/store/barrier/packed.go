@@ -15,11 +15,15 @@ func (r *Row) lapses() bool {
 	return r.flags&(valueApart|hasEmbedding|derived) == 0 && r.movedAt == 0 && r.sharing == nil
 }
 
-func (o *Owner) storePacked(row *Row) {
-	stored := packed.Row{Revision: row.revision, Lapses: row.deadline}
-	if row.due != 0 {
-		stored.Lapses = memory.UntilErased
+func (r *Row) lapsesAt() memory.Time {
+	if r.due != 0 {
+		return memory.UntilErased
 	}
+	return r.deadline
+}
+
+func (o *Owner) storePacked(row *Row) {
+	stored := packed.Row{Revision: row.revision, Lapses: row.lapsesAt()}
 	record := row.header(row.deadline)
 	record.Value = row.inline
 	c := codec.Encoder(make([]byte, 0, 192+len(row.inline)+len(row.lineage)))
@@ -48,7 +52,7 @@ func (o *Owner) unpack(row *Row, stored packed.Row) bool {
 	if size == 0 {
 		record.Code(&c)
 	}
-	row.encoded = stored.Bytes[:len(stored.Bytes)-len(c.Buffer())]
+	row.encoded, row.packedBytes = stored.Bytes[:len(stored.Bytes)-len(c.Buffer())], uint32(len(stored.Bytes))
 	row.revision, row.name, row.inline = stored.Revision, record.Name, record.Value
 	row.createdAt, row.updatedAt, row.deadline = record.CreatedAt, record.UpdatedAt, record.ExpiresAt
 	if row.codeUnsent(&c); c.Finish() != nil || record.Revision != stored.Revision {

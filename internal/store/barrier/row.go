@@ -32,6 +32,8 @@ type Row struct {
 	lineage   []byte // of a derived row; few reads need it decoded
 	encoded   []byte // of a packed row: its header and inline value, as they are sent
 
+	packedBytes uint32 // as it was read
+
 	// From store version 3 on, and otherwise zero.
 	first, previous uint64 // revisions, if it has replaced a live record
 	renewal         Renewal

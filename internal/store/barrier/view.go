@@ -105,6 +105,13 @@ func (m *Reading) Begin(r packed.Reader, rules *Rules, logged, present memory.Ti
 	return &m.owner
 }
 
+// Edit is the function of that name and View.Owner, for a caller who has the owner's stored erase state.
+func (m *Reading) Edit(b packed.Batch, rules *Rules, logged memory.Time, place memory.Hash, state []byte) *Owner {
+	m.view = View{Rules: rules, Now: logged, reader: b, batch: b, spare: m.view.spare}
+	m.owner.openAs(&m.view, place, state)
+	return &m.owner
+}
+
 // End lets go of all that was read, so that the memory can be used again.
 func (m *Reading) End() {
 	spare := m.view.spare
@@ -114,7 +121,11 @@ func (m *Reading) End() {
 }
 
 func (o *Owner) open(v *View, place memory.Hash) {
-	state, err := erase.Load(v.reader, place)
+	o.openAs(v, place, v.reader.Get(layout.EraseState(place)))
+}
+
+func (o *Owner) openAs(v *View, place memory.Hash, stored []byte) {
+	state, err := erase.Decode(place, stored)
 	if slices.ContainsFunc(state.Pending, func(p erase.Pending) bool { return !v.Names.knows(p.At) }) ||
 		slices.ContainsFunc(state.Cascades, func(s erase.Cascade) bool { return !v.Names.knows(s.At) }) {
 		state, err = erase.State{}, fmt.Errorf("an erase at place %s follows an unknown migration", place)

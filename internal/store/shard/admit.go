@@ -26,7 +26,12 @@ func Check(req *wire.Request) *memory.Error {
 
 // admit refuses a request that this shard must not serve as it stands, and
 // otherwise returns the place that it is about.
-func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) {
+func (s *State) admit(req *wire.Request) (memory.Hash, *memory.Error) {
+	return s.admitAt(req, memory.Hash{})
+}
+
+// admitAt is given the place of the request's owner, or zero if that is not known.
+func (s *State) admitAt(req *wire.Request, known memory.Hash) (place memory.Hash, err *memory.Error) {
 	if !s.Founded() {
 		return place, memory.Errorf(memory.Unavailable, "shard %d is still being founded; try again", s.id)
 	}
@@ -59,7 +64,9 @@ func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) 
 		if s.work.Migration.Ready() && s.closedOwner(req.Owner) {
 			return place, memory.Errorf(wire.Misrouted, "a migration is about to give this name to an owner; try again")
 		}
-		place = s.Place(req.Owner)
+		if place = known; known == (memory.Hash{}) {
+			place = s.Place(req.Owner)
+		}
 	}
 	if !s.rules.Range.Contains(place) {
 		return place, s.errElsewhere()

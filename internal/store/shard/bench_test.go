@@ -3,6 +3,7 @@ package shard_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -145,6 +146,45 @@ func BenchmarkCached(b *testing.B) {
 					b.Fatalf("%+v", resp)
 				}
 				resp.Send(func([]byte) {})
+			}
+		})
+	}
+}
+
+// BenchmarkApplyPuts times a follower's part in puts of new names, of which 64 are in flight.
+func BenchmarkApplyPuts(b *testing.B) {
+	value := `"` + strings.Repeat("x", 398) + `"`
+	for _, c := range []struct {
+		run     int
+		effects bool
+	}{{1, false}, {1, true}, {32, false}, {32, true}} {
+		b.Run(fmt.Sprintf("run=%d/effects=%v", c.run, c.effects), func(b *testing.B) {
+			s, owners := onDisk(b)
+			zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, benchOwners-1)
+			b.ReportAllocs()
+			b.ResetTimer()
+			for done := 0; done < b.N; done += 64 {
+				b.StopTimer()
+				var entries [64]*wire.Entry
+				s.store.writeBack(s.id, s.state)
+				for i := range entries {
+					entries[i] = s.looked(s.request(owners[zipf.Uint64()], put(fmt.Sprint("working/", s.ids), value, ttl(24*time.Hour))))
+					if entries[i].Time = s.wait(100 * time.Microsecond); !c.effects {
+						entries[i].Look.Effect = nil
+					}
+				}
+				b.StartTimer()
+				for part := range slices.Chunk(entries[:], c.run) {
+					batch := s.store.Store.Batch()
+					run := s.state.Begin(batch)
+					for _, e := range part {
+						if s.index++; must(run.Apply(s.index, e)).Response.Err != nil {
+							b.Fatal("a put was refused")
+						}
+					}
+					s.state = run.End()
+					must(0, batch.Commit())
+				}
 			}
 		})
 	}

@@ -87,7 +87,7 @@ func (r *replica) apply(at memory.Time, e *wire.Entry) shard.Outcome {
 	}
 	if r.echo != nil {
 		looking := *e
-		looking.Fresh = nil
+		looking.Look = wire.Look{}
 		r.echo.apply(at, &looking)
 	}
 	return outcome
@@ -108,7 +108,7 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 	before, snapshot := r.state.At(present), r.store.Snapshot()
 	e := writeEntry(req)
 	if r.state.WantsLook(req) {
-		e.Fresh = r.state.Look(snapshot, req)
+		e.Look = r.state.Look(snapshot, r.state.Place(req.Owner), req)
 	}
 	refusal := r.aim(present, req, e)
 	outcome := r.apply(present, e)

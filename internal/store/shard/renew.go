@@ -55,6 +55,9 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 	if err != nil {
 		return err
 	}
+	changed := st.changes.Begin(batch.Place, st.time)
+	changed.ChangeAll()
+	changed.End()
 	v := st.edit()
 	o := v.Owner(batch.Place)
 	outcome.Response = &wire.Response{Results: make([]wire.Result, len(batch.Revisions))}

@@ -34,7 +34,7 @@ func (r *Run) Apply(index uint64, e *wire.Entry) (Outcome, error) {
 	before, st := &r.before, &r.step
 	r.batch.Keep()
 	*before, st.time = r.state, r.state.timeAt(e.Time)
-	st.batch, st.index, st.fresh, st.aim = r.batch, index, e.Fresh, e.Aim
+	st.batch, st.index, st.look, st.aim = r.batch, index, e.Look, e.Aim
 	outcome, err := st.apply(e)
 	if err != nil {
 		return Outcome{}, fmt.Errorf("shard %d cannot apply entry %d: %w", st.id, index, err)
@@ -45,6 +45,9 @@ func (r *Run) Apply(index uint64, e *wire.Entry) (Outcome, error) {
 	}
 	if err := cmp.Or(st.noteUpgrade(before), st.beginSurvey(before)); err != nil {
 		return Outcome{}, err
+	}
+	if e.Kind != wire.WriteEntry && e.Kind != wire.RenewEntry && e.Kind != wire.TimeEntry {
+		st.changes.ChangeAll(st.time)
 	}
 	if st.noteRules(before); st.work != *before.work {
 		r.state.work = new(st.work)

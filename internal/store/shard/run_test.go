@@ -140,6 +140,8 @@ func (c *crowd) arrive() {
 		switch {
 		case op.Kind != wire.Put && c.oneIn(2):
 			continue
+		case op.Kind == wire.Get:
+			op.Kind, op.WithEmbeddings = wire.CheckKey, false
 		case op.Kind != wire.Put:
 		case c.oneIn(10):
 			op.IfRevision = new(uint64)
@@ -149,6 +151,8 @@ func (c *crowd) arrive() {
 			op.Lifetime = ttl(time.Duration(1+c.IntN(10)) * time.Millisecond)
 		case c.oneIn(10):
 			op.MayBeResent = true
+		case c.oneIn(6):
+			op.ExpiresWith = new(c.scope(name))
 		}
 		req.Ops = append(req.Ops, op)
 	}

@@ -13,7 +13,7 @@ import (
 // Screen returns the outcome of a request that would not run if it were applied now: it is
 // a repeat, late, or shut out. For any other the Response is nil. It only reads the batch.
 func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcome, error) {
-	st := step{State: s.At(e.Time), work: *s.work, batch: b}
+	st := step{State: s.At(e.Time), work: *s.work, batch: b, look: e.Look}
 	if refusal := st.rules.AdmitKeys(e.Keys); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}
@@ -31,7 +31,8 @@ func (st *step) screen(req *wire.Request) (place memory.Hash, _ Outcome, _ error
 	if needs > st.binary {
 		return place, Outcome{}, fmt.Errorf("its request is of version %d, and was logged before that fence", needs)
 	}
-	place, refusal := st.admit(req)
+	st.takeEffect()
+	place, refusal := st.admitAt(req, st.effect.place)
 	if refusal != nil {
 		return place, Outcome{Response: st.refusal(place, refusal)}, nil
 	}

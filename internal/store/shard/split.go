@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard/changes"
 	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -33,7 +34,7 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 		return nil
 	}
 	child := step{State: new(*st.State), work: st.work, batch: st.batch, index: st.index}
-	child.id = order.Child
+	child.id, child.changes = order.Child, changes.Since(st.time)
 	if err := child.amend(func(r *rules.Rules) { r.Range, r.SplitChild = given, nil }); err != nil {
 		return err
 	}

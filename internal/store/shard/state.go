@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/migrate"
+	"github.com/lanternway/lethe/internal/store/shard/changes"
 	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
@@ -33,8 +34,9 @@ type State struct {
 	// latestNotAfter is the latest of any remembered request whose id is random, and which is not dated.
 	latestNotAfter memory.Time
 	work           *work
-	rules          *rules.Rules // nil until the shard is founded
-	justLoaded     bool         // no entry has applied since
+	rules          *rules.Rules    // nil until the shard is founded
+	justLoaded     bool            // no entry has applied since
+	changes        *changes.Lately // shared with the States before and after it
 }
 
 // work is how far the shard has come with what it does in batches.
@@ -58,7 +60,7 @@ type work struct {
 
 // Unfounded returns the state of a shard that has nothing in the store.
 func Unfounded(id wire.GroupID, binaryVersion memory.Version) *State {
-	return &State{id: id, binary: binaryVersion, work: new(work)}
+	return &State{id: id, binary: binaryVersion, work: new(work), changes: changes.Since(0)}
 }
 
 // Load reads a shard's state, for a binary of the given store version.
@@ -83,6 +85,7 @@ func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, e
 	if err = errors.Join(err, json.Unmarshal(r.Get(layout.ShardWork(id)), s.work), s.rules.Resume(r, id, s.time)); err != nil {
 		return nil, fmt.Errorf("the state of shard %d is corrupt: %w", id, err)
 	}
+	s.changes.ChangeAll(s.time)
 	return s, nil
 }
 

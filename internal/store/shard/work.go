@@ -46,8 +46,10 @@ func (m *meter) overrun() bool {
 	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || m.bytes > maxWorkBytes)
 }
 
-func (m *meter) spend(key, value []byte) (within bool) {
-	m.keys, m.bytes = m.keys+1, m.bytes+len(key)+len(value)
+func (m *meter) spend(key, value []byte) (within bool) { return m.count(len(key) + len(value)) }
+
+func (m *meter) count(bytes int) (within bool) {
+	m.keys, m.bytes = m.keys+1, m.bytes+bytes
 	return !m.overrun()
 }
 

@@ -28,8 +28,9 @@ func (st *step) write(body []byte) (Outcome, error) {
 	}
 
 	st.startMeter(req)
-	v := st.edit()
-	o := v.Owner(place)
+	st.checkEffect(place, req)
+	o := st.rows.Edit(st.batch, st.rules.Barrier(), st.time, place, st.eraseState(place))
+	v := o.View()
 	st.meter.backlog = o.Backlog()
 	response := &wire.Response{Settled: true, Place: place, Epoch: o.Epoch()}
 	w := writing{step: st, owner: o, req: req, epoch: o.Epoch(), notes: st.work.Journal.Begin(o, st.StoreFence(), st.time)}

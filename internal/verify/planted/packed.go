@@ -24,13 +24,13 @@ var packedBugs = append([]bug{
 	{
 		name: "fresh-covers-later-puts", promise: check.Linearizable,
 		mistake: "A replica takes a name for new though it was put after the leader looked.",
-		edits:   []edit{{"store/shard/fresh.go", `name, fresh.Revision)`, `name, w.owner.LastRevision())`}},
+		edits:   []edit{{"store/shard/look.go", `name, fresh.Revision)`, `name, w.owner.LastRevision())`}},
 		test:    test{"store/shard", "TestANameTakenAfterTheLookIsStillReplaced"},
 	},
 	{
 		name: "fresh-outlives-names", promise: check.Linearizable,
 		mistake: "A replica takes a name for new though a migration has given it to a row since the leader looked.",
-		edits:   []edit{{"store/shard/fresh.go", `fresh.Renames != names.Renames || `, ``}},
+		edits:   []edit{{"store/shard/look.go", `fresh.Renames != names.Renames || `, ``}},
 		test:    test{"store/shard", "TestALookIsVoidOnceTheNamesHaveChanged"},
 	},
 	{

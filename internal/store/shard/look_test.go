@@ -1,0 +1,118 @@
+package shard_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// lookedAt returns a write's entry as a leader would make it now.
+func (b *bench) lookedAt(ops ...wire.Op) *wire.Entry { return b.looked(b.request("ada", ops...)) }
+
+func (b *bench) looked(req *wire.Request) *wire.Entry {
+	e := writeEntry(req)
+	b.view(func(r packed.Reader) { e.Look = b.state.Look(r, b.state.Place(req.Owner), req) })
+	return e
+}
+
+func TestANameTakenAfterTheLookIsStillReplaced(t *testing.T) {
+	b := newBench(t)
+	b.ok("ada", put("notes/other", `1`, forever))
+	e := b.lookedAt(put("notes/k", `2`, forever))
+	b.ok("ada", put("notes/k", `1`, forever))
+	b.apply(b.tick(), e)
+	b.holds("ada", "notes/k", "notes/other")
+}
+
+func TestALookIsVoidOnceTheNamesHaveChanged(t *testing.T) {
+	b := newBench(t)
+	b.ok("ada", put("drafts/k", `1`, forever))
+	e := b.lookedAt(put("notes/k", `2`, forever))
+	b.run(renaming("drafts", "notes"), wire.Check, wire.Move, wire.Commit)
+	b.apply(b.tick(), e)
+	b.holds("ada", "notes/k")
+}
+
+func TestAReplicaThatIgnoresItsLeadersLooksComesToTheSameState(t *testing.T) {
+	eachCrowd(t, func(c *crowd) { c.follow(1, func(e *wire.Entry) { e.Look = wire.Look{} }) })
+}
+
+// ownerReads counts the erase states and the rows that a batch looks up.
+type ownerReads struct {
+	packed.Batch
+	states, rows int
+}
+
+func (b *ownerReads) Get(key []byte) []byte {
+	if layout.IsEraseState(key) {
+		b.states++
+	}
+	return b.Batch.Get(key)
+}
+
+func (b *ownerReads) Newest(q packed.Query) (packed.Row, bool) {
+	b.rows++
+	return b.Batch.Newest(q)
+}
+
+func TestAPutReadsOnlyWhatHasChangedSinceItsLook(t *testing.T) {
+	putOf := func(owner, path string) func(*bench) { return func(b *bench) { b.ok(owner, put(path, `2`, forever)) } }
+	for name, test := range map[string]struct {
+		path         string
+		between      func(*bench)
+		states, rows int
+	}{
+		"a new name":          {"notes/new", func(*bench) {}, 0, 0},
+		"an overwrite":        {"notes/7", func(*bench) {}, 0, 0},
+		"after a quiet while": {"notes/7", func(b *bench) { b.wait(time.Second) }, 0, 0},
+		"another owner's put": {"notes/7", putOf("bob", "notes/7"), 0, 0},
+		"a hot owner":         {"notes/7", func(b *bench) { b.fill("ada", "turns", 7, forever) }, 1, 0},
+		"a put of its name":   {"notes/7", putOf("ada", "notes/7"), 1, 1},
+		"an erase":            {"notes/7", func(b *bench) { b.ok("ada", on(wire.EraseKey, "notes/8")) }, 1, 1},
+		"a restart":           {"notes/7", func(b *bench) { b.reload() }, 0, 0},
+		"a put and a restart": {"notes/7", func(b *bench) { putOf("bob", "k")(b); b.reload() }, 1, 1},
+		"a policy":            {"notes/new", func(b *bench) { b.setPolicies() }, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBenchAt(t, memory.StoreVersion)
+			b.fill("ada", "notes", 200, forever)
+			e := b.lookedAt(put(test.path, `1`, forever))
+			test.between(b)
+			batch := &ownerReads{Batch: b.store.Batch()}
+			e.Time = b.tick()
+			if _, outcome, err := b.state.Apply(batch, b.index+1, e); err != nil || outcome.Response.Err != nil {
+				t.Fatal(err, outcome.Response)
+			}
+			if batch.states != test.states || batch.rows != test.rows {
+				t.Errorf("it read %d erase states and %d rows, want %d and %d", batch.states, batch.rows, test.states, test.rows)
+			}
+		})
+	}
+}
+
+func TestNoEffectIsLoggedBelowStoreFloor5(t *testing.T) {
+	b := newBenchAt(t, memory.MendedVersion)
+	b.ok("ada", put("notes/old", `1`, forever))
+	if look := b.lookedAt(put("notes/k", `1`, forever)).Look; look.Effect != nil || look.Fresh.Revision != 1 {
+		t.Errorf("the look is %+v", look)
+	}
+}
+
+func TestAnEffectHoldsNoNameAndNoContent(t *testing.T) {
+	effects := 0
+	for seed := range uint64(3) {
+		for _, e := range newCrowd(t, seed).log {
+			if effects += min(len(e.Look.Effect), 1); bytes.Contains(e.Look.Effect, []byte(marker)) {
+				t.Fatalf("an effect is %q", e.Look.Effect)
+			}
+		}
+	}
+	if effects < 100 {
+		t.Errorf("only %d entries had an effect", effects)
+	}
+}

@@ -1,0 +1,29 @@
+package wire
+
+import "github.com/lanternway/lethe/internal/base/codec"
+
+// A Look is what a leader has found out about a write's puts before it logs them. It only spares
+// the replicas work: one that ignores it comes to the same state. The zero Look says nothing.
+type Look struct {
+	Fresh  Fresh  // from store version 3 on
+	Effect []byte // from store version 5 on; package shard owns its form
+}
+
+// Fresh says that no row up to a revision of a write's owner has a name that it puts, so
+// long as the shard has had so many migrations, of which the last is open or not.
+type Fresh struct {
+	Revision uint64
+	Renames  int
+	Open     bool
+}
+
+// Code is the binary form.
+func (l *Look) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Fresh.Revision)
+	codec.Int(c, &l.Fresh.Renames)
+	hasEffect := l.Effect != nil
+	if codec.Bools(c, &l.Fresh.Open, &hasEffect); hasEffect {
+		codec.Bytes(c, &l.Effect)
+		c.Require(l.Effect != nil)
+	}
+}
