@@ -107,6 +107,10 @@ func (ns Namespace) String() string {
 }
 
 // Code is the binary form. Check rejects a decoded namespace that is malformed.
+//
+// Inlined in another package, its generic call would move the caller's Coder to the heap.
+//
+//go:noinline
 func (ns *Namespace) Code(c *codec.Coder) { codec.String(c, &ns.packed) }
 
 // CodeNamespaceAt codes an optional namespace that a flag has announced.

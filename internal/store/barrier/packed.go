@@ -26,11 +26,11 @@ func (o *Owner) storePacked(row *Row) {
 	stored := packed.Row{Revision: row.revision, Lapses: row.lapsesAt()}
 	record := row.header(row.deadline)
 	record.Value = row.inline
-	c := codec.Encoder(make([]byte, 0, 192+len(row.inline)+len(row.lineage)))
+	c := codec.Encoder(o.buffer[:0])
 	record.Code(&c)
 	row.flag()
 	row.codeUnsent(&c)
-	stored.Bytes = c.Buffer()
+	stored.Bytes, o.buffer = c.Buffer(), c.Buffer()
 	o.batch.SetRow(o.place, stored)
 }
 

@@ -25,6 +25,8 @@ type View struct {
 	needsTime bool
 	err       error
 	spare     *packedScan
+	buffer    []byte // for what is about to be stored
+	stateKey  [32]byte
 	lifetimes map[lifetimeName]*sharedLifetime // as they are stored
 
 	firstDeadline memory.Time
@@ -100,14 +102,14 @@ type Reading struct {
 
 // Begin is Read and View.Owner.
 func (m *Reading) Begin(r packed.Reader, rules *Rules, logged, present memory.Time, place memory.Hash) *Owner {
-	m.view = View{Rules: rules, Now: logged, reader: r, present: present, spare: m.view.spare}
+	m.view = View{Rules: rules, Now: logged, reader: r, present: present, spare: m.view.spare, buffer: m.view.buffer}
 	m.owner.open(&m.view, place)
 	return &m.owner
 }
 
 // Edit is the function of that name and View.Owner, for a caller who has the owner's stored erase state.
 func (m *Reading) Edit(b packed.Batch, rules *Rules, logged memory.Time, place memory.Hash, state []byte) *Owner {
-	m.view = View{Rules: rules, Now: logged, reader: b, batch: b, spare: m.view.spare}
+	m.view = View{Rules: rules, Now: logged, reader: b, batch: b, spare: m.view.spare, buffer: m.view.buffer}
 	m.owner.openAs(&m.view, place, state)
 	return &m.owner
 }
@@ -115,14 +117,23 @@ func (m *Reading) Edit(b packed.Batch, rules *Rules, logged memory.Time, place m
 // End lets go of all that was read, so that the memory can be used again.
 func (m *Reading) End() {
 	spare := m.view.spare
-	if *m = (Reading{view: View{spare: spare}}); spare != nil {
+	if *m = (Reading{view: View{spare: spare, buffer: m.view.buffer}}); spare != nil {
 		*spare = packedScan{next: spare.next}
 	}
 }
 
 func (o *Owner) open(v *View, place memory.Hash) {
-	o.openAs(v, place, v.reader.Get(layout.EraseState(place)))
+	o.openAs(v, place, v.storedState(place))
 }
+
+func (v *View) storedState(place memory.Hash) []byte { return v.reader.Get(v.keyOfState(place)) }
+
+func (v *View) keyOfState(place memory.Hash) []byte {
+	return append(v.stateKey[:0], layout.EraseState(place)...)
+}
+
+// StoredState is the owner's erase state as Reading.Edit takes it.
+func (o *Owner) StoredState() []byte { return o.storedState(o.place) }
 
 func (o *Owner) openAs(v *View, place memory.Hash, stored []byte) {
 	state, err := erase.Decode(place, stored)

@@ -3,13 +3,19 @@ package barrier
 import (
 	"cmp"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
 )
 
 // Save writes the owner's erase state, which Put and the erases change.
-func (o *Owner) Save() { o.state.Store(o.batch, o.place) }
+func (o *Owner) Save() {
+	c := codec.Encoder(o.buffer[:0])
+	o.state.Code(&c)
+	o.buffer = c.Buffer()
+	o.batch.Set(o.keyOfState(o.place), o.buffer)
+}
 
 // Put stores a record under the next revision, together with its entry in the
 // expiry index. No row may have its name. The record's ExpiresAt is its own

@@ -87,13 +87,6 @@ func Decode(place memory.Hash, stored []byte) (s State, err error) {
 	return s, nil
 }
 
-// Store writes the state.
-func (s *State) Store(b kv.Batch, place memory.Hash) {
-	c := codec.Encoder(make([]byte, 0, 32))
-	s.Code(&c)
-	b.Set(layout.EraseState(place), c.Buffer())
-}
-
 // Unfinished reports whether erased rows may still be on disk.
 func (s *State) Unfinished() bool { return s.Unswept > 0 || len(s.Pending)+len(s.Cascades) > 0 }
 

@@ -38,14 +38,14 @@ type Outcome struct {
 // A step is one entry being applied. It changes its own copy of the state.
 type step struct {
 	*State
-	work   work // replaces the State's if it has changed
-	batch  packed.Batch
-	index  uint64
-	meter  meter
-	look   wire.Look
-	effect effect
-	rows   barrier.Reading
-	aim    *wire.Aim
+	work    work // replaces the State's if it has changed
+	batch   packed.Batch
+	index   uint64
+	meter   meter
+	look    wire.Look
+	effect  effect
+	scratch scratch
+	aim     *wire.Aim
 }
 
 func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {

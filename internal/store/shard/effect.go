@@ -86,7 +86,7 @@ func (st *step) checkEffect(place memory.Hash, req *wire.Request) {
 
 // eraseState returns that of a write's owner, as it is stored.
 func (st *step) eraseState(place memory.Hash) []byte {
-	key := layout.EraseState(place)
+	key := st.scratch.briefly(layout.EraseState(place))
 	if !st.effect.ownerStands {
 		return st.meter.Get(key)
 	}

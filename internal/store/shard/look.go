@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -54,7 +53,7 @@ func (s *State) Look(r packed.Reader, place memory.Hash, req *wire.Request) (loo
 	}()
 	o, fresh := m.Begin(r, s.rules.Barrier(), s.time, 0, place), true
 	c := codec.Encoder(make([]byte, 0, usualEffectBytes))
-	(&effect{asOf: s.time, place: place, owner: r.Get(layout.EraseState(place))}).codeHead(&c)
+	(&effect{asOf: s.time, place: place, owner: o.StoredState()}).codeHead(&c)
 	for i := range req.Ops {
 		if op := &req.Ops[i]; isPlainPut(op) {
 			row := o.Find(req.NameOf(op))

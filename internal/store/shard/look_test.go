@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,7 +17,10 @@ func (b *bench) lookedAt(ops ...wire.Op) *wire.Entry { return b.looked(b.request
 
 func (b *bench) looked(req *wire.Request) *wire.Entry {
 	e := writeEntry(req)
-	b.view(func(r packed.Reader) { e.Look = b.state.Look(r, b.state.Place(req.Owner), req) })
+	place := b.state.Place(req.Owner)
+	snapshot := b.store.SnapshotOf(place)
+	e.Look = b.state.Look(snapshot, place, req)
+	must(0, snapshot.Close())
 	return e
 }
 
@@ -114,5 +118,25 @@ func TestAnEffectHoldsNoNameAndNoContent(t *testing.T) {
 	}
 	if effects < 100 {
 		t.Errorf("only %d entries had an effect", effects)
+	}
+}
+
+func TestRowsThatLapseAfterTheLookCountAsNoWork(t *testing.T) {
+	var outcomes [2]string
+	for i := range outcomes {
+		b := newBenchAt(t, memory.StoreVersion)
+		b.fill("ada", "notes", 32, ttl(time.Second))
+		var ops []wire.Op
+		for key := range 32 {
+			ops = append(ops, put(fmt.Sprint("notes/", key), `1`, forever))
+		}
+		e := b.lookedAt(ops...)
+		if i == 0 {
+			e.Look = wire.Look{}
+		}
+		outcomes[i] = describe(b.apply(b.wait(time.Second), e))
+	}
+	if outcomes[0] != outcomes[1] {
+		t.Errorf("without its effect the outcome is\n%s, and with it\n%s", outcomes[0], outcomes[1])
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -63,9 +65,16 @@ func (r *Run) End() *State {
 		next.store(r.batch, r.first)
 		next.justLoaded = false
 	}
-	*r = Run{}
-	spareRuns.Put(r)
+	r.release()
 	return next
+}
+
+func (r *Run) release() {
+	r.step.scratch.rows.End()
+	rows := r.step.scratch.rows
+	*r = Run{}
+	r.step.scratch.rows = rows
+	spareRuns.Put(r)
 }
 
 // Apply is a Run of one entry.
@@ -77,3 +86,24 @@ func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outc
 	}
 	return r.End(), outcome, nil
 }
+
+// scratch is the memory that one write after another uses, so that a put allocates only its response.
+type scratch struct {
+	req     wire.Request
+	coder   codec.Coder
+	writing writing
+	rows    barrier.Reading
+	oneOp   [1]wire.Op
+	key     [64]byte
+	value   [128]byte
+}
+
+// decode returns a request that is valid until the next call.
+func (s *scratch) decode(body []byte) (*wire.Request, error) {
+	s.req, s.coder = wire.Request{Ops: s.oneOp[:0]}, codec.Decoder(body)
+	s.req.Code(&s.coder)
+	return &s.req, s.coder.Finish()
+}
+
+// briefly keeps a key that has just been made off the heap. The copy is valid until the next call.
+func (s *scratch) briefly(key []byte) []byte { return append(s.key[:0], key...) }

@@ -13,7 +13,10 @@ import (
 // Screen returns the outcome of a request that would not run if it were applied now: it is
 // a repeat, late, or shut out. For any other the Response is nil. It only reads the batch.
 func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcome, error) {
-	st := step{State: s.At(e.Time), work: *s.work, batch: b, look: e.Look}
+	r := s.Begin(b)
+	defer r.release()
+	st := &r.step
+	st.time, st.batch, st.look = s.timeAt(e.Time), b, e.Look
 	if refusal := st.rules.AdmitKeys(e.Keys); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}

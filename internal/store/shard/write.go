@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
@@ -15,8 +14,8 @@ import (
 
 // write applies a request once, however often it is logged.
 func (st *step) write(body []byte) (Outcome, error) {
-	req := new(wire.Request)
-	if err := codec.Decode(body, req); err != nil {
+	req, err := st.scratch.decode(body)
+	if err != nil {
 		return Outcome{}, fmt.Errorf("its request: %w", err)
 	}
 	place, screened, err := st.screen(req)
@@ -29,11 +28,13 @@ func (st *step) write(body []byte) (Outcome, error) {
 
 	st.startMeter(req)
 	st.checkEffect(place, req)
-	o := st.rows.Edit(st.batch, st.rules.Barrier(), st.time, place, st.eraseState(place))
+	o := st.scratch.rows.Edit(st.batch, st.rules.Barrier(), st.time, place, st.eraseState(place))
 	v := o.View()
 	st.meter.backlog = o.Backlog()
-	response := &wire.Response{Settled: true, Place: place, Epoch: o.Epoch()}
-	w := writing{step: st, owner: o, req: req, epoch: o.Epoch(), notes: st.work.Journal.Begin(o, st.StoreFence(), st.time)}
+	response, results := newResponse(len(req.Ops))
+	response.Settled, response.Place, response.Epoch = true, place, o.Epoch()
+	w := &st.scratch.writing
+	*w = writing{step: st, owner: o, req: req, epoch: o.Epoch(), notes: st.work.Journal.Begin(o, st.StoreFence(), st.time)}
 	resent, err := w.checkResent()
 	if err != nil {
 		return Outcome{}, err
@@ -42,7 +43,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
 	if response.Err = cmp.Or(resent, st.queried().CheckReads(o, req), w.checkOtherNames()); response.Err == nil {
-		response.Results, response.Err = w.run()
+		response.Results, response.Err = w.run(results)
 	}
 	rows := st.meter.keys / keysPerRow
 	if refusal := st.checkWork(req, o); refusal != nil {
@@ -76,6 +77,18 @@ func (st *step) write(body []byte) (Outcome, error) {
 	return Outcome{Response: response, Hid: req.Erases(), ErasedOwner: req.Ops[0].Kind == wire.EraseOwner, Note: st.work.Journal.Record(st.batch, &w.notes), Rows: rows}, st.settle(v)
 }
 
+// newResponse allocates a lone result together with it.
+func newResponse(ops int) (*wire.Response, []wire.Result) {
+	if ops != 1 {
+		return new(wire.Response), make([]wire.Result, ops)
+	}
+	both := new(struct {
+		response wire.Response
+		results  [1]wire.Result
+	})
+	return &both.response, both.results[:]
+}
+
 // A writing is the writes of one request.
 type writing struct {
 	*step
@@ -89,8 +102,7 @@ type writing struct {
 	importing *imports.Import // nil unless it has lines
 }
 
-func (w *writing) run() ([]wire.Result, *memory.Error) {
-	results := make([]wire.Result, len(w.req.Ops))
+func (w *writing) run(results []wire.Result) ([]wire.Result, *memory.Error) {
 	guard, err := w.beginGuard()
 	if err != nil {
 		return nil, err

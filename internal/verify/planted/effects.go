@@ -60,7 +60,7 @@ var effectBugs = []bug{
 		name: "effect-outlives-its-row", promise: check.Linearizable,
 		mistake: "A put finds a row in its effect that has lapsed for a replica which looks.",
 		edits:   []edit{{"store/barrier/stub.go", `stub.lapsesAt() <= o.Now`, `false`}},
-		test:    bothWays,
+		test:    test{"store/shard", "TestRowsThatLapseAfterTheLookCountAsNoWork"},
 	},
 	{
 		name: "effect-logs-an-erased-namespace", promise: check.Gone,
