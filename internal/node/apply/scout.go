@@ -3,12 +3,13 @@ package apply
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A job would have only one read at the disk at a time. So beside one that is cold, scouts
@@ -56,7 +57,7 @@ func (p *Pool) warm(state *shard.State, raw *raftpb.Entry) bool {
 func (p *Pool) try(state *shard.State, b packed.Batch, raw *raftpb.Entry) {
 	var e wire.Entry
 	if raw.GetType() == raftpb.EntryNormal && p.decode(raw, &e) == nil && e.Kind == wire.WriteEntry && len(e.Body) <= maxScoutedSize && !copiesValues(state, &e) {
-		_, _, _ = state.Apply(b, raw.GetIndex(), &e)
+		state.Try(b, &e)
 	}
 }
 

@@ -45,6 +45,7 @@ type step struct {
 	look    wire.Look
 	effect  effect
 	scratch scratch
+	trial   bool // it is not the entry's turn
 	aim     *wire.Aim
 }
 

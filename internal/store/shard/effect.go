@@ -5,6 +5,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/shard/changes"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -65,9 +66,16 @@ func (st *step) takeEffect() {
 	}
 }
 
+func (st *step) change(place memory.Hash) changes.Owner {
+	if st.trial {
+		return st.changes.Peek(place)
+	}
+	return st.changes.Begin(place, st.time)
+}
+
 // checkEffect finds out which parts still stand, and notes what the request may change.
 func (st *step) checkEffect(place memory.Hash, req *wire.Request) {
-	e, owner := &st.effect, st.changes.Begin(place, st.time)
+	e, owner := &st.effect, st.change(place)
 	defer owner.End()
 	if !onlyPuts(req) {
 		owner.ChangeAll()
@@ -82,6 +90,7 @@ func (st *step) checkEffect(place memory.Hash, req *wire.Request) {
 			}
 		}
 	}
+	e.rowsStand = e.rowsStand || e.ownerStands && len(req.Ops) == 1 // a mark on its key is then from its own first evaluation
 }
 
 // eraseState returns that of a write's owner, as it is stored.

@@ -89,6 +89,13 @@ func TestAPutReadsOnlyWhatHasChangedSinceItsLook(t *testing.T) {
 			test.between(b)
 			batch := &ownerReads{Batch: b.store.Batch()}
 			e.Time = b.tick()
+			inVain := b.store.Batch()
+			b.state.Try(inVain, e)
+			if inVain.Reset(); test.states == 0 { // a cold owner stays unread even if the entry is evaluated twice
+				_, _, err := b.state.Apply(inVain, b.index+1, e)
+				must(0, err)
+			}
+			must(0, inVain.Discard())
 			if _, outcome, err := b.state.Apply(batch, b.index+1, e); err != nil || outcome.Response.Err != nil {
 				t.Fatal(err, outcome.Response)
 			}

@@ -87,7 +87,7 @@ func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outc
 	return r.End(), outcome, nil
 }
 
-// scratch is the memory that one write after another uses, so that a put allocates only its response.
+// scratch is the memory that one write after another uses, so that a put allocates little.
 type scratch struct {
 	req     wire.Request
 	coder   codec.Coder
@@ -95,7 +95,6 @@ type scratch struct {
 	rows    barrier.Reading
 	oneOp   [1]wire.Op
 	key     [64]byte
-	value   [128]byte
 }
 
 // decode returns a request that is valid until the next call.
@@ -107,3 +106,11 @@ func (s *scratch) decode(body []byte) (*wire.Request, error) {
 
 // briefly keeps a key that has just been made off the heap. The copy is valid until the next call.
 func (s *scratch) briefly(key []byte) []byte { return append(s.key[:0], key...) }
+
+// Try evaluates a WriteEntry ahead of its turn, only to make its reads. The batch must be discarded.
+func (s *State) Try(b packed.Batch, e *wire.Entry) {
+	r := s.Begin(b)
+	defer r.release()
+	r.step.trial = true
+	_, _ = r.Apply(0, e) // its turn will meet the same error
+}

@@ -175,6 +175,7 @@ func (c *crowd) renew() {
 func (c *crowd) follow(longest int, change func(*wire.Entry)) {
 	r := &replica{TB: c.TB, store: newStore(), id: 1}
 	for r.reload(); int(r.index) < len(c.log); {
+		c.evaluateInVain(r)
 		b := r.store.Batch()
 		run := r.state.Begin(b)
 		for _, e := range c.log[r.index:min(int(r.index)+1+c.IntN(longest), len(c.log))] {
@@ -195,6 +196,22 @@ func (c *crowd) follow(longest int, change func(*wire.Entry)) {
 	}
 }
 
+// evaluateInVain does what a node's scouts do, and a run that turns out to need the disk.
+func (c *crowd) evaluateInVain(r *replica) {
+	ahead, b := c.log[r.index:min(int(r.index)+5, len(c.log))], r.store.Batch()
+	switch c.IntN(8) {
+	case 0:
+		r.state.Try(b, new(pick(c.dice, ahead)))
+	case 1:
+		run := r.state.Begin(b)
+		for i := range ahead {
+			must(run.Apply(r.index+1+uint64(i), &ahead[i]))
+		}
+		run.End()
+	}
+	must(0, b.Discard())
+}
+
 func eachCrowd(t *testing.T, test func(*crowd)) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -205,5 +222,5 @@ func eachCrowd(t *testing.T, test func(*crowd)) {
 }
 
 func TestHowALogIsCutIntoRunsChangesNothing(t *testing.T) {
-	eachCrowd(t, func(c *crowd) { c.follow(40, func(*wire.Entry) {}) })
+	eachCrowd(t, func(c *crowd) { c.follow(pick(c.dice, []int{4, 40}), func(*wire.Entry) {}) })
 }

@@ -15,6 +15,12 @@ var effectBugs = []bug{
 		test:    bothWays,
 	},
 	{
+		name: "second-evaluation-forgets-a-put", promise: check.Saved,
+		mistake: "An entry that is evaluated again finds its own mark, and takes that for the owner's only change.",
+		edits:   []edit{{"store/shard/changes/changes.go", `o.before.changed = o.before.previous`, `o.before.changed = 0`}},
+		test:    anyRuns,
+	},
+	{
 		name: "effect-outlives-its-name", promise: check.Linearizable,
 		mistake: "A put replaces what its leader found, although another put has taken that name since.",
 		edits:   []edit{{"store/shard/effect.go", `owner.Put(op.Key) <= e.asOf &&`, ``}},

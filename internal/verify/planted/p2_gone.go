@@ -193,7 +193,7 @@ var goneBugs = []bug{
 		mistake: "A snapshot restores the rows, but not the erases that hide them.",
 		edits: []edit{
 			{"store/erase/state.go",
-				`// Store writes the state.`,
+				`// Unfinished reports whether erased rows may still be on disk.`,
 				`func Forget(key, value []byte) []byte {
 					var s State
 					if string(key) != string(layout.EraseState(layout.PlaceIn(key))) || codec.Decode(value, &s) != nil {

@@ -31,13 +31,15 @@ const (
 )
 
 type generation struct {
-	marks       map[uint64]mark // by the hash of an owner, or of one of its keys
+	marks       map[uint64]mark // by the even hash of an owner, or the odd one of a key
 	first, last memory.Time
 }
 
 type mark struct {
 	changed memory.Time
-	wholly  memory.Time // of an owner: when any of its rows may last have changed
+	// Only of an owner.
+	previous memory.Time // the change before that
+	wholly   memory.Time // when any of its rows may last have changed
 }
 
 // Since returns a Lately that knows nothing up to a logged time.
@@ -88,12 +90,22 @@ type Owner struct {
 
 // Begin notes that the entry of some logged time changes an owner. End must follow.
 func (l *Lately) Begin(place memory.Hash, at memory.Time) Owner {
-	l.mu.Lock()
+	o := l.Peek(place)
 	l.age(at)
-	l.newer.last = max(l.newer.last, at)
-	hash := binary.LittleEndian.Uint64(place[8:])
-	before := l.find(hash)
-	return Owner{l, hash, at, before, mark{max(before.changed, at), before.wholly}}
+	o.at, o.now, l.newer.last = at, o.before, max(l.newer.last, at)
+	if at == o.before.changed { // the entry is evaluated again
+		o.before.changed = o.before.previous
+	} else {
+		o.now.changed, o.now.previous = max(at, o.now.changed), max(min(at, o.now.changed), o.now.previous)
+	}
+	return o
+}
+
+// Peek is Begin for an entry that is tried ahead of its turn. Its Owner notes nothing.
+func (l *Lately) Peek(place memory.Hash) Owner {
+	l.mu.Lock()
+	hash := binary.LittleEndian.Uint64(place[8:]) &^ 1
+	return Owner{lately: l, hash: hash, before: l.find(hash)}
 }
 
 // Stands reports whether the entries after a logged time, and before this one, have left the owner
@@ -108,14 +120,21 @@ func (o *Owner) ChangeAll() { o.now.wholly = max(o.now.wholly, o.at) }
 
 // Put notes a change under a key, in whatever namespace, and returns the time of the one before, or zero.
 func (o *Owner) Put(key string) (before memory.Time) {
-	hash := o.hash ^ xxhash.Sum64String(key)
+	hash := o.hash ^ xxhash.Sum64String(key) | 1
 	m := o.lately.find(hash)
-	o.lately.newer.marks[hash] = mark{max(m.changed, o.at), m.wholly}
-	return m.changed
+	before, m.changed = m.changed, max(m.changed, o.at)
+	o.note(hash, m)
+	return before
 }
 
 // End lets another begin.
 func (o *Owner) End() {
-	o.lately.newer.marks[o.hash] = o.now
+	o.note(o.hash, o.now)
 	o.lately.mu.Unlock()
+}
+
+func (o *Owner) note(hash uint64, m mark) {
+	if o.at != 0 {
+		o.lately.newer.marks[hash] = m
+	}
 }
