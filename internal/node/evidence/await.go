@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func (s *Shipper) Lacks(note Note) bool {
 func (s *Shipper) owes(writer *shard.State, req *wire.Request) (owes bool) {
 	j := s.journal()
 	if j.Shipped >= j.Last.Note {
-		s.owed = shard.Owed{}
+		s.owed = journal.Owed{}
 		return false
 	}
 	if j.AwaitsParent() {
@@ -65,7 +66,7 @@ func (s *Shipper) owes(writer *shard.State, req *wire.Request) (owes bool) {
 		}
 	}
 	ok := s.read(func(r kv.Reader) (err error) {
-		owes, err = s.owed.Concerns(r, s.shard.State(), j.Shipped, writer, req)
+		owes, err = s.owed.Concerns(r, s.shard.State().Journaled(), j.Shipped, writer.Rules(), req)
 		return err
 	})
 	return owes || !ok
@@ -87,7 +88,7 @@ func (s *Shipper) IndexOwed() (more bool) {
 	if j.Shipped >= j.Last.Note {
 		return false
 	}
-	if s.shard.State().MayBeOverdue() && s.indexOverdue() {
+	if s.shard.State().Journaled().MayBeOverdue() && s.indexOverdue() {
 		return true
 	}
 	if j.AwaitsParent() {
@@ -100,7 +101,7 @@ func (s *Shipper) IndexOwed() (more bool) {
 
 func (s *Shipper) catchUpOwed(shipped uint64) (more bool) {
 	s.read(func(r kv.Reader) (err error) {
-		more, err = s.owed.CatchUp(r, s.shard.State(), shipped)
+		more, err = s.owed.CatchUp(r, s.shard.State().Journaled(), shipped)
 		return err
 	})
 	return more

@@ -8,6 +8,8 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/store/shard/journal"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -20,19 +22,19 @@ var (
 	ErrRefusalOverdue = memory.Errorf(wire.Unconfirmed, overdueWords)
 )
 
-// overdue is a shard.Overdue for reads, which run off the loop.
+// overdue is a journal.Overdue for reads, which run off the loop.
 type overdue struct {
 	mu    sync.Mutex
-	index shard.Overdue
-	clear atomic.Pointer[shard.State] // the last whose policies the target had, or nil
+	index journal.Overdue
+	clear atomic.Pointer[rules.Rules] // the last whose policies the target had, or nil
 
 	lasting atomic.Bool // the target has been away for patience, so callers are to stop trying
 }
 
 // Adopted follows each change of the state.
 func (s *Shipper) Adopted(next *shard.State) {
-	if next.HasShippedRules() {
-		s.overdue.clear.Store(next)
+	if next.Journaled().HasShippedRules() {
+		s.overdue.clear.Store(next.Rules())
 	}
 }
 
@@ -47,7 +49,7 @@ func (o *overdue) shipped(stream wire.Stream, note uint64) {
 func (s *Shipper) CheckRead(req *wire.Request, resp *wire.Response) (refusal *wire.Response, again bool) {
 	switch {
 	case resp.Err != nil:
-	case s.shard.Shown().MayBeOverdue() && shard.ShowsAbsence(req, resp) && s.indexOverdue():
+	case s.shard.Shown().Journaled().MayBeOverdue() && journal.ShowsAbsence(req, resp) && s.indexOverdue():
 		return nil, true
 	case s.isOverdue(req, resp):
 		return &wire.Response{Err: errOverdue, Settled: s.overdue.lasting.Load()}, false
@@ -73,9 +75,9 @@ func (s *Shipper) indexOverdue() (more bool) {
 func (s *Shipper) isOverdue(req *wire.Request, resp *wire.Response) bool {
 	state := s.shard.Shown()
 	if !state.Founded() { // its journal has gone since the read
-		return shard.ShowsAbsence(req, resp)
+		return journal.ShowsAbsence(req, resp)
 	}
-	return state.MayBeOverdue() && shard.ShowsAbsence(req, resp) && s.owesEnd(state, state, req, resp)
+	return state.Journaled().MayBeOverdue() && journal.ShowsAbsence(req, resp) && s.owesEnd(state, state, req, resp)
 }
 
 // owesEnd looks at this shard's journal, for itself or for a child.
@@ -83,7 +85,7 @@ func (s *Shipper) owesEnd(own, answering *shard.State, req *wire.Request, resp *
 	o := &s.overdue
 	o.mu.Lock()
 	j, _ := o.catchUp(s.shard, own)
-	owes := o.index.Lacks(own) || o.index.Concerns(answering, req, resp)
+	owes := o.index.Lacks(own.Journaled()) || o.index.Concerns(answering.Journaled(), req, resp)
 	o.mu.Unlock()
 	if owes || !j.AwaitsParent() {
 		return owes
@@ -105,9 +107,9 @@ func holdsSplit(parent *shard.State, child backup.Journal) bool {
 // to the shipper, which reads the same notes.
 func (o *overdue) catchUp(of Shard, own *shard.State) (j backup.Journal, more bool) {
 	j = own.Journal()
-	if j.Shipped = o.index.Shipped(j.Stream, j.Shipped); o.index.Lacks(own) {
+	if j.Shipped = o.index.Shipped(j.Stream, j.Shipped); o.index.Lacks(own.Journaled()) {
 		_ = of.Read(func(r kv.Reader) error {
-			more = o.index.CatchUp(r, own, o.clear.Load())
+			more = o.index.CatchUp(r, own.Journaled(), o.clear.Load())
 			return nil
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -59,7 +60,7 @@ type Shipper struct {
 	shipped  uint64 // of that stream; the log may not say so yet
 	released uint64 // as far as that has been logged, or could not be
 	waiting  []*awaitedNote
-	owed     shard.Owed
+	owed     journal.Owed
 	overdue  overdue
 
 	busy, logging bool

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -27,4 +28,9 @@ func (st *step) splitJournal(child *step, kept wire.Range) {
 		child.work.Journal = j.ForChild(child.id)
 		child.noteEra()
 	}
+}
+
+// Journaled returns the shard as package journal sees it.
+func (s *State) Journaled() journal.Shard {
+	return journal.Shard{Journal: &s.work.Journal, Rules: s.rules, Time: s.time, MigrationStep: s.work.Migration.Step}
 }

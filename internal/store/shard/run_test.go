@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -137,21 +138,21 @@ func (c *crowd) arrive() {
 	req := c.request(name.Owner)
 	for ; !req.Writes() || c.oneIn(5); name = c.hotName() {
 		op := c.op(name, c.now)
-		switch {
+		switch twist := c.IntN(11); {
 		case op.Kind != wire.Put && c.oneIn(2):
 			continue
 		case op.Kind == wire.Get:
 			op.Kind, op.WithEmbeddings = wire.CheckKey, false
 		case op.Kind != wire.Put:
-		case c.oneIn(10):
+		case twist == 0:
 			op.IfRevision = new(uint64)
-		case c.oneIn(10):
+		case twist == 1:
 			op.Sources = []memory.Source{c.hotName().Source()}
-		case c.oneIn(10):
+		case twist == 2:
 			op.Lifetime = ttl(time.Duration(1+c.IntN(10)) * time.Millisecond)
-		case c.oneIn(10):
+		case twist == 3:
 			op.MayBeResent = true
-		case c.oneIn(6):
+		case twist == 4:
 			op.ExpiresWith = new(c.scope(name))
 		}
 		req.Ops = append(req.Ops, op)
@@ -213,6 +214,7 @@ func (c *crowd) evaluateInVain(r *replica) {
 }
 
 func eachCrowd(t *testing.T, test func(*crowd)) {
+	longtest.Mark(t)
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -79,7 +79,13 @@ var nameBugs = []bug{
 	{
 		name: "get-retires-names-early", promise: check.Linearizable,
 		mistake: "A lone get takes a migration's new names for retired once its rollback begins, while other reads use them until it ends.",
-		edits:   []edit{{"store/shard/query/query.go", `return r.rules.CheckName(r.req.NameOf(op))`, "name := r.req.NameOf(op)\n\t\tif open := r.view.Names.Open(); open != nil && r.work.Migration.Phase != wire.Move && len(r.req.Ops) == 1 && open.Side(name) == rekey.New {\n\t\t\treturn memory.Errorf(memory.NameRetired, \"a migration has retired this name\")\n\t\t}\n\t\treturn r.rules.CheckName(name)"}},
+		edits: []edit{
+			{"store/shard/read.go", `query.Shard{Rules:`, `query.Shard{Phase: s.work.Migration.Phase, Rules:`},
+			{"store/shard/query/query.go", `type Shard struct {`, "type Shard struct {\nPhase wire.Phase"},
+			{"store/shard/query/query.go", `type reading struct {`, "type reading struct {\nphase wire.Phase"},
+			{"store/shard/query/query.go", `rd.reader = r`, `rd.reader, rd.phase = r, s.Phase`},
+			{"store/shard/query/query.go", `return r.rules.CheckName(r.req.NameOf(op))`, "name := r.req.NameOf(op)\n\t\tif open := r.view.Names.Open(); open != nil && r.phase != wire.Move && len(r.req.Ops) == 1 && open.Side(name) == rekey.New {\n\t\t\treturn memory.Errorf(memory.NameRetired, \"a migration has retired this name\")\n\t\t}\n\t\treturn r.rules.CheckName(name)"},
+		},
 	},
 	{
 		name: "policy-proved-for-some-owners", promise: check.Gone,

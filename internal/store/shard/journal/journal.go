@@ -23,6 +23,14 @@ type Journal struct {
 	Held *heldRules `json:"held,omitzero"`
 }
 
+// A Shard is a journal with what its indexes need of the same state. None of it may be changed.
+type Shard struct {
+	Journal       *Journal
+	Rules         *rules.Rules
+	Time          memory.Time // the logged one
+	MigrationStep uint64
+}
+
 type heldRules struct {
 	Fences    memory.PerFleet[wire.Fence] `json:"fences"`
 	Policies  uint64                      `json:"policies"`

@@ -18,6 +18,7 @@ func (r *Rules) StoreFence() memory.Version {
 // Strict reports whether a request applies by the rules of store version 3.
 func (r *Rules) Strict() bool { return r.StoreFence() >= memory.StrictVersion }
 
+// KeepsPedigrees reports whether a rewritten or imported row says when its content was put.
 func (r *Rules) KeepsPedigrees() bool { return r.StoreFence() >= memory.MendedVersion }
 
 // CheckNeeds refuses a request that needs a later store version than that.

@@ -1,4 +1,4 @@
-package shard
+package journal
 
 import (
 	"maps"
@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -33,24 +34,24 @@ type owedDeadline struct {
 const maxOverdue = 1 << 16
 
 // MayBeOverdue reports whether the target may lack such a note, for all that the log says.
-func (s *State) MayBeOverdue() bool {
-	j := &s.work.Journal
+func (s Shard) MayBeOverdue() bool {
+	j := s.Journal
 	return j.Shortened > j.Shipped || j.Held != nil
 }
 
 // HasShippedRules reports whether the target has the shard's policies, if there is a target.
-func (s *State) HasShippedRules() bool { return s.Founded() && s.work.Journal.Held == nil }
+func (s Shard) HasShippedRules() bool { return s.Rules != nil && s.Journal.Held == nil }
 
 // mayCapAnew reports whether an era's policies may cover records that they do not at the target.
-func (s *State) mayCapAnew(era *backup.Era) bool {
-	held := s.work.Journal.Held
+func (s Shard) mayCapAnew(era *backup.Era) bool {
+	held := s.Journal.Held
 	return s.owesNames() || held != nil && era.Policies.Revision > held.Policies
 }
 
 // owesNames reports whether a re-key has taken a step since the target last had the rules.
-func (s *State) owesNames() bool {
-	held := s.work.Journal.Held
-	return held != nil && held.Migration.Step != s.work.Migration.Step
+func (s Shard) owesNames() bool {
+	held := s.Journal.Held
+	return held != nil && held.Migration.Step != s.MigrationStep
 }
 
 // Shipped forgets the notes up to one that the target has, and returns the last such note.
@@ -75,13 +76,13 @@ func (o *Overdue) Shipped(stream wire.Stream, note uint64) uint64 {
 }
 
 // Lacks reports whether the journal of s has notes that are not indexed yet.
-func (o *Overdue) Lacks(s *State) bool { return o.read < s.work.Journal.Last.Note }
+func (o *Overdue) Lacks(s Shard) bool { return o.read < s.Journal.Last.Note }
 
 // CatchUp indexes some of them, and reports whether another call would index more. It leaves out
-// the policies of an earlier State that HasShippedRules, or nil.
+// the policies of earlier rules that the target has had, or nil.
 // The reader may be newer than s, and then lacks the notes that have been shipped since.
-func (o *Overdue) CatchUp(r kv.Reader, s, earlier *State) (more bool) {
-	j := &s.work.Journal
+func (o *Overdue) CatchUp(r kv.Reader, s Shard, earlier *rules.Rules) (more bool) {
+	j := s.Journal
 	if o.byPlace == nil {
 		o.byPlace, o.policies = map[memory.Hash][]owedDeadline{}, map[barrier.Policy]uint64{}
 	}
@@ -94,7 +95,7 @@ func (o *Overdue) CatchUp(r kv.Reader, s, earlier *State) (more bool) {
 			o.addDeadline(o.read+1, note)
 		case note.Era != nil && s.mayCapAnew(note.Era):
 			for _, p := range barrier.PoliciesOf(note.Era.Policies) {
-				if earlier == nil || s.owesNames() || !slices.ContainsFunc(earlier.rules.Policies, p.Is) {
+				if earlier == nil || s.owesNames() || !slices.ContainsFunc(earlier.Policies, p.Is) {
 					o.policies[p] = o.read + 1
 				}
 			}
@@ -116,8 +117,8 @@ func (o *Overdue) addDeadline(number uint64, note backup.Note) {
 
 // Concerns reports whether a response may show that such a note has ended a record. The
 // shard that answers is that of the index, or was split off from it.
-func (o *Overdue) Concerns(answering *State, req *wire.Request, resp *wire.Response) bool {
-	passed := func(d owedDeadline) bool { return d.note != 0 && d.at <= answering.time }
+func (o *Overdue) Concerns(answering Shard, req *wire.Request, resp *wire.Response) bool {
+	passed := func(d owedDeadline) bool { return d.note != 0 && d.at <= answering.Time }
 	ended := passed(o.rest) || slices.ContainsFunc(o.byPlace[resp.Place], passed)
 	if req.Ops[0].Kind == wire.ListOwners {
 		for _, owed := range o.byPlace {
@@ -165,16 +166,16 @@ func absenceShown(req *wire.Request, resp *wire.Response, i int) (_ memory.Sourc
 }
 
 // mayCap takes each label of a policy's namespace for one that may spell an owner.
-func (o *Overdue) mayCap(s *State, scope memory.Source) bool {
+func (o *Overdue) mayCap(s Shard, scope memory.Source) bool {
 	overlaps := func(capped memory.Namespace) bool {
-		return slices.ContainsFunc(s.names().Reach(scope.Namespace, false), func(read memory.Namespace) bool {
+		return slices.ContainsFunc(s.Rules.Names().Reach(scope.Namespace, false), func(read memory.Namespace) bool {
 			return capped.Covers(read) || read.Covers(capped) && (scope.Key == "" || read != scope.Namespace)
 		})
 	}
 	for p := range o.policies {
-		reach := s.names().Reach(p.Namespace, true)
+		reach := s.Rules.Names().Reach(p.Namespace, true)
 		for at := range p.Namespace.Labels() {
-			reach = append(reach, s.names().Reach(p.Namespace.WithOwnerLabel(at), true)...)
+			reach = append(reach, s.Rules.Names().Reach(p.Namespace.WithOwnerLabel(at), true)...)
 		}
 		if slices.ContainsFunc(reach, overlaps) {
 			return true

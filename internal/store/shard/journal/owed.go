@@ -1,4 +1,4 @@
-package shard
+package journal
 
 import (
 	"maps"
@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -37,29 +38,29 @@ const (
 
 // Concerns reports whether a note after shipped, in the journal of s, bears on the
 // deadline of a record that a request wrote. The writer is s, or was split off from it.
-func (o *Owed) Concerns(r kv.Reader, s *State, shipped uint64, writer *State, req *wire.Request) (bool, error) {
+func (o *Owed) Concerns(r kv.Reader, s Shard, shipped uint64, writer *rules.Rules, req *wire.Request) (bool, error) {
 	if _, err := o.CatchUp(r, s, shipped); err != nil {
 		return false, err
 	}
-	whole := o.read >= s.work.Journal.Last.Note
+	whole := o.read >= s.Journal.Last.Note
 	noted := erase.Indexed(writer.Place(req.Owner), uint64(len(o.scopes)), func(scope memory.Hash) (uint64, bool) { return o.scopes[scope], true })
-	rules := writer.rules.Barrier().WithPolicies(o.policies, nil)
+	capping := writer.Barrier().WithPolicies(o.policies, nil)
 	return slices.ContainsFunc(req.Ops, func(op wire.Op) bool {
 		if !op.Kind.Writes() || op.Kind.Erases() {
 			return false
 		}
-		name, status := writer.names().Resolve(req.NameOf(&op))
+		name, status := writer.Names().Resolve(req.NameOf(&op))
 		if !whole || status == rekey.Gone {
 			return true
 		}
-		capped := rules.Expired(&barrier.Carried{Record: memory.Record{Name: name, ExpiresAt: memory.UntilErased}}, memory.LastTime)
-		return capped || op.Lifetime.Deadline != memory.UntilErased && rules.Erased(noted, name, barrier.Lineage{}, shipped)
+		capped := capping.Expired(&barrier.Carried{Record: memory.Record{Name: name, ExpiresAt: memory.UntilErased}}, memory.LastTime)
+		return capped || op.Lifetime.Deadline != memory.UntilErased && capping.Erased(noted, name, barrier.Lineage{}, shipped)
 	}), nil
 }
 
 // CatchUp indexes some of the notes after shipped, and reports whether another call would index more.
-func (o *Owed) CatchUp(r kv.Reader, s *State, shipped uint64) (more bool, err error) {
-	j := &s.work.Journal
+func (o *Owed) CatchUp(r kv.Reader, s Shard, shipped uint64) (more bool, err error) {
+	j := s.Journal
 	if o.stream != j.Stream || shipped >= o.read {
 		*o = Owed{stream: j.Stream, shipped: shipped, read: shipped, scopes: map[memory.Hash]uint64{}}
 	}
@@ -79,7 +80,7 @@ func (o *Owed) CatchUp(r kv.Reader, s *State, shipped uint64) (more bool, err er
 	return o.read < j.Last.Note && len(o.scopes) < maxOwed, nil
 }
 
-func (o *Owed) add(number uint64, note backup.Note, s *State) {
+func (o *Owed) add(number uint64, note backup.Note, s Shard) {
 	switch {
 	case note.Era != nil:
 		if s.mayCapAnew(note.Era) {
@@ -90,6 +91,6 @@ func (o *Owed) add(number uint64, note backup.Note, s *State) {
 	case !note.Derived && note.Lifetime == memory.Hash{}:
 		o.scopes[note.Scope] = number
 	case note.Epoch != 0 || note.Deadline != 0: // which may take any of the owner's records with it
-		o.scopes[erase.Scope(s.rules.Hasher, note.Place, memory.Namespace{}, "")] = number
+		o.scopes[erase.Scope(s.Rules.Hasher, note.Place, memory.Namespace{}, "")] = number
 	}
 }
