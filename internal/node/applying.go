@@ -114,7 +114,7 @@ func (s *shardGroup) Watched(term, id uint64) bool {
 		return false
 	}
 	i := id - s.proposals[0].id
-	return i >= uint64(len(s.proposals)) || s.proposals[i].write == nil || s.proposals[i].write.Reads()
+	return i >= uint64(len(s.proposals)) || !s.proposals[i].plain
 }
 
 // Leads implements apply.Machine.

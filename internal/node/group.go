@@ -68,6 +68,7 @@ type proposal struct {
 	at    time.Duration
 	time  memory.Time
 	write write.Proposer // or nil
+	plain bool           // that needs only its outcome
 	// done may be nil. It gets nil if the term ended first, and the entry may then still apply.
 	done func(*applied)
 }
@@ -186,12 +187,19 @@ func (g *group) propose(e *wire.Entry, now time.Duration, p proposal) bool {
 	}
 	g.noteTerm(now)
 	e.Proposal, p.id, p.kind, p.at, p.time = g.proposed+1, g.proposed+1, e.Kind, now, e.Time
-	if !g.replica.Propose(codec.Append(make([]byte, 0, len(e.Body)+32), e)) {
+	if !g.replica.Propose(g.node.encode(e)) {
 		return false
 	}
 	g.proposals, g.proposed = append(g.proposals, p), p.id
 	g.touch()
 	return true
+}
+
+// encode returns an entry's binary form, which is good until the next call.
+func (n *Node) encode(e *wire.Entry) []byte {
+	c := codec.Encoder(n.entryRoom[:0])
+	e.Code(&c)
+	return c.Buffer()
 }
 
 // confirm calls done once a read that arrived at the given time may be served

@@ -145,6 +145,7 @@ type Node struct {
 	groups        []*group      // by id
 	dirty         []*group      // those that may have work for Flush
 	turnAt        time.Duration // when the work on the loop began
+	entryRoom     [4 << 10]byte
 	beatAt        time.Duration
 	latestPresent memory.Time // that a read may have had, though the clock has since gone back
 	err           error
@@ -233,6 +234,7 @@ func (n *Node) Tick() {
 // and starts a sync. An error means that the node has stopped for good.
 func (n *Node) Flush() error {
 	n.run(func(now time.Duration) {
+		n.appliers.BeginTurn()
 		for more := true; more && n.err == nil; more = len(n.dirty) > 0 {
 			for i := 0; i < len(n.dirty) && n.err == nil; i++ {
 				n.dirty[i].advance(now)

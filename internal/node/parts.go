@@ -75,7 +75,7 @@ func (g *group) Redirection() *wire.Response {
 
 // Propose implements write.Log.
 func (g *group) Propose(e *wire.Entry, now time.Duration, p write.Proposer) bool {
-	return g.propose(e, now, proposal{write: p})
+	return g.propose(e, now, proposal{write: p, plain: !p.Reads()})
 }
 
 // AwaitLast implements write.Log.

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// LongRun is the usual weight from which a job is cheaper than the loop's time.
+	// LongRun is the usual weight from which a job is cheaper than the loop's time. The short runs of one turn add up.
 	LongRun = 16
 	// After this long the loop does the work itself, so that a node whose disk hangs loses its leases.
 	patience = 10 * replica.BeatEvery
@@ -37,9 +37,14 @@ type Pool struct {
 	// AlwaysLooks takes no leader's word for what an entry will find.
 	AlwaysLooks bool
 
+	spent   int      // on the loop, in this turn
+	long    int      // jobs under way whose runs are long by themselves
 	running int      // followers' jobs
 	line    []*Shard // that wait to have one
 }
+
+// BeginTurn comes before each turn of the loop.
+func (p *Pool) BeginTurn() { p.spent = 0 }
 
 // A Machine is the replica whose entries a Shard applies.
 type Machine interface {
@@ -69,6 +74,7 @@ type Shard struct {
 	job      *job // or nil
 	inLine   bool
 	hasPlace bool // among the pool's running jobs
+	slow     bool // its last job was
 	scouts   atomic.Int32
 
 	waiting uint64 // the index of the last entry that had to
@@ -113,18 +119,19 @@ func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits bool) {
 	}
 
 	members, alone := s.gather(entries)
-	backlog := entries
-	if s.machine.Leads() { // each job would add to its callers' wait
-		backlog = members
-	}
-	switch long := background || weighsAtLeast(backlog, s.pool.LongRun); {
-	case long && !s.enter():
-	case long:
-		s.start(members, alone, false)
+	p, weight := s.pool, weigh(members)
+	// A batch that reads has its caller and its shard waiting for it alone, so it is worth no job unless it is long itself.
+	busy := !alone && (p.long > 0 || p.spent+weight >= p.LongRun)
+	switch long := weight >= p.LongRun; {
+	case long || busy || background:
+		if s.enter() {
+			s.start(&job{alone: alone, long: long}, members)
+		}
 	case s.tryInMemory(members, alone):
+		p.spent += weight
 		return alone, false
 	default:
-		s.start(members, alone, true)
+		s.start(&job{alone: alone, scouted: members[0].GetIndex()}, members)
 		s.scoutBehind(s.job, entries)
 	}
 	return false, true
@@ -132,6 +139,7 @@ func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits bool) {
 
 // gather returns the run that the entries begin with, or else only the first.
 func (s *Shard) gather(entries []*raftpb.Entry) (members []*raftpb.Entry, alone bool) {
+	entries = entries[:min(len(entries), runRows)]
 	for i, raw := range entries {
 		kind, proposal := wire.PeekEntry(raw.GetData())
 		joins := kind == wire.WriteEntry || kind == wire.RenewEntry || kind == wire.TimeEntry
@@ -145,13 +153,11 @@ func (s *Shard) gather(entries []*raftpb.Entry) (members []*raftpb.Entry, alone 
 // An entry weighs one, and one more for each rowBytes of its size.
 const rowBytes = 1 << 10
 
-func weighsAtLeast(entries []*raftpb.Entry, weight int) bool {
+func weigh(entries []*raftpb.Entry) (weight int) {
 	for _, raw := range entries {
-		if weight -= 1 + len(raw.GetData())/rowBytes; weight <= 0 {
-			return true
-		}
+		weight += 1 + len(raw.GetData())/rowBytes
 	}
-	return false
+	return weight
 }
 
 // tryInMemory evaluates entries on the loop, unless they need the disk.
@@ -180,7 +186,7 @@ func (s *Shard) finish(r *run) {
 func (s *Shard) Evaluate(raw *raftpb.Entry) (_ packed.Batch, next *shard.State, _ Result, _ error) {
 	r := &s.short
 	if s.job != nil {
-		r, s.job = &s.job.run, nil
+		r = &s.takeJob().run
 	} else if r.batch == nil {
 		r.evaluate(s.pool, s.machine.State(), s.pool.Store.Batch(), []*raftpb.Entry{raw}, func() bool { return false })
 	}
@@ -227,13 +233,13 @@ func (s *Shard) Settle() (applied bool) {
 		s.machine.Wake()
 	}
 	s.leave()
-	j := s.job
-	if j == nil {
+	if s.job == nil {
 		return false
 	}
-	s.job = nil
+	j := s.takeJob()
 	s.machine.Wake()
 	if applied = j.cancel(); applied {
+		s.slow = j.results[0].Took > time.Duration(len(j.results))*slowEntry
 		s.finish(&j.run)
 	} else if j.over {
 		j.abandon()

@@ -12,38 +12,40 @@ import (
 // A job evaluates a run off the loop, and commits it there. An entry that is alone is left for the loop to commit.
 type job struct {
 	run
-	over    bool   // and its entry waits for Evaluate
-	scouted uint64 // the last entry that has had a scout, if the loop has found the job cold
+	alone, long bool
+	over        bool   // and its entry waits for Evaluate
+	scouted     uint64 // the last entry that has had a scout, if the loop has found the job cold
 
 	mu        sync.Mutex
 	cancelled atomic.Bool
 	committed bool
 }
 
-func (s *Shard) start(members []*raftpb.Entry, alone, cold bool) {
-	p, j, state, entries := s.pool, new(job), s.machine.State(), slices.Clone(members)
-	if s.job = j; cold {
-		j.scouted = entries[0].GetIndex()
+func (s *Shard) start(j *job, members []*raftpb.Entry) {
+	p, state, entries := s.pool, s.machine.State(), slices.Clone(members)
+	if s.job = j; j.long {
+		p.long++
 	}
+	mayBeCold := s.slow && j.scouted == 0 && len(entries) > 1
 	p.Loop.Go(func() {
 		began := p.Loop.Now()
 		if j.cancelled.Load() {
 			return
 		}
-		if !cold && len(entries) > 1 && !p.warm(state, entries[0]) {
+		if mayBeCold && !p.warm(state, entries[0]) {
 			s.scout(state, entries[1:])
 		}
 		j.evaluate(p, state, p.Store.Batch(), entries, func() bool { return !j.cancelled.Load() })
 		j.results[0].Took = p.Loop.Now() - began
 
 		// Whatever a read of these writes leads to on the loop comes after their results.
-		end := func() { p.Loop.Post(func(time.Duration) { s.end(j, alone) }) }
+		end := func() { p.Loop.Post(func(time.Duration) { s.end(j) }) }
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		switch {
 		case j.cancelled.Load():
 			j.abandon()
-		case alone:
+		case j.alone:
 			end()
 		default:
 			j.committed = true
@@ -52,16 +54,23 @@ func (s *Shard) start(members []*raftpb.Entry, alone, cold bool) {
 	})
 }
 
-func (s *Shard) end(j *job, alone bool) {
+func (s *Shard) end(j *job) {
 	switch {
-	case s.job == j && alone:
+	case s.job == j && j.alone:
 		j.over = true
 		s.machine.Wake()
 	case s.job == j:
 		s.Settle()
-	case alone:
+	case j.alone:
 		j.abandon()
 	}
+}
+
+func (s *Shard) takeJob() (j *job) {
+	if j, s.job = s.job, nil; j.long {
+		s.pool.long--
+	}
+	return j
 }
 
 // cancel reports whether it comes too late.

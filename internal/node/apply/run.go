@@ -12,9 +12,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A run ends early once it has done this much, which takes a few milliseconds.
+// A run ends early once it has done this much, since its shard's reads wait for its commit.
 const (
-	runRows  = 512
+	runRows  = 128
 	runBytes = 192 << 10
 )
 
@@ -22,7 +22,7 @@ const (
 type Result struct {
 	shard.Outcome
 	Term, Proposal uint64
-	Took           time.Duration // to evaluate it, if it had a job to itself
+	Took           time.Duration // of the first in a job: to evaluate them all
 }
 
 // A run is the effects of some entries, in one batch.

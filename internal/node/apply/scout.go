@@ -2,6 +2,7 @@ package apply
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,6 +18,8 @@ import (
 const (
 	maxScouts      = 16
 	maxScoutedSize = 64 << 10
+	// A job that took longer for each entry may have waited for the disk, so the next one checks.
+	slowEntry = 40 * time.Microsecond
 )
 
 // scoutBehind takes the entries that have come since the last call, if the job is cold.

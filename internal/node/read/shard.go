@@ -48,6 +48,7 @@ type Shard struct {
 	server   *Server
 	coldness coldness
 	loads    loads
+	latest   atomic.Pointer[shard.State]
 
 	// mu makes a commit and its state one step, so that a read gets its rows and
 	// the shard's time and rules from one moment.
@@ -62,12 +63,8 @@ func (s *Server) NewShard() *Shard {
 	return &Shard{server: s, loads: loads{waiting: map[memory.Hash][]func(*memory.Error){}}, readErases: map[memory.Hash]int{}}
 }
 
-// State returns the latest that was committed.
-func (s *Shard) State() *shard.State {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.state
-}
+// State returns the latest that was committed. It does not wait for a commit under way.
+func (s *Shard) State() *shard.State { return s.latest.Load() }
 
 // Commit shows reads the next state together with the writes that commit makes.
 func (s *Shard) Commit(next *shard.State, commit func() error) error {
@@ -76,6 +73,7 @@ func (s *Shard) Commit(next *shard.State, commit func() error) error {
 	err := commit()
 	if err == nil {
 		s.state = next
+		s.latest.Store(next)
 	}
 	return err
 }

@@ -1,7 +1,7 @@
 package raftlog
 
 import (
-	"bytes"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -13,26 +13,42 @@ const cachedEntryBytes = 128
 // What does not fit is read back from the store.
 type Cache struct{ Free int }
 
-// keep returns the entry to cache, or nil if there is no room. Without a Cache there always is.
-func (c *Cache) keep(entry *raftpb.Entry) *raftpb.Entry {
-	if c == nil {
-		return entry
+// keep caches as many of the entries as there is room for. Without a Cache there always is.
+func (c *Cache) keep(slots []slot, entries []*raftpb.Entry) {
+	for i, entry := range entries {
+		if c != nil {
+			size := cachedEntryBytes + len(entry.GetData())
+			if size > c.Free {
+				return
+			}
+			c.Free -= size
+		}
+		slots[i].cached = entry
 	}
-	size := cachedEntryBytes + len(entry.GetData())
-	if size > c.Free {
-		return nil
+}
+
+// Detach copies the last so many entries, as far as they are cached. A peer's
+// are part of its mail, and would keep all of that in memory.
+func (l *Log) Detach(count int) {
+	slots, size := l.slots[len(l.slots)-count:], 0
+	for i := range slots {
+		size += len(slots[i].cached.GetData())
 	}
-	c.Free -= size
-	// A peer's entry is part of its mail, and would keep all of that in memory.
-	own := &struct {
+	data, copies := make([]byte, 0, size), make([]struct {
 		raftpb.Entry
 		kind        raftpb.EntryType
 		term, index uint64
-	}{kind: entry.GetType(), term: entry.GetTerm(), index: entry.GetIndex()}
-	if own.Term, own.Index, own.Data = &own.term, &own.index, bytes.Clone(entry.GetData()); entry.Type != nil {
-		own.Type = &own.kind
+	}, count)
+	for i := 0; i < count && slots[i].cached != nil; i++ {
+		entry, own, start := slots[i].cached, &copies[i], len(data)
+		own.kind, own.term, own.index, data = entry.GetType(), entry.GetTerm(), entry.GetIndex(), append(data, entry.GetData()...)
+		if own.Term, own.Index = &own.term, &own.index; entry.Type != nil {
+			own.Type = &own.kind
+		}
+		if slots[i].cached = &own.Entry; entry.Data != nil {
+			own.Data = slices.Clip(data[start:])
+		}
 	}
-	return &own.Entry
 }
 
 func (c *Cache) release(slots []slot) {

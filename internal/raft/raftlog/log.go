@@ -101,7 +101,7 @@ func (l *Log) load(r kv.Reader) error {
 		if entry.GetIndex() != l.Last().Index+1 {
 			return fmt.Errorf("entry %d is missing", l.Last().Index+1)
 		}
-		l.push(entry, nil)
+		l.push(entry)
 		return nil
 	})
 	if err != nil {
@@ -126,9 +126,9 @@ func (l *Log) each(lo, hi uint64, use func(*raftpb.Entry) error) error {
 
 func (l *Log) at(index uint64) *slot { return &l.slots[index-l.base.Index-1] }
 
-func (l *Log) push(entry, cached *raftpb.Entry) {
+func (l *Log) push(entry *raftpb.Entry) {
 	end := l.end(l.base.Index+uint64(len(l.slots))) + len(entry.GetData())
-	l.slots = append(l.slots, slot{entry.GetTerm(), end, cached})
+	l.slots = append(l.slots, slot{term: entry.GetTerm(), end: end})
 }
 
 func (l *Log) end(index uint64) int {
@@ -182,8 +182,9 @@ func (l *Log) Append(b kv.Batch, entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		l.scratch = append(appendEntryHead(l.scratch[:0], entry), entry.GetData()...)
 		b.AppendEntry(l.group, entry.GetIndex(), l.scratch)
-		l.push(entry, l.Cache.keep(entry))
+		l.push(entry)
 	}
+	l.Cache.keep(l.slots[len(l.slots)-len(entries):], entries)
 	if cap(l.scratch) > maxScratchBytes {
 		l.scratch = nil
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lanternway/lethe/internal/wire"
@@ -33,9 +32,9 @@ type leadership struct {
 	term      uint64
 	since     time.Duration
 	followers []follower
-	proposed  []*raftpb.Entry // since the last advance
-	caughtUp  bool            // an entry of this term is applied, and so is all before it
-	owes      uint64          // and all up to this index, which it had logged when it last lost touch
+	proposed  *proposals // since the last advance
+	caughtUp  bool       // an entry of this term is applied, and so is all before it
+	owes      uint64     // and all up to this index, which it had logged when it last lost touch
 	inTouch   bool
 	changing  bool   // it has logged a roster that it has yet to apply
 	changedAt uint64 // the index of the last that it has applied
@@ -265,7 +264,7 @@ func (r *Replica) tickLeader(now time.Duration) {
 // up on the entries that wait, and would serve reads that miss them and check writes without them.
 func (r *Replica) oweLog() {
 	l := r.leader
-	if l.owes = r.log.Last().Index + uint64(len(l.proposed)); r.log.Applied() < l.owes {
+	if l.owes = r.log.Last().Index + l.proposed.len(); r.log.Applied() < l.owes {
 		l.caughtUp = false
 		r.publish()
 	}

@@ -328,7 +328,9 @@ func (r *Replica) append(m *raftpb.Message) error {
 	}
 	if len(m.GetEntries()) > 0 && err == nil {
 		b := r.store.Batch()
-		r.log.Append(b, m.GetEntries())
+		if r.log.Append(b, m.GetEntries()); r.leader == nil {
+			r.log.Detach(len(m.GetEntries()))
+		}
 		err = b.Commit()
 	}
 	if !r.installing && len(m.GetResponses()) > 0 { // it has none if only the commit index is new
