@@ -31,6 +31,7 @@ type group struct {
 	deaf      wire.NodeID // to its peers' rosters, and to the commits in their heartbeats
 	committed map[uint64]string
 	thrifty   bool
+	budget    *replica.Budget // of those that start from now on
 }
 
 type member struct {
@@ -69,7 +70,7 @@ func (g *group) must(err error) {
 func (g *group) start(id wire.NodeID, disk *memkv.Store, current bool) {
 	m := &member{group: g, disk: disk}
 	var err error
-	cfg := replica.Config{Self: id, Roster: wire.Roster{Voters: voters}, DiskCurrent: current}
+	cfg := replica.Config{Self: id, Roster: wire.Roster{Voters: voters}, DiskCurrent: current, Budget: g.budget}
 	if g.thrifty {
 		cfg.Thrift = new(replica.Thrift)
 	}

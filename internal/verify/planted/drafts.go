@@ -5,6 +5,30 @@ import "github.com/lanternway/lethe/internal/verify/check"
 // Entries that are evaluated in memory, or off the loop.
 var draftBugs = []bug{
 	{
+		name: "settle-forgets-a-commit", promise: check.Linearizable,
+		mistake: "A snapshot is taken after a job has committed, and labelled as if it had not.",
+		edits:   []edit{{"node/apply/job.go", `return j.committed`, `return false`}},
+		test:    test{"node/apply", "TestSettleLeavesNothingUnheardOfInTheStore"},
+	},
+	{
+		name: "overtaken-job-commits", promise: check.Linearizable,
+		mistake: "A job that the loop has given up on commits its entries a second time.",
+		edits:   []edit{{"node/apply/job.go", `j.cancelled.Store(true)`, ``}},
+		test:    test{"node/apply", "TestTheLoopOvertakesAJobThatHangs"},
+	},
+	{
+		name: "batch-reads-inside-a-run", promise: check.Linearizable,
+		mistake: "A batch that reads shares a commit with other writes, so there is no state just before it.",
+		edits:   []edit{{"node/apply/apply.go", `s.machine.Watched(raw.GetTerm(), proposal)`, `proposal == 0`}},
+		test:    test{"node/apply", "TestAWatchedEntryHasACommitOfItsOwn"},
+	},
+	{
+		name: "repeat-refused-for-room", promise: check.Linearizable,
+		mistake: "A write is asked for room before it is screened, so one that has applied is refused.",
+		edits:   []edit{{"node/write/stages.go", `(*Write).screen,`, `(*Write).admit, (*Write).screen,`}},
+		test:    test{"node/write", "TestARepeatIsNeverRefusedForRoom"},
+	},
+	{
 		name: "batch-pins-nothing", promise: check.Linearizable,
 		mistake: "A batch keeps no segment, so write-back removes what it is about to read.",
 		edits:   []edit{{"store/packed/draft.go", `if !b.memoryOnly && !b.pinned {`, `if false {`}},
