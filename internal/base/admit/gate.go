@@ -31,6 +31,8 @@ type Config struct {
 
 	// MaxWaiting bounds the queue, of which an owner gets half, and a tenant eight ninths. Zero is 16,384.
 	MaxWaiting int
+	// MaxImpatient, if set, is the longest queue of its tenant that Impatient work joins, standing or not.
+	MaxImpatient int
 }
 
 // A Gate shares something scarce. While it is full, whoever holds and asks least goes

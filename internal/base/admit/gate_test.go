@@ -237,6 +237,20 @@ func TestSharesKeepRoomBesideWorkThatStays(t *testing.T) {
 	}
 }
 
+func TestImpatientWorkJoinsNoLongQueueOfItsTenant(t *testing.T) {
+	s := newShop(Config{Limit: 1, MaxImpatient: 10})
+	var impatient, others tally
+	for range 20 {
+		s.offer(Work{Class: Read, Impatient: true}, 0, &impatient)
+	}
+	for _, w := range []Work{{Class: Read}, {Class: Read, Tenant: "b", Impatient: true}, {Class: Read, Owner: ownerNumber(1), Impatient: true}} {
+		s.offer(w, 0, &others)
+	}
+	if s.run(time.Second, nil); impatient.served != 11 || impatient.refused != 9 || others.served != 3 {
+		t.Errorf("impatient: %+v; others: %+v", impatient, others)
+	}
+}
+
 func TestAWaitEndsAtItsDeadline(t *testing.T) {
 	s, got := newShop(Config{Limit: 1}), new(tally)
 	s.SetLimit(0)

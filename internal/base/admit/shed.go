@@ -68,14 +68,14 @@ func (g *Gate) shed(tenant *party, now time.Duration) {
 	if !t.stands {
 		return
 	}
-	for w := tenant.oldest(); w != nil && now-w.since > standingWait && !g.spares(t, &w.work, now); w = tenant.oldest() {
+	for w := tenant.oldest(); w != nil && now-w.since > standingWait && !t.spares(&w.work, now); w = tenant.oldest() {
 		t.standsTo = now + standsFor
 		g.refuse(w, now)
 	}
 }
 
 // spares reports whether work may stay in a queue that stands, since it has the time.
-func (g *Gate) spares(t *trend, w *Work, now time.Duration) bool {
+func (t *trend) spares(w *Work, now time.Duration) bool {
 	return !t.pastGrace && !w.Impatient && (w.Deadline == 0 || w.Deadline-now > standsFor)
 }
 
@@ -102,17 +102,21 @@ func (g *Gate) Refuses(w Work) *Refusal {
 // refuseSurplus spares work a wait that would end in a refusal. An owner with less in the queue than most may still join it.
 func (g *Gate) refuseSurplus(w *Work) *Refusal {
 	tenant := g.parties[name{class: w.Class, tenant: w.Tenant}]
-	if tenant == nil || !tenant.trend.stands || tenant.waiting < tenant.trend.room {
+	if tenant == nil || !w.Class.sheds() {
 		return nil
 	}
-	t, now, waiting := &tenant.trend, g.config.Now(), 0
+	t, waiting := &tenant.trend, 0
 	if owner := g.parties[name{w.Class, true, w.Owner, w.Tenant}]; owner != nil {
 		waiting = owner.waiting
 	}
-	if now >= t.standsTo || g.spares(t, w, now) || 2*(waiting+1)*max(len(tenant.ready), 1) <= tenant.waiting {
+	switch now := g.config.Now(); {
+	case 2*(waiting+1)*max(len(tenant.ready), 1) <= tenant.waiting:
+		return nil
+	case now < t.standsTo && tenant.waiting >= t.room && !t.spares(w, now):
+		t.standsTo = t.served + standsFor
+	case !w.Impatient || g.config.MaxImpatient == 0 || tenant.waiting < g.config.MaxImpatient:
 		return nil
 	}
-	t.standsTo = t.served + standsFor
 	g.stats[w.Class].Refused++
 	return &Refusal{Scope: blame(tenant, waiting), RetryAfter: leastRetryAfter}
 }

@@ -12,6 +12,10 @@ import (
 // roundCost is what one processor is given in a round, which is about 3 ms of work.
 const roundCost = 32
 
+// maxImpatient is for each processor too. Every call that waits makes its caller open another
+// connection, which costs more than the call, so a flood must not get far before it is shed.
+const maxImpatient = 1024
+
 // rounds share out the processors. Left to itself, a flood would queue in Go's scheduler, which
 // knows no tenants and refuses nobody. So only a round's work is let in at a time. A round ends when
 // an alarm that is set to go off at once has come through the poller. That is when a processor
@@ -30,8 +34,9 @@ type rounds struct {
 }
 
 func newRounds() *rounds {
-	limit := roundCost * int64(runtime.GOMAXPROCS(0))
-	return &rounds{gate: admit.NewGate(admit.Config{Now: host.Elapsed, Limit: limit, BulkShare: 0.25, Grace: grace}), alarm: host.NewAlarm()}
+	cores := runtime.GOMAXPROCS(0)
+	gate := admit.NewGate(admit.Config{Now: host.Elapsed, Limit: roundCost * int64(cores), BulkShare: 0.25, Grace: grace, MaxImpatient: maxImpatient * cores})
+	return &rounds{gate: gate, alarm: host.NewAlarm()}
 }
 
 // run must outlast all calls of enter.
