@@ -288,11 +288,12 @@ func (op *Op) Code(c *codec.Coder) {
 		op.Prefix.Code(c)
 		op.Suffix.Code(c)
 		codec.Int(c, &op.MaxDepth)
-		resumes := len(op.Cursor) > 0
-		if op.codeScan(c, &resumes); resumes {
+		resumes, unknown := len(op.Cursor) > 0, false
+		if op.codeScan(c, &resumes, &unknown); resumes {
 			codec.Bytes(c, &op.Cursor)
 			c.Require(len(op.Cursor) > 0)
 		}
+		c.Require(!unknown)
 	case Locate, GetTraces, Recall:
 		op.Row.Code(c)
 	case GetPurge:
@@ -336,12 +337,12 @@ func (op *Op) Code(c *codec.Coder) {
 	}
 }
 
-// codeScan codes one more flag, which store version 2 does not know.
-func (op *Op) codeScan(c *codec.Coder, flags ...*bool) {
+// codeScan codes two more flags, which store version 2 does not know.
+func (op *Op) codeScan(c *codec.Coder, second, third *bool) {
 	codec.Bytes(c, &op.Filter)
 	codec.Int(c, &op.Limit)
 	codec.Int(c, &op.Offset)
-	codec.Bools(c, append(append(make([]*bool, 0, 3), &op.WithEmbeddings), flags...)...)
+	codec.Bools(c, &op.WithEmbeddings, second, third)
 	codec.Each(c, &op.Only, func(revision *uint64, c *codec.Coder) {
 		c.Require(len(op.Only) <= MaxLimit)
 		codec.Uint(c, revision)

@@ -82,7 +82,9 @@ func (r *Row) codeSharing(c *codec.Coder) {
 	if c.Decoding() {
 		r.sharing = new(sharing)
 	}
-	r.sharing.origin.Code(c)
+	apart := *c // or the Coder of every row would escape to the heap
+	r.sharing.origin.Code(&apart)
+	*c = apart
 	codec.Uint(c, &r.sharing.lead.revisions)
 	codec.Int(c, &r.sharing.lead.era)
 }

@@ -304,3 +304,27 @@ func TestTheLatestOfALongThreadCostsAFewRows(t *testing.T) {
 	b.run(renaming("t", "u"), wire.Check, wire.Move, wire.Commit)
 	talk("u/1", 13) // each of which reaches 63 rows further back
 }
+
+// sameRows answers every query from memory, and so allocates nothing itself.
+type sameRows struct {
+	packed.Reader
+	rows []packed.Row
+}
+
+func (s *sameRows) Rows(q packed.Query, yield func(packed.Row) bool) {
+	if s.rows == nil {
+		s.Reader.Rows(q, func(row packed.Row) bool { s.rows = append(s.rows, row); return true })
+	}
+	slices.Values(s.rows)(yield)
+}
+
+func TestAPlainListAllocatesNothingForEachRow(t *testing.T) {
+	b := newBenchAt(t, memory.StoreVersion)
+	b.fill("ana", "notes", 200, forever)
+	b.view(func(r packed.Reader) {
+		req, rows := b.request("ana", list("notes", 200)), &sameRows{Reader: r}
+		if allocations := testing.AllocsPerRun(10, func() { _, _, _ = readFrom(b.state, rows, req, b.now, nil) }); allocations >= 100 {
+			t.Fatalf("a list of 200 takes %g allocations", allocations)
+		}
+	})
+}
