@@ -6,7 +6,8 @@ import threading
 
 import pytest
 
-from lethe._http import BlockingPool
+from lethe import UnavailableError
+from lethe._http import BlockingPool, _route
 from lethe._session import NoReply, Request
 
 OK = b"HTTP/1.1 200 OK\r\nlethe-valid-for-ms: 50\r\n"
@@ -63,3 +64,30 @@ def test_a_reply_is_read_in_any_framing(answer, hangs_up, connections):
 def test_half_a_reply_is_none(answer):
     outcomes, _ = exchange(answer, hangs_up=True)
     assert [isinstance(each, NoReply) and each.sent for each in outcomes] == [True, True]
+
+
+def test_only_the_endpoint_gets_a_request(connect, proxy, endpoint, owner, monkeypatch):
+    for name in "HTTP_PROXY", "http_proxy", "ALL_PROXY":
+        monkeypatch.setenv(name, proxy.url)
+    for name in "NO_PROXY", "no_proxy":
+        monkeypatch.delenv(name, raising=False)
+    assert not connect(endpoint).get(owner, [], "k")
+    assert proxy.seen == []
+    proxy.faults.append(lambda _: (307, {"Location": endpoint + "/v1/memories/put", "Content-Length": 0}, b""))
+    with pytest.raises(UnavailableError, match="HTTP 307"):
+        connect(proxy.url).put(owner, [], "k", 1, ttl=60)
+    assert not connect(endpoint).get(owner, [], "k")
+
+
+@pytest.mark.parametrize(
+    ("url", "server", "head"),
+    [
+        ("http://[::1]:7400/v1", ("::1", 7400, False), "POST /v1 HTTP/1.1\r\nHost: [::1]:7400\r\n"),
+        ("https://a.test/my store/v1", ("a.test", 443, True), "POST /my%20store/v1 HTTP/1.1\r\nHost: a.test\r\n"),
+        ("http://a.test/x;y=1,2/v1", ("a.test", 80, False), "POST /x;y=1,2/v1 HTTP/1.1\r\nHost: a.test\r\n"),
+        ("http://bücher:81/v1", ("xn--bcher-kva", 81, False), "POST /v1 HTTP/1.1\r\nHost: xn--bcher-kva:81\r\n"),
+    ],
+)
+def test_an_endpoint_may_have_any_host_and_a_path(url, server, head):
+    assert _route(url)[0] == server
+    assert _route(url)[1].startswith(head)

@@ -71,6 +71,12 @@ def test_a_gateway_that_is_not_trusted_is_left(secured, connect, endpoint, owner
     assert not connect([secured.url, endpoint]).get(owner, [], "k")
 
 
+def test_without_a_ca_the_systems_authorities_count(secured, monkeypatch):
+    monkeypatch.setenv("SSL_CERT_FILE", secured.ca)
+    with Lethe(secured.url, api_key=secured.key) as lethe:
+        assert not lethe.get("ana", [], "none")
+
+
 def test_the_environment(secured, monkeypatch):
     monkeypatch.setenv("LETHE_API_KEY", secured.key)
     for path in secured.ca, str(secured.directory / "gateway"):

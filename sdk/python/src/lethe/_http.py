@@ -28,9 +28,11 @@ class _Server(NamedTuple):
 def _route(url: str) -> tuple[_Server, str]:
     """Also gives the first lines of a request."""
     parts = urlsplit(url)
-    secure, path, host = parts.scheme == "https", quote(parts.path, safe="/%:@"), parts.netloc.encode("idna").decode()
-    server = _Server(parts.hostname or "", parts.port or (443 if secure else 80), secure)
-    return server, f"POST {path} HTTP/1.1\r\nHost: {host}\r\nAccept-Encoding: identity\r\n"
+    secure, host = parts.scheme == "https", (parts.hostname or "").encode("idna").decode()
+    path = quote(parts.path, safe="/%:@!$&'()*+,;=")
+    authority = (f"[{host}]" if ":" in host else host) + (f":{parts.port}" if parts.port else "")
+    head = f"POST {path} HTTP/1.1\r\nHost: {authority}\r\nAccept-Encoding: identity\r\nUser-Agent: lethe-python\r\n"
+    return _Server(host, parts.port or (443 if secure else 80), secure), head
 
 
 def _left(deadline: float) -> float:
