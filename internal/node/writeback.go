@@ -57,6 +57,9 @@ func (n *Node) writeBack(now time.Duration) {
 	}
 	job := n.store.NextJob(n.loggedTimes())
 	w.job = job
+	for range job.Helpers() {
+		n.host.Go(job.Help)
+	}
 	n.host.Go(func() {
 		job.Run()
 		n.loop.Post(func(ended time.Duration) {

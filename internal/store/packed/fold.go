@@ -13,7 +13,6 @@ import (
 // for goes on into pages. Lapsed rows drop out of whatever is rewritten.
 type folding struct {
 	owner
-	job      *Job
 	sizes    sizes
 	now      memory.Time
 	thorough bool     // no lapsed or hidden row may stay
@@ -21,6 +20,7 @@ type folding struct {
 	spared   uint64   // changes to paged rows from this revision up may wait; or zero
 
 	result      result
+	grown       int64
 	toggles     []posting
 	unfinished  bool   // it had more pages to rewrite than one Job may
 	highestLeft uint64 // of the changes that had to wait for that
@@ -79,7 +79,7 @@ func (f *folding) writeBack(tail []run) {
 	if f.result.place = f.place; r.bytes() > 0 {
 		f.result.root = codec.Append(make([]byte, 0, 64+len(r.shares)), r)
 	}
-	f.job.results, f.job.grown = append(f.job.results, f.result), append(f.job.grown, weight{f.place.Point(), r.bytes() - before})
+	f.grown = r.bytes() - before
 }
 
 func (r *root) setRecent(changes []entry, add func(stream, func([]byte) []byte) extent) {
@@ -101,7 +101,7 @@ func (o *owner) changes(tail []run) []entry {
 
 func (f *folding) add(s stream, encode func([]byte) []byte) extent {
 	at := f.store.appender.add(s, encode)
-	f.result.added, f.job.bytes = append(f.result.added, at), f.job.bytes+int(at.size)
+	f.result.added = append(f.result.added, at)
 	return at
 }
 

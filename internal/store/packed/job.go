@@ -21,17 +21,18 @@ type Job struct {
 	tails   [][]run
 	before  uint64
 	ofRound bool
+	helpers int
 	// or a stretch of a pass.
 	pass   *pass
 	cursor pass
 	owed   map[uint32]bool // by the Scrub, whose first census finds them
 
 	once       sync.Once
-	source     source
+	hands      hands
 	results    []result
 	grown      []weight
-	bytes      int // that it has appended
-	taken      int // so many of the tails are in the results
+	bytes      int           // that it has appended
+	written    []memory.Hash // the owners whose tails are in the results
 	unfinished []memory.Hash
 	census     *census
 	passEnded  bool
@@ -48,32 +49,28 @@ type result struct {
 // OfPass reports whether the Job is one that Pause would hold back.
 func (j *Job) OfPass() bool { return j.cursor.asked }
 
-func (j *Job) spent() bool { return j.bytes >= maxJobPages*j.store.sizes.page || j.source.failed() }
+func (j *Job) spent() bool {
+	return j.bytes >= (1+j.helpers)*maxJobPages*j.store.sizes.page || j.err != nil
+}
 
 // Run does the Job's reading, or waits for the call that does. It is safe for concurrent use.
 func (j *Job) Run() {
 	j.once.Do(func() {
-		// Nothing but a Job or a drop changes what it reads, so any moment will do.
-		keys := j.store.keys.Snapshot()
-		j.source = source{store: j.store, keys: keys}
-		j.store.appender.reset(max(maxJobPages*j.store.sizes.page, int(j.store.sizes.tails/32)))
-		switch {
-		case j.pass == nil:
-			j.runTails()
-		case j.cursor.kind == counting:
-			j.source.err, j.passEnded = j.takeCensus(keys), true
-		default:
-			j.runPass(keys)
+		if j.pass == nil {
+			j.Help()
+			j.hands.end()
+		} else {
+			j.err = j.runOnSnapshot()
 		}
-		if j.err = j.source.end(keys.Close()); j.err == nil {
+		if j.err == nil {
 			j.err = j.store.appender.flush(j.store.keys)
 		}
 	})
 }
 
-func (j *Job) folding(place memory.Hash) *folding {
+func (j *Job) folding(from *source, place memory.Hash) *folding {
 	f := &folding{
-		owner: owner{source: &j.source, place: place}, job: j, sizes: j.store.sizes, now: j.now(place),
+		owner: owner{source: from, place: place}, sizes: j.store.sizes, now: j.now(place),
 		thorough: j.cursor.thorough && j.cursor.kind == clearing, victims: j.cursor.victims, spared: j.cursor.spared,
 	}
 	if j.pass != nil {
@@ -82,35 +79,42 @@ func (j *Job) folding(place memory.Hash) *folding {
 	return f
 }
 
-func (j *Job) runTails() {
-	for ; j.taken < len(j.places) && !j.spent(); j.taken++ {
-		f := j.folding(j.places[j.taken])
-		f.openRoot()
-		if f.backlogged() {
-			f.writeBack(nil) // and its tail waits, so that the budget holds its writes back
-			return
-		}
-		if f.writeBack(j.tails[j.taken]); f.unfinished {
-			j.unfinished = append(j.unfinished, f.place)
-		}
+// include takes in an owner that has been written back.
+func (j *Job) include(f *folding) {
+	j.results, j.grown = append(j.results, f.result), append(j.grown, weight{f.place.Point(), f.grown})
+	for _, at := range f.result.added {
+		j.bytes += int(at.size)
 	}
+}
+
+// runOnSnapshot may take any moment, since nothing but a Job or a drop changes what it reads.
+func (j *Job) runOnSnapshot() error {
+	keys := j.store.keys.Snapshot()
+	from := source{store: j.store, keys: keys}
+	if j.cursor.kind == counting {
+		from.err, j.passEnded = j.takeCensus(keys), true
+	} else {
+		j.runPass(&from)
+	}
+	return from.end(keys.Close())
 }
 
 // maxLooks is how many owners one Job of a pass looks at.
 const maxLooks = 16 << 10
 
-func (j *Job) runPass(keys kv.Reader) {
+func (j *Job) runPass(from *source) {
 	looks := 0
-	for key, value := range keys.Scan(layout.RootsFrom(j.cursor.from)) {
+	for key, value := range from.keys.Scan(layout.RootsFrom(j.cursor.from)) {
 		if place := layout.PlaceIn(key); place != j.cursor.from {
 			j.cursor.from, j.cursor.spared = place, 0
 		}
-		if looks++; looks > maxLooks || j.spent() {
+		if looks++; looks > maxLooks || j.spent() || from.failed() {
 			return
 		}
-		f := j.folding(j.cursor.from)
+		f := j.folding(from, j.cursor.from)
 		if f.setRoot(value); j.cursor.kind == clearing && f.hasGarbage() || f.liesInVictim() {
-			if f.writeBack(nil); f.unfinished {
+			f.writeBack(nil)
+			if j.include(f); f.unfinished {
 				j.cursor.spared = f.highestLeft + 1
 				return
 			}
@@ -149,7 +153,7 @@ func (j *Job) Commit() error {
 	j.follow()
 	s.retired.follow(j.results, s.numbers.newest())
 	s.advance(j)
-	for _, place := range j.places[:j.taken] {
+	for _, place := range j.written {
 		s.tails.release(place) // after the cache has their rows; see Cached.Open
 	}
 	return nil
@@ -158,7 +162,7 @@ func (j *Job) Commit() error {
 func (j *Job) logProgress(b kv.Batch) {
 	log := &j.store.log
 	var r record
-	for _, place := range j.places[:j.taken] {
+	for _, place := range j.written {
 		r.add(&change{kind: tailWritten, place: place, before: j.before})
 	}
 	if r != nil {

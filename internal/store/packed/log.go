@@ -149,7 +149,8 @@ func (s *Store) writeAllBack(before uint64) (err error) {
 	}
 	s.tails.each(wire.Everywhere, func(t tail) { w.hurry(t.place) })
 	for err == nil && len(w.long) > 0 {
-		job := &Job{store: s, now: never, before: before, places: w.firstLong()}
+		job := s.newJob(never, before)
+		job.takeLong()
 		job.freeze()
 		err = job.Commit()
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -149,4 +150,41 @@ func TestBatchesCommitSideBySide(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestHelpersShareAWriteBackThatIsBehind(t *testing.T) {
+	const owners, rounds = 2000, 6
+	keys, opts := memkv.New(), Options{MemoryBytes: 400 << 10, PageBytes: 128}
+	store, helped := must(Open(keys, opts)), 0
+	placeOf := func(i int) memory.Hash { return memory.Hash{byte(i % 16), byte(i / 16)} }
+	var helpers sync.WaitGroup
+	for revision := uint64(1); revision <= rounds; revision++ {
+		b := store.Batch()
+		for i := range owners {
+			b.SetRow(placeOf(i), rowOf(revision, memory.UntilErased, memory.Name{Key: fmt.Sprint(revision)}, i, 20))
+		}
+		for must(0, b.Commit()); store.HasJob(); {
+			job := store.NextJob(func(memory.Hash) memory.Time { return 1 })
+			for range job.Helpers() {
+				helped++
+				helpers.Go(job.Help)
+			}
+			must(0, job.Commit())
+		}
+	}
+	if helpers.Wait(); helped == 0 {
+		t.Error("no Job has asked for help")
+	}
+	snapshot := must(Open(keys.Copy(), opts)).Snapshot()
+	for i := range owners {
+		var found []string
+		snapshot.Rows(Query{Place: placeOf(i), Now: 1, From: rounds}, func(row Row) bool {
+			found = append(found, markerIn(row))
+			return true
+		})
+		if !slices.Equal(found, slices.Repeat([]string{fmt.Sprintf("<row %d>", i)}, rounds)) {
+			t.Fatalf("owner %d has %q", i, found)
+		}
+	}
+	must(0, snapshot.Close())
 }

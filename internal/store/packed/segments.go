@@ -2,6 +2,7 @@ package packed
 
 import (
 	"hash/crc32"
+	"sync"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -65,10 +66,11 @@ const (
 
 // An appender writes segments. The Store's belongs to the Job under way, and each Arrival has its own.
 type appender struct {
-	sizes map[uint32]int64 // of the segments that are not retired
-	newID func() uint32
-	limit int64 // of one segment
-	ends  [streams]streamEnd
+	sizes  map[uint32]int64 // of the segments that are not retired
+	newID  func() uint32
+	limit  int64 // of one segment
+	ends   [streams]streamEnd
+	adding [streams]sync.Mutex
 }
 
 type streamEnd struct {
@@ -81,8 +83,10 @@ func (s *Store) segmentLimit(liveBytes int64) int64 {
 	return min(max(int64(s.sizes.segment), liveBytes/512), 1<<30)
 }
 
-// add appends what encode appends to its argument.
+// add appends what encode appends to its argument. Calls of it may run side by side.
 func (a *appender) add(s stream, encode func([]byte) []byte) extent {
+	a.adding[s].Lock()
+	defer a.adding[s].Unlock()
 	end := &a.ends[s]
 	if end.segment == 0 || len(end.waiting) == 0 && a.sizes[end.segment] >= a.limit {
 		end.segment = a.newID()

@@ -87,7 +87,7 @@ func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 	defer s.unlockAll()
 	defer s.measureLog()
 	w := &s.writeBack
-	job := &Job{store: s, now: now, before: s.log.end.index, drops: w.drops}
+	job := s.newJob(now, s.log.end.index)
 	if s.numbers.handOver(s.appender.sizes) {
 		s.passes.censusIn = 0 // for the weights
 	}
@@ -99,9 +99,10 @@ func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 	for range 3 {
 		switch w.nextKind = (w.nextKind + 1) % 3; {
 		case w.nextKind == 0 && len(w.long) > 0:
-			job.places = w.firstLong()
+			job.takeLong()
 		case w.nextKind == 1 && s.wantsRound():
-			job.places, job.ofRound = s.nextOfRound(), true
+			job.helpers, job.ofRound = s.helpersNeeded(), true
+			job.places = s.nextOfRound(job.mostOwners())
 		case w.nextKind == 2 && s.wantsPass():
 			job.take(s.nextPass())
 		default:
@@ -113,8 +114,17 @@ func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 	return job
 }
 
-func (w *writeBack) firstLong() []memory.Hash {
-	return slices.Clone(w.long[:min(len(w.long), maxJobOwners)])
+func (s *Store) newJob(now func(place memory.Hash) memory.Time, before uint64) *Job {
+	s.appender.reset(max(maxJobPages*s.sizes.page, int(s.sizes.tails/32)))
+	return &Job{store: s, now: now, before: before, drops: s.writeBack.drops}
+}
+
+func (j *Job) mostOwners() int { return (1 + j.helpers) * maxJobOwners }
+
+func (j *Job) takeLong() {
+	j.helpers = j.store.helpersNeeded()
+	long := j.store.writeBack.long
+	j.places = slices.Clone(long[:min(len(long), j.mostOwners())])
 }
 
 func (j *Job) freeze() {
@@ -124,7 +134,7 @@ func (j *Job) freeze() {
 }
 
 // nextOfRound returns no places if the round has come far enough without any.
-func (s *Store) nextOfRound() (places []memory.Hash) {
+func (s *Store) nextOfRound(most int) (places []memory.Hash) {
 	r := &s.writeBack.round
 	for range stripes {
 		var from tail
@@ -137,7 +147,7 @@ func (s *Store) nextOfRound() (places []memory.Hash) {
 			if r.after == nil || t.place != *r.after {
 				places = append(places, t.place)
 			}
-			return len(places) < maxJobOwners
+			return len(places) < most
 		})
 		if places != nil {
 			break
@@ -150,16 +160,19 @@ func (s *Store) nextOfRound() (places []memory.Hash) {
 // advance takes in what a committed Job has done.
 func (s *Store) advance(job *Job) {
 	w := &s.writeBack
-	switch done := job.places[:job.taken]; {
+	switch {
 	case job.pass != nil:
 		s.advancePass(job)
 	case !job.ofRound:
-		for _, place := range done {
+		for _, place := range job.written {
 			delete(w.listed, place)
 		}
-		w.long = w.long[len(done):]
-	case len(done) > 0:
-		w.round.after = &done[len(done)-1]
+		w.long = slices.DeleteFunc(w.long, func(place memory.Hash) bool { return !w.listed[place] })
+	default:
+		slices.SortFunc(job.written, memory.Hash.Compare)
+		for i := 0; i < len(job.written) && job.written[i] == job.places[i]; i++ {
+			w.round.after = &job.places[i]
+		}
 	}
 	for _, place := range job.unfinished {
 		w.hurry(place)
