@@ -49,3 +49,5 @@ func HoldShedding(s *Store) (release func()) {
 
 // FilterLacks reports whether the filter would answer a get of the key.
 func (s *Store) FilterLacks(key []byte) bool { return s.filter.lacks(layout.Family(key), hashOf(key)) }
+
+func (s *Store) HasPending() bool { return s.pending.any.Load() }

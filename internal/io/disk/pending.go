@@ -27,7 +27,7 @@ const largeCommitBytes = 64 << 10
 
 // pending holds commits until they are many, or a scan or a snapshot needs them
 // in Pebble, and then hands them over as one. Most entries set the same few keys,
-// such as a shard's time, and only the last value of each gets that far.
+// such as a shard's time and a busy owner's erase state. Those are overwritten here, and take no more room.
 type pending struct {
 	mu      sync.Mutex // also puts commits in order
 	filling *overlay
@@ -45,7 +45,7 @@ type overlay struct {
 	latest map[uint64]int // by the hash of a key, its last write
 	others []int          // deleted spans, and keys whose hash another key has taken
 	order  []sortKey
-	places [1 << 12]bool // by slotOf, those whose keys it sets or deletes
+	places [1 << 12]bool // by slotOf, those whose keys it changes, apart from setting their heads
 }
 
 func slotOf(place kv.Place) uint16 { return binary.BigEndian.Uint16(place[len(place)-2:]) >> 4 }
@@ -56,14 +56,21 @@ func newOverlay() *overlay { return &overlay{latest: map[uint64]int{}} }
 const replaced kind = 0
 
 func (o *overlay) add(w write, key, value []byte) {
-	if place, ok := layout.PlaceOf(key); ok {
+	if place, ok := layout.PlaceOf(key); ok && (w.kind != setKey || !layout.IsHeadOfPlace(key)) {
 		o.places[slotOf(kv.Place(place))] = true
 	}
-	i, taken := o.latest[w.hash]
-	if w.kind == deleteSpan || taken && !bytes.Equal(o.key(o.list[i]), key) {
+	switch i, taken := o.latest[w.hash]; {
+	case w.kind == deleteSpan && layout.IsEntry(key) && layout.IsEntry(value) && bytes.Equal(key[:prefixBytes], value[:prefixBytes]):
+		// No entry is set here, so trimming a log needs no order among these writes.
+	case w.kind == deleteSpan || taken && !bytes.Equal(o.key(o.list[i]), key):
 		o.others = append(o.others, len(o.list))
-	} else if o.latest[w.hash] = len(o.list); taken {
-		o.list[i].kind = replaced
+	case taken && len(o.others) == 0 && o.list[i].kind == w.kind && len(o.value(o.list[i])) == len(value):
+		copy(o.value(o.list[i]), value)
+		return
+	default:
+		if o.latest[w.hash] = len(o.list); taken {
+			o.list[i].kind = replaced
+		}
 	}
 	o.writes.add(w.kind, w.hash, key, value)
 }
@@ -129,16 +136,18 @@ func (o *overlay) reset() {
 func (p *pending) lookup(hash uint64, key []byte) (value []byte, found bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	return p.find(hash, key)
+}
+
+func (p *pending) find(hash uint64, key []byte) (value []byte, found bool) {
 	if value, found = p.filling.lookup(hash, key); found {
 		return value, true
 	}
 	return p.leaving.lookup(hash, key)
 }
 
-// mayChange reports false only if Pebble has every commit to a place.
+// mayChange reports false only if Pebble has every commit to a place, but for its heads. It needs the lock.
 func (p *pending) mayChange(place kv.Place) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	slot := slotOf(place)
 	return p.filling.places[slot] || p.leaving.places[slot] || len(p.filling.others)+len(p.leaving.others) > 0
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 func placeKey(n uint64) (kv.Place, kv.Key) {
@@ -65,4 +66,33 @@ func TestSnapshotOfAPlaceHasASpanDeletedOverIt(t *testing.T) {
 		t.Errorf("the key still has %q", got)
 	}
 	must(t, snapshot.Close())
+}
+
+func TestSnapshotOfAPlaceKeepsTheHeadsOfItsMoment(t *testing.T) {
+	store := open(t, vfs.NewMem())
+	defer func() { must(t, store.Close()) }()
+	place := memory.Hash{7}
+	set := func(value string, keys ...[]byte) {
+		b := store.Batch()
+		for _, key := range keys {
+			b.Set(key, []byte(value))
+		}
+		b.DropEntries(1, 0, 5)
+		must(t, b.Commit())
+	}
+	set("old", layout.EraseState(place), layout.Evidence(place, 1))
+	must(t, store.Snapshot().Close())
+	set("now", layout.EraseState(place), layout.Root(place))
+	snapshot := store.SnapshotOf(kv.Place(place))
+	if !store.HasPending() {
+		t.Error("it has handed the writes to Pebble")
+	}
+	set("new", layout.EraseState(place), layout.Root(place))
+	got := string(snapshot.Get(layout.Root(place)))
+	for _, value := range snapshot.Scan(layout.Owner(place)) {
+		got += " " + string(value)
+	}
+	if must(t, snapshot.Close()); got != "now now old" {
+		t.Errorf("it finds %q", got)
+	}
 }

@@ -19,6 +19,7 @@ type snapshot struct {
 	depth int                // scans under way
 	room  [2]*pebble.Iterator
 	bound []byte
+	heads []pair // in order; they hide what Pebble has
 }
 
 // allKeys makes a get that finds nothing cheap in the last level too.
@@ -31,13 +32,26 @@ func (s *Store) Snapshot() kv.Snapshot {
 }
 
 // SnapshotOf implements kv.Store. A drain would have the read wait for, and do the
-// work of, every other owner's latest writes.
+// work of, every other owner's latest writes. So it takes the place's heads along instead, which
+// are all that a plain put and its write-back change.
 func (s *Store) SnapshotOf(place kv.Place) kv.Snapshot {
-	if s.pending.mayChange(place) {
-		s.drain()
+	p, heads := &s.pending, layout.HeadsOfPlace(place)
+	p.mu.Lock()
+	if p.mayChange(place) {
+		p.mu.Unlock()
+		return s.Snapshot()
 	}
-	return s.drained()
+	defer p.mu.Unlock()
+	snap := s.drained()
+	for _, key := range heads {
+		if value, found := p.find(hashOf(key), key); found {
+			snap.heads = append(snap.heads, pair{key, value})
+		}
+	}
+	return snap
 }
+
+type pair struct{ key, value []byte }
 
 // drained returns a snapshot without the pending writes.
 func (s *Store) drained() *snapshot {
@@ -72,6 +86,11 @@ func (s *snapshot) Get(key []byte) []byte {
 	if layout.IsEntry(key) {
 		return s.store.entry(key)
 	}
+	for _, head := range s.heads {
+		if bytes.Equal(head.key, key) {
+			return head.value
+		}
+	}
 	// The seek would go on through the key's run, but no further.
 	s.bound = append(append(s.bound[:0], key...), 0)
 	it := s.idle(kv.Span{End: s.bound})
@@ -86,6 +105,21 @@ func (s *snapshot) Get(key []byte) []byte {
 }
 
 func (s *snapshot) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
+	scan := s.scan(span)
+	for _, head := range s.heads {
+		if span.Contains(head.key) {
+			scan = with(head, scan)
+		}
+	}
+	return scan
+}
+
+// with puts a pair into a scan, in place of any with its key.
+func with(p pair, scan pairs) pairs {
+	return merge(func(yield func(key, value []byte) bool) { yield(p.key, p.value) }, scan)
+}
+
+func (s *snapshot) scan(span kv.Span) pairs {
 	return s.store.withEntries(span, func(yield func(key, value []byte) bool) {
 		if isEmpty(span) {
 			return

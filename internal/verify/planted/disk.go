@@ -77,6 +77,12 @@ var diskBugs = []bug{
 		test: test{"io/disk", "TestShedLogLeavesNoOldFile"},
 	},
 	{
+		name: "place-misses-its-heads", promise: check.Linearizable,
+		mistake: "The snapshot of a place lacks the erase state that has yet to reach Pebble.",
+		edits:   []edit{{"io/disk/snapshot.go", `key); found {`, `key); found && false {`}},
+		test:    test{"io/disk", "TestSnapshotOfAPlaceKeepsTheHeadsOfItsMoment"},
+	},
+	{
 		name: "filter-misses-commits", promise: check.Linearizable,
 		mistake: "A name that was written after its family was read into the filter passes for absent.",
 		edits: []edit{{"io/disk/pending.go",

@@ -1,5 +1,10 @@
 package layout
 
+import (
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
 // These tell a store how keys are looked up, so that it can prepare for that.
 
 // Run returns the length of the prefix that a key shares with those that are
@@ -30,4 +35,14 @@ func Family(key []byte) []byte {
 		return key[:window+1]
 	}
 	return nil
+}
+
+// HeadsOfPlace returns, in order, the keys with which every read of a place begins.
+func HeadsOfPlace(place kv.Place) [2][]byte {
+	return [...][]byte{Root(memory.Hash(place)), EraseState(memory.Hash(place))}
+}
+
+// IsHeadOfPlace picks them among the keys that have a place.
+func IsHeadOfPlace(key []byte) bool {
+	return len(key) == placeEnd && key[0] == RootSpace || IsEraseState(key) && key[placeEnd] == eraseStatePart
 }
