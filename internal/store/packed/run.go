@@ -91,8 +91,16 @@ func sizeOf(entries []entry) (size int) {
 }
 
 func (r *run) append(e *entry) {
-	r.rows, r.spaces = append(r.rows, e.Bytes...), r.spaces|e.spaces
-	r.slots = appendSlot(r.slots, e, len(r.rows))
+	r.rows, r.spaces = append(roomy(r.rows, len(e.Bytes)), e.Bytes...), r.spaces|e.spaces
+	r.slots = appendSlot(roomy(r.slots, slotBytes), e, len(r.rows))
+}
+
+// roomy grows by half, so that a tail's bytes are copied twice. Append would copy them four times.
+func roomy(b []byte, more int) []byte {
+	if cap(b)-len(b) >= more {
+		return b
+	}
+	return append(slices.Grow([]byte(nil), len(b)+len(b)/2+more), b...)
 }
 
 func appendSlot(b []byte, e *entry, end int) []byte {

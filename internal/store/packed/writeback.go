@@ -143,12 +143,15 @@ func (s *Store) nextOfRound(most int) (places []memory.Hash) {
 		} else {
 			from.place = *r.after
 		}
-		s.tails.snapshot(r.stripe).AscendGreaterOrEqual(from, func(t tail) bool {
+		stripe := &s.tails.stripes[r.stripe]
+		stripe.mu.RLock()
+		stripe.tree.AscendGreaterOrEqual(from, func(t tail) bool {
 			if r.after == nil || t.place != *r.after {
 				places = append(places, t.place)
 			}
 			return len(places) < most
 		})
+		stripe.mu.RUnlock()
 		if places != nil {
 			break
 		}
