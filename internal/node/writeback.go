@@ -55,6 +55,7 @@ func (n *Node) writeBack(now time.Duration) {
 	if n.store.Pause(now < w.resumeAt); w.job != nil || !n.store.HasJob() {
 		return
 	}
+	n.store.SetAmple(n.space.spare >= ampleBytes)
 	job := n.store.NextJob(n.loggedTimes())
 	w.job = job
 	for range job.Helpers() {

@@ -18,12 +18,17 @@ type hands struct {
 const maxHelpers = 3
 
 // helpersNeeded is zero until write-back has fallen behind, and in a node with little memory.
+// Larger Jobs would make garbage faster than a move that takes turns with them frees it.
 func (s *Store) helpersNeeded() int {
-	if !s.overBudget(s.sizes.tails*9/8) && len(s.writeBack.long) <= maxHelpers {
+	behind := s.overBudget(s.sizes.tails*9/8) || len(s.writeBack.long) > maxHelpers
+	if collecting := s.passes.collecting; !behind || !s.writeBack.ample || collecting != nil && collecting.more {
 		return 0
 	}
 	return min(int(s.sizes.tails)/(8*maxJobPages*s.sizes.page), maxHelpers)
 }
+
+// SetAmple says whether the disk has room for more garbage than Spare keeps back. Only then do Jobs get help.
+func (s *Store) SetAmple(ample bool) { s.writeBack.ample = ample }
 
 // Helpers is how many calls of Help beside Run would be of use.
 func (j *Job) Helpers() int { return min(j.helpers, max(len(j.places)-1, 0)) }

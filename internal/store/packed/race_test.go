@@ -156,6 +156,7 @@ func TestHelpersShareAWriteBackThatIsBehind(t *testing.T) {
 	const owners, rounds = 2000, 6
 	keys, opts := memkv.New(), Options{MemoryBytes: 400 << 10, PageBytes: 128}
 	store, helped := must(Open(keys, opts)), 0
+	store.SetAmple(true)
 	placeOf := func(i int) memory.Hash { return memory.Hash{byte(i % 16), byte(i / 16)} }
 	var helpers sync.WaitGroup
 	for revision := uint64(1); revision <= rounds; revision++ {

@@ -19,6 +19,7 @@ type writeBack struct {
 	flushTo  uint64 // the log must be trimmed up to this index
 	nextKind int    // the reasons take turns
 	drops    uint64 // of ranges, which void the Job under way
+	ample    bool
 }
 
 // A round goes through the tails stripe by stripe.
