@@ -37,7 +37,9 @@ func drainsWithALongCopy(t *testing.T, load bool) bool {
 	slow.turnEvery = 200 * time.Millisecond
 	for end := c.now + 16*time.Minute; c.now < end; c.wait(time.Second) {
 		for load && c.now < end && slow.shard().Serving {
-			slow.exchange(c.request(putOfSize("k", 128<<10)))
+			if err := slow.refusalOf(c.request(putOfSize("k", 128<<10))); err != nil && err.Code == wire.NotLeader {
+				c.wait(node.TickEvery) // it is handing over, and such refusals take no time
+			}
 		}
 		if !slices.Contains(c.status().Shards[0].Replicas, leaving) {
 			return true

@@ -24,8 +24,3 @@ func (g *group) MayHavePassed(t memory.Time) bool {
 	present := n.clock.Present(now)
 	return present == 0 || t < max(present, n.latestPresent, n.clock.Latest(g.tookOver+clock.MaxSpread))
 }
-
-// An ownerTally counts by owner. Owners may share a count.
-type ownerTally [256]int
-
-func (t *ownerTally) of(place memory.Hash) *int { return &t[place[len(place)-1]] }

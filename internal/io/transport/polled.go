@@ -85,7 +85,8 @@ func (p *polledPort) takeTurn(w *loop.Worker) (more bool) {
 	left := p.answerer.takeTurn(w)
 	if left == drained {
 		backlog.drained()
-	} else if left == broken {
+	}
+	if left == broken {
 		p.adopted.Store(false)
 		go p.answerer.close()
 	}

@@ -62,3 +62,18 @@ func TestTheLogsShrinkForAQueueButNotForASlowDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestBulkWritesHaveTheRoomThatIsSpare(t *testing.T) {
+	for spare, want := range map[float64]int{1: 16, 0.5: 4, 0: 1} {
+		logs, entered := gates.NewLogs(func() time.Duration { return 0 }), 0
+		logs.Tick(0, spare)
+		for range 100 {
+			if _, ok := logs.Bulk.TryEnter(admit.Work{Class: admit.Bulk, Cost: 1 << 20}); ok {
+				entered++
+			}
+		}
+		if entered != want {
+			t.Errorf("with %v of the time spare, %d megabytes enter", spare, entered)
+		}
+	}
+}

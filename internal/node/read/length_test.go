@@ -128,3 +128,18 @@ func TestAReadOfFewButCostlyBytesLeavesItsLane(t *testing.T) {
 		}
 	}
 }
+
+func TestAScanStopsAtItsCallersDeadline(t *testing.T) {
+	m := new(treadmill)
+	NewServer(m, nil, 0, 2).offLoop(&Request{length: long, Deadline: time.Second}, func(p *pace) {
+		for p.spend(1<<20) && m.now < time.Hour {
+			m.now += time.Millisecond
+		}
+		if p.refusal != ErrLate {
+			t.Errorf("it gets %v", p.refusal)
+		}
+	})
+	if m.job(); m.now != time.Second {
+		t.Errorf("it went on for %s", m.now)
+	}
+}
