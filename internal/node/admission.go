@@ -40,8 +40,8 @@ var errTooManyStatuses = memory.Errorf(memory.Overloaded, "this key has %v calls
 func (n *Node) openGates() {
 	a, bytes := &n.admission, max(n.cfg.CacheBytes*3/8, 6<<20)
 	a.memory, a.leastCost = admit.NewQuota(bytes, 8), bytes/min(max(n.cfg.CacheBytes/(4<<10), 2<<10), 16<<10)
-	a.statuses = admit.NewGate(admit.Config{Now: n.loop.Now, Limit: maxStatusCalls, TenantShare: keysStatusCalls / maxStatusCalls})
-	a.logs = gates.NewLogs(n.loop.Now)
+	a.statuses = admit.NewGate(admit.Config{Now: n.host.ElapsedUnderLock, Limit: maxStatusCalls, TenantShare: keysStatusCalls / maxStatusCalls})
+	a.logs = gates.NewLogs(n.host.ElapsedUnderLock)
 }
 
 func (n *Node) tickGates(now time.Duration) {

@@ -388,3 +388,5 @@ func get(key string) wire.Op { return wire.Op{Kind: wire.Get, Key: key} }
 func put(key string, ttl time.Duration) wire.Op {
 	return wire.Op{Kind: wire.Put, Key: key, Value: []byte(`{"text":1}`), Lifetime: memory.Lifetime{TTL: ttl}}
 }
+
+func (m *member) ElapsedUnderLock() time.Duration { return m.Elapsed() }

@@ -77,6 +77,8 @@ type Config struct {
 type Host interface {
 	// Elapsed reads a clock that never goes back and counts pauses.
 	Elapsed() time.Duration
+	// ElapsedUnderLock is Elapsed for a caller that others may wait for, so a simulation must not pause it.
+	ElapsedUnderLock() time.Duration
 	// Wall reads the machine's clock, which may be anything.
 	Wall() memory.Time
 	Random(b []byte)

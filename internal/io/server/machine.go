@@ -36,9 +36,10 @@ func newMachine(l *loop.Loop, store *disk.Store, faults Faults, bundle *certs.Bu
 	return m
 }
 
-func (*machine) Elapsed() time.Duration { return host.Elapsed() }
-func (m *machine) Wall() memory.Time    { return host.Wall().Add(m.skew.offset()) }
-func (*machine) Random(b []byte)        { host.Random(b) }
+func (*machine) Elapsed() time.Duration          { return host.Elapsed() }
+func (*machine) ElapsedUnderLock() time.Duration { return host.Elapsed() }
+func (m *machine) Wall() memory.Time             { return host.Wall().Add(m.skew.offset()) }
+func (*machine) Random(b []byte)                 { host.Random(b) }
 
 func (*machine) Go(f func()) {
 	go func() {

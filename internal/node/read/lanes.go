@@ -13,7 +13,7 @@ import (
 // A lane is one unit of a gate, and runs one read off the loop. No owner has more than half of a gate's lanes.
 func (s *Server) newLanes(count int) *admit.Gate {
 	// The node's memory bounds how many wait.
-	return admit.NewGate(admit.Config{Now: s.host.Elapsed, Limit: int64(max(count, 1)), OwnerShare: 0.5, MaxWaiting: math.MaxInt32})
+	return admit.NewGate(admit.Config{Now: s.host.ElapsedUnderLock, Limit: int64(max(count, 1)), OwnerShare: 0.5, MaxWaiting: math.MaxInt32})
 }
 
 func (s *Server) openLanes(cores int, cacheBytes int64) {

@@ -67,3 +67,5 @@ func TestOneOwnerGetsHalfTheLanesAndIsRefusedAlone(t *testing.T) {
 		t.Errorf("%d reads have run, and that of a logged write must", ran)
 	}
 }
+
+func (t *track) ElapsedUnderLock() time.Duration { return t.Elapsed() }

@@ -143,3 +143,5 @@ func TestAScanStopsAtItsCallersDeadline(t *testing.T) {
 		t.Errorf("it went on for %s", m.now)
 	}
 }
+
+func (m *treadmill) ElapsedUnderLock() time.Duration { return m.Elapsed() }

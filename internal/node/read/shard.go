@@ -15,6 +15,7 @@ import (
 // A Host has a clock that counts pauses, and runs work off the node's loop.
 type Host interface {
 	Elapsed() time.Duration
+	ElapsedUnderLock() time.Duration
 	Go(f func())
 }
 

@@ -259,3 +259,5 @@ func TestAReadWaitsOnlyForWritesThatAreDue(t *testing.T) {
 		t.Errorf("once the term has ended, reads are served at %v", served)
 	}
 }
+
+func (l *leader) ElapsedUnderLock() time.Duration { return l.Elapsed() }
