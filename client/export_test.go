@@ -16,7 +16,7 @@ func (c *Client) ReadTogether(ctx context.Context, owner string, meanwhile func(
 	place := &j.places[maphash.String(ownerSeed, owner)%uint64(len(j.places))]
 	j.shy.Store(0)
 	j.company.Note(true)
-	p, _ := place.join(c, &session.Request{Owner: owner, Ops: []wire.Op{{Kind: wire.Get, Key: "the leader's"}}})
+	p, _ := place.join(ctx, c, &session.Request{Owner: owner, Ops: []wire.Op{{Kind: wire.Get, Key: "the leader's"}}})
 	var readers sync.WaitGroup
 	for _, read := range reads {
 		readers.Go(read)
@@ -26,7 +26,7 @@ func (c *Client) ReadTogether(ctx context.Context, owner string, meanwhile func(
 		joined = len(p.exchange.request.Ops) - 1
 		place.mu.Unlock()
 	}
-	j.lead(ctx, place, p)
+	j.lead(place, p)
 	meanwhile()
 	close(p.done)
 	readers.Wait()

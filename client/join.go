@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/io/transport"
@@ -42,16 +44,33 @@ type meetingPlace struct {
 type party struct {
 	exchange *exchange[session.Reply] // until it has left
 	records  int
+	ctx      partyContext
 
 	done  chan struct{}
 	reply session.Reply
 	err   error // that any of them would have got alone
+	ended error // or only those whose context is the leader's
+}
+
+// A partyContext ends with the leader's, but has the latest deadline of all: nodes refuse what
+// they cannot serve in time, and one read's hurry must not fail the others.
+type partyContext struct {
+	context.Context
+	deadline time.Time // zero for none
+}
+
+func (c *partyContext) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
+
+func (c *partyContext) lastUntil(deadline time.Time) {
+	if deadline.IsZero() || !c.deadline.IsZero() && deadline.After(c.deadline) {
+		c.deadline = deadline
+	}
 }
 
 var ownerSeed = maphash.MakeSeed()
 
 func mayJoin(op *wire.Op) bool {
-	plainList := op.Kind == wire.List && op.Filter == nil && op.Offset == 0 && len(op.Cursor) == 0 && op.Limit > 0
+	plainList := op.Kind == wire.List && op.Filter == nil && op.Order == nil && op.Offset == 0 && len(op.Cursor) == 0 && op.Limit > 0
 	return (plainList || op.Kind == wire.Get) && !op.Renew && !op.WithEmbeddings
 }
 
@@ -60,14 +79,16 @@ func (e *exchange[T]) doTogether(ctx context.Context) (T, error) {
 	j, owner := &e.client.link.joiner, maphash.String(ownerSeed, e.request.Owner)
 	place := &j.places[owner%uint64(len(j.places))]
 	if j.expectsOthers(place, owner) {
-		p, seat := place.join(e.client, &e.request)
+		p, seat := place.join(ctx, e.client, &e.request)
 		if p != nil && seat == 0 {
-			j.lead(ctx, place, p)
+			j.lead(place, p)
 			close(p.done)
 		}
-		if p != nil && p.await(ctx) && (p.err != nil || e.take(p.reply, seat)) {
-			defer e.release()
-			return e.result, p.err
+		if p != nil {
+			if replied, err := p.await(ctx); err != nil || replied && e.take(p.reply, seat) {
+				defer e.release()
+				return e.result, err
+			}
 		}
 	}
 	place.reading.Store(owner)
@@ -84,17 +105,19 @@ func (j *joiner) expectsOthers(place *meetingPlace, owner uint64) bool {
 }
 
 // join returns nil if the read fits no party. The one in the first seat must lead it.
-func (m *meetingPlace) join(c *Client, r *session.Request) (_ *party, seat int) {
+func (m *meetingPlace) join(ctx context.Context, c *Client, r *session.Request) (_ *party, seat int) {
+	deadline, _ := ctx.Deadline()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p, records := m.open, max(r.Ops[0].Limit, 1)
 	if p == nil {
-		p = &party{exchange: newExchange[session.Reply](c, r.Owner, 0), done: make(chan struct{})}
+		p = &party{exchange: newExchange[session.Reply](c, r.Owner, 0), ctx: partyContext{ctx, deadline}, done: make(chan struct{})}
 		m.open = p
 	} else if joint := p.exchange; *joint.client != *c || joint.request.Owner != r.Owner ||
-		len(joint.request.Ops) == keptOps || p.records+records > wire.ShortRecords {
+		len(joint.request.Ops) == keptOps || records > wire.ShortRecords-p.records {
 		return nil, 0
 	}
+	p.ctx.lastUntil(deadline)
 	ops := &p.exchange.request.Ops
 	*ops, p.records = append(*ops, r.Ops[0]), p.records+records
 	return p, len(*ops) - 1
@@ -114,7 +137,7 @@ func (m *meetingPlace) gather(p *party) (size int) {
 	}
 }
 
-func (j *joiner) lead(ctx context.Context, place *meetingPlace, p *party) {
+func (j *joiner) lead(place *meetingPlace, p *party) {
 	joint, joined := p.exchange, place.gather(p) > 1
 	if j.company.Note(joined); !joined {
 		joint.release()
@@ -122,8 +145,10 @@ func (j *joiner) lead(ctx context.Context, place *meetingPlace, p *party) {
 	}
 	joint.decodeAll, joint.request.MaxReplyBytes = keepReply, partyBytes
 	var err error
-	switch p.reply, err = joint.do(ctx, nil); {
-	case err == nil, ctx.Err() != nil: // the others may have more time
+	switch p.reply, err = joint.do(&p.ctx, nil); {
+	case err == nil:
+	case p.ctx.Err() != nil: // the others may have more time
+		p.ended = err
 	case errors.Is(err, ErrUnavailable), errors.Is(err, ErrOverloaded):
 		p.err = err
 	default:
@@ -138,13 +163,17 @@ func keepReply(_ *Client, _ []wire.Op, reply session.Reply) (session.Reply, erro
 	return reply, nil
 }
 
-// await reports whether the party has an outcome for all.
-func (p *party) await(ctx context.Context) bool {
+// await reports whether the party has a reply, or returns the error that a read would have got alone.
+func (p *party) await(ctx context.Context) (replied bool, _ error) {
+	if ctx.Done() == p.ctx.Done() {
+		<-p.done
+		return p.reply.Response != nil, cmp.Or(p.err, p.ended)
+	}
 	select {
 	case <-p.done:
-		return p.err != nil || p.reply.Response != nil
+		return p.reply.Response != nil, p.err
 	case <-ctx.Done():
-		return false
+		return false, nil
 	}
 }
 

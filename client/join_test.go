@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
@@ -26,6 +28,21 @@ func TestJoinedReadsAnswerAsLoneOnesDo(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newUser(t, cluster, client.Options{})) })
 	}
+}
+
+func TestJoinedReadsThatRunOutOfTimeNameTheCause(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Nodes: 1})
+	u := newUser(t, cluster, client.Options{})
+	u.put("k", "1")
+	cluster.Nodes[0].Kill()
+	ctx, cancel := context.WithTimeout(u.ctx, 500*time.Millisecond)
+	defer cancel()
+	u.ReadTogether(ctx, u.owner, func() {}, func() {
+		if _, err := u.Get(ctx, u.getRequest("k")); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), cluster.Addresses()[0]) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 // finds returns a read that wants a value, or "" for none.
