@@ -56,26 +56,37 @@ func (m *Machine) checkStart(call *wire.Call) *memory.Error {
 	for _, p := range slices.Concat(m.policies.Ordered.Active, m.policies.Waiting) {
 		switch ns := p.Namespace; {
 		case m.policies.Ordered.BindingOf(ns) != nil:
-			if !m.bindsPlainly() && m.wouldMistakePrefix(ns, after) {
-				return errPrefixUnderPolicy(ns)
-			}
 		case after.Forgets(ns, m.commits()):
 			return errUnbound(ns, memory.StrictVersion)
 		case slices.Contains(m.policies.Waiting, p) && !after.KeepsPolicy(before, ns):
 			return errUnbound(ns, memory.MendedVersion)
 		}
 	}
+	for _, ns := range m.policies.unsettled() {
+		if m.wouldMistakePrefix(ns, after) {
+			return errPrefixUnderPolicy(ns)
+		}
+	}
 	return nil
 }
 
-// wouldMistakePrefix reports whether a longer history would put a sound policy of store version 3 or 4 in doubt.
+// wouldMistakePrefix reports whether a policy of store version 3 or 4 would be wrong about a name of the next
+// commit, whatever it is wrong about already.
 func (m *Machine) wouldMistakePrefix(ns memory.Namespace, after *rekey.History) bool {
-	return m.verdictOn(ns).doubt == "" && judge(after, ns, m.policies.Ordered.BindingOf(ns)).doubt != ""
+	b := m.eventualBinding(ns)
+	if b == nil || m.bindsPlainly() && m.verdictOn(ns).doubt == "" { // the leader is about to restate it
+		return false
+	}
+	follows, ok := after.Restate(ns, b)
+	if !ok { // it depends on the owner, so it may follow any
+		return after.MistakesTwinlessFrom(m.commits(), ns, 0, make([][]int, 1+len(ns.Labels())))
+	}
+	return after.MistakesTwinlessFrom(m.commits(), ns, b.Commits, follows)
 }
 
 func errPrefixUnderPolicy(ns memory.Namespace) *memory.Error {
 	return memory.Errorf(memory.NeedsFloor, "below store floor %[2]d, a policy on %[1]s cannot follow a re-key that adds a prefix, since it would be wrong about a memory "+
-		"whose name is just that prefix; run `lethe floor raise --fleet store %[2]d`, or have the policy only on the re-key's new namespace", ns, memory.PlainVersion)
+		"whose name is just that prefix, or has it twice; run `lethe floor raise --fleet store %[2]d`, or have the policy only on the re-key's new namespace", ns, memory.PlainVersion)
 }
 
 func errUnbound(ns memory.Namespace, floor memory.Version) *memory.Error {

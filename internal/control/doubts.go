@@ -66,10 +66,7 @@ func (m *Machine) verdictOn(ns memory.Namespace) verdict {
 	if renames := len(m.renames()); known.of == nil || known.renames != renames {
 		*known = verdicts{renames, m.history(), map[wire.Binding]verdict{}}
 	}
-	b, key := m.policies.Ordered.BindingOf(ns), wire.Binding{Namespace: ns, Commits: -1}
-	if b == nil && m.bindsAtOnce(ns) {
-		b = &wire.Binding{Namespace: ns, Commits: m.commits(), Proved: true} // as bindWaiting will
-	}
+	b, key := m.eventualBinding(ns), wire.Binding{Namespace: ns, Commits: -1}
 	if b != nil {
 		key = *b
 	}
@@ -77,6 +74,15 @@ func (m *Machine) verdictOn(ns memory.Namespace) verdict {
 		known.of[key] = judge(known.history, ns, b)
 	}
 	return known.of[key]
+}
+
+// eventualBinding returns a policy's, or the one that bindWaiting would give it, or nil.
+func (m *Machine) eventualBinding(ns memory.Namespace) *wire.Binding {
+	b := m.policies.Ordered.BindingOf(ns)
+	if b == nil && m.bindsAtOnce(ns) {
+		b = &wire.Binding{Namespace: ns, Commits: m.commits(), Proved: true}
+	}
+	return b
 }
 
 func judge(history *rekey.History, ns memory.Namespace, b *wire.Binding) verdict {

@@ -237,6 +237,31 @@ func TestBelowFloor5NoPolicyComesToFollowAPrefix(t *testing.T) {
 	}
 }
 
+func TestAPolicyInDoubtFollowsNoFurtherPrefix(t *testing.T) {
+	c := foundAt(t, memory.MendedVersion)
+	c.ok(policyOn("notes", 1))
+	c.prefixKeys("notes/a", "episodic") // by a leader of version 4
+	further := prefixing("notes/b", "semantic")
+	c.refusedByLeader(further, memory.NeedsFloor, "just that prefix")
+	for _, harmless := range []wire.Call{prefixing("chat", "talk"), moving("notes/c", "other", 1), moving("episodic", "past", 1)} {
+		c.migrate(c.admitted(harmless), wire.CommitMigration)
+	}
+	c.beginRaiseTo5()
+	c.refusedByLeader(further, memory.NeedsFloor, "just that prefix")
+	c.ok(c.admitted(policyOn("notes", 1)))
+	c.admitted(further)
+}
+
+func TestAPolicyThatHasWaitedSinceFloor3FollowsNoPrefix(t *testing.T) {
+	c := foundAt(t, memory.StrictVersion)
+	c.ok(policyOn("notes", 2))
+	c.upgradeNodes()
+	c.ok(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.MendedVersion})
+	c.leadATick()
+	c.refusedByLeader(prefixing("notes", "episodic"), memory.NeedsFloor, "just that prefix")
+	c.admitted(moving("notes", "episodic", 1))
+}
+
 func TestBelowFloor5APrefixMayBeAddedBesideOtherPolicies(t *testing.T) {
 	c := foundAt(t, memory.MendedVersion)
 	for _, path := range []string{"chat", "episodic"} {
