@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -51,11 +51,23 @@ func asksForVotes(letter wire.Letter) bool {
 	return letter.Topic == wire.RaftTopic && err == nil && m.GetType() == raftpb.MsgPreVote
 }
 
-func TestAClockPastTheCertificatesStopsNothingBesideADeadNode(t *testing.T) {
-	if openbug.Reproduces(t, "does not serve") {
-		return
+func TestANodeWhoseClockIsPastTheCertificatesCountsAsDown(t *testing.T) {
+	for name, mend := range map[string]func(c *cluster, wild *member){
+		"the dead node returns": func(c *cluster, _ *member) { c.members[2].start() },
+		"the clock is set":      func(_ *cluster, wild *member) { wild.skew, wild.standing = 0, access.Node },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, wild, sound := restartWithoutATime(t, access.Undated)
+			c.wait(10 * time.Second)
+			if _, served := sound.try(get("k")); served {
+				t.Error("one sound node of three serves")
+			}
+			if err := wild.submit(c.request(get("k"))).Err; err == nil || !strings.Contains(err.Message, "agrees on the time") {
+				t.Errorf("the node with the wrong clock answers %v", err)
+			}
+			mend(c, wild)
+			c.expect("k", 1)
+			c.do(put("next", time.Hour))
+		})
 	}
-	c, _, sound := restartWithoutATime(t, access.Undated)
-	c.wait(10 * time.Second)
-	sound.expectServesFor(time.Second)
 }

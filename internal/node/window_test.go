@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -212,7 +213,7 @@ func TestANodeThatMissedTheRaiseIntoItsWindowCatchesUp(t *testing.T) {
 	c.expectOldRecords()
 }
 
-// The newer binary has marked each replica as rejoining, and the older one keeps to that.
+// The older binary would keep to a rejoin that the newer one had begun.
 func TestGoingBackFromAnUpgradeNeedsOnlyAMajority(t *testing.T) {
 	c := newOldCluster(t, 3)
 	c.members[2].kill()
@@ -230,4 +231,35 @@ func TestGoingBackFromAnUpgradeNeedsOnlyAMajority(t *testing.T) {
 		t.Fatal("the two nodes that served before have no leader")
 	}
 	c.expectOldRecords()
+}
+
+func TestAnUpgradeEndsOrGoesBackThroughKills(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c, random, goesBack := newOldCluster(t, 3), rand.New(rand.NewPCG(seed, 0)), seed%2 == 0
+			present := c.members
+			if goesBack {
+				present = c.members[:2]
+				c.members[2].kill()
+			}
+			switchTo := func(binary memory.Version) {
+				for _, m := range present {
+					m.kill()
+				}
+				for _, m := range present {
+					m.restartOn(binary)
+				}
+			}
+			switchTo(memory.StoreVersion)
+			for range 6 {
+				c.wait(time.Millisecond << random.IntN(12))
+				present[random.IntN(len(present))].restartOn(memory.StoreVersion)
+			}
+			if goesBack {
+				switchTo(3)
+			}
+			c.expectOldRecords()
+			c.do(put("later", time.Hour))
+		})
+	}
 }

@@ -12,6 +12,6 @@ that has had a time for 1 s. A node's certificate that neither the machine's clo
 **Cost.** If no follower has a time, as during a step of the clocks, a planned stop hands nothing over. Those followers could serve nothing.
 
 **What is left.** With TLS, a clock that is past the last date. To that node its one peer looks like the holder of an expired certificate, and
-[taking such a peer's entries](expired-certificate-before-a-time.md) would be worse than waiting for the third node. See `TestAClockPastTheCertificatesStopsNothingBesideADeadNode`.
+[taking such a peer's entries](expired-certificate-before-a-time.md) would be worse than waiting for the third node. Those are two faults among three nodes, so it is listed as a limit. See `TestANodeWhoseClockIsPastTheCertificatesCountsAsDown`.
 
 **Tests.** `TestANodeWithoutATimeKeepsNoShardFromOneThatHasIt` in `internal/node`, and `TestDatesAreJudgedByTheAgreedTime` in `internal/io/certs`.

@@ -1,4 +1,4 @@
-# Open: two nodes of a larger cluster stop serving for want of a third clock
+# A limit: two nodes of a larger cluster stop serving for want of a third clock
 
 **Found by** a tester of the core.
 
@@ -10,4 +10,4 @@
 so in a large cluster two clocks that are wrong together, as on one host, would stamp and sweep by their time. Today the others outvote them, and `TestThreeClocksDoWhileMostPeersAreSilent` holds that.
 An outage of some shards, in a cluster that has lost all but two nodes, is the smaller harm. The refusal now says to check that the peers are up.
 
-**Test.** `TestAShardsMajorityServesThoughNoThirdClockIsUp` is expected to fail.
+**Test.** `TestTwoNodesOfFourWaitForAThirdClock` holds the refusal and the recovery.
