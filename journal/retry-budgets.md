@@ -40,3 +40,11 @@ Goodput is worst in a burst's second and third seconds, and was 42 to 87% in its
   all would let one noisy owner fail the others. It also refused only after a second or more.
 - *A line of 64 is short.* In a flood it stands full, and each call in it is 1.3 s late. Its overflow shows that the callers are not the patient kind, so it then shrinks.
 - *An event loop's queue should shrink likewise,* from 0.5 s to 0.1 s. Goodput was 36% at 2× and 54% at 4×, which is no clear gain, so that was left out.
+- *A key's rate is one more kind of overload.* Programs that had always finished under a key of 500 operations a second now failed, though the gateway was idle.
+  So that refusal has a scope of its own, under which nothing is dropped. Each figure is of one run on real processes.
+
+| Puts that failed | Store version 4 | As overload | With the scope `rate` |
+|---|---|---|---|
+| Python, 3,000 gathered and 100 more a second later | 0 | 2,109 | 0 |
+| TypeScript, the same | Not run | 1,969 | 0 |
+| Python, 3,000 from 200 threads | 0 | 2,178 | 0 |

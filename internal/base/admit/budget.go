@@ -40,6 +40,7 @@ type Account struct {
 	Scope memory.Scope
 	Name  string // of the owner or the server
 	Shard uint64 // in that scope
+	Key   string // so that one tenant's refusals hold back no other
 	Class Class  // so that full disks hold back no read
 }
 
@@ -75,6 +76,9 @@ func (b *Budget) Take(now, patience time.Duration, accounts ...Account) (wait ti
 func (b *balance) queue(now, patience time.Duration) (time.Duration, *memory.Error) {
 	wait := max(b.lastPlace+pace-now, 0)
 	full := wait > longestLine || wait > floodedLine && now < b.floodedUntil
+	if b.scope == memory.KeyRate { // the server has room, so to drop calls would relieve nobody
+		wait, full = min(wait, longestLine), false
+	}
 	if full {
 		b.floodedUntil = now + forgetAfter
 	}
@@ -100,12 +104,12 @@ func (b *Budget) Served(now time.Duration, accounts ...Account) {
 	}
 }
 
-// Refused notes a refusal for overload, in the first account that has its scope. A key's share
-// of a server counts as the server's. Any other refusal goes to the narrowest account.
+// Refused notes a refusal for overload, in the account that has its scope. A key's share
+// or rate, and a node's room, count as the server's. Any other refusal goes to the narrowest account.
 func (b *Budget) Refused(now time.Duration, scope memory.Scope, accounts ...Account) {
-	account := accounts[0]
+	account, shared := accounts[0], scope == memory.TenantShare || scope == memory.KeyRate || scope == memory.NodeShare
 	for _, each := range accounts {
-		if each.Scope == scope || each.Scope == memory.ServerShare && scope == memory.TenantShare {
+		if each.Scope == scope || each.Scope == memory.ServerShare && shared {
 			account = each
 		}
 	}

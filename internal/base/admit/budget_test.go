@@ -84,7 +84,9 @@ func TestABudgetHasAPlaceForEachOf64PatientCallers(t *testing.T) {
 }
 
 func TestARefusalHoldsBackOnlyItsScope(t *testing.T) {
-	for scope, shared := range map[memory.Scope]bool{"": false, memory.OwnerShare: false, memory.ShardShare: false, memory.TenantShare: true, memory.ServerShare: true} {
+	for scope, shared := range map[memory.Scope]bool{
+		"": false, memory.OwnerShare: false, memory.ShardShare: false, memory.TenantShare: true, memory.NodeShare: true, memory.ServerShare: true,
+	} {
 		var b Budget
 		holdsBack := func(now time.Duration, accounts ...Account) (err *memory.Error) {
 			for range 200 {
@@ -112,5 +114,15 @@ func TestAFloodLeavesNoLongLine(t *testing.T) {
 	var s sender
 	if s.offer(400, 3*time.Second); len(s.inLine) > 6 {
 		t.Errorf("%d calls are in line", len(s.inLine))
+	}
+}
+
+func TestAKeysRateSlowsAnyNumberOfCallsAndFailsNone(t *testing.T) {
+	var b Budget
+	b.Refused(0, memory.KeyRate, accountsOf("ana")...)
+	for i := range 1000 {
+		if wait, err := b.Take(0, 2*time.Second, accountsOf("bo")...); err != nil || i > 100 && wait != longestLine {
+			t.Fatalf("call %d waits for %v, and gets %v", i, wait, err)
+		}
 	}
 }

@@ -56,6 +56,7 @@ const (
 	ShardShare  Scope = "shard"
 	NodeShare   Scope = "node"
 	ServerShare Scope = "server" // all calls to whatever has answered
+	KeyRate     Scope = "rate"   // the key is past its rate, which says nothing of the load
 )
 
 // Errorf returns a refusal.

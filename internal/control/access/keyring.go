@@ -42,7 +42,9 @@ const burst = time.Second
 // Spend counts operations against the caller's rate, or refuses them.
 func (c Caller) Spend(operations int, now time.Duration) *memory.Error {
 	if k := c.key; k != nil && charge(&k.paidUntil, time.Duration(operations)*time.Second/time.Duration(k.Rate), now) > 0 {
-		return memory.Errorf(wire.RateLimited, "key %s is past its %d operations a second on this node; slow down, or use a key with a higher rate", k.ID, k.Rate)
+		refusal := memory.Errorf(wire.RateLimited, "key %s is past its %d operations a second on this node; slow down, or use a key with a higher rate", k.ID, k.Rate)
+		refusal.Scope = memory.KeyRate
+		return refusal
 	}
 	return nil
 }
@@ -58,7 +60,7 @@ func (c Caller) SpendOver(nodes, operations int, now time.Duration) *memory.Erro
 		return nil
 	}
 	refusal := memory.Errorf(memory.Overloaded, "key %s is past its %d operations a second on each node; slow down, or use a key with a higher rate", k.ID, k.Rate)
-	refusal.Scope, refusal.RetryAfter = memory.TenantShare, excess+time.Millisecond
+	refusal.Scope, refusal.RetryAfter = memory.KeyRate, excess+time.Millisecond
 	return refusal
 }
 

@@ -134,7 +134,7 @@ func TestAGatewayRefusesAKeyPastItsRate(t *testing.T) {
 	admin := "X-Api-Key: " + c.ok(api.PathKeyCreate, `{"name": "root", "roles": ["admin"]}`).Get("key").Str
 	slow := "X-Api-Key: " + c.ok(api.PathKeyCreate, `{"name": "slow", "roles": ["read"], "rate": 1}`, admin).Get("key").Str
 	c.ok(api.PathBatch, batchOf("ada", 100, `{"get": {"key": "k%d"}}`), slow, api.HeaderValidFor+": 750")
-	r := c.do(http.MethodPost, api.PathGet, "not JSON", slow).has(t, "error.[code,scope]", `["overloaded","tenant"]`)
+	r := c.do(http.MethodPost, api.PathGet, "not JSON", slow).has(t, "error.[code,scope]", `["overloaded","rate"]`)
 	if wait := r.Get("error.retry_after_ms").Int(); wait < 30_000 || r.header.Get("Retry-After") == "1" {
 		t.Errorf("100 s of its rate are spent, and it may try again in %d ms: %v", wait, r.header)
 	}

@@ -51,16 +51,16 @@ func (j *dataJob) account(c *Call, f flight, err *memory.Error) {
 }
 
 func (j *dataJob) accounts(c *Call, address string) [3]admit.Account {
-	class := admit.Read
+	class, key := admit.Read, string(c.tenant())
 	if c.writes {
 		class = admit.Write
 	} else if j.scans {
 		class = admit.Bulk
 	}
 	return [...]admit.Account{
-		{Scope: memory.OwnerShare, Name: j.Owner, Class: class},
-		{Scope: memory.ShardShare, Shard: uint64(j.attempt.Shard), Class: class},
-		{Scope: memory.ServerShare, Name: address, Class: class},
+		{Scope: memory.OwnerShare, Name: j.Owner, Key: key, Class: class},
+		{Scope: memory.ShardShare, Shard: uint64(j.attempt.Shard), Key: key, Class: class},
+		{Scope: memory.ServerShare, Name: address, Key: key, Class: class},
 	}
 }
 

@@ -76,3 +76,27 @@ func TestOnlyTheOutermostClientRetriesAfterOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestOneKeysRefusalsHoldBackNoOtherKey(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Put), "")
+	w.spendBudget(request(wire.Put))
+	w.expect(request(wire.Put), memory.Overloaded)
+	w.ends(w.begin(func(wake func()) *Call { return w.session.Start(new(request(wire.Put)), wake).As(&wire.Credential{1}) }), "")
+}
+
+// Every write from Python or TypeScript has an idempotency key.
+func TestARefusalKeepsItsScopeAndAdvice(t *testing.T) {
+	for _, key := range []string{"", "key"} {
+		for _, advice := range []time.Duration{time.Hour, time.Second} { // it ends at once, or when its time is up
+			w, put := newWorld(t), request(wire.Put)
+			w.data = func(attempt) outcome {
+				return outcome{reply: &wire.Response{Timed: true, Err: &memory.Error{Code: memory.Overloaded, Scope: memory.TenantShare, RetryAfter: advice}}}
+			}
+			put.IdempotencyKey = key
+			if err := w.expect(put, memory.Overloaded).Err(); err.Scope != memory.TenantShare || err.RetryAfter != advice {
+				t.Errorf("with key %q: %#v", key, err)
+			}
+		}
+	}
+}

@@ -319,12 +319,12 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 }
 
 func (c *Call) giveUp() {
-	code := memory.Unavailable
-	if c.obstacle != nil && c.obstacle.Code == memory.Overloaded {
-		code = memory.Overloaded
+	err := memory.Errorf(memory.Unavailable, "the cluster gave no answer in %s%s; check that a majority of its nodes are up, and try again",
+		(c.now - c.started).Round(100*time.Millisecond), c.lastObstacle())
+	if last := c.obstacle; last != nil && last.Code == memory.Overloaded {
+		err.Code, err.Scope, err.RetryAfter = last.Code, last.Scope, last.RetryAfter
 	}
-	c.fail(memory.Errorf(code, "the cluster gave no answer in %s%s; check that a majority of its nodes are up, and try again",
-		(c.now - c.started).Round(100*time.Millisecond), c.lastObstacle()))
+	c.fail(err)
 }
 
 func (c *Call) lastObstacle() string {
@@ -343,7 +343,8 @@ func (c *Call) fail(err *memory.Error) {
 	case c.inDoubt():
 		err = memory.Errorf(memory.OutcomeUnknown, "this may have been applied: %s. To find out, read it back or repeat it under the same idempotency key", err.Message)
 	case c.keyed && mayFollowSuccess(err.Code):
-		err = memory.Errorf(err.Code, "%s. This request changed nothing, but an earlier one with its idempotency key may have", err.Message)
+		err = new(*err) // with its scope and advice
+		err.Message += ". This request changed nothing, but an earlier one with its idempotency key may have"
 	}
 	c.end(err)
 }

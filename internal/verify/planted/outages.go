@@ -5,6 +5,18 @@ import "github.com/lanternway/lethe/internal/verify/check"
 // These aim at the rules that keep a burst, an old rename or a long journal from becoming an outage.
 var outageBugs = []bug{
 	{
+		name: "rate-sheds-a-burst", promise: check.Available,
+		mistake: "A client drops calls under a key's rate, though the server has room.",
+		edits:   []edit{{"base/admit/budget.go", `if b.scope == memory.KeyRate {`, `if false {`}},
+		test:    test{"base/admit", "TestAKeysRateSlowsAnyNumberOfCallsAndFailsNone"},
+	},
+	{
+		name: "doubted-policy-follows-a-prefix", promise: check.Saved,
+		mistake: "A policy that is in doubt already may come to cap the bare prefix of another re-key.",
+		edits:   []edit{{"control/check_names.go", `m.bindsPlainly() && m.verdictOn(ns).doubt == ""`, `m.bindsPlainly() || m.verdictOn(ns).doubt != ""`}},
+		test:    test{"control", "TestAPolicyInDoubtFollowsNoFurtherPrefix"},
+	},
+	{
 		name: "budget-limits-a-write-in-doubt", promise: check.Saved,
 		mistake: "The retry budget ends a write whose outcome is unknown.",
 		edits:   []edit{{"edge/session/budget.go", `return c.inDoubt() || slices`, `return slices`}},

@@ -48,12 +48,12 @@ class World:
         assert {error for name, error, _ in self.ends if name == owner} == {None}
         return max(took for name, _, took in self.ends if name == owner)
 
-    def serve_each_trip(self, count):
+    def serve_each_trip(self, count, scope="server"):
         served = Counter()
 
         def answer(_):
             served[int(self.now * 100)] += 1
-            return SERVED if served[int(self.now * 100)] <= count else refusal("server")
+            return SERVED if served[int(self.now * 100)] <= count else refusal(scope)
 
         self.answer = answer
 
@@ -145,9 +145,13 @@ def test_the_error_says_whose_share_is_full(world):
     assert (error.scope, error.retry_after, took < 0.02) == ("tenant", 60, True)
 
 
-@pytest.mark.parametrize(("gap", "sheds"), [(0, False), (0.01, True)], ids=["all at once", "ever more"])
-def test_an_event_loop_sheds_its_queue_only_if_that_keeps_growing(world, monkeypatch, gap, sheds):
-    replies = iter([refusal("server")])
+@pytest.mark.parametrize(
+    ("gap", "scope", "sheds"),
+    [(0, "server", False), (0.01, "server", True), (0.01, "rate", False)],
+    ids=["all at once", "ever more", "under a key's rate"],
+)
+def test_an_event_loop_sheds_its_queue_only_if_that_keeps_growing(world, monkeypatch, gap, scope, sheds):
+    replies = iter([refusal(scope)])
 
     async def main():
         everyone_waits = asyncio.Event()
@@ -172,3 +176,11 @@ def test_an_event_loop_sheds_its_queue_only_if_that_keeps_growing(world, monkeyp
     ends = asyncio.run(main())
     assert {type(end) for end in ends if end} == ({OverloadedError} if sheds else set())
     assert not any(ends[:64] + ends[-40:])
+
+
+def test_a_keys_rate_slows_any_number_of_threads_and_fails_none(world):
+    world.serve_each_trip(5, "rate")
+    for _ in range(300):
+        world.start("ana", PUT)
+    world.run()
+    assert world.slowest("ana") < 10

@@ -24,12 +24,13 @@ export class Budget {
   /** Pays for an attempt, or gives the time until its place in line. An overtaken call gets neither. */
   take(parties: string[], now: number, patience: number, overtaken = false): number {
     for (const account of this.#open(parties, now)) {
-      if (account.balance >= 1 && !overtaken) {
+      const sheds = account.scope !== "rate"; // under a key's rate the server has room, so that would relieve nobody
+      if (account.balance >= 1 && !(sheds && overtaken)) {
         account.balance--;
         continue;
       }
-      const wait = Math.max(account.lastPlace + PACE_MS - now, 0);
-      const full = overtaken || wait > (now < account.floodedUntil ? FLOODED_LINE_MS : LINE_MS);
+      const wait = Math.min(Math.max(account.lastPlace + PACE_MS - now, 0), sheds ? Infinity : LINE_MS);
+      const full = sheds && (overtaken || wait > (now < account.floodedUntil ? FLOODED_LINE_MS : LINE_MS));
       if (full) account.floodedUntil = now + MEMORY_MS;
       if (full || wait >= patience) {
         const error = new OverloadedError(

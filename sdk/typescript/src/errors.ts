@@ -85,7 +85,7 @@ export class ConflictError extends LetheError {
 /** The cluster turned the call away until its timeout, or turns away so many that the client held it back. */
 export class OverloadedError extends LetheError {
   override readonly code = "overloaded";
-  /** Whose share is full, if that is known: "owner", "tenant", "shard" or "server". */
+  /** Whose share is full, if that is known: "owner", "tenant", "rate", "shard", "node" or "server". */
   declare scope?: string;
   /** After how long another try makes sense, if that is known. */
   declare retryAfterMs?: number;

@@ -32,7 +32,7 @@ const FAULTS = new Map<string, Failure["fault"]>([
 ]);
 // The cluster remembers these under the write's id, so they speak for every attempt at it.
 const SETTLED = new Set(["revision_mismatch", "stale_epoch", "not_found", "expiry_required"]);
-const SHARED_SCOPES = new Set<unknown>(["tenant", "server"]); // any other refusal holds back only its own owner's calls
+const SHARED_SCOPES = new Set<unknown>(["tenant", "rate", "server"]); // any other refusal holds back only its own owner's calls
 const BY_CODE = new Map(Object.values(errors).map((kind) => [new kind().code, kind]));
 
 /** The request as a whole is over the limit, and was not sent. */

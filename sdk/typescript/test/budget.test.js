@@ -55,7 +55,7 @@ test("a flood sends little more than is served, and ends with its cause", () => 
   assert.deepEqual(offer(3000, 4000, 5), { served: 500, refused: 0 });
 });
 
-for (const scope of ["owner", "shard", "tenant", "server"]) {
+for (const scope of ["owner", "shard", "tenant", "rate", "server"]) {
   test(`a refusal of scope ${scope} holds back no more than that`, async (t) => {
     answerWith(t, (body) => (body.owner === "noisy" && body.value ? refusal(scope, 60_000) : served));
     const lethe = new Lethe({ timeoutMs: 15 }); // too short for a place in line
@@ -93,4 +93,11 @@ test("a call sends its time left, and its error says when to try again", async (
   assert.equal(post.callCount(), 1);
   const left = Number(post.calls[0].arguments[1]["lethe-timeout-ms"]);
   assert(left > 1000 && left <= 10_000, left);
+});
+
+test("under a key's rate only its own time ends a call, however many have overtaken it", () => {
+  const budget = new Budget();
+  budget.refused("all", "rate", 0);
+  for (let i = 0; i < 1000; i++) budget.take(["all"], 0, 2000, true);
+  assert.throws(() => budget.take(["all"], 0, 1000), OverloadedError);
 });

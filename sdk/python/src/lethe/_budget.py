@@ -32,12 +32,15 @@ class Budget:
     def take(self, parties: Sequence[Hashable], now: float, patience: float, *, overtaken: bool) -> float:
         """Pays for an attempt, or gives the seconds until its place in line. An overtaken call gets neither."""
         for account in self._open(parties, now):
-            if account.balance >= 1 and not overtaken:
+            sheds = account.scope != "rate"  # under a key's rate the server has room, so that would relieve nobody
+            if account.balance >= 1 and not (sheds and overtaken):
                 account.balance -= 1
                 continue
             wait = max(account.last_place + _PACE - now, 0)
-            if full := overtaken or wait > (_FLOODED_LINE if now < account.flooded_until else _LINE):
+            if full := sheds and (overtaken or wait > (_FLOODED_LINE if now < account.flooded_until else _LINE)):
                 account.flooded_until = now + _MEMORY
+            if not sheds:
+                wait = min(wait, _LINE)
             if full or wait >= patience:
                 error = OverloadedError("this client's calls are being refused, so it has not sent this one; slow down")
                 error.scope, error.retry_after = account.scope, wait

@@ -107,7 +107,7 @@ class OverloadedError(LetheError):
 
     code = "overloaded"
     scope: str | None = None
-    """Whose share is full, if that is known: "owner", "tenant", "shard" or "server"."""
+    """Whose share is full, if that is known: "owner", "tenant", "rate", "shard", "node" or "server"."""
     retry_after: float | None = None
     """The seconds after which another try makes sense, if that is known."""
 

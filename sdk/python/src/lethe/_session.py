@@ -67,7 +67,7 @@ _FAULTS = {
 }
 # The cluster remembers these under the write's id, so they speak for every attempt at it.
 _SETTLED = {"revision_mismatch", "stale_epoch", "not_found", "expiry_required"}
-_SHARED_SCOPES = ("tenant", "server")  # any other refusal holds back only its own owner's calls
+_SHARED_SCOPES = ("tenant", "rate", "server")  # any other refusal holds back only its own owner's calls
 
 
 @dataclass(slots=True)
