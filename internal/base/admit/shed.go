@@ -68,11 +68,20 @@ func (g *Gate) shed(tenant *party, now time.Duration) {
 	if !t.stands {
 		return
 	}
-	for w := tenant.oldest(); w != nil && now-w.since > standingWait && !t.spares(&w.work, now); w = tenant.oldest() {
-		t.standsTo = now + standsFor
-		g.refuse(w, now)
+	for at, modest := tenant.queue.Front(), tenant.modestQueue(); at != nil; {
+		w := at.Value.(*Waiter)
+		if now-w.since <= standingWait || t.spares(&w.work, now) {
+			return
+		}
+		if at = at.Next(); w.owner.waiting > modest {
+			t.standsTo = now + standsFor
+			g.refuse(w, now)
+		}
 	}
 }
+
+// modestQueue is half of what a tenant's owners have waiting, on average. So much of each is not shed.
+func (p *party) modestQueue() int { return p.waiting / (2 * max(len(p.ready), 1)) }
 
 // spares reports whether work may stay in a queue that stands, since it has the time.
 func (t *trend) spares(w *Work, now time.Duration) bool {
@@ -110,7 +119,7 @@ func (g *Gate) refuseSurplus(w *Work) *Refusal {
 		waiting = owner.waiting
 	}
 	switch now := g.config.Now(); {
-	case 2*(waiting+1)*max(len(tenant.ready), 1) <= tenant.waiting:
+	case waiting < tenant.modestQueue():
 		return nil
 	case now < t.standsTo && tenant.waiting >= t.room && !t.spares(w, now):
 		t.standsTo = t.served + standsFor
