@@ -5,6 +5,7 @@
 package gates
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
@@ -28,6 +29,8 @@ const (
 	// A shard is stuck if its oldest entry has waited for stuckAfter, and stuckTimes as long as others take.
 	stuckAfter = 100 * time.Millisecond
 	stuckTimes = 4
+	// A disk that has become slower is believed in about so many ticks.
+	unqueuedTicks = 32
 )
 
 // Classify returns the class of a request with a body of so many bytes.
@@ -79,7 +82,9 @@ func NewLogs(now func() time.Duration) *Logs {
 
 // Tick takes what a commit needs for its syncs and trips, and the part of its time that the node can spare.
 func (l *Logs) Tick(unqueued time.Duration, spare float64) {
-	l.unqueued, l.sampled = unqueued, false
+	// On a busy node syncs queue too, so the lowest figures count most.
+	l.unqueued = cmp.Or(l.unqueued, unqueued)
+	l.unqueued, l.sampled = min(unqueued, l.unqueued+(unqueued-l.unqueued)/unqueuedTicks), false
 	l.Bulk.SetLimit(max(int64(spare*spare*mostBytes), leastBytes)) // a little room already keeps the node busy
 	l.Small.Expire()
 }
