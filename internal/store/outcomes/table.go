@@ -90,7 +90,7 @@ func (p pairs) sorted(span kv.Span) iter.Seq2[[]byte, []byte] {
 		head [3]uint64 // the place, and enough of the id to decide nearly all comparisons
 		at   int
 	}
-	var items []item
+	items := make([]item, 0, len(p)/(2*keyBytes))
 	for rest := p; len(rest) > 0; _, _, rest = rest.cut() {
 		if key := rest[:keyBytes]; span.Contains(key) {
 			place, id, _ := layout.DatedRequestIn(key)
