@@ -25,6 +25,8 @@ type Server struct {
 	Reads *read.Server
 	// Leaving says that the node is about to stop, and so takes on no batch that reads.
 	Leaving bool
+
+	endings endings
 }
 
 // A Log is what writes need of their replica.
@@ -78,13 +80,15 @@ type Caller interface {
 	Renew(r *shard.Renewal, now time.Duration, done func(refusal *wire.Response))
 }
 
-// A Shard is one replica's writes. It belongs to the loop, but for MayMissDue.
+// A Shard is one replica's writes. It belongs to the loop, but for New and MayMissDue.
 type Shard struct {
 	*Server
 	log      Log
 	gate     Gate
 	rows     *read.Shard
 	evidence *evidence.Shipper
+
+	term, termBegan uint64 // that of the latest pass, and the count of endings at its first
 
 	logged    logged
 	answering map[requestID]bool    // the batches that read and write, from their proposal to their answer
@@ -116,6 +120,7 @@ type Write struct {
 	entry wire.Entry // as far as this pass has made it
 
 	// What earlier passes have found out.
+	clearance  clearance
 	looked     bool // for what its puts replace
 	cold       bool // memory could not tell
 	found      wire.Look
