@@ -91,6 +91,7 @@ type Shard struct {
 	term, termBegan uint64 // that of the latest pass, and the count of endings at its first
 
 	logged    logged
+	gathered  []answer
 	answering map[requestID]bool    // the batches that read and write, from their proposal to their answer
 	holds     map[memory.Hash]*hold // by the owner's place
 }
