@@ -99,10 +99,6 @@ func (s *shardGroup) noteApplied(result *apply.Result) {
 func (s *shardGroup) Applied(next *shard.State, results []apply.Result) {
 	s.adopted(next)
 	s.replica.NoteApplied(len(results))
-	if len(s.proposals) > 0 && len(results) >= s.node.appliers.LongRun {
-		s.writes.Gather(len(results))
-		defer s.writes.SendGathered()
-	}
 	for i := range results {
 		result := &results[i]
 		s.noteApplied(result)

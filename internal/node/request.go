@@ -97,7 +97,7 @@ func (s *shardGroup) take(req *request) {
 		if n.hold(req) {
 			w := s.writes.New(&req.Request, req.body, req)
 			if s.replica.ServesAt(req.Arrived) {
-				w.RunAhead()
+				w.LookAhead()
 			}
 			n.loop.Post(w.Run)
 		}

@@ -43,7 +43,6 @@ func (l *logged) add(w *Write) { l.writes, l.ids[w.id()] = append(l.writes, w), 
 func (w *Write) Applied(outcome *shard.Outcome) {
 	l := &w.shard.logged
 	delete(l.ids, w.id())
-	*w.shard.endings.of(w.ID) = w.shard.endings.count.Add(1)
 	if l.writes[0], l.writes = nil, l.writes[1:]; len(l.writes) == 0 {
 		w.shard.Review()
 	}

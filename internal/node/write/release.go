@@ -83,30 +83,7 @@ func (w *Write) answer(resp *wire.Response) {
 	if w.term != 0 {
 		delete(w.shard.answering, w.id())
 	}
-	if s := w.shard; s.gathered != nil {
-		s.gathered = append(s.gathered, answer{w.Caller, resp})
-	} else {
-		w.Caller.Answer(resp)
-	}
-}
-
-type answer struct {
-	to   Caller
-	resp *wire.Response
-}
-
-// Gather keeps the answers of so many applied writes until SendGathered.
-func (s *Shard) Gather(count int) { s.gathered = make([]answer, 0, count) }
-
-// SendGathered gives them off the loop.
-func (s *Shard) SendGathered() {
-	answers := s.gathered
-	s.gathered = nil
-	s.Loop.Go(func() {
-		for _, a := range answers {
-			a.to.Answer(a.resp)
-		}
-	})
+	w.Caller.Answer(resp)
 }
 
 // fail stops the node, from any goroutine, because its disk has failed a read of an applied batch.

@@ -15,9 +15,6 @@ import (
 // screen catches every repeat, also one whose first attempt has yet to apply.
 func (w *Write) screen(time.Duration) Verdict {
 	if _, waits := w.shard.logged.ids[w.id()]; !waits {
-		if w.cleared() {
-			return Next
-		}
 		if outcome, err := w.judge(); err == nil && outcome.Response == nil {
 			return Next
 		}

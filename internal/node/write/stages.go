@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
-	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -114,18 +113,14 @@ func (w *Write) propose(e *wire.Entry, p Proposer, now time.Duration) (proposed 
 // route also begins the entry anew.
 func (w *Write) route(now time.Duration) Verdict {
 	s, state := w.shard, w.shard.log.State()
-	if c := w.clearance.state; c == nil || !c.ScreensLike(state) {
-		w.Place = state.Place(w.Owner)
-	}
+	w.Place = state.Place(w.Owner)
 	if refusal := s.log.Route(w.Place, now); refusal != nil {
 		return Verdict{refuseNow, refusal}
 	}
-	present := s.Clock.Present(now)
-	if w.reviewClearance(state, present); !w.cleared() {
-		if err := w.checkKey(state); err != nil {
-			return RefuseIfLeading(err)
-		}
+	if err := cmp.Or(state.CheckReach(w.wire(), w.Permit), state.CheckReuse(w.wire(), w.Permit, w.Present)); err != nil {
+		return RefuseIfLeading(err)
 	}
+	present := s.Clock.Present(now)
 	if present == 0 {
 		return Refuse(s.Clock.Refusal())
 	}
@@ -133,14 +128,10 @@ func (w *Write) route(now time.Duration) Verdict {
 	return Next
 }
 
-// checkKey refuses a name that leads beyond the caller's key.
-func (w *Write) checkKey(state *shard.State) *memory.Error {
-	return cmp.Or(state.CheckReach(w.wire(), w.Permit), state.CheckReuse(w.wire(), w.Permit, w.Present))
-}
-
 func (w *Write) pace(now time.Duration) Verdict { return w.shard.gate.Pace(w, now) }
 
-func (w *Write) lookInMemory() {
+// LookAhead spares the loop the write's look. It runs where the request arrives, before Run.
+func (w *Write) LookAhead() {
 	found, cached := w.shard.rows.LookCached(w.wire())
 	w.found, w.looked, w.cold = found, true, !cached
 }
@@ -148,7 +139,7 @@ func (w *Write) lookInMemory() {
 // look happens once, and waits if it takes the disk.
 func (w *Write) look(time.Duration) Verdict {
 	if !w.looked {
-		w.lookInMemory()
+		w.LookAhead()
 	}
 	if s := w.shard; w.cold {
 		s.rows.Look(w.wire(), func(found wire.Look) {

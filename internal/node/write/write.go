@@ -25,8 +25,6 @@ type Server struct {
 	Reads *read.Server
 	// Leaving says that the node is about to stop, and so takes on no batch that reads.
 	Leaving bool
-
-	endings endings
 }
 
 // A Log is what writes need of their replica.
@@ -80,7 +78,7 @@ type Caller interface {
 	Renew(r *shard.Renewal, now time.Duration, done func(refusal *wire.Response))
 }
 
-// A Shard is one replica's writes. It belongs to the loop, but for New and MayMissDue.
+// A Shard is one replica's writes. It belongs to the loop, but for MayMissDue.
 type Shard struct {
 	*Server
 	log      Log
@@ -88,10 +86,7 @@ type Shard struct {
 	rows     *read.Shard
 	evidence *evidence.Shipper
 
-	term, termBegan uint64 // that of the latest pass, and the count of endings at its first
-
 	logged    logged
-	gathered  []answer
 	answering map[requestID]bool    // the batches that read and write, from their proposal to their answer
 	holds     map[memory.Hash]*hold // by the owner's place
 }
@@ -121,7 +116,6 @@ type Write struct {
 	entry wire.Entry // as far as this pass has made it
 
 	// What earlier passes have found out.
-	clearance  clearance
 	looked     bool // for what its puts replace
 	cold       bool // memory could not tell
 	found      wire.Look

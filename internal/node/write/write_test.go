@@ -31,10 +31,9 @@ type leader struct {
 	rows   *read.Shard
 	writes *write.Shard
 
-	deposed   bool
-	elections uint64
-	admit     func(*write.Write) write.Verdict // may be nil
-	log       []proposed
+	deposed bool
+	admit   func(*write.Write) write.Verdict // may be nil
+	log     []proposed
 }
 
 type proposed struct {
@@ -66,7 +65,7 @@ func (l *leader) Go(f func())                                    { l.loop.Go(f) 
 func (l *leader) State() *shard.State                            { return l.Replica.State() }
 func (l *leader) Shown() *shard.State                            { return l.State() }
 func (l *leader) Read(f func(kv.Reader) error) error             { return l.Replica.Read(f) }
-func (l *leader) Tenure() (uint64, time.Duration)                { return 1 + l.elections, 0 }
+func (*leader) Tenure() (uint64, time.Duration)                  { return 1, 0 }
 func (*leader) Redirection() *wire.Response                      { return wire.Refusal(errNotLeader) }
 func (l *leader) MayHavePassed(t memory.Time) bool               { return t < l.clock.Present(l.loop.Now()) }
 func (*leader) AwaitLast(func(wire.EntryKind) bool, func()) bool { return false }
@@ -262,34 +261,3 @@ func TestAReadWaitsOnlyForWritesThatAreDue(t *testing.T) {
 }
 
 func (l *leader) ElapsedUnderLock() time.Duration { return l.Elapsed() }
-
-func TestWhatHappensAfterAWritesArrivalKeepsItOutOfTheLog(t *testing.T) {
-	for name, meanwhile := range map[string]func(*leader, *call){
-		"nothing": nil,
-		"another attempt applies": func(l *leader, _ *call) {
-			l.send(2, put)
-			l.commit()
-		},
-		"another leader applies it": func(l *leader, c *call) {
-			l.Apply(&wire.Entry{Kind: wire.WriteEntry, Time: c.Present, Body: c.write.Body})
-			l.elections++
-		},
-		"a floor rises": func(l *leader, _ *call) { l.Apply(wire.JSONEntry(wire.FenceEntry, memory.Versions{App: 2})) },
-		"its time runs out by the log": func(l *leader, c *call) {
-			l.Apply(&wire.Entry{Kind: wire.TimeEntry, Time: c.NotAfter + 1})
-		},
-	} {
-		l := newLeader(t)
-		l.send(1, put)
-		l.commit()
-		c, want := l.newCall(2, put), wire.WriteEntry
-		if c.write.RunAhead(); meanwhile != nil {
-			meanwhile(l, c)
-			want = wire.TimeEntry
-		}
-		c.write.Run(l.loop.Now())
-		if l.loop.Pass(0); !slices.Equal(l.commit(), []wire.EntryKind{want}) {
-			t.Errorf("%s: the log did not get just one entry, of kind %d", name, want)
-		}
-	}
-}

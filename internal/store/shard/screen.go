@@ -29,9 +29,6 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 	return outcome, err
 }
 
-// ScreensLike reports whether two states differ only by their times, and by the requests that they remember.
-func (s *State) ScreensLike(other *State) bool { return s.rules == other.rules && s.work == other.work }
-
 func (st *step) screen(req *wire.Request) (place memory.Hash, _ Outcome, _ error) {
 	needs := req.Needs()
 	if needs > st.binary {

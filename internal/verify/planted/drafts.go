@@ -5,12 +5,6 @@ import "github.com/lanternway/lethe/internal/verify/check"
 // Entries that are evaluated in memory, or off the loop.
 var draftBugs = []bug{
 	{
-		name: "clearance-outlasts-a-repeat", promise: check.Gone,
-		mistake: "A write that was screened on arrival is logged although another attempt has applied since, and may have been erased.",
-		edits:   []edit{{"node/write/ahead.go", ` || c.ended < *s.endings.of(w.ID)`, ``}},
-		test:    test{"node/write", "TestWhatHappensAfterAWritesArrivalKeepsItOutOfTheLog"},
-	},
-	{
 		name: "settle-forgets-a-commit", promise: check.Linearizable,
 		mistake: "A snapshot is taken after a job has committed, and labelled as if it had not.",
 		edits:   []edit{{"node/apply/job.go", `return j.committed`, `return false`}},
