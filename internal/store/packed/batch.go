@@ -25,6 +25,8 @@ type batch struct {
 
 	record        record
 	outcomes      []outcomes.Change
+	outcomeTags   []byte // a hash of each one's key
+	remembered    []byte // their keys and values
 	rows          []rowWrite
 	states        []stateWrite
 	own           map[memory.Hash]ownChanges
@@ -116,7 +118,7 @@ func (b *batch) Delete(key []byte) {
 func (b *batch) DeleteSpan(span kv.Span) {
 	b.Batch.DeleteSpan(span)
 	if window, dated := layout.DatedWindowIn(span.Start); dated {
-		b.outcomes = append(b.outcomes, outcomes.Change{Window: window, Places: layout.RangeOfDated(span)})
+		b.addOutcome(outcomes.Change{Window: window, Places: layout.RangeOfDated(span)})
 	}
 	b.cleared = b.cleared || layout.MayHoldOwners(span)
 }
@@ -207,7 +209,7 @@ func (b *batch) cut(to progress) {
 		b.indexed = progress{}
 	}
 	clear(b.states[to.states:])
-	b.outcomes = slices.Delete(b.outcomes, to.outcomes, len(b.outcomes))
+	b.outcomes, b.outcomeTags = slices.Delete(b.outcomes, to.outcomes, len(b.outcomes)), b.outcomeTags[:to.outcomes]
 	b.record, b.rows, b.states = b.record[:to.record], b.rows[:to.rows], b.states[:to.states]
 }
 
@@ -227,8 +229,8 @@ func (b *batch) Commit() error {
 
 func (b *batch) recycle() {
 	const maxSpareBytes = 256 << 10
-	if b.cut(progress{}); cap(b.record) <= maxSpareBytes {
-		*b = batch{record: b.record, rows: b.rows, states: b.states, outcomes: b.outcomes, own: b.own}
+	if b.cut(progress{}); max(cap(b.record), cap(b.remembered)) <= maxSpareBytes {
+		*b = batch{record: b.record, rows: b.rows, states: b.states, outcomes: b.outcomes, outcomeTags: b.outcomeTags, remembered: b.remembered[:0], own: b.own}
 		spareBatches.Put(b)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"iter"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/store/outcomes"
@@ -18,16 +20,26 @@ const maxOutcomeTableBytes = 8 << 20
 
 func (b *batch) Remember(places wire.Range, key, value []byte) {
 	window, _ := layout.DatedWindowIn(key)
-	b.outcomes = append(b.outcomes, outcomes.Change{Window: window, Places: places, Key: key, Value: value})
+	start := len(b.remembered)
+	b.remembered = append(append(b.remembered, key...), value...)
+	pair := b.remembered[start:]
+	b.addOutcome(outcomes.Change{Window: window, Places: places, Key: pair[:len(key)], Value: pair[len(key):]})
+}
+
+func (b *batch) addOutcome(c outcomes.Change) {
+	b.outcomes, b.outcomeTags = append(b.outcomes, c), append(b.outcomeTags, byte(xxhash.Sum64(c.Key)))
 }
 
 func (b *batch) outcome(key []byte) []byte {
-	for i := range b.outcomes {
-		if bytes.Equal(b.outcomes[i].Key, key) {
-			return b.outcomes[i].Value
+	for tag, i := byte(xxhash.Sum64(key)), 0; ; i++ {
+		skipped := bytes.IndexByte(b.outcomeTags[i:], tag)
+		if skipped < 0 {
+			return b.source.outcome(b.Batch, key)
+		}
+		if i += skipped; bytes.Equal(b.outcomes[i].Key, key) {
+			return bytes.Clone(b.outcomes[i].Value) // it may outlive the batch's memory
 		}
 	}
-	return b.source.outcome(b.Batch, key)
 }
 
 // outcome also looks among the keys, where those lie that a snapshot has brought. It has

@@ -73,7 +73,7 @@ type Batch interface {
 	// DropRows deletes all rows of a range of places. The batch may then neither read nor
 	// set rows, and commits on the loop.
 	DropRows(places wire.Range)
-	// Remember is a cheap Set of a new layout.DatedRequest, for a shard that has those places. It keeps its arguments.
+	// Remember is a cheap Set of a new layout.DatedRequest, for a shard that has those places.
 	// A batch's scans miss such keys, and only a DeleteSpan of layout.DatedRequests deletes them.
 	Remember(places wire.Range, key, value []byte)
 	// Written is at least the bytes of the keys and rows that it sets.

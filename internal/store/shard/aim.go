@@ -38,7 +38,7 @@ func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
 	o := barrier.Read(r, s.rules.Barrier(), now, now).Owner(s.Place(p.req.Owner))
 	// The log must still know a repeat by the time that it applies.
 	return p.Prove(s.rules, o, func() bool {
-		return s.findRequest(r, &s.work.Windows, o.Place(), p.req.ID, p.req.Date(), now.Add(notAfterSlack)) != nil
+		return s.findRequest(r, nil, &s.work.Windows, o.Place(), p.req.ID, p.req.Date(), now.Add(notAfterSlack)) != nil
 	})
 }
 

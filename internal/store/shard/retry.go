@@ -62,13 +62,14 @@ func (ws *windows) forget(b kv.Batch, r wire.Range, now memory.Time) {
 const datedWithin = time.Minute
 
 // findRequest returns the stored memo of a request, or nil. Its date is zero unless its id is random.
-func (s *State) findRequest(r kv.Reader, ws *windows, place, id memory.Hash, date, now memory.Time) []byte {
+// The room, which may be nil, is for its key.
+func (s *State) findRequest(r kv.Reader, room []byte, ws *windows, place, id memory.Hash, date, now memory.Time) []byte {
 	if date != 0 && s.StoreFence() >= memory.PlainVersion {
 		for _, w := range ws {
 			if w.outdated(now) || w < windowOf(max(date.Add(-datedWithin), 0)) || w > windowOf(date) {
 				continue
 			}
-			if stored := r.Get(layout.DatedRequest(uint64(w), place, id, date)); stored != nil {
+			if stored := r.Get(append(room, layout.DatedRequest(uint64(w), place, id, date)...)); stored != nil {
 				return stored
 			}
 		}
@@ -125,7 +126,7 @@ func (m *memo) Code(c *codec.Coder) {
 
 // recall returns the remembered outcome of a request, or nil.
 func (st *step) recall(place memory.Hash, req *wire.Request) (*memo, error) {
-	stored := st.findRequest(st.batch, &st.work.Windows, place, req.ID, req.Date(), st.time)
+	stored := st.findRequest(st.batch, st.scratch.key[:0], &st.work.Windows, place, req.ID, req.Date(), st.time)
 	if stored == nil {
 		return nil, nil
 	}
@@ -142,7 +143,7 @@ func (r *reading) reportRemembered(op *wire.Op, result *wire.Result) {
 		return
 	}
 	var id memory.Hash
-	if copy(id[:], op.Key); r.findRequest(r.reader, &r.work.Windows, op.Row.Place, id, memory.Time(op.Row.Revision), r.time) != nil {
+	if copy(id[:], op.Key); r.findRequest(r.reader, nil, &r.work.Windows, op.Row.Place, id, memory.Time(op.Row.Revision), r.time) != nil {
 		result.Revision = 1
 	}
 }
@@ -183,11 +184,11 @@ func (st *step) remember(req *wire.Request, response *wire.Response) {
 	if response.Err != nil && response.Err.Code == memory.NameRetired {
 		m.response.Err = memory.Errorf(memory.NameRetired, "a migration has retired the name; read it to learn the current one")
 	}
-	c := codec.Encoder(make([]byte, 0, 96))
+	c := codec.Encoder(st.scratch.value[:0])
 	m.Code(&c)
 	date := req.Date()
 	if date >= st.time && date <= st.time.Add(datedWithin) && st.StoreFence() >= memory.PlainVersion {
-		st.batch.Remember(st.rules.Range, layout.DatedRequest(uint64(now), response.Place, req.ID, date), c.Buffer())
+		st.batch.Remember(st.rules.Range, st.scratch.briefly(layout.DatedRequest(uint64(now), response.Place, req.ID, date)), c.Buffer())
 		return
 	}
 	st.latestNotAfter = max(st.latestNotAfter, date)

@@ -87,7 +87,7 @@ func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outc
 	return r.End(), outcome, nil
 }
 
-// scratch is the memory that one write after another uses, so that a put allocates little.
+// scratch is the memory that one write after another uses, so that a put allocates only its response.
 type scratch struct {
 	req     wire.Request
 	coder   codec.Coder
@@ -95,6 +95,7 @@ type scratch struct {
 	rows    barrier.Reading
 	oneOp   [1]wire.Op
 	key     [64]byte
+	value   [128]byte
 }
 
 // decode returns a request that is valid until the next call.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/verify/longtest"
@@ -225,4 +226,28 @@ func eachCrowd(t *testing.T, test func(*crowd)) {
 
 func TestHowALogIsCutIntoRunsChangesNothing(t *testing.T) {
 	eachCrowd(t, func(c *crowd) { c.follow(pick(c.dice, []int{4, 40}), func(*wire.Entry) {}) })
+}
+
+// withoutKeys drops those, since the tests' store allocates for each.
+type withoutKeys struct{ packed.Batch }
+
+func (withoutKeys) Set(_, _ []byte) {}
+
+func TestAPutInARunAllocatesOnlyItsResponse(t *testing.T) {
+	const puts = 200
+	b := newBenchAt(t, memory.StoreVersion)
+	var entries []*wire.Entry
+	for i := range puts + 1 {
+		entries = append(entries, b.looked(b.request(fmt.Sprint("user-", i), put("notes/k", `1`, forever))))
+	}
+	run := b.state.Begin(withoutKeys{b.store.Store.Batch()})
+	allocations := testing.AllocsPerRun(puts, func() {
+		if outcome := must(run.Apply(b.index, entries[0])); outcome.Response.Err != nil {
+			t.Fatal(outcome.Response.Err)
+		}
+		entries = entries[1:]
+	})
+	if allocations > 1 {
+		t.Errorf("a put takes %v allocations", allocations)
+	}
 }

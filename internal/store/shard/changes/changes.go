@@ -27,7 +27,7 @@ type Lately struct {
 // for as long as a leader usually takes to log another.
 const (
 	maxMarks = 2048
-	maxAge   = 100 * time.Millisecond
+	maxAge   = time.Second
 )
 
 type generation struct {

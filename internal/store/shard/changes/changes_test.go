@@ -20,14 +20,14 @@ func TestLatelyMatchesAFullHistory(t *testing.T) {
 	random, lately := rand.New(rand.NewPCG(1, 1)), changes.Since(1)
 	owners, now, all, exact := map[memory.Hash]*history{}, memory.Time(1), memory.Time(1), 0
 	for range 50_000 {
-		if now += memory.Time(1 + random.IntN(400)); random.IntN(2000) == 0 {
+		if now += memory.Time(1 + random.IntN(4000)); random.IntN(2000) == 0 {
 			lately.ChangeAll(now)
 			all = now
 			continue
 		}
 		place, key := memory.Hasher{}.Owner(fmt.Sprint(random.IntN(300))), fmt.Sprint(random.IntN(3))
 		h := cmp.Or(owners[place], &history{keys: map[string]memory.Time{}})
-		since := max(now-1-memory.Time(random.IntN(400_000)), 1)
+		since := max(now-1-memory.Time(random.IntN(4_000_000)), 1)
 		want := [...]bool{max(all, h.changed) <= since, max(all, h.wholly, h.keys[key]) <= since}
 
 		o := lately.Begin(place, now)
@@ -39,7 +39,7 @@ func TestLatelyMatchesAFullHistory(t *testing.T) {
 		}
 		o.End()
 
-		recent := now.Sub(since) < 100*time.Millisecond
+		recent := now.Sub(since) < time.Second
 		if got[0] && !want[0] || got[1] && !want[1] || recent && got != want {
 			t.Fatalf("after %v the owner and the row stand: %v, want %v", now.Sub(since), got, want)
 		}
