@@ -191,7 +191,7 @@ func (g *group) propose(e *wire.Entry, now time.Duration, p proposal) bool {
 		return false
 	}
 	g.proposals, g.proposed = append(g.proposals, p), p.id
-	g.touch()
+	g.schedule(p.write, now)
 	return true
 }
 

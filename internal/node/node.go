@@ -25,6 +25,7 @@ import (
 	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/node/durable"
 	"github.com/lanternway/lethe/internal/node/read"
+	"github.com/lanternway/lethe/internal/node/rounds"
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/node/write"
@@ -70,6 +71,8 @@ type Config struct {
 	Observer    Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
+	// CPU returns the processor time that the node has used. Without it, the node gathers no leaders.
+	CPU func() time.Duration
 	durable.Clues
 }
 
@@ -131,6 +134,9 @@ type Node struct {
 	appliers      apply.Pool
 	peers         peers
 	thrift        replica.Thrift
+	round         rounds.Round
+	inRound       []*group // whose proposals wait for its end
+	hosting       rounds.Host
 	budget        *replica.Budget
 	inbox         inbox
 	lateAt        time.Duration // when a follower that writes wait for will be late
@@ -169,6 +175,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	host.Random(seed[:])
 	n := &Node{cfg: cfg, host: host, keys: keys, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
 	n.loop = sched.New(host, n.run)
+	n.hosting.Cores = cfg.Cores
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
 	n.appliers = apply.Pool{Loop: n.loop, Store: store, LongRun: cmp.Or(cfg.LongRun, apply.LongRun), Jobs: max(cfg.Cores, 2), AlwaysLooks: cfg.AlwaysLooks}
 	n.writes = write.Server{Loop: n.loop, Clock: &n.clock, Store: store, Reads: n.reads}
@@ -215,6 +222,7 @@ func (n *Node) Tick() {
 			return
 		}
 		n.judgeHealth(now)
+		n.gatherLeaders(now)
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
 		n.keepTime(now)
 		for _, g := range n.groups {
@@ -237,6 +245,9 @@ func (n *Node) Tick() {
 func (n *Node) Flush() error {
 	n.run(func(now time.Duration) {
 		n.appliers.BeginTurn()
+		if now >= n.round.EndsAt() {
+			n.endRound(now)
+		}
 		for more := true; more && n.err == nil; more = len(n.dirty) > 0 {
 			for i := 0; i < len(n.dirty) && n.err == nil; i++ {
 				n.dirty[i].advance(now)
@@ -264,7 +275,7 @@ func (n *Node) NextTick() time.Duration {
 	if later := at - replica.BeatEvery + calmTickEvery; n.calmUntil(later) {
 		at = later
 	}
-	at = min(at, n.loop.Next())
+	at = min(at, n.loop.Next(), n.round.EndsAt())
 	// Setting an alarm is a system call, so many writes share one time.
 	at = min(at, (n.lateAt + time.Millisecond - 1).Truncate(time.Millisecond))
 	return at

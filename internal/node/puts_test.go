@@ -51,7 +51,7 @@ func (c *cluster) offerPuts(length time.Duration, offer func(unanswered int) int
 }
 
 func newRoomyCluster(t *testing.T) *cluster {
-	c := newClusterAt(t, 2, 2, 2)
+	c := newCluster(t, 3)
 	for _, m := range c.members {
 		m.kill()
 		c.logEntries, c.digestEvery = 100_000, time.Hour

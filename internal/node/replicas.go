@@ -26,7 +26,8 @@ func (n *Node) openReplicas(view *wire.View) error {
 		}
 		if g := n.group(info.ID); g != nil {
 			g.listed = info
-			g.replica.Preferred, g.replica.Destined = info.Destined()[0], info.Destined()
+			g.replica.Destined = info.Destined()
+			g.prefer(n.host.Elapsed())
 			if err := g.replica.Adopt(info.Roster()); err != nil {
 				return err
 			}

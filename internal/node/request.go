@@ -146,6 +146,9 @@ func (req *request) answer(resp *wire.Response) {
 	}
 	if req.observe(resp.Err); resp.Err == nil || resp.Settled && req.shard != nil {
 		req.shard.upkeep.Count(func() memory.Hash { return req.shard.Shown().Place(req.Owner) })
+		if !req.Writes() {
+			req.shard.node.round.NoteRead(req.Owner)
+		}
 	}
 	if req.exchange != nil {
 		req.exchange.Respond(resp)

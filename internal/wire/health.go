@@ -30,7 +30,18 @@ type Health struct {
 	Link Link
 	// SickFor is how long the sender has been sick in all, since it was last well for long.
 	SickFor time.Duration
+	Mood    Mood
 }
+
+// A Mood says whether a node would lead more shards than the map gives it.
+type Mood uint8
+
+// The moods.
+const (
+	Content Mood = iota
+	Inviting
+	Busy // too much so for another node to take its shards on
+)
 
 // A Link is the TripSign and the HiccupSign between two nodes.
 type Link struct {
@@ -47,4 +58,5 @@ func (h *Health) Code(c *codec.Coder) {
 	codec.Int(c, &h.Link.Hiccups)
 	codec.Int(c, &h.Link.Latest)
 	codec.Int(c, &h.SickFor)
+	codec.Uint(c, &h.Mood)
 }

@@ -101,3 +101,6 @@ func (s *Syncer) Wait(since, now time.Duration) (wait time.Duration, known bool)
 	}
 	return s.SyncingFor(now), s.running
 }
+
+// Busy reports whether some log write is not yet durable.
+func (s *Syncer) Busy() bool { return s.needed || s.running }

@@ -62,3 +62,9 @@ func (p *proposals) len() uint64 {
 	}
 	return uint64(p.count)
 }
+
+func (r *Replica) submitIfDue() {
+	if r.Thrift == nil || !r.Thrift.InRound {
+		r.submit()
+	}
+}

@@ -247,7 +247,7 @@ func (r *Replica) Advance(now time.Duration) error {
 	if err := r.applyCommitted(true, now); err != nil {
 		return fmt.Errorf("group %d: %w", r.Group, err)
 	}
-	for r.submit(); r.raft != nil && !r.installing && r.raft.HasReady(); r.submit() {
+	for r.submitIfDue(); r.raft != nil && !r.installing && r.raft.HasReady(); r.submitIfDue() {
 		r.noteRole(now)
 		var requests []*raftpb.Message // for votes
 		for _, m := range r.raft.Ready().Messages {

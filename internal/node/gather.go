@@ -1,0 +1,87 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/rounds"
+	"github.com/lanternway/lethe/internal/node/write"
+	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// This file joins package rounds to the node.
+
+// schedule has a group log its proposals in this turn, or at the end of the round.
+func (g *group) schedule(p write.Proposer, now time.Duration) {
+	n := g.node
+	if n.endsTurn(p, now) && n.round.Join(n.syncer.Busy(), now) {
+		n.inRound, n.thrift.InRound = append(n.inRound, g), true
+		return
+	}
+	g.touch()
+	n.endRound(now)
+}
+
+func (n *Node) endsTurn(p write.Proposer, now time.Duration) bool {
+	w, ok := p.(*write.Write)
+	if !ok {
+		return false
+	}
+	if w.Reads() {
+		n.round.NoteRead(w.Owner)
+	}
+	return n.round.EndsTurn(w.Owner, now) && !w.Erases() && now-w.Arrived < rounds.Length
+}
+
+func (n *Node) endRound(now time.Duration) {
+	n.round.End(now)
+	for _, g := range n.inRound {
+		if n.group(g.id) == g {
+			g.touch()
+		}
+	}
+	clear(n.inRound)
+	n.inRound, n.thrift.InRound = n.inRound[:0], false
+}
+
+// gatherLeaders runs at each tick.
+func (n *Node) gatherLeaders(now time.Duration) {
+	if n.cfg.CPU != nil && n.storeFence() >= memory.PlainVersion {
+		sample := rounds.Sample{At: now, CPU: n.cfg.CPU(), Well: n.health.state == replica.Well && !n.stalled && n.leaveBy == 0}
+		for _, s := range *n.shards.Load() {
+			sample.Requests += s.upkeep.Served()
+		}
+		sample.PeerBusy = slices.ContainsFunc(n.peers.neighbours, func(id wire.NodeID) bool { return n.moodOf(id, now) == wire.Busy })
+		was := n.hosting.Mood() == wire.Inviting
+		if n.hosting.Note(sample); was != (n.hosting.Mood() == wire.Inviting) {
+			n.cfg.Logger.Info("the node has begun or ceased to invite leaders", "invites", !was)
+		}
+	}
+	for _, g := range n.groups {
+		g.prefer(now)
+	}
+}
+
+// prefer goes by the map, unless the shard's voter with the lowest id invites it.
+func (g *group) prefer(now time.Duration) {
+	voters := g.replica.Destined
+	if len(voters) == 0 {
+		return
+	}
+	g.replica.Preferred = voters[0]
+	if host := slices.Min(voters); g.id != wire.ControlGroup && g.node.moodOf(host, now) == wire.Inviting {
+		g.replica.Preferred = host
+	}
+}
+
+func (n *Node) moodOf(id wire.NodeID, now time.Duration) wire.Mood {
+	if id == n.cfg.ID {
+		return n.hosting.Mood()
+	}
+	if p := &n.peer(id).health; p.fresh(now) {
+		return p.said.Mood
+	}
+	return wire.Content
+}

@@ -1,0 +1,83 @@
+package rounds
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	// A host gives the shards back once it uses this part of its cores, or of one loop.
+	mostOfCores = 0.4
+	mostOfLoop  = 0.8
+	// Below so many requests a second there is little to share, and nothing moves.
+	leastRate = 200
+	steadyFor = 2 * time.Second
+	averaged  = 500 * time.Millisecond
+
+	// Each invitation that ends puts the next off for longer, so leaders come to rest.
+	firstPause   = 30 * time.Second
+	pauseGrows   = 4
+	longestPause = time.Hour
+)
+
+// A Host decides whether its node invites the leaders of the shards that it follows.
+type Host struct {
+	Cores int
+
+	last        Sample
+	cores, rate float64 // in use, and requests a second
+	mood        wire.Mood
+	since       time.Duration // it has been fit to invite
+	pause       time.Duration
+	pausedUntil time.Duration
+}
+
+// A Sample is a node's state at a tick.
+type Sample struct {
+	At       time.Duration
+	CPU      time.Duration // used so far
+	Requests uint64        // served so far
+	Well     bool
+	PeerBusy bool
+}
+
+// Mood is what the node tells its peers.
+func (h *Host) Mood() wire.Mood { return h.mood }
+
+// Note takes each tick's sample.
+func (h *Host) Note(s Sample) {
+	last := h.last
+	if h.last = s; last.At == 0 || s.At <= last.At {
+		h.since = s.At
+		return
+	}
+	step := (s.At - last.At).Seconds()
+	weight := min(step/averaged.Seconds(), 1)
+	h.cores += weight * ((s.CPU-last.CPU).Seconds()/step - h.cores)
+	h.rate += weight * (float64(s.Requests-min(last.Requests, s.Requests))/step - h.rate)
+
+	limit := min(mostOfCores*float64(max(h.Cores, 1)), mostOfLoop)
+	switch {
+	case h.mood == wire.Inviting:
+		if !s.Well || h.cores > limit {
+			h.withdraw(s.At)
+		}
+	case h.cores > limit/2: // leading three times as much costs about twice as much
+		h.mood, h.since = wire.Busy, s.At
+	case !s.Well || s.PeerBusy || h.rate < leastRate || s.At < h.pausedUntil:
+		h.mood, h.since = wire.Content, s.At
+	case s.At-h.since >= steadyFor:
+		h.mood = wire.Inviting
+	default:
+		h.mood = wire.Content
+	}
+}
+
+func (h *Host) withdraw(now time.Duration) {
+	if now-h.since > longestPause {
+		h.pause = 0
+	}
+	h.pause = min(max(pauseGrows*h.pause, firstPause), longestPause)
+	h.mood, h.since, h.pausedUntil = wire.Busy, now, now+h.pause
+}

@@ -1,0 +1,101 @@
+// Package rounds has more writes share one sync and one mail, which cost the same whatever they carry.
+// A Round gathers writes in time, and a Host gathers leaders on one node. Neither bears on safety.
+package rounds
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/lanternway/lethe/internal/node/sched"
+)
+
+const (
+	// Length is the longest that a write waits for others.
+	Length = 6 * time.Millisecond
+	// So many writes leave little more to share.
+	fullRound = 32
+	// A write that follows its owner's last within this time is one of a series.
+	seriesGap = 25 * time.Millisecond
+
+	// A round earns one credit if writes still join in its second half, and otherwise loses vainCost.
+	// Callers who wait for their answers have all come by then.
+	mostCredit = 8
+	vainCost   = 2
+	retryAfter = time.Second
+)
+
+// A Round decides when a node's leaders log what they have been given.
+//
+// Only the write that ends a turn may wait: its owner has been read since its last write, and that
+// was a while ago. Any other entry leaves at once, and takes those that wait along.
+type Round struct {
+	// By the owner's hash. One that loses its slot to another does not wait.
+	read    [1 << 15]atomic.Uint32
+	wroteAt [1 << 12]time.Duration
+
+	credit   int // there are no rounds without
+	retryAt  time.Duration
+	waiting  int
+	endsAt   time.Duration
+	joinedAt time.Duration
+}
+
+func (r *Round) slot(hash uint64) (slot *atomic.Uint32, mark uint32) {
+	return &r.read[hash%uint64(len(r.read))], uint32(hash>>32) | 1
+}
+
+// NoteRead may be called from any goroutine.
+func (r *Round) NoteRead(owner string) {
+	if slot, mark := r.slot(xxhash.Sum64String(owner)); slot.Load() != mark {
+		slot.Store(mark)
+	}
+}
+
+// EndsTurn notes a write, and reports whether it may Join.
+func (r *Round) EndsTurn(owner string, now time.Duration) bool {
+	hash := xxhash.Sum64String(owner)
+	slot, mark := r.slot(hash)
+	last := &r.wroteAt[hash%uint64(len(r.wroteAt))]
+	rested := now-*last >= seriesGap
+	*last = now
+	return slot.CompareAndSwap(mark, 0) && rested
+}
+
+// Join reports whether a write waits. If not, the caller must End the round. overlaps says
+// that another write is under way: rounds begin only then, so a lone caller meets none.
+func (r *Round) Join(overlaps bool, now time.Duration) (waits bool) {
+	if r.credit <= 0 {
+		if !overlaps || now < r.retryAt {
+			return false
+		}
+		r.credit = vainCost
+	}
+	if r.waiting == 0 {
+		r.endsAt = now + Length
+	}
+	r.waiting++
+	r.joinedAt = now
+	return r.waiting < fullRound
+}
+
+// EndsAt is when the caller must End the round, or sched.Never.
+func (r *Round) EndsAt() time.Duration {
+	if r.waiting == 0 {
+		return sched.Never
+	}
+	return r.endsAt
+}
+
+// End says that no write waits any longer.
+func (r *Round) End(now time.Duration) {
+	switch {
+	case r.waiting == 0:
+	case r.joinedAt >= r.endsAt-Length/2:
+		r.credit = min(r.credit+1, mostCredit)
+	case now >= r.endsAt:
+		r.credit, r.retryAt = r.credit-vainCost, now+retryAfter
+	}
+	r.waiting = 0
+}
