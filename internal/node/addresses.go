@@ -75,13 +75,13 @@ func (n *Node) addressOf(id wire.NodeID) string {
 }
 
 // deliver keeps to the operator's address of a founder too, which may be the only one that works from here.
-func (n *Node) deliver(to wire.NodeID, frame []byte) {
+func (n *Node) deliver(send func(wire.NodeID, string, []byte), to wire.NodeID, frame []byte) {
 	address := n.addressOf(to)
 	if address != "" {
-		n.host.Send(to, address, frame)
+		send(to, address, frame)
 	}
 	if founder := n.founder(to); founder != nil && founder.Address != address && founder == n.member(to) {
-		n.host.Send(to, founder.Address, frame)
+		send(to, founder.Address, frame)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 func (n *Node) beatAll(now time.Duration) {
 	n.noteRest(now)
 	for _, id := range n.peers.neighbours {
+		n.peer(id).Tick()
 		if p, claims := n.peer(id), n.claims(id); now-p.beatAt+replica.BeatEvery/2 >= n.beatPeriod(p, claims != nil, now) {
 			n.beat(id, claims, now)
 		}

@@ -390,3 +390,7 @@ func put(key string, ttl time.Duration) wire.Op {
 }
 
 func (m *member) ElapsedUnderLock() time.Duration { return m.Elapsed() }
+
+func (m *member) SendExpress(to wire.NodeID, address string, frame []byte) {
+	m.Send(to, address, frame)
+}

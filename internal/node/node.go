@@ -87,6 +87,8 @@ type Host interface {
 	Random(b []byte)
 	// Send never blocks, and may drop the frame.
 	Send(to wire.NodeID, address string, frame []byte)
+	// SendExpress is Send on a connection that carries no bulk.
+	SendExpress(to wire.NodeID, address string, frame []byte)
 	// Call sends a frame on another connection than Send does, and never blocks. It calls done at most once, from any goroutine.
 	Call(to wire.NodeID, address string, frame []byte, done func(reply []byte, err error))
 	// Post runs f on the loop, in order. It never blocks.

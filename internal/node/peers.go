@@ -58,7 +58,8 @@ type peer struct {
 func (n *Node) peer(id wire.NodeID) *peer {
 	p := n.peers.byID[id]
 	if p == nil {
-		p = &peer{Link: link.New(n.cfg.ID, id, n.peers.incarnation, func(frame []byte) { n.deliver(id, frame) })}
+		p = &peer{Link: link.New(n.cfg.ID, id, n.peers.incarnation, func(frame []byte) { n.deliver(n.host.Send, id, frame) })}
+		p.SetExpress(func(frame []byte) { n.deliver(n.host.SendExpress, id, frame) })
 		if n.peers.byID == nil {
 			n.peers.byID = map[wire.NodeID]*peer{}
 		}
@@ -102,17 +103,31 @@ func (n *Node) sendRaft(group wire.GroupID, m *raftpb.Message) {
 	bodies, err := raftlog.AppendMessage(n.peers.bodies, m)
 	if n.stop(err); err == nil {
 		n.peers.bodies = bodies
-		n.sendLetter(wire.NodeID(m.GetTo()), wire.Letter{Topic: wire.RaftTopic, Group: group, Body: bodies[start:]})
+		n.post(wire.NodeID(m.GetTo()), wire.Letter{Topic: wire.RaftTopic, Group: group, Body: bodies[start:]}, slices.Contains(urgentMessages, m.GetType()))
 	}
 }
 
+// Leases, elections and the agreed time rest on these.
+var (
+	urgentTopics   = []wire.Topic{wire.BeatTopic, wire.BeatBackTopic, wire.LastTimeTopic, wire.HealthTopic}
+	urgentMessages = []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp}
+)
+
 func (n *Node) sendLetter(to wire.NodeID, letter wire.Letter) {
+	n.post(to, letter, slices.Contains(urgentTopics, letter.Topic))
+}
+
+func (n *Node) post(to wire.NodeID, letter wire.Letter, urgent bool) {
 	if n.isLost(to) && letter.Topic != wire.BarredTopic {
 		return
 	}
 	p := n.peer(to)
 	n.renewLetterhead(to, p)
-	if err := p.Send(letter); err != nil {
+	send := p.Send
+	if urgent {
+		send = p.SendUrgent
+	}
+	if err := send(letter); err != nil {
 		n.cfg.Logger.Error("a message cannot be sent", "to", to, "topic", letter.Topic, "group", letter.Group, "error", err)
 	} else if !p.hasMail {
 		p.hasMail = true

@@ -30,6 +30,7 @@ func (m *machine) reviewCertificates(n *node.Node) {
 	redial, err := m.judge.Review()
 	if n.Stop(err); redial {
 		m.peers.Redial()
+		m.express.Redial()
 		m.copies.Redial()
 	}
 }

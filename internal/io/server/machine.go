@@ -19,20 +19,21 @@ import (
 // A machine is the real node.Host.
 type machine struct {
 	*turns
-	peers  *transport.Pool
-	copies *transport.Pool // so that no mail waits behind a snapshot
-	via    map[wire.NodeID]string
-	skew   clockSkew
-	agreed agreedTime
-	judge  *certs.Judge
+	peers   *transport.Pool
+	copies  *transport.Pool // so that no mail waits behind a snapshot
+	express *transport.Pool // and no heartbeat behind appends
+	via     map[wire.NodeID]string
+	skew    clockSkew
+	agreed  agreedTime
+	judge   *certs.Judge
 }
 
 func newMachine(l *loop.Loop, store *disk.Store, faults Faults, bundle *certs.Bundle) *machine {
-	m := &machine{turns: newTurns(l, store), peers: transport.NewPool(), copies: transport.NewPool(), via: faults.Via, skew: clockSkew{file: faults.ClockFile}}
+	m := &machine{turns: newTurns(l, store), peers: transport.NewPool(), copies: transport.NewPool(), express: transport.NewPool(), via: faults.Via, skew: clockSkew{file: faults.ClockFile}}
 	m.skew.refresh()
 	m.judge = bundle.NewJudge(func() time.Time { return m.Wall().UTC() }, m.agreed.now)
 	m.peers.TLS, m.peers.Ended = m.judge.ToNodes(), m.judge.NoteEnd
-	m.copies.TLS = m.peers.TLS
+	m.copies.TLS, m.express.TLS = m.peers.TLS, m.peers.TLS
 	return m
 }
 
@@ -50,6 +51,10 @@ func (*machine) Go(f func()) {
 
 func (m *machine) Send(to wire.NodeID, address string, frame []byte) {
 	m.peers.Send(cmp.Or(m.via[to], address), frame)
+}
+
+func (m *machine) SendExpress(to wire.NodeID, address string, frame []byte) {
+	m.express.Send(cmp.Or(m.via[to], address), frame)
 }
 
 func (m *machine) Call(to wire.NodeID, address string, frame []byte, done func([]byte, error)) {

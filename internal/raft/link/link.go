@@ -29,6 +29,8 @@ type Link struct {
 	size int
 	head []wire.Letter // see SetLetterhead
 	send func(frame []byte)
+
+	express express
 }
 
 // New returns a link that knows no incarnation of the peer yet.
@@ -61,7 +63,7 @@ func (l *Link) Accept(mail *wire.Mail) bool {
 		return true
 	case forUs && mail.Echo == ours.Challenge:
 		// Letters that wait were written for the earlier incarnation.
-		ours.Letters, l.size = nil, 0
+		ours.Letters, l.size, l.express.letters = nil, 0, nil
 		ours.ToIncarnation, ours.Echo = mail.FromIncarnation, mail.Challenge
 		ours.Challenge++
 		return true
@@ -74,6 +76,7 @@ func (l *Link) Accept(mail *wire.Mail) bool {
 
 // Send queues a letter, unless it is too large for a frame.
 func (l *Link) Send(letter wire.Letter) error {
+	l.express.noteSent(len(letter.Body))
 	if len(letter.Body) >= fullBytes {
 		l.Flush() // so that it has a frame to itself
 		alone := l.next
@@ -90,8 +93,9 @@ func (l *Link) Send(letter wire.Letter) error {
 	return nil
 }
 
-// Flush sends the letters that wait, as one frame.
+// Flush sends the letters that wait, as one frame for each way.
 func (l *Link) Flush() {
+	l.flushExpress()
 	if len(l.next.Letters) == 0 {
 		return
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 // limitLinks gives each node a link of that rate for what it receives.
@@ -26,9 +25,6 @@ func (c *cluster) limitLinks(rate string) {
 }
 
 func TestALargeBatchIsSavedOverSlowLinks(t *testing.T) {
-	if openbug.Reproduces(t, "a batch within the limits") {
-		return
-	}
 	c := newCluster(t)
 	memories := c.start(dev.Config{Shards: 1})
 	c.save(memories, "ana", "k", noise(100))
