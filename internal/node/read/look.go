@@ -21,19 +21,6 @@ func (s *Shard) LookCached(req *wire.Request) (look wire.Look, hit bool) {
 	return look, true
 }
 
-// Look does it in a lane. An error only means that the replicas will look for themselves.
-func (s *Shard) Look(req *wire.Request, done func(wire.Look)) {
-	s.server.inLane(s.server.lanes[short], forWrite(req.Owner), func(*admit.Ticket) {
-		var found wire.Look
-		if state, snapshot := s.viewOf(req.Owner); snapshot != nil {
-			if result := state.Look(snapshot, state.Place(req.Owner), req); snapshot.Close() == nil {
-				found = result
-			}
-		}
-		done(found)
-	}, nil)
-}
-
 // viewOf returns no snapshot if the shard does not hold the owner.
 func (s *Shard) viewOf(owner string) (*shard.State, packed.Snapshot) {
 	s.mu.RLock()
@@ -42,4 +29,20 @@ func (s *Shard) viewOf(owner string) (*shard.State, packed.Snapshot) {
 		return nil, nil
 	}
 	return s.state, s.server.store.SnapshotOf(s.state.Place(owner))
+}
+
+// Look does it in a lane, for requests of one owner. An error only means that the replicas will look for themselves.
+func (s *Shard) Look(owner string, requests []*wire.Request, done func([]wire.Look)) {
+	s.server.inLane(s.server.lanes[short], forWrite(owner), func(*admit.Ticket) {
+		found := make([]wire.Look, len(requests))
+		if state, snapshot := s.viewOf(owner); snapshot != nil {
+			for i, req := range requests {
+				found[i] = state.Look(snapshot, state.Place(owner), req)
+			}
+			if snapshot.Close() != nil {
+				clear(found)
+			}
+		}
+		done(found)
+	}, nil)
 }

@@ -142,10 +142,11 @@ func (w *Write) look(time.Duration) Verdict {
 		w.LookAhead()
 	}
 	if s := w.shard; w.cold {
-		s.rows.Look(w.wire(), func(found wire.Look) {
-			w.found, w.cold = found, false
-			s.Loop.Post(w.Run)
-		})
+		if next, busy := s.looking[w.Owner]; busy {
+			s.looking[w.Owner] = append(next, w)
+		} else {
+			s.lookOnDisk(w.Owner, []*Write{w})
+		}
 		return Wait
 	}
 	w.entry.Look = w.found
@@ -173,3 +174,26 @@ func (w *Write) ready(time.Duration) Verdict {
 func (w *Write) borrow(now time.Duration) Verdict { return w.shard.gate.Borrow(w, now) }
 
 func (w *Write) admit(now time.Duration) Verdict { return w.shard.gate.Admit(w, now) }
+
+// lookOnDisk serves all of an owner's writes that came during its last look. They go on together, and so share a sync.
+func (s *Shard) lookOnDisk(owner string, writes []*Write) {
+	const most = 64 // so that the lane's job stays short
+	if len(writes) == 0 {
+		delete(s.looking, owner)
+		return
+	}
+	requests := make([]*wire.Request, min(len(writes), most))
+	for i := range requests {
+		requests[i] = writes[i].wire()
+	}
+	s.looking[owner] = writes[len(requests):]
+	s.rows.Look(owner, requests, func(looks []wire.Look) {
+		s.Loop.Post(func(now time.Duration) {
+			s.lookOnDisk(owner, s.looking[owner])
+			for i, found := range looks {
+				writes[i].found, writes[i].cold = found, false
+				writes[i].Run(now)
+			}
+		})
+	})
+}

@@ -89,12 +89,14 @@ type Shard struct {
 	logged    logged
 	answering map[requestID]bool    // the batches that read and write, from their proposal to their answer
 	holds     map[memory.Hash]*hold // by the owner's place
+	looking   map[string][]*Write   // the owners with a look on disk under way, and the writes for their next
 }
 
 // NewShard returns a Shard with no write under way.
 func (s *Server) NewShard(log Log, gate Gate, rows *read.Shard, shipper *evidence.Shipper) *Shard {
 	sh := &Shard{Server: s, log: log, gate: gate, rows: rows, evidence: shipper, answering: map[requestID]bool{}, holds: map[memory.Hash]*hold{}}
 	sh.logged.ids = map[requestID]struct{}{}
+	sh.looking = map[string][]*Write{}
 	sh.Review()
 	return sh
 }
