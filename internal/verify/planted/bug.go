@@ -47,7 +47,7 @@ var bugs = slices.Concat(
 	selectionBugs, pagingBugs, langGraphBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
-	growthBugs, windowBugs, outageBugs, copyBugs,
+	growthBugs, windowBugs, outageBugs, roundBugs, copyBugs,
 )
 
 func named(name string) (*bug, error) {
