@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -430,7 +431,7 @@ func TestARebootedNodeOnANewAddressIsFoundAtOnce(t *testing.T) {
 		heard = heard || from == m.id && letter.Topic == wire.BeatBackTopic
 		return false
 	}
-	if c.wait(node.Lately / 2); !heard {
+	if c.wait(peers.Lately / 2); !heard {
 		t.Fatal("it has answered no heartbeat")
 	}
 }

@@ -14,8 +14,8 @@ import (
 
 func (n *Node) beatAll(now time.Duration) {
 	n.noteRest(now)
+	n.mail.Tick()
 	for _, id := range n.peers.neighbours {
-		n.peer(id).Tick()
 		if p, claims := n.peer(id), n.claims(id); now-p.beatAt+replica.BeatEvery/2 >= n.beatPeriod(p, claims != nil, now) {
 			n.beat(id, claims, now)
 		}
@@ -131,7 +131,7 @@ func (n *Node) clockFault(now time.Duration) string {
 	if n.clock.Present(now) != 0 {
 		return ""
 	}
-	if len(n.peers.clocks) > 0 && !n.hearsAnyone(now) {
+	if len(n.peers.clocks) > 0 && !n.mail.HearsAnyone(now) {
 		return "the node hears none of its peers, and so has no agreed time; check that they run and have its address"
 	}
 	return n.clock.Refusal().Message

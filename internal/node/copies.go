@@ -230,7 +230,7 @@ func (g *group) takeOffer(from wire.NodeID, said *wire.Offer, now time.Duration)
 		g.Send(from, wire.CopyingTopic, &wire.Copying{Transfer: said.Transfer, Stage: wire.CopyTooNew})
 	case g.snapshots.incoming == nil && (g.id == wire.ControlGroup || !n.claimed(said.Range, g.id)):
 		t := &n.transfers
-		t.addresses.Store(from, n.addressOf(from))
+		t.addresses.Store(from, n.mail.AddressOf(from))
 		t.receiver.Offered(g.id, from, said, g.replica.Joining(n.cfg.ID), now)
 	}
 }

@@ -46,7 +46,7 @@ func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Ex
 				if standing == access.Undated {
 					n.receiveUndated(mail, now)
 				} else {
-					n.receive(mail, now)
+					n.mail.Receive(mail, correspondent{n}, now)
 				}
 			})
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/control/placement"
+	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -22,13 +23,13 @@ type identity struct {
 	Control []wire.NodeID `json:"control"` // the founding voters; none at a node that joined later
 	Lost    []wire.NodeID `json:"lost,omitempty"`
 	// A binary before store version 4 drops the rest at its start, since it would not keep it true.
-	Unserved []wire.Range            `json:"unserved,omitempty"` // see unserved.go
-	Met      map[wire.NodeID]meeting `json:"met,omitempty"`      // see believe.go
+	Unserved []wire.Range                  `json:"unserved,omitempty"` // see unserved.go
+	Met      map[wire.NodeID]peers.Meeting `json:"met,omitempty"`      // see package peers
 }
 
 // loadIdentity also returns the last view that the node saved, if any.
 func (n *Node) loadIdentity() (view *wire.View, err error) {
-	if self := n.founder(n.cfg.ID); self != nil {
+	if self := peers.Founder(n.cfg.Founders, n.cfg.ID); self != nil {
 		n.cfg.Address = self.Address
 	} else if len(n.cfg.Contacts) == 0 {
 		return nil, fmt.Errorf("node %d is not among the founding nodes", n.cfg.ID)
@@ -44,7 +45,7 @@ func (n *Node) loadIdentity() (view *wire.View, err error) {
 	case n.identity.ID != n.cfg.ID:
 		return nil, fmt.Errorf("the directory belongs to node %d, not to node %d", n.identity.ID, n.cfg.ID)
 	}
-	n.recallDetours()
+	n.openOffice()
 	return view, n.saveIdentity()
 }
 
@@ -80,13 +81,6 @@ func controlVoters(founders []wire.Member) (voters []wire.NodeID) {
 	return voters
 }
 
-func (n *Node) founder(id wire.NodeID) *wire.Member {
-	if i := slices.IndexFunc(n.cfg.Founders, func(m wire.Member) bool { return m.ID == id }); i >= 0 {
-		return &n.cfg.Founders[i]
-	}
-	return nil
-}
-
 // member returns what is known of a node, or nil. The operator's address of a
 // founder comes first, since the map cannot be corrected until the nodes have met.
 // A node with a ticket announces its own.
@@ -100,14 +94,14 @@ func (n *Node) member(id wire.NodeID) *wire.Member {
 	if member != nil && member.Ticket != 0 {
 		return member
 	}
-	return cmp.Or(n.founder(id), member)
+	return cmp.Or(peers.Founder(n.cfg.Founders, id), member)
 }
 
 // contact returns whom to ask, at each turn, for the control group's leader and
 // the view. Every fourth is any member, since the voters that it knows may be gone.
 // A node that is not where the map has it may know of others.
 func (n *Node) contact(turn int) wire.NodeID {
-	if found := n.detoured(); len(found) > 0 && n.random.IntN(2) == 0 {
+	if found := n.mail.Detoured(); len(found) > 0 && n.random.IntN(2) == 0 {
 		return found[n.random.IntN(len(found))]
 	}
 	voters, members := n.identity.Control, slices.Concat(n.cfg.Founders, n.cfg.Contacts)

@@ -43,7 +43,7 @@ func (k kept) Migration() *wire.MigrationOrder {
 
 func (k kept) Peer(id wire.NodeID, now time.Duration) upkeep.Peer {
 	p := k.n.peer(id)
-	return upkeep.Peer{HeardAt: p.heardAt, MailAt: p.mailAt, Silent: now-p.heardAt > silentAfter, MayLag: p.health.mayLag(now)}
+	return upkeep.Peer{HeardAt: p.heardAt, MailAt: k.n.mail.LastMail(id), Silent: now-p.heardAt > silentAfter, MayLag: p.health.mayLag(now)}
 }
 
 func (k kept) Lost(id wire.NodeID) bool { return k.n.isLost(id) }

@@ -2,22 +2,18 @@ package node
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/loss"
+	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // This file is a node's part in declaring another lost. Package loss has the whole.
-
-// Lately is how long a node must be silent before it can be declared lost. That is longer
-// than the gaps between a neighbour's heartbeats.
-const Lately = 3 * clockBeatEvery
 
 // subjectOf returns the node that a call may end up barring, or zero.
 func subjectOf(call *wire.NodeCall) wire.NodeID {
@@ -31,33 +27,18 @@ func subjectOf(call *wire.NodeCall) wire.NodeID {
 // it since the call arrived, or none for a while in which this node ran.
 func (n *Node) listenFor(call *wire.NodeCall, arrived, now time.Duration, then func(now time.Duration)) {
 	id := subjectOf(call)
-	last := n.lastMail(id)
-	silent := now-max(last, n.startedAt) >= Lately
-	if call.DeclareLost != 0 && len(n.detoured()) > 0 && slices.Contains(n.peers.neighbours, id) {
+	last := n.mail.LastMail(id)
+	silent := now-max(last, n.startedAt) >= peers.Lately
+	if call.DeclareLost != 0 && len(n.mail.Detoured()) > 0 && slices.Contains(n.peers.neighbours, id) {
 		// A founder that is back at its listed address is heard from now on, and may be the only other survivor.
-		n.peer(id).givenUpAt = now
-		silent = silent && (n.hearsAnyone(now) || now-arrived >= Lately)
+		n.mail.GiveUp(id, now)
+		silent = silent && (n.mail.HearsAnyone(now) || now-arrived >= peers.Lately)
 	}
 	if id == 0 || n.isLost(id) || last > arrived || silent {
 		then(now)
 		return
 	}
 	n.loop.At(now+replica.BeatEvery, func(now time.Duration) { n.listenFor(call, arrived, now, then) })
-}
-
-func (n *Node) lastMail(from wire.NodeID) time.Duration {
-	if p := n.peers.byID[from]; p != nil {
-		return p.mailAt
-	}
-	return 0
-}
-
-func (n *Node) hears(id wire.NodeID, now time.Duration) bool {
-	return n.lastMail(id) != 0 && now-n.lastMail(id) < Lately && !n.isLost(id)
-}
-
-func (n *Node) hearsAnyone(now time.Duration) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(n.peers.byID)), func(id wire.NodeID) bool { return n.hears(id, now) })
 }
 
 func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply, now time.Duration) error {
@@ -76,7 +57,7 @@ func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply, now time.D
 	if call.Loss == nil {
 		return nil
 	}
-	reply.StoreFence, reply.Hears = n.storeFence(), new(n.hears(call.Loss.Subject, now))
+	reply.StoreFence, reply.Hears = n.storeFence(), new(n.mail.Hears(call.Loss.Subject, now))
 	vote, reply.Granted = loss.Vote(vote, call.Loss)
 	if reply.Loss = &vote; !reply.Granted {
 		return nil
@@ -93,9 +74,9 @@ func (n *Node) checkLoss(call *wire.NodeCall, vote wire.LossVote, now time.Durat
 	case call.Loss == nil:
 		return memory.Errorf(memory.BelowFloor, "this command is older than the node, and asks for no agreement; declare the loss with the newest lethe binary that the nodes run")
 	case n.isLost(id):
-	case n.hears(id, now):
+	case n.mail.Hears(id, now):
 		return loss.StillHeard(id, n.cfg.ID)
-	case !n.hearsAnyone(now):
+	case !n.mail.HearsAnyone(now):
 		return memory.Errorf(memory.Unavailable, "this node hears no other, so it cannot tell which of them is lost")
 	case !loss.Obeys(vote, id, call.Loss):
 		return memory.Errorf(memory.Conflict, "this node has not voted for the loss of node %d, or another declaration has overtaken that one", id)

@@ -24,6 +24,7 @@ import (
 	"github.com/lanternway/lethe/internal/node/apply"
 	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/node/durable"
+	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/rounds"
 	"github.com/lanternway/lethe/internal/node/sched"
@@ -124,9 +125,8 @@ type Node struct {
 	delays    delays
 	stopped   atomic.Bool
 
-	generations generations
-	held        bool // see window.go
-	eraseAges   eraseAges
+	held      bool // see window.go
+	eraseAges eraseAges
 
 	writes        write.Server
 	identity      identity
@@ -134,7 +134,8 @@ type Node struct {
 	stalled       bool // the disk was, at the last tick
 	health        health
 	appliers      apply.Pool
-	peers         peers
+	mail          *peers.Office
+	peers         neighbourhood
 	thrift        replica.Thrift
 	round         rounds.Round
 	inRound       []*group // whose proposals wait for its end
@@ -189,11 +190,10 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	n.budget = replica.NewBudget(n.replicationBytes())
 	n.keyring.Store(new(access.Keyring))
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
-	n.peers.incarnation = n.random.Uint64() | 1
-	n.relay = controller.Relay{Self: n.cfg.ID, Incarnation: n.peers.incarnation, Loop: n.loop, Send: n.send}
 
 	view, err := n.loadIdentity()
 	if err == nil {
+		n.relay = controller.Relay{Self: n.cfg.ID, Incarnation: n.mail.Incarnation(), Loop: n.loop, Send: n.send}
 		err = n.openSyncer(witness, view)
 	}
 	if err == nil {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,61 +10,42 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/base/spare"
 	"github.com/lanternway/lethe/internal/node/controller"
-	"github.com/lanternway/lethe/internal/raft/link"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// peers is the node's side of its exchanges with other nodes.
-type peers struct {
-	incarnation uint64
-	byID        map[wire.NodeID]*peer
-	withMail    []*peer
-	bodies      []byte        // of the Raft messages in that mail
-	neighbours  []wire.NodeID // those that share a group with this node, sorted
-	clocks      []wire.NodeID // those of them that vote where it does, and so have a say in the time
-	undated     []wire.NodeID // see undated.go
+// A neighbourhood is what heartbeats tell of other nodes.
+type neighbourhood struct {
+	byID       map[wire.NodeID]*peer
+	bodies     []byte        // of the Raft messages in that mail
+	neighbours []wire.NodeID // those that share a group with this node, sorted
+	clocks     []wire.NodeID // those of them that vote where it does, and so have a say in the time
+	undated    []wire.NodeID // see undated.go
 	// confirmAfter is the arrival of the latest read that waits for a heartbeat.
 	confirmAfter time.Duration
-	detours      map[wire.NodeID]*detour
-	calledOutAt  time.Duration
-	suggested    bool // see suggestJoining
 }
 
 // maxBodiesBytes is the largest buffer of messages that is added to.
 const maxBodiesBytes = 2 << 20
 
 type peer struct {
-	*link.Link
 	binary      memory.Version // as its last mail said
-	hasMail     bool
 	beatAt      time.Duration
 	beatPending bool
 	askedAt     time.Duration // when the first of those that are pending was sent
 	heardAt     time.Duration // when it last answered one
-	mailAt      time.Duration // when it last sent anything that its link let through
-	seenAt      time.Duration // or did not
-	givenUpAt   time.Duration // when an operator last asked to bar it
 	stalledAt   time.Duration // when it last said that its disk has stalled
 	health      peerHealth
-	hailedAt    time.Duration
-	doubtedAt   time.Duration
-	doubter     doubter
-	refuseAt    string // where the answer goes to the mail in hand, if its address is not believed
-	news        newsExchange
 }
 
 func (n *Node) peer(id wire.NodeID) *peer {
 	p := n.peers.byID[id]
 	if p == nil {
-		p = &peer{Link: link.New(n.cfg.ID, id, n.peers.incarnation, func(frame []byte) { n.deliver(n.host.Send, id, frame) })}
-		p.SetExpress(func(frame []byte) { n.deliver(n.host.SendExpress, id, frame) })
+		p = new(peer)
 		if n.peers.byID == nil {
 			n.peers.byID = map[wire.NodeID]*peer{}
 		}
 		n.peers.byID[id] = p
-		p.SetStoreVersion(n.cfg.StoreVersion)
-		p.SetCluster(n.cluster.Load())
 	}
 	return p
 }
@@ -86,13 +66,11 @@ func (n *Node) meetPeers() {
 		return slices.DeleteFunc(slices.Compact(ids), func(id wire.NodeID) bool { return id == n.cfg.ID || n.isLost(id) })
 	}
 	n.peers.neighbours, n.peers.clocks = others(append(members, n.peers.undated...)), others(voters)
-	for p := range maps.Values(n.peers.byID) {
-		p.SetCluster(n.cluster.Load())
-	}
+	n.mail.NoteCluster()
 }
 
 func (n *Node) send(to wire.NodeID, topic wire.Topic, group wire.GroupID, body codec.Codable) {
-	n.sendLetter(to, wire.Letter{Topic: topic, Group: group, Body: codec.Append(nil, body)})
+	n.mail.Send(to, wire.Letter{Topic: topic, Group: group, Body: codec.Append(nil, body)})
 }
 
 func (n *Node) sendRaft(group wire.GroupID, m *raftpb.Message) {
@@ -103,93 +81,16 @@ func (n *Node) sendRaft(group wire.GroupID, m *raftpb.Message) {
 	bodies, err := raftlog.AppendMessage(n.peers.bodies, m)
 	if n.stop(err); err == nil {
 		n.peers.bodies = bodies
-		n.post(wire.NodeID(m.GetTo()), wire.Letter{Topic: wire.RaftTopic, Group: group, Body: bodies[start:]}, slices.Contains(urgentMessages, m.GetType()))
-	}
-}
-
-// Leases, elections and the agreed time rest on these.
-var (
-	urgentTopics   = []wire.Topic{wire.BeatTopic, wire.BeatBackTopic, wire.LastTimeTopic, wire.HealthTopic}
-	urgentMessages = []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp}
-)
-
-func (n *Node) sendLetter(to wire.NodeID, letter wire.Letter) {
-	n.post(to, letter, slices.Contains(urgentTopics, letter.Topic))
-}
-
-func (n *Node) post(to wire.NodeID, letter wire.Letter, urgent bool) {
-	if n.isLost(to) && letter.Topic != wire.BarredTopic {
-		return
-	}
-	p := n.peer(to)
-	n.renewLetterhead(to, p)
-	send := p.Send
-	if urgent {
-		send = p.SendUrgent
-	}
-	if err := send(letter); err != nil {
-		n.cfg.Logger.Error("a message cannot be sent", "to", to, "topic", letter.Topic, "group", letter.Group, "error", err)
-	} else if !p.hasMail {
-		p.hasMail = true
-		n.peers.withMail = append(n.peers.withMail, p)
+		n.mail.SendRaft(group, m, bodies[start:])
 	}
 }
 
 func (n *Node) flushMail(now time.Duration) {
 	n.health.mailLeft(now)
 	n.beatForReads(now)
-	n.callOut(now)
 	n.releaseIfAnswered(now)
-	for _, p := range n.peers.withMail {
-		n.hailIfUnheard(p, now)
-		p.Flush()
-		p.hasMail = false
-	}
-	n.peers.withMail, n.peers.bodies = n.peers.withMail[:0], spare.Emptied(n.peers.bodies)
-}
-
-// receive takes a peer's mail. What cannot be decoded is dropped, like lost mail.
-func (n *Node) receive(mail *wire.Mail, now time.Duration) {
-	if mail.From == n.cfg.ID {
-		return
-	}
-	if slices.Contains(n.peers.neighbours, mail.From) {
-		n.peer(mail.From).seenAt = now
-	}
-	if address := n.takeHail(mail, now); address != "" {
-		p := n.peer(mail.From)
-		p.Flush()
-		p.refuseAt = address
-		defer func() {
-			p.Flush()
-			p.refuseAt = ""
-		}()
-	}
-	if n.addressOf(mail.From) == "" || n.fromFormerMachine(mail, now) || !n.peer(mail.From).Accept(mail) {
-		return
-	}
-	if n.isLost(mail.From) {
-		if n.knownMap().IsLost(mail.From) { // it stops at this, so one node's word is not enough
-			n.sendLetter(mail.From, wire.Letter{Topic: wire.BarredTopic})
-		}
-		return
-	}
-	if n.stop(n.checkPeersBinary(mail)); n.err != nil {
-		return
-	}
-	n.peer(mail.From).mailAt, n.peer(mail.From).binary = now, mail.StoreVersion
-	n.followNews(mail)
-	current := true
-	for _, letter := range mail.Letters {
-		switch {
-		case n.err != nil || !n.heeds(mail, letter):
-		case letter.Topic == wire.GenerationTopic:
-			current = n.checkGenerations(mail.From, letter, now)
-		case letter.Topic == wire.AskTopic && n.generations.unsynced > 0: // it asks again
-		case current || letter.Topic == wire.BarredTopic: // the sender follows no news of a node that it has barred
-			n.open(mail.From, letter, now)
-		}
-	}
+	n.mail.Flush(now)
+	n.peers.bodies = spare.Emptied(n.peers.bodies)
 }
 
 func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
@@ -212,9 +113,9 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(spare *wire.Spare) { n.noteSpare(from, spare, now) })
 	case wire.CheckInTopic:
 		decoded(letter, func(in *wire.CheckIn) { n.send(from, wire.BriefingTopic, 0, n.brief(from, in, now)) })
-		n.passOnDetours(from)
+		n.mail.PassOnDetours(from)
 	case wire.AddressTopic:
-		n.takeDetours(from, letter, now)
+		n.mail.TakeDetours(from, letter, now)
 	case wire.BriefingTopic:
 		decoded(letter, func(briefing *wire.Briefing) { n.briefed(from, briefing, now) })
 	case wire.PassedCheckInTopic:

@@ -33,7 +33,7 @@ var undatedTopics = []wire.Topic{
 func (n *Node) receiveUndated(mail *wire.Mail, now time.Duration) {
 	letters := slices.Clone(mail.Letters)
 	mail.Letters = slices.DeleteFunc(mail.Letters, func(letter wire.Letter) bool { return !slices.Contains(undatedTopics, letter.Topic) })
-	if n.receive(mail, now); n.lastMail(mail.From) != now {
+	if n.mail.Receive(mail, correspondent{n}, now); n.mail.LastMail(mail.From) != now {
 		return
 	}
 	if !slices.Contains(n.peers.undated, mail.From) {
@@ -54,9 +54,7 @@ func (n *Node) takeStrangers(briefing *wire.Briefing) {
 		return
 	}
 	for _, m := range delta.Members {
-		if !m.Lost && m.ID != n.cfg.ID && n.addressOf(m.ID) == "" {
-			n.setDetour(wire.NodeAddress{NodeGeneration: wire.NodeGeneration{Node: m.ID, Generation: n.generations.latest[m.ID]}, Address: m.Address}, 0)
-		}
+		n.mail.TakeStranger(m)
 	}
 }
 

@@ -39,7 +39,7 @@ func (n *Node) release(now time.Duration) error {
 	if !n.held {
 		return nil
 	}
-	return n.rejoinAbove(n.generations.latest[n.cfg.ID], now)
+	return n.mail.Rejoin(now)
 }
 
 func (n *Node) errBelowWindow() *memory.Error {

@@ -12,13 +12,13 @@ var generationBugs = []bug{
 	{
 		name: "superseded-store-goes-on", promise: check.Saved,
 		mistake: "A store that is told of a later generation takes a new one, and does not rejoin.",
-		edits:   []edit{{"node/generation.go", `err = cmp.Or(err, g.replica.Rejoin(now))`, ``}},
+		edits:   []edit{{"node/correspondent.go", `err = cmp.Or(err, g.replica.Rejoin(now))`, ``}},
 		test:    test{"node", "TestFormerDirectoryLosesNoWrite"},
 	},
 	{
 		name: "generation-not-passed-on", promise: check.Saved,
 		mistake: "A node knows only the generations of the peers that it has met.",
-		edits:   []edit{{"node/generation.go", `if news.Rank > g.latest[news.Node].Rank {`, `if false {`}},
+		edits:   []edit{{"node/peers/generation.go", `if news.Rank > g.latest[news.Node].Rank {`, `if false {`}},
 		test:    test{"node", "TestFormerDirectoryLosesNoWriteBesideAStranger"},
 	},
 	{
@@ -30,7 +30,7 @@ var generationBugs = []bug{
 	{
 		name: "generation-not-synced", promise: check.Saved,
 		mistake: "A node lets a peer rejoin before it has synced that peer's generation.",
-		edits:   []edit{{"node/peers.go", `.generations.unsynced > 0:`, `.generations.unsynced < 0:`}},
+		edits:   []edit{{"node/peers/office.go", `.generations.unsynced > 0:`, `.generations.unsynced < 0:`}},
 		test:    test{"node", "TestNoRejoinBeforeThePeersHaveSyncedTheGeneration"},
 	},
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/loss"
-	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -167,7 +167,7 @@ func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) 
 		}
 		limit := nodeAnswerLimit
 		if call.Loss.Subject != 0 || call.DeclareLost != 0 {
-			limit += node.Lately // for which a node may listen first
+			limit += peers.Lately // for which a node may listen first
 		}
 		for deadline := w.now + limit; waiting > 0 && w.now < deadline; {
 			w.sleep(10 * time.Millisecond)

@@ -1,4 +1,4 @@
-package node
+package peers
 
 import (
 	"cmp"
@@ -37,59 +37,39 @@ type newsExchange struct {
 	letterhead  [3]uint64 // what the current one was made from
 }
 
-func (n *Node) openGenerations() error {
-	g := &n.generations
-	g.latest = map[wire.NodeID]wire.Generation{}
-	err := n.read(func(r kv.Reader) error {
-		for key, value := range r.Scan(layout.Generations()) {
-			var known wire.Generation
-			if err := codec.Decode(value, &known); err != nil {
-				return err
-			}
-			g.learn(layout.NodeIn(key), known)
-		}
-		return nil
-	})
-	if err == nil && !n.syncer.DiskCurrent {
-		return n.beginGeneration(n.rankAbove(g.latest[n.cfg.ID]))
-	}
-	return err
-}
-
 func (g *generations) learn(id wire.NodeID, latest wire.Generation) {
 	g.latest[id], g.learned = latest, append(g.learned, id)
 }
 
 // rankAbove goes by the clock, so that an empty store is seldom refused at first.
-func (n *Node) rankAbove(known wire.Generation) uint64 {
-	return max(known.Rank+1, uint64(max(n.host.Wall(), 0)))
+func (o *Office) rankAbove(known wire.Generation) uint64 {
+	return max(known.Rank+1, uint64(max(o.host.Wall(), 0)))
 }
 
-func (n *Node) beginGeneration(rank uint64) error {
-	return n.saveGeneration(n.cfg.ID, wire.Generation{Rank: rank, Nonce: uint64(n.random.Uint32() | 1)})
+func (o *Office) beginGeneration(rank uint64) error {
+	return o.saveGeneration(o.cfg.ID, wire.Generation{Rank: rank, Nonce: uint64(o.cfg.Random.Uint32() | 1)})
 }
 
-func (n *Node) saveGeneration(id wire.NodeID, latest wire.Generation) error {
-	g := &n.generations
+func (o *Office) saveGeneration(id wire.NodeID, latest wire.Generation) error {
+	g := &o.generations
 	g.learn(id, latest)
 	g.unsynced++
-	n.syncer.AfterSync(true, func() { g.unsynced-- })
-	return n.save(layout.Generation(id), codec.Append(nil, &latest))
+	return o.node.Save(layout.Generation(id), codec.Append(nil, &latest), func() { g.unsynced-- })
 }
 
 // renewLetterhead comes before each letter.
-func (n *Node) renewLetterhead(to wire.NodeID, p *peer) {
-	if basis := [3]uint64{uint64(len(n.generations.learned)), p.news.told, p.news.heard}; basis != p.news.letterhead {
+func (o *Office) renewLetterhead(to wire.NodeID, p *peer) {
+	if basis := [3]uint64{uint64(len(o.generations.learned)), p.news.told, p.news.heard}; basis != p.news.letterhead {
 		p.news.letterhead = basis
-		p.SetLetterhead(n.letterhead(to))
+		p.SetLetterhead(o.letterhead(to))
 	}
 }
 
-func (n *Node) letterhead(to wire.NodeID) wire.Letter {
-	g, exchange := &n.generations, n.peer(to).news
-	head := &wire.Generations{From: g.latest[n.cfg.ID], To: g.latest[to], Learned: uint64(len(g.learned)), Heard: exchange.heard}
+func (o *Office) letterhead(to wire.NodeID) wire.Letter {
+	g, exchange := &o.generations, o.peer(to).news
+	head := &wire.Generations{From: g.latest[o.cfg.ID], To: g.latest[to], Learned: uint64(len(g.learned)), Heard: exchange.heard}
 	for _, id := range g.learned[exchange.told:] {
-		if id != n.cfg.ID && id != to {
+		if id != o.cfg.ID && id != to {
 			head.News = append(head.News, wire.NodeGeneration{Node: id, Generation: g.latest[id]})
 		}
 	}
@@ -97,49 +77,65 @@ func (n *Node) letterhead(to wire.NodeID) wire.Letter {
 }
 
 // followNews begins anew with each process of a peer, since a crash may have taken back what the last was told.
-func (n *Node) followNews(mail *wire.Mail) {
-	exchange := &n.peer(mail.From).news
+func (o *Office) followNews(mail *wire.Mail) {
+	exchange := &o.peer(mail.From).news
 	if exchange.incarnation != mail.FromIncarnation {
 		*exchange = newsExchange{incarnation: mail.FromIncarnation}
 	}
 }
 
 // checkGenerations takes the beginning of a peer's mail, and reports whether the rest counts.
-func (n *Node) checkGenerations(from wire.NodeID, letterhead wire.Letter, now time.Duration) bool {
-	g, exchange := &n.generations, &n.peer(from).news
+func (o *Office) checkGenerations(from wire.NodeID, letterhead wire.Letter, now time.Duration) bool {
+	g, exchange := &o.generations, &o.peer(from).news
 	var head wire.Generations
 	if codec.Decode(letterhead.Body, &head) != nil || head.Heard > uint64(len(g.learned)) {
 		return false
 	}
 	for _, news := range head.News {
 		if news.Rank > g.latest[news.Node].Rank {
-			n.stop(n.saveGeneration(news.Node, news.Generation))
+			o.node.Stop(o.saveGeneration(news.Node, news.Generation))
 		}
 	}
 	exchange.told, exchange.heard = max(exchange.told, head.Heard), max(exchange.heard, head.Learned)
 
-	if head.To.Supersedes(g.latest[n.cfg.ID]) {
-		n.cfg.Logger.Warn("this node's id has run on another store since this one; its replicas rejoin")
-		n.stop(n.rejoinAbove(head.To, now))
+	if head.To.Supersedes(g.latest[o.cfg.ID]) {
+		o.cfg.Logger.Warn("this node's id has run on another store since this one; its replicas rejoin")
+		o.node.Stop(o.rejoinAbove(head.To, now))
 	}
 	switch known := g.latest[from]; {
 	case known.Supersedes(head.From):
-		n.sendLetter(from, n.letterhead(from))
+		o.Send(from, o.letterhead(from))
 		return false
 	case known != head.From:
-		n.stop(n.saveGeneration(from, head.From))
+		o.node.Stop(o.saveGeneration(from, head.From))
 	}
-	n.stop(n.noteMeeting(from, head.From))
+	o.node.Stop(o.noteMeeting(from, head.From))
 	return true
 }
 
-func (n *Node) rejoinAbove(latest wire.Generation, now time.Duration) (err error) {
-	n.held = false
-	for _, g := range n.groups {
-		g.stopSending()
-		g.touch()
-		err = cmp.Or(err, g.replica.Rejoin(now))
+// OpenGenerations loads them, and begins one of this node's unless its disk is current.
+func (o *Office) OpenGenerations(r kv.Reader, diskCurrent bool) error {
+	g := &o.generations
+	g.latest = map[wire.NodeID]wire.Generation{}
+	for key, value := range r.Scan(layout.Generations()) {
+		var known wire.Generation
+		if err := codec.Decode(value, &known); err != nil {
+			return err
+		}
+		g.learn(layout.NodeIn(key), known)
 	}
+	if diskCurrent {
+		return nil
+	}
+	return o.beginGeneration(o.rankAbove(g.latest[o.cfg.ID]))
+}
+
+// Rejoin has the node's replicas rejoin, as a new generation.
+func (o *Office) Rejoin(now time.Duration) error {
+	return o.rejoinAbove(o.generations.latest[o.cfg.ID], now)
+}
+
+func (o *Office) rejoinAbove(latest wire.Generation, now time.Duration) error {
 	// Commits become durable in order, so no crash leaves the new generation without the rest.
-	return cmp.Or(err, n.forgetUnserved(), n.beginGeneration(n.rankAbove(latest)))
+	return cmp.Or(o.node.Rejoin(now), o.beginGeneration(o.rankAbove(latest)))
 }
