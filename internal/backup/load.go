@@ -46,6 +46,7 @@ type Loader struct {
 	owner *history
 	lost  erase.Imported // its evidence for erase.LostCopies, or zero
 	// The owner's notes become items, of which there may be too many for one Load.
+	unsent    []Note // whose erases come first
 	queued    []item
 	shortened map[memory.Hash]bool // by scope
 
@@ -85,6 +86,11 @@ func (l *Loader) Step(b Bucket) (_ Load, err error) {
 
 func (l *Loader) advance() (err error) {
 	switch p := l.part; {
+	case len(l.unsent) > 0:
+		if note := &l.unsent[0]; note.Epoch != 0 {
+			l.add(item{kind: evidenceItem, place: note.Place, epoch: note.Epoch, evidence: erase.Evidence{Time: note.Time, Scope: note.Scope}})
+		}
+		l.unsent = l.unsent[1:]
 	case len(l.queued) > 0:
 		l.add(l.queued[0])
 		l.queued = l.queued[1:]
@@ -192,11 +198,8 @@ func (l *Loader) beginOwner(owner item) (err error) {
 		return err
 	}
 	l.load.Next = Checkpoint{Place: owner.place, Tally: l.tally}
-	owner.epoch += uint64(len(l.owner.erases))
+	owner.epoch, l.unsent = l.owner.epoch, l.owner.notes
 	l.add(owner)
-	for _, note := range l.owner.erases {
-		l.queued = append(l.queued, item{kind: evidenceItem, place: owner.place, epoch: note.Epoch, evidence: erase.Evidence{Time: note.Time, Scope: note.Scope}})
-	}
 	if l.Version2 {
 		return nil
 	}
@@ -205,7 +208,7 @@ func (l *Loader) beginOwner(owner item) (err error) {
 		l.queued = append(l.queued, item{kind: importsItem, place: owner.place}, // or no backup would look for it
 			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: l.lost})
 	}
-	l.queueShortened(asDeadlines(notes))
+	l.queueShortened(l.owner.notes)
 	return nil
 }
 

@@ -63,15 +63,16 @@ type chapter struct {
 type history struct {
 	place    memory.Hash
 	chapters []chapter
-	erases   []Note // by epoch
+	notes    []Note // by time, and so the erases by epoch
+	epoch    uint64 // after them
 }
 
 var errMovedOn = errors.New("the target has evidence that is newer than this restore, so its cluster is still running; restore again, into a new cluster")
 
 // newHistory takes the eras and the owner's notes, both by time. The last era is
-// the restore's own, and the owner was at the given epoch before the notes.
+// the restore's own, and the owner was at the given epoch before the notes. It uses those up.
 func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*history, error) {
-	h, final := &history{place: place}, eras[len(eras)-1]
+	h, final := &history{place: place, notes: asDeadlines(notes)}, eras[len(eras)-1]
 	for _, e := range eras {
 		if !e.Range.Contains(place) {
 			continue
@@ -85,7 +86,7 @@ func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*hi
 		h.chapters = append(h.chapters, chapter{era: e, ended: final.began})
 	}
 	at := 0
-	for _, note := range asDeadlines(notes) {
+	for _, note := range h.notes {
 		for at < len(h.chapters)-1 && note.Time > h.chapters[at].ended {
 			at++
 		}
@@ -97,16 +98,17 @@ func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*hi
 			return nil, fmt.Errorf("%w: nothing shows the erase that took the owner at %s to epoch %d", ErrGap, place, epoch)
 		}
 		h.chapters[at].erases.Add(place, note.Scope, note.Epoch)
-		h.erases = append(h.erases, note)
 	}
+	h.epoch = epoch
 	return h, nil
 }
 
 // asDeadlines deals with the records that got more ancestors after the backup. The
 // notes do not name those, so the outdated row ends at the owner's next erase that
 // took any derived record: it may have been this one. Likewise, one that came to share a
-// lifetime has the earliest deadline that this was given since.
-func asDeadlines(notes []Note) (settled []Note) {
+// lifetime has the earliest deadline that this was given since. It works in place.
+func asDeadlines(notes []Note) []Note {
+	first := len(notes)
 	var nextErase memory.Time
 	var later chapter
 	for _, note := range slices.Backward(notes) {
@@ -129,10 +131,10 @@ func asDeadlines(notes []Note) (settled []Note) {
 		default:
 			note.Deadline = nextErase
 		}
-		settled = append(settled, note)
+		first--
+		notes[first] = note
 	}
-	slices.Reverse(settled)
-	return settled
+	return notes[first:]
 }
 
 func (c *chapter) shorten(note Note) {
@@ -205,7 +207,7 @@ func (c *chapter) endSooner(record *barrier.Carried, scope memory.Hash) bool {
 // erasedWhole reports whether the owner has been erased since the backup.
 func (h *history) erasedWhole(hasher memory.Hasher) bool {
 	whole := erase.Scope(hasher, h.place, memory.Namespace{}, "")
-	return slices.ContainsFunc(h.erases, func(note Note) bool { return note.Scope == whole })
+	return slices.ContainsFunc(h.notes, func(note Note) bool { return note.Epoch != 0 && note.Scope == whole })
 }
 
 // names reports whether an erase can still reach the record by each of its ancestors.

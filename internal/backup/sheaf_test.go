@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -22,5 +23,18 @@ func TestASheafKeepsWithinItsLimit(t *testing.T) {
 		if notes := s.take(place); len(notes) != each {
 			t.Fatalf("place %s has %d notes", place, len(notes))
 		}
+	}
+}
+
+func TestASheafKeepsWithinItsLimitForOneOwner(t *testing.T) {
+	if openbug.Reproduces(t, "it holds 1000 notes") {
+		return
+	}
+	s := sheaf{wants: func(memory.Hash) bool { return true }, limit: 100}
+	for epoch := range uint64(1000) {
+		s.add(Note{Epoch: epoch + 1})
+	}
+	if len(s.owned) > 100 {
+		t.Errorf("it holds %d notes", len(s.owned))
 	}
 }
