@@ -94,7 +94,7 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 	go ration.Patrol(ctx, g.replies)
 	failed := make(chan error, 1)
 	go func() {
-		failed <- server.Serve(listener)
+		failed <- server.Serve(listener, g.gates.cpu.pacer(ctx))
 		stop()
 	}()
 

@@ -55,6 +55,18 @@ func (r *rounds) enter(ctx context.Context, d *demand) (admit.Ticket, error) {
 	return ticket, err
 }
 
+// pacer returns a function that has new connections take turns with calls. A thousand at once would hold all those up for 100 ms.
+func (r *rounds) pacer(ctx context.Context) func() {
+	const inATurn = 24
+	accepted := 0
+	return func() {
+		if accepted++; accepted%inATurn == 0 {
+			ticket, _ := enter(ctx, r.gate, admit.Work{Class: admit.Control, Cost: roundCost / 4}) // if it is refused, it goes unpaced
+			r.takeOver(&ticket, admit.Control)
+		}
+	}
+}
+
 // decoded follows enter. Bulk work keeps its ticket until then, since Go polls in between work that takes over 10 ms.
 func (r *rounds) decoded(ticket *admit.Ticket, d *demand) {
 	if d.class == admit.Bulk {

@@ -79,7 +79,7 @@ func TestScreenedAndServedRequestsKeepTheirOrder(t *testing.T) {
 		return []byte("HTTP/1.1 429 Too Many Requests\r\nContent-Length: 0\r\n\r\n")
 	}
 	server := New(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), screen, 1<<30, nil, slog.New(slog.DiscardHandler))
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(listener, func() {}) }()
 	defer server.Shutdown(t.Context())
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {

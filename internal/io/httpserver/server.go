@@ -68,11 +68,12 @@ func New(handler http.Handler, screen Screen, memoryBytes int64, https *tls.Conf
 func BodyBytes(memoryBytes int64) int64 { return max(memoryBytes/16, wire.MaxRequestBytes) }
 
 // Serve answers on the listener until Shutdown, and cuts off stalled clients meanwhile.
-func (s *Server) Serve(listener *arrival.Listener) error {
+// It calls pace before it accepts each connection.
+func (s *Server) Serve(listener *arrival.Listener, pace func()) error {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	go ration.Patrol(ctx, s.connections, s.heads, s.parts, s.bodies)
-	if err := s.http.Serve(headListener{lingeringListener{listener}, s.https, s.heads, s.screen}); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.http.Serve(headListener{lingeringListener{listener}, s.https, s.heads, s.screen, pace}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
