@@ -38,9 +38,13 @@ Each row has those above it. These are ratios to `PostgresSaver` at 50 turns, fr
 | `httptools` on plain sockets in place of `urllib3`; unchanged messages are not serialized again | 1.1 to 1.15 |
 | The input's checkpoint shares the request of the one after it | 0.8 to 1.03 |
 
-The guess was that requests cost by their number. But LangGraph already sent writes beside checkpoints, and what counted was the commits in a row: three, and now two.
+A quiet machine then showed 1.0 to 1.2. A commit there takes under 2 ms, so a run's last writes were still asleep after their checkpoint had saved them. They now look halfway.
+And a process remembers the keys of the checkpoint that it saved last, and asks for those records along with the latest head. If the head is another, it reads again,
+and stops guessing in that thread until a guess would have been right.
+
+The first idea was that requests cost by their number. But LangGraph already sent writes beside checkpoints, and what counted was the commits in a row: three, and now two.
 The transport was the other surprise. A request took 0.6 to 1.1 ms of the client's CPU in `urllib3`, and takes 0.2 to 0.3. A sketch of it alone gained 16 to 21%.
 
 To skip a message, identity is not enough, since nodes change messages in place. The saver compares what `marshal` makes of its fields.
 
-The goal of 0.5 is missed. LangGraph's own work is 0.3 to 0.4 of PostgreSQL's wait, and at 50 turns two commits and two reads are another 0.37.
+The goal of 0.5 is missed. LangGraph's own work is 0.3 to 0.4 of PostgreSQL's wait, and at 50 turns most of the rest is two commits and the read.

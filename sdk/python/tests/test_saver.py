@@ -8,6 +8,7 @@ import os
 import random
 import re
 import time
+from collections import OrderedDict
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Annotated, TypedDict
@@ -33,7 +34,9 @@ from lethe import (
     StaleEpochError,
     TooLargeError,
 )
+from lethe._http import BlockingPool
 from lethe.langgraph import LetheSaver, LetheStore
+from lethe.langgraph._checkpointer import _guesses
 
 
 def add_all(messages, updates):
@@ -426,3 +429,51 @@ def test_bad_calls_are_refused(saver, endpoint_at_floor_4):
             call()
     with saver_on(Lethe(endpoint_at_floor_4, version=2)) as early, pytest.raises(NeedsFloorError):
         early.get_tuple(on("ana/1"))
+
+
+def test_the_latest_takes_one_request_until_another_process_has_saved(endpoint, owner, monkeypatch):
+    saver = saver_on(endpoint)
+    graph, config = chat().compile(checkpointer=saver), on(f"{owner}/chat")
+    sent, send = [], BlockingPool.send
+    monkeypatch.setattr(BlockingPool, "send", lambda pool, request: sent.append(request) or send(pool, request))
+
+    def read():
+        sent.clear()
+        return texts(graph.get_state(config).values)[::2], len(sent)
+
+    for text in "ab":
+        graph.invoke(say(text), config)
+    assert read() == (["a", "b"], 1)
+    saver.put_writes(graph.get_state(config).config, [("note", "later")], "task")
+    assert saver.get_tuple(config).pending_writes == [("task", "note", "later")]
+
+    with monkeypatch.context() as elsewhere:
+        elsewhere.setattr(_guesses, "_guesses", OrderedDict())
+        graph.invoke(say("c"), config)
+    assert read() == (["a", "b", "c"], 2)
+    for text in "de":
+        graph.invoke(say(text), config)
+    assert read() == (list("abcde"), 1)
+
+    saver.delete_thread(f"{owner}/chat")
+    assert read() == ([], 1)
+
+
+@any_durability
+@pytest.mark.parametrize("whole_owner", [False, True])
+def test_a_run_that_began_with_one_request_saves_nothing_after_an_erase(endpoint, owner, durability, whole_owner):
+    saver, other, config = saver_on(endpoint), Lethe(endpoint), on(f"{owner}/chat")
+
+    def erasing(state):
+        if texts(state)[-1] == "c" and whole_owner:
+            other.erase_owner(owner)
+        elif texts(state)[-1] == "c":
+            other.erase_namespace(owner, ["checkpoints"])
+        return answer(state)
+
+    graph = chat(erasing).compile(checkpointer=saver)
+    for text in "ab":
+        graph.invoke(say(text), config, durability=durability)
+    with pytest.raises(StaleEpochError):
+        graph.invoke(say("c"), config, durability=durability)
+    assert not list(other.all(owner))

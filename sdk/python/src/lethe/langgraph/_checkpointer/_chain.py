@@ -18,6 +18,7 @@ from ._values import Value
 
 _LINGER = 0.002  # seconds; a step's checkpoint follows its last task's writes much sooner
 _LOOKS = 8
+_NAPS = 2  # each ends by taking the interpreter from the thread that saves
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,11 +64,11 @@ class Chain:
         """Waits a little for the checkpoint that follows them."""
         with self._lock:
             self._waiting.append(writes)
-        yield _LINGER
+        yield from self._linger(writes)
         if writes.checkpoints and writes in self._waiting:  # the next could not begin sooner
-            yield _LINGER
+            yield from self._linger(writes)
         while self.saving and writes in self._waiting:
-            yield _LINGER
+            yield from self._linger(writes)
         with self._lock:
             if writes not in self._waiting:
                 return
@@ -80,6 +81,12 @@ class Chain:
             raise
         finally:
             self._sending.remove(writes)
+
+    def _linger(self, writes: Parcel) -> Plan[None]:
+        """A commit may take less than the whole wait, and the run cannot end before this has."""
+        for _ in range(_NAPS):
+            if writes in self._waiting:
+                yield _LINGER / _NAPS
 
     def hand_over_input(self, checkpoint: Parcel) -> Plan[bool]:
         """Gives the checkpoint of a run's input to the writes that follow it. No durability waits for it alone."""

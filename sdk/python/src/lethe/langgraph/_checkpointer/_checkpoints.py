@@ -24,7 +24,7 @@ from ..._operations import Check, Get, List, Put
 from ..._results import Found, Json, Memory, Page
 from ..._session import Plan
 from .._runs import Name
-from . import _transcripts, _values, _writes
+from . import _guesses, _transcripts, _values, _writes
 from ._chain import Chain, Parcel, Parent, chain_of, joined
 from ._thread import GoneError, Thread, gone
 from ._values import Value
@@ -38,6 +38,7 @@ _DELTAS = "counters_since_delta_snapshot"  # in the metadata of a graph with a D
 class Head:
     record: Memory
     validity: Validity
+    below: dict[Name, Memory] | None = None  # its writes and values, if they came with it
 
     @property
     def ns(self) -> str:
@@ -56,6 +57,15 @@ def find(thread: Thread, ns: str, id: str | None, *, refresh: bool = False) -> P
         return Head(found.memory, found.validity) if found.memory else None
     page: Page = yield from thread.read(List(heads, order="-key", limit=1, refresh_ttl=refresh))
     return Head(page.memories[0], page.validity) if page.memories else None
+
+
+def find_to_load(thread: Thread, ns: str, id: str | None, *, refresh: bool) -> Plan[Head | None]:
+    if id or refresh or not (guess := _guesses.recall(thread, ns)):
+        return (yield from find(thread, ns, id, refresh=refresh))
+    ahead = _reads(thread, ns, guess.id, guess.channels) if guess.trusted else []
+    page, below = yield from thread.read_ahead(List(thread.at("heads", ns), order="-key", limit=1), ahead)
+    guess.trusted = [(each.key, each.value["channels"]) for each in page.memories] == [(guess.id, guess.channels)]
+    return Head(page.memories[0], page.validity, below if guess.trusted else None) if page.memories else None
 
 
 def while_it_lives(thread: Thread, head: Head, reading: Plan[T]) -> Plan[T | None]:
@@ -77,12 +87,14 @@ def while_it_lives(thread: Thread, head: Head, reading: Plan[T]) -> Plan[T | Non
     return result
 
 
-def load(thread: Thread, head: Memory, wanted: Callable[[CheckpointMetadata], bool]) -> Plan[CheckpointTuple | None]:
+def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]) -> Plan[CheckpointTuple | None]:
+    head, found = top.record, top.below
     ns, id, parent = head.namespace[-1], head.key, head.value["parent"]
     checkpoint, metadata, inline = yield from open_head(thread, head)
     if not wanted(metadata):
         return None
-    found = yield from thread.gather([_writes.read(thread, ns, [id]), *value_reads(thread, head)])
+    if found is None:
+        found = yield from thread.gather(_reads(thread, ns, id, head.value["channels"]))
     values = yield from assemble(thread, head, inline, found)
     writes = yield from _writes.load(thread, _writes.by_checkpoint(thread, found.values()).get((ns, id), []))
     transcripts = transcripts_of(head)
@@ -104,8 +116,15 @@ def transcripts_of(head: Memory) -> dict[str, _TranscriptRef]:
 
 
 def value_reads(thread: Thread, head: Memory) -> list[List]:
-    entries = head.value["channels"].items()
-    return [op for name, entry in entries for op in _values.reads(thread.at("values", head.namespace[-1], name), entry)]
+    return _value_reads(thread, head.namespace[-1], head.value["channels"])
+
+
+def _value_reads(thread: Thread, ns: str, channels: Json) -> list[List]:
+    return [op for name, entry in channels.items() for op in _values.reads(thread.at("values", ns, name), entry)]
+
+
+def _reads(thread: Thread, ns: str, id: str, channels: Json) -> list[List]:
+    return [_writes.read(thread, ns, [id]), *_value_reads(thread, ns, channels)]
 
 
 def assemble(thread: Thread, head: Memory, inline: Json, found: dict[Name, Memory]) -> Plan[dict[str, Value]]:
@@ -161,6 +180,7 @@ def save(
         elif not (may_wait and (yield from chain.hand_over_input(parcel))):
             yield from joined((yield from chain.take()), parcel).send(thread)
         _keep(chain, own, metadata)
+        _guesses.note(thread, ns, checkpoint["id"], {name: value.entry for name, value in own.values.items()})
     finally:
         chain.saving = False
     return config_of(thread, ns, checkpoint["id"])

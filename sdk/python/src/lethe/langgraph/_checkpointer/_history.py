@@ -39,9 +39,7 @@ class Listing:
     def take(self) -> Plan[CheckpointTuple | None]:
         """Gives that one, unless it has gone or the filter leaves it out."""
         head = self._ahead.popleft()
-        return _checkpoints.while_it_lives(
-            self._thread, head, _checkpoints.load(self._thread, head.record, self._wants)
-        )
+        return _checkpoints.while_it_lives(self._thread, head, _checkpoints.load(self._thread, head, self._wants))
 
     def _wants(self, metadata: CheckpointMetadata) -> bool:
         return all(metadata.get(name) == value for name, value in self._filter.items())

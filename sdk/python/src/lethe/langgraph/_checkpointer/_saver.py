@@ -87,8 +87,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
 
     def _get_tuple(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
         thread, ns, id = self._place(config)
-        while head := (yield from _checkpoints.find(thread, ns, id, refresh=self._refresh)):
-            loading = _checkpoints.load(thread, head.record, lambda _: True)
+        while head := (yield from _checkpoints.find_to_load(thread, ns, id, refresh=self._refresh)):
+            loading = _checkpoints.load(thread, head, lambda _: True)
             if found := (yield from _checkpoints.while_it_lives(thread, head, loading)):
                 return found
         if id and (chain := chain_of(thread, ns)).last is None:

@@ -47,8 +47,18 @@ class Thread:
         return *self.namespace, *labels
 
     def read(self, op: Get | List) -> Plan[Any]:
+        return self._watch((yield from _calls.single(self.client, self.owner, op)))
+
+    def read_ahead(self, op: List, more: Sequence[List]) -> Plan[tuple[Page, dict[Name, Memory] | None]]:
+        """Also gives all that the other reads find, if one request suffices for that."""
+        if not 0 < len(more) < _READS_AT_ONCE:
+            return (yield from self.read(op)), None
+        page, *others = yield from _calls.batch(self.client, self.owner, [op, *more])
+        found = {(each.namespace, each.key): each for other in others for each in other.memories}
+        return self._watch(page), None if any(other.cursor for other in others) else found
+
+    def _watch(self, reply: Any) -> Any:
         """From its first read on, a run saves nothing once the thread has been deleted, even if it was empty."""
-        reply = yield from _calls.single(self.client, self.owner, op)
         if self.run:
             self.run.through(self.client).watch(self.owner, reply, self.namespace)
         return reply
