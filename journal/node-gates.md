@@ -52,5 +52,5 @@ for all, as it was, so four kinds at once take half of a flooded node. Pebble's 
 - **Bulk writes that wait for a laggard** were first left to the memory's rule. A flood was then refused for one slow follower, so they again pass once a third of the room is taken.
 - **A threshold for calls for the status** refused 60 modest keys. They keep a fixed share each.
 - **Gates read the clock under their lock,** where the simulator paused a task and stopped for good. The first 140 seeds did not show it.
-- **A quiet owner was shed with its key's flood** where turns were slower than 50 ms, as seed 140 showed. Half of the owners' average queue is now spared of each.
+- **A quiet owner was shed with its key's flood** where turns were slower than 50 ms, as seed 140 showed. Half of the owners' average queue is now spared of each. With a flood in every seed, 5 of about 400 still failed once the queue had been shed short, so among fewer than 16 owners each keeps one call.
 - **The simulator's first check of starvation** timed a lone caller's answer. An erase also waits out validities, so it now watches turns at the gates. It also showed that seven flooding owners of one key and shard get that key's eighth owner refused for memory. That stays a limit, and the flood has three.

@@ -81,7 +81,15 @@ func (g *Gate) shed(tenant *party, now time.Duration) {
 }
 
 // modestQueue is half of what a tenant's owners have waiting, on average. So much of each is not shed.
-func (p *party) modestQueue() int { return p.waiting / (2 * max(len(p.ready), 1)) }
+// Where they are few, the average of a queue that has been shed says little, and each may have one.
+func (p *party) modestQueue() int {
+	const fewOwners = 16
+	modest := p.waiting / (2 * max(len(p.ready), 1))
+	if len(p.ready) < fewOwners {
+		return max(modest, 1)
+	}
+	return modest
+}
 
 // spares reports whether work may stay in a queue that stands, since it has the time.
 func (t *trend) spares(w *Work, now time.Duration) bool {
