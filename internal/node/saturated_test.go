@@ -47,6 +47,9 @@ func TestASweepKeepsItsShareOfASaturatedCluster(t *testing.T) {
 	c := newSaturatedCluster(t)
 	c.do(wire.Op{Kind: wire.EraseOwner})
 	c.wait(4 * time.Second)
+	if lag := c.awaitLead().vitals().SweepLag; lag > time.Second {
+		t.Errorf("the sweep is still %v behind", lag)
+	}
 	keys, snapshot := 0, c.awaitLead().disk.Snapshot()
 	defer snapshot.Close()
 	for range snapshot.Scan(kv.Under(kv.In(layout.OwnerSpace))) {
