@@ -26,8 +26,8 @@ With three client processes of 700 puts each, in turn:
 |---|---|---|---|
 | `6314015` | 30.1, 35.3, 35.7 | 58, 50, 50 | 1.7 |
 | All of the above, with logged effects and the cheaper request ids | 118.0, 80.8, 120.6 | 32, 36, 32 | 2.9 to 3.8 |
-| And screening where the request arrives (SCREEN) | 100.4, 102.2, 112.0 | 39, 33, 36 | 3.5 to 4.0 |
-| And a long run's answers off the loop (ANSWERS) | 100.8, 119.1, 111.3 | 38, 34, 37 | 3.8 to 4.2 |
+| And screening where the request arrives (`19ac8217`) | 100.4, 102.2, 112.0 | 39, 33, 36 | 3.5 to 4.0 |
+| And a long run's answers off the loop (`4bfc2042`) | 100.8, 119.1, 111.3 | 38, 34, 37 | 3.8 to 4.2 |
 | That build with every warm run on the loop | 73.1 | 32 | 2.4 |
 
 The two last moves showed no gain, and the first needed a subtle rule for when its verdict still stands. Both were removed. With the first, the loop took

@@ -3,11 +3,12 @@ package node
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/node/apply"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // This file joins package apply to a shard, and hands what its entries return to their proposers.

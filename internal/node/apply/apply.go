@@ -11,13 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (

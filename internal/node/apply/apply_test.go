@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/apply"
@@ -17,7 +19,6 @@ import (
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/store/shard/shardtest"
 	"github.com/lanternway/lethe/internal/wire"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 const longRun = 4

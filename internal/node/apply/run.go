@@ -5,11 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A run ends early once it has done this much, since its shard's reads wait for its commit.
