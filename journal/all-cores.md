@@ -33,6 +33,27 @@ With three client processes of 700 puts each, in turn:
 The two last moves showed no gain, and the first needed a subtle rule for when its verdict still stands. Both were removed. With the first, the loop took
 6 µs a put and was busy for 70% of the time. They may pay on more cores, once the loop is full again.
 
+## What it costs elsewhere
+
+On three nodes that share three cores, `bench/compare --shape concurrent --case puts` gave these puts for a CPU-second. The first build peaked
+with 1,000 puts at once, and the others with 4,000. The gain includes the logged effects and the request ids. Where runs apply made no difference that shows.
+
+| Run | `6314015` | Jobs from 16 entries | From 64 | Only for the disk |
+|---|---|---|---|---|
+| First | 8,502 | 12,745 | | 13,166 |
+| Second | 11,580 | 17,473 | 17,099 | |
+
+A lone put, in µs of one node, with the same client throughout:
+
+| Owners | `6314015` | Now |
+|---|---|---|
+| 100, on busy cores | 161, 174, 168, 299 | 175, 186, 181, 237 |
+| The same runs, as a multiple of the client's µs | 2.75, 2.64, 2.72, 2.60 | 2.64, 2.71, 2.66, 2.66 |
+| 10,000, on quiet cores | 92, 102, 89 | 124, 102, 103 |
+
+So it is level for warm owners, and perhaps a tenth dearer with many. There a profile showed a tenth of the time in looks that had missed the cache,
+and the old build's showed none. The cause was not traced.
+
 ## Choices
 
 | Question | Choice |
