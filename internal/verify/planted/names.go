@@ -73,7 +73,7 @@ var nameBugs = []bug{
 	{
 		name: "proof-ignores-the-log", promise: check.Saved,
 		mistake: "An erase is proved without the puts that wait ahead of it in the log.",
-		edits:   []edit{{"node/write/hold.go", `slices.ContainsFunc(w.Ops, saves) || `, ``}},
+		edits:   []edit{{"node/write/hold.go", `slices.ContainsFunc(w.Ops, saves)`, `slices.ContainsFunc(w.Ops[:0], saves)`}},
 		test:    test{"node", "TestAnEraseIsProvedAgainstThePutsAheadOfIt"},
 	},
 	{
