@@ -40,7 +40,8 @@ Each row has those above it. These are ratios to `PostgresSaver` at 50 turns, fr
 
 A quiet machine then showed 1.0 to 1.2. A commit there takes under 2 ms, so a run's last writes were still asleep after their checkpoint had saved them. They now look halfway.
 And a process remembers the keys of the checkpoint that it saved last, and asks for those records along with the latest head. If the head is another, it reads again,
-and stops guessing in that thread until a guess would have been right.
+and stops guessing in that thread until a guess would have been right. Taking turns in one process on a busy machine, the median of eight runs was
+0.90 with neither, 0.89 with the first and 0.82 with both. On a quiet one, in separate runs, the first alone gave 0.93 against 1.08.
 
 The first idea was that requests cost by their number. But LangGraph already sent writes beside checkpoints, and what counted was the commits in a row: three, and now two.
 The transport was the other surprise. A request took 0.6 to 1.1 ms of the client's CPU in `urllib3`, and takes 0.2 to 0.3. A sketch of it alone gained 16 to 21%.
