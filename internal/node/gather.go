@@ -17,7 +17,8 @@ import (
 func (g *group) schedule(p write.Proposer, now time.Duration) {
 	n := g.node
 	if n.endsTurn(p, now) && n.round.Join(n.syncer.Busy(), now) {
-		n.inRound, n.thrift.InRound = append(n.inRound, g), true
+		g.replica.Defer()
+		n.inRound = append(n.inRound, g)
 		return
 	}
 	g.touch()
@@ -39,11 +40,12 @@ func (n *Node) endRound(now time.Duration) {
 	n.round.End(now)
 	for _, g := range n.inRound {
 		if n.group(g.id) == g {
+			g.replica.Resume()
 			g.touch()
 		}
 	}
 	clear(n.inRound)
-	n.inRound, n.thrift.InRound = n.inRound[:0], false
+	n.inRound = n.inRound[:0]
 }
 
 // gatherLeaders runs at each tick.

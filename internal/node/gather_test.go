@@ -56,3 +56,29 @@ func TestTurnsShareSyncsAndWaitForOneRoundAtMost(t *testing.T) {
 		t.Errorf("%d puts took %d syncs, and one took %v", puts, syncs, longest)
 	}
 }
+
+func TestAWriteThatEndsARoundDoesNotWaitForTheNext(t *testing.T) {
+	c := newRoomyCluster(t)
+	leader := c.awaitLead()
+	turn := func(owner string) []byte {
+		c.owner = owner
+		c.do(put("k", time.Hour))
+		c.do(wire.Op{Kind: wire.List, Limit: 20})
+		return c.request(put("k", time.Hour))
+	}
+	first, second, third, ofSeries := turn("a"), turn("b"), turn("c"), turn("d")
+	c.wait(50 * time.Millisecond)
+	c.do(put("k", time.Hour))
+	leader.submit(first)
+	waits := leader.submit(second)
+	if c.tickThoseDue(); waits.Settled {
+		t.Fatal("no round has begun")
+	}
+	leader.turnAt = c.now + time.Hour // so that one turn of the loop takes both
+	urgent := leader.submit(ofSeries)
+	leader.submit(third)
+	leader.Post(func() { leader.turnAt = 0 })
+	if c.tickThoseDue(); !urgent.Settled || !waits.Settled {
+		t.Fatalf("answered: the write %v, the round that it ended %v", urgent.Settled, waits.Settled)
+	}
+}

@@ -32,7 +32,8 @@ type leadership struct {
 	term      uint64
 	since     time.Duration
 	followers []follower
-	proposed  *proposals // since the last advance
+	proposed  *proposals // that Raft does not have yet
+	deferred  uint64     // of those
 	caughtUp  bool       // an entry of this term is applied, and so is all before it
 	owes      uint64     // and all up to this index, which it had logged when it last lost touch
 	inTouch   bool

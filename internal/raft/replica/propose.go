@@ -52,7 +52,7 @@ func (r *Replica) submit() {
 		// Raft refuses them only once this replica has left the group.
 		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.Self)), Entries: l.proposed.entries[:l.proposed.count]})
 		l.proposed.recycle()
-		l.proposed = nil
+		l.proposed, l.deferred = nil, 0
 	}
 }
 
@@ -63,8 +63,18 @@ func (p *proposals) len() uint64 {
 	return uint64(p.count)
 }
 
+// Defer lets the last proposal wait for Resume, or for one that is not deferred.
+func (r *Replica) Defer() { r.leader.deferred++ }
+
+// Resume has the next Advance log all proposals so far.
+func (r *Replica) Resume() {
+	if r.leader != nil {
+		r.leader.deferred = 0
+	}
+}
+
 func (r *Replica) submitIfDue() {
-	if r.Thrift == nil || !r.Thrift.InRound {
+	if l := r.leader; l != nil && l.deferred < l.proposed.len() {
 		r.submit()
 	}
 }

@@ -29,9 +29,6 @@ const (
 // Thrift decides when the appends of a node's leaders leave. It goes by pairs of
 // nodes, so that all groups choose alike and share their mail and syncs.
 type Thrift struct {
-	// InRound has proposals wait for others. The node advances their replicas when it clears this.
-	InRound bool
-
 	peers   map[wire.NodeID]*peer
 	holding []*Replica
 }
