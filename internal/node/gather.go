@@ -16,7 +16,7 @@ import (
 // schedule has a group log its proposals in this turn, or at the end of the round.
 func (g *group) schedule(p write.Proposer, now time.Duration) {
 	n := g.node
-	if n.endsTurn(p, now) && n.round.Join(n.syncer.Busy(), now) {
+	if g.endsTurn(p, now) && n.round.Join(n.syncer.Busy(), now) {
 		g.replica.Defer()
 		n.inRound = append(n.inRound, g)
 		return
@@ -25,7 +25,9 @@ func (g *group) schedule(p write.Proposer, now time.Duration) {
 	n.endRound(now)
 }
 
-func (n *Node) endsTurn(p write.Proposer, now time.Duration) bool {
+func (g *group) endsTurn(p write.Proposer, now time.Duration) bool {
+	const looksBack = 16
+	n := g.node
 	w, ok := p.(*write.Write)
 	if !ok {
 		return false
@@ -33,7 +35,11 @@ func (n *Node) endsTurn(p write.Proposer, now time.Duration) bool {
 	if w.Reads() {
 		n.round.NoteRead(w.Owner)
 	}
-	return n.round.EndsTurn(w.Owner, now) && !w.Erases() && now-w.Arrived < rounds.Length
+	overlaps := slices.ContainsFunc(g.proposals[max(len(g.proposals)-looksBack, 0):], func(earlier proposal) bool {
+		other, ok := earlier.write.(*write.Write)
+		return ok && other != w && other.Place == w.Place
+	})
+	return n.round.EndsTurn(w.Owner, overlaps, now) && !w.Erases() && now-w.Arrived < rounds.Length
 }
 
 func (n *Node) endRound(now time.Duration) {

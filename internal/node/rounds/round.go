@@ -18,6 +18,8 @@ const (
 	fullRound = 32
 	// A write that follows its owner's last within this time is one of a series.
 	seriesGap = 25 * time.Millisecond
+	// For this long after two of its turns have overlapped, an owner has many callers, and no series.
+	sharedFor = 10 * time.Second
 
 	// A round earns one credit if writes still join in its second half, and otherwise loses vainCost.
 	// Callers who wait for their answers have all come by then.
@@ -32,14 +34,19 @@ const (
 // was a while ago. Any other entry leaves at once, and takes those that wait along.
 type Round struct {
 	// By the owner's hash. One that loses its slot to another does not wait.
-	read    [1 << 15]atomic.Uint32
-	wroteAt [1 << 12]time.Duration
+	read   [1 << 15]atomic.Uint32
+	writes [1 << 12]lastWrite
 
 	credit   int // there are no rounds without
 	retryAt  time.Duration
 	waiting  int
 	endsAt   time.Duration
 	joinedAt time.Duration
+}
+
+type lastWrite struct {
+	lastAt, sharedUntil time.Duration
+	shared              uint32 // the mark of the owner that is
 }
 
 func (r *Round) slot(hash uint64) (slot *atomic.Uint32, mark uint32) {
@@ -53,14 +60,16 @@ func (r *Round) NoteRead(owner string) {
 	}
 }
 
-// EndsTurn notes a write, and reports whether it may Join.
-func (r *Round) EndsTurn(owner string, now time.Duration) bool {
+// EndsTurn notes a write, and reports whether it may Join. overlaps says that one of its owner's is unanswered.
+func (r *Round) EndsTurn(owner string, overlaps bool, now time.Duration) bool {
 	hash := xxhash.Sum64String(owner)
 	slot, mark := r.slot(hash)
-	last := &r.wroteAt[hash%uint64(len(r.wroteAt))]
-	rested := now-*last >= seriesGap
-	*last = now
-	return slot.CompareAndSwap(mark, 0) && rested
+	w := &r.writes[hash%uint64(len(r.writes))]
+	wasRead, rested := slot.CompareAndSwap(mark, 0), now-w.lastAt >= seriesGap
+	if w.lastAt = now; wasRead && overlaps {
+		w.shared, w.sharedUntil = mark, now+sharedFor
+	}
+	return wasRead && (rested || w.shared == mark && now < w.sharedUntil)
 }
 
 // Join reports whether a write waits. If not, the caller must End the round. overlaps says

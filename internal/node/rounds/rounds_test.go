@@ -3,6 +3,7 @@ package rounds_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ func play(t *testing.T, gap time.Duration, callers ...*caller) (commits int) {
 			round.NoteRead(owner)
 		}
 		c.writes, c.dueAt, waiting, oldest = c.writes+1, sched.Never, append(waiting, c), cmp.Or(oldest, now)
-		if round.EndsTurn(owner, now) && round.Join(now < busyUntil, now) {
+		if round.EndsTurn(owner, false, now) && round.Join(now < busyUntil, now) {
 			c.waited++
 		} else {
 			end()
@@ -132,5 +133,19 @@ func TestLeadersGatherOnlyUnderLightLoadAndComeToRest(t *testing.T) {
 		if count, last := invitations(c.sample, c.rate, c.spread, c.gathered); count != c.count || last != c.last {
 			t.Errorf("%s: %d invitations and mood %d, want %d and %d", name, count, last, c.count, c.last)
 		}
+	}
+}
+
+func TestAnOwnerWhoseTurnsOverlapHasNoSeries(t *testing.T) {
+	round, now := new(rounds.Round), time.Second
+	turn := func(overlaps bool) bool {
+		now += time.Millisecond
+		round.NoteRead("team")
+		return round.EndsTurn("team", overlaps, now)
+	}
+	got := []bool{turn(false), turn(false), turn(true), turn(false)}
+	now += time.Minute
+	if got = append(got, turn(false), turn(false)); !slices.Equal(got, []bool{true, false, true, true, true, false}) {
+		t.Errorf("these may wait: %v", got)
 	}
 }

@@ -7,7 +7,7 @@ var roundBugs = []bug{
 	{
 		name: "a-series-waits-for-rounds", promise: check.Available,
 		mistake: "Each write of a loop on one owner waits for a round.",
-		edits:   []edit{{"node/rounds/round.go", `now-*last >= seriesGap`, `true`}},
+		edits:   []edit{{"node/rounds/round.go", `now-w.lastAt >= seriesGap`, `true`}},
 		test:    test{"node/rounds", "TestASeriesOfWritesDoesNotWaitBesideTurns"},
 	},
 	{
