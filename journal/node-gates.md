@@ -54,3 +54,19 @@ for all, as it was, so four kinds at once take half of a flooded node. Pebble's 
 - **Gates read the clock under their lock,** where the simulator paused a task and stopped for good. The first 140 seeds did not show it.
 - **A quiet owner was shed with its key's flood** where turns were slower than 50 ms, as seed 140 showed. Half of the owners' average queue is now spared of each. With a flood in every seed, 5 of about 400 still failed once the queue had been shed short, so among fewer than 16 owners each keeps one call.
 - **The simulator's first check of starvation** timed a lone caller's answer. An erase also waits out validities, so it now watches turns at the gates. It also showed that seven flooding owners of one key and shard get that key's eighth owner refused for memory. That stays a limit, and the flood has three.
+
+## Where it ended
+
+One run at `e8e93041`, with plain HTTP callers. The nodes share one core in the first table, and two in the second.
+
+| Load | Goodput of turns | Of puts | A quiet tenant's turns that failed |
+|---|---|---|---|
+| Twice capacity | 103% | 102% | None |
+| Four times | 90% | 90% | None beside turns, 2.2% beside puts |
+
+| Noise | Searches | One key | Erases | Export | Import | 1 MB puts |
+|---|---|---|---|---|---|---|
+| A quiet tenant's read p99, ms | 5 | 26 | 40 | 7 | 18 | 44 |
+
+Two earlier builds did worse, with puts at 42 and 48% at four times, and once 60% at twice, while the load ran out of connections. The quiet tenant's turn still takes
+0.4 to 0.5 s at p99 at twice capacity. Eight elections fell into the flood of erases, and none in three earlier runs. They failed no quiet call, and their cause was not found.
