@@ -52,7 +52,7 @@ Anything but a write or a renewal outdates all effects. That is one rule in plac
 | Puts in `cold` | | 1,580 | 1,787 |
 
 The shorter slices of the same runs ranged from 3% worse to 35% better in `concurrent`. In `cold` two short slices of puts were 17% and 42% worse, the second while nearly all calls were refused.
-So the sizes are unsure. The gain in `concurrent` is more than the benchmark of one replica explains.
+A second pair in `concurrent`, on a busier machine, gave 6,323 before and 8,385 with everything. So the sizes are unsure. The gain in `concurrent` is more than the benchmark of one replica explains.
 
 ## What is left
 
