@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -185,4 +188,41 @@ func TestANewRequestHardlyEverReadsTheDisk(t *testing.T) {
 	if tr.disk.snapshots > requests/50 {
 		t.Errorf("%d of %d have", tr.disk.snapshots, requests)
 	}
+}
+
+func TestShardsRememberBesideSealsAndViews(t *testing.T) {
+	const each = 1500
+	keys := memkv.New()
+	store := must(outcomes.Open(keys, tableBytes))
+	var shards, sealer sync.WaitGroup
+	var done atomic.Bool
+	sealer.Go(func() {
+		for !done.Load() {
+			must(0, store.Seal())
+			runtime.Gosched()
+		}
+	})
+	for shard := range byte(3) {
+		shards.Go(func() {
+			place := memory.Hash{shard}
+			places := wire.Range{First: place.Point(), Last: place.Point()}
+			key := func(i int) []byte {
+				return layout.DatedRequest(1, place, memory.Hash{byte(i), byte(i >> 8)}, memory.Time(1+i))
+			}
+			for i := range each {
+				must(0, store.Commit(keys.Batch(), []outcomes.Change{{Window: 1, Places: places, Key: key(i), Value: fmt.Append(nil, i)}}))
+				if got := must(store.Get(key(i / 2))); string(got) != fmt.Sprint(i/2) {
+					t.Errorf("outcome %d is %q", i/2, got)
+				}
+			}
+			view, found := store.View(), 0
+			must(0, view.Scan(keys.Snapshot(), layout.DatedRequests(1, places), func(_, _ []byte) bool { found++; return true }))
+			if found != each {
+				t.Errorf("a scan finds %d of %d", found, each)
+			}
+		})
+	}
+	shards.Wait()
+	done.Store(true)
+	sealer.Wait()
 }
