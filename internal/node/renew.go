@@ -3,6 +3,9 @@ package node
 import (
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/gates"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -37,8 +40,10 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 	switch bytes := renewal.MostRewritten(); {
 	case renewal.Done():
 		done(nil)
-	case !s.replica.Leading() || s.lends(renewalOf(bytes), bytes, now):
-		s.renewNext(req, renewal, now, done)
+	case !s.replica.Leading():
+		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
+	case s.lends(renewalOf(bytes), bytes, now):
+		s.admitRenewal(req, renewal, now, done)
 	case now >= req.Arrived+renewalPatience || n.space.waitingReplies > n.replicationBytes():
 		done(wire.Refusal(errNoLeeway))
 	default:
@@ -50,10 +55,34 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 	}
 }
 
-func (s *shardGroup) renewNext(req *request, renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
+// Clients soon give up on a read that is overloaded, and its records might expire.
+var errLogTooBusy = memory.Errorf(memory.Unavailable, "the shard's log has no room for this renewal; try again shortly")
+
+// admitRenewal charges the next entry in full at the log's gate, but never makes it wait with bulk work.
+func (s *shardGroup) admitRenewal(req *request, renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
+	gate, work := s.gate.Gate(admit.Write), admit.Work{
+		Class: admit.Write, Tenant: req.claim.Tenant, Owner: s.state.Place(req.Owner),
+		Cost: gates.Cost(admit.Bulk, 1, renewal.MostRewritten()), Deadline: now + renewalPatience,
+	}
+	if ticket, entered := gate.TryEnter(work); entered {
+		s.renewNext(req, renewal, &ticket, now, done)
+		return
+	}
+	gate.Wait(work, func(ticket admit.Ticket, refusal *admit.Refusal) {
+		s.node.loop.Post(func(now time.Duration) {
+			if refusal != nil {
+				done(wire.Refusal(errLogTooBusy))
+			} else {
+				s.renewNext(req, renewal, &ticket, now, done)
+			}
+		})
+	})
+}
+
+func (s *shardGroup) renewNext(req *request, renewal *shard.Renewal, ticket *admit.Ticket, now time.Duration, done func(refusal *wire.Response)) {
 	e := renewal.Next()
 	next := func(result *applied) {
-		switch {
+		switch ticket.Leave(); {
 		case result == nil:
 			done(wire.Refusal(errNotLeader))
 		case result.Response.Err != nil:
@@ -64,8 +93,10 @@ func (s *shardGroup) renewNext(req *request, renewal *shard.Renewal, now time.Du
 		}
 	}
 	if e.Time, e.Keys = s.node.clock.Present(now), req.Permit.Keys(); e.Time == 0 {
+		ticket.Leave()
 		done(wire.Refusal(s.node.clock.Refusal()))
 	} else if !s.propose(e, now, proposal{done: next}) {
+		ticket.Leave()
 		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
 	}
 }

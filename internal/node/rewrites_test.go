@@ -303,3 +303,18 @@ func TestSmallRenewalsTrickleWhileGarbageCannotBeFreed(t *testing.T) {
 		t.Errorf("with a tenth left it gets %v", err)
 	}
 }
+
+func TestLargeRenewalsWaitAtTheLogsGate(t *testing.T) {
+	const burst = 400 // which would write 64 MB
+	c := newCurrentCluster(t, 3, nil)
+	large := c.largeRenewal()
+	c.syncTakes = 200 * time.Millisecond
+	if served := c.servedIn(500*time.Millisecond, burst, []wire.Op{large}); served == 0 || served*160_000 > 32<<20 {
+		t.Errorf("one commit serves %d of %d", served, burst)
+	}
+	c.syncTakes = 0
+	c.wait(5 * time.Second)
+	if served := c.servedIn(500*time.Millisecond, 20, []wire.Op{large}); served != 20 {
+		t.Errorf("afterwards %d of 20 are served", served)
+	}
+}

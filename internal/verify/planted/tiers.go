@@ -268,7 +268,7 @@ var tierBugs = []bug{
 	{
 		name: "packed-row-never-lapses", promise: check.Gone,
 		mistake: "A packed row that is in no expiry index is stored for ever.",
-		edits:   []edit{{"store/barrier/expiry.go", `if row.due != 0 {`, `if true {`}},
+		edits:   []edit{{"store/barrier/packed.go", `if r.due != 0 {`, `if true {`}},
 		test:    test{"store/shard", "TestRenewalLeavesOrderAndRevisionsAlone"},
 	},
 	{
