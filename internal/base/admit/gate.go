@@ -19,6 +19,8 @@ type Config struct {
 	// It goes below Least only for a queue many times as long.
 	Least  int64
 	Target time.Duration
+	// OneOfMany lets it fall further, since thousands of gates may feed one queue, and their Least be too much together.
+	OneOfMany bool
 
 	// Turns come only as others leave. Where work may stay for long, these keep room for newcomers.
 	// Each is the part of the limit that an owner or a tenant may hold in one class, or Bulk in all.

@@ -47,9 +47,11 @@ func (g *Gate) Observe(queued time.Duration) {
 		limit++
 	}
 	limit = int64(float64(limit) * min(max(math.Sqrt(factor), steepestFall), steepestRise))
-	// Thousands of gates may feed one queue, and their Least be too much together.
-	short := min(farPastTarget*factor, 1)
-	least := min(int64(float64(g.config.Least)*short*short), g.limit.Load())
+	least := g.config.Least
+	if g.config.OneOfMany {
+		short := min(farPastTarget*factor, 1)
+		least = min(int64(float64(least)*short*short), g.limit.Load())
+	}
 	g.setLimit(min(max(limit, least, 1), g.config.Limit))
 }
 

@@ -65,7 +65,7 @@ func (s *Session) laneTo(address string, k kind) *lane {
 		for k := shortRead; k <= lengthy; k++ {
 			node[k].steered = k != lengthy
 			node[k].Gate = admit.NewGate(admit.Config{
-				Now: s.host.Elapsed, Limit: laneLimit, Least: leastLaneLimit, Target: nodeWaitTarget, Grace: laneGrace,
+				Now: s.host.Elapsed, Limit: laneLimit, Least: leastLaneLimit, OneOfMany: true, Target: nodeWaitTarget, Grace: laneGrace,
 			})
 		}
 		found, _ = s.lanes.LoadOrStore(address, node)
