@@ -1,1 +1,68 @@
 # Rounds and gathered leaders
+
+At 1,000 turns a second a put was mostly alone in its sync and its mail, and so cost the three nodes 300 to 500 µs, against 84 at peak.
+[Rounds had been removed](replication.md) for their latency. They are back, for the writes whose callers do not feel it.
+
+## What each gains
+
+`bench/compare`, shape `concurrent`, three cores for the servers and three for the clients, on a busy virtual machine with a shared disk.
+Each run is 8 to 10 s, in alternating slices of 1 s, and was made once. Compare only within a run.
+
+| Run | Variant | Turns per CPU-s | Servers' µs a turn | Put p50, p99 in ms |
+|---|---|---|---|---|
+| 1 | Neither | 1,549 | 424 | 0.5, 6.8 |
+| | Rounds alone | 1,623 | 405 | 0.5, 7.9 |
+| | Gathering alone | 1,644 | 388 | 0.5, 7.2 |
+| | Both (`07b3610b`) | 1,882 | 316 | 1.9, 9.5 |
+| 2 | Neither | 1,107 | 576 | 1.1, 8.0 |
+| | Both (`07b3610b`) | 1,247 | 461 | 2.8, 12.9 |
+| | Valkey | 996 | 385 | 7.8, 15.8 |
+| 3 | Neither | 942 | 661 | 0.8, 29 |
+| | Both | 1,148 | 495 | 1.8, 8.4 |
+| | Both, and owners whose turns overlap may wait (kept) | 1,179 | 463 | 4.7, 89 |
+| | Valkey | 864 | 430 | 8.1, 22 |
+
+Rounds alone gain little, since a third of the load is too thin for them to pay. Other programs wrote gigabytes just before run 3, so its p99s are unsure.
+Its last step gains 3%, which is within the noise, for 3 ms. It is the first thing to undo if a quiet machine shows no more.
+
+## Who may wait
+
+A node cannot see whether a caller waits for each write: a gateway's lease and connection are those of all its callers. It can see an owner's
+calls. So only a write that ends a turn may wait; [the rules](../docs/architecture.md#rounds) have the one kind of loop that this mistakes for turns.
+
+A serial caller beside 1,000 turns a second, medians in ms of three runs of 2 s:
+
+| Caller | Before | `07b3610b` |
+|---|---|---|
+| Puts over 100 owners | 0.53 to 0.76 | 0.61 to 0.93 |
+| A get and a put on one owner, through a gateway | 0.89 to 1.23 | 0.93 to 1.25 |
+
+But their p99 had gone from 1 to 5 ms to 8 to 22. Redirects and the disk were wrong guesses. A flag for the whole node held proposals back, so a round
+that began in the turn in which the last had ended also held that one's writes, until a tick. Now each proposal is deferred by itself.
+After that, two alternating pairs gave the puts a p99 of 5.7 and 4.1 ms without rounds, and 3.6 and 12.0 with them. The last ran while every flush of the
+shared disk took nearly three times as long. This wants a quiet machine.
+
+## Gathering
+
+It is no order of the control group. A node says in its heartbeats' answers that it invites, and leaders use the transfer that returns a shard
+to its preferred node. So it keeps the rules for sick nodes, and a node gathers only shards that it already holds. It goes by processor time,
+since a rate of requests says little of their cost. It was not measured beyond three nodes, or near the highest rate.
+
+Killing node 1 at 1,000 turns a second, once each way: every call was answered. The longest took 1.36 s with leaders spread and 1.53 s with
+them gathered, and read p99 was 1.07 and 1.26 s. Gathered, that loss pauses every shard.
+
+## Heartbeats behind bulk
+
+A batch of 7 MB takes over 2 s at 25 Mbit/s, and a lease lasts 0.9 s. A second connection for appends would reorder them, and have Raft send them again.
+So heartbeats and votes take it, and only after bulk: otherwise they share the mail's system call. Mail may be reordered by definition, so version 4 needs no change.
+`TestALargeBatchIsSavedOverSlowLinks` now passes, but takes 45 s for five such batches; why it is not nearer 15 s was not traced.
+
+## Syncs for a burst
+
+At floor 5, bursts of 50 puts took 324 syncs for 2,700. Their owner was not cached, so each put's look took a lane, and they came back in waves.
+An owner's writes now share one look, and the test keeps to its bound of one sync for ten puts.
+
+## Not tried
+
+Rounds aligned among nodes, fewer settings of timers, the bare TCP acknowledgements on mail connections (16 µs a turn before rounds), less work in
+Raft's Ready, and the collector's settings.
