@@ -41,5 +41,6 @@ The timer only notices sooner that more are allowed. Lethe's scheduler looks at 
 With 8,000 owners and 128 MiB a replica, a node spent 13 to 17% of its CPU reading segments, 6 to 8% finding roots and erase states in Pebble, and 9% writing back. Most of the rest was sockets and wake-ups.
 Letting roots skip the cache's trial did not help: 606 turns per CPU-second against 636, and 3.6 disk reads a turn against 3.2, in one run in slices. It was not kept.
 
-With 12,000 owners and 192 MiB, one run in slices gave 438 turns per CPU-second against PostgreSQL's 194. That is 2.26 times, and no gain on the last release's 2.33.
+With 12,000 owners and 192 MiB, one run in slices gave 438 turns per CPU-second against PostgreSQL's 194. That is 2.26 times, where the last release had 2.33 with 16,000 owners.
+That run took 6.3 disk reads a turn, for a reason not traced. Another, beside the last release, gave 508 against 419, with 2.4 reads against 3.1.
 An untried lead: each replica reads an owner's recent value to write a tail back. A chain of recent values would spare followers most of those reads.
