@@ -55,6 +55,7 @@ type headConn struct {
 	room     *ration.Room
 	screen   Screen
 	framing  framing
+	place    *ration.Share // among the connections
 
 	serving atomic.Bool // the head is whole
 	weight  int

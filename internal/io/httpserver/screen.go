@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"strconv"
+	"time"
 )
 
 // Most of what a refusal costs is the server's own work on the request, and a flood of them would
@@ -101,6 +102,11 @@ func (c *headConn) readScreened(buffer []byte) (int, error) {
 		}
 		c.framing.unanswered--
 		if _, err := c.Write(refusal); err != nil {
+			return 0, err
+		}
+		// The server still waits for the request that has been answered, and would soon hang up.
+		c.place.Await(idleLimit + headerLimit)
+		if err := c.SetReadDeadline(time.Now().Add(idleLimit)); err != nil {
 			return 0, err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
@@ -114,4 +116,28 @@ func TestScreenedAndServedRequestsKeepTheirOrder(t *testing.T) {
 	if got := send(noisy) + send(quiet, noisy) + send(noisy); got != "429 200 200 200 " {
 		t.Errorf("around a pipeline, the replies are %s", got)
 	}
+}
+
+// To hang up on a write that is on its way would leave it in doubt.
+func TestAConnectionWhoseRequestsAreAllScreenedEndsOnlyOnceIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		c := &headConn{Conn: near, screen: func(Glimpse) []byte { return []byte("!") }}
+		go func() {
+			defer near.Close()
+			_ = c.SetReadDeadline(time.Now().Add(headerLimit)) // as the server does
+			_, _ = c.Read(make([]byte, serverBufferBytes))
+		}()
+		for began := time.Now(); time.Since(began) < 2*idleLimit; {
+			time.Sleep(time.Second)
+			fmt.Fprint(far, post("/", "", "{}"))
+			if _, err := far.Read(make([]byte, 1)); err != nil {
+				t.Fatalf("after %v: %v", time.Since(began), err)
+			}
+		}
+		last := time.Now()
+		if _, _ = io.ReadAll(far); time.Since(last) != idleLimit {
+			t.Errorf("it ends after %v of silence", time.Since(last))
+		}
+	})
 }

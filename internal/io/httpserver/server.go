@@ -126,6 +126,7 @@ func (s *Server) welcome(ctx context.Context, conn net.Conn) context.Context {
 		v.cutOff()
 	}
 	v.connection.Await(headerLimit)
+	conn.(*headConn).place = v.connection
 	s.visitors.Store(conn, v)
 	return context.WithValue(ctx, visitorKey{}, v)
 }
