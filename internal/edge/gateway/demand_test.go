@@ -128,6 +128,16 @@ func TestCallsThatStayKeepNobodyFromTheProcessors(t *testing.T) {
 	calls.Wait()
 }
 
+func TestTheLastRoundOfAFloodEnds(t *testing.T) {
+	cpu := newRounds()
+	go cpu.run(t.Context())
+	ticket, _ := cpu.gate.TryEnter(admit.Work{Class: admit.Read})
+	cpu.takeOver(&ticket, admit.Read)
+	if _, err := enter(devtest.Context(t), cpu.gate, admit.Work{Cost: cpu.gate.Limit()}); err != nil {
+		t.Errorf("an idle gateway holds %d", cpu.gate.Held())
+	}
+}
+
 func TestAGatewayRefusesAKeyPastItsRate(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -68,9 +69,9 @@ func header(r *http.Request, name, want string, parse func(string) bool) error {
 
 func millisecondsInto(field *time.Duration, most time.Duration) func(string) bool {
 	return func(text string) bool {
-		ms, err := strconv.ParseUint(text, 10, 32)
+		ms, _ := strconv.ParseUint(text, 10, 32) // a number past its range gives the largest
 		*field = min(time.Duration(ms)*time.Millisecond, most)
-		return err == nil && ms > 0
+		return ms > 0 && strings.Trim(text, "0123456789") == ""
 	}
 }
 

@@ -49,3 +49,17 @@ func TestAnOwnerInLatin1IsRefusedByItsHeader(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeoutIsAnyWholeNumberFrom1(t *testing.T) {
+	const most = requestTimeout - 250*time.Millisecond
+	huge := strings.Repeat("9", 30)
+	for text, want := range map[string]time.Duration{
+		"10": 9 * time.Millisecond, "90001": most, "4294967296": most, huge: most,
+		"": 0, "0": 0, "-1": 0, "+5": 0, "1.5": 0, huge + "x9": 0,
+	} {
+		h, err := new(gateway).readHeaders(&http.Request{Header: http.Header{api.HeaderTimeout: {text}}})
+		if (err != nil) != (want == 0) || err == nil && h.timeout != want {
+			t.Errorf("%q gave %v and %v", text, h.timeout, err)
+		}
+	}
+}

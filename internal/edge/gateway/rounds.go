@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/io/host"
@@ -11,6 +12,9 @@ import (
 
 // roundCost is what one processor is given in a round, which is about 3 ms of work.
 const roundCost = 32
+
+// longestRound ends one that has stayed small, so that an idle gateway holds nothing.
+const longestRound = 100 * time.Millisecond
 
 // maxImpatient is for each processor too. Every call that waits makes its caller open another
 // connection, which costs more than the call, so a flood must not get far before it is shed.
@@ -74,7 +78,7 @@ func (r *rounds) decoded(ticket *admit.Ticket, d *demand) {
 	}
 }
 
-// takeOver lets a round go on until somebody may have to wait.
+// takeOver lets a round go on until somebody may have to wait, or for longestRound.
 func (r *rounds) takeOver(ticket *admit.Ticket, class admit.Class) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -83,6 +87,8 @@ func (r *rounds) takeOver(ticket *admit.Ticket, class admit.Class) {
 	if !r.ending && (class == admit.Bulk || r.kept > r.gate.Limit()/4) {
 		r.ending = true
 		r.alarm.Set(0)
+	} else if len(r.tickets) == 1 {
+		r.alarm.Set(longestRound)
 	}
 }
 
