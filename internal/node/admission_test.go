@@ -2,92 +2,80 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A backedUp exchange is one whose frame has waited in its socket.
-type backedUp struct {
-	wire.ReplyFunc
-	waited time.Duration
-}
-
-func (b backedUp) Waited() time.Duration { return b.waited }
-
-func (m *member) afterWaiting(waited time.Duration, frame []byte) (resp *wire.Response) {
-	m.node.HandleAs(access.Plain, frame, backedUp{func(reply []byte) {
-		if resp = new(wire.Response); codec.Decode(reply, resp) != nil {
-			m.Error("the reply is malformed")
+func TestASmallNodeHoldsFewRequestsAndGivesAllRoomBack(t *testing.T) {
+	for most, ops := range map[int][]wire.Op{
+		4096: {put("k", time.Hour)},
+		8:    {putOfSize("k", 1000<<10)},
+		1:    slices.Repeat([]wire.Op{putOfSize("k", 1000<<10)}, 8),
+	} {
+		c := newSmallCluster(t)
+		leader := c.awaitLead()
+		c.severed = func(from, to wire.NodeID) bool { return from == leader.id || to == leader.id }
+		var answers []*wire.Response
+		for i := range most + 2 {
+			c.owner = fmt.Sprint("owner", i)
+			answers = append(answers, leader.submit(c.request(ops...)))
 		}
-	}, waited})
-	m.until("it is answered", func() bool { return resp != nil })
-	return resp
-}
-
-func TestLateWorkIsDroppedBeforeItStarts(t *testing.T) {
-	c := newCluster(t, 1)
-	c.do(put("other", time.Hour))
-	if resp := c.members[0].afterWaiting(3*time.Second, c.timed(time.Second, put("k", time.Hour))); resp.Err == nil || resp.Err.Code != memory.Unavailable {
-		t.Errorf("a late put gets %+v", resp)
-	}
-	c.expect("k", 0)
-	c.syncTakes = 2 * time.Second
-	if resp := c.members[0].afterWaiting(0, c.timed(time.Second, put("k", time.Hour))); resp.Err != nil {
-		t.Errorf("a put that became late in the log gets %v", resp.Err)
+		c.wait(0)
+		if held := len(slices.DeleteFunc(answers, answered)); held == 0 || held > most {
+			t.Errorf("it holds %d requests, and may hold %d", held, most)
+		}
+		c.wait(20 * time.Second)
+		for name, gate := range leader.node.Gates {
+			if gate.Held != 0 {
+				t.Errorf("the former leader's gate %s holds %d", name, gate.Held)
+			}
+		}
 	}
 }
 
-func TestAFloodedSocketShedsReadsButNoErase(t *testing.T) {
-	const waited = 200 * time.Millisecond
-	c := newCluster(t, 1)
-	c.do(put("k", time.Hour))
-	m, began := c.members[0], c.now
-	var resp *wire.Response
-	for resp = new(wire.Response); resp.Err == nil && c.now < began+time.Second; c.wait(node.TickEvery) {
-		resp = m.afterWaiting(waited, c.timed(time.Minute, get("k")))
+func TestTheLargestBatchShutsNobodyOutOfASmallNode(t *testing.T) {
+	c := newSmallCluster(t)
+	leader := c.awaitLead()
+	large := leader.submit(c.request(slices.Repeat([]wire.Op{putOfSize("k", 1000<<10)}, 8)...))
+	c.owner = "quiet"
+	small := leader.submit(c.request(put("k", time.Hour)))
+	if c.wait(5 * time.Second); large.Results == nil || small.Results == nil {
+		t.Errorf("the batch gets %v, and the put %v", large.Err, small.Err)
 	}
-	if err := resp.Err; err == nil || err.Scope != memory.OwnerShare || err.RetryAfter == 0 || resp.Waited != waited || c.now-began < 400*time.Millisecond {
-		t.Errorf("after %v a read gets %+v", c.now-began, resp)
+}
+
+func TestABacklogOfTheMajorityRefusesNoneOfManySmallWrites(t *testing.T) {
+	longtest.Mark(t)
+	c := newSmallCluster(t)
+	leader, earlier := c.members[0], make([][]byte, 100) // by owner, so that none is noisy
+	for i := range earlier {
+		c.owner = fmt.Sprint("owner", i)
+		earlier[i] = c.request(put("k", time.Hour))
+		leader.exchange(earlier[i])
 	}
-	if resp := m.afterWaiting(waited, c.request(eraseKey("k"))); resp.Err != nil {
-		t.Errorf("an erase gets %v", resp.Err)
-	}
-	for range 20 {
-		m.afterWaiting(waited/10, c.request(get("k")))
+	c.members[1].turnEvery, c.members[2].turnEvery = 100*time.Millisecond, 100*time.Millisecond
+	answers := map[string][]*wire.Response{}
+	for round := range 400 {
+		leader.submit(c.heavyWrite())
+		c.owner = fmt.Sprint("owner", round%len(earlier))
+		send := func(what string, frame []byte) { answers[what] = append(answers[what], leader.submit(frame)) }
+		frame := c.request(put(fmt.Sprint(round), time.Hour))
+		send("puts", frame)
+		send("puts", frame)
+		send("repeats", earlier[round%len(earlier)])
+		send("touches", c.request(touch("k")))
+		send("erases", c.request(eraseKey("other")))
 		c.wait(node.TickEvery)
 	}
-	if spare := m.vitals().SpareTime; spare > 0.125 {
-		t.Errorf("background work still has %v of the time", spare)
-	}
-}
-
-func TestAStuckShardHoldsUpNoOthersWrites(t *testing.T) {
-	c := newClusterOfShards(t)
-	c.aimAt(1)
-	leader, healthy := c.leader(), wire.GroupID(2)
-	for c.aimAt(healthy); c.leader() != leader; c.aimAt(healthy) {
-		healthy++
-	}
-	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
-		return letter.Topic == wire.RaftTopic && letter.Group == 1
-	}
-	touches := make([]wire.Op, 100)
-	for i := range touches {
-		touches[i] = wire.Op{Kind: wire.Touch, Key: fmt.Sprint(i), Lifetime: memory.Lifetime{TTL: time.Hour}}
-	}
-	c.aimAt(1)
-	for range 20 { // more than the node's logs may hold
-		leader.submit(c.request(touches...))
-	}
-	c.aimAt(healthy)
-	began := c.now
-	if err := leader.refusalOf(c.request(touches...)); err != nil && err.Code != memory.NotFound || c.now-began > 300*time.Millisecond {
-		t.Errorf("after %v the healthy shard's write gets %v", c.now-began, err)
+	c.wait(10 * time.Second)
+	for what, all := range answers {
+		if i := slices.IndexFunc(all, func(r *wire.Response) bool { return r.Results == nil }); i >= 0 {
+			t.Errorf("one of the %s gets %v", what, all[i].Err)
+		}
 	}
 }

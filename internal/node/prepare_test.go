@@ -16,11 +16,12 @@ import (
 // A watch is a member's Host, and counts what the loop reads of owners on its disk.
 type watch struct {
 	*member
-	offLoop   bool
-	loopReads int
-	behind    bool // its store of keys
-	hung      bool // tasks off the loop do not end
-	tasks     []func()
+	offLoop    bool
+	loopReads  int
+	largeReads int  // on the loop or off it
+	behind     bool // its store of keys
+	hung       bool // tasks off the loop do not end
+	tasks      []func()
 }
 
 func (w *watch) Go(f func()) {
@@ -62,7 +63,11 @@ func (d watchedDisk) Batch() kv.Batch { return watchedBatch{d.Store.Batch(), d.w
 
 func (b watchedBatch) Get(key []byte) []byte {
 	b.watch.note(key)
-	return b.Batch.Get(key)
+	value := b.Batch.Get(key)
+	if len(value) > 100<<10 {
+		b.watch.largeReads++
+	}
+	return value
 }
 
 func (b watchedBatch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {

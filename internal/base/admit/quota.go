@@ -65,7 +65,8 @@ func (q *Quota) TakeIdle(c *Claim) bool {
 	return false
 }
 
-// Take returns nil if it has taken the room. The last may pass the limit, so that work of any size can be taken.
+// Take returns nil if it has taken the room. Work of any size can be taken: the last may pass the limit,
+// and bulk work counts for at most half of what is free, so that one large request shuts out no small one.
 func (q *Quota) Take(c *Claim) *Refusal {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -79,6 +80,9 @@ func (q *Quota) Take(c *Claim) *Refusal {
 		if held := q.parties[h]; held > 0 && held >= most[i] || h.scope == memory.NodeShare && free <= 0 {
 			return &Refusal{Scope: h.scope, RetryAfter: leastRetryAfter}
 		}
+	}
+	if c.Class == Bulk {
+		c.Cost = min(c.Cost, (free+1)/2)
 	}
 	for _, h := range holders {
 		q.parties[h] += c.Cost

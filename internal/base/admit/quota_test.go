@@ -63,8 +63,14 @@ func TestAGreedyPartyLeavesRoomForTheOthers(t *testing.T) {
 
 func TestAQuotaTakesOneClaimOfAnySize(t *testing.T) {
 	q := admit.NewQuota(100, 8)
-	if q.Take(&admit.Claim{Class: admit.Bulk, Cost: 1000}) != nil || q.Take(&admit.Claim{Owner: "other", Cost: 1}) == nil {
+	if q.Take(&admit.Claim{Class: admit.Bulk, Cost: 1000}) != nil || q.Take(&admit.Claim{Class: admit.Bulk, Shard: 1, Cost: 50}) == nil {
 		t.Errorf("it holds %d", q.Held())
+	}
+	if q.Take(&admit.Claim{Owner: "other", Cost: 1}) != nil {
+		t.Error("a small claim is refused beside it")
+	}
+	if q.Take(&admit.Claim{Owner: "last", Cost: 1000}) != nil || q.Take(&admit.Claim{Class: admit.Read, Cost: 1}) == nil {
+		t.Errorf("past its limit it holds %d", q.Held())
 	}
 }
 

@@ -27,4 +27,10 @@ var admissionBugs = []bug{
 		edits:   []edit{{"io/httpserver/screen.go", `f.lost = !plain || f.owed < 0`, `f.lost = f.owed < 0`}},
 		test:    test{"io/httpserver", "TestAScreenSeesOnlyWhatTheServerTakesForOneRequest"},
 	},
+	{
+		name: "large-batch-fills-a-node", promise: check.Available,
+		mistake: "One large batch takes all the room of a small node.",
+		edits:   []edit{{"base/admit/quota.go", `c.Cost = min(c.Cost, (free+1)/2)`, ``}},
+		test:    test{"node", "TestTheLargestBatchShutsNobodyOutOfASmallNode"},
+	},
 }
