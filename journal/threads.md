@@ -30,6 +30,15 @@ Three things did not come free:
 The simulator failed 21 of the first 78 seeds. The sweep of a lifetime deleted rows whose entries the open scan of the same bucket still held.
 The package's tests had missed that, since their threads never came due together with a row.
 
+A second test gave each record a plain twin, touched at each of the thread's puts, and compared the two through policies, re-keys and restores.
+They parted in 6 of 1,500 seeds. With two cases of imports, that showed three holes in the evidence:
+
+| The evidence went by | So | Now |
+|---|---|---|
+| The shared deadline after the replaced row had left | A thread of one row was shortened without a note. A restore took the row out of its thread, and missed later shortenings. | The replaced row's deadline counts. |
+| The deadline that a put asked for | An older line joined a shorter lifetime, and a restore revived what it had replaced. | The deadline that it got counts. |
+| Each name's last line | A file's first line moves the thread, and the rest are unchanged. An older file then revived those. | The lifetime keeps the time of its latest line. |
+
 ## Key order
 
 No key on disk may hold a name, and rows lie by revision.

@@ -43,7 +43,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 
 	var revision uint64
 	var replaced *barrier.Row
-	var touched barrier.Live
+	var former, touched barrier.Live
 	if row := w.findReplaced(op, record.Name); row != nil {
 		if live, alive := o.Reap(row); alive {
 			old := live.Header()
@@ -57,7 +57,9 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 				}
 			}
 			w.evidence().Descend(w.batch, w.time, op, live, &record)
-			w.notes.Deadline(live, record.ExpiresAt)
+			if former = live; record.ExpiresWith == nil {
+				w.notes.Deadline(live, record.ExpiresAt)
+			}
 			w.notes.Lineage(live, lineage)
 			w.notes.Sharing(live, record.ExpiresWith)
 			if w.StoreFence() >= memory.PlainVersion && live.Derived() && lineage.Includes(live.Lineage()) {
@@ -74,7 +76,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 		return err
 	}
 	if origin := record.ExpiresWith; origin != nil {
-		defer w.noteShortened(op, *origin, o.SharedDeadline(*origin))
+		defer w.noteLifetime(op, *origin, o.SharedDeadline(*origin), former)
 	}
 	imports.Date(op, &record, w.time)
 	if touched != (barrier.Live{}) {

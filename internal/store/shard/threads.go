@@ -1,10 +1,8 @@
 package shard
 
 import (
-	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -30,17 +28,24 @@ func (w *writing) expiresWith(op *wire.Op) *memory.Namespace {
 	return new(w.owner.Names.OriginOfLifetime(w.req.NameOf(op), *op.ExpiresWith))
 }
 
-// noteShortened leaves evidence if a write has brought a shared deadline forward: for
-// restores, and for imports of what has been here before.
-func (w *writing) noteShortened(op *wire.Op, origin memory.Namespace, before memory.Time) {
+// noteLifetime leaves evidence of the shared deadline that a write has resulted in, which for an
+// older line is not the one that it asked for. Former is the live record that it replaced, if any.
+func (w *writing) noteLifetime(op *wire.Op, origin memory.Namespace, before memory.Time, former barrier.Live) {
 	o := w.owner
 	deadline := o.SharedDeadline(origin)
-	if deadline >= before {
+	if former != (barrier.Live{}) {
+		w.notes.Deadline(former, deadline)
+		if had := former.ExpiresWith(); had != nil && *had == origin {
+			before = former.OwnDeadline() // the lifetime went with it, if it was the only row
+		}
+	}
+	shortens, copies := deadline < before, op.Line != nil && op.Line.Copies()
+	if !shortens && !copies {
 		return
 	}
 	scope := o.LifetimeScope(o.Place(), origin)
-	w.notes.Lifetime(scope, deadline)
-	if (op.Line == nil || !op.Line.Copies()) && w.batch.Get(layout.Imports(o.Place())) != nil {
-		w.batch.Set(layout.Imported(o.Place(), scope), codec.Append(nil, &erase.Imported{UpdatedAt: w.time - 1}))
+	if shortens {
+		w.notes.Lifetime(scope, deadline)
 	}
+	w.evidence().MoveLifetime(w.batch, w.time, op, scope)
 }

@@ -29,8 +29,14 @@ var threadBugs = []bug{
 	{
 		name: "shortened-thread-leaves-no-evidence", promise: check.Gone,
 		mistake: "A put brings a shared deadline forward, and leaves a note for its own record only.",
-		edits:   []edit{{"store/shard/threads.go", `if deadline >= before {`, `if true {`}},
+		edits:   []edit{{"store/shard/threads.go", `if shortens {`, `if false {`}},
 		test:    test{"store/shard", "TestARestoreKeepsAThreadWholeAndRevivesNoneThatWasShortened"},
+	},
+	{
+		name: "older-file-revives-a-thread", promise: check.Gone,
+		mistake: "A line is held only against its own record's last line, though another's has ended their thread.",
+		edits:   []edit{{"store/shard/imports/threads.go", ` || c.isKeptAlive() && refreshedAt(c.Line) < known.RenewedAt`, ``}},
+		test:    test{"store/shard", "TestAnOlderFileRevivesNoThreadThatALaterOneEnded"},
 	},
 	{
 		name: "lead-passes-a-higher-key", promise: check.Linearizable,

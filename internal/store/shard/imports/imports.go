@@ -189,7 +189,7 @@ func (im *Import) identify(c *candidate) {
 func (im *Import) isCapped(c *candidate) bool {
 	record := memory.Record{Name: c.names[0], ExpiresAt: c.Lifetime.Deadline}
 	Date(&c.Op, &record, im.entry.Time)
-	return im.owner.DeadlineOf(&record) <= im.entry.Time || im.mayHaveBeenHidden(c, max(c.Line.UpdatedAt, c.Line.RenewedAt))
+	return im.owner.DeadlineOf(&record) <= im.entry.Time || im.mayHaveBeenHidden(c, refreshedAt(c.Line))
 }
 
 // Date gives a record the times of its line, so that no policy counts anew, and a

@@ -125,16 +125,6 @@ func (c *candidate) wasTaken() bool {
 	return line.UpdatedAt <= last.UpdatedAt && writtenAt(line) <= latestPut(last) && line.RenewedAt <= max(last.RenewedAt, last.ExportedAt)
 }
 
-// endedWithOthers reports whether a line may have been here, and a write here has since shortened the lifetime that it shares.
-func (im *Import) endedWithOthers(c *candidate, put memory.Time) bool {
-	if c.ExpiresWith == nil || c.alive || c.imported == nil && im.rules.RevisionBase == 0 {
-		return false
-	}
-	origin := im.owner.Names.OriginOfLifetime(c.names[0], *c.ExpiresWith)
-	shortened := im.importedAs(im.owner.LifetimeScope(im.owner.Place(), origin))
-	return shortened != nil && earliestWrite(put) <= shortened.UpdatedAt
-}
-
 // isOurContent reports whether the line's content was put in this cluster, or is an edit of such content that has gone.
 func (im *Import) isOurContent(c *candidate) bool {
 	p := c.Line.Pedigree
@@ -161,7 +151,7 @@ func (im *Import) judgeNewDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 	line, live, last := c.Line, c.live, cmp.Or(c.imported, new(erase.Imported))
 	updatedAt := max(live.Header().UpdatedAt, last.UpdatedAt) // which may be ahead of this cluster's clock
 	moves, longer := c.Lifetime.Deadline != live.OwnDeadline(), c.Lifetime.Deadline > live.OwnDeadline()
-	current := max(line.UpdatedAt, line.RenewedAt) >= live.RenewedAt() // or a renewal here has followed it
+	current := refreshedAt(line) >= live.RenewedAt() // or a renewal here has followed it
 	next := c.isIntact() && c.isNextOfSource()
 	switch {
 	case !next && (line.UpdatedAt != 0 && line.UpdatedAt < cmp.Or(last.UpdatedAt, updatedAt) || !c.isIntact() && line.UpdatedAt < updatedAt):
