@@ -44,6 +44,8 @@ def exchange(answer, *, hangs_up):
         (WHOLE, False, 1),
         (WHOLE, True, 2),
         (OK + b"Transfer-Encoding: chunked\r\n\r\n1\r\nh\r\n1\r\ni\r\n0\r\n\r\n", False, 1),
+        (OK + b"Transfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\nLethe-Valid-For-Ms: 750\r\n\r\n", False, 1),
+        (WHOLE.replace(b"50", b"50 "), False, 1),
         (b"HTTP/1.1 103 Early Hints\r\n\r\n" + WHOLE, False, 1),
         (OK + b"\r\nhi", True, 2),
         (OK + b"Connection: close\r\nContent-Length: 2\r\n\r\nhi", False, 2),

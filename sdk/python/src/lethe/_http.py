@@ -68,7 +68,8 @@ class _Response:
         self._headers, self._body, self.reusable = {}, [], False
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        self._headers[name.decode("latin-1").title()] = value.decode("latin-1")
+        """Trailers come here too, and must replace nothing."""
+        self._headers.setdefault(name.decode("latin-1").title(), value.decode("latin-1").rstrip())
 
     def on_headers_complete(self) -> None:
         self.status = self._parser.get_status_code()
