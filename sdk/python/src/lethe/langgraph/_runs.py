@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from .. import _erases
 from .._client import Lethe
 from .._clock import elapsed
-from .._operations import EraseKey, Operation, Put
+from .._operations import Check, EraseKey, Operation, Put
 from .._results import Erased, Found, Json, Memory, Namespaces, Page
 from ._templates import Labels
 
@@ -109,6 +109,7 @@ class Run:
         self.start = start or Start()
         self.by_id: dict[str, Notes] = {}
         self.chains: dict[object, Any] = {}  # what the saver keeps of each graph's checkpoints
+        self.anchors: dict[object, Sequence[Check]] = {}  # and of each thread
         self._guards: dict[Lethe, Guard] = {}
 
     # A config carries its run. A copy of the config stays in it, and one in another process cannot.

@@ -90,6 +90,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         while head := (yield from _checkpoints.find_to_load(thread, ns, id, refresh=self._refresh)):
             loading = _checkpoints.load(thread, head, lambda _: True)
             if found := (yield from _checkpoints.while_it_lives(thread, head, loading)):
+                if not (ns or id) or not thread.anchor():
+                    thread.anchor_at(head.record)
                 return found
         if id and (chain := chain_of(thread, ns)).last is None:
             chain.missing = id
@@ -168,7 +170,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         puts, chain = _writes.record(thread, ns, id, task, writes), chain_of(thread, ns)
         if chain.missing and chain.last is None:
             raise gone(chain.missing)
-        if not thread.run:  # a run's writes may come before their checkpoint, and it has its guard instead
+        if not thread.run:  # a run's writes may come before their checkpoint, and it has its anchor instead
             yield from thread.save(puts, Check(thread.at("heads", ns), id))
         elif chain.has_deltas or any(channel in WRITES_IDX_MAP for channel, _ in writes):  # LangGraph may wait for them
             yield from thread.save(puts)

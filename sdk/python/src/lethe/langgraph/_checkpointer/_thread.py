@@ -113,13 +113,33 @@ class Thread:
 
     def save(self, puts: Sequence[Put], *checks: Check) -> Plan[None]:
         """Saves in order, and the last ones together."""
-        guard = self.run.through(self.client) if self.run else None
         for batch in reversed(list(_batches(puts[::-1]))):
-            ops: list[Operation] = [*checks, *reversed(batch)]
+            yield from self._send(batch[::-1], checks)
+        if heads := [put for put in puts if self.is_head(put)]:
+            self.anchor_at(heads[-1])
+
+    def _send(self, puts: list[Put], given: Sequence[Check]) -> Plan[None]:
+        guard = self.run.through(self.client) if self.run else None
+        while True:
+            checks = given or self.anchor()
+            ops: list[Operation] = [*checks, *puts]
             try:
                 yield from Sender(self.client, guard, self.owner, None).send(ops)
+                return
             except NotFoundError as error:
-                raise gone(checks[0].key) from error
+                if given or checks == self.anchor():  # or else the run has gone on, and a prune may have followed
+                    raise gone(checks[0].key) from error
+
+    def is_head(self, record: Put | Memory) -> bool:
+        return record.namespace[:-1] == self.at("heads")
+
+    def anchor(self) -> Sequence[Check]:
+        """The guard knows nothing of expiry. So a save without a parent needs the run's latest checkpoint to live."""
+        return self.run.anchors.get((self.client, self.owner, self.namespace), ()) if self.run else ()
+
+    def anchor_at(self, head: Put | Memory) -> None:
+        if self.run:
+            self.run.anchors[self.client, self.owner, self.namespace] = [Check(head.namespace, head.key)]
 
     def erase(self, names: Sequence[Name]) -> Plan[None]:
         for at in range(0, len(names), _BATCH_OPERATIONS):

@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Collection, Iterable
 
 from ..._errors import ConflictError, StaleEpochError
-from ..._operations import Get, List
+from ..._operations import Check, Get, List
 from ..._results import Memory
 from ..._session import Plan
 from .._runs import Name, name_of
@@ -17,12 +17,15 @@ def copy(source: Thread, target: Thread) -> Plan[None]:
     for thread in source, target:
         yield from thread.read(Get(thread.namespace, "-"))
     found = yield from source.gather([List(source.namespace, limit=PAGE)])
+    records = sorted(found.values(), key=lambda each: (source.is_head(each), each.key))  # a head follows what it names
+    if not records or not source.is_head(latest := records[-1]):
+        return
     puts = [
-        target.put((target.at(*each.namespace[len(source.namespace) :]), each.key), each.value)
-        for each in sorted(found.values(), key=lambda each: each.revision)  # a head follows what it names
+        target.put((target.at(*each.namespace[len(source.namespace) :]), each.key), _writes.to_copy(source, each))
+        for each in records
     ]
     try:
-        yield from target.save(puts)
+        yield from target.save(puts, Check(*name_of(latest)))  # or the copy would outlive a source that has expired
     except StaleEpochError:
         yield from target.erase([name_of(put) for put in reversed(puts)])
         raise
@@ -77,7 +80,7 @@ def drop(thread: Thread, heads: list[Memory]) -> Plan[None]:
         return
     yield from thread.erase([name_of(head) for head in sorted(heads, key=lambda head: head.key, reverse=True)])
     found = yield from thread.gather([List(thread.namespace, limit=PAGE)])
-    left = [each for each in found.values() if each.namespace[:-1] == thread.at("heads")]
+    left = [each for each in found.values() if thread.is_head(each)]
     yield from thread.erase(sorted(_named(thread, heads, found) - _named(thread, left, found)))
 
 

@@ -63,7 +63,8 @@ def save(
     items = []
     for at, item in enumerate(objects):
         if not (typed := known.get(likenesses[at])):
-            typed = dump(item)
+            kind, data = dump(item)
+            typed = kind, bytes(data)  # a bytearray is its own serialization, and may yet change
             if likeness(item) != likenesses[at]:  # the next step, which may be running, has just changed it
                 likenesses[at] = None
         items.append(typed)

@@ -7,7 +7,7 @@ from typing import Any
 from langgraph.checkpoint.base import WRITES_IDX_MAP, PendingWrite, writes_sort_key
 
 from ..._operations import List, Put
-from ..._results import Memory
+from ..._results import Json, Memory
 from ..._session import Plan
 from ._thread import Thread, between
 
@@ -31,10 +31,21 @@ def by_checkpoint(thread: Thread, records: Iterable[Memory]) -> dict[tuple[str, 
     return grouped
 
 
+def _moment(record: Memory) -> list[float]:
+    """When it was first saved. Revisions alone would not do, since an import gives new ones in any order."""
+    return record.value.get("moment") or [record.created_at.timestamp(), record.revision]
+
+
+def to_copy(thread: Thread, record: Memory) -> Json:
+    """Gives the value for a copy of any record. Writes take their order along."""
+    value: Json = record.value
+    return value | {"moment": _moment(record)} if record.namespace[:-1] == thread.at("writes") else value
+
+
 def load(thread: Thread, records: list[Memory], channels: Collection[str] | None = None) -> Plan[list[PendingWrite]]:
     """Takes one checkpoint's. Of a repeated write the first counts, but of an error or an interrupt the last."""
     kept = {}
-    for each in sorted(records, key=lambda each: each.revision):
+    for each in sorted(records, key=_moment):
         task, path, writes = yield from thread.open(each)
         for index, channel, kind, data in writes:
             if index < 0 or (task, index) not in kept:
