@@ -34,7 +34,7 @@ var importBugs = []bug{
 		name: "restore-forgets-an-ended-policy", promise: check.Gone,
 		mistake: "After a restore, a line comes in again that a policy had hidden before it was deleted.",
 		edits: []edit{
-			{"store/shard/imports/imports.go", ` || im.mayHaveBeenHidden(c, max(c.Line.UpdatedAt, c.Line.RenewedAt))`, ``},
+			{"store/shard/imports/imports.go", ` || im.mayHaveBeenHidden(c, refreshedAt(c.Line))`, ``},
 			{"store/shard/imports/name.go", `if im.mayHaveBeenHidden(`, `if false && im.mayHaveBeenHidden(`},
 		},
 		test: test{"store/shard", "TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy"},
