@@ -174,3 +174,4 @@ Two equal builds then gave 747 and 768, and the clients of three builds, which w
 - Pausing the idle clusters with a signal was not tried, since Lethe would hold elections afterwards.
 - What the clock drives, such as expiry and PostgreSQL's vacuum, goes on in the pauses. It is not charged there, but can disturb the system whose turn it is.
 - The probes for the highest rate do not alternate, since each depends on the last.
+- `cold` was tried in slices, and that was wrong. The device then read 319 KB for each of Lethe's turns, of which its nodes had asked for 62: PostgreSQL was at its upkeep meanwhile. So there each system runs alone.

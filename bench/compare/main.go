@@ -128,7 +128,13 @@ func (o *options) runShape(ctx context.Context, shape shape, chosen []system, al
 				}
 			})
 		}
-		turns.run(trials)
+		together := max(len(trials), 1)
+		if shape.memoryMB > 0 { // one system's upkeep would be in the way of the others' disk reads
+			together = 1
+		}
+		for some := range slices.Chunk(trials, together) {
+			turns.run(some)
+		}
 	}
 	return failures
 }

@@ -205,9 +205,9 @@ func (t *trial) openLoop(m mix, rate float64, length time.Duration) bench.Load {
 }
 
 // sideBySide measures in slices, which alternate with the other systems'. So all see the same moods of the machine.
-// A profile needs its time in one piece.
+// A profile needs its time in one piece, and a system that is short of memory runs alone.
 func (t *trial) sideBySide(ctx context.Context, load bench.Load) (*bench.Report, error) {
-	if t.Profiles == "" {
+	if t.Profiles == "" && t.shape.memoryMB == 0 {
 		t.bench.Slice = t.Slice
 		defer func() { t.bench.Slice = 0 }()
 	}
