@@ -97,6 +97,7 @@ type socket struct {
 	net.Conn
 	replies *bufio.Reader
 	body    bytes.Buffer
+	ended   bool // by the gateway, as after a slow request
 }
 
 const mostSockets = 10_000
@@ -124,7 +125,9 @@ func (c *overHTTP) borrow(by time.Time) (s *socket, _ error) {
 func (c *overHTTP) giveBack(s *socket) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.inUse--; s != nil {
+	if c.inUse--; s != nil && s.ended {
+		s.Close()
+	} else if s != nil {
 		c.free = append(c.free, s)
 	}
 }
@@ -174,6 +177,7 @@ func (s *socket) exchange(by time.Time, request string) (status int, _ error) {
 	}
 	defer reply.Body.Close()
 	s.body.Reset()
+	s.ended = reply.Close
 	_, err = s.body.ReadFrom(reply.Body)
 	return reply.StatusCode, err
 }
