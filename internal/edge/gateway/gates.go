@@ -19,7 +19,8 @@ const grace = 1500 * time.Millisecond
 
 // gates share out a gateway's processors and memory.
 type gates struct {
-	cpu *rounds
+	cpu    *rounds
+	stalls stalls
 	// These count bytes.
 	requests, replies, embeddings *admit.Gate
 	leanBytes                     int64
