@@ -132,14 +132,7 @@ func door[Body, Reply any](
 		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), c.timeLeft())
 		defer cancel()
 		c.client = cluster.As(c.version, c.process)
-		return g.explainFloor(r, g.respond(ctx, w, c, buffer, func() (any, error) {
-			began := time.Now() // which costs no system call
-			reply, err := handle(c, ctx, body)
-			if g.screening.until.Load() == 0 { // a flood that is being shed slows calls too
-				g.gates.stalls.note(c, body, time.Since(began))
-			}
-			return reply, err
-		}))
+		return g.explainFloor(r, g.respond(ctx, w, c, buffer, func() (any, error) { return handle(c, ctx, body) }))
 	}
 }
 
@@ -155,7 +148,7 @@ func (g *gateway) admit(w http.ResponseWriter, r *http.Request, c *call, buffer 
 		return refusal
 	}
 	c.demand = demand{tenant: c.caller.Actor().Key, deadline: c.arrived + c.timeout, body: buffer.Bytes(), url: r.URL, templates: g.Templates}
-	c.demand.impatient = g.gates.stalls.impatient(r.Header[api.HeaderTimeout] != nil, c.arrived)
+	c.demand.impatient = r.Header[api.HeaderTimeout] == nil
 	c.demand.glance(kind)
 	if err := c.enter(r.Context()); err != nil {
 		return err

@@ -19,8 +19,7 @@ const grace = 1500 * time.Millisecond
 
 // gates share out a gateway's processors and memory.
 type gates struct {
-	cpu    *rounds
-	stalls stalls
+	cpu *rounds
 	// These count bytes.
 	requests, replies, embeddings *admit.Gate
 	leanBytes                     int64

@@ -57,7 +57,7 @@ func (g *gateway) screen(request httpserver.Glimpse) []byte {
 	}
 	refusal := g.doorman.spend(caller, 0, now)
 	if refusal == nil {
-		d := demand{tenant: caller.Actor().Key, impatient: g.gates.stalls.impatient(request.Timed, now), body: request.Body, url: new(url.URL)}
+		d := demand{tenant: caller.Actor().Key, impatient: !request.Timed, body: request.Body, url: new(url.URL)}
 		d.glance(kind)
 		surplus := g.gates.cpu.gate.Refuses(d.work(d.class, d.cpuCost()))
 		if surplus == nil {
