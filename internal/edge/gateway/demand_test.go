@@ -28,6 +28,7 @@ import (
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/httpserver"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -135,6 +136,28 @@ func TestTheLastRoundOfAFloodEnds(t *testing.T) {
 	cpu.takeOver(&ticket, admit.Read)
 	if _, err := enter(devtest.Context(t), cpu.gate, admit.Work{Cost: cpu.gate.Limit()}); err != nil {
 		t.Errorf("an idle gateway holds %d", cpu.gate.Held())
+	}
+}
+
+// A stall of a second at half load leaves so many, and one core serves them in half a second.
+func TestCallersWithoutATimeoutOutwaitAStall(t *testing.T) {
+	if openbug.Reproduces(t, "of the backlog are served") {
+		return
+	}
+	const backlog = 2000
+	gate, served := newCPUGate(1), 0
+	gate.SetLimit(0)
+	for i := range backlog {
+		d := demandFor(fmt.Sprint(i))
+		d.impatient = true
+		gate.Wait(d.work(admit.Read, 1), func(ticket admit.Ticket, refusal *admit.Refusal) {
+			if ticket.Leave(); refusal == nil {
+				served++
+			}
+		})
+	}
+	if gate.SetLimit(roundCost); served != backlog {
+		t.Errorf("only %d of the backlog are served", served)
 	}
 }
 

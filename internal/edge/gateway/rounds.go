@@ -38,9 +38,11 @@ type rounds struct {
 }
 
 func newRounds() *rounds {
-	cores := runtime.GOMAXPROCS(0)
-	gate := admit.NewGate(admit.Config{Now: host.Elapsed, Limit: roundCost * int64(cores), BulkShare: 0.25, Grace: grace, MaxImpatient: maxImpatient * cores})
-	return &rounds{gate: gate, alarm: host.NewAlarm()}
+	return &rounds{gate: newCPUGate(runtime.GOMAXPROCS(0)), alarm: host.NewAlarm()}
+}
+
+func newCPUGate(cores int) *admit.Gate {
+	return admit.NewGate(admit.Config{Now: host.Elapsed, Limit: roundCost * int64(cores), BulkShare: 0.25, Grace: grace, MaxImpatient: maxImpatient * cores})
 }
 
 // run must outlast all calls of enter.
