@@ -1,5 +1,6 @@
 """Threads that expire, or go to another cluster, while they are in use."""
 
+import os
 import subprocess
 import time
 from typing import TypedDict
@@ -12,6 +13,7 @@ from langgraph.types import Command, interrupt
 from test_saver import answer, any_channel, any_durability, chat, on, save, saver_on, say, texts
 
 from lethe import StaleEpochError
+from lethe.langgraph._checkpointer import _upkeep
 
 
 @pytest.fixture
@@ -128,3 +130,18 @@ def test_a_buffer_that_is_changed_in_place_is_saved_anew(saver, owner):
     graph = StateGraph(State).add_node(mark).add_edge(START, "mark").compile(checkpointer=saver)
     values = graph.invoke({"buffers": [bytearray(999)]}, trip := on(f"{owner}/trip"), durability="sync")
     assert graph.get_state(trip).values == values
+
+
+def test_a_copy_that_a_prune_overtakes_has_only_whole_checkpoints(saver, proxy, owner, monkeypatch):
+    def prune_first(forward):
+        saver.prune([f"{owner}/trip"])
+        return forward()
+
+    config = on(f"{owner}/trip")
+    for _ in range(3):
+        config = save(saver, config, file=(file := os.urandom(1000)))
+    monkeypatch.setattr(_upkeep, "PAGE", 3)  # which ends between a head and its value
+    proxy.faults += [lambda forward: forward()] * 3 + [prune_first]
+    with saver_on(proxy.url) as slow:
+        slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
+    assert [each.checkpoint["channel_values"] for each in saver.list(on(f"{owner}/copy"))] == [{"file": file}]

@@ -20,9 +20,11 @@ def copy(source: Thread, target: Thread) -> Plan[None]:
     records = sorted(found.values(), key=lambda each: (source.is_head(each), each.key))  # a head follows what it names
     if not records or not source.is_head(latest := records[-1]):
         return
+    whole = {name_of(head) for head in [latest, *(yield from _heads(source))]}  # a prune may have come between pages
     puts = [
         target.put((target.at(*each.namespace[len(source.namespace) :]), each.key), _writes.to_copy(source, each))
         for each in records
+        if name_of(each) in whole or not source.is_head(each)
     ]
     try:
         yield from target.save(puts, Check(*name_of(latest)))  # or the copy would outlive a source that has expired
