@@ -24,7 +24,8 @@ func (d *Declaration) Carry() ([]Answer, error) {
 	case err != nil:
 		return nil, err
 	}
-	answers := append(d.ask(d.present, wire.NodeCall{DeclareLost: d.id, Loss: &wire.LossCall{Ballot: ballot}}), d.absent...)
+	answers := append(d.ask(d.present, wire.NodeCall{Map: true, DeclareLost: d.id, Loss: &wire.LossCall{Ballot: ballot}}), d.absent...)
+	answers = d.withNewcomers(answers)
 	slices.SortFunc(answers, func(a, b Answer) int { return cmp.Compare(a.Node.ID, b.Node.ID) })
 	var untold []wire.NodeID
 	for _, a := range answers {
@@ -37,6 +38,23 @@ func (d *Declaration) Carry() ([]Answer, error) {
 			"the nodes have agreed that node %d is lost, but nodes %v may not have barred it yet; repeat this once they answer", d.id, untold)
 	}
 	return answers, nil
+}
+
+// withNewcomers adds the nodes that have joined since the survey. They count
+// in the majority that the control group waits for, so they too must be told.
+func (d *Declaration) withNewcomers(answers []Answer) []Answer {
+	newest := d.cluster
+	for _, a := range answers {
+		if a.Reply != nil && a.Reply.Map != nil && a.Reply.Map.Version > newest.Version {
+			newest = a.Reply.Map
+		}
+	}
+	for _, member := range newest.Members {
+		if !member.Lost && !slices.ContainsFunc(d.cluster.Members, func(m wire.Member) bool { return m.ID == member.ID }) {
+			answers = append(answers, Answer{Node: member, Err: errJustJoined})
+		}
+	}
+	return answers
 }
 
 // agree returns the ballot under which a majority has accepted the new list.

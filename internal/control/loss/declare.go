@@ -154,6 +154,8 @@ func (d *Declaration) findElectors() {
 
 func (d *Declaration) majority() int { return len(d.electors)/2 + 1 }
 
+var errJustJoined = memory.Errorf(memory.Unavailable, "it has only just joined")
+
 // findAbsent sorts the survivors into those that answer and those that do not.
 func (d *Declaration) findAbsent(answers []Answer) {
 	for _, member := range d.cluster.Members {
@@ -161,7 +163,7 @@ func (d *Declaration) findAbsent(answers []Answer) {
 			d.present = slices.DeleteFunc(d.present, func(m wire.Member) bool { return m.ID == member.ID })
 			continue
 		}
-		answer := Answer{Node: member, Err: memory.Errorf(memory.Unavailable, "it has only just joined")}
+		answer := Answer{Node: member, Err: errJustJoined}
 		if i := slices.IndexFunc(answers, func(a Answer) bool { return a.Node.ID == member.ID }); i >= 0 {
 			answer = answers[i]
 		}

@@ -36,7 +36,11 @@ func (c *cluster) answer(id wire.NodeID, call wire.NodeCall) *wire.NodeReply {
 			return nil
 		}
 		c.barred[id] = append(c.barred[id], lost)
-		return &wire.NodeReply{Node: id, Lost: c.barred[id]}
+		reply := &wire.NodeReply{Node: id, Lost: c.barred[id]}
+		if call.Map {
+			reply.Map = c.Map
+		}
+		return reply
 	}
 	vote, granted := loss.Vote(c.votes[id], call.Loss)
 	c.votes[id] = vote
@@ -107,6 +111,27 @@ func TestARefusalChangesNothingAndAnUnfinishedDeclarationResumes(t *testing.T) {
 		if !errors.Is(err, step.want) || c.anyBarred(step.id) != step.barred || c.anyListed(step.id) != step.barred {
 			t.Fatalf("%+v: got %v, with %v barred and the votes %v", step, err, c.barred, c.votes)
 		}
+	}
+}
+
+func TestADeclarationIsNotDoneWithoutANodeThatHasJoinedMeanwhile(t *testing.T) {
+	c := newCluster()
+	grown := &wire.Map{Version: 2, Control: c.Control[:4], Members: c.Members[:4]}
+	c.Map = &wire.Map{Version: 1, Control: c.Control[:3], Members: c.Members[:3]}
+	confirmed := func() bool {
+		return loss.Confirmed(c.Map, func(by wire.NodeID) bool { return slices.Contains(c.barred[by], 2) })
+	}
+	err := c.declare(2, func(to wire.NodeID, call wire.NodeCall) *wire.NodeReply {
+		if call.Loss.Ballot > 0 {
+			c.Map = grown
+		}
+		return c.without(2)(to, call)
+	})
+	if !errors.Is(err, memory.OutcomeUnknown) || confirmed() {
+		t.Fatalf("with node 4 untold, got %v, and the bars %v", err, c.barred)
+	}
+	if err := c.declare(2, c.without(2)); err != nil || !confirmed() {
+		t.Errorf("the repeat got %v, and the bars %v", err, c.barred)
 	}
 }
 
