@@ -78,15 +78,24 @@ func TestALeaderWhoseDiskHangsGivesWay(t *testing.T) {
 }
 
 func TestReadsGoOnWhileTwoDisksHang(t *testing.T) {
+	readWhileTwoDisksHang(t, time.Second, "[45]", "[45]", "[45]")
+}
+
+func TestReadsGoOnWhileTwoDisksHangUnderGatheredLeaders(t *testing.T) {
+	readWhileTwoDisksHang(t, 50*time.Millisecond, "1[23]", "[01]", "[01]")
+}
+
+// readWhileTwoDisksHang first waits until each node leads as many groups as its pattern says.
+func readWhileTwoDisksHang(t *testing.T, usersPause time.Duration, leads ...string) {
 	c := newCluster(t)
 	hangs := []func() func(){c.hangingDisk(1), c.hangingDisk(2)}
 	cl := c.start(dev.Config{Shards: 12, Lease: time.Minute}) // no lease can be renewed meanwhile
-	us := startUsers(t, cl, 60, 50*time.Millisecond)
+	us := startUsers(t, cl, 60, usersPause)
 	us.awaitServed()
 	devtest.Eventually(t, func() error { // a handover that is under way needs two disks
-		for _, node := range c.Nodes {
-			if _, metrics := c.probe(node.ID, "/metrics"); !regexp.MustCompile(`state="leading"} [45]\n`).MatchString(metrics) {
-				return fmt.Errorf("%s does not lead its third of the shards", node.Name)
+		for i, node := range c.Nodes {
+			if _, metrics := c.probe(node.ID, "/metrics"); !regexp.MustCompile(`state="leading"} ` + leads[i] + `\n`).MatchString(metrics) {
+				return fmt.Errorf("%s does not lead %s groups", node.Name, leads[i])
 			}
 		}
 		return nil
