@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"bytes"
 	"encoding/json"
 	"math"
 	"unicode/utf8"
@@ -80,7 +81,7 @@ func CheckJSON(field string, text []byte) *Error {
 
 // CheckNesting refuses JSON that is too deep, before a parser recurses into it.
 func CheckNesting(field string, text []byte) *Error {
-	if len(text) > MaxNesting && nesting(text) > MaxNesting {
+	if bytes.Count(text, []byte("["))+bytes.Count(text, []byte("{")) > MaxNesting && nesting(text) > MaxNesting {
 		return Errorf(TooLarge, "%s is nested more than %d levels deep", field, MaxNesting)
 	}
 	return nil

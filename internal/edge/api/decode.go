@@ -67,7 +67,7 @@ func checkSyntax(subject string, data []byte) *memory.Error {
 	switch {
 	case !utf8.Valid(data):
 		return invalid("%s is not valid UTF-8; convert it from the encoding that it is in", subject)
-	case json.Valid(data):
+	case memory.CheckNesting(subject, data) == nil && gjson.ValidBytes(data), json.Valid(data): // the first is quicker, but recurses
 		return nil
 	case len(bytes.TrimSpace(data)) == 0:
 		return invalid("%s is empty; it must be JSON", subject)

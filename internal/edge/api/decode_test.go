@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -114,6 +115,22 @@ func TestDecodeTakesWhatIsMeant(t *testing.T) {
 
 // FuzzDecode checks that whatever is taken survives a round trip, and that
 // encoding/json reads the same name in it.
+func TestSyntaxIsJudgedAsByEncodingJSON(t *testing.T) {
+	pieces := strings.Split(`{|}|[|]|"|"a"|"a":|:|,| |\|\u|00e9|-|+|0|1|.|e|true|nul|l`+"|\n|\x00|\f|\x7f", "|")
+	var extend func(text string, more int)
+	extend = func(text string, more int) {
+		for _, whole := range []string{text, "[" + text + "]", `{"k":` + text + "}", `"` + text + `"`} {
+			if data := []byte(whole); gjson.ValidBytes(data) != json.Valid(data) {
+				t.Fatalf("they differ on %q", whole)
+			}
+		}
+		for i := 0; more > 0 && i < len(pieces); i++ {
+			extend(text+pieces[i], more-1)
+		}
+	}
+	extend("", 4)
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte(fullPut))
 	f.Add([]byte(`{"key":"k","value":null,"ttl_seconds":0.5,"origin":{"record":"000102030405060708090a0b0c0d0e0f","revision":3}}`))
