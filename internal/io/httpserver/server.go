@@ -52,10 +52,12 @@ func New(handler http.Handler, screen Screen, memoryBytes int64, https *tls.Conf
 	if https != nil {
 		connectionBytes = ration.TLSConnectionBytes
 	}
+	connections := ration.Connections(memoryBytes, connectionBytes)
+	ration.PrepareFor(connections)
 	s := &Server{
 		screen:      screen,
 		https:       https,
-		connections: ration.NewRoom(ration.Connections(memoryBytes, connectionBytes)),
+		connections: ration.NewRoom(connections),
 		heads:       ration.NewRoom(memoryBytes / 16), parts: ration.NewRoom(memoryBytes / 16),
 		bodies: ration.NewRoom(BodyBytes(memoryBytes)),
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // The memory that a process must have for each connection: about three times what a
@@ -45,4 +47,12 @@ func StoreFiles() (int, error) {
 		return 0, fmt.Errorf("a node needs %d file descriptors, and may have %d; raise `ulimit -n`, or LimitNOFILE under systemd", leastFiles, limit)
 	}
 	return int(own / 2), nil
+}
+
+// PrepareFor grows the process's table of descriptors to hold so many. Linux doubles it as it fills, and
+// each time stops whoever needs one for 10 ms or more, which would be just when connections pour in.
+func PrepareFor(connections int64) {
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(connections)); err == nil { // or else it grows later
+		_ = unix.Close(fd)
+	}
 }

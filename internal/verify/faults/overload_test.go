@@ -20,6 +20,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -38,6 +39,7 @@ func TestOverload(t *testing.T) {
 	newCluster(t).run("taskset", "-apc", callers, fmt.Sprint(os.Getpid()))
 	runtime.GOMAXPROCS(3)
 	debug.SetGCPercent(400)
+	ration.PrepareFor(mostSockets) // or the noisy callers would stop this whole process, with the quiet ones
 	one, two, _ := strings.Cut(servers, ",")
 
 	t.Run("gateway", func(t *testing.T) {
