@@ -30,6 +30,8 @@ type Config struct {
 	// Grace is how long a queue may stand before it is shed, where capacity may well come back.
 	// New work goes first meanwhile, and work with under a second left is shed all the same.
 	Grace time.Duration
+	// Stalls, if set, keeps the Grace for the time after one.
+	Stalls *Stalls
 
 	// MaxWaiting bounds the queue, of which an owner gets half, and a tenant eight ninths. Zero is 16,384.
 	MaxWaiting int
@@ -52,6 +54,7 @@ type Gate struct {
 	root      party
 	classes   [Classes]party
 	parties   map[name]*party // the tenants and owners that hold or wait
+	floods    map[name]trend  // of tenants whose queue stood when they last did
 	deadlines ranking[*Waiter]
 	steering  steering
 	stats     [Classes]ClassStats
@@ -64,7 +67,7 @@ const crowded = 1 << 62
 // NewGate returns an empty Gate.
 func NewGate(config Config) *Gate {
 	config.MaxWaiting = cmp.Or(config.MaxWaiting, 16<<10)
-	g := &Gate{config: config, parties: map[name]*party{}}
+	g := &Gate{config: config, parties: map[name]*party{}, floods: map[name]trend{}}
 	g.limit.Store(config.Limit)
 	for class := range Classes {
 		g.classes[class] = party{parent: &g.root, weight: weights[class]}
@@ -76,10 +79,11 @@ func NewGate(config Config) *Gate {
 // TryEnter lets work in if it need not wait. While the gate is idle, which is under
 // a quarter full with nobody waiting, that is one atomic addition, except for Bulk.
 func (g *Gate) TryEnter(w Work) (Ticket, bool) {
-	if ticket, ok := g.EnterIdle(w.Class, w.Cost); ok {
-		return ticket, true
+	if w.Cost = max(w.Cost, 1); w.fitsWindow(g.Held() + w.Cost) {
+		if ticket, ok := g.EnterIdle(w.Class, w.Cost); ok {
+			return ticket, true
+		}
 	}
-	w.Cost = max(w.Cost, 1)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if len(g.root.ready) > 0 {
@@ -87,7 +91,7 @@ func (g *Gate) TryEnter(w Work) (Ticket, bool) {
 	}
 	owner := g.ownerOf(&w)
 	defer g.review(owner)
-	if owner.waiting > 0 || !owner.mayTakeUnopposed(w.Cost, g.limit.Load()) || !g.take(w.Cost) {
+	if owner.waiting > 0 || !owner.mayTakeUnopposed(&w, g.limit.Load()) || !g.take(w.Cost) {
 		return Ticket{}, false
 	}
 	owner.add(w.Cost, 0)

@@ -163,6 +163,56 @@ func TestAGraceSparesPatientWorkAndKeepsNewWorkPrompt(t *testing.T) {
 	}
 }
 
+func TestAGraceFollowsOnlyAStall(t *testing.T) {
+	for name, stall := range map[string]func(*shop){
+		"":          func(*shop) {},
+		"a pause":   func(s *shop) { s.run(time.Second, nil) },
+		"a hold-up": func(s *shop) { s.config.Stalls.Served(s.now-time.Second, s.now) },
+	} {
+		s, all := newShop(Config{Limit: 40, Grace: 2 * time.Second, Stalls: new(Stalls)}), new(tally)
+		send := func(span time.Duration, count int) {
+			s.run(span, func(step int) {
+				s.config.Stalls.Arrived(s.now)
+				s.config.Stalls.Served(s.now-standingWait, s.now)
+				s.reads(count, all)(step)
+			})
+		}
+		send(recovery, 1)
+		stall(s)
+		if send(2*time.Second, 14); (all.refused > 0) != (name == "") {
+			t.Errorf("after %q: %+v", name, all)
+		}
+	}
+}
+
+func TestAQueueThatOnlyWaversStands(t *testing.T) {
+	s, all := newShop(Config{Limit: 40}), new(tally)
+	s.run(10*time.Millisecond, s.reads(1000, all))
+	for range 4 {
+		s.run(trendSpan, func(step int) { s.reads(10+step%10/9, all)(step) })
+		s.run(trendSpan, func(step int) { s.reads(10-step%10/9, all)(step) })
+	}
+	if all.refused == 0 {
+		t.Errorf("%+v", all)
+	}
+}
+
+func TestAFloodIsRememberedThroughALull(t *testing.T) {
+	s, after := newShop(Config{Limit: 40}), new(tally)
+	s.run(time.Second, s.reads(20, new(tally)))
+	s.run(100*time.Millisecond, nil)
+	s.run(time.Second, s.reads(20, after))
+	if after.served < 9000 || after.longest > 2*standingWait {
+		t.Errorf("after a lull: %+v", after)
+	}
+	s.run(2*standsFor, nil)
+	burst := new(tally)
+	s.run(time.Millisecond, s.reads(5000, burst))
+	if s.run(time.Second, nil); burst.refused > 0 || len(s.parties) > 0 {
+		t.Errorf("a later burst: %+v, and %d parties are left", burst, len(s.parties))
+	}
+}
+
 func TestANoisyOwnerIsShedAlone(t *testing.T) {
 	s := newShop(Config{Limit: 40})
 	var noisy, others tally
@@ -286,7 +336,7 @@ func TestTheLimitFollowsTheQueueBehindTheGate(t *testing.T) {
 }
 
 func randomWork(random *rand.Rand, now time.Duration) Work {
-	w := Work{Class(random.IntN(4)), wire.KeyID(fmt.Sprint(random.IntN(2))), ownerNumber(random.IntN(5)), 1 + random.Int64N(1<<random.IntN(6)), 0, false}
+	w := Work{Class(random.IntN(4)), wire.KeyID(fmt.Sprint(random.IntN(2))), ownerNumber(random.IntN(5)), 1 + random.Int64N(1<<random.IntN(6)), 0, false, random.Int64N(2) * 20}
 	if random.IntN(2) == 0 {
 		w.Deadline = now + time.Duration(random.IntN(900))*time.Millisecond
 	}

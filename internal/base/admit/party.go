@@ -53,7 +53,8 @@ func (g *Gate) ownerOf(w *Work) *party {
 func (g *Gate) child(parent *party, n name, share float64) *party {
 	p := g.parties[n]
 	if p == nil {
-		p = &party{name: n, parent: parent, weight: 1, share: share}
+		p = &party{name: n, parent: parent, weight: 1, share: share, trend: g.floods[n]}
+		delete(g.floods, n)
 		g.parties[n] = p
 	}
 	return p
@@ -87,14 +88,15 @@ func (p *party) oldest() *Waiter {
 	return p.queue.Front().Value.(*Waiter)
 }
 
-func (p *party) hasShareFor(cost, limit int64) bool {
-	return p.share == 0 || p.held == 0 || float64(p.held+cost) <= p.share*float64(limit)
+func (p *party) hasShareFor(w *Work, limit int64) bool {
+	after := p.held + w.Cost
+	return p.held == 0 || (p.share == 0 || float64(after) <= p.share*float64(limit)) && (!p.name.isOwner || w.fitsWindow(after))
 }
 
-// mayTakeUnopposed reports whether the cost is within all of an owner's shares, and nobody waits for one of those.
-func (p *party) mayTakeUnopposed(cost, limit int64) bool {
+// mayTakeUnopposed reports whether the work is within all of an owner's shares, and nobody waits for one of those.
+func (p *party) mayTakeUnopposed(w *Work, limit int64) bool {
 	for ; p != nil; p = p.parent {
-		if len(p.ready) > 0 || !p.hasShareFor(cost, limit) {
+		if len(p.ready) > 0 || !p.hasShareFor(w, limit) {
 			return false
 		}
 	}
@@ -125,7 +127,7 @@ func (p *party) jumpStandingQueue(cost int64) {
 func (g *Gate) review(p *party) {
 	for limit := g.limit.Load(); p.parent != nil; p = p.parent {
 		parent := p.parent
-		if w := p.next(); w != nil && p.hasShareFor(w.work.Cost, limit) {
+		if w := p.next(); w != nil && p.hasShareFor(&w.work, limit) {
 			if !p.ranked() {
 				parent.readyWeight += p.weight
 				p.beginTurn()
@@ -141,6 +143,7 @@ func (g *Gate) review(p *party) {
 			parent.ready.remove(p)
 		}
 		if p.held == 0 && p.waiting == 0 && parent != &g.root {
+			g.rememberFlood(p)
 			delete(g.parties, p.name)
 		}
 	}

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"maps"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -17,6 +18,8 @@ const (
 	// A trend is judged over two spans, with no stall in them.
 	trendSpan = 250 * time.Millisecond
 	stallGap  = 200 * time.Millisecond
+	// A queue shrinks if it loses one in so many turns. That of a fixed number of callers only wavers.
+	leastShrinkage = 16
 
 	leastRetryAfter, mostRetryAfter = 100 * time.Millisecond, time.Second
 )
@@ -48,7 +51,7 @@ func (t *trend) note(length int, now time.Duration) {
 		return
 	default:
 		t.room = 1 + int(time.Duration(t.turns)*standingWait/2/(now-t.began))
-		if t.grown++; length < t.length {
+		if t.grown++; length < t.length-t.turns/leastShrinkage {
 			t.grown = 0
 		}
 	}
@@ -63,7 +66,7 @@ func (g *Gate) shed(tenant *party, now time.Duration) {
 		if !t.stands {
 			t.stands, t.standsSince = true, now
 		}
-		t.standsTo, t.pastGrace = now+standsFor, now-t.standsSince >= g.config.Grace
+		t.standsTo, t.pastGrace = now+standsFor, now-t.standsSince >= g.config.Grace || !g.config.Stalls.lately(now)
 	}
 	if !t.stands {
 		return
@@ -77,6 +80,14 @@ func (g *Gate) shed(tenant *party, now time.Duration) {
 			t.standsTo = now + standsFor
 			g.refuse(w, now)
 		}
+	}
+}
+
+// rememberFlood outlasts a party. Shedding may empty a queue for a moment, and its flood would then have to be found out anew.
+func (g *Gate) rememberFlood(p *party) {
+	if p.trend.stands {
+		maps.DeleteFunc(g.floods, func(_ name, t trend) bool { return t.standsTo <= p.trend.served })
+		g.floods[p.name] = p.trend
 	}
 }
 

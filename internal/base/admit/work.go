@@ -42,7 +42,11 @@ type Work struct {
 	Deadline time.Duration
 	// Impatient work gets no Grace, since its caller may give up at any moment.
 	Impatient bool
+	// Window, if set, is the most that its owner may hold with it. The gate is then idle only below that.
+	Window int64
 }
+
+func (w *Work) fitsWindow(held int64) bool { return w.Window == 0 || held <= w.Window }
 
 // A Ticket is what work holds of a Gate. The zero Ticket holds nothing.
 type Ticket struct {

@@ -27,6 +27,7 @@ type call struct {
 	caller  access.Caller
 	client  *client.Client // at the caller's version
 	arrived time.Duration  // on host.Elapsed
+	entered time.Duration  // a round
 
 	gates                             *gates
 	demand                            demand
@@ -53,9 +54,11 @@ func (c *call) options() []client.CallOption {
 
 // enter takes the call through the gates that come before its body is decoded.
 func (c *call) enter(ctx context.Context) (err error) {
+	c.gates.cpu.stalls.Arrived(c.arrived)
 	if c.forCPU, err = c.gates.cpu.enter(ctx, &c.demand); err != nil {
 		return err
 	}
+	c.entered = c.demand.deadline - c.timeLeft()
 	cost := c.gates.leanBytes + c.demand.decodedBytes()
 	var entered bool
 	if c.forRequest, entered = c.gates.requests.EnterIdle(c.demand.class, cost); !entered {
@@ -64,6 +67,12 @@ func (c *call) enter(ctx context.Context) (err error) {
 		c.forRequest, err = enter(ctx, c.gates.requests, c.demand.work(c.demand.class, cost))
 	}
 	return err
+}
+
+func (c *call) served() {
+	if c.demand.class == admit.Read || c.demand.class == admit.Write {
+		c.gates.cpu.stalls.Served(c.entered, host.Elapsed())
+	}
 }
 
 // timeLeft spares a call that has passed only idle gates a look at the clock.
@@ -132,7 +141,10 @@ func door[Body, Reply any](
 		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), c.timeLeft())
 		defer cancel()
 		c.client = cluster.As(c.version, c.process)
-		return g.explainFloor(r, g.respond(ctx, w, c, buffer, func() (any, error) { return handle(c, ctx, body) }))
+		return g.explainFloor(r, g.respond(ctx, w, c, buffer, func() (any, error) {
+			defer c.served()
+			return handle(c, ctx, body)
+		}))
 	}
 }
 

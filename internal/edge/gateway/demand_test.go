@@ -145,7 +145,7 @@ func TestCallersWithoutATimeoutOutwaitAStall(t *testing.T) {
 		return
 	}
 	const backlog = 2000
-	gate, served := newCPUGate(1), 0
+	gate, served := newCPUGate(1, nil), 0
 	gate.SetLimit(0)
 	for i := range backlog {
 		d := demandFor(fmt.Sprint(i))

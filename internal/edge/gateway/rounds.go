@@ -10,8 +10,12 @@ import (
 	"github.com/lanternway/lethe/internal/io/host"
 )
 
-// roundCost is what one processor is given in a round, which is about 3 ms of work.
-const roundCost = 32
+// roundCost is the most that one processor is given in a round, which is about 5 ms of work.
+// A key gets half of that in a class, so that another's call seldom has to wait for the next round.
+const roundCost = 48
+
+// largestCost fits into a key's share until the round is due to end, and beside what has entered idly, which may stay for long.
+const largestCost = roundCost / 4
 
 // longestRound ends one that has stayed small, so that an idle gateway holds nothing.
 const longestRound = 100 * time.Millisecond
@@ -28,8 +32,9 @@ const maxImpatient = 1024
 // So no limit has to be found: with time to spare a round takes microseconds, and calls that
 // wait for a node keep nobody out.
 type rounds struct {
-	gate  *admit.Gate
-	alarm host.Alarm
+	gate   *admit.Gate
+	alarm  host.Alarm
+	stalls admit.Stalls
 
 	mu      sync.Mutex
 	tickets []admit.Ticket // of this round
@@ -38,11 +43,16 @@ type rounds struct {
 }
 
 func newRounds() *rounds {
-	return &rounds{gate: newCPUGate(runtime.GOMAXPROCS(0)), alarm: host.NewAlarm()}
+	r := &rounds{alarm: host.NewAlarm()}
+	r.gate = newCPUGate(runtime.GOMAXPROCS(0), &r.stalls)
+	return r
 }
 
-func newCPUGate(cores int) *admit.Gate {
-	return admit.NewGate(admit.Config{Now: host.Elapsed, Limit: roundCost * int64(cores), BulkShare: 0.25, Grace: grace, MaxImpatient: maxImpatient * cores})
+func newCPUGate(cores int, stalls *admit.Stalls) *admit.Gate {
+	return admit.NewGate(admit.Config{
+		Now: host.Elapsed, Limit: roundCost * int64(cores), TenantShare: 1.0 / 2, BulkShare: 1.0 / 8,
+		Grace: grace, Stalls: stalls, MaxImpatient: maxImpatient * cores,
+	})
 }
 
 // run must outlast all calls of enter.
@@ -50,7 +60,7 @@ func (r *rounds) run(ctx context.Context) { r.alarm.Run(ctx, r.end) }
 
 // enter returns an empty ticket if the round has taken it over.
 func (r *rounds) enter(ctx context.Context, d *demand) (admit.Ticket, error) {
-	cost := min(d.cpuCost(), roundCost/2) // which fits beside what has entered idly, and may stay for long
+	cost := min(d.cpuCost(), largestCost)
 	if ticket, ok := r.gate.EnterIdle(d.class, cost); ok {
 		return ticket, nil
 	}
@@ -63,11 +73,11 @@ func (r *rounds) enter(ctx context.Context, d *demand) (admit.Ticket, error) {
 
 // pacer returns a function that has new connections take turns with calls. A thousand at once would hold all those up for 100 ms.
 func (r *rounds) pacer(ctx context.Context) func() {
-	const inATurn = 24
+	const inATurn = 48
 	accepted := 0
 	return func() {
 		if accepted++; accepted%inATurn == 0 {
-			ticket, _ := enter(ctx, r.gate, admit.Work{Class: admit.Control, Cost: roundCost / 4}) // if it is refused, it goes unpaced
+			ticket, _ := enter(ctx, r.gate, admit.Work{Class: admit.Control, Cost: largestCost}) // if it is refused, it goes unpaced
 			r.takeOver(&ticket, admit.Control)
 		}
 	}

@@ -106,6 +106,16 @@ func (s *Session) Gates(yield func(string, admit.Stats) bool) {
 // Bulk reports whether the call should keep out of the connection that small calls use.
 func (c *Call) Bulk() bool { return c.demand.kind == bulk }
 
+// ownerWindow is the most of a lane that the call's owner may hold, or zero for all of it. One owner's calls
+// end together, with a commit, and come back as a wave that is over before any limit could follow it.
+// Only a gateway's callers are strangers to each other, so only they are held to it.
+func (c *Call) ownerWindow() int64 {
+	if j, data := c.job.(*dataJob); data && j.relay.relayed && (c.demand.kind == shortRead || c.demand.kind == write) {
+		return leastLaneLimit
+	}
+	return 0
+}
+
 // A demand is what each attempt of a call asks of a node.
 type demand struct {
 	kind  kind

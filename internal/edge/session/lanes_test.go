@@ -319,3 +319,32 @@ func TestOneOwnersRenewingListsHaveNoOtherOwnersPutRefused(t *testing.T) {
 		t.Errorf("%d of 100 quiet puts are refused", len(refused))
 	}
 }
+
+func TestAGatewaySendsNoWaveOfOneOwnersCalls(t *testing.T) {
+	for _, kind := range []wire.OpKind{wire.Get, wire.Put} {
+		w := newWorld(t)
+		w.expect(request(wire.Get), "")
+		w.down["n2"], w.down["n3"] = redirect(1), redirect(1)
+		var free time.Duration
+		w.data = func(a attempt) outcome {
+			free = max(free, w.now) + ms/10
+			return serve(a, "fresh").delayed(free - w.now)
+		}
+		relay := func(owner string) *Call {
+			r := request(kind)
+			r.Owner = owner
+			return w.begin(func(wake func()) *Call { return w.session.Start(&r, wake).Relayed(w.now, 0) })
+		}
+		var wave []*Call
+		for range 1000 {
+			wave = append(wave, relay("noisy"))
+		}
+		began := w.now
+		if err := w.finish(relay("quiet")).Err(); err != nil || w.now-began > 30*ms {
+			t.Errorf("a quiet %v takes %v: %v", kind, w.now-began, err)
+		}
+		if slices.ContainsFunc(wave, func(c *Call) bool { return w.finish(c).Err() != nil }) || w.now-began > 110*ms {
+			t.Errorf("the wave of %v has failed, or taken %v", kind, w.now-began)
+		}
+	}
+}

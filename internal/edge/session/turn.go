@@ -67,10 +67,13 @@ func (c *Call) takeSeat(address string) (taken bool) {
 	s := &c.seat
 	s.lane, s.address = c.session.laneTo(address, c.demand.kind), address
 	cost := min(c.demand.cost, s.lane.Limit()/2) // or it would have a narrow lane to itself
-	if s.ticket, taken = s.lane.EnterIdle(c.demand.class, cost); taken {
-		return true
+	window := c.ownerWindow()
+	if window == 0 || s.lane.Held()+cost <= window {
+		if s.ticket, taken = s.lane.EnterIdle(c.demand.class, cost); taken {
+			return true
+		}
 	}
-	work := admit.Work{Class: c.demand.class, Tenant: c.tenant(), Owner: c.place, Cost: cost}
+	work := admit.Work{Class: c.demand.class, Tenant: c.tenant(), Owner: c.place, Cost: cost, Window: window}
 	if c.timeout != 0 {
 		work.Deadline = c.started + c.timeout
 	}

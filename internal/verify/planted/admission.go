@@ -22,6 +22,24 @@ var admissionBugs = []bug{
 		test:    test{"edge/session", "TestAStallOrASlowLinkIsNoFlood"},
 	},
 	{
+		name: "owner-fills-a-lane", promise: check.Available,
+		mistake: "A gateway sends a node all of one owner's calls at once.",
+		edits:   []edit{{"edge/session/turn.go", `, Window: window}`, `}`}},
+		test:    test{"edge/session", "TestAGatewaySendsNoWaveOfOneOwnersCalls"},
+	},
+	{
+		name: "wavering-queue-never-stands", promise: check.Available,
+		mistake: "A gate takes a queue that is shorter by one for a backlog that will clear.",
+		edits:   []edit{{"base/admit/shed.go", `t.length-t.turns/leastShrinkage`, `t.length`}},
+		test:    test{"base/admit", "TestAQueueThatOnlyWaversStands"},
+	},
+	{
+		name: "screened-connection-times-out", promise: check.Available,
+		mistake: "A gateway takes a connection whose requests it has refused for a silent one.",
+		edits:   []edit{{"io/httpserver/screen.go", `c.SetReadDeadline(`, `c.SetWriteDeadline(`}},
+		test:    test{"io/httpserver", "TestAConnectionWhoseRequestsAreAllScreenedEndsOnlyOnceIdle"},
+	},
+	{
 		name: "screen-answers-a-body", promise: check.Linearizable,
 		mistake: "A gateway's screen takes a chunk of one request's body for another request.",
 		edits:   []edit{{"io/httpserver/screen.go", `f.lost = !plain || f.owed < 0`, `f.lost = f.owed < 0`}},
