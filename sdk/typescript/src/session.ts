@@ -17,7 +17,7 @@ const { InvalidRequestError, LetheError, OutcomeUnknownError, TooLargeError, Una
 
 const VALID_FOR = "lethe-valid-for-ms";
 const CALLS_AT_ONCE = 64;
-const OVERTAKEN_AFTER_MS = 500;
+const OVERTAKEN_AFTER_MS = 150;
 const MAX_BODY = 8 << 20;
 const MAX_LAPSES = 8;
 const SCAN_FACTOR = 6; // how many times longer than others a read that scans may take

@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 P = ParamSpec("P")
 T = TypeVar("T")
 
-_OVERTAKEN_AFTER = 0.5  # seconds
+_OVERTAKEN_AFTER = 0.15  # seconds
 
 
 def _this_loop() -> tuple[int, asyncio.AbstractEventLoop]:
