@@ -111,7 +111,7 @@ func (c *Call) Bulk() bool { return c.demand.kind == bulk }
 // Only a gateway's callers are strangers to each other, so only they are held to it.
 func (c *Call) ownerWindow() int64 {
 	if j, data := c.job.(*dataJob); data && j.relay.relayed && (c.demand.kind == shortRead || c.demand.kind == write) {
-		return leastLaneLimit
+		return leastLaneLimit / 2
 	}
 	return 0
 }
