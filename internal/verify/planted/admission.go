@@ -6,7 +6,7 @@ var admissionBugs = []bug{
 	{
 		name: "backlog-is-shed", promise: check.Available,
 		mistake: "A gate sheds what a stall has left behind, though that shrinks by itself.",
-		edits:   []edit{{"base/admit/shed.go", `t.grown++; length < t.length {`, `t.grown++; false {`}},
+		edits:   []edit{{"base/admit/shed.go", `t.grown++; length < t.length-t.turns/leastShrinkage {`, `t.grown++; false {`}},
 		test:    test{"base/admit", "TestABacklogThatShrinksIsNotShed"},
 	},
 	{
