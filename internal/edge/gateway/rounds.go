@@ -77,10 +77,22 @@ func (r *rounds) pacer(ctx context.Context) func() {
 	accepted := 0
 	return func() {
 		if accepted++; accepted%inATurn == 0 {
-			ticket, _ := enter(ctx, r.gate, admit.Work{Class: admit.Control, Cost: largestCost}) // if it is refused, it goes unpaced
-			r.takeOver(&ticket, admit.Control)
+			r.takeTurn(ctx, admit.Work{Class: admit.Control, Cost: largestCost})
 		}
 	}
+}
+
+// seeOff has a connection whose caller has hung up wait for a turn. To end it costs as much as a call, and those that time out do so together.
+func (r *rounds) seeOff(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	r.takeTurn(ctx, admit.Work{Class: admit.Control, Tenant: "gone"})
+}
+
+// takeTurn is for work that goes ahead even if it is refused.
+func (r *rounds) takeTurn(ctx context.Context, work admit.Work) {
+	ticket, _ := enter(ctx, r.gate, work)
+	r.takeOver(&ticket, work.Class)
 }
 
 // decoded follows enter. Bulk work keeps its ticket until then, since Go polls in between work that takes over 10 ms.

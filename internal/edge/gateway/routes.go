@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 )
 
 // A route is a path's handlers, by method.
@@ -101,6 +102,9 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = errTakesNoKey(path)
 	default:
 		err = route.handler(r.Method)(g, w, r)
+	}
+	if _, connected := w.(*httpserver.Exchange); connected && r.Context().Err() != nil {
+		g.gates.cpu.seeOff(r.Context())
 	}
 	outcome := "ok"
 	if err != nil {

@@ -56,28 +56,48 @@ func (l *Listener) Close() error {
 // Accept returns a *Conn. Calls must not overlap.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
-		now := l.clock()
-		if queue := []unix.PollFd{{Fd: l.fd, Events: unix.POLLIN}}; poll(queue) && queue[0].Revents == 0 {
-			l.emptyAt = now
+		l.hasQueue()
+		if c, err := l.acceptSoon(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return c, err
 		}
-		if err := l.tcp.SetDeadline(time.Now().Add(lookEvery)); err != nil {
-			return nil, err
-		}
-		socket, err := l.tcp.AcceptTCP()
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		c, err := newConn(l, socket, l.emptyAt)
-		if err != nil {
-			return nil, errors.Join(err, socket.Close())
-		}
-		l.mu.Lock()
-		l.conns[c] = struct{}{}
-		l.mu.Unlock()
-		return c, nil
 	}
+}
+
+// AcceptQueued is Accept for a connection that is there already.
+func (l *Listener) AcceptQueued() (_ net.Conn, ok bool) {
+	if !l.hasQueue() {
+		return nil, false
+	}
+	c, err := l.acceptSoon()
+	return c, err == nil
+}
+
+// hasQueue notes the time if it has none.
+func (l *Listener) hasQueue() bool {
+	now, queue := l.clock(), []unix.PollFd{{Fd: l.fd, Events: unix.POLLIN}}
+	empty := poll(queue) && queue[0].Revents == 0
+	if empty {
+		l.emptyAt = now
+	}
+	return !empty
+}
+
+func (l *Listener) acceptSoon() (net.Conn, error) {
+	if err := l.tcp.SetDeadline(time.Now().Add(lookEvery)); err != nil {
+		return nil, err
+	}
+	socket, err := l.tcp.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	c, err := newConn(l, socket, l.emptyAt)
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conns[c] = struct{}{}
+	return c, nil
 }
 
 func (l *Listener) forget(c *Conn) {

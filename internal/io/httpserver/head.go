@@ -30,11 +30,9 @@ type headListener struct {
 	https        *tls.Config
 	room         *ration.Room
 	screen       Screen
-	pace         func()
 }
 
 func (l headListener) Accept() (net.Conn, error) {
-	l.pace()
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err

@@ -18,16 +18,6 @@ import (
 // lingerQuiet is how long a client must have sent nothing.
 const lingerQuiet = time.Second
 
-type lingeringListener struct{ *arrival.Listener }
-
-func (l lingeringListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &lingeringConn{Conn: conn.(*arrival.Conn)}, nil
-}
-
 // A lingeringConn keeps its socket after Close, until linger.
 type lingeringConn struct {
 	*arrival.Conn

@@ -21,7 +21,7 @@ func TestAConnectionIsCutOffDuringItsRecheck(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer far.Close()
-	accepted, err := lingeringListener{listener}.Accept()
+	accepted, err := (&lobby{Listener: listener, pace: func() {}}).Accept()
 	if err != nil {
 		t.Fatal(err)
 	}

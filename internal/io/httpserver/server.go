@@ -38,6 +38,7 @@ const (
 // A Server bounds what clients hold of it while it waits for them.
 type Server struct {
 	screen              Screen
+	lobbySize           int
 	http                *http.Server
 	https               *tls.Config
 	connections, bodies *ration.Room
@@ -56,6 +57,7 @@ func New(handler http.Handler, screen Screen, memoryBytes int64, https *tls.Conf
 	ration.PrepareFor(connections)
 	s := &Server{
 		screen:      screen,
+		lobbySize:   int(min(connections/8, 2048)), // of the descriptors that ration keeps back
 		https:       https,
 		connections: ration.NewRoom(connections),
 		heads:       ration.NewRoom(memoryBytes / 16), parts: ration.NewRoom(memoryBytes / 16),
@@ -70,12 +72,13 @@ func New(handler http.Handler, screen Screen, memoryBytes int64, https *tls.Conf
 func BodyBytes(memoryBytes int64) int64 { return max(memoryBytes/16, wire.MaxRequestBytes) }
 
 // Serve answers on the listener until Shutdown, and cuts off stalled clients meanwhile.
-// It calls pace before it accepts each connection.
+// It calls pace before each step of taking on a connection.
 func (s *Server) Serve(listener *arrival.Listener, pace func()) error {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	go ration.Patrol(ctx, s.connections, s.heads, s.parts, s.bodies)
-	if err := s.http.Serve(headListener{lingeringListener{listener}, s.https, s.heads, s.screen, pace}); !errors.Is(err, http.ErrServerClosed) {
+	entrance := &lobby{Listener: listener, size: s.lobbySize, pace: pace}
+	if err := s.http.Serve(headListener{entrance, s.https, s.heads, s.screen}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
