@@ -55,7 +55,21 @@ them gathered, and read p99 was 1.07 and 1.26 s. Gathered, that loss pauses ever
 
 A batch of 7 MB takes over 2 s at 25 Mbit/s, and a lease lasts 0.9 s. A second connection for appends would reorder them, and have Raft send them again.
 So heartbeats and votes take it, and only after bulk: otherwise they share the mail's system call. Mail may be reordered by definition, so version 4 needs no change.
-`TestALargeBatchIsSavedOverSlowLinks` now passes, but takes 45 s for five such batches; why it is not nearer 15 s was not traced.
+
+That left `TestALargeBatchIsSavedOverSlowLinks` close to its 10 s a batch, and it failed once when the leader changed. I had expected 3 s a batch, which was wrong:
+a batch crosses two links in turn, so the least is 4.5 s. The links' counters and the sockets' queues showed the rest. The client took the leader's
+silence for a fault, and sent all 7 MB to both followers, where the copies halved the append's share of the link. It also repeated them to the leader.
+Raft sent nothing twice.
+
+| Step | Runs | Five batches | MB into a node (35.4 are needed) | A batch that meets a handover |
+|---|---|---|---|---|
+| Before | 1 | 32 s | 64 to 71 | Not measured |
+| Scouts, a later repeat, and no handing back while over 1 MiB is unapplied | 3 | 24 to 27 s | 35.4, or 42.4 into a leader that hands over | 7.0 s |
+| Scouts also leave while the node counts as at work | 10 | 24 to 26 s | The same | 5.9 to 6.2 s |
+
+The three changes of the second row were not measured apart. Other batches take 4.7 to 5.3 s.
+A scout is a `Recall`, which version 4 serves too. Only waiting longer before the copies would have been simpler, but a large write would then wait out a leader that hangs.
+Still wasted: a write that is on its way to a former leader is sent to its end.
 
 ## Syncs for a burst
 

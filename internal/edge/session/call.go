@@ -86,6 +86,7 @@ type Call struct {
 	first    firstAttempt
 	disowned int // attempts whose key was refused
 	flights  []flight
+	scouting scouting
 	tried    []string      // in this round
 	doubt    bool          // an attempt that is no longer in flight may have applied
 	obstacle *memory.Error // the latest reason for another attempt
@@ -176,7 +177,8 @@ func (c *Call) readClock() {
 }
 
 func (c *Call) attempt() {
-	if c.queued() {
+	if c.queued() && c.scouting.found == "" {
+		c.sendScouts(c.flights[0].group)
 		c.next, c.waiting = c.now+patience, false
 		return
 	}
@@ -187,10 +189,11 @@ func (c *Call) attempt() {
 		return
 	}
 	address, ok := g.first(func(address string) bool {
-		return !slices.Contains(c.tried, address) &&
+		return !slices.Contains(c.tried, address) && !c.mustScout(address) &&
 			!slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == address && c.now < f.resendAt })
 	})
 	if !ok {
+		c.sendScouts(g)
 		c.seat.leave()
 		c.session.suspectMap(unreachableMapGap)
 		c.rest()
@@ -208,6 +211,10 @@ func (c *Call) attempt() {
 
 	c.attempts++
 	frame, done := c.nextAttempt()
+	_, data := c.job.(*dataJob)
+	if c.scouting.needed, c.scouting.found = data && c.writes && len(frame) > largeBytes, ""; c.scouting.needed {
+		resend += time.Duration(len(frame)) * resendPerByte
+	}
 	c.flights = append(c.flights, flight{c.attempts, g, address, c.now, c.now + resend})
 	c.tried = append(c.tried, address)
 	c.next = c.now + patience + time.Duration(len(frame))*patiencePerByte
@@ -226,11 +233,13 @@ func (c *Call) nextAttempt() (frame []byte, done func([]byte, error)) {
 	return c.first.frame, c.first.done
 }
 
-func (c *Call) appendFrame(buf []byte) []byte {
-	if c.key != nil {
-		buf = wire.AppendKey(buf, c.key)
+func (c *Call) appendFrame(buf []byte) []byte { return c.job.appendFrame(c.appendKey(buf), c) }
+
+func (c *Call) appendKey(buf []byte) []byte {
+	if c.key == nil {
+		return buf
 	}
-	return c.job.appendFrame(buf, c)
+	return wire.AppendKey(buf, c.key)
 }
 
 func (c *Call) deliverer(attempt int) func([]byte, error) {
@@ -256,6 +265,10 @@ func (c *Call) startOver() {
 
 func (c *Call) receiveAll() {
 	for _, a := range c.collect() {
+		if a.attempt < 0 && !c.done {
+			c.receiveScout(a)
+			continue
+		}
 		i := slices.IndexFunc(c.flights, func(f flight) bool { return f.attempt == a.attempt })
 		if i < 0 || c.done {
 			continue

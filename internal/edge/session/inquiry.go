@@ -77,11 +77,16 @@ func (q *inquiry) route(c *Call) *group {
 	}
 	routes := c.session.routes.Load()
 	shard := routes.shardOf(q.places[0])
-	q.question = wire.Request{
-		Lease: token, Cluster: routes.cluster, Shard: shard.id, Owner: j.Owner, Validity: time.Nanosecond,
-		Ops: []wire.Op{{Kind: wire.Recall, Row: wire.RowRef{Place: q.places[0], Revision: uint64(j.attempt.Date())}, Key: string(j.attempt.ID[:])}},
-	}
+	q.question = j.recall(token, routes.cluster, shard.id, q.places[0])
 	return shard
+}
+
+// recall returns the request that asks a place whether it remembers the job's id.
+func (j *dataJob) recall(token wire.Token, cluster uint64, shard wire.GroupID, place memory.Hash) wire.Request {
+	return wire.Request{
+		Lease: token, Cluster: cluster, Shard: shard, Owner: j.Owner, Validity: time.Nanosecond,
+		Ops: []wire.Op{{Kind: wire.Recall, Row: wire.RowRef{Place: place, Revision: uint64(j.attempt.Date())}, Key: string(j.attempt.ID[:])}},
+	}
 }
 
 func (q *inquiry) appendFrame(buf []byte, _ *Call) []byte {

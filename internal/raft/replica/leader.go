@@ -23,7 +23,7 @@ const (
 	// A leader without a time gives way to a follower that has had one for timedFor.
 	// Nodes that start together get theirs less far apart.
 	timedFor = time.Second
-	// The preferred leader waits up to answersFor more for a moment when the leader is not Answering.
+	// The preferred leader waits up to answersFor more for a moment when the leader is not Answering, and commits no bulk.
 	answersFor = 10 * time.Second
 )
 
@@ -252,13 +252,19 @@ func (r *Replica) tickLeader(now time.Duration) {
 			r.offer(now, func(f *follower) bool { return r.Sturdier(f.id) && r.willing(f, now) })
 		}
 		wait := SettleFor
-		if r.Answering {
+		if r.Answering || r.commitsBulk() {
 			wait += answersFor
 		}
 		r.offer(now, func(f *follower) bool {
 			return f.id == r.Preferred && now-f.wellSince >= wait && r.willing(f, now)
 		})
 	}
+}
+
+// commitsBulk reports whether a change of leader would have clients send megabytes again.
+func (r *Replica) commitsBulk() bool {
+	_, bytes := r.log.Size(r.log.Applied(), r.log.Last().Index)
+	return bytes > maxAppendBytes
 }
 
 // oweLog has a leader that regains touch begin as a new one does. Its node has given

@@ -257,3 +257,15 @@ func TestHandingBackWaitsAWhileForAnswers(t *testing.T) {
 	g.run(8 * time.Second)
 	g.wantServing(2)
 }
+
+func TestHandingBackWaitsUntilBulkIsApplied(t *testing.T) {
+	g := newGroup(t)
+	g.members[1].Preferred, g.members[2].Preferred, g.members[3].Preferred = 2, 2, 2
+	g.members[1].slowReads = true
+	g.write(1, string(make([]byte, 2<<20)))
+	g.run(8 * time.Second)
+	g.wantServing(1)
+	g.members[1].slowReads = false
+	g.run(time.Second)
+	g.wantServing(2)
+}

@@ -18,6 +18,18 @@ var callingBugs = []bug{
 		test:    test{"edge/session", "TestALateReplyNeverReachesTheNextCall"},
 	},
 	{
+		name: "large-write-copied-to-followers", promise: check.Available,
+		mistake: "A client copies a large write to the followers, whose links its append needs.",
+		edits:   []edit{{"edge/session/call.go", ` && !c.mustScout(address)`, ``}},
+		test:    test{"edge/session", "TestALargeWriteIsSentOnceWhileItsLeaderLeads"},
+	},
+	{
+		name: "handover-amid-bulk", promise: check.Available,
+		mistake: "A leader hands its group back while it commits megabytes, so the client sends them again.",
+		edits:   []edit{{"raft/replica/leader.go", ` || r.commitsBulk()`, ``}},
+		test:    test{"raft/replica", "TestHandingBackWaitsUntilBulkIsApplied"},
+	},
+	{
 		name: "joined-read-ignores-validity", promise: check.Gone,
 		mistake: "A read that has joined another's request relies on that caller's check of the validity.",
 		edits:   []edit{{"../client/join.go", ` && !validityOf(reply).Lapsed()`, ``}},
