@@ -75,3 +75,6 @@ and the old build's showed none. The cause was not traced.
   for 14 µs a put, so one client process gets no more than about 70,000. Checking the value's JSON is 2.5 µs of that.
 - **That followers which keep up could harm nothing.** A leader whose two followers both had long turns took its own network for sick, and handed over to them.
   Their lag had excused their late heartbeats. A peer that is late with all its mail now counts as the cause.
+- **That only a hung disk would outlast the loop's patience of a second.** So does a job whose 128 entries take over 8 ms each. The loop then threw its work away,
+  applied one entry, and began the same job again. A restarted follower, built with `-race` and on busy cores, applied 20 entries over twelve polls of its status, and stayed three splits behind.
+  A job now commits what it has after 200 ms, and the same directory applied 415. In a thin profile, two thirds of a job's time went into finding request ids, whose filters a restart loses.

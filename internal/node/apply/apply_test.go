@@ -28,6 +28,14 @@ type loop struct {
 	*schedtest.Loop
 	tasks []func()
 	mu    sync.Mutex
+	slow  time.Duration // passes between two looks at the clock
+}
+
+func (l *loop) Now() time.Duration {
+	if l.slow > 0 {
+		l.Pass(l.slow)
+	}
+	return l.Loop.Now()
 }
 
 func (l *loop) Post(f func(time.Duration)) {
@@ -254,4 +262,19 @@ func TestTheLoopOvertakesAJobThatHangs(t *testing.T) {
 	f.expect("without the job", longRun, 2)
 	f.finish()
 	f.expect("once that has run after all", longRun, 2)
+}
+
+func TestASlowJobCommitsBeforeItIsOvertaken(t *testing.T) {
+	const backlog, eachEntry = 100, 50 * time.Millisecond
+	f := newFollower(t)
+	f.commit("ada", backlog)
+	f.loop.slow = eachEntry
+	f.loop.work()
+	f.loop.slow = 0
+	f.loop.Pass(0)
+	if len(f.revisions) < 2 || time.Duration(len(f.revisions))*eachEntry > time.Second/2 {
+		t.Fatalf("the first job has applied %d entries of %s each", len(f.revisions), eachEntry)
+	}
+	f.finish()
+	f.expect("at the end", backlog, 2)
 }

@@ -9,6 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// A slow job commits what it has, well before the loop would lose patience and throw its work away.
+const longestJob = patience / 5
+
 // A job evaluates a run off the loop, and commits it there. An entry that is alone is left for the loop to commit.
 type job struct {
 	run
@@ -35,7 +38,7 @@ func (s *Shard) start(j *job, members []*raftpb.Entry) {
 		if mayBeCold && !p.warm(state, entries[0]) {
 			s.scout(state, entries[1:])
 		}
-		j.evaluate(p, state, p.Store.Batch(), entries, func() bool { return !j.cancelled.Load() })
+		j.evaluate(p, state, p.Store.Batch(), entries, func() bool { return !j.cancelled.Load() && p.Loop.Now()-began < longestJob })
 		j.results[0].Took = p.Loop.Now() - began
 
 		// Whatever a read of these writes leads to on the loop comes after their results.

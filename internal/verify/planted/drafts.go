@@ -17,6 +17,12 @@ var draftBugs = []bug{
 		test:    test{"node/apply", "TestTheLoopOvertakesAJobThatHangs"},
 	},
 	{
+		name: "slow-job-is-thrown-away", promise: check.Available,
+		mistake: "A slow job goes on until the loop gives it up, so its shard applies one entry a second.",
+		edits:   []edit{{"node/apply/job.go", ` && p.Loop.Now()-began < longestJob`, ``}},
+		test:    test{"node/apply", "TestASlowJobCommitsBeforeItIsOvertaken"},
+	},
+	{
 		name: "batch-reads-inside-a-run", promise: check.Linearizable,
 		mistake: "A batch that reads shares a commit with other writes, so there is no state just before it.",
 		edits:   []edit{{"node/apply/apply.go", `s.machine.Watched(raw.GetTerm(), proposal)`, `proposal == 0`}},
