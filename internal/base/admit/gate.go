@@ -30,7 +30,7 @@ type Config struct {
 	// Grace is how long a queue may stand before it is shed, where capacity may well come back.
 	// New work goes first meanwhile, and work with under a second left is shed all the same.
 	Grace time.Duration
-	// Stalls, if set, keeps the Grace for the time after one.
+	// Stalls, if set, keeps the Grace for the time after one, and lifts MaxImpatient then.
 	Stalls *Stalls
 
 	// MaxWaiting bounds the queue, of which an owner gets half, and a tenant eight ninths. Zero is 16,384.

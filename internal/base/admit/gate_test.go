@@ -152,7 +152,7 @@ func TestAGraceSparesPatientWorkAndKeepsNewWorkPrompt(t *testing.T) {
 		s.reads(14, &patient)(step)
 		if step%10 == 0 {
 			s.offer(Work{Class: Read, Tenant: "busy", Owner: ownerNumber(1000 + step)}, 4*time.Millisecond, &fresh)
-			s.offer(Work{Class: Read, Tenant: "busy", Owner: ownerNumber(step % 500), Impatient: true}, 4*time.Millisecond, &impatient)
+			s.offer(Work{Class: Read, Tenant: "busy", Owner: ownerNumber(step % 500), Deadline: s.now + standsFor}, 4*time.Millisecond, &impatient)
 		}
 	})
 	if patient.refused > 0 || impatient.refused < 50 || fresh.served < 90 || fresh.longest > burstWait/4 {
@@ -165,9 +165,13 @@ func TestAGraceSparesPatientWorkAndKeepsNewWorkPrompt(t *testing.T) {
 
 func TestAGraceFollowsOnlyAStall(t *testing.T) {
 	for name, stall := range map[string]func(*shop){
-		"":          func(*shop) {},
-		"a pause":   func(s *shop) { s.run(time.Second, nil) },
-		"a hold-up": func(s *shop) { s.config.Stalls.Served(s.now-time.Second, s.now) },
+		"":        func(s *shop) { s.config.Stalls.Served(s.now-time.Second, s.now) },
+		"a pause": func(s *shop) { s.run(time.Second, nil) },
+		"a hold-up": func(s *shop) {
+			for range 100 {
+				s.config.Stalls.Served(s.now-time.Second, s.now)
+			}
+		},
 	} {
 		s, all := newShop(Config{Limit: 40, Grace: 2 * time.Second, Stalls: new(Stalls)}), new(tally)
 		send := func(span time.Duration, count int) {

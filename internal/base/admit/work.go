@@ -40,7 +40,7 @@ type Work struct {
 	Cost int64
 	// Deadline is when it stops waiting, on the gate's clock, or zero for never.
 	Deadline time.Duration
-	// Impatient work gets no Grace, since its caller may give up at any moment.
+	// Impatient work joins no long queue, since its caller may give up at any moment.
 	Impatient bool
 	// Window, if set, is the most that its owner may hold with it. The gate is then idle only below that.
 	Window int64

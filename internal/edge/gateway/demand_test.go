@@ -28,7 +28,6 @@ import (
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/httpserver"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -141,11 +140,11 @@ func TestTheLastRoundOfAFloodEnds(t *testing.T) {
 
 // A stall of a second at half load leaves so many, and one core serves them in half a second.
 func TestCallersWithoutATimeoutOutwaitAStall(t *testing.T) {
-	if openbug.Reproduces(t, "of the backlog are served") {
-		return
-	}
 	const backlog = 2000
-	gate, served := newCPUGate(1, nil), 0
+	var stalls admit.Stalls
+	stalls.Arrived(host.Elapsed())
+	stalls.Arrived(host.Elapsed() + time.Second)
+	gate, served := newCPUGate(1, &stalls), 0
 	gate.SetLimit(0)
 	for i := range backlog {
 		d := demandFor(fmt.Sprint(i))

@@ -83,7 +83,7 @@ func (c overGo) forget(by time.Time, owner, key string) error {
 	return err
 }
 
-// overHTTP is the rudest caller: it tells no timeout unless that is long, heeds no refusal, and opens a connection
+// overHTTP is the rudest caller: it tells no timeout, heeds no refusal, and opens a connection
 // whenever none is free. It is also cheaper than http.Client, which could not outrun a gateway.
 type overHTTP struct {
 	address, key string
@@ -148,11 +148,7 @@ func (c *overHTTP) post(by time.Time, path, body string, read func([]byte)) erro
 	if err != nil {
 		return err
 	}
-	timeout := ""
-	if left := time.Until(by); left > eraseWithin {
-		timeout = fmt.Sprintf("%s: %d\r\n", api.HeaderTimeout, left.Milliseconds())
-	}
-	status, err := s.exchange(by, fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nX-Api-Key: %s\r\n%sContent-Length: %d\r\n\r\n%s", path, c.key, timeout, len(body), body))
+	status, err := s.exchange(by, fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nX-Api-Key: %s\r\nContent-Length: %d\r\n\r\n%s", path, c.key, len(body), body))
 	switch {
 	case err != nil:
 		s.Close()
