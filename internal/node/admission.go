@@ -93,7 +93,7 @@ func (n *Node) sift(req *request) *memory.Error {
 		n.delays.count.Add(1)
 	}
 	if class == admit.Read || class == admit.Write {
-		return refusalOf(n.admission.sieve.Sift(req.Permit.KeyID(), req.Owner, req.queued, req.Arrived))
+		return refusalOf(n.admission.sieve.Sift(req.Permit.KeyID(), req.Owner, req.queued, req.Timeout, req.Arrived))
 	}
 	return nil
 }

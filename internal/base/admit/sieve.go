@@ -29,8 +29,12 @@ type crowd struct {
 // Counts are halved once in each span, and a span without a long wait is a lull.
 const sieveSpan = 100 * time.Millisecond
 
-// Sift returns nil for work that may go ahead. It takes no lock unless that has waited long.
-func (s *Sieve) Sift(tenant wire.KeyID, owner string, waited, now time.Duration) *Refusal {
+// NodeGrace is how long a node has to catch up after a stall or a takeover or, if it is too slow, to give shards
+// away. Work with over a second left is not shed meanwhile; its senders' lanes narrow instead.
+const NodeGrace = 3 * time.Second
+
+// Sift returns nil for work that may go ahead. A timeout of zero is unknown. It takes no lock unless that has waited long.
+func (s *Sieve) Sift(tenant wire.KeyID, owner string, waited, timeout, now time.Duration) *Refusal {
 	if waited <= standingWait {
 		return nil
 	}
@@ -39,6 +43,8 @@ func (s *Sieve) Sift(tenant wire.KeyID, owner string, waited, now time.Duration)
 	t := s.count(tenant, owner, now)
 	switch oneOwner := 2*t.lead > t.count; {
 	case now-s.since <= max(burstWait, waited), 2*t.count*len(s.tenants) < s.all, oneOwner && owner != t.owner:
+		return nil
+	case timeout-waited > standsFor && now-s.since <= NodeGrace:
 		return nil
 	case oneOwner:
 		return &Refusal{Scope: memory.OwnerShare, RetryAfter: leastRetryAfter}

@@ -29,7 +29,7 @@ func TestASieveShortensAFloodedSocketAtTheFloodsCost(t *testing.T) {
 			if now = max(now, sent); i%50 == 0 {
 				tenant, owner = c.quietTenant, "quiet"
 			}
-			if sieve.Sift(tenant, owner, now-sent, now) == nil {
+			if sieve.Sift(tenant, owner, now-sent, 0, now) == nil {
 				now += 100 * us
 			} else if now, refused = now+10*us, refused+1; owner == "quiet" {
 				t.Fatalf("%s: the quiet party is refused after %v", name, now)
@@ -40,6 +40,20 @@ func TestASieveShortensAFloodedSocketAtTheFloodsCost(t *testing.T) {
 		}
 		if part := 100 * refused / calls; part < c.least || part > c.most {
 			t.Errorf("%s: %d%% are refused", name, part)
+		}
+	}
+}
+
+func TestASieveSparesWorkThatHasTheTimeUntilItsGraceEnds(t *testing.T) {
+	const waited = 100 * time.Millisecond
+	for timeout, after := range map[time.Duration]time.Duration{time.Second: 400 * time.Millisecond, 5 * time.Second: admit.NodeGrace} {
+		var sieve admit.Sieve
+		var now time.Duration
+		for now < time.Minute && sieve.Sift("key", "ada", waited, timeout, now) == nil {
+			now += time.Millisecond
+		}
+		if now != after+time.Millisecond {
+			t.Errorf("with %v, the first refusal comes after %v", timeout, now)
 		}
 	}
 }

@@ -30,8 +30,7 @@ var laneNames = [...]string{shortRead: "node_reads", write: "node_writes", bulk:
 const (
 	laneLimit, leastLaneLimit = 8192, 128
 	nodeWaitTarget            = 15 * time.Millisecond
-	// laneGrace is how long a node that has taken over shards has to catch up or, if it is too slow, to give them away.
-	laneGrace = 3 * time.Second
+	laneGrace                 = admit.NodeGrace
 )
 
 type lane struct {
