@@ -73,6 +73,7 @@ type spiral struct {
 	loadCores string
 	label     string       // the file that names the present part to the director
 	loaded    atomic.Int64 // records
+	serving   atomic.Bool
 	parts     []*part
 	tallies   sync.WaitGroup
 	outcome   chan outcome
@@ -148,7 +149,7 @@ func (s *spiral) load() {
 		}
 		return true
 	}
-	serving := func() bool { return s.metric(1, `lethe_node_requests_total{code="ok",kind="read"}`) > 0 }
+	serving := s.serving.Load
 	if await(func() bool { return s.loaded.Load() > int64(*owners)*160 || serving() }, 3*time.Minute) {
 		s.must(s.Nodes[busyNode-1].Pause())
 		await(serving, faultFor)
@@ -181,13 +182,19 @@ func (s *spiral) direct() {
 	}
 }
 
-var recordsLoaded = regexp.MustCompile(`(\d+) records loaded`)
+var (
+	recordsLoaded = regexp.MustCompile(`(\d+) records loaded`)
+	preparing     = regexp.MustCompile(` s  (gather|load)\b`)
+)
 
 // Write takes the director's progress lines.
 func (s *spiral) Write(line []byte) (int, error) {
 	if found := recordsLoaded.FindSubmatch(line); found != nil {
 		count, _ := strconv.ParseInt(string(found[1]), 10, 64)
 		s.loaded.Store(count)
+	}
+	if !preparing.Match(line) {
+		s.serving.Store(true)
 	}
 	return len(line), nil
 }
