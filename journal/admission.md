@@ -53,12 +53,51 @@ Lanes follow the *least* wait that a node has reported in 50 ms. If the node's q
 - A limit that could triple in a step overshot, and cost large batches 5% of their rate. It now grows by 1.4.
 - Beside puts of a megabyte, a quiet read's p99 was 372 and 605 ms. I blamed decoding, but the gateway was half idle: reads waited in its socket to the node. A connection for bulk cut it to 67 ms.
 
-## What is left
+## New connections
 
 New connections now take turns with calls too. With that and the bound of 1,024, a quiet tenant's p99 beside twice the turns was 37 ms, where runs with neither gave 117 to 260 ms.
 The run that was to tell the two apart was spoiled by a pause of the host.
 
 I took the quiet tenant's slow reads beside 1,000 callers of one key for the storm of their connections, since the median was 10 ms. Pacing the connections left the p99 at 64 and 93 ms, so that
-guess was wrong or incomplete. Through a second gateway it is 4 to 72 ms, so part is the nodes'. Replies pass no gate, and those of one slow sync come together; that is the next thing to try.
+guess was wrong or incomplete. Through a second gateway it is 4 to 72 ms, so I blamed the nodes in part.
 
 Plain callers at four times capacity still leave a gateway little but refusals to do. A third of its time is then in system calls.
+
+## Where a quiet read's time went
+
+A trial build stamped each reply with its arrival, its turn and the node's answer. Beside it ran a Go client with a connection of its own, and a call that does nothing,
+to show the test's own lag. There were five causes. Figures are p99s of 400 reads beside 1,000 callers of one owner, so five slow reads decide each.
+
+| Cause, and how it showed | Rule | Before | After |
+|---|---|---|---|
+| Reads took 160 ms between an idle gateway and the node, and 7 ms on another connection. One owner's calls end with one commit and return as a wave, too brief to steer by. | An owner's window of 128 in a lane | 166 ms | 48 |
+| | Of 64 | 40 to 84 | 20 to 39, and 83 |
+| The first 120 ms were lost in the test and the gateway alike. Linux stops a threaded process for 24 to 32 ms each time that it doubles its table of descriptors. | Both grow it at the start | 132, 140 | 44, 52 |
+| A read waited out the noisy key's round | A key gets half of a round of 48 | 35 to 62 | 28 to 68; only the wait at the gate fell |
+| A new connection waited 60 to 90 ms in the kernel's queue | The oldest and the newest go by turns | 38 to 57 | 21 to 65; no clear gain alone |
+| A thousand hang-ups took 100 ms | They take turns too | 55 to 65 | 27 to 56, on a quicker host |
+
+Rounds of 16 in place of 32 gained nothing (36 to 68 ms). What is left is mostly the collector, whose marking lasts 15 to 80 ms with 1,000 connections on one core.
+The window costs a lone owner throughput behind a slow link or disk; I did not measure that.
+
+Beside puts of a megabyte, `json.Valid` was half of the gateway's time. With gjson's check first, 30 to 51 ms became 23 to 31.
+
+## Floods from our own clients
+
+From Python, goodput at four times capacity had fallen to 4% with event loops and 17% with threads, and neither was normal within 5 s.
+
+| Step | Event loops | Threads |
+|---|---|---|
+| The queue of a fixed number of callers wavers, and so never stood: it must now lose one in 16 turns. The grace now follows only a stall. | 33% | 37% |
+| An event loop sheds its queue after 150 ms in place of 500, since a turn passes it twice | 53% | |
+| Shedding emptied the queue, which deleted its party and all that it knew. A flood is now remembered. | 67, 73, 88% | 49, 38, 59% |
+
+Threads pile up by thousands in the 0.7 s before a queue stands. A bound on that queue would help them, and fail one-off bursts that now just wait, so there is none.
+
+## Stalls
+
+Once a stall is told from a flood, the grace need not depend on `Lethe-Timeout-Ms`. No plain call failed in 18 stalls, where up to 47% had.
+Two of three stalls then failed from the Go client, and marked refusals showed that all came from the node's sieve, which had no grace. At five eighths of the load, seven of eight stalls failed; with the lanes' grace, none of six.
+
+These graces have a price, which I found too late to tell which of them causes it. With the nodes as the bottleneck and twice the puts for 4 s from plain callers, 16 to 44% of calls were late, against 3 to 7% before, when they had been refused.
+A quiet tenant's turns took about 490 to 940 ms against 300 to 530. The first thing to try is no grace at `requests` for callers without a timeout.

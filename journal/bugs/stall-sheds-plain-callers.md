@@ -1,9 +1,9 @@
 # A stall gets calls without a timeout refused
 
-Open. `TestCallersWithoutATimeoutOutwaitAStall` shows one of its two causes, the bound of 1,024 waiting calls for each core.
+Fixed since, by [telling a stall from a flood](../admission.md#stalls). `TestCallersWithoutATimeoutOutwaitAStall` shows one of its two causes, the bound of 1,024 waiting calls for each core.
 The other is that such calls get no grace while the backlog still grows.
 
-`TestOverload` sends `Lethe-Timeout-Ms` around its stalls. Without the header, a stall of 1 s at half load gave these parts of the turns
+`TestOverload` sent `Lethe-Timeout-Ms` around its stalls. Without the header, a stall of 1 s at half load gave these parts of the turns
 in 4 s `overloaded`. The gateway had one core, and the builds ran alternately on a shared host.
 
 | | A node stalls | The gateway stalls | Goodput at twice capacity |
