@@ -1,6 +1,6 @@
 # Figures of earlier commits
 
-These come from before [the ruler had shapes](ruler.md): one process, hundreds of calls under way, data in memory and runs of a few
+Apart from those of [store version 3](#store-version-3), these come from before [the ruler had shapes](ruler.md): one process, hundreds of calls under way, data in memory and runs of a few
 seconds. Their commands are those of the commits named, and they cannot be compared with today's figures.
 
 ## Figures
@@ -216,3 +216,137 @@ That command now limits each replica's memory with the kernel's cache included, 
 **The goal of being ahead of PostgreSQL is missed.** The two did not take turns here: PostgreSQL ran about 15 minutes earlier.
 The largest Lethe node ended at 132 MiB, which is over its limit. It spent 42% of its CPU reading the store for misses of its cache,
 13% in its loop and 13% in compaction. With so small a memtable, the load took about 150 s, against PostgreSQL's 35.
+
+## Store version 3
+
+[What the fixes of version 4 cost](cost-of-fixes.md) was timed against this version alone, without the peers.
+
+All are from a 32-vCPU virtual machine (AMD EPYC) that ran nothing else, on loopback, built with `CGO_ENABLED=0`. Each is the median of three runs,
+which took turns with runs of `44a5fb1`, the commit before the data path and the storage were rebuilt. Only ratios within a shape count. No answer was wrong.
+
+### Data in memory
+
+`compare --shape NAME --systems SYSTEM --case turn --repeats 1 --duration 8s`, at commit `fad33b2`. [The journal](ruler.md#the-start-and-the-result) has every run in full.
+
+| Shape | System | Turns per CPU-s (each run) | Clients, µs a turn | Servers, µs a turn | Read p50, p99, ms | Put p50, p99, ms | Turn p50, p99, ms |
+|---|---|---|---|---|---|---|---|
+| `fleet` | Lethe | **465** (465; 436; 473) | 905 | 1,244 | 0.26, 1.93 | 1.66, 18.7 | 4.76, 26.6 |
+| `fleet` | Lethe with TLS | **411** (395; 411; 512) | 1,014 | 1,422 | 0.29, 1.69 | 1.60, 7.30 | 5.00, 13.0 |
+| `fleet` | Valkey | **361** (359; 361†; 432) | 1,986 | 783 | 0.34, 9.04 | 8.60, 33.6 | 13.3, 75.8 |
+| `fleet` | PostgreSQL | **280** (280; 264; 331) | 1,629 | 1,939 | 0.30, 0.89 | 3.83, 7.42 | 6.83, 13.6 |
+| `concurrent` | Lethe | **674** (684; 572; 674) | 524 | 967 | 0.82, 3.46 | 1.72, 10.6 | 2.77, 13.1 |
+| `concurrent` | Valkey | **660** (608†; 660†; 765) | 993 | 522 | 0.82, 10.2 | 9.00, 41.2 | 10.5, 51.6 |
+| `concurrent` | Valkey, three primaries | **590** (541; 590; 631†) | 954 | 741 | 0.56, 5.50 | 8.26, 20.5 | 9.18, 24.8 |
+| `single` | Lethe | **801** (580; 801; 859) | 541 | 708 | 0.64, 2.38 | 1.23, 103 | 2.01, 103 |
+| `single` | Valkey | **1,107** (901†; 1,107†; 1,224) | 571 | 332 | 0.54, 10.2 | 7.49, 23.5 | 8.32, 28.8 |
+| `light` | Lethe | **451** (406; 451; 518) | 836 | 1,381 | 0.18, 0.68 | 1.01, 28.8 | 3.00, 30.8 |
+| `light` | Valkey | **350** (264; 350; 381) | 1,749 | 1,108 | 0.20, 1.97 | 7.37, 15.7 | 10.1, 19.2 |
+| `light` | PostgreSQL | **269** (216; 269; 280) | 1,414 | 2,302 | 0.23, 0.75 | 1.59, 14.5 | 4.08, 16.6 |
+| `batch` | Lethe | **917** (617; 917; 967) | 340 | 751 | 0.57, 1.95 | 1.40, 8.39 | 2.05, 9.10 |
+| `batch` | Valkey | **697** (697; 692; 723) | 922 | 505 | 0.56, 3.96 | 8.54, 16.7 | 9.41, 18.4 |
+
+† Read p99 was over 10 ms, so `compare` scores the run zero. The peer is given its figure here all the same.
+
+With `--case turn,rate,puts` in `concurrent`:
+
+| System | Highest turns/s within 10 ms | Puts only, per CPU-s | Puts only, a second |
+|---|---|---|---|
+| Lethe | **8,285** (8,285; 7,480; 13,031) | **5,041** (5,041; 4,461; 5,954) | **28,866** (28,866; 26,251; 34,172) |
+| Valkey | **3,084** (1,034; 3,084; 4,580) | **17,103** (15,754; 17,103; 18,198) | **48,291** (45,579; 48,291; 58,002) |
+| Valkey, three primaries | **10,563** (9,722; 10,563; 12,919) | **11,903** (10,190; 11,903; 13,355) | **85,648** (72,319; 85,648; 100,545) |
+
+- **The runs differ widely.** The machine's host had other tenants, and its cores waited for the host's for between 1 and 89 s in a round of runs, all cores summed.
+- Two systems ran at a time, each on 16 cores of its own, and shared the disk. One could be loading its data while the other was measured, which may have lengthened any system's tails.
+- **Lethe's CPU time is understated**, because its asynchronous syncs run partly in a kernel worker that the score leaves out. With the servers' cores taken whole,
+  its servers cost 4 to 11% more, and the peers' 8 to 19% more.
+- PostgreSQL ran only in `fleet`, `light` and `cold`, and three primaries only in `concurrent`.
+  [Earlier commits' figures](#figures) cover writes, overload and the loss of a node.
+
+### Data larger than memory
+
+`compare --shape cold --systems SYSTEM --case turn,rate --repeats 1`, at commit `a3fb36b`. The values are ten times each replica's memory.
+Both systems loaded at the same time, and each was then measured for 15 s with the disk to itself.
+
+| System | Turns per CPU-s (each run) | Clients, servers, µs a turn | Read p50, p99, ms | Put p50, p99, ms | Turn p50, p99, ms | Disk reads a turn | KB read, written a turn | Files over live values | Highest turns/s within 10 ms |
+|---|---|---|---|---|---|---|---|---|---|
+| Lethe | **426** (425; 426; 478) | 506, 1,829 | 1.17, 2.94 | 0.91, 2.54 | 2.26, 5.36 | 2.67 | 60, 44 | 1.56 | 3,940 (3,940; 2,401; 4,286) |
+| PostgreSQL | **183** (183; 154†; 190) | 1,323, 4,153 | 2.10, 7.66 | 1.61, 6.00 | 4.51, 13.1 | 31.9 | 720, 149 | 1.55 | 82 (82; 986; 80) |
+
+The search for PostgreSQL's highest rate is unreliable: in the two runs that ended near 80, it had just served 333 turns a second within 10 ms. The verdict below uses its best run.
+[The cases for one node](../docs/performance.md#one-nodes-figures) ran at the same commit, with `expiry` on one half of the machine and `change,memory,restart` on the other.
+
+These are **single runs**, at commit `ab424d5` on an 8-vCPU virtual machine:
+
+- With 33 times more values than memory (`compare --shape cold --owners 36000 --memory-mb 128`, 11 million records), Lethe did 256 turns per CPU-second, against 253 at ten times
+  on a like machine. A turn took 4.1 disk reads against 2.8. Read p99 was 4.3 ms, the files were 1.49 times the values, and a restart took 1.9 s.
+- Search was compared with the nodes of `7ae9cf6`, which have a key for each row:
+
+| Search | `7ae9cf6` | `ab424d5` |
+|---|---|---|
+| By embedding, per CPU-s: 300 records of 384 dimensions | 1,941 | 2,953 |
+| 300 of 1,536 | 1,482 | 1,430 |
+| 3,000 of 384 | 1,030 | 1,158 |
+| 3,000 of 1,536 | 481 | 465 |
+| By text, p50: 3,000 records | 6.2 ms | 7.6 ms |
+| A million records | 2.9 s | 1.7 s |
+
+### Targets
+
+Ratios are of medians, to the peer with the most turns per CPU-second unless another is named. The goal is 2 in every shape and 4 in `cold`, and each floor is the least that was aimed for.
+
+| Figure | Floor | Measured | Verdict |
+|---|---|---|---|
+| `fleet` | 1.5 | 1.29 | Missed |
+| `concurrent` | 1.4 | 1.02 | Missed |
+| `single` | 1.0 | 0.72 | Missed |
+| `light` | 1.2 | 1.29 | Met |
+| `batch`, against Valkey's pipeline | 1.5 | 1.32 | Missed |
+| Highest rate within 10 ms, in `concurrent` | 1.2 | 0.78 of three primaries | Missed |
+| Puts only, per CPU-second | 0.7 | 0.29 | Missed |
+| A read's p50 | No worse than Valkey's | Lower in `fleet` and `light`, equal in `concurrent`, 0.57 against 0.56 ms in `batch`, and 0.64 against 0.54 in `single` | Missed in those two |
+| A read's p99 | No worse than Valkey's | Lower in all five shapes, though PostgreSQL's is lower still in `fleet` | Met |
+| A turn's p50 | No worse than Valkey's | Lower in all five shapes | Met |
+| A turn's p99 | No worse than Valkey's | Lower in three shapes, but 103 against 29 ms in `single`, and 31 against 19 in `light` | Missed in those two |
+| With TLS and keys, in `fleet` | 85% of the figure | 88% (85, 94 and 108% by round) | Met |
+| A node in `light`, at 1,111 calls a second | At most 0.15 cores | 0.153 (0.173; 0.153; 0.132) | Missed |
+| An idle node | Under 0.5% of a core | 0.47% (0.59; 0.47; 0.40) | Met, in two runs of three |
+| A put on each replica, in `churn` | At most 15 µs | 79 µs (78; 79; 83), which is all that the servers do, sockets and Raft included | Missed |
+| `cold`, against PostgreSQL | 2 | 2.33 | Met |
+| `cold`, highest rate within 10 ms | 1.5 | 4.0 times PostgreSQL's best run | Met |
+| Disk reads for a turn in `cold` | At most 3 | 2.67 (2.76; 2.64; 2.67), and 4.1 in the single run at 33 times the memory | Met at ten times, missed at 33 |
+| A cached list or get, in the node | At most 3 µs | | Not measured in these runs |
+| During a rollout, a re-key and 100 erases a second | 85% of quiet | 69% (69; 70; 67) | Missed |
+| Read p99 meanwhile | Within 10 ms | 2.60 ms (2.55; 2.60; 2.62) | Met |
+| While a million cold rows expire in a minute: list p99 | At most 1.5 times quiet | 1.01 (0.91; 1.01; 1.03) | Met |
+| Put p99 meanwhile | At most 1.5 times quiet | 0.89 (0.89; 1.76; 0.87) | Met, in two runs of three |
+| A node's peak memory | Within `--memory-mb` | 94% in `cold` (94; 94; 93), 89% in `churn` (88; 89; 91), 76% during a re-key (76; 72; 77) | Met |
+| A restart with full write buffers | Within 10 s | 3.1 s (3.1; 3.1; 3.3) | Met |
+| Files over live values | At most 1.6 | 1.56 in each run of `cold`, but 2.85 in `churn` (2.76; 2.89; 2.85) | Met in `cold`, missed in `churn` |
+| Search by embedding | No slower | 0.96 to 1.52 times as fast, in single runs | Met for 384 dimensions, 4% short for 1,536 |
+| Search by text | No slower | 23% slower on 3,000 records and faster on a million, in single runs | Missed on 3,000 |
+| `cold` with 70 times more data than memory, or at ten times the usual size | | | Not measured |
+
+### Against the earlier design
+
+`44a5fb1` ran with its own client, under the same `compare` as the runs above. Those are of `fad33b2`, and in `cold` of `a3fb36b`.
+
+| Median | `44a5fb1` | The runs above | Ratio |
+|---|---|---|---|
+| `fleet`, turns per CPU-s | 247 | 465 | 1.88 |
+| `concurrent` | 443 | 674 | 1.52 |
+| `single` | 361 | 801 | 2.22 |
+| `light` | 250 | 451 | 1.80 |
+| `batch` | 438 | 917 | 2.09 |
+| `cold` | 161 | 426 | 2.65 |
+| Disk reads a turn in `cold` | 11.1 | 2.67 | 0.24 |
+| Put p99 in `cold`, ms | 102 | 2.5 | 0.02 |
+| Highest turns/s within 10 ms, in `concurrent` | 6,273 (3,693; 6,273; 7,485) | 8,285 | 1.32 |
+| Puts only, per CPU-s | 4,830 (4,830; 4,357; 5,282) | 5,041 | 1.04, which is within the noise |
+| An idle node, % of a core | 1.21 (1.21; 1.58; 1.01) | 0.47 | 0.39 |
+| **Worse:** files over live values in `cold` | 1.43 | 1.56 | 1.09 |
+| **Worse:** puts only, a second | 31,446 (31,446; 29,687; 36,346) | 28,866 | 0.92, and lower in each pair |
+| **Worse:** put p99 in `single`, ms | 8.7 (8.7; 9.8; 5.4) | 103 (122; 103; 28) | 12 |
+| **Worse:** put p99 in `light`, ms | 4.0 (4.0; 5.8; 3.8) | 29 (57; 29; 1.8) | 7 |
+
+The cause of those tails was not found. While `fad33b2` ran `single`, the other half of the machine may have been writing `churn` to the same disk.
+`44a5fb1` had neither `churn` nor peers beside it. In `cold`, which had the disk to itself, put p99 was under 3 ms.

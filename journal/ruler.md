@@ -22,7 +22,7 @@ figure rose by 57% while the median list went from 0.75 to 1.6 ms. Users have th
 ## The start and the result
 
 The start is commit `44a5fb1`. It took turns three times with `fad33b2` on a quiet machine, each with its own client under the finished ruler, as
-[Performance](../docs/performance.md#figures) describes. The peers ran in `fad33b2`'s turns. Each system's runs are in order, and † marks a read p99 over 10 ms.
+[Earlier figures](earlier-figures.md#store-version-3) describes. The peers ran in `fad33b2`'s turns. Each system's runs are in order, and † marks a read p99 over 10 ms.
 
 | Shape | System | Turns per CPU-s | Clients, µs a turn | Servers, µs a turn | Read p50, p99, ms | Put p50, p99, ms | Turn p50, p99, ms |
 |---|---|---|---|---|---|---|---|
@@ -175,3 +175,101 @@ Two equal builds then gave 747 and 768, and the clients of three builds, which w
 - What the clock drives, such as expiry and PostgreSQL's vacuum, goes on in the pauses. It is not charged there, but can disturb the system whose turn it is.
 - The probes for the highest rate do not alternate, since each depends on the last.
 - `cold` was tried in slices, and that was wrong. The device then read 319 KB for each of Lethe's turns, of which its nodes had asked for 62: PostgreSQL was at its upkeep meanwhile. So there each system runs alone.
+
+## Store version 5 against version 4
+
+These are `compare`'s summaries behind [Performance](../docs/performance.md#figures). `new` and `lethe` are `223af68a`, `old` is `6314015` with its own client, `v` is Valkey, and `v3` is Valkey with three primaries.
+A median is followed by its runs in order, and a figure's name by the median of the runs' ratios to the best peer. `busy` and `cold` ran once.
+The output was cut as it was taken: whole turns' latency, whole cores, kernel threads, the files' size, and the separate runs of p50 and µs were not kept.
+
+The ratio of the medians, which version 3's table used, would flatter `concurrent` (1.45 against 1.42) and `fleet` (1.49 against 1.39). No run was repeated or dropped, though the host was busy in two shapes.
+
+| Shapes, in order | Wall, s | Host's CPU, s | Cores waiting for the host, s |
+|---|---|---|---|
+| `concurrent` | 596 | 2,704 | 1.42 |
+| `single` | 230 | 543 | 99.43 |
+| `fleet` | 242 | 740 | 145.55 |
+| `light` | 214 | 487 | 0.33 |
+| `batch`, `busy` | 331 | 1,127 | 0.68 |
+| `cold` | 175 | 923 | 0.47 |
+
+```text
+== concurrent
+turns per CPU-s (1.42) old 888 (875 935 888) new 1157 (1113 1158 1157) v 800 (800 812 791) v3 635 (635 643 631)
+clients' µs a turn old 384 new 355 v 783 v3 856
+servers' µs a turn old 742 new 520 v 470 v3 715
+read p50, ms old 0.60 new 0.54 v 0.50 v3 0.48
+read p99, ms old 1.64 (1.67 1.53 1.64) new 1.88 (2.95 1.88 1.47) v 2.52 (2.30 2.62 2.52) v3 2.12 (2.12 2.06 2.13)
+put p50, ms old 1.01 new 4.54 v 8.18 v3 7.76
+put p99, ms old 3.65 (4.46 3.65 3.12) new 9.41 (9.49 9.41 9.02) v 15.21 (14.70 15.34 15.21) v3 17.04 (17.09 16.83 17.04)
+rate: turns/s with read p99 within 10 ms (1.33) old 12949 (12351 13180 12949) new 16654 (12834 18220 16654) v 6656 (5957 7101 6656) v3 12554 (11204 13294 12554)
+puts: calls per CPU-s at peak (0.44) old 5479 (5479 5735 5456) new 8978 (7693 8978 9686) v 20294 (19541 20294 21906) v3 13478 (11545 13478 13897)
+puts: calls/s at peak (0.64) old 35779 (35779 38612 33959) new 70098 (56919 70098 75059) v 65300 (63238 65300 71909) v3 110391 (93401 110391 111249)
+concurrent: lethe / best peer: 1.42
+
+== single
+turns per CPU-s (0.92) old 814 (822 0.00 814) new 1111 (1151 0.00 1111) v 1208 (1219 776 1208)
+clients' µs a turn old 497 new 417 v 520
+servers' µs a turn old 738 new 483 v 308
+read p50, ms old 0.61 new 0.58 v 0.45
+read p99, ms old 1.76 (1.70 79.55 1.76) new 1.92 (1.78 32.73 1.92) v 1.69 (1.55 84.86 1.69)
+put p50, ms old 1.02 new 4.65 v 6.55
+put p99, ms old 3.77 (3.48 95.30 3.77) new 9.28 (9.28 45.31 9.26) v 10.88 (10.84 109 10.88)
+single: lethe / best peer: 0.92
+
+== fleet
+turns per CPU-s (1.39) old 526 (299 588 526) new 620 (306 641 620) v 417 (300 462 417)
+clients' µs a turn old 778 new 747 v 1666
+servers' µs a turn old 1125 new 865 v 733
+read p50, ms old 0.22 new 0.21 v 0.22
+read p99, ms old 1.25 (8.24 1.04 1.25) new 0.95 (8.05 0.91 0.95) v 1.84 (13.00 1.66 1.84)
+put p50, ms old 1.17 new 4.20 v 7.17
+put p99, ms old 4.42 (23.61 3.50 4.42) new 9.52 (31.82 9.12 9.52) v 13.42 (43.84 13.17 13.42)
+fleet: lethe / best peer: 1.39
+
+== light
+turns per CPU-s (1.25) old 418 (418 448 405) new 444 (444 448 433) v 353 (353 366 346)
+clients' µs a turn old 838 new 858 v 1679
+servers' µs a turn old 1556 new 1394 v 1145
+read p50, ms old 0.19 new 0.20 v 0.19
+read p99, ms old 0.78 (0.78 0.70 0.85) new 0.78 (0.80 0.75 0.78) v 1.42 (1.42 1.41 1.52)
+put p50, ms old 1.01 new 1.16 v 7.08
+put p99, ms old 2.36 (2.36 2.12 2.76) new 8.20 (8.20 7.76 8.86) v 14.80 (14.60 15.63 14.80)
+light: lethe / best peer: 1.25
+
+== batch
+turns per CPU-s (1.48) old 944 (944 953 813) new 1150 (1150 1230 889) v 777 (777 784 707)
+clients' µs a turn old 327 new 328 v 827
+servers' µs a turn old 733 new 542 v 466
+read p50, ms old 0.52 new 0.55 v 0.47
+read p99, ms old 1.82 (1.82 1.59 2.18) new 2.18 (2.18 1.38 3.34) v 2.41 (2.39 2.41 2.81)
+put p50, ms old 1.00 new 4.73 v 8.32
+put p99, ms old 4.08 (4.18 3.26 4.08) new 9.39 (9.39 8.88 10.43) v 15.50 (15.10 15.64 15.50)
+batch: lethe / best peer: 1.48
+
+== busy
+turns/s lethe 9871 v 4403 v3 8008
+turns per CPU-s (1.07) lethe 1414 (1414) v 1322 (1322) v3 1303 (1303)
+clients' µs a turn lethe 315 v 520 v3 495
+servers' µs a turn lethe 392 v 237 v3 272
+read p50, ms lethe 0.79 v 1.44 v3 1.28
+read p99, ms lethe 3.34 (3.34) v 44.73 (44.73) v3 6.97 (6.97)
+put p50, ms lethe 3.94 v 9.28 v3 8.92
+put p99, ms lethe 11.90 (11.90) v 33.34 (33.34) v3 21.44 (21.44)
+busy: lethe / best peer: 1.07
+
+== cold
+turns per CPU-s (2.20) lethe 407 (407) postgres 185 (185)
+clients' µs a turn lethe 513 postgres 1289
+servers' µs a turn lethe 1945 postgres 4117
+read p50, ms lethe 1.53 postgres 2.06
+read p99, ms lethe 5.57 (5.57) postgres 6.08 (6.08)
+put p50, ms lethe 1.14 postgres 1.32
+put p99, ms lethe 8.17 (8.17) postgres 4.32 (4.32)
+disk reads a turn lethe 3.15 postgres 34.12
+KB read a turn lethe 66.06 postgres 535
+KB written a turn lethe 31.05 postgres 892
+memory: largest node's peak, MiB lethe 123 (123)
+memory: share of --memory-mb lethe 0.85
+cold: lethe / best peer: 2.20
+```
