@@ -1,13 +1,11 @@
 package migrate
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Translate returns a record's name and value in the other layout. If either
@@ -48,38 +46,6 @@ func Takes(m *rekey.Mapping, names *barrier.Names, live ...memory.Name) (problem
 		return "one of its retired names, or of its sources', fits the new layout and would come to mean another record"
 	}
 	return ""
-}
-
-// check counts the rows to move and those in the way. It also deletes dead
-// rows, so that none lies under a new name when that comes into use.
-func (p pass) check(o *barrier.Owner, from uint64) uint64 {
-	return o.Visit(o.All(from), func(row *barrier.Row) {
-		live, alive := o.Reap(row)
-		if !alive {
-			return
-		}
-		var problem string
-		switch p.mapping.Side(live.Name()) {
-		case rekey.New:
-			problem = "its name fits the new layout already"
-		case rekey.Old:
-			p.ToMove++
-			_, _, problem = Translate(p.mapping, live.Name(), live.Value())
-		case rekey.Neither:
-		}
-		if problem = cmp.Or(problem, Strands(p.mapping, live.Ancestors())); problem == "" && p.strict {
-			problem = Takes(p.mapping, o.Names, append(live.Ancestors(), live.Name())...)
-		}
-		if problem != "" {
-			p.object(o, row, problem)
-		}
-	})
-}
-
-func (p pass) object(o *barrier.Owner, row *barrier.Row, reason string) {
-	if p.Collisions++; p.Collision == nil {
-		p.Collision = &wire.Collision{Row: wire.RowRef{Place: o.Place(), Revision: row.Revision()}, Reason: reason}
-	}
 }
 
 // move gives each live row its new name and quarantines what it was. A dead row
