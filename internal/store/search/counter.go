@@ -190,6 +190,7 @@ func (c *counter) unspacedRun(text string) (rest string) {
 		return c.unusualRun(text)
 	}
 	c.length += uint32(end / 3)
+	c.noun(text[:end])
 	for _, start := range passed {
 		if c.add(c.number(text[start : start+3])); start+3 < end {
 			c.add(c.number(text[start : start+6]))
@@ -208,6 +209,7 @@ func (c *counter) unusualRun(text string) (rest string) {
 		}
 	}
 	run := c.inPieces(text[:size], a.normal)
+	c.noun(run)
 	for start, r := range run {
 		if start > 0 && a.kind(r) == mark {
 			continue
@@ -220,6 +222,12 @@ func (c *counter) unusualRun(text string) (rest string) {
 		}
 	}
 	return text[size:]
+}
+
+func (c *counter) noun(run string) {
+	if term, ok := shortNoun(run); ok {
+		c.add(c.number(term))
+	}
 }
 
 func (c *counter) word(word string) {

@@ -50,10 +50,13 @@ func unspacedTerms(a *alphabet, run string) []string {
 		}
 		start = end
 	}
-	switch len(pairs) {
-	case 0:
+	noun, isNoun := shortNoun(run)
+	switch {
+	case isNoun && len(pairs) > 0:
+		return append(pairs, noun)
+	case len(pairs) == 0:
 		return characters
-	case 1:
+	case len(pairs) == 1:
 		return pairs
 	}
 	return append(pairs, slices.DeleteFunc(characters, func(c string) bool { return !unicode.Is(unicode.Han, firstRune(c)) })...)
@@ -109,6 +112,9 @@ func (s *sieve) passesASCII(first, second byte) uint32 {
 func (s *sieve) passesWord(word string) bool {
 	r, size := utf8.DecodeRuneInString(word)
 	first := s.letter(r)
+	if first.initial >= 0x600 && unicode.Is(unicode.Arabic, first.initial) {
+		return true
+	}
 	if !s.passes(first.initial) {
 		return false
 	}

@@ -56,6 +56,22 @@ func TestWhatMatches(t *testing.T) {
 		{"我的猫叫什么", `"猫很可爱"`, `"今天下雨"`},
 		{"コーヒーが好き", `"ｺｰﾋｰ"`, `"ビール"`},
 		{"고양이", `"고양이를 키운다"`, `"강아지"`},
+		{"차가 뭐야", `"차는 파란색이다"`, `"차이가 크다"`},
+		{"집에서는", `"우리 집"`, `"편집"`},
+		{"책을", `"책입니다"`, `"책상"`},
+		{"개들이", `"개와 산다"`, `"개발"`},
+		{"사과", `"사과를 샀다"`, `"회사 사람"`},
+		{"شای", `"شاي"`, `"شارع"`},
+		{"کتاب", `"كتاب"`, `"كلب"`},
+		{"مدرسه", `"مدرسة"`, `"مدينة"`},
+		{"مستشفي", `"مستشفى"`, `"مستقبل"`},
+		{"احمد", `"أحمد"`, `"محمود"`},
+		{"جميل", `"جمـــيل"`, `"جبل"`},
+		{"۲۰۲۷", `"٢٠٢٧"`, `"٢٠٢٦"`},
+		{"2027", `"٢٠٢٧"`, `"٢٠٢٦"`},
+		{"بيت", `"البيت كبير"`, `"البنت"`},
+		{"بالبيت", `"بيت"`, `"بنت"`},
+		{"كتاب", `"كتابها"`, `"باب"`},
 		{"กาแฟ", `"ฉันชอบกาแฟ"`, `"ฉันชอบชา"`},
 	} {
 		if hits := new(Scale).Text(c.query, numbered(c.miss, c.match), 10); len(hits) != 1 || hits[0].ID != 1 {
@@ -64,6 +80,16 @@ func TestWhatMatches(t *testing.T) {
 	}
 	if hits := new(Scale).Text("?! 🙂", numbered(`"?! 🙂"`), 10); len(hits) > 0 {
 		t.Errorf("a query without words found %v", hits)
+	}
+}
+
+func TestTheArabicArticleChangesNoTerm(t *testing.T) {
+	for word := range strings.FieldsSeq("بيت وردة ألوان كتاب بستان فندق لبن سيارة والدة حب معلمون يد") {
+		for _, article := range articles {
+			if bare, with := queryTerms(word), queryTerms(article+word); len(bare) != 1 || !slices.Equal(bare, with) {
+				t.Errorf("%s gives %q, and %q after %s", word, bare, with, article)
+			}
+		}
 	}
 }
 
@@ -117,6 +143,9 @@ func plainCount(text string) (counts map[string]uint32, length uint32) {
 			length++
 			return
 		}
+		if noun, ok := shortNoun(a.normal(run)); ok {
+			counts[noun]++
+		}
 		for run = a.normal(run); run != ""; length++ {
 			end := a.endOfCharacter(run, 0)
 			if counts[run[:end]]++; end < len(run) {
@@ -129,7 +158,7 @@ func plainCount(text string) (counts map[string]uint32, length uint32) {
 }
 
 func TestShortCutsChangeNoCount(t *testing.T) {
-	pieces := strings.Split(`a|Y|z|Z|ing|0|9|/|:|@|[|{| | |, |é|ß|ж|Ж|и|Й|ё|е|ая|ть|Σ|ς|ά|أ|ل|ש|क|ि|ᄀ|ᅡ|ก|ำ|猫|犬|が|𠮷|ｶ|ﾞ|。|’|`+
+	pieces := strings.Split(`a|Y|z|Z|ing|0|9|/|:|@|[|{| | |, |é|ß|ж|Ж|и|Й|ё|е|ая|ть|Σ|ς|ά|أ|ل|ال|ی|ـ|٢|차|는|ש|क|ि|ᄀ|ᅡ|ก|ำ|猫|犬|が|𠮷|ｶ|ﾞ|。|’|`+
 		"`|\u0301|\u0306|\u00ad|ł|Ø|ı|\n|"+strings.Repeat("x", 61), "|")
 	piece := rapid.OneOf(rapid.SampledFrom(pieces), rapid.SampledFrom(pieces), rapid.StringOfN(rapid.RuneFrom(nil, unicode.L, unicode.N, unicode.M), 1, 1, -1))
 	rapid.Check(t, func(t *rapid.T) {

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/blevesearch/snowballstem"
+	"github.com/blevesearch/snowballstem/arabic"
 	"github.com/blevesearch/snowballstem/english"
 	"github.com/blevesearch/snowballstem/russian"
 	"golang.org/x/text/cases"
@@ -27,13 +28,13 @@ const (
 // A softHyphen only shows where a line may break inside a word.
 const softHyphen = '\u00ad'
 
-func unhyphenated(run string) string { return strings.ReplaceAll(run, string(softHyphen), "") }
+var unhyphenated = strings.NewReplacer(string(softHyphen), "", string(tatweel), "").Replace
 
 func classify(r rune) kind {
 	switch {
 	case unicode.Is(unicode.Variation_Selector, r):
 		return separator
-	case unicode.IsMark(r), r == 'ﾞ', r == 'ﾟ', r == softHyphen:
+	case unicode.IsMark(r), r == 'ﾞ', r == 'ﾟ', r == softHyphen, r == tatweel:
 		return mark
 	case !unicode.IsLetter(r) && !unicode.IsNumber(r):
 		return separator
@@ -112,9 +113,9 @@ var baseLetters = func() map[rune]rune {
 	for group := range strings.FieldsSeq(`
 		aᶏⱥ bƀƃɓᵬᶀꞗ cƈȼɕꞓꞔ dđƌȡɖɗᵭᶁᶑꟈ eɇᶒⱸꬴ fƒᵮᶂꞙ gǥɠᶃꞡ hħɦⱨꞕ iıɨᶖ
 		jȷɉɟʄʝ kƙᶄⱪꝁꝃꝅꞣ lłƚȴɫɬɭᶅⱡꝉꞎꬷꬸꬹ mɱᵯᶆꬺ nƞȵɲɳᵰᶇꞑꞥꬻ oøɵⱺꝋꝍ pƥᵱᵽᶈꝑꝓꝕ qɋʠꝗꝙ rɍɼɽɾᵲᵳᶉꞧꭉ
-		sȿʂᵴᶊꞩꟊ tŧƫƭȶʈᵵⱦ uᶙꞹꭎꭒ vʋᶌⱱⱴꝟ wⱳ xᶍꭖꭗꭘꭙ yƴɏỿꭚ zƶȥɀʐʑᵶᶎⱬ`) {
-		for _, letter := range group[1:] {
-			bases[letter] = rune(group[0])
+		sȿʂᵴᶊꞩꟊ tŧƫƭȶʈᵵⱦ uᶙꞹꭎꭒ vʋᶌⱱⱴꝟ wⱳ xᶍꭖꭗꭘꭙ yƴɏỿꭚ zƶȥɀʐʑᵶᶎⱬ ` + arabicForms) {
+		for _, letter := range group {
+			bases[letter] = firstRune(group)
 		}
 	}
 	return bases
@@ -141,17 +142,21 @@ func fold(word string) string {
 // maxStemmedBytes is longer than any word. The stemmers copy at each step.
 const maxStemmedBytes = 64
 
-// stem cuts the endings off a folded word, as English if it is in ASCII and as
-// Russian if it is in Cyrillic. It never changes the first character.
+// stem cuts the endings off a folded word, as English if it is in ASCII, as Russian
+// if it is in Cyrillic, and as Arabic if it is in that script. Only the last may lose its first character.
 func stem(word string) string {
 	if len(word) > maxStemmedBytes {
 		return word
 	}
 	env := snowballstem.NewEnv(word)
-	if isASCII(word) {
+	switch {
+	case isASCII(word):
 		english.Stem(env)
-	} else if unicode.Is(unicode.Cyrillic, firstRune(word)) {
+	case unicode.Is(unicode.Cyrillic, firstRune(word)):
 		russian.Stem(env)
+	case unicode.Is(unicode.Arabic, firstRune(word)):
+		env.SetCurrent(withoutArticle(word))
+		arabic.Stem(env)
 	}
 	return env.Current()
 }
