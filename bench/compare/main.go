@@ -41,6 +41,8 @@ type options struct {
 	Dir         string `type:"existingdir" help:"Where the clusters keep their data (default: the temporary directory)."`
 	Plot        string `type:"path" placeholder:"FILE" help:"Draw the curve case there, as SVG."`
 	Profiles    string `type:"existingdir" placeholder:"DIR" help:"Write CPU profiles there: of one client throughout, and of a Lethe node in each case. They cost a little speed."`
+
+	doorOptions
 }
 
 func main() {
@@ -75,6 +77,9 @@ func pin(cores string) error {
 }
 
 func (o *options) run(ctx context.Context) (failures error) {
+	if len(o.Doors) > 0 {
+		return o.runDoors(ctx)
+	}
 	chosen, err := o.systems()
 	if err != nil {
 		return err

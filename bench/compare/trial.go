@@ -33,6 +33,11 @@ type trial struct {
 const warmup = 4 * time.Second
 
 func (t *trial) run(ctx context.Context, seed uint64) error {
+	return t.withServers(func() error { return t.runCases(ctx, seed) })
+}
+
+// withServers gives the trial a place for its servers, and ends them after the work.
+func (t *trial) withServers(work func() error) error {
 	dir, err := os.MkdirTemp(t.Dir, "lethe-compare-")
 	if err != nil {
 		return err
@@ -43,7 +48,7 @@ func (t *trial) run(ctx context.Context, seed uint64) error {
 	}
 	defer t.servers.close()
 	defer t.rota.yield() // the others' last slices come first
-	if err := t.runCases(ctx, seed); err != nil {
+	if err := work(); err != nil {
 		return fmt.Errorf("%w%s", err, t.servers.lastWords())
 	}
 	return nil

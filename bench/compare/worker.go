@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -49,22 +50,26 @@ func (t *trial) hire(to target) error {
 }
 
 func (t *trial) addWorker(cmd *exec.Cmd) error {
-	to, err := cmd.StdinPipe()
+	to, from, stop, err := startPiped(cmd)
 	if err != nil {
 		return err
 	}
-	from, err := cmd.StdoutPipe()
-	if err != nil {
-		return err
+	t.servers.atClose(stop)
+	return t.bench.AddWorker(to, from)
+}
+
+// startPiped starts a program that ends with its input.
+func startPiped(cmd *exec.Cmd) (to io.WriteCloser, from io.Reader, stop func(), err error) {
+	if to, err = cmd.StdinPipe(); err != nil {
+		return nil, nil, nil, err
 	}
-	if err := cmd.Start(); err != nil {
-		return err
+	if from, err = cmd.StdoutPipe(); err != nil {
+		return nil, nil, nil, err
 	}
-	t.servers.atClose(func() {
+	return to, from, func() {
 		to.Close()
 		_ = cmd.Wait() // it has said why, if it failed
-	})
-	return t.bench.AddWorker(to, from)
+	}, cmd.Start()
 }
 
 func work(text string) error {
