@@ -102,7 +102,7 @@ func (r *Request) Needs() memory.Version {
 	needs := memory.Version(1)
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
-		case op.Line != nil && op.Line.isPlain(), op.isForThreads():
+		case op.Line != nil && op.Line.isPlain(), op.isForThreads(), op.Kind == ListRevisions:
 			return memory.PlainVersion
 		case op.Line != nil && op.Line.isMended():
 			needs = memory.MendedVersion
@@ -180,6 +180,7 @@ const (
 	GetTraces      // a read of those at Row.Place, for an import of Request.Owner
 	Recall         // the Result has a Revision if Row.Place, once the owner's, remembers the request whose id is in Key, and whose Date is Row.Revision
 	CheckKey       // a write that changes nothing, and is refused unless the record is live
+	ListRevisions  // the live ones from Row.Revision up, as Runs; alone in its request
 )
 
 // Writes reports whether the operation applies in the log.
@@ -294,7 +295,7 @@ func (op *Op) Code(c *codec.Coder) {
 			c.Require(len(op.Cursor) > 0)
 		}
 		c.Require(!unknown)
-	case Locate, GetTraces, Recall:
+	case Locate, GetTraces, Recall, ListRevisions:
 		op.Row.Code(c)
 	case GetPurge:
 		op.Row.Code(c)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -99,7 +100,15 @@ type SearchItems struct {
 	RefreshTTL bool            `json:"refresh_ttl,omitzero"`
 }
 
-func (s *SearchItems) check() *memory.Error { return checkLimit(s.Limit) }
+func (s *SearchItems) check() *memory.Error { return checkItemLimit(s.Limit) }
+
+// checkItemLimit has no upper bound, since a large limit is how LangGraph's callers ask for everything.
+func checkItemLimit(limit *int) *memory.Error {
+	if limit != nil && *limit < 1 {
+		return invalid("limit must be at least 1")
+	}
+	return nil
+}
 
 // ListItemNamespaces is ListNamespaces with the owner inside the prefix.
 type ListItemNamespaces struct {
@@ -114,7 +123,7 @@ func (l *ListItemNamespaces) check() *memory.Error {
 	if l.Offset < 0 {
 		return invalid("offset may not be negative")
 	}
-	return (&ListNamespaces{MaxDepth: l.MaxDepth, Limit: l.Limit}).check()
+	return cmp.Or(checkItemLimit(l.Limit), (&ListNamespaces{MaxDepth: l.MaxDepth}).check())
 }
 
 // ItemNamespaces answers a ListItemNamespaces.

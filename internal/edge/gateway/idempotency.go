@@ -14,7 +14,7 @@ var takesIdempotencyKey = map[string]bool{
 	api.PathPut: true, api.PathTouch: true, api.PathBatch: true, api.PathImport: true, api.PathErase: true, api.PathItems: true, pathMCP: true,
 
 	// These read, and some clients put a key on every call.
-	api.PathGet: true, api.PathList: true, api.PathSearch: true, api.PathNamespaces: true, api.PathOwners: true, api.PathReceipt: true,
+	api.PathGet: true, api.PathList: true, api.PathSearch: true, api.PathNamespaces: true, api.PathRevisions: true, api.PathOwners: true, api.PathReceipt: true,
 	api.PathItemSearch: true, api.PathItemNamespaces: true,
 	api.PathStatus: true, api.PathFloorGet: true, api.PathFloorProofs: true, api.PathMigrationGet: true, api.PathLocate: true,
 	api.PathKeyGet: true, api.PathKeyList: true, api.PathAudit: true, api.PathBackupsGet: true,

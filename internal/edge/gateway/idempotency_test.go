@@ -43,6 +43,7 @@ var keyedCalls = map[string][]struct {
 	"POST " + api.PathFloorGet:       {{`{"fleet": "app"}`, false}},
 	"POST " + api.PathFloorProofs:    {{`{}`, false}},
 	"POST " + api.PathMigrationGet:   {{`{"name": "none"}`, false}},
+	"POST " + api.PathRevisions:      {{`{"owner": "ana"}`, false}},
 	"POST " + api.PathLocate:         {{`{}`, false}},
 	"POST " + api.PathKeyGet:         {{`{"id": "0123456789abcdef"}`, false}},
 	"POST " + api.PathKeyList:        {{`{}`, false}},

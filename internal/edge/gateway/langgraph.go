@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/store/search"
@@ -97,47 +97,13 @@ func (c *call) searchItems(ctx context.Context, body *api.SearchItems) (*api.Ite
 		return nil, err
 	}
 	selection := api.Selection{Owner: h.owner, Namespace: h.namespace, Filter: body.Filter, Limit: cmp.Or(body.Limit, new(10)), RefreshTTL: body.RefreshTTL}
-	var found []api.Memory
-	if body.Query == "" {
-		found, err = c.fullPage(ctx, api.List{Selection: selection, Offset: body.Offset})
-	} else {
-		var hits *api.Hits
-		if hits, err = c.search(ctx, &api.Search{Selection: selection, Query: api.QueryWithinLimit(body.Query), Offset: body.Offset}); err == nil {
-			found = hits.Memories
-		}
-	}
+	found, err := c.allPages(ctx, api.Search{Selection: selection, Query: api.QueryWithinLimit(body.Query), Offset: body.Offset})
 	reply := new(api.Items)
 	for i := range found {
 		reply.Items = append(reply.Items, h.item(&found[i]))
 	}
 	return reply, err
 }
-
-// fullPage follows the cursor of a page that ended early. A caller that pages by
-// offset would take it for the last.
-func (c *call) fullPage(ctx context.Context, list api.List) (all []api.Memory, _ error) {
-	for limit, size := *list.Limit, 0; ; {
-		page, err := c.list(ctx, &list)
-		if err != nil {
-			return nil, err
-		}
-		fresh := slices.DeleteFunc(page.Memories, func(m api.Memory) bool { // a later page may repeat one that was rewritten
-			return slices.ContainsFunc(all, func(met api.Memory) bool { return met.Key == m.Key && slices.Equal(met.Namespace, m.Namespace) })
-		})
-		if all = append(all, fresh...); page.Cursor == nil || len(all) == limit {
-			return all, nil
-		}
-		for i := range fresh {
-			size += len(fresh[i].Value)
-		}
-		if size > maxPageBytes {
-			return nil, memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; lower the limit", maxPageBytes)
-		}
-		list.Cursor, list.Offset, list.Limit = *page.Cursor, 0, new(limit-len(all))
-	}
-}
-
-const maxPageBytes = 24 << 20
 
 func (c *call) itemNamespaces(ctx context.Context, body *api.ListItemNamespaces) (*api.ItemNamespaces, error) {
 	h, err := c.doors.Templates.homeOfPrefix(body.Prefix, true)
@@ -147,11 +113,10 @@ func (c *call) itemNamespaces(ctx context.Context, body *api.ListItemNamespaces)
 	if slices.Contains(body.Suffix, h.owner) || slices.Contains(body.Suffix, ownerLabel) {
 		return c.namespacesEndingInOwner(ctx, h, body)
 	}
-	stored, err := c.namespaces(ctx, &api.ListNamespaces{
-		Owner: h.owner, Prefix: h.namespace, Suffix: body.Suffix, MaxDepth: body.MaxDepth, Limit: body.Limit, Offset: body.Offset,
-	})
+	list := api.ListNamespaces{Owner: h.owner, Prefix: h.namespace, Suffix: body.Suffix, MaxDepth: body.MaxDepth, Offset: body.Offset}
+	stored, err := c.allNamespaces(ctx, list, cmp.Or(orZero(body.Limit), usualLimit))
 	reply := new(api.ItemNamespaces)
-	for _, namespace := range stored.Namespaces {
+	for _, namespace := range stored {
 		reply.Namespaces = append(reply.Namespaces, h.outside(namespace))
 	}
 	return reply, err
@@ -160,19 +125,14 @@ func (c *call) itemNamespaces(ctx context.Context, body *api.ListItemNamespaces)
 // namespacesEndingInOwner matches here a suffix that may reach back to the
 // owner's label, which the store does not hold.
 func (c *call) namespacesEndingInOwner(ctx context.Context, h home, body *api.ListItemNamespaces) (*api.ItemNamespaces, error) {
-	listing := search.NewNamespaces(search.NamespaceQuery{
-		Suffix: memory.NewNamespace(body.Suffix...), MaxDepth: orZero(body.MaxDepth), Limit: cmp.Or(orZero(body.Limit), 100), Offset: body.Offset,
-	})
-	for next := new(""); next != nil; {
-		list := api.ListNamespaces{Owner: h.owner, Prefix: h.namespace, Limit: new(client.MaxLimit), Cursor: *next}
-		stored, err := c.namespaces(ctx, &list)
-		if err != nil {
-			return nil, err
-		}
-		for _, namespace := range stored.Namespaces {
-			listing.Offer(0, memory.NewNamespace(h.outside(namespace)...))
-		}
-		next = stored.Cursor
+	stored, err := c.allNamespaces(ctx, api.ListNamespaces{Owner: h.owner, Prefix: h.namespace}, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	limit := min(cmp.Or(orZero(body.Limit), usualLimit), len(stored))
+	listing := search.NewNamespaces(search.NamespaceQuery{Suffix: memory.NewNamespace(body.Suffix...), MaxDepth: orZero(body.MaxDepth), Limit: limit, Offset: body.Offset})
+	for _, namespace := range stored {
+		listing.Offer(0, memory.NewNamespace(h.outside(namespace)...))
 	}
 	reply := new(api.ItemNamespaces)
 	for _, found := range listing.Page() {

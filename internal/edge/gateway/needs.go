@@ -26,6 +26,8 @@ func (g *gateway) needsOf(body any) wire.Request {
 		return needs(body.Owner, wire.EraseKey)
 	case *api.ListNamespaces:
 		return needs(body.Owner, wire.ListNamespaces)
+	case *api.ListRevisions:
+		return needs(body.Owner, wire.ListRevisions)
 	case *api.ListOwners:
 		return needs("", wire.ListOwners)
 	case *api.GetReceipt:

@@ -45,6 +45,7 @@ var routes = map[string]route{
 	api.PathBatch:      post((*call).batch),
 	api.PathImport:     post((*call).importLines),
 	api.PathNamespaces: post((*call).namespaces),
+	api.PathRevisions:  post((*call).revisions),
 	api.PathOwners:     post((*call).owners),
 	api.PathErase:      post((*call).erase),
 	api.PathReceipt:    post((*call).receipt),

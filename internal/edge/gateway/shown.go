@@ -52,13 +52,20 @@ func (c *call) mayShow(ctx context.Context) bool {
 
 func (c *call) lapsed() bool { return c.validity != nil && c.validity.Lapsed() }
 
-func (c *call) revalidate(ctx context.Context) error {
-	var all []client.Validity
-	for _, again := range c.rechecks {
+func recheckAll(ctx context.Context, rechecks []recheck) (all []client.Validity, _ error) {
+	for _, again := range rechecks {
 		validities, err := again(ctx)
 		if all = append(all, validities...); err != nil {
-			return err
+			return nil, err
 		}
+	}
+	return all, nil
+}
+
+func (c *call) revalidate(ctx context.Context) error {
+	all, err := recheckAll(ctx, c.rechecks)
+	if err != nil {
+		return err
 	}
 	c.validity = nil
 	for _, v := range all {

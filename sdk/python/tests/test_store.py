@@ -16,7 +16,7 @@ from langgraph.graph import START, StateGraph
 from langgraph.store.base import GetOp, InvalidNamespaceError, PutOp, SearchOp
 from langgraph.store.base.batch import AsyncBatchedBaseStore
 
-from lethe import ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError, UnavailableError
+from lethe import ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError
 from lethe.langgraph import LetheStore
 
 
@@ -382,7 +382,6 @@ def test_tenants_share_an_owner_only_if_the_template_says_so(open_store, other, 
             open_store(owner=template)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the first page lapses before the last has come")
 def test_a_search_may_take_longer_than_a_reply_is_valid(store, proxy, owner):
     def slowly(forward):
         time.sleep(0.4)  # as long as tens of pages take
@@ -392,3 +391,28 @@ def test_a_search_may_take_longer_than_a_reply_is_valid(store, proxy, owner):
     proxy.faults += [slowly] * 100
     with LetheStore(proxy.url, owner="{owner}") as slow:
         assert len(slow.search((owner,), limit=100_000)) == 2001
+
+
+@pytest.mark.parametrize("query", [None, "tea"])
+def test_a_slow_search_shows_nothing_that_has_gone_since_its_page(store, other, proxy, owner, query):
+    def change_the_first_page(forward):
+        store.delete((owner,), "2099")
+        other.touch(owner, ["{owner}"], "2098", ttl=0.01)
+        store.put((owner,), "2097", {"text": "tea", "n": 2})
+        store.put((owner,), "2096", {"text": "tea", "n": 0})
+        time.sleep(0.8)
+        return forward()
+
+    def first_page(forward):
+        reply = forward()
+        proxy.faults.append(first_page if len({body for _, body in proxy.seen}) == 1 else change_the_first_page)
+        return reply
+
+    store.batch([PutOp((owner,), str(i), {"text": "tea", "n": 1}) for i in range(2100)])
+    proxy.faults.append(first_page)
+    with LetheStore(proxy.url, owner="{owner}") as slow:
+        found = slow.search((owner,), query=query, filter={"n": {"$gt": 0}}, limit=2050)
+    expected = ["2097", *map(str, range(2095, 46, -1))]
+    assert len(set(keys(found))) == 2050
+    assert keys(found)[: 900 if query else None] == expected[: 900 if query else None]  # an offset may skip some
+    assert found[0].value["n"] == 2

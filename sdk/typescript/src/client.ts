@@ -110,6 +110,14 @@ export class Lethe {
     return this.#call("/v1/namespaces/list", request, wire.namespaces, options, { reads: true, scans: true });
   }
 
+  /** Reads which revisions are live, which confirms at once more memories than one reply could hold. */
+  revisions(
+    request: t.Owned & { namespace?: t.Namespace; from?: number },
+    options?: t.CallOptions,
+  ): Promise<t.Revisions> {
+    return this.#call("/v1/revisions/list", request, wire.revisions, options, { reads: true, scans: true });
+  }
+
   /** Reads one page of the owners that have a live memory. */
   owners(request: { limit?: number; cursor?: string | null } = {}, options?: t.CallOptions): Promise<t.Owners> {
     return this.#call("/v1/owners/list", request, wire.owners, options, { reads: true, scans: true });

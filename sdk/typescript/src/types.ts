@@ -250,3 +250,11 @@ export type ResultOf<Op> = Op extends { get: unknown }
     : Op extends { erase: unknown }
       ? Erased
       : Written;
+
+/** What an earlier read with the same ownerId and era showed at one of these revisions is valid for as long as this is. */
+export interface Revisions {
+  runs: [first: number, last: number][];
+  ownerId: string;
+  era: number;
+  validity: Validity;
+}

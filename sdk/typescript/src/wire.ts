@@ -2,7 +2,19 @@
 
 import type { Validity } from "./clock.js";
 import { InvalidRequestError } from "./errors.js";
-import type { Erased, Found, Memory, Name, Namespaces, Owners, Page, Read, Receipt, Written } from "./types.js";
+import type {
+  Erased,
+  Found,
+  Memory,
+  Name,
+  Namespaces,
+  Owners,
+  Page,
+  Read,
+  Receipt,
+  Revisions,
+  Written,
+} from "./types.js";
 
 export type Json = Record<string, unknown>;
 export type Decode<T> = (body: Json, validity: Validity, request: Json) => T;
@@ -95,6 +107,10 @@ export function page<V>(body: Json, validity: Validity, request: Json): Page<V> 
 
 export function namespaces(body: Json, validity: Validity): Namespaces {
   return { namespaces: required(body, "namespaces"), cursor: cursorOf(body), ...read(body, validity) };
+}
+
+export function revisions(body: Json, validity: Validity): Revisions {
+  return { runs: required(body, "runs"), ownerId: required(body, "owner_id"), era: required(body, "era"), validity };
 }
 
 /** Fails on another server's 200, or another call's, which must not pass for an acknowledgement. */

@@ -363,3 +363,31 @@ test("tenants share an owner only if the template says so", async () => {
     assert.throws(() => open({ owner: template }), /template/);
   }
 });
+
+for (const query of [undefined, "tea"]) {
+  test(`a search by ${query} may take longer than a reply is valid, and shows nothing that has gone`, async (t) => {
+    const owner = newOwner();
+    const names = Array.from({ length: 2100 }, (_, i) => String(i));
+    await store.batch(names.map((key) => ({ namespace: [owner], key, value: { text: "tea", n: 1 } })));
+    let changed = false;
+    const slowly = async (forward) => {
+      if (!changed && new Set(seen.map(({ body }) => body)).size > 1) {
+        changed = true;
+        await store.delete([owner], "2099");
+        await lethe.touch({ owner, namespace: ["{owner}"], key: "2098", ttlSeconds: 0.01 });
+        await store.put([owner], "2097", { text: "tea", n: 2 });
+        await store.put([owner], "2096", { text: "tea", n: 0 });
+      }
+      if (/"cursor":"|"offset":1000/.test(seen.at(-1).body) && seen.at(-1).body.includes('"limit":1000'))
+        await sleep(500);
+      else await sleep(100);
+      return forward();
+    };
+    const { url, seen } = await proxy(t, endpoint, Array(100).fill(slowly));
+    const found = await open({ client: url }).search([owner], { query, filter: { n: { $gt: 0 } }, limit: 2050 });
+    const expected = ["2097", ...names.slice(47, 2096).reverse()].slice(0, query && 900); // an offset may skip some
+    assert.equal(new Set(keys(found)).size, 2050);
+    assert.deepEqual(keys(found).slice(0, expected.length), expected);
+    assert.equal(found[0].value.n, 2);
+  });
+}

@@ -7,9 +7,10 @@ import type * as t from "../types.js";
 import { Sender } from "./guarded.js";
 import { type Guard, memoriesOf } from "./runs.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
+import { type Hit, MAX_LIMIT, type Read, Walk } from "./walk.js";
 
-const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
 const MAX_ROUNDS = 4;
+const SLOW_MS = MAX_VALIDITY_MS / 10; // for the later pages of a search
 const BESIDE_WRITES_MS = 500; // of validity for a read, which may have only that one chance
 const CHANGED = "a read had to run after them, and they may have changed what it shows; send reads and writes apart";
 
@@ -32,12 +33,8 @@ export interface Step {
 interface Answer {
   result: unknown;
   validities: Validity[];
-}
-
-interface Hit {
-  memory: t.Memory;
-  validity: Validity;
-  time: number;
+  /** Only for a search that has taken too long to be read again. */
+  confirmed?: () => Promise<Answer>;
 }
 
 /** How one of LangGraph's operations is read: what to send, and what to make of the replies. */
@@ -86,16 +83,16 @@ export class Batch {
       this.#call.validForMs = round > 1 ? MAX_VALIDITY_MS : Math.max(3 * began.ms, 1); // no more, as erases wait for it
       began = new Stopwatch();
       this.#written.clear();
-      const shown = answers.flatMap(({ validities }, i) => (validities.length > 0 ? [i] : []));
+      // The slow ones come first, or the others would lapse meanwhile.
+      for (const [i, { confirmed }] of answers.entries()) if (confirmed) answers[i] = await confirmed();
+      const quick = answers.flatMap(({ validities, confirmed }, i) => (validities.length > 0 && !confirmed ? [i] : []));
       const again = await this.#round(
-        shown.map((i) => operations[i]!),
+        quick.map((i) => operations[i]!),
         [],
       );
-      shown.forEach((place, i) => {
-        if (this.#mayHaveWritten && unscored(again[i]!.result) !== unscored(results[place]))
-          throw new NotRepeatableError(CHANGED);
-        answers[place] = again[i]!;
-      });
+      quick.forEach((place, i) => (answers[place] = again[i]!));
+      if (this.#mayHaveWritten && unscored(answers.map(({ result }) => result)) !== unscored(results))
+        throw new NotRepeatableError(CHANGED);
     }
   }
 
@@ -111,7 +108,7 @@ export class Batch {
     if ("namespacePrefix" in op) {
       // Several pages must end before the writes.
       const [early] = besideWrites && range(op, 10)[1] > MAX_LIMIT ? await this.#round([op], []) : [];
-      if (early && early.validities.length >= MAX_LIMIT) return { steps: [], answer: () => early };
+      if (early && (early.result as SearchItem[]).length >= MAX_LIMIT) return { steps: [], answer: () => early };
       const steps = await this.#searchSteps(op);
       return { steps, answer: (pages) => this.#search(op, steps, pages as t.Page[]) };
     }
@@ -221,39 +218,39 @@ export class Batch {
   }
 
   async #search(search: SearchOperation, steps: Step[], firsts: t.Page[]): Promise<Answer> {
+    const began = new Stopwatch();
+    const walks = steps.map(({ owner, op }, i) => {
+      const send = async (read: Read) =>
+        this.#unchanged(owner, read, (await this.#sendWhole(owner, [read]))[0] as t.Page);
+      return new Walk(owner, op as Read, range(search, 10)[1] - (selectionOf(op).offset ?? 0), send).take(firsts[i]!);
+    });
+    const confirmed = async (): Promise<Answer> => {
+      const stand = await Promise.all(walks.map((walk) => walk.confirm(this.settings.client)));
+      if (stand.includes(false)) return (await this.#round([search], []))[0]!;
+      return { ...(await this.#merged(search, walks, false)), confirmed };
+    };
+    const answer = await this.#merged(search, walks, !!this.settings.refreshTtl && walks.length > 1);
+    return began.ms > SLOW_MS ? { ...answer, confirmed } : answer;
+  }
+
+  async #merged(search: SearchOperation, walks: Walk[], renew: boolean): Promise<Answer> {
     const [start, end] = range(search, 10);
-    const skipped = steps[0] ? (selectionOf(steps[0].op).offset ?? 0) : 0;
+    const skipped = walks[0]?.selection.offset ?? 0;
     const hits = new Map<string, Hit>();
-    for (const [i, { owner, op }] of steps.entries()) {
-      const names = new Set<string>(); // a memory that is rewritten between two pages may be on both
-      for (let page = firsts[i]!, count = skipped, time = Infinity; ;) {
-        for (const memory of page.memories) {
-          const name = JSON.stringify([owner, memory.namespace, memory.key]);
-          names.add(name);
-          // An import keeps its dates, so they only merge the lists, of which each stays in its order.
-          time = Math.min(time, +memory.updatedAt);
-          if (!hits.has(name)) hits.set(name, { memory, validity: page.validity, time });
-        }
-        count += page.memories.length;
-        const limit = Math.min(end - skipped - names.size, MAX_LIMIT);
-        let next: t.Operation;
-        if (limit && "list" in op && page.cursor)
-          next = { list: { ...op.list, limit, offset: 0, cursor: page.cursor } };
-        else if (limit && "search" in op && page.memories.length === MAX_LIMIT)
-          next = { search: { ...op.search, limit, offset: count } };
-        else break;
-        page = this.#unchanged(owner, next, (await this.#sendWhole(owner, [next]))[0] as t.Page);
-      }
+    for (const walk of walks) {
+      await walk.fill();
+      for (const [name, hit] of walk.hits) if (!hits.has(name)) hits.set(name, hit);
     }
     // The sort is stable, so the cluster's order decides ties.
     const kept = [...hits.values()].sort(byRank).slice(start - skipped, end - skipped);
     const memories = kept.map(({ memory }) => memory);
-    if (this.settings.refreshTtl && steps.length > 1) {
+    if (renew) {
       await this.#send(
         memories.map(({ owner, namespace, key }) => ({ owner, op: { get: { namespace, key, refreshTtl: true } } })),
       );
     }
-    return { result: memories.map((memory) => this.#item(memory)), validities: kept.map(({ validity }) => validity) };
+    const validities = kept.length > 0 ? walks.flatMap((walk) => walk.validities) : [];
+    return { result: memories.map((memory) => this.#item(memory)), validities };
   }
 
   async #namespaces(op: ListNamespacesOperation): Promise<Answer> {
@@ -342,8 +339,8 @@ function range({ offset = 0, limit }: { offset?: number; limit?: number }, defau
 
 /** Puts the best first, and after them the newest of those without a score. */
 function byRank(a: Hit, b: Hit): number {
-  if (a.memory.score === undefined && b.memory.score === undefined) return b.time - a.time;
-  return (b.memory.score ?? -Infinity) - (a.memory.score ?? -Infinity);
+  if (a.score === undefined && b.score === undefined) return b.time - a.time;
+  return (b.score ?? -Infinity) - (a.score ?? -Infinity);
 }
 
 function endsWith(labels: string[], suffix: string[]): boolean {

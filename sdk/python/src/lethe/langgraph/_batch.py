@@ -1,10 +1,9 @@
 """Carries out one LangGraph batch, which may span owners, as one Lethe batch for each."""
 
-import math
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, NamedTuple
+from typing import Any
 
 from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, SearchItem, SearchOp
 
@@ -17,9 +16,10 @@ from .._session import BodyTooLargeError, Plan, Session, lapse_error
 from ._guarded import Sender
 from ._runs import Guard
 from ._templates import OWNER, Labels, Scope, Templates
+from ._walk import MAX_LIMIT, Hit, Walk
 
-_MAX_LIMIT = 1000  # of a page, and of the operations in a batch
 _MAX_ROUNDS = 4
+_SLOW = MAX_VALIDITY / 10  # for the later pages of a search
 _BESIDE_WRITES = 0.5  # seconds of validity for a read, which may have only that one chance
 _CHANGED = "a read had to run after them, and they may have changed what it shows; send reads and writes apart"
 
@@ -30,12 +30,7 @@ Step = tuple[str, Operation]  # with its owner
 class _Answer:
     result: Result = None
     validities: list[Validity] = field(default_factory=list)
-
-
-class _Hit(NamedTuple):
-    memory: Memory
-    validity: Validity
-    rank: tuple[bool, float]  # the best first, and after them the newest of those without a score
+    walks: list[Walk] = field(default_factory=list)  # of a search that has taken too long to be read again
 
 
 @dataclass(slots=True)
@@ -74,11 +69,15 @@ class Batch:
                 break
             self.valid_for = MAX_VALIDITY if attempt > 1 else 3 * (elapsed() - began)  # no more, as erases wait for it
             began, self._written = elapsed(), {}
-            shown = [i for i, answer in enumerate(answers) if answer.validities]
-            for i, answer in zip(shown, (yield from self._round([ops[i] for i in shown], ())), strict=True):
-                if self._has_written and answer.result != results[i]:
-                    raise NotRepeatableError(_CHANGED)
+            # The slow ones come first, or the others would lapse meanwhile.
+            for i, answer in enumerate(answers):
+                if answer.walks:
+                    answers[i] = yield from self._confirmed(ops[i], answer.walks)
+            quick = [i for i, answer in enumerate(answers) if answer.validities and not answer.walks]
+            for i, answer in zip(quick, (yield from self._round([ops[i] for i in quick], ())), strict=True):
                 answers[i] = answer
+            if self._has_written and [answer.result for answer in answers] != results:
+                raise NotRepeatableError(_CHANGED)
         raise lapse_error()
 
     def _round(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[_Answer]]:
@@ -89,9 +88,9 @@ class Batch:
                 owner, namespace = self.templates.stored(op.namespace)
                 steps[i] = [(owner, Get(namespace, op.key, refresh_ttl=op.refresh_ttl))]
             elif isinstance(op, SearchOp):
-                if writes and _end(op) > _MAX_LIMIT:  # several pages must end before the writes
+                if writes and _end(op) > MAX_LIMIT:  # several pages must end before the writes
                     [answers[i]] = yield from self._round([op], ())
-                if len(answers[i].validities) < _MAX_LIMIT:
+                if not isinstance(early := answers[i].result, list) or len(early) < MAX_LIMIT:
                     steps[i] = yield from self._search_steps(op)
             elif isinstance(op, ListNamespacesOp):
                 answers[i] = yield from self._namespaces(op)
@@ -137,7 +136,7 @@ class Batch:
 
     def _send_split(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Splits what is too much for one batch. The writes, which come last, part only if they alone are too much."""
-        if len(ops) <= _MAX_LIMIT:
+        if len(ops) <= MAX_LIMIT:
             try:
                 return (yield from self._send_whole(owner, ops))
             except TooLargeError as error:
@@ -170,7 +169,7 @@ class Batch:
         # The cluster can skip the offset and renew what is left, unless several reads have to be merged first.
         alone = len(scopes) == len(reads) == 1
         offset, refresh_ttl = op.offset if alone else 0, alone and op.refresh_ttl
-        limit = min(_end(op) - offset, _MAX_LIMIT)
+        limit = min(_end(op) - offset, MAX_LIMIT)
         return [
             (owner, replace(read, namespace=stored, offset=offset, limit=limit, refresh_ttl=refresh_ttl))
             for owner, stored in scopes
@@ -179,35 +178,41 @@ class Batch:
         ]
 
     def _search(self, op: SearchOp, firsts: list[tuple[Step, Page]]) -> Plan[_Answer]:
-        hits: dict[tuple[str, Labels, str], _Hit] = {}
-        skipped = 0
+        began, walks = elapsed(), []
         for (owner, read), page in firsts:
             assert isinstance(read, List | Search)
-            names, skipped = set(), read.offset  # a memory that is rewritten between two pages may be on both
-            age = -math.inf
-            while True:
-                for memory in page:
-                    names.add(name := (owner, memory.namespace, memory.key))
-                    # An import keeps its dates, so they only merge the lists, of which each stays in its order.
-                    age = max(age, -memory.updated_at.timestamp())
-                    rank = (True, age) if memory.score is None else (False, -memory.score)
-                    hits.setdefault(name, _Hit(memory, page.validity, rank))
-                limit = min(_end(op) - skipped - len(names), _MAX_LIMIT)
-                if limit and isinstance(read, List) and page.cursor:
-                    read = replace(read, cursor=page.cursor, offset=0, limit=limit)
-                elif limit and isinstance(read, Search) and len(page) == read.limit:
-                    read = replace(read, offset=read.offset + len(page), limit=limit)
-                else:
-                    break
-                page = self._unchanged(owner, read, (yield from self._send_whole(owner, [read]))[0])
+            walks.append(walk := Walk(owner, read, _end(op) - read.offset, self._page, self._item))
+            walk.take(page)
+        answer = yield from self._merged(op, walks, renew=op.refresh_ttl and len(walks) > 1)
+        if elapsed() - began > _SLOW:
+            answer.walks = walks
+        return answer
+
+    def _confirmed(self, op: Op, walks: list[Walk]) -> Plan[_Answer]:
+        assert isinstance(op, SearchOp)
+        for walk in walks:
+            if not (yield from walk.confirm(self.session)):
+                return (yield from self._round([op], ()))[0]
+        return replace((yield from self._merged(op, walks, renew=False)), walks=walks)
+
+    def _merged(self, op: SearchOp, walks: list[Walk], *, renew: bool) -> Plan[_Answer]:
+        hits: dict[object, Hit] = {}
+        for walk in walks:
+            yield from walk.fill()
+            for name, hit in walk.hits.items():
+                hits.setdefault(name, hit)
+        start = op.offset - (walks[0].read.offset if walks else 0)
         # The sort is stable, so the cluster's order decides ties.
-        kept = sorted(hits.values(), key=lambda hit: hit.rank)[op.offset - skipped : _end(op) - skipped]
-        if op.refresh_ttl and len(firsts) > 1:
+        kept = sorted(hits.values(), key=lambda hit: hit.rank)[start : start + op.limit]
+        if renew:
             yield from self._send([(m.owner, Get(m.namespace, m.key, refresh_ttl=True)) for m, *_ in kept])
-        return _Answer(
-            [SearchItem(**self._fields(memory), score=memory.score) for memory, *_ in kept],
-            [hit.validity for hit in kept],
-        )
+        return _Answer([hit.item for hit in kept], [each for walk in walks for each in walk.validities if kept])
+
+    def _page(self, owner: str, read: List | Search) -> Plan[Any]:
+        return self._unchanged(owner, read, (yield from self._send_whole(owner, [read]))[0])
+
+    def _item(self, memory: Memory) -> SearchItem:
+        return SearchItem(**self._fields(memory), score=memory.score)
 
     def _namespaces(self, op: ListNamespacesOp) -> Plan[_Answer]:
         paths = {condition.match_type: tuple(condition.path) for condition in op.match_conditions or ()}
@@ -221,7 +226,7 @@ class Batch:
             exact = named and owner not in suffix and OWNER not in suffix
             offset, cursor, more = 0, None, end > 0
             while more:
-                limit = min(end - offset, _MAX_LIMIT) if exact else _MAX_LIMIT
+                limit = min(end - offset, MAX_LIMIT) if exact else MAX_LIMIT
                 page = yield from _calls.namespaces(
                     self.session,
                     owner,

@@ -1,0 +1,111 @@
+"""Reads more of one list or search than a page holds, and keeps all of it valid."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
+
+from langgraph.store.base import SearchItem
+
+from .._clock import MAX_VALIDITY, Validity
+from .._errors import NeedsFloorError, NotFoundError
+from .._operations import List, Search
+from .._results import Json, Memory, Page
+from .._session import Options, Plan, Session
+from ._templates import Labels
+
+MAX_LIMIT = 1000  # of a page, and of the operations in a batch
+
+
+class Hit(NamedTuple):
+    memory: Memory
+    item: SearchItem
+    rank: tuple[bool, float]  # the best first, and after them the newest of those without a score
+    top: int  # the highest revision on its page, which any later write is above
+
+
+class _Live(NamedTuple):
+    revisions: set[int]
+    names: tuple[str, int]
+    validity: Validity
+
+
+@dataclass(slots=True)
+class Walk:
+    owner: str
+    read: List | Search
+    wanted: int
+    send: Callable[[str, List | Search], Plan[Page]]
+    show: Callable[[Memory], SearchItem]
+    hits: dict[tuple[str, Labels, str], Hit] = field(default_factory=dict)
+    validities: list[Validity] = field(default_factory=list)
+    _names: set[tuple[str, int]] = field(default_factory=set)  # the owner's id and era, on each page
+    _rank: tuple[bool, float] = False, -math.inf
+    _next: List | Search | None = None
+
+    def take(self, page: Page) -> None:
+        read, top = self._next or self.read, max((memory.revision for memory in page), default=0)
+        for memory in page:
+            # An import keeps its dates, and writes change scores. So ranks only merge walks, and each keeps its order.
+            rank = (True, -memory.updated_at.timestamp()) if memory.score is None else (False, -memory.score)
+            self._rank = rank = max(self._rank, rank)
+            # A memory that is rewritten between two pages may be on both.
+            self.hits.setdefault(self._name(memory), Hit(memory, self.show(memory), rank, top))
+        self._note(page)
+        if isinstance(read, List):
+            self._next = replace(read, cursor=page.cursor, offset=0) if page.cursor else None
+        else:
+            self._next = replace(read, offset=read.offset + len(page)) if len(page) == read.limit else None
+
+    def fill(self) -> Plan[None]:
+        while self._next and (limit := min(self.wanted - len(self.hits), MAX_LIMIT)):
+            self._next = replace(self._next, limit=limit)
+            self.take((yield from self.send(self.owner, self._next)))
+
+    def confirm(self, session: Session) -> Plan[bool]:
+        """Makes it valid again by one short reply, and drops what has gone. False means that it must begin anew."""
+        if not self.hits:
+            return True
+        oldest = min(hit.memory.revision for hit in self.hits.values())
+        body = {"owner": self.owner, "namespace": self.read.namespace, "from": oldest}
+        try:
+            options = Options(reads=True, scans=True, valid_for=MAX_VALIDITY)
+            live = yield from session._call("/v1/revisions/list", body, _live, options)
+        except (NeedsFloorError, NotFoundError):  # store version 4 has no such call
+            return False
+        if self._names != {live.names}:  # a re-key has come between
+            return False
+        self.validities = [live.validity]
+        if gone := {name: hit for name, hit in self.hits.items() if hit.memory.revision not in live.revisions}:
+            if isinstance(self._next, Search):  # the others may have moved up
+                self._next = replace(self._next, offset=max(self._next.offset - len(gone), self.read.offset))
+            yield from self._replace(gone)
+        return True
+
+    def _replace(self, gone: dict[tuple[str, Labels, str], Hit]) -> Plan[None]:
+        """Those that were only rewritten are at the head of the list. They keep their places, but have no score."""
+        since = min(hit.top for hit in gone.values())
+        head = List(self.read.namespace, filter=self.read.filter, limit=MAX_LIMIT)
+        while gone:
+            self._note(page := (yield from self.send(self.owner, head)))
+            for memory in page:
+                if was := gone.pop(name := self._name(memory), None):
+                    self.hits[name] = Hit(memory, self.show(memory), was.rank, memory.revision)
+            if not page.cursor or any(memory.revision <= since for memory in page):
+                break
+            head = replace(head, cursor=page.cursor)
+        for name in gone:
+            del self.hits[name]
+
+    def _note(self, page: Page) -> None:
+        self._names.add((page.owner_id, page.era))
+        if page:
+            self.validities.append(page.validity)
+
+    def _name(self, memory: Memory) -> tuple[str, Labels, str]:
+        return self.owner, memory.namespace, memory.key
+
+
+def _live(body: Json, validity: Validity) -> _Live:
+    revisions = {revision for first, last in body["runs"] for revision in range(first, last + 1)}
+    return _Live(revisions, (body["owner_id"], body["era"]), validity)
