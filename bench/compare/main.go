@@ -42,13 +42,15 @@ type options struct {
 	Plot        string `type:"path" placeholder:"FILE" help:"Draw the curve case there, as SVG."`
 	Profiles    string `type:"existingdir" placeholder:"DIR" help:"Write CPU profiles there: of one client throughout, and of a Lethe node in each case. They cost a little speed."`
 
+	Transfer []string `placeholder:"LOAD" help:"Measure import and export in place of the shapes: all, or of ${loads}."`
+
 	doorOptions
 }
 
 func main() {
 	var o options
 	cli := kong.Parse(&o, kong.Name("compare"), kong.Description("Measure Lethe and its peers in turn."),
-		kong.Vars{"systems": names(systems), "cases": names(cases)})
+		kong.Vars{"systems": names(systems), "cases": names(cases), "loads": names(loads)})
 	if assignment := os.Getenv(workerVariable); assignment != "" {
 		cli.FatalIfErrorf(work(assignment))
 		return
@@ -79,6 +81,9 @@ func pin(cores string) error {
 func (o *options) run(ctx context.Context) (failures error) {
 	if len(o.Doors) > 0 {
 		return o.runDoors(ctx)
+	}
+	if len(o.Transfer) > 0 {
+		return o.runTransfers(ctx)
 	}
 	chosen, err := o.systems()
 	if err != nil {
