@@ -119,14 +119,6 @@ func (g *Gate) next(now time.Duration) *Waiter {
 	}
 }
 
-// Refuses returns the refusal that work would get at once from Wait because its tenant is being shed,
-// or nil. It is for callers that can tell what the work is before they have spent much on it.
-func (g *Gate) Refuses(w Work) *Refusal {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.refuseSurplus(&w)
-}
-
 // refuseSurplus spares work a wait that would end in a refusal. An owner with less in the queue than most may still join it.
 func (g *Gate) refuseSurplus(w *Work) *Refusal {
 	tenant := g.parties[name{class: w.Class, tenant: w.Tenant}]

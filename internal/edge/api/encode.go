@@ -1,9 +1,11 @@
 package api
 
 import (
+	"encoding/hex"
 	"fmt"
 	"reflect"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -15,13 +17,6 @@ import (
 // mend broken UTF-8, which would change a name; and a nil list is [].
 func Append(dst []byte, body any) []byte { return encode(dst, reflect.ValueOf(body)) }
 
-var (
-	timeType      = reflect.TypeFor[time.Time]()
-	instantType   = reflect.TypeFor[memory.Time]()
-	namespaceType = reflect.TypeFor[memory.Namespace]()
-	errorType     = reflect.TypeFor[memory.Error]()
-)
-
 // errorBody is a memory.Error as callers over HTTP get it.
 type errorBody struct {
 	Code         memory.Code  `json:"code"`
@@ -30,69 +25,116 @@ type errorBody struct {
 	RetryAfterMs int64        `json:"retry_after_ms,omitzero"`
 }
 
-func encode(dst []byte, v reflect.Value) []byte {
-	switch v.Type() {
-	case rawType:
-		return append(dst, v.Bytes()...)
-	case timeType:
-		t, _ := reflect.TypeAssert[time.Time](v)
-		return append(t.AppendFormat(append(dst, '"'), time.RFC3339Nano), '"')
-	case errorType:
-		e, _ := reflect.TypeAssert[memory.Error](v)
-		return Append(dst, errorBody{e.Code, e.Message, e.Scope, e.RetryAfter.Milliseconds()})
-	case instantType, namespaceType:
-		return append(dst, wire.JSON(v.Interface())...)
+// An encoder is made once for its type, so that a page of memories looks nothing up.
+type encoder func(dst []byte, v reflect.Value) []byte
+
+var encoders sync.Map // reflect.Type to encoder
+
+func encode(dst []byte, v reflect.Value) []byte { return encoderOf(v.Type())(dst, v) }
+
+func encoderOf(t reflect.Type) encoder {
+	cached, ok := encoders.Load(t)
+	if !ok {
+		cached, _ = encoders.LoadOrStore(t, newEncoder(t))
 	}
-	switch kind := v.Kind(); {
-	case kind == reflect.Pointer || kind == reflect.Interface:
+	return cached.(encoder)
+}
+
+func newEncoder(t reflect.Type) encoder {
+	switch t {
+	case rawType:
+		return func(dst []byte, v reflect.Value) []byte { return append(dst, v.Bytes()...) }
+	case reflect.TypeFor[time.Time]():
+		return as(func(dst []byte, t time.Time) []byte {
+			return append(t.AppendFormat(append(dst, '"'), time.RFC3339Nano), '"')
+		})
+	case reflect.TypeFor[memory.Hash]():
+		return as(func(dst []byte, h memory.Hash) []byte { return append(hex.AppendEncode(append(dst, '"'), h[:]), '"') })
+	case reflect.TypeFor[memory.Error]():
+		return as(func(dst []byte, e memory.Error) []byte {
+			return Append(dst, errorBody{e.Code, e.Message, e.Scope, e.RetryAfter.Milliseconds()})
+		})
+	case reflect.TypeFor[memory.Time](), reflect.TypeFor[memory.Namespace]():
+		return marshal
+	}
+	switch kind, zero := t.Kind(), reflect.Zero(t); {
+	case kind == reflect.Pointer:
+		return orNull(encoderOf(t.Elem()))
+	case kind == reflect.Interface:
+		return orNull(encode)
+	case kind == reflect.Struct:
+		return structEncoder(t)
+	case kind == reflect.Slice:
+		return sliceEncoder(encoderOf(t.Elem()))
+	case kind == reflect.String:
+		return func(dst []byte, v reflect.Value) []byte { return appendString(dst, v.String()) }
+	case kind == reflect.Bool:
+		return func(dst []byte, v reflect.Value) []byte { return strconv.AppendBool(dst, v.Bool()) }
+	case kind == reflect.Float32:
+		return func(dst []byte, v reflect.Value) []byte { return strconv.AppendFloat(dst, v.Float(), 'g', -1, 32) }
+	case zero.CanInt():
+		return func(dst []byte, v reflect.Value) []byte { return strconv.AppendInt(dst, v.Int(), 10) }
+	case zero.CanUint():
+		return func(dst []byte, v reflect.Value) []byte { return strconv.AppendUint(dst, v.Uint(), 10) }
+	}
+	return marshal
+}
+
+func marshal(dst []byte, v reflect.Value) []byte { return append(dst, wire.JSON(v.Interface())...) }
+
+func as[T any](appendValue func([]byte, T) []byte) encoder {
+	return func(dst []byte, v reflect.Value) []byte {
+		value, _ := reflect.TypeAssert[T](v)
+		return appendValue(dst, value)
+	}
+}
+
+func orNull(target encoder) encoder {
+	return func(dst []byte, v reflect.Value) []byte {
 		if v.IsNil() {
 			return append(dst, "null"...)
 		}
-		return encode(dst, v.Elem())
-	case kind == reflect.Struct:
-		return encodeStruct(dst, v)
-	case kind == reflect.Slice:
-		return encodeSlice(dst, v)
-	case kind == reflect.String:
-		return appendString(dst, v.String())
-	case kind == reflect.Bool:
-		return strconv.AppendBool(dst, v.Bool())
-	case kind == reflect.Float32:
-		return strconv.AppendFloat(dst, v.Float(), 'g', -1, 32)
-	case v.CanInt():
-		return strconv.AppendInt(dst, v.Int(), 10)
-	case v.CanUint():
-		return strconv.AppendUint(dst, v.Uint(), 10)
+		return target(dst, v.Elem())
 	}
-	return append(dst, wire.JSON(v.Interface())...)
 }
 
-func encodeStruct(dst []byte, v reflect.Value) []byte {
-	dst = append(dst, '{')
-	start := len(dst)
-	for _, f := range fieldsOf(v.Type()) {
-		member := v.FieldByIndex(f.index)
-		if f.optional && member.IsZero() {
-			continue
+func structEncoder(t reflect.Type) encoder {
+	fields := fieldsOf(t)
+	ofFields := sync.OnceValue(func() (all []encoder) { // not yet, since a type may contain itself
+		for _, f := range fields {
+			all = append(all, encoderOf(t.FieldByIndex(f.index).Type))
 		}
-		if len(dst) > start {
-			dst = append(dst, ',')
+		return all
+	})
+	return func(dst []byte, v reflect.Value) []byte {
+		dst = append(dst, '{')
+		start := len(dst)
+		for i, encode := range ofFields() {
+			f := &fields[i]
+			member := v.FieldByIndex(f.index)
+			if f.optional && member.IsZero() {
+				continue
+			}
+			if len(dst) > start {
+				dst = append(dst, ',')
+			}
+			dst = encode(append(append(append(dst, '"'), f.name...), '"', ':'), member)
 		}
-		dst = append(append(append(dst, '"'), f.name...), '"', ':')
-		dst = encode(dst, member)
+		return append(dst, '}')
 	}
-	return append(dst, '}')
 }
 
-func encodeSlice(dst []byte, v reflect.Value) []byte {
-	dst = append(dst, '[')
-	for i := range v.Len() {
-		if i > 0 {
-			dst = append(dst, ',')
+func sliceEncoder(item encoder) encoder {
+	return func(dst []byte, v reflect.Value) []byte {
+		dst = append(dst, '[')
+		for i := range v.Len() {
+			if i > 0 {
+				dst = append(dst, ',')
+			}
+			dst = item(dst, v.Index(i))
 		}
-		dst = encode(dst, v.Index(i))
+		return append(dst, ']')
 	}
-	return append(dst, ']')
 }
 
 func appendString(dst []byte, text string) []byte {

@@ -23,11 +23,12 @@ import (
 // A call is one request on its way to the cluster.
 type call struct {
 	headers
-	doors   *Doors
-	caller  access.Caller
-	client  *client.Client // at the caller's version
-	arrived time.Duration  // on host.Elapsed
-	entered time.Duration  // a round
+	exchange *httpserver.Exchange // nil for a tool's call
+	doors    *Doors
+	caller   access.Caller
+	client   *client.Client // at the caller's version
+	arrived  time.Duration  // on host.Elapsed
+	entered  time.Duration  // a round
 
 	gates                             *gates
 	demand                            demand
@@ -117,11 +118,9 @@ func door[Body, Reply any](
 		buffer := buffers.Get().(*bytes.Buffer)
 		defer recycle(buffer)
 		c := &call{doors: &g.Doors, gates: g.gates, caller: caller, arrived: host.Elapsed()}
+		c.exchange, _ = w.(*httpserver.Exchange)
 		defer c.leave()
 		if err := g.admit(w, r, c, buffer, (*Body)(nil)); err != nil {
-			if errors.Is(err, memory.Overloaded) {
-				g.screening.until.Store(int64(host.Elapsed() + screenFor))
-			}
 			return err
 		}
 		body := new(Body)
@@ -138,7 +137,7 @@ func door[Body, Reply any](
 			_ = g.doorman.spend(caller, len(needs.Ops)-1, c.arrived) // the next call is refused for it
 		}
 		c.expect(recordsOf(body))
-		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), c.timeLeft())
+		ctx, cancel := c.exchange.EndWithin(c.dated(r.Context(), body), c.timeLeft())
 		defer cancel()
 		c.client = cluster.As(c.version, c.process)
 		return g.explainFloor(r, g.respond(ctx, w, c, buffer, func() (any, error) {
@@ -165,8 +164,8 @@ func (g *gateway) admit(w http.ResponseWriter, r *http.Request, c *call, buffer 
 	if err := c.enter(r.Context()); err != nil {
 		return err
 	}
-	if x, ok := w.(*httpserver.Exchange); ok {
-		x.Admitted()
+	if c.exchange != nil {
+		c.exchange.Admitted()
 	}
 	return nil
 }
@@ -267,8 +266,8 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 			c.room.awaitClient()
 		}
 		write := func() { writeJSON(w, http.StatusOK, buffer.Bytes()) }
-		if x, ok := w.(*httpserver.Exchange); ok && c.validity != nil {
-			x.SendWhile(func() bool { return c.mayShow(ctx) }, write)
+		if c.exchange != nil && c.validity != nil {
+			c.exchange.SendWhile(func() bool { return c.mayShow(ctx) }, write)
 		} else {
 			write()
 		}

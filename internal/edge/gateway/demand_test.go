@@ -1,13 +1,10 @@
 package gateway
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -27,7 +24,6 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
-	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -172,18 +168,26 @@ func TestAGatewayRefusesAKeyPastItsRate(t *testing.T) {
 	}
 }
 
-func TestTheScreenRefusesOnlyWhatWouldJoinAStandingQueue(t *testing.T) {
+func TestAGatewayRefusesAtOnceOnlyWhatWouldJoinAStandingQueue(t *testing.T) {
 	t.Parallel()
-	g, now := newInner(t), time.Hour
+	g, now := newInner(t), time.Nanosecond
+	g.guard = newGuard(g.Options)
 	cpu := admit.NewGate(admit.Config{Now: func() time.Duration { return now }, Limit: 1})
 	g.gates.cpu = &rounds{gate: cpu}
-	g.screening.until.Store(math.MaxInt64)
+	gone, cancel := context.WithCancel(t.Context()) // so that a call which joins the queue leaves it again
+	cancel()
+	shed := func(path string, body []byte) (*httptest.ResponseRecorder, bool) {
+		w := httptest.NewRecorder()
+		g.ServeHTTP(w, httptest.NewRequestWithContext(gone, http.MethodPost, "http://localhost"+path, bytes.NewReader(body)))
+		return w, gjson.Get(w.Body.String(), "error.message").Str != errNoTurn.Message
+	}
 	noisy := demandFor("noisy")
-	get := httpserver.Glimpse{Path: []byte(api.PathGet), Body: noisy.body}
 	inside, _ := cpu.TryEnter(noisy.work(admit.Read, 1))
 	for step := range 1000 {
-		if step == 300 && g.screen(get) != nil {
-			t.Fatal("a burst is refused")
+		if step == 300 {
+			if _, refused := shed(api.PathGet, noisy.body); refused {
+				t.Fatal("a burst is refused")
+			}
 		}
 		now += time.Millisecond
 		new(inside).Leave()
@@ -195,22 +199,16 @@ func TestTheScreenRefusesOnlyWhatWouldJoinAStandingQueue(t *testing.T) {
 			})
 		}
 	}
-	reply, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(g.screen(get))), nil)
-	if err != nil {
-		t.Fatal(err)
+	if w, _ := shed(api.PathGet, noisy.body); w.Code != http.StatusTooManyRequests || w.Header().Get("Retry-After") != "1" || w.Header().Get(api.HeaderDate) == "" ||
+		gjson.Get(w.Body.String(), "error.[code,scope]").Raw != `["overloaded","owner"]` {
+		t.Errorf("%+v", w)
 	}
-	defer reply.Body.Close()
-	body, err := io.ReadAll(reply.Body)
-	if err != nil || reply.StatusCode != http.StatusTooManyRequests || reply.Header.Get("Retry-After") != "1" || reply.Header.Get(api.HeaderDate) == "" ||
-		gjson.GetBytes(body, "error.[code,scope]").Raw != `["overloaded","owner"]` {
-		t.Errorf("%+v %s %v", reply, body, err)
-	}
-	for _, other := range []httpserver.Glimpse{
-		{Path: get.Path, Body: demandFor("quiet").body}, {Path: []byte(api.PathPut), Body: get.Body}, {Path: []byte(api.PathErase), Body: get.Body},
-		{Path: []byte(api.PathBatch), Body: []byte(batchOf("noisy", 1, `{"erase": {"key": "%d"}}`))},
+	for path, body := range map[string][]byte{
+		api.PathGet: demandFor("quiet").body, api.PathPut: noisy.body, api.PathErase: noisy.body,
+		api.PathBatch: []byte(batchOf("noisy", 1, `{"erase": {"key": "%d"}}`)),
 	} {
-		if g.screen(other) != nil {
-			t.Errorf("%s %s is refused too", other.Path, other.Body)
+		if w, refused := shed(path, body); refused {
+			t.Errorf("%s %s is refused too: %s", path, body, w.Body)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/client"
@@ -52,17 +53,16 @@ type Doors struct {
 const (
 	requestTimeout = httpserver.WorkLimit
 	connectTimeout = 5 * time.Second // that a request waits for a gateway which has just started
-	drainTimeout   = 15 * time.Second
 )
 
 type gateway struct {
 	Options
-	guard     guard
-	doorman   doorman
-	metrics   *metrics
-	replies   *ration.Room
-	gates     *gates
-	screening screening
+	guard   guard
+	doorman doorman
+	metrics *metrics
+	replies *ration.Room
+	gates   *gates
+	dates   httpserver.Dates // of the cluster
 
 	connected chan struct{}
 	client    *client.Client // set before connected is closed
@@ -88,25 +88,21 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 	serving, served := context.WithCancel(context.WithoutCancel(ctx))
 	defer served()
 	go g.gates.cpu.run(serving)
-	server := httpserver.New(g, g.screen, g.MemoryBytes, g.HTTPS, g.Logger)
+	server := httpserver.New(g, g.MemoryBytes, g.HTTPS, g.Logger)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go ration.Patrol(ctx, g.replies)
-	failed := make(chan error, 1)
-	go func() {
-		failed <- server.Serve(listener, g.gates.cpu.pacer(ctx))
-		stop()
-	}()
+	var answering sync.WaitGroup
+	answering.Go(func() { server.Serve(ctx, listener, g.gates.cpu.pacer(ctx)) })
 
 	err := g.connect(ctx)
-	if g.client != nil {
+	if g.client == nil {
+		stop()
+	} else {
 		defer g.client.Close()
-		<-ctx.Done()
 	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
-	defer cancel()
-	server.Shutdown(drain)
-	return cmp.Or(<-failed, err)
+	answering.Wait()
+	return err
 }
 
 // connect tries until a node answers or ctx ends.

@@ -49,7 +49,7 @@ func (c *call) putItem(ctx context.Context, body *api.PutItem) (noContent, error
 	if put.Lifetime == (api.Lifetime{}) {
 		return noContent{}, memory.Errorf(memory.ExpiryRequired, "every item needs a lifetime: give ttl, in minutes, or start the gateway with --default-ttl")
 	}
-	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+	ctx, cancel := c.exchange.EndWithin(ctx, tryTimeout)
 	defer cancel()
 	c.mayBeResent = c.idempotencyKey == ""
 	_, err = c.put(ctx, put)
@@ -61,7 +61,7 @@ func (c *call) deleteItem(ctx context.Context, body *api.ItemName) (noContent, e
 	if err != nil {
 		return noContent{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+	ctx, cancel := c.exchange.EndWithin(ctx, tryTimeout)
 	defer cancel()
 	_, err = c.erase(ctx, &api.Erase{Owner: h.owner, Scope: api.KeyScope, Namespace: h.namespace, Key: &body.Key})
 	return noContent{}, err

@@ -104,7 +104,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		err = route.handler(r.Method)(g, w, r)
 	}
-	if _, connected := w.(*httpserver.Exchange); connected && r.Context().Err() != nil {
+	if x, connected := w.(*httpserver.Exchange); connected && x.HungUp() {
 		g.gates.cpu.seeOff(r.Context())
 	}
 	outcome := "ok"
@@ -138,12 +138,12 @@ func writeRefusal(w http.ResponseWriter, status int, refusal *memory.Error) {
 	writeJSON(w, status, api.Append(nil, api.Failure{Error: refusal}))
 }
 
+var typeJSON, noStore, noSniff = []string{"application/json"}, []string{"no-store"}, []string{"nosniff"}
+
 func writeJSON(w http.ResponseWriter, status int, body []byte) {
 	header := w.Header()
-	header.Set("Content-Type", "application/json")
-	header.Set("Content-Length", strconv.Itoa(len(body)+1))
-	header.Set("Cache-Control", "no-store")
-	header.Set("X-Content-Type-Options", "nosniff")
+	header["Content-Type"], header["Cache-Control"], header["X-Content-Type-Options"] = typeJSON, noStore, noSniff
+	header["Content-Length"] = []string{strconv.Itoa(len(body) + 1)}
 	w.WriteHeader(status)
 	// Written apart, the newline of a long reply would cost a packet of its own.
 	_, _ = w.Write(append(body, '\n')) // fails only if the caller has gone
@@ -175,14 +175,10 @@ func (g *gateway) readiness(w http.ResponseWriter, r *http.Request) error {
 func (g *gateway) date(w http.ResponseWriter) {
 	select {
 	case <-g.connected:
-		setDate(w, g.client.Now())
+		date := g.dates.Of(g.client.Now())
+		w.Header()["Date"], w.Header()[api.HeaderDate] = date, date // a proxy may replace the first
 	default:
 	}
-}
-
-func setDate(w http.ResponseWriter, now time.Time) {
-	date := []string{now.Format(http.TimeFormat)}
-	w.Header()["Date"], w.Header()[api.HeaderDate] = date, date // a proxy may replace the first
 }
 
 func (g *gateway) scrape(w http.ResponseWriter, r *http.Request) error {

@@ -66,7 +66,6 @@ func TestTheAllowanceIsBounded(t *testing.T) {
 	}
 }
 
-// net/http tells a client that has left from one that sent nonsense by these.
 func TestReadFailsAsASocketDoes(t *testing.T) {
 	server, client, _ := connected(t)
 	must(t, server.SetReadDeadline(time.Unix(1, 0)))

@@ -30,11 +30,13 @@ type Conn struct {
 	buffer []byte
 	n      int
 	err    error
+
+	sending sending
 }
 
 func newConn(l *Listener, socket *net.TCPConn, emptyAt time.Duration) (c *Conn, err error) {
 	c = &Conn{TCPConn: socket, listener: l}
-	c.try = c.tryRead
+	c.try, c.sending.try = c.tryRead, c.sending.once
 	c.emptyAt.Store(int64(emptyAt))
 	c.raw, c.fd, err = descriptor(socket)
 	return c, err
@@ -69,7 +71,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 func (c *Conn) tryRead(fd uintptr) (done bool) {
 	emptyAt := c.emptyAt.Load()
 	for c.err = syscall.EINTR; errors.Is(c.err, syscall.EINTR); {
-		c.n, c.err = syscall.Read(int(fd), c.buffer)
+		c.n, c.err = readNow(fd, c.buffer)
 	}
 	if errors.Is(c.err, syscall.EAGAIN) {
 		c.emptyAt.Store(max(emptyAt, c.readAt))

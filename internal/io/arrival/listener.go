@@ -129,18 +129,37 @@ func (l *Listener) look() {
 	l.mu.Lock()
 	all := slices.Collect(maps.Keys(l.conns))
 	l.mu.Unlock()
-	var room [maxPolled]unix.PollFd
 	for conns := range slices.Chunk(all, maxPolled) {
-		sockets, now := room[:len(conns)], l.clock()
-		for i, c := range conns {
-			sockets[i] = unix.PollFd{Fd: c.fd, Events: unix.POLLIN}
+		now := l.clock()
+		ask(conns, unix.POLLIN, func(i int, readable bool) {
+			if !readable {
+				conns[i].emptyAt.Store(int64(now))
+			}
+		})
+	}
+}
+
+// HungUp returns the indexes of the connections that have ended, or whose clients send no more.
+func HungUp(conns []*Conn) (indexes []int) {
+	ask(conns, pollHungUp, func(i int, ended bool) {
+		if ended {
+			indexes = append(indexes, i)
 		}
-		if !poll(sockets) {
-			continue
+	})
+	return indexes
+}
+
+// ask tells for each connection whether it has an event, or has failed. It leaves out those of which it cannot tell.
+func ask(conns []*Conn, event int16, answer func(i int, has bool)) {
+	var room [maxPolled]unix.PollFd
+	for from := 0; from < len(conns); from += maxPolled {
+		sockets := room[:min(len(conns)-from, maxPolled)]
+		for i := range sockets {
+			sockets[i] = unix.PollFd{Fd: conns[from+i].fd, Events: event}
 		}
-		for i, c := range conns {
-			if sockets[i].Revents == 0 {
-				c.emptyAt.Store(int64(now))
+		if poll(sockets) {
+			for i := range sockets {
+				answer(from+i, sockets[i].Revents != 0)
 			}
 		}
 	}

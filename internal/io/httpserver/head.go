@@ -1,135 +1,141 @@
 package httpserver
 
 import (
+	"bufio"
 	"bytes"
-	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
-	"net"
-	"sync/atomic"
+	"net/http"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/lanternway/lethe/internal/io/ration"
 )
 
-// The server bounds a request's head by its bytes, but makes a map's entry of each line, and
-// has no hook before the last. So a head is weighed as it is read, and a heavy one takes room.
+// The parser makes a map's entry of each line. So a head is weighed once it is whole, and a heavy one takes room.
 const (
+	maxHeadBytes  = ration.SmallBytes
 	lineBytes     = 128
 	freeHeadBytes = 8 << 10
-	headStepBytes = 32 << 10
-	// The server parses all that its buffer holds before it reads again, so that gets few lines at a time.
-	serverBufferBytes = 4 << 10
-	linesPerRead      = 32
+	// A head is kept while its request is served, which may be a wait for its body.
+	headLimit = headerLimit + workAllowance + TransferLimit
 )
 
 var errNoRoomForHead = errors.New("the gateway has too many large headers arriving")
 
-// A headListener's connections lie above their TLS, if it has any.
-type headListener struct {
-	net.Listener // of lingeringConns
-	https        *tls.Config
-	room         *ration.Room
-	screen       Screen
+// A badHead is the status that refuses a request which no handler can be given.
+type badHead int
+
+func (status badHead) Error() string {
+	return fmt.Sprint(int(status), " ", http.StatusText(int(status)))
 }
 
-func (l headListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
+// A headReader reads a connection's requests up to their bodies, and holds room for them.
+type headReader struct {
+	in, usual *bufio.Reader // the same, unless a head has needed a longer buffer
+	room      *ration.Room
+	cutOff    func()
+
+	forBuffer, forLines *ration.Share
+}
+
+func newHeadReader(stream io.Reader, room *ration.Room, cutOff func()) *headReader {
+	in := bufio.NewReaderSize(stream, ration.TinyBytes)
+	return &headReader{in: in, usual: in, room: room, cutOff: cutOff}
+}
+
+// await returns once a request has begun. Some clients end the one before with an empty line.
+func (h *headReader) await() error {
+	for range len("\r\n\r\n") {
+		if next, err := h.in.Peek(1); err != nil || next[0] != '\r' && next[0] != '\n' {
+			return err
+		}
+		_, _ = h.in.Discard(1) // it is in the buffer
+	}
+	return nil
+}
+
+func (h *headReader) read() (*http.Request, error) {
+	head, err := h.gather()
 	if err != nil {
 		return nil, err
 	}
-	c := &headConn{Conn: conn, socket: conn.(*lingeringConn), room: l.room, screen: l.screen}
-	if l.https != nil {
-		c.unshaken = tls.Server(conn, l.https)
-		c.Conn = c.unshaken
-	}
-	return c, nil
-}
-
-// A headConn holds room for the head of its request, until that has been served.
-type headConn struct {
-	net.Conn
-	socket   *lingeringConn
-	unshaken *tls.Conn // until the first Read
-	room     *ration.Room
-	screen   Screen
-	framing  framing
-	place    *ration.Share // among the connections
-
-	serving atomic.Bool // the head is whole
-	weight  int
-	shares  []*ration.Share
-	unread  []byte
-}
-
-func (c *headConn) Read(buffer []byte) (int, error) {
-	if c.unshaken != nil {
-		c.shakeHands()
-	}
-	inHead := !c.serving.Load()
-	if inHead && !c.makeRoom() {
-		return 0, &net.OpError{Op: "read", Err: errNoRoomForHead} // to which the server sends no answer
-	}
-	n, err := c.readFewLines(buffer)
-	if inHead {
-		c.weight += 2*n + lineBytes*bytes.Count(buffer[:n], []byte("\n"))
-	}
-	return n, err
-}
-
-func (c *headConn) readFewLines(buffer []byte) (int, error) {
-	if len(c.unread) > 0 {
-		n := copy(buffer, firstLines(c.unread))
-		c.unread = c.unread[n:]
-		return n, nil
-	}
-	n, err := c.readScreened(buffer)
-	if err != nil || len(buffer) > serverBufferBytes { // a larger one takes only a body
-		return n, err
-	}
-	first := len(firstLines(buffer[:n]))
-	c.unread = bytes.Clone(buffer[first:n])
-	return first, nil
-}
-
-func firstLines(text []byte) []byte {
-	end, count := 0, 0
-	for line := range bytes.Lines(text) {
-		if end, count = end+len(line), count+1; count == linesPerRead {
-			break
+	if weight := len(head) + lineBytes*bytes.Count(head, []byte("\n")); weight > freeHeadBytes {
+		if h.forLines = h.take(weight); h.forLines == nil {
+			return nil, errNoRoomForHead
 		}
 	}
-	return text[:end]
-}
-
-// shakeHands leaves its error for the next Read.
-func (c *headConn) shakeHands() {
-	c.socket.handshake.During(func() {
-		if plain, ok := errors.AsType[tls.RecordHeaderError](c.unshaken.Handshake()); ok && plain.Conn != nil {
-			_, _ = io.WriteString(plain.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
-		}
-	})
-	c.unshaken = nil
-}
-
-func (c *headConn) makeRoom() bool {
-	for c.weight > freeHeadBytes+len(c.shares)*headStepBytes {
-		share := c.room.Take(headStepBytes, ration.Patience, c.socket.cutOff)
-		if share == nil {
-			return false
-		}
-		share.Await(headerLimit + workAllowance + TransferLimit) // also while it is served, which may be a wait for its body
-		c.shares = append(c.shares, share)
+	r, err := http.ReadRequest(h.in)
+	if err != nil {
+		return nil, badHead(http.StatusBadRequest)
 	}
-	return true
+	return r, check(r)
 }
 
-func (c *headConn) endRequest() {
-	for _, share := range c.shares {
-		share.Release()
+// gather waits until the buffer holds an empty line, beyond which the parser never reads.
+func (h *headReader) gather() (head []byte, _ error) {
+	for lineStart, seen := 0, 0; ; {
+		if _, err := h.in.Peek(seen + 1); err != nil {
+			return nil, err
+		}
+		text, _ := h.in.Peek(h.in.Buffered())
+		for piece := range bytes.Lines(text[seen:]) {
+			seen += len(piece)
+			if line := text[lineStart:seen]; string(line) == "\r\n" || string(line) == "\n" {
+				return text[:seen], nil
+			} else if text[seen-1] == '\n' {
+				lineStart = seen
+			}
+		}
+		switch seen {
+		case maxHeadBytes:
+			return nil, badHead(http.StatusRequestHeaderFieldsTooLarge)
+		case h.in.Size():
+			if h.forBuffer = h.take(maxHeadBytes); h.forBuffer == nil {
+				return nil, errNoRoomForHead
+			}
+			h.in = bufio.NewReaderSize(h.usual, maxHeadBytes)
+		}
 	}
-	c.shares, c.weight = nil, 0
-	c.serving.Store(false)
 }
 
-// CloseWrite lets the server end a connection without a reset.
-func (c *headConn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }
+func (h *headReader) take(size int) *ration.Share {
+	share := h.room.Take(int64(size), ration.Patience, h.cutOff)
+	share.Await(headLimit)
+	return share
+}
+
+// check refuses what http.Server does, and http.ReadRequest lets pass.
+func check(r *http.Request) error {
+	for name := range r.Header {
+		if !httpguts.ValidHeaderFieldName(name) { // a proxy may have taken "Content-Length : 5" for a length
+			return badHead(http.StatusBadRequest)
+		}
+	}
+	switch expected := r.Header["Expect"]; {
+	case r.ProtoMajor != 1:
+		return badHead(http.StatusHTTPVersionNotSupported)
+	case r.ProtoMinor > 0 && r.Host == "", !httpguts.ValidHostHeader(r.Host):
+		return badHead(http.StatusBadRequest)
+	case expected != nil && expected[0] != "" && !strings.EqualFold(expected[0], "100-continue"):
+		return badHead(http.StatusExpectationFailed)
+	}
+	return nil
+}
+
+// endRequest keeps a longer buffer only while that holds a further request.
+func (h *headReader) endRequest() {
+	h.forLines.Release()
+	if h.forLines = nil; h.in.Buffered() == 0 {
+		h.forBuffer.Release()
+		h.in, h.forBuffer = h.usual, nil
+	}
+	h.forBuffer.Await(headLimit)
+}
+
+func (h *headReader) release() {
+	h.forLines.Release()
+	h.forBuffer.Release()
+}

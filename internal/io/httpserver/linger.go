@@ -2,13 +2,8 @@ package httpserver
 
 import (
 	"errors"
-	"net"
 	"os"
-	"sync/atomic"
 	"time"
-
-	"github.com/lanternway/lethe/internal/io/arrival"
-	"github.com/lanternway/lethe/internal/io/ration"
 )
 
 // A socket that is closed with input unread, or gets more afterwards, is reset. That drops the
@@ -18,34 +13,10 @@ import (
 // lingerQuiet is how long a client must have sent nothing.
 const lingerQuiet = time.Second
 
-// A lingeringConn keeps its socket after Close, until linger.
-type lingeringConn struct {
-	*arrival.Conn
-	handshake ration.Handshake
-	closed    atomic.Bool
-	gate      atomic.Pointer[func() bool] // while a reply that can lapse is being sent
-}
-
-func (c *lingeringConn) Read(buffer []byte) (int, error) {
-	if c.closed.Load() {
-		return 0, net.ErrClosed
-	}
-	return c.handshake.Read(func() (int, error) { return c.Conn.Read(buffer) })
-}
-
-// cutOff ends the connection at once.
-func (c *lingeringConn) cutOff() { _ = c.Conn.Close() }
-
-func (c *lingeringConn) Close() error {
-	if c.closed.Swap(true) {
-		return net.ErrClosed
-	}
-	return errors.Join(c.SetReadDeadline(time.Now()), c.CloseWrite())
-}
-
 // linger closes the socket. One that was idle and has delivered everything does not wait.
-func (c *lingeringConn) linger(idle bool) {
-	defer c.Conn.Close()
+func (c *socket) linger(idle bool) {
+	defer c.cutOff()
+	_ = c.CloseWrite() // fails only if it has ended
 	quiet, discarded := lingerQuiet, make([]byte, 4<<10)
 	if idle {
 		quiet = lingerQuiet / 100

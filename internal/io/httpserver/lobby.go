@@ -17,10 +17,10 @@ type lobby struct {
 	newestNext bool
 }
 
-// Accept returns a *lingeringConn. It fails only once the lobby is empty, also after Close.
-func (l *lobby) Accept() (net.Conn, error) {
+// next fails only once the lobby is empty, also after Close.
+func (l *lobby) next() (*socket, error) {
 	if len(l.waiting) == 0 {
-		conn, err := l.Listener.Accept()
+		conn, err := l.Accept()
 		if err != nil {
 			return nil, err
 		}
@@ -38,5 +38,5 @@ func (l *lobby) Accept() (net.Conn, error) {
 		next, rest = l.waiting[len(rest)], l.waiting[:len(rest)]
 	}
 	l.waiting, l.newestNext = rest, !l.newestNext
-	return &lingeringConn{Conn: next.(*arrival.Conn)}, nil
+	return &socket{Conn: next.(*arrival.Conn)}, nil
 }

@@ -24,10 +24,10 @@ func TestALobbyLetsInTheOldestAndTheNewestByTurnsAndLosesNone(t *testing.T) {
 		conn.Close()
 	}
 	l, order := &lobby{Listener: listener, size: 4, pace: func() {}}, ""
-	conn, err := l.Accept()
-	for ; err == nil; conn, err = l.Accept() {
+	conn, err := l.next()
+	for ; err == nil; conn, err = l.next() {
 		name, _ := io.ReadAll(conn)
-		conn.(*lingeringConn).cutOff()
+		conn.cutOff()
 		if order += string(name); len(order) == 4 {
 			l.Close()
 		}

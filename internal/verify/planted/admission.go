@@ -34,16 +34,16 @@ var admissionBugs = []bug{
 		test:    test{"base/admit", "TestAQueueThatOnlyWaversStands"},
 	},
 	{
-		name: "screened-connection-times-out", promise: check.Available,
+		name: "refused-connection-times-out", promise: check.Available,
 		mistake: "A gateway takes a connection whose requests it has refused for a silent one.",
-		edits:   []edit{{"io/httpserver/screen.go", `c.SetReadDeadline(`, `c.SetWriteDeadline(`}},
-		test:    test{"io/httpserver", "TestAConnectionWhoseRequestsAreAllScreenedEndsOnlyOnceIdle"},
+		edits:   []edit{{"io/httpserver/visitor.go", `Await(idleLimit)`, `Await(headerLimit)`}},
+		test:    test{"io/httpserver", "TestAConnectionThatHasBeenAnsweredEndsOnlyOnceIdle"},
 	},
 	{
-		name: "screen-answers-a-body", promise: check.Linearizable,
-		mistake: "A gateway's screen takes a chunk of one request's body for another request.",
-		edits:   []edit{{"io/httpserver/screen.go", `f.lost = !plain || f.owed < 0`, `f.lost = f.owed < 0`}},
-		test:    test{"io/httpserver", "TestAScreenSeesOnlyWhatTheServerTakesForOneRequest"},
+		name: "body-taken-for-a-request", promise: check.Linearizable,
+		mistake: "A gateway takes a body that it has not read for another request.",
+		edits:   []edit{{"io/httpserver/exchange.go", `_, _ = io.Copy(io.Discard, &x.body)`, `return true`}},
+		test:    test{"io/httpserver", "TestRequestsAreFramedAndAnsweredAsByTheStandardServer"},
 	},
 	{
 		name: "large-batch-fills-a-node", promise: check.Available,

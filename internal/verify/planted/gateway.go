@@ -107,7 +107,7 @@ var gatewayBugs = []bug{
 	{
 		name: "close-resets-the-connection", promise: check.Available,
 		mistake: "A gateway closes a socket with requests unread, which drops the answers that it has given.",
-		edits:   []edit{{"io/httpserver/server.go", `v.socket.linger(!v.busy)`, `v.cutOff()`}},
+		edits:   []edit{{"io/httpserver/visitor.go", `v.socket.linger(idle)`, `v.cutOff(); _ = idle`}},
 		test:    test{"edge/gateway", "TestClosingAPipelinedConnectionLosesNoAnswer"},
 	},
 }

@@ -21,11 +21,11 @@ func TestAConnectionIsCutOffDuringItsRecheck(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer far.Close()
-	accepted, err := (&lobby{Listener: listener, pace: func() {}}).Accept()
+	conn, err := (&lobby{Listener: listener, pace: func() {}}).next()
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn, cut := accepted.(*lingeringConn), make(chan struct{})
+	cut := make(chan struct{})
 	conn.gate.Store(new(func() bool {
 		go func() { conn.cutOff(); close(cut) }()
 		select {
