@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
@@ -101,25 +100,18 @@ func (f *MigrationFlags) drive(ctx context.Context, path string, body any, pendi
 		if path == api.PathMigrationStart { // repeating a start would run a refused one again
 			path, body = api.PathMigrationGet, f.migration()
 		}
-		var meter show.Meter
-		if m, err = watch(ctx, out, m, path, body, &meter, pending); err != nil {
+		if m, err = watch(ctx, out, m, path, body, pending); err != nil {
 			return err
 		}
 		if m.State == wire.Refused {
 			err = errors.New("the migration was refused, and nothing has moved")
 		}
-		return errors.Join(err, printMigration(ctx, out, m, func(w io.Writer) { show.Migration(w, m, &meter) }))
+		return errors.Join(err, printMigration(ctx, out, m, func(w io.Writer) { show.Migration(w, m) }))
 	})
 }
 
-func watch(ctx context.Context, out console, m *wire.MigrationStatus, path string, body any, meter *show.Meter,
-	pending func(*wire.MigrationStatus) bool,
-) (*wire.MigrationStatus, error) {
-	done := func(m *wire.MigrationStatus) bool {
-		meter.Note(m, time.Now())
-		return !pending(m)
-	}
-	return follow(ctx, out, m, path, body, done, func(w io.Writer, m *wire.MigrationStatus) { show.Progress(w, m, meter) })
+func watch(ctx context.Context, out console, m *wire.MigrationStatus, path string, body any, pending func(*wire.MigrationStatus) bool) (*wire.MigrationStatus, error) {
+	return follow(ctx, out, m, path, body, func(m *wire.MigrationStatus) bool { return !pending(m) }, show.Progress)
 }
 
 // printMigration adds the name of a collision's example, which only the row holds.

@@ -57,6 +57,6 @@ func (f *MigrationFlags) pace(ctx context.Context, paused *bool, rate *int) erro
 		if rate != nil {
 			fmt.Fprintf(w, "The pace is now %s.\n", show.Pace(m.RowsPerSecond))
 		}
-		show.Migration(w, m, new(show.Meter))
+		show.Migration(w, m)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
@@ -23,34 +22,17 @@ func (c *MigrateListCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var open *wire.MigrationStatus
-		var meter show.Meter
-		if last := len(status.Migrations) - 1; last >= 0 && !ended(&status.Migrations[last]) {
-			if open, err = measure(ctx, out, &status.Migrations[last], &meter); err != nil {
-				return err
-			}
-			status.Migrations[last] = *open
-		}
 		reply := struct {
 			Migrations []wire.MigrationStatus `json:"migrations"`
 		}{status.Migrations}
 		return out.print(reply, func(w io.Writer) {
-			if show.Migrations(w, status.Migrations); open != nil {
+			show.Migrations(w, status.Migrations)
+			if last := len(status.Migrations) - 1; last >= 0 && !ended(&status.Migrations[last]) {
 				fmt.Fprintln(w)
-				show.Migration(w, open, &meter)
+				show.Migration(w, &status.Migrations[last])
 			}
 		})
 	})
-}
-
-// measure watches a busy migration for long enough to tell its rate.
-func measure(ctx context.Context, out console, m *wire.MigrationStatus, meter *show.Meter) (*wire.MigrationStatus, error) {
-	until := time.Now().Add(2 * time.Second)
-	done := func(m *wire.MigrationStatus) bool {
-		meter.Note(m, time.Now())
-		return out.json || !show.Busy(m) || time.Now().After(until)
-	}
-	return follow(ctx, out, m, api.PathMigrationGet, &api.Migration{Name: m.Name}, done, func(io.Writer, *wire.MigrationStatus) {})
 }
 
 // MigrateShowCmd is `lethe migrate show`.
@@ -66,20 +48,15 @@ func (c *MigrateShowCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var meter show.Meter
-		if c.Wait {
-			m, err = watch(ctx, out, m, api.PathMigrationGet, c.migration(), &meter, func(m *wire.MigrationStatus) bool {
-				return m.State != wire.Moved && !ended(m)
-			})
-		} else {
-			m, err = measure(ctx, out, m, &meter)
-		}
+		m, err = watch(ctx, out, m, api.PathMigrationGet, c.migration(), func(m *wire.MigrationStatus) bool {
+			return c.Wait && m.State != wire.Moved && !ended(m)
+		})
 		if err != nil {
 			return err
 		}
 		return printMigration(ctx, out, m, func(w io.Writer) {
 			show.Layout(w, m)
-			show.Migration(w, m, &meter)
+			show.Migration(w, m)
 		})
 	})
 }

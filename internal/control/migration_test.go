@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -172,4 +173,29 @@ func TestTheMapDatesEachRenameOfOwnersFromFloor5(t *testing.T) {
 			c.settle()
 		}
 	}
+}
+
+func TestAPassGoesByPlacesUntilItsRowsAreCounted(t *testing.T) {
+	c := newCluster(t)
+	c.ok(start("m", 2))
+	wantPass := func(phase wire.Phase, rows uint64, percent float64) {
+		t.Helper()
+		if pass, _ := c.Pass(); pass.Phase != phase || pass.Rows != rows || math.Round(100*pass.Done) != percent {
+			t.Errorf("got %+v, want %s at %d rows and %v%%", pass, phase, rows, percent)
+		}
+	}
+	c.settle(0)
+	half := c.follow(1, false)
+	half.Migration.Covered = wire.Covered{Point: half.Range.First/2 + half.Range.Last/2, Rows: 70}
+	c.report(half)
+	wantPass(wire.Check, 70, 50)
+
+	c.report(c.follow(1, true))
+	c.report(c.follow(2, true))
+	moving := c.follow(1, false)
+	moving.Migration.ToMove, moving.Migration.Moved = 200, 20
+	c.report(moving)
+	wantPass(wire.Move, 20, 10)
+	c.settle()
+	wantPass("", 0, 0)
 }

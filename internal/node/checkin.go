@@ -63,7 +63,8 @@ func (n *Node) checkInIfDue(now time.Duration) {
 	bare := report
 	bare.Leads = slices.Clone(report.Leads)
 	for i := range bare.Leads {
-		bare.Leads[i].Index, bare.Leads[i].Migration.Counts = 0, wire.Counts{}
+		lead := &bare.Leads[i]
+		lead.Index, lead.Migration.Counts, lead.Migration.Covered = 0, wire.Counts{}, wire.Covered{}
 	}
 	if to != c.reportedTo || now-c.reportedAt >= reportEvery || !reflect.DeepEqual(bare, c.reported) {
 		in.Report = wire.JSON(report)

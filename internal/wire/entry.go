@@ -31,6 +31,7 @@ const (
 	RenewEntry                          // the records that a read has found; package shard owns the body
 	MarksEntry                          // MarksOrder, as JSON
 	SurveyEntry                         // none: one batch of the search for imports from below store floor 5
+	CheckEntry                          // what the leader has found in a stretch of a migration's check; package shard owns the body
 )
 
 // An Entry is the data of one Raft entry. Its effect depends only on the log.

@@ -171,6 +171,13 @@ type Progress struct {
 	Counts
 	Collision *Collision `json:"collision,omitempty"` // the first that Check found
 	Gap       *Gap       `json:"gap,omitempty"`       // the first that this step's Audit found
+	Covered   Covered    `json:"covered,omitzero"`    // from store floor 5 on
+}
+
+// Covered is how much of a shard a step has behind it. It serves only to tell the time left.
+type Covered struct {
+	Point uint32 `json:"point,omitzero"` // the places below this
+	Rows  uint64 `json:"rows,omitzero"`  // that Check has looked at off the log
 }
 
 // Counts are a migration's tallies.
@@ -183,6 +190,11 @@ type Counts struct {
 	LeftOutErased  uint64 `json:"left_out_erased"`  // quarantined rows that an erase covered
 	LeftOutExpired uint64 `json:"left_out_expired"` // quarantined rows that had expired
 	EpochsAudited  uint64 `json:"epochs_audited"`   // erases whose evidence the last Audit found
+}
+
+// Undone counts the moved rows that a rollback has restored or left out.
+func (c Counts) Undone() uint64 {
+	return c.Restored - c.MappedBack + c.LeftOutErased + c.LeftOutExpired
 }
 
 // A Collision is a row that keeps a migration from starting. It holds no name,

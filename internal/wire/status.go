@@ -199,6 +199,16 @@ type MigrationStatus struct {
 	Collision  *Collision      `json:"collision"`
 	Gap        *Gap            `json:"gap"`
 	Report     *RollbackReport `json:"report"` // once rolled back
+	Pass       *PassStatus     `json:"pass"`   // while shards work on one
+}
+
+// A PassStatus is how far the cluster has come with a phase of a migration.
+type PassStatus struct {
+	Phase Phase   `json:"phase"`
+	Done  float64 `json:"done"` // from 0 to 1
+	// These two go by the last seconds, and are zero if nothing was done in those.
+	RowsPerSecond float64 `json:"rows_per_second"` // of the whole cluster; Audit and Commit count no rows
+	SecondsLeft   float64 `json:"seconds_left"`
 }
 
 // A RollbackReport shows what every shard proved in a rollback.

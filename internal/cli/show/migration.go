@@ -10,51 +10,9 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A Meter works out a migration's rate from the readings that it is given.
-type Meter struct {
-	state    wire.MigrationState
-	readings []reading // oldest first
-}
-
-type reading struct {
-	at   time.Time
-	rows uint64
-}
-
-// meterWindow is long enough to even out the shards' reports, and short enough
-// to follow a change of pace.
-const meterWindow = 15 * time.Second
-
-// Note takes a reading.
-func (r *Meter) Note(m *wire.MigrationStatus, now time.Time) {
-	if m.State != r.state || m.Paused {
-		r.state, r.readings = m.State, nil
-	}
-	for len(r.readings) > 1 && now.Sub(r.readings[0].at) > meterWindow {
-		r.readings = r.readings[1:]
-	}
-	done, _ := rowsOf(m)
-	r.readings = append(r.readings, reading{now, done})
-}
-
-// rate is in rows a second, and 0 if it is not known.
-func (r *Meter) rate() float64 {
-	if len(r.readings) < 2 {
-		return 0
-	}
-	first, last := r.readings[0], r.readings[len(r.readings)-1]
-	return max(0, float64(last.rows)-float64(first.rows)) / last.at.Sub(first.at).Seconds()
-}
-
-// Busy reports whether rows are on their way, so that a rate has a meaning.
-func Busy(m *wire.MigrationStatus) bool {
-	done, total := rowsOf(m)
-	return done < total && !m.Paused && (m.State == wire.Moving || m.State == wire.Committing || m.State == wire.RollingBack)
-}
-
 func rowsOf(m *wire.MigrationStatus) (done, total uint64) {
 	if m.State == wire.RollingBack {
-		return m.Restored - m.MappedBack + m.LeftOutErased + m.LeftOutExpired, m.Moved
+		return m.Undone(), m.Moved
 	}
 	return m.Moved, m.ToMove
 }
@@ -88,12 +46,20 @@ func migrationState(m *wire.MigrationStatus) string {
 	return string(m.State)
 }
 
+// passes names those that do not go by the rows which progress shows.
+var passes = map[wire.Phase]string{wire.Check: "check", wire.Audit: "audit", wire.Commit: "commit"}
+
 // Progress writes where a migration stands, and its rate or else what it waits for.
-func Progress(w io.Writer, m *wire.MigrationStatus, meter *Meter) {
-	state := fmt.Sprintf("%s: %s, %s", m.Name, migrationState(m), progress(m))
-	if rate := meter.rate(); rate > 0 && Busy(m) {
-		done, total := rowsOf(m)
-		line(w, "%s, %s a second, about %s left.", state, number(uint64(rate+0.5)), seconds(float64(total-done)/rate))
+func Progress(w io.Writer, m *wire.MigrationStatus) {
+	state, pass := fmt.Sprintf("%s: %s, %s", m.Name, migrationState(m), progress(m)), cmp.Or(m.Pass, &wire.PassStatus{})
+	if name := passes[pass.Phase]; name != "" {
+		state += fmt.Sprintf("; the %s is %d%% done", name, int(100*pass.Done))
+	}
+	if pass.RowsPerSecond > 0 {
+		state += fmt.Sprintf(", %s a second", Count(uint64(pass.RowsPerSecond), "row", "rows"))
+	}
+	if pass.SecondsLeft > 0 {
+		line(w, "%s, about %s left.", state, seconds(pass.SecondsLeft))
 		return
 	}
 	line(w, "%s.", state)
@@ -101,8 +67,8 @@ func Progress(w io.Writer, m *wire.MigrationStatus, meter *Meter) {
 }
 
 // Migration writes its Progress, any refusal, and what to do next.
-func Migration(w io.Writer, m *wire.MigrationStatus, meter *Meter) {
-	Progress(w, m, meter)
+func Migration(w io.Writer, m *wire.MigrationStatus) {
+	Progress(w, m)
 	if m.Refusal != nil {
 		line(w, "  refused: %s", *m.Refusal)
 	}

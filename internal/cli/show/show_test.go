@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -31,27 +30,20 @@ func TestParseSeconds(t *testing.T) {
 	}
 }
 
-func TestProgressFollowsTheCurrentRate(t *testing.T) {
-	m := &wire.MigrationStatus{Migration: wire.Migration{Name: "m"}, State: wire.Moving, WaitingFor: []string{"shard 3"}}
-	m.ToMove = 100_000
-	var meter Meter
-	now := time.Now()
-	run := func(seconds, rowsPerSecond uint64) string {
-		for range seconds {
-			now, m.Moved = now.Add(time.Second), m.Moved+rowsPerSecond
-			meter.Note(m, now)
-		}
-		var out strings.Builder
-		Progress(&out, m, &meter)
-		return out.String()
-	}
-	for _, step := range []struct{ got, want string }{
-		{run(20, 1000), "m: moving, 20,000 of 100,000 rows, 1,000 a second, about 1m20s left.\n"},
-		{run(20, 2000), "m: moving, 60,000 of 100,000 rows, 2,000 a second, about 20s left.\n"},
-		{run(20, 0), "m: moving, 60,000 of 100,000 rows.\n  waiting for: shard 3\n"},
+func TestProgressShowsTheRateOrElseTheWait(t *testing.T) {
+	for want, m := range map[string]wire.MigrationStatus{
+		"m: moving, 20,000 of 100,000 rows, 1,000 rows a second, about 1m20s left.\n": {
+			State: wire.Moving, Pass: &wire.PassStatus{Phase: wire.Move, Done: 0.2, RowsPerSecond: 1000, SecondsLeft: 80},
+		},
+		"m: preparing, 100,000 rows to move, 0 collisions; the check is 25% done, 9,000 rows a second, about 20s left.\n": {
+			State: wire.Preparing, Pass: &wire.PassStatus{Phase: wire.Check, Done: 0.25, RowsPerSecond: 9000, SecondsLeft: 20},
+		},
+		"m: moving, 20,000 of 100,000 rows.\n  waiting for: shard 3\n": {State: wire.Moving},
 	} {
-		if step.got != step.want {
-			t.Errorf("got %q, want %q", step.got, step.want)
+		var got strings.Builder
+		m.Name, m.ToMove, m.Moved, m.WaitingFor = "m", 100_000, 20_000, []string{"shard 3"}
+		if Progress(&got, &m); got.String() != want {
+			t.Errorf("got %q, want %q", &got, want)
 		}
 	}
 }

@@ -76,6 +76,7 @@ export interface Migration extends Counts {
   to: object;
   state: string;
   dry_run: boolean;
+  pass: { phase: string; done: number; rows_per_second: number; seconds_left: number } | null;
   paused: boolean;
   started_at: string;
   waiting_for: string[];

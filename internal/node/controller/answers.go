@@ -65,6 +65,7 @@ func (c *Controller) Query(call *wire.Call, now time.Duration) wire.Reply {
 			node.Barred = slices.DeleteFunc(slices.Clone(c.reports[node.ID].Lost), c.state.View().Map.IsLost)
 		}
 	}
+	reply.Migration = c.withPass(reply.Migration, now)
 	if reply.Node != nil {
 		describe(reply.Node)
 	}
@@ -78,6 +79,9 @@ func (c *Controller) Query(call *wire.Call, now time.Duration) wire.Reply {
 			if leader := c.leaders[id]; up(leader) && slices.Contains(c.leading[leader], id) {
 				status.Shards[i].Leader = leader
 			}
+		}
+		if last := len(status.Migrations) - 1; last >= 0 {
+			status.Migrations[last] = *c.withPass(&status.Migrations[last], now)
 		}
 		status.Release = release.Judge(status, c.state.Query(&wire.Call{Verb: wire.GetBackups}).Backups)
 	}

@@ -72,6 +72,7 @@ type Controller struct {
 	tickAt   time.Duration
 	splitAt  time.Duration
 	planner  planner
+	speed    speedometer
 	naming   []waitingCall // the first is having its turn
 
 	tasks, pulses runner
@@ -115,6 +116,7 @@ func (c *Controller) Lead(now time.Duration) {
 	c.raiseIntoWindow(now)
 	c.orderSplits(now)
 	c.planMoves(now)
+	c.watchMigration(now)
 	if c.leadOwed = c.inFlight; c.leadOwed {
 		return
 	}
@@ -142,6 +144,7 @@ func (c *Controller) submit(now time.Duration) {
 			if !applied {
 				reply(wire.Reply{Err: write.ErrUnknown})
 			} else {
+				results[i].Migration = c.withPass(results[i].Migration, c.Loop.Now())
 				reply(results[i])
 			}
 		}

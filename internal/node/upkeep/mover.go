@@ -22,12 +22,14 @@ type mover struct {
 	rota
 	dueAt time.Duration // the next batch, by the migration's pace
 	took  time.Duration // the last one
+
+	inspecting bool
 }
 
 // moveRows works on the open migration, as fast as its pace and the pacer both allow.
 func (k *Keeper) moveRows(now time.Duration) {
 	m, order := &k.mover, k.node.Migration()
-	if order == nil || order.Paused || now < m.dueAt {
+	if order == nil || order.Paused || m.inspecting || now < m.dueAt {
 		return
 	}
 	usual, rate := pacedBatch, cmp.Or(order.RowsPerSecond, wire.DefaultRowsPerSecond)
@@ -39,6 +41,10 @@ func (k *Keeper) moveRows(now time.Duration) {
 		usual = unthrottledBatch
 	}
 	m.next(k, now, func(r *Replica) bool {
+		if r.shard.State().Inspects() && !r.atDeadRow {
+			r.inspect(rate, now)
+			return true
+		}
 		if order.Phase == wire.Move && r.shard.AnyLacksSpace() { // it leaves a copy of each row in quarantine
 			return false
 		}
@@ -55,21 +61,26 @@ func (k *Keeper) moveRows(now time.Duration) {
 		e := r.shard.State().NextMigrate(rows)
 		logged := e != nil && k.cfg.Pacer.Admits(r.group.Replica().Voters, now) && m.log(r, admit.Unhurried, rows, []*wire.Entry{e}, now, func(result *shard.Outcome) {
 			if m.took = k.cfg.Loop.Now() - now; result != nil {
-				m.charge(k.cfg.Loop, result.Rows-rows, rate)
+				m.charge(result.Rows-rows, rate)
+				sched.Wake(k.cfg.Loop, m.dueAt)
 			}
 		})
 		if logged {
-			m.dueAt = max(m.dueAt, now-moment) // a batch that began late lets the next begin early
-			m.charge(k.cfg.Loop, rows, rate)
+			r.atDeadRow = false
+			m.begin(now)
+			m.charge(rows, rate)
+			sched.Wake(k.cfg.Loop, m.dueAt)
 		}
 		return logged
 	})
 }
 
+// begin lets the next batch begin early if this one began late, though not by much.
+func (m *mover) begin(now time.Duration) { m.dueAt = max(m.dueAt, now-moment) }
+
 // charge keeps a migration to its pace, if it has one.
-func (m *mover) charge(loop sched.Loop, rows, rate int) {
-	if rate > 0 && rows != 0 {
+func (m *mover) charge(rows, rate int) {
+	if rate > 0 {
 		m.dueAt += time.Duration(rows) * time.Second / time.Duration(rate)
-		sched.Wake(loop, m.dueAt)
 	}
 }

@@ -161,6 +161,7 @@ type Replica struct {
 	sweeping         sweeping
 	conversion       conversion
 	batches          [admit.Chores]int // entries in the log
+	atDeadRow        bool              // which a migration's check must pass through the log
 	askAboutPurgesAt time.Duration
 	copying          bool
 	copyAt           time.Duration

@@ -8,34 +8,93 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// check counts the rows to move and those in the way. It also deletes dead
-// rows, so that none lies under a new name when that comes into use.
+// The check counts the rows to move and those in the way. It changes no live row, so from store floor 5
+// the leader makes it alone, on snapshots, and logs only what it has found. Any snapshot from after
+// the step began will do, since every later write is held to the same rules.
+//
+// It also deletes dead rows, so that none lies under a new name when that comes into use. That takes
+// the log, so the leader stops at the first, and a Batch goes on from there.
+
+// A Finding is what the check has found between two cursors.
+type Finding struct {
+	Step       uint64          `json:"step"`
+	From       barrier.Cursor  `json:"from"`
+	To         barrier.Cursor  `json:"to"`
+	Done       bool            `json:"done,omitzero"`
+	Rows       uint64          `json:"rows"`
+	ToMove     uint64          `json:"to_move"`
+	Collisions uint64          `json:"collisions,omitzero"`
+	Collision  *wire.Collision `json:"collision,omitempty"`
+}
+
+// NextFinding returns an empty one where the check stands.
+func (r *Run) NextFinding() Finding { return Finding{Step: r.Step, From: r.Cursor, To: r.Cursor} }
+
+// Extend adds the rows of a View's allowance to a Finding, and reports whether it has stopped at a dead one.
+func (r *Run) Extend(f *Finding, v *barrier.View, mapping *rekey.Mapping) (atDeadRow bool) {
+	c := checker{mapping: mapping, strict: true, found: f}
+	f.Done = v.Pass(&f.To, func(o *barrier.Owner, from uint64) uint64 {
+		var dead uint64
+		next := o.Visit(o.All(from), func(row *barrier.Row) {
+			if live, fate := o.Judge(row); fate == barrier.Alive {
+				c.vet(o, live)
+			} else if !r.DryRun {
+				dead, atDeadRow = row.Revision(), true
+				o.Allow(0)
+			}
+		})
+		return cmp.Or(dead, next)
+	})
+	return atDeadRow
+}
+
+// Take applies a Finding. One that does not start where the check stands is a repeat, and does nothing.
+func (r *Run) Take(f *Finding) {
+	if r.Phase == wire.Check && r.Running() && f.Step == r.Step && f.From == r.Cursor {
+		r.Cursor, r.Done = f.To, f.Done
+		r.Covered.Rows += f.Rows
+		r.count(f)
+	}
+}
+
+func (r *Run) count(f *Finding) {
+	r.ToMove, r.Collisions, r.Collision = r.ToMove+f.ToMove, r.Collisions+f.Collisions, cmp.Or(r.Collision, f.Collision)
+}
+
+// check is the pass that goes through the log.
 func (p pass) check(o *barrier.Owner, from uint64) uint64 {
+	c := checker{mapping: p.mapping, strict: p.strict, found: new(Finding)}
+	defer p.count(c.found)
 	return o.Visit(o.All(from), func(row *barrier.Row) {
-		live, alive := o.Reap(row)
-		if !alive {
-			return
-		}
-		var problem string
-		switch p.mapping.Side(live.Name()) {
-		case rekey.New:
-			problem = "its name fits the new layout already"
-		case rekey.Old:
-			p.ToMove++
-			_, _, problem = Translate(p.mapping, live.Name(), live.Value())
-		case rekey.Neither:
-		}
-		if problem = cmp.Or(problem, Strands(p.mapping, live.Ancestors())); problem == "" && p.strict {
-			problem = Takes(p.mapping, o.Names, append(live.Ancestors(), live.Name())...)
-		}
-		if problem != "" {
-			p.object(o, row, problem)
+		if live, alive := o.Reap(row); alive {
+			c.vet(o, live)
 		}
 	})
 }
 
-func (p pass) object(o *barrier.Owner, row *barrier.Row, reason string) {
-	if p.Collisions++; p.Collision == nil {
-		p.Collision = &wire.Collision{Row: wire.RowRef{Place: o.Place(), Revision: row.Revision()}, Reason: reason}
+type checker struct {
+	mapping *rekey.Mapping
+	strict  bool
+	found   *Finding
+}
+
+func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
+	var problem string
+	switch c.found.Rows++; c.mapping.Side(live.Name()) {
+	case rekey.New:
+		problem = "its name fits the new layout already"
+	case rekey.Old:
+		c.found.ToMove++
+		_, _, problem = Translate(c.mapping, live.Name(), live.Value())
+	case rekey.Neither:
+	}
+	if problem = cmp.Or(problem, Strands(c.mapping, live.Ancestors())); problem == "" && c.strict {
+		problem = Takes(c.mapping, o.Names, append(live.Ancestors(), live.Name())...)
+	}
+	if problem == "" {
+		return
+	}
+	if c.found.Collisions++; c.found.Collision == nil {
+		c.found.Collision = &wire.Collision{Row: wire.RowRef{Place: o.Place(), Revision: live.Revision()}, Reason: problem}
 	}
 }

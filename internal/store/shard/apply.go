@@ -71,6 +71,8 @@ func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 		err = order(e, st.Founded(), st.beginPhase)
 	case wire.MigrateEntry:
 		err = order(e, st.Founded(), func(batch *migrateBatch) error { return st.migrate(batch, &outcome) })
+	case wire.CheckEntry:
+		err = order(e, st.Founded(), st.takeInspection)
 	case wire.SweepEntry:
 		err = order(e, st.Founded() && !st.Closed(), func(batch *sweepBatch) error { return st.sweep(batch, &outcome) })
 	case wire.SplitEntry:

@@ -41,6 +41,8 @@ type replica struct {
 	index uint64
 	echo  *replica     // gets every entry too
 	log   []wire.Entry // kept unless nil
+
+	atDeadRow bool // the last Inspection ended so
 }
 
 func newReplica(t testing.TB, store *store, id wire.GroupID, r wire.Range) *replica {
@@ -331,9 +333,29 @@ func (b *bench) run(m wire.Migration, phases ...wire.Phase) wire.Progress {
 }
 
 func (b *bench) finish() {
-	for e := b.state.NextMigrate(500); e != nil; e = b.state.NextMigrate(500) {
+	for e := b.nextOfMigration(500); e != nil; e = b.nextOfMigration(500) {
 		b.apply(b.tick(), e)
 	}
+}
+
+// nextOfMigration returns what a leader would log next for so many rows of the step, or nil.
+func (r *replica) nextOfMigration(rows int) (e *wire.Entry) {
+	if !r.state.Inspects() || r.atDeadRow {
+		r.atDeadRow = false
+		return r.state.NextMigrate(rows)
+	}
+	r.view(func(s packed.Reader) {
+		in := r.state.Inspect(s)
+		_, more, err := in.Step((rows + 1) / 2)
+		if more && err == nil {
+			_, _, err = in.Step(rows / 2)
+		}
+		if err != nil {
+			r.Fatal(err)
+		}
+		e, r.atDeadRow = in.Entry(), in.AtDeadRow
+	})
+	return e
 }
 
 var notesToEpisodic = wire.Migration{

@@ -310,7 +310,7 @@ func (w *world) work(batches int) (total wire.Counts) {
 			w.live(w.IntN(6))
 		}
 		for _, s := range w.shards {
-			if e := s.state.NextMigrate(1 + w.IntN(8)); e != nil {
+			if e := s.nextOfMigration(1 + w.IntN(8)); e != nil {
 				s.apply(w.tick(), e)
 				if busy = true; w.oneIn(10) {
 					s.apply(w.tick(), e)

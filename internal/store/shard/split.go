@@ -41,6 +41,7 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 	// A pass goes on from the same cursor in both, each within its range, so every
 	// row is still visited once. What has been counted stays with the parent.
 	child.work.Migration.Counts = wire.Counts{}
+	child.work.Migration.Covered = wire.Covered{}
 	child.work.Copying.Tally = wire.Tally{}
 	child.State.work = &child.work
 

@@ -135,7 +135,7 @@ func (s *State) names() *barrier.Names { return s.rules.Names() }
 
 // Report says what the shard's log holds, except for the Index.
 func (s *State) Report() wire.ShardReport {
-	report := wire.ShardReport{Shard: s.id, Migration: s.work.Migration.Progress, Backup: s.work.Copying.BackupProgress}
+	report := wire.ShardReport{Shard: s.id, Migration: s.migrationProgress(), Backup: s.work.Copying.BackupProgress}
 	if s.Founded() {
 		report.Range, report.Fences, report.Policies = s.rules.Range, s.rules.Fences, s.rules.PolicyRevision
 		report.Keys, report.Converted = s.rules.Keys, s.strict() && !s.work.Converting

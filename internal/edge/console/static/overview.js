@@ -131,11 +131,20 @@ function migration(m) {
     "div.part",
     el("h3", m.name, " ", migrationState(m), " ", el("span.note", `for v${m.version}`)),
     el("p.note", el("code", JSON.stringify(m.from)), " → ", el("code", JSON.stringify(m.to))),
-    finished ? bar(1, 1, "go") : bar(done, total, "busy"),
+    finished ? bar(1, 1, "go") : bar(m.pass?.done ?? done, m.pass ? 1 : total, "busy"),
     el("p", progress),
+    m.pass && el("p.note", speed(m.pass)),
     m.refusal && el("p.refusal", `Refused: ${m.refusal}`),
     (m.state !== "moving" || m.paused) && waits(m.waiting_for),
   );
+}
+
+/** @param {NonNullable<Migration["pass"]>} pass */
+function speed(pass) {
+  const parts = [`The ${pass.phase} is ${Math.floor(100 * pass.done)}% done`];
+  if (pass.rows_per_second > 0) parts.push(`${count(pass.rows_per_second, "row")} a second`);
+  if (pass.seconds_left > 0) parts.push(`about ${duration(pass.seconds_left)} left`);
+  return parts.join(", ");
 }
 
 /** @param {Migration} m */

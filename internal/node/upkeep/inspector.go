@@ -1,0 +1,69 @@
+package upkeep
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/node/sched"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard"
+)
+
+const (
+	// A step takes about a millisecond, which is as long as a call may have to wait for its core.
+	inspectionRows = 512
+	// An inspection logs what it has after this long, and so lets go of its snapshot.
+	inspectionLasts = 250 * time.Millisecond
+)
+
+// An inspector takes one shard.Inspection through its steps, off the loop. Its snapshot leaves the cache alone.
+type inspector struct {
+	*shard.Inspection
+	of       *Replica
+	snapshot packed.Snapshot
+	rate     int // rows a second, or wire.Unthrottled
+	endAt    time.Duration
+}
+
+func (r *Replica) inspect(rate int, now time.Duration) {
+	r.shard.Settle()
+	snapshot := r.keeper.cfg.Store.SnapshotOfRange(r.shard.State().Range())
+	r.keeper.mover.inspecting = true
+	(&inspector{r.shard.State().Inspect(snapshot), r, snapshot, rate, now + inspectionLasts}).step(now)
+}
+
+func (in *inspector) step(time.Duration) {
+	k, rows := in.of.keeper, inspectionRows
+	if in.rate > 0 {
+		rows = min(rows, in.rate)
+	}
+	k.cfg.Loop.Go(func() {
+		began := k.cfg.Loop.Now()
+		rows, more, err := in.Step(rows)
+		restUntil := k.cfg.Pacer.Worked(admit.Rekey, admit.Unhurried, began, k.cfg.Loop.Now())
+		k.cfg.Loop.Post(func(now time.Duration) {
+			k.mover.begin(began)
+			k.mover.charge(rows, in.rate)
+			if next := max(restUntil, k.mover.dueAt, now); more && err == nil && next < in.endAt {
+				k.cfg.Loop.At(next, in.step)
+			} else {
+				in.end(err, now)
+				sched.Wake(k.cfg.Loop, next)
+			}
+		})
+	})
+}
+
+func (in *inspector) end(err error, now time.Duration) {
+	r, k := in.of, in.of.keeper
+	if k.mover.inspecting = false; k.node.Stop(cmp.Or(in.snapshot.Close(), err)) || k.replica(r.id) != r {
+		return
+	}
+	if r.shard.Log(in.Entry(), now, func(*shard.Outcome, time.Duration) {
+		r.batches[admit.Rekey]--
+		r.atDeadRow, k.mover.lookAt = in.AtDeadRow, 0
+	}) {
+		r.batches[admit.Rekey]++
+	}
+}

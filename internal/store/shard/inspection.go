@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/migrate"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// An Inspection is a stretch of a migration's check that the leader makes alone, on any goroutine.
+type Inspection struct {
+	state *State
+	rows  packed.Reader
+	found inspected
+
+	// AtDeadRow says that it has ended at a row which only a batch of NextMigrate can pass.
+	AtDeadRow bool
+}
+
+// inspected is the body of a CheckEntry.
+type inspected struct {
+	migrate.Finding
+	Range wire.Range `json:"range"`
+}
+
+// Inspects reports whether the migration's step goes on by Inspections.
+func (s *State) Inspects() bool {
+	run := &s.work.Migration
+	return run.Phase == wire.Check && run.Running() && s.StoreFence() >= memory.PlainVersion
+}
+
+// Inspect begins one on the State's snapshot.
+func (s *State) Inspect(rows packed.Reader) *Inspection {
+	return &Inspection{state: s, rows: rows, found: inspected{s.work.Migration.NextFinding(), s.Range()}}
+}
+
+// Step looks at up to so many more rows. It returns how many, and whether another Step may follow.
+func (in *Inspection) Step(rows int) (worked int, more bool, _ error) {
+	s := in.state
+	v := barrier.Read(in.rows, s.rules.Barrier(), s.time, 0)
+	v.Allow(rows)
+	in.AtDeadRow = s.work.Migration.Extend(&in.found.Finding, v, s.rules.Mapping())
+	return v.Worked(), !in.AtDeadRow && !in.found.Done, v.Err()
+}
+
+// Entry returns what it has found. That may be logged once the snapshot has closed without an error.
+func (in *Inspection) Entry() *wire.Entry { return wire.JSONEntry(wire.CheckEntry, in.found) }
+
+// takeInspection drops one from before a split, since the child counts its own rows.
+func (st *step) takeInspection(in *inspected) error {
+	if in.Range == st.rules.Range {
+		st.work.Migration.Take(&in.Finding)
+	}
+	return nil
+}
+
+// migrationProgress is for the shard's report.
+func (s *State) migrationProgress() wire.Progress {
+	run := &s.work.Migration
+	progress := run.Progress
+	if run.Running() && s.StoreFence() >= memory.PlainVersion {
+		progress.Covered.Point = run.Cursor.Place.Point()
+	}
+	return progress
+}
