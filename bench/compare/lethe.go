@@ -22,6 +22,7 @@ const benchVersion = 2
 // A letheCluster is a way to run Lethe.
 type letheCluster struct {
 	gateways int  // which share the nodes' cores
+	inside   bool // each node is a gateway
 	secure   bool // TLS on every connection, and an API key on every call
 }
 
@@ -32,7 +33,7 @@ func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error
 	}
 	s.profiler = loopback + ":" + ports[0]
 	cluster, err := dev.New(dev.Config{
-		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: c.gateways, Secure: c.secure,
+		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: c.gateways, GatewaysInNodes: c.inside, Secure: c.secure,
 		NodeArgs: func(id wire.NodeID) []string {
 			return append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
 		},
@@ -58,9 +59,11 @@ func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error
 		s.pids[p.Name] = p.Pid()
 	}
 	s.nodes = cluster
-	if to = (target{Addresses: cluster.Addresses(), TLS: cluster.Certs("ca.crt")}); c.gateways > 0 {
-		to.Endpoint = cluster.Endpoint()
+	var endpoints []string
+	for _, p := range cluster.ServingHTTP() {
+		endpoints = append(endpoints, p.URL())
 	}
+	to = target{Addresses: cluster.Addresses(), Endpoint: strings.Join(endpoints, ","), TLS: cluster.Certs("ca.crt")}
 	if c.secure {
 		to.Key, err = cluster.NewKey(ctx)
 	}
@@ -121,8 +124,15 @@ func dialLethe(ctx context.Context, to target, s *servers) (bench.Store, error) 
 	if l.Native = (&bench.Native{Client: c, Version: benchVersion}); err != nil || to.Endpoint == "" {
 		return l, err
 	}
-	gateway, err := remote.New(remote.Options{Endpoint: to.Endpoint, Version: benchVersion, Process: "compare"})
-	return letheHTTP{bench.HTTP{Native: l.Native, Gateways: []*remote.Gateway{gateway}}, s}, err
+	overHTTP := bench.HTTP{Native: l.Native}
+	for endpoint := range strings.SplitSeq(to.Endpoint, ",") {
+		gateway, err := remote.New(remote.Options{Endpoint: endpoint, Version: benchVersion, Process: "compare"})
+		if err != nil {
+			return nil, err
+		}
+		overHTTP.Gateways = append(overHTTP.Gateways, gateway)
+	}
+	return letheHTTP{overHTTP, s}, nil
 }
 
 // dial returns one more client, which is closed with the servers at the latest.

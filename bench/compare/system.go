@@ -39,6 +39,7 @@ var systems = map[string]system{
 	"lethe":          {ours: true, start: letheCluster{}.start, dial: dialLethe},
 	"lethe-tls":      {ours: true, start: letheCluster{secure: true}.start, dial: dialLethe},
 	"lethe-http":     {ours: true, start: letheCluster{gateways: 1}.start, dial: dialLethe},
+	"lethe-inside":   {ours: true, start: letheCluster{inside: true}.start, dial: dialLethe},
 	"valkey":         {command: []string{"valkey-server"}, inMemory: true, start: valkeyPrimaries(1).start, dial: dialValkey},
 	"valkey-sharded": {command: []string{"valkey-server"}, inMemory: true, start: valkeyPrimaries(3).start, dial: dialValkey},
 	"postgres":       {command: []string{"postgres"}, start: startPostgres, dial: dialPostgres},

@@ -59,13 +59,13 @@ func request(t *testing.T, web *http.Client, method, url, body string, headers .
 }
 
 // keptWithinMemory checks the most that each process has ever had, where the system tells.
-func keptWithinMemory(t *testing.T, cluster *dev.Cluster) {
+func keptWithinMemory(t *testing.T, cluster *dev.Cluster, memoryMB int) {
 	for _, p := range cluster.Processes() {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid()))
 		if peak := regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status); peak != nil {
 			kb, _ := strconv.Atoi(string(peak[1]))
-			if t.Logf("%s peaked at %d MiB", p.Name, kb>>10); kb>>10 > smallMachineMB {
-				t.Errorf("%s went past its %d MiB", p.Name, smallMachineMB)
+			if t.Logf("%s peaked at %d MiB", p.Name, kb>>10); kb>>10 > memoryMB {
+				t.Errorf("%s went past its %d MiB", p.Name, memoryMB)
 			}
 		}
 	}
@@ -117,7 +117,7 @@ func TestWhatIsPastALimitIsRefusedAtEveryDoor(t *testing.T) {
 			}
 		}
 	}
-	keptWithinMemory(t, cluster)
+	keptWithinMemory(t, cluster, smallMachineMB)
 }
 
 // stall has many clients send the same bytes, and then neither send nor read until
@@ -145,8 +145,12 @@ func posted(path string, size int, start string) []byte {
 
 func TestStalledClientsAreInNobodysWay(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := startSmall(t), devtest.Context(t)
-	node, gateway, direct := cluster.Nodes[0].Address, cluster.Gateways[0].Address, devtest.Dial(t, cluster, client.Options{})
+	servesBesideStalledClients(t, startSmall(t), smallMachineMB)
+}
+
+func servesBesideStalledClients(t *testing.T, cluster *dev.Cluster, memoryMB int) {
+	ctx := devtest.Context(t)
+	node, gateway, direct := cluster.Nodes[0].Address, strings.TrimPrefix(cluster.Endpoint(), "http://"), devtest.Dial(t, cluster, client.Options{})
 	large := json.RawMessage(`"` + strings.Repeat("x", 1e6) + `"`)
 	if _, err := direct.Put(ctx, client.PutRequest{Owner: "noisy", Key: "k", Value: large, Lifetime: client.Lifetime{UntilErased: true}}); err != nil {
 		t.Fatal(err)
@@ -202,7 +206,7 @@ func TestStalledClientsAreInNobodysWay(t *testing.T) {
 					time.Sleep(100 * time.Millisecond)
 				}
 			}
-			keptWithinMemory(t, cluster)
+			keptWithinMemory(t, cluster, memoryMB)
 		})
 	}
 }

@@ -43,14 +43,15 @@ func (NodeCmd) Help() string {
 
 // NodeRunCmd is `lethe node run`.
 type NodeRunCmd struct {
-	ID       wire.NodeID   `help:"This node's id in --peers. With --join, the member whose place it takes."`
-	Dir      string        `required:"" help:"The data directory. If it is empty, the node rebuilds from its peers."`
-	Peers    peers         `env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"All founding nodes. Give each of them the same list."`
-	Joining  joinFlags     `embed:""`
-	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen (default: this node's address in --peers)."`
-	Secure   listenFlags   `embed:""`
-	Founding foundingFlags `embed:""`
-	Repair   repairFlags   `embed:""`
+	ID       wire.NodeID      `help:"This node's id in --peers. With --join, the member whose place it takes."`
+	Dir      string           `required:"" help:"The data directory. If it is empty, the node rebuilds from its peers."`
+	Peers    peers            `env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"All founding nodes. Give each of them the same list."`
+	Joining  joinFlags        `embed:""`
+	Listen   string           `placeholder:"HOST:PORT" help:"Where to listen (default: this node's address in --peers)."`
+	Secure   listenFlags      `embed:""`
+	Founding foundingFlags    `embed:""`
+	Repair   repairFlags      `embed:""`
+	Gateway  nodeGatewayFlags `embed:"" group:"As a gateway"`
 
 	MemoryMB int64      `name:"memory-mb" default:"1024" help:"The memory that the node keeps within, whatever the size of its data."`
 	ShardMB  uint32     `name:"shard-mb" placeholder:"N" help:"The size on disk above which a shard that this node leads splits (default: 512)."`
@@ -124,6 +125,10 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	if err := cmp.Or(err, r.Secure.mayExpose(r.ProfileListen, "give --profile-listen a loopback address")); err != nil {
 		return err
 	}
+	run, err := r.Gateway.runner(r.Secure, r.MemoryMB)
+	if err != nil {
+		return err
+	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	if err := bundle.CheckExpiry(); err != nil && len(r.Peers) == 1 && r.Joining.Join == nil {
 		return fmt.Errorf("--tls: %w", err) // it has no other clock
@@ -146,7 +151,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = server.Run(ctx, server.Config{
+	err = run(ctx, server.Config{
 		Node: node.Config{
 			ID:           self.ID,
 			Founders:     r.Peers,

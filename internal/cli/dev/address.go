@@ -52,6 +52,9 @@ func (r *reservations) choose(dir string, cfg Config) (nodes, gateways []string,
 	case cfg.Nodes != 0 && len(nodes) != cfg.Nodes:
 		return nil, nil, fmt.Errorf("%s holds a cluster of %d nodes, not %d; give --nodes %d, or choose another --dir", dir, len(nodes), cfg.Nodes, len(nodes))
 	}
+	if cfg.GatewaysInNodes {
+		cfg.Gateways = len(nodes)
+	}
 	if gateways, err = r.consecutive(cmp.Or(cfg.Listen, loopback+":0"), cfg.Gateways); err != nil {
 		return nil, nil, err
 	}

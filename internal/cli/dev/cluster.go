@@ -28,6 +28,8 @@ type Config struct {
 	Dir      string // the same directory brings the same data back
 	Nodes    int    // if zero, as many as Dir holds, or three in a new one
 	Gateways int
+	// GatewaysInNodes has each founder be a gateway too, in place of those.
+	GatewaysInNodes bool
 	// Listen is the first gateway's address, and the others take the ports after
 	// it. If it is empty or has port 0, they find free ports.
 	Listen       string
@@ -122,14 +124,23 @@ func New(cfg Config) (_ *Cluster, err error) {
 		p.Argv = append(p.Argv, c.nodeArgs(p.ID)...)
 	}
 	for i, address := range gateways {
-		p := c.newProcess(Gateway, i+1, address)
-		p.Argv = append([]string{cfg.Binary, "gateway", "--listen", address, "--nodes", strings.Join(nodes, ",")}, cfg.GatewayArgs...)
-		if cfg.Secure {
-			p.Argv = append(p.Argv, "--tls", c.Certs("gateway"))
+		if cfg.GatewaysInNodes {
+			c.serveHTTP(c.Nodes[i], "--gateway-", address)
+			continue
 		}
+		p := c.newProcess(Gateway, i+1, address)
+		p.Argv = []string{cfg.Binary, "gateway", "--nodes", strings.Join(nodes, ",")}
+		c.serveHTTP(p, "--", address)
 		c.Gateways = append(c.Gateways, p)
 	}
 	return c, nil
+}
+
+func (c *Cluster) serveHTTP(p *Process, flagPrefix, address string) {
+	p.httpAddress, p.Argv = address, slices.Concat(p.Argv, []string{flagPrefix + "listen", address}, c.config.GatewayArgs)
+	if c.config.Secure {
+		p.Argv = append(p.Argv, flagPrefix+"tls", c.Certs("gateway"))
+	}
 }
 
 func (c *Cluster) nodeArgs(id wire.NodeID) (args []string) {
@@ -237,8 +248,13 @@ func (c *Cluster) Peers() string {
 	return strings.Join(peers, ",")
 }
 
+// ServingHTTP returns the gateways, or the nodes that are gateways too.
+func (c *Cluster) ServingHTTP() []*Process {
+	return slices.DeleteFunc(c.Processes(), func(p *Process) bool { return p.httpAddress == "" })
+}
+
 // Endpoint returns the first gateway's URL.
-func (c *Cluster) Endpoint() string { return c.Gateways[0].URL() }
+func (c *Cluster) Endpoint() string { return c.ServingHTTP()[0].URL() }
 
 // Close stops every process, and leaves the data in place.
 func (c *Cluster) Close() error {

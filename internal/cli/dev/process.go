@@ -38,8 +38,9 @@ type Process struct {
 	LogPath string   // the output of all its runs
 	Argv    []string // may be changed while no process starts or ends
 
-	cluster *Cluster
-	run     *run // the latest
+	httpAddress string
+	cluster     *Cluster
+	run         *run // the latest
 }
 
 type run struct {
@@ -239,7 +240,7 @@ func (p *Process) ForgetWitness() error {
 // URL returns a gateway's endpoint.
 func (p *Process) URL() string {
 	if p.cluster.config.Secure {
-		return "https://" + p.Address
+		return "https://" + p.httpAddress
 	}
-	return "http://" + p.Address
+	return "http://" + p.httpAddress
 }

@@ -34,7 +34,7 @@ func (c *Cluster) Ready(ctx context.Context) error {
 		if found == nil {
 			found = c.checkGroups(ctx, states)
 		}
-		for _, p := range c.Gateways {
+		for _, p := range c.ServingHTTP() {
 			if found == nil && p.Running() {
 				found = p.askReady(ctx)
 			}

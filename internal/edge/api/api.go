@@ -49,6 +49,7 @@ const (
 	HeaderNotAfter       = "Lethe-Not-After"
 	HeaderDate           = "Lethe-Date"
 	HeaderTimeout        = "Lethe-Timeout-Ms"
+	HeaderRoute          = "Lethe-Route"
 )
 
 // MaxBodyBytes limits a request's body, and so a line of an import.

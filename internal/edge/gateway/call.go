@@ -27,6 +27,7 @@ type call struct {
 	doors    *Doors
 	caller   access.Caller
 	client   *client.Client // at the caller's version
+	owner    string         // empty unless it is about one
 	arrived  time.Duration  // on host.Elapsed
 	entered  time.Duration  // a round
 
@@ -139,7 +140,7 @@ func door[Body, Reply any](
 		c.expect(recordsOf(body))
 		ctx, cancel := c.exchange.EndWithin(c.dated(r.Context(), body), c.timeLeft())
 		defer cancel()
-		c.client = cluster.As(c.version, c.process)
+		c.client, c.owner = cluster.As(c.version, c.process), needs.Owner
 		return g.explainFloor(r, g.respond(ctx, w, c, buffer, func() (any, error) {
 			defer c.served()
 			return handle(c, ctx, body)
@@ -240,6 +241,7 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 		if err != nil {
 			return c.failure(err)
 		}
+		g.tellRoute(w, c.owner)
 		if _, empty := reply.(noContent); empty {
 			w.WriteHeader(http.StatusNoContent)
 			return nil

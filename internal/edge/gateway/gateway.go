@@ -37,6 +37,7 @@ type Options struct {
 	AllowHosts []string
 	// MemoryBytes sets how much clients may hold. Zero is 1 GiB.
 	MemoryBytes int64
+	Inside      *Node // nil in a process of its own
 	Logger      *slog.Logger
 	Doors
 }
@@ -111,7 +112,9 @@ func (g *gateway) connect(ctx context.Context) error {
 		c, err := client.Dial(ctx, client.Options{Nodes: g.Nodes, Cluster: g.Cluster, TLS: g.TLS, Version: g.Version, Process: g.Process})
 		switch {
 		case err == nil:
-			g.client = c
+			if g.client = c; g.Inside != nil {
+				c.Take(&g.Inside.Shortcut)
+			}
 			close(g.connected)
 			g.Logger.Info("connected to the cluster", "cluster", c.ClusterID(), "nodes", len(c.Members()))
 			return nil

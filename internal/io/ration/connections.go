@@ -3,6 +3,7 @@ package ration
 import (
 	"fmt"
 	"math"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -34,9 +35,17 @@ func descriptors() (own, connections uint64) {
 	return own, files.Cur - own
 }
 
-// Connections returns how many a process with that much memory should accept.
+var twoServers atomic.Bool
+
+// ShareDescriptors must come first in a process that has two servers.
+func ShareDescriptors() { twoServers.Store(true) }
+
+// Connections returns how many a server with that much memory should accept.
 func Connections(memoryBytes, connectionBytes int64) int64 {
 	_, connections := descriptors()
+	if twoServers.Load() {
+		connections /= 2
+	}
 	return int64(min(uint64(memoryBytes/connectionBytes), connections))
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/io/bucket"
 	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/disk"
@@ -38,6 +39,25 @@ type Config struct {
 	MemoryBytes int64
 	Metrics     *metrics.Node // may be nil
 	Faults      Faults
+	Gateway     Gateway
+}
+
+// A Gateway runs in the node's process. The zero value is none.
+type Gateway struct {
+	HeapBytes int64 // beside the node's MemoryBytes
+	// Opened gets the way to the node, for which it must have room.
+	Opened chan<- transport.Receiver
+}
+
+// admit gives the gateway the standing that its connections have.
+func (g Gateway) admit(n *node.Node, secure bool) {
+	standing := access.Plain
+	if secure {
+		standing = access.Gateway
+	}
+	if g.Opened != nil {
+		g.Opened <- func(frame []byte, sender wire.Exchange) { n.HandleAs(standing, frame, sender) }
+	}
 }
 
 // Run serves until the node fails, or until ctx ends and it has handed its work
@@ -84,7 +104,7 @@ func serve(ctx context.Context, cfg Config) error {
 	if cfg.Metrics != nil {
 		cfg.Node.Observer = cfg.Metrics.Observe
 	}
-	debug.SetMemoryLimit(shares.heap)
+	debug.SetMemoryLimit(shares.heap + cfg.Gateway.HeapBytes)
 	events, err := loop.New(cfg.Node.Cores)
 	if err != nil {
 		return err
@@ -119,6 +139,7 @@ func serve(ctx context.Context, cfg Config) error {
 			return m.describing(func(frame []byte, sender wire.Exchange) { n.HandleAs(visitor.Standing(), frame, sender) })
 		})
 		cfg.Node.Logger.Info("listening", "address", listener.Addr().String(), "dir", cfg.Dir)
+		cfg.Gateway.admit(n, cfg.TLS != nil)
 		if err = m.loop(ctx, n); err == nil {
 			calls.Close() // writes the last replies
 		}

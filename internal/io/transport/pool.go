@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/io/host"
@@ -40,6 +41,7 @@ type Pool struct {
 	running    sync.WaitGroup
 	sweeping   sync.Once
 	company    Company
+	shortcut   atomic.Pointer[Shortcut]
 
 	mu       sync.RWMutex
 	conns    map[string]*conn     // nil once closed

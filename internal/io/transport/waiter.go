@@ -41,6 +41,10 @@ func (p *Pool) NewWaiter() *Waiter {
 
 // Send is Pool.Call. Wait or Leave must follow soon, since other calls' replies may depend on it.
 func (w *Waiter) Send(address string, frame []byte, done func(reply []byte, err error)) {
+	if near := w.pool.shortcut.Load(); near != nil && near.Address == address {
+		near.call(frame, done)
+		return
+	}
 	w.pool.call(address, frame, done, w)
 }
 

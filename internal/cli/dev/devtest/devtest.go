@@ -82,6 +82,9 @@ func Start(t testing.TB, cfg dev.Config) *dev.Cluster {
 	moreArgs := cfg.NodeArgs
 	cfg.NodeArgs = func(id wire.NodeID) []string {
 		args := []string{"--memory-mb=128"}
+		if cfg.GatewaysInNodes {
+			args[0] = "--memory-mb=512"
+		}
 		if moreArgs != nil {
 			args = append(args, moreArgs(id)...)
 		}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/certs"
+	"github.com/lanternway/lethe/internal/verify/longtest"
+)
+
+func TestANodeLendsItsGatewaysCallersNoStanding(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Nodes: 1, GatewaysInNodes: true, Secure: true})
+	bundle, err := certs.Load(cluster.Certs("ca.crt"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: bundle.ToGateways()}}
+	expect := func(want string, headers ...string) {
+		for path, body := range map[string]string{api.PathPut: `{"owner": "ada", "key": "k", "value": 1, "ttl_seconds": 60}`, api.PathGet: `{"owner": "ada", "key": "k"}`} {
+			if reply := request(t, web, http.MethodPost, cluster.Endpoint()+path, body, headers...); !strings.Contains(reply, want) {
+				t.Errorf("%s gets %s, want %s", path, reply, want)
+			}
+		}
+	}
+	expect("unauthenticated")
+	key, err := cluster.NewKey(devtest.Context(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect("unauthenticated")
+	expect("epoch", "X-Api-Key: "+key)
+}
+
+func TestANodeKeepsItsGatewayWithinItsMemory(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	servesBesideStalledClients(t, devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, GatewaysInNodes: true}), 512)
+}
+
+func TestANodeRefusesAGatewayThatItCannotRunAsTold(t *testing.T) {
+	const near, far = "127.0.0.1:0", "0.0.0.0:0"
+	for _, c := range []struct {
+		flags    nodeGatewayFlags
+		node     listenFlags
+		memoryMB int64
+		want     string
+	}{
+		{nodeGatewayFlags{Serving: servingFlags{AllowHost: []string{"a"}}}, listenFlags{}, 1024, "only with --gateway-listen"},
+		{nodeGatewayFlags{GatewayListen: near}, listenFlags{TLS: "node"}, 1024, "--gateway-tls"},
+		{nodeGatewayFlags{GatewayListen: near}, listenFlags{}, 511, "at least 512"},
+		{nodeGatewayFlags{GatewayListen: far}, listenFlags{}, 1024, "not on loopback"},
+	} {
+		if _, err := c.flags.runner(c.node, c.memoryMB); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%+v gets %v", c, err)
+		}
+	}
+}
