@@ -53,7 +53,7 @@ type StandinDirectCmd struct {
 	Processes int     `group:"Load" default:"20" help:"Reader/writer processes, spread over the crews."`
 	Rate      float64 `group:"Load" default:"333" help:"Turns a second in all, of nine reads and a write. At 0 the processes only hold leases."`
 
-	Acts      []string      `group:"Story" default:"steady,roll,rekey" help:"In order, from steady, roll, restart, rekey and saturate."`
+	Acts      []string      `group:"Story" default:"steady,roll,rekey" help:"In order, from steady, faults, roll, restart, rekey, saturate and rate=N."`
 	Hold      time.Duration `group:"Story" default:"30s" help:"How long steady and saturate last."`
 	Erases    int           `group:"Story" default:"100" help:"Erases to make while rows move there and back."`
 	RekeyRate rateFlag      `group:"Story" placeholder:"N" help:"Rows a second per node, or max."`

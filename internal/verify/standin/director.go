@@ -40,7 +40,7 @@ type director struct {
 func Direct(ctx context.Context, cfg Config, access Access, listener net.Listener, progress io.Writer) (*Report, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	d := &director{access: access, progress: progress, began: host.Elapsed(), fail: fail, plan: plan{Config: cfg, RaisedAt: ledger.Never}}
+	d := &director{access: access, progress: progress, began: host.Elapsed(), fail: fail, report: Report{Config: cfg}, plan: plan{Config: cfg, RaisedAt: ledger.Never}}
 	server := answering(d.hear)
 	go func() { _ = server.Serve(listener) }() // until it is closed
 	defer server.Close()

@@ -21,9 +21,11 @@ type judge struct {
 		arrived []observation
 	}
 
-	mu      sync.Mutex
+	// Only catchUp uses these two.
 	waiting []observation
 	upTo    moment // all that ended before this and arrived in time has been judged
+
+	mu      sync.Mutex
 	ledgers map[int]*ledger.Ledger
 	verdict Verdict
 	tallies []*tally // by stretch
@@ -76,20 +78,23 @@ func (j *judge) receive(p parcel) {
 	j.inbox.arrived = append(j.inbox.arrived, p...)
 }
 
-// catchUp judges what had ended by the given time.
+// catchUp judges what had ended by the given time. One goroutine calls it.
 func (j *judge) catchUp(upTo moment, p *plan) {
 	j.inbox.Lock()
 	arrived := j.inbox.arrived
 	j.inbox.arrived = nil
 	j.inbox.Unlock()
 
-	j.mu.Lock()
-	defer j.mu.Unlock()
 	var due []*observation
 	due, j.waiting = ledger.Due(append(j.waiting, arrived...), upTo)
-	for _, o := range due {
-		j.count(o, p)
-		j.blame(o.Owner, j.check(o, p))
+	// A backlog must not keep the crew from its workers, or from the director.
+	for few := range slices.Chunk(due, 256) {
+		j.mu.Lock()
+		for _, o := range few {
+			j.count(o, p)
+			j.blame(o.Owner, j.check(o, p))
+		}
+		j.mu.Unlock()
 	}
 	j.upTo = upTo
 }

@@ -42,6 +42,7 @@ type Stretch struct {
 	Writes  int64   `json:"writes"`
 	Failed  int64   `json:"failed"`
 	Failure string  `json:"failure,omitempty"` // an example
+	Long    int64   `json:"over_1s"`
 	ReadP50 float64 `json:"read_p50_ms"`
 	ReadP99 float64 `json:"read_p99_ms"`
 	PutP99  float64 `json:"put_p99_ms"`
@@ -73,7 +74,6 @@ func (d *director) finishReport(ctx context.Context) {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	r.Config = d.plan.Config
 	for i, s := range d.stretches {
 		end := ended
 		if i+1 < len(d.stretches) {
@@ -89,7 +89,7 @@ func (d *director) finishReport(ctx context.Context) {
 		s.Seconds, s.Reads, s.Writes, s.Failed = (end - d.plan.Stretches[i]).Seconds(), t.reads.TotalCount(), t.writes.TotalCount(), t.failed
 		s.ReadP50, s.ReadP99, s.PutP99 = ms(t.reads.ValueAtQuantile(50)), ms(t.reads.ValueAtQuantile(99)), ms(t.writes.ValueAtQuantile(99))
 		s.Longest, s.SlowestStart = ms(max(t.reads.Max(), t.writes.Max())), ms(t.slowestStart.Microseconds())
-		s.Failure = t.failure
+		s.Long, s.Failure = t.long, t.failure
 		r.Stretches = append(r.Stretches, s)
 	}
 }
@@ -109,10 +109,10 @@ func (r *Report) Err() error {
 func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "%d nodes, %d processes in %d crews, %d owners, %d records loaded\n\n", r.Nodes, r.Config.Processes, r.Config.Crews, r.Config.Owners, r.Loaded)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(table, "\tseconds\treads/s\twrites/s\tfailed\tread p50 ms\tread p99 ms\tput p99 ms\tlongest ms\tslowest start ms\t\n")
+	fmt.Fprint(table, "\tseconds\treads/s\twrites/s\tfailed\tover 1 s\tread p50 ms\tread p99 ms\tput p99 ms\tlongest ms\tslowest start ms\t\n")
 	for _, s := range r.Stretches {
-		fmt.Fprintf(table, "%s\t%.1f\t%.0f\t%.0f\t%d\t%.1f\t%.1f\t%.1f\t%.0f\t%.0f\t\n", s.name(), s.Seconds,
-			float64(s.Reads)/s.Seconds, float64(s.Writes)/s.Seconds, s.Failed, s.ReadP50, s.ReadP99, s.PutP99, s.Longest, s.SlowestStart)
+		fmt.Fprintf(table, "%s\t%.1f\t%.0f\t%.0f\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.0f\t%.0f\t\n", s.name(), s.Seconds,
+			float64(s.Reads)/s.Seconds, float64(s.Writes)/s.Seconds, s.Failed, s.Long, s.ReadP50, s.ReadP99, s.PutP99, s.Longest, s.SlowestStart)
 	}
 	table.Flush()
 	fmt.Fprint(table, "\ncores used\tnodes\tshards\tleases\tin all\tmedian\tbusiest\tcontrol leader\t\n")

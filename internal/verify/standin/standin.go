@@ -45,12 +45,15 @@ func (c *Config) Check() error {
 		return errors.New("there must be fewer giants than owners, and not fewer than none")
 	case c.ValueBytes < ledger.MinValueBytes || c.ValueBytes > memory.MaxValueBytes/2:
 		return fmt.Errorf("a value must have from %d to %d bytes", ledger.MinValueBytes, memory.MaxValueBytes/2)
-	case !(c.Rate >= 0 && c.Rate < 1e9) || c.Erases < 0 || c.Hold <= 0:
+	case !(c.Rate >= 0 && c.Rate < maxRate) || c.Erases < 0 || c.Hold <= 0:
 		return errors.New("the rate and the erases must not be negative, and the hold must be positive")
 	}
 	for i, name := range c.Acts {
-		if acts[name] == nil {
-			return fmt.Errorf("there is no act %q; choose from steady, roll, restart, rekey and saturate", name)
+		if _, err := actNamed(name); err != nil {
+			return err
+		}
+		if name == "faults" && c.FaultFile == "" {
+			return errors.New("the act faults needs a fault file, since it ends when that is deleted")
 		}
 		if (name == "roll" || name == "rekey") && slices.Contains(c.Acts[:i], name) {
 			return fmt.Errorf("a run can have only one %s", name)
@@ -63,6 +66,7 @@ func (c *Config) Check() error {
 }
 
 const (
+	maxRate = 1e9
 	// pollEvery is how often a crew hears from the director, and observations move on.
 	pollEvery = 200 * time.Millisecond
 	// patience is how long anything may go without progress before that is a stall.

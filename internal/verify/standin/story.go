@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/client"
@@ -12,12 +15,31 @@ import (
 	"github.com/lanternway/lethe/internal/verify/ledger"
 )
 
-var acts = map[string]func(*director, context.Context) error{
+// An act is one part of the story.
+type act func(*director, context.Context) error
+
+var acts = map[string]act{
 	"steady":   (*director).steady,
 	"roll":     (*director).roll,
 	"restart":  (*director).restart,
 	"rekey":    (*director).rekey,
 	"saturate": (*director).saturate,
+	"faults":   (*director).faults,
+}
+
+// actNamed knows the acts above, and rate=N.
+func actNamed(name string) (act, error) {
+	if number, ok := strings.CutPrefix(name, "rate="); ok {
+		rate, err := strconv.ParseFloat(number, 64)
+		if err != nil || !(rate > 0 && rate < maxRate) {
+			return nil, fmt.Errorf("the act %q needs a number of turns a second above 0", name)
+		}
+		return func(d *director, ctx context.Context) error { return d.changeRate(ctx, rate) }, nil
+	}
+	if acts[name] == nil {
+		return nil, fmt.Errorf("there is no act %q; choose from steady, faults, roll, restart, rekey, saturate and rate=N", name)
+	}
+	return acts[name], nil
 }
 
 // tell runs the stages in order, and the acts while the workers serve.
@@ -34,7 +56,8 @@ func (d *director) tell(ctx context.Context) error {
 		return err
 	}
 	for _, name := range d.current().Acts {
-		if err := acts[name](d, ctx); err != nil {
+		play, _ := actNamed(name) // Check has seen it
+		if err := play(d, ctx); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
@@ -92,11 +115,42 @@ func (d *director) settle(ctx context.Context) error {
 
 func (d *director) steady(ctx context.Context) error { return d.hold(ctx, "steady") }
 
-// hold lets a scene run, and measures what it costs the nodes.
 func (d *director) hold(ctx context.Context, scene string) error {
+	return d.metered(ctx, scene, func() error { return host.Sleep(ctx, d.current().Hold) })
+}
+
+// faults makes the fault file, and lets the load run until the operator deletes it.
+func (d *director) faults(ctx context.Context) error {
+	path := d.current().FaultFile
+	if err := os.WriteFile(path, nil, 0o644); err != nil {
+		return err
+	}
+	return d.metered(ctx, "faults", func() error {
+		for {
+			if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+				return nil
+			}
+			if err := host.Sleep(ctx, pollEvery); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// changeRate starts all processes again, at another rate.
+func (d *director) changeRate(ctx context.Context, rate float64) error {
+	d.scene("change the rate")
+	if err := d.staff(ctx, func(p *plan) { p.Rate = rate }); err != nil {
+		return err
+	}
+	return d.settle(ctx)
+}
+
+// metered plays a scene, and measures what it costs the nodes.
+func (d *director) metered(ctx context.Context, scene string, play func() error) error {
 	before := d.readMeters(ctx)
 	d.scene(scene)
-	if err := host.Sleep(ctx, d.current().Hold); err != nil {
+	if err := play(); err != nil {
 		return err
 	}
 	d.report.Costs = append(d.report.Costs, costBetween(scene, before, d.readMeters(ctx)))
@@ -117,12 +171,9 @@ func (d *director) saturate(ctx context.Context) error {
 
 // restart stops all processes at once, and starts them again.
 func (d *director) restart(ctx context.Context) error {
-	before := d.readMeters(ctx)
-	d.scene("restart")
-	if err := d.staff(ctx, func(p *plan) { p.Generation++ }); err != nil {
+	if err := d.metered(ctx, "restart", func() error { return d.staff(ctx, func(p *plan) { p.Generation++ }) }); err != nil {
 		return err
 	}
-	d.report.Costs = append(d.report.Costs, costBetween("restart", before, d.readMeters(ctx)))
 	return d.settle(ctx)
 }
 

@@ -9,20 +9,25 @@ import (
 	"github.com/lanternway/lethe/internal/verify/ledger"
 )
 
-// readGoal is the p99 that reads are meant to keep within.
-const readGoal = 10 * time.Millisecond
+const (
+	// readGoal is the p99 that reads are meant to keep within.
+	readGoal = 10 * time.Millisecond
+	// longCall is a wait that a user notices.
+	longCall = time.Second
+)
 
 // A tally has the calls that were due in one stretch of a run.
 type tally struct {
 	failed        int64
 	failure       string // the last
+	long          int64  // calls that took over longCall
 	slowestStart  time.Duration
 	reads, writes *hdrhistogram.Histogram // microseconds, of failed calls too
 }
 
 // An exportedTally is a tally as JSON.
 type exportedTally struct {
-	Failed        int64
+	Failed, Long  int64
 	Failure       string
 	SlowestStart  time.Duration
 	Reads, Writes *hdrhistogram.Snapshot
@@ -41,6 +46,9 @@ func (t *tally) add(o *observation) {
 	if o.Code != "" {
 		t.failed, t.failure = t.failed+1, o.Message
 	}
+	if o.Latency > longCall {
+		t.long++
+	}
 	histogram := t.reads
 	if o.Operation == ledger.Put {
 		histogram = t.writes
@@ -49,12 +57,12 @@ func (t *tally) add(o *observation) {
 }
 
 func (t *tally) export() exportedTally {
-	return exportedTally{t.failed, t.failure, t.slowestStart, t.reads.Export(), t.writes.Export()}
+	return exportedTally{t.failed, t.long, t.failure, t.slowestStart, t.reads.Export(), t.writes.Export()}
 }
 
 func (t *tally) merge(other exportedTally) {
 	t.failed, t.failure = t.failed+other.Failed, cmp.Or(other.Failure, t.failure)
-	t.slowestStart = max(t.slowestStart, other.SlowestStart)
+	t.long, t.slowestStart = t.long+other.Long, max(t.slowestStart, other.SlowestStart)
 	t.reads.Merge(hdrhistogram.Import(other.Reads))
 	t.writes.Merge(hdrhistogram.Import(other.Writes))
 }
