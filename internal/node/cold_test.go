@@ -16,15 +16,30 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// restartOn returns the lone node once it leads again.
+func (c *cluster) restartOn(meanwhile *func(), cacheBytes int64) *member {
+	m := c.members[0]
+	m.kill()
+	cfg := node.Config{ID: m.id, Founders: c.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, CacheBytes: cacheBytes}
+	n, err := node.Open(cfg, m, stallingDisk{m.disk, meanwhile}, m)
+	m.node = n
+	m.stop(err)
+	return c.awaitLead()
+}
+
 func TestReadsLeaveTheirConnectionWhileTheDiskIsSlow(t *testing.T) {
 	c := newCluster(t, 1)
-	leader := c.awaitLead()
+	c.awaitLead()
+	var atDisk func()
+	var diskTakes time.Duration
+	leader := c.restartOn(&atDisk, 0)
 	c.do(put("kept", time.Hour))
 	// Each reads an owner that is not cached, and reports whether it was answered at once.
 	read := func(owners int) (atOnce bool) {
 		for range owners {
 			c.owner = fmt.Sprint("owner", c.requests)
 			answered := false
+			atDisk = func() { c.now += diskTakes }
 			leader.node.Handle(leader.request(get("kept")), func([]byte) { answered = true })
 			atOnce = answered
 			c.until("the read is answered", func() bool { return answered })
@@ -34,12 +49,16 @@ func TestReadsLeaveTheirConnectionWhileTheDiskIsSlow(t *testing.T) {
 	if !read(20) {
 		t.Error("a read of a quick disk took a lane")
 	}
-	if c.drag = 200 * time.Microsecond; read(20) {
+	if diskTakes = time.Millisecond; !read(2) {
+		t.Error("the first waits took a lane")
+	}
+	if read(8) {
 		t.Error("a read of a slow disk held up its connection")
 	}
 	c.owner = "ada"
 	c.expect("kept", 1)
-	if c.drag = 0; !read(20) {
+	c.wait(50 * time.Millisecond)
+	if diskTakes = 0; !read(20) {
 		t.Error("reads still take a lane after the disk has recovered")
 	}
 }
@@ -106,17 +125,11 @@ func TestAReadThatWaitsForAnotherSeesLaterWrites(t *testing.T) {
 			c.do(put("early", time.Hour))
 			c.do(put("erased", time.Hour))
 			var meanwhile func()
-			m := c.members[0]
-			m.kill() // and back with caches so small that every read misses
-			cfg := node.Config{ID: m.id, Founders: c.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: version, CacheBytes: 1}
-			n, err := node.Open(cfg, m, stallingDisk{m.disk, &meanwhile}, m)
-			m.node = n
-			m.stop(err)
-			c.awaitLead()
+			m := c.restartOn(&meanwhile, 1) // with caches so small that every read misses
 
 			found := map[string]int{}
 			read := func(key string) {
-				n.HandleAs(access.Plain, m.request(get(key)), crowded{func(reply []byte) {
+				m.node.HandleAs(access.Plain, m.request(get(key)), crowded{func(reply []byte) {
 					var resp wire.Response
 					if err := codec.Decode(bytes.Clone(reply), &resp); err != nil || resp.Err != nil {
 						t.Fatalf("the get of %q failed: %v, %v", key, err, resp.Err)
@@ -144,13 +157,15 @@ func TestAReadThatWaitsForAnotherSeesLaterWrites(t *testing.T) {
 
 func TestLargeRepliesStayOnTheirConnection(t *testing.T) {
 	c := newCluster(t, 1)
-	leader := c.awaitLead()
+	c.awaitLead()
+	var atDisk func()
+	leader := c.restartOn(&atDisk, 0)
 	large := put("large", time.Hour)
 	large.Value = []byte(`"` + strings.Repeat("x", 1e6) + `"`)
 	c.do(large)
-	c.drag = 200 * time.Microsecond
 	for i := range 40 {
 		size := 0
+		atDisk = func() { c.now += time.Millisecond }
 		if leader.node.Handle(leader.request(get("large")), func(reply []byte) { size = len(reply) }); size < 1e6 {
 			t.Fatalf("read %d had %d bytes when its handler returned", i, size)
 		}

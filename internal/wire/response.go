@@ -80,16 +80,23 @@ func (r *Response) Code(c *codec.Coder) {
 	}
 }
 
-// A buffer has room for most responses. A larger one grows out of it.
+// A buffer has room for the records of most results. A larger one grows out of it.
 type buffer [16 << 10]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
+var frames = sync.Pool{New: func() any { return new([]byte) }}
+
+// keptFrameBytes has room for the lists of a turn.
+const keptFrameBytes = 128 << 10
+
 // Send lends the response's binary form to send, and uses the response up.
 func (r *Response) Send(send func(frame []byte)) {
-	frame := buffers.Get().(*buffer)
-	send(r.AppendTo(slices.Grow(frame[:0], r.Size())))
-	buffers.Put(frame)
+	frame := frames.Get().(*[]byte)
+	*frame = r.AppendTo(slices.Grow((*frame)[:0], r.Size()))
+	if send(*frame); cap(*frame) <= keptFrameBytes {
+		frames.Put(frame)
+	}
 }
 
 // AppendTo appends the response's binary form to buf, and uses the response up.

@@ -8,6 +8,9 @@ type Segments interface {
 	// One that was there when the store was opened takes no more.
 	AppendSegment(id uint32, offset uint32, data []byte) error
 	ReadSegment(id uint32, offset uint32, into []byte) error
+	// ExpectRead begins to fetch what ReadSegment will soon be asked for. Many such reads
+	// together cost a quarter of what they would one after another.
+	ExpectRead(id, offset, size uint32)
 	// Condemn fails the whole store as corrupt, for a reader that has found damage in what it read.
 	Condemn(cause error)
 	// RemoveSegment returns once it is gone for good. No read of it may be under way.

@@ -46,7 +46,7 @@ func (ss *segments) reader(id uint32) (_ vfs.File, kept bool, _ error) {
 	return file, kept, nil
 }
 
-func (ss *segments) read(id, offset uint32, into []byte) error {
+func (ss *segments) withFile(id uint32, use func(vfs.File) error) error {
 	file, kept, err := ss.reader(id)
 	if err != nil {
 		return err
@@ -54,10 +54,16 @@ func (ss *segments) read(id, offset uint32, into []byte) error {
 	if !kept {
 		defer file.Close()
 	}
-	if n, err := file.ReadAt(into, int64(offset)); n < len(into) {
-		return err
-	}
-	return nil
+	return use(file)
+}
+
+func (ss *segments) read(id, offset uint32, into []byte) error {
+	return ss.withFile(id, func(file vfs.File) error {
+		if n, err := file.ReadAt(into, int64(offset)); n < len(into) {
+			return err
+		}
+		return nil
+	})
 }
 
 // AppendSegment implements kv.Segments.
@@ -83,6 +89,11 @@ func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
 		s.blow(fmt.Errorf("%s: %w", s.segments.path(id), err))
 	}
 	return s.Err()
+}
+
+// ExpectRead implements kv.Segments. It leaves any failure to the read itself.
+func (s *Store) ExpectRead(id, offset, size uint32) {
+	_ = s.segments.withFile(id, func(file vfs.File) error { return file.Prefetch(int64(offset), int64(size)) })
 }
 
 // Condemn implements kv.Segments.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/io/brake"
 	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/host"
@@ -19,6 +18,7 @@ import (
 // A machine is the real node.Host.
 type machine struct {
 	*turns
+	crew
 	peers   *transport.Pool
 	copies  *transport.Pool // so that no mail waits behind a snapshot
 	express *transport.Pool // and no heartbeat behind appends
@@ -41,13 +41,6 @@ func (*machine) Elapsed() time.Duration          { return host.Elapsed() }
 func (*machine) ElapsedUnderLock() time.Duration { return host.Elapsed() }
 func (m *machine) Wall() memory.Time             { return host.Wall().Add(m.skew.offset()) }
 func (*machine) Random(b []byte)                 { host.Random(b) }
-
-func (*machine) Go(f func()) {
-	go func() {
-		brake.Wait()
-		f()
-	}()
-}
 
 func (m *machine) Send(to wire.NodeID, address string, frame []byte) {
 	m.peers.Send(cmp.Or(m.via[to], address), frame)

@@ -3,35 +3,63 @@ package read
 import (
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 )
 
-var spareReaders = sync.Pool{New: func() any { return new(packed.Cached) }}
-
-// readCached tries a short read on memory alone.
-func (s *Shard) readCached(t *try) (found shard.Found, hit bool) {
-	if t.length != short {
-		return found, false
-	}
-	hit = s.onCached(t.grant.Place(), func(r packed.Reader) {
-		found = t.admission.Read(s.server.replyBytes(t), r, t.Present, nil)
-	})
-	return found, hit
+// A cachedRead is the memory of a read that needs no snapshot.
+type cachedRead struct {
+	rows          packed.Cached
+	server        *Server
+	req           *Request
+	began         time.Duration // to use the disk, or zero
+	refused       bool          // it needed the disk, and may not wait where it runs
+	mayWait, slow func() bool   // bound once
 }
 
-// onCached reports whether memory had all that read has asked of it.
-func (s *Shard) onCached(place memory.Hash, read func(packed.Reader)) (hit bool) {
-	cached := spareReaders.Get().(*packed.Cached)
-	if cached.Open(s.server.store, place); !cached.Missed() {
-		read(cached)
+var spareReads = sync.Pool{New: func() any {
+	r := new(cachedRead)
+	r.mayWait, r.slow = r.beginWait, func() bool { return r.began != 0 && r.server.isSlow(r.req) }
+	return r
+}}
+
+func (r *cachedRead) beginWait() bool {
+	if r.refused = !r.server.mayWait(r.req); !r.refused {
+		r.began = r.server.beginAtDisk()
 	}
-	hit, *cached = !cached.Missed(), packed.Cached{}
-	spareReaders.Put(cached)
-	return hit
+	return !r.refused
+}
+
+func (r *cachedRead) release() {
+	r.rows.Close()
+	r.server, r.req, r.began, r.refused = nil, nil, 0, false
+	spareReads.Put(r)
+}
+
+// readCached tries a short read without a snapshot, and releases the read lock. If it misses for
+// any other reason than that it may not wait, the request needs one.
+func (s *Shard) readCached(t *try) (found shard.Found, hit bool) {
+	r := spareReads.Get().(*cachedRead)
+	defer r.release()
+	r.server, r.req = s.server, t.Request
+	mayWait, place := r.mayWait, t.grant.Place()
+	if s.gaps.of(place, t.Arrived) != nil {
+		mayWait = nil // it would load the dead rows
+	}
+	r.rows.Open(s.server.store, place, mayWait)
+	s.mu.RUnlock()
+
+	if !r.rows.Missed() {
+		found = t.admission.Read(s.server.replyBytes(t), &r.rows, t.Present, r.slow)
+	}
+	if r.began != 0 {
+		s.server.endAtDisk(r.began, found.Response)
+	}
+	t.needsSnapshot = r.rows.Missed() && !r.refused
+	return found, !r.rows.Missed()
 }
 
 // maxScanned is how many keys and rows a read may step over and still be short.

@@ -2,7 +2,6 @@ package read
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
@@ -12,33 +11,40 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A short read that misses the cache is cheapest where it arrives. But once such
-// reads wait for the disk, each holds up all that its connection brings after it.
-// They then run in lanes, as many as keep a disk busy.
+// A short read that misses the cache is cheapest where it arrives. But while it waits for the disk,
+// it holds up all that its connection brings after it. So once a node's reads wait for more than
+// a part of the time, they run in lanes, as many as keep a disk busy.
 const (
-	diskLanes   = 32
-	diskRead    = 150 * time.Microsecond // a read that takes longer has waited
-	coldSamples = 16
+	diskLanes = 32
+	diskRead  = 150 * time.Microsecond // what a read takes beyond this, it has waited
+	// Each wait is paid off by so many times its length, with a credit and a debt of at most these.
+	timePerWait          = 4
+	mostCredit, mostDebt = 16 * time.Millisecond, time.Second
 	// A larger reply is slow by its size. In every lane at once, such replies would
 	// outgrow a small node; on their connection they wait for its reader.
 	coldReplyBytes = 256 << 10
 )
 
-// coldness is how many more of the latest short reads of the store have waited
-// than have not, up to coldSamples.
-type coldness struct{ waited atomic.Int32 }
-
-// note may lose a sample to another goroutine's.
-func (c *coldness) note(took time.Duration, resp *wire.Response) {
-	slow := took > diskRead && resp != nil && resp.Err != shard.ErrBulky && resp.RecordBytes() <= coldReplyBytes
-	if waited := c.waited.Load(); slow && waited < coldSamples {
-		c.waited.Store(waited + 1)
-	} else if !slow && waited > 0 {
-		c.waited.Store(waited - 1)
-	}
+// mayWait reports whether a short read may use the disk where it runs.
+func (s *Server) mayWait(req *Request) bool {
+	return req.held || s.waitsFrom.Load() <= int64(s.host.ElapsedUnderLock()) && req.Node.StepAside()
 }
 
-func (c *coldness) cold() bool { return c.waited.Load() > coldSamples/2 }
+// beginAtDisk never returns zero.
+func (s *Server) beginAtDisk() (began time.Duration) {
+	s.shortReads.Add(1)
+	return max(s.host.Elapsed(), 1)
+}
+
+// endAtDisk may lose its wait to another goroutine's.
+func (s *Server) endAtDisk(began time.Duration, resp *wire.Response) {
+	s.shortReads.Add(-1)
+	now := s.host.Elapsed()
+	if waited := now - began - diskRead; waited > 0 && (resp == nil || resp.Err != shard.ErrBulky && resp.RecordBytes() <= coldReplyBytes) {
+		from := max(time.Duration(s.waitsFrom.Load()), now-mostCredit)
+		s.waitsFrom.Store(int64(min(from+timePerWait*waited, now+mostDebt)))
+	}
+}
 
 // loads has the owners for whom a read is at the disk, and the reads that wait for that one.
 // The reads of a turn need the same few values, so they take one lane and one trip.

@@ -15,7 +15,15 @@ func (s *Shard) LookCached(req *wire.Request) (look wire.Look, hit bool) {
 		return look, true
 	}
 	place := s.state.Place(req.Owner)
-	if s.state.Range().Contains(place) && !s.onCached(place, func(r packed.Reader) { look = s.state.Look(r, place, req) }) {
+	if !s.state.Range().Contains(place) {
+		return look, true
+	}
+	r := spareReads.Get().(*cachedRead)
+	defer r.release()
+	if r.rows.Open(s.server.store, place, nil); !r.rows.Missed() {
+		look = s.state.Look(&r.rows, place, req)
+	}
+	if r.rows.Missed() {
 		return wire.Look{}, false
 	}
 	return look, true

@@ -36,6 +36,8 @@ type Request struct {
 	length length // as far as is known
 	turns  int    // in the lanes of huge reads, that it has used up
 	held   bool   // it has left the goroutine that it arrived on
+
+	needsSnapshot bool // though it is short
 }
 
 // A Node is what one request needs of the rest of its node.
@@ -95,18 +97,25 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 		return
 	}
 	t := try{Request: req, admission: admission, grant: s.grant(req, leads, admission), pace: p}
-	found, hit := s.readCached(&t)
+	var found shard.Found
+	var hit bool
 	switch {
-	case hit:
-		s.mu.RUnlock()
 	case p != nil:
 		found = s.readLong(&t)
-	case !req.held && (s.coldness.cold() || !req.Node.StepAside()):
+	case !req.needsSnapshot:
+		if found, hit = s.readCached(&t); req.needsSnapshot {
+			s.serve(req, leads, nil)
+			return
+		} else if !hit {
+			s.serveCold(req, leads, admission.Place())
+			return
+		}
+	case s.server.mayWait(req):
+		found = s.readShort(&t)
+	default:
 		s.mu.RUnlock()
 		s.serveCold(req, leads, admission.Place())
 		return
-	default:
-		found = s.readShort(&t)
 	}
 
 	switch resp := found.Response; {
@@ -177,18 +186,16 @@ func (s *Shard) readLong(t *try) shard.Found {
 
 // readShort is readLong for a short read. What it needed stays in the cache.
 func (s *Shard) readShort(t *try) shard.Found {
-	host, snapshot, hinted := s.server.host, s.snapshot(t), s.hint(t)
+	snapshot, hinted := s.snapshot(t), s.hint(t)
 	s.mu.RUnlock()
 
-	began, scanned := host.Elapsed(), 0
+	began, scanned := s.server.beginAtDisk(), 0
 	hinted.Reader = &countedReader{snapshot, func() bool { scanned++; return scanned <= maxScanned }}
-	s.server.shortReads.Add(1)
 	found := t.admission.Read(s.server.replyBytes(t), hinted, t.Present, s.slow(t))
-	s.server.shortReads.Add(-1)
+	s.server.endAtDisk(began, found.Response)
 	found, good := settle(found, scanned > maxScanned, snapshot)
 	if good {
 		s.noteGap(hinted, began)
-		s.coldness.note(host.Elapsed()-began, found.Response)
 	}
 	return found
 }
@@ -204,9 +211,11 @@ func (s *Shard) snapshot(t *try) packed.Snapshot {
 }
 
 func (s *Shard) slow(t *try) func() bool {
-	arrived := t.Arrived
-	return func() bool { return s.server.host.Elapsed()-arrived > slowScan }
+	req := t.Request
+	return func() bool { return s.server.isSlow(req) }
 }
+
+func (s *Server) isSlow(req *Request) bool { return s.host.Elapsed()-req.Arrived > slowScan }
 
 // settle closes a read's snapshot, and reports whether what it read may be used.
 func settle(found shard.Found, overrun bool, snapshot packed.Snapshot) (_ shard.Found, good bool) {

@@ -33,6 +33,7 @@ type Server struct {
 
 	replyRoom  int64        // for the replies that are being made, each counted once
 	shortReads atomic.Int64 // under way in the store
+	waitsFrom  atomic.Int64 // when the next of those may wait where it arrives
 }
 
 // NewServer takes the bytes for the owners' caches, and the cores that long reads may use.
@@ -46,10 +47,9 @@ func NewServer(host Host, store *packed.Store, cacheBytes int64, cores int) *Ser
 
 // A Shard is a replica's state as reads see it. The node's loop changes it.
 type Shard struct {
-	server   *Server
-	coldness coldness
-	loads    loads
-	latest   atomic.Pointer[shard.State]
+	server *Server
+	loads  loads
+	latest atomic.Pointer[shard.State]
 
 	// mu makes a commit and its state one step, so that a read gets its rows and
 	// the shard's time and rules from one moment.

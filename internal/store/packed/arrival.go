@@ -218,7 +218,7 @@ func (a *Arrival) Finish(places wire.Range) error {
 	if err := b.Commit(); err != nil {
 		return err
 	}
-	for _, c := range [...]*cache{&s.states, &s.values} { // they may know that those owners had nothing
+	for _, c := range [...]*directory{&s.states, &s.roots} { // they may know that those owners had nothing
 		c.outdateAll()
 		c.forgetAll(places.Contains)
 	}

@@ -71,7 +71,7 @@ func (s *Store) Batch() Batch { return s.batch() }
 func (s *Store) batch() *batch {
 	b := spareBatches.Get().(*batch)
 	b.Batch, b.memoryOnly = s.keys.Batch(), false
-	b.source = source{store: s, keys: b.Batch, states: latest, values: latest}
+	b.source = source{store: s, keys: b.Batch, states: latest, roots: latest}
 	return b
 }
 
@@ -279,7 +279,7 @@ func (b *batch) commit() error {
 		return err
 	}
 	for _, w := range b.states {
-		s.states.set(cacheKey{place: w.place}, w.value, true)
+		s.states.set(w.place, w.value)
 	}
 	if b.cleared {
 		s.states.forgetAll(func(memory.Hash) bool { return true })
@@ -293,7 +293,7 @@ func (b *batch) outdate(s *Store) {
 	}
 	if b.cleared || b.dropped {
 		s.states.outdateAll()
-		s.values.outdateAll()
+		s.roots.outdateAll()
 	}
 }
 
@@ -309,9 +309,12 @@ func (s *Store) apply(c *change) {
 			s.mu.Unlock()
 		}
 	case rangeDropped:
+		s.roots.forgetAll(c.places.Contains)
 		s.values.forgetAll(c.places.Contains)
 		s.tails.each(c.places, func(t tail) { s.tails.set(tail{place: t.place}) })
-		s.writeBack.drops++
+		s.mu.Lock()
+		s.writeBack.followDrop(c.places)
+		s.mu.Unlock()
 		s.passes.censusIn = 0
 		s.retired.followDrop(c.places)
 	case tailWritten:

@@ -3,14 +3,13 @@ package packed
 import (
 	"container/list"
 	"encoding/binary"
-	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// A cache keeps stored values within a budget. It lies below the barrier: it has dead
+// A cache keeps the values of segments within a budget. It lies below the barrier: it has dead
 // rows too. Lookups share no lock unless their places are in one stripe.
 //
 // Eviction is after S3-FIFO (Yang et al., 2023). Most owners come for one turn, so a new
@@ -21,8 +20,7 @@ type cache struct {
 		sync.RWMutex
 		items map[cacheKey]*item
 	}
-	changes  [4096]atomic.Uint64 // by a hash of the place
-	admitted atomic.Int64        // bytes so far, which is the cache's time
+	admitted atomic.Int64 // bytes so far, which is the cache's time
 	limit    int64
 
 	mu           sync.Mutex // for every change
@@ -31,7 +29,7 @@ type cache struct {
 	failed       []uint64 // hashes of the keys that have lately failed their trial
 }
 
-// A cacheKey with the id zero is that of a value which changes. No other does.
+// A cacheKey has the id of an extent, so its value never changes.
 type cacheKey struct {
 	place memory.Hash
 	id    uint64
@@ -43,7 +41,7 @@ func (k cacheKey) hash() uint64 {
 
 type item struct {
 	key       cacheKey
-	value     []byte // nil if the store has none
+	value     []byte
 	visits    atomic.Int32
 	visitedAt atomic.Int64
 	queue     *queue
@@ -76,75 +74,22 @@ func (c *cache) init(limit int64) {
 	}
 }
 
-// A version tells whether a place's values have changed since a reader's moment.
-type version uint64
-
-const (
-	noVersion version = 0
-	latest    version = math.MaxUint64 // of a reader that has no moment
-)
-
-func (c *cache) changesOf(place memory.Hash) *atomic.Uint64 {
-	return &c.changes[int(binary.BigEndian.Uint16(place[14:]))%len(c.changes)]
-}
-
-func (c *cache) version(place memory.Hash) version { return version(c.changesOf(place).Load() + 1) }
-
-// outdate comes with a commit to a place's keys, so that no older reader fills or trusts them.
-func (c *cache) outdate(place memory.Hash) { c.changesOf(place).Add(1) }
-
-func (c *cache) outdateAll() {
-	for i := range c.changes {
-		c.changes[i].Add(1)
-	}
-}
-
-func (c *cache) current(place memory.Hash, as version) bool {
-	return as == latest || as == c.version(place)
-}
-
-func (c *cache) get(key cacheKey, as version) (value []byte, found bool) {
+// get counts a visit if told to.
+func (c *cache) get(key cacheKey, visit bool) (value []byte, found bool) {
 	s := &c.stripes[stripeOf(key.place)]
 	s.RLock()
 	it := s.items[key]
-	if it != nil {
-		value = it.value
-	}
 	s.RUnlock()
-	if it == nil || key.id == 0 && !c.current(key.place, as) {
+	if it == nil {
 		return nil, false
 	}
 	// The reads of one turn say no more about the next than one read does.
-	if now := c.admitted.Load(); as != noVersion && now-it.visitedAt.Load() > c.limit/64 {
+	if now := c.admitted.Load(); visit && now-it.visitedAt.Load() > c.limit/64 {
 		it.visitedAt.Store(now)
 		it.visits.Store(min(it.visits.Load()+1, maxVisits))
 	}
-	return value, true
+	return it.value, true
 }
-
-// fill keeps a value that a reader has found, unless it may have changed since.
-func (c *cache) fill(key cacheKey, value []byte, as version) {
-	if as == noVersion {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.current(key.place, as) {
-		c.store(key, value)
-	}
-}
-
-// set follows a commit. It keeps the value if told to, or if it had the one before.
-func (c *cache) set(key cacheKey, value []byte, keep bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if keep || c.has(key) {
-		c.store(key, value)
-	}
-}
-
-// has is safe beside changes only under mu.
-func (c *cache) has(key cacheKey) bool { return c.stripes[stripeOf(key.place)].items[key] != nil }
 
 // forget follows the deletion of a value, and reports whether it had that.
 func (c *cache) forget(key cacheKey) (had bool) {
@@ -170,13 +115,12 @@ func (c *cache) forgetAll(deleted func(place memory.Hash) bool) {
 	}
 }
 
-func (c *cache) store(key cacheKey, value []byte) {
+func (c *cache) add(key cacheKey, value []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	s := &c.stripes[stripeOf(key.place)]
 	s.Lock()
-	if it := s.items[key]; it != nil {
-		it.queue.bytes += int64(cap(value) - cap(it.value))
-		it.value = value
-	} else {
+	if s.items[key] == nil {
 		s.items[key] = c.admit(&item{key: key, value: value})
 	}
 	s.Unlock()

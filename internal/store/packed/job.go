@@ -90,7 +90,7 @@ func (j *Job) include(f *folding) {
 // runOnSnapshot may take any moment, since nothing but a Job or a drop changes what it reads.
 func (j *Job) runOnSnapshot() error {
 	keys := j.store.keys.Snapshot()
-	from := source{store: j.store, keys: keys}
+	from := source{store: j.store, keys: keys, passing: true}
 	if j.cursor.kind == counting {
 		from.err, j.passEnded = j.takeCensus(keys), true
 	} else {
@@ -145,7 +145,7 @@ func (j *Job) Commit() error {
 	defer s.unlockAll()
 	j.logProgress(b)
 	for _, r := range j.results {
-		s.values.outdate(r.place)
+		s.roots.outdate(r.place)
 	}
 	if err := b.Commit(); err != nil {
 		return err
@@ -183,8 +183,8 @@ func (j *Job) follow() {
 			warm = values.forget(cacheKey{r.place, at.id()}) || warm
 		}
 		for i := 0; warm && i < len(r.added); i++ {
-			values.set(cacheKey{r.place, r.added[i].id()}, bytes.Clone(j.store.appender.added(r.added[i])), true)
+			values.add(cacheKey{r.place, r.added[i].id()}, bytes.Clone(j.store.appender.added(r.added[i])))
 		}
-		values.set(cacheKey{place: r.place}, r.root, false)
+		j.store.roots.set(r.place, r.root)
 	}
 }

@@ -96,8 +96,9 @@ type Store struct {
 	outcomes   *outcomes.Store
 	lastLoose  atomic.Uint64
 	tails      tails
-	states     cache // the owners' erase states, which every call needs first
-	values     cache // roots, and what they lead to
+	states     directory // the owners' erase states, which every call needs first
+	roots      directory
+	values     cache // what those lead to
 
 	mu        sync.Mutex // after the stripes' locks
 	log       tailLog
@@ -126,12 +127,13 @@ type sizes struct {
 // Open rebuilds the tails from their log. Keys of owners must not change except through the Store.
 func Open(keys kv.Store, opts Options) (*Store, error) {
 	memoryBytes, page := cmp.Or(opts.MemoryBytes, 128<<20), cmp.Or(opts.PageBytes, 16<<10)
-	tails, states := min(memoryBytes/3, maxTailsBytes), memoryBytes/8
+	tails := min(memoryBytes/3, maxTailsBytes)
 	s := &Store{keys: keys, sizes: sizes{page: page, head: 4 * page, postings: 6 * page, tail: min(32*page, int(tails/4)), tails: tails, segment: 1024 * page}}
 	s.tails.init()
-	s.states.init(states)
+	s.states.init(memoryBytes/12, &s.values)
+	s.roots.init(memoryBytes/6, &s.values)
 	table := min(memoryBytes/32, maxOutcomeTableBytes)
-	s.values.init(memoryBytes - tails - states - 2*table)
+	s.values.init(memoryBytes - tails - 2*table)
 	s.writeBack.listed, s.retired.pins, s.appender.limit = map[memory.Hash]bool{}, map[*pin]bool{}, int64(s.sizes.segment)
 	sizes, err := keys.ListSegments()
 	if err == nil {
@@ -156,7 +158,7 @@ func (s *Store) Lend(bytes int64) { s.values.lend(bytes) }
 
 // Memory returns the bytes in tails, and those in caches.
 func (s *Store) Memory() (tails, cached int64) {
-	return s.tails.bytes.Load(), s.states.size() + s.values.size()
+	return s.tails.bytes.Load(), s.states.taken.Load() + s.roots.taken.Load() + s.values.size()
 }
 
 // Size estimates the bytes of the owners in a range, with their other keys. It may read the disk.

@@ -329,7 +329,7 @@ func (t *trial) read() {
 	t.check(snapshot.Close())
 
 	var cached Cached
-	cached.Open(t.store, place)
+	cached.Open(t.store, place, nil)
 	if err := t.checkSome(&cached, t.model, place); !cached.Missed() {
 		t.check(err)
 		t.count(metCachedHit, cached.owner.lastPage.value != nil)

@@ -49,7 +49,8 @@ func TestReadersBesideCommitsAndJobs(t *testing.T) {
 		}
 		var cached Cached
 		opening.RLock()
-		cached.Open(store, places[owner])
+		defer cached.Close()
+		cached.Open(store, places[owner], func() bool { return random.IntN(2) == 0 })
 		opening.RUnlock()
 		if err := check(&cached, random, owner, least); !cached.Missed() {
 			hits.Add(1)

@@ -3,7 +3,6 @@ package packed
 import (
 	"cmp"
 	"fmt"
-	"iter"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -14,10 +13,11 @@ import (
 // A source is where one reader gets values: from the caches, or else from its keys.
 type source struct {
 	store *Store
-	keys  kv.Reader // nil if it may use only memory
-	// The caches' versions at the reader's moment. Without them it neither fills the
-	// caches, nor trusts them for the values that change.
-	states, values version
+	keys  kv.Reader // nil if it must do without
+	// The directories' versions at the reader's moment. Without them it neither fills nor trusts those.
+	states, roots version
+	passing       bool    // it goes over many owners, and leaves the cache of values as it is
+	cached        *Cached // if it is one's
 
 	// What it has found missing. That may be a read error, so it is cached only at a good end.
 	absent []absence
@@ -26,15 +26,15 @@ type source struct {
 }
 
 type absence struct {
-	cache *cache
-	key   cacheKey
+	from  *directory
+	place memory.Hash
 	as    version
 }
 
 func (s *source) failed() bool { return s.missed || s.err != nil }
 
-func (s *source) get(c *cache, as version, key cacheKey, stored func() []byte) []byte {
-	if value, found := c.get(key, as); found {
+func (s *source) get(d *directory, as version, place memory.Hash, key func(memory.Hash) []byte) []byte {
+	if value, found := d.get(place, as); found {
 		return value
 	}
 	if s.keys == nil {
@@ -42,29 +42,29 @@ func (s *source) get(c *cache, as version, key cacheKey, stored func() []byte) [
 		return nil
 	}
 	if as == latest { // but a commit may come between the read and the fill
-		lock := s.store.committing.of(key.place)
+		lock := s.store.committing.of(place)
 		lock.RLock()
-		as = c.version(key.place)
+		as = d.version(place)
 		lock.RUnlock()
 	}
-	value := s.keys.Get(stored())
+	value := s.keys.Get(key(place))
 	if value != nil {
-		c.fill(key, value, as)
+		d.fill(place, value, as)
 	} else if as != noVersion {
-		s.absent = append(s.absent, absence{c, key, as})
+		s.absent = append(s.absent, absence{d, place, as})
 	}
 	return value
 }
 
 func (s *source) state(place memory.Hash) []byte {
-	return s.get(&s.store.states, s.states, cacheKey{place: place}, func() []byte { return layout.EraseState(place) })
+	return s.get(&s.store.states, s.states, place, layout.EraseState)
 }
 
 // end takes the error of the keys, and returns the reader's.
 func (s *source) end(err error) error {
 	if err = cmp.Or(err, s.err); err == nil {
 		for _, a := range s.absent {
-			a.cache.fill(a.key, nil, a.as)
+			a.from.fill(a.place, nil, a.as)
 		}
 	}
 	s.absent = nil
@@ -92,18 +92,30 @@ type loaded struct {
 // load returns a value in a segment. Those never change, so any cached one will do.
 func (o *owner) load(at extent) []byte {
 	cache, key := &o.store.values, cacheKey{o.place, at.id()}
-	if value, found := cache.get(key, o.values); found {
+	if value, found := cache.get(key, !o.passing); found {
 		return value
 	}
-	if o.missed = o.missed || o.keys == nil; o.failed() || !o.check(at.size > checksumBytes, "the way to a value") {
+	if o.missed = o.missed || o.keys == nil && !o.cached.mayLoad(); o.failed() || !o.check(at.size > checksumBytes, "the way to a value") {
 		return nil
+	}
+	if at == o.root.recent && !o.passing {
+		o.expect(o.root.head) // few queries end above it
 	}
 	value, whole, err := at.read(o.store.keys)
 	if o.err = err; !o.check(whole, "a value") {
 		return nil
 	}
-	cache.fill(key, value, o.values)
+	if !o.passing && o.store.roots.current(o.place, o.roots) {
+		cache.add(key, value)
+	}
 	return value
+}
+
+// expect has the disk fetch a value that is about to be loaded.
+func (o *owner) expect(at extent) {
+	if _, cached := o.store.values.get(cacheKey{o.place, at.id()}, false); !cached && at.segment != 0 {
+		o.store.keys.ExpectRead(at.segment, at.offset, at.size)
+	}
 }
 
 func (o *owner) check(whole bool, what string) bool {
@@ -117,9 +129,11 @@ func (o *owner) check(whole bool, what string) bool {
 
 func (o *owner) openRoot() {
 	if !o.hasRoot {
-		o.setRoot(o.get(&o.store.values, o.values, cacheKey{place: o.place}, func() []byte { return layout.Root(o.place) }))
+		o.setRoot(o.storedRoot())
 	}
 }
+
+func (o *owner) storedRoot() []byte { return o.get(&o.store.roots, o.roots, o.place, layout.Root) }
 
 func (o *owner) setRoot(value []byte) {
 	if o.hasRoot = true; value != nil {
@@ -178,59 +192,4 @@ func (o *owner) newest(q *Query, onTop []run) (first Row, found bool) {
 func stateKey(key []byte) (memory.Hash, bool) {
 	place, owned := layout.PlaceOf(key)
 	return place, owned && layout.IsEraseState(key)
-}
-
-// A Cached reads one owner from memory alone, without a lock or an allocation. If it lacks
-// anything it has Missed, and nothing that it returned may be used.
-type Cached struct {
-	source
-	owner  owner
-	erases []byte
-	rows   int
-}
-
-// maxCachedRows keeps a read of memory short enough to run where it arrived.
-const maxCachedRows = 1024
-
-// Open takes an owner as of now. No commit to that place may be under way.
-func (c *Cached) Open(s *Store, place memory.Hash) {
-	*c = Cached{source: source{store: s, states: latest, values: latest}}
-	// The tail comes first. A write-back in between then leaves its rows in both, not in neither.
-	c.owner = owner{source: &c.source, place: place, tail: s.tails.get(place).runs}
-	c.owner.openRoot()
-	c.erases = c.state(place)
-}
-
-// Missed reports whether it has lacked anything.
-func (c *Cached) Missed() bool { return c.failed() }
-
-// Get implements Reader.
-func (c *Cached) Get(key []byte) []byte {
-	if place, ok := stateKey(key); ok && place == c.owner.place {
-		return c.erases
-	}
-	c.missed = true
-	return nil
-}
-
-// Scan implements Reader.
-func (c *Cached) Scan(kv.Span) iter.Seq2[[]byte, []byte] {
-	c.missed = true
-	return func(func(key, value []byte) bool) {}
-}
-
-// Rows implements Reader.
-func (c *Cached) Rows(q Query, yield func(Row) bool) {
-	c.missed = c.missed || q.Place != c.owner.place
-	c.owner.each(&q, nil, func(row Row) bool {
-		c.rows++
-		c.missed = c.missed || c.rows > maxCachedRows
-		return yield(row)
-	})
-}
-
-// Newest implements Reader.
-func (c *Cached) Newest(q Query) (Row, bool) {
-	c.missed = c.missed || q.Place != c.owner.place
-	return c.owner.newest(&q, nil)
 }

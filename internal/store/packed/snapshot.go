@@ -33,7 +33,7 @@ func (s *Store) snapshotOfRange(places wire.Range) *snapshot {
 	snap := &snapshot{outcomes: s.outcomes.View(), tails: new([stripes]*tailTree)}
 	snap.Snapshot = s.keys.Snapshot()
 	s.retired.pin(&snap.pin, places)
-	snap.source = source{store: s, keys: snap.Snapshot}
+	snap.source = source{store: s, keys: snap.Snapshot, passing: true}
 	for i := range snap.tails {
 		snap.tails[i] = s.tails.snapshot(i)
 	}
@@ -48,7 +48,7 @@ func (s *Store) snapshotOf(place memory.Hash) *snapshot {
 	defer s.committing.of(place).RUnlock()
 	snap := &snapshot{Snapshot: s.keys.SnapshotOf(kv.Place(place))}
 	s.retired.pin(&snap.pin, wire.Range{First: place.Point(), Last: place.Point()})
-	snap.source = source{store: s, keys: snap.Snapshot, states: s.states.version(place), values: s.values.version(place)}
+	snap.source = source{store: s, keys: snap.Snapshot, states: s.states.version(place), roots: s.roots.version(place)}
 	snap.owner = &owner{source: &snap.source, place: place, tail: s.tails.get(place).runs}
 	return snap
 }

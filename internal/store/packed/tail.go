@@ -145,10 +145,13 @@ func firstPlace(point uint32) (place memory.Hash) {
 }
 
 func (ts *tails) size(places wire.Range) (size uint64) {
-	ts.each(places, func(t tail) {
-		for i := range t.runs {
-			size += uint64(len(t.runs[i].slots) + len(t.runs[i].rows))
-		}
-	})
+	ts.each(places, func(t tail) { size += uint64(bytesIn(t.runs)) })
 	return size
+}
+
+func bytesIn(runs []run) (bytes int) {
+	for i := range runs {
+		bytes += len(runs[i].slots) + len(runs[i].rows)
+	}
+	return bytes
 }

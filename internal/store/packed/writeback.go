@@ -1,9 +1,11 @@
 package packed
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // writeBack chooses what is written back next. There are three reasons:
@@ -45,6 +47,13 @@ func (w *writeBack) hurry(place memory.Hash) {
 	if !w.listed[place] {
 		w.listed[place], w.long = true, append(w.long, place)
 	}
+}
+
+// followDrop sees that no Job takes those owners any more. It would delete the roots that an Arrival brings meanwhile.
+func (w *writeBack) followDrop(places wire.Range) {
+	w.drops++
+	w.long = slices.DeleteFunc(w.long, places.Contains)
+	maps.DeleteFunc(w.listed, func(place memory.Hash, _ bool) bool { return places.Contains(place) })
 }
 
 // Crowded reports whether write-back, or the store of keys, is so far behind that writes should wait.

@@ -140,7 +140,7 @@ func BenchmarkCached(b *testing.B) {
 				req := requests[i%len(requests)]
 				permit, _ := anyone.Permit(req, 0)
 				admission, _ := s.state.Admit(req, permit)
-				cached.Open(s.store.Store, admission.Place())
+				cached.Open(s.store.Store, admission.Place(), nil)
 				resp := admission.Read(2<<20, &cached, s.now, nil).Response
 				if cached.Missed() || resp.Results[0].Records.Len() != max(op.Limit, 1) {
 					b.Fatalf("%+v", resp)

@@ -144,7 +144,7 @@ func (r *replica) read(state *shard.State, req *wire.Request, present memory.Tim
 // readCached holds the ways of reading that use the cache to what a plain snapshot gave.
 func (r *replica) readCached(state *shard.State, req *wire.Request, present memory.Time, want []byte) {
 	var cached packed.Cached
-	cached.Open(r.store.Store, state.Place(req.Owner))
+	cached.Open(r.store.Store, state.Place(req.Owner), nil)
 	resp, _, err := readFrom(state, &cached, req, present, nil)
 	if cached.Missed() {
 		snapshot := r.store.SnapshotOf(state.Place(req.Owner))

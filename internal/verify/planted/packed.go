@@ -7,7 +7,7 @@ var packedBugs = append([]bug{
 	{
 		name: "cache-keeps-old-erase-state", promise: check.Gone,
 		mistake: "An owner's rows are judged by the erase state that was first cached.",
-		edits:   []edit{{"store/packed/batch.go", `s.states.set(cacheKey{place: w.place}, w.value, true)`, `_ = w`}},
+		edits:   []edit{{"store/packed/batch.go", `s.states.set(w.place, w.value)`, `_ = w`}},
 		test:    test{"store/shard", "TestShardMatchesModel"},
 	},
 	{

@@ -15,25 +15,25 @@ var tierBugs = []bug{
 	{
 		name: "commit-skips-cache", promise: check.Linearizable,
 		mistake: "A write-back leaves an owner's old root in the cache.",
-		edits:   []edit{{"store/packed/job.go", `values.set(cacheKey{place: r.place}, r.root, false)`, ``}},
+		edits:   []edit{{"store/packed/job.go", `j.store.roots.set(r.place, r.root)`, ``}},
 		test:    packedModel,
 	},
 	{
 		name: "stale-fill", promise: check.Linearizable,
 		mistake: "A read fills the cache from a snapshot that a commit has overtaken.",
-		edits:   []edit{{"store/packed/cache.go", "if c.current(key.place, as) {\n\t\tc.store", "if true {\n\t\tc.store"}},
+		edits:   []edit{{"store/packed/directory.go", `if !d.current(place, as) {`, `if false {`}},
 		test:    packedModel,
 	},
 	{
 		name: "old-snapshot-trusts-cache", promise: check.Linearizable,
 		mistake: "A snapshot takes a value from the cache though a later commit has put it there.",
-		edits:   []edit{{"store/packed/cache.go", `it == nil || key.id == 0 && !c.current(key.place, as)`, `it == nil`}},
+		edits:   []edit{{"store/packed/directory.go", ` || !d.current(place, as)`, ``}},
 		test:    packedModel,
 	},
 	{
 		name: "cache-outlives-snapshot", promise: check.Linearizable,
 		mistake: "Cached rows are kept when a snapshot replaces their shard's state.",
-		edits:   []edit{{"store/packed/batch.go", `s.values.forgetAll(c.places.Contains)`, ``}},
+		edits:   []edit{{"store/packed/batch.go", `s.roots.forgetAll(c.places.Contains)`, ``}},
 		test:    packedModel,
 	},
 	{
@@ -47,6 +47,24 @@ var tierBugs = []bug{
 		mistake: "A value that was being read when its range was dropped is cached afterwards.",
 		edits:   []edit{{"store/packed/batch.go", "if b.cleared || b.dropped {\n\t\ts.states", "if false {\n\t\ts.states"}},
 		test:    packedModel,
+	},
+	{
+		name: "tag-passes-for-place", promise: check.Linearizable,
+		mistake: "An owner gets the cached key of another whose place has the same tag.",
+		edits:   []edit{{"store/packed/directory.go", ` || c.place() != place`, ``}},
+		test:    test{"store/packed", "TestADirectoryGivesTheLastValueOrNone"},
+	},
+	{
+		name: "late-pin-trusts-its-root", promise: check.Available,
+		mistake: "A read without a snapshot follows a root whose segments have been removed since.",
+		edits:   []edit{{"store/packed/cached.go", `bytes.Equal(c.owner.storedRoot(), c.root)`, `bytes.Equal(nil, nil)`}},
+		test:    test{"store/packed", "TestACachedThatLoadsKeepsItsMoment"},
+	},
+	{
+		name: "cached-pins-nothing", promise: check.Available,
+		mistake: "A read without a snapshot keeps no segment between two of its loads.",
+		edits:   []edit{{"store/packed/cached.go", `if unchanged {`, `if false {`}},
+		test:    test{"store/packed", "TestACachedThatLoadsKeepsItsMoment"},
 	},
 
 	// The log of tails, and its replay.
@@ -88,7 +106,7 @@ var tierBugs = []bug{
 	{
 		name: "drop-spares-a-job", promise: check.Gone,
 		mistake: "A write-back that began before a drop brings its rows back.",
-		edits:   []edit{{"store/packed/batch.go", `s.writeBack.drops++`, ``}},
+		edits:   []edit{{"store/packed/writeback.go", `w.drops++`, ``}},
 		test:    packedModel,
 	},
 

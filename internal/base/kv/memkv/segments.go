@@ -50,6 +50,9 @@ func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
 	return fmt.Errorf("segment %d lacks %d bytes at %d", id, len(into), offset)
 }
 
+// ExpectRead implements kv.Segments.
+func (*Store) ExpectRead(_, _, _ uint32) {}
+
 // Condemn implements kv.Segments.
 func (s *Store) Condemn(cause error) {
 	s.Fail(Reads|Commits|Syncs, fmt.Errorf("%w: %w", kv.ErrCorrupt, cause))
