@@ -27,11 +27,13 @@ import (
 )
 
 var (
-	lethe   = flag.String("binary", "", "the lethe binary to try")
-	owners  = flag.Int("owners", 13000, "with about 290 records each")
-	shardMB = flag.Int("shard-mb", 80, "the size at which a shard splits")
-	rate    = flag.Float64("rate", 2000, "turns a second, of ten calls each")
-	keep    = flag.String("keep", "", "a folder that gets the nodes' logs")
+	lethe      = flag.String("binary", "", "the lethe binary to try")
+	owners     = flag.Int("owners", 13000, "with about 290 records each")
+	shardMB    = flag.Int("shard-mb", 80, "the size at which a shard splits")
+	rate       = flag.Float64("rate", 2000, "turns a second, of ten calls each")
+	nodeBinary = flag.String("node-binary", "", "another one for the nodes, such as an older release")
+	cores      = flag.Int("cores", 10, "of which the nodes share seven in ten")
+	keep       = flag.String("keep", "", "a folder that gets the nodes' logs")
 )
 
 const (
@@ -48,8 +50,13 @@ var slowable = []wire.NodeID{3, 4, 5}
 // One node stands for a busy host: it has half a core, and stands still late in a bulk load that splits every
 // shard. Under the steady load that follows, a second node is cut off, and then a third gets a slow disk.
 func TestOneReplicaThatFallsBehindHarmsNobody(t *testing.T) {
-	s := startSpiral(t)
-	s.load()
+	s := newSpiral(t)
+	s.mountSlowable()
+	s.begin()
+	s.disks = s.confine("blkio", s.Nodes[slowable[0]-1:slowable[len(slowable)-1]]...)
+	s.starveBusyNode()
+	s.direct(slices.Repeat([]string{"steady"}, int((3*calmFor+2*faultFor+longestCall)/hold)+1)...)
+	s.load(faultFor)
 	s.part("calm", calmFor)
 	s.part("before the cut", longestCall) // these calls may still be waiting when it begins
 
@@ -66,9 +73,13 @@ func TestOneReplicaThatFallsBehindHarmsNobody(t *testing.T) {
 	s.judge()
 }
 
+// hold is the length of a steady act. The director waits half of one before its first.
+const hold = 10 * time.Second
+
 // A spiral is a cluster under `lethe standin`.
 type spiral struct {
 	*cluster
+	seed      uint64
 	disks     cgroup
 	loadCores string
 	label     string       // the file that names the present part to the director
@@ -89,32 +100,42 @@ type outcome struct {
 	err error
 }
 
-func startSpiral(t *testing.T) *spiral {
-	s := &spiral{cluster: newCluster(t), label: filepath.Join(t.TempDir(), "part"), outcome: make(chan outcome, 1)}
+func newSpiral(t *testing.T) *spiral {
+	return &spiral{cluster: newCluster(t), seed: uint64(time.Now().Unix()), label: filepath.Join(t.TempDir(), "part"), outcome: make(chan outcome, 1)}
+}
+
+func (s *spiral) mountSlowable() {
 	for _, id := range slowable {
-		s.mountImage(s.nodeDir(id), t.TempDir(), 16<<10)
+		s.mountImage(s.nodeDir(id), s.TempDir(), 16<<10)
 		s.run("sh", "-c", `losetup --direct-io=on "$(findmnt -no SOURCE "$0")"`, s.nodeDir(id))
 	}
+}
+
+func (s *spiral) begin() {
 	var err error
-	s.Cluster, err = dev.New(dev.Config{Binary: *lethe, Dir: s.dir, Nodes: spiralNodes, Shards: 10})
+	s.Cluster, err = dev.New(dev.Config{Binary: cmp.Or(*nodeBinary, *lethe), Dir: s.dir, Nodes: spiralNodes, Shards: 10})
 	s.must(err)
-	t.Cleanup(s.close)
+	s.Cleanup(s.close)
 
 	var peers []string
 	for _, node := range s.Nodes {
 		peers = append(peers, fmt.Sprintf("%d=%s@z%d", node.ID, node.Address, node.ID%3))
 	}
-	nodeCores, loadCores := s.shareCores(7, 3)
+	nodeCores, loadCores := s.shareCores(*cores*7/10, *cores-*cores*7/10)
 	for _, node := range s.Nodes {
 		node.Argv = slices.Concat(
 			[]string{"env", "GOMAXPROCS=4", "taskset", "-c", nodeCores, "setpriv", fmt.Sprint("--regid=", groupOf(node.ID)), "--clear-groups"},
 			node.Argv,
 			[]string{"--peers", strings.Join(peers, ","), fmt.Sprint("--shard-mb=", *shardMB), "--memory-mb=1024", "--metrics-listen=" + probeAddress(node.ID)})
 	}
-	s.must(s.Start(devtest.Context(t)))
-	s.loadCores, s.disks = loadCores, s.confine("blkio", s.Nodes[slowable[0]-1:slowable[len(slowable)-1]]...)
-	s.confine("cpu", s.Nodes[busyNode-1]).limitCPU(50)
-	return s
+	s.must(s.Start(devtest.Context(s.T)))
+	s.loadCores = loadCores
+}
+
+func (s *spiral) starveBusyNode() cgroup {
+	limit := s.confine("cpu", s.Nodes[busyNode-1])
+	limit.limitCPU(50)
+	return limit
 }
 
 func (s *spiral) close() {
@@ -136,10 +157,8 @@ func (s *spiral) isolate(id wire.NodeID) (mend func()) {
 	return func() { s.run("nft", "delete table inet cut") }
 }
 
-// load returns once the steady load has begun.
-func (s *spiral) load() {
-	s.name("load")
-	s.direct()
+// load returns once the steady load has begun. Late in it, the busy node stands still for up to so long.
+func (s *spiral) load(standstill time.Duration) {
 	began := time.Now()
 	await := func(happened func() bool, patience time.Duration) bool {
 		for end := time.Now().Add(patience); !happened(); time.Sleep(200 * time.Millisecond) {
@@ -150,9 +169,9 @@ func (s *spiral) load() {
 		return true
 	}
 	serving := s.serving.Load
-	if await(func() bool { return s.loaded.Load() > int64(*owners)*160 || serving() }, 3*time.Minute) {
+	if standstill > 0 && await(func() bool { return s.loaded.Load() > int64(*owners)*160 || serving() }, 3*time.Minute) {
 		s.must(s.Nodes[busyNode-1].Pause())
-		await(serving, faultFor)
+		await(serving, standstill)
 		s.must(s.Nodes[busyNode-1].Resume())
 	}
 	if !await(serving, 2*time.Minute) {
@@ -162,14 +181,14 @@ func (s *spiral) load() {
 	s.tally("load")
 }
 
-func (s *spiral) direct() {
+func (s *spiral) direct(acts ...string) {
+	s.name("load")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	s.must(err)
-	const hold = 10 * time.Second // the director waits half of one before its first act
 	cfg := standin.Config{
-		Nodes: s.Addresses(), Population: standin.Population{Seed: uint64(time.Now().Unix()), Owners: *owners, ValueBytes: 400},
+		Nodes: s.Addresses(), Population: standin.Population{Seed: s.seed, Owners: *owners, ValueBytes: 400},
 		Crews: spiralCrews, Processes: 24, Rate: *rate, FaultFile: s.label,
-		Hold: hold, Acts: slices.Repeat([]string{"steady"}, int((3*calmFor+2*faultFor+longestCall)/hold)+1),
+		Hold: hold, Acts: acts, Erases: rekeyErases,
 	}
 	go func() {
 		report, err := standin.Direct(s.Context(), cfg, standin.Access{}, listener, s)
@@ -234,29 +253,39 @@ func (s *spiral) metric(id wire.NodeID, series string) int {
 	return int(value)
 }
 
-func (s *spiral) judge() {
+func (s *spiral) finish() *standin.Report {
 	s.name("end")
 	r := <-s.outcome
 	if err := cmp.Or(r.err, r.Err()); err != nil {
 		s.Error(err)
 	}
+	return r.Report
+}
+
+// worstOf joins the stretches of a part, with all their calls as Reads, and fails the test if one of those has.
+func (s *spiral) worstOf(r *standin.Report, part string) (all standin.Stretch) {
+	for _, each := range r.Stretches {
+		if each.Fault == part {
+			all.Reads, all.Failed, all.Failure = all.Reads+each.Reads+each.Writes, all.Failed+each.Failed, cmp.Or(all.Failure, each.Failure)
+			all.ReadP99, all.PutP99, all.Longest = max(all.ReadP99, each.ReadP99), max(all.PutP99, each.PutP99), max(all.Longest, each.Longest)
+		}
+	}
+	if all.Failed > 0 {
+		s.Errorf("%s: %d calls failed, such as: %s", part, all.Failed, all.Failure)
+	}
+	return all
+}
+
+func (s *spiral) judge() {
+	r := s.finish()
 	s.tally("end")
 	s.tallies.Wait()
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprint(table, "\n\tcalls\tfailed\tread p99 ms\tput p99 ms\tlongest ms\tsnapshots so far\t\n")
 	for _, p := range s.parts {
-		var all standin.Stretch // the worst of its stretches
-		for _, each := range r.Stretches {
-			if each.Fault == p.name {
-				all.Reads, all.Failed, all.Failure = all.Reads+each.Reads+each.Writes, all.Failed+each.Failed, cmp.Or(all.Failure, each.Failure)
-				all.ReadP99, all.PutP99, all.Longest = max(all.ReadP99, each.ReadP99), max(all.PutP99, each.PutP99), max(all.Longest, each.Longest)
-			}
-		}
+		all := s.worstOf(r, p.name)
 		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.0f\t%.0f\t%d\t\n", p.name, all.Reads, all.Failed, all.ReadP99, all.PutP99, all.Longest, p.snapshots)
-		if all.Failed > 0 {
-			s.Errorf("%s: %d calls failed, such as: %s", p.name, all.Failed, all.Failure)
-		}
 		if all.Reads == 0 && p.name != "load" && p.name != "end" {
 			s.Errorf("%s: no call was made", p.name)
 		}
