@@ -37,6 +37,7 @@ type cluster struct {
 	founders  []wire.Member
 	members   []*member
 	id        uint64
+	validity  time.Duration // that requests ask for
 	requests  uint64
 	hasher    memory.Hasher
 	owner     string // of the requests
@@ -347,7 +348,7 @@ func (c *cluster) call(call wire.Call) (reply wire.Reply) {
 func (c *cluster) request(ops ...wire.Op) []byte {
 	req := wire.Request{
 		Lease:   wire.Token{ID: 1, LastTick: math.MaxUint64, Versions: memory.Versions{App: 1, Store: memory.StoreVersion}},
-		Cluster: c.id, Shard: c.target, Owner: c.owner, Ops: ops, NotAfter: dawn.Add(c.now + time.Minute),
+		Cluster: c.id, Shard: c.target, Owner: c.owner, Ops: ops, NotAfter: dawn.Add(c.now + time.Minute), Validity: c.validity,
 	}
 	c.requests++
 	binary.BigEndian.PutUint64(req.ID[:], c.requests)

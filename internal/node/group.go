@@ -163,6 +163,9 @@ func (g *group) advance(now time.Duration) {
 
 // noteTerm gives up on proposals when the term in which this node led has ended.
 func (g *group) noteTerm(now time.Duration) {
+	if s, ok := g.machine.(*shardGroup); ok {
+		s.followTerm()
+	}
 	term, since := g.replica.Tenure()
 	if term == g.term {
 		return

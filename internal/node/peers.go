@@ -156,6 +156,8 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(answer *wire.Answer) { g.node.stop(g.replica.Answered(from, answer, now)) })
 	case wire.RosterTopic:
 		decoded(letter, func(roster *wire.Roster) { g.node.stop(g.replica.Compare(from, roster)) })
+	case wire.BequestTopic:
+		decoded(letter, g.inherit)
 	case wire.StrawTopic:
 		decoded(letter, func(straw *wire.Straw) { g.replica.TakeStraw(from, straw, now) })
 	case wire.OfferTopic:

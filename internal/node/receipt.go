@@ -23,7 +23,7 @@ func (s *shardGroup) answerReceipt(req *request, resp *wire.Response, now time.D
 		n.failRead(req, err, errStopped)
 		return
 	}
-	confirmAt := n.reads.Horizon.ClearAt(op.Row.Place, s.tookOver)
+	confirmAt := s.reads.Horizon.ClearAt(op.Row.Place)
 	s.evidence.Await(note, func(unconfirmed *memory.Error) {
 		if unconfirmed != nil {
 			req.refuse(errEraseUnconfirmed)

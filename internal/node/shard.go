@@ -29,6 +29,7 @@ type shardGroup struct {
 	applier *apply.Shard
 	writes  *write.Shard
 
+	ledTerm        uint64        // whose replies it has yet to bequeath, or zero
 	rulesChangedAt time.Duration // when a fence or policy was last applied
 	ordering       bool          // each of these two has an entry in the log
 	advancingTime  bool

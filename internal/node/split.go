@@ -82,7 +82,10 @@ func (s *shardGroup) divide(b packed.Batch, parent, child *shard.State) error {
 		if err := n.openShard(splitChild.Child, splitChild.Roster, true); err != nil {
 			return err
 		}
-		n.group(splitChild.Child).replica.Inherit(splitChild.Leader, n.host.Elapsed())
+		newborn := (*n.shards.Load())[splitChild.Child]
+		if newborn.replica.Inherit(splitChild.Leader, n.host.Elapsed()); s.ledTerm == splitChild.Term {
+			s.reads.Horizon.Divide(s.ledTerm, newborn.reads.Horizon)
+		}
 	}
 	n.followRanges()
 	return nil

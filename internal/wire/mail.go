@@ -74,6 +74,7 @@ const (
 	ApprovalTopic                       // Approval
 	HealthTopic                         // Health
 	RelayedPurgeTopic                   // RelayedPurge
+	BequestTopic                        // Bequest
 )
 
 // A Letter is one message in a Mail.

@@ -149,7 +149,7 @@ type try struct {
 
 // grant notes a validity for the owners whose records the reply may hold.
 func (s *Shard) grant(req *Request, leads replica.Leadership, admission shard.Admission) horizon.Grant {
-	h, place, asked := &s.server.Horizon, admission.Place(), req.Validity
+	h, place, asked := s.Horizon, admission.Place(), req.Validity
 	switch req.Ops[0].Kind {
 	case wire.ListOwners:
 		return h.GrantAll(leads.At(), asked)

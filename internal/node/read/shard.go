@@ -21,15 +21,15 @@ type Host interface {
 
 // A Server is what the reads of all of a node's shards share. It is safe for concurrent use.
 type Server struct {
-	Horizon horizon.Horizon
 	// NeedsRoom cancels slow reads, whose snapshots keep the store from freeing its garbage.
 	NeedsRoom atomic.Bool
 
-	host  Host
-	store *packed.Store
-	lanes [huge + 1]*admit.Gate // by length
-	bulky *admit.Gate
-	shelf shelf
+	horizon horizon.Horizon
+	host    Host
+	store   *packed.Store
+	lanes   [huge + 1]*admit.Gate // by length
+	bulky   *admit.Gate
+	shelf   shelf
 
 	replyRoom  int64        // for the replies that are being made, each counted once
 	shortReads atomic.Int64 // under way in the store
@@ -47,6 +47,8 @@ func NewServer(host Host, store *packed.Store, cacheBytes int64, cores int) *Ser
 
 // A Shard is a replica's state as reads see it. The node's loop changes it.
 type Shard struct {
+	Horizon *horizon.Shard
+
 	server *Server
 	loads  loads
 	latest atomic.Pointer[shard.State]
@@ -61,7 +63,7 @@ type Shard struct {
 
 // NewShard returns a Shard that needs a Commit before it serves.
 func (s *Server) NewShard() *Shard {
-	return &Shard{server: s, loads: loads{waiting: map[memory.Hash][]func(*memory.Error){}}, readErases: map[memory.Hash]int{}}
+	return &Shard{Horizon: s.horizon.NewShard(), server: s, loads: loads{waiting: map[memory.Hash][]func(*memory.Error){}}, readErases: map[memory.Hash]int{}}
 }
 
 // State returns the latest that was committed. It does not wait for a commit under way.

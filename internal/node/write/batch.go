@@ -75,7 +75,7 @@ func (w *Write) beginReadErase(now time.Duration) bool {
 	s, place := w.shard, w.Place
 	w.Validity = min(w.Validity, wire.BatchValidity)
 	w.readErase = s.rows.BeginReadErase(place, func(others int) bool {
-		wait := max(s.clearAt(place), now+commitAllowance) - w.Arrived
+		wait := max(s.rows.Horizon.ClearAt(place), now+commitAllowance) - w.Arrived
 		return wait+time.Duration(others+1)*wire.BatchValidity <= wire.MaxValidity
 	})
 	return w.readErase
@@ -129,7 +129,7 @@ func (w *Write) complete(confirmAt time.Duration, outcome shard.Outcome) {
 	if s.evidence.Lacks(w.note) {
 		validity = max(validity, evidenceValidity)
 	}
-	outcome.Response.Validity = s.Reads.Horizon.Grant(s.log.State().Place(w.Owner), w.Arrived, validity).Validity()
+	outcome.Response.Validity = s.rows.Horizon.Grant(s.log.State().Place(w.Owner), w.Arrived, validity).Validity()
 	s.Reads.Complete(w.Request, w.state, w.snapshot, &outcome, func(resp *wire.Response, corrupt error) {
 		if corrupt != nil {
 			w.fail(corrupt)
@@ -180,7 +180,7 @@ func (w *Write) answerFresh(resp *wire.Response) {
 			w.answer(resp)
 			return
 		}
-		granted := s.Reads.Horizon.Grant(resp.Place, now, wanted).Validity()
+		granted := s.rows.Horizon.Grant(resp.Place, now, wanted).Validity()
 		state, snapshot := s.rows.View(resp.Place)
 		s.Loop.Go(func() {
 			holds, corrupt := state.StillHolds(snapshot, w.state, w.wire(), resp, latest)

@@ -38,19 +38,13 @@ func (w *Write) conclude(outcome *shard.Outcome) {
 	// reply that could hold them has lapsed.
 	var confirmAt time.Duration
 	if outcome.Hid {
-		confirmAt = s.clearAt(resp.Place)
+		confirmAt = s.rows.Horizon.ClearAt(resp.Place)
 	}
 	if w.snapshot == nil {
 		w.release(confirmAt, resp)
 	} else {
 		w.complete(confirmAt, *outcome)
 	}
-}
-
-// clearAt is when every reply so far about an owner has lapsed.
-func (s *Shard) clearAt(place memory.Hash) time.Duration {
-	_, tookOver := s.log.Tenure()
-	return s.Reads.Horizon.ClearAt(place, tookOver)
 }
 
 // release answers no sooner than the given time, and only once the backup target

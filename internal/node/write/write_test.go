@@ -234,7 +234,7 @@ func TestABatchReadsWhatWasThereBeforeIt(t *testing.T) {
 
 func TestAnEraseIsAnsweredOnceRepliesHaveLapsed(t *testing.T) {
 	l := newLeader(t)
-	l.reads.Horizon.Grant(l.State().Place("ada"), l.loop.Now(), wire.BatchValidity)
+	l.rows.Horizon.Grant(l.State().Place("ada"), l.loop.Now(), wire.BatchValidity)
 	erasing := l.send(1, erase)
 	l.commit()
 	if l.loop.Pass(wire.BatchValidity - time.Millisecond); len(erasing.answers) > 0 {

@@ -31,6 +31,7 @@ const (
 type leadership struct {
 	term      uint64
 	since     time.Duration
+	follows   uint64 // the term of the log's last entry then
 	followers []follower
 	proposed  *proposals // that Raft does not have yet
 	deferred  uint64     // of those
@@ -82,7 +83,7 @@ func (r *Replica) noteRole(now time.Duration) {
 		r.awaitElection(now)
 	}
 	if leads && r.leader == nil {
-		r.leader = &leadership{term: status.GetTerm(), since: now, inTouch: true}
+		r.leader = &leadership{term: status.GetTerm(), since: now, follows: r.log.Last().Term, inTouch: true}
 		for i := range r.leader.appliedLately {
 			r.leader.appliedLately[i] = r.log.Last().Index
 		}
@@ -122,6 +123,14 @@ func (r *Replica) Tenure() (term uint64, since time.Duration) {
 		return 0, 0
 	}
 	return r.leader.term, r.leader.since
+}
+
+// Mandate is Tenure also for a leader that is out of touch. It adds the term of the entry before this one's first.
+func (r *Replica) Mandate() (term uint64, since time.Duration, follows uint64) {
+	if l := r.leader; l != nil {
+		return l.term, l.since, l.follows
+	}
+	return 0, 0, 0
 }
 
 // Ready reports whether the replica leads, with all that was ever acknowledged

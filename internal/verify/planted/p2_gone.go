@@ -138,8 +138,8 @@ var goneBugs = []bug{
 		name: "new-leader-skips-horizon", promise: check.Gone,
 		mistake: "A new leader forgets the validities that its predecessor granted.",
 		edits: []edit{{"store/horizon/horizon.go",
-			`, Beyond(tookOver))`,
-			`)`}},
+			`earlier := Beyond(s.tookOver)`,
+			`earlier := s.tookOver`}},
 	},
 	{
 		name: "client-ignores-validity", promise: check.Gone,
