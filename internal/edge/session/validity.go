@@ -92,12 +92,25 @@ func (j *dataJob) firstValidity(c *Call) time.Duration {
 type linkSpeed struct {
 	needed atomic.Int64 // a validity
 	until  atomic.Int64
+
+	// One stall delays all the replies that are under way, and says nothing of the next. Were it
+	// believed, every erase would wait for it. So a read that was sent after it must be slow too.
+	slowAt atomic.Int64
+	recurs atomic.Bool
 }
 
 const slowSpell = time.Second
 
 func (l *linkSpeed) observe(took, now time.Duration) {
-	if needed := min(2*took, wire.MaxValidity); needed > l.validity(now) {
+	needed := min(2*took, wire.MaxValidity)
+	if needed <= wire.DefaultValidity {
+		return
+	}
+	if sent, last := now-took, time.Duration(l.slowAt.Load()); sent >= last {
+		l.recurs.Store(last != 0 && sent-last < slowSpell)
+		l.slowAt.Store(int64(now))
+	}
+	if l.recurs.Load() && needed > l.validity(now) {
 		l.needed.Store(int64(needed))
 		l.until.Store(int64(now + slowSpell))
 	}

@@ -67,6 +67,15 @@ func TestAPauseWhileDecodingReadsAgain(t *testing.T) {
 	equal(w, "replies decoded", decoded, 2)
 }
 
+func TestOneStallLengthensNoOtherReadsValidity(t *testing.T) {
+	w := newWorld(t)
+	w.staleOnce(200 * ms)
+	w.expect(request(wire.Get), "")
+	w.expect(request(wire.Get), "")
+	equal(w, "attempts for two reads", len(w.attempts), 3)
+	equal(w, "the next read's validity", w.last().Validity, wire.DefaultValidity)
+}
+
 func TestASlowLinkAsksForMoreForAWhile(t *testing.T) {
 	w := newWorld(t)
 	w.data = func(a attempt) outcome { return serve(a, "fresh").delayed(120 * ms) }
