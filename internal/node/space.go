@@ -85,6 +85,7 @@ func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
 	sp := &n.space
 	sp.free, sp.spare, sp.measuring = free, spare, false
 	n.store.SetTight(sp.full())
+	n.store.SetRekeying(slices.ContainsFunc(n.groups, (*group).movesRows))
 	if n.reviewLoan(now); sp.full() {
 		n.noteNeed(now)
 	}
@@ -95,6 +96,11 @@ func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
 		sp.warnAt = now + warnOfFullEvery
 		n.cfg.Logger.Warn("the disk is nearly full: re-keys and moves to this node wait, and so do puts where it is needed for a majority; erase records, or make room")
 	}
+}
+
+func (g *group) movesRows() bool {
+	s, ok := g.machine.(*shardGroup)
+	return ok && s.state.MovesRows()
 }
 
 func (sp *space) report(now time.Duration) *wire.Spare {

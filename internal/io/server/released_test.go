@@ -20,7 +20,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-var released = flag.String("released", "", "a lethe binary from below the window, as .ci/upgrade builds them")
+var released = flag.String("released", "", "the lethe binary of an earlier store version, as .ci/upgrade builds them")
 
 // An operator runs one binary's command line against a cluster.
 type operator struct {

@@ -12,7 +12,7 @@ import (
 // lapses reports whether a packed row can simply cease to be found at its own deadline. That
 // takes no entry in the expiry index, and no sweep. A row that has keys beside it needs both.
 func (r *Row) lapses() bool {
-	return r.flags&(valueApart|hasEmbedding|derived) == 0 && r.movedAt == 0 && r.sharing == nil
+	return r.flags&(valueApart|hasEmbedding|derived) == 0 && !r.mayHaveCopy() && r.sharing == nil
 }
 
 func (r *Row) lapsesAt() memory.Time {
@@ -23,15 +23,19 @@ func (r *Row) lapsesAt() memory.Time {
 }
 
 func (o *Owner) storePacked(row *Row) {
-	stored := packed.Row{Revision: row.revision, Lapses: row.lapsesAt()}
+	o.batch.SetRow(o.place, packed.Row{Revision: row.revision, Lapses: row.lapsesAt(), Bytes: o.pack(row)})
+}
+
+// pack returns bytes that are valid until the View next stores anything.
+func (o *Owner) pack(row *Row) []byte {
 	record := row.header(row.deadline)
 	record.Value = row.inline
 	c := codec.Encoder(o.buffer[:0])
 	record.Code(&c)
 	row.flag()
 	row.codeUnsent(&c)
-	stored.Bytes, o.buffer = c.Buffer(), c.Buffer()
-	o.batch.SetRow(o.place, stored)
+	o.buffer = c.Buffer()
+	return o.buffer
 }
 
 func (r *Row) codeUnsent(c *codec.Coder) {
@@ -53,7 +57,7 @@ func (o *Owner) unpack(row *Row, stored packed.Row) bool {
 		record.Code(&c)
 	}
 	row.encoded, row.packedBytes = stored.Bytes[:len(stored.Bytes)-len(c.Buffer())], uint32(len(stored.Bytes))
-	row.revision, row.name, row.inline = stored.Revision, record.Name, record.Value
+	row.stored, row.revision, row.name, row.inline = stored, stored.Revision, record.Name, record.Value
 	row.createdAt, row.updatedAt, row.deadline = record.CreatedAt, record.UpdatedAt, record.ExpiresAt
 	if row.codeUnsent(&c); c.Finish() != nil || record.Revision != stored.Revision {
 		o.Corrupt(stored.Revision, "cannot be decoded")

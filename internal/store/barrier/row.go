@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 )
 
 // MaxInlineBytes is the largest value that lies in its row. Larger ones would
@@ -32,7 +33,8 @@ type Row struct {
 	lineage   []byte // of a derived row; few reads need it decoded
 	encoded   []byte // of a packed row: its header and inline value, as they are sent
 
-	packedBytes uint32 // as it was read
+	stored      packed.Row // as it was read; a stub has only its size
+	packedBytes uint32
 
 	// From store version 3 on, and otherwise zero.
 	first, previous uint64 // revisions, if it has replaced a live record
@@ -58,6 +60,7 @@ const (
 	keepsSources
 	borrows
 	shares
+	rekeyed    // by a migration that kept no copy
 	knownFlags = 1<<iota - 1
 )
 

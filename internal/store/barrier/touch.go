@@ -15,7 +15,9 @@ func (r *Row) contentRevision() uint64 { return cmp.Or(r.contentAt, r.revision) 
 func (l Live) Touch(record *memory.Record, lineage Lineage) (revision uint64, expiresAt memory.Time) {
 	o, old := l.owner, l.row
 	o.unlist(old)
-	if old.movedAt != 0 {
+	if old.flags&rekeyed != 0 {
+		o.countEnded(old, Replaced)
+	} else if old.mayHaveCopy() {
 		o.Release(old, Replaced)
 	}
 	row := o.nextRow(record, old)

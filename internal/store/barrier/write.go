@@ -91,7 +91,9 @@ func (o *Owner) Delete(row *Row, why Fate) {
 	if row.flags&hasEmbedding != 0 {
 		o.batch.Delete(o.key(layout.EmbeddingPart, row.contentRevision()))
 	}
-	if row.movedAt != 0 {
+	if row.flags&rekeyed != 0 {
+		o.countEnded(row, why)
+	} else if row.mayHaveCopy() {
 		if kept := o.Quarantined(row.revision); kept != nil {
 			o.Release(kept, why)
 		}
@@ -116,19 +118,6 @@ func (o *Owner) Reap(row *Row) (live Live, alive bool) {
 		o.Delete(row, fate)
 	}
 	return live, fate == Alive
-}
-
-// Rename stores the record under another name and layout. It keeps its epoch,
-// revision, deadline and times.
-func (l Live) Rename(name memory.Name, value []byte) {
-	o, row := l.owner, *l.row
-	o.unlink(&row)
-	row.name, row.movedAt = name, o.Now
-	if o.setValue(&row, value); row.due == 0 && !o.isKeyed(row.revision) {
-		o.schedule(&row, l.expiresAt) // it can no longer just lapse
-	}
-	o.store(&row)
-	o.link(&row)
 }
 
 func (o *Owner) setValue(row *Row, value []byte) {

@@ -39,7 +39,18 @@ type State struct {
 	Unpacked uint64
 	// Underived says that the owner began in that layout and has never had a derived row.
 	Underived bool
+
+	Moved Moved // from store version 5 on, and only if Packed
 }
+
+// Moved counts the rows that a migration has moved, less those that have since been deleted or restored.
+type Moved struct {
+	By   int // as a Moment counts its Renames; zero for none
+	Rows uint64
+}
+
+// Drop takes a row off the count.
+func (m *Moved) Drop() { m.Rows = max(m.Rows, 1) - 1 }
 
 // Keyed is the revision up to which rows are in the layout of store version 2.
 func (s *State) Keyed() uint64 {
@@ -128,9 +139,15 @@ func (s *State) Code(c *codec.Coder) {
 	if s.Packed = codec.Tail(c, s.Packed); s.Packed {
 		codec.Uint(c, &s.Unpacked)
 	}
-	if s.Underived = codec.Tail(c, s.Underived); s.Underived {
-		codec.Bools(c, &s.Underived)
-		c.Require(s.Underived)
+	moved := s.Moved.By != 0
+	if codec.Tail(c, s.Underived || moved) {
+		codec.Bools(c, &s.Underived, &moved)
+		c.Require(s.Underived || moved)
+	}
+	if moved {
+		codec.Int(c, &s.Moved.By)
+		codec.Uint(c, &s.Moved.Rows)
+		c.Require(s.Moved.By != 0)
 	}
 }
 

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -48,32 +49,39 @@ func Takes(m *rekey.Mapping, names *barrier.Names, live ...memory.Name) (problem
 	return ""
 }
 
-// move gives each live row its new name and quarantines what it was. A dead row
-// is deleted instead: under a new name it might escape the erase that covers it.
-func (p pass) move(o *barrier.Owner, from uint64) uint64 {
-	return o.Visit(o.All(from), func(row *barrier.Row) {
-		if live, alive := o.Reap(row); alive && p.mapping.Side(live.Name()) == rekey.Old {
-			live.Quarantine()
-			p.flip(o, live)
-			p.Moved++
-		} else if alive {
+// move gives each live row its new name. A dead row is deleted instead: under a
+// new name it might escape the erase that covers it.
+func (p *pass) move(o *barrier.Owner, from uint64) uint64 {
+	return o.MoveRows(from, func(row *barrier.Row) {
+		live, alive := o.Reap(row)
+		if !alive {
+			return
+		}
+		side, twin, _ := p.twins.Pair(p.mapping, live.Name())
+		if side != rekey.Old {
 			o.Skip()
+		} else if p.Moved++; p.Copyless {
+			p.flip(o, live, twin)
+		} else {
+			p.moveWithCopy(o, live)
 		}
 	})
 }
 
-// flip stores a row in the other layout. Check, or its own write, has shown
-// that it has one.
-func (p pass) flip(o *barrier.Owner, live barrier.Live) {
-	name, value, problem := Translate(p.mapping, live.Name(), live.Value())
-	if problem != "" {
-		o.Corrupt(live.Revision(), "cannot be moved: "+problem)
+// flip stores a row under its twin, in the layout that the pass is moving toward.
+// Check, or its own write, has shown that it has one.
+func (p *pass) flip(o *barrier.Owner, live barrier.Live, twin memory.Name) {
+	var value []byte
+	maps := twin != memory.Name{}
+	if maps && p.mapping.RenamesFields() {
+		stored := live.Value()
+		if value, maps = p.mapping.ValueIn(&p.mapped, stored, p.Toward()); bytes.Equal(value, stored) {
+			value = nil // so that a large one stays where it is
+		}
+	}
+	if !maps {
+		o.Corrupt(live.Revision(), "cannot be moved: it would not map to the other layout and back")
 		return
 	}
-	live.Rename(name, value)
-}
-
-// commit drops the quarantine.
-func (p pass) commit(o *barrier.Owner, from uint64) uint64 {
-	return o.Visit(o.Quarantine(from), func(kept *barrier.Row) { o.Release(kept, barrier.Replaced) })
+	live.Move(twin, p.Toward(), value)
 }

@@ -7,6 +7,7 @@
 package migrate
 
 import (
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
@@ -19,6 +20,8 @@ type Run struct {
 	Phase  wire.Phase     `json:"phase"`
 	DryRun bool           `json:"dry_run"`
 	Cursor barrier.Cursor `json:"cursor"`
+	// Copyless says that the migration began at store floor 5 or later, and so keeps no copies of the rows that it moves.
+	Copyless bool `json:"copyless,omitzero"`
 }
 
 // Accepts reports whether the order is news, and may follow what has been done.
@@ -46,12 +49,12 @@ func (r *Run) Accepts(order *wire.MigrationOrder) bool {
 }
 
 // Begin starts the step of an order that the Run accepts.
-func (r *Run) Begin(order *wire.MigrationOrder) {
+func (r *Run) Begin(order *wire.MigrationOrder, fence memory.Version) {
 	if order.Seq != r.Seq {
-		*r = Run{}
+		*r = Run{Copyless: fence >= memory.PlainVersion}
 	}
 	r.Seq, r.Step, r.Phase, r.DryRun = order.Seq, order.Step, order.Phase, order.DryRun
-	r.Cursor, r.Gap, r.Done = barrier.Cursor{}, nil, order.Phase == wire.Abandon
+	r.Cursor, r.Gap, r.Done = barrier.Cursor{}, nil, order.Phase == wire.Abandon || order.Phase == wire.Commit && r.Copyless
 	if order.Phase == wire.Audit {
 		r.EpochsAudited = 0
 	}
@@ -95,13 +98,13 @@ func (r *Run) Toward() rekey.Side {
 // Batch runs the next batch of the step, within the View's allowance. Strict is
 // set from store version 3 on.
 func (r *Run) Batch(v *barrier.View, mapping *rekey.Mapping, strict bool) {
-	p := pass{r, mapping, strict}
+	p := &pass{Run: r, mapping: mapping, strict: strict}
 	visit := p.check
 	switch r.Phase {
 	case wire.Move:
 		visit = p.move
 	case wire.Commit:
-		visit = p.commit
+		visit = dropQuarantine
 	case wire.Audit:
 		visit = p.audit
 	case wire.Restore:
@@ -116,4 +119,6 @@ type pass struct {
 	*Run
 	mapping *rekey.Mapping
 	strict  bool
+	twins   rekey.Twins
+	mapped  []byte // the latest value that was put into its other layout
 }

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/rekey"
@@ -13,7 +14,7 @@ import (
 // the entry that restores it. It does not trust that the erases did their work.
 
 // audit looks for an epoch without evidence.
-func (p pass) audit(o *barrier.Owner, from uint64) uint64 {
+func (p *pass) audit(o *barrier.Owner, from uint64) uint64 {
 	evidence, done := o.Gather(p.Seq, from == barrier.Newest)
 	if !done {
 		return 1 // anything but the owner's start
@@ -25,47 +26,42 @@ func (p pass) audit(o *barrier.Owner, from uint64) uint64 {
 	return 0
 }
 
-// restore starts from the rows in use, never from the quarantine, so a
-// quarantined row comes back only as the newest revision of a record that lives.
-func (p pass) restore(o *barrier.Owner, from uint64) uint64 {
+// restore goes through the rows in use, so only the newest revision of a record that lives comes back.
+func (p *pass) restore(o *barrier.Owner, from uint64) uint64 {
 	evidence, done := o.Gather(p.Seq, false)
 	if !done {
 		return from
 	}
-	next := o.Visit(o.All(from), func(row *barrier.Row) {
-		switch live, fate := prove(o, evidence, row); {
-		case fate != barrier.Alive:
+	next := o.MoveRows(from, func(row *barrier.Row) {
+		if live, fate := prove(o, evidence, row); fate != barrier.Alive {
 			o.Delete(row, fate)
-		case p.mapping.Side(live.Name()) == rekey.New:
-			p.restoreRow(o, evidence, live)
-		default:
+		} else if side, twin, _ := p.twins.Pair(p.mapping, live.Name()); side == rekey.New {
+			p.restoreRow(o, evidence, live, twin)
+		} else {
 			o.Skip()
 		}
 	})
-	if next == 0 {
-		// What is still in quarantine belongs to no record, and is left out.
-		for kept := range o.Quarantine(barrier.Newest) {
-			_, fate := prove(o, evidence, kept)
-			o.Release(kept, fate)
-		}
+	switch {
+	case next != 0:
+	case p.Copyless:
+		o.CountLapsed()
+	default:
+		leaveOutCopies(o, evidence)
 	}
 	return next
 }
 
-// restoreRow puts a proven row back under its old name: from quarantine if it
-// has a copy there that passes the same proof, and otherwise by mapping it back.
-func (p pass) restoreRow(o *barrier.Owner, evidence erase.Dossier, live barrier.Live) {
-	p.Restored++
-	if kept := live.Kept(); kept != nil {
-		o.Release(kept, barrier.Alive)
-		old, fate := prove(o, evidence, kept)
-		if twin, _ := p.mapping.Twin(live.Name()); fate == barrier.Alive && old.Name() == twin && evidence.Whole() {
-			live.Rename(old.Name(), old.Value())
-			return
-		}
+// restoreRow puts a proven row back under its old name.
+func (p *pass) restoreRow(o *barrier.Owner, evidence erase.Dossier, live barrier.Live, twin memory.Name) {
+	if p.Restored++; !p.Copyless {
+		p.restoreFromCopy(o, evidence, live)
+		return
 	}
-	p.MappedBack++
-	p.flip(o, live)
+	// Evidence that has been lost since the audit proves nothing. The row is then only known to be visible.
+	if !live.Moved() || !evidence.Whole() {
+		p.MappedBack++
+	}
+	p.flip(o, live, twin)
 }
 
 // prove passes a row that the barrier lets through and that, by the evidence,

@@ -28,6 +28,8 @@ type batch struct {
 	outcomeTags   []byte // a hash of each one's key
 	remembered    []byte // their keys and values
 	rows          []rowWrite
+	rewritten     *[]byte // the bytes of the rows for which the record has only patches, or nil
+	hurried       []memory.Hash
 	states        []stateWrite
 	own           map[memory.Hash]ownChanges
 	indexed, kept progress
@@ -46,7 +48,8 @@ type rowWrite struct {
 	place      memory.Hash
 	row        Row // without its bytes
 	start, end int
-	previous   int // of that owner, counted from 1
+	rewritten  bool // it lies among those
+	previous   int  // of that owner, counted from 1
 }
 
 // ownChanges are a batch's to one owner. Writes are counted from 1.
@@ -138,6 +141,14 @@ func (b *batch) DropRows(places wire.Range) {
 	b.record.add(&change{kind: rangeDropped, places: places})
 }
 
+func (b *batch) rowOf(w *rowWrite) Row {
+	in := b.record
+	if w.rewritten {
+		in = *b.rewritten
+	}
+	return Row{w.row.Revision, w.row.Lapses, in[w.start:w.end]}
+}
+
 // ownerAt also returns the batch's own changes to that owner.
 func (b *batch) ownerAt(place memory.Hash) (*owner, []run) {
 	if b.owner == nil || b.owner.place != place {
@@ -158,7 +169,7 @@ func (b *batch) withRows(t tail, after, last int) tail {
 		writes = append(writes, &b.rows[last-1])
 	}
 	for _, w := range slices.Backward(writes) {
-		e := entryOf(w.place, Row{w.row.Revision, w.row.Lapses, b.record[w.start:w.end]})
+		e := entryOf(w.place, b.rowOf(w))
 		t = t.with(&e)
 	}
 	return t
@@ -229,6 +240,9 @@ func (b *batch) Commit() error {
 
 func (b *batch) recycle() {
 	const maxSpareBytes = 256 << 10
+	if b.rewritten != nil {
+		spareRewrites.Put(b.rewritten)
+	}
 	if b.cut(progress{}); max(cap(b.record), cap(b.remembered)) <= maxSpareBytes {
 		*b = batch{record: b.record, rows: b.rows, states: b.states, outcomes: b.outcomes, outcomeTags: b.outcomeTags, remembered: b.remembered[:0], own: b.own}
 		spareBatches.Put(b)
@@ -284,7 +298,25 @@ func (b *batch) commit() error {
 	if b.cleared {
 		s.states.forgetAll(func(memory.Hash) bool { return true })
 	}
-	return b.record.each(s.apply)
+	return b.applyRecord(s)
+}
+
+func (b *batch) applyRecord(s *Store) error {
+	next, applied := 0, 0 // among its rows
+	err := b.record.each(func(c *change) {
+		if c.kind != rowPatched {
+			s.apply(c)
+		} else if next >= applied {
+			applied = next + b.applyRewrites(b.rows[next:])
+		}
+		if c.kind != rangeDropped {
+			next++
+		}
+	})
+	for _, place := range b.hurried {
+		s.hurry(place)
+	}
+	return err
 }
 
 func (b *batch) outdate(s *Store) {
@@ -302,12 +334,7 @@ func (s *Store) apply(c *change) {
 	switch c.kind {
 	case rowChanged:
 		e := entryOf(c.place, c.row)
-		t := s.tails.get(c.place).with(&e)
-		if s.tails.set(t); t.size() > s.sizes.tail {
-			s.mu.Lock()
-			s.writeBack.hurry(c.place)
-			s.mu.Unlock()
-		}
+		s.setTail(s.tails.get(c.place).with(&e))
 	case rangeDropped:
 		s.roots.forgetAll(c.places.Contains)
 		s.values.forgetAll(c.places.Contains)
@@ -317,6 +344,18 @@ func (s *Store) apply(c *change) {
 		s.mu.Unlock()
 		s.passes.censusIn = 0
 		s.retired.followDrop(c.places)
-	case tailWritten:
+	case tailWritten, rowPatched:
 	}
+}
+
+func (s *Store) setTail(t tail) {
+	if s.tails.set(t); t.size() > s.sizes.tail {
+		s.hurry(t.place)
+	}
+}
+
+func (s *Store) hurry(place memory.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writeBack.hurry(place)
 }

@@ -59,7 +59,11 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 		}
 		c.choose(a.sizes, room, func(segment uint32, _ int64) bool { return j.owed[segment] })
 	} else {
-		c.choose(a.sizes, room, func(_ uint32, garbage int64) bool { return garbage > c.total/livePerGarbage })
+		allowed := c.total / livePerGarbage
+		if j.rekeying {
+			allowed += int64(min(uint64(c.total), j.store.Spare()/2))
+		}
+		c.choose(a.sizes, room, func(_ uint32, garbage int64) bool { return garbage > allowed })
 	}
 	for _, segment := range slices.Concat(c.empty, c.victims) {
 		a.seal(segment)

@@ -23,9 +23,10 @@ type Job struct {
 	ofRound bool
 	helpers int
 	// or a stretch of a pass.
-	pass   *pass
-	cursor pass
-	owed   map[uint32]bool // by the Scrub, whose first census finds them
+	pass     *pass
+	cursor   pass
+	owed     map[uint32]bool // by the Scrub, whose first census finds them
+	rekeying bool
 
 	once       sync.Once
 	hands      hands

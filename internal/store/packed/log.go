@@ -47,6 +47,7 @@ const (
 	rowChanged   changeKind = 1 + iota // place, row; a delete has lapsed at time zero
 	tailWritten                        // place, before: the index up to which its changes are on disk
 	rangeDropped                       // places
+	rowPatched                         // place, row: its revision, and a patch as its bytes; from store version 5
 )
 
 // Code is the binary form.
@@ -56,6 +57,10 @@ func (ch *change) Code(c *codec.Coder) {
 		codec.Fixed(c, ch.place[:])
 		codec.Uint(c, &ch.row.Revision)
 		codec.Word(c, &ch.row.Lapses)
+		codec.Bytes(c, &ch.row.Bytes)
+	case rowPatched:
+		codec.Fixed(c, ch.place[:])
+		codec.Uint(c, &ch.row.Revision)
 		codec.Bytes(c, &ch.row.Bytes)
 	case tailWritten:
 		codec.Fixed(c, ch.place[:])
@@ -116,7 +121,7 @@ func (s *Store) replay() error {
 				written[ch.place] = ch.before
 			case rangeDropped:
 				dropped = append(dropped, change{places: ch.places, before: index + 1})
-			case rowChanged:
+			case rowChanged, rowPatched:
 			}
 		})
 	})
@@ -126,13 +131,18 @@ func (s *Store) replay() error {
 
 	for lo, end := s.log.first, s.log.end.index; err == nil && lo < end; lo += replayStep {
 		hi := min(lo+replayStep, end)
-		err = s.eachLogged(lo, hi, func(index uint64, r record) error {
-			return r.each(func(ch *change) {
+		err = s.eachLogged(lo, hi, func(index uint64, r record) (unfit error) {
+			malformed := r.each(func(ch *change) {
 				gone := func(drop change) bool { return index < drop.before && drop.places.Contains(ch.place) }
-				if ch.kind == rowChanged && index >= written[ch.place] && !slices.ContainsFunc(dropped, gone) {
+				switch {
+				case unfit != nil || index < written[ch.place] || slices.ContainsFunc(dropped, gone):
+				case ch.kind == rowChanged:
 					s.apply(ch)
+				case ch.kind == rowPatched:
+					unfit = s.replayPatch(ch)
 				}
 			})
+			return cmp.Or(malformed, unfit)
 		})
 		if err == nil && s.tails.bytes.Load() > 2*s.sizes.tails {
 			err = s.writeAllBack(hi) // the node had more memory when it wrote the log

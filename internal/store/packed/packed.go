@@ -69,6 +69,10 @@ type Batch interface {
 	Reader
 	// SetRow stores a copy of a row, in place of any with its revision.
 	SetRow(place memory.Hash, row Row)
+	// RewriteRow is SetRow for a row that the batch has just read, and whose bytes change little.
+	RewriteRow(place memory.Hash, was Row, bytes []byte)
+	// WriteBack has an owner's tail written back soon after the commit.
+	WriteBack(place memory.Hash)
 	DeleteRow(place memory.Hash, revision uint64)
 	// DropRows deletes all rows of a range of places. The batch may then neither read nor
 	// set rows, and commits on the loop.

@@ -123,7 +123,7 @@ func (t *trial) run() {
 	}{
 		{60, t.write}, {8, t.writeMany}, {90, t.stepJob}, {30, t.read}, {10, t.openView}, {10, t.closeView}, {10, t.passTime},
 		{4, t.scrub}, {2, func() { t.store.Reclaim() }}, {1, t.drop}, {3, t.losePower}, {8, t.sync}, {1, t.copyLogically},
-		{10, t.removeLitter}, {3, t.travel},
+		{10, t.removeLitter}, {3, t.travel}, {12, t.rewrite},
 	}
 	var drawn []func()
 	for _, step := range steps {
@@ -194,6 +194,10 @@ func (t *trial) batch(changes, percentNew int) {
 			next = t.model.editing(owners...)
 		}
 	}
+	t.commit(b, next)
+}
+
+func (t *trial) commit(b Batch, next model) {
 	t.check(b.Commit())
 	t.count(metOverlap, t.jobRan)
 	t.model = next
@@ -221,6 +225,30 @@ func (t *trial) change(b Batch, m model, place memory.Hash, percentNew int) {
 	}
 	b.SetRow(place, row)
 	o.rows[row.Revision] = row
+}
+
+// rewrite gives a stretch of an owner's rows other names, as a re-key does, with a few other changes among them.
+func (t *trial) rewrite() {
+	place := skewed(t.random, places)
+	b, next := t.store.Batch(), t.model.editing(place)
+	rows := next.rows(next.all(place))
+	rows = rows[t.random.IntN(len(rows)+1)/2:]
+	for _, row := range rows[:min(len(rows), 1+t.random.IntN(120))] {
+		if t.random.IntN(20) == 0 {
+			t.change(b, next, place, 50)
+		}
+		if was, stored := next.owners[place].rows[row.Revision]; stored {
+			c := codec.Decoder(was.Bytes)
+			new(memory.Name).Code(&c)
+			row = Row{was.Revision, was.Lapses, append(codec.Append(nil, new(drawName(t.random))), c.Buffer()...)}
+			b.RewriteRow(place, was, row.Bytes)
+			next.owners[place].rows[row.Revision] = row
+		}
+	}
+	if t.check(t.checkSome(b, next, place)); t.random.IntN(3) == 0 {
+		b.WriteBack(place)
+	}
+	t.commit(b, next)
 }
 
 // awaitRoom does as a node does, after which the tails and their log must be within bounds.

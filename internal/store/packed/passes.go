@@ -33,6 +33,7 @@ const (
 type passes struct {
 	collecting, asked *pass // or nil
 	paused, tight     bool
+	rekeying          bool
 	passedOver        int // times that the asked one was, since its last Job
 
 	counted  bool  // a census has found, since the start, that no segment is missing
@@ -128,7 +129,7 @@ func (j *Job) take(p *pass) {
 	if p.began == nil {
 		p.began = j.now
 	}
-	j.pass, j.cursor, j.owed = p, *p, j.store.passes.owed
+	j.pass, j.cursor, j.owed, j.rekeying = p, *p, j.store.passes.owed, j.store.passes.rekeying
 }
 
 // advancePass takes in what a committed Job of a pass has done.

@@ -27,8 +27,16 @@ func (t tail) with(e *entry) tail {
 	if len(runs) == t.frozen || e.Revision <= runs[len(runs)-1].top() {
 		runs = append(runs, run{})
 	}
+	runs[len(runs)-1].append(e)
+	return t.merging(runs)
+}
+
+// withRun adds many changes at once.
+func (t tail) withRun(r run) tail { return t.merging(append(slices.Clip(t.runs), r)) }
+
+func (t tail) merging(runs []run) tail {
 	last := len(runs) - 1
-	for runs[last].append(e); last > t.frozen && 2*runs[last].len() > runs[last-1].len(); last-- {
+	for ; last > t.frozen && 2*runs[last].len() > runs[last-1].len(); last-- {
 		runs[last-1], runs[last] = runOf(overlay(runs[last].entries(), runs[last-1].entries())), run{}
 	}
 	t.runs = runs[:last+1]

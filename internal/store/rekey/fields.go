@@ -52,6 +52,9 @@ func quote(name string) string {
 	return string(bytes.TrimSpace(text.Bytes()))
 }
 
+// RenamesFields reports whether the migration may change values.
+func (m *Mapping) RenamesFields() bool { return len(m.toNew) > 0 }
+
 // Value puts a value of the other layout into the given one, by renaming its
 // top-level fields and keeping every other byte. It returns the same slice if
 // nothing changes. It reports false if the result would be too large, or would

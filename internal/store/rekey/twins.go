@@ -7,21 +7,28 @@ import "github.com/lanternway/lethe/internal/base/memory"
 // The zero Twins is ready for any one Mapping.
 type Twins struct {
 	scope, twin memory.Name // with anyText for a key
+	side        Side
 	paired      bool
 }
 
 // Of is Mapping.Twin.
 func (t *Twins) Of(m *Mapping, n memory.Name) (memory.Name, bool) {
+	_, twin, ok := t.Pair(m, n)
+	return twin, ok
+}
+
+// Pair is Mapping.Side and Mapping.Twin at once.
+func (t *Twins) Pair(m *Mapping, n memory.Name) (side Side, twin memory.Name, ok bool) {
 	if m.from.key != nil {
-		return m.Twin(n)
+		return m.pair(n)
 	}
 	if n.Owner != t.scope.Owner || n.Namespace != t.scope.Namespace {
 		t.scope = memory.Name{Owner: n.Owner, Namespace: n.Namespace}.Clone()
 		t.scope.Key = anyText
-		t.twin, t.paired = m.Twin(t.scope)
+		t.side, t.twin, t.paired = m.pair(t.scope)
 	}
 	if !t.paired {
-		return memory.Name{}, false
+		return t.side, memory.Name{}, false
 	}
-	return memory.Name{Owner: t.twin.Owner, Namespace: t.twin.Namespace, Key: n.Key}, true
+	return t.side, memory.Name{Owner: t.twin.Owner, Namespace: t.twin.Namespace, Key: n.Key}, true
 }

@@ -141,6 +141,7 @@ func (st *step) beginRestore(plan *wire.RestorePlan) error {
 			order := plan.Order(len(plan.Renames) - 1)
 			r.Migration, r.Vetted = &order.Migration, order.Vetted
 			st.work.Migration = migrate.Run{Progress: wire.Progress{Seq: order.Seq, Step: order.Step, Done: true}, Phase: order.Phase}
+			st.work.Migration.Copyless = max(st.StoreFence(), plan.Fences.Store) >= memory.PlainVersion
 		}
 	})
 	return errors.Join(err, st.fence(&plan.Fences), st.restoreMarks(plan))

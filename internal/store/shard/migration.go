@@ -26,17 +26,23 @@ func (s *State) NextMigrate(rows int) *wire.Entry {
 	return wire.JSONEntry(wire.MigrateEntry, migrateBatch{run.Step, run.Cursor, max(rows, 1)})
 }
 
+// MovesRows reports whether a migration is rewriting the shard's rows, in either direction.
+func (s *State) MovesRows() bool {
+	run := &s.work.Migration
+	return run.Running() && (run.Phase == wire.Move || run.Phase == wire.Restore)
+}
+
 func (st *step) beginPhase(order *wire.MigrationOrder) error {
 	run := &st.work.Migration
 	if !run.Accepts(order) {
 		return nil
 	}
 	if order.Seq != run.Seq {
-		run.Begin(order)
+		run.Begin(order, st.StoreFence())
 		return st.amend(func(r *rules.Rules) { r.Migration, r.Vetted = &order.Migration, order.Vetted })
 	}
 	before := run.Names()
-	run.Begin(order)
+	run.Begin(order, st.StoreFence())
 	return st.switchNames(before)
 }
 

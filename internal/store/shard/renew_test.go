@@ -138,16 +138,18 @@ func TestALateOrFencedRenewalDoesNothing(t *testing.T) {
 }
 
 func TestRenewalLastsThroughARollback(t *testing.T) {
-	b := newBench(t)
-	b.ok("ana", put("notes/1", `{"text":"tea"}`, ttl(time.Minute)))
-	b.run(notesToEpisodic, wire.Check, wire.Move)
-	b.wait(40 * time.Second)
-	deadline := b.renewing(on(wire.Get, "notes/1"))[0].ExpiresAt
-	b.wait(40 * time.Second)
-	if counts := b.run(notesToEpisodic, wire.Audit, wire.Restore).Counts; counts.Restored != 1 || counts.MappedBack != 0 {
-		t.Errorf("the row did not come from quarantine: %+v", counts)
+	for _, began := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
+		b := newBenchAt(t, began)
+		b.ok("ana", put("notes/1", `{"text":"tea"}`, ttl(time.Minute)))
+		b.run(notesToEpisodic, wire.Check, wire.Move)
+		b.fenceStore(memory.StoreVersion).wait(40 * time.Second)
+		deadline := b.renewing(on(wire.Get, "notes/1"))[0].ExpiresAt
+		b.wait(40 * time.Second)
+		if counts := b.run(notesToEpisodic, wire.Audit, wire.Restore).Counts; counts.Restored != 1 || counts.MappedBack != 0 {
+			t.Errorf("begun at floor %d, the row did not come back as it was moved: %+v", began, counts)
+		}
+		b.expires("notes/1", deadline)
 	}
-	b.expires("notes/1", deadline)
 }
 
 func TestRenewalLastsThroughARestore(t *testing.T) {

@@ -13,9 +13,19 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// moved returns a shard whose two notes, at revisions 1 and 2, are in quarantine.
-func moved(t *testing.T) (*bench, memory.Hash) {
-	b := newBench(t)
+// moved returns a shard whose two notes, at revisions 1 and 2, have been moved.
+func moved(t *testing.T) (*bench, memory.Hash) { return newBench(t).moveTwoNotes() }
+
+// quarantined is moved by a migration that keeps copies, since it began below store floor 5.
+func quarantined(t *testing.T) (*bench, memory.Hash) {
+	if onOlderRows(t) {
+		return moved(t)
+	}
+	b, place := newBenchAt(t, memory.MendedVersion).moveTwoNotes()
+	return b.fenceStore(memory.StoreVersion), place
+}
+
+func (b *bench) moveTwoNotes() (*bench, memory.Hash) {
 	b.ok("ada", put("notes/old/doomed", `{"text":"a"}`, forever), put("notes/kept", `{"text":"b"}`, forever))
 	b.run(notesToEpisodic, wire.Check, wire.Move)
 	return b, must(tamper.Place(b.store.engine, "ada"))
@@ -83,7 +93,7 @@ func TestRollbackIsRefusedWithoutEvidence(t *testing.T) {
 func TestPlantedQuarantineIsLeftOut(t *testing.T) {
 	for name, op := range erasesOfDoomed {
 		t.Run(name, func(t *testing.T) {
-			b, place := moved(t)
+			b, place := quarantined(t)
 			saved := must(tamper.SaveQuarantined(b.store.engine, wire.RowRef{Place: place, Revision: 1}))
 			b.ok("ada", op)
 			if b.sweep(); must(saved.In(b.store.engine)) {
@@ -121,7 +131,7 @@ func TestEvidenceAloneLeavesOutAnErasedRow(t *testing.T) {
 }
 
 func TestPlantedOldRevisionDoesNotReplaceALaterWrite(t *testing.T) {
-	b, place := moved(t)
+	b, place := quarantined(t)
 	saved := must(tamper.SaveQuarantined(b.store.engine, wire.RowRef{Place: place, Revision: 2}))
 	b.ok("ada", put("notes/kept", `"later"`, forever))
 	if err := saved.Plant(b.store.engine); err != nil {
@@ -154,7 +164,9 @@ func TestPhasesOutOfTurnAreIgnored(t *testing.T) {
 	ignored(wire.Check, wire.Abandon, wire.Commit, wire.Restore)
 	b.finish()
 	b.begin(notesToEpisodic, wire.Commit)
-	ignored(wire.Check, wire.Abandon, wire.Move, wire.Audit, wire.Restore)
+	if ignored(wire.Abandon, wire.Move, wire.Audit, wire.Restore); onOlderRows(t) { // only a commit that has copies to drop takes time
+		ignored(wire.Check)
+	}
 }
 
 func TestCollisionPointsToItsRow(t *testing.T) {

@@ -182,6 +182,11 @@ func (b countingBatch) SetRow(place memory.Hash, row packed.Row) {
 	b.Batch.SetRow(place, row)
 }
 
+func (b countingBatch) RewriteRow(place memory.Hash, was packed.Row, bytes []byte) {
+	b.reads.count(len(bytes))
+	b.Batch.RewriteRow(place, was, bytes)
+}
+
 func (b countingBatch) DeleteRow(place memory.Hash, revision uint64) {
 	b.reads.count(0)
 	b.Batch.DeleteRow(place, revision)

@@ -83,7 +83,7 @@ func (d *drill) badRekey(ctx context.Context) error {
 	if err := d.roll(ctx, rekey.Version, 0, canaries); err != nil {
 		return err
 	}
-	d.say("%s moved, and the old ones lie in quarantine. Versions %d and %d run side by side.", count(rekey.Moved, "row"), d.version, rekey.Version)
+	d.say("%s moved. Versions %d and %d run side by side.", count(rekey.Moved, "row"), d.version, rekey.Version)
 
 	sample := d.sample()
 	err = d.withClerk(ctx, len(sample), func(ctx context.Context, c *clerk, i int) error {
@@ -119,7 +119,7 @@ func (d *drill) goodRekey(ctx context.Context) error {
 	if err := d.goForward(ctx, rekey); err != nil {
 		return err
 	}
-	d.say("Committed: the old names are retired and the quarantine is dropped.")
+	d.say("Committed: the old names are retired.")
 	refusal, err := d.rollBackInVain(ctx, rekey.Name)
 	if err != nil {
 		return err

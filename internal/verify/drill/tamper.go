@@ -39,7 +39,7 @@ func TamperNames() (names []string) {
 const victim = 0
 
 func (d *drill) plantErasedRow(ctx context.Context) error {
-	d.heading("Tampering: an erased row is put back into quarantine")
+	d.heading("Tampering: a moved row is erased, and put back")
 	rekey, err := d.loadAndMove(ctx)
 	if err != nil {
 		return err
@@ -48,9 +48,11 @@ func (d *drill) plantErasedRow(ctx context.Context) error {
 	if err != nil || len(before.Rows) == 0 {
 		return cmp.Or(err, errors.New("a record that had just been saved was missing"))
 	}
-	var row tamper.Saved
+	ref := wire.RowRef{Revision: before.Rows[0].Revision}
+	var row tamper.SavedRow
 	if err := d.inStoppedStores(ctx, owner, func(store kv.Store, place memory.Hash) (err error) {
-		row, err = tamper.SaveQuarantined(store, wire.RowRef{Place: place, Revision: before.Rows[0].Revision})
+		ref.Place = place
+		row, err = tamper.SaveRow(store, ref)
 		return err
 	}); err != nil {
 		return err
@@ -59,14 +61,14 @@ func (d *drill) plantErasedRow(ctx context.Context) error {
 		return err
 	}
 	if err := d.inStoppedStores(ctx, owner, func(store kv.Store, _ memory.Hash) error {
-		if there, err := row.In(store); there || err != nil {
-			return cmp.Or(err, errors.New("the erase left its row in quarantine"))
+		if _, err := tamper.SaveRow(store, ref); !errors.Is(err, tamper.ErrAbsent) {
+			return cmp.Or(err, errors.New("the erase left its row in the store"))
 		}
 		return row.Plant(store)
 	}); err != nil {
 		return err
 	}
-	d.say("Copied a quarantined row, erased its record, stopped the cluster and planted the copy on every replica.")
+	d.say("Copied a moved row, erased its record, stopped the cluster and planted the copy on every replica.")
 
 	if rekey, err = d.rollBack(ctx, rekey.Name, false); err != nil {
 		return err

@@ -77,7 +77,7 @@ var batchBugs = []bug{
 	{
 		name: "rollback-forgets-renewals", promise: check.Saved,
 		mistake: "A rollback judges a quarantined copy by the deadline that it had before its renewals.",
-		edits:   []edit{{"store/barrier/quarantine.go", `kept != nil && l.owner.Plain`, `false`}},
+		edits:   []edit{{"store/barrier/frozen_quarantine.go", `kept != nil && l.owner.Plain`, `false`}},
 		test:    test{"store/shard", "TestRenewalLastsThroughARollback"},
 	},
 	{

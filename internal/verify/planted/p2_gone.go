@@ -92,9 +92,9 @@ var goneBugs = []bug{
 	{
 		name: "move-renews-lifetime", promise: check.Gone,
 		mistake: "A migration starts each row's lifetime afresh.",
-		edits: []edit{{"store/barrier/write.go",
-			`row.name, row.movedAt = name, o.Now`,
-			`row.name, row.movedAt, row.deadline = name, o.Now, max(row.deadline, row.deadline+o.Now-row.updatedAt)`}},
+		edits: []edit{{"store/barrier/move.go",
+			`row.name, row.movedAt = twin, o.Now`,
+			`row.stored.Lapses = memory.UntilErased; row.name, row.movedAt, row.deadline = twin, o.Now, max(row.deadline, row.deadline+o.Now-row.updatedAt)`}},
 		test: test{"store/shard", "TestDeadlinesSurviveRestartsAndMigrations"},
 	},
 

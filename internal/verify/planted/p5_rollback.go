@@ -2,47 +2,74 @@ package main
 
 import "github.com/lanternway/lethe/internal/verify/check"
 
-// trustQuarantine has a rollback put back the quarantined rows that meet a
-// condition, and keeps them from being deleted with their records.
-func trustQuarantine(when string) []edit {
+// keepCopies keeps the moved rows that are deleted for some reason, and has a rollback put them back.
+func keepCopies(when string) []edit {
 	return []edit{
-		{"store/barrier/write.go",
-			`o.Release(kept, why)`,
-			`if !(` + when + `) { o.Release(kept, why) }`},
-		{"store/barrier/quarantine.go",
-			`// Release deletes`,
-			`func (o *Owner) Restore(kept Row) {
-				if newer := o.Named(kept.name, 0); newer != nil {
-					o.Delete(newer, Alive)
+		{"store/barrier/move.go",
+			`o.leftOut.count(fate)`,
+			`o.leftOut.count(fate)
+			if kept := *row; ` + when + ` && row.flags&(valueApart|derived|shares) == 0 {
+				kept.name, _ = open.Twin(row.name)
+				kept.flags, kept.inline = kept.flags&^hasEmbedding, []byte("{}")
+				if fate == Erased {
+					kept.inline, _ = open.Value(row.inline, rekey.Old)
 				}
-				kept.flags, kept.movedAt = kept.flags&^hasEmbedding, o.Now
-				o.schedule(&kept, kept.deadline)
-				o.link(&kept)
-			}
-			// Release deletes`},
-		{"store/migrate/rollback.go",
-			`o.Release(kept, fate)`,
-			`o.Release(kept, fate); o.Restore(*kept)`},
+				Live{owner: o, row: &kept}.Quarantine()
+			}`},
+		{"store/barrier/move.go",
+			`func (o *Owner) CountLapsed() {`,
+			`func (o *Owner) CountLapsed() {
+				for kept := range o.Quarantine(Newest) {
+					o.Release(kept, Alive)
+					if newer := o.Named(kept.name, 0); newer != nil {
+						o.Delete(newer, Alive)
+					}
+					o.schedule(kept, kept.deadline)
+					o.store(kept)
+					o.link(kept)
+				}`},
 	}
 }
 
 var rollbackBugs = []bug{
 	{
 		name: "rollback-restores-erased", promise: check.ProvenRollback,
-		mistake: "A rollback puts back from quarantine a row that was erased during the migration.",
-		edits:   trustQuarantine("why == Erased"),
+		mistake: "A rollback puts back a row that was erased during the migration.",
+		edits:   keepCopies("why == Erased"),
 	},
 	{
 		name: "rollback-restores-old-revision", promise: check.ProvenRollback,
 		mistake: "A rollback puts back a row that was overwritten during the migration.",
-		edits:   trustQuarantine("why == Replaced"),
+		edits:   keepCopies("why == Replaced"),
 	},
 	{
 		name: "rollback-drops-new-writes", promise: check.ProvenRollback,
 		mistake: "A rollback deletes the rows that were written during the migration.",
 		edits: []edit{{"store/migrate/rollback.go",
-			`case fate != barrier.Alive:`,
-			`case fate != barrier.Alive || p.mapping.Side(live.Name()) == rekey.New && o.Quarantined(row.Revision()) == nil:`}},
+			`row); fate != barrier.Alive {`,
+			`row); fate != barrier.Alive || p.mapping.Side(live.Name()) == rekey.New && live.MovedAt() == 0 {`}},
+	},
+	{
+		name: "rollback-trusts-quarantine", promise: check.ProvenRollback,
+		mistake: "The rollback of a migration from below store floor 5 puts back the copies that belong to no record.",
+		edits: []edit{{"store/migrate/frozen_quarantine.go",
+			`_, fate := prove(o, evidence, kept)`,
+			`old, fate := o.Judge(kept); if fate == barrier.Alive { old.Rename(old.Name(), old.Value()) }`}},
+		test: test{"store/shard", "TestPlantedQuarantineIsLeftOut"},
+	},
+	{
+		name: "commit-leaves-quarantine", promise: check.Gone,
+		mistake: "A migration from below store floor 5 forgets its copies once the floor has risen.",
+		edits: []edit{{"store/migrate/migrate.go",
+			`r.Seq, r.Step, r.Phase, r.DryRun =`,
+			`r.Copyless = fence >= memory.PlainVersion; r.Seq, r.Step, r.Phase, r.DryRun =`}},
+		test: test{"store/shard", "TestAMigrationKeepsTheFormThatItBeganIn"},
+	},
+	{
+		name: "start-skips-patches", promise: check.Saved,
+		mistake: "A start leaves out the moves that have not been written back.",
+		edits:   []edit{{"store/packed/log.go", `unfit = s.replayPatch(ch)`, ``}},
+		test:    test{"store/packed", "TestStoreMatchesModel"},
 	},
 	{
 		name: "writes-land-behind-restore", promise: check.ProvenRollback,

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -48,10 +49,41 @@ func RemoveEvidence(store kv.Store, place memory.Hash, epoch uint64) (Saved, err
 	return saved, edit(store, func(b kv.Batch) { b.Delete(saved.Key) })
 }
 
-// SaveQuarantined copies a row out of quarantine. Its revision is that of the
-// record when the migration moved it.
+// SaveQuarantined copies a row out of the quarantine of a migration that began below store floor 5.
+// Its revision is that of the record when the migration moved it.
 func SaveQuarantined(store kv.Store, row wire.RowRef) (Saved, error) {
 	return save(store, layout.QuarantinePart.Key(row.Place, row.Revision))
+}
+
+// SaveRow copies a packed row as it is stored.
+func SaveRow(store kv.Store, ref wire.RowRef) (saved SavedRow, err error) {
+	rows, err := packed.Open(store, packed.Options{})
+	if err != nil {
+		return saved, err
+	}
+	snapshot := rows.SnapshotOf(ref.Place)
+	row, found := snapshot.Newest(packed.Query{Place: ref.Place, From: ref.Revision, Above: ref.Revision - 1})
+	if err = snapshot.Close(); err == nil && !found {
+		err = ErrAbsent
+	}
+	return SavedRow{ref.Place, row}, err
+}
+
+// A SavedRow is an owner's.
+type SavedRow struct {
+	place memory.Hash
+	row   packed.Row
+}
+
+// Plant writes it back, whatever has happened since.
+func (s SavedRow) Plant(store kv.Store) error {
+	rows, err := packed.Open(store, packed.Options{})
+	if err != nil {
+		return err
+	}
+	b := rows.Batch()
+	b.SetRow(s.place, s.row)
+	return errors.Join(b.Commit(), store.Sync())
 }
 
 // Saved is a key and its value as they were stored.

@@ -4,13 +4,12 @@ import (
 	"iter"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// LeftOut counts the quarantined rows that went because their record died.
-type LeftOut struct{ Erased, Expired uint64 }
+// A migration that began below store floor 5 keeps a copy of each moved row in quarantine.
 
-// LeftOut returns the counts of this View's edits.
-func (v *View) LeftOut() LeftOut { return v.leftOut }
+func (r *Row) mayHaveCopy() bool { return r.movedAt != 0 && r.flags&rekeyed == 0 }
 
 // Quarantine keeps a copy of the row where no read looks. The copy holds its
 // own value, whatever the size, and shares the row's embedding.
@@ -38,11 +37,18 @@ func (o *Owner) Quarantine(from uint64) iter.Seq[*Row] { return o.scan(layout.Qu
 // Release deletes a quarantined row whose record has met the given fate.
 func (o *Owner) Release(kept *Row, fate Fate) {
 	o.batch.Delete(o.key(layout.QuarantinePart, kept.revision))
-	switch fate {
-	case Erased:
-		o.leftOut.Erased++
-	case Expired:
-		o.leftOut.Expired++
-	case Alive, Replaced:
+	o.leftOut.count(fate)
+}
+
+// Rename stores the record under another name and layout. It keeps its epoch,
+// revision, deadline and times.
+func (l Live) Rename(name memory.Name, value []byte) {
+	o, row := l.owner, *l.row
+	o.unlink(&row)
+	row.name, row.movedAt = name, o.Now
+	if o.setValue(&row, value); row.due == 0 && !o.isKeyed(row.revision) {
+		o.schedule(&row, l.expiresAt) // it can no longer just lapse
 	}
+	o.store(&row)
+	o.link(&row)
 }

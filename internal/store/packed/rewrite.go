@@ -1,0 +1,87 @@
+package packed
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// A re-key changes a few bytes of nearly every row. Such a row goes into its tail like any other,
+// but the log has only a patch for it. So the disk takes it whole just once, when it is written back.
+
+var spareRewrites = sync.Pool{New: func() any { return new([]byte) }}
+
+func (b *batch) RewriteRow(place memory.Hash, was Row, bytes []byte) {
+	if b.rewritten == nil {
+		b.rewritten = spareRewrites.Get().(*[]byte)
+		*b.rewritten = (*b.rewritten)[:0]
+	}
+	start := len(*b.rewritten)
+	end := start + len(bytes)
+	both := appendPatch(append(*b.rewritten, bytes...), was.Bytes, bytes)
+	b.record.add(&change{kind: rowPatched, place: place, row: Row{Revision: was.Revision, Bytes: both[end:]}})
+	b.rows = append(b.rows, rowWrite{place: place, row: Row{was.Revision, was.Lapses, nil}, start: start, end: end, rewritten: true})
+	*b.rewritten = both[:end]
+}
+
+func (b *batch) WriteBack(place memory.Hash) { b.hurried = append(b.hurried, place) }
+
+// applyRewrites puts a batch's next rewrites into their tail, and returns how many those are.
+// One owner's come newest first, and make one run.
+func (b *batch) applyRewrites(writes []rowWrite) (n int) {
+	place := writes[0].place
+	for n = 1; n < len(writes) && writes[n].rewritten && writes[n].place == place && writes[n].row.Revision < writes[n-1].row.Revision; {
+		n++
+	}
+	var last memory.Namespace
+	entries := make([]entry, 0, n)
+	for i := range slices.Backward(writes[:n]) {
+		row := b.rowOf(&writes[i])
+		if name := nameIn(row.Bytes); len(entries) > 0 && name.Namespace == last {
+			entries = append(entries, entry{row, termOf(place, name), entries[len(entries)-1].spaces})
+		} else {
+			entries, last = append(entries, entryOf(place, row)), name.Namespace
+		}
+	}
+	s := b.source.store
+	s.setTail(s.tails.get(place).withRun(runOf(entries)))
+	return n
+}
+
+// replayPatch finds the row as the patch did, in the tail so far or on disk, since no write-back
+// has taken any of the owner's later changes. Only a pass may have dropped it, as lapsed.
+func (s *Store) replayPatch(ch *change) error {
+	b := s.batch()
+	was, found := b.Newest(Query{Place: ch.place, From: ch.row.Revision, Above: ch.row.Revision - 1})
+	if err := b.Discard(); err != nil || !found {
+		return err
+	}
+	bytes, fits := patched(was.Bytes, ch.row.Bytes)
+	if !fits {
+		return fmt.Errorf("%w: the log of tails has a patch that does not fit revision %d of place %s", kv.ErrCorrupt, was.Revision, ch.place)
+	}
+	s.apply(&change{kind: rowChanged, place: ch.place, row: Row{was.Revision, was.Lapses, bytes}})
+	return nil
+}
+
+// Rewriting returns the bytes of the tails that are due to be written back at once.
+func (s *Store) Rewriting() (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, place := range s.writeBack.long {
+		bytes += int64(s.tails.get(place).size())
+	}
+	return bytes
+}
+
+// SetRekeying says whether one owner after another is being rewritten. That empties the old segments by
+// itself, so meanwhile none is copied for its garbage, unless the disk needs the room.
+func (s *Store) SetRekeying(rekeying bool) {
+	if s.passes.rekeying && !rekeying {
+		s.passes.censusIn = 0
+	}
+	s.passes.rekeying = rekeying
+}
