@@ -109,6 +109,33 @@ func TestAnArrivalRefusesWhatNoDepartureMakes(t *testing.T) {
 }
 
 // BenchmarkTravel is the processor's part of a snapshot, at both ends together: 500 owners, of 100 rows or of 3,000.
+func TestAnOwnerThatWasDueForWriteBackArrivesWhole(t *testing.T) {
+	tr := newTrial(t, 0, map[string]int{})
+	b, state := tr.store.Batch(), tr.model.editing(places[0])
+	tr.change(b, state, places[0], 100)
+	b.WriteBack(places[0])
+	tr.check(b.Commit())
+	tr.check(tr.store.NextJob(func(memory.Hash) memory.Time { return 1 }).Commit()) // the first census
+
+	from, to := tr.store.Depart(wire.Everywhere, 1, wholeState), tr.store.Arrive(1, 1)
+	block, _ := from.Read(nil, nil, 1<<20)
+	tr.check(errors.Join(to.Write(block), from.Close(), to.End()))
+	b = tr.store.Batch()
+	b.DeleteSpan(layout.Owners(wire.Everywhere))
+	b.DropRows(wire.Everywhere)
+	to.Accept(b)
+	tr.check(b.Commit())
+
+	job := tr.store.NextJob(func(memory.Hash) memory.Time { return 1 })
+	for ; job.pass != nil; job = tr.store.NextJob(job.now) {
+		tr.check(job.Commit())
+	}
+	job.Run()
+	tr.check(errors.Join(to.Load(), job.Commit(), to.Finish(wire.Everywhere)))
+	tr.model = state
+	tr.checkAll(tr.store)
+}
+
 func BenchmarkTravel(b *testing.B) {
 	store, random := must(Open(memkv.New(), Options{})), rand.New(rand.NewPCG(1, 1))
 	for i := range 500 {

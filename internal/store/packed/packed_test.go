@@ -283,6 +283,7 @@ func (t *trial) stepJob() {
 		t.count(metRounds, t.job.cursor.thorough && t.job.cursor.more)
 		t.count(metTwoSeries, t.job.cursor.kind == moving && t.job.cursor.thorough && t.store.passes.collecting != nil && t.store.passes.collecting.kind == moving)
 		t.count(metRationed, len(t.job.unfinished) > 0)
+		t.check(t.job.err)
 		t.checkBalance()
 		t.check(t.job.Commit())
 		t.job, t.jobRan, t.jobs = nil, false, t.jobs+1
