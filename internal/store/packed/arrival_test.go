@@ -127,7 +127,7 @@ func TestAnOwnerThatWasDueForWriteBackArrivesWhole(t *testing.T) {
 	tr.check(b.Commit())
 
 	job := tr.store.NextJob(func(memory.Hash) memory.Time { return 1 })
-	for ; job.pass != nil; job = tr.store.NextJob(job.now) {
+	for ; job.pass != nil || job.ofRound; job = tr.store.NextJob(job.now) {
 		tr.check(job.Commit())
 	}
 	job.Run()

@@ -304,7 +304,7 @@ func (b *batch) commit() error {
 func (b *batch) applyRecord(s *Store) error {
 	next, applied := 0, 0 // among its rows
 	err := b.record.each(func(c *change) {
-		if c.kind != rowPatched {
+		if !c.isPatch() {
 			s.apply(c)
 		} else if next >= applied {
 			applied = next + b.applyRewrites(b.rows[next:])
@@ -344,7 +344,7 @@ func (s *Store) apply(c *change) {
 		s.mu.Unlock()
 		s.passes.censusIn = 0
 		s.retired.followDrop(c.places)
-	case tailWritten, rowPatched:
+	case tailWritten:
 	}
 }
 

@@ -2,6 +2,7 @@ package packed
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -162,11 +163,11 @@ func (j *Job) Commit() error {
 
 func (j *Job) logProgress(b kv.Batch) {
 	log := &j.store.log
-	var r record
+	r := slices.Clone(knowsPatches)
 	for _, place := range j.written {
 		r.add(&change{kind: tailWritten, place: place, before: j.before})
 	}
-	if r != nil {
+	if len(j.written) > 0 {
 		log.append(b, r)
 	}
 	if needed := j.store.writeBack.round.needed().index; needed > log.first {

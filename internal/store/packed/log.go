@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -47,7 +48,6 @@ const (
 	rowChanged   changeKind = 1 + iota // place, row; a delete has lapsed at time zero
 	tailWritten                        // place, before: the index up to which its changes are on disk
 	rangeDropped                       // places
-	rowPatched                         // place, row: its revision, and a patch as its bytes; from store version 5
 )
 
 // Code is the binary form.
@@ -57,10 +57,6 @@ func (ch *change) Code(c *codec.Coder) {
 		codec.Fixed(c, ch.place[:])
 		codec.Uint(c, &ch.row.Revision)
 		codec.Word(c, &ch.row.Lapses)
-		codec.Bytes(c, &ch.row.Bytes)
-	case rowPatched:
-		codec.Fixed(c, ch.place[:])
-		codec.Uint(c, &ch.row.Revision)
 		codec.Bytes(c, &ch.row.Bytes)
 	case tailWritten:
 		codec.Fixed(c, ch.place[:])
@@ -111,17 +107,18 @@ const replayStep = 64
 
 // replay reads the log twice, so that what has been written back takes no memory again.
 func (s *Store) replay() error {
-	written, dropped := map[memory.Hash]uint64{}, []change(nil)
+	written, dropped := map[memory.Hash]writtenUpTo{}, []change(nil)
 	s.log = tailLog{end: position{index: 1}}
 	err := s.eachLogged(0, math.MaxUint64, func(index uint64, r record) error {
 		s.log.first, s.log.end = cmp.Or(s.log.first, index), position{index + 1, s.log.end.bytes + int64(len(r))}
+		withPatches := bytes.HasPrefix(r, knowsPatches)
 		return r.each(func(ch *change) {
 			switch ch.kind {
 			case tailWritten:
-				written[ch.place] = ch.before
+				written[ch.place] = written[ch.place].after(ch.before, withPatches)
 			case rangeDropped:
 				dropped = append(dropped, change{places: ch.places, before: index + 1})
-			case rowChanged, rowPatched:
+			case rowChanged:
 			}
 		})
 	})
@@ -134,12 +131,12 @@ func (s *Store) replay() error {
 		err = s.eachLogged(lo, hi, func(index uint64, r record) (unfit error) {
 			malformed := r.each(func(ch *change) {
 				gone := func(drop change) bool { return index < drop.before && drop.places.Contains(ch.place) }
-				switch {
-				case unfit != nil || index < written[ch.place] || slices.ContainsFunc(dropped, gone):
-				case ch.kind == rowChanged:
+				switch upTo := written[ch.place]; {
+				case unfit != nil || ch.kind != rowChanged || slices.ContainsFunc(dropped, gone):
+				case ch.isPatch() && index >= upTo.patches:
+					unfit = s.replayPatch(ch, index >= upTo.rows)
+				case index >= upTo.rows:
 					s.apply(ch)
-				case ch.kind == rowPatched:
-					unfit = s.replayPatch(ch)
 				}
 			})
 			return cmp.Or(malformed, unfit)

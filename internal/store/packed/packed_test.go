@@ -238,9 +238,7 @@ func (t *trial) rewrite() {
 			t.change(b, next, place, 50)
 		}
 		if was, stored := next.owners[place].rows[row.Revision]; stored {
-			c := codec.Decoder(was.Bytes)
-			new(memory.Name).Code(&c)
-			row = Row{was.Revision, was.Lapses, append(codec.Append(nil, new(drawName(t.random))), c.Buffer()...)}
+			row = renamed(was, drawName(t.random))
 			b.RewriteRow(place, was, row.Bytes)
 			next.owners[place].rows[row.Revision] = row
 		}

@@ -1,16 +1,35 @@
 package packed
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // A re-key changes a few bytes of nearly every row. Such a row goes into its tail like any other,
 // but the log has only a patch for it. So the disk takes it whole just once, when it is written back.
+
+// isPatch reports whether a change's bytes are a revision and its patch. It has the form of a delete of no
+// row, because store version 4 replays the log before it learns that it is below the floor, and says so.
+func (ch *change) isPatch() bool { return ch.kind == rowChanged && ch.row.Revision == 0 }
+
+// knowsPatches begins the record of a Job. One of store version 4 has passed over its owners' patches.
+var knowsPatches = record(codec.Append(nil, &change{kind: tailWritten}))
+
+// writtenUpTo has the indexes of the log before which an owner's changes of either sort are on disk.
+type writtenUpTo struct{ rows, patches uint64 }
+
+func (w writtenUpTo) after(before uint64, withPatches bool) writtenUpTo {
+	if w.rows = max(w.rows, before); withPatches {
+		w.patches = max(w.patches, before)
+	}
+	return w
+}
 
 var spareRewrites = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -21,8 +40,8 @@ func (b *batch) RewriteRow(place memory.Hash, was Row, bytes []byte) {
 	}
 	start := len(*b.rewritten)
 	end := start + len(bytes)
-	both := appendPatch(append(*b.rewritten, bytes...), was.Bytes, bytes)
-	b.record.add(&change{kind: rowPatched, place: place, row: Row{Revision: was.Revision, Bytes: both[end:]}})
+	both := appendPatch(binary.AppendUvarint(append(*b.rewritten, bytes...), was.Revision), was.Bytes, bytes)
+	b.record.add(&change{kind: rowChanged, place: place, row: Row{Bytes: both[end:]}})
 	b.rows = append(b.rows, rowWrite{place: place, row: Row{was.Revision, was.Lapses, nil}, start: start, end: end, rewritten: true})
 	*b.rewritten = both[:end]
 }
@@ -53,17 +72,19 @@ func (b *batch) applyRewrites(writes []rowWrite) (n int) {
 
 // replayPatch finds the row as the patch did, in the tail so far or on disk, since no write-back
 // has taken any of the owner's later changes. Only a pass may have dropped it, as lapsed.
-func (s *Store) replayPatch(ch *change) error {
-	b := s.batch()
-	was, found := b.Newest(Query{Place: ch.place, From: ch.row.Revision, Above: ch.row.Revision - 1})
+func (s *Store) replayPatch(ch *change, mustFit bool) error {
+	var revision uint64
+	c, b := codec.Decoder(ch.row.Bytes), s.batch()
+	codec.Uint(&c, &revision)
+	was, found := b.Newest(Query{Place: ch.place, From: revision, Above: revision - 1})
 	if err := b.Discard(); err != nil || !found {
 		return err
 	}
-	bytes, fits := patched(was.Bytes, ch.row.Bytes)
-	if !fits {
-		return fmt.Errorf("%w: the log of tails has a patch that does not fit revision %d of place %s", kv.ErrCorrupt, was.Revision, ch.place)
+	if bytes, fits := patched(was.Bytes, c.Buffer()); fits {
+		s.apply(&change{kind: rowChanged, place: ch.place, row: Row{revision, was.Lapses, bytes}})
+	} else if mustFit {
+		return fmt.Errorf("%w: the log of tails has a patch that does not fit revision %d of place %s", kv.ErrCorrupt, revision, ch.place)
 	}
-	s.apply(&change{kind: rowChanged, place: ch.place, row: Row{was.Revision, was.Lapses, bytes}})
 	return nil
 }
 

@@ -66,18 +66,6 @@ var rollbackBugs = []bug{
 		test: test{"store/shard", "TestAMigrationKeepsTheFormThatItBeganIn"},
 	},
 	{
-		name: "write-back-outlives-drop", promise: check.Saved,
-		mistake: "An owner stays due for write-back while a snapshot replaces it, and so loses its new root.",
-		edits:   []edit{{"store/packed/writeback.go", `w.long = slices.DeleteFunc(w.long, places.Contains)`, ``}},
-		test:    test{"store/packed", "TestAnOwnerThatWasDueForWriteBackArrivesWhole"},
-	},
-	{
-		name: "start-skips-patches", promise: check.Saved,
-		mistake: "A start leaves out the moves that have not been written back.",
-		edits:   []edit{{"store/packed/log.go", `unfit = s.replayPatch(ch)`, ``}},
-		test:    test{"store/packed", "TestStoreMatchesModel"},
-	},
-	{
 		name: "writes-land-behind-restore", promise: check.ProvenRollback,
 		mistake: "Writes still go to the new names while the rows are being restored.",
 		edits: []edit{{"store/migrate/migrate.go",

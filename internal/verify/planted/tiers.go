@@ -351,4 +351,22 @@ var tierBugs = []bug{
 		edits:   []edit{{"node/upkeep/convert.go", `c.began) < roomLasts`, `c.began) >= 0`}},
 		test:    test{"node", "TestADeadReplicaHoldsUpNoConversion"},
 	},
+	{
+		name: "write-back-outlives-drop", promise: check.Saved,
+		mistake: "An owner stays due for write-back while a snapshot replaces it, and so loses its new root.",
+		edits:   []edit{{"store/packed/writeback.go", `w.long = slices.DeleteFunc(w.long, places.Contains)`, ``}},
+		test:    test{"store/packed", "TestAnOwnerThatWasDueForWriteBackArrivesWhole"},
+	},
+	{
+		name: "rekey-copies-twice", promise: check.Available,
+		mistake: "Segments are emptied of the rows that a re-key is about to rewrite anyway.",
+		edits:   []edit{{"store/packed/census.go", `if j.rekeying {`, `if false {`}},
+		test:    test{"store/packed", "TestARekeyWritesEachRowOnce"},
+	},
+	{
+		name: "start-skips-patches", promise: check.Saved,
+		mistake: "A start leaves out the moves that have not been written back.",
+		edits:   []edit{{"store/packed/log.go", `unfit = s.replayPatch(ch, index >= upTo.rows)`, ``}},
+		test:    test{"store/packed", "TestStoreMatchesModel"},
+	},
 }

@@ -1,0 +1,91 @@
+package packed
+
+import (
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+func renamed(row Row, name memory.Name) Row {
+	c := codec.Decoder(row.Bytes)
+	new(memory.Name).Code(&c)
+	return Row{row.Revision, row.Lapses, append(codec.Append(nil, &name), c.Buffer()...)}
+}
+
+// That binary stops at the floor, but with too little memory it has written tails back by then.
+func TestPatchesOutlastAStartOfStoreVersion4(t *testing.T) {
+	tr, place := newTrial(t, 12, map[string]int{}), places[0]
+	row := rowOf(1, memory.UntilErased, memory.Name{Owner: "o", Key: "old"}, 1, 40)
+	b := tr.store.Batch()
+	b.SetRow(place, row)
+	b.WriteBack(place)
+	tr.check(b.Commit())
+	settle(tr.store)
+
+	moved := renamed(row, memory.Name{Owner: "o", Key: "new"})
+	b = tr.store.Batch()
+	b.RewriteRow(place, row, moved.Bytes)
+	tr.check(b.Commit())
+	keys := tr.disk.Batch()
+	tr.store.log.append(keys, codec.Append(nil, &change{kind: tailWritten, place: place, before: tr.store.log.end.index}))
+	tr.check(keys.Commit())
+
+	tr.model.owners = map[memory.Hash]modelOwner{place: {rows: map[uint64]Row{1: moved}}}
+	tr.checkAll(must(Open(tr.disk, tr.opts)))
+}
+
+// settle runs Jobs until none is left, and returns the bytes that they have appended.
+func settle(s *Store) (appended int) {
+	for s.HasJob() {
+		job := s.NextJob(func(memory.Hash) memory.Time { return 1 })
+		must(0, job.Commit())
+		appended += job.bytes
+	}
+	return appended
+}
+
+func TestARekeyWritesEachRowOnce(t *testing.T) {
+	const owners, rounds, rowsInRound = 64, 16, 12
+	s := must(Open(memkv.New(), Options{PageBytes: 4 << 10, MemoryBytes: 64 << 20}))
+	s.sizes.segment, s.appender.limit, s.passes.censusIn = 128<<10, 128<<10, 0
+	rowAt := func(revision int) Row {
+		return rowOf(uint64(revision), memory.UntilErased, memory.Name{Owner: "o", Key: "k"}, revision, 400)
+	}
+	eachOwner := func(change func(Batch, memory.Hash)) (appended int) {
+		for owner := range owners {
+			b, place := s.Batch(), memory.Hash{byte(owner), 1}
+			change(b, place)
+			b.WriteBack(place)
+			must(0, b.Commit())
+			appended += settle(s)
+		}
+		return appended
+	}
+	for round := range rounds { // so that every segment has some of every owner
+		eachOwner(func(b Batch, place memory.Hash) {
+			for i := range rowsInRound {
+				b.SetRow(place, rowAt(1+round*rowsInRound+i))
+			}
+		})
+	}
+	onDisk := func() (bytes int) {
+		for _, size := range s.appender.sizes {
+			bytes += int(size)
+		}
+		return bytes
+	}
+	before := onDisk()
+
+	s.SetRekeying(true)
+	appended := eachOwner(func(b Batch, place memory.Hash) {
+		for revision := rounds * rowsInRound; revision > 0; revision-- {
+			b.RewriteRow(place, rowAt(revision), renamed(rowAt(revision), memory.Name{Owner: "p", Key: "k"}).Bytes)
+		}
+	})
+	s.SetRekeying(false)
+	if appended += settle(s); appended > before*5/4 || onDisk() > before*9/8 {
+		t.Errorf("for %d bytes it has appended %d, and left %d", before, appended, onDisk())
+	}
+}
