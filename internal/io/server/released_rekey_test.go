@@ -48,7 +48,10 @@ func TestAReKeyThatTheReleaseBeganEndsEitherWay(t *testing.T) {
 			if err := old.cluster.Ready(devtest.Context(t)); err != nil {
 				t.Fatal(err)
 			}
-			upgraded.must("", fmt.Sprintf("floor raise --fleet store %d --wait", memory.StoreVersion))
+			devtest.Eventually(t, func() error { // it is refused until the nodes have checked in
+				_, err := upgraded.run("", "floor", "raise", "--fleet=store", fmt.Sprint(memory.StoreVersion), "--wait")
+				return err
+			})
 			await(func(s *client.MigrationStatus) bool { return s.State == client.Moving && s.Moved < s.ToMove })
 			upgraded.must("", "migrate throttle dialogue max")
 			upgraded.must("", "migrate resume dialogue")
