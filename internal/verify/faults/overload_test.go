@@ -30,6 +30,7 @@ const (
 	goodWithin, eraseWithin = time.Second, 2 * time.Second
 
 	leastAtTwice, leastAtFourTimes = 0.7, 0.6 // of capacity
+	mostLateBehindAGateway         = 0.1      // of the calls, where it has the time to refuse them
 	normalWithin                   = 2 * time.Second
 	quietReadP99                   = 50 * time.Millisecond
 )
@@ -55,6 +56,17 @@ func TestOverload(t *testing.T) {
 		capacity := p.flood("turns", busy.turn, 4, leastAtFourTimes, busy, quiet)
 		p.stall(capacity, busy.turn, p.Nodes[0])
 		p.flood("puts", busy.put, 4, leastAtFourTimes, busy, quiet)
+	})
+	t.Run("relayed", func(t *testing.T) {
+		p := startPlatform(t, one, two)
+		busy, quiet := p.tenant("busy", 2000, p.overHTTP), p.tenant("quiet", 100, p.overHTTP)
+		p.mostLate = mostLateBehindAGateway
+		p.flood("puts", busy.put, 2, leastAtTwice, busy, quiet)
+	})
+	t.Run("inside", func(t *testing.T) {
+		p := startPlatform(t, one, "")
+		busy, quiet := p.tenant("busy", 2000, p.overHTTP), p.tenant("quiet", 100, p.overHTTP)
+		p.flood("turns", busy.turn, 2, leastAtTwice, busy, quiet)
 	})
 	t.Run("noise", func(t *testing.T) {
 		p := startPlatform(t, two, one)
@@ -100,22 +112,25 @@ func noisesOf(t *tenant) []nuisance {
 	}
 }
 
-// A platform is three nodes and a gateway, on cores of their own.
+// A platform is three nodes and a gateway, on cores of their own. A gateway that is given none runs inside a node.
 type platform struct {
 	*cluster
-	admin *client.Client
+	mostLate float64 // of a flood's calls
+	admin    *client.Client
 }
 
 func startPlatform(t *testing.T, nodeCores, gatewayCores string) platform {
-	p := platform{cluster: newCluster(t)}
+	p := platform{cluster: newCluster(t), mostLate: 1}
 	var err error
-	p.Cluster, err = dev.New(dev.Config{Binary: *lethe, Dir: p.dir, Nodes: 3, Gateways: 1})
+	p.Cluster, err = dev.New(dev.Config{Binary: *lethe, Dir: p.dir, Nodes: 3, Gateways: 1, GatewaysInNodes: gatewayCores == ""})
 	p.must(err)
 	t.Cleanup(func() { p.must(p.Close()) })
 	for _, node := range p.Nodes {
 		node.Argv = append([]string{"taskset", "-c", nodeCores}, node.Argv...)
 	}
-	p.Gateways[0].Argv = append([]string{"taskset", "-c", gatewayCores}, p.Gateways[0].Argv...)
+	for _, gateway := range p.Gateways {
+		gateway.Argv = append([]string{"taskset", "-c", gatewayCores}, gateway.Argv...)
+	}
 	p.must(p.Start(devtest.Context(t)))
 	p.admin = p.dial()
 	p.admin = p.admin.WithKey(p.newKey("admin", wire.Roles))
@@ -130,7 +145,7 @@ func (p platform) newKey(name string, roles []wire.Role) string {
 }
 
 func (p platform) overHTTP(key string) way {
-	return &overHTTP{address: p.Gateways[0].Address, key: key}
+	return &overHTTP{address: strings.TrimPrefix(p.Endpoint(), "http://"), key: key}
 }
 
 func (p platform) overGo(key string) way {
@@ -152,6 +167,9 @@ func (p platform) flood(name string, call timedCall, times, least float64, busy,
 	p.Logf("Another tenant: %v. Erases: %v. At half load: %v, and then %v", others.wait(), erases.wait(), ebb.wait(), after)
 	if goodput < least || len(others.failed)+len(erases.failed)+len(after.failed) > 0 {
 		p.Errorf("goodput must be %.0f%%, and nothing fail but the flood", 100*least)
+	}
+	if late := float64(flood.failed["late"]) / floodFor.Seconds() / capacity / times; late > p.mostLate {
+		p.Errorf("%.0f%% of the flood's calls have had neither an answer nor a refusal in time", 100*late)
 	}
 	return capacity
 }
