@@ -340,7 +340,7 @@ func TestTheLimitFollowsTheQueueBehindTheGate(t *testing.T) {
 }
 
 func randomWork(random *rand.Rand, now time.Duration) Work {
-	w := Work{Class(random.IntN(4)), wire.KeyID(fmt.Sprint(random.IntN(2))), ownerNumber(random.IntN(5)), 1 + random.Int64N(1<<random.IntN(6)), 0, false, random.Int64N(2) * 20}
+	w := Work{Class(random.IntN(4)), wire.KeyID(fmt.Sprint(random.IntN(2))), ownerNumber(random.IntN(5)), 1 + random.Int64N(1<<random.IntN(6)), 0, false, nil, random.Int64N(2) * 20}
 	if random.IntN(2) == 0 {
 		w.Deadline = now + time.Duration(random.IntN(900))*time.Millisecond
 	}

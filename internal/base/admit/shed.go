@@ -104,7 +104,7 @@ func (p *party) modestQueue() int {
 
 // spares reports whether work may stay in a queue that stands, since it has the time.
 func (t *trend) spares(w *Work, now time.Duration) bool {
-	return !t.pastGrace && (w.Deadline == 0 || w.Deadline-now > standsFor)
+	return !t.pastGrace && (w.Deadline == 0 || w.Deadline-now > standsFor) && (w.Stalls == nil || w.Stalls.lately(now))
 }
 
 // next returns the waiter whose turn it is, or nil. In a queue that stands, work that can still be prompt goes first.

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -8,15 +9,20 @@ import (
 const (
 	// recovery is how long after a stall a queue may still be its backlog.
 	recovery = 3 * time.Second
-	// Work that is just slow ends one by one.
-	freedTogether, lull = 32, 10 * time.Millisecond
+	// Work that is just slow ends one by one, and not so much in a moment.
+	freedTogether, moment = 32, 100 * time.Millisecond
 )
 
 // Stalls tell a backlog from a flood, though both make a queue grow. A backlog follows a time in which
-// no work came, or in which much that had entered was held up. The zero value is ready, and safe for concurrent use.
+// no work came, or in which much that had entered was held up. Waits then leap, where in a flood they creep.
+// The zero value is ready, and safe for concurrent use.
 type Stalls struct {
 	arrived, ended atomic.Int64
-	freed, freedAt atomic.Int64 // work that was held up, with no lull between
+
+	mu              sync.Mutex
+	began           time.Duration // this moment
+	usual, creeping time.Duration // the longest wait that was no leap, in the last moment and in this one
+	leaps           int           // in this one
 }
 
 // Arrived takes in that work has come.
@@ -25,20 +31,28 @@ func (s *Stalls) Arrived(now time.Duration) {
 	if gap > stallGap {
 		s.ended.Store(int64(now))
 	}
-	if gap > lull { // so that it is seldom written
+	if gap > moment/10 { // so that it is seldom written
 		s.arrived.Store(int64(now))
 	}
 }
 
 // Served takes in that work which is usually quick has ended.
 func (s *Stalls) Served(entered, now time.Duration) {
-	if now-entered <= burstWait {
+	waited := now - entered
+	if waited <= stallGap {
 		return
 	}
-	if now-time.Duration(s.freedAt.Swap(int64(now))) > lull {
-		s.freed.Store(0)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now-s.began > moment+stallGap {
+		s.creeping = 0
 	}
-	if s.freed.Add(1) >= freedTogether {
+	if now-s.began > moment {
+		s.began, s.usual, s.creeping, s.leaps = now, max(s.creeping, stallGap), 0, 0
+	}
+	if waited <= s.usual+stallGap {
+		s.creeping = max(s.creeping, waited)
+	} else if s.leaps++; s.leaps >= freedTogether {
 		s.ended.Store(int64(now))
 	}
 }

@@ -42,6 +42,8 @@ type Work struct {
 	Deadline time.Duration
 	// Impatient work joins no long queue, since its caller may give up at any moment.
 	Impatient bool
+	// Stalls, if set, give it a gate's Grace only in the time after one.
+	Stalls *Stalls
 	// Window, if set, is the most that its owner may hold with it. The gate is then idle only below that.
 	Window int64
 }

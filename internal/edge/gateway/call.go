@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/client"
@@ -23,6 +22,7 @@ import (
 // A call is one request on its way to the cluster.
 type call struct {
 	headers
+	desk     *desk
 	exchange *httpserver.Exchange // nil for a tool's call
 	doors    *Doors
 	caller   access.Caller
@@ -47,11 +47,13 @@ type call struct {
 }
 
 func (c *call) options() []client.CallOption {
-	return []client.CallOption{
-		client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter), client.ComputedEmbeddings(c.embedded),
-		client.MaxReplyBytes(c.maxReplyBytes()),
-		func(r *session.Request) { r.OnlyRepeat = c.onlyRepeat },
-	}
+	return []client.CallOption{c.applyOptions}
+}
+
+func (c *call) applyOptions(r *session.Request) {
+	r.Validity, r.IdempotencyKey, r.MaxReplyBytes = c.validFor, c.idempotencyKey, c.maxReplyBytes()
+	r.ComputedEmbeddings, r.OnlyRepeat, r.Stalls = c.embedded, c.onlyRepeat, c.demand.stalls
+	client.NotAfter(c.notAfter)(r)
 }
 
 // enter takes the call through the gates that come before its body is decoded.
@@ -116,9 +118,10 @@ func door[Body, Reply any](
 		if err != nil {
 			return err
 		}
-		buffer := buffers.Get().(*bytes.Buffer)
-		defer recycle(buffer)
-		c := &call{doors: &g.Doors, gates: g.gates, caller: caller, arrived: host.Elapsed()}
+		desk := desks.Get().(*desk)
+		defer desk.clear()
+		buffer := &desk.buffer
+		c := &call{desk: desk, doors: &g.Doors, gates: g.gates, caller: caller, arrived: host.Elapsed()}
 		c.exchange, _ = w.(*httpserver.Exchange)
 		defer c.leave()
 		if err := g.admit(w, r, c, buffer, (*Body)(nil)); err != nil {
@@ -160,7 +163,9 @@ func (g *gateway) admit(w http.ResponseWriter, r *http.Request, c *call, buffer 
 		return refusal
 	}
 	c.demand = demand{tenant: c.caller.Actor().Key, deadline: c.arrived + c.timeout, body: buffer.Bytes(), url: r.URL, templates: g.Templates}
-	c.demand.impatient = r.Header[api.HeaderTimeout] == nil
+	if r.Header[api.HeaderTimeout] == nil {
+		c.demand.impatient, c.demand.stalls = true, &g.gates.cpu.stalls
+	}
 	c.demand.glance(kind)
 	if err := c.enter(r.Context()); err != nil {
 		return err
@@ -198,15 +203,6 @@ func (g *gateway) explainFloor(r *http.Request, err error) error {
 	}
 	return memory.Errorf(memory.BelowFloor, "%s. This request declared no version: send the header %s, or give the client its `version`",
 		refusalOf(err).Message, api.HeaderVersion)
-}
-
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-func recycle(buffer *bytes.Buffer) {
-	if buffer.Cap() <= 1<<20 {
-		buffer.Reset()
-		buffers.Put(buffer)
-	}
 }
 
 // decodeBody does not look at the content type, so that `curl -d` works.

@@ -91,16 +91,16 @@ func orZero[T any](optional *T) (value T) {
 
 // From the client's results to reply bodies.
 
-func operationReply(r client.OperationResult) any {
+func (d *desk) operationReply(r client.OperationResult) any {
 	switch {
 	case r.Err != nil:
 		return api.Failure{Error: refusalOf(r.Err)}
 	case r.Get != nil:
 		return found(r.Get)
 	case r.List != nil:
-		return page(r.List)
+		return d.page(r.List)
 	case r.Search != nil:
-		return hits(r.Search)
+		return d.hits(r.Search)
 	case r.Write != nil:
 		return written(r.Write)
 	default:
@@ -120,16 +120,16 @@ func found(r *client.GetResult) *api.Found {
 	return reply
 }
 
-func page(r *client.ListResult) *api.Page {
-	reply := &api.Page{Memories: make([]api.Memory, len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era, Layout: r.Layout}
+func (d *desk) page(r *client.ListResult) *api.Page {
+	reply := &api.Page{Memories: d.roomFor(len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era, Layout: r.Layout}
 	for i := range r.Memories {
 		reply.Memories[i] = memoryOf(&r.Memories[i])
 	}
 	return reply
 }
 
-func hits(r *client.SearchResult) *api.Hits {
-	reply := &api.Hits{Memories: make([]api.Memory, len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era}
+func (d *desk) hits(r *client.SearchResult) *api.Hits {
+	reply := &api.Hits{Memories: d.roomFor(len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era}
 	for i := range r.Memories {
 		reply.Memories[i] = memoryOf(&r.Memories[i])
 		reply.Memories[i].Score = &r.Memories[i].Score

@@ -25,8 +25,9 @@ type demand struct {
 	class      admit.Class
 	tenant     wire.KeyID
 	deadline   time.Duration
-	impatient  bool // it has told no timeout
-	operations int  // at most
+	impatient  bool          // it has told no timeout
+	stalls     *admit.Stalls // then, those after which it may wait long
+	operations int           // at most
 
 	body      []byte
 	url       *url.URL
@@ -75,7 +76,7 @@ func (d *demand) work(class admit.Class, cost int64) admit.Work {
 	if d.owner == (memory.Hash{}) {
 		d.owner = hashOfOwner(d.ownerName())
 	}
-	return admit.Work{Class: class, Tenant: d.tenant, Owner: d.owner, Cost: cost, Deadline: d.deadline, Impatient: d.impatient}
+	return admit.Work{Class: class, Tenant: d.tenant, Owner: d.owner, Cost: cost, Deadline: d.deadline, Impatient: d.impatient, Stalls: d.stalls}
 }
 
 // ownerName is empty for a request about nobody's memories.

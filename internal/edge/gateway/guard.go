@@ -38,8 +38,10 @@ func (g guard) check(r *http.Request) error {
 		return nil
 	}
 	name := (&url.URL{Host: r.Host}).Hostname()
-	if _, err := netip.ParseAddr(name); err == nil || name == "" ||
-		slices.ContainsFunc(g.hosts, func(host string) bool { return strings.EqualFold(host, name) }) {
+	if name == "" || slices.ContainsFunc(g.hosts, func(host string) bool { return strings.EqualFold(host, name) }) {
+		return nil
+	}
+	if _, err := netip.ParseAddr(name); err == nil {
 		return nil
 	}
 	return memory.Errorf(memory.Forbidden, "this gateway has no TLS and does not answer to the host %q; call it as localhost, or start it with --allow-host", name)

@@ -35,7 +35,7 @@ func (c *call) get(ctx context.Context, body *api.Get) (*api.Found, error) {
 func (c *call) list(ctx context.Context, body *api.List) (*api.Page, error) {
 	result, err := c.client.List(ctx, c.listRequest(body), c.options()...)
 	c.rely(result.Validity, c.memoriesLive(result.Epoch, c.listed(*body, &result)))
-	return page(&result), err
+	return c.desk.page(&result), err
 }
 
 func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) {
@@ -45,7 +45,7 @@ func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) 
 func (c *call) searchEmbedded(ctx context.Context, body *api.Search) (*api.Hits, error) {
 	result, err := c.client.Search(ctx, c.searchRequest(body), c.options()...)
 	c.rely(result.Validity, c.memoriesLive(result.Epoch, c.searched(*body, &result)))
-	return hits(&result), err
+	return c.desk.hits(&result), err
 }
 
 func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Namespaces, error) {
@@ -137,7 +137,7 @@ func (c *call) batchEmbedded(ctx context.Context, body *api.Batch) (*api.Results
 	}
 	reply := &api.Results[any]{Results: make([]any, len(batch.Results))}
 	for i, result := range batch.Results {
-		reply.Results[i] = operationReply(result)
+		reply.Results[i] = c.desk.operationReply(result)
 	}
 	return reply, nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +18,12 @@ type metrics struct {
 	requests *prometheus.CounterVec
 	seconds  *prometheus.HistogramVec
 	lapses   prometheus.Counter
+	series   sync.Map // from a path and a code to their series, which a vector is slow to find
+}
+
+type series struct {
+	requests prometheus.Counter
+	seconds  prometheus.Observer
 }
 
 func newMetrics() *metrics {
@@ -41,6 +48,10 @@ func newMetrics() *metrics {
 }
 
 func (m *metrics) observe(path, code string, taken time.Duration) {
-	m.requests.WithLabelValues(path, code).Inc()
-	m.seconds.WithLabelValues(path).Observe(taken.Seconds())
+	found, ok := m.series.Load([2]string{path, code})
+	if !ok {
+		found, _ = m.series.LoadOrStore([2]string{path, code}, &series{m.requests.WithLabelValues(path, code), m.seconds.WithLabelValues(path)})
+	}
+	found.(*series).requests.Inc()
+	found.(*series).seconds.Observe(taken.Seconds())
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -38,6 +39,8 @@ type Request struct {
 	MaxReplyBytes int // of a request that only reads; 0 for no limit
 
 	Guard *wire.Guard // of its puts, or nil
+
+	Stalls *admit.Stalls // as in admit.Work, for a caller who has not told how long it waits
 }
 
 // A Reply is a response that may be handed on. It has no Err, and one Result for

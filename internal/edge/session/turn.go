@@ -77,6 +77,9 @@ func (c *Call) takeSeat(address string) (taken bool) {
 	if c.timeout != 0 {
 		work.Deadline = c.started + c.timeout
 	}
+	if j, data := c.job.(*dataJob); data {
+		work.Stalls = j.Stalls
+	}
 	if c.inDoubt() && work.Class != admit.Bulk { // to shed it would leave it so
 		work.Class = admit.Control
 	}

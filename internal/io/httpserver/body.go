@@ -49,11 +49,13 @@ func (b *requestBody) whole() bool { return errors.Is(b.ended, io.EOF) }
 
 // ReadAll reads a body of up to limit bytes.
 func ReadAll(w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, limit int64) (err error) {
-	body := http.MaxBytesReader(w, r.Body, limit)
-	if x, ok := w.(*Exchange); ok {
-		err = x.receive(body, r.ContentLength, buffer, limit)
-	} else {
-		_, err = buffer.ReadFrom(body)
+	switch x, connected := w.(*Exchange); {
+	case !connected:
+		_, err = buffer.ReadFrom(http.MaxBytesReader(w, r.Body, limit))
+	case r.ContentLength >= 0 && r.ContentLength <= limit:
+		err = x.receive(r.Body, r.ContentLength, buffer, limit)
+	default:
+		err = x.receive(http.MaxBytesReader(w, r.Body, limit), r.ContentLength, buffer, limit)
 	}
 	switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case tooLarge:
@@ -74,6 +76,10 @@ func (x *Exchange) receive(body io.Reader, length int64, buffer *bytes.Buffer, l
 	}
 	if length >= 0 {
 		limit = length
+	}
+	if limit <= ration.TinyBytes {
+		_, err := buffer.ReadFrom(body)
+		return err
 	}
 	if _, err := buffer.ReadFrom(io.LimitReader(body, ration.TinyBytes+1)); err != nil || buffer.Len() <= ration.TinyBytes {
 		return err
