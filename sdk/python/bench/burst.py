@@ -58,7 +58,7 @@ async def in_tasks(endpoint, starts):
         return start, time.time() - start
 
     async with AsyncLethe(endpoint) as lethe:
-        await lethe.get("u0", [], "0")  # which loads aiohttp
+        await lethe.get("u0", [], "0")  # which connects
         return await asyncio.gather(*map(turn, starts))
 
 

@@ -8,8 +8,9 @@ from collections import Counter
 
 import pytest
 
-from lethe import AsyncLethe, LetheError, OverloadedError, _aiohttp, _client, _clock, _session
-from lethe._session import NoReply, Options, Reply, Request, Session
+from lethe import AsyncLethe, LetheError, OverloadedError, _async_http, _client, _clock, _session
+from lethe._messages import NoReply, Reply, Request
+from lethe._session import Options, Session
 
 SERVED = Reply(200, {"Lethe-Valid-For-Ms": "750"}, b"{}")
 PUT, GET, ERASE = Options(writes=True), Options(reads=True), Options(writes=True, erases=True)
@@ -164,7 +165,7 @@ def test_an_event_loop_sheds_its_queue_only_if_that_keeps_growing(world, monkeyp
             world.now += gap
             await lethe._arun(lethe._call("/", {}, lambda *_: None, PUT))
 
-        monkeypatch.setattr(_aiohttp.AsyncPool, "send", send)
+        monkeypatch.setattr(_async_http.AsyncPool, "send", send)
         async with AsyncLethe("http://a") as lethe:
             calls = asyncio.gather(*(call() for _ in range(300)), return_exceptions=True)
             await asyncio.sleep(0)

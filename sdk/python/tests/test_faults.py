@@ -25,7 +25,7 @@ from lethe import (
     Put,
     RevisionMismatchError,
     UnavailableError,
-    _results,
+    _decoding,
 )
 
 
@@ -45,12 +45,12 @@ def test_paused_reader(lethe, other, owner, monkeypatch, valid_for):
 
     def pause(*fields):
         monkeypatch.undo()
-        page = _results.Page(*fields)
+        page = _decoding.Page(*fields)
         assert len(page) == 2
         other.erase_namespace(owner, ["secret"])
         return page
 
-    monkeypatch.setattr(_results, "Page", pause)
+    monkeypatch.setattr(_decoding, "Page", pause)
     assert [memory.namespace for memory in lethe.list(owner, valid_for=valid_for)] == [("kept",)]
 
 

@@ -7,8 +7,8 @@ import threading
 import pytest
 
 from lethe import UnavailableError
-from lethe._http import BlockingPool, _route
-from lethe._session import NoReply, Request
+from lethe._http import BlockingPool
+from lethe._messages import NoReply, Request, route
 
 OK = b"HTTP/1.1 200 OK\r\nlethe-valid-for-ms: 50\r\n"
 WHOLE = OK + b"Content-Length: 2\r\n\r\nhi"
@@ -91,5 +91,5 @@ def test_only_the_endpoint_gets_a_request(connect, proxy, endpoint, owner, monke
     ],
 )
 def test_an_endpoint_may_have_any_host_and_a_path(url, server, head):
-    assert _route(url)[0] == server
-    assert _route(url)[1].startswith(head)
+    assert route(url)[0] == server
+    assert route(url)[1].startswith(head)

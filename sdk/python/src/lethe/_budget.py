@@ -28,6 +28,7 @@ class Budget:
     def __init__(self) -> None:
         self._accounts: dict[Hashable, _Account] = {}
         self._tidy_at = 0.0
+        self.in_use = False  # until the first refusal, calls need not ask
 
     def take(self, parties: Sequence[Hashable], now: float, patience: float, *, overtaken: bool) -> float:
         """Pays for an attempt, or gives the seconds until its place in line. An overtaken call gets neither."""
@@ -56,7 +57,7 @@ class Budget:
     def refused(self, party: Hashable, scope: str | None, now: float) -> None:
         [account] = self._open([party], now) or [_Account(scope)]
         account.scope, account.until, account.balance = scope, now + _MEMORY, min(account.balance, _FULL)
-        self._accounts[party] = account
+        self._accounts[party], self.in_use = account, True
 
     def _open(self, parties: Sequence[Hashable], now: float) -> list[_Account]:
         if not self._accounts:

@@ -4,48 +4,61 @@ from collections import deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
-from functools import partial
 from typing import Any
 
-from . import _erases, _results
+from . import _decoding, _erases
 from ._clock import MAX_VALIDITY, Validity
 from ._errors import LetheError, OutcomeUnknownError, error_for
+from ._messages import QuickRead
 from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
-from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
+from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
 from ._session import Options, Plan, Session, StrayReplyError
+from ._together import MAX_RECORDS
+
+_READS = (List, Get, Search)
 
 
 def _options(ops: Sequence[Operation], valid_for: float | None, idempotency_key: str | None) -> Options:
-    return Options(
-        reads=not all(op.writes for op in ops),
-        writes=any(op.writes for op in ops),
-        erases=any(isinstance(op, EraseKey) for op in ops),
-        renews=any(isinstance(op, Get | List | Search) and op.refresh_ttl for op in ops),
-        scans=any(isinstance(op, Search) or (isinstance(op, List) and (op.filter or op.order)) for op in ops),
-        valid_for=valid_for,
-        idempotency_key=idempotency_key,
-    )
+    options = Options(valid_for=valid_for, idempotency_key=idempotency_key)
+    for op in ops:
+        if isinstance(op, _READS):
+            options.reads = True
+            options.renews |= bool(op.refresh_ttl)
+            options.scans |= bool(op.filter or op.order) if isinstance(op, List) else isinstance(op, Search)
+        else:
+            options.writes = True
+            options.erases |= isinstance(op, EraseKey)
+    return options
 
 
-def _decode(owner: str, op: Operation, reply: Json, validity: Validity) -> Any:
+def _result(owner: str, op: Operation, reply: _decoding.Answer, validity: Validity) -> Any:
     result = op.decode(reply, validity)
     namespace = tuple(op.namespace or ())
-    if isinstance(op, Get) and isinstance(result, Found) and (memory := result.memory):
-        if (memory.owner, memory.namespace, memory.key) != (owner, namespace, op.key):
-            raise StrayReplyError
-    elif isinstance(result, Page):
-        for memory in result:
-            if memory.owner != owner or memory.namespace[: len(namespace)] != namespace:
+    if isinstance(result, Page):
+        depth = len(namespace)
+        for each in result.memories:
+            if each.owner != owner or (each.namespace != namespace and each.namespace[:depth] != namespace):
                 raise StrayReplyError
+    elif isinstance(op, Get) and isinstance(result, Found):
+        memory = result.memory
+        if memory and (memory.owner, memory.namespace, memory.key) != (owner, namespace, op.key):
+            raise StrayReplyError
     return result
 
 
 def single(
     session: Session, owner: str, op: Operation, *, valid_for: float | None = None, idempotency_key: str | None = None
 ) -> Plan[Any]:
+    def decode(reply: bytes, validity: Validity) -> Any:
+        return _result(owner, op, _decoding.answer(reply), validity)
+
     path = "/v1/erase" if isinstance(op, EraseKey) else "/v1/memories/" + op.verb
-    options = _options([op], valid_for, idempotency_key)
-    return session._call(path, op.body() | {"owner": owner}, partial(_decode, owner, op), options)
+    body, options = op.body(), _options((op,), valid_for, idempotency_key)
+    if not (options.writes or options.scans or options.renews) and isinstance(owner, str):
+        records = body.get("limit", 1)
+        if isinstance(records, int) and 0 < records < MAX_RECORDS:
+            options.quick = QuickRead(owner, op.verb, body, records)
+    return session._call(path, {"owner": owner, **body}, decode, options)
 
 
 def put(
@@ -226,10 +239,10 @@ def batch(
     """
     ops = list(operations)
 
-    def decode(reply: Json, validity: Validity) -> list[Any]:
+    def decode(reply: bytes, validity: Validity) -> list[Any]:
         return [
-            error_for(**result["error"]) if "error" in result else _decode(owner, op, result, validity)
-            for op, result in zip(ops, reply["results"], strict=True)
+            error_for(each.error["code"], each.error["message"]) if each.error else _result(owner, op, each, validity)
+            for op, each in zip(ops, _decoding.given(_decoding.answer(reply).results), strict=True)
         ]
 
     body = {"owner": owner, "operations": [{op.verb: op.body()} for op in ops]} | ({"guard": guard} if guard else {})
@@ -264,14 +277,14 @@ def namespaces(
         **({"cursor": cursor} if cursor else {}),
     }
     return session._call(
-        "/v1/namespaces/list", body, _results.namespaces, Options(reads=True, scans=True, valid_for=valid_for)
+        "/v1/namespaces/list", body, _decoding.namespaces, Options(reads=True, scans=True, valid_for=valid_for)
     )
 
 
 def owners(session: Session, *, limit: int = 100, cursor: str | None = None) -> Plan[Owners]:
     """Reads one page of the owners that have a live memory."""
     return session._call(
-        "/v1/owners/list", {"limit": limit, "cursor": cursor}, _results.owners, Options(reads=True, scans=True)
+        "/v1/owners/list", {"limit": limit, "cursor": cursor}, _decoding.owners, Options(reads=True, scans=True)
     )
 
 
@@ -288,19 +301,19 @@ def erase_namespace(
     """Erases the memories in a namespace and below it."""
     body = {"owner": owner, "scope": "namespace", "namespace": namespace}
     options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
-    return session._call("/v1/erase", body, _results.erased, options)
+    return session._call("/v1/erase", body, _decoding.erased_scope, options)
 
 
 def erase_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[Erased]:
     """Erases all that an owner has."""
     body = {"owner": owner, "scope": "owner"}
     options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
-    return _erases.note((yield from session._call("/v1/erase", body, _results.erased, options)))
+    return _erases.note((yield from session._call("/v1/erase", body, _decoding.erased_scope, options)))
 
 
 def receipt(session: Session, receipt: str) -> Plan[Receipt]:
     """Asks how far an erase has come."""
-    return session._call("/v1/receipts/get", {"receipt": receipt}, _results.receipt, Options())
+    return session._call("/v1/receipts/get", {"receipt": receipt}, _decoding.receipt, Options())
 
 
 class Walk:

@@ -7,17 +7,16 @@ import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from . import _calls
+from ._async_http import AsyncPool
 from ._clock import MAX_VALIDITY, elapsed
 from ._http import BlockingPool
+from ._messages import NoReply, Reply, Request
 from ._operations import List, Namespace, Order
 from ._results import Memory
-from ._session import NoReply, Plan, Reply, Request, Session, overtaken
-
-if TYPE_CHECKING:
-    from ._aiohttp import AsyncPool
+from ._session import Plan, Session, overtaken
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -38,13 +37,13 @@ class Runner(Session):
         return {}
 
     @functools.cached_property
-    def _async_pools(self) -> "dict[tuple[int, asyncio.AbstractEventLoop], AsyncPool]":
+    def _async_pools(self) -> dict[tuple[int, asyncio.AbstractEventLoop], AsyncPool]:
         return {}
 
     def _pool(self) -> BlockingPool:
         # A forked child that used its parent's connections could be handed the parent's replies.
         pid = os.getpid()
-        return self._pools.get(pid) or self._pools.setdefault(pid, BlockingPool(self._tls))
+        return self._pools.get(pid) or self._pools.setdefault(pid, BlockingPool(self._tls, self._common_headers()))
 
     def _run(self, plan: Plan[T]) -> T:
         pool = self._pool()
@@ -65,7 +64,8 @@ class Runner(Session):
         outcome = None
         pool.arrivals.append(arrival := elapsed())
         async with pool.turn:
-            overtaken.set(pool.arrivals[0] - arrival > _OVERTAKEN_AFTER)
+            if late := pool.arrivals[0] - arrival > _OVERTAKEN_AFTER:
+                overtaken.set(True)
             while True:
                 try:
                     step = plan.send(outcome)
@@ -73,14 +73,17 @@ class Runner(Session):
                     result: T = end.value
                     return result
                 finally:
-                    overtaken.set(False)
-                if isinstance(step, Request):
-                    outcome = await (self._send_beside_loop(step) if step.urgent else pool.send(step))
-                else:
+                    if late:
+                        overtaken.set(False)
+                if not isinstance(step, Request):
                     await asyncio.sleep(step)
+                elif step.quick:
+                    outcome = await pool.together.send(step, step.quick)
+                else:
+                    outcome = await (self._send_beside_loop(step) if step.urgent else pool.send(step))
 
     async def _send_beside_loop(self, request: Request) -> Reply | NoReply:
-        """Takes one turn of the loop, where aiohttp takes four, which on a busy loop outlast any validity."""
+        """Takes one turn of the loop, where the pool takes two or more, which may outlast any validity."""
         thread = ThreadPoolExecutor(1)
         reply, lapses_at = thread.submit(self._pool().send, request), elapsed() + MAX_VALIDITY
         thread.shutdown(wait=False)
@@ -88,13 +91,11 @@ class Runner(Session):
             await asyncio.sleep(0 if elapsed() < lapses_at else 0.01)
         return reply.result()
 
-    async def _open_async_pool(self) -> "AsyncPool":
-        from ._aiohttp import AsyncPool  # slow to import, and of no use to a blocking program
-
+    async def _open_async_pool(self) -> AsyncPool:
         for pid, loop in list(self._async_pools):
             if loop.is_closed():
                 self._async_pools.pop((pid, loop), None)
-        pool = self._async_pools[_this_loop()] = AsyncPool(self._tls)
+        pool = self._async_pools[_this_loop()] = AsyncPool(self._tls, self._common_headers())
         await pool.close_with_loop()
         return pool
 

@@ -1,38 +1,21 @@
 """Blocking HTTP. A general client took more CPU than all the rest of a call (journal/checkpointer.md)."""
 
 import contextlib
-import functools
+import select
 import socket
 import ssl
 import weakref
-from collections import deque
-from typing import NamedTuple
-from urllib.parse import quote, urlsplit
-
-import httptools
+from collections import defaultdict, deque
 
 from ._clock import elapsed
-from ._session import NoReply, Reply, Request
+from ._messages import NoReply, Reply, ReplyReader, Request, Server, route, serialize
 
 CONNECTIONS = 64
-_READ_BYTES = 64 << 10
+READ_BYTES = 120 << 10  # from 128 KiB on, each buffer might be mapped anew
 
 
-class _Server(NamedTuple):
-    host: str
-    port: int
-    secure: bool
-
-
-@functools.lru_cache(maxsize=1024)
-def _route(url: str) -> tuple[_Server, str]:
-    """Also gives the first lines of a request."""
-    parts = urlsplit(url)
-    secure, host = parts.scheme == "https", (parts.hostname or "").encode("idna").decode()
-    path = quote(parts.path, safe="/%:@!$&'()*+,;=")
-    authority = (f"[{host}]" if ":" in host else host) + (f":{parts.port}" if parts.port else "")
-    head = f"POST {path} HTTP/1.1\r\nHost: {authority}\r\nAccept-Encoding: identity\r\nUser-Agent: lethe-python\r\n"
-    return _Server(host, parts.port or (443 if secure else 80), secure), head
+def not_connected(cause: Exception) -> NoReply:
+    return NoReply(cause, sent=False, hopeless=isinstance(cause, ssl.SSLCertVerificationError | UnicodeError))
 
 
 def _left(deadline: float) -> float:
@@ -42,114 +25,98 @@ def _left(deadline: float) -> float:
     return left
 
 
-class _Response:
-    """Takes the parser's events."""
+class _Connection:
+    """Its socket never blocks, since to set a timeout for each wait would double the system calls."""
 
-    def __init__(self) -> None:
-        self.status, self.reusable = 0, False
-        self._headers: dict[str, str] = {}
-        self._body: list[bytes] = []
-        self._reply: Reply | None = None
+    def __init__(self, sock: socket.socket) -> None:
+        sock.setblocking(False)
+        self.reusable = False
+        self._socket, self._reader = sock, ReplyReader()
+        self._poll = select.poll() if hasattr(select, "poll") else None  # Windows has none
 
-    def read(self, sock: socket.socket, deadline: float) -> Reply:
-        self._parser = httptools.HttpResponseParser(self)
-        while not self._reply:
-            sock.settimeout(_left(deadline))
-            if data := sock.recv(_READ_BYTES):
-                self._parser.feed_data(data)
-            elif self.status >= 200 and not {"Content-Length", "Transfer-Encoding"} & self._headers.keys():
-                self.on_message_complete()
-            else:
-                raise ConnectionError("the connection was closed before the end of a reply")
-        del self._parser  # which holds this in turn
-        return self._reply
+    def is_quiet(self) -> bool:
+        """Anything on an idle connection is its end, or would pass for the next reply."""
+        return not self._wait(0)
 
-    def on_message_begin(self) -> None:
-        self._headers, self._body, self.reusable = {}, [], False
+    def exchange(self, data: bytes, deadline: float) -> Reply:
+        self.reusable = False
+        written = self._write(data, deadline)
+        while True:
+            self._wait(_left(deadline))
+            try:
+                received = self._socket.recv(READ_BYTES)
+            except (BlockingIOError, ssl.SSLWantReadError):
+                continue
+            if reply := self._reader.feed(received):
+                self.reusable = written and self._reader.reusable
+                return reply
 
-    def on_header(self, name: bytes, value: bytes) -> None:
-        """Trailers come here too, and must replace nothing."""
-        self._headers.setdefault(name.decode("latin-1").title(), value.decode("latin-1").rstrip())
+    def close(self) -> None:
+        self._socket.close()
 
-    def on_headers_complete(self) -> None:
-        self.status = self._parser.get_status_code()
-        self.reusable = self._parser.should_keep_alive() and not self._reply
-
-    def on_body(self, body: bytes) -> None:
-        self._body.append(body)
-
-    def on_message_complete(self) -> None:
-        if self.status >= 200 and not self._reply:
-            self._reply = Reply(self.status, self._headers, b"".join(self._body))
-
-
-def _write(sock: socket.socket, data: bytes, deadline: float) -> bool:
-    """It is false if the server has hung up, which may have refused the request first."""
-    rest = memoryview(data)
-    with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+    def _write(self, data: bytes, deadline: float) -> bool:
+        """It is false if the server has hung up, which may have refused the request first."""
+        rest = memoryview(data)
         while rest:
-            sock.settimeout(_left(deadline))
-            rest = rest[sock.send(rest) :]
-    return not rest
+            try:
+                rest = rest[self._socket.send(rest) :]
+            except (BlockingIOError, ssl.SSLWantWriteError, ssl.SSLWantReadError) as want:
+                self._wait(_left(deadline), to_write=not isinstance(want, ssl.SSLWantReadError))
+            except (BrokenPipeError, ConnectionResetError):
+                return False
+        return True
+
+    def _wait(self, seconds: float, *, to_write: bool = False) -> bool:
+        if self._poll is None:
+            mine = [self._socket]
+            return any(select.select([] if to_write else mine, mine if to_write else [], mine, seconds))
+        self._poll.register(self._socket, select.POLLOUT if to_write else select.POLLIN)
+        return bool(self._poll.poll(1000 * seconds))
 
 
-def _is_quiet(sock: socket.socket) -> bool:
-    """Anything on an idle connection is its end, or would pass for the next reply."""
-    sock.setblocking(False)
-    try:
-        sock.recv(1)
-    except OSError as error:
-        return isinstance(error, BlockingIOError | ssl.SSLWantReadError)
-    return False
-
-
-def _close_all(idle: dict[_Server, deque[socket.socket]]) -> None:
-    for sockets in list(idle.values()):
+def _close_all(idle: dict[Server, deque[_Connection]]) -> None:
+    for connections in list(idle.values()):
         with contextlib.suppress(IndexError):
             while True:
-                sockets.pop().close()
+                connections.pop().close()
 
 
 class BlockingPool:
     """The connections of one process."""
 
-    def __init__(self, tls: ssl.SSLContext | None) -> None:
-        self._tls = tls
-        self._idle: dict[_Server, deque[socket.socket]] = {}
+    def __init__(self, tls: ssl.SSLContext | None, common_headers: str = "") -> None:
+        self._tls, self._common_headers = tls, common_headers
+        self._idle: dict[Server, deque[_Connection]] = defaultdict(deque)
         weakref.finalize(self, _close_all, self._idle)
 
     def send(self, request: Request) -> Reply | NoReply:
         deadline = elapsed() + request.timeout
         try:
-            server, head = _route(request.url)
-            idle = self._idle.setdefault(server, deque())
-            sock = self._reuse(idle) or self._connect(server, deadline)
+            server, head = route(request.url)
+            idle = self._idle[server]
+            connection = self._reuse(idle) or self._connect(server, deadline)
         except (OSError, UnicodeError) as cause:
-            return NoReply(cause, sent=False, hopeless=isinstance(cause, ssl.SSLCertVerificationError | UnicodeError))
-        head += "".join([f"{name}: {value}\r\n" for name, value in request.headers.items()])
-        data, reusable = f"{head}Content-Length: {len(request.body)}\r\n\r\n".encode() + request.body, False
+            return not_connected(cause)
         try:
-            written, response = _write(sock, data, deadline), _Response()
-            reply = response.read(sock, deadline)
-            reusable = written and response.reusable
-            return reply
-        except (OSError, httptools.HttpParserError, httptools.HttpParserUpgrade) as cause:
+            return connection.exchange(serialize(head + self._common_headers, request), deadline)
+        except OSError as cause:
             return NoReply(cause, sent=True)
         finally:
-            if reusable and len(idle) < CONNECTIONS:
-                idle.append(sock)
+            if connection.reusable and len(idle) < CONNECTIONS:
+                idle.append(connection)
             else:
-                sock.close()
+                connection.close()
 
     @staticmethod
-    def _reuse(idle: deque[socket.socket]) -> socket.socket | None:
-        with contextlib.suppress(IndexError):
-            while not _is_quiet(sock := idle.pop()):
-                sock.close()
-            return sock
-        return None
+    def _reuse(idle: deque[_Connection]) -> _Connection | None:
+        try:
+            while not (connection := idle.pop()).is_quiet():
+                connection.close()
+        except IndexError:
+            return None
+        return connection
 
-    def _connect(self, server: _Server, deadline: float) -> socket.socket:
+    def _connect(self, server: Server, deadline: float) -> _Connection:
         with contextlib.ExitStack() as on_failure:
             sock = on_failure.enter_context(socket.create_connection((server.host, server.port), _left(deadline)))
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -158,7 +125,7 @@ class BlockingPool:
                 sock.settimeout(_left(deadline))
                 sock = self._tls.wrap_socket(sock, server_hostname=server.host.rstrip("."))
             on_failure.pop_all()
-        return sock
+        return _Connection(sock)
 
     def close(self) -> None:
         _close_all(self._idle)

@@ -7,7 +7,7 @@ from dataclasses import KW_ONLY, dataclass
 from datetime import datetime, timedelta
 from typing import Any, ClassVar, Literal
 
-from . import _results
+from . import _decoding
 from ._errors import InvalidRequestError
 from ._results import Json
 
@@ -21,18 +21,8 @@ Order = Literal["key", "-key"]
 """By the keys' bytes in UTF-8, rising or falling."""
 
 
-def _lifetime(ttl: float | timedelta | None, expires_at: datetime | None, keep_until_erased: bool) -> Json:
-    if expires_at is not None and expires_at.utcoffset() is None:
-        raise InvalidRequestError("expires_at has no time zone; give it one, as in datetime.now(UTC)")
-    return {
-        "ttl_seconds": ttl.total_seconds() if isinstance(ttl, timedelta) else ttl,
-        "expires_at": expires_at and expires_at.isoformat(),
-        "keep_until_erased": keep_until_erased,
-    }
-
-
 def _if_set(**fields: object) -> Json:
-    """Keeps the rare fields out of most requests."""
+    """Keeps the rare fields out of most requests, since each costs both ends time."""
     return {name: value for name, value in fields.items() if value is not None}
 
 
@@ -58,11 +48,13 @@ class Get:
 
     verb: ClassVar = "get"
     writes: ClassVar = False
-    decode = staticmethod(_results.found)
+    decode = staticmethod(_decoding.found)
 
     def body(self) -> Json:
-        name = {"namespace": self.namespace, "key": self.key}
-        return name | {"with_embeddings": self.with_embeddings} | _if_set(refresh_ttl=self.refresh_ttl or None)
+        body: Json = {"namespace": self.namespace, "key": self.key}
+        if self.with_embeddings or self.refresh_ttl:
+            body |= {"with_embeddings": self.with_embeddings, "refresh_ttl": self.refresh_ttl}
+        return body
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,17 +68,15 @@ class _Selection:
     refresh_ttl: bool = False
 
     writes: ClassVar = False
-    decode = staticmethod(_results.page)
+    decode = staticmethod(_decoding.page)
 
     def selection(self) -> Json:
-        return {
-            "namespace": self.namespace,
-            "filter": self.filter,
-            "limit": self.limit,
-            "offset": self.offset,
-            "with_embeddings": self.with_embeddings,
-            **_if_set(refresh_ttl=self.refresh_ttl or None),
-        }
+        body: Json = {"namespace": self.namespace, "limit": self.limit}
+        if self.filter is not None or self.offset != 0:
+            body |= {"filter": self.filter, "offset": self.offset}
+        if self.with_embeddings or self.refresh_ttl:
+            body |= {"with_embeddings": self.with_embeddings, "refresh_ttl": self.refresh_ttl}
+        return body
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -101,7 +91,9 @@ class List(_Selection):
     verb: ClassVar = "list"
 
     def body(self) -> Json:
-        return self.selection() | {"cursor": self.cursor} | _if_set(order=self.order, start=self.start, end=self.end)
+        if self.cursor is self.order is self.start is self.end is None:
+            return self.selection()
+        return self.selection() | _if_set(cursor=self.cursor, order=self.order, start=self.start, end=self.end)
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -129,15 +121,19 @@ class _Write:
     if_epoch: int | None = None
 
     writes: ClassVar = True
-    decode = staticmethod(_results.written)
+    decode = staticmethod(_decoding.written)
 
     def terms(self) -> Json:
-        return {
-            "namespace": self.namespace,
-            "key": self.key,
-            **_if_set(if_revision=self.if_revision, if_epoch=self.if_epoch),
-            **_lifetime(self.ttl, self.expires_at, self.keep_until_erased),
-        }
+        body: Json = {"namespace": self.namespace, "key": self.key}
+        if self.ttl is not None:
+            body["ttl_seconds"] = self.ttl.total_seconds() if isinstance(self.ttl, timedelta) else self.ttl
+        if self.expires_at is not None:
+            if self.expires_at.utcoffset() is None:
+                raise InvalidRequestError("expires_at has no time zone; give it one, as in datetime.now(UTC)")
+            body["expires_at"] = self.expires_at.isoformat()
+        if self.keep_until_erased:
+            body["keep_until_erased"] = self.keep_until_erased
+        return body | _if_set(if_revision=self.if_revision, if_epoch=self.if_epoch)
 
 
 @dataclass(frozen=True, slots=True)
@@ -199,7 +195,7 @@ class Check:
 
     verb: ClassVar = "check"
     writes: ClassVar = True
-    decode = staticmethod(_results.written)
+    decode = staticmethod(_decoding.written)
 
     def body(self) -> Json:
         return {"namespace": self.namespace, "key": self.key} | _if_set(if_revision=self.if_revision)
@@ -214,7 +210,7 @@ class EraseKey:
 
     verb: ClassVar = "erase"
     writes: ClassVar = True
-    decode = staticmethod(_results.erased)
+    decode = staticmethod(_decoding.erased)
 
     def body(self) -> Json:
         return {"scope": "key", "namespace": self.namespace, "key": self.key}

@@ -6,11 +6,10 @@ from datetime import datetime
 from typing import Any
 
 from ._clock import Validity
+from ._json import Json as Json
 
-Json = dict[str, Any]
 
-
-@dataclass(slots=True)
+@dataclass  # with slots, msgspec would take twice as long to fill in the defaults
 class Memory:
     """A live record."""
 
@@ -136,61 +135,3 @@ class Receipt:
         """How many memories went with their sources. None while they are being counted, and after a restore."""
         count: int | None = self.details.get("derived_erased")
         return count
-
-
-def _deadline(text: str | None) -> datetime | None:
-    return None if text is None else datetime.fromisoformat(text)
-
-
-def memory(body: Json) -> Memory:
-    return Memory(
-        body["owner"],
-        tuple(body["namespace"]),
-        body["key"],
-        body["value"],
-        body["revision"],
-        datetime.fromisoformat(body["created_at"]),
-        datetime.fromisoformat(body["updated_at"]),
-        _deadline(body["expires_at"]),
-        body.get("score"),
-        body.get("embedding"),
-        body.get("more_embeddings"),
-        tuple((tuple(each["namespace"]), each["key"]) for each in body["ancestors"]) if "ancestors" in body else (),
-        "derived" in body or "ancestors" in body,
-        body.get("first_revision"),
-        tuple(body["expires_with"]) if "expires_with" in body else None,
-    )
-
-
-def _owner(body: Json) -> tuple[str, float | None, int]:
-    return body["owner_id"], body.get("owner_erased_seconds_ago"), body.get("era", 0)
-
-
-def found(body: Json, validity: Validity) -> Found:
-    return Found(body["memory"] and memory(body["memory"]), body["epoch"], validity, *_owner(body))
-
-
-def page(body: Json, validity: Validity) -> Page:
-    return Page([memory(each) for each in body["memories"]], body.get("cursor"), body["epoch"], validity, *_owner(body))
-
-
-def namespaces(body: Json, validity: Validity) -> Namespaces:
-    return Namespaces(
-        [tuple(each) for each in body["namespaces"]], body["epoch"], validity, body.get("cursor"), *_owner(body)
-    )
-
-
-def owners(body: Json, validity: Validity) -> Owners:
-    return Owners(body["owners"], body["cursor"], validity)
-
-
-def written(body: Json, _: Validity) -> Written:
-    return Written(body["revision"], _deadline(body["expires_at"]), body["epoch"])
-
-
-def erased(body: Json, _: Validity) -> Erased:
-    return Erased(body["receipt"], body["epoch"], body.get("owner_id", ""), body.get("era", 0))
-
-
-def receipt(body: Json, _: Validity) -> Receipt:
-    return Receipt(body["state"], body["epoch"], datetime.fromisoformat(body["erased_at"]), body)

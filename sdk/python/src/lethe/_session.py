@@ -13,12 +13,11 @@ import socket
 import ssl
 import sys
 import time
-from collections.abc import Callable, Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from datetime import UTC, datetime
-from decimal import Decimal
 from email.utils import parsedate_to_datetime
 from enum import Enum, auto
 from pathlib import Path
@@ -32,16 +31,15 @@ from ._errors import (
     LetheError,
     OutcomeUnknownError,
     OverloadedError,
-    TooLargeError,
     UnavailableError,
     error_for,
 )
-from ._results import Json
+from ._json import Json, encode
+from ._leaders import Leaders
+from ._messages import ROUTE, VALID_FOR, NoReply, QuickRead, Reply, Request, header_lines
 
 T = TypeVar("T")
 
-_VALID_FOR = "Lethe-Valid-For-Ms"
-_MAX_BODY = 8 << 20
 _MAX_LAPSES = 8
 _SCAN_FACTOR = 6  # how many times longer than others a read that scans may take
 _MAX_TIMEOUT = 300  # well inside the ten minutes for which the cluster remembers a write's id
@@ -70,36 +68,6 @@ _SETTLED = {"revision_mismatch", "stale_epoch", "not_found", "expiry_required"}
 _SHARED_SCOPES = ("tenant", "rate", "server")  # any other refusal holds back only its own owner's calls
 
 
-@dataclass(slots=True)
-class Request:
-    url: str
-    headers: dict[str, str]
-    body: bytes
-    timeout: float
-    urgent: bool = False
-    """Whether the replies so far have lapsed before they could be handed on."""
-
-
-@dataclass(slots=True)
-class Reply:
-    status: int
-    headers: Mapping[str, str]
-    body: bytes
-
-
-@dataclass(slots=True)
-class NoReply:
-    cause: Exception
-    sent: bool
-    """Whether the gateway may have got the request."""
-    hopeless: bool = False
-    """Whether another try there would end the same way."""
-
-
-class BodyTooLargeError(TooLargeError):
-    """The request as a whole is over the limit, and was not sent."""
-
-
 class StrayReplyError(Exception):
     """A reply holds what its request did not ask for."""
 
@@ -116,6 +84,7 @@ class Options:
     scans: bool = False
     valid_for: float | None = None
     idempotency_key: str | None = None
+    quick: QuickRead | None = None
 
 
 class Session:
@@ -158,7 +127,11 @@ class Session:
         self._program = f"{Path(sys.argv[0]).name[:100]}@{socket.gethostname()[:100]}".encode(
             "ascii", "replace"
         ).decode()
-        self._headers = {"Content-Type": "application/json"}
+        self._headers = {
+            "Content-Type": "application/json",
+            "Accept-Encoding": "identity",
+            "User-Agent": "lethe-python",
+        }
         if version is not None:
             self._headers["Lethe-Protocol-Version"] = str(version)
         if api_key := api_key or os.environ.get("LETHE_API_KEY"):
@@ -166,51 +139,59 @@ class Session:
         self._current = 0  # of the endpoints
         self._skew = 0.0  # how far the gateways' clocks are ahead of ours
         self._budget = Budget()
+        self._leaders = Leaders(len(self._endpoints))
 
-    def _call(self, path: str, body: Json, decode: Callable[[Json, Validity], T], options: Options) -> Plan[T]:
-        data, skew, headers = _encode(body), self._skew, self._headers_for(options)
+    def _call(self, path: str, body: Json, decode: Callable[[bytes, Validity], T], options: Options) -> Plan[T]:
+        data, skew, headers = encode(body), self._skew, self._headers_for(options)
+        owner, kind = str(body.get("owner", "")), (options.writes, options.scans)
         allowed = self._timeout * (_SCAN_FACTOR if options.scans and not options.writes else 1)
         # A silent gateway must leave time to ask another.
         patience = allowed if len(self._endpoints) == 1 else allowed / 3
-        deadline = elapsed() + allowed
+        began = sent = elapsed()
+        deadline = began + allowed
         in_doubt, extended, failures, lapses = False, False, 0, 0
         ruled_out: set[int] = set()  # the gateways that cannot serve this call
         # The budget counts first attempts, and those that follow a refusal for overload.
         counted = not options.erases
+        if (endpoint := self._leaders.gateway_for(owner)) is None:
+            endpoint = self._current
         while True:
-            endpoint, kind = self._next_gateway(self._current, ruled_out), (options.writes, options.scans)
-            parties = ("owner", str(body.get("owner")), kind), ("gateway", endpoint, kind)
-            if counted:
-                now = elapsed()
-                if wait := self._budget.take(parties, now, deadline - now, overtaken=overtaken.get()):
-                    yield wait
-            sent = elapsed()
-            url, timeout = self._endpoints[endpoint], max(min(patience, deadline - sent), min(patience, 1))
-            headers["Lethe-Timeout-Ms"] = str(math.ceil(timeout * 1000))
-            reply = yield Request(url + path, headers, data, timeout, urgent=lapses > 1)
+            parties, first = (("owner", owner, kind), ("gateway", endpoint, kind)), not (failures or lapses)
+            if not first:
+                sent = elapsed()
+            pays = counted and self._budget.in_use
+            if pays and (wait := self._budget.take(parties, sent, deadline - sent, overtaken=overtaken.get())):
+                yield wait
+                sent = elapsed()
+            # Calls that begin together get the very same timeout, and so may travel together.
+            timeout = patience if sent == began else max(min(patience, deadline - sent), min(patience, 1))
+            url, headers["Lethe-Timeout-Ms"] = self._endpoints[endpoint], str(math.ceil(timeout * 1000))
+            reply = yield Request(url + path, headers, data, timeout, lapses > 1, options.quick if first else None)
             refused = isinstance(reply, Reply) and reply.status == 429
-            if counted and not refused:
+            if counted and not refused and self._budget.in_use:
                 self._budget.served(parties, elapsed())
             counted = refused and not options.erases and not in_doubt
 
             if isinstance(reply, Reply) and reply.status == 200:
                 in_doubt = options.writes
                 try:
-                    validity = Validity(sent + int(reply.headers[_VALID_FOR]) / 1000 if options.reads else math.inf)
-                    result = decode(_parse(reply.body), validity)
+                    validity = Validity(sent + int(reply.headers[VALID_FOR]) / 1000 if options.reads else math.inf)
+                    result = decode(reply.body, validity)
                 except (KeyError, TypeError, ValueError) as cause:
-                    error, fault = _foreign(url, f"without {_VALID_FOR} or the JSON expected"), _Fault.GATEWAY
+                    error, fault = _foreign(url, f"without {VALID_FOR} or the JSON expected"), _Fault.GATEWAY
                     error.__cause__ = cause
                 except StrayReplyError:
                     error, fault = _foreign(url, "with another request's reply"), _Fault.GATEWAY
                 else:
+                    if owner and len(self._endpoints) > 1:
+                        self._leaders.answered(endpoint, owner, reply.headers.get(ROUTE))
                     # An erase is acknowledged once the validities before it have run out, so
                     # nothing slow may come between this look at the clock and the caller.
                     if not validity.lapsed:
                         return result
                     if (lapses := lapses + 1) == _MAX_LAPSES or (extended and elapsed() >= deadline):
                         raise _final(lapse_error(), in_doubt)
-                    headers[_VALID_FOR] = _milliseconds(MAX_VALIDITY if lapses > 1 else 3 * (elapsed() - sent))
+                    headers[VALID_FOR] = _milliseconds(MAX_VALIDITY if lapses > 1 else 3 * (elapsed() - sent))
                     if not extended and (later := elapsed() + min(allowed, 1)) > deadline:
                         deadline, extended = later, True  # the cause may be a long pause
                     continue
@@ -229,11 +210,13 @@ class Session:
                 ruled_out.add(endpoint)
             if fault is _Fault.REQUEST or len(ruled_out) == len(self._endpoints):
                 raise _final(error, in_doubt)
-            self._current = self._next_gateway(endpoint + 1, ruled_out)
+            scope, retry_after = _advice(reply) if refused else (None, None)
+            if not refused or scope == "server":  # any other refusal would only come by a longer way
+                self._leaders.failed(endpoint, elapsed() - sent)
+            self._current = self._next_gateway(self._current + (endpoint == self._current), ruled_out)
             # The first retry is at once: most often an idle connection had been closed.
             rest = min(0.025 * 2**failures, 1) * random.uniform(0.5, 1) if failures or refused else 0.0
             if refused:
-                scope, retry_after = _advice(reply)
                 self._budget.refused(parties[scope in _SHARED_SCOPES], scope, elapsed())
                 if scope != "server" or failures + 1 >= len(self._endpoints):  # or else the next gateway may have room
                     rest = max(rest, (retry_after or 0) * random.uniform(1, 1.5))
@@ -241,16 +224,21 @@ class Session:
                 raise _final(error, in_doubt)
             failures += 1
             yield rest
+            endpoint = self._next_gateway(self._current, ruled_out)
 
     def _next_gateway(self, first: int, ruled_out: set[int]) -> int:
         while first % len(self._endpoints) in ruled_out:
             first += 1
         return first % len(self._endpoints)
 
+    def _common_headers(self) -> str:
+        """Of all that this process sends."""
+        return header_lines(self._headers | {"Lethe-Process": self._process or f"{self._program}:{os.getpid()}"})
+
     def _headers_for(self, options: Options) -> dict[str, str]:
-        headers = self._headers | {"Lethe-Process": self._process or f"{self._program}:{os.getpid()}"}
+        headers = {}
         if options.valid_for is not None:
-            headers[_VALID_FOR] = _milliseconds(options.valid_for)
+            headers[VALID_FOR] = _milliseconds(options.valid_for)
         if options.writes or options.renews:
             key = options.idempotency_key
             headers["Idempotency-Key"] = secrets.token_hex(16) if key is None else _check_header("idempotency_key", key)
@@ -318,40 +306,6 @@ def _final(error: LetheError, in_doubt: bool) -> LetheError:
     unknown = OutcomeUnknownError(f"the write may have been applied; its last attempt ended with: {error}")
     unknown.__cause__ = error
     return unknown
-
-
-def _parse(body: bytes) -> Any:
-    try:
-        return json.loads(body)
-    except ValueError:  # which may be for a long integer; to pass parse_int always would slow every reply
-        return json.loads(body, parse_int=_integer)
-
-
-def _integer(digits: str) -> int | Decimal:
-    """Python refuses to make an int of over 4,300 digits, which can take longer than a reply is valid."""
-    try:
-        return int(digits)
-    except ValueError:
-        return Decimal(digits)
-
-
-def _plain(value: object) -> Json:
-    if isinstance(value, Mapping):
-        return dict(value)
-    raise TypeError(f"it holds a {type(value).__name__}")
-
-
-_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_plain)
-
-
-def _encode(body: Json) -> bytes:
-    try:
-        data = _ENCODER.encode(body).encode()
-    except (TypeError, ValueError, RecursionError) as cause:
-        raise InvalidRequestError(f"the request cannot be written as JSON: {cause}") from cause
-    if len(data) > _MAX_BODY:  # a gateway would hang up on it, which leaves a write in doubt
-        raise BodyTooLargeError(f"the request has {len(data)} bytes, and the limit is {_MAX_BODY}; send less at a time")
-    return data
 
 
 def _milliseconds(validity: float) -> str:

@@ -1,8 +1,9 @@
 """Carries out one LangGraph batch, which may span owners, as one Lethe batch for each."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any
 
 from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, SearchItem, SearchOp
@@ -10,9 +11,10 @@ from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, Sear
 from .. import _calls
 from .._clock import MAX_VALIDITY, Validity, elapsed
 from .._errors import InvalidRequestError, LetheError, NotRepeatableError, OutcomeUnknownError, TooLargeError
+from .._json import BodyTooLargeError
 from .._operations import Get, List, Operation, Put, Search
 from .._results import Found, Memory, Page
-from .._session import BodyTooLargeError, Plan, Session, lapse_error
+from .._session import Plan, Session, lapse_error
 from ._guarded import Sender
 from ._runs import Guard
 from ._templates import OWNER, Labels, Scope, Templates
@@ -44,6 +46,7 @@ class Batch:
     valid_for: float | None = None
     _has_written: bool = False
     _written: dict[str, list[tuple[Operation, Any]]] = field(default_factory=dict)  # this round, by owner
+    _shown: dict[Scope, Labels] = field(default_factory=dict)  # most of a page's items share one
 
     def plan(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
         try:
@@ -100,7 +103,7 @@ class Batch:
             if isinstance(op := ops[i], SearchOp):
                 answers[i] = yield from self._search(op, [(step, next(replies)) for step in each])
             elif found := next(replies):
-                answers[i] = _Answer(Item(**self._fields(found.memory)), [found.validity])
+                answers[i] = _Answer(self._gotten(found.memory), [found.validity])
         return answers
 
     def _send(self, steps: Sequence[Step]) -> Plan[list[Any]]:
@@ -155,13 +158,13 @@ class Batch:
         return results
 
     def _search_steps(self, op: SearchOp) -> Plan[list[Step]]:
-        newest, best = List(filter=op.filter), Search(filter=op.filter, query=op.query)
-        reads: list[List | Search]
+        newest, best = partial(List, filter=op.filter), partial(Search, filter=op.filter, query=op.query)
+        reads: list[Callable[..., List | Search]]
         if not op.query:
             reads = [newest]
         elif (vector := self.vectors.get(op.query)) is not None:
             # All zeros are similar to nothing, which leaves the text.
-            reads = [replace(best, embedding=vector, query=op.query if self.fuse else None) if any(vector) else best]
+            reads = [partial(best, embedding=vector, query=op.query if self.fuse else None) if any(vector) else best]
         else:
             # Other stores ignore a query when they have no index, and graphs count on getting items back.
             reads = [best, newest]
@@ -171,13 +174,15 @@ class Batch:
         offset, refresh_ttl = op.offset if alone else 0, alone and op.refresh_ttl
         limit = min(_end(op) - offset, MAX_LIMIT)
         return [
-            (owner, replace(read, namespace=stored, offset=offset, limit=limit, refresh_ttl=refresh_ttl))
+            (owner, read(stored, offset=offset, limit=limit, refresh_ttl=refresh_ttl))
             for owner, stored in scopes
             for read in reads
             if op.limit
         ]
 
     def _search(self, op: SearchOp, firsts: list[tuple[Step, Page]]) -> Plan[_Answer]:
+        if len(firsts) == 1 and _is_whole(op, page := firsts[0][1]):
+            return _Answer([*map(self._item, page.memories)], [page.validity] if page.memories else [])
         began, walks = elapsed(), []
         for (owner, read), page in firsts:
             assert isinstance(read, List | Search)
@@ -212,7 +217,9 @@ class Batch:
         return self._unchanged(owner, read, (yield from self._send_whole(owner, [read]))[0])
 
     def _item(self, memory: Memory) -> SearchItem:
-        return SearchItem(**self._fields(memory), score=memory.score)
+        if (namespace := self._shown.get(scope := (memory.owner, memory.namespace))) is None:
+            namespace = self._shown[scope] = self.templates.shown(*scope)
+        return SearchItem(namespace, memory.key, memory.value, memory.created_at, memory.updated_at, memory.score)
 
     def _namespaces(self, op: ListNamespacesOp) -> Plan[_Answer]:
         paths = {condition.match_type: tuple(condition.path) for condition in op.match_conditions or ()}
@@ -268,14 +275,19 @@ class Batch:
             f"the cluster has more owners than scan_owners, {self.scan_owners}; name the owner in the prefix"
         )
 
-    def _fields(self, memory: Memory) -> dict[str, Any]:
-        return {
-            "namespace": self.templates.shown(memory.owner, memory.namespace),
-            "key": memory.key,
-            "value": memory.value,
-            "created_at": memory.created_at,
-            "updated_at": memory.updated_at,
-        }
+    def _gotten(self, memory: Memory) -> Item:
+        return Item(
+            namespace=self.templates.shown(memory.owner, memory.namespace),
+            key=memory.key,
+            value=memory.value,
+            created_at=memory.created_at,
+            updated_at=memory.updated_at,
+        )
+
+
+def _is_whole(op: SearchOp, page: Page) -> bool:
+    """Whether the first page of a search's only read is its answer."""
+    return op.limit <= MAX_LIMIT and (len(page.memories) == op.limit or page.cursor is None)
 
 
 def _end(op: SearchOp | ListNamespacesOp) -> int:

@@ -113,6 +113,8 @@ class Sender:
             raise
 
     def _batch(self, ops: list[Operation], guard: Json | None = None, key: str | None = None) -> Plan[list[Any]]:
+        if len(ops) == 1 and not ops[0].writes:  # it may then travel with other tasks' reads
+            return [(yield from _calls.single(self._session, self._owner, ops[0], valid_for=self._valid_for))]
         try:
             return (
                 yield from _calls.batch(

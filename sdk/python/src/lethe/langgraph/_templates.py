@@ -34,14 +34,19 @@ class _Template:
                 f" Write {_ANY} for the * if that is meant, which also finds what is stored."
                 ' To keep them apart, name the parts of the owner, as in "memories/{tenant}/{user}"'
             )
-        self._wanted = [None if i in self.places or label in (_ANY, "*") else label for i, label in enumerate(labels)]
+        self._length = len(labels)
+        self._fixed = [
+            (i, label) for i, label in enumerate(labels) if i not in self.places and label not in (_ANY, "*")
+        ]
 
     def fits(self, labels: Sequence[str]) -> bool:
-        return len(labels) >= len(self._wanted) and self.may_fit(labels)
+        return len(labels) >= self._length and self.may_fit(labels)
 
     def may_fit(self, labels: Sequence[str], wildcards: bool = False) -> bool:
-        pairs = zip(self._wanted, labels, strict=False)
-        return all(want in (None, label) or (wildcards and label == "*") for want, label in pairs)
+        for i, want in self._fixed:
+            if i < len(labels) and labels[i] != want and not (wildcards and labels[i] == "*"):
+                return False
+        return True
 
 
 class Templates:

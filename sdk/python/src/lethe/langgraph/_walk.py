@@ -9,8 +9,9 @@ from langgraph.store.base import SearchItem
 
 from .._clock import MAX_VALIDITY, Validity
 from .._errors import NeedsFloorError, NotFoundError
+from .._json import parse
 from .._operations import List, Search
-from .._results import Json, Memory, Page
+from .._results import Memory, Page
 from .._session import Options, Plan, Session
 from ._templates import Labels
 
@@ -106,6 +107,7 @@ class Walk:
         return self.owner, memory.namespace, memory.key
 
 
-def _live(body: Json, validity: Validity) -> _Live:
+def _live(reply: bytes, validity: Validity) -> _Live:
+    body = parse(reply)
     revisions = {revision for first, last in body["runs"] for revision in range(first, last + 1)}
     return _Live(revisions, (body["owner_id"], body["era"]), validity)

@@ -1,0 +1,165 @@
+"""HTTP on asyncio."""
+
+import asyncio
+import os
+import socket
+import ssl
+import sys
+from collections import defaultdict, deque
+from collections.abc import AsyncGenerator
+from typing import cast
+from weakref import WeakSet
+
+from ._http import CONNECTIONS, READ_BYTES, not_connected
+from ._messages import NoReply, Reply, ReplyReader, Request, Server, route, serialize
+from ._together import Together
+
+_NEXT_ADDRESS_AFTER = 0.25  # seconds, of a host that has several
+_IDLE_FOR = 15  # seconds, after which a firewall may have dropped a connection in silence
+
+
+class _Connection(asyncio.BufferedProtocol):
+    def __init__(self, buffer: memoryview) -> None:
+        self.idle_since = 0.0
+        self._reader, self._buffer = ReplyReader(), buffer
+        self._outcome: asyncio.Future[Reply | NoReply] | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        _connections.add(self)
+
+    def begin(self, data: bytes, outcome: asyncio.Future[Reply | NoReply]) -> None:
+        self._outcome = outcome
+        self.transport.write(data)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        if self._outcome is None:  # it would pass for the next reply
+            return self.transport.abort()
+        try:
+            reply = self._reader.feed(self._buffer[:nbytes])
+        except OSError as cause:
+            return self.fail(cause)
+        if reply:
+            self._end(reply)
+            if not self._reader.reusable or self.transport.get_write_buffer_size():
+                self.transport.abort()
+
+    def eof_received(self) -> None:
+        self.buffer_updated(0)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        _connections.discard(self)
+        self._end(NoReply(exc or ConnectionError("the connection was closed"), sent=True))
+
+    def fail(self, cause: Exception | None = None) -> None:
+        self._end(NoReply(cause or TimeoutError(), sent=True))
+        self.transport.abort()
+
+    def _end(self, outcome: Reply | NoReply) -> None:
+        waiting, self._outcome = self._outcome, None
+        if waiting and not waiting.done():
+            waiting.set_result(outcome)
+
+
+_connections: WeakSet[_Connection] = WeakSet()
+
+
+def _disown_sockets() -> None:
+    """An inherited loop goes on reading its sockets, and would take the parent's replies.
+
+    The loop still counts on their descriptors, so each is pointed at a connection that has ended.
+    """
+    ended, peer = socket.socketpair()
+    with ended, peer:
+        for connection in _connections:
+            if (inherited := connection.transport.get_extra_info("socket")) and inherited.fileno() >= 0:
+                os.dup2(ended.fileno(), inherited.fileno(), inheritable=False)
+
+
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_disown_sockets)
+
+
+class AsyncPool:
+    """The connections of one event loop in one process."""
+
+    def __init__(self, tls: ssl.SSLContext | None, common_headers: str = "") -> None:
+        # A call waits here before its clocks start, or a long queue would use up each reply's validity.
+        self.turn = asyncio.Semaphore(CONNECTIONS)
+        self.arrivals: deque[float] = deque(maxlen=CONNECTIONS)  # of the newest calls
+        self.together = Together(self.send)
+        self._tls, self._common_headers, self._loop = tls, common_headers, asyncio.get_running_loop()
+        self._idle: dict[Server, list[_Connection]] = defaultdict(list)
+        self._buffer = memoryview(bytearray(READ_BYTES))  # each connection empties it at once
+        self._pid = os.getpid()
+        self._closer = _closer(self._idle)
+
+    async def send(self, request: Request) -> Reply | NoReply:
+        now = self._loop.time()
+        try:
+            server, head = route(request.url)
+            idle = self._idle[server]
+            connection = _reuse(idle, now) or await self._connect(server, request.timeout)
+        except (OSError, UnicodeError) as cause:
+            return not_connected(cause)
+        outcome: asyncio.Future[Reply | NoReply] = self._loop.create_future()
+        connection.begin(serialize(head + self._common_headers, request), outcome)
+        alarm = self._loop.call_at(now + request.timeout, connection.fail)
+        try:
+            return await outcome
+        except asyncio.CancelledError:
+            connection.fail()
+            raise
+        finally:
+            alarm.cancel()
+            if not connection.transport.is_closing():
+                connection.idle_since = now
+                idle.append(connection)
+
+    async def _connect(self, server: Server, patience: float) -> _Connection:
+        if server.secure:
+            self._tls = self._tls or ssl.create_default_context()
+        async with asyncio.timeout(patience):
+            transport, connection = await self._loop.create_connection(
+                lambda: _Connection(self._buffer),
+                server.host,
+                server.port,
+                ssl=self._tls if server.secure else None,
+                server_hostname=server.host.rstrip(".") if server.secure else None,
+                happy_eyeballs_delay=_NEXT_ADDRESS_AFTER,
+            )
+        if transport.is_closing() or os.getpid() != self._pid:  # after a fork it is the parent's too
+            transport.abort()
+            raise ConnectionError("the connection was closed at once")
+        return connection
+
+    async def close_with_loop(self) -> None:
+        await anext(self._closer)
+
+    async def close(self) -> None:
+        for _ in range(CONNECTIONS):  # after the calls that have begun, which may be other tasks'
+            await self.turn.acquire()
+        await self._closer.aclose()
+
+
+def _reuse(idle: list[_Connection], now: float) -> _Connection | None:
+    while idle:
+        connection = idle.pop()
+        if now - connection.idle_since < _IDLE_FOR and not connection.transport.is_closing():
+            return connection
+        connection.transport.abort()
+    return None
+
+
+async def _closer(idle: dict[Server, list[_Connection]]) -> AsyncGenerator[None, None]:
+    """An event loop finishes its open generators when it ends. It has no other hook for that."""
+    try:
+        yield
+    finally:
+        for connections in idle.values():
+            while connections:
+                connections.pop().transport.abort()
+        await asyncio.sleep(0)  # in which the sockets close

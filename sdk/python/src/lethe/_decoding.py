@@ -1,0 +1,98 @@
+"""From the bytes of a reply to its results. What is not the JSON expected raises a ValueError or a KeyError."""
+
+from datetime import datetime
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec import UNSET, UnsetType
+
+from ._clock import Validity
+from ._json import parse
+from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
+
+T = TypeVar("T")
+
+
+class Answer(msgspec.Struct):
+    """The fields of the reply to any operation, or to a batch of them."""
+
+    memory: Memory | UnsetType | None = UNSET
+    memories: list[Memory] | UnsetType = UNSET
+    cursor: str | None = None
+    epoch: int | UnsetType = UNSET
+    owner_id: str | UnsetType = UNSET
+    owner_erased_seconds_ago: float | None = None
+    era: int = 0
+    revision: int | UnsetType = UNSET
+    expires_at: datetime | UnsetType | None = UNSET
+    receipt: str | UnsetType = UNSET
+    error: dict[str, Any] | None = None
+    results: "list[Answer] | UnsetType" = UNSET
+
+
+_decode = msgspec.json.Decoder(Answer).decode
+
+
+def answer(body: bytes) -> Answer:
+    try:
+        return _decode(body)
+    except ValueError:
+        # Ancestors change their shape. And msgspec refuses half a surrogate pair, 1e999 and a very long integer.
+        return msgspec.convert(_with_ancestors(parse(body)), Answer)
+
+
+def _with_ancestors(reply: Any) -> Any:
+    try:
+        for result in reply.get("results", [reply]):
+            for memory in [result.get("memory") or {}, *result.get("memories", ())]:
+                if "ancestors" in memory:
+                    memory["ancestors"] = [(each["namespace"], each["key"]) for each in memory["ancestors"]]
+                    memory["derived"] = True
+    except AttributeError as cause:
+        raise ValueError("an object was expected") from cause
+    return reply
+
+
+def given(field: T | UnsetType) -> T:
+    """Fails on another server's 200, or another call's, which must not pass for an answer."""
+    if field is UNSET:
+        raise ValueError("a field is missing")
+    return field
+
+
+def found(reply: Answer, validity: Validity) -> Found:
+    erased_ago = reply.owner_erased_seconds_ago
+    return Found(given(reply.memory), given(reply.epoch), validity, given(reply.owner_id), erased_ago, reply.era)
+
+
+def page(reply: Answer, validity: Validity) -> Page:
+    memories, erased_ago = given(reply.memories), reply.owner_erased_seconds_ago
+    return Page(memories, reply.cursor, given(reply.epoch), validity, given(reply.owner_id), erased_ago, reply.era)
+
+
+def written(reply: Answer, _: Validity) -> Written:
+    return Written(given(reply.revision), given(reply.expires_at), given(reply.epoch))
+
+
+def erased(reply: Answer, _: Validity) -> Erased:
+    return Erased(given(reply.receipt), given(reply.epoch), reply.owner_id or "", reply.era)
+
+
+def erased_scope(body: bytes, validity: Validity) -> Erased:
+    return erased(answer(body), validity)
+
+
+def namespaces(body: bytes, validity: Validity) -> Namespaces:
+    reply = parse(body)
+    owner = reply["owner_id"], reply.get("owner_erased_seconds_ago"), reply.get("era", 0)
+    return Namespaces([*map(tuple, reply["namespaces"])], reply["epoch"], validity, reply.get("cursor"), *owner)
+
+
+def owners(body: bytes, validity: Validity) -> Owners:
+    reply = parse(body)
+    return Owners(reply["owners"], reply["cursor"], validity)
+
+
+def receipt(body: bytes, _: Validity) -> Receipt:
+    reply = parse(body)
+    return Receipt(reply["state"], reply["epoch"], datetime.fromisoformat(reply["erased_at"]), reply)

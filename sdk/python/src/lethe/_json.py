@@ -1,0 +1,50 @@
+"""JSON by the standard library, which refuses to write what JSON cannot hold, and can read all that it can."""
+
+import json
+from collections.abc import Mapping
+from decimal import Decimal
+from typing import Any
+
+from ._errors import InvalidRequestError, TooLargeError
+
+Json = dict[str, Any]
+
+_MAX_BODY = 8 << 20
+
+
+class BodyTooLargeError(TooLargeError):
+    """The request as a whole is over the limit, and was not sent."""
+
+
+def parse(body: bytes) -> Any:
+    try:
+        return json.loads(body)
+    except ValueError:  # which may be for a long integer; to pass parse_int always would slow every reply
+        return json.loads(body, parse_int=_integer)
+
+
+def _integer(digits: str) -> int | Decimal:
+    """Python refuses to make an int of over 4,300 digits, which can take longer than a reply is valid."""
+    try:
+        return int(digits)
+    except ValueError:
+        return Decimal(digits)
+
+
+def _plain(value: object) -> Json:
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"it holds a {type(value).__name__}")
+
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_plain)
+
+
+def encode(body: Json) -> bytes:
+    try:
+        data = _ENCODER.encode(body).encode()
+    except (TypeError, ValueError, RecursionError) as cause:
+        raise InvalidRequestError(f"the request cannot be written as JSON: {cause}") from cause
+    if len(data) > _MAX_BODY:  # a gateway would hang up on it, which leaves a write in doubt
+        raise BodyTooLargeError(f"the request has {len(data)} bytes, and the limit is {_MAX_BODY}; send less at a time")
+    return data

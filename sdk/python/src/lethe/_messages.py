@@ -1,0 +1,124 @@
+"""Requests and replies, and their form in HTTP/1.1. Both transports share them."""
+
+import functools
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+from urllib.parse import quote, urlsplit
+
+import httptools
+
+VALID_FOR = "Lethe-Valid-For-Ms"
+ROUTE = "Lethe-Route"
+
+_FRAMING = ("Content-Length", "Transfer-Encoding")
+_WANTED = {name.lower().encode(): name for name in (VALID_FOR, ROUTE, "Lethe-Date", "Retry-After", *_FRAMING)}
+
+
+class QuickRead(NamedTuple):
+    """A request as an operation of a batch. It changes nothing, and is too cheap to hold up the others."""
+
+    owner: str
+    verb: str
+    body: dict[str, Any]
+    records: int
+    """The most that it returns."""
+
+
+@dataclass(slots=True)
+class Request:
+    url: str
+    headers: dict[str, str]
+    """Beside those that all of a client's requests have."""
+    body: bytes
+    timeout: float
+    urgent: bool = False
+    """Whether the replies so far have lapsed before they could be handed on."""
+    quick: QuickRead | None = None
+    """Set if it may travel with others."""
+
+
+@dataclass(slots=True)
+class Reply:
+    status: int
+    headers: Mapping[str, str]
+    """Only those that a client heeds."""
+    body: bytes
+
+
+@dataclass(slots=True)
+class NoReply:
+    cause: Exception
+    sent: bool
+    """Whether the gateway may have got the request."""
+    hopeless: bool = False
+    """Whether another try there would end the same way."""
+
+
+class Server(NamedTuple):
+    host: str
+    port: int
+    secure: bool
+
+
+@functools.lru_cache(maxsize=8192)
+def route(url: str) -> tuple[Server, str]:
+    """Also gives the first lines of a request."""
+    parts = urlsplit(url)
+    secure, host = parts.scheme == "https", (parts.hostname or "").encode("idna").decode()
+    path = quote(parts.path, safe="/%:@!$&'()*+,;=")
+    authority = (f"[{host}]" if ":" in host else host) + (f":{parts.port}" if parts.port else "")
+    return Server(host, parts.port or (443 if secure else 80), secure), f"POST {path} HTTP/1.1\r\nHost: {authority}\r\n"
+
+
+def header_lines(headers: Mapping[str, str]) -> str:
+    return "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
+
+
+def serialize(head: str, request: Request) -> bytes:
+    return f"{head}{header_lines(request.headers)}Content-Length: {len(request.body)}\r\n\r\n".encode() + request.body
+
+
+class ReplyReader:
+    """Takes what one connection receives, and gives one reply for each request."""
+
+    def __init__(self) -> None:
+        self.reusable = False
+        self._raw_headers: dict[bytes, bytes] = {}
+        self._headers: dict[str, str] | None = None  # of the reply whose body is arriving
+        self._body: list[bytes] = []
+        self._reply: Reply | None = None
+        # These two events are the frequent ones, and so they run no Python.
+        self.on_header, self.on_body = self._raw_headers.setdefault, self._body.append
+        self._parser = httptools.HttpResponseParser(self)
+
+    def feed(self, data: bytes | memoryview) -> Reply | None:
+        """Empty data is the end of the connection."""
+        if data:
+            try:
+                self._parser.feed_data(data)
+            except (httptools.HttpParserError, httptools.HttpParserUpgrade) as cause:
+                raise ConnectionError(f"the reply is not HTTP: {cause}") from cause
+        elif self._headers is not None and self._headers.keys().isdisjoint(_FRAMING):
+            self.on_message_complete()
+        else:
+            raise ConnectionError("the connection was closed before the end of a reply")
+        reply, self._reply = self._reply, None
+        return reply
+
+    def on_message_begin(self) -> None:
+        self.reusable = False
+        self._raw_headers.clear()
+
+    def on_headers_complete(self) -> None:
+        self._status = self._parser.get_status_code()
+        if self._status >= 200 and not self._reply:
+            self.reusable, self._headers = self._parser.should_keep_alive(), {}
+            for raw, value in self._raw_headers.items():
+                if name := _WANTED.get(raw.lower()):
+                    self._headers.setdefault(name, value.decode("latin-1").rstrip())
+
+    def on_message_complete(self) -> None:
+        if self._headers is not None:
+            self._reply, self._headers = Reply(self._status, self._headers, b"".join(self._body)), None
+        self._body.clear()

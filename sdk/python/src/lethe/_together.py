@@ -1,0 +1,84 @@
+"""Sends the quick reads of one owner that begin in one turn of an event loop as one batch.
+
+This lies below the retries. Each call gets what it would have got alone, and judges that for itself.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Hashable, Sequence
+from dataclasses import dataclass, field, replace
+
+import msgspec
+
+from ._json import encode
+from ._messages import NoReply, QuickRead, Reply, Request
+
+MAX_RECORDS = 200
+"""Of the usual size, these fit the 128 KiB that a gateway lets a read return without taking room and reading again."""
+
+_Share = Reply | NoReply | None  # None has the call go alone
+
+
+class _Results(msgspec.Struct):
+    results: list[msgspec.Raw]
+
+
+_split = msgspec.json.Decoder(_Results).decode
+
+
+@dataclass(slots=True)
+class _Party:
+    waiting: dict[asyncio.Future[_Share], tuple[Request, QuickRead]] = field(default_factory=dict)
+    records: int = 0
+    task: asyncio.Task[None] = field(init=False)
+
+
+class Together:
+    def __init__(self, send: Callable[[Request], Awaitable[Reply | NoReply]]) -> None:
+        self._send, self._loop = send, asyncio.get_running_loop()
+        self._gathering: dict[Hashable, _Party] = {}
+
+    async def send(self, request: Request, read: QuickRead) -> Reply | NoReply:
+        began, url = self._loop.time(), request.url.removesuffix(read.verb) + "batch"
+        terms = url, read.owner, *request.headers.items()  # which hold the timeout and the validity
+        party = self._gathering.get(terms)
+        if party is None or not party.waiting or party.records + read.records > MAX_RECORDS:
+            party = self._gathering[terms] = _Party()
+            party.task = asyncio.Task(self._leave(party, url), loop=self._loop)  # a loop's own factory may be eager
+        share: asyncio.Future[_Share] = self._loop.create_future()
+        party.waiting[share] = request, read
+        party.records += read.records
+        try:
+            outcome = await share
+        except asyncio.CancelledError:
+            del party.waiting[share]
+            if not party.waiting:
+                party.task.cancel()
+            raise
+        return outcome or await self._send(replace(request, timeout=began + request.timeout - self._loop.time()))
+
+    async def _leave(self, party: _Party, url: str) -> None:
+        self._gathering.clear()
+        waiting, (requests, reads) = list(party.waiting), zip(*party.waiting.values(), strict=True)
+        shares: Sequence[_Share] = [None] * len(reads)
+        try:
+            if len(reads) == 1:
+                shares = [await self._send(requests[0])]
+            else:
+                body = encode({"owner": reads[0].owner, "operations": [{read.verb: read.body} for read in reads]})
+                outcome = await self._send(Request(url, requests[0].headers, body, requests[0].timeout))
+                shares = _share_out(outcome, len(reads)) or shares
+        finally:
+            for future, share in zip(waiting, shares, strict=True):
+                if not future.done():
+                    future.set_result(share)
+
+
+def _share_out(outcome: Reply | NoReply, count: int) -> Sequence[_Share]:
+    """Gives nothing if the batch may have failed because of one of its reads."""
+    if isinstance(outcome, NoReply) or outcome.status == 429 or outcome.status >= 500:
+        return [outcome] * count
+    try:
+        results = _split(outcome.body).results if outcome.status == 200 else []
+    except ValueError:
+        return ()
+    return [Reply(200, outcome.headers, bytes(result)) for result in results] if len(results) == count else ()
