@@ -2,10 +2,12 @@ import { noteErase } from "./erases.js";
 import { MAX_VALIDITY_MS } from "./clock.js";
 import { LetheError, OutcomeUnknownError } from "./errors.js";
 import { errorFor, type Kind, Session } from "./session.js";
+import { MAX_RECORDS, type QuickRead } from "./together.js";
 import type * as t from "./types.js";
 import * as wire from "./wire.js";
 
 const ERASE: Kind = { writes: true, erases: true };
+const DEFAULT_LIMIT = 20; // a gateway's, of a list
 
 /** A client. A process needs one, and it opens no connection before the first call. */
 export class Lethe {
@@ -27,13 +29,12 @@ export class Lethe {
 
   /** Reads one memory. */
   get<V = unknown>(request: t.Owned & t.Get, options?: t.CallOptions): Promise<t.Found<V>> {
-    return this.#call("/v1/memories/get", request, wire.found<V>, options, { reads: true });
+    return this.#read("get", request, wire.found<V>, options);
   }
 
   /** Reads one page of memories, last written first or in an order. */
   list<V = unknown>(request: t.Owned & t.List, options?: t.CallOptions): Promise<t.Page<V>> {
-    const scans = !!(request.filter ?? request.order);
-    return this.#call("/v1/memories/list", request, wire.page<V>, options, { reads: true, scans });
+    return this.#read("list", request, wire.page<V>, options);
   }
 
   /** Yields every memory that a list covers. Each is valid as it is yielded, however slow the loop. */
@@ -66,7 +67,7 @@ export class Lethe {
 
   /** Reads the memories that best match a text, an embedding or both. */
   search<V = unknown>(request: t.Owned & t.Search, options?: t.CallOptions): Promise<t.Page<V>> {
-    return this.#call("/v1/memories/search", request, wire.page<V>, options, { reads: true, scans: true });
+    return this.#read("search", request, wire.page<V>, options);
   }
 
   /**
@@ -155,9 +156,21 @@ export class Lethe {
     options: t.CallOptions = {},
     kind: Kind,
   ): Promise<T> {
-    const { signal, validForMs, idempotencyKey } = options; // a spread would miss the signal of an AbortController
+    return await this.#session.call(path, wire.encode(request), decode, kind, options);
+  }
+
+  async #read<T>(
+    verb: QuickRead["verb"] | "search",
+    request: object,
+    decode: wire.Decode<T>,
+    options: t.CallOptions = {},
+  ): Promise<T> {
     const body = wire.encode(request);
-    const call = { renews: !!body.refresh_ttl, ...kind, signal, validForMs, idempotencyKey };
-    return this.#session.call(path, body, decode, call);
+    const renews = !!body.refresh_ttl;
+    const scans = verb === "search" || !!(body.filter ?? body.order);
+    const records = verb === "get" ? 1 : Number(body.limit ?? DEFAULT_LIMIT);
+    const quick = !scans && !renews && records > 0 && records < MAX_RECORDS && typeof body.owner === "string";
+    const kind = { reads: true, renews, scans, quick: quick ? { verb, body, records } : undefined };
+    return await this.#session.call("/v1/memories/" + verb, body, decode, kind, options);
   }
 }

@@ -1,11 +1,14 @@
-import http from "node:http";
-import https from "node:https";
-import type { TLSSocket } from "node:tls";
+import { Pool } from "undici";
+
+/** By their names in lower case. */
+export type Headers = Record<string, string>;
 
 export interface Reply {
   status: number;
-  headers: http.IncomingHttpHeaders;
+  headers: Headers;
   body: string;
+  /** One call's part of the body, if several have travelled together. */
+  parsed?: Record<string, unknown>;
 }
 
 export interface NoReply {
@@ -16,66 +19,68 @@ export interface NoReply {
   hopeless: boolean;
 }
 
-/** The connections to one gateway. They use node:http, which takes a third of the CPU of fetch, and takes a CA. */
+/** The connections to one gateway. */
 export class Gateway {
   readonly url: string;
-  readonly #secure: boolean;
-  readonly #agent: http.Agent;
+  readonly #open: () => Pool;
+  readonly #prefix: string;
+  readonly #common: Headers;
+  #pool: Pool;
 
-  constructor(endpoint: string, ca?: string | Uint8Array) {
+  constructor(endpoint: string, common: Headers, ca?: string | Uint8Array) {
     const url = URL.parse(endpoint);
     if (!url || !["http:", "https:"].includes(url.protocol) || url.username || url.password || url.search) {
       throw new TypeError("endpoint must be a gateway's URL with no user or query, such as http://127.0.0.1:7400");
     }
     this.url = url.href.replace(/\/+$/, "");
-    this.#secure = url.protocol === "https:";
-    this.#agent = this.#secure
-      ? new https.Agent({ keepAlive: true, ca: ca === undefined ? ca : Buffer.from(ca) })
-      : new http.Agent({ keepAlive: true });
+    this.#prefix = url.pathname.replace(/\/+$/, "");
+    this.#common = common;
+    const connect = { ca: ca === undefined ? ca : Buffer.from(ca) };
+    this.#open = () => new Pool(url.origin, { connect, headersTimeout: 0, bodyTimeout: 0 });
+    this.#pool = this.#open();
   }
 
-  post(
-    path: string,
-    headers: http.OutgoingHttpHeaders,
-    body: Buffer,
-    timeoutMs: number,
-    signal?: AbortSignal,
-  ): Promise<Reply | NoReply> {
+  post(path: string, own: Headers, body: string, timeoutMs: number, signal?: AbortSignal): Promise<Reply | NoReply> {
     return new Promise((resolve) => {
-      const request = (this.#secure ? https : http).request(this.url + path, {
-        method: "POST",
-        agent: this.#agent,
-        headers,
-        signal,
-      });
-      const timer = setTimeout(() => request.destroy(new Error("timed out")), timeoutMs);
-      let sent = false;
+      let stop: ((cause: Error) => void) | undefined;
+      let failure: Error | undefined;
+      let status = 0;
+      let headers: Headers = {};
+      const chunks: Buffer[] = [];
       const finish = (outcome: Reply | NoReply) => {
         clearTimeout(timer);
+        signal?.removeEventListener("abort", abort);
         resolve(outcome);
       };
-      const fail = (cause: Error) =>
-        finish({ cause, sent, hopeless: Boolean((request.socket as TLSSocket | null)?.authorizationError) });
-      request.on("socket", (socket) => {
-        if (socket.connecting) socket.once(this.#secure ? "secureConnect" : "connect", () => (sent = true));
-        else sent = true;
-      });
-      request.on("error", fail).on("response", (response) => {
-        const chunks: Buffer[] = [];
-        response.on("error", fail).on("data", (chunk: Buffer) => chunks.push(chunk));
-        response.on("end", () =>
-          finish({
-            status: response.statusCode ?? 0,
-            headers: response.headers,
-            body: Buffer.concat(chunks).toString(),
-          }),
-        );
-      });
-      request.end(body);
+      const fail = (cause: Error) => {
+        finish({ cause, sent: !!stop, hopeless: /CERT|SIGNATURE/.test(String((cause as NodeJS.ErrnoException).code)) });
+        if (!failure) stop?.((failure = cause));
+        failure = cause;
+      };
+      const abort = () => fail(new Error("aborted"));
+      const timer = setTimeout(() => fail(new Error("timed out")), timeoutMs);
+      signal?.addEventListener("abort", abort);
+      this.#pool.dispatch(
+        { method: "POST", path: this.#prefix + path, headers: { ...this.#common, ...own }, body },
+        {
+          onRequestStart(controller) {
+            if (failure) controller.abort(failure);
+            else stop = (cause) => controller.abort(cause);
+          },
+          onResponseStart(_, code, fields) {
+            status = code;
+            headers = fields as Headers;
+          },
+          onResponseData: (_, chunk) => void chunks.push(chunk),
+          onResponseEnd: () => finish({ status, headers, body: Buffer.concat(chunks).toString() }),
+          onResponseError: (_, cause) => fail(cause),
+        },
+      );
     });
   }
 
   close(): void {
-    for (const idle of Object.values(this.#agent.freeSockets)) idle?.slice().forEach((socket) => socket.destroy());
+    void this.#pool.close();
+    this.#pool = this.#open();
   }
 }

@@ -8,7 +8,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Budget } from "./budget.js";
 import { MAX_VALIDITY_MS, Stopwatch, Validity } from "./clock.js";
 import * as errors from "./errors.js";
-import { Gateway, type NoReply, type Reply } from "./http.js";
+import { Gateway, type Headers, type NoReply, type Reply } from "./http.js";
+import { Leaders } from "./leaders.js";
+import { type QuickRead, Together } from "./together.js";
 import { Turns } from "./turns.js";
 import type { CallOptions, ClientOptions } from "./types.js";
 import { type Decode, type Json, StrayReply } from "./wire.js";
@@ -46,17 +48,20 @@ export interface Kind {
   erases?: boolean;
   renews?: boolean;
   scans?: boolean;
+  /** Set if it may travel with others. */
+  quick?: QuickRead;
 }
 
-type Call = Kind & CallOptions;
-
-interface Begun extends Call {
-  owner: string;
+interface Call<T> {
+  path: string;
+  body: Json;
+  data: string;
+  decode: Decode<T>;
+  kind: Kind;
+  options: CallOptions;
   /** Whether it has waited for its turn while newer calls kept coming. */
   overtaken: boolean;
 }
-
-type DecodeReply<T> = (reply: Json, validity: Validity) => T;
 
 interface Failure {
   error: Error;
@@ -69,7 +74,8 @@ interface Failure {
 /** A client's settings, and what it has learned of its gateways. */
 export class Session {
   readonly #gateways: Gateway[];
-  readonly #headers: Record<string, string> = { "content-type": "application/json" };
+  readonly #leaders: Leaders;
+  readonly #together = new Together();
   readonly #timeoutMs: number;
   readonly #turns = new Turns(CALLS_AT_ONCE);
   readonly #budget = new Budget();
@@ -80,32 +86,31 @@ export class Session {
   constructor(options: ClientOptions) {
     const endpoint = options.endpoint ?? (process.env.LETHE_ENDPOINT || "http://127.0.0.1:7400");
     const ca = options.ca ?? authorityFromEnvironment();
-    this.#gateways = [endpoint].flat().map((url) => new Gateway(url, ca));
-    if (this.#gateways.length === 0) throw new TypeError("endpoint is an empty list; give at least one gateway's URL");
     this.#timeoutMs = options.timeoutMs ?? 10_000;
     if (!(this.#timeoutMs > 0 && this.#timeoutMs <= MAX_TIMEOUT_MS)) {
       throw new RangeError(`timeoutMs must be more than 0 and at most ${MAX_TIMEOUT_MS}`);
     }
     const program = `${basename(process.argv[1] ?? "node")}@${hostname()}`.replace(/[^!-~]/g, "?").slice(0, 200);
-    this.#headers["lethe-process"] = checkHeader("process", options.process ?? `${program}:${process.pid}`);
-    if (options.version !== undefined) this.#headers["lethe-protocol-version"] = String(options.version);
+    const headers: Headers = { "content-type": "application/json" };
+    headers["lethe-process"] = checkHeader("process", options.process ?? `${program}:${process.pid}`);
+    if (options.version !== undefined) headers["lethe-protocol-version"] = String(options.version);
     const apiKey = options.apiKey || process.env.LETHE_API_KEY;
-    if (apiKey) this.#headers.authorization = "Bearer " + checkHeader("apiKey", apiKey.trim());
+    if (apiKey) headers.authorization = "Bearer " + checkHeader("apiKey", apiKey.trim());
+    this.#gateways = [endpoint].flat().map((url) => new Gateway(url, headers, ca));
+    if (this.#gateways.length === 0) throw new TypeError("endpoint is an empty list; give at least one gateway's URL");
+    this.#leaders = new Leaders(this.#gateways.length);
   }
 
-  async call<T>(path: string, body: Json, decode: Decode<T>, call: Call): Promise<T> {
+  async call<T>(path: string, body: Json, decode: Decode<T>, kind: Kind, options: CallOptions): Promise<T> {
     const data = serialize(body);
     const arrival = performance.now();
     if (this.#arrivals.push(arrival) > CALLS_AT_ONCE) this.#arrivals.shift();
+    options.signal?.throwIfAborted();
     // A call waits here before its clocks start, or a long queue would use up each reply's validity.
-    await this.#turns.take(call.signal);
+    if (!this.#turns.takeIfFree()) await this.#turns.wait(options.signal);
     try {
-      const begun = {
-        ...call,
-        owner: String(body.owner),
-        overtaken: this.#arrivals[0]! - arrival > OVERTAKEN_AFTER_MS,
-      };
-      return await this.#attempts(path, data, (reply, validity) => decode(reply, validity, body), begun);
+      const overtaken = this.#arrivals[0]! - arrival > OVERTAKEN_AFTER_MS;
+      return await this.#attempts({ path, body, data, decode, kind, options, overtaken });
     } finally {
       this.#turns.give();
     }
@@ -115,36 +120,47 @@ export class Session {
     for (const gateway of this.#gateways) gateway.close();
   }
 
-  async #attempts<T>(path: string, data: Buffer, decode: DecodeReply<T>, call: Begun): Promise<T> {
-    const { reads = false, writes = false, scans, signal } = call;
-    const headers = this.#headersFor(call);
+  async #attempts<T>(call: Call<T>): Promise<T> {
+    const { writes = false, scans, erases, quick } = call.kind;
+    const { signal, idempotencyKey } = call.options;
+    const headers = this.#headersFor(call.kind, call.options);
+    const owner = typeof call.body.owner === "string" ? call.body.owner : "";
     const allowed = this.#timeoutMs * (scans && !writes ? SCAN_FACTOR : 1);
     // A silent gateway must leave time to ask another.
     const patience = this.#gateways.length === 1 ? allowed : allowed / 3;
     const began = new Stopwatch();
-    let [deadline, skew, inDoubt, failures, lapses] = [allowed, this.#skewMs, false, 0, 0];
+    let deadline = allowed;
+    let skew = this.#skewMs;
+    let inDoubt = false;
+    let failures = 0;
+    let lapses = 0;
     const ruledOut = new Set<number>(); // the gateways that cannot serve this call
     const kind = writes ? "write" : scans ? "scan" : "read";
     // The budget counts first attempts, and those that follow a refusal for overload.
-    let counted = !call.erases;
+    let counted = !erases;
     for (;;) {
-      const current = this.#nextGateway(this.#current, ruledOut);
+      const leader = failures ? undefined : this.#leaders.gatewayFor(owner);
+      const current = leader ?? this.#nextGateway(this.#current, ruledOut);
       const gateway = this.#gateways[current]!;
-      const parties: [string, string] = [`${kind} of ${call.owner}`, `${kind} at ${current}`];
+      const parties: [string, string] = [`${kind} of ${owner}`, `${kind} at ${current}`];
       const wait =
         counted && this.#budget.take(parties, performance.now(), deadline - began.ms, call.overtaken && !failures);
       if (wait) await sleep(wait, undefined, { signal }).catch(() => signal?.throwIfAborted());
-      const sent = new Stopwatch();
-      const timeout = Math.min(patience, Math.max(deadline - began.ms, 1000));
+      // Calls that begin together get the very same timeout, and so may travel together.
+      const first = !(failures || lapses || wait);
+      const sent = first ? began : new Stopwatch();
+      const timeout = first ? patience : Math.min(patience, Math.max(deadline - began.ms, 1000));
       headers["lethe-timeout-ms"] = String(Math.ceil(timeout));
-      const reply = await gateway.post(path, headers, data, timeout, signal);
+      const share = first && quick && (await this.#together.join(gateway, quick, headers, timeout, signal));
+      const reply = share || (await gateway.post(call.path, headers, call.data, timeout - sent.ms, signal));
       const refused = "status" in reply && reply.status === 429;
       if (counted && !refused) this.#budget.served(parties, performance.now());
-      counted = refused && !call.erases && !inDoubt;
+      counted = refused && !erases && !inDoubt;
       const outcome =
-        "status" in reply && reply.status === 200 ? accept(reply, gateway, sent, reads, decode) : judge(reply, gateway);
+        "status" in reply && reply.status === 200 ? accept(reply, gateway, sent, call) : judge(reply, gateway);
 
       if ("result" in outcome) {
+        if (owner && this.#gateways.length > 1) this.#leaders.answered(current, owner, outcome.route);
         inDoubt = writes;
         // An erase is acknowledged once the validities before it have run out, so
         // nothing slow may come between this look at the clock and the caller.
@@ -156,7 +172,7 @@ export class Session {
         continue;
       }
 
-      if (outcome.error instanceof errors.NotRepeatableError && !writes && call.idempotencyKey === undefined) {
+      if (outcome.error instanceof errors.NotRepeatableError && !writes && idempotencyKey === undefined) {
         // An earlier attempt has ended this renewal, and other records have come into its page since.
         [headers["idempotency-key"], outcome.fault] = [randomUUID(), "passing"];
       }
@@ -167,8 +183,8 @@ export class Session {
       if (skewed) [skew, headers["lethe-not-after"]] = [this.#skewMs, this.#notAfter(deadline - began.ms)];
       // The first retry is at once: most often an idle connection had been closed.
       let rest = failures++ || refused ? Math.min(25 * 2 ** (failures - 1), 1000) * (1 - Math.random() / 2) : 0;
+      const { scope, retryAfterMs = 0 } = refused ? adviceIn(reply) : {};
       if (refused) {
-        const { scope, retryAfterMs = 0 } = adviceIn(reply);
         this.#budget.refused(parties[SHARED_SCOPES.has(scope) ? 1 : 0], scope, performance.now());
         const anotherMayHaveRoom = scope === "server" && failures < this.#gateways.length;
         if (!anotherMayHaveRoom) rest = Math.max(rest, retryAfterMs * (1 + Math.random() / 2));
@@ -176,7 +192,11 @@ export class Session {
       if (!signal?.aborted) {
         if (fault === "gateway") ruledOut.add(current);
         if ((fault === "request" && !skewed) || ruledOut.size === this.#gateways.length) throw final(error, inDoubt);
-        if (fault !== "request") this.#current = this.#nextGateway(current + 1, ruledOut);
+        if (fault !== "request") {
+          // Any other refusal would only come by a longer way.
+          if (!refused || scope === "server") this.#leaders.failed(current, sent.ms);
+          if (current === this.#current) this.#current = this.#nextGateway(current + 1, ruledOut);
+        }
         if (began.ms + rest >= deadline) throw final(error, inDoubt);
         await sleep(rest, undefined, { signal }).catch(() => {});
       }
@@ -189,8 +209,8 @@ export class Session {
     return first % this.#gateways.length;
   }
 
-  #headersFor({ writes, renews, validForMs, idempotencyKey }: Call): Record<string, string> {
-    const headers = { ...this.#headers };
+  #headersFor({ writes, renews }: Kind, { validForMs, idempotencyKey }: CallOptions): Headers {
+    const headers: Headers = {};
     if (validForMs !== undefined) headers[VALID_FOR] = wholeMs(validForMs);
     if (writes || renews) headers["idempotency-key"] = checkHeader("idempotencyKey", idempotencyKey ?? randomUUID());
     if (writes) headers["lethe-not-after"] = this.#notAfter(this.#timeoutMs);
@@ -227,12 +247,12 @@ function accept<T>(
   reply: Reply,
   gateway: Gateway,
   sent: Stopwatch,
-  reads: boolean,
-  decode: DecodeReply<T>,
-): { result: T; validity: Validity } | Failure {
+  { kind, decode, body }: Call<T>,
+): { result: T; validity: Validity; route?: string } | Failure {
   try {
-    const validity = new Validity(sent, reads ? granted(reply) : Infinity);
-    return { result: decode(JSON.parse(reply.body) as Json, validity), validity };
+    const validity = new Validity(sent, kind.reads ? granted(reply) : Infinity);
+    const result = decode(reply.parsed ?? (JSON.parse(reply.body) as Json), validity, body);
+    return { result, validity, route: reply.headers["lethe-route"] };
   } catch (cause) {
     const how =
       cause instanceof StrayReply ? "with another request's reply" : "without Lethe-Valid-For-Ms or the JSON expected";
@@ -298,18 +318,17 @@ function final(cause: Error, inDoubt: boolean): Error {
   });
 }
 
-function serialize(body: Json): Buffer {
+function serialize(body: Json): string {
   let data;
   try {
-    data = Buffer.from(JSON.stringify(body));
+    data = JSON.stringify(body);
   } catch (cause) {
     throw new InvalidRequestError(`the request cannot be written as JSON: ${(cause as Error).message}`, { cause });
   }
   // A gateway would hang up on it, which leaves a write in doubt.
-  if (data.length > MAX_BODY) {
-    throw new BodyTooLargeError(
-      `the request has ${data.length} bytes, and the limit is ${MAX_BODY}; send less at a time`,
-    );
+  const bytes = Buffer.byteLength(data);
+  if (bytes > MAX_BODY) {
+    throw new BodyTooLargeError(`the request has ${bytes} bytes, and the limit is ${MAX_BODY}; send less at a time`);
   }
   return data;
 }

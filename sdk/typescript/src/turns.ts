@@ -7,10 +7,14 @@ export class Turns {
     this.#free = count;
   }
 
-  async take(signal?: AbortSignal): Promise<void> {
-    signal?.throwIfAborted();
-    if (this.#free > 0) return void this.#free--;
-    await new Promise<void>((resolve, reject) => {
+  takeIfFree(): boolean {
+    if (this.#free === 0) return false;
+    this.#free--;
+    return true;
+  }
+
+  wait(signal?: AbortSignal): Promise<void> {
+    return new Promise((resolve, reject) => {
       const begin = () => {
         signal?.removeEventListener("abort", leave);
         resolve();

@@ -22,20 +22,29 @@ export type Decode<T> = (body: Json, validity: Validity, request: Json) => T;
 /** Passes on the fields that it does not know, so that the gateway refuses a misspelled one. */
 export function encode(request: object): Json {
   const body: Json = {};
-  for (const [name, field] of Object.entries(request) as [string, unknown][]) {
+  for (const name of Object.keys(request)) {
+    const field = (request as Json)[name];
     // JSON would make these null, which counts as absent, and a condition would be dropped in silence.
     if (name !== "value" && (typeof field === "number" || field instanceof Date) && !Number.isFinite(Number(field))) {
       throw new InvalidRequestError(`${name} cannot be ${String(field)}`);
     }
-    body[name.replace(/[A-Z]/g, (letter) => "_" + letter.toLowerCase())] = name === "embedding" ? pack(field) : field;
+    body[snakeCase(name)] = name === "embedding" ? pack(field) : field;
   }
   // The reply is held against the name later, so it is kept as it is sent: a key may be a Date, for example.
-  for (const part of ["owner", "namespace", "key"]) {
-    if (typeof body[part] === "object") body[part] = JSON.parse(JSON.stringify(body[part]));
-  }
+  if (typeof body.owner === "object") body.owner = asSent(body.owner);
+  if (typeof body.namespace === "object") body.namespace = asSent(body.namespace);
+  if (typeof body.key === "object") body.key = asSent(body.key);
   if (Array.isArray(body.more_embeddings)) body.more_embeddings = body.more_embeddings.map(pack);
   return body;
 }
+
+const snakeCase = (name: string) =>
+  name === name.toLowerCase() ? name : name.replace(/[A-Z]/g, (letter) => "_" + letter.toLowerCase());
+
+const isText = (label: unknown) => typeof label === "string";
+
+const asSent = (part: unknown): unknown =>
+  Array.isArray(part) && part.every(isText) ? [...part] : JSON.parse(JSON.stringify(part));
 
 /** Packs an embedding's numbers, which is many times quicker than printing them. */
 function pack(embedding: unknown): unknown {
@@ -52,14 +61,15 @@ function pack(embedding: unknown): unknown {
 const deadline = (text: unknown) => (text === null ? null : new Date(text as string));
 
 function memory<V>(body: Json): Memory<V> {
+  const created = Date.parse(body.created_at as string);
   const result: Memory<V> = {
     owner: body.owner as string,
     namespace: body.namespace as string[],
     key: body.key as string,
     value: body.value as V,
     revision: body.revision as number,
-    createdAt: new Date(body.created_at as string),
-    updatedAt: new Date(body.updated_at as string),
+    createdAt: new Date(created),
+    updatedAt: new Date(body.updated_at === body.created_at ? created : (body.updated_at as string)),
     expiresAt: deadline(body.expires_at),
   };
   if (body.score !== undefined) result.score = body.score as number;
@@ -74,10 +84,16 @@ function memory<V>(body: Json): Memory<V> {
 
 const eraOf = (body: Json) => (body.era === undefined ? {} : { era: body.era as number });
 
-function read(body: Json, validity: Validity): Read {
-  const ownerErasedSecondsAgo = body.owner_erased_seconds_ago as number | undefined;
-  const erased = ownerErasedSecondsAgo === undefined ? {} : { ownerErasedSecondsAgo };
-  return { epoch: body.epoch as number, ownerId: body.owner_id as string, ...erased, ...eraOf(body), validity };
+/** Completes a result with what all reads tell. */
+function asRead<T extends object>(own: T, body: Json, validity: Validity): T & Read {
+  const result = own as T & Read;
+  result.epoch = body.epoch as number;
+  result.ownerId = body.owner_id as string;
+  if (body.owner_erased_seconds_ago !== undefined)
+    result.ownerErasedSecondsAgo = body.owner_erased_seconds_ago as number;
+  if (body.era !== undefined) result.era = body.era as number;
+  result.validity = validity;
+  return result;
 }
 
 const cursorOf = (body: Json) => (body.cursor as string | undefined) ?? null;
@@ -92,21 +108,21 @@ function isWithin({ owner, namespace }: Memory, request: Json): boolean {
 const labelsOf = (request: Json) => (request.namespace ?? []) as string[];
 
 export function found<V>(body: Json, validity: Validity, request: Json): Found<V> {
-  if (body.memory === null) return { memory: null, ...read(body, validity) };
+  if (body.memory === null) return asRead({ memory: null }, body, validity);
   const got = memory<V>(body.memory as Json);
   if (!isWithin(got, request) || got.namespace.length > labelsOf(request).length || got.key !== request.key)
     throw new StrayReply();
-  return { memory: got, ...read(body, validity) };
+  return asRead({ memory: got }, body, validity);
 }
 
 export function page<V>(body: Json, validity: Validity, request: Json): Page<V> {
   const memories = (body.memories as Json[]).map(memory<V>);
   if (!memories.every((each) => isWithin(each, request))) throw new StrayReply();
-  return { memories, cursor: cursorOf(body), ...read(body, validity) };
+  return asRead({ memories, cursor: cursorOf(body) }, body, validity);
 }
 
 export function namespaces(body: Json, validity: Validity): Namespaces {
-  return { namespaces: required(body, "namespaces"), cursor: cursorOf(body), ...read(body, validity) };
+  return asRead({ namespaces: required(body, "namespaces"), cursor: cursorOf(body) }, body, validity);
 }
 
 export function revisions(body: Json, validity: Validity): Revisions {

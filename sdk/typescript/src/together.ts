@@ -1,0 +1,74 @@
+// Sends the quick reads of one owner that begin together as one batch.
+// This lies below the retries. Each call gets what it would have got alone, and judges that for itself.
+
+import type { Gateway, Headers, NoReply, Reply } from "./http.js";
+import type { Json } from "./wire.js";
+
+/** Of the usual size, these fit the 128 KiB that a gateway lets a read return without taking room and reading again. */
+export const MAX_RECORDS = 200;
+
+/** A request as an operation of a batch. It changes nothing, and is too cheap to hold up the others. */
+export interface QuickRead {
+  verb: "get" | "list";
+  body: Json;
+  /** The most that it returns. */
+  records: number;
+}
+
+/** Undefined has the call go alone. */
+type Share = Reply | NoReply | undefined;
+
+interface Party {
+  readonly reads: QuickRead[];
+  readonly settles: ((share: Share) => void)[];
+  records: number;
+}
+
+export class Together {
+  readonly #gathering = new Map<string, Party>();
+
+  /** A call that is aborted leaves at once, and the request goes on for the others. */
+  join(gateway: Gateway, read: QuickRead, headers: Headers, timeoutMs: number, signal?: AbortSignal): Promise<Share> {
+    const terms = `${gateway.url} ${timeoutMs} ${headers["lethe-valid-for-ms"]} ${read.body.owner as string}`;
+    let party = this.#gathering.get(terms);
+    if (!party || party.records + read.records > MAX_RECORDS) {
+      const founded = (party = { reads: [], settles: [], records: 0 });
+      this.#gathering.set(terms, party);
+      // From a microtask, the next tick comes once all the promises that are ready have run.
+      queueMicrotask(() => process.nextTick(() => void this.#leave(founded, gateway, headers, timeoutMs)));
+    }
+    party.reads.push(read);
+    party.records += read.records;
+    return new Promise((resolve) => {
+      const leave = () => resolve({ cause: signal?.reason as Error, sent: true, hopeless: false });
+      signal?.addEventListener("abort", leave, { once: true });
+      party.settles.push((share) => {
+        signal?.removeEventListener("abort", leave);
+        resolve(share);
+      });
+    });
+  }
+
+  async #leave({ reads, settles }: Party, gateway: Gateway, headers: Headers, timeoutMs: number): Promise<void> {
+    this.#gathering.clear();
+    let shares: Share[] = [];
+    try {
+      if (reads.length > 1) {
+        const operations = reads.map(({ verb, body }) => ({ [verb]: { ...body, owner: undefined } }));
+        const batch = JSON.stringify({ owner: reads[0]!.body.owner, operations });
+        shares = shareOut(await gateway.post("/v1/memories/batch", headers, batch, timeoutMs), reads.length);
+      }
+    } catch {
+      // Alone, each finds out what is wrong.
+    }
+    settles.forEach((settle, i) => settle(shares[i]));
+  }
+}
+
+/** Gives nothing if the batch may have failed because of one of its reads. */
+function shareOut(outcome: Reply | NoReply, count: number): Share[] {
+  if ("cause" in outcome || outcome.status === 429 || outcome.status >= 500) return Array<Share>(count).fill(outcome);
+  const { status, headers, body } = outcome;
+  const results = status === 200 ? (JSON.parse(body) as { results: Json[] }).results : [];
+  return results.length === count ? results.map((parsed) => ({ status, headers, body, parsed })) : [];
+}
