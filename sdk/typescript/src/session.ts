@@ -93,7 +93,8 @@ export class Session {
     const program = `${basename(process.argv[1] ?? "node")}@${hostname()}`.replace(/[^!-~]/g, "?").slice(0, 200);
     const headers: Headers = { "content-type": "application/json" };
     headers["lethe-process"] = checkHeader("process", options.process ?? `${program}:${process.pid}`);
-    if (options.version !== undefined) headers["lethe-protocol-version"] = String(options.version);
+    if (options.version !== undefined)
+      headers["lethe-protocol-version"] = checkHeader("version", String(options.version));
     const apiKey = options.apiKey || process.env.LETHE_API_KEY;
     if (apiKey) headers.authorization = "Bearer " + checkHeader("apiKey", apiKey.trim());
     this.#gateways = [endpoint].flat().map((url) => new Gateway(url, headers, ca));

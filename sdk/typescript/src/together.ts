@@ -40,7 +40,7 @@ export class Together {
     party.reads.push(read);
     party.records += read.records;
     return new Promise((resolve) => {
-      const leave = () => resolve({ cause: signal?.reason as Error, sent: true, hopeless: false });
+      const leave = () => resolve({ cause: new Error("aborted"), sent: true, hopeless: false });
       signal?.addEventListener("abort", leave, { once: true });
       party.settles.push((share) => {
         signal?.removeEventListener("abort", leave);
