@@ -46,21 +46,22 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def dev(directory, *flags, binary="lethe"):
-    port = free_ports(2)
+def dev(directory, *flags, binary="lethe", inside=False):
+    gateways = 3 if inside else 2
+    port = free_ports(gateways)
     command = [
         binary,
         "dev",
         f"--dir={directory}",
         f"--listen=127.0.0.1:{port}",
-        "--gateways=2",
+        "--gateways-in-nodes" if inside else "--gateways=2",
         *(flags or ["--shards=3"]),
     ]
     command += ["--langgraph-owner=memories/{owner}", "--langgraph-owner={owner}", "--default-ttl=1h"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert "ready\n" in process.stdout
-            yield Cluster([f"http://127.0.0.1:{port + i}" for i in range(2)], directory)
+            yield Cluster([f"http://127.0.0.1:{port + i}" for i in range(gateways)], directory)
         finally:
             process.send_signal(signal.SIGTERM)
             process.communicate()

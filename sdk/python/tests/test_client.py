@@ -55,6 +55,15 @@ def test_an_integer_too_long_for_python_comes_back_as_a_decimal(lethe, endpoint,
     assert [(type(number), str(number)) for number in memory.value] == [(int, "1"), (Decimal, digits)]
 
 
+@pytest.mark.parametrize("text", ['"\\ud800"', "1e999", "-0.0", '{"a": 1, "a": 2}', "[" * 190 + "]" * 190])
+def test_any_json_that_another_client_saved_comes_back(lethe, endpoint, owner, text):
+    body = f'{{"owner": "{owner}", "namespace": [], "key": "k", "ttl_seconds": 60, "value": {text}}}'
+    urlopen(endpoint + "/v1/memories/put", body.encode()).close()
+    found, [listed] = lethe.batch(owner, [Get([], "k"), List()])
+    assert found.memory == listed == lethe.get(owner, [], "k").memory
+    assert repr(listed.value) == repr(json.loads(text))
+
+
 def test_lifetimes(lethe, owner):
     deadline = datetime.now(UTC) + timedelta(days=1)
     assert lethe.put(owner, [], "k", 1, expires_at=deadline).expires_at == deadline

@@ -1,5 +1,6 @@
-"""The blocking transport, against a server that answers as proxies may."""
+"""The transports, against a server that answers as proxies may."""
 
+import asyncio
 import contextlib
 import socket
 import threading
@@ -7,6 +8,7 @@ import threading
 import pytest
 
 from lethe import UnavailableError
+from lethe._async_http import AsyncPool
 from lethe._http import BlockingPool
 from lethe._messages import NoReply, Request, route
 
@@ -14,7 +16,27 @@ OK = b"HTTP/1.1 200 OK\r\nlethe-valid-for-ms: 50\r\n"
 WHOLE = OK + b"Content-Length: 2\r\n\r\nhi"
 
 
-def exchange(answer, *, hangs_up):
+@pytest.fixture(params=["blocking", "asyncio"])
+def send(request):
+    async def opened():
+        pool = AsyncPool(None)
+        await pool.close_with_loop()
+        return pool
+
+    async def later(pool, request):
+        await asyncio.sleep(0.001)  # a loop that runs sees a connection end
+        return await pool.send(request)
+
+    if request.param == "blocking":
+        with contextlib.closing(BlockingPool(None)) as pool:
+            yield pool.send
+    else:
+        with asyncio.Runner() as runner:
+            pool = runner.run(opened())
+            yield lambda request: runner.run(later(pool, request))
+
+
+def exchange(send, answer, *, hangs_up):
     """Sends two requests, and gives what came of them and how many connections they took."""
     connections, answered = [], threading.Semaphore(0)
 
@@ -29,11 +51,11 @@ def exchange(answer, *, hangs_up):
                             connection.shutdown(socket.SHUT_WR)
                         answered.release()
 
-    with socket.create_server(("127.0.0.1", 0)) as server, contextlib.closing(BlockingPool(None)) as pool:
+    with socket.create_server(("127.0.0.1", 0)) as server:
         threading.Thread(target=serve, args=[server], daemon=True).start()
         outcomes = []
         for _ in range(2):
-            outcomes.append(pool.send(Request(f"http://127.0.0.1:{server.getsockname()[1]}/v1", {}, b"{}", 10)))
+            outcomes.append(send(Request(f"http://127.0.0.1:{server.getsockname()[1]}/v1", {}, b"{}", 10)))
             answered.acquire()
     return outcomes, len(connections)
 
@@ -52,8 +74,8 @@ def exchange(answer, *, hangs_up):
         (WHOLE + WHOLE.replace(b"hi", b"no"), False, 2),
     ],
 )
-def test_a_reply_is_read_in_any_framing(answer, hangs_up, connections):
-    replies, used = exchange(answer, hangs_up=hangs_up)
+def test_a_reply_is_read_in_any_framing(send, answer, hangs_up, connections):
+    replies, used = exchange(send, answer, hangs_up=hangs_up)
     assert [(each.status, each.headers["Lethe-Valid-For-Ms"], each.body) for each in replies] == [
         (200, "50", b"hi")
     ] * 2
@@ -63,8 +85,8 @@ def test_a_reply_is_read_in_any_framing(answer, hangs_up, connections):
 @pytest.mark.parametrize(
     "answer", [b"", OK, WHOLE[:-1], OK + b"Transfer-Encoding: chunked\r\n\r\n1\r\nh\r\n", b"SSH-2.0\r\n"]
 )
-def test_half_a_reply_is_none(answer):
-    outcomes, _ = exchange(answer, hangs_up=True)
+def test_half_a_reply_is_none(send, answer):
+    outcomes, _ = exchange(send, answer, hangs_up=True)
     assert [isinstance(each, NoReply) and each.sent for each in outcomes] == [True, True]
 
 
