@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // An Exporter writes each owner's memories oldest first, so that importing them
@@ -22,7 +24,9 @@ type Exporter struct {
 	Exported
 
 	cluster      string
-	pageSize     int
+	pageSize     atomic.Int64
+	ahead        readAhead // of owners
+	text         []byte    // being written
 	ownerCounted bool
 	layout       memory.Hash // that its pages have had
 	gotAgain     bool        // a line of this owner's has been made or left out by a get, which tells no layout
@@ -33,8 +37,8 @@ var errOldCluster = errors.New("the cluster is below store floor 3; upgrade it, 
 var errOtherLayout = errors.New("a re-key has changed the names that it sees, and one file must not mix two layouts; export anew")
 
 // checkLayout passes a page that has none, which is from an older node or gateway.
-func (e *Exporter) checkLayout(page *api.Page) error {
-	if e.layout = cmp.Or(e.layout, page.Layout); e.layout != cmp.Or(page.Layout, e.layout) {
+func (e *Exporter) checkLayout(page exportPage) error {
+	if e.layout = cmp.Or(e.layout, page.layout); e.layout != cmp.Or(page.layout, e.layout) {
 		return errOtherLayout
 	}
 	return nil
@@ -51,18 +55,13 @@ const exportPageSize = 200
 
 // All exports every owner.
 func (e *Exporter) All(ctx context.Context) error {
-	for request := (api.ListOwners{}); ; {
+	for request := (api.ListOwners{Limit: new(wire.MaxLimit)}); ; {
 		page, err := remote.Call[api.Owners](ctx, e.Gateway, api.PathOwners, &request)
-		if err != nil {
+		if err == nil {
+			err = e.owners(ctx, page.Owners)
+		}
+		if err != nil || page.Cursor == nil {
 			return err
-		}
-		for _, owner := range page.Owners {
-			if err := e.Owner(ctx, owner); err != nil {
-				return err
-			}
-		}
-		if page.Cursor == nil {
-			return nil
 		}
 		request.Cursor = *page.Cursor
 	}
@@ -71,6 +70,10 @@ func (e *Exporter) All(ctx context.Context) error {
 // Owner exports one owner. A memory that is rewritten meanwhile may appear more than
 // once, the newest last.
 func (e *Exporter) Owner(ctx context.Context, owner string) error {
+	return e.owners(ctx, []string{owner})
+}
+
+func (e *Exporter) owners(ctx context.Context, owners []string) error {
 	if e.cluster == "" {
 		nodes, err := remote.Call[api.Nodes](ctx, e.Gateway, api.PathNodes, nil)
 		if err != nil {
@@ -78,11 +81,10 @@ func (e *Exporter) Owner(ctx context.Context, owner string) error {
 		}
 		e.cluster = nodes.Cluster
 	}
-	e.pageSize, e.ownerCounted, e.gotAgain = exportPageSize, false, false
-	if err := e.walk(ctx, owner); err != nil || !e.gotAgain {
-		return err
+	e.pageSize.Store(exportPageSize)
+	stretches := make([]stretch, len(owners))
+	for i, owner := range owners {
+		stretches[i] = stretch{owner: owner, at: head}
 	}
-	e.pageSize = 1
-	_, err := e.read(ctx, owner, "", func(*api.Page) exportPage { return exportPage{} }) // for its layout
-	return err
+	return e.ahead.write(ctx, e, stretches)
 }

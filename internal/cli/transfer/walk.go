@@ -3,19 +3,15 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A list runs newest first, and an export oldest first. So it walks down keeping only
-// the cursors, and comes back up reading each page anew: content that is kept would
+// A list runs newest first, and an export oldest first. So it skims down keeping only
+// the cursors, and comes back up reading each page: content that is kept would
 // lapse. A memory that is written meanwhile has left its place for the head of the
 // list, so the export goes down from there again until one page reaches what it has written.
 
@@ -31,53 +27,80 @@ type mark struct {
 
 var head = mark{top: math.MaxUint64}
 
-// An exportPage has either lines to write, or older memories that must be written first.
-type exportPage struct {
-	older      *mark
-	lines      []line
-	validUntil time.Duration
+// finish writes all of a stretch that is live throughout, given its first page.
+func (e *Exporter) finish(ctx context.Context, page exportPage) error {
+	if page.at != head {
+		return e.walk(ctx, page)
+	}
+	e.ownerCounted, e.gotAgain = false, false
+	defer e.pageSize.Store(exportPageSize)
+	if err := e.walk(ctx, page); err != nil || !e.gotAgain {
+		return err
+	}
+	e.pageSize.Store(1)
+	page, err := e.fetch(ctx, page.stretch)
+	return cmp.Or(err, e.checkLayout(page))
 }
 
-// walk writes all of an owner's memories that are live throughout.
-func (e *Exporter) walk(ctx context.Context, owner string) error {
-	var written uint64 // every revision up to here is
-	for marks, descents := []mark{head}, 0; descents <= maxDescents; {
-		at := marks[len(marks)-1]
-		page, err := e.read(ctx, owner, at.cursor, func(page *api.Page) exportPage { return e.inPlace(page, at, written) })
+func (e *Exporter) walk(ctx context.Context, page exportPage) (err error) {
+	for s, descents := page.stretch, 0; ; {
+		if err := cmp.Or(err, e.checkLayout(page)); err != nil {
+			return err
+		}
+		if page.older == nil {
+			return e.write(ctx, page.lines, page.validUntil)
+		}
+		if s.at == head {
+			descents++
+		}
+		if descents > maxDescents {
+			return e.writeRest(ctx, s)
+		}
+		if err := e.writeInPages(ctx, stretch{s.owner, *page.older, s.written}, page.count); err != nil {
+			return err
+		}
+		s.written = page.older.top
+		page, err = e.fetch(ctx, s) // only now, so that it has what has left the pages below
+	}
+}
+
+// writeInPages cuts a stretch into pages of so many memories, and writes those.
+func (e *Exporter) writeInPages(ctx context.Context, rest stretch, count int) error {
+	var pages []stretch
+	for {
+		skim := &api.List{Selection: api.Selection{Owner: rest.owner, Limit: new(1)}, Cursor: rest.at.cursor, Offset: count - 1}
+		last, err := remote.Call[listing](ctx, e.Gateway, api.PathList, skim)
 		if err != nil {
 			return err
 		}
-		if page.older != nil {
-			if marks = append(marks, *page.older); at == head {
-				descents++
-			}
-			continue
+		older := rest.older(last)
+		if older == nil {
+			break
 		}
-		if err := e.write(ctx, page.lines, page.validUntil); err != nil || at == head {
-			return err
-		}
-		marks, written = marks[:len(marks)-1], at.top
+		pages, rest.at = append(pages, stretch{rest.owner, rest.at, older.top}), *older
 	}
-	return e.writeRest(ctx, owner, written)
+	pages = append(pages, rest)
+	slices.Reverse(pages)
+	return new(readAhead).write(ctx, e, pages)
 }
 
 // writeRest writes the memories above a revision. A plain walk always ends, but runs newest
 // first. So it keeps only their names, and they are got again as they are written.
-func (e *Exporter) writeRest(ctx context.Context, owner string, written uint64) error {
+func (e *Exporter) writeRest(ctx context.Context, s stretch) error {
 	var rest []line
 	for at := &head; at != nil; {
-		page, err := e.read(ctx, owner, at.cursor, func(page *api.Page) (out exportPage) {
+		page, err := e.read(ctx, stretch{owner: s.owner, at: *at}, func(page *listing) (older *mark, lines []line) {
 			for i := range page.Memories {
-				if m := &page.Memories[i]; m.Revision > written {
-					out.lines = append(out.lines, line{Sighting: remote.SightingOf(m, page.Epoch)})
+				if m := &page.Memories[i]; m.Revision > s.written {
+					lines = append(lines, line{Sighting: m.sighting(page.Epoch)})
 				}
 			}
 			if page.Cursor != nil {
-				out.older = &mark{cursor: *page.Cursor}
+				older = &mark{cursor: *page.Cursor}
 			}
-			return out
+			return older, lines
 		})
-		if err != nil {
+		if err := cmp.Or(err, e.checkLayout(page)); err != nil {
 			return err
 		}
 		rest, at = append(rest, page.lines...), page.older
@@ -89,43 +112,4 @@ func (e *Exporter) writeRest(ctx context.Context, owner string, written uint64) 
 		}
 	}
 	return nil
-}
-
-// inPlace leaves out the memories that a walk shows last because they were rewritten.
-func (e *Exporter) inPlace(page *api.Page, at mark, written uint64) exportPage {
-	if page.Cursor != nil {
-		if last := page.Memories[len(page.Memories)-1].Revision; written+1 < last && last <= at.top {
-			return exportPage{older: &mark{*page.Cursor, last - 1}}
-		}
-	}
-	var out exportPage
-	for _, m := range slices.Backward(page.Memories) {
-		if written < m.Revision && m.Revision <= at.top {
-			out.lines = append(out.lines, e.lineOf(&m, page.Epoch))
-		}
-	}
-	return out
-}
-
-// read prepares a page while it is valid, and asks for smaller ones if it cannot.
-func (e *Exporter) read(ctx context.Context, owner, cursor string, prepare func(*api.Page) exportPage) (out exportPage, _ error) {
-	for {
-		list := &api.List{Selection: api.Selection{Owner: owner, Limit: new(e.pageSize), WithEmbeddings: true}, Cursor: cursor}
-		take := func(reply []byte) error {
-			var page api.Page
-			if err := json.Unmarshal(reply, &page); err != nil {
-				return err
-			}
-			if len(page.Memories) > 0 && page.Memories[0].ForExport == nil {
-				return errOldCluster
-			}
-			out = prepare(&page)
-			return e.checkLayout(&page)
-		}
-		shown, err := e.Gateway.Show(ctx, remote.Request{Path: api.PathList, Body: list, Validity: wire.MaxValidity}, take)
-		if out.validUntil = shown.ValidUntil(); !errors.Is(err, remote.ErrLapsed) || e.pageSize == 1 {
-			return out, err
-		}
-		e.pageSize = max(1, e.pageSize/4)
-	}
 }

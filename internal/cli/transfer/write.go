@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/cli/remote"
-	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/outlet"
 )
@@ -18,14 +17,6 @@ type line struct {
 	begun bool
 }
 
-func (e *Exporter) lineOf(m *api.Memory, epoch uint64) line {
-	text := api.AppendLine(nil, api.LineOf(e.cluster, m))
-	if e.Escape != nil {
-		text = []byte(e.Escape(string(text)))
-	}
-	return line{Sighting: remote.SightingOf(m, epoch), text: text}
-}
-
 // renewBytes is how much is got again at once.
 const renewBytes = 1 << 20
 
@@ -35,10 +26,11 @@ var errRenew = errors.New("the lines must be renewed")
 // gets their memories again, and leaves out those that have gone.
 func (e *Exporter) write(ctx context.Context, lines []line, validUntil time.Duration) (err error) {
 	for valid := len(lines); len(lines) > 0; {
-		var text []byte
+		text := e.text[:0]
 		for i := range lines[:valid] {
 			text = append(text, lines[i].text...)
 		}
+		e.text = text
 		// A line whose memory goes when it is half written ends the export. So a validity is renewed
 		// early, between lines: in the last third of what the way here has left of it.
 		lineTime := (validUntil - host.Elapsed()) / 3
@@ -82,7 +74,7 @@ func (e *Exporter) advance(lines []line, sent int) []line {
 // renew makes the first few lines valid again, and says how many and until when.
 func (e *Exporter) renew(ctx context.Context, lines []line) (renewed []line, valid int, validUntil time.Duration, _ error) {
 	var seen []remote.Sighting
-	for i, size := 0, 0; i < min(len(lines), e.pageSize) && size < renewBytes; i++ {
+	for i, size := 0, 0; i < min(len(lines), int(e.pageSize.Load())) && size < renewBytes; i++ {
 		seen, size = append(seen, lines[i].Sighting), size+lines[i].Bytes
 	}
 	now, validUntil, err := e.Gateway.GetAgain(ctx, seen, true)
@@ -95,7 +87,7 @@ func (e *Exporter) renew(ctx context.Context, lines []line) (renewed []line, val
 		case was.begun:
 			return nil, 0, 0, remote.ErrWithdrawn
 		case again.Memory != nil:
-			renewed = append(renewed, e.lineOf(again.Memory, again.Epoch))
+			renewed = append(renewed, e.lineOf(&listed{Memory: *again.Memory}, again.Epoch))
 		}
 	}
 	return append(renewed, lines[len(now):]...), len(renewed), validUntil, err

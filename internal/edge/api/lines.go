@@ -79,6 +79,19 @@ func decodeLine(data []byte, put *Put) *memory.Error {
 }
 
 // AppendLine appends a put body as one line.
-func AppendLine(dst []byte, put *Put) []byte {
-	return append(append(dst, memory.OnOneLine(Append(nil, put))...), '\n')
+func AppendLine(dst []byte, put *Put) []byte { return AppendLineWith(dst, put, nil, nil) }
+
+// AppendLineWith is AppendLine for a put whose embeddings are at hand as JSON, and not in it.
+func AppendLineWith(dst []byte, put *Put, embedding, more json.RawMessage) []byte {
+	line := struct {
+		Put
+		EmbeddingText      json.RawMessage `json:"embedding,omitzero"`
+		MoreEmbeddingsText json.RawMessage `json:"more_embeddings,omitzero"`
+	}{*put, embedding, more}
+	for _, text := range [...]*json.RawMessage{&line.Value, &line.EmbeddingText, &line.MoreEmbeddingsText} {
+		if bytes.IndexByte(*text, '\n') >= 0 || bytes.IndexByte(*text, '\r') >= 0 {
+			*text = memory.OnOneLine(*text)
+		}
+	}
+	return append(Append(dst, &line), '\n')
 }
