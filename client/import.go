@@ -40,6 +40,9 @@ type Line struct {
 	// SameNames is your word that whatever of this export has been in this cluster had the same name here,
 	// and came at store floor 3 or later.
 	SameNames bool
+	// After, in the first line of an Import, is the IdempotencyKey of an earlier one for the same owner, which may still
+	// be under way. This one gets ErrConflict unless that one applies first. It needs store floor 5.
+	After string
 }
 
 // An Origin says which record of which cluster a Line was read from.
@@ -109,6 +112,9 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 			Record: line.Origin.Record, Revision: line.Origin.Revision, Trail: line.Origin.Trail, Renewal: line.Renewal, Former: former, FormerPlaces: len(places),
 			CreatedAt: instant(line.CreatedAt), UpdatedAt: instant(line.UpdatedAt), RenewedAt: instant(line.RenewedAt), ExportedAt: instant(line.ExportedAt),
 		}
+	}
+	if len(lines) > 0 && lines[0].After != "" {
+		ops[0].Line.After = session.IDOfKey(known.Hasher, lines[0].After)
 	}
 	nameFiles(wire.ClusterHash(known.Placer()), owner, lines, ops)
 	results, err := c.sendLines(ctx, owner, ops, options)

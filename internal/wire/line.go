@@ -28,6 +28,9 @@ type Line struct {
 	File      memory.Hash
 	SameNames bool
 
+	// After is the id of a request that must have applied before this line's. Only a first line's counts. It needs store floor 5.
+	After memory.Hash
+
 	// GoesTo makes it a notice, which store version 4 sent to an owner's former names. It saves nothing.
 	GoesTo memory.Hash
 }
@@ -39,7 +42,20 @@ func (l *Line) Copies() bool { return l.Record != memory.Hash{} || l.UpdatedAt !
 func (l *Line) IsNotice() bool { return l.GoesTo != memory.Hash{} }
 
 func (l *Line) isPlain() bool {
-	return l.Layout != memory.Hash{} || l.File != memory.Hash{} || l.SameNames || l.Pedigree != nil && l.Pedigree.Imported
+	return l.Layout != memory.Hash{} || l.isFiled() || l.Pedigree != nil && l.Pedigree.Imported
+}
+
+// isFiled reports whether the line says anything of the import that brings it.
+func (l *Line) isFiled() bool {
+	return l.File != memory.Hash{} || l.SameNames || l.After != memory.Hash{}
+}
+
+// After returns that of the request's first line, or zero.
+func (r *Request) After() (id memory.Hash) {
+	if line := r.Ops[0].Line; line != nil {
+		id = line.After
+	}
+	return id
 }
 
 func (l *Line) isMended() bool { return l.Pedigree != nil || len(l.FormerOwners) > 0 || l.IsNotice() }
@@ -55,15 +71,18 @@ func (l *Line) WithoutFile() *Line {
 func (l *Line) Code(c *codec.Coder) {
 	codec.Fixed(c, l.Record[:])
 	codec.Uint(c, &l.Revision)
-	notice, filed := l.IsNotice(), l.File != memory.Hash{} || l.SameNames
+	notice, filed := l.IsNotice(), l.isFiled()
 	if l.CodeWith(c, &notice, &filed); notice {
 		codec.Fixed(c, l.GoesTo[:])
 		c.Require(l.IsNotice())
 	}
 	if filed {
 		codec.Fixed(c, l.File[:])
-		codec.Bool(c, &l.SameNames)
-		c.Require(l.File != memory.Hash{} || l.SameNames)
+		follows := l.After != memory.Hash{}
+		if codec.Bools(c, &l.SameNames, &follows); follows {
+			codec.Fixed(c, l.After[:])
+		}
+		c.Require(l.isFiled() && follows == (l.After != memory.Hash{}))
 	}
 	codec.Int(c, &l.CreatedAt)
 	codec.Int(c, &l.UpdatedAt)
@@ -128,7 +147,12 @@ func ClusterHash(placer memory.Hasher) memory.Hash { return placer.Text("cluster
 
 // RecordID stands for one name in one cluster.
 func RecordID(cluster string, name memory.Name) memory.Hash {
-	return memory.Hasher{Key: memory.Hasher{}.Text(cluster)}.Name(name)
+	return RecordHasher(cluster).Name(name)
+}
+
+// RecordHasher makes a cluster's RecordIDs of names.
+func RecordHasher(cluster string) memory.Hasher {
+	return memory.Hasher{Key: memory.Hasher{}.Text(cluster)}
 }
 
 // A Verdict is what became of a line. It is the Report of the line's Result.

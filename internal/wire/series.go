@@ -28,10 +28,13 @@ func (l *Line) IsOf(name memory.Name, record memory.Hash) bool {
 // Mirrors reports whether another cluster exported the line, under this name. A line whose
 // name was edited in the file is a new memory, but one of store version 2 cannot show that.
 func (l *Line) Mirrors(here memory.Hash, name memory.Name) bool {
-	if l.Record == (memory.Hash{}) || l.Record == RecordID(here.String(), name) {
+	switch exporter := l.exporter(); {
+	case l.Record == memory.Hash{}, exporter == here:
 		return false
+	case exporter == memory.AnyCluster:
+		return l.Record != RecordID(here.String(), name)
 	}
-	return l.exporter() == memory.AnyCluster || l.IsOf(name, l.Record)
+	return l.IsOf(name, l.Record)
 }
 
 // Series stands for files whose names agree: those of one cluster in one layout, or else one file.

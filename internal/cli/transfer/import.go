@@ -8,13 +8,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"math"
 	"os"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -50,21 +50,38 @@ type Importer struct {
 	Refused  func(line int, why *memory.Error)
 	Progress func(Imported)
 
-	cluster   string
-	needsName atomic.Bool
-	mu        sync.Mutex
-	counts    Imported
+	cluster          string
+	needsName        atomic.Bool
+	unchained        atomic.Bool // the cluster is of store version 4, where no batch can name the one before
+	backlog          *backlog
+	window, underWay *semaphore.Weighted
+
+	mu     sync.Mutex
+	counts Imported
 }
 
 const (
-	lanes       = 64                       // an owner always takes the same one
-	windowBytes = api.MaxBodyBytes + 4<<20 // read but not yet saved
-	batchLines  = 256
-	batchBytes  = 1 << 20
+	workers       = 64
+	windowBytes   = 48 << 20                 // read but not yet saved. Where owners alternate, their batches gather in this.
+	underWayBytes = api.MaxBodyBytes + 1<<20 // sent but not yet answered
+	batchLines    = 256
+	batchBytes    = 1 << 20
 )
 
-// weight is about the memory that a line takes.
-func weight(line *api.Line) int64 { return int64(line.Size) + 400 }
+// An input is a line, with what a glance at it tells.
+type input struct {
+	api.RawLine
+	owner   string
+	foreign bool // another cluster has exported it
+}
+
+// weight is about the memory that lines take.
+func weight(lines ...*input) (bytes int64) {
+	for _, line := range lines {
+		bytes += int64(len(line.Text)) + 200
+	}
+	return bytes
+}
 
 // ErrEmpty means that the input had no line, as when the program that fed it failed.
 var ErrEmpty = errors.New("the input has no lines, so nothing was imported; check the file, or the command that writes it")
@@ -88,7 +105,7 @@ func (im *Importer) NeedsName() bool { return im.needsName.Load() }
 
 // Run imports to the end of the input, passing over lines that are refused. It
 // stops early only if the input or the cluster fails.
-func (im *Importer) Run(ctx context.Context, input io.Reader) (Imported, error) {
+func (im *Importer) Run(ctx context.Context, file io.Reader) (Imported, error) {
 	// This fails at once on a wrong endpoint, where a batch would be retried.
 	nodes, err := remote.Call[api.Nodes](ctx, im.Gateway, api.PathNodes, nil)
 	if err != nil {
@@ -96,15 +113,14 @@ func (im *Importer) Run(ctx context.Context, input io.Reader) (Imported, error) 
 	}
 	im.cluster, im.File = nodes.Cluster, cmp.Or(im.File, rand.Text())
 	group, ctx := errgroup.WithContext(ctx)
-	window := semaphore.NewWeighted(windowBytes)
-	var queues [lanes]chan *api.Line
-	for i := range queues {
-		queues[i] = make(chan *api.Line, 16*batchLines)
-		group.Go(func() error { return im.runLane(ctx, queues[i], window) })
+	im.backlog, im.window, im.underWay = newBacklog(), semaphore.NewWeighted(windowBytes), semaphore.NewWeighted(underWayBytes)
+	context.AfterFunc(ctx, im.backlog.close)
+	for range workers {
+		group.Go(func() error { return im.work(ctx) })
 	}
 	// A read of a pipe cannot be interrupted, so the group does not wait for one.
 	dealt := make(chan error, 1)
-	go func() { dealt <- im.deal(ctx, input, queues[:], window) }()
+	go func() { dealt <- im.deal(ctx, file) }()
 	if err = group.Wait(); err == nil {
 		err = <-dealt
 	}
@@ -116,68 +132,46 @@ func (im *Importer) Run(ctx context.Context, input io.Reader) (Imported, error) 
 	return im.counts, err
 }
 
-// deal gives each line to its owner's lane.
-func (im *Importer) deal(ctx context.Context, input io.Reader, queues []chan *api.Line, window *semaphore.Weighted) error {
-	for _, queue := range queues {
-		defer close(queue)
-	}
-	seed, first := maphash.MakeSeed(), witness{seen: map[write]showing{}}
-	for line, err := range api.ReadLines(input) {
+// deal puts each line into the backlog.
+func (im *Importer) deal(ctx context.Context, file io.Reader) error {
+	defer im.backlog.close()
+	first := witness{seen: map[write]showing{}}
+	for raw, err := range api.ReadRawLines(file) {
 		if err != nil {
 			return err
 		}
-		if line.Err != nil {
-			im.refuse(line, line.Err)
-			continue
+		line := &input{RawLine: raw, owner: gjson.GetBytes(raw.Text, "owner").Str}
+		origin := gjson.GetBytes(raw.Text, "origin")
+		line.foreign = origin.IsObject() && origin.Get("clusters.0").Str != im.cluster
+		if origin.IsObject() && origin.Get("layout").Str == "" {
+			if put, err := raw.Decode(); err == nil && !im.SameNames && first.provesJoin(&put) {
+				return fmt.Errorf("stopped at line %d: %w", line.Number, ErrJoined)
+			}
+			im.needsName.CompareAndSwap(false, line.foreign)
 		}
-		if !im.SameNames && first.provesJoin(&line.Put) {
-			return fmt.Errorf("stopped at line %d: %w", line.Number, ErrJoined)
-		}
-		if err := window.Acquire(ctx, weight(line)); err != nil {
+		if err := im.window.Acquire(ctx, weight(line)); err != nil {
 			return err
 		}
-		select {
-		case queues[maphash.String(seed, line.Put.Owner)%lanes] <- line:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		im.backlog.add(line)
 	}
 	return nil
 }
 
-// runLane takes whatever has queued up while it was busy, so batches grow by
-// themselves and a trickle of input is not kept waiting.
-func (im *Importer) runLane(ctx context.Context, queue chan *api.Line, window *semaphore.Weighted) error {
-	for {
-		var first *api.Line
-		select {
-		case first = <-queue:
-		case <-ctx.Done():
-			return ctx.Err()
+func (im *Importer) work(ctx context.Context) error {
+	for lines := im.backlog.next(); lines != nil; lines = im.backlog.next() {
+		if err := im.save(ctx, lines); err != nil {
+			return err
 		}
-		if first == nil {
-			return nil
-		}
-		byOwner := map[string][]*api.Line{first.Put.Owner: {first}}
-		size := weight(first)
-		for range len(queue) {
-			line := <-queue
-			byOwner[line.Put.Owner], size = append(byOwner[line.Put.Owner], line), size+weight(line)
-		}
-		for _, lines := range byOwner {
-			if err := im.save(ctx, lines); err != nil {
-				return err
-			}
-		}
-		window.Release(size)
 	}
+	return ctx.Err()
 }
 
-func (im *Importer) count(verdicts []wire.Verdict) {
+func (im *Importer) count(b *batch) {
+	im.window.Release(weight(b.lines...))
 	im.mu.Lock()
 	defer im.mu.Unlock()
-	for _, verdict := range verdicts {
-		switch verdict {
+	for _, result := range b.results {
+		switch result.Verdict {
 		case wire.LineSaved:
 			im.counts.Imported++
 		case wire.LineUnchanged:
@@ -193,7 +187,8 @@ func (im *Importer) count(verdicts []wire.Verdict) {
 	im.Progress(im.counts)
 }
 
-func (im *Importer) refuse(line *api.Line, why *memory.Error) {
+func (im *Importer) refuse(line *input, why *memory.Error) {
+	im.window.Release(weight(line))
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	im.counts.Refused++

@@ -2,53 +2,116 @@ package transfer
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/cli/remote"
-	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
-const (
-	// patience is how long a batch waits for a cluster in trouble. It is well
-	// within the time for which the cluster remembers an idempotency key.
-	patience   = time.Minute
-	retryPause = 500 * time.Millisecond
-)
+// chainLength is how many of one owner's batches may be under way. Their shard then never waits for the next.
+const chainLength = 4
 
-// save sends one owner's lines in order. A batch is atomic, so one bad line
+// A turn saves one owner's lines in order. A batch is atomic, so one bad line
 // fails it; batches then shrink until that line stands alone, and grow again.
-func (im *Importer) save(ctx context.Context, lines []*api.Line) error {
-	for most := batchLines; len(lines) > 0; {
-		batch := nextBatch(lines, most)
-		verdicts, err := im.send(ctx, batch)
-		refusal, _ := errors.AsType[*memory.Error](err)
-		switch {
-		case err == nil:
-			im.count(verdicts)
-			lines, most = lines[len(batch):], min(2*most, batchLines)
-		case refusal == nil || !aboutLine(refusal.Code):
-			return fmt.Errorf("stopped at line %d: %w", batch[0].Number, err)
-		case len(batch) > 1:
-			most = len(batch) / 2
-		default:
-			im.refuse(lines[0], refusal)
-			lines = lines[1:]
+type turn struct {
+	*Importer
+	owner  string
+	lines  []*input // that have no verdict yet
+	sent   int      // of those, in the chain
+	chain  []*batch // each applies only after the one before
+	most   int      // lines in a batch
+	smooth bool     // the last batch was saved
+	// suspect is the refusal of a chained batch, while that is tried alone.
+	suspect memory.Code
+}
+
+func (im *Importer) save(ctx context.Context, lines []*input) error {
+	t := &turn{Importer: im, owner: lines[0].owner, lines: lines, most: batchLines}
+	for t.extend(ctx); len(t.chain) > 0; t.extend(ctx) {
+		first := t.chain[0]
+		if <-first.done; first.err == nil {
+			t.saved(first)
+		} else if err := t.failed(first); err != nil {
+			return fmt.Errorf("stopped at line %d: %w", first.lines[0].Number, err)
 		}
+	}
+	im.backlog.done(t.owner) // not after a failure, or later lines could pass those that it has left
+	return nil
+}
+
+func (t *turn) extend(ctx context.Context) {
+	for len(t.chain) == 0 || len(t.chain) < chainLength && t.smooth && !t.unchained.Load() {
+		if len(t.lines)-t.sent < batchLines {
+			t.lines = append(t.lines, t.backlog.more(t.owner)...)
+		}
+		if len(t.lines) == t.sent {
+			return
+		}
+		lines, after := nextBatch(t.lines[t.sent:], t.most), ""
+		if len(t.chain) > 0 {
+			after = t.chain[len(t.chain)-1].key
+		}
+		t.chain, t.sent = append(t.chain, t.launch(ctx, lines, after)), t.sent+len(lines)
+	}
+}
+
+func (t *turn) saved(b *batch) {
+	if t.suspect == memory.InvalidRequest || t.suspect == memory.NeedsFloor {
+		t.unchained.Store(true)
+	}
+	t.count(b)
+	t.sent -= len(b.lines)
+	t.drop(len(b.lines))
+	t.chain, t.smooth, t.most, t.suspect = t.chain[1:], t.most == batchLines, min(2*t.most, batchLines), ""
+}
+
+// failed takes back the whole chain, of which none can apply now. It returns an error if the import cannot go on.
+func (t *turn) failed(b *batch) error {
+	for _, each := range t.chain {
+		each.cancel()
+		<-each.done
+	}
+	t.chain, t.sent, t.smooth, t.suspect = nil, 0, false, ""
+	switch refusal, _ := errors.AsType[*memory.Error](b.err); {
+	case refusal != nil && b.after != "" && (aboutLine(refusal.Code) || refusal.Code == memory.NeedsFloor):
+		t.suspect = refusal.Code
+	case refusal == nil || !aboutLine(refusal.Code):
+		return b.err
+	case t.dropMalformed(len(b.lines)):
+	case len(b.lines) > 1:
+		t.most = len(b.lines) / 2
+	default:
+		t.refuse(b.lines[0], refusal)
+		t.drop(1)
 	}
 	return nil
 }
 
-func nextBatch(lines []*api.Line, most int) []*api.Line {
+func (t *turn) drop(count int) {
+	clear(t.lines[:count]) // or they would outlive their place in the window
+	t.lines = t.lines[count:]
+}
+
+// dropMalformed reports whether any of the next lines was no put body. Lines are decoded here only after a refusal.
+func (t *turn) dropMalformed(count int) bool {
+	var good []*input
+	for _, line := range t.lines[:count] {
+		if _, err := line.Decode(); err != nil {
+			t.refuse(line, err)
+		} else {
+			good = append(good, line)
+		}
+	}
+	t.drop(count - len(good))
+	copy(t.lines, good)
+	return len(good) < count
+}
+
+func nextBatch(lines []*input, most int) []*input {
 	count := 1
-	for size := lines[0].Size; count < min(most, len(lines)) && size+lines[count].Size <= batchBytes; count++ {
-		size += lines[count].Size
+	for size := len(lines[0].Text); count < min(most, len(lines)) && size+len(lines[count].Text) <= batchBytes; count++ {
+		size += len(lines[count].Text)
 	}
 	return lines[:count]
 }
@@ -59,43 +122,4 @@ func aboutLine(code memory.Code) bool {
 		memory.InvalidRequest, memory.ExpiryRequired, memory.TooLarge, memory.RevisionMismatch, memory.StaleEpoch,
 		memory.NameRetired, memory.RecentlyErased, memory.Conflict, memory.NotFound,
 	}, code)
-}
-
-// send returns a verdict for each line.
-func (im *Importer) send(ctx context.Context, lines []*api.Line) ([]wire.Verdict, error) {
-	body := &api.Import{Owner: lines[0].Put.Owner}
-	for _, line := range lines {
-		body.Lines = append(body.Lines, line.Put)
-		body.Lines[len(body.Lines)-1].Owner = ""
-		if origin := line.Put.Origin; origin != nil && (len(origin.Clusters) == 0 || origin.Clusters[0].String() != im.cluster) {
-			body.File, body.SameNames = im.File, im.SameNames
-			im.needsName.CompareAndSwap(false, origin.Layout == memory.Hash{})
-		}
-	}
-	var reply api.Results[api.Judged]
-	if err := im.post(ctx, api.PathImport, body, &reply); err != nil {
-		return nil, err
-	}
-	verdicts := make([]wire.Verdict, len(reply.Results))
-	for i, result := range reply.Results {
-		verdicts[i] = result.Verdict
-	}
-	return verdicts, nil
-}
-
-// post repeats a request, under one idempotency key, until it has an answer.
-func (im *Importer) post(ctx context.Context, path string, body, reply any) error {
-	request := remote.Request{Path: path, Body: body, IdempotencyKey: rand.Text()}
-	for start := time.Now(); ; {
-		err := im.Gateway.Send(ctx, request, func(data []byte) error { return json.Unmarshal(data, reply) })
-		if !remote.Passing(err) || time.Since(start) > patience {
-			return err
-		}
-		request.InDoubt = request.InDoubt || memory.CodeOf(err) == memory.OutcomeUnknown
-		select {
-		case <-time.After(retryPause):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 }

@@ -7,8 +7,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
 )
@@ -36,5 +38,26 @@ func TestRepliesWithLittleValidityLeftStillYieldManyLines(t *testing.T) {
 	e := Exporter{Gateway: s.gateway, Out: device}
 	if err := e.Owner(devtest.Context(t), "ana"); err != nil || e.Memories != memories || renewals.Load() > memories/2 {
 		t.Errorf("%d lines took %d renewals: %v", e.Memories, renewals.Load(), err)
+	}
+}
+
+func TestAPageThatWasReadAheadShowsNothingErasedSince(t *testing.T) {
+	t.Parallel()
+	const count = 8 * exportPageSize
+	s, pages := newSiteWith(t, dev.Config{Nodes: 1, Shards: 1}), 0
+	s.load(strings.NewReader(lines("ana", count)), Imported{Imported: count})
+	kept := 0
+	e := Exporter{Gateway: s.gateway, Out: writerFunc(func(page []byte) (int, error) {
+		if pages++; pages == 3 {
+			time.Sleep(200 * time.Millisecond) // for the next pages to arrive
+			s.must(s.EraseNamespace(t.Context(), "ana", []string{"n0"}))
+		} else if pages > 3 && strings.Contains(string(page), `["n0"]`) {
+			t.Errorf("page %d shows an erased memory", pages)
+		}
+		kept += strings.Count(string(page), `["n1"]`)
+		return len(page), nil
+	})}
+	if err := e.Owner(devtest.Context(t), "ana"); err != nil || kept != count/3 {
+		t.Errorf("it has %d of %d others: %v", kept, count/3, err)
 	}
 }

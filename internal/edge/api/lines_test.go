@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -69,5 +70,16 @@ func TestAppendLineKeepsToOneLine(t *testing.T) {
 	got := string(AppendLine(nil, &Put{Name: Name{Key: "a\nb"}, Value: []byte("[1,\r\n\"\\n\"]")}))
 	if want := `{"namespace":[],"key":"a\u000ab","value":[1,  "\n"]}` + "\n"; got != want {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestALineMeansTheSameWhenItIsSent(t *testing.T) {
+	for _, embedding := range []string{`[0.1, -2e-20,3 ]`, `[ 1E2 ]`, `[]`, `[1, null]`, `["1"]`, `[[1]]`, `[1e39]`, `"AACAPw=="`, `null`, `[1], "embedding": [2]`} {
+		line := RawLine{Text: []byte(`{"value": {"embedding": [7]}, "embedding": ` + embedding + `, "key": "k"}`)}
+		want, wantErr := line.Decode()
+		sent, _ := line.ToSend()
+		if got, err := (RawLine{Text: sent}).Decode(); !reflect.DeepEqual(got, want) || !reflect.DeepEqual(err, wantErr) {
+			t.Errorf("%s is sent as %s", line.Text, sent)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/json"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -88,6 +89,16 @@ type Import struct {
 	// As in client.Line.
 	File      string `json:"file,omitzero"`
 	SameNames bool   `json:"same_names,omitzero"`
+	After     string `json:"after,omitzero"`
+}
+
+// A RawImport is an Import as its sender has it.
+type RawImport struct {
+	Owner     string            `json:"owner"`
+	Lines     []json.RawMessage `json:"lines"`
+	File      string            `json:"file,omitzero"`
+	SameNames bool              `json:"same_names,omitzero"`
+	After     string            `json:"after,omitzero"`
 }
 
 func (im *Import) check() *memory.Error {

@@ -39,6 +39,7 @@ func (c *call) sendEmbeddedLines(ctx context.Context, body *api.Import) ([]clien
 			lines[i].Origin = client.Origin{Record: p.Origin.Record, Revision: p.Origin.Revision, Trail: p.Origin.Trail}
 		}
 	}
+	lines[0].After = body.After
 	return c.client.Import(ctx, owner, lines, c.options()...)
 }
 

@@ -195,8 +195,11 @@ func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
 	}
 }
 
+// IDOfKey returns the id of the request with an idempotency key.
+func IDOfKey(hasher memory.Hasher, key string) memory.Hash { return hasher.Text("idempotency:" + key) }
+
 func (j *dataJob) identifyByKey(hasher memory.Hasher) {
-	j.attempt.ID = hasher.Text("idempotency:" + j.IdempotencyKey)
+	j.attempt.ID = IDOfKey(hasher, j.IdempotencyKey)
 	ops := []byte("ops:")
 	for _, op := range j.Ops {
 		if j.ComputedEmbeddings {

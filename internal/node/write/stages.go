@@ -21,6 +21,7 @@ func (w *Write) pass(now time.Duration) Verdict {
 		(*Write).look,    // What do its puts replace?
 		(*Write).ready,   // Is the evidence indexed, and is there a lane for the reads?
 		(*Write).screen,  // Is it a repeat, late or shut out?
+		(*Write).follow,  // Is the import that it names in the log?
 		(*Write).preview, // Might it read an expired record?
 		(*Write).order,   // Is it this owner's turn, and is the erase proved?
 		(*Write).borrow,  // Do the disks have room for its touches?
@@ -72,6 +73,7 @@ func (w *Write) Run(now time.Duration) {
 	case goOn, logRefusal:
 		if w.propose(&w.entry, w, now) {
 			w.shard.logged.add(w)
+			w.shard.lineup.add(w, now)
 		}
 	case logStandIn:
 		w.propose(&wire.Entry{Kind: wire.TimeEntry, Time: w.entry.Time}, standIn{w}, now)

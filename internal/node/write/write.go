@@ -87,6 +87,7 @@ type Shard struct {
 	evidence *evidence.Shipper
 
 	logged    logged
+	lineup    lineup
 	answering map[requestID]bool    // the batches that read and write, from their proposal to their answer
 	holds     map[memory.Hash]*hold // by the owner's place
 	looking   map[string][]*Write   // the owners with a look on disk under way, and the writes for their next
@@ -121,6 +122,7 @@ type Write struct {
 	looked     bool // for what its puts replace
 	cold       bool // memory could not tell
 	found      wire.Look
+	followed   bool          // it has waited for the import before it
 	previewed  bool          // its reads, while the present was unsure
 	unshowable *memory.Error // why they cannot be answered
 

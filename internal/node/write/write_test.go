@@ -125,8 +125,12 @@ func (c *call) Answer(resp *wire.Response)                                      
 func (*call) Renew(_ *shard.Renewal, _ time.Duration, done func(*wire.Response)) { done(nil) }
 
 func (l *leader) newCall(id byte, ops ...wire.Op) *call {
+	return l.callOf(shardtest.Request(id, "ada", ops...))
+}
+
+func (l *leader) callOf(request *wire.Request) *call {
 	now := l.loop.Now()
-	c := &call{Request: read.Request{Request: *shardtest.Request(id, "ada", ops...), Arrived: now, Present: l.clock.Present(now)}}
+	c := &call{Request: read.Request{Request: *request, Arrived: now, Present: l.clock.Present(now)}}
 	caller, _ := new(access.Keyring).Identify(access.Plain, nil)
 	c.Permit, _ = caller.Permit(&c.Request.Request, now)
 	c.write = l.writes.New(&c.Request, codec.Append(nil, &c.Request.Request), c)

@@ -18,6 +18,18 @@ func (w *writing) beginImport() (refusal *memory.Error) {
 
 func (w *writing) evidence() imports.Evidence { return imports.EvidenceOf(w.rules, w.batch, w.owner) }
 
+var errOutOfTurn = memory.Errorf(memory.Conflict, "the import that this one was to come after has not applied; send these lines again once it has")
+
+func (w *writing) checkAfter() (refusal *memory.Error, err error) {
+	if id := w.req.After(); id != (memory.Hash{}) {
+		var earlier *memo
+		if earlier, err = w.recall(w.owner.Place(), &wire.Request{ID: id}); earlier == nil || earlier.response.Err != nil {
+			refusal = errOutOfTurn
+		}
+	}
+	return refusal, err
+}
+
 var errUnsettled = memory.Errorf(memory.Unavailable, "the import waits until every shard, and any backup target, has noted its source; try again, and see `lethe status` if that lasts")
 
 // awaitMarks undoes a request that lacks marks, and asks for them. Its refusal is not remembered.

@@ -83,6 +83,9 @@ func (w *writing) findReplaced(op *wire.Op, name memory.Name) *barrier.Row {
 	if row, known := w.findInEffect(name); known {
 		return row
 	}
+	if op.Line != nil && w.importing.IsVacant() {
+		return nil
+	}
 	fresh, names := w.look.Fresh, w.names().Moment(0)
 	if !isPlainPut(op) || fresh.Renames != names.Renames || fresh.Open != names.Open {
 		return w.owner.Find(name)

@@ -39,10 +39,14 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
+	outOfTurn, err := w.checkAfter()
+	if err != nil {
+		return Outcome{}, err
+	}
 	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
-	if response.Err = cmp.Or(resent, st.queried().CheckReads(o, req), w.checkOtherNames()); response.Err == nil {
+	if response.Err = cmp.Or(resent, outOfTurn, st.queried().CheckReads(o, req), w.checkOtherNames()); response.Err == nil {
 		response.Results, response.Err = w.run(results)
 	}
 	rows := st.meter.keys / keysPerRow

@@ -28,6 +28,12 @@ var pagingBugs = []bug{
 		test:    test{"store/shard", "TestAWalkFailsOnceItsNameIsRetired"},
 	},
 	{
+		name: "import-passes-a-refused-batch", promise: check.Linearizable,
+		mistake: "A batch of an import applies though the one before it was refused.",
+		edits:   []edit{{"store/shard/import.go", ` || earlier.response.Err != nil`, ``}},
+		test:    test{"node/write", "TestNoImportAppliesAfterOneThatWasRefusedOrNeverCame"},
+	},
+	{
 		name: "export-chases-the-head", promise: check.Available,
 		mistake: "An export goes back to the head of the list for as long as anyone writes.",
 		edits:   []edit{{"cli/transfer/walk.go", `descents++`, ``}},

@@ -81,7 +81,7 @@ func (im *Import) policyScopes(names []memory.Name) (scopes []memory.Hash) {
 func (im *Import) mayHaveExported(c *candidate) bool {
 	clusters := c.Line.Clusters
 	return len(clusters) > 0 && !isRenamedInFile(c, clusters[0]) &&
-		(slices.Contains(clusters[1:], wire.ClusterHash(im.rules.Hasher)) || im.hasBeenHere(c.Line) && im.rules.ImportsKnownFrom() != 0)
+		(slices.Contains(clusters[1:], im.here) || im.hasBeenHere(c.Line) && im.rules.ImportsKnownFrom() != 0)
 }
 
 // isRenamedInFile reports whether a line has another name than its exporter gave it. It is then a new memory.

@@ -19,11 +19,13 @@ type Evidence struct {
 	rules  *rules.Rules
 	reader kv.Reader
 	owner  *barrier.Owner
+
+	summary *erase.Imports // if it cannot change, as in a read
 }
 
 // EvidenceOf reads nothing yet.
 func EvidenceOf(r *rules.Rules, reader kv.Reader, o *barrier.Owner) Evidence {
-	return Evidence{r, reader, o}
+	return Evidence{rules: r, reader: reader, owner: o}
 }
 
 func (e Evidence) names() *barrier.Names { return e.rules.Names() }
@@ -43,6 +45,9 @@ func (e Evidence) LatestArrival(name memory.Name) (at memory.Time) {
 
 // Summary says when the owner has had lines, and from where.
 func (e Evidence) Summary() (imports erase.Imports) {
+	if e.summary != nil {
+		return *e.summary
+	}
 	e.load(layout.Imports(e.owner.Place()), &imports)
 	return imports
 }

@@ -39,6 +39,9 @@ type Import struct {
 	epoch     uint64 // the owner's, before the request
 	imports   erase.Imports
 	unsettled wire.Marks
+	here      memory.Hash   // the cluster
+	records   memory.Hasher // makes its RecordIDs
+	vacant    bool
 
 	// Below store floor 5.
 	exposed *exposure            // nil until a line needs it
@@ -49,6 +52,8 @@ type Import struct {
 // Begin comes before any of the request's operations.
 func Begin(e Evidence, req *wire.Request, entry Entry) (*Import, *memory.Error) {
 	im := &Import{Evidence: e, entry: entry, req: req, epoch: e.owner.Epoch(), imports: e.Summary(), closed: map[memory.Hash]bool{}, formers: map[string]bool{}}
+	im.here = wire.ClusterHash(e.rules.Hasher)
+	im.records = wire.RecordHasher(im.here.String())
 	formers := len(e.names().FormerRoots(req.Owner))
 	if slices.ContainsFunc(req.Ops, func(op wire.Op) bool {
 		return op.Line != nil && op.Line.Copies() && !op.Line.IsNotice() && op.Line.FormerPlaces < formers
@@ -66,6 +71,9 @@ func (im *Import) Unsettled() wire.Marks {
 	return im.unsettled
 }
 
+// IsVacant reports whether the line in hand is known to have no row under its name.
+func (im *Import) IsVacant() bool { return im.vacant }
+
 var errTooManyLooks = memory.Errorf(memory.TooLarge, "the lines and their ancestors have had more than %d names and namespaces; send fewer lines at once", erase.MaxLooks)
 
 // Line saves or skips one line.
@@ -76,6 +84,7 @@ func (im *Import) Line(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := cmp.Or(im.rules.CheckName(im.req.NameOf(op)), im.checkClock(op.Line)); err != nil {
 		return err
 	}
+	im.vacant = false
 	c := im.candidateOf(op)
 	verdict, refusal := im.judge(c)
 	switch result.Report = []byte(verdict); {
@@ -96,8 +105,14 @@ func (im *Import) judge(c *candidate) (wire.Verdict, *memory.Error) {
 	if !c.Line.Copies() {
 		return im.judgeNewWrite(c), nil
 	}
-	im.identify(c)
-	if c.live, c.alive = im.owner.Alive(c.names[0]); c.ours {
+	im.trace(c)
+	row := im.owner.Find(c.names[0])
+	if im.vacant = row == nil; !im.vacant {
+		live, fate := im.owner.Judge(row)
+		c.live, c.alive = live, fate == barrier.Alive
+	}
+	if c.ours {
+		c.imported = im.lastImport(c.names)
 		return im.judgeOwn(c)
 	}
 	verdict, refusal := im.judgeCopy(c)
@@ -175,14 +190,18 @@ func (im *Import) judgeNewWrite(c *candidate) wire.Verdict {
 
 // identify finds out what the shard knows of a copy.
 func (im *Import) identify(c *candidate) {
+	im.trace(c)
+	c.imported = im.lastImport(c.names)
+}
+
+// trace finds a copy's names, and whether it is from here.
+func (im *Import) trace(c *candidate) {
 	c.IfEpoch, c.IfOwnerEpoch, c.IfSourcesEpoch, c.BasedOn = nil, nil, nil, nil // they count another cluster's erases, or another owner's
 	c.names = im.entry.Erases.NamesOf(im.req.NameOf(&c.Op))
-	cluster := wire.ClusterID(im.rules.Hasher)
 	for _, n := range c.names {
-		id := wire.RecordID(cluster, n)
+		id := im.records.Name(n)
 		c.ours, c.returned = c.ours || id == c.Line.Record, c.returned || id == c.Line.First
 	}
-	c.imported = im.lastImport(c.names)
 }
 
 // isCapped reports whether a policy has ended a line.

@@ -28,7 +28,7 @@ var errMadeOfOurs = memory.Errorf(memory.Conflict, "the line may be derived from
 
 // judgeCopy judges a copy that this cluster did not export, as if it had not expired.
 func (im *Import) judgeCopy(c *candidate) (wire.Verdict, *memory.Error) {
-	c.mirrored = c.Line.Mirrors(wire.ClusterHash(im.rules.Hasher), c.names[0])
+	c.mirrored = c.Line.Mirrors(im.here, c.names[0])
 	verdict, refusal := im.judgeByName(c)
 	if verdict == wire.LineSaved && c.bringsContent() && c.mirrored && !c.Line.SameNames {
 		if refusal := im.checkMarks(c); refusal != nil {
@@ -93,7 +93,7 @@ func (im *Import) take(line *wire.Line, c *candidate, result *wire.Result) *memo
 }
 
 func (im *Import) pedigreeToStore(c *candidate) *memory.Pedigree {
-	stored, here := &memory.Pedigree{Imported: true}, wire.ClusterHash(im.rules.Hasher)
+	stored, here := &memory.Pedigree{Imported: true}, im.here
 	if p := c.Line.Pedigree; p != nil && c.mirrored {
 		stored.Been = slices.DeleteFunc(slices.Clone(p.Been), func(cluster memory.Hash) bool { return cluster == here })
 	}

@@ -128,7 +128,7 @@ func (c *candidate) wasTaken() bool {
 // isOurContent reports whether the line's content was put in this cluster, or is an edit of such content that has gone.
 func (im *Import) isOurContent(c *candidate) bool {
 	p := c.Line.Pedigree
-	return c.returned && !c.alive || c.mirrored && p != nil && p.Been[len(p.Been)-1] == wire.ClusterHash(im.rules.Hasher)
+	return c.returned && !c.alive || c.mirrored && p != nil && p.Been[len(p.Been)-1] == im.here
 }
 
 // isKeptAlive reports whether the last line's content ran out here, while its source has touched or renewed it.

@@ -17,12 +17,16 @@ import (
 type Export struct {
 	Evidence
 	caller  memory.Version
+	here    memory.Hash
 	formers map[string][]string // by owner, as far as looked up
 }
 
 // ExportAs begins one for a caller of some app version.
 func (e Evidence) ExportAs(caller memory.Version) *Export {
-	return &Export{Evidence: e, caller: caller}
+	if e.rules.StoreFence() >= memory.PlainVersion { // version 4 counts each look as work of a logged batch
+		e.summary = new(e.Summary())
+	}
+	return &Export{Evidence: e, caller: caller, here: wire.ClusterHash(e.rules.Hasher)}
 }
 
 // A shown is a record with the names that its line gives.
@@ -35,8 +39,7 @@ type shown struct {
 // TrailOf is that of a record which goes out under these names.
 func (x *Export) TrailOf(live barrier.Live, name memory.Name, ancestors []memory.Source) memory.Trail {
 	h := &shown{live, name, ancestors}
-	here := wire.ClusterHash(x.rules.Hasher)
-	trail := memory.Trail{First: x.firstOf(h.Live), Clusters: append([]memory.Hash{here}, x.Summary().From...)}
+	trail := memory.Trail{First: x.firstOf(h.Live), Clusters: append([]memory.Hash{x.here}, x.Summary().From...)}
 	if !x.rules.KeepsPedigrees() {
 		return trail
 	}
@@ -45,7 +48,7 @@ func (x *Export) TrailOf(live barrier.Live, name memory.Name, ancestors []memory
 		return x.trailOfVersion4(h, trail, p)
 	}
 	if trail.Layout = x.layoutOf(h); p.WrittenAt != 0 {
-		trail.Pedigree = &memory.Pedigree{WrittenAt: p.WrittenAt, Been: append([]memory.Hash{here}, p.Been...), Rekeyed: x.isRekeyed(h)}
+		trail.Pedigree = &memory.Pedigree{WrittenAt: p.WrittenAt, Been: append([]memory.Hash{x.here}, p.Been...), Rekeyed: x.isRekeyed(h)}
 	}
 	return trail
 }
@@ -76,7 +79,7 @@ func (x *Export) isRekeyed(h *shown) bool {
 // which the line may be a copy of, or be made from.
 func (im *Import) hasBeenHere(line *wire.Line) bool {
 	sources := line.Clusters[min(len(line.Clusters), 1):]
-	return slices.Contains(sources, wire.ClusterHash(im.rules.Hasher)) || slices.Contains(sources, memory.AnyCluster)
+	return slices.Contains(sources, im.here) || slices.Contains(sources, memory.AnyCluster)
 }
 
 // noteClusters reports whether the owner has got records from any cluster for the first time.
@@ -89,7 +92,7 @@ func (im *Import) noteClusters(line *wire.Line) (news bool) {
 	for _, cluster := range clusters {
 		full, hasAny, plain := len(*from) == memory.MaxTrailClusters-1, slices.Contains(*from, memory.AnyCluster), im.rules.StoreFence() >= memory.PlainVersion
 		switch {
-		case cluster == wire.ClusterHash(im.rules.Hasher), slices.Contains(*from, cluster), hasAny && (full || !plain):
+		case cluster == im.here, slices.Contains(*from, cluster), hasAny && (full || !plain):
 		case !full:
 			*from, news = append(*from, cluster), true
 		case plain:

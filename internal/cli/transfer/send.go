@@ -1,0 +1,82 @@
+package transfer
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/remote"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/host"
+)
+
+const (
+	// patience is how long a batch waits for a cluster in trouble. It is well
+	// within the time for which the cluster remembers an idempotency key.
+	patience                 = time.Minute
+	firstPause, longestPause = 100 * time.Millisecond, 500 * time.Millisecond
+)
+
+// A batch is some of one owner's lines on their way.
+type batch struct {
+	lines      []*input
+	key, after string // its idempotency key, and that of any batch without which it must not apply
+	cancel     func()
+
+	done    chan struct{}
+	results []api.Judged
+	err     error
+}
+
+// launch waits only for room, so that batches take that in their order.
+func (im *Importer) launch(ctx context.Context, lines []*input, after string) *batch {
+	ctx, cancel := context.WithCancel(ctx)
+	b := &batch{lines: lines, key: rand.Text(), after: after, cancel: cancel, done: make(chan struct{})}
+	b.err = im.underWay.Acquire(ctx, weight(lines...))
+	go func() {
+		defer close(b.done)
+		defer cancel()
+		if b.err == nil {
+			defer im.underWay.Release(weight(lines...))
+			b.results, b.err = im.send(ctx, b)
+		}
+	}()
+	return b
+}
+
+func (im *Importer) send(ctx context.Context, b *batch) ([]api.Judged, error) {
+	body := &api.RawImport{Owner: b.lines[0].owner, Lines: make([]json.RawMessage, len(b.lines)), After: b.after}
+	for i, line := range b.lines {
+		var err *memory.Error
+		if body.Lines[i], err = line.ToSend(); err != nil {
+			return nil, err
+		}
+		if line.foreign {
+			body.File, body.SameNames = im.File, im.SameNames
+		}
+	}
+	var reply api.Results[api.Judged]
+	err := im.post(ctx, remote.Request{Path: api.PathImport, Body: body, IdempotencyKey: b.key}, &reply)
+	if err == nil && len(reply.Results) != len(b.lines) {
+		err = fmt.Errorf("%s gave %d verdicts for %d lines", im.Gateway.Endpoint, len(reply.Results), len(b.lines))
+	}
+	return reply.Results, err
+}
+
+// post repeats a request until it has an answer.
+func (im *Importer) post(ctx context.Context, request remote.Request, reply any) error {
+	for start, pause := time.Now(), firstPause; ; pause = min(2*pause, longestPause) {
+		err := im.Gateway.Send(ctx, request, func(data []byte) error { return json.Unmarshal(data, reply) })
+		if !remote.Passing(err) || time.Since(start) > patience {
+			return err
+		}
+		request.InDoubt = request.InDoubt || memory.CodeOf(err) == memory.OutcomeUnknown
+		if err := host.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
