@@ -4,17 +4,17 @@ import "github.com/lanternway/lethe/internal/verify/check"
 
 var bequestBugs = []bug{
 	{
-		name: "bequest-omits-long-validities", promise: check.Gone,
+		name: "bequest-omits-long-validities", promise: check.Gone, sign: earlyErase,
 		mistake: "A leader tells its successor that all its replies had the usual validity.",
 		edits:   []edit{{"store/horizon/bequest.go", `left > b.ForAll {`, `left > b.ForAll && false {`}},
 	},
 	{
-		name: "bequest-omits-the-inheritance", promise: check.Gone,
+		name: "bequest-omits-the-inheritance", promise: check.Gone, sign: earlyErase,
 		mistake: "A leader that has only just taken over passes on nothing of its predecessor's replies.",
 		edits:   []edit{{"store/horizon/bequest.go", `max(s.clearForAllAt()-now, assumed+drift)`, `assumed + drift`}},
 	},
 	{
-		name: "bequest-counts-for-any-term", promise: check.Gone,
+		name: "bequest-counts-for-any-term", promise: check.Gone, sign: earlyErase,
 		mistake: "A new leader trusts an old bequest, though another has led since.",
 		edits:   []edit{{"store/horizon/horizon.go", `s.inheritance.term == s.follows`, `s.inheritance.term != 0`}},
 	},
@@ -25,7 +25,7 @@ var bequestBugs = []bug{
 		test:    test{"store/horizon", "TestAReadThatOutlastsItsTermGetsNoMoreThanWasBequeathed"},
 	},
 	{
-		name: "follower-vouches-for-a-split", promise: check.Gone,
+		name: "follower-vouches-for-a-split", promise: check.Gone, sign: earlyErase,
 		mistake: "Whoever first leads the child of a split takes it that the parent's replies were its own.",
 		edits: []edit{{"node/split.go", `s.ledTerm == splitChild.Term {`, `true {`},
 			{"node/split.go", `Divide(s.ledTerm,`, `Divide(splitChild.Term,`}},

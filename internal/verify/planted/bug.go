@@ -36,6 +36,7 @@ var (
 	diverged   = sign{"replicas differ", "state differs"}
 	lostLog    = sign{"Raft found a log cut short", "Was the raft log corrupted, truncated, or lost?"}
 	stuck      = sign{"no progress", "no progress"}
+	earlyErase = sign{"an erase overtook a reply", "confirmed an erase"}
 )
 
 // A test is an ordinary one, in a package under internal/.

@@ -121,7 +121,7 @@ var goneBugs = []bug{
 
 	// The reply horizon.
 	{
-		name: "erase-skips-horizon", promise: check.Gone,
+		name: "erase-skips-horizon", promise: check.Gone, sign: earlyErase,
 		mistake: "An erase is confirmed while replies that hold its records are still valid.",
 		edits: []edit{{"node/write/release.go",
 			`if outcome.Hid {`,
@@ -135,7 +135,7 @@ var goneBugs = []bug{
 			`Hid: false`}},
 	},
 	{
-		name: "new-leader-skips-horizon", promise: check.Gone,
+		name: "new-leader-skips-horizon", promise: check.Gone, sign: earlyErase,
 		mistake: "A new leader forgets the validities that its predecessor granted.",
 		edits: []edit{{"store/horizon/horizon.go",
 			`earlier := Beyond(s.tookOver)`,

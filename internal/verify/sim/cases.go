@@ -43,7 +43,7 @@ func required() []Case {
 		nodeJoined, nodeRemoved, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitBesideLaggard, splitReplayed, splitFollowed, parentProbed,
 		purgeSearched, patternsSearched, purgeHeldUp, receiptForged,
-		lateCopySent, floodQueued,
+		lateCopySent, floodQueued, eraseFollowedElection,
 		adriftClient, raiseWithdrawn, storeFloorRaised, upgradedOffline, "re-keys committed", "re-keys rolled_back",
 		reuseRefused, strangerRefused, strangerCollided,
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
