@@ -95,8 +95,8 @@ func eraseWhileRead(ctx context.Context, t *trial, l *lethe) error {
 	return nil
 }
 
-// change measures while the floor rises, every record is being re-keyed at the
-// default pace, and erases land. It then rolls the re-key back.
+// change measures while the floor rises, every record is being re-keyed, and erases
+// land. It then rolls the re-key back.
 func change(ctx context.Context, t *trial, l *lethe) error {
 	quiet, err := t.steady(ctx, t.Duration)
 	if err != nil {
@@ -122,13 +122,14 @@ func change(ctx context.Context, t *trial, l *lethe) error {
 	}
 	var before *client.MigrationStatus
 	err = poll(ctx, func() (_ bool, err error) {
-		before, err = l.Client.StartMigration(ctx, migration, client.MigrationOptions{})
+		before, err = l.Client.StartMigration(ctx, migration, client.MigrationOptions{RowsPerSecond: t.RekeyRate})
 		return err == nil && before.State != client.Preparing, err
 	})
 	if err != nil {
 		return err
 	}
-	busy, err := t.steady(ctx, t.Duration, rollOut, t.erasing(ctx, l, t.shape.owners, new(latencies)))
+	var erases latencies
+	busy, err := t.steady(ctx, t.Duration, rollOut, t.erasing(ctx, l, t.shape.owners, &erases))
 	if err != nil {
 		return err
 	}
@@ -142,6 +143,7 @@ func change(ctx context.Context, t *trial, l *lethe) error {
 	t.note("share of the quiet turns per CPU-s", busy.TurnsPerCPUSecond/quiet.TurnsPerCPUSecond)
 	t.note("quiet read p99, ms", quiet.Read.P99)
 	t.note("read p99, ms", busy.Read.P99)
+	t.note("erase p99, ms", erases.percentile(99))
 	t.note("rows moved a second", float64(after.Moved-before.Moved)/busy.Seconds)
 	return poll(ctx, func() (bool, error) {
 		status, err := l.Client.RollBackMigration(ctx, migration.Name, false)

@@ -34,6 +34,8 @@ type options struct {
 	Working  int           `placeholder:"N" help:"The turns' records that are alive at any time, in place of the shape's."`
 	MemoryMB int           `name:"memory-mb" placeholder:"N" help:"Each replica's memory, the kernel's cache included, in place of the shape's."`
 
+	RekeyRate int `placeholder:"N" help:"Rows a second per node in the change case, in place of the default pace."`
+
 	ServerCores string `default:"0-5" help:"The cores that all servers share."`
 	ClientCores string `default:"6-11" help:"The cores that all clients share."`
 	JudgeCores  string `default:"12-15" help:"The cores of this process, which loads the data and judges the calls."`

@@ -85,6 +85,9 @@ type passage struct {
 
 // sift refuses a request that has waited too long in its socket.
 func (n *Node) sift(req *request) *memory.Error {
+	if req.queued > admit.NoticedWait {
+		n.delays.noticed.Add(1)
+	}
 	if req.queued <= admit.ToleratedWait {
 		return nil
 	}

@@ -87,7 +87,9 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 		n.send(from, wire.StalledTopic, 0, &wire.Stalled{})
 	}
 	if n.tellLag(from, now); n.speaksPlain(from) {
-		n.send(from, wire.HealthTopic, 0, &wire.Health{Waits: n.health.waits, Link: n.peer(from).health.link, SickFor: n.health.sickFor, Mood: n.hosting.Mood()})
+		n.send(from, wire.HealthTopic, 0, &wire.Health{
+			Waits: n.health.waits, Link: n.peer(from).health.link, SickFor: n.health.sickFor, Mood: n.hosting.Mood(), Allowance: uint32(n.keeper.Allowance()),
+		})
 	}
 	n.send(from, wire.BeatBackTopic, 0, back)
 }

@@ -69,7 +69,7 @@ func TestALaggardSlowsARekeyOnlyWhileWaitingCanHelp(t *testing.T) {
 		befall      func(*member)
 		least, most time.Duration
 	}{
-		"it lags for good": {func(*member) {}, batches * time.Second, 2 * batches * time.Second},
+		"it lags for good": {func(*member) {}, (batches - 1) * time.Second, (batches + 1) * time.Second}, // the check does not wait
 		"it is dead":       {(*member).kill, 0, 2 * time.Second},
 		"its disk hangs": {func(m *member) {
 			m.stalls = always

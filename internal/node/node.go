@@ -74,6 +74,8 @@ type Config struct {
 	OpenTarget func(location string) (backup.Bucket, error)
 	// CPU returns the processor time that the node has used. Without it, the node gathers no leaders.
 	CPU func() time.Duration
+	// CoreWait may be nil. It returns how long the node's threads have had to wait for a core, on average since its last call.
+	CoreWait func() time.Duration
 	durable.Clues
 }
 

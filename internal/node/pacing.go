@@ -13,9 +13,15 @@ import (
 
 // delays counts the requests that have waited for longer than the pacer tolerates.
 type delays struct {
-	count  atomic.Uint64
-	served uint64 // by all shards, when the pacer was last told
+	count   atomic.Uint64
+	noticed atomic.Uint64
+	served  uint64 // by all shards, when the pacer was last told
+
+	coreWait atomic.Int64
 }
+
+// mostRewriting is far below what would make puts wait for write-back.
+const mostRewriting = 8 << 20
 
 func (n *Node) tellPacer(now time.Duration) {
 	var served uint64
@@ -25,11 +31,17 @@ func (n *Node) tellPacer(now time.Duration) {
 	d := &n.delays
 	n.pacer.Observe(admit.Signs{
 		Requests: served - min(d.served, served), Delayed: d.count.Swap(0), Sync: n.syncWait(now), DiskBehind: n.store.Crowded(),
+		Noticed: d.noticed.Swap(0), CoreWait: time.Duration(d.coreWait.Swap(0)),
+		MovedBehind: n.keeper.Rekeying() && n.store.Rewriting() > min(n.cfg.CacheBytes/16, mostRewriting),
 	}, now)
-	d.served = served
+	if d.served = served; n.cfg.CoreWait != nil && n.keeper.Rekeying() {
+		n.host.Go(func() { d.coreWait.Store(int64(n.cfg.CoreWait())) })
+	}
 	for _, id := range n.peers.neighbours {
-		if now-n.peer(id).heardAt > silentAfter {
+		if p := n.peer(id); now-p.heardAt > silentAfter {
 			n.pacer.Forget(id)
+		} else if p.health.fresh(now) {
+			n.pacer.Allows(id, admit.Allowance(p.health.said.Allowance))
 		}
 	}
 }

@@ -31,6 +31,8 @@ type Health struct {
 	// SickFor is how long the sender has been sick in all, since it was last well for long.
 	SickFor time.Duration
 	Mood    Mood
+	// Allowance is the millionths of the sender's time that a re-key in the receiver's shards may take.
+	Allowance uint32
 }
 
 // A Mood says whether a node would lead more shards than the map gives it.
@@ -59,4 +61,5 @@ func (h *Health) Code(c *codec.Coder) {
 	codec.Int(c, &h.Link.Latest)
 	codec.Int(c, &h.SickFor)
 	codec.Uint(c, &h.Mood)
+	codec.Uint(c, &h.Allowance)
 }

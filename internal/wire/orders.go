@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/lanternway/lethe/internal/base/memory"
+import (
+	"cmp"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
 
 // Orders are what the control group wants every shard to have in its log. A
 // shard's leader logs the difference and says so in a ShardReport. Orders only
@@ -128,14 +132,24 @@ type MigrationOrder struct {
 
 	// Pacing is up to the shard's leader, and may change within a step.
 	Paused        bool `json:"paused,omitempty"`
-	RowsPerSecond int  `json:"rows_per_second,omitempty"` // per node; 0 is DefaultRowsPerSecond
+	RowsPerSecond int  `json:"rows_per_second,omitempty"` // per node; 0 is the default
 }
 
 // Paces of a migration, per node.
 const (
-	DefaultRowsPerSecond = 2000
+	DefaultRowsPerSecond = 15_000 // takes 12 nodes through 500 million rows in 50 minutes
 	Unthrottled          = -1
+
+	defaultBelowPlain = 2000 // where each row is copied
 )
+
+// Pace returns the order's rows a second per node at a store floor, or Unthrottled.
+func (o *MigrationOrder) Pace(floor memory.Version) int {
+	if floor < memory.PlainVersion {
+		return cmp.Or(o.RowsPerSecond, defaultBelowPlain)
+	}
+	return cmp.Or(o.RowsPerSecond, DefaultRowsPerSecond)
+}
 
 // A ShardReport is what a shard's log holds. A leader sends fences and policies
 // only after it has waited out the reply horizon behind them.

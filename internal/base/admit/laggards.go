@@ -39,11 +39,12 @@ func (p *Pacer) Lags(node wire.NodeID, by, now time.Duration) {
 	l.drag, l.at = max(min(by-ToleratedLag, longestDrag), l.dragAt(now)), now
 }
 
-// Forget ends the drag of a node for which waiting cannot help.
+// Forget ends the drag and the Allowance of a node for which waiting cannot help.
 func (p *Pacer) Forget(node wire.NodeID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.laggards, node)
+	delete(p.voters, node)
 }
 
 // Drag returns the greatest of some nodes.

@@ -31,6 +31,10 @@ type Pacer struct {
 	judgedAt time.Duration
 	chores   [Chores]chore
 	laggards map[wire.NodeID]*laggard
+
+	leisure     float64 // what is spare for a re-key
+	movedBehind bool
+	voters      map[wire.NodeID]voter // that have told their Allowance
 }
 
 const (
@@ -55,13 +59,20 @@ type chore struct {
 }
 
 // NewPacer returns the Pacer of a node that has all its time to spare.
-func NewPacer() *Pacer { return &Pacer{spare: 1, laggards: map[wire.NodeID]*laggard{}} }
+func NewPacer() *Pacer {
+	return &Pacer{spare: 1, leisure: 1, laggards: map[wire.NodeID]*laggard{}, voters: map[wire.NodeID]voter{}}
+}
 
 // Signs are what a node has seen since it last told its Pacer.
 type Signs struct {
 	Requests, Delayed uint64        // all, and those that waited for over ToleratedWait before their work began
 	Sync              time.Duration // how long one takes
 	DiskBehind        bool          // writes wait for write-back
+
+	// Only a re-key gives way to these.
+	Noticed     uint64        // requests that waited for over NoticedWait
+	CoreWait    time.Duration // of a thread that is ready to run, on average
+	MovedBehind bool          // many rows that it has moved wait for write-back
 }
 
 // ToleratedWait is half of what the slowest read in a hundred may take.
@@ -76,12 +87,15 @@ const (
 func (p *Pacer) Observe(s Signs, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if s.DiskBehind || s.Delayed*delayedPart > s.Requests || s.Requests > 0 && s.Sync > toleratedSync {
-		p.spare /= 2
-	} else {
-		p.spare = min(p.spare+float64(now-p.judgedAt)/float64(recoversIn), 1)
+	judge := func(part float64, strained bool) float64 {
+		if strained {
+			return part / 2
+		}
+		return min(part+float64(now-p.judgedAt)/float64(recoversIn), 1)
 	}
-	p.judgedAt = now
+	strained := s.DiskBehind || s.Delayed*delayedPart > s.Requests || s.Requests > 0 && s.Sync > toleratedSync
+	p.spare, p.leisure = judge(p.spare, strained), judge(p.leisure, strained || s.noticed())
+	p.judgedAt, p.movedBehind = now, s.MovedBehind
 }
 
 // Urgency is how much of the time that some work may take has passed. At Late it rests no more.
@@ -112,7 +126,11 @@ func (p *Pacer) share(c Chore, u Urgency, now time.Duration) float64 {
 			active++
 		}
 	}
-	return max(p.spare/active, leastShare, float64(u))
+	spare := p.spare
+	if c == Rekey {
+		spare = p.leisure
+	}
+	return max(spare/active, leastShare, float64(u))
 }
 
 // Spare returns the part of the time that requests leave to all chores.

@@ -102,7 +102,7 @@ func Pace(rowsPerSecond int) string {
 	if rowsPerSecond == wire.Unthrottled {
 		return "unthrottled"
 	}
-	return "at most " + Count(cmp.Or(rowsPerSecond, wire.DefaultRowsPerSecond), "row", "rows") + " a second per node"
+	return "at most " + Count(rowsPerSecond, "row", "rows") + " a second per node"
 }
 
 // Layout writes what a migration does, and its pace.

@@ -100,6 +100,7 @@ func serve(ctx context.Context, cfg Config) error {
 	cfg.Node.CountElsewhere, cfg.Node.Arrivals = counter.Elsewhere, counter.Arrivals
 	cfg.Node.CacheBytes = shares.owners
 	cfg.Node.Cores = cores()
+	cfg.Node.CoreWait = new(host.RunQueue).Wait
 	cfg.Node.CPU = func() time.Duration { return time.Duration(host.CPUSeconds() * float64(time.Second)) }
 	if cfg.Metrics != nil {
 		cfg.Node.Observer = cfg.Metrics.Observe

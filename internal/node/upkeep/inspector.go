@@ -22,7 +22,7 @@ type inspector struct {
 	*shard.Inspection
 	of       *Replica
 	snapshot packed.Snapshot
-	rate     int // rows a second, or wire.Unthrottled
+	rate     int // rows a second, or negative
 	endAt    time.Duration
 }
 

@@ -1,7 +1,7 @@
 package upkeep
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
@@ -11,68 +11,103 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Rows in one batch of a migration. Small batches keep writes from queueing
-// behind them.
 const (
-	pacedBatch       = 64
-	unthrottledBatch = 256
+	leastBatch = 64 // rows
+	// A batch that its pace spreads over more time than this would be a needless burst.
+	batchSpans = 100 * time.Millisecond
+	// So many rows are inspected for each that the pace lets move.
+	inspectedPerRow = 32
 )
 
 type mover struct {
 	rota
-	dueAt time.Duration // the next batch, by the migration's pace
-	took  time.Duration // the last one
-
+	dueAt      time.Duration // the next batch, by the migration's pace
+	took       time.Duration // the last one
 	inspecting bool
+
+	// As of the last tick:
+	leaders   int // of the shards here that have work left
+	allowance admit.Allowance
+	portion   float64 // the shards that the node leads, over those that it would if all led alike
 }
 
-// moveRows works on the open migration, as fast as its pace and the pacer both allow.
+// Rekeying reports whether a migration has work left in some shard here.
+func (k *Keeper) Rekeying() bool { return k.mover.leaders > 0 }
+
+// Allowance is what the node tells the leaders of its shards.
+func (k *Keeper) Allowance() admit.Allowance { return k.mover.allowance }
+
+func (k *Keeper) shareOutRekey(now time.Duration) {
+	m := &k.mover
+	var leaders []wire.NodeID
+	var led, due float64
+	for r := range k.shards() {
+		leader := r.group.Replica().Leader(now)
+		if due += 1 / float64(len(r.group.Replica().Voters)); leader == k.cfg.ID {
+			led++
+		}
+		if r.shard.State().Migrating() && !slices.Contains(leaders, leader) {
+			leaders = append(leaders, leader)
+		}
+	}
+	m.leaders, m.allowance, m.portion = len(leaders), k.cfg.Pacer.Allowance(len(leaders), now), led/max(due, 1)
+	k.cfg.Pacer.Allows(k.cfg.ID, m.allowance)
+}
+
+// moveRows works on the open migration, as fast as its pace and every voter allow.
 func (k *Keeper) moveRows(now time.Duration) {
 	m, order := &k.mover, k.node.Migration()
 	if order == nil || order.Paused || m.inspecting || now < m.dueAt {
 		return
 	}
-	usual, rate := pacedBatch, cmp.Or(order.RowsPerSecond, wire.DefaultRowsPerSecond)
-	if order.Phase != wire.Move && order.Phase != wire.Restore {
-		// These passes only look at rows.
-		usual *= barrier.LooksPerRow
-		rate *= barrier.LooksPerRow
-	} else if rate < 0 {
-		usual = unthrottledBatch
-	}
+	// Where leaders have gathered, the node has the pace of those that have given them up too.
+	rate, soonest := int(float64(order.Pace(k.node.StoreFence()))*max(m.portion, 1)), sched.Never
 	m.next(k, now, func(r *Replica) bool {
-		if r.shard.State().Inspects() && !r.atDeadRow {
-			r.inspect(rate, now)
+		switch allowedAt := k.cfg.Pacer.AllowedAt(r.group.Replica().Voters); {
+		case !r.shard.State().Migrating():
+		case r.shard.State().Inspects() && !r.atDeadRow:
+			r.inspect(rate*inspectedPerRow, now)
 			return true
+		case order.Phase == wire.Move && r.shard.AnyLacksSpace(), order.Phase == wire.Restore && r.shard.AnyIsCramped():
+		case now < allowedAt:
+			soonest = min(soonest, allowedAt)
+		case order.Phase == wire.Move, order.Phase == wire.Restore:
+			return r.logBatch(leastBatch, rate, now)
+		default: // these passes only look at rows
+			return r.logBatch(leastBatch*barrier.LooksPerRow, rate*barrier.LooksPerRow, now)
 		}
-		if order.Phase == wire.Move && r.shard.AnyLacksSpace() { // it leaves a copy of each row in quarantine
-			return false
-		}
-		if order.Phase == wire.Restore && r.shard.AnyIsCramped() {
-			return false
-		}
-		rows := usual
-		if k.cfg.Pacer.Drag(now, r.group.Replica().Voters...) == 0 {
-			rows = k.cfg.Pacer.Rows(admit.Rekey, admit.Unhurried, usual, now)
-		}
-		if rate > 0 { // it grows only as far as the pace needs
-			rows = min(rows, max(usual, int(float64(rate)*m.took.Seconds())), rate)
-		}
-		e := r.shard.State().NextMigrate(rows)
-		logged := e != nil && k.cfg.Pacer.Admits(r.group.Replica().Voters, now) && m.log(r, admit.Unhurried, rows, []*wire.Entry{e}, now, func(result *shard.Outcome) {
-			if m.took = k.cfg.Loop.Now() - now; result != nil {
-				m.charge(result.Rows-rows, rate)
-				sched.Wake(k.cfg.Loop, m.dueAt)
-			}
-		})
-		if logged {
-			r.atDeadRow = false
-			m.begin(now)
-			m.charge(rows, rate)
-			sched.Wake(k.cfg.Loop, m.dueAt)
-		}
-		return logged
+		return false
 	})
+	if soonest < m.lookAt {
+		m.lookAt = soonest
+		sched.Wake(k.cfg.Loop, soonest)
+	}
+}
+
+// logBatch takes the least number of rows, and a rate that is negative if there is none.
+func (r *Replica) logBatch(rows, rate int, now time.Duration) bool {
+	k, m, voters := r.keeper, &r.keeper.mover, r.group.Replica().Voters
+	least := rows
+	if k.cfg.Pacer.Drag(now, voters...) == 0 {
+		rows = k.cfg.Pacer.RekeyRows(rows, now)
+	}
+	if rate > 0 {
+		rows = min(rows, max(least, int(float64(rate)*max(m.took, batchSpans).Seconds())), rate)
+	}
+	batch := []*wire.Entry{r.shard.State().NextMigrate(rows)}
+	logged := k.cfg.Pacer.Admits(voters, now) && m.log(r, admit.Unhurried, rows, batch, now, func(result *shard.Outcome) {
+		if m.took = k.cfg.Loop.Now() - now; result != nil {
+			m.charge(result.Rows-rows, rate)
+		}
+		sched.Wake(k.cfg.Loop, m.dueAt)
+	})
+	if logged {
+		r.atDeadRow = false
+		k.cfg.Pacer.Charge(voters, rows, now)
+		m.begin(now)
+		m.charge(rows, rate)
+	}
+	return logged
 }
 
 // begin lets the next batch begin early if this one began late, though not by much.

@@ -210,6 +210,7 @@ func (k *Keeper) Tick(now time.Duration) {
 	k.boundLongLogs()
 	k.measureIfDue(now)
 	k.measureRoom(now)
+	k.shareOutRekey(now)
 	k.tickPurge(now)
 }
 

@@ -24,6 +24,9 @@ type inspected struct {
 	Range wire.Range `json:"range"`
 }
 
+// Migrating reports whether the migration's step has work left.
+func (s *State) Migrating() bool { return s.work.Migration.Running() }
+
 // Inspects reports whether the migration's step goes on by Inspections.
 func (s *State) Inspects() bool {
 	run := &s.work.Migration

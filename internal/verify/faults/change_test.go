@@ -68,6 +68,7 @@ type act struct {
 	at            time.Time
 	rows, written float64
 	cpuSeconds    float64
+	waited, turns float64 // of threads, for a core
 	erases        []time.Duration
 }
 
@@ -77,6 +78,11 @@ func (c *change) act(name string) {
 	for _, node := range c.Nodes {
 		a.written += procField(node.Pid(), "io", 11)
 		a.cpuSeconds += (procField(node.Pid(), "stat", 13) + procField(node.Pid(), "stat", 14)) / 100
+		threads, _ := os.ReadDir(fmt.Sprint("/proc/", node.Pid(), "/task"))
+		for _, thread := range threads {
+			file := "task/" + thread.Name() + "/schedstat"
+			a.waited, a.turns = a.waited+procField(node.Pid(), file, 1), a.turns+procField(node.Pid(), file, 2)
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -188,7 +194,7 @@ func (c *change) judgeChange() {
 	r := c.finish()
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(table, "\n\tseconds\tfailed\tp99 ms: read\tput\terase\tcores\trows/s a node\tbytes a row\t\n")
+	fmt.Fprint(table, "\n\tseconds\tfailed\tp99 ms: read\tput\terase\tcores\twait for one, µs\trows/s a node\tbytes a row\t\n")
 	var calmP99, calmWrites float64
 	for i, a := range c.acts[:len(c.acts)-1] {
 		next, failed, most := c.acts[i+1], c.worstOf(r, a.name).Failed, longestStretch(r, a.name)
@@ -198,8 +204,9 @@ func (c *change) judgeChange() {
 		}
 		slices.Sort(a.erases)
 		erase, rate := append(a.erases, 0)[len(a.erases)*99/100], rows/seconds/spiralNodes
-		fmt.Fprintf(table, "%s\t%.1f\t%d\t%.1f\t%.1f\t%d\t%.2f\t%.0f\t%.0f\t\n", a.name, seconds, failed, most.ReadP99, most.PutP99, erase.Milliseconds(),
-			max(next.cpuSeconds-a.cpuSeconds, 0)/seconds, rate, min(rows, 1)*max(written-calmWrites*seconds, 0)/max(rows, 1))
+		fmt.Fprintf(table, "%s\t%.1f\t%d\t%.1f\t%.1f\t%d\t%.2f\t%.0f\t%.0f\t%.0f\t\n", a.name, seconds, failed, most.ReadP99, most.PutP99, erase.Milliseconds(),
+			max(next.cpuSeconds-a.cpuSeconds, 0)/seconds, max(next.waited-a.waited, 0)/max(next.turns-a.turns, 1)/1000,
+			rate, min(rows, 1)*max(written-calmWrites*seconds, 0)/max(rows, 1))
 
 		if erase > longestErase {
 			c.Errorf("%s: erases took %v at p99", a.name, erase)

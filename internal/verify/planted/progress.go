@@ -87,7 +87,7 @@ var progressBugs = []bug{
 	{
 		name: "rekey-starves", promise: check.Available,
 		mistake: "A re-key moves one small batch for each commit, however long commits queue.",
-		edits:   []edit{{"node/upkeep/mover.go", `k.cfg.Pacer.Rows(admit.Rekey, admit.Unhurried, usual, now)`, `usual`}},
+		edits:   []edit{{"node/upkeep/mover.go", `k.cfg.Pacer.RekeyRows(rows, now)`, `rows + 0`}},
 		test:    test{"node", "TestARekeyKeepsItsShareOfASaturatedCluster"},
 	},
 	{

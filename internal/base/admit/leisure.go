@@ -1,0 +1,93 @@
+package admit
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A re-key lasts for hours, and should go unnoticed. So it gives way to shorter waits than other chores
+// do, and has only the node's leisure. Its batches also cost every voter as much as their leader.
+// So each node divides its share among the leaders that it follows, and tells them their allowance.
+
+// Calls notice a longer wait for the loop than this, or for a core than noticedCoreWait on average.
+const (
+	NoticedWait     = time.Millisecond
+	noticedCoreWait = 100 * time.Microsecond
+	noticedPart     = 100 // one request in so many may
+)
+
+const (
+	// A row's write-back costs about as much again as its entry.
+	writtenBack = 2
+	// An entry costs the same whatever it carries, and puts wait behind it.
+	batchWork = 2 * time.Millisecond
+	batchRows = 1024
+)
+
+// An Allowance is the part of a node's time, in millionths, that one leader's re-key may take.
+type Allowance uint32
+
+const wholeAllowance = 1_000_000
+
+type voter struct {
+	allowance Allowance
+	since     time.Duration // when it last began a batch
+	work      time.Duration // of that
+}
+
+func (s *Signs) noticed() bool {
+	return s.Noticed*noticedPart > s.Requests || s.Requests > 0 && s.CoreWait > noticedCoreWait
+}
+
+// Allowance returns this node's for each of so many leaders. It is zero while moved rows wait for write-back.
+func (p *Pacer) Allowance(leaders int, now time.Duration) Allowance {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.movedBehind {
+		return 0
+	}
+	return Allowance(p.share(Rekey, Unhurried, now) * wholeAllowance / float64(max(leaders, 1)))
+}
+
+// Allows takes note of a node's Allowance for this one.
+func (p *Pacer) Allows(node wire.NodeID, a Allowance) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v := p.voters[node]
+	v.allowance = a
+	p.voters[node] = v
+}
+
+// AllowedAt returns when a shard with these voters may log its re-key's next batch.
+func (p *Pacer) AllowedAt(voters []wire.NodeID) (at time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range voters {
+		v := p.voters[id]
+		at = max(at, v.since+min(scale(v.work, wholeAllowance/float64(max(v.allowance, 1))), LongestRest))
+	}
+	return at
+}
+
+// Charge takes note of such a batch.
+func (p *Pacer) Charge(voters []wire.NodeID, rows int, now time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range voters {
+		if v, told := p.voters[id]; told {
+			p.voters[id] = voter{v.allowance, now, writtenBack * time.Duration(rows) * p.chores[Rekey].perRow}
+		}
+	}
+}
+
+// RekeyRows is Rows for a re-key, whose batches are as large as puts can wait behind.
+func (p *Pacer) RekeyRows(least int, now time.Duration) int {
+	rows := p.Rows(Rekey, Unhurried, least, now)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ch := &p.chores[Rekey]; ch.perRow > 0 {
+		rows = max(rows, min(int(batchWork/ch.perRow), 2*ch.rows, batchRows))
+	}
+	return rows
+}
