@@ -16,6 +16,7 @@ var cases = map[string]func(context.Context, *trial) error{
 	"puts":   peakOf(mix{puts: 1}),
 	"writes": peakOf(mix{lists: 2, gets: 1, puts: 6}),
 	"search": search,
+	"recall": recall,
 	"idle":   idle,
 
 	"change":    letheOnly(change),

@@ -166,12 +166,8 @@ func (l *lethe) saveVectors(ctx context.Context, owner string, vectors [][]float
 	return nil
 }
 
-func (l *lethe) nearest(ctx context.Context, owner string, query []float32) (records []bench.Record, err error) {
-	found, err := l.Client.Search(ctx, client.SearchRequest{Owner: owner, Embedding: query, Limit: hits})
-	for _, m := range found.Memories {
-		records = append(records, bench.Record{Name: bench.Name{Key: m.Key}, Value: m.Value})
-	}
-	return records, err
+func (l *lethe) nearest(ctx context.Context, owner string, query []float32) ([]bench.Record, error) {
+	return l.recall(ctx, owner, nil, query)
 }
 
 func (p *postgres) saveVectors(ctx context.Context, owner string, vectors [][]float32) error {

@@ -56,7 +56,12 @@ func (k kept) Space() upkeep.Space {
 	return upkeep.Space{Spare: k.n.space.spare, Cramped: k.n.space.cramped(), NeedsRoom: k.n.reads.NeedsRoom.Load()}
 }
 
-func (k kept) Scrub(now, mayTake time.Duration, done func()) { k.n.scrub(now, mayTake, done) }
+func (k kept) Scrub(now, mayTake time.Duration, done func()) {
+	k.n.scrub(now, mayTake, func() {
+		k.n.reads.Purge()
+		done()
+	})
+}
 
 func (k kept) Staged() []wire.Range {
 	places := k.n.transfers.receiver.Holds()

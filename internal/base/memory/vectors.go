@@ -8,7 +8,9 @@ import (
 
 // A record may have several embeddings of one length, such as one for each field.
 // They are kept as one Vector, with a float that is no number between them.
-var between = binary.LittleEndian.AppendUint32(nil, 0x7fff_ffff)
+var between = binary.LittleEndian.AppendUint32(nil, betweenBits)
+
+const betweenBits = 0x7fff_ffff
 
 // MaxEmbeddings is how many of one dimension fit in a record.
 const MaxEmbeddings = MaxEmbeddingsBytes / 8
@@ -39,7 +41,7 @@ func (v Vector) PartsOf(dimensions int) iter.Seq[Vector] {
 }
 
 func (v Vector) firstDimensions() (count int) {
-	for count < v.Dimensions() && !bytes.HasPrefix(v[4*count:], between) {
+	for count < v.Dimensions() && binary.LittleEndian.Uint32(v[4*count:]) != betweenBits {
 		count++
 	}
 	return count

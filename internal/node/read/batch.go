@@ -14,14 +14,25 @@ import (
 // Complete runs the reads of a request whose writes have been applied, off the loop.
 // The state and the snapshot, which it closes, are from just before its entry.
 func (s *Server) Complete(req *Request, state *shard.State, snapshot packed.Snapshot, outcome *shard.Outcome, done func(_ *wire.Response, corrupt error)) {
+	s.complete(req, state, snapshot, outcome, true, done)
+}
+
+// Preview is Complete for a state whose time has not been logged. No index may learn from it what has expired.
+func (s *Server) Preview(req *Request, state *shard.State, snapshot packed.Snapshot, outcome *shard.Outcome, done func(_ *wire.Response, corrupt error)) {
+	s.complete(req, state, snapshot, outcome, false, done)
+}
+
+func (s *Server) complete(req *Request, state *shard.State, snapshot packed.Snapshot, outcome *shard.Outcome, logged bool, done func(*wire.Response, error)) {
 	answer := func(resp *wire.Response, corrupt error) { done(resp, cmp.Or(snapshot.Close(), corrupt)) }
 	var run func(most int, p *pace)
 	run = func(most int, p *pace) {
-		from, spend := packed.Reader(snapshot), search.Pace(nil)
+		from, spend, indexes := packed.Reader(snapshot), search.Pace(nil), shard.Indexes(nil)
 		if p != nil {
-			from, spend = p.reader(from), p.spend
+			if from, spend = p.reader(from), p.spend; logged {
+				indexes = p.lendIndex
+			}
 		}
-		resp, corrupt := state.Complete(most, from, spend, &req.Request, outcome)
+		resp, corrupt := state.Complete(most, from, spend, indexes, &req.Request, outcome)
 		switch {
 		case p != nil && p.refusal != nil:
 			answer(wire.Refusal(memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but %s", p.refusal.Message)), nil)

@@ -29,7 +29,7 @@ func (s *Server) Gates(yield func(string, admit.Stats) bool) {
 		yield("costly_reads", s.lanes[huge].Stats()) && yield("large_replies", s.bulky.Stats())
 }
 
-// Tick refuses the reads that have waited until their deadline, and drops the sketches that have not been used lately.
+// Tick refuses the reads that have waited until their deadline, and drops the indexes that have not been used lately.
 func (s *Server) Tick(now time.Duration) {
 	for _, gate := range s.lanes {
 		gate.Expire()

@@ -169,16 +169,14 @@ func (s *Shard) grant(req *Request, leads replica.Leadership, admission shard.Ad
 // that proves longer than it was taken for has no response.
 func (s *Shard) readLong(t *try) shard.Found {
 	p, snapshot, hinted := t.pace, s.snapshot(t), s.hint(t)
-	keepSketches, keepRewrites := s.lendSketches(t.Request, hinted), s.lendRewrites(t)
+	returnRewrites := s.lendRewrites(t)
 	s.mu.RUnlock()
 
 	began := s.server.host.Elapsed()
 	hinted.Reader = p.reader(snapshot)
-	found := t.admission.WithPace(p.spend).Read(s.server.replyBytes(t), hinted, t.Present, s.slow(t))
+	found := t.admission.WithPace(p.spend).WithIndexes(p.lendIndex).Read(s.server.replyBytes(t), hinted, t.Present, s.slow(t))
 	found, good := settle(found, p.overrun, snapshot)
-	if good {
-		keepSketches()
-		keepRewrites()
+	if returnRewrites(good); good {
 		s.noteGap(hinted, began)
 	}
 	return found

@@ -3,23 +3,24 @@ package read
 import "github.com/lanternway/lethe/internal/store/shard"
 
 // lendRewrites gives a later page of a walk what the pages before it have sorted. It needs the
-// lock under which the snapshot is taken, and returns what to call if the read went well.
-func (s *Shard) lendRewrites(t *try) (keep func()) {
+// lock under which the snapshot is taken, and returns what to call once the read has ended.
+func (s *Shard) lendRewrites(t *try) (giveBack func(good bool)) {
 	op, shelf := &t.Ops[0], &s.server.shelf
 	walk, ok := shard.WalkOf(op)
 	if !ok || len(t.Ops) > 1 {
-		return func() {}
+		return func(bool) {}
 	}
-	scope := scope{Owner: t.Owner, Namespace: op.Namespace, Names: s.state.Naming(), Walk: walk}
-	kept, room := shelf.open(scope, t.Arrived)
-	if room <= 0 {
-		return func() {}
+	b := shelf.borrow(scope{shard.Subject{Owner: t.Owner, Namespace: op.Namespace}, s.state.Naming(), walk}, t.Arrived, nil)
+	if b == nil {
+		return func(bool) {}
 	}
-	rewrites, _ := kept.(shard.Rewrites)
+	kept, _ := b.content.(shard.Rewrites)
+	rewrites := kept
 	t.admission = t.admission.WithRewrites(&rewrites)
-	return func() {
-		if rewrites.Bytes() <= room {
-			shelf.keep(scope, rewrites, rewrites.Bytes())
+	return func(good bool) {
+		if good && shelf.resize(b, rewrites.Bytes()) {
+			b.content, kept = rewrites, rewrites
 		}
+		shelf.giveBack(b, kept.Bytes())
 	}
 }

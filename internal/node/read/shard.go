@@ -39,7 +39,7 @@ type Server struct {
 // NewServer takes the bytes for the owners' caches, and the cores that long reads may use.
 func NewServer(host Host, store *packed.Store, cacheBytes int64, cores int) *Server {
 	s := &Server{host: host, store: store}
-	s.shelf.store, s.shelf.limit = store, cacheBytes
+	s.shelf.open(int(cacheBytes/2), store.Lend)
 	s.replyRoom = cacheBytes / 6
 	s.openLanes(cores, cacheBytes)
 	return s

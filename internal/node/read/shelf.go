@@ -6,109 +6,156 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard"
 )
 
-// A shelf keeps what one long read leaves for the next: the sketches of the embeddings that are
-// being searched, and the rewrites that a walk has sorted. It takes up to half of the caches'
-// memory, which the store then does without. It is safe for concurrent use.
+// A shelf keeps what one long read leaves for the next: the indexes of what is being searched, and
+// the rewrites that a walk has sorted. The store's cache does without that memory. It is safe for
+// concurrent use.
 //
-// Sketching costs as much as a few searches. So only a second search has them made,
-// and none that is in use makes room for another's.
+// To make an index costs as much as a few scans. So only a scope's second read makes one, and it
+// displaces only those that nobody has used since the read before. Owners who come in turn then
+// do not drive each other out.
 type shelf struct {
-	store *packed.Store
-	limit int64 // of the caches
-	lent  int64
+	lend  func(bytes int64)
+	limit int
 
-	mu    sync.Mutex
-	books map[scope]*list.Element
-	byUse list.List // of *book, the latest in front
+	mu       sync.Mutex
+	returned sync.Cond
+	bytes    int
+	books    map[scope]*book
+	byUse    list.List // of *book, the latest in front
 }
 
 // A scope is what a search or a walk covers.
 type scope struct {
-	Owner     string
-	Namespace memory.Namespace
-	Names     any    // which say what those two mean
-	Walk      uint64 // zero for a search
+	shard.Subject
+	// Only of a walk.
+	Names any
+	Walk  uint64
 }
 
 type book struct {
 	scope
-	content         any
-	bytes, overhead int
-	usedAt          time.Duration
+	content          any           // its borrower's
+	element          *list.Element // nil once it has left the shelf
+	bytes, overhead  int
+	usedAt, beforeAt time.Duration
+	out              bool
 }
 
-const bookBytes = 224
+const bookBytes = 512
 
-// shelfLife is also how long a sketch may outlast its record.
-const shelfLife = time.Minute
+// A book that is not used lasts for a pause in a conversation, but less once the shelf is half full.
+const shelfLife, crowdedShelfLife = 10 * time.Minute, time.Minute
 
-// open returns a scope's content, and how many bytes that may grow to. That is
-// zero if none should be made.
-func (b *shelf) open(of scope, now time.Duration) (content any, room int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	element := b.books[of]
-	if element == nil {
-		b.add(of, now)
-		return nil, 0
-	}
-	b.byUse.MoveToFront(element)
-	found := element.Value.(*book)
-	found.usedAt = now
-	return found.content, min(b.free()+found.bytes, b.largest())
+func (s *shelf) open(limit int, lend func(bytes int64)) {
+	s.limit, s.lend, s.returned.L, s.books = limit, lend, &s.mu, map[scope]*book{}
 }
 
-func (b *shelf) free() int    { return int(b.limit/2 - b.lent) }
-func (b *shelf) largest() int { return int(b.limit / 8) }
-
-func (b *shelf) add(of scope, now time.Duration) {
-	of.Owner, of.Namespace = strings.Clone(of.Owner), of.Namespace.Clone()
-	fresh := &book{scope: of, overhead: bookBytes + len(of.Owner) + len(of.Namespace.String()), usedAt: now}
-	if fresh.overhead > b.free() {
-		return
-	}
-	if b.books == nil {
-		b.books = map[scope]*list.Element{}
-	}
-	b.books[of] = b.byUse.PushFront(fresh)
-	b.borrow(int64(fresh.overhead))
-}
-
-// keep replaces a scope's content, if that still fits.
-func (b *shelf) keep(of scope, content any, bytes int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if element := b.books[of]; element != nil {
-		if found := element.Value.(*book); bytes-found.bytes <= b.free() {
-			b.borrow(int64(bytes - found.bytes))
-			found.content, found.bytes = content, bytes
+// borrow returns nil if a scope should have no content. While another read has the book, it
+// waits for as long as it is patient.
+func (s *shelf) borrow(of scope, now time.Duration, patient func() bool) *book {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for {
+		switch b := s.books[of]; {
+		case b == nil:
+			s.add(of, now)
+			return nil
+		case !b.out:
+			s.byUse.MoveToFront(b.element)
+			b.out, b.usedAt, b.beforeAt = true, max(now, b.usedAt), b.usedAt
+			return b
+		case patient == nil:
+			return nil
+		}
+		s.returned.Wait()
+		s.mu.Unlock()
+		more := patient()
+		if s.mu.Lock(); !more {
+			return nil
 		}
 	}
 }
 
-// tidy drops what has not been used lately, and sooner if room is short.
-func (b *shelf) tidy(now time.Duration) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for b.byUse.Len() > 0 {
-		oldest, life := b.byUse.Back().Value.(*book), shelfLife
-		if b.free() < b.largest() {
-			life /= 30
-		}
-		if now-oldest.usedAt < life {
-			return
-		}
-		b.byUse.Remove(b.books[oldest.scope])
-		delete(b.books, oldest.scope)
-		b.borrow(-int64(oldest.overhead + oldest.bytes))
+func (s *shelf) add(of scope, now time.Duration) {
+	of.Owner, of.Namespace, of.Filter = strings.Clone(of.Owner), of.Namespace.Clone(), strings.Clone(of.Filter)
+	b := &book{scope: of, overhead: bookBytes + len(of.Owner) + len(of.Namespace.String()) + len(of.Filter), usedAt: now}
+	if b.overhead <= s.limit/4 && s.makeRoom(s.limit-b.overhead, now) {
+		s.books[of], b.element = b, s.byUse.PushFront(b)
+		s.take(b.overhead)
 	}
 }
 
-func (b *shelf) borrow(bytes int64) {
-	b.lent += bytes
-	b.store.Lend(bytes)
+// resize sets the bytes of a borrowed book's content, if there is room. Some is left for scopes that have none yet.
+func (s *shelf) resize(b *book, bytes int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.fit(b, bytes, s.limit-s.limit/32)
+}
+
+func (s *shelf) fit(b *book, bytes, limit int) bool {
+	more := bytes - b.bytes
+	if b.element == nil || more > 0 && (bytes > limit || !s.makeRoom(limit-more, b.beforeAt)) {
+		return false
+	}
+	s.take(more)
+	b.bytes = bytes
+	return true
+}
+
+// giveBack drops the content unless it fits.
+func (s *shelf) giveBack(b *book, bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.fit(b, bytes, s.limit) {
+		s.fit(b, 0, s.limit)
+		b.content = nil
+	}
+	b.out = false
+	s.returned.Broadcast()
+}
+
+// makeRoom drops books that were last used before some time, and reports whether the others then fit in some bytes.
+func (s *shelf) makeRoom(bytes int, usedBefore time.Duration) bool {
+	for s.bytes > bytes && s.byUse.Len() > 0 {
+		oldest := s.byUse.Back().Value.(*book)
+		if oldest.usedAt >= usedBefore || oldest.out {
+			break
+		}
+		s.drop(oldest)
+	}
+	return s.bytes <= bytes
+}
+
+// tidy drops what has not been used lately, and has the reads that wait ask again whether they should.
+func (s *shelf) tidy(now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.makeRoom(0, now-shelfLife)
+	s.makeRoom(s.limit/2, now-crowdedShelfLife)
+	s.returned.Broadcast()
+}
+
+// clear also drops the books that are out, whose content then ends with its read.
+func (s *shelf) clear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.byUse.Len() > 0 {
+		s.drop(s.byUse.Back().Value.(*book))
+	}
+}
+
+func (s *shelf) drop(b *book) {
+	s.byUse.Remove(b.element)
+	delete(s.books, b.scope)
+	s.take(-b.overhead - b.bytes)
+	b.element = nil
+}
+
+func (s *shelf) take(bytes int) {
+	if s.bytes += bytes; bytes != 0 {
+		s.lend(int64(bytes))
+	}
 }

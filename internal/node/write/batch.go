@@ -101,7 +101,7 @@ func (w *Write) preview(now time.Duration) Verdict {
 	w.previewed = true
 	state, snapshot := s.rows.View(w.Place)
 	unwritten := &shard.Outcome{Response: &wire.Response{Place: w.Place, Results: make([]wire.Result, len(w.Ops))}}
-	s.Reads.Complete(w.Request, state.At(at), snapshot, unwritten, func(resp *wire.Response, corrupt error) {
+	s.Reads.Preview(w.Request, state.At(at), snapshot, unwritten, func(resp *wire.Response, corrupt error) {
 		if corrupt != nil {
 			w.Node.Fail(corrupt)
 			return

@@ -16,10 +16,10 @@ const (
 	stepsPerSeek = 4
 )
 
-// embeddings yields the revisions and embeddings of searchable records, in any
+// Embeddings yields the revisions and embeddings of searchable records, in any
 // order. It scans where Live.Embedding would seek and copy, so an embedding is
 // valid only until the loop's next turn.
-func (o *Owner) embeddings(records iter.Seq[Live]) iter.Seq2[uint64, memory.Vector] {
+func (o *Owner) Embeddings(records iter.Seq[Live]) iter.Seq2[uint64, memory.Vector] {
 	return func(yield func(uint64, memory.Vector) bool) {
 		var revisions []embedded
 		for live := range records {

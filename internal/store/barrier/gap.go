@@ -53,8 +53,6 @@ type HintedReader struct {
 	// Found is the gap that would have spared one of the scans the most, and Gain how many rows.
 	Found Gap
 	Gain  uint64
-	// Sketches, if set, are for the read's one search.
-	Sketches *Sketches
 }
 
 func (o *Owner) hints() *HintedReader {

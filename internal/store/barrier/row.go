@@ -183,6 +183,12 @@ func (l Live) Derived() bool { return l.row.flags&derived != 0 }
 // Epoch is the owner's epoch when the record was written.
 func (l Live) Epoch() uint64 { return l.row.epoch }
 
+// ExpiresAt is the deadline that policies leave the record.
+func (l Live) ExpiresAt() memory.Time { return l.expiresAt }
+
+// Unindexed reports whether searches leave the record out.
+func (l Live) Unindexed() bool { return l.row.flags&unindexed != 0 }
+
 // Searchable reports whether the record has an embedding and may be found by it.
 func (l Live) Searchable() bool { return l.row.flags&(hasEmbedding|unindexed) == hasEmbedding }
 

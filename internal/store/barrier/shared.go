@@ -180,6 +180,7 @@ func (o *Owner) moveLifetime(s *sharedLifetime, deadline memory.Time, renewal Re
 	if deadline < s.deadline {
 		o.scheduleLifetime(s, dueAt(renewal.At, deadline))
 	}
+	o.moveDeadline(s.deadline, deadline)
 	s.deadline, s.renewal = deadline, renewal
 }
 

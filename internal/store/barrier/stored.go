@@ -18,11 +18,12 @@ var Anywhere = []memory.Namespace{{}}
 // of which none covers another, newest first from the given revision down. It
 // stops where the last owner erase begins, so what it covers costs nothing, swept or not.
 func (o *Owner) Rows(scope []memory.Namespace, from uint64) iter.Seq[*Row] {
-	return func(yield func(*Row) bool) { o.rows(scope, from, yield) }
+	return func(yield func(*Row) bool) { o.RowsBetween(scope, from, 0, yield) }
 }
 
-func (o *Owner) rows(scope []memory.Namespace, from uint64, yield func(*Row) bool) {
-	keyed, erased := o.state.Keyed(), o.state.ErasedRevision
+// RowsBetween is Rows, down to just above another revision.
+func (o *Owner) RowsBetween(scope []memory.Namespace, from, above uint64, yield func(*Row) bool) {
+	keyed, erased := o.state.Keyed(), max(o.state.ErasedRevision, above)
 	more := len(scope) > 0
 	if hints := o.hints(); more && hints != nil {
 		more = hints.packedRows(o, scope, from, max(keyed, erased), yield)
@@ -30,7 +31,7 @@ func (o *Owner) rows(scope []memory.Namespace, from uint64, yield func(*Row) boo
 		more = o.packedRows(scope, from, max(keyed, erased), yield)
 	}
 	if more && keyed > erased {
-		o.keyedRows(scope, min(from, keyed), yield)
+		o.keyedRows(scope, min(from, keyed), func(row *Row) bool { return row.revision > above && yield(row) })
 	}
 }
 

@@ -28,5 +28,7 @@ func (l Live) Touch(record *memory.Record, lineage Lineage) (revision uint64, ex
 	if record.Value != nil {
 		o.setValue(&row, record.Value)
 	}
-	return row.revision, o.list(&row, lineage)
+	expiresAt = o.list(&row, lineage)
+	o.moveDeadline(l.expiresAt, expiresAt)
+	return row.revision, expiresAt
 }

@@ -23,7 +23,10 @@ func (o *Owner) Save() {
 // that it takes over from, or nil. Store version 2 knows neither that nor a TTL.
 func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revision uint64, expiresAt memory.Time) {
 	row := o.nextRow(record, replaced)
-	return row.revision, o.insert(&row, record, lineage)
+	if expiresAt = o.insert(&row, record, lineage); replaced != nil {
+		o.moveDeadline(o.deadline(replaced), expiresAt)
+	}
+	return row.revision, expiresAt
 }
 
 // nextRow returns a record's row under the next revision, without its content.

@@ -40,7 +40,9 @@ type State struct {
 	// Underived says that the owner began in that layout and has never had a derived row.
 	Underived bool
 
-	Moved Moved // from store version 5 on, and only if Packed
+	// From store version 5 on, and only if Packed.
+	Moved     Moved
+	Shortened uint64 // the last revision whose write brought a deadline forward
 }
 
 // Moved counts the rows that a migration has moved, less those that have since been deleted or restored.
@@ -139,15 +141,19 @@ func (s *State) Code(c *codec.Coder) {
 	if s.Packed = codec.Tail(c, s.Packed); s.Packed {
 		codec.Uint(c, &s.Unpacked)
 	}
-	moved := s.Moved.By != 0
-	if codec.Tail(c, s.Underived || moved) {
-		codec.Bools(c, &s.Underived, &moved)
-		c.Require(s.Underived || moved)
+	moved, shortened := s.Moved.By != 0, s.Shortened != 0
+	if codec.Tail(c, s.Underived || moved || shortened) {
+		codec.Bools(c, &s.Underived, &moved, &shortened)
+		c.Require(s.Underived || moved || shortened)
 	}
 	if moved {
 		codec.Int(c, &s.Moved.By)
 		codec.Uint(c, &s.Moved.Rows)
 		c.Require(s.Moved.By != 0)
+	}
+	if shortened {
+		codec.Uint(c, &s.Shortened)
+		c.Require(s.Shortened != 0)
 	}
 }
 

@@ -9,44 +9,58 @@ import (
 // Nearest finds the embeddings most similar to a query, exactly. Its scores are
 // cosines, from -1 to 1.
 type Nearest struct {
-	query   []float64
-	squares float64
-	top     leaders
-	misfit  int
+	query    []float64
+	squares  float64
+	top      Leaders
+	misfit   int
+	farthest float64
 }
 
 // NewNearest returns a search that keeps the given number of hits.
 func NewNearest(query memory.Vector, keep int) *Nearest {
-	n := &Nearest{query: make([]float64, query.Dimensions()), top: leaders{keep: keep}}
+	n := &Nearest{query: make([]float64, query.Dimensions()), top: Leaders{Keep: keep}, farthest: 1}
 	for i := range n.query {
 		n.query[i] = float64(query.At(i))
 	}
-	_, n.squares = products(n.query, query)
+	_, n.squares = Products(n.query, query)
 	return n
 }
 
-// Offer ranks a record by the best of its embeddings. It reports false, and ignores
-// it, if those have other dimensions than the query or either has no direction.
+// Offer ranks a record by its Cosine, and reports whether it has one.
 func (n *Nearest) Offer(id uint64, v memory.Vector) (ranked bool) {
-	best := -1.0
-	for part := range v.PartsOf(len(n.query)) {
-		dot, squares := products(n.query, part)
-		best, ranked = max(best, dot/math.Sqrt(squares*n.squares)), true
+	cosine := n.Cosine(v)
+	if cosine == NoCosine {
+		return false
 	}
-	if !ranked && n.misfit == 0 {
-		for part := range v.Parts() {
+	n.top.Offer(Hit{id, cosine})
+	n.farthest = min(n.farthest, cosine)
+	return true
+}
+
+// Cosine is that of the best of a record's embeddings. It is NoCosine if those have other
+// dimensions than the query, or either has no direction.
+func (n *Nearest) Cosine(v memory.Vector) float64 {
+	best := float64(NoCosine)
+	for part := range v.PartsOf(len(n.query)) {
+		dot, squares := Products(n.query, part)
+		best = max(best, -1, dot/math.Sqrt(squares*n.squares))
+	}
+	if best >= -1 {
+		return min(best, 1)
+	}
+	for part := range v.Parts() {
+		if n.misfit == 0 && part.Dimensions() != len(n.query) {
 			n.misfit = part.Dimensions()
 		}
 	}
-	if !ranked || math.IsNaN(best) {
-		return false
-	}
-	n.top.offer(Hit{id, min(best, 1)})
-	return true
+	return NoCosine
 }
+
+// Farthest is the lowest score of all that were ranked.
+func (n *Nearest) Farthest() float64 { return n.farthest }
 
 // Misfit returns the dimensions of a record that was ignored for them, or zero.
 func (n *Nearest) Misfit() int { return n.misfit }
 
 // Best returns the hits so far, best first. They are valid until the next Offer.
-func (n *Nearest) Best() []Hit { return n.top.best() }
+func (n *Nearest) Best() []Hit { return n.top.Best() }

@@ -13,11 +13,11 @@ const lanes = 16
 
 type sums struct{ dot, squares [lanes]float64 }
 
-// products returns v's dot product with the query and with itself. The product
+// Products returns v's dot product with the query and with itself. The product
 // of two float32s is exact in a float64, and neither these sums nor their product
 // can overflow or vanish there, so magnitude does not matter and every machine
 // gets the same score.
-func products(query []float64, v memory.Vector) (dot, squares float64) {
+func Products(query []float64, v memory.Vector) (dot, squares float64) {
 	var s sums
 	done := s.startWide(query, v)
 	s.add(query[done:], v[4*done:])

@@ -17,7 +17,7 @@ func TestProductsAreTheSameOnEveryMachine(t *testing.T) {
 		v := memory.VectorOf(floats.Draw(t, "v"))
 		var plain sums
 		plain.add(query, v)
-		dot, squares := products(query, v)
+		dot, squares := Products(query, v)
 		if dot != total(&plain.dot) || squares != total(&plain.squares) {
 			t.Fatalf("got %g and %g, but %g and %g without vector instructions", dot, squares, total(&plain.dot), total(&plain.squares))
 		}

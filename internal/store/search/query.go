@@ -63,7 +63,7 @@ func unspacedTerms(a *alphabet, run string) []string {
 }
 
 // A sieve rules out most words by how they begin, which costs far less than to
-// fold and stem them.
+// find their terms. A nil one passes all.
 type sieve struct {
 	seconds [utf8.RuneSelf]uint32 // for a first ASCII character, a set of second ones
 	firsts  [1 << 12]bool         // by the low bits of a first character, or of its initial
@@ -110,6 +110,9 @@ func (s *sieve) passesASCII(first, second byte) uint32 {
 
 // passesWord takes any spaced word as it was written.
 func (s *sieve) passesWord(word string) bool {
+	if s == nil {
+		return true
+	}
 	r, size := utf8.DecodeRuneInString(word)
 	first := s.letter(r)
 	if first.initial >= 0x600 && unicode.Is(unicode.Arabic, first.initial) {
@@ -140,7 +143,7 @@ func newLetter(r rune) letter {
 	return letter{r, initial(r), single && apart}
 }
 
-func (s *sieve) passes(first rune) bool { return s.firsts[int(first)%len(s.firsts)] }
+func (s *sieve) passes(first rune) bool { return s == nil || s.firsts[int(first)%len(s.firsts)] }
 
 // initial is what a letter has in common with the start of every term that a
 // word which starts with it can have.

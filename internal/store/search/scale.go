@@ -27,6 +27,14 @@ func (s *Scale) Code(c *codec.Coder) {
 	s.fixed = s.fixed || c.Decoding()
 }
 
+// LearnWords notes how many values there are, their length, and how many have each of the query's terms.
+func (s *Scale) LearnWords(values, words int, holders []int) {
+	s.statistics = statistics{values, words, holders}
+}
+
+// Fix has the Scale keep what it has learnt.
+func (s *Scale) Fix() { s.fixed = true }
+
 // Fits reports whether the Scale has what it takes to score values for a query.
 func (s *Scale) Fits(query string) bool {
 	terms := len(queryTerms(query))

@@ -17,7 +17,7 @@ const maxPostings = 1 << 16
 
 // Text returns the best of the values that share a word with the query, by BM25.
 //
-// There is no index: the statistics are those of the values given, so nothing
+// The statistics are those of the values given, so nothing
 // else can sway a score. A score needs them all, so the matches wait for the end
 // of the scan. Of too many, the weaker are dropped on the way, and if one of those
 // might have been among the best after all, the values are scanned again.
@@ -45,24 +45,24 @@ func (s *Scale) TextAt(pace Pace, query string, values iter.Seq2[uint64, []byte]
 			held.dropWeaker(stats.weights())
 		}
 	}
-	weights, top := stats.weights(), leaders{keep: keep}
+	weights, top := stats.weights(), Leaders{Keep: keep}
 	for m, postings := range held.all() {
-		top.offer(Hit{m.id, weights.score(postings, m.length)})
+		top.Offer(Hit{m.id, weights.score(postings, m.length)})
 	}
-	if best := top.best(); held.dropped == nil || len(best) == keep && best[keep-1].Score > held.dropped.under(weights) {
+	if best := top.Best(); held.dropped == nil || len(best) == keep && best[keep-1].Score > held.dropped.under(weights) {
 		return best
 	}
 	return weights.rank(counter, values, keep)
 }
 
 func (w *weights) rank(counter *counter, values iter.Seq2[uint64, []byte], keep int) []Hit {
-	top := leaders{keep: keep}
+	top := Leaders{Keep: keep}
 	for id, value := range values {
 		if found, length := counter.count(value); len(found) > 0 {
-			top.offer(Hit{id, w.score(found, length)})
+			top.Offer(Hit{id, w.score(found, length)})
 		}
 	}
-	return top.best()
+	return top.Best()
 }
 
 type statistics struct {
@@ -83,20 +83,28 @@ type weights struct {
 	meanLength float64
 }
 
-// weights gives every term a positive rarity, so that a word counts even if most
-// of a user's few memories have it.
 func (s *statistics) weights() *weights {
 	w := &weights{make([]float64, len(s.holders)), float64(s.words) / float64(s.values)}
 	for term, holders := range s.holders {
-		w.rarity[term] = math.Log(float64(s.values+1) / (float64(holders) + 0.5))
+		w.rarity[term] = Rarity(holders, s.values)
 	}
 	return w
 }
 
 func (w *weights) score(postings []posting, length uint32) (score float64) {
-	damping := saturation * (1 - lengthWeight + lengthWeight*float64(length)/w.meanLength)
 	for _, p := range postings {
-		score += w.rarity[p.term] * float64(p.count) * (saturation + 1) / (float64(p.count) + damping)
+		score += TermScore(w.rarity[p.term], w.meanLength, p.count, length)
 	}
 	return score
+}
+
+// Rarity is positive, so that a word counts even if most of a user's few memories have it.
+func Rarity(holders, values int) float64 {
+	return math.Log(float64(values+1) / (float64(holders) + 0.5))
+}
+
+// TermScore is what a term adds to the score of a value that has it count times.
+func TermScore(rarity, meanLength float64, count, length uint32) float64 {
+	damping := saturation * (1 - lengthWeight + lengthWeight*float64(length)/meanLength)
+	return rarity * float64(count) * (saturation + 1) / (float64(count) + damping)
 }

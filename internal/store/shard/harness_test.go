@@ -87,6 +87,9 @@ func (r *replica) apply(at memory.Time, e *wire.Entry) shard.Outcome {
 	if r.log != nil {
 		r.log = append(r.log, *e)
 	}
+	if r.store.applied != nil {
+		r.store.applied(r)
+	}
 	if r.echo != nil {
 		looking := *e
 		looking.Look = wire.Look{}
@@ -118,7 +121,7 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 		outcome.Response.Err = refusal
 	}
 	if resp = outcome.Response; resp.Err == nil && req.Reads() {
-		resp = must(before.Complete(wire.MaxRecordsBytes, snapshot, nil, req, &outcome))
+		resp = must(before.Complete(wire.MaxRecordsBytes, snapshot, nil, nil, req, &outcome))
 	}
 	if err := snapshot.Close(); err != nil {
 		r.Fatal(err)

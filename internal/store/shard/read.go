@@ -21,6 +21,10 @@ type (
 	Found = query.Found
 	// Rewrites are what one page of a walk leaves for the next.
 	Rewrites = query.Rewrites
+	// A Subject says which records a search selects.
+	Subject = query.Subject
+	// Indexes lends a read the index of a Subject.
+	Indexes = query.Indexes
 )
 
 // ErrBulky is the refusal of a reply whose records have passed the bytes allowed.
@@ -40,6 +44,13 @@ type Admission struct {
 
 	rewrites *Rewrites
 	pace     search.Pace
+	indexes  Indexes
+}
+
+// WithIndexes has the read's searches use them.
+func (a Admission) WithIndexes(indexes Indexes) Admission {
+	a.indexes = indexes
+	return a
 }
 
 // WithPace has the read's scans keep to a pace.
@@ -75,7 +86,7 @@ func (s *State) Naming() any { return s.names() }
 
 // Read runs the request's reads on the rows that go with the State. See query.Options.
 func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow func() bool) Found {
-	options := query.Options{Most: most, Present: present, Slow: slow, Pace: a.pace, Rewrites: a.rewrites}
+	options := query.Options{Most: most, Present: present, Slow: slow, Pace: a.pace, Rewrites: a.rewrites, Indexes: a.indexes}
 	kind := a.req.Ops[0].Kind
 	if kind == wire.Recall {
 		if refusal := a.state.CheckReuse(a.req, a.permit, present); refusal != nil {
@@ -117,8 +128,8 @@ func (r *reading) report(o *barrier.Owner, op *wire.Op, result *wire.Result) (re
 // Complete returns the response to a request whose writes have been applied, with
 // the Results of its reads. The State and the reader are from just before its entry.
 // Like Admission.Read, it may refuse with ErrBulky.
-func (s *State) Complete(most int, r packed.Reader, pace search.Pace, req *wire.Request, applied *Outcome) (*wire.Response, error) {
-	return s.queried().Complete(r, req, applied.Response, applied.repeat, query.Options{Most: most, Pace: pace})
+func (s *State) Complete(most int, r packed.Reader, pace search.Pace, indexes Indexes, req *wire.Request, applied *Outcome) (*wire.Response, error) {
+	return s.queried().Complete(r, req, applied.Response, applied.repeat, query.Options{Most: most, Pace: pace, Indexes: indexes})
 }
 
 // StillHolds reports whether a batch's response, which was completed on an earlier State, may be handed

@@ -20,9 +20,10 @@ import (
 // A store is a node's, with such small sizes that a few rows fill all its tiers.
 type store struct {
 	*packed.Store
-	engine kv.Store
-	states map[wire.GroupID]*shard.State
-	random *rand.Rand
+	engine  kv.Store
+	states  map[wire.GroupID]*shard.State
+	random  *rand.Rand
+	applied func(*replica) // if set, it follows each entry
 	// What its batches have read and written, which is what holds a node's loop.
 	keys, bytes int
 }

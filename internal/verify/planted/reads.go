@@ -2,7 +2,7 @@ package main
 
 import "github.com/lanternway/lethe/internal/verify/check"
 
-// What reads remember to be quick: gaps and sketches.
+// What reads remember to be quick: gaps and indexes.
 var readBugs = []bug{
 	{
 		name: "gap-hides-live-rows", promise: check.Linearizable,
@@ -21,30 +21,69 @@ var readBugs = []bug{
 		test: test{"store/shard", "TestARememberedRunOfDeadRowsHidesNoLiveOne"},
 	},
 	{
-		name: "sketches-miss-new-rows", promise: check.Linearizable,
-		mistake: "A search that has sketches does not look for newer records.",
-		edits: []edit{{"store/barrier/nearest.go",
-			`if live.Revision() <= s.Through {`,
-			`if s.Through != 0 {`}},
-		test: test{"node", "TestSketchesChangeNoSearch"},
+		name: "index-misses-new-rows", promise: check.Linearizable,
+		mistake: "A search that has an index does not look for newer records.",
+		edits:   []edit{{"store/index/catalog.go", `now.Revision > u.stamp.Revision &&`, `u.stamp.Revision == 0 &&`}},
+		test:    test{"node", "TestIndexesChangeNoSearch"},
 	},
 	{
-		name: "sketch-skips-barrier", promise: check.Gone,
-		mistake: "A dead record's sketch gives it a place in the ranking.",
-		edits: []edit{{"store/barrier/nearest.go",
-			`if falseLeads++; falseLeads > maxFalseLeads {`,
-			`if stored := o.reader.Get(o.key(layout.EmbeddingPart, revision)); stored != nil { return stored }; if falseLeads++; falseLeads > maxFalseLeads {`},
-			{"store/barrier/nearest.go",
-				`import (`,
-				`import ("github.com/lanternway/lethe/internal/base/kv/layout"`}},
-		test: test{"node", "TestSketchesChangeNoSearch"},
+		name: "index-misses-an-erase", promise: check.Gone,
+		mistake: "An erased record stays in an index, and sways the scores.",
+		edits:   []edit{{"store/index/catalog.go", `now.Epoch != was.Epoch || now.Shortened`, `now.Shortened`}},
+		test:    test{"store/shard", "TestIndexesMatchScansThroughWrites"},
 	},
 	{
-		name: "sketch-taken-for-exact", promise: check.Linearizable,
-		mistake: "A search stops at sketches' estimates, without allowing for their rounding.",
-		edits: []edit{{"store/search/sketch.go",
-			`estimate+lost+slack*(1+lost)+rounding`,
-			`estimate + 0*(lost+slack+rounding)`}},
-		test: test{"store/search", "TestASieveChangesNoResult"},
+		name: "index-misses-new-rules", promise: check.Gone,
+		mistake: "An index keeps the records that a policy has hidden, or a re-key has taken away.",
+		edits:   []edit{{"store/index/catalog.go", `(now.Rules != was.Rules || `, `(`}},
+		test:    test{"store/shard", "TestIndexesMatchScansThroughReleases"},
+	},
+	{
+		name: "index-misses-a-deadline", promise: check.Gone,
+		mistake: "An expired record stays in an index.",
+		edits:   []edit{{"store/index/catalog.go", `u.due <= horizon {`, `u.due <= horizon && false {`}},
+		test:    test{"store/shard", "TestIndexesMatchScansThroughWrites"},
+	},
+	{
+		name: "index-misses-a-shortened-life", promise: check.Gone,
+		mistake: "An index keeps a record that was replaced by one which has since expired.",
+		edits:   []edit{{"store/barrier/write.go", `o.moveDeadline(o.deadline(replaced), expiresAt)`, ``}},
+		test:    test{"store/shard", "TestIndexesMatchScansThroughWrites"},
+	},
+	{
+		name: "index-misses-a-shortened-thread", promise: check.Gone,
+		mistake: "An index keeps the records whose shared lifetime was cut short.",
+		edits:   []edit{{"store/barrier/shared.go", `o.moveDeadline(s.deadline, deadline)`, ``}},
+		test:    test{"store/shard", "TestIndexesMatchScansThroughWrites"},
+	},
+	{
+		name: "index-misses-a-second-rewrite", promise: check.Linearizable,
+		mistake: "An index keeps a record that was replaced twice between two searches.",
+		edits:   []edit{{"store/index/catalog.go", `rewritten[row.First] = true`, ``}},
+		test:    test{"store/shard", "TestIndexesMatchScansThroughWrites"},
+	},
+	{
+		name: "index-keeps-half-a-scan", promise: check.Linearizable,
+		mistake: "An index takes a scan that was cut short for a whole one.",
+		edits:   []edit{{"store/index/catalog.go", ` || !u.source.Allows(0)`, ``}},
+		test:    test{"store/shard", "TestIndexesMatchScansThroughWrites"},
+	},
+	{
+		name: "index-ahead-of-its-reader", promise: check.Linearizable,
+		mistake: "A search on an older snapshot uses the latest state of its index.",
+		edits:   []edit{{"store/index/index.go", `known > 0 && !x`, `false && !x`}},
+		test:    test{"store/shard", "TestIndexesMatchScansThroughWrites"},
+	},
+	{
+		name: "index-outlasts-a-purge", promise: check.Gone,
+		mistake: "A purge leaves the indexes alone.",
+		edits:   []edit{{"node/keeper.go", `k.n.reads.Purge()`, ``}},
+		test:    test{"node", "TestOnlyASecondSearchMakesAnIndexAndAPurgeDropsIt"},
+	},
+	{
+		name: "codes-taken-for-exact", promise: check.Linearizable,
+		mistake: "A search goes by rounded embeddings, without allowing for their rounding.",
+		edits:   []edit{{"store/index/embeddings.go", `doubt := float64(p.slack) + `, `doubt := `}},
+		test:    test{"store/index", "TestRoundedEmbeddingsChangeNoResult"},
 	},
 }

@@ -11,8 +11,10 @@ var recallBugs = []bug{
 				`// Judge returns`,
 				"func (o *Owner) Unjudged(row *Row) Live { return Live{o, row, row.deadline} }\n// Judge returns"},
 			{"store/shard/query/search.go",
-				"for h := range s.hits() {\n\t\t\tif !h.Header()",
-				"for row := range s.owner.Rows(s.view.Names.Reach(s.scope, false), s.walk.next) {\nh := s.owner.Unjudged(row); if !h.Header()"},
+				`return s.byText(scale, s.hits(), keep)`,
+				`return s.byText(scale, func(yield func(hit) bool) {
+					s.owner.Rows(s.view.Names.Reach(s.scope, false), s.walk.next)(func(row *barrier.Row) bool { return yield(hit{Live: s.owner.Unjudged(row)}) })
+				}, keep)`},
 		},
 		test: test{"store/shard", "TestDeadRecordsSwayNoScore"},
 	},

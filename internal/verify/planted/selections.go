@@ -22,9 +22,9 @@ var selectionBugs = []bug{
 		test:    test{"store/shard", "TestSearchAmongEmbeddingsOfAnotherSizeIsRefused"},
 	},
 	{
-		name: "sketches-hide-another-dimension", promise: check.Linearizable,
-		mistake: "A search that goes by sketches leaves out the memories of another model, and does not say so.",
-		edits:   []edit{{"store/search/sketch.go", `&& to.misfit == 0`, `&& to.misfit != 0`}},
-		test:    test{"node", "TestSketchesHideNoEmbeddingOfAnotherSize"},
+		name: "index-hides-another-dimension", promise: check.Linearizable,
+		mistake: "A search that goes by an index leaves out the memories of another model, and does not say so.",
+		edits:   []edit{{"store/index/embeddings.go", `r.Misfit = len(b.axis)`, ``}},
+		test:    test{"node", "TestIndexesHideNoEmbeddingOfAnotherSize"},
 	},
 }

@@ -33,6 +33,7 @@ type Options struct {
 	Slow     func() bool
 	Pace     search.Pace
 	Rewrites *Rewrites
+	Indexes  Indexes
 	// Report answers an operation that is about no record.
 	Report func(*barrier.Owner, *wire.Op, *wire.Result) (_ *memory.Error, corrupt error)
 }
@@ -89,6 +90,7 @@ type reading struct {
 	view       *barrier.View
 	owner      *barrier.Owner
 	req        *wire.Request
+	present    memory.Time
 	slow       func() bool
 	pace       search.Pace
 	bytes      int // of the records so far
@@ -99,6 +101,7 @@ type reading struct {
 	mapped []byte // the latest value that was put into its other layout
 
 	rewrites  *Rewrites // or nil
+	indexes   Indexes   // or nil
 	selection selection // of the Op in hand, if that scans
 
 	export *imports.Export // nil until a record needs it
@@ -114,6 +117,7 @@ type reading struct {
 func (r *reading) begin(s Shard, o *barrier.Owner, req *wire.Request, options Options) {
 	r.rules, r.converting, r.view, r.owner, r.req = s.Rules, s.Converting, o.View(), o, req
 	r.most, r.slow, r.pace, r.rewrites, r.report = options.Most, options.Slow, options.Pace, options.Rewrites, options.Report
+	r.present, r.indexes = options.Present, options.Indexes
 }
 
 // A readingMemory is what a read needs only while it runs.

@@ -1,17 +1,15 @@
 package query
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/index"
 	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
 )
-
-// fusedDepth is how much of each ranking is fused. It is the same for every
-// page, so that pages agree, and covers the last that can be asked for.
-const fusedDepth = wire.MaxOffset + wire.MaxLimit
 
 func (s *selection) search(result *wire.Result) *memory.Error {
 	if retired := s.retiredScope(s.op); retired != nil && s.empty() {
@@ -47,7 +45,7 @@ func (s *selection) errMisfit() *memory.Error {
 }
 
 // maxLeads bounds the rows that are kept to spare a second fetch. The best come early.
-const maxLeads = 32
+const maxLeads = 48
 
 func (s *selection) fetch(revision uint64) (hit, bool) {
 	if i := slices.IndexFunc(s.leads, func(h hit) bool { return h.Revision() == revision }); i >= 0 {
@@ -64,46 +62,93 @@ func (s *selection) empty() bool {
 }
 
 func (s *selection) rank(scale *search.Scale) []search.Hit {
-	keep := s.op.Offset + s.op.Limit
+	op, keep := s.op, s.op.Offset+s.op.Limit
+	if view := s.indexed(index.Wants{Words: op.Query != "", Embeddings: op.Embedding != nil}); view != nil {
+		if r := view.Search(op.Query, op.Embedding, keep); r != nil {
+			*scale, s.misfit = r.Scale, r.Misfit
+			return r.Best
+		}
+	}
 	switch {
-	case s.op.Query == "":
-		return s.byEmbedding(keep)
-	case s.op.Only != nil:
+	case op.Query == "":
+		return s.byEmbedding(s.hits(), keep).Best()
+	case op.Only != nil:
 		// These scores depend on the records that were not asked for. The session has them.
-		hits := make([]search.Hit, min(len(s.op.Only), keep))
+		hits := make([]search.Hit, min(len(op.Only), keep))
 		for i := range hits {
-			hits[i].ID = s.op.Only[i]
+			hits[i].ID = op.Only[i]
 		}
 		return hits
-	case s.op.Embedding == nil:
-		return s.byText(scale, keep)
+	case op.Embedding == nil:
+		return s.byText(scale, s.hits(), keep)
 	}
-	return scale.Fuse(s.byText(scale, fusedDepth), s.byEmbedding(fusedDepth), keep)
+	return s.byBoth(scale, keep)
 }
 
-func (s *selection) byEmbedding(keep int) []search.Hit {
-	nearest := s.owner.Nearest(barrier.Selection{
-		All: func(yield func(barrier.Live) bool) { s.hits()(func(h hit) bool { return yield(h.Live) }) },
-		One: func(revision uint64) (barrier.Live, bool) {
-			h, ok := s.match(s.owner.Row(revision))
-			if ok && len(s.leads) < maxLeads {
-				s.leads = append(s.leads, h)
+// fusedRecords is how many a scan holds both scores of.
+const fusedRecords = 1 << 17
+
+// byBoth fuses the rankings of a scan. Of too many records it first learns the scale, and then ranks a part at a time.
+func (s *selection) byBoth(scale *search.Scale, keep int) []search.Hit {
+	byText, nearest := s.byText(scale, s.hits(), fusedRecords), s.byEmbedding(s.hits(), fusedRecords)
+	byEmbedding, misfit := nearest.Best(), s.misfit
+	if max(len(byText), len(byEmbedding)) < fusedRecords {
+		return scale.Fuse(byText, byEmbedding, keep)
+	}
+	if len(byText) > 0 {
+		scale.LearnText(byText[0].Score)
+	}
+	if len(byEmbedding) > 0 {
+		scale.LearnCosines(byEmbedding[0].Score, nearest.Farthest())
+	}
+	scale.Fix()
+	top := search.Leaders{Keep: keep}
+	for part := range s.parts(fusedRecords) {
+		for _, hit := range scale.Fuse(s.byText(scale, part, fusedRecords), s.byEmbedding(part, fusedRecords).Best(), keep) {
+			top.Offer(hit)
+		}
+	}
+	s.misfit = misfit
+	return top.Best()
+}
+
+// parts yields the selection, some revisions at a time.
+func (s *selection) parts(revisions uint64) iter.Seq[iter.Seq[hit]] {
+	return func(yield func(iter.Seq[hit]) bool) {
+		for left := (index.Span{UpTo: barrier.Newest}); left.UpTo > 0; {
+			var part index.Span
+			for h := range (source{s}).hitsIn(left) {
+				part = index.Span{Above: h.Revision() - min(h.Revision(), revisions), UpTo: h.Revision()}
+				break
 			}
-			return h.Live, ok
-		},
-	}, s.op.Embedding, keep)
-	s.misfit = nearest.Misfit()
-	return nearest.Best()
-}
-
-// byText takes each value in its stored layout: another differs only in the names of fields.
-func (s *selection) byText(scale *search.Scale, keep int) []search.Hit {
-	return scale.TextAt(s.pace, s.op.Query, func(yield func(uint64, []byte) bool) {
-		offer := func(revision uint64, value []byte) bool { return s.pace.Allows(len(value)) && yield(revision, value) }
-		for h := range s.hits() {
-			if !h.Header().Unindexed && !offer(h.Revision(), h.Value()) {
+			if left.UpTo = part.Above; !yield(source{s}.hitsIn(part)) {
 				return
 			}
 		}
-	}, keep)
+	}
+}
+
+func (s *selection) byEmbedding(hits iter.Seq[hit], keep int) *search.Nearest {
+	nearest := search.NewNearest(s.op.Embedding, keep)
+	for revision, embedding := range s.embeddingsOf(hits) {
+		nearest.Offer(revision, embedding)
+	}
+	s.misfit = nearest.Misfit()
+	return nearest
+}
+
+func (s *selection) embeddingsOf(hits iter.Seq[hit]) iter.Seq2[uint64, memory.Vector] {
+	return s.owner.Embeddings(func(yield func(barrier.Live) bool) { hits(func(h hit) bool { return yield(h.Live) }) })
+}
+
+func (s *selection) byText(scale *search.Scale, hits iter.Seq[hit], keep int) []search.Hit {
+	return scale.TextAt(s.pace, s.op.Query, s.valuesOf(hits), keep)
+}
+
+// valuesOf takes each value in its stored layout: another differs only in the names of fields.
+func (s *selection) valuesOf(hits iter.Seq[hit]) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		offer := func(revision uint64, value []byte) bool { return s.pace.Allows(len(value)) && yield(revision, value) }
+		hits(func(h hit) bool { return h.Unindexed() || offer(h.Revision(), h.Value()) })
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/index"
 	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -129,10 +130,20 @@ func (s *selection) findNamespaces(query search.NamespaceQuery, l *shortlist) []
 		}
 		return missing == 0
 	}
-	if !s.narrowTo(l, func() bool { return offer(l.firsts) }) {
-		offer(nil)
+	if s.narrowTo(l, func() bool { return offer(l.firsts) }) {
+		return listing.All()
 	}
-	return listing.All()
+	view := s.indexed(index.Wants{Namespaces: true})
+	if view == nil {
+		offer(nil)
+		return listing.All()
+	}
+	listing = search.NewNamespaces(query)
+	for revision, ns := range view.Namespaces() {
+		listing.Offer(revision, ns)
+	}
+	// Like a search's results, these pass the barrier, which notes their deadlines.
+	return slices.DeleteFunc(listing.All(), func(w search.Witness) bool { return source{s}.Deadline(w.ID) == 0 })
 }
 
 // namespacesCursor returns the cursor that finds a slow page of namespaces again, or nil.

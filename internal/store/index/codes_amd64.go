@@ -1,4 +1,4 @@
-package search
+package index
 
 import "golang.org/x/sys/cpu"
 

@@ -1,5 +1,5 @@
 //go:build !amd64
 
-package search
+package index
 
 func startDotCodes([]int16, []int8) (sum int32, done int) { return 0, 0 }

@@ -8,12 +8,18 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A search with a filter uses no sketches.
-func TestSketchesChangeNoSearch(t *testing.T) {
+// The same calls go to a node that has no room for an index.
+func TestIndexesChangeNoSearch(t *testing.T) {
 	c, random := newCluster(t, 1), rand.New(rand.NewPCG(1, 2))
+	scanning := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.CacheBytes = 4 << 10 })
+	do := func(op wire.Op) {
+		c.do(op)
+		scanning.do(op)
+	}
 	vector := func() memory.Vector {
 		floats := make([]float32, 40)
 		for i := range floats {
@@ -22,7 +28,7 @@ func TestSketchesChangeNoSearch(t *testing.T) {
 		return memory.VectorOf(floats)
 	}
 	namespace := func() memory.Namespace { return memory.NewNamespace(fmt.Sprint(random.IntN(2))) }
-	hits := func(op wire.Op) (found []string) {
+	hits := func(c *cluster, op wire.Op) (found []string) {
 		result := c.do(op)
 		if err := result.Records.Each(func(r memory.Record) { found = append(found, fmt.Sprint(r.Revision, r.Score)) }); err != nil {
 			t.Fatal(err)
@@ -32,27 +38,26 @@ func TestSketchesChangeNoSearch(t *testing.T) {
 	for step := range 2000 {
 		switch key, what := fmt.Sprint(random.IntN(80)), random.IntN(500); {
 		case what == 0:
-			c.do(wire.Op{Kind: wire.EraseNamespace, Namespace: namespace()})
+			do(wire.Op{Kind: wire.EraseNamespace, Namespace: namespace()})
 		case what < 8:
-			c.do(wire.Op{Kind: wire.EraseKey, Namespace: namespace(), Key: key})
+			do(wire.Op{Kind: wire.EraseKey, Namespace: namespace(), Key: key})
 		case what < 20:
 			c.wait(time.Second)
+			scanning.wait(time.Second)
 		case what < 300:
 			op := put(key, time.Duration(1+random.IntN(10))*time.Second)
 			op.Namespace, op.Embedding, op.Unindexed = namespace(), vector(), what < 40
-			c.do(op)
+			do(op)
 		default:
-			op := wire.Op{Kind: wire.Search, Namespace: namespace(), Embedding: vector(), Limit: 5}
-			got := hits(op)
-			op.Filter = []byte(`{"text":1}`)
-			if want := hits(op); !slices.Equal(got, want) {
+			op := wire.Op{Kind: wire.Search, Namespace: namespace(), Embedding: vector(), Query: "1"[:step%2], Limit: 5}
+			if got, want := hits(c, op), hits(scanning, op); !slices.Equal(got, want) {
 				t.Fatalf("step %d: a search finds %v, want %v", step, got, want)
 			}
 		}
 	}
 }
 
-func TestSketchesHideNoEmbeddingOfAnotherSize(t *testing.T) {
+func TestIndexesHideNoEmbeddingOfAnotherSize(t *testing.T) {
 	c := newCluster(t, 1)
 	save := func(key string, ttl time.Duration, floats ...float32) {
 		op := put(key, ttl)
@@ -64,7 +69,7 @@ func TestSketchesHideNoEmbeddingOfAnotherSize(t *testing.T) {
 	}
 	save("old", 5*time.Second, 1, 2, 3)
 	search := wire.Op{Kind: wire.Search, Embedding: memory.VectorOf([]float32{1, 0}), Limit: 1}
-	for range 4 { // the first ones make the sketches
+	for range 4 { // the first ones make the index
 		m := c.members[0]
 		if refusal := m.refusalOf(m.request(search)); refusal == nil || refusal.Code != memory.InvalidRequest {
 			t.Fatalf("a search that leaves a memory out got %v", refusal)
@@ -73,5 +78,22 @@ func TestSketchesHideNoEmbeddingOfAnotherSize(t *testing.T) {
 	c.wait(6 * time.Second)
 	if result := c.do(search); result.Records.Len() != 1 {
 		t.Errorf("found %d once the other had expired", result.Records.Len())
+	}
+}
+
+func TestOnlyASecondSearchMakesAnIndexAndAPurgeDropsIt(t *testing.T) {
+	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin = 8 * time.Second })
+	bytes := c.members[0].node.ShelfBytes
+	for i := range 100 {
+		c.do(put(fmt.Sprint(i), time.Hour))
+	}
+	for searches, want := range [][2]int{{0, 0}, {1, 1000}, {4000, 20_000}} {
+		if bytes() < want[0] || bytes() > want[1] {
+			t.Errorf("after %d searches the node keeps %d bytes, want %v", searches, bytes(), want)
+		}
+		c.do(wire.Op{Kind: wire.Search, Query: "1", Limit: 1})
+	}
+	if c.wait(8 * time.Second); bytes() != 0 {
+		t.Errorf("a purge has left %d bytes", bytes())
 	}
 }

@@ -1,0 +1,245 @@
+// Package index spares the searches of one selection of records most of their scan. It keeps a
+// catalog of the records, and as far as they are asked for and there is room, their words, their
+// embeddings and their namespaces.
+//
+// No write touches an index. Each read first brings it to the state of its own snapshot, with
+// what the barrier lets through there, and so ranks exactly the records that a scan would.
+package index
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/search"
+)
+
+// A Source is the selection in one snapshot. Its scans go down the revisions of a Span.
+type Source interface {
+	Stamp() Stamp
+	// Rows yields the selected records, and every row that may have replaced one.
+	Rows(Span) iter.Seq[Row]
+	// Deadline is that of a record, or zero if it is no longer selected.
+	Deadline(revision uint64) memory.Time
+
+	Values(Span) iter.Seq2[uint64, []byte]
+	Namespaces(Span) iter.Seq2[uint64, memory.Namespace]
+	Embeddings(Span) iter.Seq2[uint64, memory.Vector] // in any order
+	Embedding(revision uint64) memory.Vector
+
+	// Allows is a search.Pace. Once it reports false, any scan may have been cut short.
+	Allows(bytes int) bool
+}
+
+// A Span is the revisions above one, and up to another.
+type Span struct{ Above, UpTo uint64 }
+
+// A Row is what the catalog needs of one.
+type Row struct {
+	Revision, First, Previous uint64
+	Deadline                  memory.Time // zero unless it is selected
+}
+
+// A Stamp tells what can have happened to a selection between two snapshots. Under the same
+// Rules and Epoch, a record joins it only by a write, and leaves it only at its deadline or by
+// a write that replaces it. That write's row lasts until the old deadline, unless it Shortened that.
+type Stamp struct {
+	Rules                      any
+	Epoch, Revision, Shortened uint64
+	Logged, Present            memory.Time
+}
+
+// precedes reports whether the other is of the same state or a later one.
+func (s *Stamp) precedes(other *Stamp) bool {
+	return s.Logged <= other.Logged && s.Epoch <= other.Epoch && s.Revision <= other.Revision
+}
+
+// Wants says which columns a read has a use for.
+type Wants struct{ Words, Embeddings, Namespaces bool }
+
+// Room sets the bytes that an Index may take, and reports false if it cannot have so many.
+type Room func(bytes int) bool
+
+// An Index serves one caller of Open at a time. The zero Index is empty.
+type Index struct {
+	// The latest is last. The others are for reads whose snapshots are a moment older.
+	versions []contents
+	// How many more bytes it takes for another try at what there was no room for.
+	lacks struct{ catalog, words, embeddings, namespaces int }
+}
+
+const maxVersions = 4
+
+// contents are an Index at one state. A record's number is its place in the catalog, and each column
+// covers the records below some number. What a copy can reach never changes, apart from deadlines,
+// which only Open reads.
+type contents struct {
+	catalog
+	words      words
+	embeddings embeddings
+	namespaces namespaces
+}
+
+func (c *contents) bytes() int {
+	const own = 2 << 10
+	return own + c.catalog.bytes() + c.words.bytes() + c.embeddings.bytes + c.namespaces.bytes()
+}
+
+// Bytes is the memory that it takes.
+func (x *Index) Bytes() int {
+	if len(x.versions) == 0 {
+		return 0
+	}
+	return x.versions[len(x.versions)-1].bytes()
+}
+
+// A View is an Index at the state of its Source. It takes from there what its columns do not
+// cover. It is valid beside later calls of Open.
+type View struct {
+	contents
+	source Source
+}
+
+// Open returns nil if the Index is of no use to this read.
+func (x *Index) Open(source Source, wants Wants, room Room) *View {
+	u, stamp := update{View: View{source: source}, index: x, room: room}, source.Stamp()
+	known := len(x.versions)
+	for known > 0 && !x.versions[known-1].stamp.precedes(&stamp) {
+		known--
+	}
+	if known > 0 {
+		u.contents = x.versions[known-1]
+	}
+	if known < len(x.versions) {
+		return u.aside(stamp)
+	}
+	changed, ok := u.catchUp(stamp)
+	if !ok {
+		if source.Allows(0) { // so it has outgrown its room
+			x.versions = nil
+		}
+		return nil
+	}
+	if u.live < u.len()*3/4 {
+		u.compact()
+	}
+	u.extend(wants)
+	switch {
+	case u.replaced:
+		x.versions = nil
+	case !changed:
+		x.versions = x.versions[:known-1]
+	case known == maxVersions:
+		x.versions = slices.Delete(x.versions, 0, 1)
+	}
+	x.versions = append(x.versions, u.contents)
+	return &u.View
+}
+
+// Narrowed returns the View of those of its records that another Source of the same snapshot selects, or nil.
+func (v *View) Narrowed(to Source) *View {
+	if u := (&update{View: View{v.contents, to}}); u.review() {
+		return &u.View
+	}
+	return nil
+}
+
+// An update makes the next contents.
+type update struct {
+	View
+	index    *Index
+	room     Room
+	replaced bool // earlier versions would hold much that this one does not
+}
+
+// aside brings an earlier version up to date for one read, and leaves the Index as it is.
+func (u *update) aside(stamp Stamp) *View {
+	if u.stamp.Rules == nil {
+		return nil
+	}
+	u.revisions, u.firsts, u.deadlines = slices.Clip(u.revisions), slices.Clip(u.firsts), slices.Clone(u.deadlines)
+	most := 2*u.bytes() + 1<<20
+	u.index, u.room = new(Index), func(bytes int) bool { return bytes <= most }
+	if _, ok := u.catchUp(stamp); !ok {
+		return nil
+	}
+	return &u.View
+}
+
+// claim asks for room for more bytes, and notes in lacks what is worth another try.
+func (u *update) claim(lacks *int, more int) bool {
+	if !u.room(u.bytes() + max(more, *lacks)) {
+		*lacks = max(*lacks, 2*more)
+		return false
+	}
+	*lacks = 0
+	return true
+}
+
+// insist is claim, at the cost of embeddings. Those save the least time for their bytes.
+func (u *update) insist(lacks *int, more int) bool {
+	for len(u.embeddings.blocks) > 0 && !u.room(u.bytes()+max(more, *lacks)) && *lacks == 0 {
+		u.embeddings.shed()
+		u.replaced = true
+	}
+	return u.claim(lacks, more)
+}
+
+// stepRecords is how many records a column takes in at a time. A read that is cut short leaves its whole steps to the next.
+const stepRecords = 2048
+
+// extend takes in a quarter of a large catalog, which costs about as much as a scan of it all.
+func (u *update) extend(wants Wants) {
+	share := max(u.len()/4+1, 512)
+	inSteps := func(wanted bool, from, share int, step func(to int) bool) {
+		for last := min(from+share, u.len()); wanted && from < last; wanted = step(from) {
+			from = min(from+stepRecords, last)
+		}
+	}
+	inSteps(wants.Words, u.words.covers(), share, u.extendWords)
+	inSteps(wants.Embeddings, u.embeddings.covers, share, u.extendEmbeddings)
+	inSteps(wants.Namespaces, len(u.namespaces.of), u.len(), u.extendNamespaces)
+}
+
+// compact drops the dead records, and numbers the others anew.
+func (u *update) compact() {
+	old := u.catalog
+	numbers := make([]uint32, old.len()+1)
+	for record := range old.len() {
+		if numbers[record+1] = numbers[record]; old.lives(record) {
+			numbers[record+1]++
+		}
+	}
+	u.contents = contents{old.compacted(), u.words.compacted(&old, numbers), u.embeddings.compacted(&old, numbers), u.namespaces.compacted(&old)}
+	u.replaced = true
+}
+
+// A Ranking is the outcome of a search.
+type Ranking struct {
+	Best   []search.Hit
+	Scale  search.Scale
+	Misfit int // the dimensions of a record whose embedding could not be compared, or zero
+}
+
+// Search ranks the records by a query, an embedding or both. It returns nil if a scan takes less memory.
+func (v *View) Search(query string, embedding memory.Vector, keep int) *Ranking {
+	r := takeRanker(v)
+	defer r.release()
+	if query != "" && !r.scoreText(query) {
+		return nil
+	}
+	switch {
+	case embedding == nil:
+		r.Best = r.bestByText(keep)
+	case query == "":
+		r.boundCosines(embedding)
+		r.Best = r.best(keep, r.cosine)
+	default:
+		r.boundCosines(embedding)
+		r.Best = r.bestFused(keep)
+	}
+	for i := range r.Best {
+		r.Best[i].ID = v.revisions[r.Best[i].ID]
+	}
+	return new(r.Ranking)
+}

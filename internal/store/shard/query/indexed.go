@@ -1,0 +1,126 @@
+package query
+
+import (
+	"iter"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/index"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Subject is all that decides, beside the shard's state, which records a read selects.
+type Subject struct {
+	Place     memory.Hash
+	Owner     string
+	Namespace memory.Namespace
+	Filter    string
+	NewNames  bool // the caller is shown those of the open migration
+	Listing   bool // of namespaces, which unlike a search takes in unindexed records
+}
+
+// Indexes calls use with a Subject's index, unless it should have none. Nobody else has that meanwhile.
+type Indexes func(of Subject, use func(*index.Index, index.Room))
+
+// indexed returns the selection's index, or nil if it is to be scanned.
+func (s *selection) indexed(wants index.Wants) (view *index.View) {
+	if s.indexes == nil || s.op.Only != nil || s.walk.found != nil {
+		return nil
+	}
+	subject := Subject{Place: s.owner.Place(), Owner: s.req.Owner, Namespace: s.scope, Listing: wants.Namespaces}
+	if s.filter != nil {
+		subject.Filter = string(s.op.Filter)
+	}
+	if (subject.Listing || s.filter != nil) && s.view.Names.Open() != nil {
+		subject.NewNames = s.req.Lease.Versions.App >= s.rules.Migration.Version
+	}
+	s.indexes(subject, func(x *index.Index, room index.Room) { view = x.Open(source{s}, wants, room) })
+	if filter := s.filter; view == nil && filter != nil && !subject.Listing { // it may be another each time
+		s.filter = nil
+		view = s.indexed(wants)
+		if s.filter = filter; view != nil {
+			view = view.Narrowed(source{s})
+		}
+	}
+	return view
+}
+
+// A source shows an index what passes the barrier and is selected.
+type source struct{ *selection }
+
+// Stamp implements index.Source.
+func (s source) Stamp() index.Stamp {
+	o := s.owner
+	return index.Stamp{Rules: s.rules, Epoch: o.Epoch(), Revision: o.LastRevision(), Shortened: o.Shortened(), Logged: o.Now, Present: s.present}
+}
+
+// Allows implements index.Source.
+func (s source) Allows(bytes int) bool { return s.pace.Allows(bytes) && s.view.Err() == nil }
+
+func (s source) selects(row *barrier.Row) (hit, bool) {
+	h, ok := s.match(row)
+	return h, ok && (s.op.Kind != wire.Search || !h.Unindexed())
+}
+
+func (s source) each(in index.Span, visit func(*barrier.Row) (more bool)) {
+	if above := max(in.Above, s.owner.ErasedUpTo(s.scope)); in.UpTo > above {
+		s.owner.RowsBetween(s.view.Names.Reach(s.scope, false), in.UpTo, above, visit)
+	}
+}
+
+// Rows implements index.Source.
+func (s source) Rows(in index.Span) iter.Seq[index.Row] {
+	return func(yield func(index.Row) bool) {
+		s.each(in, func(row *barrier.Row) bool {
+			found := index.Row{Revision: row.Revision(), First: row.First(), Previous: row.Previous()}
+			if h, ok := s.selects(row); ok {
+				found.Deadline = h.ExpiresAt()
+			}
+			return yield(found)
+		})
+	}
+}
+
+// Deadline implements index.Source.
+func (s source) Deadline(revision uint64) memory.Time {
+	if h, ok := s.selects(s.owner.Row(revision)); ok {
+		return h.ExpiresAt()
+	}
+	return 0
+}
+
+func (s source) hitsIn(span index.Span) iter.Seq[hit] {
+	return func(yield func(hit) bool) {
+		s.each(span, func(row *barrier.Row) bool {
+			h, ok := s.selects(row)
+			return !ok || yield(h)
+		})
+	}
+}
+
+// Values implements index.Source.
+func (s source) Values(in index.Span) iter.Seq2[uint64, []byte] { return s.valuesOf(s.hitsIn(in)) }
+
+// Embeddings implements index.Source.
+func (s source) Embeddings(in index.Span) iter.Seq2[uint64, memory.Vector] {
+	return s.embeddingsOf(s.hitsIn(in))
+}
+
+// Namespaces implements index.Source.
+func (s source) Namespaces(in index.Span) iter.Seq2[uint64, memory.Namespace] {
+	return func(yield func(uint64, memory.Namespace) bool) {
+		s.hitsIn(in)(func(h hit) bool { return yield(h.Revision(), h.name.Namespace) })
+	}
+}
+
+// Embedding implements index.Source.
+func (s source) Embedding(revision uint64) memory.Vector {
+	h, ok := s.selects(s.owner.Row(revision))
+	if !ok {
+		return nil
+	}
+	if len(s.leads) < maxLeads {
+		s.leads = append(s.leads, h)
+	}
+	return h.Embedding()
+}
