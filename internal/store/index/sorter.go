@@ -9,8 +9,8 @@ import (
 
 // A sorter turns the terms of each record into the records of each term.
 type sorter struct {
-	numbers map[search.Term]uint32
-	tallies []tally // by number
+	slots   []uint32 // a hash table of terms' numbers plus one. Terms are hashes already, which a map would not know.
+	tallies []tally  // by number
 	met     []occurrence
 
 	// Scratch.
@@ -20,6 +20,7 @@ type sorter struct {
 }
 
 type tally struct {
+	term    search.Term
 	records uint32
 	last    uint32 // its latest occurrence
 }
@@ -29,7 +30,7 @@ type occurrence struct {
 	term uint32
 }
 
-var spareSorters = sync.Pool{New: func() any { return &sorter{numbers: map[search.Term]uint32{}} }}
+var spareSorters = sync.Pool{New: func() any { return new(sorter) }}
 
 func takeSorter() *sorter { return spareSorters.Get().(*sorter) }
 
@@ -44,15 +45,34 @@ func (s *sorter) release() {
 
 func (s *sorter) full() bool { return len(s.met)+2*len(s.tallies) >= sorterPostings }
 
+func (s *sorter) slot(term search.Term) *uint32 {
+	for at := uint64(term); ; at++ {
+		if slot := &s.slots[at&uint64(len(s.slots)-1)]; *slot == 0 || s.tallies[*slot-1].term == term {
+			return slot
+		}
+	}
+}
+
+func (s *sorter) grow() {
+	s.slots = append(s.slots[:0], make([]uint32, max(4*len(s.slots), 256))...)
+	for i := range s.tallies {
+		*s.slot(s.tallies[i].term) = uint32(i + 1)
+	}
+}
+
 func (s *sorter) add(record uint32, terms []search.Term) {
 	first := uint32(len(s.met))
 	for _, term := range terms {
-		number, known := s.numbers[term]
-		if !known {
-			number = uint32(len(s.tallies))
-			s.numbers[term], s.tallies, s.terms = number, append(s.tallies, tally{}), append(s.terms, term)
+		if 2*len(s.tallies) >= len(s.slots) {
+			s.grow()
 		}
-		if t := &s.tallies[number]; known && t.last >= first {
+		slot := s.slot(term)
+		if *slot == 0 {
+			s.tallies, s.terms = append(s.tallies, tally{term: term}), append(s.terms, term)
+			*slot = uint32(len(s.tallies))
+		}
+		number := *slot - 1
+		if t := &s.tallies[number]; t.records > 0 && t.last >= first {
 			s.met[t.last].count++
 		} else {
 			t.records, t.last = t.records+1, uint32(len(s.met))
@@ -75,10 +95,9 @@ func (s *sorter) seal() *run {
 	s.draft = run{s.draft.terms[:0], s.draft.ends[:0], s.draft.data[:0]}
 	slices.Sort(s.terms)
 	for _, term := range s.terms {
-		t := s.tallies[s.numbers[term]]
+		t := s.tallies[*s.slot(term)-1]
 		s.draft.add(term, s.sorted[t.last-t.records:t.last])
-		delete(s.numbers, term) // to clear it would take as long as it has ever been large
 	}
-	s.tallies, s.met, s.terms = s.tallies[:0], s.met[:0], s.terms[:0]
+	s.slots, s.tallies, s.met, s.terms = s.slots[:0], s.tallies[:0], s.met[:0], s.terms[:0]
 	return s.draft.trimmed()
 }

@@ -23,7 +23,8 @@ type Splitter struct {
 	// Of the value that is being split.
 	length uint32
 	terms  []Term
-	passed []int // scratch
+	words  []word // whose terms are yet to be looked up
+	passed []int  // scratch
 }
 
 // NewSplitter returns one that finds the terms of a query or, if that is empty, all terms.
@@ -50,6 +51,7 @@ func splitterFor(terms []string) *Splitter {
 func (s *Splitter) Split(value []byte) (_ []Term, length uint32) {
 	s.length, s.terms = 0, s.terms[:0]
 	s.json(unsafe.String(unsafe.SliceData(value), len(value)))
+	s.lookUp()
 	return s.terms, s.length
 }
 
@@ -226,11 +228,19 @@ func (s *Splitter) noun(run string) {
 	}
 }
 
-func (s *Splitter) word(word string) {
-	if len(word) <= maxStemmedBytes {
-		s.add(termOfWord(word))
-	} else {
-		s.add(termOf(stem(s.inPieces(word, fold))))
+func (s *Splitter) word(text string) {
+	if len(text) > maxStemmedBytes {
+		s.add(termOf(stem(s.inPieces(text, fold))))
+	} else if s.words = append(s.words, newWord(text)); len(s.words) == 64 {
+		s.lookUp()
+	}
+}
+
+func (s *Splitter) lookUp() {
+	found := appendTerms(s.terms, s.words)
+	s.terms, s.words = found[:len(s.terms)], s.words[:0]
+	for _, term := range found[len(s.terms):] {
+		s.add(term)
 	}
 }
 

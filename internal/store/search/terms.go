@@ -28,14 +28,25 @@ var knownWords [1 << 17]knownWord
 // A knownWord needs no lock: its halves fit a word only if one writer has written both.
 type knownWord struct{ term, check atomic.Uint64 }
 
-func termOfWord(word string) Term {
-	written := maphash.String(wordKey, word)
-	known := &knownWords[written%uint64(len(knownWords))]
-	term := known.term.Load()
-	if known.check.Load() != term^written {
-		term = uint64(termOf(stem(fold(word))))
-		known.term.Store(term)
-		known.check.Store(term ^ written)
+// A word is one as it was written.
+type word struct {
+	text string
+	hash uint64
+}
+
+func newWord(text string) word { return word{text, maphash.String(wordKey, text)} }
+
+// appendTerms takes many words at once, so that the processor waits for their places in memory side by side.
+func appendTerms(terms []Term, words []word) []Term {
+	for _, w := range words {
+		known := &knownWords[w.hash%uint64(len(knownWords))]
+		term := known.term.Load()
+		if known.check.Load() != term^w.hash {
+			term = uint64(termOf(stem(fold(w.text))))
+			known.term.Store(term)
+			known.check.Store(term ^ w.hash)
+		}
+		terms = append(terms, Term(term))
 	}
-	return Term(term)
+	return terms
 }
