@@ -14,9 +14,10 @@ import (
 // This file joins package rounds to the node.
 
 // schedule has a group log its proposals in this turn, or at the end of the round.
-func (g *group) schedule(p write.Proposer, now time.Duration) {
+func (g *group) schedule(p *proposal, now time.Duration) {
 	n := g.node
-	if g.endsTurn(p, now) && n.round.Join(n.syncer.Busy(), now) {
+	rides := (p.kind == wire.SweepEntry || p.kind == wire.MigrateEntry) && len(n.inRound) > 0 // no caller waits for those
+	if rides || g.endsTurn(p.write, now) && n.round.Join(n.syncer.Busy(), now) {
 		g.replica.Defer()
 		n.inRound = append(n.inRound, g)
 		return
@@ -60,6 +61,7 @@ func (n *Node) gatherLeaders(now time.Duration) {
 		sample := rounds.Sample{At: now, CPU: n.cfg.CPU(), Well: n.health.state == replica.Well && !n.stalled && n.leaveBy == 0}
 		for _, s := range *n.shards.Load() {
 			sample.Requests += s.upkeep.Served()
+			sample.Rekeying = sample.Rekeying || s.state.MovesRows() || s.state.Inspects()
 		}
 		sample.PeerBusy = slices.ContainsFunc(n.peers.neighbours, func(id wire.NodeID) bool { return n.moodOf(id, now) == wire.Busy })
 		was := n.hosting.Mood() == wire.Inviting

@@ -16,7 +16,13 @@ func (s *Shard) Prove(owner string, p *shard.Proof, present memory.Time, done fu
 func (s *Shard) prove(p *shard.Proof, present memory.Time) error {
 	s.mu.RLock()
 	state := s.state
-	if !p.Stands(state) {
+	s.mu.RUnlock()
+	if !p.Stands(state) || p.ByPatterns(state.Rules()) {
+		return nil
+	}
+
+	s.mu.RLock()
+	if state = s.state; !p.Stands(state) {
 		s.mu.RUnlock()
 		return nil
 	}

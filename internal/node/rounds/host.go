@@ -10,6 +10,8 @@ const (
 	// A host gives the shards back once it uses this part of its cores, or of one loop.
 	mostOfCores = 0.4
 	mostOfLoop  = 0.8
+	// A re-key works beside the loop, and giving the shards back would not lessen that.
+	besideLoop = 1
 	// Below so many requests a second there is little to share, and nothing moves.
 	leastRate = 200
 	steadyFor = 2 * time.Second
@@ -31,6 +33,7 @@ type Host struct {
 	since       time.Duration // it has been fit to invite
 	pause       time.Duration
 	pausedUntil time.Duration
+	rekeyUntil  time.Duration // the average may hold a re-key's work
 }
 
 // A Sample is a node's state at a tick.
@@ -40,6 +43,7 @@ type Sample struct {
 	Requests uint64        // served so far
 	Well     bool
 	PeerBusy bool
+	Rekeying bool
 }
 
 // Mood is what the node tells its peers.
@@ -57,7 +61,10 @@ func (h *Host) Note(s Sample) {
 	h.cores += weight * ((s.CPU-last.CPU).Seconds()/step - h.cores)
 	h.rate += weight * (float64(s.Requests-min(last.Requests, s.Requests))/step - h.rate)
 
-	limit := min(mostOfCores*float64(max(h.Cores, 1)), mostOfLoop)
+	if s.Rekeying {
+		h.rekeyUntil = s.At + steadyFor
+	}
+	limit := h.limit(s.At)
 	switch {
 	case h.mood == wire.Inviting:
 		if !s.Well || h.cores > limit {
@@ -72,6 +79,14 @@ func (h *Host) Note(s Sample) {
 	default:
 		h.mood = wire.Content
 	}
+}
+
+func (h *Host) limit(now time.Duration) float64 {
+	most := mostOfLoop
+	if now < h.rekeyUntil {
+		most += besideLoop
+	}
+	return min(mostOfCores*float64(max(h.Cores, 1)), most)
 }
 
 func (h *Host) withdraw(now time.Duration) {

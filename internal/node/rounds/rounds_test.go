@@ -128,6 +128,7 @@ func TestLeadersGatherOnlyUnderLightLoadAndComeToRest(t *testing.T) {
 		"heavy":       {well, 30000, 1, 2, 0, wire.Busy},
 		"sick":        {rounds.Sample{}, 3000, 0.2, 0.5, 0, wire.Content},
 		"a busy peer": {rounds.Sample{Well: true, PeerBusy: true}, 3000, 0.2, 0.5, 0, wire.Content},
+		"a re-key":    {rounds.Sample{Well: true, Rekeying: true}, 3000, 0.6, 1.2, 1, wire.Inviting},
 		"deceptive":   {well, 3000, 0.3, 1, 5, wire.Content},
 	} {
 		if count, last := invitations(c.sample, c.rate, c.spread, c.gathered); count != c.count || last != c.last {

@@ -31,9 +31,7 @@ func (o *Owner) MoveRows(from uint64, visit func(*Row)) (next uint64) {
 	if next = o.Visit(o.All(from), visit); o.state.Moved != before {
 		o.Save()
 	}
-	if next == 0 && o.state.Moved.By == len(o.Names.renames) {
-		o.batch.WriteBack(o.place)
-	}
+	o.batch.Rewritten(o.place, next == 0 && o.state.Moved.By == len(o.Names.renames))
 	return next
 }
 

@@ -7,8 +7,11 @@ import (
 
 // A stub is a packed row without its name and content: all that a put needs of the row that it replaces.
 
-// HasStub reports whether a row that was found under a name has one.
-func (r *Row) HasStub(name memory.Name) bool { return r.name == name && r.flags&namesOthers == 0 }
+// HasStub reports whether the row has one.
+func (r *Row) HasStub() bool { return r.flags&namesOthers == 0 }
+
+// IsStoredAs tells under which of its names a row was found.
+func (r *Row) IsStoredAs(name memory.Name) bool { return r.name == name }
 
 const namesOthers = derived | shares
 

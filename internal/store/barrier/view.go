@@ -19,6 +19,8 @@ import (
 type View struct {
 	*Rules
 	Now memory.Time // the logged time
+	// OnOwner, if set, is told of each place that Owner opens.
+	OnOwner func(memory.Hash)
 
 	reader    packed.Reader
 	present   memory.Time
@@ -89,6 +91,9 @@ func (o *Owner) Unfinished() bool { return o.state.Unfinished() }
 
 // Owner reads the erase state of a place.
 func (v *View) Owner(place memory.Hash) *Owner {
+	if v.OnOwner != nil {
+		v.OnOwner(place)
+	}
 	o := new(Owner)
 	o.open(v, place)
 	return o

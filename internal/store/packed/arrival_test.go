@@ -113,7 +113,7 @@ func TestAnOwnerThatWasDueForWriteBackArrivesWhole(t *testing.T) {
 	tr := newTrial(t, 0, map[string]int{})
 	b, state := tr.store.Batch(), tr.model.editing(places[0])
 	tr.change(b, state, places[0], 100)
-	b.WriteBack(places[0])
+	b.Rewritten(places[0], true)
 	tr.check(b.Commit())
 	tr.check(tr.store.NextJob(func(memory.Hash) memory.Time { return 1 }).Commit()) // the first census
 

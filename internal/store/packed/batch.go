@@ -49,6 +49,7 @@ type rowWrite struct {
 	row        Row // without its bytes
 	start, end int
 	rewritten  bool // it lies among those
+	inRun      *run // with its neighbours, or nil
 	previous   int  // of that owner, counted from 1
 }
 
@@ -302,15 +303,20 @@ func (b *batch) commit() error {
 }
 
 func (b *batch) applyRecord(s *Store) error {
-	next, applied := 0, 0 // among its rows
+	var applied *run
+	writes := b.rows
 	err := b.record.each(func(c *change) {
-		if !c.isPatch() {
+		if c.kind == rangeDropped {
 			s.apply(c)
-		} else if next >= applied {
-			applied = next + b.applyRewrites(b.rows[next:])
+			return
 		}
-		if c.kind != rangeDropped {
-			next++
+		w := &writes[0]
+		if writes = writes[1:]; w.inRun == nil {
+			c.row = b.rowOf(w)
+			s.apply(c)
+		} else if w.inRun != applied {
+			applied = w.inRun
+			s.setTail(s.tails.get(w.place).withRun(*applied))
 		}
 	})
 	for _, place := range b.hurried {

@@ -176,15 +176,20 @@ func (j *Job) logProgress(b kv.Batch) {
 	}
 }
 
-// follow keeps the cache in step. What takes the place of cached values is cached too.
+// heirs is how many of an owner's new values, from its newest down, are cached for each old one that was.
+const heirs = 3
+
+// follow keeps the cache in step.
 func (j *Job) follow() {
 	values := &j.store.values
 	for _, r := range j.results {
-		warm := false
+		warm := 0
 		for _, at := range r.dropped {
-			warm = values.forget(cacheKey{r.place, at.id()}) || warm
+			if values.forget(cacheKey{r.place, at.id()}) {
+				warm++
+			}
 		}
-		for i := 0; warm && i < len(r.added); i++ {
+		for i := max(len(r.added)-heirs*warm, 0); i < len(r.added); i++ {
 			values.add(cacheKey{r.place, r.added[i].id()}, bytes.Clone(j.store.appender.added(r.added[i])))
 		}
 		j.store.roots.set(r.place, r.root)

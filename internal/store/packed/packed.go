@@ -71,8 +71,10 @@ type Batch interface {
 	SetRow(place memory.Hash, row Row)
 	// RewriteRow is SetRow for a row that the batch has just read, and whose bytes change little.
 	RewriteRow(place memory.Hash, was Row, bytes []byte)
-	// WriteBack has an owner's tail written back soon after the commit.
-	WriteBack(place memory.Hash)
+	// Rewritten follows those of one owner, which came newest first. After its last, it is soon written back.
+	Rewritten(place memory.Hash, last bool)
+	// Passing says that the batch goes over many owners, so that it leaves the cache as it is.
+	Passing()
 	DeleteRow(place memory.Hash, revision uint64)
 	// DropRows deletes all rows of a range of places. The batch may then neither read nor
 	// set rows, and commits on the loop.

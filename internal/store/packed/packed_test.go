@@ -243,8 +243,8 @@ func (t *trial) rewrite() {
 			next.owners[place].rows[row.Revision] = row
 		}
 	}
-	if t.check(t.checkSome(b, next, place)); t.random.IntN(3) == 0 {
-		b.WriteBack(place)
+	if t.check(t.checkSome(b, next, place)); t.random.IntN(5) > 0 {
+		b.Rewritten(place, t.random.IntN(2) == 0)
 	}
 	t.commit(b, next)
 }

@@ -46,28 +46,35 @@ func (b *batch) RewriteRow(place memory.Hash, was Row, bytes []byte) {
 	*b.rewritten = both[:end]
 }
 
-func (b *batch) WriteBack(place memory.Hash) { b.hurried = append(b.hurried, place) }
+func (b *batch) Passing() { b.source.passing = true }
 
-// applyRewrites puts a batch's next rewrites into their tail, and returns how many those are.
-// One owner's come newest first, and make one run.
-func (b *batch) applyRewrites(writes []rowWrite) (n int) {
-	place := writes[0].place
-	for n = 1; n < len(writes) && writes[n].rewritten && writes[n].place == place && writes[n].row.Revision < writes[n-1].row.Revision; {
-		n++
+// Rewritten sorts them into a run now, since reads wait for the commit.
+func (b *batch) Rewritten(place memory.Hash, last bool) {
+	if last {
+		b.hurried = append(b.hurried, place)
 	}
+	first, below := len(b.rows), uint64(0)
+	for ; first > b.kept.rows && b.rows[first-1].place == place && b.rows[first-1].row.Revision > below && b.rows[first-1].inRun == nil; first-- {
+		below = b.rows[first-1].row.Revision
+	}
+	r := b.runOf(place, b.rows[first:])
+	for i := first; i < len(b.rows); i++ {
+		b.rows[i].inRun = &r
+	}
+}
+
+func (b *batch) runOf(place memory.Hash, writes []rowWrite) run {
 	var last memory.Namespace
-	entries := make([]entry, 0, n)
-	for i := range slices.Backward(writes[:n]) {
+	entries := make([]entry, 0, len(writes))
+	for i := range slices.Backward(writes) {
 		row := b.rowOf(&writes[i])
-		if name := nameIn(row.Bytes); len(entries) > 0 && name.Namespace == last {
+		if name := nameIn(row.Bytes); writes[i].rewritten && i+1 < len(writes) && writes[i+1].rewritten && name.Namespace == last {
 			entries = append(entries, entry{row, termOf(place, name), entries[len(entries)-1].spaces})
 		} else {
 			entries, last = append(entries, entryOf(place, row)), name.Namespace
 		}
 	}
-	s := b.source.store
-	s.setTail(s.tails.get(place).withRun(runOf(entries)))
-	return n
+	return runOf(entries)
 }
 
 // replayPatch finds the row as the patch did, in the tail so far or on disk, since no write-back

@@ -20,7 +20,7 @@ func TestPatchesOutlastAStartOfStoreVersion4(t *testing.T) {
 	row := rowOf(1, memory.UntilErased, memory.Name{Owner: "o", Key: "old"}, 1, 40)
 	b := tr.store.Batch()
 	b.SetRow(place, row)
-	b.WriteBack(place)
+	b.Rewritten(place, true)
 	tr.check(b.Commit())
 	settle(tr.store)
 
@@ -57,7 +57,7 @@ func TestARekeyWritesEachRowOnce(t *testing.T) {
 		for owner := range owners {
 			b, place := s.Batch(), memory.Hash{byte(owner), 1}
 			change(b, place)
-			b.WriteBack(place)
+			b.Rewritten(place, true)
 			must(0, b.Commit())
 			appended += settle(s)
 		}

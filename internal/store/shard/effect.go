@@ -40,22 +40,26 @@ type finding uint8
 const (
 	noRow finding = 1 + iota
 	stubFollows
-	otherRow // which each replica must read
+	otherRow    // which each replica must read
+	twinFollows // the stub of a row that is stored under the record's other name
 )
 
 func appendFinding(c *codec.Coder, row *barrier.Row, name memory.Name) {
 	switch {
 	case row == nil:
 		codec.Uint(c, new(noRow))
-	case row.HasStub(name):
+	case !row.HasStub():
+		codec.Uint(c, new(otherRow))
+	case row.IsStoredAs(name):
 		codec.Uint(c, new(stubFollows))
 		row.CodeStub(c)
 	default:
-		codec.Uint(c, new(otherRow))
+		codec.Uint(c, new(twinFollows))
+		row.CodeStub(c)
 	}
 }
 
-// takeEffect decodes the entry's, unless an order or a batch of background work has come since.
+// takeEffect decodes the entry's, unless an order has come since.
 func (st *step) takeEffect() {
 	e := &st.effect
 	if *e = (effect{findings: codec.Decoder(st.look.Effect)}); st.look.Effect == nil {
@@ -71,6 +75,22 @@ func (st *step) change(place memory.Hash) changes.Owner {
 		return st.changes.Peek(place)
 	}
 	return st.changes.Begin(place, st.time)
+}
+
+// editInPassing is edit for a sweep or a batch of a migration, which outdates only the owners that it opens.
+func (st *step) editInPassing() *barrier.View {
+	v := st.edit()
+	v.OnOwner = func(place memory.Hash) {
+		owner := st.change(place)
+		owner.ChangeAll()
+		owner.End()
+	}
+	return v
+}
+
+// marksItsChanges reports whether entries of a kind tell the shard's changes which owners they have changed.
+func marksItsChanges(kind wire.EntryKind) bool {
+	return kind == wire.WriteEntry || kind == wire.RenewEntry || kind == wire.TimeEntry || kind == wire.SweepEntry || kind == wire.MigrateEntry
 }
 
 // checkEffect finds out which parts still stand, and notes what the request may change.
@@ -110,7 +130,9 @@ func (w *writing) findInEffect(name memory.Name) (_ *barrier.Row, known bool) {
 	if !e.rowsStand || w.meter.overrun() {
 		return nil, false
 	}
-	if codec.Uint(&e.findings, &found); found != stubFollows {
+	if codec.Uint(&e.findings, &found); found == twinFollows {
+		name, _ = w.names().OtherName(name)
+	} else if found != stubFollows {
 		return nil, found == noRow
 	}
 	e.stub = barrier.Row{}

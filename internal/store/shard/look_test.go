@@ -71,16 +71,17 @@ func TestAPutReadsOnlyWhatHasChangedSinceItsLook(t *testing.T) {
 		between      func(*bench)
 		states, rows int
 	}{
-		"a new name":          {"notes/new", func(*bench) {}, 0, 0},
-		"an overwrite":        {"notes/7", func(*bench) {}, 0, 0},
-		"after a quiet while": {"notes/7", func(b *bench) { b.wait(time.Second) }, 0, 0},
-		"another owner's put": {"notes/7", putOf("bob", "notes/7"), 0, 0},
-		"a hot owner":         {"notes/7", func(b *bench) { b.fill("ada", "turns", 7, forever) }, 1, 0},
-		"a put of its name":   {"notes/7", putOf("ada", "notes/7"), 1, 1},
-		"an erase":            {"notes/7", func(b *bench) { b.ok("ada", on(wire.EraseKey, "notes/8")) }, 1, 1},
-		"a restart":           {"notes/7", func(b *bench) { b.reload() }, 0, 0},
-		"a put and a restart": {"notes/7", func(b *bench) { putOf("bob", "k")(b); b.reload() }, 1, 1},
-		"a policy":            {"notes/new", func(b *bench) { b.setPolicies() }, 1, 0},
+		"a new name":               {"notes/new", func(*bench) {}, 0, 0},
+		"an overwrite":             {"notes/7", func(*bench) {}, 0, 0},
+		"after a quiet while":      {"notes/7", func(b *bench) { b.wait(time.Second) }, 0, 0},
+		"another owner's put":      {"notes/7", putOf("bob", "notes/7"), 0, 0},
+		"a hot owner":              {"notes/7", func(b *bench) { b.fill("ada", "turns", 7, forever) }, 1, 0},
+		"a put of its name":        {"notes/7", putOf("ada", "notes/7"), 1, 1},
+		"an erase":                 {"notes/7", func(b *bench) { b.ok("ada", on(wire.EraseKey, "notes/8")) }, 1, 1},
+		"a restart":                {"notes/7", func(b *bench) { b.reload() }, 0, 0},
+		"a put and a restart":      {"notes/7", func(b *bench) { putOf("bob", "k")(b); b.reload() }, 1, 1},
+		"a policy":                 {"notes/new", func(b *bench) { b.setPolicies() }, 1, 0},
+		"a sweep of another owner": {"notes/7", func(b *bench) { putOf("bob", "k/k")(b); b.ok("bob", eraseNamespace("k")); b.sweep() }, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBenchAt(t, memory.StoreVersion)
@@ -103,6 +104,24 @@ func TestAPutReadsOnlyWhatHasChangedSinceItsLook(t *testing.T) {
 				t.Errorf("it read %d erase states and %d rows, want %d and %d", batch.states, batch.rows, test.states, test.rows)
 			}
 		})
+	}
+}
+
+func TestAPutDuringAMoveReadsOnlyIfItsOwnerHasMovedSinceItsLook(t *testing.T) {
+	b := newBench(t)
+	b.fill("ada", "notes", 20, forever)
+	b.run(notesToEpisodic, wire.Check)
+	b.begin(notesToEpisodic, wire.Move)
+	for _, movesMeanwhile := range []bool{true, false} { // and then the row lies under its other name
+		b.ok("bob", put("k", `1`, forever)) // so that the look is later than the last round
+		e := b.lookedAt(put("notes/7", `1`, forever))
+		b.finish()
+		batch := &ownerReads{Batch: b.store.Batch()}
+		e.Time = b.tick()
+		_, outcome, err := b.state.Apply(batch, b.index+1, e)
+		if must(0, batch.Discard()); err != nil || outcome.Response.Err != nil || (batch.states+batch.rows > 0) != movesMeanwhile {
+			t.Errorf("it read %d erase states and %d rows (%v, %v)", batch.states, batch.rows, err, outcome.Response)
+		}
 	}
 }
 

@@ -51,7 +51,8 @@ func (st *step) migrate(batch *migrateBatch, outcome *Outcome) error {
 	if !run.Running() || batch.Step != run.Step || batch.From != run.Cursor {
 		return nil
 	}
-	before, v := run.Names(), st.edit()
+	before, v := run.Names(), st.editInPassing()
+	st.batch.Passing()
 	v.Allow(batch.Rows)
 	run.Batch(v, st.rules.Mapping(), st.strict())
 	outcome.Rows = v.Worked()

@@ -48,7 +48,7 @@ func (r *Run) Apply(index uint64, e *wire.Entry) (Outcome, error) {
 	if err := cmp.Or(st.noteUpgrade(before), st.beginSurvey(before)); err != nil {
 		return Outcome{}, err
 	}
-	if e.Kind != wire.WriteEntry && e.Kind != wire.RenewEntry && e.Kind != wire.TimeEntry && e.Kind != wire.CheckEntry {
+	if !marksItsChanges(e.Kind) || st.rules != before.rules && e.Kind != wire.CheckEntry {
 		st.changes.ChangeAll(st.time)
 	}
 	if st.noteRules(before); st.work != *before.work {

@@ -56,7 +56,7 @@ func (st *step) sweepDeadRun(batch *sweepBatch, outcome *Outcome) error {
 	if !st.rules.Range.Contains(batch.DeadRun.Place) {
 		return nil
 	}
-	v, found := st.edit(), false
+	v, found := st.editInPassing(), false
 	o := v.Owner(batch.DeadRun.Place)
 	v.Allow(batch.Rows)
 	next := o.Visit(o.All(batch.DeadRun.Revision), func(row *barrier.Row) {
@@ -73,7 +73,7 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 	if batch.DeadRun != nil {
 		return st.sweepDeadRun(batch, outcome)
 	}
-	w, v := &st.work, st.edit()
+	w, v := &st.work, st.editInPassing()
 	w.Windows.forget(st.batch, st.rules.Range, st.time)
 	w.Reads.forget(st.batch, st.rules.Range, st.time)
 

@@ -46,8 +46,14 @@ var effectBugs = []bug{
 	},
 	{
 		name: "effect-outlives-an-order", promise: check.Gone,
-		mistake: "An effect still counts after a policy, a sweep or a step of a re-key.",
+		mistake: "An effect still counts after a policy, or another order.",
 		edits:   []edit{{"store/shard/run.go", `st.changes.ChangeAll(st.time)`, ``}},
+		test:    test{"store/shard", "TestAPutReadsOnlyWhatHasChangedSinceItsLook"},
+	},
+	{
+		name: "effect-outlives-a-move", promise: check.Gone,
+		mistake: "An effect still counts after a sweep or a re-key has passed its owner.",
+		edits:   []edit{{"store/barrier/view.go", `v.OnOwner(place)`, ``}},
 		test:    bothWays,
 	},
 	{

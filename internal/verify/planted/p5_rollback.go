@@ -35,12 +35,12 @@ var rollbackBugs = []bug{
 	{
 		name: "rollback-restores-erased", promise: check.ProvenRollback,
 		mistake: "A rollback puts back a row that was erased during the migration.",
-		edits:   keepCopies("why == Erased"),
+		edits:   keepCopies("fate == Erased"),
 	},
 	{
 		name: "rollback-restores-old-revision", promise: check.ProvenRollback,
 		mistake: "A rollback puts back a row that was overwritten during the migration.",
-		edits:   keepCopies("why == Replaced"),
+		edits:   keepCopies("fate == Replaced"),
 	},
 	{
 		name: "rollback-drops-new-writes", promise: check.ProvenRollback,

@@ -66,6 +66,16 @@ func (p *Proof) Aim() *wire.Aim {
 // Stands reports whether names still mean what they did when the proof began.
 func (p *Proof) Stands(r *rules.Rules) bool { return r != nil && p.basis == basisOf(r) }
 
+// ByPatterns ends a proof that needs no row, and reports whether it has.
+func (p *Proof) ByPatterns(r *rules.Rules) bool {
+	if trial, s := *p, (prover{r}); !p.begun {
+		if trial.raiseDoubts(s); len(trial.doubts) == 0 && s.checkVersion4(&trial) == nil {
+			p.era, p.begun, p.Done = trial.era, true, true
+		}
+	}
+	return p.Done
+}
+
 // Prove makes the next slice of a proof that Stands. A repeat needs none, since it gets its first result.
 func (p *Proof) Prove(r *rules.Rules, o *barrier.Owner, isRepeat func() bool) error {
 	s := prover{r}
