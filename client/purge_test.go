@@ -17,7 +17,7 @@ import (
 )
 
 // Each record has a word of its own in every part of its name and in its value.
-// They die in every way, during a re-key that has put copies in quarantine.
+// They die in every way, during a re-key that has moved them.
 func TestPurgeLeavesNoTraceAndReceiptsSayWhen(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, dev.Config{Shards: 2, NodeArgs: func(wire.NodeID) []string { return []string{"--purge-within=4s"} }})

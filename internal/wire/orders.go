@@ -110,7 +110,7 @@ const (
 	Abandon Phase = "abandon"
 	// Move activates both names and moves rows. It follows Check or a failed Audit.
 	Move Phase = "move"
-	// Commit retires the old names and drops the quarantine. It follows Move.
+	// Commit retires the old names. It follows Move.
 	Commit Phase = "commit"
 	// Audit looks for gaps in the erase evidence. It follows Move, finished or not.
 	Audit Phase = "audit"
@@ -200,9 +200,9 @@ type Counts struct {
 	Collisions     uint64 `json:"collisions"` // rows that Check objects to
 	Moved          uint64 `json:"moved"`
 	Restored       uint64 `json:"restored"`         // rows back under their old names, MappedBack included
-	MappedBack     uint64 `json:"mapped_back"`      // rows written during the migration, so not in quarantine
-	LeftOutErased  uint64 `json:"left_out_erased"`  // quarantined rows that an erase covered
-	LeftOutExpired uint64 `json:"left_out_expired"` // quarantined rows that had expired
+	MappedBack     uint64 `json:"mapped_back"`      // rows written during the migration, so never moved
+	LeftOutErased  uint64 `json:"left_out_erased"`  // moved rows that an erase covered
+	LeftOutExpired uint64 `json:"left_out_expired"` // moved rows that had expired
 	EpochsAudited  uint64 `json:"epochs_audited"`   // erases whose evidence the last Audit found
 }
 

@@ -81,9 +81,9 @@ func (st *step) change(place memory.Hash) changes.Owner {
 func (st *step) editInPassing() *barrier.View {
 	v := st.edit()
 	v.OnOwner = func(place memory.Hash) {
-		owner := st.change(place)
-		owner.ChangeAll()
-		owner.End()
+		changed := st.change(place)
+		changed.ChangeAll()
+		changed.End()
 	}
 	return v
 }
