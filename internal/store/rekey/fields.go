@@ -3,7 +3,6 @@ package rekey
 import (
 	"bytes"
 	"encoding/json"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -74,7 +73,7 @@ func (m *Mapping) ValueIn(buffer *[]byte, value []byte, to Side) ([]byte, bool) 
 		there, back = back, there
 	}
 	mapped, copied := (*buffer)[:0], 0
-	for at, literal := range fieldsOf(unsafe.String(unsafe.SliceData(value), len(value))) {
+	for at, literal := range memory.FieldsOf(unsafe.String(unsafe.SliceData(value), len(value))) {
 		field := unquote(literal)
 		name, renamed := there[field]
 		if !renamed {
@@ -100,35 +99,6 @@ func (m *Mapping) ValueIn(buffer *[]byte, value []byte, to Side) ([]byte, bool) 
 	mapped = append(mapped, value[copied:]...)
 	*buffer = mapped
 	return mapped, true
-}
-
-// fieldsOf yields the names of an object's own fields as they are written, each
-// with its index. The value is valid JSON, and need not be an object.
-func fieldsOf(value string) iter.Seq2[int, string] {
-	return func(yield func(int, string) bool) {
-		depth, nameIsNext := 0, false
-		for i := 0; i < len(value); i++ {
-			switch value[i] {
-			case '[':
-				if depth++; depth == 1 {
-					return
-				}
-			case '{':
-				depth++
-				nameIsNext = depth == 1
-			case ',':
-				nameIsNext = depth == 1
-			case ']', '}':
-				depth--
-			case '"':
-				end := memory.EndOfString(value, i)
-				if nameIsNext && !yield(i, value[i:end]) {
-					return
-				}
-				i, nameIsNext = end-1, false
-			}
-		}
-	}
 }
 
 func unquote(literal string) string {

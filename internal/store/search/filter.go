@@ -227,19 +227,25 @@ func (d dialect) anyAt(pace Pace, object gjson.Result, path string, passes test)
 		return false
 	}
 	type step struct {
-		name  string
-		field gjson.Result
+		name       string
+		start, end int // from after its name to the next one's
 	}
+	text := strings.TrimSpace(object.Raw)
 	steps := make([]step, 0, 2)
-	for key, field := range object.ForEach {
-		name := stringOf(key)
+	for at, literal := range memory.FieldsOf(text) {
+		if last := len(steps) - 1; last >= 0 {
+			steps[last].end = min(steps[last].end, at)
+		}
+		name := stringOf(gjson.Parse(literal))
 		if rest, ok := strings.CutPrefix(path, name); !ok || rest != "" && rest[0] != '.' || d.verbatim && strings.Contains(name, ".") {
 			continue
 		}
-		steps = append(slices.DeleteFunc(steps, func(s step) bool { return len(s.name) == len(name) }), step{name, field})
+		start := at + len(literal)
+		steps = append(slices.DeleteFunc(steps, func(s step) bool { return len(s.name) == len(name) }), step{name, start, max(start, len(text)-1)})
 	}
 	for _, s := range steps {
-		if s.name == path && pace.Allows(testWeight*len(s.field.Raw)) && passes(s.field) || s.name != path && d.anyAt(pace, s.field, path[len(s.name)+1:], passes) {
+		field := gjson.Parse(strings.TrimFunc(text[s.start:s.end], func(r rune) bool { return r <= ' ' || r == ':' || r == ',' }))
+		if s.name == path && pace.Allows(testWeight*len(field.Raw)) && passes(field) || s.name != path && d.anyAt(pace, field, path[len(s.name)+1:], passes) {
 			return true
 		}
 	}
