@@ -49,6 +49,9 @@ const bookBytes = 512
 // A book that is not used lasts for a pause in a conversation, but less once the shelf is half full.
 const shelfLife, crowdedShelfLife = 10 * time.Minute, time.Minute
 
+// leastShelfLife is how long a book is safe from the growth of others.
+const leastShelfLife = 2 * time.Second
+
 func (s *shelf) open(limit int, lend func(bytes int64)) {
 	s.limit, s.lend, s.returned.L, s.books = limit, lend, &s.mu, map[scope]*book{}
 }
@@ -61,8 +64,10 @@ func (s *shelf) borrow(of scope, now time.Duration, patient func() bool) *book {
 	for {
 		switch b := s.books[of]; {
 		case b == nil:
-			s.add(of, now)
-			return nil
+			if s.add(of, now); s.books[of] == nil || !of.Listing { // whose index costs no more than its scan
+				return nil
+			}
+			continue
 		case !b.out:
 			s.byUse.MoveToFront(b.element)
 			b.out, b.usedAt, b.beforeAt = true, max(now, b.usedAt), b.usedAt
@@ -97,7 +102,7 @@ func (s *shelf) resize(b *book, bytes int) bool {
 
 func (s *shelf) fit(b *book, bytes, limit int) bool {
 	more := bytes - b.bytes
-	if b.element == nil || more > 0 && (bytes > limit || !s.makeRoom(limit-more, b.beforeAt)) {
+	if b.element == nil || more > 0 && (bytes > limit || !s.makeRoom(limit-more, min(b.beforeAt, b.usedAt-leastShelfLife))) {
 		return false
 	}
 	s.take(more)

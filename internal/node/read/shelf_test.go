@@ -31,7 +31,7 @@ func TestOwnersInTurnDoNotDriveEachOtherOffTheShelf(t *testing.T) {
 	var now time.Duration
 	round := func(first, owners uint64) (had int) {
 		for owner := range owners {
-			if now += time.Millisecond; s.use(first+owner, 100_000, now) {
+			if now += time.Second; s.use(first+owner, 100_000, now) {
 				had++
 			}
 		}

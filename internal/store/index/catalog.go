@@ -57,9 +57,6 @@ func ofLive[T any](c *catalog, column []T) []T {
 // catchUp brings the catalog to the Source's state. Unless it is ok, the update must be dropped.
 func (u *update) catchUp(now Stamp) (changed, ok bool) {
 	was, live := u.stamp, u.live
-	if now.Rules != was.Rules {
-		u.namespaces = namespaces{}
-	}
 	if (now.Rules != was.Rules || now.Epoch != was.Epoch || now.Shortened > was.Revision) && !u.review() {
 		u.contents, u.replaced = contents{}, true
 	}
@@ -78,7 +75,7 @@ func (u *update) catchUp(now Stamp) (changed, ok bool) {
 	return changed, true
 }
 
-// review holds the catalog against all rows. It reports false if a re-key has brought it older ones.
+// review holds the catalog against all rows. It reports false if a re-key has brought it older ones, or other namespaces.
 func (u *update) review() bool {
 	deadlines, record := make([]memory.Time, u.len(), cap(u.deadlines)), u.len()-1
 	for row := range u.source.Rows(Span{UpTo: u.stamp.Revision}) {
@@ -88,7 +85,8 @@ func (u *update) review() bool {
 		for record >= 0 && u.revisions[record] > row.Revision {
 			record--
 		}
-		if record < 0 || u.revisions[record] != row.Revision || !u.lives(record) {
+		if record < 0 || u.revisions[record] != row.Revision || !u.lives(record) ||
+			u.wants.Namespaces && u.namespaces.names[u.namespaces.of[record]] != row.Namespace {
 			return false
 		}
 		deadlines[record] = row.Deadline
@@ -164,14 +162,18 @@ func (u *update) add(written Span) bool {
 		if row.Deadline == 0 {
 			continue
 		}
-		if u.len() == cap(u.revisions) && !u.insist(lacks, entryBytes*(u.len()/4+256)) {
-			*lacks = max(*lacks, 2*u.catalog.bytes())
+		if u.len() == cap(u.revisions) && !u.insist(lacks, entryBytes*(u.len()/4+256)) ||
+			u.wants.Namespaces && u.namespaces.add(row.Namespace) && !u.claim(lacks, 0) {
+			*lacks = max(*lacks, 2*(u.catalog.bytes()+u.namespaces.bytes()))
 			return false
 		}
 		u.revisions, u.firsts, u.deadlines = append(u.revisions, row.Revision), append(u.firsts, row.First), append(u.deadlines, row.Deadline)
 		u.live, u.due = u.live+1, min(u.due, row.Deadline)
 	}
 	slices.Reverse(u.revisions[old.len():])
+	if u.wants.Namespaces {
+		slices.Reverse(u.namespaces.of[old.len():])
+	}
 	slices.Reverse(u.firsts[old.len():])
 	slices.Reverse(u.deadlines[old.len():])
 	for record := old.len() - 1; record >= 0 && len(rewritten) > 0; record-- {

@@ -1,6 +1,6 @@
 // Package index spares the searches of one selection of records most of their scan. It keeps a
-// catalog of the records, and as far as they are asked for and there is room, their words, their
-// embeddings and their namespaces.
+// catalog of the records, and as far as they are asked for and there is room, their words and their
+// embeddings. For a listing it keeps their namespaces.
 //
 // No write touches an index. Each read first brings it to the state of its own snapshot, with
 // what the barrier lets through there, and so ranks exactly the records that a scan would.
@@ -23,7 +23,6 @@ type Source interface {
 	Deadline(revision uint64) memory.Time
 
 	Values(Span) iter.Seq2[uint64, []byte]
-	Namespaces(Span) iter.Seq2[uint64, memory.Namespace]
 	Embeddings(Span) iter.Seq2[uint64, memory.Vector] // in any order
 	Embedding(revision uint64) memory.Vector
 
@@ -37,7 +36,8 @@ type Span struct{ Above, UpTo uint64 }
 // A Row is what the catalog needs of one.
 type Row struct {
 	Revision, First, Previous uint64
-	Deadline                  memory.Time // zero unless it is selected
+	Deadline                  memory.Time      // zero unless it is selected
+	Namespace                 memory.Namespace // that it is shown in; valid until the next Row
 }
 
 // A Stamp tells what can have happened to a selection between two snapshots. Under the same
@@ -54,7 +54,7 @@ func (s *Stamp) precedes(other *Stamp) bool {
 	return s.Logged <= other.Logged && s.Epoch <= other.Epoch && s.Revision <= other.Revision
 }
 
-// Wants says which columns a read has a use for.
+// Wants says which columns a read has a use for. Either all reads of an Index want Namespaces, or none.
 type Wants struct{ Words, Embeddings, Namespaces bool }
 
 // Room sets the bytes that an Index may take, and reports false if it cannot have so many.
@@ -102,7 +102,7 @@ type View struct {
 
 // Open returns nil if the Index is of no use to this read.
 func (x *Index) Open(source Source, wants Wants, room Room) *View {
-	u, stamp := update{View: View{source: source}, index: x, room: room}, source.Stamp()
+	u, stamp := update{View: View{source: source}, index: x, room: room, wants: wants}, source.Stamp()
 	known := len(x.versions)
 	for known > 0 && !x.versions[known-1].stamp.precedes(&stamp) {
 		known--
@@ -123,7 +123,7 @@ func (x *Index) Open(source Source, wants Wants, room Room) *View {
 	if u.live < u.len()*3/4 {
 		u.compact()
 	}
-	u.extend(wants)
+	u.extend()
 	switch {
 	case u.replaced:
 		x.versions = nil
@@ -149,6 +149,7 @@ type update struct {
 	View
 	index    *Index
 	room     Room
+	wants    Wants
 	replaced bool // earlier versions would hold much that this one does not
 }
 
@@ -158,6 +159,8 @@ func (u *update) aside(stamp Stamp) *View {
 		return nil
 	}
 	u.revisions, u.firsts, u.deadlines = slices.Clip(u.revisions), slices.Clip(u.firsts), slices.Clone(u.deadlines)
+	n := &u.namespaces
+	n.of, n.names, n.numbers = slices.Clip(n.of), slices.Clip(n.names), nil
 	most := 2*u.bytes() + 1<<20
 	u.index, u.room = new(Index), func(bytes int) bool { return bytes <= most }
 	if _, ok := u.catchUp(stamp); !ok {
@@ -189,16 +192,15 @@ func (u *update) insist(lacks *int, more int) bool {
 const stepRecords = 2048
 
 // extend takes in a quarter of a large catalog, which costs about as much as a scan of it all.
-func (u *update) extend(wants Wants) {
+func (u *update) extend() {
 	share := max(u.len()/4+1, 512)
-	inSteps := func(wanted bool, from, share int, step func(to int) bool) {
+	inSteps := func(wanted bool, from int, step func(to int) bool) {
 		for last := min(from+share, u.len()); wanted && from < last; wanted = step(from) {
 			from = min(from+stepRecords, last)
 		}
 	}
-	inSteps(wants.Words, u.words.covers(), share, u.extendWords)
-	inSteps(wants.Embeddings, u.embeddings.covers, share, u.extendEmbeddings)
-	inSteps(wants.Namespaces, len(u.namespaces.of), u.len(), u.extendNamespaces)
+	inSteps(u.wants.Words, u.words.covers(), u.extendWords)
+	inSteps(u.wants.Embeddings, u.embeddings.covers, u.extendEmbeddings)
 }
 
 // compact drops the dead records, and numbers the others anew.

@@ -47,20 +47,17 @@ func (l *log) Allows(int) bool             { return true }
 func (l *log) Rows(in Span) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		column(l, in, func(n uint64) Row {
+			ns := memory.NewNamespace(fmt.Sprint(n / 3))
 			if l.window == 0 || n <= l.window {
-				return Row{n, n, 0, memory.UntilErased}
+				return Row{n, n, 0, memory.UntilErased, ns}
 			}
-			return Row{n, (n-1)%l.window + 1, n - l.window, memory.UntilErased}
+			return Row{n, (n-1)%l.window + 1, n - l.window, memory.UntilErased, ns}
 		})(func(_ uint64, row Row) bool { return yield(row) })
 	}
 }
 
 func (l *log) Values(in Span) iter.Seq2[uint64, []byte] {
 	return column(l, in, func(n uint64) []byte { return l.records[n-1].value })
-}
-
-func (l *log) Namespaces(in Span) iter.Seq2[uint64, memory.Namespace] {
-	return column(l, in, func(n uint64) memory.Namespace { return memory.NewNamespace(fmt.Sprint(n / 3)) })
 }
 
 func (l *log) Embeddings(in Span) iter.Seq2[uint64, memory.Vector] {

@@ -9,7 +9,7 @@ import (
 
 // namespaces is the column of the namespaces that the records are shown in.
 type namespaces struct {
-	of        []uint32 // for each record that it covers, a place in names
+	of        []uint32 // for each record, a place in names
 	names     []memory.Namespace
 	numbers   map[memory.Namespace]uint32 // only Open uses it
 	nameBytes int
@@ -18,7 +18,7 @@ type namespaces struct {
 func (n *namespaces) bytes() int { return 4*cap(n.of) + n.nameBytes }
 
 func (n *namespaces) number(ns memory.Namespace) uint32 {
-	// The map may have numbers from a step that was given up.
+	// The map may have numbers from an update that was given up.
 	if number, known := n.numbers[ns]; known && int(number) < len(n.names) && n.names[number] == ns {
 		return number
 	}
@@ -38,35 +38,17 @@ func (n *namespaces) compacted(old *catalog) (kept namespaces) {
 	return kept
 }
 
-func (u *update) extendNamespaces(to int) bool {
-	n, from, lacks := u.namespaces, len(u.namespaces.of), &u.index.lacks.namespaces
-	if !u.claim(lacks, 0) {
-		return false
-	}
-	n.of = append(n.of, make([]uint32, to-from)...)
-	for revision, ns := range u.source.Namespaces(u.span(from, len(n.of))) {
-		if record, ok := u.find(revision); ok {
-			n.of[record] = n.number(ns)
-		}
-	}
-	if !u.source.Allows(0) || !u.claim(lacks, n.bytes()-u.namespaces.bytes()) {
-		return false
-	}
-	u.namespaces = n
-	return true
+// add takes the next record's, and reports whether it is a new one.
+func (n *namespaces) add(ns memory.Namespace) bool {
+	known := len(n.names)
+	n.of = append(n.of, n.number(ns))
+	return len(n.names) > known
 }
 
 // Namespaces yields records and their namespaces, newest first. It may leave out all but the first of each namespace.
 func (v *View) Namespaces() iter.Seq2[uint64, memory.Namespace] {
 	return func(yield func(uint64, memory.Namespace) bool) {
 		n := &v.namespaces
-		if len(n.of) < v.len() {
-			for revision, ns := range v.source.Namespaces(v.span(len(n.of), v.len())) {
-				if !yield(revision, ns) {
-					return
-				}
-			}
-		}
 		met := make([]bool, len(n.names))
 		for record, number := range slices.Backward(n.of) {
 			if v.lives(record) && !met[number] {

@@ -74,7 +74,7 @@ func (s source) Rows(in index.Span) iter.Seq[index.Row] {
 		s.each(in, func(row *barrier.Row) bool {
 			found := index.Row{Revision: row.Revision(), First: row.First(), Previous: row.Previous()}
 			if h, ok := s.selects(row); ok {
-				found.Deadline = h.ExpiresAt()
+				found.Deadline, found.Namespace = h.ExpiresAt(), h.name.Namespace
 			}
 			return yield(found)
 		})
@@ -104,13 +104,6 @@ func (s source) Values(in index.Span) iter.Seq2[uint64, []byte] { return s.value
 // Embeddings implements index.Source.
 func (s source) Embeddings(in index.Span) iter.Seq2[uint64, memory.Vector] {
 	return s.embeddingsOf(s.hitsIn(in))
-}
-
-// Namespaces implements index.Source.
-func (s source) Namespaces(in index.Span) iter.Seq2[uint64, memory.Namespace] {
-	return func(yield func(uint64, memory.Namespace) bool) {
-		s.hitsIn(in)(func(h hit) bool { return yield(h.Revision(), h.name.Namespace) })
-	}
 }
 
 // Embedding implements index.Source.
