@@ -125,7 +125,7 @@ func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 }
 
 func (s *Store) newJob(now func(place memory.Hash) memory.Time, before uint64) *Job {
-	s.appender.reset(max(maxJobPages*s.sizes.page, int(s.sizes.tails/32)))
+	s.appender.reset(max(2*maxJobPages*s.sizes.page, int(s.sizes.tails/32)))
 	return &Job{store: s, now: now, before: before, drops: s.writeBack.drops}
 }
 
