@@ -2,8 +2,8 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -37,11 +37,8 @@ func (s *Store) fetch(ref entryRef, buffer []byte) []byte {
 		s.drain()
 		return s.get(s.db, ref.key[:])
 	}
-	if err == nil && checksum(value, ref.at) != ref.checksum {
-		err = errors.New("it fails its checksum")
-	}
-	if err != nil {
-		s.blow(fmt.Errorf("the Raft entry at position %x of the commit log: %w", ref.at, err))
+	if err = cmp.Or(err, ref.check(value)); err != nil {
+		s.blow(err)
 		return nil
 	}
 	return value

@@ -164,7 +164,7 @@ func TestShedLogLeavesNoOldFile(t *testing.T) {
 	must(t, errors.Join(store.Close(), again.Close()))
 }
 
-func TestEntryThatRotsIsNoticed(t *testing.T) {
+func withRottenEntry(t *testing.T) *disk.Store {
 	fs := vfs.NewMem()
 	store := open(t, fs)
 	b := store.Batch()
@@ -176,8 +176,17 @@ func TestEntryThatRotsIsNoticed(t *testing.T) {
 	must(t, err)
 	_, err = f.WriteAt([]byte("A"), int64(bytes.Index(readFile(t, fs, path), []byte("an entry"))))
 	must(t, errors.Join(err, f.Close()))
+	return store
+}
 
-	snapshot := store.Snapshot()
+func TestEntryThatRotsIsNotShed(t *testing.T) {
+	if err := withRottenEntry(t).ShedLog(); !errors.Is(err, disk.ErrCorrupt) {
+		t.Errorf("ShedLog = %v", err)
+	}
+}
+
+func TestEntryThatRotsIsNoticed(t *testing.T) {
+	snapshot := withRottenEntry(t).Snapshot()
 	if got, err := snapshot.Get(entryKey(1, 1)), snapshot.Close(); got != nil || !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("Get = %q, and then %v", got, err)
 	}

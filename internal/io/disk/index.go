@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sort"
 	"sync"
@@ -40,6 +41,15 @@ type slot struct {
 type extent struct {
 	size, checksum uint32
 	at             position
+}
+
+func (e extent) end() position { return e.at + position(e.size) }
+
+func (e extent) check(value []byte) error {
+	if checksum(value, e.at) != e.checksum {
+		return fmt.Errorf("the Raft entry at position %x of the commit log fails its checksum", e.at)
+	}
+	return nil
 }
 
 type entryRef struct {
@@ -189,13 +199,21 @@ func (e *entries) bytesBetween(start, end position) (bytes int) {
 	return bytes
 }
 
-func (e *entries) anyBefore(end position) bool {
+// before returns the entries that lie before a position, in that order.
+func (e *entries) before(end position) (refs []entryRef) {
 	e.mu.Lock()
-	defer e.mu.Unlock()
-	before := func(s slot) bool { return s.at <= end } // it points past its key, so an empty entry can lie at the very end
-	return slices.ContainsFunc(e.logs, func(l *logIndex) bool {
-		return before(l.slots[0]) || l.rewritten && slices.ContainsFunc(l.slots, before)
-	})
+	for _, l := range e.logs {
+		for i, s := range l.slots {
+			if s.at <= end { // it points past its key, so an empty entry can lie at the very end
+				refs = append(refs, l.ref(i))
+			} else if !l.rewritten {
+				break
+			}
+		}
+	}
+	e.mu.Unlock()
+	slices.SortFunc(refs, func(a, b entryRef) int { return cmp.Compare(a.at, b.at) })
+	return refs
 }
 
 // forget drops the refs, except where an entry has been replaced since.

@@ -2,7 +2,8 @@ package disk
 
 import (
 	"cmp"
-	"encoding/binary"
+	"slices"
+	"sort"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
@@ -69,7 +70,7 @@ func (s *Store) shed(keep func([]logFile) int, maxWaiting int) error {
 	kept := keep(files)
 	for i := range len(files) - kept {
 		if files[i].start >= s.pending.mark.first {
-			if err := s.empty(files[i], files[i+1].start); err != nil {
+			if err := s.empty(files[i+1].start); err != nil {
 				return err
 			}
 		}
@@ -86,13 +87,21 @@ func (s *Store) removeShed() error {
 	return cmp.Or(err, s.log.removeBefore(m.first))
 }
 
-// empty gives Pebble all that is live in the oldest file that is still needed.
-func (s *Store) empty(f logFile, end position) error {
+// empty gives Pebble all that is live in the oldest file that is still needed. That is mostly a
+// few entries of idle groups, so it reads only the stretches in which they lie.
+func (s *Store) empty(end position) error {
+	const stretchBytes = 256 << 10
 	s.drain() // or a delete that is older than an entry could follow it into Pebble
-	if s.entries.anyBefore(end) {
-		if _, err := f.replay(end, s.moveEntries); err != nil {
+	var stretch []byte
+	for refs := s.entries.before(end); len(refs) > 0; {
+		n := max(sort.Search(len(refs), func(i int) bool { return refs[i].end() > refs[0].at+stretchBytes }), 1)
+		size := int(refs[n-1].end() - refs[0].at)
+		stretch = slices.Grow(stretch[:0], size)[:size]
+		if err := s.log.read(stretch, refs[0].at); err != nil {
 			return err
 		}
+		s.moveEntries(refs[:n], stretch)
+		refs = refs[n:]
 	}
 	s.pending.handing.Lock()
 	defer s.pending.handing.Unlock()
@@ -101,29 +110,18 @@ func (s *Store) empty(f logFile, end position) error {
 	return s.Err()
 }
 
-// moveEntries moves the live entries of one frame. Should one be deleted
+// moveEntries moves those of a stretch that are still live. Should one be deleted
 // meanwhile, that write reaches Pebble after this one.
-func (s *Store) moveEntries(ws *writes, at position) {
+func (s *Store) moveEntries(refs []entryRef, stretch []byte) {
 	s.pending.handing.Lock()
 	defer s.pending.handing.Unlock()
-	var moved []entryRef
-	var live []write
-	size := 0
-	for _, w := range ws.list {
-		if !ws.setsEntry(w) {
-			continue
+	b := s.newBatch(len(stretch))
+	for _, ref := range refs {
+		if now, _ := s.entries.find(ref.key[:]); now == ref {
+			value := stretch[ref.at-refs[0].at:][:ref.size]
+			s.blow(cmp.Or(ref.check(value), b.Set(ref.key[:], value, nil)))
 		}
-		if ref, ok := s.entries.find(ws.key(w)); ok && ref.at == at+position(w.keyEnd) {
-			moved, live, size = append(moved, ref), append(live, w), size+int(w.end-w.start)+binary.MaxVarintLen64
-		}
-	}
-	if len(moved) == 0 {
-		return
-	}
-	b := s.newBatch(size)
-	for _, w := range live {
-		s.blow(ws.copyTo(b, w))
 	}
 	s.hand(b)
-	s.entries.forget(moved)
+	s.entries.forget(refs)
 }

@@ -72,9 +72,15 @@ var diskBugs = []bug{
 		name: "shed-drops-entries", promise: check.Saved,
 		mistake: "A quiet group's entries go with the file that they were written to.",
 		edits: []edit{{"io/disk/shed.go",
-			`if s.entries.anyBefore(end) {`,
-			`if false {`}},
+			`s.entries.before(end)`,
+			`s.entries.before(0)`}},
 		test: test{"io/disk", "TestShedLogLeavesNoOldFile"},
+	},
+	{
+		name: "shed-passes-rot-on", promise: check.Saved,
+		mistake: "An entry that has rotted in the commit log gets a good checksum from Pebble.",
+		edits:   []edit{{"io/disk/shed.go", `ref.check(value), `, ``}},
+		test:    test{"io/disk", "TestEntryThatRotsIsNotShed"},
 	},
 	{
 		name: "place-misses-its-heads", promise: check.Linearizable,

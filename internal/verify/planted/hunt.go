@@ -60,7 +60,7 @@ func hunt(ctx context.Context, root string, b *bug, seeds Seeds) (catcher string
 var cleanRuns sync.Map // of test to func() ([]byte, error)
 
 func (t test) catches(ctx context.Context, root, overlay string) error {
-	args := []string{"./internal/" + t.pkg, "-vet=off", "-count=1", "-timeout=5m", "-run=^" + t.name + "$"}
+	args := []string{"./internal/" + t.pkg, "-vet=off", "-count=1", "-failfast", "-timeout=5m", "-run=^" + t.name + "$"}
 	clean, _ := cleanRuns.LoadOrStore(t, sync.OnceValues(func() ([]byte, error) {
 		return output(ctx, root, "go", append([]string{"test"}, args...)...)
 	}))
