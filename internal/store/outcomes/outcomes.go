@@ -92,8 +92,9 @@ func (s *Store) window(number uint64) *window {
 func (w *window) filling() *table { return w.tables[len(w.tables)-1] }
 
 func (s *Store) closeIfFull(w *window) {
-	if w.filling().size() >= s.tableBytes {
+	if full := w.filling(); full.size() >= s.tableBytes {
 		s.closeTable(w)
+		w.filling().makeRoomLike(full)
 	}
 }
 

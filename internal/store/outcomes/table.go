@@ -54,6 +54,11 @@ type table struct {
 
 func (t *table) size() int { return len(t.pairs) + indexBytes*t.index.keys }
 
+// makeRoomLike spares an empty table its growth.
+func (t *table) makeRoomLike(full *table) {
+	t.pairs, t.index.slots = make(pairs, 0, len(full.pairs)*9/8), make([]slot, len(full.index.slots))
+}
+
 func (t *table) add(key, value []byte) {
 	if size := len(key) + binary.MaxVarintLen64 + len(value); cap(t.pairs)-len(t.pairs) < size {
 		t.pairs = slices.Grow(t.pairs, max(size, len(t.pairs))) // append would copy it all five times

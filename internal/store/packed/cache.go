@@ -18,7 +18,7 @@ import (
 type cache struct {
 	stripes [stripes]struct {
 		sync.RWMutex
-		items map[cacheKey]*item
+		items map[uint64]*item
 	}
 	admitted atomic.Int64 // bytes so far, which is the cache's time
 	limit    int64
@@ -70,7 +70,7 @@ func (it *item) leaveQueue() {
 func (c *cache) init(limit int64) {
 	c.limit, c.failed = limit, make([]uint64, 1+limit/(16<<10))
 	for i := range c.stripes {
-		c.stripes[i].items = map[cacheKey]*item{}
+		c.stripes[i].items = map[uint64]*item{}
 	}
 }
 
@@ -78,7 +78,7 @@ func (c *cache) init(limit int64) {
 func (c *cache) get(key cacheKey, visit bool) (value []byte, found bool) {
 	s := &c.stripes[stripeOf(key.place)]
 	s.RLock()
-	it := s.items[key]
+	it := s.items[key.id]
 	s.RUnlock()
 	if it == nil {
 		return nil, false
@@ -95,7 +95,7 @@ func (c *cache) get(key cacheKey, visit bool) (value []byte, found bool) {
 func (c *cache) forget(key cacheKey) (had bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	it := c.stripes[stripeOf(key.place)].items[key]
+	it := c.stripes[stripeOf(key.place)].items[key.id]
 	if it != nil {
 		c.remove(it)
 	}
@@ -107,8 +107,8 @@ func (c *cache) forgetAll(deleted func(place memory.Hash) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := range c.stripes {
-		for key, it := range c.stripes[i].items {
-			if deleted(key.place) {
+		for _, it := range c.stripes[i].items {
+			if deleted(it.key.place) {
 				c.remove(it)
 			}
 		}
@@ -120,8 +120,8 @@ func (c *cache) add(key cacheKey, value []byte) {
 	defer c.mu.Unlock()
 	s := &c.stripes[stripeOf(key.place)]
 	s.Lock()
-	if s.items[key] == nil {
-		s.items[key] = c.admit(&item{key: key, value: value})
+	if s.items[key.id] == nil {
+		s.items[key.id] = c.admit(&item{key: key, value: value})
 	}
 	s.Unlock()
 	c.evict()
@@ -143,7 +143,7 @@ func (c *cache) remove(it *item) {
 	it.leaveQueue()
 	s := &c.stripes[stripeOf(it.key.place)]
 	s.Lock()
-	delete(s.items, it.key)
+	delete(s.items, it.key.id)
 	s.Unlock()
 }
 

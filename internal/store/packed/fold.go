@@ -183,11 +183,10 @@ func (f *folding) choose(rows []entry) (kept, evicted []entry) {
 		return rows, nil
 	}
 	var byRank [keptRows][]int
-	counts := map[memory.Namespace]int{}
+	counts := map[spaceSet]int{} // which tell nearly all namespaces apart, without a look at the rows
 	for i, e := range slices.Backward(rows) {
-		ns := nameIn(e.Bytes).Namespace
-		if rank := counts[ns]; rank < keptRows {
-			byRank[rank], counts[ns] = append(byRank[rank], i), rank+1
+		if rank := counts[e.spaces]; rank < keptRows {
+			byRank[rank], counts[e.spaces] = append(byRank[rank], i), rank+1
 		}
 	}
 	keeps, room := make([]bool, len(rows)), f.sizes.head

@@ -39,9 +39,11 @@ func (p posting) compare(other posting) int {
 	return cmp.Compare(big.Uint32(p[8:]), big.Uint32(other[8:]))
 }
 
+func (p posting) term() term { return term(binary.BigEndian.Uint32(p[:])) }
+
 // revisionFor returns the posting's revision if it has the term, and otherwise zero.
 func (p posting) revisionFor(t term) uint64 {
-	if term(binary.BigEndian.Uint32(p[:])) != t {
+	if p.term() != t {
 		return 0
 	}
 	return ^binary.BigEndian.Uint64(p[4:])
@@ -77,9 +79,31 @@ func (ps postings) at(i int) posting {
 	return posting(ps[i*postingBytes:])
 }
 
-// before counts those that sort before p.
+// before counts those that sort before p. Terms are hashes, so it begins where p should be, and
+// waits for memory once or twice in place of ten times.
 func (ps postings) before(p posting) int {
-	return sort.Search(ps.len(), func(i int) bool { return posting(ps[i*postingBytes:]).compare(p) >= 0 })
+	reached := func(i int) bool { return ps.at(i).compare(p) >= 0 }
+	lo := ps.guess(p.term())
+	hi := lo
+	for step := 4; lo > 0 && reached(lo-1); step *= 2 {
+		lo, hi = max(lo-step, 0), lo-1
+	}
+	for step := 4; !reached(hi); step *= 2 {
+		lo, hi = hi+1, min(hi+step, ps.len())
+	}
+	return lo + sort.Search(hi-lo, func(i int) bool { return reached(lo + i) })
+}
+
+func (ps postings) guess(t term) (at int) {
+	if len(ps) == 0 {
+		return 0
+	}
+	last := ps.len() - 1
+	width := max(int64(ps.at(last).term())-int64(ps.at(0).term()), 1)
+	for range 2 {
+		at = min(max(at+int((int64(t)-int64(ps.at(at).term()))*int64(last)/width), 0), last)
+	}
+	return at
 }
 
 // toggled returns the postings that are in one of the two, but not in both.

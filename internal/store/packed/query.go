@@ -12,8 +12,9 @@ import (
 // A filter is a Query, with the hashes that rule entries out.
 type filter struct {
 	Query
-	terms  [4]term // of the name, or of the namespaces
-	hashed int     // so many; with none, every entry is a lead
+	terms  [4]term     // of the name, or of the namespaces
+	spaces [4]spaceSet // of each term
+	hashed int         // so many; with none, every entry is a lead
 }
 
 func (f *filter) hash() {
@@ -23,14 +24,15 @@ func (f *filter) hash() {
 	case len(q.Under) <= len(f.terms) && !slices.ContainsFunc(q.Under, memory.Namespace.IsRoot):
 		for i, ns := range q.Under {
 			f.terms[i] = spaceTerm(q.Place, ns)
+			f.spaces[i] = f.terms[i].space()
 		}
 		f.hashed = len(q.Under)
 	}
 }
 
 func (f *filter) mayBeIn(spaces spaceSet) bool {
-	for _, t := range f.terms[:f.hashed] {
-		if want := t.space(); spaces&want == want {
+	for _, want := range f.spaces[:f.hashed] {
+		if spaces&want == want {
 			return true
 		}
 	}
@@ -39,7 +41,10 @@ func (f *filter) mayBeIn(spaces spaceSet) bool {
 
 // lead returns the last of a run's first n entries that may be selected, or -1.
 func (f *filter) lead(r *run, n int) int {
-	if !f.Named && !f.mayBeIn(r.spaces) {
+	if f.Named {
+		return f.namedLead(r, n)
+	}
+	if !f.mayBeIn(r.spaces) {
 		return -1
 	}
 	for end := n * slotBytes; end > 0; end -= slotBytes {
@@ -47,8 +52,22 @@ func (f *filter) lead(r *run, n int) int {
 		if s.revision() <= f.Above {
 			break
 		}
-		if (f.Named && s.name() == f.terms[0] || !f.Named && f.mayBeIn(s.spaces())) && s.lapses() > f.Now {
+		if f.mayBeIn(s.spaces()) && s.lapses() > f.Now {
 			return end/slotBytes - 1
+		}
+	}
+	return -1
+}
+
+// namedLead has a loop of its own, since a put of a new name passes every slot of a long tail.
+func (f *filter) namedLead(r *run, n int) int {
+	first, name := 0, f.terms[0]
+	if f.Above > 0 {
+		first = min(r.upTo(f.Above), n)
+	}
+	for slots := r.slots[first*slotBytes : n*slotBytes]; len(slots) >= slotBytes; slots = slots[:len(slots)-slotBytes] {
+		if s := (*slot)(slots[len(slots)-slotBytes:]); s.name() == name && s.lapses() > f.Now {
+			return first + len(slots)/slotBytes - 1
 		}
 	}
 	return -1
