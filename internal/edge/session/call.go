@@ -77,7 +77,7 @@ type Call struct {
 	spent        time.Duration // of that, which leaves out pauses
 	timeout      time.Duration // its caller's, from the start, or zero
 	next         time.Duration // when to send another attempt
-	waiting      bool          // for a map or a lease
+	waiting      bool          // for a map, a lease or another call's answer
 	backoff      time.Duration
 	leisure      time.Duration // a backoff that would cost it nothing
 	resend       time.Duration // firstResend, or more for a scan
@@ -87,6 +87,7 @@ type Call struct {
 	disowned int // attempts whose key was refused
 	flights  []flight
 	scouting scouting
+	deferral deferral
 	tried    []string      // in this round
 	doubt    bool          // an attempt that is no longer in flight may have applied
 	obstacle *memory.Error // the latest reason for another attempt
@@ -199,7 +200,7 @@ func (c *Call) attempt() {
 		c.rest()
 		return
 	}
-	if !c.mayWaitFor(g) || !c.affords(address) || !c.seated(address) {
+	if !c.mayWaitFor(g) || !c.mayAsk(g) || !c.affords(address) || !c.seated(address) {
 		return
 	}
 	resend := c.resend
@@ -216,7 +217,7 @@ func (c *Call) attempt() {
 		resend += time.Duration(len(frame)) * resendPerByte
 	}
 	c.flights = append(c.flights, flight{c.attempts, g, address, c.now, c.now + resend})
-	c.tried = append(c.tried, address)
+	c.tried, c.deferral.rested = append(c.tried, address), true
 	c.next = c.now + patience + time.Duration(len(frame))*patiencePerByte
 	c.sender.Send(address, frame, done)
 }
@@ -254,7 +255,7 @@ func (c *Call) rest() {
 		c.backoff = max(limit, patience) // most likely the leader is at work on it
 	}
 	jitter := time.Duration(c.session.random() % uint64(c.backoff/2))
-	c.tried, c.next = c.tried[:0], c.now+c.backoff-jitter
+	c.tried, c.next, c.deferral.rested = c.tried[:0], c.now+c.backoff-jitter, true
 }
 
 // startOver sends a changed request at once, and forgets the attempts at the old one.
@@ -274,7 +275,7 @@ func (c *Call) receiveAll() {
 			continue
 		}
 		f := c.flights[i]
-		c.flights = slices.Delete(c.flights, i, i+1)
+		c.flights, c.deferral.rested = slices.Delete(c.flights, i, i+1), false
 		if a.err == nil {
 			a.err = c.job.receive(c, f, a.reply)
 		}
@@ -370,6 +371,7 @@ func mayFollowSuccess(code memory.Code) bool {
 
 func (c *Call) end(err *memory.Error) {
 	c.seat.leave()
+	c.stopAsking()
 	c.stranded.Leave()
 	c.counted.Leave()
 	c.done, c.err = true, err

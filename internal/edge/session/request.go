@@ -248,7 +248,9 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	}
 	switch j.account(c, f, response.Err); {
 	case response.Err != nil:
-		j.refused(c, f, response)
+		if j.refused(c, f, response); c.done {
+			c.noteAnswer(f.group)
+		}
 		return nil
 	case len(response.Results) != len(j.Ops):
 		return errMismatch
@@ -258,6 +260,7 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	}
 	if f.group.answeredBy(f.address); f.group.pulse != nil {
 		f.group.pulse.served.note(c.now)
+		c.noteAnswer(f.group)
 	}
 	if j.attempt.Reads() && j.Ops[0].Kind != wire.GetPurge { // a receipt holds nothing that can lapse
 		return j.receiveContent(c, f, response)

@@ -151,7 +151,10 @@ var errShardStopped = memory.Errorf(memory.Unavailable,
 	"the owner's shard has served nothing for seconds, and too many calls wait for it; check that a majority of its nodes are up, and try again")
 
 // A pulse is what calls have found of one shard.
-type pulse struct{ served, stopped lately }
+type pulse struct {
+	served, stopped lately
+	asking
+}
 
 // mayWaitFor ends the call unless it reports true.
 func (c *Call) mayWaitFor(g *group) bool {

@@ -1,0 +1,73 @@
+package session
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// While a shard answers nothing, calls pile up. If each went on asking its replicas, a failover at the
+// peak would bring them many times their usual calls, and they might not get to elect a leader.
+// So a call makes one round of attempts, and then one call asks for all. An answer wakes the rest.
+const (
+	// A shard that has answered within atWorkFor may be asked by any call.
+	atWorkFor = 50 * time.Millisecond
+	// The asker may be refused for reasons of its own. So a call leaves it to that one
+	// for only as long as it has waited already, or for leastDeferral.
+	leastDeferral = time.Second
+)
+
+// asking is a shard's part in that.
+type asking struct {
+	asker    atomic.Pointer[Call]
+	awaited  atomic.Bool
+	answered lately
+}
+
+// A deferral is a Call's.
+type deferral struct {
+	to           *asking
+	rested       bool // only time has prompted the next attempt
+	waits        bool
+	since, until time.Duration
+}
+
+// mayAsk has the call wait unless it reports true.
+func (c *Call) mayAsk(g *group) bool {
+	d := &c.deferral
+	if !d.rested || g.pulse == nil || c.demand.kind != shortRead && c.demand.kind != write {
+		d.waits = false
+		return true
+	}
+	if d.to != &g.pulse.asking {
+		c.stopAsking()
+		d.to, d.waits = &g.pulse.asking, false
+	}
+	if !d.waits {
+		d.since, d.until = c.now, c.now+max(c.spent, leastDeferral)
+	}
+	quiet := func() bool { return d.to.answered.ago(d.since) > atWorkFor }
+	if d.waits = c.now < d.until && quiet() && !d.to.asker.CompareAndSwap(nil, c) && d.to.asker.Load() != c; d.waits {
+		d.to.awaited.Store(true)
+		d.waits = quiet() // an answer may just have missed that
+	}
+	if d.rested = d.waits; d.waits {
+		c.seat.leave()
+		c.tried, c.next, c.waiting = c.tried[:0], c.now+patience, true
+	}
+	return !d.waits
+}
+
+func (c *Call) stopAsking() {
+	if shard := c.deferral.to; shard != nil {
+		shard.asker.CompareAndSwap(c, nil)
+	}
+}
+
+// noteAnswer is for a reply that has results, or ends its call.
+func (c *Call) noteAnswer(g *group) {
+	if p, s := g.pulse, c.session; p != nil && p.answered.note(c.now) && p.awaited.Swap(false) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.announce()
+	}
+}
