@@ -60,11 +60,12 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(err)
 		return
 	}
-	if err := n.sift(req); err != nil {
-		req.refuse(err)
-		return
+	var leader wire.NodeID
+	var follows bool
+	if req.shard = (*n.shards.Load())[req.Shard]; req.shard != nil {
+		leader, follows = req.shard.replica.Follows(req.Arrived)
 	}
-	req.shard = (*n.shards.Load())[req.Shard]
+	shed := n.sift(req)
 	switch s, doubt := req.shard, n.clock.Doubt(); {
 	case n.stopped.Load():
 		req.refuse(errStopped)
@@ -81,6 +82,10 @@ func (n *Node) route(from sender, req *request) {
 		s.onLoop(req, func(now time.Duration) { s.takeBelowWindow(req, now) })
 	case req.Present == 0:
 		req.refuse(n.clock.Refusal())
+	case follows:
+		req.answer(&wire.Response{Err: errNotLeader, Leader: leader})
+	case shed != nil:
+		req.refuse(shed)
 	case doubt > 0 && (req.Writes() || req.Renews()):
 		s.awaitDoubt(req, doubt)
 	default:

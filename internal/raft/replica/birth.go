@@ -48,6 +48,7 @@ func (r *Replica) Inherit(leader wire.NodeID, now time.Duration) {
 func (r *Replica) CampaignNow(now time.Duration) {
 	if r.raft != nil && r.leader == nil && r.election.promisedTo == r.Self {
 		r.election = election{}
+		r.turnSignpost()
 		r.tickFollower(now)
 	}
 }

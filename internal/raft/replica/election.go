@@ -41,6 +41,7 @@ func (r *Replica) forgetPromises(now time.Duration) {
 func (r *Replica) promise(to wire.NodeID, now time.Duration) {
 	until := now + promiseFor
 	r.election = election{promisedTo: to, promisedUntil: until, campaignAt: until}
+	r.turnSignpost()
 	if r.Preferred != r.Self || r.Health != Well {
 		r.election.campaignAt += BeatEvery + r.env.Jitter(campaignSpread)
 	}

@@ -48,6 +48,7 @@ const NearTime = 2 * time.Second
 type chase struct {
 	goals     []goal        // that it has yet to reach, oldest first
 	reachedAt time.Duration // when the last that it has reached was set
+	ledAt     time.Duration // when it last heard of a goal
 }
 
 // A goal is an index that was due at some time.
@@ -59,6 +60,12 @@ type goal struct {
 const maxGoals = 32
 
 func (c *chase) follow(due, applied uint64, now time.Duration) {
+	if gap := now - c.ledAt; gap > promiseFor { // it had no leader, and so no way to catch up
+		for i := range c.goals {
+			c.goals[i].setAt += gap
+		}
+	}
+	c.ledAt = now
 	if c.reach(applied); due <= applied && len(c.goals) == 0 {
 		c.reachedAt = now
 		return
@@ -89,7 +96,7 @@ func (r *Replica) Overdue(now time.Duration) time.Duration {
 	if r.chase.reach(r.log.Applied()); len(r.chase.goals) == 0 || !r.Votes(r.Self) || r.Leader(now) == 0 {
 		return 0
 	}
-	return now - r.chase.goals[0].setAt
+	return r.chase.ledAt - r.chase.goals[0].setAt
 }
 
 // Unapplied weighs the entries that the replica has yet to apply, in bytes.

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -71,5 +72,24 @@ func TestSnapshotCountsAsKeepingUpOnlyOnceItIsSynced(t *testing.T) {
 	m.finishSync()
 	if g.run(time.Second); !m.KeepsUp(g.now) {
 		t.Fatal("it does not count as caught up after the sync")
+	}
+}
+
+// Its node would otherwise count as sick for winning a slow election, and give up all its other shards.
+func TestTimeWithoutALeaderIsNoLag(t *testing.T) {
+	g := newGroup(t)
+	g.intercept = func(m *raftpb.Message) bool { return m.GetTo() == 3 && m.GetType() == raftpb.MsgApp }
+	g.write(1, "x")
+	g.run(200 * time.Millisecond)
+	g.isolate(1)
+	g.isolate(2)
+	g.run(6 * time.Second)
+	g.heal()
+	m := g.members[3]
+	if g.until("it has a leader", func() bool { return m.Leader(g.now) != 0 }); m.Overdue(g.now) >= replica.NearTime {
+		t.Fatalf("it is overdue by %v", m.Overdue(g.now))
+	}
+	if g.run(3 * time.Second); m.Overdue(g.now) < replica.NearTime {
+		t.Fatalf("still without the entry, it is overdue by only %v", m.Overdue(g.now))
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -88,6 +89,7 @@ func (r *Replica) noteRole(now time.Duration) {
 			r.leader.appliedLately[i] = r.log.Last().Index
 		}
 		r.enlist(now)
+		r.turnSignpost()
 	}
 }
 
@@ -173,6 +175,7 @@ func (r *Replica) publish() {
 		}
 	}
 	r.servesUntil.Store(int64(until))
+	r.turnSignpost()
 }
 
 // majority returns the latest time that a majority has reached. The leader
@@ -298,11 +301,12 @@ func (r *Replica) handOver(now time.Duration) {
 	r.transfer(now, func(*follower) bool { return true })
 }
 
-// transfer starts handing over to the first suitable voter that is fit.
+// transfer starts handing over to a suitable voter that is fit. Groups begin with
+// different ones, or all of a node's shards would go to the same few peers.
 func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
 	l := r.leader
 	for i := range l.followers {
-		f := &l.followers[i]
+		f := &l.followers[(i+bits.OnesCount64(uint64(r.Group)))%len(l.followers)]
 		// One that does not know that it votes would let the transfer hang.
 		if l.successor != 0 || !f.votes || f.commit < l.changedAt || !suitable(f) || !r.fit(f, now) {
 			continue

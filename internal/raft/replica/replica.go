@@ -71,7 +71,7 @@ type Config struct {
 	Budget      *Budget // the node's; without one, only Raft's bounds hold
 }
 
-// A Replica belongs to its node's loop. Only ServesAt is safe elsewhere.
+// A Replica belongs to its node's loop. Only ServesAt and Follows are safe elsewhere.
 type Replica struct {
 	Config
 	Preferred wire.NodeID   // as the leader
@@ -114,6 +114,7 @@ type Replica struct {
 	feedsUpTo uint64 // Raft may read the stored entries below this for an append
 
 	servesUntil atomic.Int64
+	signpost    signpost
 }
 
 // Open loads a replica from the store, or starts an empty one.
