@@ -19,23 +19,25 @@ const (
 
 // A scale weighs shards against the mean one. Figures count for little until they
 // are large enough to matter to a node.
-type scale struct{ bytes, requests float64 }
+type scale struct{ bytes, requests, places float64 }
+
+const fewBytes, fewRequests = 64 << 20, 1000
 
 func newScale(facts Facts) scale {
-	const fewBytes, fewRequests = 64 << 20, 1000
 	var bytes, requests uint64
 	for i := range facts.Map.Shards {
 		load := facts.Loads[facts.Map.Shards[i].ID]
 		bytes, requests = bytes+load.Bytes, requests+load.Requests
 	}
 	count := float64(len(facts.Map.Shards))
-	return scale{max(float64(bytes)/count, fewBytes), max(float64(requests)/count, fewRequests)}
+	return scale{max(float64(bytes)/count, fewBytes), max(float64(requests)/count, fewRequests), (1 << 32) / count}
 }
 
 // weigh returns what a shard costs each replica, and what it costs its leader,
 // which serves all its reads. Requests come and go, so they never have data copied.
-func (s scale) weigh(load wire.ShardLoad) (weight, heat float64) {
-	return 1 + 2*float64(load.Bytes)/s.bytes, 1 + 3*float64(load.Requests)/s.requests
+// Those yet to come will spread over the places.
+func (s scale) weigh(places wire.Range, load wire.ShardLoad) (weight, heat float64) {
+	return 1 + 2*float64(load.Bytes)/s.bytes, (float64(places.Last-places.First)+1)/s.places + 3*float64(load.Requests)/s.requests
 }
 
 func (p *plan) mean(of func(*node) float64) (mean float64) {
@@ -165,17 +167,22 @@ func (g *group) gain(voters team, margin float64) float64 {
 }
 
 // balanceLeaders changes preferred leaders, once for each node at most. That
-// copies nothing, but holds the shard's erases up for a moment.
+// copies nothing, but holds the shard's erases up for a moment. A node that
+// stands in for another passes on some of its own shards, also while all else waits.
 func (p *plan) balanceLeaders() {
 	margin := leaderMargin * p.mean(func(n *node) float64 { return n.leads })
 	for _, from := range p.usable {
+		if p.Unsteady && !from.standsIn {
+			continue
+		}
 		var best *group
 		var to int
 		var bestGain float64
 		for _, g := range from.shards {
 			for i, n := range g.voters {
 				spare := from.leads - n.leads - g.heat
-				if g.voters[0] == from && spare > margin && spare*g.heat > bestGain && g.mayChangeLeader && !n.ails && p.calm(g) {
+				own := g.voters[0] == from && g.standIn == nil
+				if own && spare > margin && spare*g.heat > bestGain && g.mayChangeLeader && !n.ails && !n.abstains && p.calm(g) {
 					best, to, bestGain = g, i, spare*g.heat
 				}
 			}

@@ -7,6 +7,7 @@
 package placement
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -36,6 +37,7 @@ type Facts struct {
 	Ailing       []wire.NodeID          // are up, but slower than their peers or behind in some shard
 	Unsteady     bool                   // so nothing moves merely for balance
 	Loads        map[wire.GroupID]wire.ShardLoad
+	Leaders      map[wire.GroupID]wire.NodeID // where known; else the preferred one counts as leading
 	// Rested tells whether a shard's replicas, and its leader, may move merely for balance.
 	Rested func(wire.GroupID) (replicas, leader bool)
 	Seed   uint64 // differs from plan to plan, so that each looks at other nodes
@@ -59,8 +61,8 @@ func Plan(facts Facts) []wire.MoveOrder {
 	}
 	if !p.Unsteady {
 		p.balanceReplicas()
-		p.balanceLeaders()
 	}
+	p.balanceLeaders()
 	return p.orders
 }
 
@@ -81,6 +83,8 @@ type node struct {
 	aside    bool
 	ails     bool
 	silent   time.Duration
+	// While requests count, a node stands in if it leads a shard whose preferred leader abstains.
+	standsIn, abstains bool
 
 	shards   []*group
 	peers    []peer
@@ -96,9 +100,10 @@ type peer struct {
 
 type group struct {
 	*wire.Shard
-	held                     team // by the map's last word
-	active                   team // those of them that take part
-	voters                   team // the preferred leader first
+	held                     team  // by the map's last word
+	active                   team  // those of them that take part
+	voters                   team  // the preferred leader first
+	standIn                  *node // or nil
 	weight, heat             float64
 	ordered                  bool // by this plan
 	mayMove, mayChangeLeader bool
@@ -133,8 +138,11 @@ func survey(facts Facts) *plan {
 	for shard := range facts.Map.Groups {
 		g := &group{Shard: shard, held: teamOf(shard.Replicas), voters: teamOf(shard.Destined())}
 		g.active = p.active(g.held)
-		g.weight, g.heat = scale.weigh(facts.Loads[g.ID])
+		g.weight, g.heat = scale.weigh(g.Range, facts.Loads[g.ID])
 		g.mayMove, g.mayChangeLeader = facts.Rested(g.ID)
+		if leader := nodes[facts.Leaders[g.ID]]; scale.requests > fewRequests && g.ID != wire.ControlGroup && g.voters[1:].has(leader) {
+			g.standIn, leader.standsIn, g.voters[0].abstains = leader, true, true
+		}
 		p.groups = append(p.groups, g)
 		g.count(1)
 		if g.Move != nil && g.hasMajority() {
@@ -153,7 +161,7 @@ func (g *group) count(sign int) {
 	if g.ID == wire.ControlGroup {
 		return
 	}
-	g.voters[0].leads += float64(sign) * g.heat
+	cmp.Or(g.standIn, g.voters[0]).leads += float64(sign) * g.heat
 	for _, n := range g.voters {
 		if n.replicas += float64(sign) * g.weight; sign > 0 {
 			n.shards = append(n.shards, g)

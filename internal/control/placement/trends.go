@@ -12,21 +12,25 @@ const (
 	requestMemory = 2 * time.Minute
 	// A wave of splits is over once none has come for this long.
 	splitRest = time.Minute
+	// A preferred leader that is well gets its shard within this.
+	handOverTakes = 5 * time.Second
 )
 
 // Trends is what a planner remembers, so that it follows lasting changes and not noise.
 type Trends struct {
-	at       time.Duration
-	requests map[wire.GroupID]trend
-	shards   int
-	restTo   time.Duration // after the latest split
-	steadyAt time.Duration // the latest moment without splits or an ailing node
+	at        time.Duration
+	requests  map[wire.GroupID]trend
+	cluster   trend
+	awaySince map[wire.GroupID]time.Duration // from its preferred leader
+	shards    int
+	restTo    time.Duration // after the latest split
+	steadyAt  time.Duration // the latest moment without splits or an ailing node
 }
 
 type trend struct {
-	of    wire.Range
-	mean  float64
-	since time.Duration
+	of       wire.Range
+	own, all float64 // the mean requests of the shard and of the cluster
+	age      time.Duration
 }
 
 // Steady takes in the facts of a moment, and returns those to plan by. Balance waits while shards
@@ -36,7 +40,7 @@ func (t *Trends) Steady(facts Facts, now time.Duration) Facts {
 	if t.requests == nil {
 		t.at, t.steadyAt, t.shards = now, now, len(facts.Map.Shards)
 	}
-	facts.Loads = t.average(facts, now)
+	facts.Loads, facts.Leaders = t.average(facts, now), t.standIns(facts, now)
 	if shards := len(facts.Map.Shards); shards != t.shards {
 		t.shards, t.restTo = shards, now+min(splitRest, facts.ReplaceAfter)
 	}
@@ -47,19 +51,51 @@ func (t *Trends) Steady(facts Facts, now time.Duration) Facts {
 	return facts
 }
 
+// standIns returns the leaders that are not preferred, and not just about to hand over.
+func (t *Trends) standIns(facts Facts, now time.Duration) map[wire.GroupID]wire.NodeID {
+	leaders, away := map[wire.GroupID]wire.NodeID{}, map[wire.GroupID]time.Duration{}
+	for s := range facts.Map.Groups {
+		if facts.Leaders[s.ID] == s.Destined()[0] {
+			continue
+		}
+		since, known := t.awaySince[s.ID]
+		if !known {
+			since = now
+		}
+		if away[s.ID] = since; now-since >= handOverTakes {
+			leaders[s.ID] = facts.Leaders[s.ID]
+		}
+	}
+	t.awaySince = away
+	return leaders
+}
+
+// average goes by each shard's share of the cluster's requests. The halves of a split have
+// a shorter past than the rest, and would otherwise look hot whenever all traffic rises.
 func (t *Trends) average(facts Facts, now time.Duration) map[wire.GroupID]wire.ShardLoad {
 	loads, trends := map[wire.GroupID]wire.ShardLoad{}, map[wire.GroupID]trend{}
-	step := now - t.at
+	var all float64
+	for i := range facts.Map.Shards {
+		all += float64(facts.Loads[facts.Map.Shards[i].ID].Requests)
+	}
+	t.cluster.follow(all, all, now-t.at)
 	for id, load := range facts.Loads {
-		r, known := t.requests[id]
-		if !known || r.of != load.Range {
-			r = trend{of: load.Range, mean: float64(load.Requests), since: now}
-		} else if step > 0 {
-			r.mean += (float64(load.Requests) - r.mean) * min(float64(step)/float64(min(now-r.since, requestMemory)), 1)
+		r := t.requests[id]
+		if r.of != load.Range {
+			r = trend{of: load.Range}
 		}
-		load.Requests = uint64(math.Round(r.mean))
+		r.follow(float64(load.Requests), all, now-t.at)
+		load.Requests = uint64(math.Round(r.own / max(r.all, 1) * t.cluster.all))
 		loads[id], trends[id] = load, r
 	}
 	t.requests = trends
 	return loads
+}
+
+func (r *trend) follow(own, all float64, step time.Duration) {
+	weight := 1.0
+	if r.age += step; r.age > step {
+		weight = min(float64(step)/float64(min(r.age, requestMemory)), 1)
+	}
+	r.own, r.all = r.own+(own-r.own)*weight, r.all+(all-r.all)*weight
 }

@@ -62,13 +62,13 @@ func (c *Controller) planMoves(now time.Duration) {
 	})
 }
 
-// facts returns copies for use off the loop, but for the loads, which Trends replaces.
+// facts returns copies for use off the loop, but for the loads and leaders, which Trends replaces.
 func (c *Controller) facts(now time.Duration) placement.Facts {
 	p, replaceAfter := &c.planner, c.ReplaceAfter
 	maps.DeleteFunc(p.pauses, func(_ wire.GroupID, until pause) bool { return until.leader <= now })
 	since, wellAt, pauses := p.since, maps.Clone(c.wellAt), maps.Clone(p.pauses)
 	return placement.Facts{
-		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.Random.Uint64(),
+		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: c.loads, Leaders: c.leaders, Seed: c.Random.Uint64(),
 		Cuts: c.noteCuts(now), Aside: c.aside(now), Ailing: c.ailing(now),
 		Health: func(id wire.NodeID) (bool, time.Duration) {
 			if at, heard := wellAt[id]; heard && now-at < UpFor {
