@@ -20,6 +20,7 @@ type Loop struct {
 	// A few goroutines await hire here. A new one would have to grow its stack.
 	spare  chan *Worker
 	spares atomic.Int32
+	inbox  inbox
 
 	mu       sync.Mutex
 	watches  map[int32]watch // by descriptor
@@ -117,6 +118,7 @@ func (l *Loop) remove(w *Worker) {
 
 // replace sees to it that the loop goes on without a worker that is in a turn.
 func (l *Loop) replace(w *Worker) {
+	w.emptyInbox()
 	was := !w.removed
 	if l.remove(w); was && l.polling == nil {
 		l.hire()

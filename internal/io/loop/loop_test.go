@@ -92,6 +92,28 @@ func TestTurnsThatWaitWithoutSayingSoHoldUpNoOther(t *testing.T) {
 	<-waiting
 }
 
+func TestAnOwnTurnWakesTasksWithoutTheLock(t *testing.T) {
+	for _, stalls := range []bool{false, true} {
+		l, had := newLoop(t, 1), make(chan struct{})
+		reply := l.NewTask(Calls, func(*Worker) bool {
+			close(had)
+			return false
+		})
+		l.NewTask(Own, func(w *Worker) (more bool) {
+			l.mu.Lock()
+			more = w.removed // already, on a busy machine
+			if !more && !reply.TryWake(false) {
+				t.Error("the task is not woken")
+			}
+			if l.mu.Unlock(); stalls && !more {
+				<-had
+			}
+			return more
+		}).Wake()
+		<-had
+	}
+}
+
 func TestNeitherLineStarvesTheOther(t *testing.T) {
 	for _, flooded := range []Line{Calls, Own} {
 		l := newLoop(t, 1)

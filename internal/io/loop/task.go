@@ -2,6 +2,7 @@ package loop
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,10 +22,11 @@ type Task struct {
 	line Line
 	turn func(*Worker) (more bool)
 
-	queued, running bool
-	woken           bool          // since its turn began
-	wokenAt         time.Duration // about when the event came that woke it
-	turnTime        time.Duration // a moving average
+	running  atomic.Bool // may be read without the lock
+	queued   bool
+	woken    bool          // since its turn began
+	wokenAt  time.Duration // about when the event came that woke it
+	turnTime time.Duration // a moving average
 }
 
 // NewTask returns a task that has a turn after each Wake, and another if that reports more to do.
@@ -43,9 +45,12 @@ func (t *Task) Wake() {
 // TryWake is Wake, unless the task is in a turn, or the loop sleeps and may not be roused.
 func (t *Task) TryWake(mayRouse bool) (woken bool) {
 	l := t.loop
+	if !t.running.Load() && l.inbox.add(t) {
+		return true
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if woken = !t.running && (mayRouse || l.attended()) && !l.closed; woken {
+	if woken = !t.running.Load() && (mayRouse || l.attended()) && !l.closed; woken {
 		t.wake()
 		l.attend()
 	}
@@ -53,7 +58,7 @@ func (t *Task) TryWake(mayRouse bool) (woken bool) {
 }
 
 func (t *Task) wake() {
-	if t.running {
+	if t.running.Load() {
 		t.woken = true
 	} else if !t.queued {
 		t.queued = true

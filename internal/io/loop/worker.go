@@ -24,6 +24,7 @@ type Worker struct {
 	removed bool
 	thread  int  // in a turn that may wait, or else zero
 	calling bool // it counts toward the loop's
+	minding bool // the loop's inbox
 }
 
 // Times returns about when the event came that has led to this turn, and when the turn began.
@@ -64,6 +65,15 @@ func (w *Worker) endCall() {
 		w.calling = false
 		w.loop.calling--
 	}
+}
+
+// emptyInbox follows each turn, and comes before the loop goes on without the worker.
+func (w *Worker) emptyInbox() {
+	if w.minding {
+		w.minding = false
+		w.loop.inbox.count(-1)
+	}
+	w.loop.inbox.empty()
 }
 
 // Left reports whether the loop goes on without the worker.
@@ -116,9 +126,12 @@ func (l *Loop) next() *Task {
 // takeTurn lets go of the lock meanwhile, and returns the time after it.
 func (w *Worker) takeTurn(t *Task, began time.Duration) (now time.Duration) {
 	l := w.loop
-	t.queued, t.running, w.began, w.wokenAt = false, true, began, t.wokenAt
-	if w.calling = t.line == Calls; w.calling {
+	t.queued, w.began, w.wokenAt = false, began, t.wokenAt
+	t.running.Store(true)
+	if w.calling, w.minding = t.line == Calls, t.line == Own; w.calling {
 		l.calling++
+	} else {
+		l.inbox.count(1)
 	}
 	l.guard.postpone(began)
 	l.mu.Unlock()
@@ -126,12 +139,14 @@ func (w *Worker) takeTurn(t *Task, began time.Duration) (now time.Duration) {
 	now = l.now()
 	l.mu.Lock()
 
+	w.emptyInbox()
 	if w.endCall(); t.line == Own {
 		t.turnTime += (min(now-began, 8*longTurn) - t.turnTime) / 4
 	} else if !w.removed {
 		l.callTime += (min(now-began, 4*longestWait) - l.callTime) / 16
 	}
-	if w.began, w.thread, t.running = 0, 0, false; more || t.woken {
+	t.running.Store(false)
+	if w.began, w.thread = 0, 0; more || t.woken {
 		t.woken = false
 		t.wake()
 	}

@@ -61,6 +61,30 @@ var progressBugs = []bug{
 		test:    test{"raft/replica", "TestAFrailLeaderPassesNoGroupToAReplicaThatIsLeaving"},
 	},
 	{
+		name: "every-call-asks", promise: check.Available,
+		mistake: "Each call that waits for a failover goes on asking all replicas.",
+		edits:   []edit{{"edge/session/call.go", ` || !c.mayAsk(g)`, ``}},
+		test:    test{"edge/session", "TestCallsThatWaitForAFailoverDoNotAllAsk"},
+	},
+	{
+		name: "follower-sheds", promise: check.Available,
+		mistake: "A flooded follower says that it is overloaded, and not who leads.",
+		edits:   []edit{{"node/request.go", `case follows:`, `case follows && shed == nil:`}},
+		test:    test{"node", "TestAFloodedFollowerNamesTheLeaderWithoutItsLoop"},
+	},
+	{
+		name: "election-is-lag", promise: check.Available,
+		mistake: "The time that a group had no leader counts as its replicas' lag.",
+		edits:   []edit{{"raft/replica/lag.go", `setAt += gap`, `setAt += 0`}},
+		test:    test{"raft/replica", "TestTimeWithoutALeaderIsNoLag"},
+	},
+	{
+		name: "halves-look-hot", promise: check.Available,
+		mistake: "The planner compares means of requests over different spans.",
+		edits:   []edit{{"control/placement/trends.go", `r.own / max(r.all, 1) * t.cluster.all`, `r.own`}},
+		test:    test{"control/placement", "TestTrafficThatFollowsABulkLoadLeavesAnEvenClusterEven"},
+	},
+	{
 		name: "all-are-sick", promise: check.Available,
 		mistake: "A node judges its waits without its peers', so a slow cluster changes leaders in vain.",
 		edits:   []edit{{"node/health.go", ` && h.waits[sign] >= sickTimes*usual`, ``}},
