@@ -1,19 +1,23 @@
 """Each call of the clients, as a plan. Durations are seconds."""
 
 from collections import deque
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
-from typing import Any
+from typing import Any, TypeVar
 
 from . import _decoding, _erases
 from ._clock import MAX_VALIDITY, Validity
+from ._decoding import Answer, answer
 from ._errors import LetheError, OutcomeUnknownError, error_for
+from ._json import are_plain
 from ._messages import QuickRead
 from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
 from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
 from ._session import Options, Plan, Session, StrayReplyError
 from ._together import MAX_RECORDS
+
+T = TypeVar("T")
 
 _READS = (List, Get, Search)
 
@@ -31,26 +35,39 @@ def _options(ops: Sequence[Operation], valid_for: float | None, idempotency_key:
     return options
 
 
-def _result(owner: str, op: Operation, reply: _decoding.Answer, validity: Validity) -> Any:
-    result = op.decode(reply, validity)
-    namespace = tuple(op.namespace or ())
-    if isinstance(result, Page):
-        depth = len(namespace)
-        for each in result.memories:
-            if each.owner != owner or (each.namespace != namespace and each.namespace[:depth] != namespace):
-                raise StrayReplyError
-    elif isinstance(op, Get) and isinstance(result, Found):
-        memory = result.memory
-        if memory and (memory.owner, memory.namespace, memory.key) != (owner, namespace, op.key):
+def _within(page: Page, owner: str, namespace: tuple[str, ...]) -> Page:
+    for each in page.memories:
+        if each.owner != owner or (each.namespace != namespace and each.namespace[: len(namespace)] != namespace):
             raise StrayReplyError
+    return page
+
+
+def _named(found: Found, name: tuple[str, tuple[str, ...], str]) -> Found:
+    if (memory := found.memory) and (memory.owner, memory.namespace, memory.key) != name:
+        raise StrayReplyError
+    return found
+
+
+def _result(owner: str, op: Operation, reply: Answer, validity: Validity) -> Any:
+    result, namespace = op.decode(reply, validity), tuple(op.namespace or ())
+    if isinstance(result, Page):
+        return _within(result, owner, namespace)
+    if isinstance(result, Found) and isinstance(op, Get):
+        return _named(result, (owner, namespace, op.key))
     return result
+
+
+def _usual_read(session: Session, read: QuickRead, decode: Callable[[bytes, Validity], T]) -> Plan[T]:
+    """Spares a read without options the way through an Operation, which would add a fifth to its cost."""
+    options = Options(reads=True, quick=read, plain=True)
+    return session._call("/v1/memories/" + read.verb, {"owner": read.owner, **read.body}, decode, options)
 
 
 def single(
     session: Session, owner: str, op: Operation, *, valid_for: float | None = None, idempotency_key: str | None = None
 ) -> Plan[Any]:
     def decode(reply: bytes, validity: Validity) -> Any:
-        return _result(owner, op, _decoding.answer(reply), validity)
+        return _result(owner, op, answer(reply), validity)
 
     path = "/v1/erase" if isinstance(op, EraseKey) else "/v1/memories/" + op.verb
     body, options = op.body(), _options((op,), valid_for, idempotency_key)
@@ -156,6 +173,10 @@ def get(
     valid_for: float | None = None,
 ) -> Plan[Found]:
     """Reads one memory. Here and in list and search, refresh_ttl starts the lifetime of what is read over."""
+    if not (with_embeddings or refresh_ttl) and valid_for is None and are_plain(owner, key, namespace):
+        name = owner, tuple(namespace), key
+        read = QuickRead(owner, "get", {"namespace": name[1], "key": key}, 1)
+        return _usual_read(session, read, lambda data, valid: _named(_decoding.found(answer(data), valid), name))
     op = Get(namespace, key, with_embeddings=with_embeddings, refresh_ttl=refresh_ttl)
     return single(session, owner, op, valid_for=valid_for)
 
@@ -180,6 +201,18 @@ def list_page(
 
     In either order by key, start and end leave the memories with start <= key < end.
     """
+    if (
+        (filter, cursor, order, start, end, valid_for) == (None,) * 6
+        and not (offset or with_embeddings or refresh_ttl)
+        and type(limit) is int
+        and 0 < limit < MAX_RECORDS
+        and are_plain(owner, "", namespace)
+    ):
+        scope = tuple(namespace)
+        read = QuickRead(owner, "list", {"namespace": scope, "limit": limit}, limit)
+        return _usual_read(
+            session, read, lambda data, valid: _within(_decoding.page(answer(data), valid), owner, scope)
+        )
     op = List(
         namespace,
         filter=filter,
@@ -242,7 +275,7 @@ def batch(
     def decode(reply: bytes, validity: Validity) -> list[Any]:
         return [
             error_for(each.error["code"], each.error["message"]) if each.error else _result(owner, op, each, validity)
-            for op, each in zip(ops, _decoding.given(_decoding.answer(reply).results), strict=True)
+            for op, each in zip(ops, _decoding.given(answer(reply).results), strict=True)
         ]
 
     body = {"owner": owner, "operations": [{op.verb: op.body()} for op in ops]} | ({"guard": guard} if guard else {})

@@ -3,26 +3,21 @@
 import sys
 import time
 from dataclasses import dataclass
+from functools import partial
 
 MAX_VALIDITY = 0.75
 """The longest that a reply can be relied on, in seconds."""
 
 # time.monotonic stops during a suspend on Linux and macOS.
 if sys.platform == "linux":
-
-    def elapsed() -> float:
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
-
+    elapsed = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 elif sys.platform == "darwin":
-
-    def elapsed() -> float:
-        return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
-
+    elapsed = partial(time.clock_gettime, time.CLOCK_MONOTONIC_RAW)
 else:
     elapsed = time.monotonic
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Validity:
     """How long a read can be relied on. No erase of what it holds is acknowledged sooner."""
 

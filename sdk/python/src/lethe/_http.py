@@ -6,6 +6,7 @@ import socket
 import ssl
 import weakref
 from collections import defaultdict, deque
+from collections.abc import Callable
 
 from ._clock import elapsed
 from ._messages import NoReply, Reply, ReplyReader, Request, Server, route, serialize
@@ -25,53 +26,43 @@ def _left(deadline: float) -> float:
     return left
 
 
+def _waiter(sock: socket.socket, *, to_write: bool = False) -> Callable[[float], object]:
+    """Gives a function that waits for the socket for so many milliseconds, and is true if that is ready."""
+    if not hasattr(select, "poll"):  # on Windows
+        reads, writes = ([], [sock]) if to_write else ([sock], [])
+        return lambda ms: any(select.select(reads, writes, [sock], ms / 1000))
+    poll = select.poll()
+    poll.register(sock, select.POLLOUT if to_write else select.POLLIN)
+    return poll.poll
+
+
 class _Connection:
     """Its socket never blocks, since to set a timeout for each wait would double the system calls."""
 
     def __init__(self, sock: socket.socket) -> None:
         sock.setblocking(False)
-        self.reusable = False
+        self.reusable, self.has_input, self.close = False, _waiter(sock), sock.close
         self._socket, self._reader = sock, ReplyReader()
-        self._poll = select.poll() if hasattr(select, "poll") else None  # Windows has none
 
-    def is_quiet(self) -> bool:
-        """Anything on an idle connection is its end, or would pass for the next reply."""
-        return not self._wait(0)
-
-    def exchange(self, data: bytes, deadline: float) -> Reply:
+    def exchange(self, data: bytes | memoryview, deadline: float) -> Reply:
         self.reusable = False
-        written = self._write(data, deadline)
-        while True:
-            self._wait(_left(deadline))
+        while data:
             try:
-                received = self._socket.recv(READ_BYTES)
+                count = self._socket.send(data)
+                data = b"" if count == len(data) else memoryview(data)[count:]
+            except (BlockingIOError, ssl.SSLWantWriteError, ssl.SSLWantReadError) as want:
+                _waiter(self._socket, to_write=not isinstance(want, ssl.SSLWantReadError))(1000 * _left(deadline))
+            except (BrokenPipeError, ConnectionResetError):
+                break  # the server may have refused the request before it hung up
+        while True:
+            self.has_input(1000 * _left(deadline))
+            try:
+                reply = self._reader.feed(self._socket.recv(READ_BYTES))
             except (BlockingIOError, ssl.SSLWantReadError):
                 continue
-            if reply := self._reader.feed(received):
-                self.reusable = written and self._reader.reusable
+            if reply:
+                self.reusable = self._reader.reusable and not data
                 return reply
-
-    def close(self) -> None:
-        self._socket.close()
-
-    def _write(self, data: bytes, deadline: float) -> bool:
-        """It is false if the server has hung up, which may have refused the request first."""
-        rest = memoryview(data)
-        while rest:
-            try:
-                rest = rest[self._socket.send(rest) :]
-            except (BlockingIOError, ssl.SSLWantWriteError, ssl.SSLWantReadError) as want:
-                self._wait(_left(deadline), to_write=not isinstance(want, ssl.SSLWantReadError))
-            except (BrokenPipeError, ConnectionResetError):
-                return False
-        return True
-
-    def _wait(self, seconds: float, *, to_write: bool = False) -> bool:
-        if self._poll is None:
-            mine = [self._socket]
-            return any(select.select([] if to_write else mine, mine if to_write else [], mine, seconds))
-        self._poll.register(self._socket, select.POLLOUT if to_write else select.POLLIN)
-        return bool(self._poll.poll(1000 * seconds))
 
 
 def _close_all(idle: dict[Server, deque[_Connection]]) -> None:
@@ -109,8 +100,9 @@ class BlockingPool:
 
     @staticmethod
     def _reuse(idle: deque[_Connection]) -> _Connection | None:
+        """Anything on an idle connection is its end, or would pass for the next reply."""
         try:
-            while not (connection := idle.pop()).is_quiet():
+            while (connection := idle.pop()).has_input(0):
                 connection.close()
         except IndexError:
             return None

@@ -1,15 +1,18 @@
-"""JSON by the standard library, which refuses to write what JSON cannot hold, and can read all that it can."""
+"""JSON, mostly by the standard library. That refuses to write what JSON cannot hold, and reads all that it can."""
 
 import json
 from collections.abc import Mapping
 from decimal import Decimal
 from typing import Any
 
+import msgspec
+
 from ._errors import InvalidRequestError, TooLargeError
 
 Json = dict[str, Any]
 
 _MAX_BODY = 8 << 20
+_TEXT = {str}
 
 
 class BodyTooLargeError(TooLargeError):
@@ -40,9 +43,14 @@ def _plain(value: object) -> Json:
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_plain)
 
 
-def encode(body: Json) -> bytes:
+def are_plain(owner: object, key: object, namespace: object) -> bool:
+    """Whether msgspec would write these names as the standard library does. It takes bytes and sets, for example."""
+    return isinstance(namespace, (list, tuple)) and _TEXT.issuperset(map(type, (owner, key, *namespace)))
+
+
+def encode(body: Json, plain: bool = False) -> bytes:
     try:
-        data = _ENCODER.encode(body).encode()
+        data = msgspec.json.encode(body) if plain else _ENCODER.encode(body).encode()
     except (TypeError, ValueError, RecursionError) as cause:
         raise InvalidRequestError(f"the request cannot be written as JSON: {cause}") from cause
     if len(data) > _MAX_BODY:  # a gateway would hang up on it, which leaves a write in doubt

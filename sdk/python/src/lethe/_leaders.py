@@ -22,9 +22,9 @@ class Leaders:
     def gateway_for(self, owner: str) -> int | None:
         if (node := self._recent.get(owner) or self._earlier.get(owner)) is None:
             return None
-        known, now = self._gateways.get(node), elapsed()
+        known = self._gateways.get(node)
         for gateway in self._strangers.copy() if known is None else (known,):
-            if now >= self._shunned_until[gateway]:
+            if not (until := self._shunned_until[gateway]) or elapsed() >= until:
                 return gateway
         return None
 

@@ -1,12 +1,13 @@
 """Requests and replies, and their form in HTTP/1.1. Both transports share them."""
 
 import functools
+import re
 from collections.abc import Mapping
-from dataclasses import dataclass
 from typing import Any, NamedTuple
 from urllib.parse import quote, urlsplit
 
 import httptools
+from msgspec import Struct
 
 VALID_FOR = "Lethe-Valid-For-Ms"
 ROUTE = "Lethe-Route"
@@ -14,8 +15,14 @@ ROUTE = "Lethe-Route"
 _FRAMING = ("Content-Length", "Transfer-Encoding")
 _WANTED = {name.lower().encode(): name for name in (VALID_FOR, ROUTE, "Lethe-Date", "Retry-After", *_FRAMING)}
 
+# The head of a plain success, as a gateway spells it. To match that costs a fifth of the parser's events.
+_USUAL_HEAD = re.compile(
+    rb"HTTP/1\.1 200 OK\r\n(?:(?:Content-Length: (\d{1,9})|Lethe-Valid-For-Ms: (\d+)|Lethe-Route: (\d+ \d+)"
+    rb"|(?:Cache-Control|Content-Type|Date|Lethe-Date|Server|X-[\w-]+): [^\r]*|Connection: keep-alive)\r\n)*\r\n"
+)
 
-class QuickRead(NamedTuple):
+
+class QuickRead(Struct):
     """A request as an operation of a batch. It changes nothing, and is too cheap to hold up the others."""
 
     owner: str
@@ -25,8 +32,7 @@ class QuickRead(NamedTuple):
     """The most that it returns."""
 
 
-@dataclass(slots=True)
-class Request:
+class Request(Struct):
     url: str
     headers: dict[str, str]
     """Beside those that all of a client's requests have."""
@@ -38,16 +44,14 @@ class Request:
     """Set if it may travel with others."""
 
 
-@dataclass(slots=True)
-class Reply:
+class Reply(Struct):
     status: int
     headers: Mapping[str, str]
     """Only those that a client heeds."""
     body: bytes
 
 
-@dataclass(slots=True)
-class NoReply:
+class NoReply(Struct):
     cause: Exception
     sent: bool
     """Whether the gateway may have got the request."""
@@ -71,12 +75,10 @@ def route(url: str) -> tuple[Server, str]:
     return Server(host, parts.port or (443 if secure else 80), secure), f"POST {path} HTTP/1.1\r\nHost: {authority}\r\n"
 
 
-def header_lines(headers: Mapping[str, str]) -> str:
-    return "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
-
-
 def serialize(head: str, request: Request) -> bytes:
-    return f"{head}{header_lines(request.headers)}Content-Length: {len(request.body)}\r\n\r\n".encode() + request.body
+    for name, value in request.headers.items():
+        head += f"{name}: {value}\r\n"
+    return f"{head}Content-Length: {len(request.body)}\r\n\r\n".encode() + request.body
 
 
 class ReplyReader:
@@ -84,6 +86,7 @@ class ReplyReader:
 
     def __init__(self) -> None:
         self.reusable = False
+        self._midway = False  # in a reply
         self._raw_headers: dict[bytes, bytes] = {}
         self._headers: dict[str, str] | None = None  # of the reply whose body is arriving
         self._body: list[bytes] = []
@@ -92,8 +95,17 @@ class ReplyReader:
         self.on_header, self.on_body = self._raw_headers.setdefault, self._body.append
         self._parser = httptools.HttpResponseParser(self)
 
-    def feed(self, data: bytes | memoryview) -> Reply | None:
+    def feed(self, data: bytes) -> Reply | None:
         """Empty data is the end of the connection."""
+        if not self._midway and (head := _USUAL_HEAD.match(data)):
+            (length, valid_for, route), body = head.groups(), data[head.end() :]
+            if length and int(length) == len(body):
+                self.reusable, headers = True, {}
+                if valid_for:
+                    headers[VALID_FOR] = valid_for.decode()
+                if route:
+                    headers[ROUTE] = route.decode()
+                return Reply(200, headers, body)
         if data:
             try:
                 self._parser.feed_data(data)
@@ -104,6 +116,7 @@ class ReplyReader:
         else:
             raise ConnectionError("the connection was closed before the end of a reply")
         reply, self._reply = self._reply, None
+        self._midway = reply is None
         return reply
 
     def on_message_begin(self) -> None:

@@ -36,7 +36,7 @@ def _vector(embedding: Collection[float] | None) -> str | None:
         raise InvalidRequestError(f"embedding must be a flat list of 32-bit floats: {cause}") from cause
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Get:
     """Reads one memory, and gives a Found."""
 
@@ -57,7 +57,7 @@ class Get:
         return body
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class _Selection:
     namespace: Namespace = ()
     _: KW_ONLY
@@ -79,7 +79,7 @@ class _Selection:
         return body
 
 
-@dataclass(frozen=True, slots=True, kw_only=True)
+@dataclass(slots=True, kw_only=True)
 class List(_Selection):
     """Reads memories, last written first unless it has an order, and gives a Page."""
 
@@ -96,7 +96,7 @@ class List(_Selection):
         return self.selection() | _if_set(cursor=self.cursor, order=self.order, start=self.start, end=self.end)
 
 
-@dataclass(frozen=True, slots=True, kw_only=True)
+@dataclass(slots=True, kw_only=True)
 class Search(_Selection):
     """Reads memories, best first, and gives a Page."""
 
@@ -109,7 +109,7 @@ class Search(_Selection):
         return self.selection() | {"query": self.query, "embedding": _vector(self.embedding)}
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class _Write:
     namespace: Namespace
     key: str
@@ -136,7 +136,7 @@ class _Write:
         return body | _if_set(if_revision=self.if_revision, if_epoch=self.if_epoch)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Touch(_Write):
     """Gives a live memory a new lifetime, and gives a Written."""
 
@@ -146,7 +146,7 @@ class Touch(_Write):
         return self.terms()
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Put(_Write):
     """Saves a memory, and gives a Written."""
 
@@ -181,7 +181,7 @@ class Put(_Write):
         )
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Check:
     """Fails its batch with NotFoundError unless a memory is live, and gives a Written. It changes nothing.
 
@@ -201,7 +201,7 @@ class Check:
         return {"namespace": self.namespace, "key": self.key} | _if_set(if_revision=self.if_revision)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class EraseKey:
     """Erases one memory, and gives an Erased."""
 

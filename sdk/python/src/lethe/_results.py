@@ -5,12 +5,15 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any
 
+import msgspec
+
 from ._clock import Validity
 from ._json import Json as Json
 
 
-@dataclass  # with slots, msgspec would take twice as long to fill in the defaults
-class Memory:
+# A Struct is decoded twice as fast. It is a dataclass too, for asdict, replace and the libraries that know those.
+@dataclass(init=False, repr=False, eq=False, match_args=False)
+class Memory(msgspec.Struct):
     """A live record."""
 
     owner: str
@@ -24,9 +27,9 @@ class Memory:
     """None means "until erased"."""
     score: float | None = None
     """Set by a search."""
-    embedding: list[float] | None = field(default=None, repr=False)
+    embedding: list[float] | None = None
     """Set if asked for."""
-    more_embeddings: list[list[float]] | None = field(default=None, repr=False)
+    more_embeddings: list[list[float]] | None = None
     """Likewise, if it has several."""
     ancestors: tuple[tuple[tuple[str, ...], str], ...] = ()
     """The namespace and key of all that it is derived from. Set by a get, and beside embeddings."""
@@ -36,6 +39,10 @@ class Memory:
     """Set by a list if it has been rewritten, and by a get also if it was imported or re-keyed."""
     expires_with: tuple[str, ...] | None = None
     """The namespace whose lifetime it shares. Set by a get, and beside embeddings."""
+
+    def __repr__(self) -> str:
+        shown = (f"{name}={getattr(self, name)!r}" for name in self.__struct_fields__ if "embedding" not in name)
+        return f"Memory({', '.join(shown)})"
 
 
 @dataclass(slots=True)

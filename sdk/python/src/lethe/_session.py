@@ -16,13 +16,14 @@ import time
 from collections.abc import Callable, Generator, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
-from dataclasses import dataclass
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
 from enum import Enum, auto
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
+
+from msgspec import Struct
 
 from ._budget import Budget
 from ._clock import MAX_VALIDITY, Validity, elapsed
@@ -36,7 +37,7 @@ from ._errors import (
 )
 from ._json import Json, encode
 from ._leaders import Leaders
-from ._messages import ROUTE, VALID_FOR, NoReply, QuickRead, Reply, Request, header_lines
+from ._messages import ROUTE, VALID_FOR, NoReply, QuickRead, Reply, Request
 
 T = TypeVar("T")
 
@@ -75,8 +76,7 @@ class StrayReplyError(Exception):
 Plan = Generator[Request | float, Any, T]
 
 
-@dataclass(slots=True)
-class Options:
+class Options(Struct):
     reads: bool = False
     writes: bool = False
     erases: bool = False
@@ -85,6 +85,8 @@ class Options:
     valid_for: float | None = None
     idempotency_key: str | None = None
     quick: QuickRead | None = None
+    plain: bool = False
+    """Whether the body holds only strings and integers."""
 
 
 class Session:
@@ -142,18 +144,18 @@ class Session:
         self._leaders = Leaders(len(self._endpoints))
 
     def _call(self, path: str, body: Json, decode: Callable[[bytes, Validity], T], options: Options) -> Plan[T]:
-        data, skew, headers = encode(body), self._skew, self._headers_for(options)
+        data, skew, headers = encode(body, options.plain), self._skew, self._headers_for(options)
         owner, kind = str(body.get("owner", "")), (options.writes, options.scans)
         allowed = self._timeout * (_SCAN_FACTOR if options.scans and not options.writes else 1)
         # A silent gateway must leave time to ask another.
-        patience = allowed if len(self._endpoints) == 1 else allowed / 3
+        patience = allowed / 3 if (several := len(self._endpoints) > 1) else allowed
         began = sent = elapsed()
         deadline = began + allowed
         in_doubt, extended, failures, lapses = False, False, 0, 0
         ruled_out: set[int] = set()  # the gateways that cannot serve this call
         # The budget counts first attempts, and those that follow a refusal for overload.
         counted = not options.erases
-        if (endpoint := self._leaders.gateway_for(owner)) is None:
+        if not several or (endpoint := self._leaders.gateway_for(owner)) is None:
             endpoint = self._current
         while True:
             parties, first = (("owner", owner, kind), ("gateway", endpoint, kind)), not (failures or lapses)
@@ -183,7 +185,7 @@ class Session:
                 except StrayReplyError:
                     error, fault = _foreign(url, "with another request's reply"), _Fault.GATEWAY
                 else:
-                    if owner and len(self._endpoints) > 1:
+                    if owner and several:
                         self._leaders.answered(endpoint, owner, reply.headers.get(ROUTE))
                     # An erase is acknowledged once the validities before it have run out, so
                     # nothing slow may come between this look at the clock and the caller.
@@ -233,7 +235,8 @@ class Session:
 
     def _common_headers(self) -> str:
         """Of all that this process sends."""
-        return header_lines(self._headers | {"Lethe-Process": self._process or f"{self._program}:{os.getpid()}"})
+        headers = self._headers | {"Lethe-Process": self._process or f"{self._program}:{os.getpid()}"}
+        return "".join(f"{name}: {value}\r\n" for name, value in headers.items())
 
     def _headers_for(self, options: Options) -> dict[str, str]:
         headers = {}

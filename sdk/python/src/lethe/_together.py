@@ -5,9 +5,10 @@ This lies below the retries. Each call gets what it would have got alone, and ju
 
 import asyncio
 from collections.abc import Awaitable, Callable, Hashable, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 import msgspec
+from msgspec.structs import replace
 
 from ._json import encode
 from ._messages import NoReply, QuickRead, Reply, Request
