@@ -39,7 +39,7 @@ class _Connection(asyncio.BufferedProtocol):
         if self._outcome is None:  # it would pass for the next reply
             return self.transport.abort()
         try:
-            reply = self._reader.feed(bytes(self._buffer[:nbytes]))
+            reply = self._reader.feed(self._buffer[:nbytes])
         except OSError as cause:
             return self.fail(cause)
         if reply:

@@ -1,7 +1,6 @@
 """Requests and replies, and their form in HTTP/1.1. Both transports share them."""
 
 import functools
-import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 from urllib.parse import quote, urlsplit
@@ -14,12 +13,6 @@ ROUTE = "Lethe-Route"
 
 _FRAMING = ("Content-Length", "Transfer-Encoding")
 _WANTED = {name.lower().encode(): name for name in (VALID_FOR, ROUTE, "Lethe-Date", "Retry-After", *_FRAMING)}
-
-# The head of a plain success, as a gateway spells it. To match that costs a fifth of the parser's events.
-_USUAL_HEAD = re.compile(
-    rb"HTTP/1\.1 200 OK\r\n(?:(?:Content-Length: (\d{1,9})|Lethe-Valid-For-Ms: (\d+)|Lethe-Route: (\d+ \d+)"
-    rb"|(?:Cache-Control|Content-Type|Date|Lethe-Date|Server|X-[\w-]+): [^\r]*|Connection: keep-alive)\r\n)*\r\n"
-)
 
 
 class QuickRead(Struct):
@@ -86,7 +79,6 @@ class ReplyReader:
 
     def __init__(self) -> None:
         self.reusable = False
-        self._midway = False  # in a reply
         self._raw_headers: dict[bytes, bytes] = {}
         self._headers: dict[str, str] | None = None  # of the reply whose body is arriving
         self._body: list[bytes] = []
@@ -95,17 +87,8 @@ class ReplyReader:
         self.on_header, self.on_body = self._raw_headers.setdefault, self._body.append
         self._parser = httptools.HttpResponseParser(self)
 
-    def feed(self, data: bytes) -> Reply | None:
+    def feed(self, data: bytes | memoryview) -> Reply | None:
         """Empty data is the end of the connection."""
-        if not self._midway and (head := _USUAL_HEAD.match(data)):
-            (length, valid_for, route), body = head.groups(), data[head.end() :]
-            if length and int(length) == len(body):
-                self.reusable, headers = True, {}
-                if valid_for:
-                    headers[VALID_FOR] = valid_for.decode()
-                if route:
-                    headers[ROUTE] = route.decode()
-                return Reply(200, headers, body)
         if data:
             try:
                 self._parser.feed_data(data)
@@ -116,7 +99,6 @@ class ReplyReader:
         else:
             raise ConnectionError("the connection was closed before the end of a reply")
         reply, self._reply = self._reply, None
-        self._midway = reply is None
         return reply
 
     def on_message_begin(self) -> None:
