@@ -22,6 +22,10 @@ interface Party {
   readonly reads: QuickRead[];
   readonly settles: ((share: Share) => void)[];
   records: number;
+  /** How many calls have not been aborted. */
+  waiting: number;
+  /** Ends the request once none waits. */
+  controller: AbortController | undefined;
 }
 
 export class Together {
@@ -31,16 +35,26 @@ export class Together {
   join(gateway: Gateway, read: QuickRead, headers: Headers, timeoutMs: number, signal?: AbortSignal): Promise<Share> {
     const terms = `${gateway.url} ${timeoutMs} ${headers["lethe-valid-for-ms"]} ${read.body.owner as string}`;
     let party = this.#gathering.get(terms);
-    if (!party || party.records + read.records > MAX_RECORDS) {
-      const founded = (party = { reads: [], settles: [], records: 0 });
+    if (!party?.waiting || party.records + read.records > MAX_RECORDS) {
+      const founded = (party = {
+        reads: [],
+        settles: [],
+        records: 0,
+        waiting: 0,
+        controller: signal && new AbortController(),
+      });
       this.#gathering.set(terms, party);
       // From a microtask, the next tick comes once all the promises that are ready have run.
       queueMicrotask(() => process.nextTick(() => void this.#leave(founded, gateway, headers, timeoutMs)));
     }
     party.reads.push(read);
     party.records += read.records;
+    party.waiting++;
     return new Promise((resolve) => {
-      const leave = () => resolve({ cause: new Error("aborted"), sent: true, hopeless: false });
+      const leave = () => {
+        resolve({ cause: new Error("aborted"), sent: true, hopeless: false });
+        if (--party.waiting === 0) party.controller?.abort();
+      };
       signal?.addEventListener("abort", leave, { once: true });
       party.settles.push((share) => {
         signal?.removeEventListener("abort", leave);
@@ -49,14 +63,20 @@ export class Together {
     });
   }
 
-  async #leave({ reads, settles }: Party, gateway: Gateway, headers: Headers, timeoutMs: number): Promise<void> {
+  async #leave(
+    { reads, settles, controller }: Party,
+    gateway: Gateway,
+    headers: Headers,
+    timeoutMs: number,
+  ): Promise<void> {
     this.#gathering.clear();
     let shares: Share[] = [];
     try {
       if (reads.length > 1) {
         const operations = reads.map(({ verb, body }) => ({ [verb]: { ...body, owner: undefined } }));
         const batch = JSON.stringify({ owner: reads[0]!.body.owner, operations });
-        shares = shareOut(await gateway.post("/v1/memories/batch", headers, batch, timeoutMs), reads.length);
+        const outcome = await gateway.post("/v1/memories/batch", headers, batch, timeoutMs, controller?.signal);
+        shares = shareOut(outcome, reads.length);
       }
     } catch {
       // Alone, each finds out what is wrong.
