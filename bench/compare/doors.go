@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -12,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -26,6 +26,18 @@ type doorOptions struct {
 }
 
 var doors = []string{"python", "python-batch", "python-asyncio", "langgraph", "typescript", "typescript-at-once"}
+
+type language struct {
+	interpreter, program string
+	warmupTurns          int // of each process, after which its compiler has little left to do
+}
+
+func languageOf(door string) language {
+	if strings.HasPrefix(door, "typescript") {
+		return language{"node", "caller.js", 2000}
+	}
+	return language{"python", "caller.py", 100}
+}
 
 var doorShape = shape{rate: 240, owners: 96}
 
@@ -143,7 +155,7 @@ func (t *trial) tryDoor(ctx context.Context, sdk string, where []string, seed ui
 	if err := t.settle(ctx); err != nil {
 		return err
 	}
-	if _, err := t.makeTurns(callers, warmup/2, 4*t.shape.rate); err != nil { // faster, for the sake of Node's compiler
+	if _, err := t.makeTurns(callers, languageOf(t.current).warmupTurns, math.Inf(1)); err != nil {
 		return err
 	}
 	var made []madeTurn
@@ -151,7 +163,7 @@ func (t *trial) tryDoor(ctx context.Context, sdk string, where []string, seed ui
 	for range max(t.Duration/t.Slice, 1) {
 		t.rota.yield()
 		before := t.servers.totalCPUSeconds()
-		more, err := t.makeTurns(callers, t.Slice, t.shape.rate)
+		more, err := t.makeTurns(callers, max(int(t.Slice.Seconds()*t.shape.rate)/len(callers), 1), t.shape.rate)
 		if err != nil {
 			return err
 		}
@@ -180,13 +192,13 @@ type madeTurn struct {
 }
 
 // makeTurns has the callers begin turns at an even pace, and checks what each read.
-func (t *trial) makeTurns(callers []*caller, length time.Duration, rate float64) ([]madeTurn, error) {
+func (t *trial) makeTurns(callers []*caller, each int, rate float64) ([]madeTurn, error) {
 	made := make([][]madeTurn, len(callers))
 	gap := float64(len(callers)) / rate
 	var group errgroup.Group
 	scripted := make([][]scriptedTurn, len(callers))
 	for i, c := range callers {
-		scripted[i] = c.script.turns(max(int(length.Seconds()/gap), 1))
+		scripted[i] = c.script.turns(each)
 	}
 	for i, c := range callers {
 		group.Go(func() error {
@@ -210,11 +222,8 @@ type caller struct {
 }
 
 func (t *trial) startCaller(ctx context.Context, sdk string, where []string) (*caller, error) {
-	interpreter, program := "python", "caller.py"
-	if strings.HasPrefix(t.current, "typescript") {
-		interpreter, program = "node", "caller.js"
-	}
-	argv := []string{"-c", t.ClientCores, interpreter, filepath.Join(t.Checkout, "bench/compare/doors", program), t.current}
+	l := languageOf(t.current)
+	argv := []string{"-c", t.ClientCores, l.interpreter, filepath.Join(t.Checkout, "bench/compare/doors", l.program), t.current}
 	cmd := exec.CommandContext(ctx, "taskset", append(argv, where...)...)
 	cmd.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(sdk, "python/src"), "LETHE_MODULE="+filepath.Join(sdk, "typescript/dist/index.js"))
 	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

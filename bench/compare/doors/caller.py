@@ -105,7 +105,7 @@ class Psycopg:
 
 
 class PsycopgBatch(Psycopg):
-    """All reads are one statement, which is quicker than a pipeline, and sees one snapshot as Lethe's batch does."""
+    """All reads are one statement, which is as quick as a pipeline, and sees one snapshot as Lethe's batch does."""
 
     statement = ""
 
