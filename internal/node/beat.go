@@ -88,7 +88,7 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 	}
 	if n.tellLag(from, now); n.speaksPlain(from) {
 		n.send(from, wire.HealthTopic, 0, &wire.Health{
-			Waits: n.health.waits, Link: n.peer(from).health.link, SickFor: n.health.sickFor, Mood: n.hosting.Mood(), Allowance: uint32(n.keeper.Allowance()),
+			Waits: n.health.waits, Link: n.peer(from).health.link, SickFor: n.health.sickFor, Mood: n.hosting.Mood(), Allowance: uint32(n.keeper.Allowance(from, now)),
 		})
 	}
 	n.send(from, wire.BeatBackTopic, 0, back)

@@ -21,7 +21,7 @@ type delays struct {
 }
 
 // mostRewriting is far below what would make puts wait for write-back.
-const mostRewriting = 8 << 20
+const mostRewriting = 16 << 20
 
 func (n *Node) tellPacer(now time.Duration) {
 	var served uint64
@@ -32,7 +32,7 @@ func (n *Node) tellPacer(now time.Duration) {
 	n.pacer.Observe(admit.Signs{
 		Requests: served - min(d.served, served), Delayed: d.count.Swap(0), Sync: n.syncWait(now), DiskBehind: n.store.Crowded(),
 		Noticed: d.noticed.Swap(0), CoreWait: time.Duration(d.coreWait.Swap(0)),
-		MovedBehind: n.keeper.Rekeying() && n.store.Rewriting() > min(n.cfg.CacheBytes/16, mostRewriting),
+		MovedBehind: n.keeper.Rekeying() && n.store.Rewriting() > min(n.cfg.CacheBytes/8, mostRewriting),
 	}, now)
 	if d.served = served; n.cfg.CoreWait != nil && n.keeper.Rekeying() {
 		n.host.Go(func() { d.coreWait.Store(int64(n.cfg.CoreWait())) })

@@ -31,7 +31,7 @@ type Health struct {
 	// SickFor is how long the sender has been sick in all, since it was last well for long.
 	SickFor time.Duration
 	Mood    Mood
-	// Allowance is the millionths of the sender's time that a re-key in the receiver's shards may take.
+	// Allowance is how much of the sender a re-key in the receiver's shards may take, in millionths of a core.
 	Allowance uint32
 }
 

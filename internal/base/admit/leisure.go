@@ -25,7 +25,7 @@ const (
 	batchRows = 1024
 )
 
-// An Allowance is the part of a node's time, in millionths, that one leader's re-key may take.
+// An Allowance is how much of a node one leader's re-key may take, in millionths of a core.
 type Allowance uint32
 
 const wholeAllowance = 1_000_000
@@ -40,14 +40,14 @@ func (s *Signs) noticed() bool {
 	return s.Noticed*noticedPart > s.Requests || s.Requests > 0 && s.CoreWait > noticedCoreWait
 }
 
-// Allowance returns this node's for each of so many leaders. It is zero while moved rows wait for write-back.
-func (p *Pacer) Allowance(leaders int, now time.Duration) Allowance {
+// Allowance returns this node's, for a leader who may have so many cores at leisure. It is zero while moved rows wait for write-back.
+func (p *Pacer) Allowance(cores float64, now time.Duration) Allowance {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.movedBehind {
 		return 0
 	}
-	return Allowance(p.share(Rekey, Unhurried, now) * wholeAllowance / float64(max(leaders, 1)))
+	return Allowance(p.share(Rekey, Unhurried, now) * wholeAllowance * cores)
 }
 
 // Allows takes note of a node's Allowance for this one.

@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
@@ -17,6 +16,8 @@ const (
 	batchSpans = 100 * time.Millisecond
 	// So many rows are inspected for each that the pace lets move.
 	inspectedPerRow = 32
+	// A node at leisure gives a re-key one core, or this part of them all if that is more.
+	partOfCores = 0.25
 )
 
 type mover struct {
@@ -26,32 +27,40 @@ type mover struct {
 	inspecting bool
 
 	// As of the last tick:
-	leaders   int // of the shards here that have work left
-	allowance admit.Allowance
-	portion   float64 // the shards that the node leads, over those that it would if all led alike
+	leaders []wire.NodeID // one for each shard here that has work left
+	portion float64       // the shards that the node leads, over those that it would if all led alike
 }
 
 // Rekeying reports whether a migration has work left in some shard here.
-func (k *Keeper) Rekeying() bool { return k.mover.leaders > 0 }
+func (k *Keeper) Rekeying() bool { return len(k.mover.leaders) > 0 }
 
-// Allowance is what the node tells the leaders of its shards.
-func (k *Keeper) Allowance() admit.Allowance { return k.mover.allowance }
+// Allowance is what the node tells a leader. That goes by its shards here, and is enough for one that it may yet get.
+func (k *Keeper) Allowance(leader wire.NodeID, now time.Duration) admit.Allowance {
+	var its float64
+	for _, id := range k.mover.leaders {
+		if id == leader {
+			its++
+		}
+	}
+	cores := max(partOfCores*float64(k.cfg.Cores), 1)
+	return k.cfg.Pacer.Allowance(cores*max(its, 1)/float64(max(len(k.mover.leaders), 1)), now)
+}
 
 func (k *Keeper) shareOutRekey(now time.Duration) {
 	m := &k.mover
-	var leaders []wire.NodeID
+	m.leaders = m.leaders[:0]
 	var led, due float64
 	for r := range k.shards() {
 		leader := r.group.Replica().Leader(now)
 		if due += 1 / float64(len(r.group.Replica().Voters)); leader == k.cfg.ID {
 			led++
 		}
-		if r.shard.State().Migrating() && !slices.Contains(leaders, leader) {
-			leaders = append(leaders, leader)
+		if r.shard.State().Migrating() {
+			m.leaders = append(m.leaders, leader)
 		}
 	}
-	m.leaders, m.allowance, m.portion = len(leaders), k.cfg.Pacer.Allowance(len(leaders), now), led/max(due, 1)
-	k.cfg.Pacer.Allows(k.cfg.ID, m.allowance)
+	m.portion = led / max(due, 1)
+	k.cfg.Pacer.Allows(k.cfg.ID, k.Allowance(k.cfg.ID, now))
 }
 
 // moveRows works on the open migration, as fast as its pace and every voter allow.

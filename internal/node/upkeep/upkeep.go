@@ -31,7 +31,7 @@ const moment = 25 * time.Millisecond
 type Config struct {
 	ID                                     wire.NodeID
 	PurgeWithin, DigestEvery, ReplaceAfter time.Duration
-	LogEntries                             int
+	LogEntries, Cores                      int
 	CacheBytes                             int64
 	ShardBytes                             uint64
 

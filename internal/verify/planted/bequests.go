@@ -9,9 +9,10 @@ var bequestBugs = []bug{
 		edits:   []edit{{"store/horizon/bequest.go", `left > b.ForAll {`, `left > b.ForAll && false {`}},
 	},
 	{
-		name: "bequest-omits-the-inheritance", promise: check.Gone, sign: earlyErase,
+		name: "bequest-omits-the-inheritance", promise: check.Gone,
 		mistake: "A leader that has only just taken over passes on nothing of its predecessor's replies.",
 		edits:   []edit{{"store/horizon/bequest.go", `max(s.clearForAllAt()-now, assumed+drift)`, `assumed + drift`}},
+		test:    test{"store/horizon", "TestASuccessorWaitsForJustWhatRemains"},
 	},
 	{
 		name: "bequest-counts-for-any-term", promise: check.Gone, sign: earlyErase,
@@ -25,9 +26,9 @@ var bequestBugs = []bug{
 		test:    test{"store/horizon", "TestAReadThatOutlastsItsTermGetsNoMoreThanWasBequeathed"},
 	},
 	{
-		name: "follower-vouches-for-a-split", promise: check.Gone, sign: earlyErase,
-		mistake: "Whoever first leads the child of a split takes it that the parent's replies were its own.",
-		edits: []edit{{"node/split.go", `s.ledTerm == splitChild.Term {`, `true {`},
-			{"node/split.go", `Divide(s.ledTerm,`, `Divide(splitChild.Term,`}},
+		name: "split-omits-the-inheritance", promise: check.Gone,
+		mistake: "The child of a split knows nothing of the replies of its parent's former leader.",
+		edits:   []edit{{"store/horizon/bequest.go", `inheritance{term, s.clearForAllAt()}`, `inheritance{term, 0}`}},
+		test:    test{"store/horizon", "TestAChildWaitsForWhatItsParentWould"},
 	},
 }
