@@ -2,9 +2,10 @@ package memory
 
 import (
 	"bytes"
-	"encoding/json"
 	"math"
 	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
 )
 
 // Limits on one record.
@@ -73,7 +74,7 @@ func CheckJSON(field string, text []byte) *Error {
 	if err := CheckNesting(field, text); err != nil {
 		return err
 	}
-	if !utf8.Valid(text) || !json.Valid(text) {
+	if !utf8.Valid(text) || !gjson.ValidBytes(text) {
 		return Errorf(InvalidRequest, "%s is not valid JSON in UTF-8", field)
 	}
 	return nil
