@@ -13,7 +13,9 @@ import (
 
 const (
 	// Length is the longest that a write waits for others.
-	Length = 6 * time.Millisecond
+	Length = 7 * time.Millisecond
+	// A round ends once its writes have waited so long on average, so a thin one is short.
+	meanWait = Length / 2
 	// So many writes leave little more to share.
 	fullRound = 32
 	// A write that follows its owner's last within this time is one of a series.
@@ -21,11 +23,15 @@ const (
 	// For this long after two of its turns have overlapped, an owner has many callers, and no series.
 	sharedFor = 10 * time.Second
 
-	// A round earns one credit if writes still join in its second half, and otherwise loses vainCost.
-	// Callers who wait for their answers have all come by then.
-	mostCredit = 8
-	vainCost   = 2
+	// Callers who wait for their answers have all joined a round by lateJoin. One that others
+	// still join then earns credit, and any other loses one.
+	lateJoin   = 2 * time.Millisecond
+	earned     = 2
+	mostCredit = 24
 	retryAfter = time.Second
+
+	// The low bits of an owner's mark count its reads.
+	mostReads = 7
 )
 
 // A Round decides when a node's leaders log what they have been given.
@@ -40,8 +46,9 @@ type Round struct {
 	credit   int // there are no rounds without
 	retryAt  time.Duration
 	waiting  int
-	endsAt   time.Duration
-	joinedAt time.Duration
+	beganAt  time.Duration
+	joinedAt time.Duration // the last write
+	lateness time.Duration // of all, since it began
 }
 
 type lastWrite struct {
@@ -50,14 +57,22 @@ type lastWrite struct {
 }
 
 func (r *Round) slot(hash uint64) (slot *atomic.Uint32, mark uint32) {
-	return &r.read[hash%uint64(len(r.read))], uint32(hash>>32) | 1
+	return &r.read[hash%uint64(len(r.read))], uint32(hash>>32) &^ mostReads
 }
 
 // NoteRead may be called from any goroutine.
 func (r *Round) NoteRead(owner string) {
-	if slot, mark := r.slot(xxhash.Sum64String(owner)); slot.Load() != mark {
-		slot.Store(mark)
+	slot, mark := r.slot(xxhash.Sum64String(owner))
+	if reads := readsIn(slot, mark); reads < mostReads {
+		slot.Store(mark + reads + 1)
 	}
+}
+
+func readsIn(slot *atomic.Uint32, mark uint32) uint32 {
+	if reads := slot.Load() - mark; reads <= mostReads {
+		return reads
+	}
+	return 0
 }
 
 // EndsTurn notes a write, and reports whether it may Join. overlaps says that one of its owner's is unanswered.
@@ -65,11 +80,19 @@ func (r *Round) EndsTurn(owner string, overlaps bool, now time.Duration) bool {
 	hash := xxhash.Sum64String(owner)
 	slot, mark := r.slot(hash)
 	w := &r.writes[hash%uint64(len(r.writes))]
-	wasRead, rested := slot.CompareAndSwap(mark, 0), now-w.lastAt >= seriesGap
-	if w.lastAt = now; wasRead && overlaps {
+	reads, rested := readsIn(slot, mark), now-w.lastAt >= seriesGap
+	if w.lastAt = now; reads == 0 {
+		return false
+	}
+	if overlaps {
 		w.shared, w.sharedUntil = mark, now+sharedFor
 	}
-	return wasRead && (rested || w.shared == mark && now < w.sharedUntil)
+	if w.shared == mark && now < w.sharedUntil {
+		slot.Store(mark + reads - 1) // the rest may be those of its other turns
+		return true
+	}
+	slot.Store(mark)
+	return rested
 }
 
 // Join reports whether a write waits. If not, the caller must End the round. overlaps says
@@ -79,13 +102,13 @@ func (r *Round) Join(overlaps bool, now time.Duration) (waits bool) {
 		if !overlaps || now < r.retryAt {
 			return false
 		}
-		r.credit = vainCost
+		r.credit = 1
 	}
 	if r.waiting == 0 {
-		r.endsAt = now + Length
+		r.beganAt, r.lateness = now, 0
 	}
 	r.waiting++
-	r.joinedAt = now
+	r.joinedAt, r.lateness = now, r.lateness+now-r.beganAt
 	return r.waiting < fullRound
 }
 
@@ -94,17 +117,17 @@ func (r *Round) EndsAt() time.Duration {
 	if r.waiting == 0 {
 		return sched.Never
 	}
-	return r.endsAt
+	return r.beganAt + min(meanWait+r.lateness/time.Duration(r.waiting), Length)
 }
 
 // End says that no write waits any longer.
 func (r *Round) End(now time.Duration) {
 	switch {
 	case r.waiting == 0:
-	case r.joinedAt >= r.endsAt-Length/2:
-		r.credit = min(r.credit+1, mostCredit)
-	case now >= r.endsAt:
-		r.credit, r.retryAt = r.credit-vainCost, now+retryAfter
+	case r.joinedAt >= r.beganAt+lateJoin:
+		r.credit = min(r.credit+earned, mostCredit)
+	case now >= r.EndsAt():
+		r.credit, r.retryAt = r.credit-1, now+retryAfter
 	}
 	r.waiting = 0
 }
