@@ -25,6 +25,21 @@ Each run is 8 to 10 s, in alternating slices of 1 s, and was made once. Compare 
 Rounds alone gain little, since a third of the load is too thin for them to pay. Other programs wrote gigabytes just before run 3, so its p99s are unsure.
 Its last step gains 3%, which is within the noise, for 3 ms. It is the first thing to undo if a quiet machine shows no more.
 
+## Ending by the mean wait
+
+At 333 turns a second there were hardly any rounds, since too few earned their credit. At high rates a busy owner's turns interleaved, so its second write
+found the read used up, and ended the round. Now a round ends by its writes' mean wait, earns credit sooner, and an owner's reads are counted.
+
+| Shape, on a quiet machine, one run of 7 s each | Turns per CPU-s, before | After | Put p50 in ms, before | After |
+|---|---|---|---|---|
+| `light`, twice | 482; 473 | 507; 509 | 0.9 | 4.6; 4.7 |
+| `concurrent` | 1,048 | 1,100 | 4.5 | 4.7 |
+| `concurrent`, 6,000 turns a second | 1,491 | 1,557 | 3.6 | 5.4 |
+
+"After" also had cheaper cold reads, kept goroutines and a quicker check of JSON. Alone, on a busy machine, the rule gave 2% in `light` and nothing in `concurrent`.
+A round could last 7 ms in these runs, and now 6, for the sake of the median put. With a mean of 3 ms, 400 writes a second kept losing their credit. I had expected 11% in `light`. But a round of three puts mostly
+holds three shards, and each pays for its own Raft step and apply.
+
 ## Who may wait
 
 A node cannot see whether a caller waits for each write: a gateway's lease and connection are those of all its callers. It can see an owner's

@@ -13,9 +13,9 @@ import (
 
 const (
 	// Length is the longest that a write waits for others.
-	Length = 7 * time.Millisecond
+	Length = 6 * time.Millisecond
 	// A round ends once its writes have waited so long on average, so a thin one is short.
-	meanWait = Length / 2
+	meanWait = 3500 * time.Microsecond
 	// So many writes leave little more to share.
 	fullRound = 32
 	// A write that follows its owner's last within this time is one of a series.

@@ -3,6 +3,7 @@ package rounds_test
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -148,5 +149,41 @@ func TestAnOwnerWhoseTurnsOverlapHasNoSeries(t *testing.T) {
 	now += time.Minute
 	if got = append(got, turn(false), turn(false)); !slices.Equal(got, []bool{true, false, true, true, true, false}) {
 		t.Errorf("these may wait: %v", got)
+	}
+}
+
+func TestTurnsOfOneOwnerThatInterleaveAllWait(t *testing.T) {
+	round := new(rounds.Round)
+	round.NoteRead("team")
+	round.NoteRead("team")
+	write := func() bool { return round.EndsTurn("team", true, time.Second) }
+	if got := []bool{write(), write(), write()}; !slices.Equal(got, []bool{true, true, false}) {
+		t.Errorf("after two reads these may wait: %v", got)
+	}
+}
+
+func TestThinTrafficSharesCommitsAndWaitsLittle(t *testing.T) {
+	const writes, perSecond = 10_000, 400
+	round, random := new(rounds.Round), rand.New(rand.NewPCG(1, 2))
+	var waiting []time.Duration
+	var waited time.Duration
+	now, commits := time.Second, 0
+	for range writes {
+		gap := time.Duration(random.ExpFloat64() * float64(time.Second) / perSecond)
+		if now += gap; now >= round.EndsAt() {
+			for _, since := range waiting {
+				waited += round.EndsAt() - since
+			}
+			round.End(round.EndsAt())
+			waiting, commits = nil, commits+1
+		}
+		if round.Join(gap < commit, now) {
+			waiting = append(waiting, now)
+		} else {
+			commits++
+		}
+	}
+	if 2*commits > writes || waited/writes > 3500*time.Microsecond {
+		t.Errorf("%d writes took %d commits, and waited %v each", writes, commits, waited/writes)
 	}
 }
