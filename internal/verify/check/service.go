@@ -88,7 +88,7 @@ func (j *judge) isExpected(call *Call) bool {
 	return slices.ContainsFunc(call.Ops, func(op Op) bool {
 		return call.Err == memory.ExpiryRequired && lacksExpiry(op) ||
 			call.Err == memory.InvalidRequest && op.Deadline != 0 && op.Deadline <= call.End.plus(clockError) ||
-			call.Err == memory.Conflict && j.mayNotMap(call, &op) || j.mayBeClosed(call, &op)
+			call.Err == memory.Conflict && (j.mayNotMap(call, &op) || j.mayBeBoundedByTwin(call, &op)) || j.mayBeClosed(call, &op)
 	})
 }
 
@@ -101,6 +101,13 @@ func (j *judge) mayNotMap(call *Call, op *Op) bool {
 			foreign = invert(m.Fields)
 		}
 		return side != neither && m.began.earliest <= call.End && renameFields(op.Value, foreign) != op.Value
+	})
+}
+
+// mayBeBoundedByTwin reports whether a list had bounds while a migration of keys was under way.
+func (j *judge) mayBeBoundedByTwin(call *Call, op *Op) bool {
+	return op.Order != nil && op.Order.Start+op.Order.End != "" && slices.ContainsFunc(j.migrations, func(m *migration) bool {
+		return m.From.Key != nil && m.began.earliest <= call.End && call.Start <= m.ended.latest.plus(grace)
 	})
 }
 

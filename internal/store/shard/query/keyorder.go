@@ -30,7 +30,10 @@ func (k *keyCursor) Code(c *codec.Coder) {
 
 const keyCursorKind = "key"
 
-var errOtherKeys = memory.Errorf(memory.Conflict, "a re-key may have changed the order of these keys since the previous page; start again")
+var (
+	errOtherKeys   = memory.Errorf(memory.Conflict, "a re-key may have changed the order of these keys since the previous page; start again")
+	errOtherBounds = memory.Errorf(memory.Conflict, "a re-key of these keys is open, and start or end is not in the layout that this version is shown; give keys as a list without bounds shows them")
+)
 
 func (s *selection) listByKey(result *wire.Result) *memory.Error {
 	at := keyCursor{era: s.view.Names.SettledSince(s.scope)}
@@ -44,7 +47,10 @@ func (s *selection) listByKey(result *wire.Result) *memory.Error {
 	}
 	revisions := s.op.Only
 	if revisions == nil {
-		revisions = s.firstByKey(at.last, s.op.Offset+s.op.Limit+1)
+		var err *memory.Error
+		if revisions, err = s.firstByKey(at.last, s.op.Offset+s.op.Limit+1); err != nil {
+			return err
+		}
 		revisions = revisions[min(s.op.Offset, len(revisions)):]
 	}
 	for i, revision := range revisions {
@@ -64,7 +70,7 @@ func (s *selection) listByKey(result *wire.Result) *memory.Error {
 }
 
 // firstByKey returns the revisions of the first hits after a name, in order. It holds twice that many at most.
-func (s *selection) firstByKey(after memory.Source, count int) []uint64 {
+func (s *selection) firstByKey(after memory.Source, count int) ([]uint64, *memory.Error) {
 	type found struct {
 		memory.Source
 		revision uint64
@@ -82,6 +88,9 @@ func (s *selection) firstByKey(after memory.Source, count int) []uint64 {
 			break
 		}
 		h, ok := s.match(row)
+		if ok && s.boundedByTwin(h.name) {
+			return nil, errOtherBounds
+		}
 		if name := h.name.Source(); !ok || !order.Has(name.Key) ||
 			after.Key != "" && compareByKey(order, name, after) <= 0 || worst.Key != "" && compareByKey(order, name, worst) > 0 {
 			continue
@@ -98,7 +107,19 @@ func (s *selection) firstByKey(after memory.Source, count int) []uint64 {
 	for i := range best {
 		revisions[i] = best[i].revision
 	}
-	return revisions
+	return revisions, nil
+}
+
+// boundedByTwin reports whether a bound is a key of the layout in which a record is not shown, although it could be.
+func (s *selection) boundedByTwin(shown memory.Name) bool {
+	open := s.view.Names.Open()
+	if open == nil {
+		return false
+	}
+	twin, ok := s.twins.Of(open, shown)
+	return ok && twin.Key != shown.Key && s.fits(twin) && slices.ContainsFunc([]string{s.op.Order.Start, s.op.Order.End}, func(bound string) bool {
+		return bound != "" && open.Side(memory.Name{Owner: twin.Owner, Namespace: twin.Namespace, Key: bound}) == open.Side(twin)
+	})
 }
 
 func compareByKey(order *wire.KeyOrder, a, b memory.Source) int {
