@@ -9,3 +9,6 @@ The processes then used all of their 18 cores, so one machine can offer no more 
 
 That leaves a question for real machines. Do 12 of 8 cores serve the whole peak: 333,000 calls a second, from 2,000 processes, on 50 million records?
 What do callers see when one is killed, cut off, paused or has a slow disk, and when it returns? How long does the rebuild of a lost one take, and what is the highest rate?
+
+The first run collapsed at half the peak. The second asks whether its four fixes end that, and how far the same machines then go.
+It has 30 load machines, since 18 were full at half the peak.
