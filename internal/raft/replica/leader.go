@@ -306,7 +306,7 @@ func (r *Replica) handOver(now time.Duration) {
 func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
 	l := r.leader
 	for i := range l.followers {
-		f := &l.followers[(i+bits.OnesCount64(uint64(r.Group)))%len(l.followers)]
+		f := &l.followers[(i+bits.OnesCount64(uint64(r.Group)-1))%len(l.followers)]
 		// One that does not know that it votes would let the transfer hang.
 		if l.successor != 0 || !f.votes || f.commit < l.changedAt || !suitable(f) || !r.fit(f, now) {
 			continue
