@@ -18,6 +18,9 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/lanternway/lethe/internal/cli/remote"
+	"github.com/lanternway/lethe/internal/edge/api"
 )
 
 // A load is what an import brings. In its first file the owners take turns, line by line.
@@ -114,10 +117,41 @@ func (t *trial) inAndOut(ctx context.Context, l load, file string, names [2]stri
 	}
 	for i, flag := range []int{os.O_RDONLY, os.O_WRONLY | os.O_TRUNC} {
 		if t.servers.settle(ctx); err == nil {
-			err = t.timeCommand(names[i], l, file, flag, slices.Concat(tool, commands[i]))
+			err = t.besideGets(ctx, to, names[i], func() error { return t.timeCommand(names[i], l, file, flag, slices.Concat(tool, commands[i])) })
 		}
 	}
 	return err
+}
+
+// besideGets notes how long another caller of the same gateway waits during some work.
+func (t *trial) besideGets(ctx context.Context, to target, name string, work func() error) error {
+	if !t.system.ours {
+		return work()
+	}
+	gateway, err := remote.New(remote.Options{Endpoint: to.Endpoint, Version: 1})
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
+	get := func(owner int) error {
+		_, err := remote.Call[api.Found](ctx, gateway, api.PathGet, &api.Get{Name: api.Name{Owner: fmt.Sprint("other-", owner), Key: "k"}})
+		return err
+	}
+	if err := get(0); err != nil { // which takes the lease
+		return err
+	}
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	var waits []float64
+	for err == nil && (len(done) == 0 || waits == nil) {
+		began := time.Now()
+		err = get(len(waits))
+		waits = append(waits, 1000*time.Since(began).Seconds())
+		time.Sleep(5 * time.Millisecond)
+	}
+	slices.Sort(waits)
+	t.note(name+", p99 of gets beside it, ms", waits[len(waits)*99/100])
+	return errors.Join(<-done, err)
 }
 
 // timeCommand runs one on the servers' cores, with a file as its input or its output.

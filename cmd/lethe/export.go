@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/cli/transfer"
@@ -18,6 +19,7 @@ type ExportCmd struct {
 
 // Run writes JSON Lines to standard output, and all else to standard error.
 func (c *ExportCmd) Run(ctx context.Context) error {
+	debug.SetGCPercent(400) // pages make much garbage, and few are kept
 	summaryAsJSON := c.JSON
 	c.JSON = false // a refusal must not land among the memories
 	return c.with(func(out console) (err error) {

@@ -151,13 +151,21 @@ func (r *Request) Frame() []byte { return r.AppendFrame(nil, new(codec.Coder)) }
 
 // AppendFrame appends the frame. It overwrites the Coder, and so need not allocate one.
 func (r *Request) AppendFrame(buf []byte, c *codec.Coder) []byte {
-	size := 128 // a guess, which saves growing the buffer around each value
-	for i := range r.Ops {
-		size += 32 + len(r.Ops[i].Value) + len(r.Ops[i].Embedding)
-	}
-	*c = codec.Encoder(r.appendHead(slices.Grow(buf, size)))
+	*c = codec.Encoder(r.appendHead(slices.Grow(buf, r.Size())))
 	r.Code(c)
 	return c.Buffer()
+}
+
+// Size is a guess at that of the binary form, which saves growing a buffer around each value.
+func (r *Request) Size() int {
+	size := 128
+	for i := range r.Ops {
+		op := &r.Ops[i]
+		if size += 48 + len(op.Key) + len(op.Value) + len(op.Embedding); op.Line != nil {
+			size += 192
+		}
+	}
+	return size
 }
 
 // OpKind says what an Op does.

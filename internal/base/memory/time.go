@@ -60,12 +60,12 @@ func ParseInstant(text string) (time.Time, bool) {
 	return time.Time{}, false
 }
 
-// UnmarshalText reads RFC 3339. An offset can take a time out of the years that
+// UnmarshalText is ParseInstant. An offset can take a time out of the years that
 // can be written again, and such a time is refused.
 func (t *Time) UnmarshalText(text []byte) error {
-	var parsed time.Time
-	if err := parsed.UnmarshalText(text); err != nil {
-		return err
+	parsed, ok := ParseInstant(string(text))
+	if !ok {
+		return fmt.Errorf("%.40q is not %s", text, InstantForm)
 	}
 	if year := parsed.UTC().Year(); year < 0 || year > 9999 {
 		return fmt.Errorf("the time %s is not in the years 0 to 9999", text)

@@ -43,7 +43,7 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 		return reply{}, g.unanswered(ctx, req, err)
 	}
 	defer response.Body.Close()
-	buffer := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, 1<<20)+bytes.MinRead))
+	buffer := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, 8<<20)+bytes.MinRead))
 	_, err = buffer.ReadFrom(response.Body)
 	body := buffer.Bytes()
 	switch mayLapse := response.Header.Get(api.HeaderValidFor) != ""; {

@@ -51,7 +51,7 @@ type Exported struct {
 }
 
 // A page with large embeddings must be fetched and rewritten within one validity.
-const exportPageSize = 200
+const exportPageSize, exportPageBytes = 200, 768 << 10
 
 // All exports every owner.
 func (e *Exporter) All(ctx context.Context) error {

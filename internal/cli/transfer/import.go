@@ -61,10 +61,11 @@ type Importer struct {
 }
 
 const (
-	workers       = 64
-	windowBytes   = 48 << 20                 // read but not yet saved. Where owners alternate, their batches gather in this.
-	underWayBytes = api.MaxBodyBytes + 1<<20 // sent but not yet answered
-	batchLines    = 256
+	workers     = 64
+	windowBytes = 48 << 20 // read but not yet saved. Where owners alternate, their batches gather in this.
+	// linesUnderWay are sent but not yet answered. A read waits for those that its shard has committed, so they are few.
+	linesUnderWay = 2048
+	batchLines    = 128
 	batchBytes    = 1 << 20
 )
 
@@ -113,7 +114,7 @@ func (im *Importer) Run(ctx context.Context, file io.Reader) (Imported, error) {
 	}
 	im.cluster, im.File = nodes.Cluster, cmp.Or(im.File, rand.Text())
 	group, ctx := errgroup.WithContext(ctx)
-	im.backlog, im.window, im.underWay = newBacklog(), semaphore.NewWeighted(windowBytes), semaphore.NewWeighted(underWayBytes)
+	im.backlog, im.window, im.underWay = newBacklog(), semaphore.NewWeighted(windowBytes), semaphore.NewWeighted(linesUnderWay)
 	context.AfterFunc(ctx, im.backlog.close)
 	for range workers {
 		group.Go(func() error { return im.work(ctx) })

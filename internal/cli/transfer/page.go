@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -33,6 +34,7 @@ type stretch struct {
 	owner   string
 	at      mark
 	written uint64 // every revision up to here is, by the time this stretch is
+	count   int    // of its memories when it was skimmed, or zero
 }
 
 // An exportPage has either lines to write, or older memories that must be written first.
@@ -40,7 +42,7 @@ type exportPage struct {
 	stretch
 	older      *mark
 	lines      []line
-	count      int // of the memories that were listed
+	listed     int // memories
 	bytes      int // of the reply
 	layout     memory.Hash
 	validUntil time.Duration
@@ -78,7 +80,7 @@ var errEmptyPage = errors.New("the gateway gave an empty page before the end of 
 // read prepares a page while it is valid, and asks for smaller ones if it cannot.
 func (e *Exporter) read(ctx context.Context, s stretch, prepare func(*listing) (*mark, []line)) (exportPage, error) {
 	for out := (exportPage{stretch: s}); ; {
-		size := e.pageSize.Load()
+		size := min(e.pageSize.Load(), int64(cmp.Or(s.count, exportPageSize)))
 		list := &api.List{Selection: api.Selection{Owner: s.owner, Limit: new(int(size)), WithEmbeddings: true}, Cursor: s.at.cursor}
 		take := func(reply []byte) error {
 			var page listing
@@ -90,7 +92,7 @@ func (e *Exporter) read(ctx context.Context, s stretch, prepare func(*listing) (
 			case len(page.Memories) == 0 && page.Cursor != nil:
 				return errEmptyPage
 			}
-			out.count, out.bytes, out.layout = len(page.Memories), len(reply), page.Layout
+			out.listed, out.bytes, out.layout = len(page.Memories), len(reply), page.Layout
 			out.older, out.lines = prepare(&page)
 			return nil
 		}

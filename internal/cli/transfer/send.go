@@ -36,12 +36,13 @@ type batch struct {
 func (im *Importer) launch(ctx context.Context, lines []*input, after string) *batch {
 	ctx, cancel := context.WithCancel(ctx)
 	b := &batch{lines: lines, key: rand.Text(), after: after, cancel: cancel, done: make(chan struct{})}
-	b.err = im.underWay.Acquire(ctx, weight(lines...))
+	room := min(int64(len(lines))+weight(lines...)/(8<<10), linesUnderWay) // a long line counts as several
+	b.err = im.underWay.Acquire(ctx, room)
 	go func() {
 		defer close(b.done)
 		defer cancel()
 		if b.err == nil {
-			defer im.underWay.Release(weight(lines...))
+			defer im.underWay.Release(room)
 			b.results, b.err = im.send(ctx, b)
 		}
 	}()

@@ -56,7 +56,8 @@ func (e *Exporter) walk(ctx context.Context, page exportPage) (err error) {
 		if descents > maxDescents {
 			return e.writeRest(ctx, s)
 		}
-		if err := e.writeInPages(ctx, stretch{s.owner, *page.older, s.written}, page.count); err != nil {
+		count := max(min(page.listed, page.listed*exportPageBytes/page.bytes), 1)
+		if err := e.writeInPages(ctx, stretch{s.owner, *page.older, s.written, count}); err != nil {
 			return err
 		}
 		s.written = page.older.top
@@ -64,11 +65,11 @@ func (e *Exporter) walk(ctx context.Context, page exportPage) (err error) {
 	}
 }
 
-// writeInPages cuts a stretch into pages of so many memories, and writes those.
-func (e *Exporter) writeInPages(ctx context.Context, rest stretch, count int) error {
+// writeInPages cuts a stretch into pages of its count, and writes those.
+func (e *Exporter) writeInPages(ctx context.Context, rest stretch) error {
 	var pages []stretch
 	for {
-		skim := &api.List{Selection: api.Selection{Owner: rest.owner, Limit: new(1)}, Cursor: rest.at.cursor, Offset: count - 1}
+		skim := &api.List{Selection: api.Selection{Owner: rest.owner, Limit: new(1)}, Cursor: rest.at.cursor, Offset: rest.count - 1}
 		last, err := remote.Call[listing](ctx, e.Gateway, api.PathList, skim)
 		if err != nil {
 			return err
@@ -77,7 +78,7 @@ func (e *Exporter) writeInPages(ctx context.Context, rest stretch, count int) er
 		if older == nil {
 			break
 		}
-		pages, rest.at = append(pages, stretch{rest.owner, rest.at, older.top}), *older
+		pages, rest.at = append(pages, stretch{rest.owner, rest.at, older.top, rest.count}), *older
 	}
 	pages = append(pages, rest)
 	slices.Reverse(pages)

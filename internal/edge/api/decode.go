@@ -146,17 +146,13 @@ func (d decoder) decode(in gjson.Result, out reflect.Value) *fault {
 	}
 }
 
-// eachMember calls visit for each member of an object, and refuses repeats.
+// eachMember calls visit for each member of an object.
 func eachMember(in gjson.Result, visit func(name string, member gjson.Result) *fault) (err *fault) {
 	if !in.IsObject() {
 		return mismatch("a JSON object", in)
 	}
-	seen := make(map[string]bool, 8)
 	in.ForEach(func(name, member gjson.Result) bool {
-		if seen[name.Str] {
-			err = &fault{problem: fmt.Sprintf("has the field %q twice", excerpt(name.Str))}
-		} else if err = checkString(name); err == nil {
-			seen[name.Str] = true
+		if err = checkString(name); err == nil {
 			err = visit(name.Str, member)
 		}
 		return err == nil
@@ -164,13 +160,22 @@ func eachMember(in gjson.Result, visit func(name string, member gjson.Result) *f
 	return err
 }
 
+func repeated(name string) *fault {
+	return &fault{problem: fmt.Sprintf("has the field %q twice", excerpt(name))}
+}
+
 func (d decoder) decodeStruct(in gjson.Result, out reflect.Value) *fault {
 	fields := fieldsOf(out.Type())
+	seen := make([]bool, len(fields))
 	return eachMember(in, func(name string, member gjson.Result) *fault {
 		i := slices.IndexFunc(fields, func(f field) bool { return f.name == name })
 		if i < 0 {
 			return unknownField(name, fields)
 		}
+		if seen[i] {
+			return repeated(name)
+		}
+		seen[i] = true
 		target := out.FieldByIndex(fields[i].index)
 		if member.Type == gjson.Null && target.Type() != rawType {
 			return nil
@@ -197,6 +202,9 @@ func unknownField(name string, fields []field) *fault {
 func (d decoder) decodeMap(in gjson.Result, out reflect.Value) *fault {
 	out.Set(reflect.MakeMap(out.Type()))
 	return eachMember(in, func(name string, member gjson.Result) *fault {
+		if out.MapIndex(reflect.ValueOf(name)).IsValid() {
+			return repeated(name)
+		}
 		value := reflect.New(out.Type().Elem()).Elem()
 		err := d.decode(member, value)
 		out.SetMapIndex(reflect.ValueOf(name), value)

@@ -199,5 +199,8 @@ func TestTimesAreReadAsPythonAndSQLWriteThem(t *testing.T) {
 		if err := Decode([]byte(`{"expires_at":"`+text+`"}`), &put); err != nil || !put.ExpiresAt.Equal(time.Date(2040, 1, 2, 3, 4, 5, 0, time.UTC)) {
 			t.Errorf("%s is read as %v: %v", text, put.ExpiresAt, err)
 		}
+		if err := Decode([]byte(`{"origin":{"pedigree":{"written_at":"`+text+`"}}}`), &put); err != nil || !put.Origin.Pedigree.WrittenAt.UTC().Equal(*put.ExpiresAt) {
+			t.Errorf("%s is read otherwise in a pedigree: %v", text, err)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -131,7 +132,10 @@ func sliceEncoder(item encoder) encoder {
 			if i > 0 {
 				dst = append(dst, ',')
 			}
-			dst = item(dst, v.Index(i))
+			before := len(dst)
+			if dst = item(dst, v.Index(i)); cap(dst)-len(dst) < len(dst)-before && i+1 < v.Len() {
+				dst = slices.Grow(dst, len(dst)) // append would grow a large one by only a quarter
+			}
 		}
 		return append(dst, ']')
 	}

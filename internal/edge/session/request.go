@@ -200,7 +200,7 @@ func IDOfKey(hasher memory.Hasher, key string) memory.Hash { return hasher.Text(
 
 func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 	j.attempt.ID = IDOfKey(hasher, j.IdempotencyKey)
-	ops := []byte("ops:")
+	ops := append(make([]byte, 0, j.attempt.Size()), "ops:"...)
 	for _, op := range j.Ops {
 		if j.ComputedEmbeddings {
 			op.Embedding = nil

@@ -20,6 +20,10 @@ type writes struct {
 	list   []write
 	data   []byte
 	keeper spare.Keeper
+
+	// A bit for the hash of each of the first writes, up to any that deletes a span. Only a long list has them.
+	bits   *[256]uint64
+	marked int
 }
 
 type write struct {
@@ -51,7 +55,7 @@ var errUnknownWrite = errors.New("it holds a write that this binary cannot read"
 
 // parse replaces the list with the one in data, which it keeps.
 func (ws *writes) parse(data []byte) error {
-	ws.list, ws.data = ws.list[:0], data
+	ws.list, ws.data, ws.marked = ws.list[:0], data, 0
 	for at := 0; at < len(data); {
 		k := kind(data[at])
 		at++
@@ -97,12 +101,34 @@ func (ws *writes) leaves(w write) []byte {
 
 // lookup returns what the writes leave under a key, if any changes it.
 func (ws *writes) lookup(hash uint64, key []byte) (value []byte, found bool) {
-	for _, w := range slices.Backward(ws.list) {
+	for _, w := range slices.Backward(ws.list[ws.spared(hash):]) {
 		if ws.changes(w, hash, key) {
 			return ws.leaves(w), true
 		}
 	}
 	return nil, false
+}
+
+// spared returns how many of the first writes cannot change a key. Without it, a batch that
+// looks up each key before it sets it would take quadratic time.
+func (ws *writes) spared(hash uint64) int {
+	const short = 32
+	if len(ws.list) <= short {
+		return 0
+	}
+	if ws.bits == nil {
+		ws.bits = new([256]uint64)
+	} else if ws.marked == 0 {
+		clear(ws.bits[:])
+	}
+	for ; ws.marked < len(ws.list) && ws.list[ws.marked].kind != deleteSpan; ws.marked++ {
+		marked := ws.list[ws.marked].hash
+		ws.bits[marked>>56] |= 1 << (marked % 64)
+	}
+	if ws.bits[hash>>56]&(1<<(hash%64)) != 0 {
+		return 0
+	}
+	return ws.marked
 }
 
 func (ws *writes) copyTo(b *pebble.Batch, w write) error {
@@ -116,13 +142,13 @@ func (ws *writes) copyTo(b *pebble.Batch, w write) error {
 	}
 }
 
-func (ws *writes) reset() { ws.list, ws.data = ws.list[:0], ws.keeper.Emptied(ws.data) }
+func (ws *writes) reset() { ws.list, ws.data, ws.marked = ws.list[:0], ws.keeper.Emptied(ws.data), 0 }
 
 // cut leaves the first n.
 func (ws *writes) cut(n int) {
 	if n == 0 {
 		ws.reset()
 	} else {
-		ws.list, ws.data = ws.list[:n], ws.data[:ws.list[n-1].end]
+		ws.list, ws.data, ws.marked = ws.list[:n], ws.data[:ws.list[n-1].end], min(ws.marked, n)
 	}
 }

@@ -22,6 +22,9 @@ func (req *Request) likelyLength() length {
 		if op.Kind.Writes() {
 			continue
 		}
+		if op.Kind == wire.List && op.WithEmbeddings { // as an export has them, with lookups for each
+			records += 3 * op.Limit
+		}
 		if records += max(op.Limit, 1); records > wire.ShortRecords ||
 			op.Kind != wire.Get && (op.Kind != wire.List || op.Filter != nil || op.Offset > 0) {
 			return long

@@ -10,46 +10,43 @@ import (
 // An import may have several of one owner's requests under way, and each applies only after the one that it
 // names. They can overtake each other on their way here. This puts them back in order, and so only spares a refusal.
 
-const (
-	followPatience = time.Second
-	keptImports    = 256
-)
+const followPatience = time.Second
 
-// lineup is the imports that have lately been logged, and those that wait for one.
-type lineup struct {
-	logged []memory.Hash // the latest last
-	early  []*early
-}
-
-type early struct{ w *Write } // nil once it has gone on
+// An early is an import that waits for the one before it. Its write is nil once it has gone on.
+type early struct{ w *Write }
 
 func (w *Write) follow(now time.Duration) Verdict {
-	l, after := &w.shard.lineup, w.After()
-	if after == (memory.Hash{}) || w.followed || slices.Contains(l.logged, after) {
+	s, after := w.shard, w.After()
+	if after == (memory.Hash{}) || w.followed || s.hasLogged(requestID{w.Place, after}) {
 		return Next
 	}
 	e := &early{w}
-	w.followed, l.early = true, append(l.early, e)
-	w.shard.Loop.At(now+followPatience, func(now time.Duration) { l.resume(e, now) })
+	w.followed, s.early = true, append(s.early, e)
+	s.Loop.At(now+followPatience, func(now time.Duration) { s.resumeEarly(e, now) })
 	return Wait
 }
 
-// add takes a write that has just been logged.
-func (l *lineup) add(w *Write, now time.Duration) {
-	if w.Ops[0].Line == nil {
-		return
+func (s *Shard) hasLogged(r requestID) bool {
+	if _, waits := s.logged.ids[r]; waits {
+		return true
 	}
-	l.logged = append(l.logged[max(len(l.logged)-keptImports, 0):], w.ID)
-	for _, e := range l.early {
+	b := s.Store.Batch()
+	defer func() { s.log.Stop(b.Discard()) }()
+	return s.log.State().RemembersKeyed(b, r.place, r.id)
+}
+
+// callFollowers comes once a write has been logged.
+func (w *Write) callFollowers(now time.Duration) {
+	for _, e := range w.shard.early {
 		if e.w.After() == w.ID {
-			w.shard.Loop.At(now, func(now time.Duration) { l.resume(e, now) })
+			w.shard.Loop.At(now, func(now time.Duration) { w.shard.resumeEarly(e, now) })
 		}
 	}
 }
 
-func (l *lineup) resume(e *early, now time.Duration) {
+func (s *Shard) resumeEarly(e *early, now time.Duration) {
 	if w := e.w; w != nil {
-		e.w, l.early = nil, slices.DeleteFunc(l.early, func(other *early) bool { return other == e })
+		e.w, s.early = nil, slices.DeleteFunc(s.early, func(other *early) bool { return other == e })
 		w.Run(now)
 	}
 }

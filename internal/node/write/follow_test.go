@@ -29,6 +29,7 @@ func TestImportsThatOvertakeEachOtherApplyInOrder(t *testing.T) {
 	l.commit()
 	fourth := l.sendLine(4, 3, nil)
 	l.commit()
+	l.expect(fourth, nil) // without a wait
 	l.loop.Pass(2 * time.Second)
 	for i, c := range []*call{first, second, third, fourth} {
 		if got := l.expect(c, nil).Results[0].Revision; got != uint64(i+1) {

@@ -73,7 +73,7 @@ func (w *Write) Run(now time.Duration) {
 	case goOn, logRefusal:
 		if w.propose(&w.entry, w, now) {
 			w.shard.logged.add(w)
-			w.shard.lineup.add(w, now)
+			w.callFollowers(now)
 		}
 	case logStandIn:
 		w.propose(&wire.Entry{Kind: wire.TimeEntry, Time: w.entry.Time}, standIn{w}, now)

@@ -87,7 +87,7 @@ type Shard struct {
 	evidence *evidence.Shipper
 
 	logged    logged
-	lineup    lineup
+	early     []*early
 	answering map[requestID]bool    // the batches that read and write, from their proposal to their answer
 	holds     map[memory.Hash]*hold // by the owner's place
 	looking   map[string][]*Write   // the owners with a look on disk under way, and the writes for their next

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard/imports"
 	"github.com/lanternway/lethe/internal/wire"
@@ -28,6 +29,11 @@ func (w *writing) checkAfter() (refusal *memory.Error, err error) {
 		}
 	}
 	return refusal, err
+}
+
+// RemembersKeyed reports whether a request with an idempotency key has had its outcome. The reader goes with the State.
+func (s *State) RemembersKeyed(r kv.Reader, place, id memory.Hash) bool {
+	return s.findRequest(r, nil, &s.work.Windows, place, id, 0, s.time) != nil
 }
 
 var errUnsettled = memory.Errorf(memory.Unavailable, "the import waits until every shard, and any backup target, has noted its source; try again, and see `lethe status` if that lasts")

@@ -43,6 +43,9 @@ type Import struct {
 	records   memory.Hasher // makes its RecordIDs
 	vacant    bool
 
+	inHand     candidate
+	lineInHand wire.Line
+
 	// Below store floor 5.
 	exposed *exposure            // nil until a line needs it
 	closed  map[memory.Hash]bool // by scope, as far as looked up
@@ -170,10 +173,11 @@ type candidate struct {
 	formerOwners []string // in store version 4; none unless it is from elsewhere, and has the name that its exporter gave it
 }
 
-// candidateOf copies a line, so that judging may change it.
+// candidateOf copies a line, so that judging may change it. The next call overwrites the copy.
 func (im *Import) candidateOf(op *wire.Op) *candidate {
-	c := &candidate{Op: *op}
-	c.Line, c.Lifetime = new(*op.Line), memory.Lifetime{Deadline: op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, im.entry.Time))}
+	c := &im.inHand
+	*c, im.lineInHand = candidate{Op: *op}, *op.Line
+	c.Line, c.Lifetime = &im.lineInHand, memory.Lifetime{Deadline: op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, im.entry.Time))}
 	return c
 }
 
