@@ -17,7 +17,7 @@ import (
 // evaluate the writes that follow, only for what that leaves in the caches.
 const (
 	maxScouts      = 16
-	maxScoutedSize = 64 << 10
+	maxScoutedSize = 16 << 10 // to evaluate more twice, as of an import, costs more than the reads that it spares
 	// A job that took longer for each entry may have waited for the disk, so the next one checks.
 	slowEntry = 40 * time.Microsecond
 )

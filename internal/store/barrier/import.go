@@ -35,5 +35,5 @@ func encodePedigree(p *memory.Pedigree) []byte {
 	if p == nil {
 		return nil
 	}
-	return codec.Append(nil, p)
+	return codec.Append(make([]byte, 0, 64), p)
 }

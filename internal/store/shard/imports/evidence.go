@@ -108,8 +108,11 @@ func (im *Import) lastImport(names []memory.Name) (last *erase.Imported) {
 
 // noteLine keeps the evidence of a line that has applied.
 func (im *Import) noteLine(line *wire.Line, c *candidate, imported *erase.Imported) {
-	place := im.owner.Place()
-	im.entry.Batch.Set(layout.Imported(place, im.entry.Erases.Scope(c.Namespace, c.Key)), codec.Append(nil, imported))
+	place, scope := im.owner.Place(), im.entry.Erases.Scope(c.Namespace, c.Key)
+	im.encoded = codec.Append(im.encoded[:0], imported)
+	if im.entry.Batch.Set(layout.Imported(place, scope), im.encoded); im.allScopes != nil {
+		im.allScopes[scope] = true
+	}
 	if im.noteClusters(line) || im.imports.Last != im.entry.Time {
 		im.imports.First, im.imports.Last = cmp.Or(im.imports.First, im.entry.Time), im.entry.Time
 		im.entry.Batch.Set(layout.Imports(place), codec.Append(nil, &im.imports))

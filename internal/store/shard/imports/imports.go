@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
@@ -39,12 +40,14 @@ type Import struct {
 	epoch     uint64 // the owner's, before the request
 	imports   erase.Imports
 	unsettled wire.Marks
-	here      memory.Hash   // the cluster
-	records   memory.Hasher // makes its RecordIDs
+	here      memory.Hash          // the cluster
+	records   memory.Hasher        // makes its RecordIDs
+	allScopes map[memory.Hash]bool // that have evidence, if the owner had none before the request
 	vacant    bool
 
 	inHand     candidate
 	lineInHand wire.Line
+	encoded    []byte
 
 	// Below store floor 5.
 	exposed *exposure            // nil until a line needs it
@@ -54,9 +57,12 @@ type Import struct {
 
 // Begin comes before any of the request's operations.
 func Begin(e Evidence, req *wire.Request, entry Entry) (*Import, *memory.Error) {
-	im := &Import{Evidence: e, entry: entry, req: req, epoch: e.owner.Epoch(), imports: e.Summary(), closed: map[memory.Hash]bool{}, formers: map[string]bool{}}
+	im := &Import{Evidence: e, entry: entry, req: req, epoch: e.owner.Epoch(), closed: map[memory.Hash]bool{}, formers: map[string]bool{}}
 	im.here = wire.ClusterHash(e.rules.Hasher)
 	im.records = wire.RecordHasher(im.here.String())
+	if !e.load(layout.Imports(e.owner.Place()), &im.imports) {
+		im.allScopes = map[memory.Hash]bool{}
+	}
 	formers := len(e.names().FormerRoots(req.Owner))
 	if slices.ContainsFunc(req.Ops, func(op wire.Op) bool {
 		return op.Line != nil && op.Line.Copies() && !op.Line.IsNotice() && op.Line.FormerPlaces < formers

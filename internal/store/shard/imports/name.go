@@ -89,12 +89,20 @@ func latestPut(taken *erase.Imported) memory.Time {
 // lastTaken returns the evidence of the newest content that lines have brought under any of the names, or nil.
 func (im *Import) lastTaken(names []memory.Name) (last *erase.Imported) {
 	for i := 0; i < len(names) && im.imports.First != 0; i++ {
-		found := im.importedAs(im.entry.Erases.Scope(names[i].Namespace, names[i].Key))
+		found := im.takenAs(im.entry.Erases.Scope(names[i].Namespace, names[i].Key))
 		if found != nil && (last == nil || latestPut(found) > latestPut(last) || latestPut(found) == latestPut(last) && found.IsAfter(last)) {
 			last = found
 		}
 	}
 	return last
+}
+
+// takenAs spares an owner's first import a look in the store for each line.
+func (im *Import) takenAs(scope memory.Hash) *erase.Imported {
+	if im.allScopes != nil && !im.allScopes[scope] {
+		return nil
+	}
+	return im.importedAs(scope)
 }
 
 // isOfLastSource reports whether the last line was read from the same record, which both clusters may have re-keyed since.
