@@ -64,8 +64,8 @@ const (
 	workers     = 64
 	windowBytes = 48 << 20 // read but not yet saved. Where owners alternate, their batches gather in this.
 	// linesUnderWay are sent but not yet answered. A read waits for those that its shard has committed, so they are few.
-	linesUnderWay = 2048
-	batchLines    = 128
+	linesUnderWay = 1024
+	batchLines    = 256
 	batchBytes    = 1 << 20
 )
 

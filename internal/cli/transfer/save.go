@@ -10,7 +10,7 @@ import (
 )
 
 // chainLength is how many of one owner's batches may be under way. Their shard then never waits for the next.
-const chainLength = 4
+const chainLength = 3
 
 // A turn saves one owner's lines in order. A batch is atomic, so one bad line
 // fails it; batches then shrink until that line stands alone, and grow again.
