@@ -316,7 +316,7 @@ func (b *batch) applyRecord(s *Store) error {
 			s.apply(c)
 		} else if w.inRun != applied {
 			applied = w.inRun
-			s.setTail(s.tails.get(w.place).withRun(*applied))
+			s.setTail(s.tails.get(w.place).withRun(*applied, s.sizes.tail/3))
 		}
 	})
 	for _, place := range b.hurried {
@@ -355,7 +355,11 @@ func (s *Store) apply(c *change) {
 }
 
 func (s *Store) setTail(t tail) {
-	if s.tails.set(t); t.size() > s.sizes.tail {
+	limit := s.sizes.tail
+	if t.closed > t.frozen {
+		limit = s.sizes.rewrittenTail()
+	}
+	if s.tails.set(t); t.size() > limit {
 		s.hurry(t.place)
 	}
 }

@@ -152,6 +152,7 @@ func (f *folding) fold(changes []entry) (left []entry) {
 // not go to a page again.
 func (f *folding) ration(changes []entry) (taken, paged, left []entry) {
 	pages, touched, last := f.head.pages, 0, -1
+	most := max(maxRewrites, 2*sizeOf(changes)/f.sizes.page) // many rows may replace about as many
 	for _, e := range slices.Backward(changes) {
 		if page := pages.find(e.Revision); page < pages.len() && !f.head.rows.has(e.Revision) {
 			if f.spared != 0 && e.Revision >= f.spared {
@@ -161,7 +162,7 @@ func (f *folding) ration(changes []entry) (taken, paged, left []entry) {
 			if page != last {
 				touched, last = touched+1, page
 			}
-			if touched > maxRewrites {
+			if touched > most {
 				left, f.unfinished = append(left, e), true
 				f.highestLeft = max(f.highestLeft, e.Revision)
 				continue

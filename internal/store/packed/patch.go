@@ -16,6 +16,8 @@ const (
 	// Where the two differ, the next anchorBytes are looked for in the old ones, up to reachBytes on.
 	anchorBytes = 8
 	reachBytes  = 512
+	// Most are near, where the search is several times as fast.
+	nearBytes = 64
 )
 
 func appendPatch(patch, from, to []byte) []byte {
@@ -33,7 +35,11 @@ func appendPatch(patch, from, to []byte) []byte {
 // nextInCommon returns where a stretch begins that both have, or else the end of to.
 func nextInCommon(from, to []byte) (inFrom, inTo int) {
 	for ; inTo+anchorBytes <= len(to); inTo += anchorBytes / 2 {
-		if inFrom = bytes.Index(from[:min(len(from), reachBytes)], to[inTo:inTo+anchorBytes]); inFrom < 0 {
+		reach := nearBytes
+		if inTo >= nearBytes/2 {
+			reach = reachBytes
+		}
+		if inFrom = bytes.Index(from[:min(len(from), reach)], to[inTo:inTo+anchorBytes]); inFrom < 0 {
 			continue
 		}
 		for inFrom > 0 && inTo > 0 && from[inFrom-1] == to[inTo-1] {

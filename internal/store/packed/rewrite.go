@@ -31,6 +31,10 @@ func (w writtenUpTo) after(before uint64, withPatches bool) writtenUpTo {
 	return w
 }
 
+// rewrittenTail is how long the tail of an owner may grow while it is being rewritten. Each
+// fold of a large owner also writes its head and much of its index, so those should be few.
+func (s sizes) rewrittenTail() int { return max(s.tail, min(8*s.tail, int(s.tails/8))) }
+
 var spareRewrites = sync.Pool{New: func() any { return new([]byte) }}
 
 func (b *batch) RewriteRow(place memory.Hash, was Row, bytes []byte) {

@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -87,5 +88,41 @@ func TestARekeyWritesEachRowOnce(t *testing.T) {
 	s.SetRekeying(false)
 	if appended += settle(s); appended > before*5/4 || onDisk() > before*9/8 {
 		t.Errorf("for %d bytes it has appended %d, and left %d", before, appended, onDisk())
+	}
+}
+
+// BenchmarkRekey rewrites 100,000 rows of 400 bytes, and reports what that appends to segments.
+func BenchmarkRekey(b *testing.B) {
+	const rows, batchRows = 100_000, 1000
+	for _, each := range []int{100, 5000, rows} {
+		b.Run(fmt.Sprint(each, " to an owner"), func(b *testing.B) {
+			s, appended := must(Open(memkv.New(), Options{MemoryBytes: 512 << 20})), 0
+			s.SetRekeying(true)
+			rowAt := func(revision, layout int) Row {
+				name := memory.Name{Owner: "o", Namespace: memory.NewNamespace(fmt.Sprint(layout)), Key: fmt.Sprint(revision)}
+				return rowOf(uint64(revision), memory.UntilErased, name, revision, 400)
+			}
+			for i := range rows {
+				batch := s.Batch()
+				batch.SetRow(memory.Hash{byte(i / each), byte(i / each >> 8), 1}, rowAt(1+i%each, 0))
+				must(0, batch.Commit())
+				settle(s)
+			}
+			s.Tidy()
+			settle(s)
+			for layout := 0; b.Loop(); layout++ {
+				for i := rows; i > 0; {
+					batch, place := s.Batch(), memory.Hash{byte((i - 1) / each), byte((i - 1) / each >> 8), 1}
+					for range min(each, batchRows) {
+						i--
+						batch.RewriteRow(place, rowAt(1+i%each, layout), rowAt(1+i%each, layout+1).Bytes)
+					}
+					batch.Rewritten(place, i%each == 0)
+					must(0, batch.Commit())
+					appended += settle(s)
+				}
+			}
+			b.ReportMetric(float64(appended)/float64(b.N*rows), "B/row")
+		})
 	}
 }

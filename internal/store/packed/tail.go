@@ -17,26 +17,35 @@ import (
 type tail struct {
 	place  memory.Hash
 	runs   []run // oldest first
-	frozen int   // so many are being written back, and take no more
+	frozen int   // so many are being written back
+	closed int   // so many take no more: those, and any up to the last long run of rewrites
 }
 
 // with adds a change. A put goes to the end of the last run. Any other change starts a
 // run, and runs of like length merge, so that they stay few.
 func (t tail) with(e *entry) tail {
 	runs := append(make([]run, 0, len(t.runs)+1), t.runs...)
-	if len(runs) == t.frozen || e.Revision <= runs[len(runs)-1].top() {
+	if len(runs) == t.closed || e.Revision <= runs[len(runs)-1].top() {
 		runs = append(runs, run{})
 	}
 	runs[len(runs)-1].append(e)
 	return t.merging(runs)
 }
 
-// withRun adds many changes at once.
-func (t tail) withRun(r run) tail { return t.merging(append(slices.Clip(t.runs), r)) }
+// withRun adds many changes at once. A run of longBytes is not copied again.
+func (t tail) withRun(r run, longBytes int) tail {
+	if t.runs = append(slices.Clip(t.runs), r); len(r.rows) < longBytes {
+		t = t.merging(t.runs)
+	}
+	if len(t.runs[len(t.runs)-1].rows) >= longBytes {
+		t.closed = len(t.runs)
+	}
+	return t
+}
 
 func (t tail) merging(runs []run) tail {
 	last := len(runs) - 1
-	for ; last > t.frozen && 2*runs[last].len() > runs[last-1].len(); last-- {
+	for ; last > t.closed && 2*runs[last].len() > runs[last-1].len(); last-- {
 		runs[last-1], runs[last] = runOf(overlay(runs[last].entries(), runs[last-1].entries())), run{}
 	}
 	t.runs = runs[:last+1]
@@ -111,7 +120,7 @@ func (ts *tails) set(t tail) {
 // freeze returns the runs that a write-back is to take.
 func (ts *tails) freeze(place memory.Hash) []run {
 	t := ts.get(place)
-	t.frozen = len(t.runs)
+	t.frozen, t.closed = len(t.runs), len(t.runs)
 	ts.set(t)
 	return t.runs
 }
@@ -119,7 +128,7 @@ func (ts *tails) freeze(place memory.Hash) []run {
 // release drops them, once they are on disk.
 func (ts *tails) release(place memory.Hash) {
 	t := ts.get(place)
-	ts.set(tail{place: place, runs: slices.Clone(t.runs[t.frozen:])})
+	ts.set(tail{place: place, runs: slices.Clone(t.runs[t.frozen:]), closed: t.closed - t.frozen})
 }
 
 // snapshot returns a copy of a stripe, in constant time.
