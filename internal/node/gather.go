@@ -14,10 +14,9 @@ import (
 // This file joins package rounds to the node.
 
 // schedule has a group log its proposals in this turn, or at the end of the round.
-func (g *group) schedule(p *proposal, now time.Duration) {
+func (g *group) schedule(p write.Proposer, now time.Duration) {
 	n := g.node
-	rides := (p.kind == wire.SweepEntry || p.kind == wire.MigrateEntry) && len(n.inRound) > 0 // no caller waits for those
-	if rides || g.endsTurn(p.write, now) && n.round.Join(n.syncer.Busy(), now) {
+	if g.endsTurn(p, now) && n.round.Join(n.syncer.Busy(), now) {
 		g.replica.Defer()
 		n.inRound = append(n.inRound, g)
 		return

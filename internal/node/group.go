@@ -194,7 +194,7 @@ func (g *group) propose(e *wire.Entry, now time.Duration, p proposal) bool {
 		return false
 	}
 	g.proposals, g.proposed = append(g.proposals, p), p.id
-	g.schedule(&p, now)
+	g.schedule(p.write, now)
 	return true
 }
 
