@@ -46,6 +46,7 @@ type result struct {
 	place          memory.Hash
 	root           []byte
 	added, dropped []extent
+	heirs          []loaded
 }
 
 // OfPass reports whether the Job is one that Pause would hold back.
@@ -66,6 +67,9 @@ func (j *Job) Run() {
 		}
 		if j.err == nil {
 			j.err = j.store.appender.flush(j.store.keys)
+		}
+		if j.err == nil {
+			j.copyHeirs()
 		}
 	})
 }
@@ -179,18 +183,30 @@ func (j *Job) logProgress(b kv.Batch) {
 // heirs is how many of an owner's new values, from its newest down, are cached for each old one that was.
 const heirs = 3
 
+// copyHeirs spares the loop that work.
+func (j *Job) copyHeirs() {
+	for i := range j.results {
+		r, warm := &j.results[i], 0
+		for _, at := range r.dropped {
+			if _, cached := j.store.values.get(cacheKey{r.place, at.id()}, false); cached {
+				warm++
+			}
+		}
+		for _, at := range r.added[max(len(r.added)-heirs*warm, 0):] {
+			r.heirs = append(r.heirs, loaded{at, bytes.Clone(j.store.appender.added(at))})
+		}
+	}
+}
+
 // follow keeps the cache in step.
 func (j *Job) follow() {
 	values := &j.store.values
 	for _, r := range j.results {
-		warm := 0
 		for _, at := range r.dropped {
-			if values.forget(cacheKey{r.place, at.id()}) {
-				warm++
-			}
+			values.forget(cacheKey{r.place, at.id()})
 		}
-		for i := max(len(r.added)-heirs*warm, 0); i < len(r.added); i++ {
-			values.add(cacheKey{r.place, r.added[i].id()}, bytes.Clone(j.store.appender.added(r.added[i])))
+		for _, heir := range r.heirs {
+			values.add(cacheKey{r.place, heir.at.id()}, heir.value)
 		}
 		j.store.roots.set(r.place, r.root)
 	}

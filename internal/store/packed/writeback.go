@@ -125,7 +125,11 @@ func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 }
 
 func (s *Store) newJob(now func(place memory.Hash) memory.Time, before uint64) *Job {
-	s.appender.reset(max(2*maxJobPages*s.sizes.page, int(s.sizes.tails/32)))
+	spare := max(2*maxJobPages*s.sizes.page, int(s.sizes.tails/32))
+	if s.passes.rekeying {
+		spare += s.sizes.rewrittenTail() * 3 / 2
+	}
+	s.appender.reset(spare)
 	return &Job{store: s, now: now, before: before, drops: s.writeBack.drops}
 }
 
