@@ -103,7 +103,7 @@ func (d *Departure) readOwner(w *blockWriter, o *owner, step int) (next int, who
 		p := piece{place: o.place}
 		switch {
 		case step < pages.len():
-			page := o.page(pages.at(step).at)
+			page := o.nextPage(step)
 			if p.kind, p.rows = pagePiece, d.living(page, changes); p.rows.len() < page.len() {
 				p.postings = netOf(append(postingsOf(o.place, page.entries()), postingsOf(o.place, p.rows.entries())...))
 			}

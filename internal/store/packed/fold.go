@@ -66,11 +66,15 @@ func (f *folding) foldedInVictim() (found bool) {
 	return found
 }
 
+func (f *folding) folds(weight int) bool {
+	return weight > f.foldsAt() || f.root.lapsing.due(f.now, f.thorough) || f.thorough && f.root.recentHides || f.foldedInVictim()
+}
+
 func (f *folding) writeBack(tail []run) {
 	changes, before := f.changes(tail), f.root.bytes()
 	f.drop(f.root.recent)
 	changes = f.withoutLapsed(changes, f.root.top)
-	if f.weight(changes) > f.foldsAt() || f.root.lapsing.due(f.now, f.thorough) || f.thorough && f.root.recentHides || f.foldedInVictim() {
+	if f.folds(f.weight(changes)) {
 		changes = f.fold(changes)
 	}
 

@@ -45,28 +45,14 @@ func (j *Job) Help() {
 	from := source{store: j.store, keys: keys, roots: latest, passing: true}
 	for ; found && !from.failed(); i, found = j.claim() {
 		if i%expectedAtOnce == 0 {
-			j.expect(&from, i)
+			j.expectTails(&from, i)
 		}
-		j.writeTail(j.folding(&from, j.places[i]), j.tails[i])
+		j.writeTail(new(j.folding(&from, j.places[i])), j.tails[i])
 	}
 	err := from.end(keys.Commit())
 	j.hands.mu.Lock()
 	defer j.hands.mu.Unlock()
 	j.err = cmp.Or(j.err, err)
-}
-
-// A call's read waits behind the values of at most so many owners.
-const expectedAtOnce = 32
-
-// expect asks the disk for what the next owners will need.
-func (j *Job) expect(from *source, first int) {
-	for i := first; i < min(first+expectedAtOnce, len(j.places)); i++ {
-		f := folding{owner: owner{source: from, place: j.places[i]}, sizes: j.store.sizes}
-		f.openRoot()
-		if f.expect(f.root.recent); int(f.root.recent.size)+bytesIn(j.tails[i]) > f.foldsAt() {
-			f.expect(f.root.head)
-		}
-	}
 }
 
 func (j *Job) claim() (i int, found bool) {

@@ -74,10 +74,10 @@ func (j *Job) Run() {
 	})
 }
 
-func (j *Job) folding(from *source, place memory.Hash) *folding {
-	f := &folding{
+func (j *Job) folding(from *source, place memory.Hash) folding {
+	f := folding{
 		owner: owner{source: from, place: place}, sizes: j.store.sizes, now: j.now(place),
-		thorough: j.cursor.thorough && j.cursor.kind == clearing, victims: j.cursor.victims, spared: j.cursor.spared,
+		thorough: j.cursor.thorough && j.cursor.kind == clearing, victims: j.cursor.victims,
 	}
 	if j.pass != nil {
 		f.now = min(f.now, j.cursor.began(place))
@@ -109,24 +109,46 @@ func (j *Job) runOnSnapshot() error {
 const maxLooks = 16 << 10
 
 func (j *Job) runPass(from *source) {
-	looks := 0
+	var due []*folding
+	looks, f := 0, new(folding)
 	for key, value := range from.keys.Scan(layout.RootsFrom(j.cursor.from)) {
-		if place := layout.PlaceIn(key); place != j.cursor.from {
-			j.cursor.from, j.cursor.spared = place, 0
-		}
-		if looks++; looks > maxLooks || j.spent() || from.failed() {
-			return
-		}
-		f := j.folding(from, j.cursor.from)
-		if f.setRoot(value); j.cursor.kind == clearing && f.hasGarbage() || f.liesInVictim() {
-			f.writeBack(nil)
-			if j.include(f); f.unfinished {
-				j.cursor.spared = f.highestLeft + 1
+		*f = j.folding(from, layout.PlaceIn(key))
+		if looks++; looks > maxLooks || len(due) == expectedAtOnce {
+			if !j.writeAll(due) || !j.reach(f) || looks > maxLooks {
 				return
 			}
+			due = due[:0]
+		}
+		if f.setRoot(value); j.cursor.kind == clearing && f.hasGarbage() || f.liesInVictim() {
+			f.expectValues(0)
+			f.root.shares = bytes.Clone(f.root.shares)
+			due, f = append(due, f), new(folding)
 		}
 	}
-	j.passEnded = true
+	j.passEnded = j.writeAll(due)
+}
+
+// reach takes the pass up to an owner, and reports whether the Job goes on there.
+func (j *Job) reach(f *folding) bool {
+	if f.place != j.cursor.from {
+		j.cursor.from, j.cursor.spared = f.place, 0
+	}
+	f.spared = j.cursor.spared
+	return !j.spent() && !f.failed()
+}
+
+func (j *Job) writeAll(due []*folding) (done bool) {
+	for _, f := range due {
+		if !j.reach(f) {
+			return false
+		}
+		f.writeBack(nil)
+		if j.include(f); f.unfinished {
+			j.cursor.spared = f.highestLeft + 1
+			return false
+		}
+	}
+	return true
 }
 
 // Commit finishes the Job, on the loop.

@@ -21,7 +21,7 @@ func (f *folding) rewritePages(changes []entry) (table pageTable) {
 			table, gathered = f.seal(table, gathered).with(ref), gathered[:0]
 			continue
 		}
-		page := f.page(ref.at)
+		page := f.nextPage(i)
 		rows := page.entries()
 		f.toggles = append(f.toggles, postingsOf(f.place, rows)...)
 		f.drop(ref.at)

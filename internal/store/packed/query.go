@@ -194,7 +194,7 @@ func (d *descent) step(o *owner, f *filter, cursors []cursor) []cursor {
 	case findPage:
 		d.findPage(o, f)
 	case openPage:
-		cursors[len(cursors)-1] = f.cursor(o.page(o.head.pages.at(d.page).at))
+		cursors[len(cursors)-1] = f.cursor(o.nextPage(d.page))
 		d.bound, d.next = o.head.pages.top(d.page-1), findPage
 	}
 	return cursors

@@ -82,6 +82,7 @@ type owner struct {
 	hasRoot, hasHead bool
 	// Sweeps and searches look up one row after another, mostly in the same values.
 	lastRecent, lastPage loaded
+	walk                 walk
 }
 
 type loaded struct {
@@ -109,13 +110,6 @@ func (o *owner) load(at extent) []byte {
 		cache.add(key, value)
 	}
 	return value
-}
-
-// expect has the disk fetch a value that is about to be loaded.
-func (o *owner) expect(at extent) {
-	if _, cached := o.store.values.get(cacheKey{o.place, at.id()}, false); !cached && at.segment != 0 {
-		o.store.keys.ExpectRead(at.segment, at.offset, at.size)
-	}
 }
 
 func (o *owner) check(whole bool, what string) bool {
