@@ -10,7 +10,6 @@ from . import _decoding, _erases
 from ._clock import MAX_VALIDITY, Validity
 from ._decoding import Answer, answer
 from ._errors import LetheError, OutcomeUnknownError, error_for
-from ._json import are_plain
 from ._messages import QuickRead
 from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
 from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
@@ -57,9 +56,13 @@ def _result(owner: str, op: Operation, reply: Answer, validity: Validity) -> Any
     return result
 
 
+def _is_scope(owner: object, namespace: object) -> bool:
+    return isinstance(owner, str) and isinstance(namespace, (list, tuple))
+
+
 def _usual_read(session: Session, read: QuickRead, decode: Callable[[bytes, Validity], T]) -> Plan[T]:
-    """Spares a read without options the way through an Operation, which would add a fifth to its cost."""
-    options = Options(reads=True, quick=read, plain=True)
+    """Spares a read without options the way through an Operation, which would add a tenth to its cost."""
+    options = Options(reads=True, quick=read)
     return session._call("/v1/memories/" + read.verb, {"owner": read.owner, **read.body}, decode, options)
 
 
@@ -173,9 +176,9 @@ def get(
     valid_for: float | None = None,
 ) -> Plan[Found]:
     """Reads one memory. Here and in list and search, refresh_ttl starts the lifetime of what is read over."""
-    if not (with_embeddings or refresh_ttl) and valid_for is None and are_plain(owner, key, namespace):
+    if not (with_embeddings or refresh_ttl) and valid_for is None and _is_scope(owner, namespace):
         name = owner, tuple(namespace), key
-        read = QuickRead(owner, "get", {"namespace": name[1], "key": key}, 1)
+        read = QuickRead(owner, "get", {"namespace": [*namespace], "key": key}, 1)
         return _usual_read(session, read, lambda data, valid: _named(_decoding.found(answer(data), valid), name))
     op = Get(namespace, key, with_embeddings=with_embeddings, refresh_ttl=refresh_ttl)
     return single(session, owner, op, valid_for=valid_for)
@@ -206,10 +209,10 @@ def list_page(
         and not (offset or with_embeddings or refresh_ttl)
         and type(limit) is int
         and 0 < limit < MAX_RECORDS
-        and are_plain(owner, "", namespace)
+        and _is_scope(owner, namespace)
     ):
         scope = tuple(namespace)
-        read = QuickRead(owner, "list", {"namespace": scope, "limit": limit}, limit)
+        read = QuickRead(owner, "list", {"namespace": [*namespace], "limit": limit}, limit)
         return _usual_read(
             session, read, lambda data, valid: _within(_decoding.page(answer(data), valid), owner, scope)
         )

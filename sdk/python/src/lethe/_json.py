@@ -1,4 +1,4 @@
-"""JSON, mostly by the standard library. That refuses to write what JSON cannot hold, and reads all that it can."""
+"""JSON. The standard library is the judge: it refuses what JSON cannot hold, and reads all that it can."""
 
 import json
 from collections.abc import Mapping
@@ -12,7 +12,6 @@ from ._errors import InvalidRequestError, TooLargeError
 Json = dict[str, Any]
 
 _MAX_BODY = 8 << 20
-_TEXT = {str}
 
 
 class BodyTooLargeError(TooLargeError):
@@ -43,14 +42,18 @@ def _plain(value: object) -> Json:
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_plain)
 
 
-def are_plain(owner: object, key: object, namespace: object) -> bool:
-    """Whether msgspec would write these names as the standard library does. It takes bytes and sets, for example."""
-    return isinstance(namespace, (list, tuple)) and _TEXT.issuperset(map(type, (owner, key, *namespace)))
-
-
-def encode(body: Json, plain: bool = False) -> bytes:
+def _quickly(body: Json) -> bytes | None:
+    """msgspec would write NaN as null, and a set as a list. So its work counts only if it reads back the same."""
     try:
-        data = msgspec.json.encode(body) if plain else _ENCODER.encode(body).encode()
+        data = msgspec.json.encode(body)
+        return data if msgspec.json.decode(data) == body else None
+    except Exception:
+        return None
+
+
+def encode(body: Json) -> bytes:
+    try:
+        data = _quickly(body) or _ENCODER.encode(body).encode()
     except (TypeError, ValueError, RecursionError) as cause:
         raise InvalidRequestError(f"the request cannot be written as JSON: {cause}") from cause
     if len(data) > _MAX_BODY:  # a gateway would hang up on it, which leaves a write in doubt

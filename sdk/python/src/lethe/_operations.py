@@ -21,6 +21,11 @@ Order = Literal["key", "-key"]
 """By the keys' bytes in UTF-8, rising or falling."""
 
 
+def _labels(namespace: Namespace) -> list[str]:
+    """A body with a tuple would be written the slow way."""
+    return [*namespace] if isinstance(namespace, tuple) else namespace
+
+
 def _if_set(**fields: object) -> Json:
     """Keeps the rare fields out of most requests, since each costs both ends time."""
     return {name: value for name, value in fields.items() if value is not None}
@@ -51,7 +56,7 @@ class Get:
     decode = staticmethod(_decoding.found)
 
     def body(self) -> Json:
-        body: Json = {"namespace": self.namespace, "key": self.key}
+        body: Json = {"namespace": _labels(self.namespace), "key": self.key}
         if self.with_embeddings or self.refresh_ttl:
             body |= {"with_embeddings": self.with_embeddings, "refresh_ttl": self.refresh_ttl}
         return body
@@ -71,7 +76,7 @@ class _Selection:
     decode = staticmethod(_decoding.page)
 
     def selection(self) -> Json:
-        body: Json = {"namespace": self.namespace, "limit": self.limit}
+        body: Json = {"namespace": _labels(self.namespace), "limit": self.limit}
         if self.filter is not None or self.offset != 0:
             body |= {"filter": self.filter, "offset": self.offset}
         if self.with_embeddings or self.refresh_ttl:
@@ -124,7 +129,7 @@ class _Write:
     decode = staticmethod(_decoding.written)
 
     def terms(self) -> Json:
-        body: Json = {"namespace": self.namespace, "key": self.key}
+        body: Json = {"namespace": _labels(self.namespace), "key": self.key}
         if self.ttl is not None:
             body["ttl_seconds"] = self.ttl.total_seconds() if isinstance(self.ttl, timedelta) else self.ttl
         if self.expires_at is not None:
@@ -133,7 +138,9 @@ class _Write:
             body["expires_at"] = self.expires_at.isoformat()
         if self.keep_until_erased:
             body["keep_until_erased"] = self.keep_until_erased
-        return body | _if_set(if_revision=self.if_revision, if_epoch=self.if_epoch)
+        if self.if_revision is not None or self.if_epoch is not None:
+            body |= {"if_revision": self.if_revision, "if_epoch": self.if_epoch}
+        return body
 
 
 @dataclass(slots=True)
@@ -167,17 +174,22 @@ class Put(_Write):
 
     def body(self) -> Json:
         body = self.terms() | {"value": self.value, "index": self.index}
-        based_on = [{"namespace": namespace, "key": key, "epoch": epoch} for namespace, key, epoch in self.based_on]
+        if self.expires_with is not None:
+            body["expires_with"] = _labels(self.expires_with)
+        if self.embedding is not None:
+            body["embedding"] = _vector(self.embedding)
+        if len(self.more_embeddings):
+            body["more_embeddings"] = [_vector(each) for each in self.more_embeddings]
+        if self.derived_from:
+            body["derived_from"] = [{"namespace": _labels(labels), "key": key} for labels, key in self.derived_from]
+        if self.keep_sources:
+            body["keep_sources"] = self.keep_sources
+        if self.based_on:
+            body["based_on"] = [
+                {"namespace": _labels(labels), "key": key, "epoch": epoch} for labels, key, epoch in self.based_on
+            ]
         return body | _if_set(
-            expires_with=self.expires_with,
-            embedding=_vector(self.embedding),
-            more_embeddings=[_vector(each) for each in self.more_embeddings] or None,
-            derived_from=[{"namespace": namespace, "key": key} for namespace, key in self.derived_from] or None,
-            keep_sources=self.keep_sources or None,
-            if_owner_epoch=self.if_owner_epoch,
-            if_sources_epoch=self.if_sources_epoch,
-            if_owner_id=self.if_owner_id,
-            based_on=based_on or None,
+            if_owner_epoch=self.if_owner_epoch, if_sources_epoch=self.if_sources_epoch, if_owner_id=self.if_owner_id
         )
 
 
@@ -198,7 +210,7 @@ class Check:
     decode = staticmethod(_decoding.written)
 
     def body(self) -> Json:
-        return {"namespace": self.namespace, "key": self.key} | _if_set(if_revision=self.if_revision)
+        return {"namespace": _labels(self.namespace), "key": self.key} | _if_set(if_revision=self.if_revision)
 
 
 @dataclass(slots=True)
@@ -213,7 +225,7 @@ class EraseKey:
     decode = staticmethod(_decoding.erased)
 
     def body(self) -> Json:
-        return {"scope": "key", "namespace": self.namespace, "key": self.key}
+        return {"scope": "key", "namespace": _labels(self.namespace), "key": self.key}
 
 
 Operation = Get | List | Search | Put | Touch | Check | EraseKey

@@ -85,8 +85,6 @@ class Options(Struct):
     valid_for: float | None = None
     idempotency_key: str | None = None
     quick: QuickRead | None = None
-    plain: bool = False
-    """Whether the body holds only strings and integers."""
 
 
 class Session:
@@ -144,7 +142,7 @@ class Session:
         self._leaders = Leaders(len(self._endpoints))
 
     def _call(self, path: str, body: Json, decode: Callable[[bytes, Validity], T], options: Options) -> Plan[T]:
-        data, skew, headers = encode(body, options.plain), self._skew, self._headers_for(options)
+        data, skew, headers = encode(body), self._skew, self._headers_for(options)
         owner, kind = str(body.get("owner", "")), (options.writes, options.scans)
         allowed = self._timeout * (_SCAN_FACTOR if options.scans and not options.writes else 1)
         # A silent gateway must leave time to ask another.

@@ -99,7 +99,7 @@ def _firsts(reads: list[Read]) -> list[Read]:
 
 
 def as_json(name: Name) -> Json:
-    return {"namespace": name[0], "key": name[1]}
+    return {"namespace": [*name[0]], "key": name[1]}
 
 
 class Run:
