@@ -29,7 +29,7 @@ interface Party {
 }
 
 export class Together {
-  readonly #gathering = new Map<string, Party>();
+  #gathering = new Map<string, Party>();
 
   /** A call that is aborted leaves at once, and the request goes on for the others. */
   join(gateway: Gateway, read: QuickRead, headers: Headers, timeoutMs: number, signal?: AbortSignal): Promise<Share> {
@@ -69,7 +69,8 @@ export class Together {
     headers: Headers,
     timeoutMs: number,
   ): Promise<void> {
-    this.#gathering.clear();
+    // A cleared map is linked to its later tables, which would keep every reply until a full collection.
+    this.#gathering = new Map();
     let shares: Share[] = [];
     try {
       if (reads.length > 1) {
