@@ -1,3 +1,5 @@
+import { performance } from "node:perf_hooks";
+
 /** The longest that a reply can be relied on. */
 export const MAX_VALIDITY_MS = 750;
 

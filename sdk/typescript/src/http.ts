@@ -1,5 +1,6 @@
 // HTTP on plain sockets. Node's own client and undici each took more CPU than all the rest of a call (journal/doors.md).
 
+import { Buffer } from "node:buffer";
 import net from "node:net";
 import tls from "node:tls";
 import { type Headers, type Reply, ReplyReader } from "./replies.js";

@@ -21,17 +21,18 @@ export class Leaders {
     if (node === undefined) return undefined;
     const known = this.#gateways.get(node);
     for (const gateway of known === undefined ? this.#strangers : [known]) {
-      if (performance.now() >= this.#shunnedUntil[gateway]!) return gateway;
+      const until = this.#shunnedUntil[gateway];
+      if (!until || performance.now() >= until) return gateway;
     }
   }
 
   answered(gateway: number, owner: string, route: string | undefined): void {
     this.#strangers.delete(gateway);
     if (!route) return;
-    const nodes = route.split(" ");
+    const space = route.indexOf(" ");
     if (this.#recent.size >= OWNERS) [this.#recent, this.#earlier] = [new Map<string, string>(), this.#recent];
-    this.#gateways.set(nodes[0]!, gateway);
-    this.#recent.set(owner, nodes[1] ?? nodes[0]!);
+    this.#gateways.set(route.slice(0, space), gateway);
+    this.#recent.set(owner, route.slice(space + 1));
   }
 
   failed(gateway: number, tookMs: number): void {

@@ -1,5 +1,7 @@
 // Reads HTTP/1.1's replies. It is strict: whatever leaves the end of a reply in doubt is an error.
 
+import { Buffer } from "node:buffer";
+
 /** By their names in lower case. */
 export type Headers = Record<string, string>;
 
@@ -14,7 +16,16 @@ export interface Reply {
 
 const MAX_HEAD = 64 << 10;
 const STATUS = /^HTTP\/1\.([01]) ([1-5]\d\d)(?: |\r\n|$)/;
-const HEEDED = /\r\n(content-length|transfer-encoding|connection|retry-after|lethe-[\w-]+):([^\r\n]*)/gi;
+const NAMES = [
+  "content-length",
+  "lethe-valid-for-ms",
+  "lethe-route",
+  "lethe-date",
+  "connection",
+  "transfer-encoding",
+  "retry-after",
+];
+const HEEDED = new RegExp(`\r\n(${NAMES.join("|")}):(.*)`, "gi");
 
 const broken = (what: string) => new Error(`the reply is not HTTP: it has ${what}`);
 
@@ -70,8 +81,8 @@ export class ReplyReader {
     if (this.#status < 200) return;
     const headers: Headers = (this.#headers = {});
     for (let field; (field = HEEDED.exec(head));) {
-      const name = field[1]!.toLowerCase();
-      headers[name] = name in headers ? `${headers[name]},${field[2]}` : field[2]!.trim();
+      const name = NAMES[NAMES.indexOf(field[1]!.toLowerCase())]!; // a constant is a much quicker key
+      headers[name] = headers[name] === undefined ? field[2]!.trim() : `${headers[name]},${field[2]}`;
     }
     const { "content-length": length, "transfer-encoding": coding, connection } = headers;
     if (length !== undefined && (coding !== undefined || !/^\d{1,15}$/.test(length))) throw broken("no clear length");

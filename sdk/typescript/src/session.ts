@@ -1,9 +1,11 @@
 // Retries and validity.
 
+import { Buffer } from "node:buffer";
 import { randomUUID } from "node:crypto";
 import { readFileSync, statSync } from "node:fs";
 import { hostname } from "node:os";
 import { basename, join } from "node:path";
+import { performance } from "node:perf_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Budget } from "./budget.js";
 import { MAX_VALIDITY_MS, Stopwatch, Validity } from "./clock.js";

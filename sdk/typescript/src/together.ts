@@ -1,6 +1,7 @@
 // Sends the quick reads of one owner that begin together as one batch.
 // This lies below the retries. Each call gets what it would have got alone, and judges that for itself.
 
+import { nextTick } from "node:process";
 import type { Gateway, Headers, NoReply, Reply } from "./http.js";
 import type { Json } from "./wire.js";
 
@@ -45,7 +46,7 @@ export class Together {
       });
       this.#gathering.set(terms, party);
       // From a microtask, the next tick comes once all the promises that are ready have run.
-      queueMicrotask(() => process.nextTick(() => void this.#leave(founded, gateway, headers, timeoutMs)));
+      void Promise.resolve().then(() => nextTick(() => void this.#leave(founded, gateway, headers, timeoutMs)));
     }
     party.reads.push(read);
     party.records += read.records;
@@ -74,7 +75,7 @@ export class Together {
     let shares: Share[] = [];
     try {
       if (reads.length > 1) {
-        const operations = reads.map(({ verb, body }) => ({ [verb]: { ...body, owner: undefined } }));
+        const operations = reads.map(asOperation);
         const batch = JSON.stringify({ owner: reads[0]!.body.owner, operations });
         const outcome = await gateway.post("/v1/memories/batch", headers, batch, timeoutMs, controller?.signal);
         shares = shareOut(outcome, reads.length);
@@ -84,6 +85,11 @@ export class Together {
     }
     settles.forEach((settle, i) => settle(shares[i]));
   }
+}
+
+function asOperation({ verb, body }: QuickRead): Json {
+  const read = { ...body, owner: undefined };
+  return verb === "get" ? { get: read } : { list: read };
 }
 
 /** Gives nothing if the batch may have failed because of one of its reads. */

@@ -38,8 +38,15 @@ export function encode(request: object): Json {
   return body;
 }
 
-const snakeCase = (name: string) =>
-  name === name.toLowerCase() ? name : name.replace(/[A-Z]/g, (letter) => "_" + letter.toLowerCase());
+const snakeCases = new Map<string, string>();
+
+function snakeCase(name: string): string {
+  const known = snakeCases.get(name);
+  if (known) return known;
+  const made = name.replace(/[A-Z]/g, (letter) => "_" + letter.toLowerCase());
+  if (snakeCases.size < 256) snakeCases.set(name, made);
+  return made;
+}
 
 const isText = (label: unknown) => typeof label === "string";
 
