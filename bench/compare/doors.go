@@ -140,17 +140,19 @@ func (t *trial) tryDoors(ctx context.Context, sdk string, seed uint64) error {
 func (t *trial) tryDoor(ctx context.Context, sdk string, where []string, seed uint64) error {
 	t.rota.yield()
 	var callers []*caller
-	for i := range t.shape.processes {
+	for range t.shape.processes {
 		c, err := t.startCaller(ctx, sdk, where)
 		if err != nil {
 			return err
 		}
 		defer c.stop()
+		callers = append(callers, c)
+	}
+	for i, c := range callers {
 		c.script = newScript(fmt.Sprint(t.current, "-", i), t.shape.owners/t.shape.processes, rand.NewPCG(seed, uint64(i)))
 		if err := c.ask(map[string]any{"load": c.script.load()}, new(any)); err != nil {
 			return err
 		}
-		callers = append(callers, c)
 	}
 	if err := t.settle(ctx); err != nil {
 		return err

@@ -148,7 +148,7 @@ class Store:
     store: Any
 
     async def open(self) -> None:
-        self.store.setup()
+        pass
 
     async def read(self, owner: str, lists: list[str], gets: list[Json]) -> list[Any]:
         pages = [self.store.search(("memories", owner, namespace), limit=20) for namespace in lists]
@@ -189,6 +189,7 @@ class PostgresStore(Store):
 
     def load(self, records: list[Json]) -> None:
         """A batch of the store's would give them all one time, and so no order."""
+        self.store.setup()  # here, since the processes load one at a time
         self.store.conn.cursor().executemany(
             "insert into store values (%s, %s, %s, now(), clock_timestamp(), now() + interval '1 day', 1440)",
             [(f"memories.{r['owner']}.{r['namespace']}", r["key"], json.dumps(r["value"])) for r in records],
