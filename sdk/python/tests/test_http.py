@@ -6,6 +6,7 @@ import socket
 import threading
 
 import pytest
+import uvloop
 
 from lethe import UnavailableError
 from lethe._async_http import AsyncPool
@@ -16,7 +17,7 @@ OK = b"HTTP/1.1 200 OK\r\nlethe-valid-for-ms: 50\r\n"
 WHOLE = OK + b"Content-Length: 2\r\n\r\nhi"
 
 
-@pytest.fixture(params=["blocking", "asyncio"])
+@pytest.fixture(params=["blocking", "asyncio", "uvloop"])
 def send(request):
     async def opened():
         pool = AsyncPool(None)
@@ -31,7 +32,7 @@ def send(request):
         with contextlib.closing(BlockingPool(None)) as pool:
             yield pool.send
     else:
-        with asyncio.Runner() as runner:
+        with asyncio.Runner(loop_factory=uvloop.new_event_loop if request.param == "uvloop" else None) as runner:
             pool = runner.run(opened())
             yield lambda request: runner.run(later(pool, request))
 

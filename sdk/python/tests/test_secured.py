@@ -15,7 +15,7 @@ from langgraph_sdk import get_sync_client
 from mcp import Client, StdioServerParameters
 from mcp.client.streamable_http import streamable_http_client
 
-from lethe import ForbiddenError, Lethe, StaleEpochError, UnauthenticatedError, UnavailableError
+from lethe import ForbiddenError, Lethe, Put, StaleEpochError, UnauthenticatedError, UnavailableError
 from lethe.langgraph import LetheStore
 
 
@@ -65,6 +65,13 @@ def test_the_client(secured, connect):
             connect(secured.url, api_key=wrong, ca=secured.ca).list("ana")
     with pytest.raises(UnavailableError, match="certificate"):
         connect(secured.url, api_key=secured.key, timeout=300).list("ana")
+
+
+def test_requests_and_replies_larger_than_a_sockets_buffer(secured, connect):
+    lethe, value = connect(secured.url, api_key=secured.key, ca=secured.ca), "🍵 tea" * 120_000
+    lethe.batch("ana", [Put(["large"], str(i), value, ttl=60) for i in range(7)])
+    assert lethe.get("ana", ["large"], "6").memory.value == value
+    lethe.erase_namespace("ana", ["large"])
 
 
 def test_a_gateway_that_is_not_trusted_is_left(secured, connect, endpoint, owner):

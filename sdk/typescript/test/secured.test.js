@@ -45,6 +45,15 @@ test("the client", async () => {
   });
 });
 
+test("requests and replies larger than a socket's buffer", async () => {
+  const [lethe, scope] = [new Lethe({ endpoint, apiKey, ca }), { owner: "ana", namespace: ["large"] }];
+  const value = "🍵 tea".repeat(120_000);
+  const operations = [..."0123456"].map((key) => ({ put: { namespace: ["large"], key, value, ttlSeconds: 60 } }));
+  await lethe.batch({ owner: "ana", operations });
+  assert.equal((await lethe.get({ ...scope, key: "6" })).memory.value, value);
+  await lethe.eraseNamespace(scope);
+});
+
 test("the environment", async (t) => {
   t.after(() => delete process.env.LETHE_TLS);
   for (const path of [caFile, join(cwd, "gateway")]) {

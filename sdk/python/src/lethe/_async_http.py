@@ -7,14 +7,14 @@ import ssl
 import sys
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator
-from typing import cast
+from typing import Any, cast
 from weakref import WeakSet
 
 from ._http import CONNECTIONS, READ_BYTES, not_connected
 from ._messages import NoReply, Reply, ReplyReader, Request, Server, route, serialize
 from ._together import Together
 
-_NEXT_ADDRESS_AFTER = 0.25  # seconds, of a host that has several
+_RACE_ADDRESSES: dict[str, Any] = {"happy_eyeballs_delay": 0.25}  # of a host that has several
 _IDLE_FOR = 15  # seconds, after which a firewall may have dropped a connection in silence
 
 
@@ -129,7 +129,7 @@ class AsyncPool:
                 server.port,
                 ssl=self._tls if server.secure else None,
                 server_hostname=server.host.rstrip(".") if server.secure else None,
-                happy_eyeballs_delay=_NEXT_ADDRESS_AFTER,
+                **(_RACE_ADDRESSES if isinstance(self._loop, asyncio.BaseEventLoop) else {}),  # uvloop cannot
             )
         if transport.is_closing() or os.getpid() != self._pid:  # after a fork it is the parent's too
             transport.abort()
