@@ -49,10 +49,11 @@ def test_each_gets_its_own_result_from_one_request(request, gateway, proxy, owne
         lambda client, owner: client.get(owner, [], "a", valid_for=0.75, refresh_ttl=True),
         lambda client, owner: client.list(owner, valid_for=0.75, filter={"a": 1}),
         lambda client, owner: client.list(owner, valid_for=0.75, limit=199),
+        lambda client, owner: client.list(owner, valid_for=0.75, offset=1),
         lambda client, owner: client.search(owner, valid_for=0.75, query="a"),
         lambda client, owner: client.put(owner, [], "c", 1, ttl=60),
     ],
-    ids=["owner", "validity", "renewal", "filter", "large", "search", "write"],
+    ids=["owner", "validity", "renewal", "filter", "large", "offset", "search", "write"],
 )
 def test_what_goes_alone(proxy, owner, call):
     results = at_once(AsyncLethe(proxy.url), get(owner, "a"), get(owner, "b"), lambda client: call(client, owner))

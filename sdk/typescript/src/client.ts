@@ -169,7 +169,8 @@ export class Lethe {
     const renews = !!body.refresh_ttl;
     const scans = verb === "search" || !!(body.filter ?? body.order);
     const records = verb === "get" ? 1 : Number(body.limit ?? DEFAULT_LIMIT);
-    const quick = !scans && !renews && records > 0 && records < MAX_RECORDS && typeof body.owner === "string";
+    const small = !body.offset && !body.with_embeddings && records > 0 && records < MAX_RECORDS;
+    const quick = !scans && !renews && small && typeof body.owner === "string";
     const kind = { reads: true, renews, scans, quick: quick ? { verb, body, records } : undefined };
     return await this.#session.call("/v1/memories/" + verb, body, decode, kind, options);
   }

@@ -39,6 +39,7 @@ for (const [what, call] of Object.entries({
   "a renewal": (lethe, owner) => lethe.list({ owner, refreshTtl: true }, long),
   "a filtered list": (lethe, owner) => lethe.list({ owner, filter: { a: 1 } }, long),
   "a large list": (lethe, owner) => lethe.list({ owner, limit: 199 }, long),
+  "a list with an offset": (lethe, owner) => lethe.list({ owner, offset: 1 }, long),
   "a search": (lethe, owner) => lethe.search({ owner, query: "a" }, long),
   "a write": (lethe, owner) => lethe.put({ owner, namespace: [], key: "c", value: 1, ttlSeconds: 60 }),
 })) {

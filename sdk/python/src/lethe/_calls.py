@@ -74,7 +74,8 @@ def single(
 
     path = "/v1/erase" if isinstance(op, EraseKey) else "/v1/memories/" + op.verb
     body, options = op.body(), _options((op,), valid_for, idempotency_key)
-    if not (options.writes or options.scans or options.renews) and isinstance(owner, str):
+    slow = options.writes or options.scans or options.renews or body.get("offset") or body.get("with_embeddings")
+    if not slow and isinstance(owner, str):
         records = body.get("limit", 1)
         if isinstance(records, int) and 0 < records < MAX_RECORDS:
             options.quick = QuickRead(owner, op.verb, body, records)
