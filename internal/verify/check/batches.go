@@ -34,6 +34,7 @@ func (o *owner) checkFailedRead(call *Call, i int, own *request) {
 		o.violate(call.End, []Promise{Linearizable}, "an operation failed alone, but it is no read beside writes").cite(call)
 	case code == memory.NotRepeatable:
 		o.test(Linearizable, ReadNotRepeated)
+	case code == memory.Conflict && o.mayBeBoundedByTwin(call, op):
 	case code != memory.NameRetired || !o.mayBeRetired(call, op):
 		o.violate(call.End, []Promise{Linearizable}, "a read of a batch got %s, but nothing can have caused that", code).cite(call)
 	}
