@@ -27,11 +27,6 @@ func (c *ImportCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer input.Close()
-	if c.Name == "" {
-		if c.Name, err = transfer.NameOf(input); err != nil {
-			return err
-		}
-	}
 	return c.with(func(out console) error {
 		var ticker show.Ticker
 		importer := transfer.Importer{

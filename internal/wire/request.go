@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -126,6 +127,9 @@ func (r *Request) Code(c *codec.Coder) {
 	codec.String(c, &r.Owner)
 	codec.Int(c, &r.Validity)
 	count := 0
+	if c.Decoding() {
+		r.Ops = slices.Grow(r.Ops, opsAhead(c.Buffer()))
+	}
 	codec.Each(c, &r.Ops, func(op *Op, c *codec.Coder) {
 		count++
 		c.Require(count <= MaxOps)
@@ -144,6 +148,12 @@ func (r *Request) Code(c *codec.Coder) {
 			}
 		}
 	}
+}
+
+// opsAhead believes a count as far as the Ops take at most a few times their input. They are large, and dear to move.
+func opsAhead(input []byte) int {
+	count, _ := binary.Uvarint(input)
+	return int(min(count, MaxOps, uint64(len(input)/128)))
 }
 
 // Frame returns the request as a frame.

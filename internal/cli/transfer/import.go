@@ -43,7 +43,7 @@ func (c Imported) Lines() int {
 // each owner's lines apply in the order of the file.
 type Importer struct {
 	Gateway *remote.Gateway
-	// File names an export from below store floor 5. It is drawn at random if it is empty.
+	// File names an export from below store floor 5. If it is empty, the first line that needs it sets it.
 	File      string
 	SameNames bool // as in client.Line
 	// Neither callback runs beside another call of either.
@@ -73,7 +73,8 @@ const (
 type input struct {
 	api.RawLine
 	owner   string
-	foreign bool // another cluster has exported it
+	foreign bool   // another cluster has exported it
+	file    string // if it goes by that
 }
 
 // weight is about the memory that lines take.
@@ -89,16 +90,22 @@ var ErrEmpty = errors.New("the input has no lines, so nothing was imported; chec
 
 // NameOf returns a File for an input by a hash of its bytes, or none for one that can be read only once.
 func NameOf(input io.Reader) (string, error) {
-	file, ok := input.(*os.File)
-	if !ok {
+	file, _ := input.(*os.File)
+	if info, _ := file.Stat(); info == nil || !info.Mode().IsRegular() {
 		return "", nil
-	}
-	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
-		return "", err
 	}
 	sum := sha256.New()
 	_, err := io.Copy(sum, io.NewSectionReader(file, 0, math.MaxInt64))
 	return hex.EncodeToString(sum.Sum(nil)[:16]), err
+}
+
+func (im *Importer) name(input io.Reader) (_ string, err error) {
+	if im.File == "" {
+		im.File, err = NameOf(input)
+		im.File = cmp.Or(im.File, rand.Text())
+	}
+	im.needsName.Store(err == nil)
+	return im.File, err
 }
 
 // NeedsName reports whether any line has gone by File.
@@ -112,7 +119,7 @@ func (im *Importer) Run(ctx context.Context, file io.Reader) (Imported, error) {
 	if err != nil {
 		return Imported{}, err
 	}
-	im.cluster, im.File = nodes.Cluster, cmp.Or(im.File, rand.Text())
+	im.cluster = nodes.Cluster
 	group, ctx := errgroup.WithContext(ctx)
 	im.backlog, im.window, im.underWay = newBacklog(), semaphore.NewWeighted(windowBytes), semaphore.NewWeighted(linesUnderWay)
 	context.AfterFunc(ctx, im.backlog.close)
@@ -148,7 +155,11 @@ func (im *Importer) deal(ctx context.Context, file io.Reader) error {
 			if put, err := raw.Decode(); err == nil && !im.SameNames && first.provesJoin(&put) {
 				return fmt.Errorf("stopped at line %d: %w", line.Number, ErrJoined)
 			}
-			im.needsName.CompareAndSwap(false, line.foreign)
+			if line.foreign {
+				if line.file, err = im.name(file); err != nil {
+					return err
+				}
+			}
 		}
 		if err := im.window.Acquire(ctx, weight(line)); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -57,7 +58,7 @@ func (im *Importer) send(ctx context.Context, b *batch) ([]api.Judged, error) {
 			return nil, err
 		}
 		if line.foreign {
-			body.File, body.SameNames = im.File, im.SameNames
+			body.File, body.SameNames = cmp.Or(line.file, body.File), im.SameNames
 		}
 	}
 	var reply api.Results[api.Judged]
