@@ -12,7 +12,7 @@ import (
 // A node shares itself fairly among the calls that it has read, but not among those in its sockets.
 // A queue there makes every tenant wait, and every reply lapse. So this process keeps its excess
 // here, at gates whose limits follow the wait that the node reports. The time that calls take
-// would not do: a slow link, a slow disk or a queue in this very process lengthens that too.
+// counts only as a last resort: a slow link, a slow disk or a queue in this very process lengthens that too.
 
 // A kind of call has a lane of its own to each node, since it waits for its own things there.
 type kind uint8
@@ -30,12 +30,14 @@ var laneNames = [...]string{shortRead: "node_reads", write: "node_writes", bulk:
 const (
 	laneLimit, leastLaneLimit = 8192, 128
 	nodeWaitTarget            = 15 * time.Millisecond
+	tookLasts                 = 5 * time.Second // one of thousands of processes hears from a node seldom
 	laneGrace                 = admit.NodeGrace
 )
 
 type lane struct {
 	*admit.Gate
 	steered bool
+	path    *path
 	heard   lately
 	took    atomic.Int64 // by a call that was served then
 }
@@ -67,6 +69,7 @@ func (s *Session) laneTo(address string, k kind) *lane {
 				Now: s.host.Elapsed, Limit: laneLimit, Least: leastLaneLimit, OneOfMany: true, Target: nodeWaitTarget, Grace: laneGrace,
 			})
 		}
+		node[shortRead].path = new(path)
 		found, _ = s.lanes.LoadOrStore(address, node)
 	}
 	return &found.(*nodeLanes)[k]
@@ -78,8 +81,32 @@ func (l *lane) answered(response *wire.Response, took, now time.Duration) {
 		l.took.Store(int64(took))
 	}
 	if l.steered && response.Timed {
-		l.Observe(response.Waited)
+		l.Observe(max(response.Waited, l.path.queued(took, now)))
 	}
+}
+
+// A path is the way of short reads to a node and back. The node cannot see a queue of replies on its own
+// link, but they would lapse there and be read again, so that the link never cleared. Other lanes have none.
+type path struct{ quickest, until atomic.Int64 }
+
+const quickestLasts = time.Minute
+
+// queued returns how much longer than the quickest a read has taken, if that puts replies at risk.
+func (p *path) queued(took, now time.Duration) time.Duration {
+	if p == nil {
+		return 0
+	}
+	if took >= wire.MaxValidity {
+		return took
+	}
+	if int64(took) < p.quickest.Load() || int64(now) > p.until.Load() {
+		p.quickest.Store(int64(took))
+		p.until.Store(int64(now + quickestLasts))
+	}
+	if excess := took - time.Duration(p.quickest.Load()); excess > patience {
+		return excess
+	}
+	return 0
 }
 
 // working reports whether the node is still serving calls, so that one which is overdue
@@ -87,6 +114,14 @@ func (l *lane) answered(response *wire.Response, took, now time.Duration) {
 func (l *lane) working(overdue, now time.Duration) bool {
 	took := time.Duration(l.took.Load())
 	return l.steered && l.heard.ago(now) < max(patience, took) && overdue < 2*took
+}
+
+// lastTook is zero unless a reply has come lately.
+func (l *lane) lastTook(now time.Duration) time.Duration {
+	if l.heard.ago(now) > tookLasts {
+		return 0
+	}
+	return time.Duration(l.took.Load())
 }
 
 // Gates sums up each kind of lane over all nodes, for metrics.

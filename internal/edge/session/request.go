@@ -215,6 +215,9 @@ func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 }
 
 func (j *dataJob) appendFrame(buf []byte, c *Call) []byte {
+	if l := c.seat.lane; c.demand.kind == shortRead && j.Validity == 0 && l != nil && l.Limit() < laneLimit { // it is congested
+		j.attempt.Validity = max(j.attempt.Validity, min(2*l.lastTook(c.now), wire.MaxValidity))
+	}
 	if c.session.timesCalls.Load() {
 		if j.attempt.Timeout = c.budget; c.timeout != 0 {
 			j.attempt.Timeout = max(min(c.budget, c.started+c.timeout-c.now), 1)

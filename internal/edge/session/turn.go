@@ -112,7 +112,11 @@ func (s *seat) hasItsTurn() bool { return s.turn != nil && s.turn.over.Load() }
 // work. More attempts would then only feed the queue, and keep it going for ever.
 func (c *Call) queued() bool {
 	i := slices.IndexFunc(c.flights, func(f flight) bool { return f.address == c.seat.address })
-	return i >= 0 && c.seat.lane.working(c.now-c.flights[i].resendAt, c.now)
+	if i < 0 {
+		return false
+	}
+	f, l := c.flights[i], c.seat.lane
+	return l.working(c.now-f.resendAt, c.now) || l.steered && c.now-f.sent < min(2*l.lastTook(c.now), firstResend)
 }
 
 // maxCalls bounds a process's memory while nodes are silent.
