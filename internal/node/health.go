@@ -13,6 +13,9 @@ import (
 // A node is sick while one of its waits is long, and also sickTimes as long as at most of its peers.
 // So where all are slow none is sick, and no shard moves in vain. A sick node gives up its shards.
 // It takes them back one at a time, after a probation that grows with each relapse.
+//
+// A busy node may only have too much to do, and so would any peer that got all its shards. So it is
+// judged sooner, and gives up a part at a time for as long as its waits stay long.
 const (
 	sickTimes = 4
 
@@ -21,6 +24,10 @@ const (
 	longestProbation = 5 * time.Minute
 	relapseWithin    = 10 * time.Minute // of a probation's end
 	takesBackEvery   = 500 * time.Millisecond
+
+	busyLasts  = time.Second // a wait that is sickTimes as long as a long one
+	shedsEvery = time.Second
+	shedsParts = 4
 
 	unknown time.Duration = -1
 )
@@ -55,6 +62,12 @@ type health struct {
 	probation       time.Duration
 	wellAt          time.Duration // when that ends
 	backBy          time.Duration // when it leads all its shards again
+
+	busy   bool // when it was last well
+	waning bool // only its averages are still long
+	shedAt time.Duration
+	keeps  int // shards, until the next shedding
+	part   int
 }
 
 func average(old, sample, step, over time.Duration) time.Duration {
@@ -82,6 +95,9 @@ func (n *Node) judgeHealth(now time.Duration) {
 	// A node that leads nothing sends few heartbeats, but each of its ticks shows as much.
 	h.waits[wire.TripSign] = max(link.Trip, h.late)
 	lingers := false
+	if h.waning = true; h.state <= replica.Recovering {
+		h.busy = n.hosting.Mood() == wire.Busy
+	}
 	for sign := range wire.Signs {
 		if sign != wire.TripSign {
 			h.waits[sign] = average(h.waits[sign], latest[sign], step, signs[sign].averaged)
@@ -94,7 +110,10 @@ func (n *Node) judgeHealth(now time.Duration) {
 		}
 		// An average stays high for a while after a stall that is over.
 		h.longSince[sign] = cmp.Or(h.longSince[sign], now)
-		h.sickBy[sign] = h.sickBy[sign] || now-h.longSince[sign] >= signs[sign].lasts && latest[sign] >= signs[sign].long
+		lasted, still := now-h.longSince[sign], latest[sign] >= signs[sign].long
+		swamped := h.busy && lasted >= busyLasts && min(latest[sign], h.waits[sign]) >= sickTimes*signs[sign].long
+		h.sickBy[sign] = h.sickBy[sign] || lasted >= signs[sign].lasts && still || swamped
+		h.waning = h.waning && !(h.sickBy[sign] && still)
 	}
 	was := h.state
 	if lingers && was != replica.Well { // with its shards gone, what ails it shows less
@@ -177,6 +196,32 @@ func (h *health) mailLeft(now time.Duration) {
 	}
 }
 
+func ownsLead(g *group) bool {
+	return g.id != wire.ControlGroup && g.replica.Leading() && g.replica.Preferred == g.replica.Self
+}
+
+// shardsToKeep returns how many of its own shards an overworked node leads on. Those of others go at once.
+func (n *Node) shardsToKeep(now time.Duration) int {
+	h := &n.health
+	if h.state != replica.Overworked || !h.busy {
+		h.part = 0
+		return 0
+	}
+	if h.part == 0 {
+		h.keeps = 0
+		for _, g := range n.groups {
+			if g.id != wire.ControlGroup && g.replica.Leading() {
+				h.keeps++
+			}
+		}
+		h.part = max((h.keeps+shedsParts-1)/shedsParts, 1)
+	} else if h.waning || now < h.shedAt+shedsEvery {
+		return h.keeps
+	}
+	h.keeps, h.shedAt = h.keeps-h.part, now
+	return h.keeps
+}
+
 func (n *Node) tellReplicas(now time.Duration) {
 	h := &n.health
 	backAt := h.wellAt
@@ -184,11 +229,15 @@ func (n *Node) tellReplicas(now time.Duration) {
 	if h.sickFor > 0 {
 		sturdier = func(id wire.NodeID) bool { return 2*n.peer(id).health.said.SickFor < h.sickFor }
 	}
+	keeps := n.shardsToKeep(now)
 	for _, g := range n.groups {
 		r := g.replica
 		r.Sturdier = sturdier
 		if r.Health, r.Syncing = h.state, n.syncer.SyncingFor(now); h.probation == 0 {
 			continue
+		}
+		if keeps > 0 && ownsLead(g) {
+			r.Health, keeps = replica.Recovering, keeps-1
 		}
 		until := g.shunnedUntil
 		if r.Preferred == n.cfg.ID {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -243,4 +244,27 @@ func TestANodeThatIsBehindInOneShardLeadsNoOther(t *testing.T) {
 		t.Error("the planner would not wait for it")
 	}
 	c.until("it leads again", func() bool { return behind.vitals().Leading >= 4 && !c.status().Nodes[behind.id-1].Ails() })
+}
+
+func TestABusyNodeGivesUpOnlyWhatItCannotCarry(t *testing.T) {
+	longtest.Mark(t)
+	for _, carries := range []int{6, 0} {
+		var c *cluster
+		c = newCurrentCluster(t, 3, func(cfg *node.Config) {
+			cfg.Shards, cfg.LogEntries, cfg.DigestEvery = 24, 0, time.Hour
+			cfg.CPU = func() time.Duration { return cmp.Or(c, new(cluster)).now }
+		})
+		c.wait(5 * time.Second)
+		c.aimAt(1)
+		m := c.members[1]
+		for range 60 {
+			if m.cure(); m.vitals().Leading > carries {
+				m.mailDelay = 100 * time.Millisecond
+			}
+			c.busy(100 * time.Millisecond)
+		}
+		if leads := m.vitals().Leading; leads != carries {
+			t.Errorf("it can carry %d of its 8 shards, and leads %d", carries, leads)
+		}
+	}
 }

@@ -270,6 +270,8 @@ func (r *Replica) tickLeader(now time.Duration) {
 		r.offer(now, func(f *follower) bool {
 			return f.id == r.Preferred && now-f.wellSince >= wait && r.willing(f, now)
 		})
+	case l.gaveUpLease && !r.QuorumReads: // in a transfer that failed; only a new term has a lease again
+		r.offer(now, func(f *follower) bool { return now-f.wellSince >= SettleFor && r.willing(f, now) })
 	}
 }
 

@@ -269,3 +269,20 @@ func TestHandingBackWaitsUntilBulkIsApplied(t *testing.T) {
 	g.run(time.Second)
 	g.wantServing(2)
 }
+
+// Without a lease, each read would wait for a heartbeat on its node's loop for the rest of the term.
+func TestALeaderWhoseTransferFailedGetsALeaseAgain(t *testing.T) {
+	g := newGroup(t)
+	m := g.members[1]
+	g.intercept = func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgTimeoutNow }
+	m.Health = replica.Overworked
+	g.run(5 * replica.BeatEvery)
+	m.Health = replica.Well
+	if g.run(1500 * time.Millisecond); !m.Ready() || m.ServesAt(g.now+replica.BeatEvery) {
+		t.Fatal("it has not kept the group and lost its lease")
+	}
+	g.intercept = nil
+	if g.run(10 * time.Second); !m.ServesAt(g.now + replica.BeatEvery) {
+		t.Fatal("it still has no lease")
+	}
+}
