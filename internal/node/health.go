@@ -113,7 +113,7 @@ func (n *Node) judgeHealth(now time.Duration) {
 		lasted, still := now-h.longSince[sign], latest[sign] >= signs[sign].long
 		swamped := h.busy && lasted >= busyLasts && min(latest[sign], h.waits[sign]) >= sickTimes*signs[sign].long
 		h.sickBy[sign] = h.sickBy[sign] || lasted >= signs[sign].lasts && still || swamped
-		h.waning = h.waning && !(h.sickBy[sign] && still)
+		h.waning = h.waning && (!h.sickBy[sign] || !still)
 	}
 	was := h.state
 	if lingers && was != replica.Well { // with its shards gone, what ails it shows less
