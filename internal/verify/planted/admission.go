@@ -16,9 +16,21 @@ var admissionBugs = []bug{
 		test:    test{"base/admit", "TestClassesShareByWeight"},
 	},
 	{
+		name: "full-link-unseen", promise: check.Available,
+		mistake: "A client goes only by the wait that a node reports, and not by replies that queue on its link.",
+		edits:   []edit{{"edge/session/lanes.go", `node[shortRead].path = new(path)`, ``}},
+		test:    test{"edge/session", "TestAFullLinkCarriesFewRepliesThatLapse"},
+	},
+	{
+		name: "busy-node-sheds-all", promise: check.Available,
+		mistake: "A node that has a little too much to do gives all its shards to its peers.",
+		edits:   []edit{{"node/health.go", `h.keeps-h.part, now`, `0, now`}},
+		test:    test{"node", "TestABusyNodeGivesUpOnlyWhatItCannotCarry"},
+	},
+	{
 		name: "lane-steered-by-latency", promise: check.Available,
 		mistake: "A session takes a slow link for a queue at the node.",
-		edits:   []edit{{"edge/session/lanes.go", `l.Observe(response.Waited)`, `l.Observe(took)`}},
+		edits:   []edit{{"edge/session/lanes.go", `l.Observe(max(response.Waited, l.path.queued(took, now)))`, `l.Observe(took)`}},
 		test:    test{"edge/session", "TestAStallOrASlowLinkIsNoFlood"},
 	},
 	{
