@@ -40,6 +40,7 @@ test("a release, from rest to a lost node", async (t) => {
   for (const name of ["assistant-1", "assistant-2"]) await c.run(name, 2);
   c.lethe("floor", "raise", "2");
   await sees(page, "The release must wait.", "for summarizer-7", /^[\d,]{5} of 6,000 rows moved/);
+  await sees(page, /^The move is \d+% done, [\d,]+ rows a second, about .* left/);
   await fits(page, "overview");
   const facts = await page.locator(".finding b").allTextContents();
   for (const fact of facts) assert.ok(c.lethe("status").includes(fact), `lethe status lacks: ${fact}`);
