@@ -76,7 +76,7 @@ func (p *Pacer) Charge(voters []wire.NodeID, rows int, now time.Duration) {
 	defer p.mu.Unlock()
 	for _, id := range voters {
 		if v, told := p.voters[id]; told {
-			p.voters[id] = voter{v.allowance, now, writtenBack * time.Duration(rows) * p.chores[Rekey].perRow}
+			p.voters[id] = voter{v.allowance, now, writtenBack * time.Duration(rows) * p.chores[Rekey].leastPerRow}
 		}
 	}
 }
@@ -87,7 +87,7 @@ func (p *Pacer) RekeyRows(least int, now time.Duration) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if ch := &p.chores[Rekey]; ch.perRow > 0 {
-		rows = max(rows, min(int(batchWork/ch.perRow), 2*ch.rows, batchRows))
+		rows = max(rows, min(int(batchWork/ch.leastPerRow), 2*ch.rows, batchRows))
 	}
 	return rows
 }

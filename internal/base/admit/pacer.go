@@ -55,6 +55,7 @@ type chore struct {
 	beganAt        time.Duration // the latest
 	rows, usual    int           // likewise
 	perRow         time.Duration
+	leastPerRow time.Duration // of the last few dozen, some of which had a core to themselves
 	queued, queues time.Duration // the last one's time that was not its own work, and the lesser of the last two
 }
 
@@ -215,6 +216,7 @@ func (p *Pacer) Applied(c Chore, u Urgency, rows int, work, began, now time.Dura
 		// A thread that waits for a core seems slow too, so the estimate at most doubles.
 		cost := max(work/time.Duration(rows), time.Microsecond)
 		ch.perRow, ch.activeTil = min(cost, 2*cmp.Or(ch.perRow, cost)), now+activeFor
+		ch.leastPerRow = min(cost, cmp.Or(ch.leastPerRow, cost)*33/32)
 	}
 	if began == ch.beganAt {
 		ch.nextAt = min(began+scale(ch.perRow, float64(rows)/p.share(c, u, now)), now+LongestRest)

@@ -74,6 +74,7 @@ type act struct {
 
 func (c *change) act(name string) {
 	c.name(name)
+	c.Log(time.Now().Format(time.TimeOnly), name)
 	a := &act{name: name, at: time.Now(), rows: float64(c.status.ToMove + c.status.Moved + c.status.Restored)}
 	for _, node := range c.Nodes {
 		a.written += procField(node.Pid(), "io", 11)
