@@ -45,11 +45,7 @@ func (s *Shard) readCached(t *try) (found shard.Found, hit bool) {
 	r := spareReads.Get().(*cachedRead)
 	defer r.release()
 	r.server, r.req = s.server, t.Request
-	mayWait, place := r.mayWait, t.grant.Place()
-	if s.gaps.of(place, t.Arrived) != nil {
-		mayWait = nil // it would load the dead rows
-	}
-	r.rows.Open(s.server.store, place, mayWait)
+	r.rows.Open(s.server.store, t.grant.Place(), r.mayWait)
 	s.mu.RUnlock()
 
 	if !r.rows.Missed() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 const (
@@ -32,6 +33,11 @@ func (gs gaps) of(place memory.Hash, now time.Duration) barrier.Gaps {
 		return g.Gaps
 	}
 	return nil
+}
+
+// mayCrossGap reports whether a read wants hints, which it gets only with a snapshot. It needs the read lock.
+func (s *Shard) mayCrossGap(t *try) bool {
+	return s.gaps.of(t.grant.Place(), t.Arrived) != nil && (len(t.Ops) > 1 || t.Ops[0].Kind != wire.Get)
 }
 
 // hint returns a reader, yet without its store, that skips the owner's gaps. It needs the read lock.

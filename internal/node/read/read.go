@@ -102,7 +102,7 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 	switch {
 	case p != nil:
 		found = s.readLong(&t)
-	case !req.needsSnapshot:
+	case !req.needsSnapshot && !s.mayCrossGap(&t):
 		if found, hit = s.readCached(&t); req.needsSnapshot {
 			s.serve(req, leads, nil)
 			return

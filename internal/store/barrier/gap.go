@@ -10,17 +10,24 @@ import (
 )
 
 // A Gap is the revisions of one owner, from Top down to just above Above, that hold no
-// live row under a namespace. They never will while the names stay as they are: death is
+// live row under some namespaces. They never will while the names stay as they are: death is
 // final, and no revision is given out twice.
 type Gap struct {
 	Top, Above uint64
 	Cost       uint64 // of crossing it, in rows
-	under      memory.Namespace
+	under      []memory.Namespace
 	names      *Names
 }
 
 func (g *Gap) spares(o *Owner, scope []memory.Namespace) bool {
-	return g.under.IsRoot() || g.names == o.Names && len(scope) == 1 && g.under.Covers(scope[0])
+	return within(Anywhere, g.under) || g.names == o.Names && within(scope, g.under)
+}
+
+// within reports whether one scope has no row that another lacks.
+func within(inner, outer []memory.Namespace) bool {
+	return !slices.ContainsFunc(inner, func(ns memory.Namespace) bool {
+		return !slices.ContainsFunc(outer, func(prefix memory.Namespace) bool { return prefix.Covers(ns) })
+	})
 }
 
 // Gaps are an owner's, one for each of a few namespaces. They are never changed in place.
@@ -30,7 +37,7 @@ const maxGaps = 4
 
 // With puts a gap in place of that of its namespace, or else of the oldest.
 func (gs Gaps) With(found Gap) Gaps {
-	others := slices.DeleteFunc(slices.Clone(gs), func(g Gap) bool { return g.under == found.under })
+	others := slices.DeleteFunc(slices.Clone(gs), func(g Gap) bool { return slices.Equal(g.under, found.under) })
 	return append(others[max(len(others)+1-maxGaps, 0):], found)
 }
 
@@ -119,15 +126,19 @@ func (c *crossing) run(from, above uint64, yield func(*Row) bool) (more bool) {
 }
 
 func (c *crossing) passed(gap Gap, above uint64) {
-	if gap.Above = above; gap.Top <= above || len(c.scope) != 1 {
+	if gap.Above = above; gap.Top <= above {
 		return
 	}
 	if c.countsDeleted {
 		gap.Cost = gap.Top - above
 	}
-	// While a migration is open, live rows may move into the namespace.
-	if gap.Cost > c.known.Cost+c.Gain && slices.Equal(c.owner.Names.Reach(c.scope[0], false), c.scope) {
-		gap.under, gap.names = c.scope[0].Clone(), c.owner.Names
+	// While a migration is open, live rows may move into a scope that lacks their other names.
+	mayGain := func(ns memory.Namespace) bool { return !within(c.owner.Names.Reach(ns, false), c.scope) }
+	if gap.Cost > c.known.Cost+c.Gain && !slices.ContainsFunc(c.scope, mayGain) {
+		gap.names = c.owner.Names
+		for _, ns := range c.scope {
+			gap.under = append(gap.under, ns.Clone())
+		}
 		c.Found, c.Gain = gap, gap.Cost-c.known.Cost
 	}
 }
