@@ -2,6 +2,7 @@ package erase
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -84,8 +85,9 @@ func (a *Audit) Advance(most int) (looked int) {
 
 // Dossier returns what an audit that is Done has found.
 func (a *Audit) Dossier() Dossier {
+	var seen stretches
 	d := Indexed(a.place, a.found, func(scope memory.Hash) (epoch uint64, known bool) {
-		next, f, ok := a.seek(scope)
+		next, f, ok := seen.seek(a, scope)
 		if ok && next == scope {
 			return f.epoch, true
 		}
@@ -93,6 +95,28 @@ func (a *Audit) Dossier() Dossier {
 	})
 	d.Missing = a.missing
 	return d
+}
+
+// stretches spare a Dossier most seeks, since its questions far outnumber the erases. They are in order.
+type stretches []stretch
+
+// A stretch has no key but at its end, as a seek has shown.
+type stretch struct {
+	from, end memory.Hash
+	filed
+}
+
+func (s *stretches) seek(a *Audit, from memory.Hash) (scope memory.Hash, f filed, ok bool) {
+	i, _ := slices.BinarySearchFunc(*s, from, func(known stretch, from memory.Hash) int { return known.end.Compare(from) })
+	if i < len(*s) && (*s)[i].from.Compare(from) <= 0 {
+		return (*s)[i].end, (*s)[i].filed, true
+	}
+	if scope, f, ok = a.seek(from); ok && i < len(*s) && (*s)[i].end == scope {
+		(*s)[i].from = from
+	} else if ok {
+		*s = slices.Insert(*s, i, stretch{from, scope, f})
+	}
+	return scope, f, ok
 }
 
 // filed is what the audit keeps under a scope.
