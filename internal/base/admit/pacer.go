@@ -55,7 +55,7 @@ type chore struct {
 	beganAt        time.Duration // the latest
 	rows, usual    int           // likewise
 	perRow         time.Duration
-	leastPerRow time.Duration // of the last few dozen, some of which had a core to themselves
+	leastPerRow    time.Duration // of the last few dozen, some of which had a core to themselves
 	queued, queues time.Duration // the last one's time that was not its own work, and the lesser of the last two
 }
 
@@ -202,7 +202,10 @@ func (p *Pacer) Logged(c Chore, u Urgency, rows int, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	ch := &p.chores[c]
-	ch.beganAt, ch.rows = now, rows
+	if ch.rows = rows; c == Rekey { // which rests by its voters' allowances, and may have a batch in each shard
+		return
+	}
+	ch.beganAt = now
 	ch.nextAt = now + shortQueue + min(scale(ch.perRow, float64(rows)/p.share(c, u, now)), LongestRest)
 }
 

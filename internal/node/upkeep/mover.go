@@ -115,6 +115,7 @@ func (r *Replica) logBatch(rows, rate int, now time.Duration) bool {
 		k.cfg.Pacer.Charge(voters, rows, now)
 		m.begin(now)
 		m.charge(rows, rate)
+		sched.Wake(k.cfg.Loop, max(m.dueAt, k.cfg.Pacer.AllowedAt([]wire.NodeID{k.cfg.ID})))
 	}
 	return logged
 }

@@ -20,7 +20,10 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-var withBusyNode = flag.Bool("busy-node", false, "give one node half a core during the change too")
+var (
+	withBusyNode = flag.Bool("busy-node", false, "give one node half a core during the change too")
+	withRollout  = flag.Bool("rollout", true, "end the change with a rollout")
+)
 
 const (
 	rekeyErases = 10_000
@@ -38,15 +41,20 @@ func TestChangeGoesUnnoticed(t *testing.T) {
 		c.busy = c.starveBusyNode()
 	}
 	c.client = devtest.Dial(t, c.Cluster, client.Options{})
-	c.direct("steady", "steady", "rekey", "roll", "steady", "steady")
+	acts := []string{"steady", "steady", "rekey"}
+	if *withRollout {
+		acts = append(acts, "roll", "steady", "steady")
+	}
+	c.direct(acts...)
 	c.load(0)
 	c.act("warm up")
 	stopErasing := c.timeErases()
 	time.Sleep(hold / 2)
 	c.act("calm")
-	c.rekey()
-	c.act("rollout")
-	c.restartNodes()
+	if c.rekey(); *withRollout {
+		c.act("rollout")
+		c.restartNodes()
+	}
 	c.act("")
 	stopErasing()
 	c.judgeChange()
