@@ -1,6 +1,7 @@
 package arrival
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"net"
@@ -32,7 +33,8 @@ type Listener struct {
 // Listen returns a Listener on a host:port.
 func Listen(address string, clock Clock) (*Listener, error) {
 	l := &Listener{clock: clock, emptyAt: clock(), closed: make(chan struct{}), conns: map[*Conn]struct{}{}}
-	listener, err := net.Listen("tcp", address)
+	config := net.ListenConfig{KeepAlive: -1} // its server closes idle connections
+	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}

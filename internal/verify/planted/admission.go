@@ -58,6 +58,24 @@ var admissionBugs = []bug{
 		test:    test{"io/httpserver", "TestRequestsAreFramedAndAnsweredAsByTheStandardServer"},
 	},
 	{
+		name: "header-name-with-a-space", promise: check.Linearizable,
+		mistake: "A gateway ignores a header that a proxy may have framed the request by.",
+		edits:   []edit{{"io/httpserver/head.go", `!httpguts.ValidHeaderFieldName(name)`, `name == ""`}},
+		test:    test{"io/httpserver", "TestRequestsAreFramedAndAnsweredAsByTheStandardServer"},
+	},
+	{
+		name: "watch-looks-once", promise: check.Available,
+		mistake: "A gateway works on for callers who have hung up.",
+		edits:   []edit{{"io/httpserver/watch.go", `x.seen = true`, ``}},
+		test:    test{"io/httpserver", "TestARequestEndsWithItsClientOrItsTime"},
+	},
+	{
+		name: "flood-passes-for-a-stall", promise: check.Available,
+		mistake: "Any slow calls count as a stall, so a flood of the nodes keeps its grace for good.",
+		edits:   []edit{{"base/admit/stalls.go", `waited <= s.usual+stallGap`, `waited <= 2*stallGap`}},
+		test:    test{"base/admit", "TestWaitsThatLeapAreAStallAndThoseThatCreepAreNone"},
+	},
+	{
 		name: "large-batch-fills-a-node", promise: check.Available,
 		mistake: "One large batch takes all the room of a small node.",
 		edits:   []edit{{"base/admit/quota.go", `c.Cost = min(c.Cost, (free+1)/2)`, ``}},
