@@ -6,12 +6,15 @@ import (
 	"github.com/lanternway/lethe/internal/io/arrival"
 )
 
+// stepsToLetIn is what a connection costs from its first request to its close, where taking it from the kernel is one step.
+const stepsToLetIn = 24
+
 // A lobby takes connections out of the kernel's queue, which costs little beside their first request, and
 // lets the newest and the oldest in by turns. So one that comes after a thousand does not wait for them all.
 type lobby struct {
 	*arrival.Listener
 	size int
-	pace func()
+	pace func(steps int)
 
 	waiting    []net.Conn
 	newestNext bool
@@ -26,7 +29,7 @@ func (l *lobby) next() (*socket, error) {
 		}
 		l.waiting = []net.Conn{conn}
 	}
-	for l.pace(); len(l.waiting) < l.size; l.pace() {
+	for l.pace(stepsToLetIn); len(l.waiting) < l.size; l.pace(1) {
 		conn, ok := l.AcceptQueued()
 		if !ok {
 			break
