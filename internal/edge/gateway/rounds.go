@@ -72,12 +72,11 @@ func (r *rounds) enter(ctx context.Context, d *demand) (admit.Ticket, error) {
 }
 
 // pacer returns a function that has new connections take turns with calls. A thousand at once would hold all those up for 100 ms.
-func (r *rounds) pacer(ctx context.Context) func(steps int) {
+func (r *rounds) pacer(ctx context.Context) func() {
 	const inATurn = 48
-	taken := 0
-	return func(steps int) {
-		if taken += steps; taken >= inATurn {
-			taken = 0
+	accepted := 0
+	return func() {
+		if accepted++; accepted%inATurn == 0 {
 			r.takeTurn(ctx, admit.Work{Class: admit.Control, Cost: largestCost})
 		}
 	}

@@ -6,15 +6,12 @@ import (
 	"github.com/lanternway/lethe/internal/io/arrival"
 )
 
-// stepsToLetIn is what a connection costs from its first request to its close, where taking it from the kernel is one step.
-const stepsToLetIn = 24
-
 // A lobby takes connections out of the kernel's queue, which costs little beside their first request, and
 // lets the newest and the oldest in by turns. So one that comes after a thousand does not wait for them all.
 type lobby struct {
 	*arrival.Listener
 	size int
-	pace func(steps int)
+	pace func()
 
 	waiting    []net.Conn
 	newestNext bool
@@ -29,7 +26,7 @@ func (l *lobby) next() (*socket, error) {
 		}
 		l.waiting = []net.Conn{conn}
 	}
-	for l.pace(stepsToLetIn); len(l.waiting) < l.size; l.pace(1) {
+	for l.pace(); len(l.waiting) < l.size; l.pace() {
 		conn, ok := l.AcceptQueued()
 		if !ok {
 			break

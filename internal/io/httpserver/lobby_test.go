@@ -23,7 +23,7 @@ func TestALobbyLetsInTheOldestAndTheNewestByTurnsAndLosesNone(t *testing.T) {
 		_, _ = conn.Write([]byte{name})
 		conn.Close()
 	}
-	l, order := &lobby{Listener: listener, size: 4, pace: func(int) {}}, ""
+	l, order := &lobby{Listener: listener, size: 4, pace: func() {}}, ""
 	conn, err := l.next()
 	for ; err == nil; conn, err = l.next() {
 		name, _ := io.ReadAll(conn)

@@ -79,8 +79,8 @@ func New(handler http.Handler, memoryBytes int64, https *tls.Config, logger *slo
 func BodyBytes(memoryBytes int64) int64 { return max(memoryBytes/16, wire.MaxRequestBytes) }
 
 // Serve answers on the listener until ctx ends, and then finishes the requests under way.
-// It calls pace before the steps of taking on a connection.
-func (s *Server) Serve(ctx context.Context, listener *arrival.Listener, pace func(steps int)) {
+// It calls pace before each step of taking on a connection.
+func (s *Server) Serve(ctx context.Context, listener *arrival.Listener, pace func()) {
 	patrolling, served := context.WithCancel(context.WithoutCancel(ctx))
 	defer served()
 	go ration.Patrol(patrolling, s.connections, s.heads, s.parts, s.bodies)

@@ -31,7 +31,7 @@ func start(t *testing.T, handler http.HandlerFunc) (_ *Server, address string) {
 	}
 	var serving sync.WaitGroup
 	server := New(handler, 1<<30, nil, slog.New(slog.DiscardHandler))
-	serving.Go(func() { server.Serve(t.Context(), listener, func(int) {}) })
+	serving.Go(func() { server.Serve(t.Context(), listener, func() {}) })
 	t.Cleanup(serving.Wait)
 	return server, listener.Addr().String()
 }

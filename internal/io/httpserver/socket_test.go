@@ -21,7 +21,7 @@ func TestAConnectionIsCutOffDuringItsRecheck(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer far.Close()
-	conn, err := (&lobby{Listener: listener, pace: func(int) {}}).next()
+	conn, err := (&lobby{Listener: listener, pace: func() {}}).next()
 	if err != nil {
 		t.Fatal(err)
 	}
