@@ -183,7 +183,7 @@ func TestAConnectionThatHasBeenAnsweredEndsOnlyOnceIdle(t *testing.T) {
 		t.Errorf("one that has sent nothing: %v", err)
 	}
 	if second := l.send(post("/", "", "{}")).reply("POST"); first != "refused" || second != first {
-		t.Errorf("it gets %q and %q", first, second)
+		t.Fatalf("it gets %q and %q", first, second)
 	}
 	pass(1, idleLimit+time.Second)
 	if _, err := l.replies.ReadByte(); !errors.Is(err, io.EOF) {
