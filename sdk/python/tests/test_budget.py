@@ -4,11 +4,13 @@ import asyncio
 import heapq
 import itertools
 import json
+import threading
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lethe import AsyncLethe, LetheError, OverloadedError, _async_http, _client, _clock, _session
+from lethe import AsyncLethe, Lethe, LetheError, OverloadedError, _async_http, _client, _clock, _session
 from lethe._messages import NoReply, Reply, Request
 from lethe._session import Options, Session
 
@@ -177,6 +179,43 @@ def test_an_event_loop_sheds_its_queue_only_if_that_keeps_growing(world, monkeyp
     ends = asyncio.run(main())
     assert {type(end) for end in ends if end} == ({OverloadedError} if sheds else set())
     assert not any(ends[:64] + ends[-40:])
+
+
+@pytest.mark.parametrize(("gap", "sheds"), [(0, False), (0.01, True)], ids=["all at once", "ever more"])
+def test_threads_take_turns_and_are_shed_like_tasks(world, monkeypatch, gap, sheds):
+    replies, sending, everyone_waits = iter([refusal("server")]), [], threading.Event()
+    lethe, arrived = Lethe("http://a", timeout=300), threading.Semaphore(0)
+    take_turn = lethe._pool().take_turn
+
+    def send(request):
+        sending.append(request)
+        everyone_waits.wait()
+        return next(replies, SERVED)
+
+    def wait_for_turn(_):
+        arrived.release()
+        return take_turn(60)
+
+    monkeypatch.setattr(lethe._pool(), "send", send)
+    monkeypatch.setattr(lethe._pool(), "take_turn", wait_for_turn)
+    with ThreadPoolExecutor(300) as threads:
+        calls = []
+        for _ in range(300):
+            world.now += gap
+            calls.append(threads.submit(lethe._run, lethe._call("/", {}, lambda *_: None, PUT)))
+            arrived.acquire()
+        at_once = len(sending)
+        everyone_waits.set()
+    assert at_once == 64
+    assert {type(error) for call in calls if (error := call.exception())} == ({OverloadedError} if sheds else set())
+
+
+def test_a_thread_goes_ahead_while_all_turns_are_stuck(monkeypatch):
+    lethe = Lethe("http://a", timeout=0.1)
+    assert sum(lethe._pool().take_turn(0) for _ in range(100)) == 64
+    monkeypatch.setattr(lethe._pool(), "send", lambda _: SERVED)
+    assert lethe._run(lethe._call("/", {}, lambda *_: "served", PUT)) == "served"
+    assert not lethe._pool().take_turn(0)
 
 
 def test_a_keys_rate_slows_any_number_of_threads_and_fails_none(world):

@@ -6,6 +6,7 @@ import os
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextvars import copy_context
 from dataclasses import replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -22,11 +23,21 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 _OVERTAKEN_AFTER = 0.15  # seconds
+_TURN_PATIENCE = 1  # seconds, in which a gateway begins to refuse a flood
 
 
 def _this_loop() -> tuple[int, asyncio.AbstractEventLoop]:
     """A forked child may run the loop that it inherited."""
     return os.getpid(), asyncio.get_running_loop()
+
+
+def _advancer(plan: Plan[T], overtaken_by: float) -> Callable[[Any], Request | float]:
+    """Gives plan.send, for a call that has had its turn while many came so much later."""
+    if overtaken_by <= _OVERTAKEN_AFTER:
+        return plan.send
+    context = copy_context()
+    context.run(overtaken.set, True)
+    return lambda outcome: context.run(plan.send, outcome)
 
 
 class Runner(Session):
@@ -48,33 +59,34 @@ class Runner(Session):
     def _run(self, plan: Plan[T]) -> T:
         pool = self._pool()
         outcome = None
-        while True:
-            try:
-                step = plan.send(outcome)
-            except StopIteration as end:
-                result: T = end.value
-                return result
-            if isinstance(step, Request):
-                outcome = pool.send(step)
-            else:
-                time.sleep(step)
+        pool.arrivals.append(arrival := elapsed())
+        has_turn = pool.take_turn(min(self._timeout / 10, _TURN_PATIENCE))
+        try:
+            advance = _advancer(plan, pool.arrivals[0] - arrival)
+            while True:
+                if isinstance(step := advance(outcome), Request):
+                    outcome = pool.send(step)
+                else:
+                    time.sleep(step)
+        except StopIteration as end:
+            result: T = end.value
+            return result
+        finally:
+            if has_turn:
+                pool.end_turn()
 
     async def _arun(self, plan: Plan[T]) -> T:
         pool = self._async_pools.get(_this_loop()) or await self._open_async_pool()
         outcome = None
         pool.arrivals.append(arrival := elapsed())
         async with pool.turn:
-            if late := pool.arrivals[0] - arrival > _OVERTAKEN_AFTER:
-                overtaken.set(True)
+            advance = _advancer(plan, pool.arrivals[0] - arrival)
             while True:
                 try:
-                    step = plan.send(outcome)
+                    step = advance(outcome)
                 except StopIteration as end:
                     result: T = end.value
                     return result
-                finally:
-                    if late:
-                        overtaken.set(False)
                 if not isinstance(step, Request):
                     await asyncio.sleep(step)
                 elif step.quick:

@@ -1,6 +1,7 @@
 """Blocking HTTP. A general client took more CPU than all the rest of a call (journal/checkpointer.md)."""
 
 import contextlib
+import queue
 import select
 import socket
 import ssl
@@ -79,6 +80,23 @@ class BlockingPool:
         self._tls, self._common_headers = tls, common_headers
         self._idle: dict[Server, deque[_Connection]] = defaultdict(deque)
         weakref.finalize(self, _close_all, self._idle)
+        self.arrivals: deque[float] = deque(maxlen=CONNECTIONS)  # of the latest calls
+        self._turns: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        for _ in range(CONNECTIONS):
+            self.end_turn()
+
+    def take_turn(self, patience: float) -> bool:
+        """Keeps a flood of threads from opening a connection each, which costs a gateway more than their calls.
+
+        A call that gets no turn goes ahead without one, since the others may all be waiting for one shard.
+        """
+        try:
+            return self._turns.get(timeout=patience)
+        except queue.Empty:
+            return False
+
+    def end_turn(self) -> None:
+        self._turns.put(True)
 
     def send(self, request: Request) -> Reply | NoReply:
         deadline = elapsed() + request.timeout
