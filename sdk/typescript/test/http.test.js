@@ -80,7 +80,7 @@ test("half a reply is none, nor is one whose end is in doubt", async (t) => {
 });
 
 test("endless headers are not kept", () => {
-  assert.throws(() => new ReplyReader().feed(Buffer.from(OK + "x".repeat(1 << 17))), /without an end/);
+  assert.throws(() => new ReplyReader().feed(Buffer.from(OK + "x".repeat(1 << 17))), /header size/);
 });
 
 test("an endpoint may have a path", async (t) => {
