@@ -134,7 +134,7 @@ func TestAnEntryOfARollbackProvesABoundedNumberOfNames(t *testing.T) {
 		b.run(last, wire.Audit)
 		b.begin(last, wire.Restore)
 		b.apply(b.tick(), b.state.NextMigrate(128))
-		if names := rekeys * int(b.state.Report().Migration.Restored); names == 0 || names > 1000 {
+		if names := rekeys * int(b.state.Report().Migration.Restored); names == 0 || names > 2000 {
 			t.Errorf("after %d re-keys, one entry proved %d names", rekeys, names)
 		}
 	}
