@@ -38,10 +38,13 @@ func (in *inspector) step(time.Duration) {
 	if in.rate > 0 {
 		rows = min(rows, in.rate)
 	}
+	// It works on one core, so with a claim to several it rests less.
+	cores := k.rekeyCores() * max(k.mover.portion, 1)
 	k.cfg.Loop.Go(func() {
 		began := k.cfg.Loop.Now()
 		rows, more, err := in.Step(rows)
-		restUntil := k.cfg.Pacer.Worked(admit.Rekey, admit.Unhurried, began, k.cfg.Loop.Now())
+		ended := k.cfg.Loop.Now()
+		restUntil := k.cfg.Pacer.Worked(admit.Rekey, admit.Unhurried, ended-time.Duration(float64(ended-began)/cores), ended)
 		k.cfg.Loop.Post(func(now time.Duration) {
 			k.mover.begin(began)
 			k.mover.charge(rows, in.rate)

@@ -42,9 +42,10 @@ func (k *Keeper) Allowance(leader wire.NodeID, now time.Duration) admit.Allowanc
 			its++
 		}
 	}
-	cores := max(partOfCores*float64(k.cfg.Cores), 1)
-	return k.cfg.Pacer.Allowance(cores*max(its, 1)/float64(max(len(k.mover.leaders), 1)), now)
+	return k.cfg.Pacer.Allowance(k.rekeyCores()*max(its, 1)/float64(max(len(k.mover.leaders), 1)), now)
 }
+
+func (k *Keeper) rekeyCores() float64 { return max(partOfCores*float64(k.cfg.Cores), 1) }
 
 func (k *Keeper) shareOutRekey(now time.Duration) {
 	m := &k.mover

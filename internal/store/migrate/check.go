@@ -76,20 +76,27 @@ type checker struct {
 	mapping *rekey.Mapping
 	strict  bool
 	found   *Finding
+
+	twins  rekey.Twins
+	mapped []byte
 }
 
 func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
 	var problem string
-	switch c.found.Rows++; c.mapping.Side(live.Name()) {
+	side, _, paired := c.twins.Pair(c.mapping, live.Name())
+	switch c.found.Rows++; side {
 	case rekey.New:
 		problem = "its name fits the new layout already"
 	case rekey.Old:
 		c.found.ToMove++
-		_, _, problem = Translate(c.mapping, live.Name(), live.Value())
+		value := live.Value()
+		if _, maps := c.mapping.ValueIn(&c.mapped, value, rekey.New); !paired || !maps {
+			_, _, problem = Translate(c.mapping, live.Name(), value) // for its words
+		}
 	case rekey.Neither:
 	}
 	if problem = cmp.Or(problem, Strands(c.mapping, live.Ancestors())); problem == "" && c.strict {
-		problem = Takes(c.mapping, o.Names, append(live.Ancestors(), live.Name())...)
+		problem = cmp.Or(Takes(c.mapping, o.Names, live.Name()), Takes(c.mapping, o.Names, live.Ancestors()...))
 	}
 	if problem == "" {
 		return

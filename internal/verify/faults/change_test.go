@@ -3,6 +3,7 @@
 package faults_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -82,7 +83,7 @@ type act struct {
 
 func (c *change) act(name string) {
 	c.name(name)
-	c.Log(time.Now().Format(time.TimeOnly), name)
+	c.Log(time.Now().Format(time.TimeOnly), "begins:", cmp.Or(name, "the end"))
 	a := &act{name: name, at: time.Now(), rows: float64(c.status.ToMove + c.status.Moved + c.status.Restored)}
 	for _, node := range c.Nodes {
 		a.written += procField(node.Pid(), "io", 11)
