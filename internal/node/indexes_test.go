@@ -47,9 +47,15 @@ func TestIndexesChangeNoSearch(t *testing.T) {
 		case what < 300:
 			op := put(key, time.Duration(1+random.IntN(10))*time.Second)
 			op.Namespace, op.Embedding, op.Unindexed = namespace(), vector(), what < 40
+			if what%16 == 0 { // which lies apart, where a read of memory alone does not reach
+				op.Value = fmt.Appendf(nil, "[1%*s]", 9000, "")
+			}
 			do(op)
 		default:
 			op := wire.Op{Kind: wire.Search, Namespace: namespace(), Embedding: vector(), Query: "1"[:step%2], Limit: 5}
+			if step%4 == 1 {
+				op.Embedding = nil
+			}
 			if got, want := hits(c, op), hits(scanning, op); !slices.Equal(got, want) {
 				t.Fatalf("step %d: a search finds %v, want %v", step, got, want)
 			}

@@ -37,7 +37,7 @@ type Request struct {
 	turns  int    // in the lanes of huge reads, that it has used up
 	held   bool   // it has left the goroutine that it arrived on
 
-	needsSnapshot bool // though it is short
+	needsSnapshot bool // though most of its kind do without
 }
 
 // A Node is what one request needs of the rest of its node.
@@ -100,6 +100,12 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 	var found shard.Found
 	var hit bool
 	switch {
+	case p != nil && !req.needsSnapshot && req.onlySearchesText():
+		if found, hit = s.readIndexed(&t); !hit {
+			req.needsSnapshot = true
+			s.serve(req, leads, p)
+			return
+		}
 	case p != nil:
 		found = s.readLong(&t)
 	case !req.needsSnapshot && !s.mayCrossGap(&t):

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -42,6 +43,7 @@ type book struct {
 	bytes, overhead  int
 	usedAt, beforeAt time.Duration
 	out              bool
+	hasWords         atomic.Bool // its index has those of all its records
 }
 
 const bookBytes = 512
@@ -82,6 +84,13 @@ func (s *shelf) borrow(of scope, now time.Duration, patient func() bool) *book {
 			return nil
 		}
 	}
+}
+
+func (s *shelf) hasWords(of scope) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.books[of]
+	return b != nil && b.hasWords.Load()
 }
 
 func (s *shelf) add(of scope, now time.Duration) {

@@ -93,6 +93,12 @@ func (x *Index) Bytes() int {
 	return x.versions[len(x.versions)-1].bytes()
 }
 
+// HasWords reports whether it has those of all its records.
+func (x *Index) HasWords() bool {
+	last := len(x.versions) - 1
+	return last >= 0 && x.versions[last].words.covers() == x.versions[last].len()
+}
+
 // A View is an Index at the state of its Source. It takes from there what its columns do not
 // cover. It is valid beside later calls of Open.
 type View struct {

@@ -75,6 +75,12 @@ var readBugs = []bug{
 		test:    test{"store/shard", "TestIndexesMatchScansThroughWrites"},
 	},
 	{
+		name: "search-trusts-a-read-that-missed", promise: check.Linearizable,
+		mistake: "A search goes by what a read of memory alone has found, though that lacked a value.",
+		edits:   []edit{{"node/read/indexes.go", `indexed && !rows.Missed() &&`, `indexed &&`}},
+		test:    test{"node", "TestIndexesChangeNoSearch"},
+	},
+	{
 		name: "index-outlasts-a-purge", promise: check.Gone,
 		mistake: "A purge leaves the indexes alone.",
 		edits:   []edit{{"node/keeper.go", `k.n.reads.Purge()`, ``}},
