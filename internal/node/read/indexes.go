@@ -2,6 +2,7 @@ package read
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/internal/store/index"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -11,35 +12,54 @@ import (
 
 // lendIndex is a read's shard.Indexes. One that has long waited for another's work on the index counts as huge.
 func (p *pace) lendIndex(of shard.Subject, use func(*index.Index, index.Room)) {
-	shelf := &p.server.shelf
-	b := shelf.borrow(scope{Subject: of}, p.began, func() bool { return p.spend(hugeBytes) })
+	p.server.shelf.lendIndex(of, p.began, func() bool { return p.spend(hugeBytes) }, use)
+}
+
+func (s *shelf) lendIndex(of shard.Subject, now time.Duration, patient func() bool, use func(*index.Index, index.Room)) (lent bool) {
+	b := s.borrow(scope{Subject: of}, now, patient)
 	if b == nil {
-		return
+		return false
 	}
 	if b.content == nil {
 		b.content = new(index.Index)
 	}
 	x := b.content.(*index.Index)
-	use(x, func(bytes int) bool { return shelf.resize(b, bytes) })
+	use(x, func(bytes int) bool { return s.resize(b, bytes) })
 	b.hasWords.Store(x.HasWords())
-	shelf.giveBack(b, x.Bytes())
+	s.giveBack(b, x.Bytes())
+	return true
 }
 
 func (req *Request) onlySearchesText() bool {
 	return !slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.Kind != wire.Search || op.Embedding != nil || op.WithEmbeddings })
 }
 
+// A brief search takes no longer than a short list, so it too runs where it arrives.
+const briefHits, briefQueryBytes, briefBytes = 32, 512, 96 << 10
+
+func (req *Request) mayBeBrief() bool {
+	op := &req.Ops[0]
+	return len(req.Ops) == 1 && req.onlySearchesText() && !req.needsSnapshot && op.Only == nil && op.Cursor == nil &&
+		op.Offset+op.Limit <= briefHits && len(op.Query)+len(op.Filter) <= briefQueryBytes
+}
+
 // readIndexed releases the read lock, and tries searches by text on memory alone. A snapshot would take
-// a quarter of their time.
+// a quarter of their time. Without a pace it gives up unless they are brief, and waits for no index.
 func (s *Shard) readIndexed(t *try) (found shard.Found, hit bool) {
-	p, rows, indexed := t.pace, new(packed.Cached), true
+	p, shelf, now, rows := t.pace, &s.server.shelf, t.Arrived, new(packed.Cached)
 	rows.Open(s.server.store, t.grant.Place(), nil)
 	s.mu.RUnlock()
 
-	allows := func(bytes int) bool { return indexed && !rows.Missed() && p.spend(bytes) }
+	indexed, spent := true, 0
+	allows := func(bytes int) bool {
+		spent += bytes
+		return indexed && !rows.Missed() && (p == nil && spent <= briefBytes || p != nil && p.spend(bytes))
+	}
 	lend := func(of shard.Subject, use func(*index.Index, index.Room)) {
-		if indexed = indexed && s.server.shelf.hasWords(scope{Subject: of}); indexed {
+		if indexed = indexed && shelf.hasWords(scope{Subject: of}); indexed && p != nil {
 			p.lendIndex(of, use)
+		} else if indexed {
+			indexed = shelf.lendIndex(of, now, nil, use)
 		}
 	}
 	reader := &countedReader{rows, func() bool { return allows(keyBytes) }}

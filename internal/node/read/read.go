@@ -63,7 +63,7 @@ const slowScan = wire.MaxValidity / 3
 // Serve answers a request without writes. A short one runs on the caller's goroutine,
 // and sends no message.
 func (s *Shard) Serve(req *Request, leads replica.Leadership) {
-	if req.length = req.likelyLength(); req.length == short {
+	if req.length = req.likelyLength(); req.length == short || req.mayBeBrief() {
 		s.serve(req, leads, nil)
 	} else {
 		s.serveLater(req, leads)
@@ -100,8 +100,11 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 	var found shard.Found
 	var hit bool
 	switch {
-	case p != nil && !req.needsSnapshot && req.onlySearchesText():
-		if found, hit = s.readIndexed(&t); !hit {
+	case req.length != short && !req.needsSnapshot && req.onlySearchesText():
+		if found, hit = s.readIndexed(&t); !hit && p == nil {
+			s.serveLater(req, leads)
+			return
+		} else if !hit {
 			req.needsSnapshot = true
 			s.serve(req, leads, p)
 			return

@@ -77,6 +77,9 @@ func (u *update) catchUp(now Stamp) (changed, ok bool) {
 
 // review holds the catalog against all rows. It reports false if a re-key has brought it older ones, or other namespaces.
 func (u *update) review() bool {
+	if !u.source.Allows(u.len()) {
+		return false
+	}
 	deadlines, record := make([]memory.Time, u.len(), cap(u.deadlines)), u.len()-1
 	for row := range u.source.Rows(Span{UpTo: u.stamp.Revision}) {
 		if row.Deadline == 0 {
@@ -101,6 +104,9 @@ const rowsPerLookup = 8
 
 // reviewDue looks at the records whose deadlines have come.
 func (u *update) reviewDue(horizon memory.Time) {
+	if !u.source.Allows(u.len()) {
+		return
+	}
 	due := 0
 	for record, deadline := range u.deadlines {
 		if deadline <= horizon && u.lives(record) {
@@ -176,6 +182,9 @@ func (u *update) add(written Span) bool {
 	}
 	slices.Reverse(u.firsts[old.len():])
 	slices.Reverse(u.deadlines[old.len():])
+	if len(rewritten) > 0 && !u.source.Allows(2*old.len()) {
+		return false
+	}
 	for record := old.len() - 1; record >= 0 && len(rewritten) > 0; record-- {
 		if first := old.firsts[record]; rewritten[first] {
 			replaced = append(replaced, record)

@@ -126,7 +126,7 @@ func (x *Index) Open(source Source, wants Wants, room Room) *View {
 		}
 		return nil
 	}
-	if u.live < u.len()*3/4 {
+	if u.live < u.len()*3/4 && source.Allows(u.bytes()) {
 		u.compact()
 	}
 	u.extend()
@@ -161,7 +161,7 @@ type update struct {
 
 // aside brings an earlier version up to date for one read, and leaves the Index as it is.
 func (u *update) aside(stamp Stamp) *View {
-	if u.stamp.Rules == nil {
+	if u.stamp.Rules == nil || !u.source.Allows(u.len()) {
 		return nil
 	}
 	u.revisions, u.firsts, u.deadlines = slices.Clip(u.revisions), slices.Clip(u.firsts), slices.Clone(u.deadlines)

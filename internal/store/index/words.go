@@ -27,11 +27,11 @@ func (w *words) forget(record int) {
 const mergedBytes = 256 << 10
 
 // push adds a run, and merges those of like size, so that small ones stay few.
-func (w *words) push(next *run) {
+func (w *words) push(next *run, pace search.Pace) {
 	runs := w.runs
 	for ; len(runs) > 0; runs = runs[:len(runs)-1] {
 		last := runs[len(runs)-1]
-		if last.bytes() > 2*next.bytes() || last.bytes()+next.bytes() > mergedBytes {
+		if last.bytes() > 2*next.bytes() || last.bytes()+next.bytes() > mergedBytes || !pace.Allows(last.bytes()+next.bytes()) {
 			break
 		}
 		next = merge(last, next)
@@ -43,11 +43,14 @@ func (w *words) compacted(old *catalog, numbers []uint32) words {
 	kept := words{lengths: ofLive(old, w.lengths), total: w.total}
 	for _, r := range w.runs {
 		if r = r.renumbered(old, numbers); len(r.terms) > 0 {
-			kept.push(r)
+			kept.push(r, nil)
 		}
 	}
 	return kept
 }
+
+// splitWeight is how much more it costs to split text than to pass over it.
+const splitWeight = 8
 
 // split returns the words of the records from one number up to before another, as a column
 // of its own whose lengths begin at the first. It gives up once that no longer fits.
@@ -57,7 +60,7 @@ func (v *View) split(splitter *search.Splitter, from, to int, fits func(bytes in
 	w.lengths = make([]uint32, to-from)
 	for revision, value := range v.source.Values(v.span(from, to)) {
 		record, ok := v.find(revision)
-		if !ok {
+		if !ok || !v.source.Allows(splitWeight*len(value)) {
 			continue
 		}
 		terms, length := splitter.Split(value)
@@ -73,22 +76,28 @@ func (v *View) split(splitter *search.Splitter, from, to int, fits func(bytes in
 }
 
 func (u *update) extendWords(to int) bool {
-	w, fits := &u.words, func(bytes int) bool { return u.insist(&u.index.lacks.words, bytes) }
+	w, fits := u.words, func(bytes int) bool { return u.insist(&u.index.lacks.words, bytes) }
 	if !fits(0) {
 		return false
 	}
 	more, ok := u.split(search.NewSplitter(u.source.Allows, ""), w.covers(), to, fits)
-	if ok {
-		w.lengths, w.total = append(w.lengths, more.lengths...), w.total+more.total
-		for _, r := range more.runs {
-			w.push(r)
-		}
+	if !ok {
+		return false
+	}
+	for _, r := range more.runs {
+		w.push(r, u.source.Allows)
+	}
+	if ok = u.source.Allows(0); ok {
+		u.words = words{append(w.lengths, more.lengths...), w.total + more.total, w.runs}
 	}
 	return ok
 }
 
 // scoreText gives each record that matches its BM25. It reports false if the records that the column does not cover have too many matches.
 func (r *ranker) scoreText(query string) bool {
+	if !r.source.Allows(r.len() / 4) {
+		return false
+	}
 	w, terms := &r.words, search.Terms(query)
 	var rest words
 	if w.covers() < r.len() {
