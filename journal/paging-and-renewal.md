@@ -41,3 +41,16 @@ could put no bound on any deadline in its scope.
 
 A record without a deadline is not renewed, as before, so that reading it stays free of writes. The checker first assumed otherwise, and the simulator
 showed the difference: a policy that is set later counts from that record's last write.
+
+## A search of many pages
+
+`store.search(limit=100_000)` over 60,000 items failed, since its first pages had lapsed before the last came. All must be valid at one moment.
+
+| Option | Why not |
+|---|---|
+| Ask at the end whether the epoch is the same | It misses a shortened deadline and a new policy, and needs the caller's clock for the deadlines that it has seen |
+| A stamp of the owner's last write and the policies | Beside any writer the search would never end |
+| Count the records by an offset | It tells that one has gone, and not which. Steady expiry would starve it |
+| **List the live revisions** | Chosen. It passes the barrier, so it needs no clock and misses no cause, and runs make it short |
+
+On two cores the 60,000 items took 1.6 s from Python, and 1.8 s beside a writer that put and erased. Through the gateway's route they took 0.6 and 0.8 s.
