@@ -15,7 +15,7 @@ The command spent 81 µs on a row, and 1,670 µs with 1,536 dimensions. It read 
 | Read an owner's summary of imports once for a page, and not twice for each row | It was 19% of the servers' time |
 | Read up to 16 pages ahead, while they come with half of their validity left | About 3.5 cores work, where it was 1.5 |
 
-They were built together, so only their shares in the profiles tell them apart. Together they give 7 to 17 times.
+They were built together, so only their shares in the profiles tell them apart. Together they give 6 to 17 times.
 
 A route that writes the lines in the gateway would save another third. It was not built: a move often begins at an older cluster, so the present way would have had to stay beside it.
 What is left with floats is the gateway's printing of them, at 43% of the servers' time.
