@@ -91,7 +91,8 @@ func (g *group) repeatOffer(o *offer, now time.Duration) bool {
 		g.replica.SnapshotSent(o.to, false) // Raft asks again after its next heartbeat
 		return false
 	}
-	if o.opened && !g.node.transfers.sender.Sends(o.Transfer) {
+	// A receiver that has a split's child would never take the range from before.
+	if o.opened && !g.node.transfers.sender.Sends(o.Transfer) || !o.opened && o.Range != g.label().Range {
 		g.renewOffer(o)
 	}
 	if now >= o.repeatAt {

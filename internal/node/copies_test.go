@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node"
@@ -116,6 +117,28 @@ func TestNoLogIsKeptForACopyThatItOutruns(t *testing.T) {
 	}
 	f.losesFetch = nil
 	f.finish(f.other)
+}
+
+func TestAnOfferFromBeforeASplitIsRenewed(t *testing.T) {
+	c := newCurrentCluster(t, 3, func(*node.Config) {})
+	c.wait(5 * time.Second)
+	away := c.members[2]
+	c.awaitLead()
+	c.outrun()
+	away.kill()
+	offered := false
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
+		isOffer := letter.Topic == wire.OfferTopic && letter.Group == parent
+		offered = offered || isOffer
+		return isOffer
+	}
+	away.disk = memkv.New()
+	away.start()
+	c.until("the parent makes an offer", func() bool { return offered })
+	c.split()
+	c.until("the child has come first", func() bool { return away.shard().Snapshots > 0 })
+	c.loses, c.target = nil, parent
+	c.until("the parent has come too", func() bool { return away.shard().Snapshots > 0 })
 }
 
 func TestACopyWhoseSenderHasRestartedBeginsAnew(t *testing.T) {
