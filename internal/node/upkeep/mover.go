@@ -16,8 +16,6 @@ const (
 	batchSpans = 100 * time.Millisecond
 	// So many rows are inspected for each that the pace lets move.
 	inspectedPerRow = 32
-	// A node at leisure gives a re-key one core, or this part of them all if that is more.
-	partOfCores = 0.25
 )
 
 type mover struct {
@@ -45,7 +43,8 @@ func (k *Keeper) Allowance(leader wire.NodeID, now time.Duration) admit.Allowanc
 	return k.cfg.Pacer.Allowance(k.rekeyCores()*max(its, 1)/float64(max(len(k.mover.leaders), 1)), now)
 }
 
-func (k *Keeper) rekeyCores() float64 { return max(partOfCores*float64(k.cfg.Cores), 1) }
+// rekeyCores is what a node at leisure gives a re-key: half of its cores beyond two, and at least one.
+func (k *Keeper) rekeyCores() float64 { return max(float64(k.cfg.Cores-2)/2, 1) }
 
 func (k *Keeper) shareOutRekey(now time.Duration) {
 	m := &k.mover
