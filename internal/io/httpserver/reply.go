@@ -42,8 +42,9 @@ func (r *reply) out() *bytes.Buffer {
 }
 
 func (r *reply) add(texts ...string) {
+	out := r.out()
 	for _, text := range texts {
-		r.out().WriteString(text)
+		out.WriteString(text)
 	}
 }
 
