@@ -66,7 +66,7 @@ func (g *Gate) shed(tenant *party, now time.Duration) {
 		if !t.stands {
 			t.stands, t.standsSince = true, now
 		}
-		t.standsTo, t.pastGrace = now+standsFor, now-t.standsSince >= g.config.Grace || g.config.Stalls != nil && !g.config.Stalls.lately(now)
+		t.standsTo, t.pastGrace = now+standsFor, now-t.standsSince >= g.config.Grace || g.config.Stalls != nil && !g.config.Stalls.Lately(now)
 	}
 	if !t.stands {
 		return
@@ -104,7 +104,7 @@ func (p *party) modestQueue() int {
 
 // spares reports whether work may stay in a queue that stands, since it has the time.
 func (t *trend) spares(w *Work, now time.Duration) bool {
-	return !t.pastGrace && (w.Deadline == 0 || w.Deadline-now > standsFor) && (w.Stalls == nil || w.Stalls.lately(now))
+	return !t.pastGrace && (w.Deadline == 0 || w.Deadline-now > standsFor) && (w.Stalls == nil || w.Stalls.Lately(now))
 }
 
 // next returns the waiter whose turn it is, or nil. In a queue that stands, work that can still be prompt goes first.
@@ -134,7 +134,7 @@ func (g *Gate) refuseSurplus(w *Work) *Refusal {
 		return nil
 	case now < t.standsTo && tenant.waiting >= t.room && !t.spares(w, now):
 		t.standsTo = t.served + standsFor
-	case !w.Impatient || g.config.MaxImpatient == 0 || tenant.waiting < g.config.MaxImpatient || g.config.Stalls.lately(now):
+	case !w.Impatient || g.config.MaxImpatient == 0 || tenant.waiting < g.config.MaxImpatient || g.config.Stalls.Lately(now):
 		return nil
 	}
 	g.stats[w.Class].Refused++

@@ -29,7 +29,7 @@ type Stalls struct {
 func (s *Stalls) Arrived(now time.Duration) {
 	gap := now - time.Duration(s.arrived.Load())
 	if gap > stallGap {
-		s.ended.Store(int64(now))
+		s.Note(now)
 	}
 	if gap > moment/10 { // so that it is seldom written
 		s.arrived.Store(int64(now))
@@ -53,10 +53,14 @@ func (s *Stalls) Served(entered, now time.Duration) {
 	if waited <= s.usual+stallGap {
 		s.creeping = max(s.creeping, waited)
 	} else if s.leaps++; s.leaps >= freedTogether {
-		s.ended.Store(int64(now))
+		s.Note(now)
 	}
 }
 
-func (s *Stalls) lately(now time.Duration) bool {
+// Note takes in a stall that has lasted until now.
+func (s *Stalls) Note(now time.Duration) { s.ended.Store(int64(now)) }
+
+// Lately reports whether a queue may still be the backlog of a stall.
+func (s *Stalls) Lately(now time.Duration) bool {
 	return s != nil && now-time.Duration(s.ended.Load()) < recovery
 }

@@ -16,7 +16,7 @@ func TestWaitsThatLeapAreAStallAndThoseThatCreepAreNone(t *testing.T) {
 	}{
 		"a queue that grows":       {func(since time.Duration) time.Duration { return since * 3 / 4 }, false},
 		"one served in any order":  {upTo, false},
-		"a few long searches":      {func(since time.Duration) time.Duration { return upTo(100) / 100 * 2 * time.Second }, false},
+		"a few long searches":      {func(time.Duration) time.Duration { return upTo(100) / 100 * 2 * time.Second }, false},
 		"a backlog":                {func(since time.Duration) time.Duration { return max(time.Second-since/2, 0) }, true},
 		"a backlog in mixed order": {func(since time.Duration) time.Duration { return upTo(max(time.Second-since/2, 0)) }, true},
 	} {
@@ -25,7 +25,7 @@ func TestWaitsThatLeapAreAStallAndThoseThatCreepAreNone(t *testing.T) {
 		for ; now < began+recovery-moment; now += time.Millisecond {
 			s.Served(now-c.wait(now-began), now)
 		}
-		if s.lately(now) != c.stall {
+		if s.Lately(now) != c.stall {
 			t.Errorf("%s counts as a stall: %v", name, !c.stall)
 		}
 	}

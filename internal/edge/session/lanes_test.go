@@ -348,3 +348,26 @@ func TestAGatewaySendsNoWaveOfOneOwnersCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentNodeIsAStallBeforeItAnswersAgain(t *testing.T) {
+	for _, servesOthers := range []bool{false, true} {
+		w := newWorld(t)
+		w.runFor(5 * time.Second)
+		w.expect(request(wire.Get), "")
+		w.data = func(a attempt) outcome {
+			if a.Ops[0].Kind == wire.List {
+				return silence
+			}
+			return serve(a, "fresh")
+		}
+		list := request(wire.List)
+		list.Stalls = new(admit.Stalls)
+		w.start(list)
+		for range 14 {
+			if w.runFor(100 * ms); servesOthers {
+				w.expect(request(wire.Get), "")
+			}
+		}
+		equal(w, "it counts as a stall", list.Stalls.Lately(w.now), !servesOthers)
+	}
+}

@@ -47,6 +47,7 @@ func refusedAtLane(refusal *admit.Refusal) *memory.Error {
 func (c *Call) seated(address string) bool {
 	s := &c.seat
 	if s.turn == nil || s.address != address {
+		c.noteSilence()
 		if s.leave(); c.demand.kind == ungated || len(c.flights) > 0 || c.takeSeat(address) {
 			return true
 		}
@@ -73,12 +74,9 @@ func (c *Call) takeSeat(address string) (taken bool) {
 			return true
 		}
 	}
-	work := admit.Work{Class: c.demand.class, Tenant: c.tenant(), Owner: c.place, Cost: cost, Window: window}
+	work := admit.Work{Class: c.demand.class, Tenant: c.tenant(), Owner: c.place, Cost: cost, Stalls: c.stalls(), Window: window}
 	if c.timeout != 0 {
 		work.Deadline = c.started + c.timeout
-	}
-	if j, data := c.job.(*dataJob); data {
-		work.Stalls = j.Stalls
 	}
 	if c.inDoubt() && work.Class != admit.Bulk { // to shed it would leave it so
 		work.Class = admit.Control
@@ -96,6 +94,21 @@ func (c *Call) takeSeat(address string) (taken bool) {
 		}
 	})
 	return false
+}
+
+func (c *Call) stalls() *admit.Stalls {
+	if j, data := c.job.(*dataJob); data {
+		return j.Stalls
+	}
+	return nil
+}
+
+// noteSilence keeps a silent node's queue from passing for a flood. It too grows while it has turns, as calls give their places back.
+func (c *Call) noteSilence() {
+	quick := c.demand.kind == shortRead || c.demand.kind == write
+	if len(c.flights) > 0 && quick && c.stalls() != nil && c.seat.ticket.Cost() > 0 && c.seat.lane.heard.ago(c.now) >= patience {
+		c.stalls().Note(c.now)
+	}
 }
 
 func (s *seat) leave() {
