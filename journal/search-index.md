@@ -1,0 +1,49 @@
+# The search index
+
+A search scanned its selection. With a put before each, text took 3.9 ms over 3,000 memories and 98 over 100,000, where PostgreSQL's GIN took 1.25 and 15.5.
+Fused took 7.5 and 309 ms, against 4.3 and 68. A listing of the namespaces of 300,000 rows took 490 ms. [The manual](../docs/search.md#speed) has today's figures.
+
+## Who keeps it right
+
+BM25 depends on every live record, so it is not enough to pass the results through the barrier. The index must know exactly who lives.
+
+| Option | Verdict |
+|---|---|
+| Stored postings, written with each put | Not built. Every owner and replica would pay, and purges, snapshots and re-keys would each gain a case. |
+| In memory, told of each write | Not built. One path that forgets to tell gives a wrong answer. |
+| **In memory, caught up by each search from its own snapshot** | A revision's content never changes, and death is final. So only new rows and deaths need finding. |
+
+Deaths show in the epoch, the rules, a noted deadline, or a newer row's previous revision. One did not: a record that was replaced by one which has since expired.
+Counting the revisions that no row explains would catch it, but any key that is written three times between searches would then cost a scan. So the erase state
+notes the last revision that shortened a lifetime. Below store floor 5 it cannot, and every write costs the next search a pass over the rows.
+
+The index is of a selection, not of an owner. A hundred facts beside a million checkpoints cost a hundred, and ranking tests no namespace or filter.
+Its contents are never changed in place, so searches rank side by side, and a batch's read on an older snapshot starts from an older version.
+
+## What each step gained
+
+Times are medians through the Go client. Those of single steps are from one node on two cores.
+
+| Step | Before | After |
+|---|---|---|
+| Index a quarter at each search, not all at once: the longest wait, fused over 100,000 | 1,670 ms | 510 to 780 ms |
+| Look up a value's stems together, and a table of its own for terms: making the words of 3,000 | 28 ms | 18 ms |
+| Make a listing's index at its first scan: that listing, of 300,000 rows | 507 ms | 156 ms |
+| Rank a new filter by the index of none, and pass over unnamed fields: fused over 3,000 | 18 ms | 4.5 ms |
+| Prefetch codes 4 KiB ahead, not 1.5: ranking 100,000 embeddings, without a client | 3.9 ms | 3.1 ms |
+| Search text without a snapshot of the keys, over 3,000 | 0.67 ms | 0.56 ms; no gain on three nodes |
+| And where the request arrives, not in a lane | 0.71 ms without both | 0.35 ms |
+| Index words only once eight records wait | 0.61 ms | 0.62 ms, so dropped |
+
+The listing's 490 ms was three scans of 160: its reply lapsed, and the client asked again. For small searches the profile pointed at the snapshot and at the catching up,
+but the wait was mostly in waking other threads, which no profile of CPU shows.
+
+Embeddings are rounded after taking out the direction that they share. Otherwise one large dimension, which some models have, would use up the byte and rule out nothing.
+Only made-up embeddings have tested that.
+
+## Left
+
+- The first search is still a scan, and the next four take up to twice as long. A fused one then takes two to twelve times as long as in PostgreSQL, whose index is stored.
+- After an erase, a search passes over all rows: 64 ms in place of 8 over 100,000. The evidence names no revision.
+- A search by embedding over 3,000 spends about half its time on fetching some fifteen embeddings from Pebble. Over 100,000 it waits for 38 MB of memory.
+- The scan stays, since only it takes bounded memory whatever the owner's size. It is also what the tests hold the index against.
