@@ -93,10 +93,10 @@ func (r *Replica) appliesInTime(now time.Duration) bool {
 // Overdue returns for how long a voter has left something unapplied: what its leader has applied, or,
 // if it leads, what is committed.
 func (r *Replica) Overdue(now time.Duration) time.Duration {
-	if r.chase.reach(r.log.Applied()); len(r.chase.goals) == 0 || !r.Votes(r.Self) || r.Leader(now) == 0 {
+	if r.chase.reach(r.log.Applied()); len(r.chase.goals) == 0 || !r.Votes(r.Self) || r.Leader(now) == 0 || now-r.chase.ledAt > promiseFor {
 		return 0
 	}
-	return r.chase.ledAt - r.chase.goals[0].setAt
+	return now - r.chase.goals[0].setAt
 }
 
 // Unapplied weighs the entries that the replica has yet to apply, in bytes.

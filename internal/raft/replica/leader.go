@@ -303,12 +303,14 @@ func (r *Replica) handOver(now time.Duration) {
 	r.transfer(now, func(*follower) bool { return true })
 }
 
-// transfer starts handing over to a suitable voter that is fit. Groups begin with
-// different ones, or all of a node's shards would go to the same few peers.
+// transfer starts handing over to a suitable voter that is fit.
 func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
-	l := r.leader
+	l, first := r.leader, 0
+	if r.leaving || r.sick() { // all of its node's shards go, and should not all go to the same few peers
+		first = bits.OnesCount64(uint64(r.Group) - 1)
+	}
 	for i := range l.followers {
-		f := &l.followers[(i+bits.OnesCount64(uint64(r.Group)-1))%len(l.followers)]
+		f := &l.followers[(first+i)%len(l.followers)]
 		// One that does not know that it votes would let the transfer hang.
 		if l.successor != 0 || !f.votes || f.commit < l.changedAt || !suitable(f) || !r.fit(f, now) {
 			continue
