@@ -104,7 +104,7 @@ func (c *crew) listenTo(w *child, out io.Reader) {
 		for i := range seen {
 			o := &seen[i]
 			o.convert(clock)
-			o.Straggler = w.paused.Load()
+			o.Crew, o.Straggler = c.plan.Load().Crew, w.paused.Load()
 			c.mail[o.Owner%len(c.mail)].add(o)
 			if o.Code == "" {
 				w.serving.Store(true)

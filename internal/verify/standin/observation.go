@@ -14,6 +14,7 @@ import (
 type observation struct {
 	ledger.Call
 	Owner     int
+	Crew      int // whose process made it
 	Version   client.Version
 	First     bool // its process began with it
 	Straggler bool // its process has been paused
@@ -40,6 +41,7 @@ func (o *observation) convert(clock offset) {
 func (o *observation) code(c *codec.Coder) {
 	o.Encode(c)
 	codec.Int(c, &o.Owner)
+	codec.Int(c, &o.Crew)
 	codec.Uint(c, &o.Version)
 	codec.Bools(c, &o.First, &o.Straggler)
 	codec.Int(c, &o.Latency)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -49,6 +51,8 @@ type Stretch struct {
 	// Longest is the slowest call. Calls retry, so unless some failed, no owner
 	// that was called went unserved for longer.
 	Longest float64 `json:"longest_ms"`
+	// FailedOn is by load machine, since one that is itself too slow fails calls too.
+	FailedOn map[string]int64 `json:"failed_on,omitempty"`
 	// SlowestStart runs from a process's start to its first answer.
 	SlowestStart float64 `json:"slowest_start_ms,omitempty"`
 }
@@ -86,7 +90,12 @@ func (d *director) finishReport(ctx context.Context) {
 			}
 		}
 		ms := func(microseconds int64) float64 { return float64(microseconds) / 1000 }
-		s.Seconds, s.Reads, s.Writes, s.Failed = (end - d.plan.Stretches[i]).Seconds(), t.reads.TotalCount(), t.writes.TotalCount(), t.failed
+		s.Seconds, s.Reads, s.Writes = (end - d.plan.Stretches[i]).Seconds(), t.reads.TotalCount(), t.writes.TotalCount()
+		s.FailedOn = map[string]int64{}
+		for crew, count := range t.failed {
+			machine, _, _ := net.SplitHostPort(d.plan.Judges[crew])
+			s.Failed, s.FailedOn[machine] = s.Failed+count, s.FailedOn[machine]+count
+		}
 		s.ReadP50, s.ReadP99, s.PutP99 = ms(t.reads.ValueAtQuantile(50)), ms(t.reads.ValueAtQuantile(99)), ms(t.writes.ValueAtQuantile(99))
 		s.Longest, s.SlowestStart = ms(max(t.reads.Max(), t.writes.Max())), ms(t.slowestStart.Microseconds())
 		s.Long, s.Failure = t.long, t.failure
@@ -132,7 +141,7 @@ func (r *Report) Print(w io.Writer) {
 		v.Judged, r.Calls, v.Late, r.ClockErrorMs, r.ReadBack)
 	for _, s := range r.Stretches {
 		if s.Failed > 0 {
-			fmt.Fprintf(w, "A failure in %q: %s\n", s.name(), s.Failure)
+			fmt.Fprintf(w, "In %q calls failed on %s, such as: %s\n", s.name(), strings.TrimPrefix(fmt.Sprint(s.FailedOn), "map"), s.Failure)
 		}
 	}
 	for i, count := range v.Violations {

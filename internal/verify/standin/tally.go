@@ -18,16 +18,17 @@ const (
 
 // A tally has the calls that were due in one stretch of a run.
 type tally struct {
-	failed        int64
-	failure       string // the last
-	long          int64  // calls that took over longCall
+	failed        map[int]int64 // by the crew of their process
+	failure       string        // the last
+	long          int64         // calls that took over longCall
 	slowestStart  time.Duration
 	reads, writes *hdrhistogram.Histogram // microseconds, of failed calls too
 }
 
 // An exportedTally is a tally as JSON.
 type exportedTally struct {
-	Failed, Long  int64
+	Failed        map[int]int64
+	Long          int64
 	Failure       string
 	SlowestStart  time.Duration
 	Reads, Writes *hdrhistogram.Snapshot
@@ -35,7 +36,7 @@ type exportedTally struct {
 
 func newTally() *tally {
 	histogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Hour.Microseconds(), 2) }
-	return &tally{reads: histogram(), writes: histogram()}
+	return &tally{failed: map[int]int64{}, reads: histogram(), writes: histogram()}
 }
 
 func (t *tally) add(o *observation) {
@@ -44,7 +45,8 @@ func (t *tally) add(o *observation) {
 		return
 	}
 	if o.Code != "" {
-		t.failed, t.failure = t.failed+1, o.Message
+		t.failed[o.Crew]++
+		t.failure = o.Message
 	}
 	if o.Latency > longCall {
 		t.long++
@@ -61,7 +63,10 @@ func (t *tally) export() exportedTally {
 }
 
 func (t *tally) merge(other exportedTally) {
-	t.failed, t.failure = t.failed+other.Failed, cmp.Or(other.Failure, t.failure)
+	for crew, count := range other.Failed {
+		t.failed[crew] += count
+	}
+	t.failure = cmp.Or(other.Failure, t.failure)
 	t.long, t.slowestStart = t.long+other.Long, max(t.slowestStart, other.SlowestStart)
 	t.reads.Merge(hdrhistogram.Import(other.Reads))
 	t.writes.Merge(hdrhistogram.Import(other.Writes))
