@@ -13,3 +13,4 @@ What do callers see when one is killed, cut off, paused or has a slow disk, and 
 The first run collapsed at half the peak. The second asks whether its four fixes end that, and how far the same machines then go.
 It has 30 load machines, since 18 were full at half the peak.
 It served the peak, but collapsed once three nodes were out. The third asks whether the peak now survives each fault.
+The fourth asks what is left: a roll from store version 4, a pause and a slow disk at the peak, and then a re-key of everything, with its rollback.
