@@ -18,6 +18,7 @@ All are `compare` in slices, on three cores for servers and three for clients of
 | Those three together | Nodes: 728 to 696 µs a turn | |
 | Huge pages under the heap, on top of them | 696 to 685, within the noise. It needs a goroutine that reads the process's maps, and gives back less memory. | No |
 | Huge pages under the program's text; under the heap; under both | On a quiet machine, nodes' µs a turn in `concurrent`: from 506 to 506; 494; 485. At 6,000 turns a second, from 335 to 335; 341; 332. A busy machine had shown 11%, which was noise. | No |
+| A second worker only once calls would wait 500 µs, not 200, or 1 ms behind the node's turn. Rounds had made that turn long enough to wake one each time. | `concurrent` 3% at 1,000 turns a second and 4% at 3,500, in one run each on a busy machine. Read p50 stayed at 0.62 and 0.72 ms. | Yes |
 | A profile-guided build | In the same runs, 506 and 334 | No |
 | Join an owner's reads into one request | `concurrent` 4% at 1,000 turns a second and 6% at 4,000. `single` -1% and 6%, where read p99 fell from 7.2 to 4.8 ms. | Yes |
 

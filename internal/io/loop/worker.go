@@ -10,8 +10,8 @@ const (
 	slice = 200 * time.Microsecond
 	// Another worker joins when a call would wait longer than longestWait behind other
 	// calls, or longer than longTurn behind one task.
-	longestWait = 200 * time.Microsecond
-	longTurn    = 500 * time.Microsecond
+	longestWait = 500 * time.Microsecond
+	longTurn    = time.Millisecond
 	// A poll that ends sooner has found its events waiting.
 	leastSleep = 20 * time.Microsecond
 )
