@@ -49,12 +49,15 @@ func (l Live) Move(twin memory.Name, side rekey.Side, value []byte) {
 	if row.flags |= rekeyed; value != nil {
 		o.setValue(&row, value)
 	}
-	if o.isKeyed(row.revision) {
+	switch {
+	case o.isKeyed(row.revision):
 		o.store(&row)
 		o.link(&row)
-		return
+	case row.due == 0 && o.bucket(&row, l.expiresAt) != 0: // its value has outgrown it, so it needs a sweep
+		o.reschedule(&row, l.expiresAt)
+	default:
+		o.batch.RewriteRow(o.place, row.stored, o.pack(&row))
 	}
-	o.batch.RewriteRow(o.place, row.stored, o.pack(&row))
 }
 
 // Moved reports whether a migration has moved the record since it was written.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/wire"
@@ -82,6 +83,30 @@ func TestAMigrationKeepsTheFormThatItBeganIn(t *testing.T) {
 			if kept, rows := b.dump(quarantine), records(b.ok("ada", list("", 20))); len(kept) > 0 || len(rows) != 10 {
 				t.Errorf("begun at floor %d, %s leaves %d copies and %d records", began, end, len(kept), len(rows))
 			}
+		}
+	}
+}
+
+func TestAValueThatAMoveSetsApartLeavesWithItsRow(t *testing.T) {
+	value := `{"a":"` + strings.Repeat("x", barrier.MaxInlineBytes-len(`{"a":""}`)) + `"}`
+	for name, c := range map[string]struct {
+		fields        map[string]string
+		before, after []wire.Phase
+	}{
+		"notes/k":   {map[string]string{"a": "ab"}, nil, []wire.Phase{wire.Check, wire.Move}},
+		"journal/k": {map[string]string{"ab": "a"}, []wire.Phase{wire.Check, wire.Move}, []wire.Phase{wire.Audit, wire.Restore}},
+	} {
+		b, m := newBench(t), renaming("notes", "journal")
+		m.Fields = c.fields
+		b.run(m, c.before...)
+		b.ok("ada", put(name, value, ttl(time.Hour)))
+		values := kv.Under(partOf(b.state.Place("ada"), byte(layout.ValuePart)))
+		if b.run(m, c.after...); len(b.dump(values)) != 1 {
+			t.Fatalf("after %v, the value is still in its row", c.after)
+		}
+		b.wait(2 * time.Hour)
+		if b.sweep(); len(b.dump(values)) > 0 {
+			t.Errorf("after %v, the value has outlasted its row", c.after)
 		}
 	}
 }

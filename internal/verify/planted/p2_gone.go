@@ -97,6 +97,14 @@ var goneBugs = []bug{
 			`row.stored.Lapses = memory.UntilErased; row.name, row.movedAt, row.deadline = twin, o.Now, max(row.deadline, row.deadline+o.Now-row.updatedAt)`}},
 		test: test{"store/shard", "TestDeadlinesSurviveRestartsAndMigrations"},
 	},
+	{
+		name: "grown-value-outlasts-row", promise: check.Gone,
+		mistake: "A moved row just lapses, though its renamed fields have set its value apart.",
+		edits: []edit{{"store/barrier/move.go",
+			`row.due == 0 && o.bucket(&row, l.expiresAt) != 0`,
+			`false`}},
+		test: test{"store/shard", "TestAValueThatAMoveSetsApartLeavesWithItsRow"},
+	},
 
 	// Policies.
 	{
