@@ -59,8 +59,14 @@ func (m *model) meant(owner string, ns memory.Namespace, version memory.Version)
 	if m.fence < memory.StrictVersion || ns.IsRoot() {
 		return func(n memory.Name) bool { return within(m.history, memory.Record{Name: n}, ns) }
 	}
-	if meaning := m.history.MeaningInVersion4(owner, ns, version); meaning.Retired {
-		return func(n memory.Name) bool { return m.history.Shows(meaning.Era, ns, n) }
+	inVersion4 := m.history.MeaningInVersion4(owner, ns, version)
+	retired, era := inVersion4.Retired, inVersion4.Era
+	if m.fence >= memory.PlainVersion {
+		meaning := m.history.Meaning(owner, ns, version)
+		retired, era = meaning.Status == rekey.Retired && !m.showsAny(owner, ns), meaning.Era
+	}
+	if retired {
+		return func(n memory.Name) bool { return m.history.Shows(era, ns, n) }
 	}
 	return func(n memory.Name) bool { return m.shows(ns, n) }
 }
@@ -71,10 +77,24 @@ func (m *model) shows(ns memory.Namespace, n memory.Name) bool {
 	return ns.Covers(n.Namespace) || ns.Covers(old.Namespace)
 }
 
+func (m *model) showsAny(owner string, ns memory.Namespace) bool {
+	return slices.ContainsFunc(m.sorted(), func(r memory.Record) bool { return r.Owner == owner && m.shows(ns, r.Name) })
+}
+
+// isRefused reports whether a leader at store floor 5 doubts what an erase means. The model does not
+// know that rule, which TestErasesAndPoliciesMeanWhatTheDocsSay holds to account.
+func (w *world) isRefused(req *wire.Request) bool {
+	if w.fence < memory.PlainVersion || !req.Erases() {
+		return false
+	}
+	p, _ := w.shardOf(req.Owner).proof(w.now, req)
+	return p != nil && p.Refusal != nil
+}
+
 func (m *model) isAmbiguous(kind wire.OpKind, name memory.Name, version memory.Version) bool {
 	owner, status := m.history.ResolveOwner(name.Owner)
 	switch {
-	case m.fence < memory.StrictVersion:
+	case m.fence != memory.StrictVersion: // see isRefused
 		return false
 	case m.history.AmbiguousOwner(name.Owner):
 		return true
@@ -84,7 +104,7 @@ func (m *model) isAmbiguous(kind wire.OpKind, name memory.Name, version memory.V
 		return m.history.Ambiguous(name.Source().Of(owner))
 	}
 	stored := m.key(memory.Name{Owner: owner, Key: "any"}).Owner
-	shown := slices.ContainsFunc(m.sorted(), func(r memory.Record) bool { return r.Owner == stored && m.shows(name.Namespace, r.Name) })
+	shown := m.showsAny(stored, name.Namespace)
 	meaning := m.history.MeaningInVersion4(owner, name.Namespace, version)
 	// The releases that were rolled back may mean other records by it.
 	otherwise := slices.ContainsFunc(m.renames, func(r wire.Rename) bool {

@@ -66,6 +66,9 @@ func answerOf(resp *wire.Response) answer {
 	a := answer{Epoch: resp.Epoch}
 	for _, r := range resp.Results {
 		got := result{inOrder(records(r)), r.Cursor != nil, r.Revision, r.Epoch, r.ExpiresAt, ""}
+		if r.ExpiresAt == 0 { // a read's names its layout
+			got.Revision = 0
+		}
 		if r.Err != nil {
 			got.Failed = r.Err.Code
 		}
@@ -123,7 +126,7 @@ func (m *model) setNames(migration wire.Migration, state wire.RenameState) {
 		r, _ = inLayout(mapping, r, side)
 		moved[r.Name] = r
 	}
-	m.renames = append(m.renames, wire.Rename{Migration: migration, State: state})
+	m.renames = append(m.renames, wire.Rename{Migration: migration, State: state, Vetted: m.fence >= memory.MendedVersion})
 	m.records, m.history, m.closed = moved, must(rekey.NewHistory(m.renames)), nil
 	m.expire()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -109,4 +110,9 @@ func TestAValueThatAMoveSetsApartLeavesWithItsRow(t *testing.T) {
 			t.Errorf("after %v, the value has outlasted its row", c.after)
 		}
 	}
+}
+
+func TestMovesMatchModel(t *testing.T) {
+	longtest.Mark(t)
+	matchModel(t, *seeds/2, memory.PlainVersion, "collision", "dry run", "commit", "rollback", "split in a pass", "left out", "mapped back")
 }

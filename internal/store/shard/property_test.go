@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
@@ -121,6 +123,15 @@ func (w *world) split() {
 	}
 }
 
+// op has its long values just at the limit for a packed row, once moves leave such rows to lapse.
+func (w *world) op(name memory.Name, now memory.Time) wire.Op {
+	op := w.dice.op(name, now)
+	if w.fence >= memory.PlainVersion && op.Value != nil {
+		op.Value = bytes.Replace(op.Value, []byte("."), bytes.Repeat([]byte("."), 1+barrier.MaxInlineBytes-2<<10), 1)
+	}
+	return op
+}
+
 // populate makes up for the erases, which would otherwise leave little to migrate.
 func (w *world) populate() {
 	for range 80 {
@@ -153,7 +164,9 @@ func (w *world) live(events int) {
 		case n < 41 && w.oneIn(4):
 			w.wait(7 * time.Minute)
 		case n < 48:
-			pick(w.dice, w.shards).echo.reload()
+			echo := pick(w.dice, w.shards).echo
+			echo.store.replay()
+			echo.reload()
 		case n < 50:
 			w.compare()
 		case n < 51 && len(w.shards) < 6 && w.oneIn(2):
@@ -208,6 +221,9 @@ func (w *world) send(owner string, ops ...wire.Op) {
 	w.Helper()
 	w.bench.now, w.bench.version = w.tick(), memory.Version(1+w.IntN(2))
 	req, s := w.bench.request(owner, ops...), w.shardOf(owner)
+	if w.isRefused(req) {
+		return
+	}
 	slow := !req.Writes() && len(ops) == 1 && w.oneIn(4)
 	resp, hid := s.do(w.now, req, func() bool { return slow })
 	if resp.Err != nil && resp.Err.Code == wire.Misrouted && w.closed != nil && w.closed.OwnerSide(owner) == rekey.New {
@@ -295,7 +311,7 @@ func (w *world) changePolicies(policies []wire.Policy) {
 func (w *world) order(m wire.Migration, phase wire.Phase, dryRun bool) {
 	w.compareDerivedCounts(len(w.model.policies) > 0)
 	w.orders.Migration = nextOrder(w.orders.Migration, m, phase)
-	w.orders.Migration.DryRun = dryRun
+	w.orders.Migration.DryRun, w.orders.Migration.Vetted = dryRun, w.fence >= memory.MendedVersion
 	w.obey()
 }
 

@@ -38,6 +38,9 @@ func storeOn(engine kv.Store, opts packed.Options) *store {
 
 func (s *store) copy() *store { return storeOn(s.engine.(*memkv.Store).Copy(), small) }
 
+// replay builds the tails anew from their log, as a start does.
+func (s *store) replay() { s.Store = must(packed.Open(s.engine, small)) }
+
 func (s *store) now(place memory.Hash) memory.Time {
 	for _, state := range s.states {
 		if state.Founded() && state.Range().Contains(place) {

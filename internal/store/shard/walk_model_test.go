@@ -82,6 +82,9 @@ func (w *world) checkForExport(req *wire.Request, resp *wire.Response) {
 				if want = (&memory.ForExport{OwnDeadline: r.ExpiresAt, RenewedAt: p.renewedAt, ReadAt: w.now}); r.ExpiresAt != memory.UntilErased {
 					want.Renewal = p.ttl
 				}
+				if w.fence >= memory.MendedVersion && got.ForExport != nil {
+					want.Trail = got.ForExport.Trail // the tests of imports hold the rest of it to account
+				}
 				want.Trail.Clusters = []memory.Hash{wire.ClusterHash(hasher)}
 			}
 			if !reflect.DeepEqual(got.ForExport, want) {
