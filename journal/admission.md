@@ -100,4 +100,26 @@ Once a stall is told from a flood, the grace need not depend on `Lethe-Timeout-M
 Two of three stalls then failed from the Go client, and marked refusals showed that all came from the node's sieve, which had no grace. At five eighths of the load, seven of eight stalls failed; with the lanes' grace, none of six.
 
 These graces have a price, which I found too late to tell which of them causes it. With the nodes as the bottleneck and twice the puts for 4 s from plain callers, 16 to 44% of calls were late, against 3 to 7% before, when they had been refused.
-A quiet tenant's turns took about 490 to 940 ms against 300 to 530. The first thing to try is no grace at `requests` for callers without a timeout.
+A quiet tenant's turns took about 490 to 940 ms against 300 to 530.
+
+The cause was the test for a stall. Where the nodes are the bottleneck every call takes over 400 ms, so the flood passed for one long stall. And the lanes gave their grace to callers without a timeout too.
+A stall is now a leap in the waits, and those callers get a grace only after one. In floods of 6 s, late calls fell from 13% to between 2 and 6%.
+
+That broke the stall of a node: 1 to 8% of turns failed. I suspected the new test, but a trace showed that they failed *during* the stall. Calls give their places back to ask other replicas,
+so a silent node's queue has turns and grows, like a flood's. A node's silence now counts as a stall while it lasts. Seven of seven stalls of a node that led had failed, and then none of seven.
+
+## Threads
+
+At four times capacity, 16 Python processes opened a connection for each waiting thread, some thousands before the first refusal. One costs the gateway 95 µs from accept to close, mostly in the kernel.
+For 2 s it did little else.
+
+| | Goodput | Good turns in the five seconds after |
+|---|---|---|
+| As it was | 48% | 99% or more |
+| A new connection counts 5 steps of a turn's 48, in place of 1 | 33, 40% | 96% or more |
+| 12 steps | 38, 43% | 41 to 100% |
+| 24 steps (`5f5b9a2a`) | 68, 70% | 84 to 99% |
+| **Threads take 64 turns, as tasks do** | 67 to 84%, and once 20% | 98% or more, but for that run |
+
+Holding connections back only moved their cost to after the burst. A thread waits at most a second for its turn, since all 64 may be stuck at one shard.
+In the run of 20%, the gateway was idle and Python sent nothing. I suspect that 16,000 threads on four cores fought for their interpreters' locks, but did not show it.
