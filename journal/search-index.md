@@ -16,6 +16,8 @@ BM25 depends on every live record, so it is not enough to pass the results throu
 Deaths show in the epoch, the rules, a noted deadline, or a newer row's previous revision. One did not: a record that was replaced by one which has since expired.
 Counting the revisions that no row explains would catch it, but any key that is written three times between searches would then cost a scan. So the erase state
 notes the last revision that shortened a lifetime. Below store floor 5 it cannot, and every write costs the next search a pass over the rows.
+A second was found only in review: an import's expired line deletes its copy, and left no row, epoch or revision. The dead copy kept its place in a page, so a live record was missed.
+That deletion now takes a revision and counts as a shortening. The random histories had no imports.
 
 The index is of a selection, not of an owner. A hundred facts beside a million checkpoints cost a hundred, and ranking tests no namespace or filter.
 Its contents are never changed in place, so searches rank side by side, and a batch's read on an older snapshot starts from an older version.

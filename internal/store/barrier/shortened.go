@@ -12,6 +12,14 @@ func (o *Owner) Shortened() uint64 {
 	return o.state.Shortened
 }
 
+// End deletes a live row whose lifetime a write has cut down to nothing. No row and no epoch tells of that,
+// so from store version 5 on it takes a revision, as any other write does that shortens a lifetime.
+func (o *Owner) End(row *Row) {
+	if o.Delete(row, Expired); o.Plain {
+		o.state.Shortened = o.takeRevision()
+	}
+}
+
 // moveDeadline notes that the latest write has replaced one deadline by another.
 func (o *Owner) moveDeadline(from, to memory.Time) {
 	if to < from && o.Plain {

@@ -29,15 +29,19 @@ func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revi
 	return row.revision, expiresAt
 }
 
-// nextRow returns a record's row under the next revision, without its content.
-func (o *Owner) nextRow(record *memory.Record, replaced *Row) Row {
+func (o *Owner) takeRevision() uint64 {
 	if o.Strict {
 		o.state.Underived = o.state.Underived || o.state.Revision == 0
 		o.state.BeginPacking()
 	}
 	o.state.Revision = max(o.state.Revision, o.RevisionBase) + 1
+	return o.state.Revision
+}
+
+// nextRow returns a record's row under the next revision, without its content.
+func (o *Owner) nextRow(record *memory.Record, replaced *Row) Row {
 	row := Row{
-		revision:  o.state.Revision,
+		revision:  o.takeRevision(),
 		name:      record.Name,
 		epoch:     o.state.Epoch,
 		createdAt: cmp.Or(record.CreatedAt, o.Now),

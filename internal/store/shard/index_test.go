@@ -254,6 +254,33 @@ func TestIndexesMatchScansThroughWrites(t *testing.T) {
 	}
 }
 
+func TestAnIndexLosesTheCopyThatAnExpiredLineEnds(t *testing.T) {
+	b, indexes := newImporter(t), newLibrary()
+	finds := func(want int) {
+		t.Helper()
+		snapshot := b.store.Snapshot()
+		defer snapshot.Close()
+		at := standpoint{b.state, snapshot}
+		if got := indexes.check(t, at, b.request("ana", wire.Op{Kind: wire.Search, Query: "tea", Limit: 2}), 0); got != want {
+			t.Errorf("the search finds %d records, want %d", got, want)
+		}
+		indexes.check(t, at, b.request("ana", wire.Op{Kind: wire.ListNamespaces, Limit: 9}), 0)
+	}
+	paths := []string{"a/1", "b/1", "c/1"}
+	for i, path := range paths {
+		line := b.foreign(path, uint64(1+i))
+		line.Value = []byte(`"tea"`)
+		b.imports(line, wire.LineSaved)
+	}
+	finds(2)
+	for left, path := range slices.Backward(paths) {
+		line := b.foreign(path, uint64(9-left))
+		line.Lifetime = memory.Lifetime{Deadline: b.now.Add(-time.Second)}
+		b.imports(line, wire.LineExpired)
+		finds(left)
+	}
+}
+
 // write makes some writes under one name, lets time pass, or sweeps.
 func (s *sceptic) write(b *bench, spread float64) {
 	path := fmt.Sprint("t/", s.IntN(1+s.IntN(8)), "/", s.IntN(1+s.IntN(100)))

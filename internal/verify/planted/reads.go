@@ -57,6 +57,12 @@ var readBugs = []bug{
 		test:    test{"store/shard", "TestIndexesMatchScansThroughWrites"},
 	},
 	{
+		name: "index-misses-an-ended-copy", promise: check.Gone,
+		mistake: "An index keeps the copy that an import's expired line has ended.",
+		edits:   []edit{{"store/barrier/shortened.go", `o.state.Shortened = o.takeRevision()`, `o.state.Shortened = o.state.Revision`}},
+		test:    test{"store/shard", "TestAnIndexLosesTheCopyThatAnExpiredLineEnds"},
+	},
+	{
 		name: "index-misses-a-second-rewrite", promise: check.Linearizable,
 		mistake: "An index keeps a record that was replaced twice between two searches.",
 		edits:   []edit{{"store/index/catalog.go", `rewritten[row.First] = true`, ``}},

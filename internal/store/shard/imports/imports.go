@@ -146,7 +146,7 @@ func (im *Import) judgeLifetime(c *candidate, verdict wire.Verdict, refusal *mem
 func (im *Import) end(c *candidate) erase.CopyFate {
 	if c.alive {
 		im.entry.Notes.Deadline(c.live, im.entry.Time)
-		im.owner.Delete(im.owner.Find(c.names[0]), barrier.Expired)
+		im.owner.End(im.owner.Find(c.names[0]))
 	} else if c.imported == nil || c.imported.Fate == erase.TooLate {
 		return erase.TooLate
 	}
