@@ -22,6 +22,9 @@ const HEEDED = [
   "retry-after",
 ];
 
+/** The parser counts all of the piece that ends a reply towards the next head, which may have 80 KiB. */
+const PIECE_BYTES = 64 << 10;
+
 interface Head {
   headers: string[];
   statusCode: number;
@@ -50,8 +53,10 @@ export class ReplyReader {
   /** It copies what it keeps of the data. */
   feed(data: Buffer): Reply | undefined {
     const kept = this.#parts.length;
-    const outcome = this.#parser.execute(data);
-    if (typeof outcome !== "number") throw new Error(`the reply is not HTTP: ${outcome.message}`);
+    for (let at = 0; at < data.length; at += PIECE_BYTES) {
+      const outcome = this.#parser.execute(data, at, Math.min(PIECE_BYTES, data.length - at));
+      if (typeof outcome !== "number") throw new Error(`the reply is not HTTP: ${outcome.message}`);
+    }
     for (let i = kept; i < this.#parts.length; i++) this.#parts[i] = Buffer.from(this.#parts[i]!);
     const reply = this.#whole;
     this.#whole = undefined;

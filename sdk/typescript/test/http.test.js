@@ -79,6 +79,15 @@ test("half a reply is none, nor is one whose end is in doubt", async (t) => {
   }
 });
 
+test("a long body is not taken for a long head", () => {
+  const reader = new ReplyReader();
+  for (let length = 1000; length < 300_000; length += 7001) {
+    const bytes = Buffer.from(`${OK}Content-Length: ${length}\r\n\r\n${"x".repeat(length)}`);
+    assert.equal(reader.feed(bytes.subarray(0, 20)), undefined);
+    assert.deepEqual([reader.feed(bytes.subarray(20)).body.length, reader.reusable], [length, true]);
+  }
+});
+
 test("endless headers are not kept", () => {
   assert.throws(() => new ReplyReader().feed(Buffer.from(OK + "x".repeat(1 << 17))), /header size/);
 });
