@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import re
 import socket
+from collections import OrderedDict
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -62,6 +63,13 @@ def test_any_json_that_another_client_saved_comes_back(lethe, endpoint, owner, t
     found, [listed] = lethe.batch(owner, [Get([], "k"), List()])
     assert found.memory == listed == lethe.get(owner, [], "k").memory
     assert repr(listed.value) == repr(json.loads(text))
+
+
+def test_an_ordered_dict_keeps_its_order(lethe, owner):
+    recent = OrderedDict(a=1, b=2)
+    recent.move_to_end("a")
+    lethe.put(owner, [], "k", {"recent": recent}, ttl=60)
+    assert [*lethe.get(owner, [], "k").memory.value["recent"]] == ["b", "a"]
 
 
 def test_lifetimes(lethe, owner):

@@ -1,6 +1,7 @@
 """JSON. The standard library is the judge: it refuses what JSON cannot hold, and reads all that it can."""
 
 import json
+import marshal
 from collections.abc import Mapping
 from decimal import Decimal
 from typing import Any
@@ -45,6 +46,7 @@ _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(","
 def _quickly(body: Json) -> bytes | None:
     """msgspec would write NaN as null, and a set as a list. So its work counts only if it reads back the same."""
     try:
+        marshal.dumps(body)  # which refuses subclasses: msgspec would overlook the order of an OrderedDict
         data = msgspec.json.encode(body)
         return data if msgspec.json.decode(data) == body else None
     except Exception:
