@@ -67,6 +67,12 @@ def test_a_bad_read_fails_alone_and_in_its_own_words(endpoint, owner):
     assert (good.memory.value, type(bad), str(bad)) == ("a", InvalidRequestError, str(alone))
 
 
+def test_lists_that_outgrow_one_reply_are_as_long_as_alone(endpoint, other, owner):
+    other.batch(owner, [Put(["large"], str(i), "x" * 100_000, ttl=60) for i in range(21)])
+    pages = at_once(AsyncLethe(endpoint), *[lambda client: client.list(owner, valid_for=0.75)] * 4)
+    assert [len(page) for page in pages] == [20] * 4
+
+
 def reordered(forward):
     _, headers, body = forward()
     return 200, {"Lethe-Valid-For-Ms": headers["Lethe-Valid-For-Ms"]}, swap(body)

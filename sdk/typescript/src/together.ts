@@ -78,7 +78,7 @@ export class Together {
         const operations = reads.map(asOperation);
         const batch = JSON.stringify({ owner: reads[0]!.body.owner, operations });
         const outcome = await gateway.post("/v1/memories/batch", headers, batch, timeoutMs, controller?.signal);
-        shares = shareOut(outcome, reads.length);
+        shares = shareOut(outcome, reads);
       }
     } catch {
       // Alone, each finds out what is wrong.
@@ -93,9 +93,16 @@ function asOperation({ verb, body }: QuickRead): Json {
 }
 
 /** Gives nothing if the batch may have failed because of one of its reads. */
-function shareOut(outcome: Reply | NoReply, count: number): Share[] {
+function shareOut(outcome: Reply | NoReply, reads: QuickRead[]): Share[] {
+  const count = reads.length;
   if ("cause" in outcome || outcome.status === 429 || outcome.status >= 500) return Array<Share>(count).fill(outcome);
   const { status, headers, body } = outcome;
   const results = status === 200 ? (JSON.parse(body) as { results: Json[] }).results : [];
-  return results.length === count ? results.map((parsed) => ({ status, headers, body, parsed })) : [];
+  if (results.length !== count) return [];
+  return results.map((parsed, i) => (isCrowdedOut(parsed, reads[i]!) ? undefined : { status, headers, body, parsed }));
+}
+
+/** The lists of a batch end once its reply is full, so alone this one might have been longer. */
+function isCrowdedOut({ cursor, memories }: Json, read: QuickRead): boolean {
+  return Boolean(cursor) && (memories as Json[]).length < read.records;
 }

@@ -57,6 +57,14 @@ test("a bad read fails alone, and in its own words", async (t) => {
   assert.deepEqual(await Promise.all([told("a"), get("").catch(String)]), ["a", alone]);
 });
 
+test("lists that outgrow one reply are as long as alone", async () => {
+  const [lethe, owner, value] = [new Lethe(endpoint), newOwner(), "x".repeat(100_000)];
+  const put = (_, i) => ({ put: { namespace: [], key: String(i), value, ttlSeconds: 60 } });
+  await lethe.batch({ owner, operations: Array.from({ length: 21 }, put) });
+  const count = async () => (await lethe.list({ owner }, long)).memories.length;
+  assert.deepEqual(await Promise.all([count(), count(), count(), count()]), [20, 20, 20, 20]);
+});
+
 test("none is handed the result of another", async (t) => {
   const reordered = async (forward) => {
     const results = JSON.parse((await forward())[2]).results.reverse();

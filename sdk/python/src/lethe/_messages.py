@@ -42,6 +42,8 @@ class Reply(Struct):
     headers: Mapping[str, str]
     """Only those that a client heeds."""
     body: bytes
+    shared: bool = False
+    """Whether it is one call's part of the reply to several."""
 
 
 class NoReply(Struct):

@@ -38,6 +38,7 @@ from ._errors import (
 from ._json import Json, encode
 from ._leaders import Leaders
 from ._messages import ROUTE, VALID_FOR, NoReply, QuickRead, Reply, Request
+from ._together import is_crowded_out
 
 T = TypeVar("T")
 
@@ -155,10 +156,12 @@ class Session:
         counted = not options.erases
         if not several or (endpoint := self._leaders.gateway_for(owner)) is None:
             endpoint = self._current
+        first = True
         while True:
-            parties, first = (("owner", owner, kind), ("gateway", endpoint, kind)), not (failures or lapses)
+            parties, quick = (("owner", owner, kind), ("gateway", endpoint, kind)), options.quick
             if not first:
-                sent = elapsed()
+                sent, quick = elapsed(), None
+            first = False
             pays = counted and self._budget.in_use
             if pays and (wait := self._budget.take(parties, sent, deadline - sent, overtaken=overtaken.get())):
                 yield wait
@@ -166,7 +169,7 @@ class Session:
             # Calls that begin together get the very same timeout, and so may travel together.
             timeout = patience if sent == began else max(min(patience, deadline - sent), min(patience, 1))
             url, headers["Lethe-Timeout-Ms"] = self._endpoints[endpoint], str(math.ceil(timeout * 1000))
-            reply = yield Request(url + path, headers, data, timeout, lapses > 1, options.quick if first else None)
+            reply = yield Request(url + path, headers, data, timeout, lapses > 1, quick)
             refused = isinstance(reply, Reply) and reply.status == 429
             if counted and not refused and self._budget.in_use:
                 self._budget.served(parties, elapsed())
@@ -185,6 +188,8 @@ class Session:
                 else:
                     if owner and several:
                         self._leaders.answered(endpoint, owner, reply.headers.get(ROUTE))
+                    if quick and reply.shared and is_crowded_out(result, quick):
+                        continue
                     # An erase is acknowledged once the validities before it have run out, so
                     # nothing slow may come between this look at the clock and the caller.
                     if not validity.lapsed:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from ._json import encode
 from ._messages import NoReply, QuickRead, Reply, Request
+from ._results import Page
 
 MAX_RECORDS = 200
 """Of the usual size, these fit the 128 KiB that a gateway lets a read return without taking room and reading again."""
@@ -82,4 +83,9 @@ def _share_out(outcome: Reply | NoReply, count: int) -> Sequence[_Share]:
         results = _split(outcome.body).results if outcome.status == 200 else []
     except ValueError:
         return ()
-    return [Reply(200, outcome.headers, bytes(result)) for result in results] if len(results) == count else ()
+    return [Reply(200, outcome.headers, bytes(each), shared=True) for each in results] if len(results) == count else ()
+
+
+def is_crowded_out(result: object, read: QuickRead) -> bool:
+    """The lists of a batch end once its reply is full, so alone this one might have been longer."""
+    return isinstance(result, Page) and len(result.memories) < read.records and result.cursor is not None
