@@ -275,17 +275,20 @@ func TestAWalkByKeyEndsOnlyAtAReKeyOfItsNamespace(t *testing.T) {
 }
 
 func TestBoundsInTheLayoutThatIsNotShownAreRefused(t *testing.T) {
-	b, prefixing := newBench(t), notesToEpisodic
+	prefixing := notesToEpisodic
 	prefixing.To.Namespace = prefixing.From.Namespace
-	b.ok("ana", say("notes/1", forever), say("notes/2", forever))
-	b.run(prefixing, wire.Check, wire.Move)
-	for version, keys := range map[memory.Version][2]string{1: {"2", "note:2"}, 2: {"note:2", "2"}} {
-		b.version = version
-		if got := records(b.ok("ana", byKey("notes", 9, wire.KeyOrder{End: keys[0]}))); len(got) != 1 {
-			t.Errorf("version %d gets %v", version, got)
+	for scope, m := range map[string]wire.Migration{"notes": prefixing, "": notesToEpisodic} {
+		b := newBench(t)
+		b.ok("ana", say("notes/1", forever), say("notes/2", forever))
+		b.run(m, wire.Check, wire.Move)
+		for version, keys := range map[memory.Version][2]string{1: {"2", "note:2"}, 2: {"note:2", "2"}} {
+			b.version = version
+			if got := records(b.ok("ana", byKey(scope, 9, wire.KeyOrder{End: keys[0]}))); len(got) != 1 {
+				t.Errorf("version %d gets %v", version, got)
+			}
+			b.refused(memory.Conflict, b.request("ana", byKey(scope, 9, wire.KeyOrder{End: keys[1]})))
+			b.refused(memory.Conflict, b.request("ana", byKey(scope, 9, wire.KeyOrder{Start: keys[1]})))
 		}
-		b.refused(memory.Conflict, b.request("ana", byKey("notes", 9, wire.KeyOrder{End: keys[1]})))
-		b.refused(memory.Conflict, b.request("ana", byKey("notes", 9, wire.KeyOrder{Start: keys[1]})))
 	}
 }
 

@@ -111,6 +111,7 @@ func (s *selection) firstByKey(after memory.Source, count int) ([]uint64, *memor
 }
 
 // boundedByTwin reports whether a bound is a key of the layout in which a record is not shown, although it could be.
+// One that fits both layouts, as note:1 fits {id} too, is of the one with more text.
 func (s *selection) boundedByTwin(shown memory.Name) bool {
 	open := s.view.Names.Open()
 	if open == nil {
@@ -118,7 +119,10 @@ func (s *selection) boundedByTwin(shown memory.Name) bool {
 	}
 	twin, ok := s.twins.Of(open, shown)
 	return ok && twin.Key != shown.Key && s.fits(twin) && slices.ContainsFunc([]string{s.op.Order.Start, s.op.Order.End}, func(bound string) bool {
-		return bound != "" && open.Side(memory.Name{Owner: twin.Owner, Namespace: twin.Namespace, Key: bound}) == open.Side(twin)
+		asShown, asTwin := shown, twin
+		asShown.Key, asTwin.Key = bound, bound
+		mapped, _ := open.Twin(asTwin)
+		return bound != "" && open.Side(asTwin) == open.Side(twin) && (open.Side(asShown) != open.Side(shown) || len(mapped.Key) < len(bound))
 	})
 }
 
