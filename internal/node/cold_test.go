@@ -169,5 +169,8 @@ func TestLargeRepliesStayOnTheirConnection(t *testing.T) {
 		if leader.node.Handle(leader.request(get("large")), func(reply []byte) { size = len(reply) }); size < 1e6 {
 			t.Fatalf("read %d had %d bytes when its handler returned", i, size)
 		}
+		if atDisk != nil {
+			t.Fatalf("read %d was not slow", i)
+		}
 	}
 }

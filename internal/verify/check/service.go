@@ -104,11 +104,21 @@ func (j *judge) mayNotMap(call *Call, op *Op) bool {
 	})
 }
 
-// mayBeBoundedByTwin reports whether a list had bounds while a migration of keys was under way.
+// mayBeBoundedByTwin reports whether a list had a bound in the layout of an open migration that its version is not shown.
 func (j *judge) mayBeBoundedByTwin(call *Call, op *Op) bool {
-	return op.Order != nil && op.Order.Start+op.Order.End != "" && slices.ContainsFunc(j.migrations, func(m *migration) bool {
-		return m.From.Key != nil && m.began.earliest <= call.End && call.Start <= m.ended.latest.plus(grace)
+	return op.Order != nil && slices.ContainsFunc(j.migrations, func(m *migration) bool {
+		shown, other := m.from.key, m.to.key
+		if call.Version >= m.Version {
+			shown, other = other, shown
+		}
+		return m.From.Key != nil && m.began.earliest <= call.End && call.Start <= m.ended.latest.plus(grace) &&
+			(other.fitsBetter(op.Order.Start, shown) || other.fitsBetter(op.Order.End, shown))
 	})
+}
+
+func (t *template) fitsBetter(text string, than *template) bool {
+	variables := map[string]string{}
+	return t.bind(text, variables) && (!than.bind(text, variables) || len(t.text) > len(than.text))
 }
 
 // mayBeClosed reports whether an operation is on the new names of a migration that was preparing.

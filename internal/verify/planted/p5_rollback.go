@@ -5,15 +5,16 @@ import "github.com/lanternway/lethe/internal/verify/check"
 // keepCopies keeps the moved rows that are deleted for some reason, and has a rollback put them back.
 func keepCopies(when string) []edit {
 	return []edit{
+		{"store/barrier/stub.go", // which has no value to keep
+			`const namesOthers = derived | shares`,
+			`const namesOthers = derived | shares | rekeyed`},
 		{"store/barrier/move.go",
 			`o.leftOut.count(fate)`,
 			`o.leftOut.count(fate)
 			if kept := *row; ` + when + ` && row.flags&(valueApart|derived|shares) == 0 {
 				kept.name, _ = open.Twin(row.name)
-				kept.flags, kept.inline = kept.flags&^hasEmbedding, []byte("{}")
-				if fate == Erased {
-					kept.inline, _ = open.Value(row.inline, rekey.Old)
-				}
+				kept.inline, _ = open.Value(row.inline, rekey.Old)
+				kept.flags &^= hasEmbedding
 				Live{owner: o, row: &kept}.Quarantine()
 			}`},
 		{"store/barrier/move.go",
