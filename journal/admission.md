@@ -81,6 +81,7 @@ Rounds of 16 in place of 32 gained nothing (36 to 68 ms). What is left is mostly
 The window costs a lone owner throughput behind a slow link or disk; I did not measure that.
 
 Beside puts of a megabyte, `json.Valid` was half of the gateway's time. With gjson's check first, 30 to 51 ms became 23 to 31.
+The slow reads that remained were all in the first 100 ms, while 32 bodies were read at once, before any gate. With a turn for each, 47 to 69 ms became 23 to 49, in four alternating pairs on a slower host.
 
 ## Floods from our own clients
 

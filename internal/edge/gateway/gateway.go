@@ -90,6 +90,7 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 	defer served()
 	go g.gates.cpu.run(serving)
 	server := httpserver.New(g, g.MemoryBytes, g.HTTPS, g.Logger)
+	server.BeforeLargeBody = g.gates.cpu.paceBody
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go ration.Patrol(ctx, g.replies)

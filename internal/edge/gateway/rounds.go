@@ -82,6 +82,11 @@ func (r *rounds) pacer(ctx context.Context) func() {
 	}
 }
 
+// paceBody has large bodies that arrive together read in turns. Each takes a millisecond or more for a megabyte.
+func (r *rounds) paceBody(ctx context.Context) {
+	r.takeTurn(ctx, admit.Work{Class: admit.Bulk, Tenant: "arriving", Cost: roundCost / 8})
+}
+
 // seeOff has a connection whose caller has hung up wait for a turn. To end it costs as much as a call, and those that time out do so together.
 func (r *rounds) seeOff(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)

@@ -96,7 +96,9 @@ func (x *Exchange) receive(body io.Reader, length int64, buffer *bytes.Buffer, l
 	if x.forBody = x.server.bodies.Take(limit, ration.Patience, x.cutOff); x.forBody == nil {
 		return skip(body, ErrNoRoomForBody)
 	}
-	x.forStart.Release()
+	if x.forStart.Release(); x.server.BeforeLargeBody != nil {
+		x.server.BeforeLargeBody(x.request.Context())
+	}
 	x.forBody.Await(TransferLimit)
 	defer x.forBody.Serve()
 	buffer.Grow(max(int(length)-buffer.Len(), 0) + bytes.MinRead)

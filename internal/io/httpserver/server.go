@@ -45,6 +45,9 @@ const (
 
 // A Server bounds what clients hold of it while it waits for them.
 type Server struct {
+	// BeforeLargeBody, if it is set before Serve, may hold up the reading of a body of over ration.SmallBytes.
+	BeforeLargeBody func(context.Context)
+
 	handler             http.Handler
 	https               *tls.Config
 	logger              *slog.Logger

@@ -167,7 +167,10 @@ func TestAConnectionThatHasBeenAnsweredEndsOnlyOnceIdle(t *testing.T) {
 	server, address := start(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) })
 	silent, l := dial(t, address), dial(t, address)
 	pass := func(visitors int, rest time.Duration) {
-		for idle := 0; idle != visitors; time.Sleep(time.Millisecond) {
+		for idle, began := 0, time.Now(); idle != visitors; time.Sleep(time.Millisecond) {
+			if time.Since(began) > 3*headerLimit {
+				t.Fatalf("%d connections are idle, want %d", idle, visitors)
+			}
 			idle = 0
 			server.each(func(v *visitor) {
 				if v.idle.Load() {
