@@ -99,7 +99,7 @@ func TestRequestsAreFramedAndAnsweredAsByTheStandardServer(t *testing.T) {
 	good := []string{
 		post("/", "", "{}"), post("/", "", "{}") + "\r\n", post("/", "Connection: keep-alive\r\n", ""), post("/empty", "", "{}"), post("/pieces", "", ""),
 		"GET / HTTP/1.1\r\nHost: h\r\n\r\n", "GET / HTTP/1.1\nHost: h\n\n", "GET http://h/far HTTP/1.1\r\nHost: h\r\n\r\n", "GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n",
-		"HEAD / HTTP/1.1\r\nHost: h\r\n\r\n", "HEAD /pieces HTTP/1.1\r\nHost: h\r\n\r\n",
+		"HEAD / HTTP/1.1\r\nHost: h\r\n\r\n", "HEAD /pieces HTTP/1.1\r\nHost: h\r\n\r\n", "OPTIONS * HTTP/1.1\r\nHost: h\r\n\r\n",
 		post("/", "", inner), post("/unread", "", inner), post("/", "content-length: 2\r\n", "{}"), post("/", "X: y\n", inner), post("/", "", strings.Repeat("\r\n", 50_000)),
 		post("/", "X: "+strings.Repeat("y", 4050)+"\r\n", inner), post("/", "X: "+strings.Repeat("y", 60_000)+"\r\n", inner), post("/", strings.Repeat("X: y\r\n", 500), ""),
 		"POST / HTTP/1.1\r\nHost: h\r\nX: y\r\n Content-Length: 5\r\n\r\n",

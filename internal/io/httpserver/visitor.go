@@ -92,7 +92,11 @@ func (v *visitor) answer(serving context.Context, r *http.Request) bool {
 	v.serving.Store(x)
 	v.server.keepWatch()
 	brake.Wait()
-	v.server.handler.ServeHTTP(x, x.request)
+	if r.RequestURI == "*" && r.Method == http.MethodOptions { // a proxy's health check
+		x.Header().Set("Content-Length", "0")
+	} else {
+		v.server.handler.ServeHTTP(x, x.request)
+	}
 	return x.finish()
 }
 
