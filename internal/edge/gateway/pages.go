@@ -16,11 +16,10 @@ const maxPageBytes = 24 << 20
 // allPages runs a search, or a list if it has no query, until its limit is met.
 func (c *call) allPages(ctx context.Context, read api.Search) (all []api.Memory, _ error) {
 	limit, size, cursor := *read.Limit, 0, ""
-	met := map[memory.Source]bool{} // a later page may repeat one that was rewritten
+	met := map[memory.Source]bool{} // pages may overlap
 	var pages []*api.Page
-	for {
-		read.Limit = new(min(limit-len(all), client.MaxLimit))
-		page, err := c.nextPage(ctx, &read, cursor)
+	for r := (&ranking{read: read, met: map[uint64]bool{}}); ; {
+		page, err := c.nextPage(ctx, r, cursor, min(limit-len(all), client.MaxLimit))
 		if err != nil {
 			return nil, err
 		}
@@ -28,7 +27,7 @@ func (c *call) allPages(ctx context.Context, read api.Search) (all []api.Memory,
 			return page.Memories, nil
 		}
 		for _, m := range page.Memories {
-			if name := (memory.Source{Namespace: memory.NewNamespace(m.Namespace...), Key: m.Key}); !met[name] {
+			if name := (memory.Source{Namespace: memory.NewNamespace(m.Namespace...), Key: m.Key}); !met[name] && len(all) < limit {
 				all, met[name], size = append(all, m), true, size+leastRecordBytes+len(m.Value)
 			}
 		}
@@ -54,22 +53,22 @@ func (c *call) awaitPages(ctx context.Context, held int) bool {
 	return c.awaitBulk(ctx, c.gates.replies, &c.room.ticket, min(maxPageBytes, c.gates.replies.Limit()/4), replyPatience)
 }
 
-// nextPage moves the read on. A search's page has an empty cursor if there may be more.
-func (c *call) nextPage(ctx context.Context, read *api.Search, cursor string) (*api.Page, error) {
-	if read.Query == "" {
-		list := &api.List{Selection: read.Selection, Offset: read.Offset, Cursor: cursor}
-		read.Offset = 0
+// nextPage goes on from a list's cursor, or else through the ranking.
+func (c *call) nextPage(ctx context.Context, r *ranking, cursor string, count int) (*api.Page, error) {
+	if r.read.Query == "" {
+		list := &api.List{Selection: r.read.Selection, Cursor: cursor}
+		if list.Limit = &count; cursor == "" {
+			list.Offset = r.read.Offset
+		}
 		return c.list(ctx, list)
 	}
-	hits, err := c.search(ctx, read)
-	if err != nil {
-		return nil, err
-	}
-	page := &api.Page{Memories: hits.Memories, OwnerID: hits.OwnerID, Era: hits.Era}
-	if read.Offset += len(hits.Memories); len(hits.Memories) == *read.Limit {
-		page.Cursor = new("")
-	}
-	return page, nil
+	return r.next(count, func(read *api.Search) (*api.Page, error) {
+		hits, err := c.search(ctx, read)
+		if err != nil {
+			return nil, err
+		}
+		return &api.Page{Memories: hits.Memories, OwnerID: hits.OwnerID, Era: hits.Era}, nil
+	})
 }
 
 // relyOnPages has one short read confirm them all. To read each again could take longer than the first is valid.

@@ -21,6 +21,12 @@ var readBugs = []bug{
 		test: test{"store/shard", "TestARememberedRunOfDeadRowsHidesNoLiveOne"},
 	},
 	{
+		name: "search-pages-leave-a-gap", promise: check.Linearizable,
+		mistake: "A search of many pages skips as many memories as have gone from the earlier ones.",
+		edits:   []edit{{"edge/gateway/ranking.go", `back < r.passed &&`, `back < 0 &&`}},
+		test:    test{"edge/gateway", "TestARankingMissesNothingWhenOthersGoBetweenItsPages"},
+	},
+	{
 		name: "index-misses-new-rows", promise: check.Linearizable,
 		mistake: "A search that has an index does not look for newer records.",
 		edits:   []edit{{"store/index/catalog.go", `now.Revision > u.stamp.Revision &&`, `u.stamp.Revision == 0 &&`}},

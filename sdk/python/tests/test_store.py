@@ -16,7 +16,7 @@ from langgraph.graph import START, StateGraph
 from langgraph.store.base import GetOp, InvalidNamespaceError, PutOp, SearchOp
 from langgraph.store.base.batch import AsyncBatchedBaseStore
 
-from lethe import ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError
+from lethe import ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError, UnavailableError
 from lethe.langgraph import LetheStore
 
 
@@ -383,10 +383,6 @@ def test_tenants_share_an_owner_only_if_the_template_says_so(open_store, other, 
 
 
 def test_a_search_may_take_longer_than_a_reply_is_valid(store, proxy, owner):
-    def slowly(forward):
-        time.sleep(0.4)  # as long as tens of pages take
-        return forward()
-
     store.batch([PutOp((owner,), str(i), {}) for i in range(2001)])
     proxy.faults += [slowly] * 100
     with LetheStore(proxy.url, owner="{owner}") as slow:
@@ -413,6 +409,50 @@ def test_a_slow_search_shows_nothing_that_has_gone_since_its_page(store, other, 
     with LetheStore(proxy.url, owner="{owner}") as slow:
         found = slow.search((owner,), query=query, filter={"n": {"$gt": 0}}, limit=2050)
     expected = ["2097", *map(str, range(2095, 46, -1))]
-    assert len(set(keys(found))) == 2050
-    assert keys(found)[: 900 if query else None] == expected[: 900 if query else None]  # an offset may skip some
+    assert keys(found) == expected
     assert found[0].value["n"] == 2
+
+
+@pytest.mark.parametrize("erased", [1, 300])
+def test_a_search_by_query_misses_no_item_when_others_go_between_its_pages(store, other, proxy, owner, erased):
+    def erase_before_the_second(forward):
+        if json.loads(proxy.seen[-1][1]).get("offset"):
+            other.erase_namespace(owner, ["{owner}", "best"])
+            return slowly(forward)
+        proxy.faults.append(erase_before_the_second)
+        return forward()
+
+    store.batch([PutOp((owner, "rest"), str(i), {"text": "tea"}) for i in range(1100)])
+    store.batch([PutOp((owner, "best"), str(-1 - i), {"text": "tea"}) for i in range(erased)])
+    proxy.faults.append(erase_before_the_second)
+    with LetheStore(proxy.url, owner="{owner}") as slow:
+        found = slow.search((owner,), query="tea", limit=9999)
+    assert keys(found) == [*map(str, range(1099, -1, -1))]
+
+
+def slowly(forward):
+    time.sleep(0.4)  # as long as tens of pages take
+    return forward()
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="no read confirms the pages in time")
+@pytest.mark.parametrize("gateway", ["endpoint", "endpoint_of_release_4"])
+def test_a_slow_search_is_served_without_a_quick_confirmation(request, gateway, proxy, owner):
+    def scan(forward):
+        reply = slowly(forward)
+        time.sleep(0.4 if b'"runs"' in reply[2] else 0)
+        return reply
+
+    proxy.target = request.getfixturevalue(gateway).removeprefix("http://")
+    with LetheStore(proxy.url, owner="{owner}", ttl={"default_ttl": 5}) as slow:
+        slow.batch([PutOp((owner,), str(i), {}, ttl=5) for i in range(1001)])
+        proxy.faults += [scan] * 100
+        assert len(slow.search((owner,), limit=9999, refresh_ttl=False)) == 1001
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the first page lapses before the last has come")
+def test_a_listing_of_namespaces_may_take_longer_than_a_reply_is_valid(store, proxy, owner):
+    store.batch([PutOp((owner, str(i)), "k", {}) for i in range(1001)])
+    proxy.faults += [slowly] * 100
+    with LetheStore(proxy.url, owner="{owner}") as slow:
+        assert len(slow.list_namespaces(prefix=(owner,), limit=9999)) == 1001

@@ -385,9 +385,26 @@ for (const query of [undefined, "tea"]) {
     };
     const { url, seen } = await proxy(t, endpoint, Array(100).fill(slowly));
     const found = await open({ client: url }).search([owner], { query, filter: { n: { $gt: 0 } }, limit: 2050 });
-    const expected = ["2097", ...names.slice(47, 2096).reverse()].slice(0, query && 900); // an offset may skip some
-    assert.equal(new Set(keys(found)).size, 2050);
-    assert.deepEqual(keys(found).slice(0, expected.length), expected);
+    assert.deepEqual(keys(found), ["2097", ...names.slice(47, 2096).reverse()]);
     assert.equal(found[0].value.n, 2);
+  });
+}
+
+for (const erased of [1, 300]) {
+  test(`a search by query misses no item when ${erased} go between its pages`, async (t) => {
+    const owner = newOwner();
+    const items = (label, length) =>
+      Array.from({ length }, (_, i) => ({ namespace: [owner, label], key: label + i, value: { text: "tea" } }));
+    await store.batch(items("rest", 1100));
+    await store.batch(items("best", erased));
+    let gone;
+    const eraseBeforeTheSecond = async (forward) => {
+      if (/"offset":[1-9]/.test(seen.at(-1).body))
+        await (gone ??= lethe.eraseNamespace({ owner, namespace: ["{owner}", "best"] }).then(() => sleep(400)));
+      return forward();
+    };
+    const { url, seen } = await proxy(t, endpoint, Array(100).fill(eraseBeforeTheSecond));
+    const found = await open({ client: url }).search([owner], { query: "tea", limit: 9999 });
+    assert.deepEqual(keys(found), keys(items("rest", 1100)).reverse());
   });
 }

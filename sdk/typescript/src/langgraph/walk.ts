@@ -4,6 +4,7 @@ import { NeedsFloorError, NotFoundError } from "../errors.js";
 import type * as t from "../types.js";
 
 export const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
+const LEAST_OVERLAP = 32;
 
 export type Read = { list: t.List } | { search: t.Search };
 
@@ -22,6 +23,8 @@ export class Walk {
   readonly selection: t.Selection;
   /** The owner's id and era, on each page. */
   readonly #names = new Set<string>();
+  /** By revision. */
+  readonly #met = new Set<number>();
   #time = Infinity;
   #score?: number;
   #cursor: string | null = null;
@@ -48,6 +51,7 @@ export class Walk {
       if (memory.score !== undefined) this.#score = Math.min(this.#score ?? Infinity, memory.score);
       // A memory that is rewritten between two pages may be on both.
       if (!this.hits.has(name)) this.hits.set(name, { memory, score: this.#score, time: this.#time, top });
+      this.#met.add(memory.revision);
     }
     this.#note(page);
     this.#cursor = page.cursor;
@@ -59,12 +63,23 @@ export class Walk {
   async fill(): Promise<void> {
     const { read } = this;
     while (this.#more && this.hits.size < this.wanted) {
-      const limit = (this.#limit = Math.min(this.wanted - this.hits.size, MAX_LIMIT));
-      const next =
-        "list" in read
-          ? { list: { ...read.list, limit, offset: 0, cursor: this.#cursor } }
-          : { search: { ...read.search, limit, offset: (read.search.offset ?? 0) + this.#passed } };
-      this.take(await this.send(next));
+      const limit = Math.min(this.wanted - this.hits.size, MAX_LIMIT);
+      if ("search" in read) this.take(await this.#overlapping(read.search, limit));
+      else this.take(await this.send({ list: { ...read.list, limit, offset: 0, cursor: this.#cursor } }));
+    }
+  }
+
+  /** Each memory that goes moves the later ones up. So a page counts only if it begins with one that was met. */
+  async #overlapping(search: t.Search, count: number): Promise<t.Page> {
+    for (let overlap = LEAST_OVERLAP; ; overlap *= 4) {
+      const from = Math.max(this.#passed - overlap, 0);
+      const limit = Math.min(count + this.#passed - from, MAX_LIMIT);
+      const page = await this.send({ search: { ...search, limit, offset: (search.offset ?? 0) + from } });
+      const [first] = page.memories;
+      if (from === 0 || (first && this.#met.has(first.revision))) {
+        [this.#passed, this.#limit] = [from, limit];
+        return page;
+      }
     }
   }
 
@@ -83,7 +98,6 @@ export class Walk {
     const revisions = new Set<number>();
     for (const [first, last] of live.runs) for (let each = first; each <= last; each++) revisions.add(each);
     const gone = new Map([...this.hits].filter(([, { memory }]) => !revisions.has(memory.revision)));
-    this.#passed = Math.max(this.#passed - gone.size, 0); // the others may have moved up
     await this.#replace(gone);
     return true;
   }

@@ -16,6 +16,7 @@ from .._session import Options, Plan, Session
 from ._templates import Labels
 
 MAX_LIMIT = 1000  # of a page, and of the operations in a batch
+_LEAST_OVERLAP = 32
 
 
 class Hit(NamedTuple):
@@ -41,6 +42,7 @@ class Walk:
     hits: dict[tuple[str, Labels, str], Hit] = field(default_factory=dict)
     validities: list[Validity] = field(default_factory=list)
     _names: set[tuple[str, int]] = field(default_factory=set)  # the owner's id and era, on each page
+    _met: set[int] = field(default_factory=set)  # revisions
     _rank: tuple[bool, float] = False, -math.inf
     _next: List | Search | None = None
 
@@ -52,6 +54,7 @@ class Walk:
             self._rank = rank = max(self._rank, rank)
             # A memory that is rewritten between two pages may be on both.
             self.hits.setdefault(self._name(memory), Hit(memory, self.show(memory), rank, top))
+        self._met.update(memory.revision for memory in page)
         self._note(page)
         if isinstance(read, List):
             self._next = replace(read, cursor=page.cursor, offset=0) if page.cursor else None
@@ -59,9 +62,19 @@ class Walk:
             self._next = replace(read, offset=read.offset + len(page)) if len(page) == read.limit else None
 
     def fill(self) -> Plan[None]:
-        while self._next and (limit := min(self.wanted - len(self.hits), MAX_LIMIT)):
-            self._next = replace(self._next, limit=limit)
-            self.take((yield from self.send(self.owner, self._next)))
+        while self._next and (limit := min(self.wanted - len(self.hits), MAX_LIMIT)) > 0:
+            self._next = read = replace(self._next, limit=limit)
+            self.take((yield from self._overlapping(read) if isinstance(read, Search) else self.send(self.owner, read)))
+
+    def _overlapping(self, read: Search) -> Plan[Page]:
+        """Each memory that goes moves the later ones up. So a page counts only if it begins with one that was met."""
+        passed, overlap = read.offset - self.read.offset, _LEAST_OVERLAP
+        while True:
+            back, overlap = min(overlap, passed), 4 * overlap
+            self._next = replace(read, offset=read.offset - back, limit=min((read.limit or 0) + back, MAX_LIMIT))
+            page = yield from self.send(self.owner, self._next)
+            if back == passed or (page.memories and page.memories[0].revision in self._met):
+                return page
 
     def confirm(self, session: Session) -> Plan[bool]:
         """Makes it valid again by one short reply, and drops what has gone. False means that it must begin anew."""
@@ -78,8 +91,6 @@ class Walk:
             return False
         self.validities = [live.validity]
         if gone := {name: hit for name, hit in self.hits.items() if hit.memory.revision not in live.revisions}:
-            if isinstance(self._next, Search):  # the others may have moved up
-                self._next = replace(self._next, offset=max(self._next.offset - len(gone), self.read.offset))
             yield from self._replace(gone)
         return True
 
