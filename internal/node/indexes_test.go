@@ -61,6 +61,10 @@ func TestIndexesChangeNoSearch(t *testing.T) {
 			}
 		}
 	}
+	const leastIndexBytes = 2 << 10
+	if with, without := c.members[0].node.ShelfBytes(), scanning.members[0].node.ShelfBytes(); with < leastIndexBytes || without >= leastIndexBytes {
+		t.Errorf("an index was not held against a scan: the shelves have %d and %d bytes", with, without)
+	}
 }
 
 func TestIndexesHideNoEmbeddingOfAnotherSize(t *testing.T) {

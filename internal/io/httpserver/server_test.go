@@ -138,6 +138,40 @@ func TestRequestsAreFramedAndAnsweredAsByTheStandardServer(t *testing.T) {
 	}
 }
 
+func TestRequestsAreFramedAlikeWhereverTheyAreCut(t *testing.T) {
+	inner := post("/inner", "", "x")
+	forms := []string{
+		post("/a", "", "{}"), "GET / HTTP/1.1\nHost: h\n\n", post("/outer", "X: y\n", inner), post("/long", "X: "+strings.Repeat("y", 4050)+"\r\n", inner),
+		fmt.Sprintf("POST / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(inner), inner),
+		"POST / HTTP/1.1\r\nHost: h\r\nX: y\r\n Content-Length: 5\r\n\r\n",
+	}
+	gist := func(r *http.Request, err error) string {
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, err := io.ReadAll(r.Body)
+		return fmt.Sprint(r.URL.Path, string(body), err)
+	}
+	for seed := range uint64(3000) {
+		random, stream := rand.New(rand.NewPCG(seed, 0)), ""
+		for range 4 {
+			stream += forms[random.IntN(len(forms))]
+		}
+		var pieces []io.Reader
+		for rest := stream; rest != ""; {
+			size := min(1+random.IntN(1<<random.IntN(14)), len(rest))
+			pieces, rest = append(pieces, strings.NewReader(rest[:size])), rest[size:]
+		}
+		heads, whole := newHeadReader(io.MultiReader(pieces...), ration.NewRoom(2*maxHeadBytes), nil), bufio.NewReader(strings.NewReader(stream))
+		for range 4 {
+			if got, want := gist(heads.read()), gist(http.ReadRequest(whole)); got != want {
+				t.Fatalf("seed %d: it reads %q, want %q", seed, got, want)
+			}
+			heads.endRequest()
+		}
+	}
+}
+
 func TestAHeadMayComeByteByByteAndGivesItsRoomBack(t *testing.T) {
 	long := strings.Repeat("y", 5000)
 	stream := strings.Repeat("GET / HTTP/1.1\r\nHost: h\nX: "+long+"\r\n"+strings.Repeat("Y: y\r\n", 100)+"\r\n", 3)
@@ -166,7 +200,7 @@ func TestABodyIsInvitedOnlyIfItIsWanted(t *testing.T) {
 func TestAConnectionThatHasBeenAnsweredEndsOnlyOnceIdle(t *testing.T) {
 	server, address := start(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) })
 	silent, l := dial(t, address), dial(t, address)
-	pass := func(visitors int, rest time.Duration) {
+	pass := func(visitors int, until time.Duration) {
 		for idle, began := 0, time.Now(); idle != visitors; time.Sleep(time.Millisecond) {
 			if time.Since(began) > 3*headerLimit {
 				t.Fatalf("%d connections are idle, want %d", idle, visitors)
@@ -178,17 +212,22 @@ func TestAConnectionThatHasBeenAnsweredEndsOnlyOnceIdle(t *testing.T) {
 				}
 			})
 		}
-		server.connections.Expire(host.Elapsed() + rest)
+		server.connections.Expire(until)
 	}
-	first := l.send(post("/", "", "{}")).reply("POST")
-	pass(2, idleLimit-headerLimit)
+	askAndRest := func(visitors int) { // each request begins the whole limit anew
+		asked := host.Elapsed()
+		if got := l.send(post("/", "", "{}")).reply("POST"); got != "refused" {
+			t.Fatalf("it gets %q", got)
+		}
+		pass(visitors, asked+idleLimit)
+	}
+	askAndRest(2)
 	if _, err := silent.replies.ReadByte(); !errors.Is(err, io.EOF) {
 		t.Errorf("one that has sent nothing: %v", err)
 	}
-	if second := l.send(post("/", "", "{}")).reply("POST"); first != "refused" || second != first {
-		t.Fatalf("it gets %q and %q", first, second)
-	}
-	pass(1, idleLimit+time.Second)
+	askAndRest(1)
+	askAndRest(1)
+	pass(1, host.Elapsed()+idleLimit+time.Millisecond)
 	if _, err := l.replies.ReadByte(); !errors.Is(err, io.EOF) {
 		t.Errorf("an idle one: %v", err)
 	}
