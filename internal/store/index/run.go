@@ -55,11 +55,23 @@ func (r *run) appendLive(to []posting, term search.Term, in *catalog) []posting 
 	return to
 }
 
-func (r *run) appendAt(to []posting, i int, in *catalog) []posting {
-	data, record := r.data[:r.ends[i]], int64(0)
-	if i > 0 {
-		data = data[r.ends[i-1]:]
+// mostHolders unpacks nothing. A posting takes a byte at least.
+func (r *run) mostHolders(term search.Term) int {
+	if i, found := slices.BinarySearch(r.terms, term); found {
+		return len(r.packedAt(i))
 	}
+	return 0
+}
+
+func (r *run) packedAt(i int) []byte {
+	if i == 0 {
+		return r.data[:r.ends[0]]
+	}
+	return r.data[r.ends[i-1]:r.ends[i]]
+}
+
+func (r *run) appendAt(to []posting, i int, in *catalog) []posting {
+	data, record := r.packedAt(i), int64(0)
 	for len(data) > 0 {
 		zigzag, size := binary.Uvarint(data) // which is inlined, unlike Varint
 		step, count := int64(zigzag>>1)^-int64(zigzag&1), uint64(1)

@@ -111,13 +111,18 @@ func (r *ranker) scoreText(query string) bool {
 	meanLength := float64(total) / float64(r.live)
 	r.text = slices.Grow(r.text[:0], r.len())[:r.len()]
 	for i, term := range terms {
+		most := 0
+		for _, run := range runs {
+			most += run.mostHolders(term)
+		}
+		if !r.source.Allows(64*len(runs) + 8*min(most, r.len())) { // first, since a brief search holds up its connection
+			return false
+		}
 		r.postings = r.postings[:0]
 		for _, run := range runs {
 			r.postings = run.appendLive(r.postings, term, &r.catalog)
 		}
-		if holders[i] = len(r.postings); !r.source.Allows(64*len(runs) + 8*holders[i]) {
-			return false
-		}
+		holders[i] = len(r.postings)
 		rarity := search.Rarity(holders[i], r.live)
 		for _, p := range r.postings {
 			if r.text[p.record] == 0 {
