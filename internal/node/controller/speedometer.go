@@ -41,8 +41,8 @@ func (s *speedometer) status(pass control.Pass, now time.Duration) *wire.PassSta
 	if len(s.readings) < 2 || s.readings[0].Step != pass.Step {
 		return status
 	}
-	first := s.readings[0]
-	seconds := (now - first.at).Seconds()
+	first, last := s.readings[0], s.readings[len(s.readings)-1]
+	seconds := (max(now, last.at) - first.at).Seconds() // the call may have waited since before both
 	status.RowsPerSecond = math.Round(max(float64(pass.Rows)-float64(first.Rows), 0) / seconds)
 	if pass.Done > first.Done {
 		status.SecondsLeft = math.Ceil((1 - pass.Done) * seconds / (pass.Done - first.Done))

@@ -36,3 +36,15 @@ func TestTheTimeLeftFollowsTheCurrentRate(t *testing.T) {
 		}
 	}
 }
+
+func TestACallThatArrivedBeforeTheReadingsGetsTheirRate(t *testing.T) {
+	var s speedometer
+	pass := control.Pass{Step: 1, Rows: 100, Done: 0.5}
+	s.note(control.Pass{Step: 1}, time.Second)
+	s.note(pass, 2*time.Second)
+	for _, arrived := range []time.Duration{0, time.Second} {
+		if got := s.status(pass, arrived); got.RowsPerSecond != 100 || got.SecondsLeft != 1 {
+			t.Errorf("one from %v gets %+v", arrived, got)
+		}
+	}
+}
