@@ -83,6 +83,9 @@ The window costs a lone owner throughput behind a slow link or disk; I did not m
 Beside puts of a megabyte, `json.Valid` was half of the gateway's time. With gjson's check first, 30 to 51 ms became 23 to 31.
 The slow reads that remained were all in the first 100 ms, while 32 bodies were read at once, before any gate. With a turn for each, 47 to 69 ms became 23 to 49, in four alternating pairs on a slower host.
 
+Beside indexed searches, reads were slow only on the connection that those used. Each search unpacked a common word's postings where it arrived, and was charged for them afterwards.
+Charged first, it leaves for the lanes at once. Three of seven runs had been over 60 ms, and four then gave 8 to 12.
+
 ## Floods from our own clients
 
 From Python, goodput at four times capacity had fallen to 4% with event loops and 17% with threads, and neither was normal within 5 s.
