@@ -25,7 +25,7 @@ So every step was measured with 10 to 30 ms between turns, and what helped was t
 | The same, with nothing decoded | 757 | |
 
 Writing every body with msgspec then gained 3 to 5%. It writes NaN as null and a set as a list, where the client must refuse them.
-So its bytes count only if they read back equal, and otherwise the standard library has the word. It also refuses some JSON that others may have saved, such as `1e999`, and the same holds there.
+So its bytes count only if they read back equal, and otherwise the standard library has the word. Equality overlooked the order of an `OrderedDict`, so subclasses go that way too (`21bc5f85`). It also refuses some JSON that others may have saved, such as `1e999`, and the same holds there.
 
 On asyncio, a protocol over the same parser replaced aiohttp. With shared requests, the turn went from 6,922 to 2,835. `LetheStore` went from 8,049 to 5,661 by the first step and a short way for a search of one page.
 
@@ -47,7 +47,7 @@ The new transport passed every test, and failed at once under uvloop, which lack
 | `pg`, beside them | 2,151 | 1,477 |
 
 These processes had made only 240 turns, so their compilers were still at work. undici also takes 120 ms to load. The socket first had a reader of our own (`2f23185d`).
-**http-parser-js** replaced it, for 1,535 against 1,454 with ten calls, and no change with two requests.
+**http-parser-js** replaced it, for 1,535 against 1,454 with ten calls, and no change with two requests. It counts the piece that ends a reply towards the next head, which at first failed replies of over 80 KiB (`d7122a2a`).
 
 - **`Map.clear()` kept every reply alive.** V8 links a cleared map's table to the next, so one old table held all later ones, and their replies were promoted. A new map each time took the reads at once from 1,858 to 1,431, in two runs.
 - Constant keys, a cache of field names and no `queueMicrotask` gained 3 to 5% together.
@@ -58,6 +58,8 @@ These processes had made only 240 turns, so their compilers were still at work. 
 
 They leave as a batch, which gateways of store version 4 take too. The sharing lies **below** the retries: each call is handed the reply that it would have got alone, and judges it by itself.
 So no rule of retries, budgets or validity had to change. Only first attempts share. If the batch is refused for what one read may have caused, each goes alone.
+
+One guess here was wrong, and gave short pages: a batch's lists share its 4 MiB, and do not have that much each. A list that was crowded out now goes again, alone (`035fe78c`).
 
 Writes do not share. A batch is atomic and has one id, so one write's refusal, timeout or doubt would be everyone's. Scans do not, since a get would wait for them.
 
