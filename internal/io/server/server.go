@@ -80,6 +80,8 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or give another in --peers and --listen", err)
 	}
+	stopTurningAway := turnAway(listener)
+	defer stopTurningAway()
 	openFiles, err := ration.StoreFiles()
 	if err != nil {
 		return err
@@ -135,6 +137,7 @@ func serve(ctx context.Context, cfg Config) error {
 			cfg.Metrics.Watch(n)
 		}
 		m.judge.NotePassed(n.LoggedTime().UTC())
+		stopTurningAway()
 		calls := transport.ServeTLS(listener, events, m.judge.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Receiver {
 			visitor := m.judge.Visitor(state)
 			return m.describing(func(frame []byte, sender wire.Exchange) { n.HandleAs(visitor.Standing(), frame, sender) })
