@@ -12,8 +12,8 @@ import (
 
 // Calls notice a longer wait for the loop than this, or for a core than noticedCoreWait on average.
 const (
-	NoticedWait     = time.Millisecond
-	noticedCoreWait = 100 * time.Microsecond
+	NoticedWait     = 2 * time.Millisecond
+	noticedCoreWait = 200 * time.Microsecond
 	noticedPart     = 100 // one request in so many may
 )
 

@@ -38,8 +38,8 @@ func (in *inspector) step(time.Duration) {
 	if in.rate > 0 {
 		rows = min(rows, in.rate)
 	}
-	// It works on one core, so with a claim to several it rests less.
-	cores := k.rekeyCores() * max(k.mover.portion, 1)
+	// It works on one core, so with a claim to several it rests less, unless calls are in trouble.
+	cores := max(k.rekeyCores()*max(k.mover.portion, 1)*k.cfg.Pacer.Spare(), 1)
 	k.cfg.Loop.Go(func() {
 		began := k.cfg.Loop.Now()
 		rows, more, err := in.Step(rows)
