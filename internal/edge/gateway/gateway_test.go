@@ -193,6 +193,7 @@ func testAdmin(t *testing.T, c *caller) {
 	c.refused(409, memory.RollbackRefused, api.PathMigrationRollback, `{"name": "kept"}`)
 	c.await("committed", api.PathMigrationCommit, `{"name": "kept"}`)
 	c.refused(409, memory.NameRetired, api.PathGet, `{"owner": "admin", "namespace": ["old"], "key": "1"}`, version("2"))
+	c.refused(409, memory.NameRetired, api.PathRevisions, `{"owner": "admin", "namespace": ["old"]}`, version("2"))
 	c.await("deleted", api.PathPolicyDelete, `{"namespace": ["new"]}`)
 	c.ok(api.PathStatus, `{}`).has(t, "floors.app", "2")
 }

@@ -88,7 +88,7 @@ func (r *reading) retiredScope(op *wire.Op) *memory.Error {
 		return nil // as replicas of store version 2 apply such a batch
 	case later && op.Kind == wire.ListNamespaces:
 		scope = op.Prefix
-	case op.Kind != wire.List && op.Kind != wire.Search:
+	case op.Kind != wire.List && op.Kind != wire.Search && op.Kind != wire.ListRevisions:
 		return nil
 	}
 	isRetired := r.view.Names.RetiredNamespace
