@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"time"
 
 	"github.com/lanternway/lethe/internal/edge/gateway"
 	"github.com/lanternway/lethe/internal/io/ration"
@@ -51,6 +52,9 @@ func (f *nodeGatewayFlags) runner(node listenFlags, memoryMB int64) (nodeRunner,
 	}, nil
 }
 
+// gatewayHeadStart bounds how long a slow caller can put off a planned stop's hand-over.
+const gatewayHeadStart = 2 * time.Second
+
 // runWithGateway stops the gateway first, which needs the node to finish its requests.
 func runWithGateway(ctx context.Context, node server.Config, address string, options gateway.Options) error {
 	collectSeldom()
@@ -61,6 +65,7 @@ func runWithGateway(ctx context.Context, node server.Config, address string, opt
 	options.Nodes, options.Logger = []string{node.Node.Address}, node.Node.Logger
 
 	running, stopNode := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(gatewayHeadStart, func() { stopNode(nil) }) })()
 	go func() {
 		select {
 		case <-ctx.Done():

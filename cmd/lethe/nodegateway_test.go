@@ -1,6 +1,9 @@
 package main
 
 import (
+	"bufio"
+	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -40,6 +43,24 @@ func TestANodeKeepsItsGatewayWithinItsMemory(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
 	servesBesideStalledClients(t, devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, GatewaysInNodes: true}), 512)
+}
+
+func TestAStalledCallerDoesNotHoldUpANodesStop(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, GatewaysInNodes: true})
+	caller, err := net.Dial("tcp", strings.TrimPrefix(cluster.Endpoint(), "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer caller.Close()
+	fmt.Fprintf(caller, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 99\r\nExpect: 100-continue\r\n\r\n", api.PathPut)
+	if line, err := bufio.NewReader(caller).ReadString('\n'); !strings.Contains(line, "100 Continue") {
+		t.Fatalf("the gateway does not wait for the body: %q, %v", line, err)
+	}
+	if err := cluster.Nodes[0].Stop(); err != nil {
+		t.Errorf("the node had to be killed: %v", err)
+	}
 }
 
 func TestANodeRefusesAGatewayThatItCannotRunAsTold(t *testing.T) {
