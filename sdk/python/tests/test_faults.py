@@ -164,6 +164,12 @@ def test_a_write_in_doubt_stays_in_doubt(connect, proxy, owner, first):
         connect(proxy.url).put(owner, [], "k", 1, ttl=60)
 
 
+def test_a_renewal_with_no_time_to_read_again_is_unavailable(connect, proxy, owner):
+    proxy.faults = [refuse(409, "not_repeatable")] * 100
+    with pytest.raises(UnavailableError):
+        connect(proxy.url, timeout=0.2).list(owner, [], refresh_ttl=True)
+
+
 def test_a_write_that_was_never_taken_says_so(connect, proxy, owner):
     proxy.faults = [refuse(429, "overloaded")] * 100
     with pytest.raises(OverloadedError):

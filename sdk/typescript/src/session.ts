@@ -178,6 +178,7 @@ export class Session {
       if (outcome.error instanceof errors.NotRepeatableError && !writes && idempotencyKey === undefined) {
         // An earlier attempt has ended this renewal, and other records have come into its page since.
         [headers["idempotency-key"], outcome.fault] = [randomUUID(), "passing"];
+        outcome.error = new errors.UnavailableError("a renewal's reply was lost, and no time is left to read again");
       }
       const { error, unsure, fault } = outcome;
       inDoubt ||= unsure && writes;

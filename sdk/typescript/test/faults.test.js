@@ -114,6 +114,12 @@ test("replies that lapse put off the timeout only once", async (t) => {
   assert.ok(seen.length <= 3, `${seen.length} attempts`);
 });
 
+test("a renewal with no time to read again is unavailable", async (t) => {
+  const { url } = await proxy(t, endpoint, Array(100).fill(refuse(409, "not_repeatable")));
+  const list = new Lethe({ endpoint: url, timeoutMs: 200 }).list({ owner: newOwner(), refreshTtl: true });
+  await assert.rejects(list, { code: "unavailable" });
+});
+
 test("a write in doubt stays in doubt", async (t) => {
   for (const first of [() => {}, refuse(503, "outcome_unknown"), () => [502, {}, "Bad Gateway"]]) {
     const { url } = await proxy(t, endpoint, [first, refuse(403, "below_floor")]);

@@ -211,6 +211,7 @@ class Session:
             if error.code == "not_repeatable" and not options.writes and options.idempotency_key is None:
                 # An earlier attempt has ended this renewal, and other records have come into its page since.
                 headers["Idempotency-Key"], fault = secrets.token_hex(16), _Fault.PASSING
+                error = UnavailableError("a renewal's reply was lost, and no time is left to read again")
             if fault is _Fault.GATEWAY:
                 ruled_out.add(endpoint)
             if fault is _Fault.REQUEST or len(ruled_out) == len(self._endpoints):
