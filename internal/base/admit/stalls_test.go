@@ -16,7 +16,7 @@ func TestWaitsThatLeapAreAStallAndThoseThatCreepAreNone(t *testing.T) {
 	}{
 		"a queue that grows":       {func(since time.Duration) time.Duration { return since * 3 / 4 }, false},
 		"one served in any order":  {upTo, false},
-		"a few long searches":      {func(time.Duration) time.Duration { return upTo(100) / 100 * 2 * time.Second }, false},
+		"a few long searches":      {func(time.Duration) time.Duration { return time.Duration(random.Int64N(101)/100) * 2 * time.Second }, false},
 		"a backlog":                {func(since time.Duration) time.Duration { return max(time.Second-since/2, 0) }, true},
 		"a backlog in mixed order": {func(since time.Duration) time.Duration { return upTo(max(time.Second-since/2, 0)) }, true},
 	} {

@@ -100,7 +100,7 @@ func roomy(b []byte, more int) []byte {
 	if cap(b)-len(b) >= more {
 		return b
 	}
-	return slices.Grow(b, len(b)/2+more)
+	return append(slices.Grow([]byte(nil), len(b)+len(b)/2+more), b...)
 }
 
 func appendSlot(b []byte, e *entry, end int) []byte {
