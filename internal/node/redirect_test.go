@@ -22,7 +22,7 @@ func TestAFloodedFollowerNamesTheLeaderWithoutItsLoop(t *testing.T) {
 			var resp wire.Response
 			decode := func(reply []byte) { _ = codec.Decode(reply, &resp) }
 			follower.node.HandleAs(access.Plain, c.timed(time.Second, op), backedUp{decode, 200 * time.Millisecond})
-			if resp.Err == nil || resp.Err.Code != wire.NotLeader || resp.Leader != leader.id {
+			if resp.Err == nil || resp.Err.Code != wire.NotLeader || resp.Leader != leader.id || resp.Err.RetryAfter < time.Second/2 {
 				t.Fatalf("the answer so far is %+v", resp)
 			}
 		}

@@ -61,9 +61,10 @@ func (n *Node) route(from sender, req *request) {
 		return
 	}
 	var leader wire.NodeID
+	var promised time.Duration
 	var follows bool
 	if req.shard = (*n.shards.Load())[req.Shard]; req.shard != nil {
-		leader, follows = req.shard.replica.Follows(req.Arrived)
+		leader, promised, follows = req.shard.replica.Follows(req.Arrived)
 	}
 	shed := n.sift(req)
 	switch s, doubt := req.shard, n.clock.Doubt(); {
@@ -83,7 +84,7 @@ func (n *Node) route(from sender, req *request) {
 	case req.Present == 0:
 		req.refuse(n.clock.Refusal())
 	case follows:
-		req.answer(&wire.Response{Err: errNotLeader, Leader: leader})
+		req.answer(&wire.Response{Err: &memory.Error{Code: wire.NotLeader, Message: errNotLeader.Message, RetryAfter: promised}, Leader: leader})
 	case shed != nil:
 		req.refuse(shed)
 	case doubt > 0 && (req.Writes() || req.Renews()):

@@ -36,7 +36,6 @@ func TestCallsThatWaitForAFailoverDoNotAllAsk(t *testing.T) {
 			if each := float64(len(w.attempts)) / float64(len(calls)); each > 5.5 {
 				t.Errorf("each call made %.1f attempts", each)
 			}
-			t.Log(float64(len(w.attempts)) / float64(len(calls)))
 		})
 	}
 }
@@ -54,5 +53,30 @@ func TestACallDoesNotWaitLongForAnAskerThatIsRefusedAlone(t *testing.T) {
 	w.runFor(100 * ms)
 	if w.expect(request(wire.Get), ""); w.now > mendedAt+leastDeferral+patience {
 		t.Errorf("the read was answered %v after it could have been", w.now-mendedAt)
+	}
+}
+
+func TestACallBelievesAFollowerThatConfirmsItsLeader(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	promisedUntil := w.now + 900*ms
+	w.attempts, w.down["n1"] = nil, silence
+	w.data = func(a attempt) outcome {
+		if w.now >= promisedUntil {
+			return serve(a, "fresh")
+		}
+		return outcome{reply: &wire.Response{Err: &memory.Error{Code: wire.NotLeader, RetryAfter: promisedUntil - w.now}, Leader: 1, Timed: true}}
+	}
+	if w.expect(request(wire.Put), ""); len(w.attempts) != 3 || w.now > promisedUntil+5*ms {
+		t.Errorf("it asked %v, and ended %v after the promise", w.addresses(), w.now-promisedUntil)
+	}
+}
+
+func TestAWriteThatIsAlwaysRefusedIsTriedEverMoreSeldom(t *testing.T) {
+	w := newWorld(t)
+	w.script(refusal(memory.Overloaded))
+	began := w.now
+	if w.expect(request(wire.Put), memory.Overloaded); len(w.attempts) > 22 || (w.now-began-DefaultTimeout).Abs() > 10*ms {
+		t.Errorf("it made %d attempts in %v", len(w.attempts), w.now-began)
 	}
 }

@@ -140,7 +140,7 @@ func (c *Call) Poll() (done bool) {
 		case c.now >= c.next || c.waiting || c.seat.hasItsTurn():
 			c.attempt()
 		}
-		if !c.done && s.sleep(c, min(c.next, c.now+c.budget), c.waiting, news) {
+		if !c.done && s.sleep(c, min(c.next, c.now+min(c.budget, longestGap)), c.waiting, news) {
 			return false
 		}
 	}
@@ -295,11 +295,15 @@ func (c *Call) receiveAll() {
 func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 	switch err.Code {
 	case wire.NotLeader:
+		promised := err.RetryAfter
 		if f.group.hint(leader); leader != 0 && !slices.Contains(f.group.nodes, leader) {
 			c.session.suspectMap(misroutedMapGap) // the group has moved
 		}
 		if c.next = c.now; leader != 0 && c.obstacle != nil && (c.obstacle.Code == memory.Unavailable || c.obstacle.Code == memory.Overloaded) {
 			err = memory.Errorf(memory.Unavailable, "%s", c.obstacle.Message) // why the leader has not served it says more
+		}
+		if promised > 0 && c.awaits(f.group, leader) { // no other can be elected before then
+			c.next, c.deferral.rested = c.now+promised, true
 		}
 	case memory.OutcomeUnknown:
 		c.doubt, c.next = true, c.now
@@ -330,6 +334,12 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 		c.fail(err)
 	}
 	c.obstacle = err
+}
+
+// awaits reports whether a node has an attempt that it has yet to answer.
+func (c *Call) awaits(g *group, node wire.NodeID) bool {
+	i := slices.Index(g.nodes, node)
+	return i >= 0 && slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == g.addresses[i] })
 }
 
 func (c *Call) giveUp() {

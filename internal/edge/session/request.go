@@ -57,6 +57,8 @@ const scanFactor = 6
 // refusal, since a slow read may only have met the reply to an earlier attempt of its own.
 const overloadPatience = 250 * time.Millisecond
 
+const longestOverloadRest = 2 * time.Second
+
 var errMismatch = errors.New("the response does not fit the request")
 
 // A dataJob is a Request under way.
@@ -300,7 +302,10 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 		if err.Code == wire.LeaseLapsed {
 			c.session.doubtLease(j.attempt.Lease)
 		}
-		c.refused(f, err, response.Leader)
+		if c.refused(f, err, response.Leader); err.Code == memory.Overloaded {
+			// A budget hardly holds back one of thousands of processes, so the wait also grows with each refusal.
+			c.next = max(c.next, c.now+min((c.now-j.overloadedUntil)/2, c.budget/2, longestOverloadRest))
+		}
 	}
 }
 

@@ -15,12 +15,13 @@ type signpost struct {
 	until atomic.Int64
 }
 
-// Follows reports true unless the replica may lead, with the leader if it knows one. It is safe for concurrent use.
-func (r *Replica) Follows(now time.Duration) (leader wire.NodeID, follows bool) {
-	if now < time.Duration(r.signpost.until.Load()) {
+// Follows reports true unless the replica may lead, with the leader if it knows one, and
+// for how long it will help to elect no other. It is safe for concurrent use.
+func (r *Replica) Follows(now time.Duration) (leader wire.NodeID, promised time.Duration, follows bool) {
+	if promised = max(time.Duration(r.signpost.until.Load())-now, 0); promised > 0 {
 		leader = wire.NodeID(r.signpost.to.Load())
 	}
-	return leader, !r.signpost.leads.Load()
+	return leader, promised, !r.signpost.leads.Load()
 }
 
 func (r *Replica) turnSignpost() {
