@@ -49,7 +49,7 @@ func (n *Node) tickGates(now time.Duration) {
 	for _, id := range n.peers.neighbours {
 		trip = max(trip, n.peer(id).health.distance.quickest)
 	}
-	n.admission.logs.Tick(2*max(n.syncWait(now), 0)+trip+n.health.linkQueue(), n.pacer.Spare())
+	n.admission.logs.Tick(2*max(n.syncWait(now), 0)+trip, n.pacer.Spare())
 	n.reads.Tick(now)
 	for _, g := range n.groups {
 		var oldest time.Duration

@@ -181,12 +181,6 @@ func (h *health) conclude(now time.Duration) {
 	}
 }
 
-// linkQueue is how long mail waits on a link that replies have filled. To refuse writes for that would
-// only add their repeats. It has a bound, in case the writes themselves are what fills the link.
-func (h *health) linkQueue() time.Duration {
-	return min(max(h.waits[wire.TripSign]-sickTimes*h.late, 0), wire.MaxValidity/2)
-}
-
 func (h *health) slowPart(now time.Duration) wire.Resource {
 	if now >= h.slowUntil {
 		return ""
