@@ -14,3 +14,4 @@ The first run collapsed at half the peak. The second asks whether its four fixes
 It has 30 load machines, since 18 were full at half the peak.
 It served the peak, but collapsed once three nodes were out. The third asks whether the peak now survives each fault.
 The fourth asks what is left: a roll from store version 4, a pause and a slow disk at the peak, and then a re-key of everything, with its rollback.
+The fifth has only the re-key and its rollback, which the fourth did not finish, on as few machines as they need.
