@@ -97,6 +97,29 @@ func (a *Audit) Dossier() Dossier {
 	return d
 }
 
+// mostInMemory erases are quicker to read in one scan than to seek among.
+const mostInMemory = 512
+
+// InMemory returns the audit's Dossier as one that needs no lookups, unless the chain is long or broken.
+func (a *Audit) InMemory(d Dossier) Dossier {
+	if a.found > mostInMemory {
+		return d
+	}
+	latest, before := make(map[memory.Hash]uint64, a.found), memory.Hash{}
+	for key, stored := range a.batch.Scan(layout.AuditedFrom(a.place, a.began, before)) {
+		var f filed
+		if d.asked(false); codec.Decode(stored, &f) != nil || f.before != before {
+			return d
+		}
+		before = layout.AuditedIn(key)
+		latest[before] = f.epoch
+	}
+	if before == lastScope {
+		d.latest, d.index = latest, nil
+	}
+	return d
+}
+
 // stretches spare a Dossier most seeks, since its questions far outnumber the erases. They are in order.
 type stretches []stretch
 

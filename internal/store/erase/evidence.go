@@ -80,14 +80,17 @@ func (d Dossier) Whole() bool { return d.Missing == 0 && (d.index == nil || !d.i
 func (d Dossier) last(scope memory.Hash) uint64 {
 	epoch, known := d.latest[scope]
 	lookUp := !known && d.index != nil
-	if d.OnQuestion != nil {
-		d.OnQuestion(lookUp)
-	}
-	if lookUp {
+	if d.asked(lookUp); lookUp {
 		epoch, known = d.index.last(scope)
 		d.latest[scope], d.index.damaged = epoch, d.index.damaged || !known
 	}
 	return epoch
+}
+
+func (d Dossier) asked(lookedUp bool) {
+	if d.OnQuestion != nil {
+		d.OnQuestion(lookedUp)
+	}
 }
 
 // Since gathers the evidence of the erases since the open migration began.
@@ -123,7 +126,7 @@ func (d Dossier) CoversIn(hasher memory.Hasher, era int, ns memory.Namespace, wr
 // Covers reports whether any other erase reached a record that has these names and
 // was written at this epoch.
 func (d Dossier) Covers(hasher memory.Hasher, names []memory.Name, written uint64) bool {
-	erased := func(ns memory.Namespace, key string) bool { return d.last(Scope(hasher, d.place, ns, key)) > written }
+	erased := func(ns memory.Namespace, key string) bool { return d.CoversKey(hasher, ns, key, written) }
 	for _, name := range names {
 		if erased(name.Namespace, name.Key) {
 			return true
@@ -135,6 +138,11 @@ func (d Dossier) Covers(hasher memory.Hasher, names []memory.Name, written uint6
 		}
 	}
 	return erased(memory.Namespace{}, "")
+}
+
+// CoversKey reports whether an erase of just this scope came after an epoch.
+func (d Dossier) CoversKey(hasher memory.Hasher, ns memory.Namespace, key string, written uint64) bool {
+	return d.last(Scope(hasher, d.place, ns, key)) > written
 }
 
 // evidenceOf returns that of the erase which made an epoch, unless it is missing or cannot be read.

@@ -1,9 +1,6 @@
 package migrate
 
-import (
-	"github.com/lanternway/lethe/internal/store/barrier"
-	"github.com/lanternway/lethe/internal/store/erase"
-)
+import "github.com/lanternway/lethe/internal/store/barrier"
 
 // A migration that began below store floor 5 keeps a copy of each moved row in quarantine.
 
@@ -29,7 +26,7 @@ func dropQuarantine(o *barrier.Owner, from uint64) uint64 {
 
 // restoreFromCopy puts a proven row back under its old name: from quarantine if it
 // has a copy there that passes the same proof, and otherwise by mapping it back.
-func (p *pass) restoreFromCopy(o *barrier.Owner, evidence erase.Dossier, live barrier.Live) {
+func (p *pass) restoreFromCopy(o *barrier.Owner, evidence *barrier.Proof, live barrier.Live) {
 	if kept := live.Kept(); kept != nil {
 		o.Release(kept, barrier.Alive)
 		old, fate := prove(o, evidence, kept)
@@ -43,7 +40,7 @@ func (p *pass) restoreFromCopy(o *barrier.Owner, evidence erase.Dossier, live ba
 }
 
 // leaveOutCopies follows the restore of an owner's last row. What is still in quarantine belongs to no record.
-func leaveOutCopies(o *barrier.Owner, evidence erase.Dossier) {
+func leaveOutCopies(o *barrier.Owner, evidence *barrier.Proof) {
 	for kept := range o.Quarantine(barrier.Newest) {
 		_, fate := prove(o, evidence, kept)
 		o.Release(kept, fate)

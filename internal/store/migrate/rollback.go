@@ -3,7 +3,6 @@ package migrate
 import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
-	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -28,10 +27,11 @@ func (p *pass) audit(o *barrier.Owner, from uint64) uint64 {
 
 // restore goes through the rows in use, so only the newest revision of a record that lives comes back.
 func (p *pass) restore(o *barrier.Owner, from uint64) uint64 {
-	evidence, done := o.Gather(p.Seq, false)
+	dossier, done := o.Gather(p.Seq, false)
 	if !done {
 		return from
 	}
+	evidence := o.Prove(p.Seq, dossier, p.Copyless)
 	next := o.MoveRows(from, func(row *barrier.Row) {
 		if live, fate := prove(o, evidence, row); fate != barrier.Alive {
 			o.Delete(row, fate)
@@ -52,7 +52,7 @@ func (p *pass) restore(o *barrier.Owner, from uint64) uint64 {
 }
 
 // restoreRow puts a proven row back under its old name.
-func (p *pass) restoreRow(o *barrier.Owner, evidence erase.Dossier, live barrier.Live, twin memory.Name) {
+func (p *pass) restoreRow(o *barrier.Owner, evidence *barrier.Proof, live barrier.Live, twin memory.Name) {
 	if p.Restored++; !p.Copyless {
 		p.restoreFromCopy(o, evidence, live)
 		return
@@ -66,9 +66,9 @@ func (p *pass) restoreRow(o *barrier.Owner, evidence erase.Dossier, live barrier
 
 // prove passes a row that the barrier lets through and that, by the evidence,
 // no erase has reached under any of its names, or its ancestors', since it was written.
-func prove(o *barrier.Owner, evidence erase.Dossier, row *barrier.Row) (barrier.Live, barrier.Fate) {
+func prove(o *barrier.Owner, evidence *barrier.Proof, row *barrier.Row) (barrier.Live, barrier.Fate) {
 	live, fate := o.Judge(row)
-	if fate == barrier.Alive && evidence.Found > 0 && o.Erased(evidence, live.Name(), live.Lineage(), live.Epoch()) {
+	if fate == barrier.Alive && evidence.Found > 0 && evidence.Erased(live.Name(), live.Lineage(), live.Epoch()) {
 		return barrier.Live{}, barrier.Erased
 	}
 	return live, fate

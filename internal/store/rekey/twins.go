@@ -1,6 +1,10 @@
 package rekey
 
-import "github.com/lanternway/lethe/internal/base/memory"
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
 
 // Twins finds the twins of a run of valid names. Neighbours mostly differ in their
 // keys alone, so unless a migration looks at keys, one answer serves for them all.
@@ -31,4 +35,9 @@ func (t *Twins) Pair(m *Mapping, n memory.Name) (side Side, twin memory.Name, ok
 		return t.side, memory.Name{}, false
 	}
 	return t.side, memory.Name{Owner: t.twin.Owner, Namespace: t.twin.Namespace, Key: n.Key}, true
+}
+
+// LooksAtKeys reports whether records that differ in their keys alone may have had different namespaces, or other keys.
+func (h *History) LooksAtKeys() bool {
+	return h.renamesRows() && slices.ContainsFunc(h.rows, func(s step) bool { return s.from.key != nil })
 }

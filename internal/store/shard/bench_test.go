@@ -59,14 +59,30 @@ func BenchmarkRequest(b *testing.B) {
 	}
 }
 
-// BenchmarkMigration times one replica's part in a re-key and its rollback.
+// BenchmarkMigration times one replica's part in a re-key and its rollback, write-back included.
+// Between the two, each owner has some erases.
 func BenchmarkMigration(b *testing.B) {
+	keepsKeys := notesToEpisodic
+	keepsKeys.From.Key, keepsKeys.To.Key = nil, nil
+	for _, m := range []wire.Migration{keepsKeys, notesToEpisodic} {
+		for _, erases := range []int{0, 2, 20} {
+			b.Run(fmt.Sprintf("keys=%v/erases=%d", m.To.Key != nil, erases), func(b *testing.B) { timeMigration(b, m, erases) })
+		}
+	}
+}
+
+func timeMigration(b *testing.B, m wire.Migration, erases int) {
 	spent := map[wire.Phase]time.Duration{}
 	for b.Loop() {
-		s, _ := onDisk(b)
+		s, owners := onDisk(b)
 		for _, phase := range []wire.Phase{wire.Check, wire.Move, wire.Audit, wire.Restore} {
+			for i := 0; phase == wire.Audit && i < erases*len(owners); i++ {
+				s.ok(owners[i%len(owners)], on(wire.EraseKey, fmt.Sprint("scratch/", i)))
+			}
+			s.store.Scrub()
+			s.store.writeBack(s.id, s.state)
 			start := time.Now()
-			s.run(notesToEpisodic, phase)
+			s.run(m, phase)
 			spent[phase] += time.Since(start)
 		}
 		if restored := s.state.Report().Migration.Restored; restored != benchOwners*benchRecords {
@@ -74,7 +90,7 @@ func BenchmarkMigration(b *testing.B) {
 		}
 	}
 	for phase, d := range spent {
-		b.ReportMetric(float64(b.N*benchOwners*benchRecords)/d.Seconds(), string(phase)+"-rows/s")
+		b.ReportMetric(float64(d)/float64(b.N*benchOwners*benchRecords), string(phase)+"-ns/row")
 	}
 }
 

@@ -89,6 +89,18 @@ var rollbackBugs = []bug{
 		test: test{"store/shard", "TestRollbackIsRefusedWithoutEvidence"},
 	},
 	{
+		name: "proof-shared-with-older-rows", promise: check.ProvenRollback,
+		mistake: "A row that was written after its namespace's erase vouches for those from before it.",
+		edits:   []edit{{"store/barrier/proof.go", `found && other.written <= written`, `found`}},
+		test:    test{"store/shard", "TestRowsThatShareAProofAreEachHeldToTheEvidence"},
+	},
+	{
+		name: "shared-proof-skips-former-keys", promise: check.ProvenRollback,
+		mistake: "A row whose neighbour has passed is asked about only under its stored name.",
+		edits:   []edit{{"store/barrier/proof.go", `name.Namespace, live.Key`, `live.Namespace, live.Key`}},
+		test:    test{"store/shard", "TestRowsThatShareAProofAreEachHeldToTheEvidence"},
+	},
+	{
 		name: "restore-ignores-evidence", promise: check.ProvenRollback,
 		mistake: "A rollback trusts that each erase did its work.",
 		edits: []edit{{"store/migrate/rollback.go",
