@@ -2,9 +2,11 @@ package packed
 
 import (
 	"bytes"
+	"hash/crc32"
 	"iter"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -35,7 +37,12 @@ type batch struct {
 	indexed, kept progress
 	set           int  // bytes of keys and their values
 	cleared       bool // erase states may have gone with a span
-	dropped       bool // rows have
+	drops         []rangeDrop
+}
+
+type rangeDrop struct {
+	places wire.Range
+	after  int // so many writes of rows
 }
 
 type stateWrite struct {
@@ -46,7 +53,8 @@ type stateWrite struct {
 // A rowWrite is where a change lies in the record.
 type rowWrite struct {
 	place      memory.Hash
-	row        Row // without its bytes
+	entry             // without its bytes
+	key        uint32 // a quick hash of that part of its name
 	start, end int
 	rewritten  bool // it lies among those
 	inRun      *run // with its neighbours, or nil
@@ -61,10 +69,10 @@ type ownChanges struct {
 }
 
 // progress is how many writes a batch has had.
-type progress struct{ record, rows, states, outcomes int }
+type progress struct{ record, rows, states, outcomes, drops int }
 
 func (b *batch) progress() progress {
-	return progress{len(b.record), len(b.rows), len(b.states), len(b.outcomes)}
+	return progress{len(b.record), len(b.rows), len(b.states), len(b.outcomes), len(b.drops)}
 }
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
@@ -129,7 +137,25 @@ func (b *batch) DeleteSpan(span kv.Span) {
 
 func (b *batch) SetRow(place memory.Hash, row Row) {
 	b.record.add(&change{kind: rowChanged, place: place, row: row})
-	b.rows = append(b.rows, rowWrite{place: place, row: Row{row.Revision, row.Lapses, nil}, start: len(b.record) - len(row.Bytes), end: len(b.record)})
+	b.addWrite(rowWrite{place: place, start: len(b.record) - len(row.Bytes), end: len(b.record)}, row)
+}
+
+// addWrite hashes the row's name now, since reads wait for the commit. Neighbours mostly share their namespace.
+func (b *batch) addWrite(w rowWrite, row Row) {
+	if w.Revision, w.Lapses = row.Revision, row.Lapses; row.Lapses != 0 {
+		name := nameIn(row.Bytes)
+		w.name, w.key = termOf(w.place, name), quickHash(name.Key)
+		if n := len(b.rows) - 1; n >= 0 && b.rows[n].place == w.place && b.rows[n].Lapses != 0 && nameIn(b.entryOf(&b.rows[n]).Bytes).Namespace == name.Namespace {
+			w.spaces = b.rows[n].spaces
+		} else {
+			w.spaces = spacesOf(w.place, name.Namespace)
+		}
+	}
+	b.rows = append(b.rows, w)
+}
+
+func quickHash(text string) uint32 {
+	return crc32.Checksum(unsafe.Slice(unsafe.StringData(text), len(text)), castagnoli)
 }
 
 func (b *batch) DeleteRow(place memory.Hash, revision uint64) {
@@ -138,42 +164,46 @@ func (b *batch) DeleteRow(place memory.Hash, revision uint64) {
 
 func (b *batch) DropRows(places wire.Range) {
 	b.Batch.DeleteSpan(layout.Roots(places))
-	b.dropped = true
+	b.drops = append(b.drops, rangeDrop{places, len(b.rows)})
 	b.record.add(&change{kind: rangeDropped, places: places})
 }
 
-func (b *batch) rowOf(w *rowWrite) Row {
-	in := b.record
+func (b *batch) entryOf(w *rowWrite) entry {
+	e, in := w.entry, b.record
 	if w.rewritten {
 		in = *b.rewritten
 	}
-	return Row{w.row.Revision, w.row.Lapses, in[w.start:w.end]}
+	if e.Lapses != 0 {
+		e.Bytes = in[w.start:w.end]
+	}
+	return e
+}
+
+func (b *batch) turnTo(place memory.Hash) *owner {
+	if b.owner == nil || b.owner.place != place {
+		b.owner = b.open(place)
+	}
+	return b.owner
 }
 
 // ownerAt also returns the batch's own changes to that owner.
 func (b *batch) ownerAt(place memory.Hash) (*owner, []run) {
-	if b.owner == nil || b.owner.place != place {
-		b.owner = b.open(place)
-	}
 	own := b.changesOf(place)
 	if own.inTail < own.row {
 		own.tail, own.inTail = b.withRows(own.tail, own.inTail, own.row), own.row
 		b.own[place] = own
 	}
-	return b.owner, own.tail.runs
+	return b.turnTo(place), own.tail.runs
 }
 
 // withRows adds an owner's writes after one, up to another.
 func (b *batch) withRows(t tail, after, last int) tail {
-	writes := make([]*rowWrite, 0, 8)
+	entries := make([]entry, 0, 4)
 	for ; last > after; last = b.rows[last-1].previous {
-		writes = append(writes, &b.rows[last-1])
+		entries = append(entries, b.entryOf(&b.rows[last-1]))
 	}
-	for _, w := range slices.Backward(writes) {
-		e := entryOf(w.place, b.rowOf(w))
-		t = t.with(&e)
-	}
-	return t
+	slices.Reverse(entries)
+	return t.with(entries...)
 }
 
 func (b *batch) changesOf(place memory.Hash) ownChanges {
@@ -200,8 +230,28 @@ func (b *batch) Rows(q Query, yield func(Row) bool) {
 }
 
 func (b *batch) Newest(q Query) (Row, bool) {
+	if own := b.changesOf(q.Place); q.Named && own.inTail < own.row {
+		// Puts of new names look each up, and would sort the last one in for nothing.
+		if key := quickHash(q.Name.Key); b.noUnsorted(own, func(w *rowWrite) bool { return w.key == key }) {
+			row, found := b.turnTo(q.Place).newest(&q, own.tail.runs)
+			if !found || b.noUnsorted(own, func(w *rowWrite) bool { return w.Revision == row.Revision }) {
+				return row, found
+			}
+		}
+	}
 	o, own := b.ownerAt(q.Place)
 	return o.newest(&q, own)
+}
+
+// noUnsorted reports whether the owner's writes that are not in its runs yet are few, and none of them is such.
+func (b *batch) noUnsorted(own ownChanges, such func(*rowWrite) bool) bool {
+	const few = 256
+	for at, left := own.row, few; at > own.inTail; at, left = b.rows[at-1].previous, left-1 {
+		if left == 0 || such(&b.rows[at-1]) {
+			return false
+		}
+	}
+	return true
 }
 
 func (b *batch) Keep() {
@@ -209,7 +259,7 @@ func (b *batch) Keep() {
 	b.kept = b.progress()
 }
 
-// Reset leaves cleared and dropped as they are, which only costs the caches.
+// Reset leaves cleared as it is, which only costs the caches.
 func (b *batch) Reset() {
 	b.Batch.Reset()
 	b.cut(b.kept)
@@ -222,7 +272,7 @@ func (b *batch) cut(to progress) {
 	}
 	clear(b.states[to.states:])
 	b.outcomes, b.outcomeTags = slices.Delete(b.outcomes, to.outcomes, len(b.outcomes)), b.outcomeTags[:to.outcomes]
-	b.record, b.rows, b.states = b.record[:to.record], b.rows[:to.rows], b.states[:to.states]
+	b.record, b.rows, b.states, b.drops = b.record[:to.record], b.rows[:to.rows], b.states[:to.states], b.drops[:to.drops]
 }
 
 func (b *batch) Written() int { return b.set + len(b.record) }
@@ -251,7 +301,7 @@ func (b *batch) recycle() {
 }
 
 func (b *batch) stripes() (set stripeSet) {
-	if b.cleared || b.dropped {
+	if b.cleared || len(b.drops) > 0 {
 		return allStripes
 	}
 	for i := range b.rows {
@@ -299,59 +349,69 @@ func (b *batch) commit() error {
 	if b.cleared {
 		s.states.forgetAll(func(memory.Hash) bool { return true })
 	}
-	return b.applyRecord(s)
+	b.apply(s)
+	return nil
 }
 
-func (b *batch) applyRecord(s *Store) error {
-	var applied *run
-	writes := b.rows
-	err := b.record.each(func(c *change) {
-		if c.kind == rangeDropped {
-			s.apply(c)
-			return
-		}
-		w := &writes[0]
-		if writes = writes[1:]; w.inRun == nil {
-			c.row = b.rowOf(w)
-			s.apply(c)
-		} else if w.inRun != applied {
-			applied = w.inRun
-			s.setTail(s.tails.get(w.place).withRun(*applied, s.sizes.tail/3))
-		}
-	})
+// apply makes the record's changes in memory.
+func (b *batch) apply(s *Store) {
+	done := 0
+	for _, drop := range b.drops {
+		b.applyRows(s, b.rows[done:drop.after])
+		s.dropRange(drop.places)
+		done = drop.after
+	}
+	b.applyRows(s, b.rows[done:])
 	for _, place := range b.hurried {
 		s.hurry(place)
 	}
-	return err
+}
+
+// applyRows gives a tail all its neighbouring writes at once.
+func (b *batch) applyRows(s *Store, writes []rowWrite) {
+	entries := make([]entry, 0, 4)
+	for len(writes) > 0 {
+		first, n := &writes[0], 1
+		for n < len(writes) && writes[n].place == first.place && writes[n].inRun == first.inRun {
+			n++
+		}
+		if t := s.tails.get(first.place); first.inRun != nil {
+			s.setTail(t.withRun(*first.inRun, s.sizes.tail/3))
+		} else {
+			entries = slices.Grow(entries[:0], n)
+			for i := range n {
+				entries = append(entries, b.entryOf(&writes[i]))
+			}
+			s.setTail(t.with(entries...))
+		}
+		writes = writes[n:]
+	}
 }
 
 func (b *batch) outdate(s *Store) {
 	for _, w := range b.states {
 		s.states.outdate(w.place)
 	}
-	if b.cleared || b.dropped {
+	if b.cleared || len(b.drops) > 0 {
 		s.states.outdateAll()
 		s.roots.outdateAll()
 	}
 }
 
-// apply makes a logged change in memory.
-func (s *Store) apply(c *change) {
-	switch c.kind {
-	case rowChanged:
-		e := entryOf(c.place, c.row)
-		s.setTail(s.tails.get(c.place).with(&e))
-	case rangeDropped:
-		s.roots.forgetAll(c.places.Contains)
-		s.values.forgetAll(c.places.Contains)
-		s.tails.each(c.places, func(t tail) { s.tails.set(tail{place: t.place}) })
-		s.mu.Lock()
-		s.writeBack.followDrop(c.places)
-		s.mu.Unlock()
-		s.passes.censusIn = 0
-		s.retired.followDrop(c.places)
-	case tailWritten:
-	}
+// replayRow makes a logged change in memory.
+func (s *Store) replayRow(place memory.Hash, row Row) {
+	s.setTail(s.tails.get(place).with(entryOf(place, row)))
+}
+
+func (s *Store) dropRange(places wire.Range) {
+	s.roots.forgetAll(places.Contains)
+	s.values.forgetAll(places.Contains)
+	s.tails.each(places, func(t tail) { s.tails.set(tail{place: t.place}) })
+	s.mu.Lock()
+	s.writeBack.followDrop(places)
+	s.mu.Unlock()
+	s.passes.censusIn = 0
+	s.retired.followDrop(places)
 }
 
 func (s *Store) setTail(t tail) {

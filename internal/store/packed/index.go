@@ -54,10 +54,16 @@ var noPosting = postingOf(^term(0), 0)
 
 // postingsOf returns those of a page, sorted.
 func postingsOf(place memory.Hash, page []entry) []posting {
+	var last memory.Namespace
 	all, seen := make([]posting, 0, len(page)+4), map[memory.Namespace]bool{}
 	for _, e := range slices.Backward(page) {
 		all = append(all, postingOf(e.name, e.Revision))
-		for prefix := range nameIn(e.Bytes).Namespace.Prefixes() {
+		ns := nameIn(e.Bytes).Namespace
+		if ns == last {
+			continue
+		}
+		last = ns
+		for prefix := range ns.Prefixes() {
 			if !seen[prefix] {
 				seen[prefix], all = true, append(all, postingOf(spaceTerm(place, prefix), e.Revision))
 			}

@@ -136,7 +136,7 @@ func (s *Store) replay() error {
 				case ch.isPatch() && index >= upTo.patches:
 					unfit = s.replayPatch(ch, index >= upTo.rows)
 				case index >= upTo.rows:
-					s.apply(ch)
+					s.replayRow(ch.place, ch.row)
 				}
 			})
 			return cmp.Or(malformed, unfit)

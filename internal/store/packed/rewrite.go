@@ -46,8 +46,8 @@ func (b *batch) RewriteRow(place memory.Hash, was Row, bytes []byte) {
 	end := start + len(bytes)
 	both := appendPatch(binary.AppendUvarint(append(*b.rewritten, bytes...), was.Revision), was.Bytes, bytes)
 	b.record.add(&change{kind: rowChanged, place: place, row: Row{Bytes: both[end:]}})
-	b.rows = append(b.rows, rowWrite{place: place, row: Row{was.Revision, was.Lapses, nil}, start: start, end: end, rewritten: true})
 	*b.rewritten = both[:end]
+	b.addWrite(rowWrite{place: place, start: start, end: end, rewritten: true}, Row{was.Revision, was.Lapses, bytes})
 }
 
 func (b *batch) Passing() { b.source.passing = true }
@@ -58,27 +58,27 @@ func (b *batch) Rewritten(place memory.Hash, last bool) {
 		b.hurried = append(b.hurried, place)
 	}
 	first, below := len(b.rows), uint64(0)
-	for ; first > b.kept.rows && b.rows[first-1].place == place && b.rows[first-1].row.Revision > below && b.rows[first-1].inRun == nil; first-- {
-		below = b.rows[first-1].row.Revision
+	for ; first > b.kept.rows && b.rows[first-1].place == place && b.rows[first-1].Revision > below && b.rows[first-1].inRun == nil; first-- {
+		below = b.rows[first-1].Revision
 	}
-	r := b.runOf(place, b.rows[first:])
+	r := b.runOf(b.rows[first:])
 	for i := first; i < len(b.rows); i++ {
 		b.rows[i].inRun = &r
 	}
 }
 
-func (b *batch) runOf(place memory.Hash, writes []rowWrite) run {
-	var last memory.Namespace
-	entries := make([]entry, 0, len(writes))
-	for i := range slices.Backward(writes) {
-		row := b.rowOf(&writes[i])
-		if name := nameIn(row.Bytes); writes[i].rewritten && i+1 < len(writes) && writes[i+1].rewritten && name.Namespace == last {
-			entries = append(entries, entry{row, termOf(place, name), entries[len(entries)-1].spaces})
-		} else {
-			entries, last = append(entries, entryOf(place, row)), name.Namespace
-		}
+// runOf takes writes by falling revision.
+func (b *batch) runOf(writes []rowWrite) (r run) {
+	size := 0
+	for i := range writes {
+		size += writes[i].end - writes[i].start
 	}
-	return runOf(entries)
+	r.grow(len(writes), size)
+	for i := range slices.Backward(writes) {
+		e := b.entryOf(&writes[i])
+		r.append(&e)
+	}
+	return r
 }
 
 // replayPatch finds the row as the patch did, in the tail so far or on disk, since no write-back
@@ -92,7 +92,7 @@ func (s *Store) replayPatch(ch *change, mustFit bool) error {
 		return err
 	}
 	if bytes, fits := patched(was.Bytes, c.Buffer()); fits {
-		s.apply(&change{kind: rowChanged, place: ch.place, row: Row{revision, was.Lapses, bytes}})
+		s.replayRow(ch.place, Row{revision, was.Lapses, bytes})
 	} else if mustFit {
 		return fmt.Errorf("%w: the log of tails has a patch that does not fit revision %d of place %s", kv.ErrCorrupt, revision, ch.place)
 	}

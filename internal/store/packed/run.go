@@ -29,11 +29,14 @@ func entryOf(place memory.Hash, row Row) entry {
 		return deletion(row.Revision)
 	}
 	name := nameIn(row.Bytes)
-	e := entry{Row: row, name: termOf(place, name)}
-	for prefix := range name.Namespace.Prefixes() {
-		e.spaces |= spaceTerm(place, prefix).space()
+	return entry{row, termOf(place, name), spacesOf(place, name.Namespace)}
+}
+
+func spacesOf(place memory.Hash, ns memory.Namespace) (spaces spaceSet) {
+	for prefix := range ns.Prefixes() {
+		spaces |= spaceTerm(place, prefix).space()
 	}
-	return e
+	return spaces
 }
 
 func nameIn(row []byte) (name memory.Name) {
@@ -93,6 +96,10 @@ func sizeOf(entries []entry) (size int) {
 func (r *run) append(e *entry) {
 	r.rows, r.spaces = append(roomy(r.rows, len(e.Bytes)), e.Bytes...), r.spaces|e.spaces
 	r.slots = appendSlot(roomy(r.slots, slotBytes), e, len(r.rows))
+}
+
+func (r *run) grow(entries, bytes int) {
+	r.slots, r.rows = roomy(r.slots, slotBytes*entries), roomy(r.rows, bytes)
 }
 
 // roomy grows by half, so that a tail's bytes are copied twice. Append would copy them four times.

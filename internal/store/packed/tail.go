@@ -21,15 +21,26 @@ type tail struct {
 	closed int   // so many take no more: those, and any up to the last long run of rewrites
 }
 
-// with adds a change. A put goes to the end of the last run. Any other change starts a
+// with adds changes. A put goes to the end of the last run. Any other change starts a
 // run, and runs of like length merge, so that they stay few.
-func (t tail) with(e *entry) tail {
-	runs := append(make([]run, 0, len(t.runs)+1), t.runs...)
-	if len(runs) == t.closed || e.Revision <= runs[len(runs)-1].top() {
-		runs = append(runs, run{})
+func (t tail) with(changes ...entry) tail {
+	t.runs = append(make([]run, 0, len(t.runs)+1), t.runs...)
+	for len(changes) > 0 {
+		rising := 1
+		for rising < len(changes) && changes[rising].Revision > changes[rising-1].Revision {
+			rising++
+		}
+		if len(t.runs) == t.closed || changes[0].Revision <= t.runs[len(t.runs)-1].top() {
+			t.runs = append(t.runs, run{})
+		}
+		last := &t.runs[len(t.runs)-1]
+		last.grow(rising, sizeOf(changes[:rising])-slotBytes*rising)
+		for i := range rising {
+			last.append(&changes[i])
+		}
+		t, changes = t.merging(t.runs), changes[rising:]
 	}
-	runs[len(runs)-1].append(e)
-	return t.merging(runs)
+	return t
 }
 
 // withRun adds many changes at once. A run of longBytes is not copied again.
