@@ -3,8 +3,10 @@ package disk_test
 import (
 	"errors"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -37,11 +39,24 @@ func newColdStore(b *testing.B) *coldStore {
 
 func placeOf(owner int) memory.Hash { return memory.Hasher{}.Owner(strconv.Itoa(owner)) }
 
+func coldRow(revision uint64) packed.Row {
+	name := memory.Name{Owner: "somebody", Key: strconv.FormatUint(revision, 10)}
+	return packed.Row{Revision: revision, Lapses: memory.UntilErased, Bytes: append(codec.Append(nil, &name), make([]byte, 400)...)}
+}
+
+func (s *coldStore) scan(places ...memory.Hash) {
+	snapshot := s.Snapshot()
+	for _, place := range places {
+		snapshot.Rows(packed.Query{Place: place, From: math.MaxUint64}, func(packed.Row) bool { return true })
+	}
+	must(s.b, snapshot.Close())
+}
+
 func (s *coldStore) put(owners int, first, last uint64) {
 	for owner := range owners {
 		for revision := first; revision <= last; revision++ {
-			batch, name := s.Batch(), memory.Name{Owner: "somebody", Key: strconv.FormatUint(revision, 10)}
-			batch.SetRow(placeOf(owner), packed.Row{Revision: revision, Lapses: memory.UntilErased, Bytes: append(codec.Append(nil, &name), make([]byte, 400)...)})
+			batch := s.Batch()
+			batch.SetRow(placeOf(owner), coldRow(revision))
 			must(s.b, batch.Commit())
 			s.settle()
 		}
@@ -80,13 +95,36 @@ func BenchmarkColdScan(b *testing.B) {
 	s.put(1, 1, 50_000)
 	for b.Loop() {
 		b.StopTimer()
-		s.time(func() {
-			snapshot := s.Snapshot()
-			snapshot.Rows(packed.Query{Place: placeOf(0), From: math.MaxUint64}, func(packed.Row) bool { return true })
-			must(b, snapshot.Close())
-		})
+		s.time(func() { s.scan(placeOf(0)) })
 	}
 	s.report()
+}
+
+// BenchmarkColdPass reads 100,000 rows from the disk, one owner after another, as a re-key does.
+func BenchmarkColdPass(b *testing.B) {
+	for _, each := range []int{50, 500} {
+		b.Run(strconv.Itoa(each), func(b *testing.B) {
+			s, places := newColdStore(b), make([]memory.Hash, 100_000/each)
+			for i := range places {
+				places[i] = placeOf(i)
+			}
+			slices.SortFunc(places, memory.Hash.Compare)
+			for _, place := range rand.Perm(len(places)) { // so that neighbours lie apart
+				batch := s.Batch()
+				for revision := range uint64(each) {
+					batch.SetRow(places[place], coldRow(revision+1))
+				}
+				batch.Rewritten(places[place], true)
+				must(b, batch.Commit())
+				s.settle()
+			}
+			for b.Loop() {
+				b.StopTimer()
+				s.time(func() { s.scan(places...) })
+			}
+			s.report()
+		})
+	}
 }
 
 // BenchmarkColdScrub purges a replaced row from each of 2,000 small owners.

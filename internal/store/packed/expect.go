@@ -1,5 +1,11 @@
 package packed
 
+import (
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
 // A value that the disk is asked for alone costs several times the CPU, and ten times the
 // wait, of one among many. So whoever knows its next loads says so.
 
@@ -50,6 +56,46 @@ func (o *owner) expectPages(first, end int) {
 		}
 		o.expect(all)
 	}
+}
+
+// A tour is the owners whose rows a passing reader has gone through, one after another.
+type tour struct {
+	last, expected memory.Hash // up to there
+	length         int
+}
+
+// expectNextOwners does for a tour what nextPage does for a walk.
+func (s *source) expectNextOwners(place memory.Hash) {
+	t := &s.tour
+	if place.Compare(t.last) <= 0 {
+		t.length = 0
+	}
+	if t.last, t.length = place, t.length+1; t.length < 3 || place.Compare(t.expected) < 0 {
+		return
+	}
+	left := min(t.length, expectedAtOnce)
+	for key, value := range s.keys.Scan(layout.RootsFrom(place)) {
+		next := owner{source: s, place: layout.PlaceIn(key)}
+		if t.expected = next.place; codec.Decode(value, &next.root) == nil {
+			next.expect(next.root.recent)
+			next.expect(next.root.head)
+		}
+		if left--; left < 0 {
+			return
+		}
+	}
+}
+
+// tours reports whether a Query is a passing reader's, of any row.
+func (s *source) tours(q *Query) bool {
+	return s.passing && s.keys != nil && !q.Named && len(q.Under) == 0 && q.From-q.Above > 1
+}
+
+// expectWalk comes before the first page of a tour's owner, from which all are read downward.
+func (o *owner) expectWalk(page int) {
+	const first = 8 // about a batch of a re-key
+	o.walk = walk{last: page + 1, step: -1, length: first, ahead: first}
+	o.expectPages(max(page+1-first, 0), page+1)
 }
 
 // expectValues comes some time before the write-back of a tail of that size.

@@ -61,6 +61,19 @@ func TestLongWorkExpectsItsReadsAndLittleElse(t *testing.T) {
 		y.Scrub()
 		y.settle()
 	})
+	watch("a pass over all owners", func() {
+		var places []memory.Hash
+		for owner := range 100 {
+			places = append(places, ownerNumber(owner))
+		}
+		slices.SortFunc(places, memory.Hash.Compare)
+		y.values.forgetAll(func(memory.Hash) bool { return true })
+		snapshot := y.Snapshot()
+		for _, place := range places {
+			snapshot.Rows(Query{Place: place, From: math.MaxUint64}, func(Row) bool { return true })
+		}
+		must(0, snapshot.Close())
+	})
 	write(1, 10, 3000)
 	for _, above := range []uint64{0, 2900} {
 		watch("a scan", func() {

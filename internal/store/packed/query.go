@@ -184,7 +184,9 @@ const (
 func (d *descent) step(o *owner, f *filter, cursors []cursor) []cursor {
 	switch d.next {
 	case openRecent:
-		o.openRoot()
+		if o.openRoot(); o.tours(&f.Query) {
+			o.expectNextOwners(o.place)
+		}
 		d.bound, d.next = min(d.bound, o.root.top), openHead
 		return append(cursors, f.cursor(o.recent()))
 	case openHead:
@@ -194,6 +196,9 @@ func (d *descent) step(o *owner, f *filter, cursors []cursor) []cursor {
 	case findPage:
 		d.findPage(o, f)
 	case openPage:
+		if o.walk == (walk{}) && o.tours(&f.Query) {
+			o.expectWalk(d.page)
+		}
 		cursors[len(cursors)-1] = f.cursor(o.nextPage(d.page))
 		d.bound, d.next = o.head.pages.top(d.page-1), findPage
 	}

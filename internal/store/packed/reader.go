@@ -18,6 +18,7 @@ type source struct {
 	states, roots version
 	passing       bool    // it goes over many owners, and leaves the cache of values as it is
 	cached        *Cached // if it is one's
+	tour          tour
 
 	// What it has found missing. That may be a read error, so it is cached only at a good end.
 	absent []absence
