@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/tidwall/gjson"
 )
@@ -89,18 +90,17 @@ func CheckNesting(field string, text []byte) *Error {
 }
 
 func nesting(text []byte) (deepest int) {
-	depth, quoted := 0, false
+	depth := 0
 	for i := 0; i < len(text); i++ {
-		switch b := text[i]; {
-		case b == '\\':
+		switch text[i] {
+		case '\\':
 			i++
-		case b == '"':
-			quoted = !quoted
-		case quoted:
-		case b == '[' || b == '{':
+		case '"':
+			i = EndOfString(unsafe.String(unsafe.SliceData(text), len(text)), i) - 1
+		case '[', '{':
 			depth++
 			deepest = max(deepest, depth)
-		case b == ']' || b == '}':
+		case ']', '}':
 			depth--
 		}
 	}

@@ -7,6 +7,9 @@ import (
 
 // DeadlineOf returns the deadline that the policies in force would leave a record.
 func (o *Owner) DeadlineOf(record *memory.Record) memory.Time {
+	if len(o.policies) == 0 {
+		return record.ExpiresAt
+	}
 	row := (&Carried{Record: *record, Renewal: Renewal{At: record.RenewedAt}}).row()
 	return o.deadline(&row)
 }

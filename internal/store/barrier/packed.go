@@ -12,7 +12,7 @@ import (
 // lapses reports whether a packed row can simply cease to be found at its own deadline. That
 // takes no entry in the expiry index, and no sweep. A row that has keys beside it needs both.
 func (r *Row) lapses() bool {
-	return r.flags&(valueApart|hasEmbedding|derived) == 0 && !r.mayHaveCopy() && r.sharing == nil
+	return r.flags&(valueApart|hasEmbedding|derived) == 0 && (r.fresh || !r.mayHaveCopy()) && r.sharing == nil
 }
 
 func (r *Row) lapsesAt() memory.Time {

@@ -45,6 +45,7 @@ type Row struct {
 	sourcesFrom uint64   // from store version 5 on; see Lineage.From
 	contentAt   uint64   // likewise, in a touched row: see contentRevision
 	sharing     *sharing // likewise, if it shares a lifetime
+	fresh       bool     // likewise, while it is being written under a new revision; that is not stored
 }
 
 type flags uint32

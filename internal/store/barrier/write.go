@@ -50,6 +50,7 @@ func (o *Owner) nextRow(record *memory.Record, replaced *Row) Row {
 		renewal:   Renewal{record.RenewedAt, record.TTL},
 		pedigree:  encodePedigree(record.Pedigree),
 		sharing:   sharingOf(record),
+		fresh:     o.Plain,
 	}
 	if replaced != nil {
 		row.first, row.previous = replaced.First(), replaced.revision

@@ -15,6 +15,10 @@ type Times struct {
 	names *rekey.History
 	known map[memory.Source]memory.Time
 	looks int
+
+	// A line's scope is wanted for its verdict, and again for its evidence.
+	lastName  memory.Source
+	lastScope memory.Hash
 }
 
 // NewTimes takes an index that has caught up.
@@ -71,5 +75,8 @@ func (e *Times) Of(scope memory.Source) memory.Time {
 
 // Scope is that of one of the owner's names.
 func (e *Times) Scope(ns memory.Namespace, key string) memory.Hash {
-	return Scope(e.index.Hasher, e.index.Place, ns, key)
+	if name := (memory.Source{Namespace: ns, Key: key}); name != e.lastName || e.lastScope == (memory.Hash{}) {
+		e.lastName, e.lastScope = name, Scope(e.index.Hasher, e.index.Place, ns, key)
+	}
+	return e.lastScope
 }

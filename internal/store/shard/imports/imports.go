@@ -40,6 +40,7 @@ type Import struct {
 	epoch     uint64 // the owner's, before the request
 	imports   erase.Imports
 	unsettled wire.Marks
+	marks     wire.Marks           // those that the shard has, or has asked for
 	here      memory.Hash          // the cluster
 	records   memory.Hasher        // makes its RecordIDs
 	allScopes map[memory.Hash]bool // that have evidence, if the owner had none before the request
@@ -58,10 +59,11 @@ type Import struct {
 // Begin comes before any of the request's operations.
 func Begin(e Evidence, req *wire.Request, entry Entry) (*Import, *memory.Error) {
 	im := &Import{Evidence: e, entry: entry, req: req, epoch: e.owner.Epoch(), closed: map[memory.Hash]bool{}, formers: map[string]bool{}}
+	im.marks = slices.Concat(e.rules.Marks.All(), e.rules.WantedMarks)
 	im.here = wire.ClusterHash(e.rules.Hasher)
 	im.records = wire.RecordHasher(im.here.String())
 	if !e.load(layout.Imports(e.owner.Place()), &im.imports) {
-		im.allScopes = map[memory.Hash]bool{}
+		im.allScopes = make(map[memory.Hash]bool, len(req.Ops))
 	}
 	formers := len(e.names().FormerRoots(req.Owner))
 	if slices.ContainsFunc(req.Ops, func(op wire.Op) bool {

@@ -51,7 +51,7 @@ func (im *Import) checkMarks(c *candidate) *memory.Error {
 		return errMadeOfOurs
 	}
 	series, firstNamed := line.Series(), line.IsFirstNamed(derived)
-	for _, mark := range slices.Concat(im.rules.Marks.All(), im.rules.WantedMarks) {
+	for _, mark := range im.marks {
 		namesAgree := mark.Series == series && series != memory.Hash{} || mark.FirstNamed && firstNamed
 		if !namesAgree && born <= mark.Until && line.MayHaveBeenIn(mark.Cluster, c.names[0], derived) {
 			return errOtherSeries(mark)
