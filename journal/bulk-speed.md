@@ -52,3 +52,23 @@ Imports are 1.9 to 4.5 times as quick, not 5. A copied line costs 131 µs: 15 in
 could do 46,000 of those a second, and five times would be 64,000. The profile is flat: the largest part is allocation, at 12%. Each replica judges each line, where
 a PostgreSQL standby only replays pages. To log the leader's verdicts, as is done for plain puts, would be the next step.
 An import of an export also waits 0.4 to 1 s for its mark. An owner of three lines costs a request, an entry and a remembered outcome, which only a request for many owners would spread.
+
+## A second look at the replicas
+
+| Change | Its share of the nodes' time before, for copied lines |
+|---|---|
+| A batch looks a new name up without sorting its own rows into a tail, and its commit appends an owner's rows at once | 10% |
+| A plain copy lapses. It had passed for a moved row with a quarantined copy, so it wrote two keys of the expiry index, and later needed a sweep | About 6%, by estimate |
+| A line's scope is hashed once, the marks are listed once for a request, and no row is built to ask policies that do not exist | 2% |
+
+The gateway's check of nesting also skips strings now. Three alternating runs of 100,000 lines, before and after:
+
+| Load | Servers' µs a line | Thousands of lines a second | Median p99 of others' gets, ms |
+|---|---|---|---|
+| 1 owner, new lines | 84, 74, 92 to 72, 61, 83 | 46, 50, 39 to 51, 61, 45 | 9.3 to 8.3 |
+| 1 owner, copies | 124, 123, 138 to 110, 123, 117 | 26, 25, 23 to 27, 24, 27 | 10.5 to 9.7 |
+| 1,000 owners, new lines | 74, 78, 75 to 73, 54, 70 | 53, 50, 51 to 47, 66, 51 | 10.8 to 11.4 |
+| 1,000 owners, copies | 121, 116, 130 to 101, 91, 106 | 30, 31, 28 to 32, 36, 32 | 12.9 to 13.1 |
+
+Five times is still out of reach, and logging the leader's verdicts would not bring it: judging, less the lookup of the name, was only 6% of the nodes' time.
+The rest is decoding, copying and collecting, in dozens of places. An owner of three lines is evaluated three times: in memory, by a scout, and in its turn.

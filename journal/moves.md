@@ -73,3 +73,30 @@ Three copies of a stored row are 1.5 KB, so that is the least for any design tha
   which the upgrade drill caught. A patch now looks to it like a delete of no row.
 
 The model test's new step also found an older fault. An owner that was due for write-back stayed so while a snapshot replaced its range, and the job then deleted the root that had arrived.
+
+## What a row costs
+
+A rollback in which every owner had erases ran at half a move's rate. Each row asked the evidence about ten scopes, and two of those were seeks in the store.
+A batch is charged for its questions, so they also cost pace: a row that had never moved counted as half a row, where a look counts as an eighth.
+
+| Change | Measured by | Before | After |
+|---|---|---|---|
+| A namespace's rows share all of the proof but their keys, and up to 512 filed erases are read in one scan | `BenchmarkMigration`, with 2 and 20 erases an owner: CPU in the proof, for a row | 5.1 µs | 0.55 µs |
+| A pass asks the disk for the next owners' heads, and for an owner's first 8 pages | `BenchmarkColdPass`, 50 rows an owner: rows a second | 168,000; 156,000 | 724,000; 764,000 |
+| | 500 rows an owner | 249,000; 217,000 | 348,000; 395,000 |
+| Both | Rows restored a second per node at the highest pace, from the order on | 3,055; 2,216 | 4,405; 4,319 |
+| | Read p99 meanwhile, in ms; about 2.6 when calm | 6.4; 3.3 | 5.9; 3.6 |
+
+The last two rows are of the cluster above with 600 owners, each with one erase, over 6 s. The aim of 5,000 is still missed. Reading ahead costs a pass over cached owners of 100 rows about 2%.
+Rows share nothing once any re-key has looked at keys, and derived rows never do. To skip evidence that is older than a row gains nothing: a dossier begins with its migration, and nearly all rows are older.
+
+**A move got no cheaper.** It costs a replica about 3.7 µs a row in `BenchmarkMigration`: a quarter is write-back, and no other part is over a tenth.
+I had taken that for the cause of the lost turns, but it is a small part. In a run that kept 82% of the quiet turns per CPU-second, the nodes' added CPU went to:
+
+| Reads, which take twice as long | Batches of the move | Write-back | Applying puts and erases | Syncs, mail and the rest |
+|---|---|---|---|---|
+| 27% | 18% | 11% | 14% | 30% |
+
+The reads' share is spread thin: a get looks under two names, and a list encodes each moved row anew.
+
+The check costs 0.6 µs for a cached row, or 1.2 if keys change. So where it does 32,000 a second, it waits, for the disk or for its pace. Reading ahead has not been measured on many machines.

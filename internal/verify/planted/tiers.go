@@ -33,7 +33,7 @@ var tierBugs = []bug{
 	{
 		name: "cache-outlives-snapshot", promise: check.Linearizable,
 		mistake: "Cached rows are kept when a snapshot replaces their shard's state.",
-		edits:   []edit{{"store/packed/batch.go", `s.roots.forgetAll(c.places.Contains)`, ``}},
+		edits:   []edit{{"store/packed/batch.go", `s.roots.forgetAll(places.Contains)`, ``}},
 		test:    packedModel,
 	},
 	{
@@ -45,7 +45,7 @@ var tierBugs = []bug{
 	{
 		name: "fill-outlives-snapshot", promise: check.Linearizable,
 		mistake: "A value that was being read when its range was dropped is cached afterwards.",
-		edits:   []edit{{"store/packed/batch.go", "if b.cleared || b.dropped {\n\t\ts.states", "if false {\n\t\ts.states"}},
+		edits:   []edit{{"store/packed/batch.go", "if b.cleared || len(b.drops) > 0 {\n\t\ts.states", "if false {\n\t\ts.states"}},
 		test:    packedModel,
 	},
 	{
@@ -170,7 +170,7 @@ var tierBugs = []bug{
 	{
 		name: "snapshot-forgets-dropped-rows", promise: check.Available,
 		mistake: "A segment is removed while a snapshot may still read rows there, of a replica that is gone.",
-		edits:   []edit{{"store/packed/batch.go", `s.retired.followDrop(c.places)`, ``}},
+		edits:   []edit{{"store/packed/batch.go", `s.retired.followDrop(places)`, ``}},
 		test:    test{"store/packed", "TestASnapshotOutlivesTheDropOfItsRows"},
 	},
 	{
