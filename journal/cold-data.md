@@ -90,3 +90,9 @@ PostgreSQL did not run.
 - Bytes seemed to be the cost. Checksums and the kernel's copy are 12 µs each. What costs is each separate trip: to the device, to another thread, or to a page that the processor has not seen lately.
 - Once write-back took roots from the directory, the model test met a job that deleted the root which a snapshot had just brought. The directory was
   not the cause. The owner had stayed on write-back's list after its range was dropped.
+
+## An owner without rows
+
+Every read of an owner who had no memories took a snapshot. The barrier asks for no rows once it finds no erase state, so the missing root was never cached.
+It showed as a test in which 12,288 gets of such an owner overflowed its share of the node's memory: in 13 runs of 18, with six at a time on three cores.
+I first blamed the lanes' shedding, and then the test, and both were wrong. With the root cached, 3 of 18 still fail there, probably while the first read waits for a core.

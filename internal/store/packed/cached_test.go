@@ -3,6 +3,7 @@ package packed
 import (
 	"testing"
 
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
@@ -53,5 +54,16 @@ func TestACachedThatLoadsKeepsItsMoment(t *testing.T) {
 	}
 	if overtaken == 0 || outlived == 0 {
 		t.Errorf("write-back came before the first load of %d reads, and between two of %d", overtaken, outlived)
+	}
+}
+
+func TestAnOwnerWithoutRowsIsCachedOnceItsStateWasRead(t *testing.T) {
+	tr, place := newTrial(t, 1, map[string]int{}), memory.Hash{7, 7}
+	snapshot := tr.store.SnapshotOf(place)
+	snapshot.Get(layout.EraseState(place))
+	tr.check(snapshot.Close())
+	var cached Cached
+	if cached.Open(tr.store, place, nil); cached.Missed() {
+		t.Error("each of its reads needs a snapshot")
 	}
 }

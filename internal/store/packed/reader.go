@@ -58,7 +58,11 @@ func (s *source) get(d *directory, as version, place memory.Hash, key func(memor
 }
 
 func (s *source) state(place memory.Hash) []byte {
-	return s.get(&s.store.states, s.states, place, layout.EraseState)
+	state := s.get(&s.store.states, s.states, place, layout.EraseState)
+	if state == nil && s.keys != nil && s.roots != noVersion { // no query will ask for its root, which a Cached needs
+		s.get(&s.store.roots, s.roots, place, layout.Root)
+	}
+	return state
 }
 
 // end takes the error of the keys, and returns the reader's.
