@@ -1,6 +1,6 @@
 # Running at 300 nodes
 
-The figures are in [docs/scale.md](../docs/scale.md).
+These runs are of store versions 1 and 2. [Their figures](#the-machines) are at the end, and [dense.md](dense.md) has those of the present storage.
 
 ## Checking 330,000 calls a second
 
@@ -43,3 +43,64 @@ notes came after their 2 s.
 
 A client could remember a silent node for all its shards, and spare each its own 250 ms. The control group's voters are neighbours in the founding ring, so some
 shards have two replicas among them.
+
+## The machines
+
+All figures come from virtual machines (AMD EPYC, 4 GiB a core) on shared hosts, without TLS. Their traffic goes through tunnels that use
+about one core of each machine, and an idle round trip takes 1 to 3 ms. Hosts differ in speed. In run B the worst tenth of the machines
+lost over 16% of their time to other guests. A third of the clocks were 500 ms ahead, and a third 500 ms behind.
+
+| Run | Nodes, in three zones | Load | Commit | Nodes' flags |
+|---|---|---|---|---|
+| A | 300, on 75 machines of 6 cores | 50 machines of 4 cores | An earlier rebase of `c1ebe92` | `--memory-mb 2048 --shard-mb 64 --replace-after 90s` |
+| B | 300, on 150 machines of 4 cores | 100 machines of 4 cores | `a14496c` | `--memory-mb 2048` |
+
+Each ran once. B has the fixes that A led to, and no re-key. At `d91ffa8` the roll, the re-key and the rollback ran again at a tenth of the size, with a zone
+cut off in the re-key and a power loss in the rollback. Of 14 million calls none failed or was wrong, the longest took 2.4 s, and read p99 outside faults was 9 to 14 ms.
+
+## At full size
+
+| Stretch | Read p99, ms: A | B | Longest call, s: A | B | Calls failed: A | B |
+|---|---|---|---|---|---|---|
+| All processes start, just after the load | 82 | 25 | 1.4 | 0.3 | 0 | 0 |
+| Steady | 38 | 21, 17 | 1.0 | 0.2 | 0 | 0 |
+| The roll | 39 | 23 | 0.5 | 0.3 | 0 | 0 |
+| The floor rises | 30 | 19 | 0.5 | 0.2 | 0 | 0 |
+| All 2,000 processes restart | 55 | 22 | 0.6 | 0.2 | 0 | 0 |
+| The re-key | 25 to 29 | | 1.1 | | 0 | |
+| The rollback | 25 to 28 | | 1.5 | | 1 | |
+| A machine loses power for 8 s | 33 | 20 | 2.6 | 1.5 | 0 | 0 |
+| A machine is cut off for 10 s | 36 | 24 | 1.6 | 1.9 | 0 | 0 |
+| A machine's packets are 2 s late, for 12 s | 42 | 20 | 1.5 | 1.6 | 0 | 0 |
+| A machine is lost in the re-key, and its replicas are rebuilt | 30 to 46 | | 2.4 | | 1 | |
+| A zone is cut off for 20 s | 326 | 295 | 10.1 | 3.3 | 23 | 5 |
+| The five nodes of the control group are killed for 15 s | 590 | 237 | 11.1 | 10.1 | 41,785 | 50,425 |
+
+- Read p50 in the steady stretches was 4.8 ms in A and 3.5 to 3.9 ms in B. In a further steady stretch on B's machines, Lethe's p50 and p99 were
+  3.7 and 17.7 ms, and those of a plain TCP echo of 9 KB beside it were 3.0 and 13.8 ms.
+- After the restart in B, every process had its first answer within 0.5 s of its start. The control leader used 0.75 cores, against 0.56 before.
+- Reads and writes go on without the control group. But its nodes also hold shards, and those with two replicas among them were down.
+- A process learns of each shard's new leader by itself, and waits 250 ms on a silent node first. That is the p99 while a zone is cut off.
+- In A, 65 million rows moved and 74 million were restored, beside 10,000 erases. The 1,200 shards split into more than 1,670, and 400 moves were ordered.
+
+## From 3 nodes to 300
+
+Each node has two cores, 567 owners, and 6.7 processes that have 1.3 cores together. The commit is `a14496c`.
+
+| Nodes | Cores that a node uses at 1,111 calls a second | Calls a second per node, in `saturate` | Against 3 nodes |
+|---|---|---|---|
+| 3 | 0.43 | 6,065 and 6,310 | |
+| 30 | 0.45 | 4,944 | 79.9% |
+| 300 | 0.46 | 3,640 | 59% |
+
+At a fixed rate a node's cost is flat. In `saturate`, no node used more than one of its two cores, and a call's median time
+doubled from 3 nodes to 300. What limits it there, among the tunnels, the hosts and the load machines, was not isolated.
+
+## 1,000 nodes and 10,000 leases
+
+1,008 nodes with 4,032 shards and default flags ran on 21 machines of 4 cores, and 10,000 processes on 10 machines of 8, at `d91ffa8`.
+The table at the top has three stretches of 30 s, from `--processes 10000 --rate 0 --acts steady,steady,steady,restart`.
+In the restart the control leader used 0.66 cores, and the slowest process had its answer 2.4 s after its start.
+
+The control leader has a connection from every process and node, so **give the control group's nodes the [memory and
+descriptors](../docs/limits.md#connections-and-memory) for that many**. Short of them, it turns processes away, and their leases lapse.
