@@ -54,3 +54,29 @@ showed the difference: a policy that is set later counts from that record's last
 | **List the live revisions** | Chosen. It passes the barrier, so it needs no clock and misses no cause, and runs make it short |
 
 On two cores the 60,000 items took 1.6 s from Python, and 1.8 s beside a writer that put and erased. Through the gateway's route they took 0.6 and 0.8 s.
+
+## A ranking of many pages
+
+A search by query has only offsets. Its pages first overlapped (`477bdd26`), which covers memories that go. But a batch that rewrites the best and the worst as each other
+leaves every edge in place, and one of the two is missed. Beside 50 such batches a second, the gateway's route missed one in 17 of 30 searches.
+
+| Option | Why not |
+|---|---|
+| The same epoch and newest revision before and after | An expiry changes neither, and moves both offsets and BM25's statistics |
+| An overlap with equal scores | The swap above changes no other score |
+| One ranking of revisions from the node, fetched afterwards | It would never refuse, and is the next step if refusals matter. Not built: it needs a new call in the wire and the API, and floor 4 would still need another rule |
+| **Read until two readings in a row agree, at most six times** | Chosen. It needs nothing of the node, and is blind to no cause |
+
+Every other reading begins with half a page. With the same edges, a writer in step with the pages could mislead both alike.
+
+It costs a second reading, and a refusal beside a writer that never rests for that long. These are single runs on one node, with both versions and a third job on four cores:
+
+| Hits, and swaps a second | Route, before | Route, now | Python, before | Python, now |
+|---|---|---|---|---|
+| 2,500, none | 25 ms | 34 ms | 132 ms | 202 ms |
+| 2,500, 10 | 1 of 30 wrong | All right | All right | All right |
+| 2,500, 50 | 17 of 30 wrong | All right | All right | All 30 refused |
+| 20,000, none | 364 ms | 500 ms | 805 ms | 1,169 ms |
+| 20,000, 2 | 2 of 5 wrong | All right | All right | All 5 refused |
+
+So Python now refuses searches that it got right in this run. Its miss showed only once a proxy put one swap between two pages.

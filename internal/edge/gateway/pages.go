@@ -13,32 +13,52 @@ import (
 
 const maxPageBytes = 24 << 20
 
+// A reading is one pass through the pages of a list or a search.
+type reading struct {
+	memories []api.Memory
+	pages    []*api.Page
+}
+
 // allPages runs a search, or a list if it has no query, until its limit is met.
-func (c *call) allPages(ctx context.Context, read api.Search) (all []api.Memory, _ error) {
+func (c *call) allPages(ctx context.Context, read api.Search) (_ []api.Memory, err error) {
+	var r reading
+	if read.Query == "" {
+		r, err = c.readPages(ctx, &read, client.MaxLimit)
+	} else {
+		r, err = steadyReading(func(first int) (reading, error) { return c.readPages(ctx, &read, first) })
+	}
+	if err != nil || len(r.pages) == 1 {
+		return r.memories, err
+	}
+	return r.memories, c.relyOnPages(ctx, read.Selection, r.pages, r.memories)
+}
+
+// readPages begins with a page of count memories. The call then relies on no earlier reading.
+func (c *call) readPages(ctx context.Context, read *api.Search, count int) (r reading, _ error) {
+	c.validity, c.rechecks = nil, nil
 	limit, size, cursor := *read.Limit, 0, ""
-	met := map[memory.Source]bool{} // pages may overlap
-	var pages []*api.Page
-	for r := (&ranking{read: read, met: map[uint64]bool{}}); ; {
-		page, err := c.nextPage(ctx, r, cursor, min(limit-len(all), client.MaxLimit))
+	met := map[memory.Source]bool{} // a list may show a rewritten memory again
+	for ; ; count = client.MaxLimit {
+		page, err := c.nextPage(ctx, read, cursor, len(r.memories), min(limit-len(r.memories), count))
 		if err != nil {
-			return nil, err
+			return reading{}, err
 		}
-		if pages = append(pages, page); len(pages) == 1 && (page.Cursor == nil || len(page.Memories) == limit) {
-			return page.Memories, nil
+		if r.pages = append(r.pages, page); len(r.pages) == 1 && (page.Cursor == nil || len(page.Memories) == limit) {
+			return reading{page.Memories, r.pages}, nil
 		}
 		for _, m := range page.Memories {
-			if name := (memory.Source{Namespace: memory.NewNamespace(m.Namespace...), Key: m.Key}); !met[name] && len(all) < limit {
-				all, met[name], size = append(all, m), true, size+leastRecordBytes+len(m.Value)
+			if name := (memory.Source{Namespace: memory.NewNamespace(m.Namespace...), Key: m.Key}); !met[name] {
+				r.memories, met[name], size = append(r.memories, m), read.Query == "", size+leastRecordBytes+len(m.Value)
 			}
 		}
-		if page.Memories = nil; page.Cursor == nil || len(all) == limit {
-			return all, c.relyOnPages(ctx, read.Selection, pages, all)
+		if page.Memories = nil; page.Cursor == nil || len(r.memories) == limit {
+			return r, nil
 		}
 		if size > maxPageBytes {
-			return nil, memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; lower the limit", maxPageBytes)
+			return reading{}, memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; lower the limit", maxPageBytes)
 		}
-		if cursor = *page.Cursor; !c.awaitPages(ctx, len(pages)) {
-			return nil, errNoRoomForReply
+		if cursor = *page.Cursor; !c.awaitPages(ctx, len(r.pages)) {
+			return reading{}, errNoRoomForReply
 		}
 	}
 }
@@ -53,22 +73,27 @@ func (c *call) awaitPages(ctx context.Context, held int) bool {
 	return c.awaitBulk(ctx, c.gates.replies, &c.room.ticket, min(maxPageBytes, c.gates.replies.Limit()/4), replyPatience)
 }
 
-// nextPage goes on from a list's cursor, or else through the ranking.
-func (c *call) nextPage(ctx context.Context, r *ranking, cursor string, count int) (*api.Page, error) {
-	if r.read.Query == "" {
-		list := &api.List{Selection: r.read.Selection, Cursor: cursor}
+// nextPage goes on from a list's cursor, or past so many of a search's hits. A search's full page has an empty cursor.
+func (c *call) nextPage(ctx context.Context, read *api.Search, cursor string, passed, count int) (*api.Page, error) {
+	if read.Query == "" {
+		list := &api.List{Selection: read.Selection, Cursor: cursor}
 		if list.Limit = &count; cursor == "" {
-			list.Offset = r.read.Offset
+			list.Offset = read.Offset
 		}
 		return c.list(ctx, list)
 	}
-	return r.next(count, func(read *api.Search) (*api.Page, error) {
-		hits, err := c.search(ctx, read)
-		if err != nil {
-			return nil, err
-		}
-		return &api.Page{Memories: hits.Memories, OwnerID: hits.OwnerID, Era: hits.Era}, nil
-	})
+	search := *read
+	search.Offset, search.Limit = read.Offset+passed, &count
+	hits, err := c.search(ctx, &search)
+	if err != nil {
+		return nil, err
+	}
+	read.Embedding = search.Embedding // computed anew, it could rank otherwise
+	page := &api.Page{Memories: hits.Memories, OwnerID: hits.OwnerID, Era: hits.Era}
+	if len(page.Memories) == count {
+		page.Cursor = new("")
+	}
+	return page, nil
 }
 
 // relyOnPages has one short read confirm them all. To read each again could take longer than the first is valid.

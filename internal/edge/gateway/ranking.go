@@ -1,38 +1,42 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// A ranking reads one search in pages. Those have only offsets, and each memory that goes moves the
-// later ones up. So a page overlaps those before it, and counts only if it begins with one that they had.
-type ranking struct {
-	read   api.Search
-	passed int             // places after the read's offset
-	met    map[uint64]bool // by revision
+// The pages of a search have only offsets, and any write, erase or expiry can move a memory between two.
+// So they count only if two readings in a row give the same revisions with the same scores. Then all of them lived
+// between the two. And as the readings' pages end at different places, each edge has been seen within one page.
+
+const maxReadings = 6
+
+var errUnsteady = memory.Errorf(memory.Unavailable, "the owner's items kept changing between the pages of a search by query; "+
+	"keep its limit within %d, or narrow it to a namespace or a filter that changes less", client.MaxLimit)
+
+type place struct {
+	revision uint64
+	score    float64
 }
 
-const leastOverlap = 32
-
-// next returns a page with about so many further memories. It has an empty cursor if there may be more.
-func (r *ranking) next(count int, search func(*api.Search) (*api.Page, error)) (*api.Page, error) {
-	for overlap := leastOverlap; ; overlap *= 4 {
-		read, back := r.read, min(overlap, r.passed)
-		read.Offset, read.Limit = read.Offset+r.passed-back, new(min(count+back, client.MaxLimit))
-		page, err := search(&read)
-		if err != nil {
-			return nil, err
+// steadyReading takes a function that reads all of a search, with a first page of the size given.
+func steadyReading(read func(first int) (reading, error)) (reading, error) {
+	var before []place
+	for i := range maxReadings {
+		r, err := read(client.MaxLimit / (1 + i%2))
+		if err != nil || len(r.pages) == 1 {
+			return r, err
 		}
-		if back < r.passed && (len(page.Memories) == 0 || !r.met[page.Memories[0].Revision]) {
-			continue
+		ranking := make([]place, len(r.memories))
+		for j := range r.memories {
+			ranking[j] = place{r.memories[j].Revision, orZero(r.memories[j].Score)}
 		}
-		if r.passed += len(page.Memories) - back; len(page.Memories) == *read.Limit {
-			page.Cursor = new("")
+		if slices.Equal(ranking, before) {
+			return r, nil
 		}
-		for i := range page.Memories {
-			r.met[page.Memories[i].Revision] = true
-		}
-		return page, nil
+		before = ranking
 	}
+	return reading{}, errUnsteady
 }

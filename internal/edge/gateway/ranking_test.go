@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,30 +9,50 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
+// readBeside reads a ranking of 3,500, which change may alter before each page. It also returns the last ranking.
+func readBeside(change func(request, offset int, live []api.Memory) []api.Memory) (shown, live []api.Memory, _ error) {
+	for i := range 3500 {
+		live = append(live, api.Memory{Revision: uint64(1 + i)})
+	}
+	requests := 0
+	r, err := steadyReading(func(size int) (r reading, _ error) {
+		for full := true; full; size = client.MaxLimit {
+			requests++
+			live = change(requests, len(r.memories), live)
+			rest := live[min(len(r.memories), len(live)):]
+			r.memories, r.pages, full = append(r.memories, rest[:min(size, len(rest))]...), append(r.pages, nil), len(rest) >= size
+		}
+		return r, nil
+	})
+	return r.memories, live, err
+}
+
+func sameRevision(a, b api.Memory) bool { return a.Revision == b.Revision }
+
 func TestARankingMissesNothingWhenOthersGoBetweenItsPages(t *testing.T) {
-	for _, going := range []int{0, 1, leastOverlap + 1, 300, 1200} {
-		live := make([]api.Memory, 3500)
-		for i := range live {
-			live[i].Revision = uint64(1 + i)
-		}
-		searches := 0
-		search := func(read *api.Search) (*api.Page, error) {
-			if searches++; searches == 2 || searches == 3 {
-				live = live[going:]
+	for _, going := range []int{0, 1, 33, 300, 1200} {
+		shown, live, err := readBeside(func(request, _ int, live []api.Memory) []api.Memory {
+			if request == 2 || request == 3 {
+				return live[going:]
 			}
-			rest := live[min(read.Offset, len(live)):]
-			return &api.Page{Memories: rest[:min(*read.Limit, len(rest))]}, nil
+			return live
+		})
+		if err != nil || !slices.EqualFunc(shown, live, sameRevision) {
+			t.Errorf("as %d go at a time, %d of %d are shown: %v", going, len(shown), len(live), err)
 		}
-		r, shown := ranking{met: map[uint64]bool{}}, map[uint64]bool{}
-		for more := true; more; {
-			page, _ := r.next(client.MaxLimit, search)
-			for _, m := range page.Memories {
-				shown[m.Revision] = true
+	}
+}
+
+func TestARankingMissesNothingThatChangesPlaces(t *testing.T) {
+	for until, want := range map[int]error{2: nil, 8: nil, 1000: errUnsteady} {
+		shown, live, err := readBeside(func(request, offset int, live []api.Memory) []api.Memory {
+			if offset > 0 && request <= until { // the best and the worst are rewritten as each other
+				live[0].Revision, live[len(live)-1].Revision = uint64(4000+2*request), uint64(4001+2*request)
 			}
-			more = page.Cursor != nil
-		}
-		if i := slices.IndexFunc(live, func(m api.Memory) bool { return !shown[m.Revision] }); i >= 0 {
-			t.Errorf("as %d go at a time, revision %d is missed", going, live[i].Revision)
+			return live
+		})
+		if !errors.Is(err, want) || err == nil && !slices.EqualFunc(shown, live, sameRevision) {
+			t.Errorf("with changes until request %d, the answer is not the last ranking, or %v is not %v", until, err, want)
 		}
 	}
 }

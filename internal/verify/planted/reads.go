@@ -23,8 +23,14 @@ var readBugs = []bug{
 	{
 		name: "search-pages-leave-a-gap", promise: check.Linearizable,
 		mistake: "A search of many pages skips as many memories as have gone from the earlier ones.",
-		edits:   []edit{{"edge/gateway/ranking.go", `back < r.passed &&`, `back < 0 &&`}},
+		edits:   []edit{{"edge/gateway/ranking.go", `if slices.Equal(ranking, before) {`, `if len(ranking) >= len(before) || slices.Equal(ranking, before) {`}},
 		test:    test{"edge/gateway", "TestARankingMissesNothingWhenOthersGoBetweenItsPages"},
+	},
+	{
+		name: "search-pages-are-only-counted", promise: check.Linearizable,
+		mistake: "Two readings of a search of many pages pass for the same if they are as long.",
+		edits:   []edit{{"edge/gateway/ranking.go", `place{r.memories[j].Revision, orZero(r.memories[j].Score)}`, `place{}`}},
+		test:    test{"edge/gateway", "TestARankingMissesNothingThatChangesPlaces"},
 	},
 	{
 		name: "index-misses-new-rows", promise: check.Linearizable,

@@ -430,6 +430,32 @@ def test_a_search_by_query_misses_no_item_when_others_go_between_its_pages(store
     assert keys(found) == [*map(str, range(1099, -1, -1))]
 
 
+@pytest.mark.parametrize("swaps", [1, 100])
+def test_a_search_by_query_misses_no_item_that_changes_places_between_its_pages(store, proxy, owner, swaps):
+    ends = ["first", "last"]
+
+    def put_ends():
+        store.batch([PutOp((owner,), ends[0], {"text": "tea tea tea"}), PutOp((owner,), ends[1], {"text": "tea x y"})])
+
+    def swap(forward):
+        nonlocal swaps
+        if json.loads(proxy.seen[-1][1]).get("offset") and (swaps := swaps - 1) >= 0:
+            ends.reverse()
+            put_ends()
+        return forward()
+
+    store.batch([PutOp((owner,), str(i), {"text": "tea tea x"}) for i in range(1100)])
+    put_ends()
+    proxy.faults += [swap] * 100
+    with LetheStore(proxy.url, owner="{owner}") as beside:
+        if swaps > 1:
+            with pytest.raises(UnavailableError, match="kept changing"):
+                beside.search((owner,), query="tea", limit=9999)
+        else:
+            found = beside.search((owner,), query="tea", limit=9999)
+            assert keys(found) == ["last", *map(str, range(1099, -1, -1)), "first"]
+
+
 def slowly(forward):
     time.sleep(0.4)  # as long as tens of pages take
     return forward()

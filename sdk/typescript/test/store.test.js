@@ -408,3 +408,27 @@ for (const erased of [1, 300]) {
     assert.deepEqual(keys(found), keys(items("rest", 1100)).reverse());
   });
 }
+
+for (const swaps of [1, 100]) {
+  test(`a search by query misses no item that changes places between its pages ${swaps} times`, async (t) => {
+    const owner = newOwner();
+    const item = (key, text) => ({ namespace: [owner], key, value: { text } });
+    const names = Array.from({ length: 1100 }, (_, i) => String(i));
+    const ends = ["first", "last"];
+    const putEnds = () => store.batch([item(ends[0], "tea tea tea"), item(ends[1], "tea x y")]);
+    await store.batch(names.map((key) => item(key, "tea tea x")));
+    await putEnds();
+    let left = swaps;
+    const swap = async (forward) => {
+      if (/"offset":[1-9]/.test(seen.at(-1).body) && left-- > 0) {
+        ends.reverse();
+        await putEnds();
+      }
+      return forward();
+    };
+    const { url, seen } = await proxy(t, endpoint, Array(100).fill(swap));
+    const found = open({ client: url }).search([owner], { query: "tea", limit: 9999 });
+    if (swaps > 1) await assert.rejects(found, { code: "unavailable", message: /kept changing/ });
+    else assert.deepEqual(keys(await found), ["last", ...names.reverse(), "first"]);
+  });
+}

@@ -5,9 +5,10 @@ import { InvalidRequestError, LetheError, NotRepeatableError, OutcomeUnknownErro
 import { BodyTooLargeError, lapseError } from "../session.js";
 import type * as t from "../types.js";
 import { Sender } from "./guarded.js";
+import { MAX_LIMIT } from "./ranking.js";
 import { type Guard, memoriesOf } from "./runs.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
-import { type Hit, MAX_LIMIT, type Read, Walk } from "./walk.js";
+import { type Hit, type Read, Walk } from "./walk.js";
 
 const MAX_ROUNDS = 4;
 const SLOW_MS = MAX_VALIDITY_MS / 10; // for the later pages of a search
@@ -219,11 +220,12 @@ export class Batch {
 
   async #search(search: SearchOperation, steps: Step[], firsts: t.Page[]): Promise<Answer> {
     const began = new Stopwatch();
-    const walks = steps.map(({ owner, op }, i) => {
+    const walks = steps.map(({ owner, op }) => {
       const send = async (read: Read) =>
         this.#unchanged(owner, read, (await this.#sendWhole(owner, [read]))[0] as t.Page);
-      return new Walk(owner, op as Read, range(search, 10)[1] - (selectionOf(op).offset ?? 0), send).take(firsts[i]!);
+      return new Walk(owner, op as Read, range(search, 10)[1] - (selectionOf(op).offset ?? 0), send);
     });
+    for (const [i, walk] of walks.entries()) await walk.begin(firsts[i]!);
     const confirmed = async (): Promise<Answer> => {
       const stand = await Promise.all(walks.map((walk) => walk.confirm(this.settings.client)));
       if (stand.includes(false)) return (await this.#round([search], []))[0]!;

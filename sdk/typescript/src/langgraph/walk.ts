@@ -2,9 +2,7 @@ import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, type Validity } from "../clock.js";
 import { NeedsFloorError, NotFoundError } from "../errors.js";
 import type * as t from "../types.js";
-
-export const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
-const LEAST_OVERLAP = 32;
+import { MAX_LIMIT, steadyPages } from "./ranking.js";
 
 export type Read = { list: t.List } | { search: t.Search };
 
@@ -23,14 +21,8 @@ export class Walk {
   readonly selection: t.Selection;
   /** The owner's id and era, on each page. */
   readonly #names = new Set<string>();
-  /** By revision. */
-  readonly #met = new Set<number>();
   #time = Infinity;
-  #score?: number;
   #cursor: string | null = null;
-  #passed = 0;
-  #limit: number;
-  #more = false;
 
   constructor(
     private readonly owner: string,
@@ -39,47 +31,42 @@ export class Walk {
     private readonly send: (read: Read) => Promise<t.Page>,
   ) {
     this.selection = "list" in read ? read.list : read.search;
-    this.#limit = Math.min(wanted, MAX_LIMIT);
   }
 
-  take(page: t.Page): this {
+  /** Reads all of a search. A list goes on in fill. */
+  async begin(first: t.Page): Promise<void> {
+    const { read } = this;
+    let pages = [first];
+    if ("search" in read) {
+      const { search } = read;
+      pages = await steadyPages(first, this.wanted, (passed, limit) =>
+        this.send({ search: { ...search, limit, offset: (search.offset ?? 0) + passed } }),
+      );
+    }
+    this.hits.clear();
+    this.#names.clear();
+    [this.validities, this.#time] = [[], Infinity];
+    for (const page of pages) this.#take(page);
+  }
+
+  #take(page: t.Page): void {
     const top = Math.max(...page.memories.map(({ revision }) => revision));
     for (const memory of page.memories) {
       const name = nameOf(memory);
-      // An import keeps its dates, and writes change scores. So those only merge walks, and each keeps its order.
+      // An import keeps its dates. So those only merge walks, and each keeps its order.
       this.#time = Math.min(this.#time, +memory.updatedAt);
-      if (memory.score !== undefined) this.#score = Math.min(this.#score ?? Infinity, memory.score);
       // A memory that is rewritten between two pages may be on both.
-      if (!this.hits.has(name)) this.hits.set(name, { memory, score: this.#score, time: this.#time, top });
-      this.#met.add(memory.revision);
+      if (!this.hits.has(name)) this.hits.set(name, { memory, score: memory.score, time: this.#time, top });
     }
     this.#note(page);
     this.#cursor = page.cursor;
-    this.#passed += page.memories.length;
-    this.#more = "list" in this.read ? page.cursor !== null : page.memories.length === this.#limit;
-    return this;
   }
 
   async fill(): Promise<void> {
     const { read } = this;
-    while (this.#more && this.hits.size < this.wanted) {
+    while ("list" in read && this.#cursor !== null && this.hits.size < this.wanted) {
       const limit = Math.min(this.wanted - this.hits.size, MAX_LIMIT);
-      if ("search" in read) this.take(await this.#overlapping(read.search, limit));
-      else this.take(await this.send({ list: { ...read.list, limit, offset: 0, cursor: this.#cursor } }));
-    }
-  }
-
-  /** Each memory that goes moves the later ones up. So a page counts only if it begins with one that was met. */
-  async #overlapping(search: t.Search, count: number): Promise<t.Page> {
-    for (let overlap = LEAST_OVERLAP; ; overlap *= 4) {
-      const from = Math.max(this.#passed - overlap, 0);
-      const limit = Math.min(count + this.#passed - from, MAX_LIMIT);
-      const page = await this.send({ search: { ...search, limit, offset: (search.offset ?? 0) + from } });
-      const [first] = page.memories;
-      if (from === 0 || (first && this.#met.has(first.revision))) {
-        [this.#passed, this.#limit] = [from, limit];
-        return page;
-      }
+      this.#take(await this.send({ list: { ...read.list, limit, offset: 0, cursor: this.#cursor } }));
     }
   }
 
@@ -98,11 +85,12 @@ export class Walk {
     const revisions = new Set<number>();
     for (const [first, last] of live.runs) for (let each = first; each <= last; each++) revisions.add(each);
     const gone = new Map([...this.hits].filter(([, { memory }]) => !revisions.has(memory.revision)));
-    await this.#replace(gone);
+    if (gone.size > 0 && "search" in this.read) await this.begin(await this.send(this.read));
+    else await this.#replace(gone);
     return true;
   }
 
-  /** Those that were only rewritten are at the head of the list. They keep their places, but have no score. */
+  /** Those that were only rewritten are at the head of the list. They keep their places. */
   async #replace(gone: Map<string, Hit>): Promise<void> {
     const since = [...gone.values()].reduce((least, { top }) => Math.min(least, top), Infinity);
     const { namespace, filter } = this.selection;

@@ -16,9 +16,10 @@ from .._operations import Get, List, Operation, Put, Search
 from .._results import Found, Memory, Page
 from .._session import Plan, Session, lapse_error
 from ._guarded import Sender
+from ._ranking import MAX_LIMIT
 from ._runs import Guard
 from ._templates import OWNER, Labels, Scope, Templates
-from ._walk import MAX_LIMIT, Hit, Walk
+from ._walk import Hit, Walk
 
 _MAX_ROUNDS = 4
 _SLOW = MAX_VALIDITY / 10  # for the later pages of a search
@@ -187,7 +188,7 @@ class Batch:
         for (owner, read), page in firsts:
             assert isinstance(read, List | Search)
             walks.append(walk := Walk(owner, read, _end(op) - read.offset, self._page, self._item))
-            walk.take(page)
+            yield from walk.begin(page)
         answer = yield from self._merged(op, walks, renew=op.refresh_ttl and len(walks) > 1)
         if elapsed() - began > _SLOW:
             answer.walks = walks

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import NamedTuple
 
 from langgraph.store.base import SearchItem
@@ -13,10 +14,10 @@ from .._json import parse
 from .._operations import List, Search
 from .._results import Memory, Page
 from .._session import Options, Plan, Session
+from ._ranking import MAX_LIMIT, steady_pages
 from ._templates import Labels
 
-MAX_LIMIT = 1000  # of a page, and of the operations in a batch
-_LEAST_OVERLAP = 32
+_BEST = False, -math.inf
 
 
 class Hit(NamedTuple):
@@ -42,39 +43,33 @@ class Walk:
     hits: dict[tuple[str, Labels, str], Hit] = field(default_factory=dict)
     validities: list[Validity] = field(default_factory=list)
     _names: set[tuple[str, int]] = field(default_factory=set)  # the owner's id and era, on each page
-    _met: set[int] = field(default_factory=set)  # revisions
-    _rank: tuple[bool, float] = False, -math.inf
-    _next: List | Search | None = None
+    _rank: tuple[bool, float] = _BEST
+    _cursor: str | None = None
 
-    def take(self, page: Page) -> None:
-        read, top = self._next or self.read, max((memory.revision for memory in page), default=0)
+    def begin(self, first: Page) -> Plan[None]:
+        """Reads all of a search. A list goes on in fill."""
+        pages = [first]
+        if isinstance(self.read, Search):
+            pages = yield from steady_pages(self.read, first, self.wanted, partial(self.send, self.owner))
+        self.hits, self.validities, self._names, self._rank = {}, [], set(), _BEST
+        for page in pages:
+            self._take(page)
+
+    def _take(self, page: Page) -> None:
+        top = max((memory.revision for memory in page), default=0)
         for memory in page:
-            # An import keeps its dates, and writes change scores. So ranks only merge walks, and each keeps its order.
+            # An import keeps its dates. So ranks only merge walks, and each keeps its order.
             rank = (True, -memory.updated_at.timestamp()) if memory.score is None else (False, -memory.score)
             self._rank = rank = max(self._rank, rank)
             # A memory that is rewritten between two pages may be on both.
             self.hits.setdefault(self._name(memory), Hit(memory, self.show(memory), rank, top))
-        self._met.update(memory.revision for memory in page)
         self._note(page)
-        if isinstance(read, List):
-            self._next = replace(read, cursor=page.cursor, offset=0) if page.cursor else None
-        else:
-            self._next = replace(read, offset=read.offset + len(page)) if len(page) == read.limit else None
+        self._cursor = page.cursor
 
     def fill(self) -> Plan[None]:
-        while self._next and (limit := min(self.wanted - len(self.hits), MAX_LIMIT)) > 0:
-            self._next = read = replace(self._next, limit=limit)
-            self.take((yield from self._overlapping(read) if isinstance(read, Search) else self.send(self.owner, read)))
-
-    def _overlapping(self, read: Search) -> Plan[Page]:
-        """Each memory that goes moves the later ones up. So a page counts only if it begins with one that was met."""
-        passed, overlap = read.offset - self.read.offset, _LEAST_OVERLAP
-        while True:
-            back, overlap = min(overlap, passed), 4 * overlap
-            self._next = replace(read, offset=read.offset - back, limit=min((read.limit or 0) + back, MAX_LIMIT))
-            page = yield from self.send(self.owner, self._next)
-            if back == passed or (page.memories and page.memories[0].revision in self._met):
-                return page
+        while isinstance(self.read, List) and self._cursor and len(self.hits) < self.wanted:
+            read = replace(self.read, cursor=self._cursor, offset=0, limit=min(self.wanted - len(self.hits), MAX_LIMIT))
+            self._take((yield from self.send(self.owner, read)))
 
     def confirm(self, session: Session) -> Plan[bool]:
         """Makes it valid again by one short reply, and drops what has gone. False means that it must begin anew."""
@@ -90,12 +85,15 @@ class Walk:
         if self._names != {live.names}:  # a re-key has come between
             return False
         self.validities = [live.validity]
-        if gone := {name: hit for name, hit in self.hits.items() if hit.memory.revision not in live.revisions}:
+        gone = {name: hit for name, hit in self.hits.items() if hit.memory.revision not in live.revisions}
+        if gone and isinstance(self.read, Search):
+            yield from self.begin((yield from self.send(self.owner, self.read)))
+        elif gone:
             yield from self._replace(gone)
         return True
 
     def _replace(self, gone: dict[tuple[str, Labels, str], Hit]) -> Plan[None]:
-        """Those that were only rewritten are at the head of the list. They keep their places, but have no score."""
+        """Those that were only rewritten are at the head of the list. They keep their places."""
         since = min(hit.top for hit in gone.values())
         head = List(self.read.namespace, filter=self.read.filter, limit=MAX_LIMIT)
         while gone:
