@@ -17,7 +17,7 @@ else:
     elapsed = time.monotonic
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class Validity:
     """How long a read can be relied on. No erase of what it holds is acknowledged sooner."""
 

@@ -41,7 +41,7 @@ def _vector(embedding: Collection[float] | None) -> str | None:
         raise InvalidRequestError(f"embedding must be a flat list of 32-bit floats: {cause}") from cause
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class Get:
     """Reads one memory, and gives a Found."""
 
@@ -62,7 +62,7 @@ class Get:
         return body
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class _Selection:
     namespace: Namespace = ()
     _: KW_ONLY
@@ -84,7 +84,7 @@ class _Selection:
         return body
 
 
-@dataclass(slots=True, kw_only=True)
+@dataclass(frozen=True, slots=True, kw_only=True)
 class List(_Selection):
     """Reads memories, last written first unless it has an order, and gives a Page."""
 
@@ -101,7 +101,7 @@ class List(_Selection):
         return self.selection() | _if_set(cursor=self.cursor, order=self.order, start=self.start, end=self.end)
 
 
-@dataclass(slots=True, kw_only=True)
+@dataclass(frozen=True, slots=True, kw_only=True)
 class Search(_Selection):
     """Reads memories, best first, and gives a Page."""
 
@@ -114,7 +114,7 @@ class Search(_Selection):
         return self.selection() | {"query": self.query, "embedding": _vector(self.embedding)}
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class _Write:
     namespace: Namespace
     key: str
@@ -143,7 +143,7 @@ class _Write:
         return body
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class Touch(_Write):
     """Gives a live memory a new lifetime, and gives a Written."""
 
@@ -153,7 +153,7 @@ class Touch(_Write):
         return self.terms()
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class Put(_Write):
     """Saves a memory, and gives a Written."""
 
@@ -193,7 +193,7 @@ class Put(_Write):
         )
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class Check:
     """Fails its batch with NotFoundError unless a memory is live, and gives a Written. It changes nothing.
 
@@ -213,7 +213,7 @@ class Check:
         return {"namespace": _labels(self.namespace), "key": self.key} | _if_set(if_revision=self.if_revision)
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class EraseKey:
     """Erases one memory, and gives an Erased."""
 

@@ -44,6 +44,27 @@ class Memory(msgspec.Struct):
         shown = (f"{name}={getattr(self, name)!r}" for name in self.__struct_fields__ if "embedding" not in name)
         return f"Memory({', '.join(shown)})"
 
+    @classmethod
+    def __get_pydantic_core_schema__(cls, _: object, handler: Any) -> Any:
+        """Pydantic would build it as a dataclass, without calling it, which a Struct does not allow."""
+        from pydantic_core import core_schema  # no dependency: only Pydantic comes here
+
+        shape = core_schema.typed_dict_schema(
+            {
+                each.name: core_schema.typed_dict_field(handler.generate_schema(each.type), required=each.required)
+                for each in msgspec.structs.fields(cls)
+            }
+        )
+        return core_schema.no_info_wrap_validator_function(
+            lambda given, check: given if isinstance(given, cls) else cls(**check(given)),
+            shape,
+            ref=f"{cls.__module__}.{cls.__name__}:{id(cls)}",
+            serialization=core_schema.wrap_serializer_function_ser_schema(
+                lambda given, write: write(msgspec.structs.asdict(given) if isinstance(given, cls) else given),
+                schema=shape,
+            ),
+        )
+
 
 @dataclass(slots=True)
 class Found:

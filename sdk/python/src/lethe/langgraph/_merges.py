@@ -22,7 +22,7 @@ from ._runs import Guard, Name, Read, Run, as_json, name_of
 _MAX_TRIES = 8  # beside others' writes
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class _Copy(Put):
     """A put that names its ancestors. Unlike sources, they need not be live."""
 
