@@ -132,3 +132,16 @@ def test_a_cancelled_read_takes_no_other_with_it(proxy, owner, sent, cancelled):
         assert (await get(owner, "b")(client)).memory.value == "b"
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("valid_for", [None, 0.75])
+def test_each_reads_the_namespace_that_it_was_called_with(endpoint, other, owner, valid_for):
+    labels = [""]
+
+    async def read(client, label):
+        labels[0] = label
+        return (await client.get(owner, labels, "k", valid_for=valid_for)).memory.value
+
+    other.batch(owner, [Put([label], "k", label, ttl=60) for label in "xy"])
+    calls = (lambda client: read(client, "x")), (lambda client: read(client, "y"))
+    assert at_once(AsyncLethe(endpoint), *calls) == ["x", "y"]

@@ -12,7 +12,7 @@ from ._decoding import Answer, answer
 from ._errors import LetheError, OutcomeUnknownError, error_for
 from ._messages import QuickRead
 from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
-from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
+from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
 from ._session import Options, Plan, Session, StrayReplyError
 from ._together import MAX_RECORDS
 
@@ -47,8 +47,8 @@ def _named(found: Found, name: tuple[str, tuple[str, ...], str]) -> Found:
     return found
 
 
-def _result(owner: str, op: Operation, reply: Answer, validity: Validity) -> Any:
-    result, namespace = op.decode(reply, validity), tuple(op.namespace or ())
+def _result(owner: str, op: Operation, sent: Json, reply: Answer, validity: Validity) -> Any:
+    result, namespace = op.decode(reply, validity), tuple(sent["namespace"] or ())
     if isinstance(result, Page):
         return _within(result, owner, namespace)
     if isinstance(result, Found) and isinstance(op, Get):
@@ -70,7 +70,7 @@ def single(
     session: Session, owner: str, op: Operation, *, valid_for: float | None = None, idempotency_key: str | None = None
 ) -> Plan[Any]:
     def decode(reply: bytes, validity: Validity) -> Any:
-        return _result(owner, op, answer(reply), validity)
+        return _result(owner, op, body, answer(reply), validity)
 
     path = "/v1/erase" if isinstance(op, EraseKey) else "/v1/memories/" + op.verb
     body, options = op.body(), _options((op,), valid_for, idempotency_key)
@@ -275,14 +275,19 @@ def batch(
     when the reply was lost, it raises an OutcomeUnknownError that has the results. The guard is as the HTTP API has it.
     """
     ops = list(operations)
+    bodies = [(op, op.body()) for op in ops]
 
     def decode(reply: bytes, validity: Validity) -> list[Any]:
         return [
-            error_for(each.error["code"], each.error["message"]) if each.error else _result(owner, op, each, validity)
-            for op, each in zip(ops, _decoding.given(answer(reply).results), strict=True)
+            error_for(each.error["code"], each.error["message"])
+            if each.error
+            else _result(owner, op, sent, each, validity)
+            for (op, sent), each in zip(bodies, _decoding.given(answer(reply).results), strict=True)
         ]
 
-    body = {"owner": owner, "operations": [{op.verb: op.body()} for op in ops]} | ({"guard": guard} if guard else {})
+    body: Json = {"owner": owner, "operations": [{op.verb: sent} for op, sent in bodies]}
+    if guard:
+        body["guard"] = guard
     results = yield from session._call("/v1/memories/batch", body, decode, _options(ops, valid_for, idempotency_key))
     if failure := next((result for result in results if isinstance(result, LetheError)), None):
         error = OutcomeUnknownError(f"the batch's writes were applied, but a read failed: {failure}")

@@ -22,8 +22,8 @@ Order = Literal["key", "-key"]
 
 
 def _labels(namespace: Namespace) -> list[str]:
-    """A body with a tuple would be written the slow way."""
-    return [*namespace] if isinstance(namespace, tuple) else namespace
+    """A tuple would be written the slow way, and the caller may change a list before a shared request leaves."""
+    return [*namespace] if isinstance(namespace, (tuple, list)) else namespace
 
 
 def _if_set(**fields: object) -> Json:
