@@ -32,7 +32,8 @@ On asyncio, a protocol over the same parser replaced aiohttp. With shared reques
 | Not kept | Why |
 |---|---|
 | The expression for a plain success (`7e926843`, removed in `3b51385b`) | 2 to 4%, for a second reader of HTTP |
-| A plain dataclass for `Memory` (`3e35e9d4`) | A page takes 25 µs, or 42 with slots, against 13. The `Struct` costs one thing: Pydantic cannot build it from a dict. |
+| A plain dataclass for `Memory` (`3e35e9d4`) | A page takes 25 µs, or 42 with slots, against 13. The `Struct` needs a hook for Pydantic, and limits subclasses. |
+| Operations and `Validity` that are not frozen | A `Put` is built in 0.7 µs against 1.9, and a `Get` in 0.3 against 0.5. That is too little to stop programs from hashing them. |
 | One flat function for a first attempt | A trial gained about 12%, but it holds the check of validity a second time. |
 
 The new transport passed every test, and failed at once under uvloop, which lacks an option of `create_connection`. A run behind nginx, with TLS and cancellations, found that.
