@@ -1,7 +1,7 @@
 # Why erases were slow during change
 
 In calm an erase of a busy owner takes 52 ms, which is one validity. Beside a rollout or a re-key its p99 was 0.6 to 1.8 s.
-`.ci/spiral change` times a hundred such erases a second. It showed three causes.
+`.ci/spiral change` times a hundred such erases a second. It showed four causes.
 
 ## A new leader assumed the worst
 
@@ -18,7 +18,7 @@ A read that the former leader has admitted may still be waiting in a lane. It ge
 
 Over a restart of six nodes in turn, erase p99 fell from 548 to 70 ms. After a crash the wait is as it was.
 
-Three of four planted mistakes that the simulator was to find survived 300 seeds, or were not reached. Its workload seldom reads and erases one owner on both sides of an election.
+Of four planted mistakes, the simulator at first found only one in 300 seeds. Its workload seldom reads and erases one owner on both sides of an election.
 It now does that on purpose, and finds two of them in 3 and 39 seeds. One needs two changes of leader within 750 ms, and has a plain test.
 The fourth was no mistake: a follower may take a split's replies for its own, since it waits a second before it leads the child.
 
@@ -36,3 +36,8 @@ A namespace had been erased by its new name, and was being listed by its old one
 were off while a re-key could move rows into that namespace. So each list judged thousands of erased rows, and rendered a twin's name for each, until the sweeper came.
 
 A gap now covers all the prefixes of a scan. Those include the other names, so no live row can move into it. In the next run erases took 144 ms beside the move, against 109 ms in calm on that busy machine, and no call failed.
+
+## A starting node was silent
+
+With 3.8 million records, reads, puts and erases all had a p99 of 252 to 257 ms in the rollout, which is a client's patience with a silent node. A node bound its port before it opened its store.
+It now closes each connection until it serves. That cause is from reading, and no quiet run at that size has followed.
