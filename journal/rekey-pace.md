@@ -26,7 +26,8 @@ The audit stays in the log. It works by owner, took 2.6 s for 3.8 million rows, 
 | Half of the cores beyond two, for a quarter of all | On 12 machines of 8 cores, the move rose from 6,700 to 9,400 with this and the step before, under another load. But one node, which had lost cores to its host, refused 16,760 calls in the check. The check now keeps its extra cores only while no call waits long. |
 | Signs at 2 ms and 0.2 ms, for 1 ms and 0.1 ms | Six calm nodes on seven cores already wait 0.10 ms for a core, so `max` was no faster than the default. At 0.18 ms, read p99 was up to 1.5 times calm. |
 
-The last step and the check's limit are unmeasured: their one run, on a host that took half of the time away, had not ended after eight minutes.
+The last step has no quiet run. One at full size, on a host that took half of the time away, had not ended after eight minutes.
+On the four cores of a busy machine no call failed, and the move did 5,700 to 6,100. But at `max` read p99 was 3.4 times calm, and erases took 736 ms. That is not traced.
 A sign that compared with the node's own calm would need no such constant, but a re-key outlasts any calm.
 
 With one node held to half a core, no call failed, and the move did 3,000 to 3,700 rows a second per node. Erase p99 reached 701 ms.
