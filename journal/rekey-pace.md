@@ -35,4 +35,6 @@ With one node held to half a core, no call failed, and the move did 3,000 to 3,7
 ## The default
 
 Twelve nodes need 11,600 rows a second each for 500 million in an hour. At 15,000 the move takes 46 minutes, which leaves the check its time.
+So that was the default for a while (`d3145974`). But turns then kept only 37 to 58% of their yield, and read p99 rose up to 3.6 times, against 76 to 82% and about 1.5 times at 2,000.
+A default should go unnoticed, and 2,000 takes 300 nodes through 500 million rows in 14 minutes, so it is back. A dense cluster in a hurry asks for more.
 A higher pace costs a light load more of its turns per CPU-second. At the old pace of 2,000, `compare` kept 80 and 82% of them, and store version 4 kept 71 and 91%. That was on the robbed host, and shows no difference.

@@ -137,19 +137,12 @@ type MigrationOrder struct {
 
 // Paces of a migration, per node.
 const (
-	DefaultRowsPerSecond = 15_000 // takes 12 nodes through 500 million rows in 50 minutes
+	DefaultRowsPerSecond = 2000
 	Unthrottled          = -1
-
-	defaultBelowPlain = 2000 // where each row is copied
 )
 
-// Pace returns the order's rows a second per node at a store floor, or Unthrottled.
-func (o *MigrationOrder) Pace(floor memory.Version) int {
-	if floor < memory.PlainVersion {
-		return cmp.Or(o.RowsPerSecond, defaultBelowPlain)
-	}
-	return cmp.Or(o.RowsPerSecond, DefaultRowsPerSecond)
-}
+// Pace returns the order's rows a second per node, or Unthrottled.
+func (o *MigrationOrder) Pace() int { return cmp.Or(o.RowsPerSecond, DefaultRowsPerSecond) }
 
 // A ShardReport is what a shard's log holds. A leader sends fences and policies
 // only after it has waited out the reply horizon behind them.

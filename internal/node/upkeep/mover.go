@@ -70,7 +70,7 @@ func (k *Keeper) moveRows(now time.Duration) {
 		return
 	}
 	// Where leaders have gathered, the node has the pace of those that have given them up too.
-	rate, soonest := int(float64(order.Pace(k.node.StoreFence()))*max(m.portion, 1)), sched.Never
+	rate, soonest := int(float64(order.Pace())*max(m.portion, 1)), sched.Never
 	m.next(k, now, func(r *Replica) bool {
 		switch allowedAt := k.cfg.Pacer.AllowedAt(r.group.Replica().Voters); {
 		case !r.shard.State().Migrating():

@@ -34,7 +34,7 @@ const (
 	leastChecked, leastMove = 100_000, 5_000 // rows a second per node
 )
 
-// Under a steady load, every record is re-keyed and rolled back: first at the default pace, and then at the
+// Under a steady load, every record is re-keyed and rolled back: first at a brisk pace, and then at the
 // highest. After that all nodes restart in turn, while the processes roll to a new version.
 func TestChangeGoesUnnoticed(t *testing.T) {
 	c := &change{spiral: newSpiral(t)}

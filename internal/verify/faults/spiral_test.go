@@ -188,7 +188,7 @@ func (s *spiral) direct(acts ...string) {
 	cfg := standin.Config{
 		Nodes: s.Addresses(), Population: standin.Population{Seed: s.seed, Owners: *owners, ValueBytes: 400},
 		Crews: spiralCrews, Processes: 24, Rate: *rate, FaultFile: s.label,
-		Hold: hold, Acts: acts, Erases: rekeyErases,
+		Hold: hold, Acts: acts, Erases: rekeyErases, RekeyRate: 15_000,
 	}
 	go func() {
 		report, err := standin.Direct(s.Context(), cfg, standin.Access{}, listener, s)
