@@ -456,6 +456,23 @@ def test_a_search_by_query_misses_no_item_that_changes_places_between_its_pages(
             assert keys(found) == ["last", *map(str, range(1099, -1, -1)), "first"]
 
 
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="no two readings of the pages agree")
+def test_a_large_search_by_query_is_served_beside_a_steady_writer(store, proxy, owner):
+    def put_best():
+        store.put((owner,), "best", {"text": "tea tea tea"})
+
+    def rewrite(forward):
+        if json.loads(proxy.seen[-1][1]).get("query"):
+            put_best()
+        return forward()
+
+    store.batch([PutOp((owner,), str(i), {"text": "tea tea x"}) for i in range(1000)])
+    put_best()
+    proxy.faults += [rewrite] * 100
+    with LetheStore(proxy.url, owner="{owner}") as beside:
+        assert keys(beside.search((owner,), query="tea", limit=9999)) == ["best", *map(str, range(999, -1, -1))]
+
+
 def slowly(forward):
     time.sleep(0.4)  # as long as tens of pages take
     return forward()
