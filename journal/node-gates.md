@@ -54,6 +54,7 @@ for all, as it was, so four kinds at once take half of a flooded node. Pebble's 
 - **Gates read the clock under their lock,** where the simulator paused a task and stopped for good. The first 140 seeds did not show it.
 - **A quiet owner was shed with its key's flood** where turns were slower than 50 ms, as seed 140 showed. Half of the owners' average queue is now spared of each. With a flood in every seed, 5 of about 400 still failed once the queue had been shed short, so among fewer than 16 owners each keeps one call.
 - **The simulator's first check of starvation** timed a lone caller's answer. An erase also waits out validities, so it now watches turns at the gates. It also showed that seven flooding owners of one key and shard get that key's eighth owner refused for memory. That stays a limit, and the flood has three.
+- **Its second check** allowed any class 128 of the flood's answers, though gates share by cost. One seed in about 1,000 failed it: 200 touches cost 1,800 KiB, a call of eight erases costs 8, and the touches earn 4/12 of that. So up to 675 calls rightly go first, or 4,875 below store floor 5, where a touch costs 65 KiB. A strict share by weight would be two thirds of that. That one pair now has this bound, and the flood goes on until it is reached.
 
 ## Where it ended
 

@@ -271,6 +271,27 @@ func TestLargeWorkEntersBesideEndlessSmallWork(t *testing.T) {
 	}
 }
 
+func TestLargeWorkWaitsOnlyUntilItHasEarnedItsCost(t *testing.T) {
+	const limit, small = 256 << 10, 8 << 10
+	for _, cost := range []int64{small, limit, 1800 << 10, 13000 << 10} {
+		s := newShop(Config{Limit: limit})
+		var erases tally
+		for range 6000 {
+			s.offer(Work{Class: Control, Cost: small}, time.Millisecond, &erases)
+		}
+		before, passedOver := erases.served, -1
+		s.Wait(Work{Class: Write, Cost: cost}, func(_ Ticket, refusal *Refusal) {
+			if refusal == nil {
+				passedOver = erases.served - before
+			}
+		})
+		// Weights of 4 and 8 credit it with a third of what the erases are given.
+		if s.run(time.Second, nil); passedOver < 0 || int64(passedOver)*small > 3*cost {
+			t.Errorf("a write of %d KiB waited for %d erases", cost>>10, passedOver)
+		}
+	}
+}
+
 func TestSharesKeepRoomBesideWorkThatStays(t *testing.T) {
 	s := newShop(Config{Limit: 100, OwnerShare: 0.1, TenantShare: 0.3, BulkShare: 0.5, MaxWaiting: 900})
 	for _, c := range []struct {

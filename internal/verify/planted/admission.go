@@ -16,6 +16,12 @@ var admissionBugs = []bug{
 		test:    test{"base/admit", "TestClassesShareByWeight"},
 	},
 	{
+		name: "large-work-earns-too-slowly", promise: check.Available,
+		mistake: "Work that is passed over at a gate earns credit by the turn, whatever the turn costs.",
+		edits:   []edit{{"base/admit/party.go", `max(cost*grains/`, `max(grains/`}},
+		test:    test{"base/admit", "TestLargeWorkWaitsOnlyUntilItHasEarnedItsCost"},
+	},
+	{
 		name: "full-link-unseen", promise: check.Available,
 		mistake: "A client goes only by the wait that a node reports, and not by replies that queue on its link.",
 		edits:   []edit{{"edge/session/lanes.go", `node[shortRead].path = new(path)`, ``}},

@@ -15,7 +15,7 @@ const floodQueued Case = "floods that queued at a node's gates"
 const (
 	flooders     = 64
 	floodAnswers = 6 * flooders
-	// A class that waits at a gate through this many of the flood's answers has starved.
+	// A class that waits at a gate through this many of the flood's answers has starved, unless its cost explains that.
 	starvesAfter = 2 * flooders
 )
 
@@ -25,6 +25,17 @@ var floodCalls = [admit.Classes][]wire.Op{
 	admit.Read:    {{Kind: wire.Search, Query: "k", Limit: 1}},
 	admit.Write:   slices.Repeat([]wire.Op{{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Hour}}}, 200),
 	admit.Bulk:    slices.Repeat([]wire.Op{{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}, IfRevision: new(uint64(1))}}, 500),
+}
+
+// erasesBeforeTouches is the most answers that a flood of erases gets while one batch of touches earns its turn at the log.
+// Weights of 4 and 8 credit the batch with a third of their cost. Each flooder may also have passed the gate already.
+func (w *world) erasesBeforeTouches() int {
+	const eraseKiB = 1
+	touchKiB := 9
+	if w.StoreFloor < memory.PlainVersion && w.cases[storeFloorRaised] == 0 {
+		touchKiB = 65
+	}
+	return 3*len(floodCalls[admit.Write])*touchKiB/(len(floodCalls[admit.Control])*eraseKiB) + flooders
 }
 
 // flood sends one shard more writes of one class than its leader lets in, and checks that
@@ -45,7 +56,7 @@ func (w *world) flood() {
 		return
 	}
 
-	answers, callers, end := 0, 0, w.now+5*time.Second
+	answers, wanted, callers, end := 0, floodAnswers, 0, w.now+5*time.Second
 	var call func(class admit.Class, lone bool)
 	call = func(class admit.Class, lone bool) {
 		req := wire.Request{Shard: shard.ID, Owner: pick(w.dice, owners[admit.Classes:]...), Ops: floodCalls[class], NotAfter: dated.Now.Add(w.now - began + wire.DefaultNotAfter)}
@@ -61,7 +72,7 @@ func (w *world) flood() {
 			if served && !lone {
 				answers++
 			}
-			if served && answers < floodAnswers && w.now < end {
+			if served && answers < wanted && w.now < end {
 				w.after(nil, time.Millisecond, func() { call(class, lone) })
 			}
 		})
@@ -73,11 +84,15 @@ func (w *world) flood() {
 	for class := range admit.Classes {
 		call(class, true)
 	}
-	w.watchGates(leader, func() (int, bool) { return answers, callers > 0 && w.now < end+wire.DefaultNotAfter })
+	earnsItsTurn := func(gate string, class admit.Class, passedOver int) bool {
+		wanted = max(wanted, answers+starvesAfter) // lest the flood's end serve one that starves
+		return gate == "log" && class == admit.Write && flooding == admit.Control && passedOver <= w.erasesBeforeTouches()
+	}
+	w.watchGates(leader, func() (int, bool) { return answers, callers > 0 && w.now < end+wire.DefaultNotAfter }, earnsItsTurn)
 }
 
 // watchGates fails the run if a class waits at one of a node's gates, and gets no turn while a flood is served.
-func (w *world) watchGates(m *machine, flood func() (answers int, goesOn bool)) {
+func (w *world) watchGates(m *machine, flood func() (answers int, goesOn bool), excused func(gate string, class admit.Class, passedOver int) bool) {
 	type line struct {
 		gate  string
 		class int
@@ -90,7 +105,7 @@ func (w *world) watchGates(m *machine, flood func() (answers int, goesOn bool)) 
 				l := line{name, class, stats.Waited}
 				if since, waited := waitsSince[l]; stats.Waiting > 0 && !waited {
 					waitsSince[l] = answers
-				} else if waited && answers-since > starvesAfter {
+				} else if waited && answers-since > starvesAfter && !excused(name, admit.Class(class), answers-since) {
 					w.fail("%v work has starved beside a flood, at the gate %s", admit.Class(class), name)
 				}
 			}
