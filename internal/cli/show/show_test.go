@@ -39,6 +39,9 @@ func TestProgressShowsTheRateOrElseTheWait(t *testing.T) {
 			State: wire.Preparing, Pass: &wire.PassStatus{Phase: wire.Check, Done: 0.25, RowsPerSecond: 9000, SecondsLeft: 20},
 		},
 		"m: moving, 20,000 of 100,000 rows.\n  waiting for: shard 3\n": {State: wire.Moving},
+		"m: preparing, 100,000 rows to move, 0 collisions; the check is 25% done.\n  waiting for: shard 3\n": {
+			State: wire.Preparing, Pass: &wire.PassStatus{Phase: wire.Check, Done: 0.25}, // it has stalled
+		},
 	} {
 		var got strings.Builder
 		m.Name, m.ToMove, m.Moved, m.WaitingFor = "m", 100_000, 20_000, []string{"shard 3"}

@@ -17,12 +17,13 @@ func testPages(t *testing.T, c *caller) {
 		c.ok(api.PathBatch, `{"owner": "pages", "operations": [`+strings.Join(puts, ",")+`]}`)
 	}
 	for more, want := range map[string]string{
-		`"limit": 1000000000`:           `[3500,"3499"]`,
-		`"limit": 2100, "offset": 5`:    `[2100,"3494"]`,
-		`"limit": 9999, "query": "tea"`: `[3500,"3499"]`,
+		`"limit": 1000000000`:                        `[3500,"3499","1400"]`,
+		`"limit": 2100, "offset": 5`:                 `[2100,"3494","1395"]`,
+		`"limit": 9999, "query": "tea"`:              `[3500,"3499","1400"]`,
+		`"limit": 2100, "offset": 5, "query": "tea"`: `[2100,"3494","1395"]`,
 	} {
 		// With so short a validity, the pages must be confirmed.
-		c.ok(api.PathItemSearch, `{"namespace_prefix": ["pages"], `+more+`}`, api.HeaderValidFor+": 5").has(t, "[items.#,items.0.namespace.1]", want)
+		c.ok(api.PathItemSearch, `{"namespace_prefix": ["pages"], `+more+`}`, api.HeaderValidFor+": 5").has(t, "[items.#,items.0.namespace.1,items.2099.namespace.1]", want)
 	}
 	c.ok(api.PathItemNamespaces, `{"prefix": ["pages"], "limit": 2100, "offset": 5}`).has(t, "[namespaces.#,namespaces.2099.1]", `[2100,"2104"]`)
 

@@ -221,7 +221,10 @@ func TestAConnectionThatHasBeenAnsweredEndsOnlyOnceIdle(t *testing.T) {
 		}
 		pass(visitors, asked+idleLimit)
 	}
-	askAndRest(2)
+	if got := l.send(post("/", "", "{}")).reply("POST"); got != "refused" {
+		t.Fatalf("it gets %q", got)
+	}
+	pass(2, host.Elapsed()+4*headerLimit)
 	if _, err := silent.replies.ReadByte(); !errors.Is(err, io.EOF) {
 		t.Errorf("one that has sent nothing: %v", err)
 	}

@@ -66,9 +66,6 @@ func answerOf(resp *wire.Response) answer {
 	a := answer{Epoch: resp.Epoch}
 	for _, r := range resp.Results {
 		got := result{inOrder(records(r)), r.Cursor != nil, r.Revision, r.Epoch, r.ExpiresAt, ""}
-		if r.ExpiresAt == 0 { // a read's names its layout
-			got.Revision = 0
-		}
 		if r.Err != nil {
 			got.Failed = r.Err.Code
 		}

@@ -221,7 +221,11 @@ func (w *world) send(owner string, ops ...wire.Op) {
 	w.Helper()
 	w.bench.now, w.bench.version = w.tick(), memory.Version(1+w.IntN(2))
 	req, s := w.bench.request(owner, ops...), w.shardOf(owner)
-	if w.isRefused(req) {
+	if w.isRefused(req) { // the model is not told, so it must change nothing
+		if resp, hid := s.do(w.now, req, nil); resp.Err == nil || hid || len(w.renames) == 0 {
+			w.Fatalf("after %s, the doubtful erase %+v gets %v, and Hid is %v", wire.JSON(w.renames), req, resp.Err, hid)
+		}
+		w.seen["doubtful erase"]++
 		return
 	}
 	slow := !req.Writes() && len(ops) == 1 && w.oneIn(4)
@@ -230,6 +234,11 @@ func (w *world) send(owner string, ops ...wire.Op) {
 		return
 	}
 	got, want := answerOf(resp), w.do(req)
+	for i := range got.Results {
+		if w.fence >= memory.PlainVersion && !ops[i].Kind.Writes() { // a read's names its layout
+			got.Results[i].Revision = 0
+		}
+	}
 	if resp.Err == nil && resp.Results[0].Ranked != nil {
 		w.seen["ranked"]++
 		req.Ops[0].Only, req.Ops[0].Offset = resp.Results[0].Ranked, 0

@@ -129,7 +129,7 @@ var goneBugs = []bug{
 
 	// The reply horizon.
 	{
-		name: "erase-skips-horizon", promise: check.Gone, sign: earlyErase,
+		name: "erase-skips-horizon", promise: check.Gone,
 		mistake: "An erase is confirmed while replies that hold its records are still valid.",
 		edits: []edit{{"node/write/release.go",
 			`if outcome.Hid {`,
@@ -143,7 +143,7 @@ var goneBugs = []bug{
 			`Hid: false`}},
 	},
 	{
-		name: "new-leader-skips-horizon", promise: check.Gone, sign: earlyErase,
+		name: "new-leader-skips-horizon", promise: check.Gone,
 		mistake: "A new leader forgets the validities that its predecessor granted.",
 		edits: []edit{{"store/horizon/horizon.go",
 			`earlier := Beyond(s.tookOver)`,
