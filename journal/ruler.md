@@ -178,7 +178,7 @@ Two equal builds then gave 747 and 768, and the clients of three builds, which w
 
 ## Store version 5 against version 4
 
-These are `compare`'s summaries behind [Performance](../docs/performance.md#figures). `new` and `lethe` are `223af68a`, `old` is `6314015` with its own client, `v` is Valkey, and `v3` is Valkey with three primaries.
+These are `compare`'s summaries of an earlier state. `new` and `lethe` are `223af68a`, `old` is `6314015` with its own client, `v` is Valkey, and `v3` is Valkey with three primaries.
 A median is followed by its runs in order, and a figure's name by the median of the runs' ratios to the best peer. `busy` and `cold` ran once.
 The output was cut as it was taken: whole turns' latency, whole cores, kernel threads, the files' size, and the separate runs of p50 and µs were not kept.
 
@@ -272,4 +272,113 @@ KB written a turn lethe 31.05 postgres 892
 memory: largest node's peak, MiB lethe 123 (123)
 memory: share of --memory-mb lethe 0.85
 cold: lethe / best peer: 2.20
+```
+
+## Store version 5 at f5f164b7
+
+These are the summaries behind [Performance](../docs/performance.md#figures), with `--duration 5s`, Valkey 9.1.0 and PostgreSQL 18.6. The names are as above, and each system is followed by its runs in order.
+No run was repeated or dropped, and none reported a wrong answer or a failed call. There was no time for `6314015`, so only ratios to the peers can be compared with the section above.
+
+`cold` ran for 5 s, not 15 as above, and that was too short: Lethe's servers took 1,255 to 2,445 µs a turn, in step with the bytes that they wrote. The median meets the floor of 3,
+but the means do not: 5,932 µs a turn over 2,214 is 2.68. Upkeep is a real cost, so only a longer run can settle it.
+
+| Shapes, in order | Wall, s | Host's CPU, s | Cores waiting for the host, s |
+|---|---|---|---|
+| `cold` | 513 | 2,581 | 1.91 |
+| `concurrent` | 406 | 1,767 | 1.15 |
+| `light` | 124 | 250 | 0.64 |
+| `batch` | 145 | 345 | 43.42 |
+| `fleet` | 139 | 386 | 9.94 |
+| `single`, `busy` | 233 | 809 | 24.24 |
+
+```text
+== cold
+turns per CPU-s (3.14) lethe (570 518 338) postgres (181 160 165)
+clients' µs a turn lethe (501 473 511) postgres (1300 1481 1326)
+servers' µs a turn lethe (1255 1457 2445) postgres (4213 4751 4725)
+read p50, ms lethe (0.98 0.91 1.08) postgres (2.12 2.48 2.18)
+read p99, ms lethe (3.00 3.66 4.64) postgres (7.74 8.89 10.97)
+put p50, ms lethe (4.74 1.49 1.69) postgres (1.36 1.63 1.42)
+put p99, ms lethe (8.34 9.10 10.14) postgres (4.87 6.63 6.40)
+servers' whole cores, µs a turn lethe (1342 1537 2561) postgres (4761 5379 5282)
+all kernel threads, µs a turn lethe (113 148 184) postgres (183 202 201)
+disk reads a turn lethe (2.78 2.89 7.70) postgres (30.66 30.66 31.74)
+KB read a turn lethe (59.95 81.30 161) postgres (1057 961 1233)
+KB read a turn, whole device lethe (59.95 81.30 161) postgres (1057 961 1245)
+KB written a turn lethe (25.93 45.16 120) postgres (108 155 112)
+KB written a turn, whole device lethe (29.99 50.18 127) postgres (103 104 104)
+files over live values lethe (1.72 1.71 1.70) postgres (1.54 1.54 1.54)
+live values over memory lethe (10.16 10.15 10.16) postgres (10.14 10.14 10.13)
+memory: largest node's peak, MiB lethe (123 117 116)
+memory: share of --memory-mb lethe (0.86 0.81 0.81)
+
+== concurrent
+turns per CPU-s (1.47) lethe (1011 1183 1042) v (709 793 711) v3 (586 617 573)
+clients' µs a turn lethe (429 384 429) v (891 796 897) v3 (947 892 958)
+servers' µs a turn lethe (560 462 531) v (520 465 509) v3 (761 729 787)
+read p50, ms lethe (0.62 0.53 0.60) v (0.61 0.52 0.60) v3 (0.56 0.50 0.56)
+read p99, ms lethe (1.74 1.50 1.65) v (2.75 2.65 2.83) v3 (2.51 2.12 2.44)
+put p50, ms lethe (5.16 4.59 4.89) v (8.28 8.15 8.29) v3 (7.92 7.68 7.83)
+put p99, ms lethe (9.22 8.94 9.01) v (15.05 15.33 15.32) v3 (17.86 17.02 18.02)
+servers' whole cores, µs a turn lethe (653 533 609) v (655 572 635) v3 (884 843 911)
+all kernel threads, µs a turn lethe (38.38 33.68 38.58) v (46.54 41.67 48.24) v3 (72.55 69.11 76.88)
+rate: turns/s with read p99 within 10 ms (1.53) lethe (16773 15677 15705) v (7199 4684 5911) v3 (9273 10273 14001)
+puts: calls per CPU-s at peak (0.47) lethe (9515 9904 9590) v (20104 20527 21272) v3 (11780 14272 14065)
+puts: calls/s at peak (0.64) lethe (71967 74445 68299) v (64963 66355 63896) v3 (90512 116431 109273)
+
+== light
+turns per CPU-s (1.31) lethe (431 481 451) v (353 366 332)
+clients' µs a turn lethe (877 854 925) v (1722 1624 1813)
+servers' µs a turn lethe (1445 1226 1294) v (1110 1106 1200)
+read p50, ms lethe (0.19 0.18 0.20) v (0.18 0.18 0.20)
+read p99, ms lethe (0.71 0.63 0.89) v (1.40 1.29 1.66)
+put p50, ms lethe (1.04 4.47 4.97) v (7.13 7.03 7.22)
+put p99, ms lethe (4.06 8.17 8.49) v (16.96 15.79 15.30)
+servers' whole cores, µs a turn lethe (1560 1340 1432) v (1381 1356 1459)
+all kernel threads, µs a turn lethe (175 109 94.08) v (84.45 84.03 84.96)
+
+== batch
+turns per CPU-s (1.55) lethe (1083 962 947) v (701 618 612)
+clients' µs a turn lethe (375 419 427) v (921 1055 1061)
+servers' µs a turn lethe (548 620 629) v (505 564 574)
+read p50, ms lethe (0.55 0.64 0.65) v (0.54 0.70 0.69)
+read p99, ms lethe (1.89 2.07 2.80) v (2.47 3.82 3.44)
+put p50, ms lethe (5.16 5.41 5.53) v (8.37 8.94 8.81)
+put p99, ms lethe (9.13 10.34 9.94) v (15.35 17.42 16.70)
+servers' whole cores, µs a turn lethe (597 683 689) v (596 673 687)
+all kernel threads, µs a turn lethe (37.99 44.21 43.89) v (47.05 48.91 50.34)
+
+== fleet
+turns per CPU-s (1.46) lethe (692 580 568) v (441 417 390)
+clients' µs a turn lethe (697 817 831) v (1567 1652 1785)
+servers' µs a turn lethe (749 908 931) v (703 747 779)
+read p50, ms lethe (0.19 0.23 0.24) v (0.21 0.23 0.24)
+read p99, ms lethe (0.84 1.32 1.12) v (1.77 2.06 2.13)
+put p50, ms lethe (4.80 5.06 4.95) v (7.13 7.33 7.23)
+put p99, ms lethe (9.44 9.85 10.54) v (13.17 13.86 13.70)
+servers' whole cores, µs a turn lethe (793 965 992) v (801 858 892)
+all kernel threads, µs a turn lethe (32.99 44.63 49.62) v (46.12 47.18 51.26)
+
+== single
+turns per CPU-s (0.91) lethe (1169 840 1024) v (1176 949 1124)
+clients' µs a turn lethe (428 594 480) v (537 667 553)
+servers' µs a turn lethe (428 596 497) v (313 387 336)
+read p50, ms lethe (0.53 0.78 0.59) v (0.46 0.64 0.49)
+read p99, ms lethe (1.42 2.49 1.62) v (1.65 2.44 1.77)
+put p50, ms lethe (4.63 5.36 4.73) v (6.55 7.39 6.70)
+put p99, ms lethe (8.66 10.06 8.87) v (10.88 11.60 10.91)
+servers' whole cores, µs a turn lethe (463 633 537) v (373 460 396)
+all kernel threads, µs a turn lethe (34.21 43.41 41.23) v (23.71 30.32 26.66)
+
+== busy
+turns/s lethe (11770) v (4169) v3 (9684)
+turns per CPU-s (1.08) lethe (1562) v (1309) v3 (1452)
+clients' µs a turn lethe (302) v (522) v3 (440)
+servers' µs a turn lethe (339) v (242) v3 (248)
+read p50, ms lethe (0.94) v (1.17) v3 (1.46)
+read p99, ms lethe (4.67) v (14.55) v3 (6.70)
+put p50, ms lethe (6.05) v (8.97) v3 (8.92)
+put p99, ms lethe (27.42) v (24.98) v3 (20.30)
+servers' whole cores, µs a turn lethe (353) v (278) v3 (266)
+all kernel threads, µs a turn lethe (11.55) v (13.70) v3 (18.47)
 ```
