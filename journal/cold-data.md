@@ -95,4 +95,5 @@ PostgreSQL did not run.
 
 Every read of an owner who had no memories took a snapshot. The barrier asks for no rows once it finds no erase state, so the missing root was never cached.
 It showed as a test in which 12,288 gets of such an owner overflowed its share of the node's memory: in 13 runs of 18, with six at a time on three cores.
-I first blamed the lanes' shedding, and then the test, and both were wrong. With the root cached, 3 of 18 still fail there, probably while the first read waits for a core.
+I first blamed the lanes' shedding, and then the test, and both were wrong. With the root cached, 24 of 216 still failed, for a second cause with the same message.
+The client let in 12,288 calls of one owner, but a lane that a stall had narrowed queued only 8,192. With room for all, none of 144 failed.

@@ -67,6 +67,7 @@ func (s *Session) laneTo(address string, k kind) *lane {
 			node[k].steered = k != lengthy
 			node[k].Gate = admit.NewGate(admit.Config{
 				Now: s.host.Elapsed, Limit: laneLimit, Least: leastLaneLimit, OneOfMany: true, Target: nodeWaitTarget, Grace: laneGrace,
+				MaxWaiting: 2 * maxCalls, // so that one owner's half holds all that the process has let in
 			})
 		}
 		node[shortRead].path = new(path)
