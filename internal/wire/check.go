@@ -21,11 +21,11 @@ func (r *Request) Check() *memory.Error {
 	}
 	for i := range r.Ops {
 		op := &r.Ops[i]
-		if err := op.check(r.Owner); err != nil {
+		if err := cmp.Or(op.check(r.Owner), op.checkTerms(), op.checkClosing()); err != nil {
 			return InOp(err, i, len(r.Ops))
 		}
 		switch op.Kind {
-		case EraseNamespace, EraseOwner, ListOwners, Locate, GetPurge, GetTraces, Recall, ListRevisions:
+		case EraseNamespace, EraseOwner, ReopenOwner, ListOwners, ListErasures, Locate, GetPurge, GetTraces, Recall, ListRevisions, GetStats:
 			if len(r.Ops) > 1 {
 				return memory.Errorf(memory.InvalidRequest, "operation %d must be sent alone; a batch erases only keys", i+1)
 			}
@@ -69,7 +69,7 @@ func (op *Op) check(owner string) *memory.Error {
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.checkQuery())
 	case ListNamespaces:
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Prefix.Check(), op.Suffix.Check())
-	case ListOwners:
+	case ListOwners, ListErasures:
 		return op.checkScan()
 	case Locate, GetPurge, GetTraces:
 		return nil
@@ -78,7 +78,7 @@ func (op *Op) check(owner string) *memory.Error {
 			return memory.Errorf(memory.InvalidRequest, `namespace is missing or empty; to erase everything, use scope "owner"`)
 		}
 		return op.checkScope(owner)
-	case EraseOwner, Recall, ListRevisions:
+	case EraseOwner, ReopenOwner, Recall, ListRevisions, GetStats:
 		return op.checkScope(owner)
 	}
 	return memory.Errorf(memory.InvalidRequest, "unknown operation %d", op.Kind)

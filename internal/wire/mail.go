@@ -75,6 +75,7 @@ const (
 	HealthTopic                         // Health
 	RelayedPurgeTopic                   // RelayedPurge
 	BequestTopic                        // Bequest
+	LackTopic                           // Lack
 )
 
 // A Letter is one message in a Mail.

@@ -104,7 +104,7 @@ func (e *Erase) check() *memory.Error {
 	default:
 		return invalid(`scope must be "key", "namespace" or "owner"`)
 	}
-	return nil
+	return e.checkClosing()
 }
 
 func (b *Batch) check() *memory.Error {

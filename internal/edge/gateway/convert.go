@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
@@ -79,7 +80,7 @@ func (c *call) searchRequest(s *api.Search) client.SearchRequest {
 }
 
 func eraseKeyRequest(e *api.Erase) client.EraseKeyRequest {
-	return client.EraseKeyRequest{Owner: e.Owner, Namespace: e.Namespace, Key: *e.Key}
+	return client.EraseKeyRequest{Owner: e.Owner, Namespace: e.Namespace, Key: *e.Key, Reference: e.Reference}
 }
 
 func orZero[T any](optional *T) (value T) {
@@ -94,7 +95,7 @@ func orZero[T any](optional *T) (value T) {
 func (d *desk) operationReply(r client.OperationResult) any {
 	switch {
 	case r.Err != nil:
-		return api.Failure{Error: refusalOf(r.Err)}
+		return api.Failure{Error: memory.RefusalIn(r.Err)}
 	case r.Get != nil:
 		return found(r.Get)
 	case r.List != nil:

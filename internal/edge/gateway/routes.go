@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	_ "embed"
-	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -47,7 +46,10 @@ var routes = map[string]route{
 	api.PathNamespaces: post((*call).namespaces),
 	api.PathRevisions:  post((*call).revisions),
 	api.PathOwners:     post((*call).owners),
+	api.PathStats:      post((*call).stats),
 	api.PathErase:      post((*call).erase),
+	api.PathReopen:     post((*call).reopen),
+	api.PathErasures:   post((*call).erasures),
 	api.PathReceipt:    post((*call).receipt),
 
 	api.PathOK:             {http.MethodGet: (*gateway).health},
@@ -90,6 +92,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !known {
 		path = "other" // a stray path may hold a user's name
 	}
+	id := echoRequestID(w, r)
 	err := g.guard.check(r)
 	switch {
 	case err != nil:
@@ -109,23 +112,22 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	outcome := "ok"
 	if err != nil {
-		refusal := refusalOf(err)
+		refusal := memory.RefusalIn(err)
 		if status == 0 {
 			status = api.HTTPStatus(refusal.Code)
 		}
 		g.date(w)
-		writeRefusal(w, status, refusal)
+		if id == "" {
+			id = newRequestID(w)
+		}
+		writeRefusal(w, status, withRequestID(*refusal, id))
 		outcome = string(refusal.Code)
 	}
-	g.metrics.observe(path, outcome, host.Elapsed()-start)
-}
-
-// refusalOf takes an error without a code for the one that promises nothing.
-func refusalOf(err error) *memory.Error {
-	if refusal, ok := errors.AsType[*memory.Error](err); ok {
-		return refusal
+	end := host.Elapsed()
+	g.metrics.observe(path, outcome, end-start)
+	if isTrouble(path, status, end-start) && g.troubles.allow(end) {
+		g.Logger.Info("a request failed or was slow", "request_id", id, "path", path, "outcome", outcome, "took", end-start)
 	}
-	return memory.Errorf(memory.OutcomeUnknown, "%v", err)
 }
 
 func writeRefusal(w http.ResponseWriter, status int, refusal *memory.Error) {

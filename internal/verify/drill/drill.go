@@ -104,6 +104,8 @@ func (d *drill) play(ctx context.Context) (err error) {
 	}
 	story := len(d.Faults) == 0 && d.cluster != nil
 	switch {
+	case d.Target != "":
+		return d.round(ctx, d.loseUnderLoad)
 	case d.OldBinary != "":
 		err = d.round(ctx, d.playUpgrade)
 	case !story:
@@ -136,15 +138,18 @@ func (d *drill) round(ctx context.Context, play func(context.Context) error) err
 	}
 	err = cmp.Or(context.Cause(ctx), err)
 
-	history := d.ledger.close()
+	history, conversations := d.ledger.close(), d.ledger.takeConversations()
 	verdict := check.Judge(history, check.Options{Recovery: recovery, StoreFloor: d.storeFloor})
+	for _, c := range conversations {
+		verdict.Add(check.JudgeConversation(c))
+	}
 	d.report.judged.Add(verdict)
 	err = errors.Join(err, d.report.addIncidents(d.incidents.all, outagesOf(history)))
 	if verdict.Wrong() != nil {
 		err = cmp.Or(err, errBroken)
 	}
 	if err != nil || d.Keep {
-		return errors.Join(err, save(filepath.Join(d.dir, "history.json"), history))
+		return errors.Join(err, save(filepath.Join(d.dir, "history.json"), history), save(filepath.Join(d.dir, "threads.json"), conversations))
 	}
 	return nil
 }
@@ -165,12 +170,12 @@ func (d *drill) workload() workload.Config {
 	return cfg
 }
 
-func save(path string, history *check.History) error {
+func save(path string, record any) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(file).Encode(history), file.Close())
+	return errors.Join(json.NewEncoder(file).Encode(record), file.Close())
 }
 
 // inOrder runs steps until one fails.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,9 +17,10 @@ import (
 // slot calls through the gateway.
 type fleet struct {
 	// staffing is held while slots change hands.
-	staffing sync.Mutex
-	slots    []*member
-	binary   string // of the workers to come
+	staffing  sync.Mutex
+	slots     []*member
+	binary    string      // of the workers to come
+	converses atomic.Bool // likewise
 
 	mu       sync.Mutex
 	hired    int
@@ -32,7 +34,7 @@ func (d *drill) assign(version memory.Version, gateway string) assignment {
 	job := assignment{
 		Name: d.fleet.newName("app"), Version: version, Clock: d.clock, Nodes: d.addresses, Gateway: gateway,
 		Rate: float64(d.Rate) / float64(d.Processes), Workload: d.world.Config, Input: d.world.Input,
-		binary: d.fleet.binary,
+		Converses: d.fleet.converses.Load() && d.storeFloor >= memory.PlainVersion, binary: d.fleet.binary,
 	}
 	if job.binary == d.OldBinary {
 		job.storeVersion = d.storeFloor

@@ -1,0 +1,2 @@
+export { LetheSaver, type SaverOptions } from "./checkpointer/saver.js";
+export * from "./store.js";
