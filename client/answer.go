@@ -16,7 +16,7 @@ type answer struct {
 }
 
 func (c *Client) answerTo(reply session.Reply, op int) answer {
-	return answer{&reply.Results[op], reply, validityOf(reply), c.sealer(reply.Response)}
+	return answer{&reply.Results[op], reply, validityOf(reply), c.link.session.Map().Hasher}
 }
 
 func validityOf(reply session.Reply) Validity { return Validity{reply.Validity, reply.ValidUntil} }
@@ -60,7 +60,7 @@ func (a answer) write() (WriteResult, error) {
 
 func (a answer) erase() (EraseResult, error) {
 	r := receipt{place: a.reply.Place, epoch: a.Epoch, at: a.ExpiresAt}
-	return EraseResult{r.sealed(a.hasher), a.Epoch, a.reply.Place, a.reply.Era, timeOrZero(a.ClosedUntil()), a.Proof()}, nil
+	return EraseResult{r.sealed(a.hasher), a.Epoch, a.reply.Place, a.reply.Era}, nil
 }
 
 func (c *Client) batchResult(ops []wire.Op, reply session.Reply) (result BatchResult, err error) {

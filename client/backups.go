@@ -32,9 +32,6 @@ const (
 // RestoreOptions choose a backup, and what becomes of its target.
 type RestoreOptions struct {
 	Backup time.Time // zero: the newest that is complete
-	// Until leaves out the writes after it, but no erase. If it is zero, a continuous target
-	// is restored up to its last write, and a Backup that is named as it is.
-	Until time.Time
 	// Rehearsal leaves the target to the cluster that uses it, which may be running.
 	Rehearsal bool
 }
@@ -82,16 +79,7 @@ func (c *Client) Restore(ctx context.Context, location string, options RestoreOp
 	if call.Time > memory.LastTime {
 		return nil, memory.Errorf(ErrInvalidRequest, "the backup's time is after the year 9999")
 	}
-	if !options.Until.IsZero() {
-		call.Until = min(instant(options.Until), memory.LastTime)
-	}
 	return c.backups(ctx, wire.RestoreBackup, call)
-}
-
-// DeclareLostClusterDestroyed vouches that no disk is left of the clusters that this one was
-// restored from. The receipts of their erases then say Purged. It needs store floor 5.
-func (c *Client) DeclareLostClusterDestroyed(ctx context.Context) (*Backups, error) {
-	return c.backups(ctx, wire.VouchForLostCluster, wire.BackupCall{})
 }
 
 func (c *Client) backups(ctx context.Context, verb wire.Verb, call wire.BackupCall) (*Backups, error) {

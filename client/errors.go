@@ -31,15 +31,12 @@ const (
 	ErrNameRetired      = memory.NameRetired
 	ErrRollbackRefused  = memory.RollbackRefused
 	ErrRecentlyErased   = memory.RecentlyErased
-	ErrCursorLost       = memory.CursorLost
-	ErrOwnerClosed      = memory.OwnerClosed
 	ErrNeedsFloor       = memory.NeedsFloor
 	ErrConflict         = memory.Conflict
 	ErrOverloaded       = memory.Overloaded
 	ErrUnavailable      = memory.Unavailable
 	ErrOutcomeUnknown   = memory.OutcomeUnknown
 	ErrNotRepeatable    = memory.NotRepeatable // only in an OperationResult
-	ErrInvalidProof     = memory.InvalidProof  // only from VerifyReceipt
 	ErrReplyTooLarge    = wire.ReplyTooLarge   // only with MaxReplyBytes
 )
 

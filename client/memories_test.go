@@ -198,7 +198,6 @@ func erase(t *testing.T, u user) {
 	status := must(u.Receipt(u.ctx, erased.Receipt))(t)
 	same(t, status, client.ReceiptStatus{
 		State: client.Erased, Epoch: 3, ErasedAt: status.ErasedAt, Replicas: []client.ReplicaPurge{{Node: 1}, {Node: 2}, {Node: 3}}, DerivedErased: new(uint64(0)),
-		Proof: status.Proof, // which has tests of its own
 	})
 	if before := later.ExpiresAt.Add(-time.Hour).Sub(status.ErasedAt); before <= 0 || before > devtest.Patience {
 		t.Fatalf("the receipt has the erase %s before the next write", before)

@@ -249,7 +249,6 @@ type EraseKeyRequest struct {
 	Owner     string
 	Namespace []string
 	Key       string
-	Reference string // as the option of that name, for one erase of a batch
 }
 
 // An EraseResult confirms that no reader hands on what the erase covered.
@@ -258,10 +257,6 @@ type EraseResult struct {
 	Epoch   uint64
 	OwnerID OwnerID
 	Era     uint64 // as in GetResult
-	// ClosedUntil is when the closing ends that EraseOwner has left the owner with, or zero.
-	ClosedUntil time.Time
-	// Proof is for VerifyReceipt. It is empty below store floor 5, and beside other operations in a batch.
-	Proof string
 }
 
 // An Operation is part of a batch: a GetRequest, ListRequest, SearchRequest,

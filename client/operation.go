@@ -82,7 +82,6 @@ func (r TouchRequest) fill(op *wire.Op) (_ string, err *Error) {
 
 func (r EraseKeyRequest) fill(op *wire.Op) (string, *Error) {
 	op.Kind, op.Namespace, op.Key = wire.EraseKey, memory.NewNamespace(r.Namespace...), r.Key
-	op.Reference = r.Reference
 	return r.Owner, nil
 }
 

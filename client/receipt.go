@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/subtle"
 	"encoding/base64"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -28,16 +27,12 @@ type ReceiptStatus struct {
 	ErasedAt time.Time
 	PurgedAt time.Time // zero until then
 	Replicas []ReplicaPurge
-	Proof    string // of this State, for VerifyReceipt; empty below store floor 5
 	// BackupsUntil is by when the last backup that may hold the records is deleted,
 	// or zero if none is left. No restore brings them back meanwhile.
 	BackupsUntil time.Time
 	// DerivedErased is how many records went only because they were derived from what
 	// the erase covered. It is nil while they are being counted.
 	DerivedErased *uint64
-	// LostCluster marks an erase of the cluster that this one was restored from. It has no Replicas
-	// and no DerivedErased, and is Purged only after DeclareLostClusterDestroyed.
-	LostCluster bool
 }
 
 // A ReplicaPurge is a node that has held the erased records, or may have.
@@ -72,28 +67,22 @@ func (c *Client) ReceiptOf(ctx context.Context, text string, erase Erase, option
 }
 
 func (c *Client) receipt(ctx context.Context, text string, erase Erase, options []CallOption) (ReceiptStatus, error) {
-	r, err := openReceipt(text, c.sealers()...)
-	if err == errUnsealed && c.Ping(ctx) == nil { // the map may be from before a restore
-		r, err = openReceipt(text, c.sealers()...)
-	}
+	r, err := openReceipt(text, c.link.session.Map().Hasher)
 	op := wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: r.place, Revision: r.epoch}, ErasedAt: r.at}
 	op.Namespace, op.Key = memory.NewNamespace(erase.Namespace...), erase.Key
-	var proof string
 	purge, failure := one(ctx, c, operation{owner: erase.Owner, Op: op, err: err}, options, func(a answer) (purge wire.Purge, err error) {
-		proof, err = a.Proof(), codec.Decode(a.Report, &purge)
+		err = codec.Decode(a.Report, &purge)
 		return purge, err
 	})
 	if failure != nil {
 		return ReceiptStatus{}, failure
 	}
-	status := r.status(&purge)
-	status.Proof = proof
-	return status, nil
+	return r.status(&purge), nil
 }
 
 func (r *receipt) status(purge *wire.Purge) ReceiptStatus {
 	status := ReceiptStatus{State: Erased, Epoch: r.epoch, ErasedAt: r.at.UTC(), PurgedAt: timeOrZero(purge.At), BackupsUntil: timeOrZero(purge.BackupsUntil)}
-	if status.LostCluster = purge.LostCluster; !purge.Uncounted {
+	if !purge.Uncounted {
 		status.DerivedErased = &purge.Derived
 	}
 	if purge.At != 0 {
@@ -112,28 +101,14 @@ func timeOrZero(t memory.Time) time.Time {
 	return t.UTC()
 }
 
-var errUnsealed = memory.Errorf(ErrNotFound, "this cluster issued no such receipt; check the receipt and the cluster")
-
-// sealer returns the key for the receipts in a reply. From store floor 5 it is one that outlasts restores.
-func (c *Client) sealer(reply *wire.Response) memory.Hasher {
-	if reply.Era == 0 {
-		return c.link.session.Map().Hasher
-	}
-	return c.link.session.Map().Placer()
-}
-
-func (c *Client) sealers() []memory.Hasher {
-	cluster := c.link.session.Map()
-	return []memory.Hasher{cluster.Placer(), cluster.Hasher}
-}
-
-func openReceipt(text string, sealers ...memory.Hasher) (r receipt, _ *memory.Error) {
+func openReceipt(text string, hasher memory.Hasher) (r receipt, _ *memory.Error) {
 	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
 	if err != nil || codec.Decode(data, &r) != nil {
 		return r, memory.Errorf(ErrInvalidRequest, "this is not a receipt; pass the string that an erase returned")
 	}
-	if !slices.ContainsFunc(sealers, func(h memory.Hasher) bool { return subtle.ConstantTimeCompare([]byte(text), []byte(r.sealed(h))) == 1 }) {
-		return r, errUnsealed
+	if subtle.ConstantTimeCompare([]byte(text), []byte(r.sealed(hasher))) != 1 {
+		return r, memory.Errorf(ErrNotFound, "this cluster issued no such receipt; check the receipt and the cluster. "+
+			"A restored cluster honours the erases of the one that was lost, but cannot report on its disks")
 	}
 	return r, nil
 }

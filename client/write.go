@@ -31,7 +31,7 @@ func (c *Client) EraseNamespace(ctx context.Context, owner string, namespace []s
 	return one(ctx, c, operation{owner: owner, Op: op}, options, answer.erase)
 }
 
-// EraseOwner erases all of an owner's records. Later writes are visible as usual, unless it has CloseFor.
+// EraseOwner erases all of an owner's records. Later writes are visible as usual.
 func (c *Client) EraseOwner(ctx context.Context, owner string, options ...CallOption) (EraseResult, error) {
 	return one(ctx, c, operation{owner: owner, Op: wire.Op{Kind: wire.EraseOwner}}, options, answer.erase)
 }

@@ -42,8 +42,3 @@ for its identity, so that survivors of the old cluster stay strangers.
 | A restored cluster is simply a new one. | Its export differed from the original's in `origin`. An old export would have revived what a policy had ended. | Origins go by the key for places. |
 | Listing by prefix is enough. | Arithmetic: 12 billion records are millions of chunks. | Listing by folder |
 | A folder goes with its last object. | SeaweedFS went on listing deleted backups. | The S3 target looks inside. |
-
-## The order in which evidence is sent
-
-Each shard numbers its notes of evidence. It sends those that have gathered in one object, and then a mark of how far they go. Only then does it read whether
-a restore has claimed the target, and confirm. A new leader sends again what the last one sent in its final 100 ms. A split's note names the child's journal.

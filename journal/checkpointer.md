@@ -13,8 +13,7 @@ even if that is empty. The first `get_tuple` comes before LangChain hands anythi
 as the store's does. In `configurable`, a tool with a config of its own would have landed in another run.
 
 A check of the parent was meant to stop old snapshots. A test showed that it does not suffice: `invoke` with an erased checkpoint's config
-failed as it should, but `put_writes` had saved the input by then, since writes may precede their checkpoint. The first fix marked that graph's checkpoints alone.
-Porting it [to TypeScript](checkpointer-typescript.md) showed that a subgraph, which has no parent checkpoint to miss, still saved the old snapshot. Such a run now fails at its first read.
+failed as it should, but `put_writes` had saved the input by then, since writes may precede their checkpoint. A run that finds its start missing now saves nothing.
 
 ## Storing a message once
 

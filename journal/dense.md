@@ -18,10 +18,6 @@ Each later run had its question written here first:
 | C | Does the peak now survive each fault? |
 | D | What of a roll from store version 4, a pause and a slow disk at the peak, and a re-key with its rollback? |
 | E | Only the re-key and its rollback, which D did not finish |
-| T | On five machines, with a plain echo: is a tunnel's limit packets or bytes, and does a quiet connection wait behind the busy ones? |
-| One | On one machine of 32 cores: does the stand-in get through all its acts and its read-back, with 20 million records? |
-| F | With convoys, does the peak get through each fault, the processes' roll and restart, and a whole re-key and rollback? |
-| G | Does a roll from store version 4 fail no call, once that is at rest? |
 
 ## A: a collapse at half the peak
 
@@ -61,49 +57,7 @@ D's machines were slower, and could not carry the peak. Reads now kept within th
 A turn has one put, so each was its own asker. A follower now says how long its promise lasts, and a refused write waits ever longer.
 
 A third change, `b048f0fc`, left the heartbeats' delay out of what narrows the log's gate. With all three, refused writes fell by about half, and failures from 38 to 33%, on a tenth of the data.
-The third was removed, since nothing showed its own gain. A refusal costs a tunnel about as much as an answer, and leaders keep changing.
-
-## T: packets, not bytes
-
-Three machines flooded a fourth with an echo, on 300 connections, for 6 s at each size.
-
-| Reply | 100 B | 1,000 | 5,500 | 9,000 | 25,000 |
-|---|---|---|---|---|---|
-| Exchanges a second | 55,000 | 44,000 | 40,000 | 38,000 | 17,000 |
-
-So most of a call's cost is its packets. With thousands of connections the tunnel queued for only 45 to 80 ms, and then lost packets. In D replicas had lagged by 10 s, most likely since replication is one connection among 2,000 there.
-
-The stand-in sends a turn as ten frames at random times, so the client joins none, and a call takes three packets with its share of replication. To send them together would only have made the test easier, so its shape stays.
-
-## Convoys
-
-The collapse needs no cluster. Keep each process at 14 calls a second to each node, scale the link with the processes, and charge a packet 7,500 B in `htb`. The queue lies on an `ifb`, where the sender cannot see it.
-
-Three nodes, 48 processes and 17,000 calls in 25 s, on links of about four fifths of that. A cell has the calls that failed and the median read, in one run.
-
-| The client | Short of packets, with a queue of 150 | With a deep queue | Short of bytes |
-|---|---|---|---|
-| As it was | 1,981; 2.1 s | 3,210; 4.0 s | 12,964; 10 s |
-| Convoys; a follower's word serves all calls (not measured apart) | 0; 0.36 s | 2,560; 3.8 s | 12,477; 10 s |
-| The gap grows by half the queue; lanes narrow only at the widest gap | 0; 0.09 s | 0; 0.08 s | 12,845; 10 s |
-| A queue takes its limit to the next leader | 0; 0.07 s | 0; 0.19 s | 6,942; 8.6 s |
-| A call whose reply would come too late is not sent | 0; 0.07 s | 0; 0.17 s | 5,841; 7.1 s |
-| **Lanes narrow as before, and a queued call waits one round trip at most** | 0; 0.07 s | 0; 0.12 s | 5,977; 7.2 s |
-
-The fifth row failed `TestAFullLinkCarriesFewRepliesThatLapse`, with 24% of the link in use: calls held a narrow lane's seats while they waited. The last has 72%.
-With six nodes the second row took failures from 38,437 to 137. Runs of the last column differ by up to 2,000.
-
-Judging a slow queue's trend over 16 turns shed it no sooner, and steering a lane smoothly by the queue gained nothing clear. Neither was kept. A link that is short of bytes remains a known issue.
-
-## F and G
-
-F had the convoys, and got through everything. G reused its twelve machines. No run on them lacked the convoys, so **their part in that is not measured**.
-Nor is their cost: read p99 was 139 ms in calm, where C had 31. F's hosts took twice as much, and the echo's p99 was 42 against 26. But a convoy lengthens the waits at a robbed node, up to eightfold.
-
-In C the re-key had stayed at its least share, an eighth, with three cores idle, since calls on such hosts always wait a little. At `max` a node of 8 cores now keeps half.
-The move rose from 80,000 rows a second to 367,000, and its read p99 from 24 ms to 149. Any numeric pace gives way as before.
-
-F's 1,379 failures came from one node. It sheds calls after 3 s of long waits, and needs about as long to find itself sick, and then seconds more to give its shards away. A refused read tries for only 250 ms.
+The third was removed, since nothing showed its own gain. **Goodput past the network's capacity is still open.** A refusal costs a tunnel about as much as an answer, and leaders keep changing.
 
 ## Wrong guesses
 
@@ -113,74 +67,6 @@ F's 1,379 failures came from one node. It sheds calls after 3 s of long waits, a
 
 ## Not done
 
-- A node whose callers queue should find itself sick before it sheds them.
-- A re-key's check and its move each end with a tail, in which few nodes work. In F the last 3 million rows took 41 s of the move's 195.
-- A node takes 5 to 9 s to be ready, mostly to replay its logs.
+- A re-key's check and its move each end with a long tail, in which few nodes work.
+- A node took 3 to 17 s to open in the roll, mostly to replay its logs.
 - A failover takes over a second, since a promise lasts that long.
-- A call's cost in a load machine has no peak: about 35% is the client with its system calls, 21% Go's scheduler, and 9% its monitor thread.
-- More than twelve nodes.
-
-## The figures of runs A to E
-
-| Run | Commit | Load machines | Loading took | Calls judged | Read back |
-|---|---|---|---|---|---|
-| A | `793d8a3a` | 18 | 135 s | 39 million | Its second part |
-| B | `f8dc7899` | 30 | 67 s | 129 million | Yes |
-| C | `018ccbb5` | 30 | 68 s | 158 million | No |
-| D | `09d7123c` | 25 | 246 s on store version 4; 118 s | 76 million | No |
-| E | `4a840a5d` with the change of `c7afe1d4` | 6 | 72 s | 24 million | Yes |
-
-### Without a fault
-
-| Calls a second | Run | Seconds | Failed | Read p50, p99, ms | The echo's | Put p99, ms | A node's cores |
-|---|---|---|---|---|---|---|---|
-| 167,000 | A | 35 | **51%** | 1,900; 10,000 | | 10,000 | |
-| 167,000 | B | 20 | 0 | 3.2; 18 | 3.0; 16 | 32 | 1.1 |
-| 250,000 | B | 20 | 0 | 3.8; 17 | 3.4; 16 | 33 | 1.3 |
-| 333,000 | B | 69 | **0.14%**, as a node lost half its cores | 6.0; 365 | 5.2; 72 | 586 | |
-| 333,000 | C | 60 | 0 | 6.0; 31 | 5.0; 26 | 64 | 1.6 |
-| 333,000 | D | 24 | **38%** | 3,000; 11,000 | | 11,000 | 3.1 |
-| 643,000, in `saturate` | B | 20 | 0 | 13; 168 | 12; 163 | 444 | 2.7 |
-
-In D two nodes had lost about half of their cores, and the other tunnels and most load machines were full. Past capacity, repeats and changes of leader take a share of
-the network, so the cluster serves less than it could until the load falls. A later trial on D's machines, with fewer repeats, still failed 33%.
-
-### With faults
-
-Each fault hit one machine for 15 to 20 s. A cell has the calls that failed, and the longest call.
-
-| Fault | A: 83,000 a second | B: 233,000 | B: the peak | C: the peak |
-|---|---|---|---|---|
-| It is killed | 0; 2.4 s | 0; 1.8 s | **15%** | 0; 3.3 s |
-| It returns | 0; 1.0 s | 0; 0.4 s | **40%** | 0; 3.5 s |
-| It is cut off | 0; 1.9 s | 0; 1.8 s | | 0; 6.0 s |
-| It returns | 0; 0.6 s | 0; 0.5 s | | **1,034** |
-| It is paused | 0; 2.0 s | 0; 1.9 s | | **292** |
-| It returns | 0; 0.6 s | 0; 0.3 s | | **2.1%** |
-| Its disk does 20 operations a second | 0; 2.1 s | 0; 1.5 s | | **1.4%** |
-| It returns | 0; 0.4 s | 0; 0.2 s | | **1.5%** |
-
-- In A these calls went to 5 million of the 57 million records that the nodes held.
-- As B's machine was killed at the peak, two others had given up their shards because their hosts were busy.
-- From the end of C's cut, one load machine had lost 5 to 6 of its cores. The failures ended when it got them back, and the nodes refused no call as `overloaded` in the 85 s that were examined.
-  So they were most likely that machine's own, but the report did not yet say where calls failed.
-
-### An upgrade and a re-key
-
-D rolled from store version 4 to 5 at 83,000 calls a second, just after its load. That took 6 minutes, for 2 of which a script's mistake kept one node down. The store floor then rose in 2 s.
-Of 30 million calls, 110,000 failed, nearly all in two spells at nodes that still ran version 4. That version had failed 2,600 in the half minute before, while it was copying replicas. So let its moves end first.
-
-These re-keys of every record ran at the pace `max`:
-
-| Run | Calls a second | The check | Rows moved a second | The move | The rollback | Failed | Read p99 in the move, ms |
-|---|---|---|---|---|---|---|---|
-| C | 333,000 | 163 s | 80,000 | Stopped after 46 s | | Only beside that load machine | 24 |
-| D | 167,000 | 81 s | 113,000 | Stopped after 68 s | | **16,760** in the check | 112 |
-| E | 40,000 | 37 s | 196,000 | 267 s | 287 s | 0, beside 10,000 erases | 23 to 38 |
-
-### On one machine
-
-At `793d8a3a`, six nodes on 14 cores held 21 million records, and 1,000 processes on 18 more cores made 100,000 calls a second, through a roll. None of 33 million calls failed or was wrong.
-The nodes used 9 to 10 cores. The processes used all of theirs, so read p99 was 24 to 280 ms. The run reached its time limit before its other acts and its read-back.
-
-Store version 4 ran once with 24 nodes, 1,020 shards and 2,000 processes on 17 cores, at `3c1fd22`. Of 1.3 million calls through a roll, a re-key and its rollback, 12 failed.

@@ -1,6 +1,6 @@
 # Figures of earlier commits
 
-The figures above [store version 3](#store-version-3) come from before [the ruler had shapes](ruler.md): one process, hundreds of calls under way, data in memory and runs of a few
+Apart from those of [store version 3](#store-version-3), these come from before [the ruler had shapes](ruler.md): one process, hundreds of calls under way, data in memory and runs of a few
 seconds. Their commands are those of the commits named, and they cannot be compared with today's figures.
 
 ## Figures
@@ -350,135 +350,3 @@ Ratios are of medians, to the peer with the most turns per CPU-second unless ano
 
 The cause of those tails was not found. While `fad33b2` ran `single`, the other half of the machine may have been writing `churn` to the same disk.
 `44a5fb1` had neither `churn` nor peers beside it. In `cold`, which had the disk to itself, put p99 was under 3 ms.
-
-## Derived memories, with a key for each row
-
-`go test ./internal/store/shard -run '^$' -bench Derived -cpu 2` times one replica on Pebble, without Raft or sync. These three runs were recorded at commit `24d6218`,
-before rows were packed by owner, on an AMD EPYC machine that was busy with other work:
-
-| Operation | Time |
-|---|---|
-| A put without sources, and with 1, 20 and 100 | 10 to 13 µs, 47 to 50 µs, 0.21 to 0.25 ms, 0.9 to 1.1 ms |
-| The erase of a source with 10 descendants | 0.13 to 0.16 ms |
-| The same with 100,000, and then their sweep | 4 to 6 ms, and 1.4 to 1.5 s |
-
-## Purges and backups, with a key for each row
-
-These figures are of commit `a39924c`, which had a key for each row. A pass now also rewrites segments, and its cost has not been measured again.
-
-Two clusters of three nodes ran side by side for 30 minutes, on 8 shared cores of an AMD EPYC virtual machine. Each began with a
-million records of 400 B and took a production node's share of the peak: `lethe bench --owners 300 --rate 333 --duration 600s`, three
-times. Beside that, 300 records a second were saved for a minute and expired, and one owner a second was erased.
-
-One cluster had `--purge-within 10m`, and a backup to a directory every 10 minutes. Its nodes made a pass every 3.5 to 4 minutes, which is more rows a second
-than the default asks of a node with 120 million.
-
-| | Neither | Purge and backups |
-|---|---|---|
-| Turns per CPU-second, in the three runs | 248, 243, 226 | 244, 238, 221, or **1.9% less** each time |
-| Read p99, ms | 4.1, 5.9, 7.5 | 4.2, 5.9, 7.4 |
-| A node's directory at the end, with 650 MiB of live values | 1,287 to 1,338 MiB | 905 to 1,039 MiB, or **1.4 to 1.6 times** |
-
-At this light load a node's fixed costs weigh much, so these are well below that storage's [figure at the peak](earlier-figures.md). Up to 420 MiB of those directories was
-the commit log, which [can now take more](../docs/disk.md#disk-space). The cost at the peak was not measured.
-
-## Crowds of slow clients
-
-`go test ./cmd/lethe -run 'PastALimit|Stalled' -v` tries each size at its limit, just past it and far past it. It then sets crowds on a
-node and a gateway of 256 MiB each: 4,500 silent connections, 200 half-sent requests of 8 MiB, and unread replies of 600 to 800 MB in all.
-Another owner's megabyte must be saved and read meanwhile. As recorded at commit `09da31b`, before rows were packed by owner, on 16 cores of an AMD EPYC, the node peaked at 212 to 229 MiB, and the gateway at 174.
-
-## Splits on store version 1
-
-`lethe dev --shards 1` under `lethe bench --rate 1000 --duration 40s` ended with 8 and 7 shards in two runs, and every
-call was answered rightly. A child had its leader 9 to 23 ms after the split was applied, and the slowest call took
-95 ms. That was recorded at commit `6380df0`, on store version 1, on an AMD EPYC machine that was busy with other work.
-
-## The cost of metrics
-
-Counting and timing are off without `--metrics-listen`. As recorded at commit `fd297e7`, before the data path was rebuilt, they took 1.1 to 1.2% of a node's CPU. That is the share of
-`request.observe` in three 7 s profiles of one node under `lethe bench --owners 200 --rate 3000`, on a busy 32-core machine.
-
-## The checker against porcupine
-
-With `-seeds 500`, as recorded at commit `94d8de9`:
-
-| 50,000 histories | False alarms | Not linearizable | Of those, passed |
-|---|---|---|---|
-| All outcomes known | 0 | 9,972 | 0 |
-| A quarter of the writes unknown | 0 | 8,790 | 33 |
-
-`go test ./internal/verify/check -run '^$' -bench Judge` then, on one core of a busy AMD EPYC machine, judged 2,000 calls in
-about 20 ms, and 300,000 calls on ten owners in about 2 s.
-
-## Long runs of the simulator and the drill
-
-These ran on one busy virtual machine (AMD EPYC). [The journal](long-runs.md) has what they and earlier runs found.
-
-| Command | Commit | Size | Result |
-|---|---|---|---|
-| `lethesim`, on 34,000 new harsh seeds from 1,003,000,000 | `9e98378` | 23 million calls | Passed |
-| `lethesim`, on 5,000 new harsh seeds from 1,004,000,000 | `8f01b5c` | 3.4 million calls | Passed |
-| `lethesim`, on 4,000 new plain seeds from 9,600,000 | `40456ea` | 4.1 million calls | Passed |
-| `lethe drill --faults all --duration 20m --nodes 5` | `3c1fd22` | 727,000 calls | Passed |
-| `lethe drill --faults all --duration 8m --rate 200`, built with `-race` | `4496ebd` | 106,000 calls | Passed |
-| `lethe drill --faults all --duration 1h`, on store version 2 | `5d728d2` | 2.1 million calls | Passed |
-
-Earlier runs of the same drills, and most large sets of new seeds, have each found a bug, so expect more. [The stand-in](../docs/scale.md#on-one-machine) has run with 1,020 shards.
-
-## On separate machines
-
-Three nodes and a load machine ran the drill, while the faults were made from outside. They were virtual
-machines (AMD EPYC, 4 vCPUs each) on a tunnelled network with round trips of about 2 ms. The binary was
-built from commit `954c509` with `CGO_ENABLED=0`.
-
-```sh
-lethe drill --nodes A:7500,B:7500,C:7500 --gateway http://127.0.0.1:7400 --duration 6m --rate 2000 --seed 11
-```
-
-| Fault | Times | Confirmed by |
-|---|---|---|
-| Power loss on one node, once while it was cut off | 2 | The process was gone, and a file written without a sync was lost. The witness was then deleted, as by a reboot. |
-| Power loss on all nodes; once the witnesses were kept | 3 | The same |
-| One node cut off from its peers, from everyone, or all from each other, for 8 s | 3 | Connections timed out |
-| One node unheard, or deaf, for 8 s | 2 | Connections timed out |
-| All clocks set back by 0.45 s | 1 | The wall clock against the monotonic one |
-| One clock set back by 30 s, forward by a day, or back by an hour across a power loss | 3 | The same |
-| One node paused for 8 s | 1 | It did not answer |
-
-All five promises held over 693,488 calls, of which 19 failed, all during faults. The longest that an owner went
-unserved was 8.8 s; one fault left no majority for 8 s. [The journal](earlier-figures.md#losing-a-node) has the loss of one node at
-high load.
-
-## The first 493 planted bugs
-
-| Breaks | Bugs | Where they are |
-|---|---|---|
-| P1 Saved | 101 | Syncs, the commit log, write-back and segments, old disks and the witness, rosters, splits, snapshots, missing lifetimes, a fast clock, late admin calls |
-| P2 Gone | 170 | The barrier, expiry and logged time, policies, the reply horizon, other names, derived records, purges, restores |
-| P3 Linearizable | 83 | Leader leases and the promises behind them, the caches and filters, retries, batches |
-| P4 Fenced | 19 | Close, drain, fence, the fence's horizon, the store floor, keys |
-| P5 Proven rollback | 14 | Erased and overwritten rows, new writes, the audit, the point of no return |
-| `live` | 106 | Refused reads, a replica that never catches up, a move that never ends, a lease that never lapses |
-
-## Three planted bugs in the drill
-
-| Bug | Violations in one drill, as recorded at commit `2e2aee6` |
-|---|---|
-| `reader-skips-barrier` | 1,079 of P2 |
-| `expiry-not-registered` | 3,202 of P2 |
-| `rollback-restores-erased` | 1,273 of P5 |
-
-## The clients of store version 4
-
-Commit `6314015` over PostgreSQL, in the same runs as [today's clients](../docs/client-speed.md).
-Version 4's blocking Python clients nearly filled their three cores, so their waits include queueing.
-
-| Client | Median wait for a turn | CPU of a turn |
-|---|---|---|
-| Python, ten calls | **5.73** (3.75 to 5.91) | **3.48** (3.48 to 3.53) |
-| Python, reads in a `batch` | **2.09** (1.99 to 2.20) | **2.11** (2.05 to 2.15) |
-| Python, reads in `asyncio.gather` | **2.12** (1.88 to 2.52) | **1.84** (1.66 to 1.92) |
-| `LetheStore`, ten calls | **3.81** (3.52 to 4.05) | **2.14** (2.07 to 2.16) |
-| TypeScript, ten calls | **3.99** (3.22 to 4.27) | **3.58** (3.19 to 3.62) |
-| TypeScript, reads in `Promise.all` | **1.94** (1.84 to 2.23) | **2.29** (2.08 to 2.29) |

@@ -88,7 +88,7 @@ A batch is charged for its questions, so they also cost pace: a row that had nev
 | | Read p99 meanwhile, in ms; about 2.6 when calm | 6.4; 3.3 | 5.9; 3.6 |
 
 The last two rows are of the cluster above with 600 owners, each with one erase, over 6 s. The aim of 5,000 is still missed. Reading ahead costs a pass over cached owners of 100 rows about 2%.
-Rows then shared nothing once any re-key had looked at keys ([they do now](rekey-pace.md#work-or-waiting)), and derived rows never do. To skip evidence that is older than a row gains nothing: a dossier begins with its migration, and nearly all rows are older.
+Rows share nothing once any re-key has looked at keys, and derived rows never do. To skip evidence that is older than a row gains nothing: a dossier begins with its migration, and nearly all rows are older.
 
 **A move got no cheaper.** It costs a replica about 3.7 µs a row in `BenchmarkMigration`: a quarter is write-back, and no other part is over a tenth.
 I had taken that for the cause of the lost turns, but it is a small part. In a run that kept 82% of the quiet turns per CPU-second, the nodes' added CPU went to:

@@ -40,21 +40,6 @@ found the read used up, and ended the round. Now a round ends by its writes' mea
 A round could last 7 ms in these runs, and now 6, for the sake of the median put. With a mean of 3 ms, 400 writes a second kept losing their credit. I had expected 11% in `light`. But a round of three puts mostly
 holds three shards, and each pays for its own Raft step and apply.
 
-## Behind a crowd
-
-Puts alone reached 0.47 of Valkey's for each CPU-second, and their profile was flat: no function of ours had over 2.5%. Sockets, syncs and wake-ups had a sixth,
-since a loop of puts never met a round, even behind hundreds of others. These are three runs of `compare --shape concurrent --case puts --working 200000` on a quiet machine.
-A cell has the gain in puts per CPU-second over the row above. The runs with 1,000 callers lasted only 1.5 s, and the others 10.
-
-| Change | 1,000 callers | Their puts a second | 4,000 callers |
-|---|---|---|---|
-| None | 7,069; 7,282; 8,473 | 42,000; 51,000; 59,000 | 9,633; 8,788; 10,149 |
-| Any write joins a round while 64 are in hand (kept) | 18, 12 and 18% | 53,000; 55,000; 68,000 | 2, 7 and 4% |
-| Their answers also wait for its end (`bc7a4883`) | 4, -2 and 0% | 53,000; 50,000; 64,000 | 6, 1 and 1% |
-
-The second change slowed callers down, so it went. Ending a round once a half or a quarter of the writes in hand had joined gained less, with 1,000 callers, than ending it by time.
-I had expected 10% with 4,000 callers too, but their batches were large already. The cost: the last writes of a long burst can wait a round for nobody.
-
 ## Who may wait
 
 A node cannot see whether a caller waits for each write: a gateway's lease and connection are those of all its callers. It can see an owner's
@@ -110,10 +95,3 @@ An owner's writes now share one look, and the test keeps to its bound of one syn
 
 Rounds aligned among nodes, fewer settings of timers, the bare TCP acknowledgements on mail connections (16 µs a turn before rounds), less work in
 Raft's Ready, and the collector's settings.
-
-## When leaders gather
-
-Under light load, leaders **gather**, so that more writes share a round. From store floor 5, a node invites them once it has been well for 2 s,
-with 200 requests a second or more, while it and its peers use under 0.4 cores each. A shard then prefers its voter with the lowest id, if that one invites.
-The node gives them back when it is sick or uses 0.8 cores; with one core both limits are halved, and a re-key may add a core, up to 40% of the machine's. It then invites none for 30 s, and for four times as long
-after each repeat, up to an hour. The loss of such a node pauses all the shards that it holds for one election, not a third of them.

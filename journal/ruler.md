@@ -382,27 +382,3 @@ put p99, ms lethe (27.42) v (24.98) v3 (20.30)
 servers' whole cores, µs a turn lethe (353) v (278) v3 (266)
 all kernel threads, µs a turn lethe (11.55) v (13.70) v3 (18.47)
 ```
-
-## Concurrent at b96d3eef
-
-`compare --shape concurrent --systems lethe,valkey --case turn,puts --repeats 3 --duration 5s` ran once, on a like machine, with `CGO_ENABLED=0` and Valkey 9.1.0.
-It took 198 s, and the cores waited 0.42 s for the host. No run was repeated or dropped, and none reported a wrong answer or a failed call.
-
-The turns' ratio was 1.35, 1.41 and 1.44, against 1.43 to 1.49 above, and the puts' 0.48, 0.51 and 0.51, against 0.45 to 0.48. The two commits did not run side by side,
-so neither change can be laid to the code: both systems made fewer puts per CPU-second than above. There was no time for `light` or for `cold` at 15 s, so `cold`'s floor is still unsettled.
-
-```text
-turns per CPU-s (1.41) lethe (976 912 1075) valkey (721 648 745)
-clients' µs a turn lethe (416 490 418) valkey (890 989 856)
-servers' µs a turn lethe (609 606 513) valkey (496 556 487)
-read p50, ms lethe (0.64 0.70 0.58) valkey (0.58 0.68 0.55)
-read p99, ms lethe (2.56 2.02 1.57) valkey (2.63 3.05 2.68)
-put p50, ms lethe (5.25 5.40 5.05) valkey (8.27 8.51 8.02)
-put p99, ms lethe (10.46 9.65 9.02) valkey (15.26 15.73 14.52)
-turn p50, ms lethe (6.01 6.21 5.68) valkey (9.02 9.42 8.67)
-turn p99, ms lethe (11.71 10.78 9.87) valkey (16.26 17.33 16.11)
-servers' whole cores, µs a turn lethe (642 647 551) valkey (575 651 571)
-all kernel threads, µs a turn lethe (37.20 42.08 37.54) valkey (43.85 47.12 41.33)
-puts: calls per CPU-s at peak (0.51) lethe (7157 7888 9245) valkey (14855 15560 17980)
-puts: calls/s at peak (1.19) lethe (54542 61696 70909) valkey (47440 49074 59646)
-```

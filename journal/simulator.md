@@ -52,30 +52,3 @@ lopsided trip put the agreed present up to 100 ms outside the range of the sound
 so a spell of lopsided trips moves it little (`TestLopsidedRoundTripAddsLittleError`). That alone was worse than the middle:
 the elapsed clock's drift went unchecked until it left the round trip, up to 190 ms. So a sample also leans toward the middle,
 five times as fast as drift, since 1.25 times fell behind when samples were lost (`TestDriftDoesNotHideInSlowRoundTrips`), and the worst case is the middle's again.
-
-## Where it aims
-
-Many bugs show only for a moment, so the simulator also aims:
-
-- A fault may wait for a vote, a transfer, a snapshot, a split, a step of a move or an acknowledged write, and strike then.
-- After the faults, one seed in eight floods a leader with one class of writes. A lone caller of each class must be served meanwhile, within 128 of the flood's answers or, if its call costs more, once it has [earned its turn](../docs/overload.md#gates).
-- A *siege* cuts one follower off, and tempts the other to break the promise that the leader's lease rests on.
-- It cuts the power just after a write-back, or a step of a conversion. Its pages are so small that rows reach every tier, and it counts those.
-- Just after a rollback, it erases the namespace that was withdrawn.
-- Some readers hand each reply on in the last millisecond of its validity.
-- In most seeds shards split next to their owners, or as they grow. A split excuses no failed call.
-- In half of the seeds nodes join, drain and are removed, and a silent one is replaced within 3 s. That excuses no
-  failed call either. At the end each node must hold what the map says, and one that holds nothing no key.
-- A node that stays dead must be replaced. It is declared lost only if returning voters say that they wait for it and
-  leave no majority or no spare node, or if the store floor is to rise.
-- Erased records are searched for on each disk that a receipt confirms. A purge waits for open snapshots, and unless a
-  node is lost or removed, every receipt must end as purged.
-- Operators give commands that must be refused, such as a second loss that would end a majority or a rename of a stranger to a retired name, and those must leave no trace.
-  Receipts are altered in place, epoch, time or scope, and none may then verify.
-- With a backup target, it restores just after confirmations, and at the end holds every backup against a read made once no write can land.
-  It also claims the target and loads it beside the running cluster, gives the claim back, and rehearses. That runs the tasks, the proof and
-  the loader; a restore into a second cluster runs only on real processes.
-- With a continuous target, it restores until random times. No write may be missing from before `restorable_until`, none may be later than the time, and no batch may be split.
-- In half of the seeds a follower reads the feed of erases. It must miss no acknowledged erase, and see none that never happened. Each restore's ledger must have them too.
-- Once the cluster lists a backup no more, nothing of it may reach the target, and one that is listed as complete must be whole.
-- After each election it reads from the winner and from every former leader, and from the parent of a split, at once. It also erases an owner whose last reply is still valid.

@@ -25,7 +25,6 @@ type BackupCmd struct {
 	Verify BackupVerifyCmd `cmd:"" help:"Read a backup and its evidence as a restore would. Needs no cluster."`
 	Adopt  BackupAdoptCmd  `cmd:"" help:"After moving the target's directory, take the one that is now at its path."`
 	Stop   BackupStopCmd   `cmd:"" help:"Delete all backups and give up the target."`
-	Keygen BackupKeygenCmd `cmd:"" help:"Make a key. Nodes that get it with --backup-key encrypt their target."`
 }
 
 // Help says what a target is.
@@ -59,10 +58,9 @@ func exists(path string) bool {
 
 // BackupTakeCmd is `lethe backup take`.
 type BackupTakeCmd struct {
-	Target     locationArg  `arg:"" optional:"" help:"A directory or s3:// location (default: the cluster's). From then on an erase is acknowledged only once its evidence is there."`
-	Every      *secondsFlag `placeholder:"1d" help:"How often the cluster backs itself up (default: 1d, or as it is)."`
-	Retention  *secondsFlag `placeholder:"7d" help:"How long a backup is kept, and with it what was erased after it began (default: 7d, or as it is)."`
-	Continuous *bool        `negatable:"" help:"Also send every write there, within seconds (default: on for a new target, or as it is)."`
+	Target    locationArg  `arg:"" optional:"" help:"A directory or s3:// location (default: the cluster's). From then on an erase is acknowledged only once its evidence is there."`
+	Every     *secondsFlag `placeholder:"1d" help:"How often the cluster backs itself up (default: 1d, or as it is)."`
+	Retention *secondsFlag `placeholder:"7d" help:"How long a backup is kept, and with it what was erased after it began (default: 7d, or as it is)."`
 	RemoteFlags
 }
 
@@ -100,7 +98,7 @@ func (c *BackupTakeCmd) Run(ctx context.Context) error {
 }
 
 func (c *BackupTakeCmd) setTarget(ctx context.Context, out console, status *wire.Backups) (*wire.Backups, error) {
-	body := api.SetTarget{Location: string(c.Target), Continuous: c.Continuous}
+	body := api.SetTarget{Location: string(c.Target)}
 	switch {
 	case c.Target == "" && status.Target == nil:
 		return nil, memory.Errorf(memory.Conflict, "the cluster has no backup target; give one, as in `lethe backup /mnt/backups`")

@@ -23,6 +23,9 @@ import (
 
 // TestDisasterWithS3 needs SeaweedFS's weed on the path, and starts it on loopback.
 func TestDisasterWithS3(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "lethe")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "lethe-secret")
+	t.Setenv("AWS_SESSION_TOKEN", "")
 	weed, admin, endpoint := startSeaweed(t)
 	location := "s3://backups/some/prefix?endpoint=http://" + endpoint
 
@@ -54,19 +57,10 @@ func TestDisasterWithS3(t *testing.T) {
 		buckettest.Swaps(t, b)
 	})
 	t.Run("a bucket that keeps erased bytes is refused", func(t *testing.T) { refuseVersioning(t, admin, endpoint) })
-	t.Run("every node is lost under load", func(t *testing.T) { loseUnderLoad(t, endpoint) })
 	disaster(t, location, func() (heal func()) {
 		_ = weed.Signal(syscall.SIGSTOP)
 		return func() { _ = weed.Signal(syscall.SIGCONT) }
 	})
-}
-
-func loseUnderLoad(t *testing.T, endpoint string) {
-	story, err := exec.CommandContext(t.Context(), devtest.Binary(t), "drill", "--target=s3://backups/drill?endpoint=http://"+endpoint,
-		"--seed=1", "--lease=2s", "--processes=3", "--dir", t.TempDir()).CombinedOutput()
-	if t.Logf("%s", story); err != nil {
-		t.Error(err)
-	}
 }
 
 func refuseVersioning(t *testing.T, admin *minio.Client, endpoint string) {
@@ -93,9 +87,6 @@ func refuseVersioning(t *testing.T, admin *minio.Client, endpoint string) {
 }
 
 func startSeaweed(t *testing.T) (_ *os.Process, admin *minio.Client, endpoint string) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "lethe")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "lethe-secret")
-	t.Setenv("AWS_SESSION_TOKEN", "")
 	dir := t.TempDir()
 	args := []string{
 		"server", "-s3", "-dir=" + dir, "-ip=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=20",

@@ -56,7 +56,7 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 	term.expect(2, "lethe backup stats", "./stats")
 	term.expect(1, "lethe backup", "no backup target")
 	term.expect(1, "lethe backup /dev/null/backups", "cannot be the backup target")
-	term.expect(0, "lethe backup --no-continuous --retention 30d "+target, "kept for 30 days", "complete  600")
+	term.expect(0, "lethe backup --retention 30d "+target, "kept for 30 days", "complete  600")
 	term.expect(0, `lethe receipt -- $(lethe erase -o user1 --all --json | cut -d'"' -f4)`, "Backups may hold its bytes until")
 
 	term.expect(0, "lethe policy set a --max-ttl 1h --version 2", "waiting")

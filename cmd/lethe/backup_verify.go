@@ -8,33 +8,26 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/backup/vault"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/io/bucket"
-	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // TargetFlags are those of the commands that read a target themselves.
 type TargetFlags struct {
-	Target locationArg    `arg:"" help:"A directory or s3:// location."`
-	JSON   bool           `help:"Print JSON."`
-	Keys   backupKeyFlags `embed:""`
+	Target locationArg `arg:"" help:"A directory or s3:// location."`
+	JSON   bool        `help:"Print JSON."`
 }
 
 // with leaves the work behind at an interrupt, since it only reads.
 func (f *TargetFlags) with(ctx context.Context, work func(backup.Bucket, console) error) error {
-	keys, err := f.Keys.load()
-	if err != nil {
-		return err
-	}
 	b, err := bucket.Open(string(f.Target))
 	if err != nil {
 		return err
 	}
 	ended := make(chan error, 1)
-	go func() { ended <- work(vault.Wrap(b, keys, host.Random), console{json: f.JSON}) }()
+	go func() { ended <- work(b, console{json: f.JSON}) }()
 	select {
 	case err = <-ended:
 		return err
@@ -65,20 +58,17 @@ func (c *BackupListCmd) Run(ctx context.Context) error {
 // BackupVerifyCmd is `lethe backup verify`.
 type BackupVerifyCmd struct {
 	TargetFlags
-	MomentFlags
-}
-
-func timeOrZero(t *time.Time) memory.Time {
-	if t == nil {
-		return 0
-	}
-	return max(memory.TimeOf(*t), 1)
+	Backup *time.Time `placeholder:"TIME" help:"The backup, as listed (default: the newest that is complete)."`
 }
 
 // Run fails unless the backup could be restored.
 func (c *BackupVerifyCmd) Run(ctx context.Context) error {
+	var chosen memory.Time
+	if c.Backup != nil {
+		chosen = memory.TimeOf(*c.Backup)
+	}
 	return c.with(ctx, func(b backup.Bucket, out console) error {
-		plan, _, err := backup.NewPlanUntil(b, timeOrZero(c.Backup), timeOrZero(c.Until))
+		plan, _, err := backup.NewPlan(b, chosen)
 		if err != nil {
 			return fmt.Errorf("the backup cannot be restored: %w", err)
 		}
@@ -94,13 +84,9 @@ func (c *BackupVerifyCmd) Run(ctx context.Context) error {
 		return out.print(&struct {
 			Backup        memory.Time `json:"backup"`
 			EvidenceUntil memory.Time `json:"evidence_until"`
-			Key           string      `json:"key,omitempty"`
-			wire.Extent
 			wire.Tally
-		}{plan.Backup, plan.Time, backup.KeyOf(b), plan.Extent, tally}, func(w io.Writer) {
+		}{plan.Backup, plan.Time, tally}, func(w io.Writer) {
 			fmt.Fprintf(w, "Backup %s is whole, and its evidence has no gap up to %s.\nA restore now: %s\n", plan.Backup, plan.Time, show.Tally(tally))
-			show.Extent(w, plan.Extent)
-			show.BackupKey(w, backup.KeyOf(b))
 		})
 	})
 }

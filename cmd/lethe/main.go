@@ -21,18 +21,15 @@ import (
 // CLI lists the commands. Each has a file of its own and a method
 // Run(ctx context.Context) error, whose context ends at SIGINT or SIGTERM.
 type CLI struct {
-	Put      PutCmd      `cmd:"" group:"Memories" help:"Save a memory."`
-	Get      GetCmd      `cmd:"" group:"Memories" help:"Print one memory's value."`
-	List     ListCmd     `cmd:"" group:"Memories" help:"List an owner's memories, last written first."`
-	Search   SearchCmd   `cmd:"" group:"Memories" help:"Find memories by their words, by an embedding, or by both."`
-	Touch    TouchCmd    `cmd:"" group:"Memories" help:"Give a memory a new lifetime."`
-	Erase    EraseCmd    `cmd:"" group:"Memories" help:"Erase a memory, a namespace or an owner, for good."`
-	Reopen   ReopenCmd   `cmd:"" group:"Memories" help:"Let an owner whom an erase has closed be written again."`
-	Receipt  ReceiptCmd  `cmd:"" group:"Memories" help:"Show whether an erase's bytes have left the disks."`
-	Erasures ErasuresCmd `cmd:"" group:"Memories" help:"List the erases of the last 30 days, or follow them."`
-	Stats    StatsCmd    `cmd:"" group:"Memories" help:"Count an owner's live memories and their bytes."`
-	Import   ImportCmd   `cmd:"" group:"Memories" help:"Save memories from JSON Lines."`
-	Export   ExportCmd   `cmd:"" group:"Memories" help:"Write memories as JSON Lines."`
+	Put     PutCmd     `cmd:"" group:"Memories" help:"Save a memory."`
+	Get     GetCmd     `cmd:"" group:"Memories" help:"Print one memory's value."`
+	List    ListCmd    `cmd:"" group:"Memories" help:"List an owner's memories, last written first."`
+	Search  SearchCmd  `cmd:"" group:"Memories" help:"Find memories by their words, by an embedding, or by both."`
+	Touch   TouchCmd   `cmd:"" group:"Memories" help:"Give a memory a new lifetime."`
+	Erase   EraseCmd   `cmd:"" group:"Memories" help:"Erase a memory, a namespace or an owner, for good."`
+	Receipt ReceiptCmd `cmd:"" group:"Memories" help:"Show whether an erase's bytes have left the disks."`
+	Import  ImportCmd  `cmd:"" group:"Memories" help:"Save memories from JSON Lines."`
+	Export  ExportCmd  `cmd:"" group:"Memories" help:"Write memories as JSON Lines."`
 
 	Status  StatusCmd  `cmd:"" group:"Operations" help:"Show the cluster."`
 	Floor   FloorCmd   `cmd:"" group:"Operations" help:"Shut out old versions, with proof."`
@@ -90,8 +87,9 @@ func run(args []string) (exitCode int) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	command.BindTo(ctx, (*context.Context)(nil))
 
-	err = runSelected(ctx, command)
+	err = command.Run()
 	switch {
 	case err == nil:
 		return 0
@@ -106,14 +104,6 @@ func run(args []string) (exitCode int) {
 		return coder.ExitCode()
 	}
 	return exitFailed
-}
-
-// runSelected lets go of the parser first. A small node would mark its many objects in every collection.
-func runSelected(ctx context.Context, parsed *kong.Context) error {
-	if command, ok := reflect.TypeAssert[interface{ Run(context.Context) error }](parsed.Selected().Target.Addr()); ok {
-		return command.Run(ctx)
-	}
-	return parsed.Run()
 }
 
 // helpCommand returns the way to get help on the command that failed to parse.

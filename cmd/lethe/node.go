@@ -51,7 +51,6 @@ type NodeRunCmd struct {
 	Secure   listenFlags      `embed:""`
 	Founding foundingFlags    `embed:""`
 	Repair   repairFlags      `embed:""`
-	Backup   backupKeyFlags   `embed:""`
 	Gateway  nodeGatewayFlags `embed:"" group:"As a gateway"`
 
 	MemoryMB int64      `name:"memory-mb" default:"1024" help:"The memory that the node keeps within, whatever the size of its data."`
@@ -126,10 +125,6 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	if err := cmp.Or(err, r.Secure.mayExpose(r.ProfileListen, "give --profile-listen a loopback address")); err != nil {
 		return err
 	}
-	backupKeys, err := r.Backup.load()
-	if err != nil {
-		return err
-	}
 	run, err := r.Gateway.runner(r.Secure, r.MemoryMB)
 	if err != nil {
 		return err
@@ -173,7 +168,6 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 			LogEntries:   int(r.LogEntries),
 			DigestEvery:  r.DigestEvery,
 			PurgeWithin:  r.Purge.PurgeWithin,
-			BackupKeys:   backupKeys,
 			Logger:       logger.With("node", self.ID),
 		},
 		Dir:         r.Dir,

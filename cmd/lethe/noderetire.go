@@ -18,19 +18,14 @@ const nodePollEvery = 250 * time.Millisecond
 
 // MemberFlags name a node, and the way to its cluster.
 type MemberFlags struct {
-	ID wire.NodeID `arg:"" help:"The node's id."`
-	DialFlags
-}
-
-// DialFlags are the way to a cluster's nodes.
-type DialFlags struct {
-	Endpoint string   `env:"LETHE_ENDPOINT" default:"http://127.0.0.1:7400" placeholder:"URL" help:"A gateway, to find the nodes by (default: ${default})."`
-	Nodes    []string `placeholder:"HOST:PORT" help:"Some storage nodes, in place of a gateway."`
+	ID       wire.NodeID `arg:"" help:"The node's id."`
+	Endpoint string      `env:"LETHE_ENDPOINT" default:"http://127.0.0.1:7400" placeholder:"URL" help:"A gateway, to find the nodes by (default: ${default})."`
+	Nodes    []string    `placeholder:"HOST:PORT" help:"Some storage nodes, in place of a gateway."`
 	ClusterFlag
 	AccessFlags
 }
 
-func (f *DialFlags) with(ctx context.Context, work func(*client.Client) error) error {
+func (f *MemberFlags) with(ctx context.Context, work func(*client.Client) error) error {
 	options := f.options(client.Options{Nodes: f.Nodes, Cluster: f.Cluster})
 	if len(f.Nodes) == 0 {
 		options.Endpoint = f.Endpoint
@@ -137,25 +132,11 @@ func (r *NodeRemoveCmd) Run(ctx context.Context) error {
 }
 
 // DeclareDestroyedCmd is `lethe node declare-destroyed`.
-type DeclareDestroyedCmd struct {
-	ID          wire.NodeID `arg:"" optional:"" help:"The node's id."`
-	LostCluster bool        `help:"In place of one node: all nodes of the cluster that this one was restored from."`
-	DialFlags
-}
+type DeclareDestroyedCmd struct{ MemberFlags }
 
 // Run records the operator's word.
 func (d *DeclareDestroyedCmd) Run(ctx context.Context) error {
-	if d.LostCluster == (d.ID != 0) {
-		return errors.New("give either a node's id or --lost-cluster")
-	}
 	return d.with(ctx, func(c *client.Client) error {
-		if d.LostCluster {
-			_, err := c.DeclareLostClusterDestroyed(ctx)
-			if err == nil {
-				fmt.Println("The lost cluster's receipts will say purged, by an operator's word.")
-			}
-			return err
-		}
 		_, err := c.DeclareDestroyed(ctx, d.ID)
 		if err == nil {
 			fmt.Printf("Receipts will show node %d as purged, by an operator's word.\n", d.ID)

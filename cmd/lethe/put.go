@@ -19,7 +19,6 @@ type PutCmd struct {
 	Embedding   decodedFlag[[]float32] `placeholder:"JSON" help:"A list of numbers, for search."`
 	NoIndex     bool                   `help:"Leave the memory out of search."`
 	DerivedFrom []sourceFlag           `sep:"none" placeholder:"A/B/KEY" help:"A live memory that this one came from, and whose erase covers it too: its labels, then its key. Repeat it for each."`
-	ExpiresWith labelsFlag             `placeholder:"A/B" help:"The memory's namespace, or its first labels. All that are put with the same share one lifetime, which this put sets."`
 	WriteFlags
 	RemoteFlags
 }
@@ -31,7 +30,6 @@ func (c *PutCmd) Run(ctx context.Context) error {
 		return err
 	}
 	put := &api.Put{Name: c.name(), Value: value, Lifetime: c.lifetime(), Conditions: c.conditions(), Embedding: c.Embedding.value}
-	put.ExpiresWith = c.ExpiresWith.labels
 	for _, source := range c.DerivedFrom {
 		put.DerivedFrom = append(put.DerivedFrom, api.Source(source))
 	}

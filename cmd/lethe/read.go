@@ -47,17 +47,13 @@ func (f *SelectionFlags) selection() api.Selection {
 // ListCmd is `lethe list`.
 type ListCmd struct {
 	SelectionFlags
-	Order  string  `placeholder:"key|-key" help:"List by key: --order=key rises, and --order=-key falls."`
-	Start  string  `placeholder:"KEY" help:"With --order, leave out the keys below this one."`
-	End    *string `placeholder:"KEY" help:"With --order, leave out this key and those above it."`
-	Cursor string  `help:"Go on from the previous page."`
+	Cursor string `help:"Go on from the previous page."`
 	RemoteFlags
 }
 
-// Run prints a page of memories, last written first or by key.
+// Run prints a page of memories, last written first.
 func (c *ListCmd) Run(ctx context.Context) error {
-	list := &api.List{Selection: c.selection(), Order: c.Order, Start: c.Start, End: c.End, Cursor: c.Cursor}
-	return askOnce(ctx, &c.RemoteFlags, api.PathList, list, show.Page)
+	return askOnce(ctx, &c.RemoteFlags, api.PathList, &api.List{Selection: c.selection(), Cursor: c.Cursor}, show.Page)
 }
 
 // SearchCmd is `lethe search`.

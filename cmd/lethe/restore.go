@@ -12,16 +12,10 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// MomentFlags choose what a restore goes back to.
-type MomentFlags struct {
-	Until  *time.Time `placeholder:"TIME" help:"Leave out the writes after this time, as in 2027-01-08T21:30:00Z. Later erases still hold (default: the last write that reached the target)."`
-	Backup *time.Time `placeholder:"TIME" help:"The backup, as listed. Without --until, no later write is restored (default: the newest that is complete)."`
-}
-
 // RestoreCmd is `lethe restore`.
 type RestoreCmd struct {
 	Target locationArg `arg:"" help:"The lost cluster's backup target, which this cluster takes over."`
-	MomentFlags
+	Backup *time.Time  `placeholder:"TIME" help:"The backup, as listed (default: the newest that is complete)."`
 	// Tries a backup while its cluster runs; the gain was not measured. It is off because a copy that takes no claim on the target
 	// (journal/backup-fencing.md) keeps what is erased later. Turn it on for a trial, and delete the copy afterwards.
 	Rehearsal bool `help:"Only read the target, and leave it to its cluster. Later erases there do not reach this copy."`
@@ -37,7 +31,7 @@ func (RestoreCmd) Help() string {
 // Run returns once the cluster serves, or the restore is refused.
 func (c *RestoreCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
-		body := api.Restore{Location: string(c.Target), Backup: c.Backup, Until: c.Until, Rehearsal: c.Rehearsal}
+		body := api.Restore{Location: string(c.Target), Backup: c.Backup, Rehearsal: c.Rehearsal}
 		status, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsRestore, &body)
 		if err == nil {
 			ended := func(b *wire.Backups) bool { return !b.Restore.Running() }
@@ -49,8 +43,6 @@ func (c *RestoreCmd) Run(ctx context.Context) error {
 		case status.Restore.State == wire.RestoreRefused:
 			return memory.Errorf(memory.Conflict, "nothing was restored: %s", *status.Restore.Refusal)
 		}
-		return out.print(status, func(w io.Writer) {
-			show.Restore(w, &wire.Backups{Restore: status.Restore, Key: status.Key, Problem: status.Problem})
-		})
+		return out.print(status, func(w io.Writer) { show.Restore(w, &wire.Backups{Restore: status.Restore}) })
 	})
 }

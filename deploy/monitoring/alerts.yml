@@ -128,13 +128,6 @@ groups:
         annotations:
           summary: No backup has been completed for two intervals.
           description: lethe backup status shows what it waits for.
-      - alert: LetheWritesNotBackedUp
-        expr: max by (job) (lethe_cluster_restore_lag_seconds) > 60
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: A restore would lack more than a minute of writes.
-          description: lethe backup status shows the cause.
       - alert: LetheRaiseHeldUp
         expr: max by (job, fleet) (lethe_cluster_holdouts) > 0
         for: 15m

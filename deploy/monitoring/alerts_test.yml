@@ -23,7 +23,6 @@ tests:
       - {series: 'lethe_cluster_purge_lag_seconds{job="lethe-well"}', values: 80000x30}
       - {series: 'lethe_node_evidence_lag_seconds{job="lethe-well"}', values: 1x30}
       - {series: 'lethe_cluster_backup_interval_seconds{job="lethe-well"}', values: 86400x30}
-      - {series: 'lethe_cluster_restore_lag_seconds{job="lethe-well"}', values: 2x30}
       - {series: 'lethe_cluster_backup_age_seconds{job="lethe-well"}', values: 100000x30}
       - {series: 'lethe_cluster_holdouts{job="lethe-well", fleet="app"}', values: 0x10 3x10 0x10}
       - {series: 'lethe_node_requests_total{job="lethe-well", code="ok"}', values: 0+1000x30}
@@ -58,7 +57,6 @@ tests:
       - {series: 'lethe_cluster_purge_lag_seconds{job="lethe-ill"}', values: 90000x30}
       - {series: 'lethe_node_evidence_lag_seconds{job="lethe-ill"}', values: 20x30}
       - {series: 'lethe_cluster_backup_interval_seconds{job="lethe-ill"}', values: 86400x30}
-      - {series: 'lethe_cluster_restore_lag_seconds{job="lethe-ill"}', values: 100x30}
       - {series: 'lethe_cluster_backup_age_seconds{job="lethe-ill"}', values: 200000x30}
       - {series: 'lethe_cluster_holdouts{job="lethe-ill", fleet="app"}', values: 3x30}
       - {series: 'lethe_node_requests_total{job="lethe-ill", code="ok"}', values: 0+1000x30}
@@ -94,7 +92,6 @@ tests:
           - {labels: '{job="lethe-ill", alertname="LethePurgeOverdue"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheEvidenceLag"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheBackupLate"}', value: 1}
-          - {labels: '{job="lethe-ill", alertname="LetheWritesNotBackedUp"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheRaiseHeldUp"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheFencedRequests"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheOverloaded"}', value: 1}

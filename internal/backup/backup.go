@@ -13,12 +13,10 @@
 //	evidence/STREAM/SHARD/end/TO         how far the journal goes, at least
 //	evidence/STREAM/cut                  where its restore ended the journals before it
 //	evidence/STREAM/base                 the backup that it was restored from
-//	evidence/STREAM/reach                how far beyond that backup it was restored
 //	evidence/STREAM/deleted              the time up to which it deletes backups
 //	backups/TIME/SHARD-TIME/NUMBER       a chunk of a shard's snapshot
 //	backups/TIME/SHARD-TIME/index        written after its chunks
 //	backups/TIME/manifest                written after its parts
-//	backups/TIME/increments-STREAM/...   the writes until the next backup, if the target is continuous
 //
 // Whatever takes a Bucket blocks, so a node calls it off its loop.
 package backup

@@ -18,9 +18,6 @@ var errCopy = errors.New("the node sees a copy of the target, not the target its
 	"if the target has been moved and every node sees the new one, run `lethe backup adopt`")
 
 func identify(b Bucket) (wire.TargetIdentity, error) {
-	if v, ok := b.(Vault); ok {
-		b = v.Unwrap()
-	}
 	if target, ok := b.(Identifier); ok {
 		return target.Identity()
 	}
@@ -31,9 +28,6 @@ func identify(b Bucket) (wire.TargetIdentity, error) {
 func CheckIdentity(b Bucket, known wire.TargetIdentity) error {
 	if known == (wire.TargetIdentity{}) {
 		return nil
-	}
-	if v, ok := b.(Vault); ok {
-		v.Expect(known.Encrypted)
 	}
 	found, err := identify(b)
 	if err == nil && found.Contradicts(known) {

@@ -9,8 +9,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
-	"github.com/lanternway/lethe/internal/store/erasures"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 // An item is the unit of a chunk, and of a restore's log entry. Owners come in
@@ -28,8 +26,6 @@ type item struct {
 	scope    memory.Hash
 	imported erase.Imported
 	sealed   []byte
-	erasure  wire.Erasure
-	until    memory.Time
 }
 
 type itemKind uint8
@@ -45,13 +41,10 @@ const (
 	pedigreedItem                        // record, with its lineage, its renewal and its pedigree
 	sequelItem                           // scope, imported with its sequel
 	formerOwnersItem                     // sealed
-	closingItem                          // until
-	erasureItem                          // erasure; its place is only that of the shard which is to keep it
-	subjectItem                          // epoch, evidence with its subject
 )
 
 func (it *item) isEvidence() bool {
-	return it.kind == evidenceItem || it.kind == subjectItem || it.kind == erasureItem || it.kind == importsItem || it.kind == importedItem || it.kind == sequelItem
+	return it.kind == evidenceItem || it.kind == importsItem || it.kind == importedItem || it.kind == sequelItem
 }
 
 func itemOf(record barrier.Carried) item {
@@ -64,14 +57,6 @@ func itemOf(record barrier.Carried) item {
 		return item{kind: derivedItem, record: record}
 	}
 	return item{kind: recordItem, record: record}
-}
-
-func evidenceItemOf(place memory.Hash, epoch uint64, evidence erase.Evidence) item {
-	it := item{kind: evidenceItem, place: place, epoch: epoch, evidence: evidence}
-	if evidence.Subject != (memory.Hash{}) {
-		it.kind = subjectItem
-	}
-	return it
 }
 
 func importedItemOf(scope memory.Hash, imported erase.Imported) item {
@@ -89,11 +74,9 @@ func (it *item) Code(c *codec.Coder) {
 	case ownerItem:
 		codec.Uint(c, &it.epoch)
 		codec.Uint(c, &it.revision)
-	case evidenceItem, subjectItem:
+	case evidenceItem:
 		codec.Uint(c, &it.epoch)
-		if it.evidence.CodeWithoutSubject(c); it.kind == subjectItem {
-			codec.Fixed(c, it.evidence.Subject[:])
-		}
+		it.evidence.Code(c)
 	case recordItem:
 		it.record.Code(c)
 	case derivedItem:
@@ -115,10 +98,6 @@ func (it *item) Code(c *codec.Coder) {
 		}
 	case formerOwnersItem:
 		codec.Bytes(c, &it.sealed)
-	case closingItem:
-		codec.Word(c, &it.until)
-	case erasureItem:
-		it.erasure.Code(c)
 	default:
 		c.Require(false)
 	}
@@ -144,11 +123,7 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 		switch it.kind {
 		case ownerItem:
 			v.AdoptOwner(it.place, it.epoch, it.revision)
-		case closingItem:
-			o := v.Owner(it.place)
-			o.CloseUntil(it.until)
-			o.Save()
-		case evidenceItem, subjectItem:
+		case evidenceItem:
 			b.Set(layout.Evidence(it.place, it.epoch), codec.Append(nil, &it.evidence))
 		case importsItem:
 			b.Set(layout.Imports(it.place), codec.Append(nil, &it.imports))
@@ -156,8 +131,6 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 			b.Set(layout.Imported(it.place, it.scope), codec.Append(nil, &it.imported))
 		case formerOwnersItem:
 			b.Set(layout.FormerOwners(it.place), it.sealed)
-		case erasureItem:
-			erasures.Store(b, v.Shard, &it.erasure)
 		case recordItem, derivedItem, renewedItem, pedigreedItem:
 			v.Adopt(it.place, &it.record)
 		}

@@ -32,11 +32,6 @@ type Note struct {
 	// Lifetime is the scope of a shared lifetime, from store floor 5. With a Deadline it is the Scope too.
 	// Without, a write has made the record of the Scope share it.
 	Lifetime memory.Hash `json:"lifetime,omitzero"`
-	// ClosedUntil is the new end of the owner's closing, from store floor 5. A reopening has its own Time there, and no Scope.
-	ClosedUntil memory.Time `json:"closed_until,omitzero"`
-	Subject     memory.Hash `json:"subject,omitzero"` // as in erase.Evidence
-	// Ledger is an erase's entry there, from store floor 5.
-	Ledger *wire.ErasureFacts `json:"ledger,omitzero"`
 
 	// Marks are those that an order has brought. Like an Era, they concern the whole shard.
 	Marks wire.Marks `json:"marks,omitempty"`

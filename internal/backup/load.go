@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -45,14 +44,11 @@ type Loader struct {
 
 	part  *partReader
 	owner *history
-	later *hindsight
 	lost  erase.Imported // its evidence for erase.LostCopies, or zero
 	// The owner's notes become items, of which there may be too many for one Load.
 	unsent    []Note // whose erases come first
 	queued    []item
 	shortened map[memory.Hash]bool // by scope
-
-	closedUntil memory.Time // by those notes, or zero if the backup has the last word
 
 	tally wire.Tally
 	load  Load
@@ -67,7 +63,6 @@ type partReader struct {
 
 	eras  []*era
 	notes sheaf // of the owners that have yet to be loaded
-	replay
 }
 
 // NewLoader returns a Loader that goes on from a checkpoint.
@@ -93,9 +88,8 @@ func (l *Loader) advance() (err error) {
 	switch p := l.part; {
 	case len(l.unsent) > 0:
 		if note := &l.unsent[0]; note.Epoch != 0 {
-			l.add(evidenceItemOf(note.Place, note.Epoch, erase.Evidence{Time: note.Time, Scope: note.Scope, Subject: note.Subject}))
+			l.add(item{kind: evidenceItem, place: note.Place, epoch: note.Epoch, evidence: erase.Evidence{Time: note.Time, Scope: note.Scope}})
 		}
-		l.addErasure(&l.unsent[0])
 		l.unsent = l.unsent[1:]
 	case len(l.queued) > 0:
 		l.add(l.queued[0])
@@ -107,8 +101,6 @@ func (l *Loader) advance() (err error) {
 		if l.parts = l.parts[1:]; part.Range.Last >= max(l.places.First, l.from.Point()) && part.Range.First <= l.places.Last {
 			err = l.openPart(part)
 		}
-	case len(p.rewinds) > 0:
-		err = l.rewind(p)
 	case len(p.items) > 0:
 		err = l.nextItem(p)
 	case p.chunk < len(p.index.Chunks) && (p.chunk == 0 || p.index.Chunks[p.chunk-1].Point() <= l.places.Last):
@@ -119,7 +111,6 @@ func (l *Loader) advance() (err error) {
 	case p.notes.end != nil:
 		err = l.readNotes(*p.notes.end)
 	default:
-		l.passOwners(nil)
 		l.part = nil
 	}
 	return err
@@ -161,7 +152,7 @@ func (l *Loader) readNotes(from memory.Hash) error {
 			p.eras = append(p.eras, e)
 		}
 	}
-	return l.beginReplay(from)
+	return nil
 }
 
 func (l *Loader) nextItem(p *partReader) error {
@@ -183,19 +174,14 @@ func (l *Loader) nextItem(p *partReader) error {
 	case it.kind == importedItem && it.scope == erase.LostCopies: // of an earlier restore, which still counts
 		it.imported.UpdatedAt, it.imported.Revision = max(it.imported.UpdatedAt, l.lost.UpdatedAt), max(it.imported.Revision, l.lost.Revision)
 		l.add(it)
-	case (it.kind == importedItem || it.kind == sequelItem) && (l.shortened[it.scope] || l.later.imported[it.scope]): // which is newer
-	case it.kind == importsItem && l.later.imports != nil:
-	case it.kind == closingItem:
-		if l.closedUntil == 0 {
-			l.add(it)
-		}
+	case (it.kind == importedItem || it.kind == sequelItem) && l.shortened[it.scope]: // which is newer
 	case it.kind == formerOwnersItem:
 		if !l.owner.erasedWhole(l.plan.Places) {
 			l.add(it)
 		}
 	case it.isEvidence():
 		l.add(it)
-	case l.later.prove(*l.owner, &it.record, &l.tally):
+	case l.owner.prove(&it.record, &l.tally):
 		if l.Version2 {
 			it.record.Renewal = barrier.Renewal{}
 		}
@@ -208,19 +194,12 @@ func (l *Loader) nextItem(p *partReader) error {
 func (l *Loader) beginOwner(owner item) (err error) {
 	notes := l.part.notes.take(owner.place)
 	l.lost = lostCopies(notes)
-	l.closedUntil = lastClosing(notes)
 	if l.owner, err = newHistory(owner.place, owner.epoch, l.part.eras, notes); err != nil {
 		return err
 	}
-	l.passOwners(&owner.place)
-	l.later = cmp.Or(l.part.owners[owner.place], &hindsight{})
-	owner.revision = max(owner.revision, l.later.revision)
 	l.load.Next = Checkpoint{Place: owner.place, Tally: l.tally}
 	owner.epoch, l.unsent = l.owner.epoch, l.owner.notes
 	l.add(owner)
-	if l.closedUntil != 0 {
-		l.add(item{kind: closingItem, place: owner.place, until: l.closedUntil})
-	}
 	if l.Version2 {
 		return nil
 	}
@@ -230,9 +209,6 @@ func (l *Loader) beginOwner(owner item) (err error) {
 			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: l.lost})
 	}
 	l.queueShortened(l.owner.notes)
-	if l.later.imports != nil {
-		l.queued = append(l.queued, item{kind: importsItem, place: owner.place, imports: *l.later.imports})
-	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,27 +11,23 @@ import (
 )
 
 // NewPlan shows that a backup has all its chunks and that its evidence has no
-// gap. A backup of zero means the newest, with all the increments that follow it. The
-// plan's Time is that of the last evidence or write.
+// gap. A backup of zero means the newest. The plan's Time is that of the last
+// evidence.
 func NewPlan(b Bucket, backup memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
-	return NewPlanUntil(b, backup, 0)
-}
-
-// NewPlanUntil is NewPlan for the writes up to a time, unless that is zero.
-func NewPlanUntil(b Bucket, backup, until memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
-	return newPlan(b, backup, until, 0, pulse{})
+	return newPlan(b, backup, 0, pulse{})
 }
 
 // newPlan also makes the cut of a restore that has claimed the target. If another
 // attempt has just made it, it returns ErrChanged.
-func newPlan(b Bucket, backup, until memory.Time, claim uint64, last pulse) (*wire.RestorePlan, []wire.Backup, error) {
+func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.RestorePlan, []wire.Backup, error) {
 	kept, err := List(b)
 	if err != nil {
 		return nil, nil, err
 	}
-	backup, until, err = choose(b, kept, backup, until)
-	if err != nil {
-		return nil, nil, err
+	if backup == 0 {
+		if backup, err = newest(b, kept); err != nil {
+			return nil, nil, err
+		}
 	}
 	s, err := openSource(b, backup, claim, 0)
 	if err != nil {
@@ -44,11 +41,7 @@ func newPlan(b Bucket, backup, until memory.Time, claim uint64, last pulse) (*wi
 	}
 
 	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.last.stream, Claim: claim, Places: s.Places}
-	if err := s.planReach(plan, until); err != nil {
-		return nil, nil, err
-	}
 	plan.Marked = true
-	plan.ReceiptKeys = s.ReceiptKeys.With(last.ReceiptKeys...)
 	logged, beforePulse := revisions{}, uint64(0)
 	for _, part := range s.Parts {
 		idx, err := s.index(part)
@@ -97,19 +90,6 @@ func newPlan(b Bucket, backup, until memory.Time, claim uint64, last pulse) (*wi
 	return plan, kept, err
 }
 
-// choose fills in what the caller has left open. A backup that is named gets no increments unasked.
-func choose(b Bucket, kept []wire.Backup, backup, until memory.Time) (_, _ memory.Time, err error) {
-	switch {
-	case backup != 0:
-	case until != 0:
-		backup, err = newestUntil(b, kept, until)
-	default:
-		backup, err = newest(b, kept)
-		until = Latest
-	}
-	return backup, until, err
-}
-
 // newest passes over a backup that was never finished, but not one that has been damaged since.
 func newest(b Bucket, kept []wire.Backup) (memory.Time, error) {
 	for _, candidate := range slices.Backward(kept) {
@@ -118,13 +98,11 @@ func newest(b Bucket, kept []wire.Backup) (memory.Time, error) {
 		}
 		name := backupPrefix(candidate.Time) + manifestName
 		found, err := b.Get(name)
-		if err == nil && found[0] != nil && !isPlaceholder(found[0]) {
-			_, err = unpack(name, found[0])
-		}
-		if errors.Is(err, ErrDamaged) {
-			return 0, fmt.Errorf("%w; repair it, or name an older backup with --backup", err)
-		} else if err != nil {
+		if err != nil {
 			return 0, err
+		}
+		if _, err := unpack(name, found[0]); errors.Is(err, ErrDamaged) && !bytes.HasPrefix(found[0], []byte(placeholderMagic)) {
+			return 0, fmt.Errorf("%w; repair it, or name an older backup with --backup", err)
 		}
 	}
 	return 0, errors.New("the target holds no complete backup")
@@ -136,9 +114,6 @@ func takeFurthest(rules *wire.Rules, shard wire.Rules) {
 	rules.Fences = memory.Versions{App: max(rules.Fences.App, shard.Fences.App), Store: max(rules.Fences.Store, shard.Fences.Store)}
 	if shard.Policies.Revision > rules.Policies.Revision {
 		rules.Policies = shard.Policies
-	}
-	if shard.LedgerDropped.Compare(rules.LedgerDropped) > 0 {
-		rules.LedgerDropped = shard.LedgerDropped
 	}
 	if stage(shard.Renames) > stage(rules.Renames) {
 		rules.Renames = shard.Renames

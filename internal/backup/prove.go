@@ -62,7 +62,6 @@ type chapter struct {
 // A history is what happened to one owner after its backup.
 type history struct {
 	place    memory.Hash
-	began    memory.Time // zero: at the backup
 	chapters []chapter
 	notes    []Note // by time, and so the erases by epoch
 	epoch    uint64 // after them
@@ -114,7 +113,7 @@ func asDeadlines(notes []Note) []Note {
 	var later chapter
 	for _, note := range slices.Backward(notes) {
 		switch {
-		case note.Rekeyed, note.Reopens():
+		case note.Rekeyed:
 			continue
 		case note.Joins():
 			shortened, ok := later.deadlines[note.Lifetime]

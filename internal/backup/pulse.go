@@ -24,15 +24,13 @@ type pulse struct {
 	Target  wire.Target   `json:"target"`
 	Waiting []wire.Policy `json:"waiting"`
 	Ordered wire.Policies `json:"ordered,omitzero"` // store versions 2 and 3 leave it out
-
-	ReceiptKeys wire.ReceiptKeys `json:"receipt_keys,omitzero"`
 }
 
 func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 	if err := recordBase(b, e.Stream, e.Base); err != nil {
 		return err
 	}
-	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.ReceiptKeys})
+	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered})
 }
 
 // catchUp takes the waiting policies from a revision that was made after the pulse.

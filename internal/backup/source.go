@@ -16,8 +16,6 @@ type manifest struct {
 	Target wire.Target   `json:"target"`
 	Places memory.Hasher `json:"places"`
 	Parts  []wire.Part   `json:"parts"` // by range
-
-	ReceiptKeys wire.ReceiptKeys `json:"receipt_keys,omitzero"`
 }
 
 // List returns the backups at a target, oldest first. One whose manifest is

@@ -42,15 +42,12 @@ func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire
 	case wire.PruneTask:
 		return result, prune(b, e.Stream, e.Backup)
 	default:
-		return result, cmp.Or(applyKey(b, e), putPulse(b, e, present))
+		return result, putPulse(b, e, present)
 	}
 }
 
 func own(b Bucket, e *wire.Task, present memory.Time) error {
-	if err := cmp.Or(e.Obstacle, b.Check()); err != nil {
-		return err
-	}
-	if err := applyKey(b, e); err != nil {
+	if err := b.Check(); err != nil {
 		return err
 	}
 	if _, err := b.Get(LineageName); errors.Is(err, ErrNoLineage) && e.After == 0 {
@@ -106,9 +103,9 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	if err != nil && !unusable(err) {
 		return nil, nil, err
 	}
-	plan, kept, err := newPlan(b, e.Backup, e.Until, claim, last)
+	plan, kept, err := newPlan(b, e.Backup, claim, last)
 	if errors.Is(err, ErrChanged) {
-		plan, kept, err = newPlan(b, e.Backup, e.Until, claim, last)
+		plan, kept, err = newPlan(b, e.Backup, claim, last)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -138,7 +135,7 @@ func release(b Bucket, stream uint64) error {
 	if err != nil {
 		return err
 	}
-	return b.Delete(cutName(stream), reachName(stream))
+	return b.Delete(cutName(stream))
 }
 
 // seal also shows that this node finds what the others wrote.
@@ -150,7 +147,7 @@ func seal(b Bucket, e *wire.Task, nonce uint64) error {
 		return err
 	}
 	name := backupPrefix(e.Backup) + manifestName
-	return fence{e.Stream, e.Backup, nonce}.complete(b, name, pack(name, wire.JSON(manifest{e.Stream, e.Target, e.Places, e.Parts, e.ReceiptKeys})))
+	return fence{e.Stream, e.Backup, nonce}.complete(b, name, pack(name, wire.JSON(manifest{e.Stream, e.Target, e.Places, e.Parts})))
 }
 
 func indexes(b Bucket, parts []wire.Part) ([]index, error) {

@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"cmp"
-
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -32,7 +30,6 @@ type Writer struct {
 	reader   kv.Reader
 	view     *barrier.View
 	index    index
-	ledger   ledgerCursor
 	at       barrier.Cursor
 	imported *memory.Hash // the scope at which that evidence goes on, if the owner has any left
 	chunk    []byte
@@ -59,8 +56,8 @@ func (w *Writer) Step(b Bucket) (done bool, err error) {
 		}
 	}
 	w.began, w.chunk = true, w.chunk[:0]
-	if done = w.fillLedger() && w.fill(); w.view.Err() != nil || w.ledger.err != nil {
-		return false, cmp.Or(w.view.Err(), w.ledger.err)
+	if done = w.fill(); w.view.Err() != nil {
+		return false, w.view.Err()
 	}
 	if len(w.chunk) > 0 {
 		name := chunkName(w.Part, len(w.index.Chunks))
@@ -90,11 +87,8 @@ func (w *Writer) fill() (done bool) {
 			}
 			w.at.Revision = barrier.Newest
 			w.add(item{kind: ownerItem, epoch: o.Epoch(), revision: o.LastRevision()})
-			if end := o.ClosedUntil(); end != 0 {
-				w.add(item{kind: closingItem, until: end})
-			}
 			for epoch, evidence := range erase.AllEvidence(w.reader, o.Place()) {
-				w.add(evidenceItemOf(o.Place(), epoch, evidence))
+				w.add(item{kind: evidenceItem, epoch: epoch, evidence: evidence})
 			}
 			if imports := (item{kind: importsItem}); codec.Decode(w.reader.Get(layout.Imports(o.Place())), &imports.imports) == nil {
 				w.add(imports)

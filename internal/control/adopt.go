@@ -9,9 +9,6 @@ import (
 
 func (m *Machine) knowsIdentities() bool { return m.floors.Store.Version >= memory.PlainVersion }
 
-// learnKey comes before any shard is told of the target, so that none takes an encrypted one for plain.
-func (b *backups) learnKey(id string) { b.Key, b.Order.Identity.Encrypted = id, id != "" }
-
 // checkAdoption is the leader's, before it logs the call.
 func (m *Machine) checkAdoption() *memory.Error {
 	if m.knowsIdentities() {
@@ -24,7 +21,6 @@ func (m *Machine) checkAdoption() *memory.Error {
 // which the older backups need, and parts of the one under way. It may hold some that were deleted since.
 func (m *Machine) adopted(identity wire.TargetIdentity) {
 	b := &m.backups
-	identity.Encrypted = b.Order.Identity.Encrypted
 	b.order(func(o *wire.BackupOrder) { o.Identity = identity })
 	if b.Adopting && b.State == wire.TargetActive {
 		b.Order.Adoptions++

@@ -24,8 +24,6 @@ type backups struct {
 	Identified bool `json:"identified,omitzero"` // see adopt.go
 	Adopting   bool `json:"adopting,omitzero"`
 
-	Key string `json:"key,omitempty"` // the id of an encrypted target's
-
 	Kept  []wire.Backup `json:"kept"`
 	Prune memory.Time   `json:"prune"` // the backups up to this one are being deleted
 
@@ -85,8 +83,6 @@ func (m *Machine) answerBackups(call *wire.Call) wire.Reply {
 		err = m.setTarget(call.Backup.Target)
 	case call.Verb == wire.RestoreBackup:
 		err = m.startRestore(call.Backup)
-	case call.Verb == wire.VouchForLostCluster:
-		err = m.vouchForLostCluster()
 	case call.Verb == wire.StopBackups:
 		m.stopBackups(call.Backup != nil && call.Backup.TargetLost)
 	case call.Verb == wire.AdoptTarget && b.Order.Stream.ID != 0:
@@ -120,10 +116,6 @@ func (m *Machine) setTarget(t wire.Target) *memory.Error {
 	case t.RetentionSeconds/t.EverySeconds >= maxKept:
 		return invalid("a backup every %v for %v makes more than %d; take fewer, or keep them for less long", t.Every(), t.Retention(), maxKept)
 	}
-	t.Continuous = m.continuity(t.Continuous)
-	if !t.IsContinuous() && b.Order.Increments != 0 {
-		b.order(func(o *wire.BackupOrder) { o.Increments = 0 })
-	}
 	if b.Target = t; b.State == "" {
 		b.State, b.Stream, b.Problem = wire.TargetSetting, cmp.Or(b.Stream, m.newStream()), ""
 	}
@@ -142,12 +134,12 @@ func (m *Machine) stopBackups(targetLost bool) {
 		b.dropTarget()
 	default:
 		b.State = wire.TargetStopping
-		b.order(func(o *wire.BackupOrder) { o.Take, o.Increments = 0, 0 })
+		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
 	}
 }
 
 func (b *backups) dropTarget() {
-	*b = backups{Order: wire.BackupOrder{Step: b.Order.Step + 1, LostDestroyed: b.Order.LostDestroyed}, Restore: b.Restore}
+	*b = backups{Order: wire.BackupOrder{Step: b.Order.Step + 1}, Restore: b.Restore}
 }
 
 func (m *Machine) takeBackup() {
@@ -157,9 +149,6 @@ func (m *Machine) takeBackup() {
 	}
 	b.Kept = append(b.Kept, wire.Backup{Time: max(at, b.Prune+1)})
 	b.order(func(o *wire.BackupOrder) { o.Take = b.Kept[len(b.Kept)-1].Time })
-	if b.Target.IsContinuous() {
-		b.Order.Increments = b.Order.Take
-	}
 }
 
 // advanceBackups keeps to the schedule and the retention.
@@ -174,7 +163,7 @@ func (m *Machine) advanceBackups() {
 			b.Prune = max(b.Prune, kept.Time)
 		}
 	}
-	due := len(b.Kept) == 0 || len(b.Kept) < maxKept && (m.time >= b.Kept[len(b.Kept)-1].Time.Add(b.Target.Every()) || m.mendsGap())
+	due := len(b.Kept) == 0 || len(b.Kept) < maxKept && m.time >= b.Kept[len(b.Kept)-1].Time.Add(b.Target.Every())
 	switch {
 	case b.Order.Take != 0 && b.Order.Take <= b.Prune:
 		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
@@ -203,16 +192,16 @@ func (m *Machine) parts() (parts []wire.Part) {
 // Task returns the work at the target that the state waits for, or nil.
 func (m *Machine) Task() *wire.Task {
 	b := &m.backups
-	e := &wire.Task{Target: b.Target, Stream: b.Stream, Identity: b.Order.Identity, ReceiptKeys: m.signing.Public}
+	e := &wire.Task{Target: b.Target, Stream: b.Stream, Identity: b.Order.Identity}
 	switch {
 	case m.restoring():
 		return m.restoreTask()
 	case b.State == "":
 		return nil
 	case b.State == wire.TargetSetting:
-		e.Kind, e.Floor = wire.OwnTask, m.floors.Store.Version
+		e.Kind = wire.OwnTask
 	case b.Adopting:
-		e.Kind, e.Identity = wire.AdoptTask, wire.TargetIdentity{Encrypted: e.Identity.Encrypted}
+		e.Kind, e.Identity = wire.AdoptTask, wire.TargetIdentity{}
 	case b.State == wire.TargetStopping:
 		if !floor.Everywhere(m.shards, b.obeyed) { // one may still be writing its part
 			return nil
@@ -240,7 +229,7 @@ func (m *Machine) Pulse() *wire.Task {
 		return nil
 	}
 	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
-	e.Identity, e.ReceiptKeys = b.Order.Identity, m.signing.Public
+	e.Identity = b.Order.Identity
 	if r := b.Restore; r != nil && r.Stream == b.Stream {
 		e.Base = r.Backup
 	}
@@ -257,7 +246,7 @@ func (m *Machine) TaskNews(r *wire.TaskResult) bool {
 		return false
 	}
 	if r.Task.Kind == wire.PulseTask {
-		return r.Problem != b.Silence || m.sendsKey(*r) || cmp.Or(r.Key, b.Key) != b.Key
+		return r.Problem != b.Silence
 	}
 	return r.Problem == "" || r.Problem != b.Problem
 }
@@ -269,7 +258,7 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 	defer m.saveBackups()
 	b := &m.backups
 	if r.Task.Kind == wire.PulseTask {
-		b.Silence, b.Key = r.Problem, cmp.Or(r.Key, b.Key)
+		b.Silence = r.Problem
 		return
 	}
 	switch b.Problem = r.Problem; {
@@ -282,7 +271,6 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 	case r.Problem != "":
 	case r.Task.Kind == wire.OwnTask:
 		b.State = wire.TargetActive
-		b.learnKey(r.Key)
 		b.order(func(o *wire.BackupOrder) { o.Stream = wire.Stream{Location: b.Target.Location, ID: b.Stream} })
 	case r.Task.Kind == wire.AdoptTask:
 		m.adopted(r.Identity)
@@ -300,7 +288,7 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 
 func (m *Machine) backupsStatus() *wire.Backups {
 	b := &m.backups
-	status := &wire.Backups{State: cmp.Or(b.State, wire.NoTarget), Kept: append([]wire.Backup{}, b.Kept...), WaitingFor: []string{}, Adopting: b.Adopting, Key: b.Key}
+	status := &wire.Backups{State: cmp.Or(b.State, wire.NoTarget), Kept: append([]wire.Backup{}, b.Kept...), WaitingFor: []string{}, Adopting: b.Adopting}
 	if b.State != "" {
 		status.Target = new(b.Target)
 	}
@@ -312,9 +300,6 @@ func (m *Machine) backupsStatus() *wire.Backups {
 		if kept := &status.Kept[i]; kept.Time <= b.Prune || b.State == wire.TargetStopping {
 			kept.Complete = false // it is being deleted
 		}
-	}
-	if newest := m.NewestBackup(); newest != 0 {
-		status.RestorableUntil, status.Gap = &newest, m.hasGap()
 	}
 	if b.Restore != nil {
 		m.describeRestore(status)

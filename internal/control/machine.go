@@ -38,7 +38,6 @@ type Machine struct {
 	backups    backups
 	marks      wire.MarksOrder
 	keys       wire.Keys
-	signing    signing
 	trail      []wire.AuditEntry // oldest first
 	calls      []remembered
 	verdicts   verdicts // not stored
@@ -91,7 +90,6 @@ func (m *Machine) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, 
 		m.tick()
 	}
 	m.advance()
-	m.advanceSigning(&cmd)
 	m.publish()
 	return replies, m.checkBinary()
 }
@@ -169,7 +167,7 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.answerMembers(call)
 	case wire.SplitShard:
 		return m.split(call.At)
-	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.AdoptTarget, wire.StopBackups, wire.RestoreBackup, wire.VouchForLostCluster:
+	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.AdoptTarget, wire.StopBackups, wire.RestoreBackup:
 		return m.answerBackups(call)
 	case wire.CreateKey, wire.RevokeKey, wire.GetKey, wire.ListKeys:
 		return m.answerKeys(call)
@@ -205,7 +203,7 @@ func (m *Machine) advance() {
 func (m *Machine) publish() {
 	next := m.draftView()
 	if old := m.view; old != nil {
-		if old.Map == next.Map && old.SigningKey == next.SigningKey && sameOrders(&old.Orders, &next.Orders) {
+		if old.Map == next.Map && sameOrders(&old.Orders, &next.Orders) {
 			return
 		}
 		next.Version = old.Version
@@ -216,7 +214,7 @@ func (m *Machine) publish() {
 }
 
 func (m *Machine) draftView() *wire.View {
-	view := &wire.View{Map: m.cluster, SigningKey: m.signing.inUse(), Orders: wire.Orders{
+	view := &wire.View{Map: m.cluster, Orders: wire.Orders{
 		Fences:   memory.Versions{App: m.floors.App.Fence(), Store: m.floors.Store.Fence()},
 		Keys:     m.keys.Revision,
 		Policies: m.policies.Ordered,

@@ -37,7 +37,7 @@ func (m *Machine) restoring() bool { return m.backups.Restore != nil && m.backup
 func (m *Machine) startRestore(call *wire.BackupCall) *memory.Error {
 	b := &m.backups
 	if r := b.Restore; r != nil && r.State != wire.RestoreRefused {
-		if r.Location == call.Location && r.Rehearsal == call.Rehearsal && (call.Until == 0 || call.Until == r.Until) && (call.Time == 0 || call.Time == r.Backup) {
+		if r.Location == call.Location && r.Rehearsal == call.Rehearsal && (call.Time == 0 || call.Time == r.Backup) {
 			return nil
 		}
 		return memory.Errorf(memory.Conflict, "this cluster is %s from %s; restore into a new one", r.State, r.Location)
@@ -46,11 +46,8 @@ func (m *Machine) startRestore(call *wire.BackupCall) *memory.Error {
 		m.floors.App.Raise != nil || m.floors.Store.Raise != nil {
 		return memory.Errorf(memory.Conflict, "this cluster has had a backup target, a migration or a policy, or is raising a floor; restore into a new one")
 	}
-	if call.Until < 0 || call.Until > m.time.Add(wire.ClockSlack) {
-		return invalid("until must be a time that has passed; leave it out to restore the last writes")
-	}
 	b.Problem, b.Restore = "", &restore{Stream: m.newStream(), RestoreStatus: wire.RestoreStatus{
-		State: wire.RestoreClosing, Location: call.Location, Backup: call.Time, Until: call.Until, Rehearsal: call.Rehearsal, StartedAt: m.time,
+		State: wire.RestoreClosing, Location: call.Location, Backup: call.Time, Rehearsal: call.Rehearsal, StartedAt: m.time,
 	}}
 	b.order(func(o *wire.BackupOrder) { o.Closed = true })
 	return nil
@@ -107,7 +104,7 @@ func (b *backups) refuseRestore(why string) {
 func (m *Machine) restoreTask() *wire.Task {
 	switch b, r := &m.backups, m.backups.Restore; {
 	case r.State == wire.RestoreChecking:
-		e := &wire.Task{Kind: wire.PlanTask, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup, Until: r.Until, Rehearsal: r.Rehearsal}
+		e := &wire.Task{Kind: wire.PlanTask, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup, Rehearsal: r.Rehearsal}
 		switch e.Floor = m.floors.Store.Version; {
 		case r.Rehearsal:
 		case e.Floor < memory.StrictVersion:
@@ -122,7 +119,7 @@ func (m *Machine) restoreTask() *wire.Task {
 		plan := b.Order.Restore
 		return &wire.Task{
 			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0,
-			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered, ReceiptKeys: m.signing.Public, Identity: b.Order.Identity,
+			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered,
 		}
 	}
 	return nil
@@ -146,13 +143,11 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 		b.refuseRestore(fmt.Sprintf("the backup's cluster had a store floor of %d; upgrade every node first", plan.Fences.Store))
 	default:
 		r, plan := b.Restore, m.SealPlan(plan)
-		r.State, r.Backup, r.Rows, r.Extent = wire.RestoreLoading, plan.Backup, plan.Rows, plan.Extent
+		r.State, r.Backup, r.Rows = wire.RestoreLoading, plan.Backup, plan.Rows
 		m.inherit(plan)
-		m.inheritKeys(plan.ReceiptKeys)
 		b.order(func(o *wire.BackupOrder) { o.Restore = plan })
 		if !r.Rehearsal {
 			b.Kept, b.Order.Stream = result.Kept, wire.Stream{Location: r.Location, ID: r.Stream}
-			b.learnKey(result.Key)
 		}
 	}
 }

@@ -27,12 +27,6 @@ func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
 	if call.Verb == wire.AdoptTarget {
 		return call, m.checkAdoption()
 	}
-	if call.Verb == wire.VouchForLostCluster {
-		return call, m.checkVouching()
-	}
-	if err := m.checkIncrements(call.Backup); err != nil {
-		return nil, err
-	}
 	if err := m.CheckNames(call); err != nil || call.Migration == nil || !m.seals() {
 		return call, err
 	}

@@ -21,8 +21,6 @@ func (m *Machine) status() *wire.Status {
 		Migrations: []wire.MigrationStatus{},
 		Policies:   []wire.PolicyStatus{},
 		Deleting:   m.deleting(),
-
-		ReceiptKeys: m.signing.Public,
 	}
 	for _, fleet := range memory.Fleets {
 		if f := m.floors.Of(fleet); f.Raise != nil {

@@ -50,7 +50,6 @@ func Load(r kv.Reader, binary memory.Version) (*Machine, error) {
 	each(l, layout.APIKeys(), func(k *wire.Key) { m.keys.Live = append(m.keys.Live, *k) })
 	each(l, layout.ControlKeysRevision.Span(), func(revision *uint64) { m.keys.Revision = *revision })
 	each(l, layout.ControlAudit.Span(), func(e *wire.AuditEntry) { m.trail = append(m.trail, *e) })
-	each(l, layout.ControlSigning.Span(), func(s *signing) { m.signing = *s })
 	m.view = m.draftView()
 	each(l, layout.ControlViewVersion.Span(), func(version *uint64) { m.view.Version = *version })
 	if l.err != nil {

@@ -64,7 +64,6 @@ func (g *group) takeProposal(term, id uint64) (p proposal, ours bool) {
 	}
 	p, g.proposals[0] = g.proposals[0], proposal{}
 	g.proposals = g.proposals[1:]
-	g.node.round.InHand--
 	return p, true
 }
 

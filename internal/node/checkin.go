@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -61,9 +60,6 @@ func (n *Node) checkInIfDue(now time.Duration) {
 		report.Slow, report.Behind = n.health.slowPart(now), n.shardsBehind(now)
 		report.Recovering = now < n.health.backBy
 	}
-	if view := n.view.Load(); n.speaksPlain(to) || view != nil && view.Orders.Fences.Store >= memory.PlainVersion {
-		report.BackupKeys = n.cfg.BackupKeys.IDs() // also to a new leader that has yet to send any mail
-	}
 	bare := report
 	bare.Leads = slices.Clone(report.Leads)
 	for i := range bare.Leads {
@@ -71,7 +67,6 @@ func (n *Node) checkInIfDue(now time.Duration) {
 		lead.Index, lead.Migration.Counts, lead.Migration.Covered = 0, wire.Counts{}, wire.Covered{}
 	}
 	if to != c.reportedTo || now-c.reportedAt >= reportEvery || !reflect.DeepEqual(bare, c.reported) {
-		report.Covered = n.keeper.Coverage(now)
 		in.Report = wire.JSON(report)
 		c.reported, c.reportedTo, c.reportedAt = bare, to, now
 	} else if gap < every && !searching {

@@ -24,9 +24,6 @@ const (
 	maxChunkBytes = 256 << 10
 	resendAfter   = 500 * time.Millisecond
 	maxIncoming   = 2 // long ones, for the whole node
-	// A replica that has lost the earlier chunks, as by a restart, acknowledges none, so that its leader
-	// begins anew at once. One of version 4 takes that for a late acknowledgement, and waits until it gives up.
-	noChunk = 0
 )
 
 type outgoing struct {
@@ -91,12 +88,12 @@ func (n *Node) readPairs(last []byte, r kv.Reader, spans []kv.Span) ([]byte, []k
 
 func (g *group) chunkTaken(from wire.NodeID, ack *wire.Chunk, now time.Duration) {
 	i := slices.IndexFunc(g.snapshots.outgoing, func(out *outgoing) bool {
-		return out.to == from && out.chunk.Transfer == ack.Transfer && (out.chunk.Seq == ack.Seq || ack.Seq == noChunk) && !out.taken
+		return out.to == from && out.chunk.Transfer == ack.Transfer && out.chunk.Seq == ack.Seq && !out.taken
 	})
 	if i < 0 {
 		return
 	}
-	if out := g.snapshots.outgoing[i]; out.chunk.Message == nil && ack.Seq != noChunk {
+	if out := g.snapshots.outgoing[i]; out.chunk.Message == nil {
 		out.taken, out.takenAt = true, now
 		g.node.copyStep(g.replica.Joining(from), func(now time.Duration) {
 			if slices.Contains(g.snapshots.outgoing, out) {
@@ -105,7 +102,7 @@ func (g *group) chunkTaken(from wire.NodeID, ack *wire.Chunk, now time.Duration)
 		})
 	} else {
 		g.endChunks(func(other *outgoing) bool { return other == out })
-		g.replica.SnapshotSent(from, ack.Seq != noChunk)
+		g.replica.SnapshotSent(from, true)
 	}
 }
 
@@ -160,11 +157,7 @@ func (g *group) takeChunk(from wire.NodeID, chunk *wire.Chunk, now time.Duration
 		return
 	}
 	if in == nil || in.transfer != chunk.Transfer {
-		if chunk.Seq != 1 {
-			g.Send(from, wire.ChunkAckTopic, &wire.Chunk{Transfer: chunk.Transfer, Seq: noChunk})
-			return
-		}
-		if in != nil && in.whole || chunk.Message == nil && g.othersIncoming() >= maxIncoming {
+		if chunk.Seq != 1 || in != nil && in.whole || chunk.Message == nil && g.othersIncoming() >= maxIncoming {
 			return
 		}
 		g.dropIncoming()

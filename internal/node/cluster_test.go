@@ -238,8 +238,6 @@ func (c *cluster) after(d time.Duration, f func()) {
 	c.delayed = slices.Insert(c.delayed, i, delay{c.now + d, f})
 }
 
-func (m *member) Compute(f func()) { m.Go(f) }
-
 func (m *member) Go(f func()) {
 	if delays := m.nextWorkTakes; delays > 0 {
 		m.nextWorkTakes = 0

@@ -16,8 +16,7 @@ import (
 // schedule has a group log its proposals in this turn, or at the end of the round.
 func (g *group) schedule(p write.Proposer, now time.Duration) {
 	n := g.node
-	n.round.InHand++
-	if g.mayWait(p, now) && n.round.Join(n.syncer.Busy(), now) {
+	if g.endsTurn(p, now) && n.round.Join(n.syncer.Busy(), now) {
 		g.replica.Defer()
 		n.inRound = append(n.inRound, g)
 		return
@@ -26,7 +25,7 @@ func (g *group) schedule(p write.Proposer, now time.Duration) {
 	n.endRound(now)
 }
 
-func (g *group) mayWait(p write.Proposer, now time.Duration) bool {
+func (g *group) endsTurn(p write.Proposer, now time.Duration) bool {
 	const looksBack = 16
 	n := g.node
 	w, ok := p.(*write.Write)
@@ -40,7 +39,7 @@ func (g *group) mayWait(p write.Proposer, now time.Duration) bool {
 		other, ok := earlier.write.(*write.Write)
 		return ok && other != w && other.Place == w.Place
 	})
-	return (n.round.EndsTurn(w.Owner, overlaps, now) || n.round.Crowded()) && !w.Erases() && now-w.Arrived < rounds.Length
+	return n.round.EndsTurn(w.Owner, overlaps, now) && !w.Erases() && now-w.Arrived < rounds.Length
 }
 
 func (n *Node) endRound(now time.Duration) {

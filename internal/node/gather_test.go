@@ -82,20 +82,3 @@ func TestAWriteThatEndsARoundDoesNotWaitForTheNext(t *testing.T) {
 		t.Fatalf("answered: the write %v, the round that it ended %v", urgent.Settled, waits.Settled)
 	}
 }
-
-func TestALoopOfPutsWaitsForARoundOnlyBehindACrowd(t *testing.T) {
-	const length, syncTakes = 100 * time.Millisecond, 800 * time.Microsecond
-	c := newRoomyCluster(t)
-	for _, m := range c.members {
-		m.syncTakes = syncTakes
-	}
-	mails := 0
-	c.severed = func(_, _ wire.NodeID) bool { mails++; return false }
-	puts, longest, _ := c.offerPuts(length, func(int) int { return 10 })
-	if mails > puts/2 || longest > rounds.Length+3*syncTakes {
-		t.Errorf("%d puts took %d mails, and one took %v", puts, mails, longest)
-	}
-	if _, longest, _ = c.offerPuts(length, func(unanswered int) int { return 40 - unanswered }); longest > 3*syncTakes {
-		t.Errorf("once the crowd has gone, a put of 40 callers takes %v", longest)
-	}
-}

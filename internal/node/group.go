@@ -172,7 +172,6 @@ func (g *group) noteTerm(now time.Duration) {
 	}
 	abandoned := g.proposals
 	g.term, g.proposals = term, nil
-	g.node.round.InHand -= len(abandoned)
 	for _, p := range abandoned {
 		p.end(nil)
 	}

@@ -84,10 +84,10 @@ func (m *member) refusalOf(frame []byte) *memory.Error {
 }
 
 // expectOnlyNewPutsRefused is for a leader without room. The earlier request has put "k".
-func (m *member) expectOnlyNewPutsRefused(earlier []byte) {
+func (m *member) expectOnlyNewPutsRefused(earlier []byte, cause string) {
 	m.Helper()
-	if err := m.refusalOf(m.request(put("new", time.Hour))); err == nil || err.Code != memory.Overloaded && err.Code != wire.RateLimited || !strings.Contains(err.Message, "disks") {
-		m.Fatalf("a put gets %v, want it refused for the disks", err)
+	if err := m.refusalOf(m.request(put("new", time.Hour))); err == nil || err.Code != memory.Overloaded && err.Code != wire.RateLimited || !strings.Contains(err.Message, cause) {
+		m.Fatalf("a put gets %v, want it refused for %q", err, cause)
 	}
 	for what, frame := range map[string][]byte{"a repeat": earlier, "a touch": m.request(wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Hour}})} {
 		m.submit(frame)

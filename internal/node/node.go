@@ -16,13 +16,11 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/backup/vault"
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/clock"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
-	"github.com/lanternway/lethe/internal/control/attest"
 	"github.com/lanternway/lethe/internal/node/apply"
 	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/node/durable"
@@ -74,13 +72,10 @@ type Config struct {
 	Observer    Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
-	BackupKeys vault.Keys // the one that the target should have comes first
 	// CPU returns the processor time that the node has used. Without it, the node gathers no leaders.
 	CPU func() time.Duration
 	// CoreWait may be nil. It returns how long the node's threads have had to wait for a core, on average since its last call.
 	CoreWait func() time.Duration
-	// DiskWaits may be nil. It returns how many reads the kernel's cache could not answer.
-	DiskWaits func() int64
 	durable.Clues
 }
 
@@ -93,8 +88,6 @@ type Host interface {
 	// Wall reads the machine's clock, which may be anything.
 	Wall() memory.Time
 	Random(b []byte)
-	// Compute is Go for work that needs no disk, and so ends even while that hangs.
-	Compute(f func())
 	// Send never blocks, and may drop the frame.
 	Send(to wire.NodeID, address string, frame []byte)
 	// SendExpress is Send on a connection that carries no bulk.
@@ -124,7 +117,6 @@ type Node struct {
 	// What reads use, off the loop.
 	view      atomic.Pointer[wire.View]
 	keyring   atomic.Pointer[access.Keyring]
-	signer    atomic.Pointer[attest.Signer] // nil until the cluster signs proofs
 	shards    atomic.Pointer[map[wire.GroupID]*shardGroup]
 	cluster   atomic.Uint64 // from the view's map; zero before the first
 	tick      atomic.Uint64 // lease time, as last heard
@@ -190,7 +182,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	n.loop = sched.New(host, n.run)
 	n.hosting.Cores = cfg.Cores
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
-	n.appliers = apply.Pool{Loop: n.loop, Store: store, LongRun: cmp.Or(cfg.LongRun, apply.LongRun), Jobs: max(cfg.Cores, 2), AlwaysLooks: cfg.AlwaysLooks, DiskWaits: cfg.DiskWaits}
+	n.appliers = apply.Pool{Loop: n.loop, Store: store, LongRun: cmp.Or(cfg.LongRun, apply.LongRun), Jobs: max(cfg.Cores, 2), AlwaysLooks: cfg.AlwaysLooks}
 	n.writes = write.Server{Loop: n.loop, Clock: &n.clock, Store: store, Reads: n.reads}
 	n.openGates()
 	n.pacer = admit.NewPacer()

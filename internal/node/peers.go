@@ -132,8 +132,6 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(r *wire.RelayedPurge) { n.keeper.TakeRelayedPurge(from, letter.Group, r, now) })
 	case wire.PurgeClaimTopic:
 		decoded(letter, func(claim *wire.PurgeClaim) { n.keeper.PurgeClaimed(from, letter.Group, claim, now) })
-	case wire.LackTopic:
-		decoded(letter, func(lack *wire.Lack) { n.keeper.TakeLack(from, letter.Group, lack) })
 	case wire.BarredTopic:
 		n.stop(ErrDeclaredLost)
 	default:

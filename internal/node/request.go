@@ -145,10 +145,6 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 }
 
 func (req *request) answer(resp *wire.Response) {
-	if resp.Statement != nil {
-		req.answerSigned(resp)
-		return
-	}
 	resp.Now, resp.Validity = req.Present, req.validityFromSend(resp.Validity)
 	resp.Timed, resp.Waited = req.Timeout > 0, req.queued
 	if resp.OwnerErasedAt != 0 {

@@ -82,7 +82,6 @@ func (s *shardGroup) adopt(next *shard.State, commit func() error) error {
 func (s *shardGroup) adopted(next *shard.State) {
 	s.state = next
 	s.evidence.Adopted(next)
-	s.upkeep.Adopted(next)
 }
 
 func (s *shardGroup) snapshot() kv.Snapshot {

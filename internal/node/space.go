@@ -86,7 +86,7 @@ func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
 	sp.free, sp.spare, sp.measuring = free, spare, false
 	n.store.SetTight(sp.full())
 	n.store.SetRekeying(slices.ContainsFunc(n.groups, (*group).movesRows))
-	if n.reviewLoan(now); spare < ampleBytes { // it may be full only once the others have room again
+	if n.reviewLoan(now); sp.full() {
 		n.noteNeed(now)
 	}
 	if n.noteSpare(n.cfg.ID, sp.report(now), now); spare >= ampleBytes {

@@ -39,7 +39,7 @@ func TestPutsAreRefusedOnlyWhileAMajorityLacksSpace(t *testing.T) {
 		}
 
 		c.setFree(nearlyFull, second)
-		leader.expectOnlyNewPutsRefused(earlier)
+		leader.expectOnlyNewPutsRefused(earlier, "disks")
 		c.expect("k", 1)
 		c.do(wire.Op{Kind: wire.EraseKey, Key: "k"})
 		if c.expect("k", 0); first.vitals().SpareBytes != 0 || c.members[roomy].vitals().SpareBytes == 0 {
@@ -72,7 +72,7 @@ func TestAFullDiskBesideADeadNodeRefusesPuts(t *testing.T) {
 	leader.exchange(earlier)
 	c.members[2].kill()
 	c.setFree(nearlyFull, c.members[1])
-	leader.expectOnlyNewPutsRefused(earlier)
+	leader.expectOnlyNewPutsRefused(earlier, "disks")
 }
 
 // The last may be about to free as much as the others have, and would not survive their refill.
@@ -82,27 +82,8 @@ func TestReplicasThatFilledTogetherWaitAWhileForTheLast(t *testing.T) {
 	leader.exchange(earlier)
 	c.setFree(nearlyFull, c.members...)
 	c.setFree(endless, c.members[:2]...)
-	leader.expectOnlyNewPutsRefused(earlier)
+	leader.expectOnlyNewPutsRefused(earlier, "disks")
 	c.do(put("new", time.Hour))
-}
-
-// Their refill takes its last room within a moment, and by then it is the only one that is full.
-func TestAReplicaThatFillsJustAfterTheOthersIsWaitedForToo(t *testing.T) {
-	const littleToSpare = 100 << 20
-	for last := range 3 {
-		c := newCurrentCluster(t, 3, nil)
-		leader, earlier := c.awaitLead(), c.request(put("k", time.Hour))
-		leader.exchange(earlier)
-		others := slices.Delete(slices.Clone(c.members), last, last+1)
-		c.setFree(littleToSpare, c.members[last])
-		c.setFree(nearlyFull, others...)
-		c.setFree(endless, others...)
-		if err := leader.refusalOf(c.request(put("other", time.Hour))); err != nil {
-			t.Fatalf("with no node full, a put gets %v", err)
-		}
-		c.setFree(nearlyFull, c.members[last])
-		leader.expectOnlyNewPutsRefused(earlier)
-	}
 }
 
 func TestABurstOfPutsCannotOutrunTheNewsOfAFullDisk(t *testing.T) {

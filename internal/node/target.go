@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/backup/vault"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -21,7 +20,6 @@ func (n *Node) atTarget(location string, known wire.TargetIdentity, work func(ba
 	n.host.Go(func() {
 		b, err := n.cfg.OpenTarget(location)
 		if err == nil {
-			b = vault.Wrap(b, n.cfg.BackupKeys, n.host.Random)
 			err = backup.CheckIdentity(b, known)
 		}
 		if err == nil {

@@ -85,7 +85,6 @@ func (n *Node) useView(view *wire.View) error {
 		return err
 	}
 	n.keyring.Store(n.keyring.Load().With(view.Keys))
-	n.useSigningKey(view)
 	n.view.Store(view)
 	n.cluster.Store(view.Map.Cluster())
 	for _, member := range view.Map.Members {

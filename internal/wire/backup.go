@@ -14,9 +14,7 @@ const (
 	TakeBackup    Verb = "backups/take"    // joins the one under way, if there is one
 	AdoptTarget   Verb = "backups/adopt"   // takes the directory that is now at the location; needs store floor 5
 	StopBackups   Verb = "backups/stop"    // Backup.TargetLost
-	RestoreBackup Verb = "backups/restore" // Backup.Location, Backup.Time, Backup.Until, Backup.Rehearsal
-	// VouchForLostCluster says that the disks of the cluster which this one was restored from are gone. It needs store floor 5.
-	VouchForLostCluster Verb = "backups/declare-destroyed"
+	RestoreBackup Verb = "backups/restore" // Backup.Location, Backup.Time, Backup.Rehearsal
 )
 
 // Unconfirmed answers a write that has applied, and whose evidence has yet to
@@ -28,7 +26,6 @@ type BackupCall struct {
 	Target
 	TargetLost bool        `json:"target_lost,omitempty"`
 	Time       memory.Time `json:"backup,omitzero"` // zero: the newest
-	Until      memory.Time `json:"until,omitzero"`  // zero: the last write, or none after a backup that is named
 	Rehearsal  bool        `json:"rehearsal,omitempty"`
 }
 
@@ -38,8 +35,6 @@ type Target struct {
 	Location         string `json:"location"`
 	EverySeconds     int64  `json:"every_seconds"`
 	RetentionSeconds int64  `json:"retention_seconds"`
-	// Continuous has it get every write too. Nil stays as it is, which for a new target is on.
-	Continuous *bool `json:"continuous,omitzero"`
 }
 
 // The defaults of a Target.
@@ -73,10 +68,6 @@ type BackupOrder struct {
 	// Identity is the target's, from store floor 5.
 	Identity  TargetIdentity `json:"identity,omitzero"`
 	Adoptions uint64         `json:"adoptions,omitzero"` // by the operator, each of a target that may lack evidence
-	// LostDestroyed is when an operator vouched for the lost cluster, or zero.
-	LostDestroyed memory.Time `json:"lost_destroyed,omitzero"`
-	// Increments names the backup that writes are sent to: the last that has begun, if the target is continuous.
-	Increments memory.Time `json:"increments,omitzero"`
 }
 
 // Keeping is what a receipt needs to know of the backups at the target.
@@ -104,8 +95,6 @@ type Rules struct {
 	Renames  []Rename        `json:"renames,omitempty"`
 	Terms    PolicyTerms     `json:"policy_terms,omitempty"` // only in a plan, and in a backup of a restored cluster
 	Marks    Marks           `json:"marks,omitempty"`        // only in a plan and in a backup
-	// LedgerDropped, likewise, is the last erase that has passed the ledger's retention.
-	LedgerDropped ErasureID `json:"ledger_dropped,omitzero"`
 }
 
 // A RestorePlan is a backup whose evidence is complete, and the rules that its
@@ -121,11 +110,6 @@ type RestorePlan struct {
 	Rules
 	Waiting []Policy `json:"waiting,omitempty"` // set as of the last pulse, and logged by no shard
 	Marked  bool     `json:"marked,omitzero"`   // the Marks cover every import, as the backup is from store floor 5 or later
-
-	ReceiptKeys ReceiptKeys `json:"receipt_keys,omitzero"`
-
-	Reach []Reach `json:"reach,omitempty"` // of the ranges that have increments
-	Extent
 }
 
 // Allows reports whether the lost cluster's floor had reached a policy.
@@ -145,8 +129,6 @@ type BackupProgress struct {
 	Loaded  bool   `json:"loaded,omitempty"` // it holds all that the restore has for it
 	Tally   Tally  `json:"tally,omitzero"`
 	Problem string `json:"problem,omitempty"` // why its last try at either failed
-	// Base is the first backup from which its increments have no gap, or zero.
-	Base memory.Time `json:"base,omitzero"`
 }
 
 // A Part is one snapshot of one shard, within a backup.
@@ -181,8 +163,6 @@ type Task struct {
 	After  uint64      `json:"after,omitempty"` // Own: the stream that must be the last, or zero for an unused target
 	Backup memory.Time `json:"backup,omitzero"` // Seal and Plan: this one; Prune: this one and all before it
 
-	ReceiptKeys ReceiptKeys `json:"receipt_keys,omitzero"` // Own, Pulse and Seal
-
 	Waiting []Policy       `json:"-"` // Own and Pulse: the policies that wait for a floor
 	Ordered Policies       `json:"-"` // Own and Pulse: the others
 	Floor   memory.Version `json:"-"` // Plan: this cluster's store floor
@@ -190,15 +170,13 @@ type Task struct {
 	Places  memory.Hasher  `json:"-"` // Seal
 	Since   memory.Time    `json:"-"` // Listen: a pulse after this shows a cluster alive
 	Base    memory.Time    `json:"-"` // Own and Pulse: the backup that has been restored, if any
-	Until   memory.Time    `json:"-"` // Plan: as in a BackupCall
 
 	Identity TargetIdentity `json:"-"` // that the target must not contradict
-	Key      string         `json:"-"` // Own and Pulse: the id of the key that the target is to have, if any
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim
 	Unused    bool  `json:"-"` // Vacate: no shard was ever told of the target
-	Obstacle  error `json:"-"` // Own, Plan and Vacate: why it must not succeed
+	Obstacle  error `json:"-"` // Plan and Vacate: why it must not succeed
 }
 
 // TaskKind says what a Task does.
@@ -225,7 +203,6 @@ type TaskResult struct {
 	Kept    []Backup     `json:"kept,omitempty"` // with a Plan: the backups at the target
 
 	Identity TargetIdentity `json:"identity,omitzero"` // of an Adopt
-	Key      string         `json:"key,omitempty"`     // the id of an encrypted target's
 }
 
 // Backups is the state of a cluster's backups, and the JSON of the admin API.
@@ -237,12 +214,6 @@ type Backups struct {
 	Restore    *RestoreStatus `json:"restore"` // the latest
 	WaitingFor []string       `json:"waiting_for"`
 	Adopting   bool           `json:"adopting,omitzero"` // an AdoptTarget has yet to reach the target
-	Key        string         `json:"key,omitempty"`     // the id of the one key that an encrypted target needs
-	Keys       []BackupKey    `json:"keys,omitempty"`    // only in the reply to GetBackups
-	// A restore would have every write that was acknowledged before RestorableUntil. It is nil without a complete backup.
-	RestorableUntil *memory.Time `json:"restorable_until"`
-	// Gap says that a continuous target has missed writes, which only the next backup brings it.
-	Gap bool `json:"gap"`
 }
 
 // TargetState says whether a cluster has a backup target.
@@ -280,9 +251,7 @@ type RestoreStatus struct {
 	Backup    memory.Time  `json:"backup,omitzero"`
 	Rehearsal bool         `json:"rehearsal"`
 	StartedAt memory.Time  `json:"started_at"`
-	Rows      uint64       `json:"rows"`           // in the backup
-	Until     memory.Time  `json:"until,omitzero"` // as it was asked for
-	Extent
+	Rows      uint64       `json:"rows"` // in the backup
 	Tally
 	Refusal *string `json:"refusal"`
 }

@@ -21,11 +21,11 @@ func (r *Request) Check() *memory.Error {
 	}
 	for i := range r.Ops {
 		op := &r.Ops[i]
-		if err := cmp.Or(op.check(r.Owner), op.checkTerms(), op.checkClosing()); err != nil {
+		if err := op.check(r.Owner); err != nil {
 			return InOp(err, i, len(r.Ops))
 		}
 		switch op.Kind {
-		case EraseNamespace, EraseOwner, ReopenOwner, ListOwners, ListErasures, Locate, GetPurge, GetTraces, Recall, ListRevisions, GetStats:
+		case EraseNamespace, EraseOwner, ListOwners, Locate, GetPurge, GetTraces, Recall, ListRevisions:
 			if len(r.Ops) > 1 {
 				return memory.Errorf(memory.InvalidRequest, "operation %d must be sent alone; a batch erases only keys", i+1)
 			}
@@ -69,7 +69,7 @@ func (op *Op) check(owner string) *memory.Error {
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.checkQuery())
 	case ListNamespaces:
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Prefix.Check(), op.Suffix.Check())
-	case ListOwners, ListErasures:
+	case ListOwners:
 		return op.checkScan()
 	case Locate, GetPurge, GetTraces:
 		return nil
@@ -78,7 +78,7 @@ func (op *Op) check(owner string) *memory.Error {
 			return memory.Errorf(memory.InvalidRequest, `namespace is missing or empty; to erase everything, use scope "owner"`)
 		}
 		return op.checkScope(owner)
-	case EraseOwner, ReopenOwner, Recall, ListRevisions, GetStats:
+	case EraseOwner, Recall, ListRevisions:
 		return op.checkScope(owner)
 	}
 	return memory.Errorf(memory.InvalidRequest, "unknown operation %d", op.Kind)

@@ -29,7 +29,7 @@ func checkAccepted(t *testing.T, r *wire.Request) {
 func TestCheckAcceptsEveryKind(t *testing.T) {
 	for kind, op := range validOps() {
 		r := request(op)
-		if kind == wire.ListOwners || kind == wire.ListErasures || kind == wire.Locate || kind == wire.GetPurge {
+		if kind == wire.ListOwners || kind == wire.Locate || kind == wire.GetPurge {
 			r.Owner = ""
 		}
 		if err := r.Check(); err != nil {

@@ -30,13 +30,12 @@ func validOps() map[wire.OpKind]wire.Op {
 		wire.Search:         {Namespace: notes, Query: "q", Embedding: embedding, Limit: wire.MaxLimit, Offset: wire.MaxOffset},
 		wire.ListNamespaces: {Prefix: notes, Suffix: memory.NewNamespace("*"), MaxDepth: 2, Limit: 1, Offset: 3},
 		wire.ListOwners:     {Cursor: []byte{2}, Limit: 5},
-		wire.ListErasures:   {Cursor: []byte{2}, Limit: 5, ErasedAt: 9, Row: wire.RowRef{Place: memory.Hash{1}}},
 		wire.Locate:         {Row: wire.RowRef{Place: memory.Hash{1, 15: 2}, Revision: 3}},
 		wire.ListRevisions:  {Namespace: notes, Row: wire.RowRef{Revision: 3}},
 		wire.GetPurge:       {ErasedAt: 9, Row: wire.RowRef{Place: memory.Hash{1}}},
 		wire.Put:            {Namespace: notes, Key: "k", Value: []byte(`1`), Embedding: embedding, Unindexed: true, Lifetime: aDay, IfRevision: new(uint64), IfEpoch: new(uint64(4))},
 		wire.Touch:          {Key: "k", Lifetime: memory.Lifetime{Deadline: memory.UntilErased}, IfEpoch: new(uint64)},
-		wire.EraseKey:       {Namespace: notes, Key: "k", Reference: "r"},
+		wire.EraseKey:       {Namespace: notes, Key: "k"},
 		wire.EraseNamespace: {Namespace: notes},
 		wire.EraseOwner:     {},
 	}
@@ -122,7 +121,7 @@ func TestDecoderRefusesWhatNoClientSends(t *testing.T) {
 		"the longest batch": {gets[1:], true},
 		"a longer batch":    {gets, false},
 		"no kind":           {[]wire.Op{{}}, false},
-		"an unknown kind":   {[]wire.Op{{Kind: wire.GetStats + 1}}, false},
+		"an unknown kind":   {[]wire.Op{{Kind: wire.ListRevisions + 1}}, false},
 	} {
 		if err := codec.Decode(codec.Append(nil, request(c.ops...)), new(wire.Request)); (err == nil) != c.ok {
 			t.Errorf("%s: got %v", title, err)

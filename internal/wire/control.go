@@ -12,8 +12,6 @@ type Command struct {
 	Upheld  []Binding    `json:"upheld,omitempty"` // stored policies in no doubt; from store version 5
 	Calls   []Call       `json:"calls,omitempty"`
 	Tick    bool         `json:"tick,omitempty"` // advances lease time by one
-
-	SigningKey SigningKey `json:"signing_key,omitzero"` // from store version 5; only the first counts
 }
 
 // Genesis is what a cluster is founded with.
@@ -36,9 +34,6 @@ type NodeReport struct {
 	Moved        []MoveEnd      `json:"moved,omitempty"`
 	Troubles                    // for the status; they are never logged
 	Unbriefed    bool           `json:"unbriefed,omitempty"` // the leader's answers do not reach it; nor is this
-	Covered      []Coverage     `json:"covered,omitempty"`   // nor this
-
-	BackupKeys []string `json:"backup_keys,omitempty"` // their ids, in the order given; nor are these
 }
 
 // A View is what every node needs of the control group's state. It is never
@@ -48,8 +43,6 @@ type View struct {
 	Map     *Map   `json:"map"`
 	Keys    *Keys  `json:"-"` // at Orders.Keys, and sent apart; nil before the first
 	Orders  Orders `json:"orders"`
-
-	SigningKey SigningKey `json:"signing_key,omitzero"`
 }
 
 // Verb says what a Call asks for.
@@ -101,7 +94,7 @@ func (v Verb) Administers() bool {
 
 // Since returns the store version that brought the verb, if a binary that lacks it can still be a replica.
 func (v Verb) Since() memory.Version {
-	if v == VouchForLostCluster || v == AdoptTarget {
+	if v == AdoptTarget {
 		return memory.PlainVersion
 	}
 	return 0

@@ -75,7 +75,6 @@ const (
 	HealthTopic                         // Health
 	RelayedPurgeTopic                   // RelayedPurge
 	BequestTopic                        // Bequest
-	LackTopic                           // Lack
 )
 
 // A Letter is one message in a Mail.

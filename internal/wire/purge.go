@@ -66,9 +66,6 @@ type Purge struct {
 	// ScopeChecked says that the request named the erase, and the evidence agrees. A
 	// node of store version 2 ignores that name, and none of its clients sends one.
 	ScopeChecked bool
-	// LostCluster says that the erase was made by one that this was restored from. It has no
-	// Replicas then, and At is when an operator vouched for that one's disks. It needs store floor 5.
-	LostCluster bool
 }
 
 // A ReplicaPurge is one node's part in a Purge.
@@ -89,8 +86,8 @@ func (p *Purge) Code(c *codec.Coder) {
 		codec.Bool(c, &r.Former)
 		codec.Bool(c, &r.Vouched)
 	})
-	if codec.Tail(c, p.Derived > 0 || p.Uncounted || p.ScopeChecked || p.LostCluster) {
+	if codec.Tail(c, p.Derived > 0 || p.Uncounted || p.ScopeChecked) {
 		codec.Uint(c, &p.Derived)
-		codec.Bools(c, &p.Uncounted, &p.ScopeChecked, &p.LostCluster)
+		codec.Bools(c, &p.Uncounted, &p.ScopeChecked)
 	}
 }

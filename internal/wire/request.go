@@ -103,7 +103,7 @@ func (r *Request) Needs() memory.Version {
 	needs := memory.Version(1)
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
-		case op.Line != nil && op.Line.isPlain(), op.isForThreads(), op.Kind == ListRevisions, op.Kind == GetStats, op.Kind == ListErasures, op.hasTerms(), op.Kind == ReopenOwner:
+		case op.Line != nil && op.Line.isPlain(), op.isForThreads(), op.Kind == ListRevisions:
 			return memory.PlainVersion
 		case op.Line != nil && op.Line.isMended():
 			needs = memory.MendedVersion
@@ -199,42 +199,33 @@ const (
 	Recall         // the Result has a Revision if Row.Place, once the owner's, remembers the request whose id is in Key, and whose Date is Row.Revision
 	CheckKey       // a write that changes nothing, and is refused unless the record is live
 	ListRevisions  // the live ones from Row.Revision up, as Runs; alone in its request
-	ReopenOwner    // a write that ends the owner's closing; alone in its request
-	ListErasures   // Erasures of the shard that begins at Row.Place, after the ErasureID in Cursor, through ErasedAt unless that is zero; Request.Owner is empty
-	GetStats       // the owner's Stats; alone in its request
 )
 
 // Writes reports whether the operation applies in the log.
-func (k OpKind) Writes() bool {
-	return Put <= k && k <= EraseOwner || k == CheckKey || k == ReopenOwner
-}
+func (k OpKind) Writes() bool { return Put <= k && k <= EraseOwner || k == CheckKey }
 
 // Erases reports whether the operation raises the owner's epoch.
 func (k OpKind) Erases() bool { return EraseKey <= k && k <= EraseOwner }
 
 // An Op is one operation. Each kind uses the fields that Code lists for it.
 type Op struct {
-	Kind OpKind
-
-	// These share a word with it, since a batch's Ops count against its node's memory.
-	Unindexed      bool
-	MayBeResent    bool // refuses a Put if one with the same name and value came before an erase of the last minute
-	KeepSources    bool // a Put keeps the ancestors of the record that it replaces
-	WithEmbeddings bool
-	Renew          bool // begins anew the lifetime of each record that a Get, List or Search returns
-
+	Kind      OpKind
 	Namespace memory.Namespace // a scope in List, Search and EraseNamespace
 	Key       string
 
 	Value      []byte
 	Lifetime   memory.Lifetime
 	Embedding  memory.Vector // the record's in Put, the query in Search
-	IfRevision *uint64       // 0: the record must not exist
-	IfEpoch    *uint64       // refused if the owner's epoch is higher
+	Unindexed  bool
+	IfRevision *uint64 // 0: the record must not exist
+	IfEpoch    *uint64 // refused if the owner's epoch is higher
+	// MayBeResent refuses a Put if one with the same name and value came before an erase of the last minute.
+	MayBeResent bool
 	// An erase of any of these erases what a Put has saved. Sources must be live,
 	// and bring their own ancestors. Ancestors, from an export, are taken as they are.
 	Sources, Ancestors []memory.Source
 	// For a Put that saves what its sender made of an earlier read.
+	KeepSources    bool         // it keeps the ancestors of the record that it replaces
 	IfOwnerEpoch   *uint64      // refused if the whole owner was erased after this epoch
 	IfSourcesEpoch *uint64      // refused if there is no live record, and a derived one was erased after this epoch
 	IfOwnerID      *memory.Hash // refused if the owner has another place
@@ -245,15 +236,14 @@ type Op struct {
 
 	Line *Line // makes a Put a line of an import
 
-	Reference string        // the caller's own for an erase, which the ledger keeps
-	CloseFor  time.Duration // how long after an EraseOwner nothing is saved for the owner
-
 	Query          string
 	Filter         []byte    // JSON
 	Order          *KeyOrder // of a List, or nil
 	Limit          int
 	Offset         int
-	Cursor         []byte           // from the previous page's Result
+	Cursor         []byte // from the previous page's Result
+	WithEmbeddings bool
+	Renew          bool             // begins anew the lifetime of each record that a Get, List or Search returns
 	Prefix, Suffix memory.Namespace // the label "*" matches any one label
 	MaxDepth       int              // 0: no limit
 	Row            RowRef
@@ -292,7 +282,7 @@ func (r *RowRef) Code(c *codec.Coder) {
 
 // Code is the binary form.
 func (op *Op) Code(c *codec.Coder) {
-	op.codeKind(c)
+	codec.Uint(c, &op.Kind)
 	op.Namespace.Code(c)
 	codec.String(c, &op.Key)
 	switch op.Kind {
@@ -325,10 +315,6 @@ func (op *Op) Code(c *codec.Coder) {
 		c.Require(!unknown)
 	case Locate, GetTraces, Recall, ListRevisions:
 		op.Row.Code(c)
-	case ListErasures:
-		codec.Bytes(c, &op.Cursor)
-		codec.Int(c, &op.Limit)
-		fallthrough
 	case GetPurge:
 		op.Row.Code(c)
 		codec.Word(c, &op.ErasedAt)
@@ -364,7 +350,7 @@ func (op *Op) Code(c *codec.Coder) {
 		op.codeWrite(c)
 	case CheckKey:
 		codec.Optional(c, &op.IfRevision)
-	case EraseKey, EraseNamespace, EraseOwner, ReopenOwner, GetStats:
+	case EraseKey, EraseNamespace, EraseOwner:
 	default:
 		c.Require(false)
 	}

@@ -38,8 +38,6 @@ type Response struct {
 	FirstDeadline memory.Time
 	// Taken, likewise, holds the revisions in the Results that the request has itself erased.
 	Taken map[uint64]bool
-	// Statement, likewise, is what the node signs once it confirms the erase of the only Result.
-	Statement *Statement
 }
 
 // UsedBeforeRename explains the OutcomeUnknown of a request that a former place of its owner remembers.

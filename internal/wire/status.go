@@ -21,8 +21,6 @@ type Status struct {
 	Policies   []PolicyStatus    `json:"policies"`
 	// Deleting has the policies whose delete some shard has yet to log. It is nil only from store version 3 and before.
 	Deleting []PolicyStatus `json:"deleting_policies"`
-
-	ReceiptKeys ReceiptKeys `json:"receipt_keys,omitzero"` // from store floor 5
 }
 
 // NodeStatus is one storage node.

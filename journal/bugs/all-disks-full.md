@@ -13,8 +13,7 @@ The refusal travels as `rate_limited`, which all released clients turn into `ove
 such calls would use up a gateway's places.
 
 **Tried, and failed.** Refusing only while a majority is full. Under a flood, two nodes ended a purge pass a second before the third, took 100 MB or more, and the third stopped.
-So a node that was full together with another stays needed for 45 s. That missed the third node while it still had a few MB to spare: the other two ended their passes,
-and it went from there to the end of its disk in 0.8 s, in one run of three. Now it counts as needed too.
+So a node that was full together with another stays needed for 45 s.
 
 Keeping back an eighth of the data. With half of each owner's rows erased, segments grew by a quarter before they shrank, and disks of 700 MB came within 10 MB of their end.
 Giving the collector 64 turns for each other job hardly lowered that peak (126% for 128%). With a quarter kept back, and twice the dearest move, 59 MB stayed free.

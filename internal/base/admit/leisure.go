@@ -41,13 +41,13 @@ func (s *Signs) noticed() bool {
 }
 
 // Allowance returns this node's, for a leader who may have so many cores at leisure. It is zero while moved rows wait for write-back.
-func (p *Pacer) Allowance(cores float64, u Urgency, now time.Duration) Allowance {
+func (p *Pacer) Allowance(cores float64, now time.Duration) Allowance {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.movedBehind {
 		return 0
 	}
-	return Allowance(p.share(Rekey, u, now) * wholeAllowance * cores)
+	return Allowance(p.share(Rekey, Unhurried, now) * wholeAllowance * cores)
 }
 
 // Allows takes note of a node's Allowance for this one.

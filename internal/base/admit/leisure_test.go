@@ -20,7 +20,7 @@ func TestOnlyARekeyGivesWayToShortWaits(t *testing.T) {
 		"moved rows fill the tail": {admit.Signs{MovedBehind: true}, 0},
 	} {
 		p, now := pacerAfter(c.signs)
-		if got, others := p.Allowance(0.5, admit.Unhurried, now), p.Share(admit.Purge, admit.Unhurried, now); got != c.want || others != 1 {
+		if got, others := p.Allowance(0.5, now), p.Share(admit.Purge, admit.Unhurried, now); got != c.want || others != 1 {
 			t.Errorf("%s: a leader may have %d millionths, want %d; a purge has %v", name, got, c.want, others)
 		}
 	}

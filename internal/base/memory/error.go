@@ -24,10 +24,7 @@ const (
 	NameRetired      Code = "name_retired"
 	RollbackRefused  Code = "rollback_refused"
 	RecentlyErased   Code = "recently_erased"
-	CursorLost       Code = "cursor_lost" // only of the feed of erases
-	OwnerClosed      Code = "owner_closed"
 	NotRepeatable    Code = "not_repeatable" // only of one read in a batch
-	InvalidProof     Code = "invalid_proof"  // only of a check without a cluster
 	NeedsFloor       Code = "needs_floor"
 	Conflict         Code = "conflict"
 	Overloaded       Code = "overloaded"
@@ -47,8 +44,6 @@ type Error struct {
 	// A refusal for want of capacity may say whose share is full, and how soon it is worth trying again.
 	Scope      Scope         `json:"scope,omitzero"`
 	RetryAfter time.Duration `json:"-"`
-
-	RequestID string `json:"request_id,omitzero"` // only from a gateway, whose log has it too
 }
 
 // A Scope says whose calls are being refused.
@@ -78,12 +73,4 @@ func (e *Error) Unwrap() error { return e.Code }
 func CodeOf(err error) Code {
 	code, _ := errors.AsType[Code](err)
 	return code
-}
-
-// RefusalIn takes an error without a code for the one that promises nothing.
-func RefusalIn(err error) *Error {
-	if refusal, ok := errors.AsType[*Error](err); ok || err == nil {
-		return refusal
-	}
-	return Errorf(OutcomeUnknown, "%v", err)
 }

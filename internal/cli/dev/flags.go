@@ -7,14 +7,14 @@ import (
 
 // Overridden returns a command line without the flags that come again later in it,
 // which lethe would refuse. The entries of a map, written --flag=KEY=VALUE, count apart.
-// So do a node's backup keys. It is not for a command that repeats another flag to make a list.
+// It is not for a command that repeats a flag to make a list.
 func Overridden(args []string) (kept []string) {
 	seen, end := map[string]bool{}, len(args)
 	for i, arg := range slices.Backward(args) {
 		if !strings.HasPrefix(arg, "--") {
 			continue
 		}
-		if last := strings.LastIndexByte(arg, '='); last >= 0 && !strings.HasPrefix(arg, "--backup-key=") {
+		if last := strings.LastIndexByte(arg, '='); last >= 0 {
 			arg = arg[:last]
 		}
 		if !seen[arg] {

@@ -47,7 +47,7 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 	_, err = buffer.ReadFrom(response.Body)
 	body := buffer.Bytes()
 	switch mayLapse := response.Header.Get(api.HeaderValidFor) != ""; {
-	case errors.Is(err, io.ErrUnexpectedEOF) && mayLapse && req.repeatable():
+	case errors.Is(err, io.ErrUnexpectedEOF) && mayLapse && !req.writes():
 		return reply{}, errWithdrawn
 	case err != nil:
 		return reply{}, g.unanswered(ctx, req, err)

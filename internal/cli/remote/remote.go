@@ -105,15 +105,13 @@ func (g *Gateway) Show(ctx context.Context, req Request, prepare func(reply []by
 	if err := g.stamp(ctx, &req); err != nil {
 		return Shown{}, err
 	}
-	for lapses := range maxLapses {
+	for range maxLapses {
 		reply, err := g.exchangeInBudget(ctx, req)
 		if errors.Is(err, errWithdrawn) {
 			req.Validity = wire.MaxValidity
 			continue
 		}
-		if g.noteChange(req, err); err != nil && lapses > 0 && req.writes() {
-			break
-		} else if err != nil {
+		if g.noteChange(req, err); err != nil {
 			return Shown{}, err
 		}
 		if err := prepare(reply.body); err != nil {
@@ -122,13 +120,10 @@ func (g *Gateway) Show(ctx context.Context, req Request, prepare func(reply []by
 		if !reply.lapsed() {
 			return Shown{g, req.Path, reply}, nil
 		}
-		if !req.repeatable() {
-			break
+		if req.writes() {
+			return Shown{}, memory.Errorf(memory.OutcomeUnknown, "the batch was applied, but its reads lapsed on the way; read again")
 		}
 		req.Validity = wire.MaxValidity
-	}
-	if req.writes() {
-		return Shown{}, memory.Errorf(memory.OutcomeUnknown, "the batch was applied, but its reads lapsed on the way; read again")
 	}
 	return Shown{}, ErrLapsed
 }
@@ -142,10 +137,8 @@ func (r Request) writes() bool {
 	if batch, ok := r.Body.(*api.Batch); ok {
 		return slices.ContainsFunc(batch.Operations, api.Operation.Writes)
 	}
-	return r.Path == api.PathPut || r.Path == api.PathImport || r.Path == api.PathTouch || r.Path == api.PathErase || r.Path == api.PathReopen
+	return r.Path == api.PathPut || r.Path == api.PathImport || r.Path == api.PathTouch || r.Path == api.PathErase
 }
-
-func (r Request) repeatable() bool { return !r.writes() || r.IdempotencyKey != "" }
 
 func (r Request) erases() bool {
 	if batch, ok := r.Body.(*api.Batch); ok {

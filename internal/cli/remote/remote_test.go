@@ -49,15 +49,6 @@ func TestALapsedReplyIsNotHandedOn(t *testing.T) {
 	if found, err := Call[api.Found](t.Context(), g, api.PathGet, &api.Get{}); !errors.Is(err, ErrLapsed) {
 		t.Errorf("got %+v, %v", found, err)
 	}
-
-	keyed, ignore := Request{Path: api.PathBatch, Body: batch, IdempotencyKey: "once"}, func([]byte) error { return nil }
-	if err := g.Send(t.Context(), keyed, ignore); !errors.Is(err, memory.OutcomeUnknown) {
-		t.Errorf("a batch whose every reply lapses gets %v", err)
-	}
-	goodFrom.Store(calls.Load() + 2)
-	if err := g.Send(t.Context(), keyed, ignore); err != nil {
-		t.Errorf("a batch with an idempotency key is not repeated: %v", err)
-	}
 }
 
 func TestAReplyThatIsCutShortCountsAsLapsed(t *testing.T) {

@@ -18,16 +18,6 @@ func Backups(w io.Writer, b *wire.Backups) {
 	} else {
 		line(w, "There is no backup target. Set one with `lethe backup TARGET`.")
 	}
-	switch until := b.RestorableUntil; {
-	case until == nil:
-	case b.Gap:
-		line(w, "It is continuous, but has a gap until the next backup is complete. Restorable until %s.", *until)
-	case b.Target.IsContinuous():
-		line(w, "It is continuous. Restorable until %s.", *until)
-	default:
-		line(w, "It is not continuous. Restorable until %s.", *until)
-	}
-	backupKeys(w, b)
 	if len(b.Kept) > 0 {
 		BackupList(w, b.Kept)
 	}
@@ -62,7 +52,6 @@ func LatestBackup(w io.Writer, b *wire.Backups) {
 // Restore describes a restore, which the cluster must have begun.
 func Restore(w io.Writer, b *wire.Backups) {
 	restore(w, b.Restore)
-	BackupKey(w, b.Key)
 	obstacles(w, b)
 }
 
@@ -70,23 +59,12 @@ func restore(w io.Writer, r *wire.RestoreStatus) {
 	switch r.State {
 	case wire.Restored:
 		line(w, "Restored backup %s: %s", r.Backup, Tally(r.Tally))
-		Extent(w, r.Extent)
 	case wire.RestoreRefused:
 		line(w, "The restore was refused: %s.", *r.Refusal)
 	case wire.RestoreLoading, wire.RestoreOpening:
 		line(w, "Restoring backup %s, of %s: so far %s", r.Backup, Count(r.Rows, "memory", "memories"), Tally(r.Tally))
 	case wire.RestoreClosing, wire.RestoreChecking:
 		line(w, "Restoring from %s: %s.", r.Location, r.State)
-	}
-}
-
-// Extent says how far a restore goes beyond its backup, if it does.
-func Extent(w io.Writer, e wire.Extent) {
-	if e.LastWrite != 0 {
-		line(w, "That is with the writes up to %s.", e.LastWrite)
-	}
-	if e.GapFrom != 0 {
-		line(w, "The target has a gap, so some owners lack their writes from after %s.", e.GapFrom)
 	}
 }
 

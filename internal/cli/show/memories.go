@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/lanternway/lethe/internal/edge/api"
 )
@@ -45,7 +44,4 @@ func Written(w io.Writer, written *api.Written) {
 // Erased confirms an erase.
 func Erased(w io.Writer, erased *api.Erased) {
 	line(w, "Erased; the owner's epoch is now %d. Receipt: %s", erased.Epoch, erased.Receipt)
-	if !erased.ClosedUntil.IsZero() {
-		line(w, "The owner is closed until %s.", erased.ClosedUntil.Format(time.RFC3339))
-	}
 }

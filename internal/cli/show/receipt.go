@@ -13,14 +13,9 @@ func Receipt(w io.Writer, receipt *api.Receipt) {
 	if n := receipt.DerivedErased; n != nil && *n > 0 {
 		line(w, "%s went with it.", Count(*n, "derived memory", "derived memories"))
 	}
-	switch {
-	case receipt.LostCluster && receipt.PurgedAt == nil:
-		line(w, "Its bytes may still be on the disks of the cluster that was lost. Destroy those, then run: lethe node declare-destroyed --lost-cluster")
-	case receipt.LostCluster:
-		line(w, "Purged by %s, when an operator vouched that the lost cluster's disks are gone.", receipt.PurgedAt.Format(time.RFC3339))
-	case receipt.PurgedAt == nil:
+	if receipt.PurgedAt == nil {
 		line(w, "Its bytes may still be on disks.")
-	default:
+	} else {
 		line(w, "Purged from every replica by %s.", receipt.PurgedAt.Format(time.RFC3339))
 	}
 	if receipt.BackupsUntil != nil {

@@ -74,11 +74,6 @@ func (t *turn) failed(b *batch) error {
 	}
 	t.chain, t.sent, t.smooth, t.suspect = nil, 0, false, ""
 	switch refusal, _ := errors.AsType[*memory.Error](b.err); {
-	case refusal != nil && refusal.Code == memory.OwnerClosed: // no smaller batch would fare better
-		for _, line := range b.lines {
-			t.refuse(line, refusal)
-		}
-		t.drop(len(b.lines))
 	case refusal != nil && b.after != "" && (aboutLine(refusal.Code) || refusal.Code == memory.NeedsFloor):
 		t.suspect = refusal.Code
 	case refusal == nil || !aboutLine(refusal.Code):

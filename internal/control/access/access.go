@@ -193,11 +193,6 @@ func (p Permit) KeyID() wire.KeyID {
 // MayRead reports whether the key may be told the names of records.
 func (p Permit) MayRead() bool { return p.key == nil || slices.Contains(p.key.Roles, wire.ReadRole) }
 
-// Confined reports whether the key may use only some owners.
-func (p Permit) Confined() bool { return p.key != nil && p.key.confined() }
-
-func (k *key) confined() bool { return k.Owner != "" || k.OwnerPrefix != "" }
-
 func (k *key) reaches(owner string) bool {
 	return (k.Owner == "" || owner == k.Owner) && strings.HasPrefix(owner, k.OwnerPrefix)
 }
@@ -207,9 +202,9 @@ func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 	switch {
 	case kind == wire.Recall: // a step of a write
 		roles = []wire.Role{wire.WriteRole, wire.EraseRole}
-	case kind == wire.GetPurge, kind == wire.ListErasures:
+	case kind == wire.GetPurge:
 		roles = []wire.Role{wire.EraseRole, wire.ReadRole, wire.AdminRole}
-	case kind.Erases(), kind == wire.ReopenOwner:
+	case kind.Erases():
 		roles[0] = wire.EraseRole
 	case kind.Writes(), kind == wire.GetTraces:
 		roles[0] = wire.WriteRole
@@ -218,9 +213,9 @@ func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 		return err
 	}
 	switch k := c.key; {
-	case !k.confined():
+	case k.Owner == "" && k.OwnerPrefix == "":
 	case kind == wire.GetPurge && owner == "": // it takes a receipt, and shows no name
-	case kind == wire.ListOwners || kind == wire.ListErasures || kind == wire.Locate:
+	case kind == wire.ListOwners || kind == wire.Locate:
 		return forbidden("key %s is confined to some owners, and this looks across all", k.ID)
 	case !k.reaches(owner):
 		return forbidden("key %s is confined to other owners than this one", k.ID)

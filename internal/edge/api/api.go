@@ -50,7 +50,6 @@ const (
 	HeaderDate           = "Lethe-Date"
 	HeaderTimeout        = "Lethe-Timeout-Ms"
 	HeaderRoute          = "Lethe-Route"
-	HeaderRequestID      = "X-Request-Id"
 )
 
 // MaxBodyBytes limits a request's body, and so a line of an import.
@@ -73,7 +72,7 @@ func HTTPStatus(code memory.Code) int {
 	case memory.NotFound:
 		return http.StatusNotFound
 	case memory.RevisionMismatch, memory.StaleEpoch, memory.NameRetired, memory.RollbackRefused,
-		memory.RecentlyErased, memory.OwnerClosed, memory.CursorLost, memory.NeedsFloor, memory.Conflict:
+		memory.RecentlyErased, memory.NeedsFloor, memory.Conflict:
 		return http.StatusConflict
 	case memory.Overloaded:
 		return http.StatusTooManyRequests

@@ -21,7 +21,6 @@ type SetTarget struct {
 	Location         string `json:"location"`
 	EverySeconds     int64  `json:"every_seconds,omitzero"`
 	RetentionSeconds int64  `json:"retention_seconds,omitzero"`
-	Continuous       *bool  `json:"continuous,omitzero"`
 }
 
 // StopBackups gives up the target.
@@ -33,7 +32,6 @@ type StopBackups struct {
 type Restore struct {
 	Location  string     `json:"location"`
 	Backup    *time.Time `json:"backup,omitzero"`
-	Until     *time.Time `json:"until,omitzero"`
 	Rehearsal bool       `json:"rehearsal,omitzero"`
 }
 

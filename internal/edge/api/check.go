@@ -104,7 +104,7 @@ func (e *Erase) check() *memory.Error {
 	default:
 		return invalid(`scope must be "key", "namespace" or "owner"`)
 	}
-	return e.checkClosing()
+	return nil
 }
 
 func (b *Batch) check() *memory.Error {

@@ -24,7 +24,6 @@ type errorBody struct {
 	Message      string       `json:"message"`
 	Scope        memory.Scope `json:"scope,omitzero"`
 	RetryAfterMs int64        `json:"retry_after_ms,omitzero"`
-	RequestID    string       `json:"request_id,omitzero"`
 }
 
 // An encoder is made once for its type, so that a page of memories looks nothing up.
@@ -54,7 +53,7 @@ func newEncoder(t reflect.Type) encoder {
 		return as(func(dst []byte, h memory.Hash) []byte { return append(hex.AppendEncode(append(dst, '"'), h[:]), '"') })
 	case reflect.TypeFor[memory.Error]():
 		return as(func(dst []byte, e memory.Error) []byte {
-			return Append(dst, errorBody{e.Code, e.Message, e.Scope, e.RetryAfter.Milliseconds(), e.RequestID})
+			return Append(dst, errorBody{e.Code, e.Message, e.Scope, e.RetryAfter.Milliseconds()})
 		})
 	case reflect.TypeFor[memory.Time](), reflect.TypeFor[memory.Namespace]():
 		return marshal

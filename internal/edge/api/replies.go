@@ -68,9 +68,6 @@ type Erased struct {
 	Epoch   uint64      `json:"epoch"`
 	OwnerID memory.Hash `json:"owner_id,omitzero"`
 	Era     uint64      `json:"era,omitzero"`
-
-	ClosedUntil time.Time `json:"closed_until,omitzero"`
-	Proof       string    `json:"proof,omitzero"`
 }
 
 // Results answers a Batch. Each is the reply that its operation gets alone, or the
@@ -104,8 +101,6 @@ type Receipt struct {
 	Replicas      []ReplicaPurge `json:"replicas"`
 	BackupsUntil  *time.Time     `json:"backups_until"`
 	DerivedErased *uint64        `json:"derived_erased"`
-	Proof         string         `json:"proof,omitzero"`
-	LostCluster   bool           `json:"lost_cluster,omitzero"`
 }
 
 // A ReplicaPurge is one node's part in a Receipt.

@@ -138,9 +138,6 @@ type Erase struct {
 	Scope     Scope    `json:"scope,omitzero"`
 	Namespace []string `json:"namespace,omitzero"`
 	Key       *string  `json:"key,omitzero"`
-
-	CloseForSeconds *float64 `json:"close_for_seconds,omitzero"`
-	Reference       string   `json:"reference,omitzero"`
 }
 
 // A Batch is an atomic list of operations on one owner's memories.

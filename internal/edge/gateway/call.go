@@ -202,7 +202,7 @@ func (g *gateway) explainFloor(r *http.Request, err error) error {
 		return err
 	}
 	return memory.Errorf(memory.BelowFloor, "%s. This request declared no version: send the header %s, or give the client its `version`",
-		memory.RefusalIn(err).Message, api.HeaderVersion)
+		refusalOf(err).Message, api.HeaderVersion)
 }
 
 // decodeBody does not look at the content type, so that `curl -d` works.

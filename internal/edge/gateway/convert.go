@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
@@ -80,7 +79,7 @@ func (c *call) searchRequest(s *api.Search) client.SearchRequest {
 }
 
 func eraseKeyRequest(e *api.Erase) client.EraseKeyRequest {
-	return client.EraseKeyRequest{Owner: e.Owner, Namespace: e.Namespace, Key: *e.Key, Reference: e.Reference}
+	return client.EraseKeyRequest{Owner: e.Owner, Namespace: e.Namespace, Key: *e.Key}
 }
 
 func orZero[T any](optional *T) (value T) {
@@ -95,7 +94,7 @@ func orZero[T any](optional *T) (value T) {
 func (d *desk) operationReply(r client.OperationResult) any {
 	switch {
 	case r.Err != nil:
-		return api.Failure{Error: memory.RefusalIn(r.Err)}
+		return api.Failure{Error: refusalOf(r.Err)}
 	case r.Get != nil:
 		return found(r.Get)
 	case r.List != nil:

@@ -39,11 +39,11 @@ type demand struct {
 func (d *demand) glance(kind any) {
 	d.class, d.operations = admit.Control, 1
 	switch kind.(type) {
-	case *api.Get, *api.List, *api.Search, *api.ListNamespaces, *api.ListRevisions, *api.GetStats, *api.GetItem, *api.SearchItems, *api.ListItemNamespaces:
+	case *api.Get, *api.List, *api.Search, *api.ListNamespaces, *api.ListRevisions, *api.GetItem, *api.SearchItems, *api.ListItemNamespaces:
 		d.class = admit.Read
 	case *api.Put, *api.Touch, *api.PutItem:
 		d.class = admit.Write
-	case *api.Import, *api.ListOwners, *api.ListErasures:
+	case *api.Import, *api.ListOwners:
 		d.class = admit.Bulk
 	case *api.Batch:
 		d.operations = min(bytes.Count(d.body, []byte("{"))/2, wire.MaxOps)

@@ -113,7 +113,7 @@ func TestARepeatGetsItsFirstResultThoughTheEmbedderIsDown(t *testing.T) {
 		{http.MethodPost, pathMCP, toolCall("save_memory", `{"text": "a dog"}`)},
 	}
 	send := func(i int) reply {
-		return c.dial(nil).send(raw(calls[i][0], calls[i][1], calls[i][2], asMCP("Idempotency-Key: "+strconv.Itoa(i), "X-Request-Id: same")...)).reply()
+		return c.dial(nil).send(raw(calls[i][0], calls[i][1], calls[i][2], asMCP("Idempotency-Key: "+strconv.Itoa(i))...)).reply()
 	}
 	var firsts []reply
 	for i := range calls {

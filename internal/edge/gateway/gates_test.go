@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -37,7 +36,7 @@ type inner struct {
 // newInner has an owner "many" with 1,000 small memories, and "few" with 10.
 func newInner(t *testing.T) inner {
 	g := inner{&gateway{
-		Options: Options{Doors: doors(t), MemoryBytes: smallGatewayBytes, Logger: slog.New(slog.DiscardHandler)}, metrics: newMetrics(),
+		Options: Options{Doors: doors(t), MemoryBytes: smallGatewayBytes}, metrics: newMetrics(),
 		replies: ration.NewRoom(smallGatewayBytes / 16), gates: newGates(smallGatewayBytes),
 		connected: make(chan struct{}), client: devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1}), client.Options{}),
 	}, t}

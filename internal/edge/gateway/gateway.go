@@ -58,13 +58,12 @@ const (
 
 type gateway struct {
 	Options
-	guard    guard
-	doorman  doorman
-	metrics  *metrics
-	replies  *ration.Room
-	gates    *gates
-	troubles troubles
-	dates    httpserver.Dates // of the cluster
+	guard   guard
+	doorman doorman
+	metrics *metrics
+	replies *ration.Room
+	gates   *gates
+	dates   httpserver.Dates // of the cluster
 
 	connected chan struct{}
 	client    *client.Client // set before connected is closed

@@ -11,11 +11,11 @@ import (
 // All others refuse a key, so a new route cannot ignore one by oversight.
 var takesIdempotencyKey = map[string]bool{
 	// The shard remembers the key.
-	api.PathPut: true, api.PathTouch: true, api.PathBatch: true, api.PathImport: true, api.PathErase: true, api.PathReopen: true, api.PathItems: true, pathMCP: true,
+	api.PathPut: true, api.PathTouch: true, api.PathBatch: true, api.PathImport: true, api.PathErase: true, api.PathItems: true, pathMCP: true,
 
 	// These read, and some clients put a key on every call.
 	api.PathGet: true, api.PathList: true, api.PathSearch: true, api.PathNamespaces: true, api.PathRevisions: true, api.PathOwners: true, api.PathReceipt: true,
-	api.PathItemSearch: true, api.PathItemNamespaces: true, api.PathErasures: true, api.PathStats: true,
+	api.PathItemSearch: true, api.PathItemNamespaces: true,
 	api.PathStatus: true, api.PathFloorGet: true, api.PathFloorProofs: true, api.PathMigrationGet: true, api.PathLocate: true,
 	api.PathKeyGet: true, api.PathKeyList: true, api.PathAudit: true, api.PathBackupsGet: true,
 }

@@ -21,7 +21,6 @@ var keyedCalls = map[string][]struct {
 	"POST " + api.PathBatch:  {{`{"owner": "ana", "operations": [{"put": {"key": "k", "value": 1, "ttl_seconds": 600}}]}`, true}},
 	"POST " + api.PathImport: {{`{"owner": "ana", "lines": [{"key": "other", "value": 1, "ttl_seconds": 600}]}`, true}},
 	"POST " + api.PathErase:  {{`{"owner": "ana", "scope": "owner"}`, true}},
-	"POST " + api.PathReopen: {{`{"owner": "ana"}`, false}}, // testClosing has one that changes something
 	"POST " + pathMCP: {
 		{toolCall("save_memory", `{"text": "tea"}`), true},
 		{toolCall("save_memory", `{"text": "tea", "key": "k"}`), true},
@@ -36,7 +35,6 @@ var keyedCalls = map[string][]struct {
 	"POST " + api.PathList:           {{`{"owner": "ana"}`, false}},
 	"POST " + api.PathSearch:         {{`{"owner": "ana", "query": "tea"}`, false}},
 	"POST " + api.PathNamespaces:     {{`{"owner": "ana"}`, false}},
-	"POST " + api.PathErasures:       {{`{}`, false}},
 	"POST " + api.PathOwners:         {{`{}`, false}},
 	"POST " + api.PathReceipt:        {{`{"receipt": "none"}`, false}},
 	"POST " + api.PathItemSearch:     {{`{"namespace_prefix": ["ana"]}`, false}},
@@ -46,7 +44,6 @@ var keyedCalls = map[string][]struct {
 	"POST " + api.PathFloorProofs:    {{`{}`, false}},
 	"POST " + api.PathMigrationGet:   {{`{"name": "none"}`, false}},
 	"POST " + api.PathRevisions:      {{`{"owner": "ana"}`, false}},
-	"POST " + api.PathStats:          {{`{"owner": "ana"}`, false}},
 	"POST " + api.PathLocate:         {{`{}`, false}},
 	"POST " + api.PathKeyGet:         {{`{"id": "0123456789abcdef"}`, false}},
 	"POST " + api.PathKeyList:        {{`{}`, false}},

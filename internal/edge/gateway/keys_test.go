@@ -102,15 +102,8 @@ func TestKeysAtEveryDoor(t *testing.T) {
 		"renewing get": {over("POST", api.PathGet, `{`+name+`, "refresh_ttl": true}`), "ada acme"},
 		"put":          {over("POST", api.PathPut, `{`+name+`, "value": 1, "ttl_seconds": 60}`), "write ada acme"},
 		"erase":        {over("POST", api.PathErase, `{"owner": "acme:ada", "scope": "namespace", "namespace": ["n"]}`), "erase ada acme"},
-		"reopen":       {over("POST", api.PathReopen, `{"owner": "acme:ada"}`), "erase ada acme"},
 		"batch":        {over("POST", api.PathBatch, `{"owner": "acme:ada", "operations": [{"get": {"key": "k"}}, {"put": {"key": "k", "value": 1, "ttl_seconds": 60}}]}`), "ada acme"},
-		"stats":        {over("POST", api.PathStats, `{"owner": "acme:ada"}`), "read ada acme"},
 		"owners":       {over("POST", api.PathOwners, `{}`), "read"},
-		"erasures":     {over("POST", api.PathErasures, `{}`), "read erase admin"},
-		"binary erasures": {func(key string) memory.Code {
-			_, err := direct.WithKey(key).Erasures(ctx, client.ErasuresRequest{})
-			return client.CodeOf(err)
-		}, "read erase admin"},
 		"status":       {over("POST", api.PathStatus, `{}`), "admin"},
 		"raise":        {over("POST", api.PathFloorRaise, `{"fleet": "app", "version": 1}`), "admin"},
 		"keys":         {over("POST", api.PathKeyList, `{}`), "admin"},

@@ -86,14 +86,13 @@ func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
 
 func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
 	var result client.EraseResult
-	options := append(c.options(), client.Reference(body.Reference))
 	switch body.Scope {
 	case api.KeyScope:
-		result, err = c.client.EraseKey(ctx, eraseKeyRequest(body), options...)
+		result, err = c.client.EraseKey(ctx, eraseKeyRequest(body), c.options()...)
 	case api.NamespaceScope:
-		result, err = c.client.EraseNamespace(ctx, body.Owner, body.Namespace, options...)
+		result, err = c.client.EraseNamespace(ctx, body.Owner, body.Namespace, c.options()...)
 	case api.OwnerScope:
-		if result, err = c.client.EraseOwner(ctx, body.Owner, append(options, client.CloseFor(body.CloseFor()))...); err == nil {
+		if result, err = c.client.EraseOwner(ctx, body.Owner, c.options()...); err == nil {
 			time.Sleep(ownerEraseMargin)
 		}
 	}

@@ -24,18 +24,12 @@ func (g *gateway) needsOf(body any) wire.Request {
 		return needs(body.Owner, wire.Touch)
 	case *api.Erase:
 		return needs(body.Owner, wire.EraseKey)
-	case *api.Reopen:
-		return needs(body.Owner, wire.ReopenOwner)
 	case *api.ListNamespaces:
 		return needs(body.Owner, wire.ListNamespaces)
 	case *api.ListRevisions:
 		return needs(body.Owner, wire.ListRevisions)
-	case *api.GetStats:
-		return needs(body.Owner, wire.GetStats)
 	case *api.ListOwners:
 		return needs("", wire.ListOwners)
-	case *api.ListErasures:
-		return needs("", wire.ListErasures)
 	case *api.GetReceipt:
 		return needs("", wire.GetPurge)
 	case *client.RowRef:

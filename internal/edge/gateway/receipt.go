@@ -13,8 +13,6 @@ func (c *call) receipt(ctx context.Context, body *api.GetReceipt) (any, error) {
 	status, err := c.receiptStatus(ctx, body)
 	receipt := api.Receipt{State: string(status.State), Epoch: status.Epoch, ErasedAt: status.ErasedAt, PurgedAt: timeOrNull(status.PurgedAt)}
 	receipt.BackupsUntil, receipt.DerivedErased = timeOrNull(status.BackupsUntil), status.DerivedErased
-	receipt.LostCluster, receipt.Replicas = status.LostCluster, []api.ReplicaPurge{}
-	receipt.Proof = status.Proof
 	for _, r := range status.Replicas {
 		receipt.Replicas = append(receipt.Replicas, api.ReplicaPurge{Node: uint64(r.Node), PurgedAt: timeOrNull(r.PurgedAt), Former: r.Former, Vouched: r.Vouched})
 	}

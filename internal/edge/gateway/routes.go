@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -46,10 +47,7 @@ var routes = map[string]route{
 	api.PathNamespaces: post((*call).namespaces),
 	api.PathRevisions:  post((*call).revisions),
 	api.PathOwners:     post((*call).owners),
-	api.PathStats:      post((*call).stats),
 	api.PathErase:      post((*call).erase),
-	api.PathReopen:     post((*call).reopen),
-	api.PathErasures:   post((*call).erasures),
 	api.PathReceipt:    post((*call).receipt),
 
 	api.PathOK:             {http.MethodGet: (*gateway).health},
@@ -92,7 +90,6 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !known {
 		path = "other" // a stray path may hold a user's name
 	}
-	id := echoRequestID(w, r)
 	err := g.guard.check(r)
 	switch {
 	case err != nil:
@@ -112,22 +109,23 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	outcome := "ok"
 	if err != nil {
-		refusal := memory.RefusalIn(err)
+		refusal := refusalOf(err)
 		if status == 0 {
 			status = api.HTTPStatus(refusal.Code)
 		}
 		g.date(w)
-		if id == "" {
-			id = newRequestID(w)
-		}
-		writeRefusal(w, status, withRequestID(*refusal, id))
+		writeRefusal(w, status, refusal)
 		outcome = string(refusal.Code)
 	}
-	end := host.Elapsed()
-	g.metrics.observe(path, outcome, end-start)
-	if isTrouble(path, status, end-start) && g.troubles.allow(end) {
-		g.Logger.Info("a request failed or was slow", "request_id", id, "path", path, "outcome", outcome, "took", end-start)
+	g.metrics.observe(path, outcome, host.Elapsed()-start)
+}
+
+// refusalOf takes an error without a code for the one that promises nothing.
+func refusalOf(err error) *memory.Error {
+	if refusal, ok := errors.AsType[*memory.Error](err); ok {
+		return refusal
 	}
+	return memory.Errorf(memory.OutcomeUnknown, "%v", err)
 }
 
 func writeRefusal(w http.ResponseWriter, status int, refusal *memory.Error) {

@@ -34,7 +34,7 @@ type deferral struct {
 // mayAsk has the call wait unless it reports true.
 func (c *Call) mayAsk(g *group) bool {
 	d := &c.deferral
-	if !d.rested || g.pulse == nil || !c.demand.kind.quick() {
+	if !d.rested || g.pulse == nil || c.demand.kind != shortRead && c.demand.kind != write {
 		d.waits = false
 		return true
 	}

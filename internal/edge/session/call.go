@@ -116,13 +116,6 @@ func (c *Call) Through(sender Sender) *Call {
 // Within tells nodes that the caller stops waiting after so long. It must come before the first Poll.
 func (c *Call) Within(timeout time.Duration) { c.timeout = max(timeout, 1) }
 
-func (c *Call) timeLeft() time.Duration {
-	if c.timeout == 0 {
-		return c.budget
-	}
-	return max(min(c.budget, c.started+c.timeout-c.now), 1)
-}
-
 // Poll takes the call as far as it can go, and reports whether it has ended. If
 // not, wake will be called when there is more to do. Polling early does no harm.
 //
@@ -190,10 +183,6 @@ func (c *Call) attempt() {
 		c.next, c.waiting = c.now+patience, false
 		return
 	}
-	if until := c.vouchedUntil(); c.now < until && c.scouting.found == "" {
-		c.next, c.waiting = until, false
-		return
-	}
 	g := c.job.route(c)
 	if c.waiting = g == nil; c.waiting {
 		c.seat.leave()
@@ -211,7 +200,7 @@ func (c *Call) attempt() {
 		c.rest()
 		return
 	}
-	if !c.mayWaitFor(g) || !c.mayAsk(g) || !c.affords(address) || !c.mayLeave(address) {
+	if !c.mayWaitFor(g) || !c.mayAsk(g) || !c.affords(address) || !c.seated(address) {
 		return
 	}
 	resend := c.resend
@@ -315,7 +304,6 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 		}
 		if promised > 0 && c.awaits(f.group, leader) { // no other can be elected before then
 			c.next, c.deferral.rested = c.now+promised, true
-			c.vouchFor(f.group.addresses[slices.Index(f.group.nodes, leader)], promised)
 		}
 	case memory.OutcomeUnknown:
 		c.doubt, c.next = true, c.now

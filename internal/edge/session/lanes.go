@@ -25,8 +25,6 @@ const (
 	lengthy // erases and long reads, which take their time at an idle node too
 )
 
-func (k kind) quick() bool { return k == shortRead || k == write }
-
 var laneNames = [...]string{shortRead: "node_reads", write: "node_writes", bulk: "node_bulk", lengthy: "node_lengthy"}
 
 const (
@@ -38,10 +36,10 @@ const (
 
 type lane struct {
 	*admit.Gate
-	kind  kind
-	path  *path // which the node's lanes share
-	heard lately
-	took  atomic.Int64 // by a call that was served then
+	steered bool
+	path    *path
+	heard   lately
+	took    atomic.Int64 // by a call that was served then
 }
 
 // lately is when something last happened. It is coarse, so that calls seldom write to it.
@@ -64,14 +62,15 @@ type lanes struct{ sync.Map }
 func (s *Session) laneTo(address string, k kind) *lane {
 	found, ok := s.lanes.Load(address)
 	if !ok {
-		node, way := new(nodeLanes), new(path)
+		node := new(nodeLanes)
 		for k := shortRead; k <= lengthy; k++ {
-			node[k].kind, node[k].path = k, way
+			node[k].steered = k != lengthy
 			node[k].Gate = admit.NewGate(admit.Config{
 				Now: s.host.Elapsed, Limit: laneLimit, Least: leastLaneLimit, OneOfMany: true, Target: nodeWaitTarget, Grace: laneGrace,
 				MaxWaiting: 2 * maxCalls, // so that one owner's half holds all that the process has let in
 			})
 		}
+		node[shortRead].path = new(path)
 		found, _ = s.lanes.LoadOrStore(address, node)
 	}
 	return &found.(*nodeLanes)[k]
@@ -82,29 +81,40 @@ func (l *lane) answered(response *wire.Response, took, now time.Duration) {
 	if response.Err == nil && l.heard.note(now) {
 		l.took.Store(int64(took))
 	}
-	waited := response.Waited
-	if l.kind == shortRead && response.Timed {
-		waited = max(waited, l.path.queued(took, waited, now))
-	}
-	if l.steered() && response.Timed {
-		l.Observe(waited)
+	if l.steered && response.Timed {
+		l.Observe(max(response.Waited, l.path.queued(took, now)))
 	}
 }
 
-// takeQueueOf keeps what has waited for one leader from reaching the next all at once.
-func (l *lane) takeQueueOf(former *lane) {
-	if limit := max(former.Limit(), l.Held()); former.Limit() < laneLimit && limit < l.Limit() {
-		l.SetLimit(max(limit, 1))
-	}
-}
+// A path is the way of short reads to a node and back. The node cannot see a queue of replies on its own
+// link, but they would lapse there and be read again, so that the link never cleared. Other lanes have none.
+type path struct{ quickest, until atomic.Int64 }
 
-func (l *lane) steered() bool { return l.kind != lengthy }
+const quickestLasts = time.Minute
+
+// queued returns how much longer than the quickest a read has taken, if that puts replies at risk.
+func (p *path) queued(took, now time.Duration) time.Duration {
+	if p == nil {
+		return 0
+	}
+	if took >= wire.MaxValidity {
+		return took
+	}
+	if int64(took) < p.quickest.Load() || int64(now) > p.until.Load() {
+		p.quickest.Store(int64(took))
+		p.until.Store(int64(now + quickestLasts))
+	}
+	if excess := took - time.Duration(p.quickest.Load()); excess > patience {
+		return excess
+	}
+	return 0
+}
 
 // working reports whether the node is still serving calls, so that one which is overdue
 // by so much most likely just waits its turn.
 func (l *lane) working(overdue, now time.Duration) bool {
 	took := time.Duration(l.took.Load())
-	return l.steered() && l.heard.ago(now) < max(patience, took) && overdue < 2*took
+	return l.steered && l.heard.ago(now) < max(patience, took) && overdue < 2*took
 }
 
 // lastTook is zero unless a reply has come lately.
@@ -135,7 +145,7 @@ func (c *Call) Bulk() bool { return c.demand.kind == bulk }
 // end together, with a commit, and come back as a wave that is over before any limit could follow it.
 // Only a gateway's callers are strangers to each other, so only they are held to it.
 func (c *Call) ownerWindow() int64 {
-	if j, data := c.job.(*dataJob); data && j.relay.relayed && c.demand.kind.quick() {
+	if j, data := c.job.(*dataJob); data && j.relay.relayed && (c.demand.kind == shortRead || c.demand.kind == write) {
 		return leastLaneLimit / 2
 	}
 	return 0

@@ -105,7 +105,7 @@ func (s *Session) Start(r *Request, wake func()) *Call {
 
 // scans reports whether the operation may have to look at all of an owner's rows.
 func scans(op wire.Op) bool {
-	return op.Kind == wire.Search || op.Kind == wire.ListNamespaces || op.Kind == wire.ListRevisions || op.Kind == wire.GetStats || op.Kind == wire.List && (len(op.Filter) > 0 || op.Order != nil)
+	return op.Kind == wire.Search || op.Kind == wire.ListNamespaces || op.Kind == wire.ListRevisions || op.Kind == wire.List && (len(op.Filter) > 0 || op.Order != nil)
 }
 
 // checkSize refuses what a node could not even read, and a value past its limit, which is slow enough
@@ -177,7 +177,7 @@ func (j *dataJob) place(routes *routes) memory.Hash {
 	switch op := &j.Ops[0]; op.Kind {
 	case wire.ListOwners:
 		return j.Place
-	case wire.Locate, wire.ListErasures, wire.GetPurge, wire.GetTraces:
+	case wire.Locate, wire.GetPurge, wire.GetTraces:
 		return op.Row.Place
 	default:
 		return routes.placeOf(j.Owner)
@@ -217,11 +217,13 @@ func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 }
 
 func (j *dataJob) appendFrame(buf []byte, c *Call) []byte {
-	if l := c.seat.lane; c.demand.kind == shortRead && j.Validity == 0 && l != nil && (l.Limit() < laneLimit || l.path.gap.Load() > 0) { // it is congested
+	if l := c.seat.lane; c.demand.kind == shortRead && j.Validity == 0 && l != nil && l.Limit() < laneLimit { // it is congested
 		j.attempt.Validity = max(j.attempt.Validity, min(2*l.lastTook(c.now), wire.MaxValidity))
 	}
 	if c.session.timesCalls.Load() {
-		j.attempt.Timeout = c.timeLeft()
+		if j.attempt.Timeout = c.budget; c.timeout != 0 {
+			j.attempt.Timeout = max(min(c.budget, c.started+c.timeout-c.now), 1)
+		}
 	}
 	return j.attempt.AppendFrame(buf, &j.coder)
 }
@@ -265,7 +267,7 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		f.group.pulse.served.note(c.now)
 		c.noteAnswer(f.group)
 	}
-	if kind := j.Ops[0].Kind; j.attempt.Reads() && kind != wire.GetPurge && kind != wire.ListErasures && kind != wire.GetStats { // these hold nothing that can lapse
+	if j.attempt.Reads() && j.Ops[0].Kind != wire.GetPurge { // a receipt holds nothing that can lapse
 		return j.receiveContent(c, f, response)
 	}
 	written := Reply{response, never}

@@ -22,9 +22,6 @@ type seat struct {
 	ticket  admit.Ticket
 	turn    *turn // while it waits
 	waited  bool  // ever, so that a wake-up may yet come
-
-	departure time.Duration // of its convoy, once it has had its turn
-	vouched   time.Duration // what it has told the path
 }
 
 // A turn is settled by whoever leaves the lane.
@@ -46,29 +43,7 @@ func refusedAtLane(refusal *admit.Refusal) *memory.Error {
 	return err
 }
 
-// mayLeave reports whether an attempt may go to the address now. If not, the call waits or has ended.
-func (c *Call) mayLeave(address string) bool {
-	s := &c.seat
-	if s.departure == 0 || s.address != address {
-		if !c.seated(address) {
-			return false
-		}
-		if held := s.ticket.Cost(); held > 0 && c.demand.kind.quick() && c.timeLeft() > 2*widestGap {
-			longest := widestGap
-			if s.waited { // others need its seat, so a wider gap would leave the link idle
-				longest = s.lane.lastTook(c.now)
-			}
-			s.departure = s.lane.path.joinConvoy(s.lane.Held() > held, longest, c.now)
-		}
-	}
-	if c.now < s.departure {
-		c.next = s.departure
-		return false
-	}
-	s.departure = 0
-	return true
-}
-
+// seated reports whether an attempt may go to the address now. If not, the call waits or has ended.
 func (c *Call) seated(address string) bool {
 	s := &c.seat
 	if s.turn == nil || s.address != address {
@@ -84,8 +59,6 @@ func (c *Call) seated(address string) bool {
 	}
 	if s.turn, s.ticket = nil, t.ticket; t.refusal != nil {
 		c.fail(refusedAtLane(t.refusal))
-	} else if s.lane.kind.quick() && c.timeLeft() < s.lane.lastTook(c.now) && !c.inDoubt() { // its reply would be of no use
-		c.fail(errWaitsForTurn)
 	}
 	return !c.done
 }
@@ -93,10 +66,7 @@ func (c *Call) seated(address string) bool {
 // takeSeat queues the call unless it reports true.
 func (c *Call) takeSeat(address string) (taken bool) {
 	s := &c.seat
-	former := s.lane
-	if s.lane, s.address = c.session.laneTo(address, c.demand.kind), address; s.waited && former != s.lane {
-		s.lane.takeQueueOf(former)
-	}
+	s.lane, s.address = c.session.laneTo(address, c.demand.kind), address
 	cost := min(c.demand.cost, s.lane.Limit()/2) // or it would have a narrow lane to itself
 	window := c.ownerWindow()
 	if window == 0 || s.lane.Held()+cost <= window {
@@ -135,7 +105,8 @@ func (c *Call) stalls() *admit.Stalls {
 
 // noteSilence keeps a silent node's queue from passing for a flood. It too grows while it has turns, as calls give their places back.
 func (c *Call) noteSilence() {
-	if len(c.flights) > 0 && c.demand.kind.quick() && c.stalls() != nil && c.seat.ticket.Cost() > 0 && c.seat.lane.heard.ago(c.now) >= patience {
+	quick := c.demand.kind == shortRead || c.demand.kind == write
+	if len(c.flights) > 0 && quick && c.stalls() != nil && c.seat.ticket.Cost() > 0 && c.seat.lane.heard.ago(c.now) >= patience {
 		c.stalls().Note(c.now)
 	}
 }
@@ -144,7 +115,7 @@ func (s *seat) leave() {
 	if t := s.turn; t != nil && !s.lane.Cancel(t.waiter) && t.over.Swap(true) {
 		t.ticket.Leave()
 	}
-	s.turn, s.departure = nil, 0
+	s.turn = nil
 	s.ticket.Leave()
 }
 
@@ -158,33 +129,7 @@ func (c *Call) queued() bool {
 		return false
 	}
 	f, l := c.flights[i], c.seat.lane
-	return l.working(c.now-f.resendAt, c.now) || l.steered() && c.now-f.sent < min(2*l.lastTook(c.now), firstResend)
-}
-
-// A follower that confirms a silent leader to one call has spoken for all that wait there. That call
-// asks again as the follower's promise ends, and the others a moment later, unless it has been renewed.
-const (
-	vouchOutlasts  = 100 * time.Millisecond
-	longestVouched = 3 * time.Second // the node may be alive, and yet never answer this call
-)
-
-func (c *Call) vouchFor(address string, promised time.Duration) {
-	if s := &c.seat; s.lane != nil && s.address == address {
-		s.vouched = c.now + promised + vouchOutlasts
-		s.lane.path.vouchedUntil.Store(int64(s.vouched))
-	}
-}
-
-// vouchedUntil returns until when another call's word spares this one its questions.
-func (c *Call) vouchedUntil() time.Duration {
-	s := &c.seat
-	if len(c.flights) == 0 || !c.demand.kind.quick() || c.flights[0].address != s.address {
-		return 0
-	}
-	if until := time.Duration(s.lane.path.vouchedUntil.Load()); until != s.vouched {
-		return min(until, c.flights[0].sent+longestVouched)
-	}
-	return 0
+	return l.working(c.now-f.resendAt, c.now) || l.steered && c.now-f.sent < min(2*l.lastTook(c.now), firstResend)
 }
 
 // maxCalls bounds a process's memory while nodes are silent.

@@ -57,7 +57,6 @@ type Store struct {
 	backlog  backlog
 	reserve  reserve
 	ingester ingester
-	waits    atomic.Int64
 
 	spareList atomic.Pointer[writes] // a pool alone would grow one for each processor that the loop has run on
 
@@ -121,10 +120,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	logger := cmp.Or(opts.Logger, slog.Default())
 	fs := cmp.Or(opts.FS, vfs.Default)
 	if opts.BeforeWait != nil {
-		fs = &waitFS{fs, func() { // a pointer, since Pebble compares file systems as it ingests
-			s.waits.Add(1)
-			opts.BeforeWait()
-		}}
+		fs = &waitFS{fs, opts.BeforeWait} // Pebble compares file systems as it ingests
 	}
 	o := &pebble.Options{
 		// Named, so that a newer Pebble never writes what an older binary cannot read.

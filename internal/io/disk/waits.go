@@ -2,9 +2,6 @@ package disk
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// Waits returns how often Options.BeforeWait has been called.
-func (s *Store) Waits() int64 { return s.waits.Load() }
-
 // A waitFS says when a read is about to wait for the device, which most do not.
 type waitFS struct {
 	vfs.FS

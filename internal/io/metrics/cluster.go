@@ -25,7 +25,6 @@ var (
 	holdouts       = newGauge("lethe_cluster_holdouts", "Processes that hold up a raise of the floor.", "fleet")
 	migrationRows  = newGauge("lethe_cluster_migration_rows", "The latest migration's rows.", "stage")
 	backupAge      = newGauge("lethe_cluster_backup_age_seconds", "Time since the start of the latest complete backup, or else of the first try.")
-	restoreLag     = newGauge("lethe_cluster_restore_lag_seconds", "How much of the latest writes a restore from a continuous target may lack.")
 	backupInterval = newGauge("lethe_cluster_backup_interval_seconds", "How often a backup is due.")
 )
 
@@ -76,9 +75,6 @@ func (s scrape) backups(backups *wire.Backups, present memory.Time) {
 	}
 	s.set(backupAge, present.Sub(latest.Time).Seconds())
 	s.set(backupInterval, backups.Target.Every().Seconds())
-	if until := backups.RestorableUntil; until != nil && backups.Target.IsContinuous() {
-		s.set(restoreLag, max(present.Sub(*until), 0).Seconds())
-	}
 }
 
 func (s scrape) setAll(g gauge, counts map[string]uint64) {

@@ -7,11 +7,7 @@ const (
 	leastUsableBytes = 80 << 20 // with less, a busy follower reloads its owners too often to keep up
 	baseHeapBytes    = 26 << 20 // buffers and the runtime's own, whatever the caches hold
 	minOwnersBytes   = 4 << 20
-	// Of a busy node's limit, 20 MB are the runtime's own and the gaps in its spans, and up to
-	// 40 are live once calls queue. With less the collector never pauses, so that still more queue.
-	busyHeapBytes   = 69 << 20
-	busyOwnersBytes = 10 << 20 // of that
-	liveTenths      = 6        // of the heap, at most
+	liveTenths       = 6 // of the heap, at most
 )
 
 // A budget divides a node's memory.
@@ -24,17 +20,17 @@ type budget struct {
 func divide(memoryBytes int64) budget {
 	usable := max(memoryBytes-programBytes, min(memoryBytes*5/6, leastUsableBytes))
 	b := budget{store: usable / 8, heap: usable * 7 / 8} // Go's limit is soft, so bursts need the rest
-	live, busy := int64(baseHeapBytes), min(busyHeapBytes, usable-b.store)
+	live := int64(baseHeapBytes)
 	if disk.OffHeap {
 		b.heap -= b.store
 	} else {
-		live, busy = live+b.store, busy+b.store
+		live += b.store
 	}
 	// The collector runs without pause once what is live nears its limit, so in a
 	// small node the owners' caches give way. In the very smallest the room for the
 	// binary's pages does too, which are the kernel's cache of a file.
-	b.owners = max(min(usable*2/5, b.heap*liveTenths/10-live, busyOwnersBytes+max(b.heap-busy, 0)), minOwnersBytes)
-	b.heap = max(b.heap, busy, min((live+b.owners)*10/liveTenths, b.heap+memoryBytes/6))
+	b.owners = max(min(usable*2/5, b.heap*liveTenths/10-live), minOwnersBytes)
+	b.heap = max(b.heap, min((live+b.owners)*10/liveTenths, b.heap+memoryBytes/6))
 	return b
 }
 

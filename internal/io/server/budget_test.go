@@ -39,17 +39,3 @@ func TestEveryBudgetLeavesTheCollectorRoom(t *testing.T) {
 		}
 	}
 }
-
-func TestAnOverloadedNodesCollectorStillPauses(t *testing.T) {
-	const runtimeBytes, liveBytes = 20 << 20, 40 << 20 // as measured with the owners' share of 10 MiB
-	for mb := int64(96); mb <= 256; mb++ {
-		b := divide(mb << 20)
-		room := b.heap - runtimeBytes - liveBytes - max(b.owners-10<<20, 0)
-		if !disk.OffHeap {
-			room -= b.store
-		}
-		if room < liveBytes/5 {
-			t.Fatalf("%d MB are divided as %+v, which leaves %d bytes for garbage", mb, b, room)
-		}
-	}
-}

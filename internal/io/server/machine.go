@@ -62,5 +62,3 @@ func (m *machine) loop(ctx context.Context, n *node.Node) error {
 		m.reviewCertificates(n)
 	})
 }
-
-func (m *machine) Compute(f func()) { m.Go(f) }

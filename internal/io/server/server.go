@@ -116,7 +116,6 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	cfg.Node.DiskWaits = store.Waits
 	m := newMachine(events, store, cfg.Faults, cfg.TLS)
 	m.judge.WarnOnce(func(err error) {
 		cfg.Node.Logger.Warn("refusing a certificate that has expired by this machine's clock", "error", err)

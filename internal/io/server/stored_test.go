@@ -209,9 +209,6 @@ func writeDirectory(t *testing.T, binary string) {
 		d.writeProvedPolicy() // first, since a change of policies casts doubt on what has expired
 		d.writePedigrees()
 	}
-	if version >= memory.PlainVersion {
-		d.writeVersion5("in tables")
-	}
 	erased, err := d.EraseNamespace(ctx, diarist, []string{"drafts"})
 	d.ok(erased, err)
 	devtest.Eventually(t, func() error {
@@ -228,9 +225,6 @@ func writeDirectory(t *testing.T, binary string) {
 		d.ok(d.Put(ctx, note("turns/last")))
 		d.ok(d.Get(ctx, renewLasting))
 		d.eraseAtVersion3()
-	}
-	if version >= memory.PlainVersion {
-		d.writeVersion5("in the log")
 	}
 	d.ok(nil, errors.Join(d.Close(), d.cluster.Close()))
 
@@ -268,10 +262,6 @@ func (d diary) readDirectory(version memory.Version) {
 	}
 	if version >= memory.MendedVersion {
 		d.readProvedPolicy()
-	}
-	if version >= memory.PlainVersion {
-		d.readVersion5("in tables")
-		d.readVersion5("in the log")
 	}
 
 	d.raise(memory.StoreFleet, memory.StoreVersion)

@@ -8,7 +8,6 @@ package apply
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,11 +37,6 @@ type Pool struct {
 	Jobs int
 	// AlwaysLooks takes no leader's word for what an entry will find.
 	AlwaysLooks bool
-	// DiskWaits counts the node's reads that have waited for the device. If it is nil, any may have.
-	DiskWaits func() int64
-
-	paying sync.Mutex
-	paid   int64 // for scouts, or forfeited
 
 	spent   int      // on the loop, in this turn
 	long    int      // jobs under way whose runs are long by themselves
@@ -116,7 +110,7 @@ func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits bool) {
 		return j.over, !j.over
 	}
 	kind, _ := wire.PeekEntry(entries[0].GetData())
-	background := isBackground(kind)
+	background := kind == wire.SweepEntry || kind == wire.MigrateEntry
 	writes := kind == wire.WriteEntry || kind == wire.RenewEntry
 	switch {
 	case !writes && !background: // it reads no rows
@@ -134,7 +128,7 @@ func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits bool) {
 		if s.enter() {
 			s.start(&job{alone: alone, long: long}, members)
 		}
-	case s.tryInMemory(firstRun(members), alone):
+	case s.tryInMemory(members, alone):
 		p.spent += weight
 		return alone, false
 	default:
@@ -144,31 +138,17 @@ func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits bool) {
 	return false, true
 }
 
-// gather returns the first entries that need nothing of the loop, or else only the very first.
+// gather returns the run that the entries begin with, or else only the first.
 func (s *Shard) gather(entries []*raftpb.Entry) (members []*raftpb.Entry, alone bool) {
 	entries = entries[:min(len(entries), runRows)]
 	for i, raw := range entries {
 		kind, proposal := wire.PeekEntry(raw.GetData())
-		joins := kind == wire.WriteEntry || kind == wire.RenewEntry || kind == wire.TimeEntry || isBackground(kind)
+		joins := kind == wire.WriteEntry || kind == wire.RenewEntry || kind == wire.TimeEntry
 		if raw.GetType() != raftpb.EntryNormal || !joins || s.machine.Watched(raw.GetTerm(), proposal) {
 			return entries[:max(i, 1)], i == 0
 		}
 	}
 	return entries, false
-}
-
-func isBackground(kind wire.EntryKind) bool {
-	return kind == wire.SweepEntry || kind == wire.MigrateEntry
-}
-
-// firstRun returns those of the members that can share a batch. Background work has one of its own.
-func firstRun(members []*raftpb.Entry) []*raftpb.Entry {
-	for i, raw := range members {
-		if kind, _ := wire.PeekEntry(raw.GetData()); isBackground(kind) {
-			return members[:max(i, 1)]
-		}
-	}
-	return members
 }
 
 // An entry weighs one, and one more for each rowBytes of its size.
@@ -259,14 +239,11 @@ func (s *Shard) Settle() (applied bool) {
 	}
 	j := s.takeJob()
 	s.machine.Wake()
-	runs := j.cancel()
-	if applied = len(runs) > 0; applied {
-		s.slow = runs[0].results[0].Took > time.Duration(len(runs[0].results))*slowEntry
+	if applied = j.cancel(); applied {
+		s.slow = j.results[0].Took > time.Duration(len(j.results))*slowEntry
+		s.finish(&j.run)
 	} else if j.over {
 		j.abandon()
-	}
-	for i := range runs {
-		s.finish(&runs[i])
 	}
 	return applied
 }

@@ -26,16 +26,12 @@ const longRun = 4
 // A loop keeps work off the loop until the test runs it.
 type loop struct {
 	*schedtest.Loop
-	tasks  []func()
-	mu     sync.Mutex
-	slow   time.Duration // passes between two looks at the clock
-	onLook func()
+	tasks []func()
+	mu    sync.Mutex
+	slow  time.Duration // passes between two looks at the clock
 }
 
 func (l *loop) Now() time.Duration {
-	if l.onLook != nil {
-		l.onLook()
-	}
 	if l.slow > 0 {
 		l.Pass(l.slow)
 	}
@@ -69,7 +65,6 @@ type follower struct {
 	last, watched uint64
 	revisions     []uint64 // of the puts that it has heard of
 	commits       int
-	leads         bool
 }
 
 func newFollower(t *testing.T) *follower {
@@ -87,7 +82,7 @@ func (f *follower) neighbour() *follower {
 }
 
 func (f *follower) State() *shard.State             { return f.state }
-func (f *follower) Leads() bool                     { return f.leads }
+func (*follower) Leads() bool                       { return false }
 func (f *follower) Watched(_, proposal uint64) bool { return proposal == f.watched }
 func (*follower) Crowded() bool                     { return false }
 func (f *follower) Wake()                           { f.loop.Post(func(time.Duration) { f.advance() }) }
@@ -105,9 +100,6 @@ func (f *follower) Show(next *shard.State, commit func() error) error {
 
 func (f *follower) Applied(next *shard.State, results []apply.Result) {
 	for i, result := range results {
-		if result.Response == nil && result.Proposal == f.committed[i].GetIndex() { // a sweep's
-			continue
-		}
 		if result.Proposal != f.committed[i].GetIndex() || result.Response.Err != nil {
 			f.t.Fatalf("entry %d has the result of %d, %v", f.committed[i].GetIndex(), result.Proposal, result.Response.Err)
 		}
@@ -135,14 +127,6 @@ func (f *follower) commit(owner string, puts int) {
 		e := &wire.Entry{Kind: wire.WriteEntry, Time: shardtest.Dawn, Proposal: f.last, Body: codec.Append(nil, req)}
 		f.committed = append(f.committed, &raftpb.Entry{Index: new(f.last), Data: codec.Append(nil, e)})
 	}
-	f.advance()
-}
-
-func (f *follower) commitSweep() {
-	f.last++
-	e := shard.Sweep(shard.SweepRows)
-	e.Time, e.Proposal = shardtest.Dawn, f.last
-	f.committed = append(f.committed, &raftpb.Entry{Index: new(f.last), Data: codec.Append(nil, e)})
 	f.advance()
 }
 
@@ -293,80 +277,4 @@ func TestASlowJobCommitsBeforeItIsOvertaken(t *testing.T) {
 	}
 	f.finish()
 	f.expect("at the end", backlog, 2)
-}
-
-// scoutsOfColdPuts commits puts of so many new owners, one by one while the first waits for its job.
-func (f *follower) scoutsOfColdPuts(puts int) (scouts int) {
-	for range puts {
-		f.commit(fmt.Sprint("owner", f.last), 1)
-		for _, scout := range f.loop.tasks[1:] {
-			scout()
-			scouts++
-		}
-		f.loop.tasks = f.loop.tasks[:1]
-	}
-	f.finish()
-	return scouts
-}
-
-func TestOnlyWaitsForTheDevicePayForScouts(t *testing.T) {
-	f, waits := newFollower(t), int64(0)
-	f.pool.DiskWaits = func() int64 { return waits }
-	for _, c := range []struct {
-		waits        int64
-		puts, scouts int
-	}{{0, 50, 0}, {2, 50, 16}, {0, 50, 0}, {1e6, 600, 512}, {0, 50, 0}, {50, 50, 49}} {
-		waits += c.waits
-		if scouts := f.scoutsOfColdPuts(c.puts); scouts != c.scouts || len(f.committed) > 0 {
-			t.Errorf("%+v: it has sent %d scouts, and left %d entries", c, scouts, len(f.committed))
-		}
-	}
-}
-
-// fallBehind leaves the follower with one job to begin, and so many puts that each have a sweep behind them.
-func (f *follower) fallBehind(puts int) {
-	f.commit("ada", longRun)
-	for range puts {
-		f.commit("ada", 1)
-		f.commitSweep()
-	}
-	f.pool.LongRun = 1
-	f.loop.work()
-	f.loop.Pass(0)
-	f.revisions, f.commits = nil, 0
-}
-
-func TestOnlyAFollowersJobGoesOnWithoutTheLoop(t *testing.T) {
-	const puts = 20
-	for _, leads := range []bool{false, true} {
-		f := newFollower(t)
-		f.leads = leads
-		f.fallBehind(puts)
-		f.loop.work()
-		if f.loop.Pass(0); leads {
-			f.expect("after a leader's job", 1, 1)
-		} else {
-			f.expect("after a follower's job", puts, 2*puts)
-		}
-		f.finish()
-		f.expect("at the end", puts, 2*puts)
-	}
-}
-
-func TestSettleBetweenAJobsRunsHearsOfAllSoFar(t *testing.T) {
-	const puts = 20
-	f := newFollower(t)
-	f.fallBehind(puts)
-	f.loop.onLook = func() {
-		if f.commits == puts {
-			f.loop.onLook = nil
-			f.Settle()
-		}
-	}
-	f.loop.work()
-	if f.expect("with the job called off", puts/2, puts); f.state != f.shown {
-		t.Error("reads see another state than the loop")
-	}
-	f.finish()
-	f.expect("at the end", puts, 2*puts)
 }

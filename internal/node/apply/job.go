@@ -13,9 +13,6 @@ import (
 const longestJob = patience / 5
 
 // A job evaluates a run off the loop, and commits it there. An entry that is alone is left for the loop to commit.
-//
-// Where cores are short, the way to the loop and back takes many times as long as a run. Nobody
-// waits for a follower's results, so its job goes on with the next runs.
 type job struct {
 	run
 	alone, long bool
@@ -24,7 +21,7 @@ type job struct {
 
 	mu        sync.Mutex
 	cancelled atomic.Bool
-	committed []run
+	committed bool
 }
 
 func (s *Shard) start(j *job, members []*raftpb.Entry) {
@@ -32,7 +29,7 @@ func (s *Shard) start(j *job, members []*raftpb.Entry) {
 	if s.job = j; j.long {
 		p.long++
 	}
-	follows, mayBeCold := !s.machine.Leads(), s.slow && j.scouted == 0 && len(entries) > 1
+	mayBeCold := s.slow && j.scouted == 0 && len(entries) > 1
 	p.Loop.Go(func() {
 		began := p.Loop.Now()
 		if j.cancelled.Load() {
@@ -41,37 +38,23 @@ func (s *Shard) start(j *job, members []*raftpb.Entry) {
 		if mayBeCold && !p.warm(state, entries[0]) {
 			s.scout(state, entries[1:])
 		}
-		goesOn := func() bool { return !j.cancelled.Load() && p.Loop.Now()-began < longestJob }
-		for more := true; more; {
-			j.evaluate(p, state, p.Store.Batch(), firstRun(entries), goesOn)
-			j.results[0].Took = p.Loop.Now() - began
-			state, entries = j.next, entries[len(j.results):]
-			more = s.endRun(j, follows && len(entries) > 0 && j.err == nil && goesOn() && !p.Store.Crowded())
+		j.evaluate(p, state, p.Store.Batch(), entries, func() bool { return !j.cancelled.Load() && p.Loop.Now()-began < longestJob })
+		j.results[0].Took = p.Loop.Now() - began
+
+		// Whatever a read of these writes leads to on the loop comes after their results.
+		end := func() { p.Loop.Post(func(time.Duration) { s.end(j) }) }
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		switch {
+		case j.cancelled.Load():
+			j.abandon()
+		case j.alone:
+			end()
+		default:
+			j.committed = true
+			j.commit(s, end)
 		}
 	})
-}
-
-// endRun commits what a job has evaluated, and reports whether it is to go on with more.
-func (s *Shard) endRun(j *job, more bool) bool {
-	// Whatever a leader's read of these writes leads to on the loop comes after their results.
-	end := func() {
-		if !more {
-			s.pool.Loop.Post(func(time.Duration) { s.end(j) })
-		}
-	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	switch {
-	case j.cancelled.Load():
-		j.abandon()
-		return false
-	case j.alone:
-		end()
-	default:
-		j.commit(s, end)
-		j.committed, j.run = append(j.committed, j.run), run{}
-	}
-	return more
 }
 
 func (s *Shard) end(j *job) {
@@ -93,8 +76,8 @@ func (s *Shard) takeJob() (j *job) {
 	return j
 }
 
-// cancel returns the runs for which it comes too late.
-func (j *job) cancel() (committed []run) {
+// cancel reports whether it comes too late.
+func (j *job) cancel() (committed bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.cancelled.Store(true)

@@ -20,9 +20,6 @@ const (
 	maxScoutedSize = 16 << 10 // to evaluate more twice, as of an import, costs more than the reads that it spares
 	// A job that took longer for each entry may have waited for the disk, so the next one checks.
 	slowEntry = 40 * time.Microsecond
-	// Where the kernel has the data, a scout only takes a core from its job. So each read that has
-	// waited for the device pays for scouting so many entries, and only so many can be saved up.
-	scoutedPerWait, mostSaved = 8, 4 * runRows
 )
 
 // scoutBehind takes the entries that have come since the last call, if the job is cold.
@@ -36,10 +33,7 @@ func (s *Shard) scoutBehind(j *job, entries []*raftpb.Entry) {
 // scout may be called from any goroutine.
 func (s *Shard) scout(state *shard.State, entries []*raftpb.Entry) {
 	p, free := s.pool, maxScouts-int(s.scouts.Load())
-	if free <= 0 {
-		return
-	}
-	if entries = entries[:p.afford(len(entries))]; len(entries) == 0 {
+	if free <= 0 || len(entries) == 0 {
 		return
 	}
 	for part := range slices.Chunk(slices.Clone(entries), (len(entries)-1)/free+1) {
@@ -53,20 +47,6 @@ func (s *Shard) scout(state *shard.State, entries []*raftpb.Entry) {
 			}
 		})
 	}
-}
-
-// afford pays for scouting up to so many entries, and returns how many.
-func (p *Pool) afford(entries int) int {
-	if p.DiskWaits == nil {
-		return entries
-	}
-	p.paying.Lock()
-	defer p.paying.Unlock()
-	earned := scoutedPerWait * p.DiskWaits()
-	saved := min(earned-p.paid, mostSaved)
-	entries = min(entries, int(saved))
-	p.paid = earned - saved + int64(entries)
-	return entries
 }
 
 // warm reports whether memory has all that an entry needs.

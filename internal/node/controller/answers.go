@@ -66,12 +66,8 @@ func (c *Controller) Query(call *wire.Call, now time.Duration) wire.Reply {
 		}
 	}
 	reply.Migration = c.withPass(reply.Migration, now)
-	reply.Backups = c.withCoverage(reply.Backups, now)
 	if reply.Node != nil {
 		describe(reply.Node)
-	}
-	if reply.Backups != nil {
-		c.keyHolders(now).describe(reply.Backups)
 	}
 	if status := reply.Status; status != nil {
 		for i := range status.Nodes {

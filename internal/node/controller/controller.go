@@ -32,7 +32,6 @@ type Group interface {
 	MayHavePassed(memory.Time) bool
 	BelowWindow() bool
 	Genesis() *wire.Genesis
-	NewSigningKey() wire.SigningKey
 	// Nonce tells one attempt at the backup target from every other.
 	Nonce() uint64
 	// AtTarget runs work off the loop, and then done on it.
@@ -51,7 +50,6 @@ type Config struct {
 	ReplaceAfter   time.Duration
 	ShardBytes     uint64
 	MeasureEvery   time.Duration // how often shards report their loads
-	BackupKeys     []string      // the ids of this node's
 }
 
 // ErrStarting refuses a call to a cluster that has not been founded.
@@ -86,8 +84,6 @@ type Controller struct {
 	loads   map[wire.GroupID]wire.ShardLoad
 	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses and troubles
 	wellAt  map[wire.NodeID]time.Duration   // see NoteWell
-
-	coverage coverage
 }
 
 // New returns a Controller that has yet to Load its state.
@@ -127,9 +123,6 @@ func (c *Controller) Lead(now time.Duration) {
 	if c.state.View() == nil {
 		c.next.Found, c.urgent = c.group.Genesis(), true
 	}
-	if c.state.WantsSigningKey(&c.next) {
-		c.next.SigningKey, c.urgent = c.group.NewSigningKey(), true
-	}
 	c.runTasks(now)
 	if now >= c.tickAt {
 		c.next.Tick, c.urgent = true, true
@@ -152,7 +145,6 @@ func (c *Controller) submit(now time.Duration) {
 				reply(wire.Reply{Err: write.ErrUnknown})
 			} else {
 				results[i].Migration = c.withPass(results[i].Migration, c.Loop.Now())
-				results[i].Backups = c.withCoverage(results[i].Backups, c.Loop.Now())
 				reply(results[i])
 			}
 		}

@@ -37,8 +37,6 @@ func (*soleVoter) Genesis() *wire.Genesis {
 	return &wire.Genesis{Members: []wire.Member{{ID: 1}}, Control: []wire.NodeID{1}, Shards: 1, LeaseTicks: 10, StoreVersion: memory.StoreVersion}
 }
 
-func (*soleVoter) NewSigningKey() wire.SigningKey { return wire.SigningKey{1} }
-
 func (v *soleVoter) Log(e *wire.Entry, _ time.Duration, done func([]wire.Reply, bool)) bool {
 	if !v.deposed {
 		v.logged = append(v.logged, loggedCommand{e, done})

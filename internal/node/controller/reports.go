@@ -25,8 +25,7 @@ func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Dura
 	if json.Unmarshal(in.Report, &report) != nil || report == nil || c.state.View() == nil {
 		return
 	}
-	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles, Unbriefed: report.Unbriefed, BackupKeys: report.BackupKeys}
-	c.noteCoverage(report.Covered)
+	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles, Unbriefed: report.Unbriefed}
 	report.Lost = c.confirmedLosses(report)
 	if news := c.state.News(report); news != nil {
 		c.queue.AddReport(*news)

@@ -28,7 +28,7 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 		return
 	}
 	task, present := next(), c.group.Present(now)
-	if task == nil || present == 0 || task.Kind == r.last && now < r.nextAt || !c.chooseKey(task, now) {
+	if task == nil || present == 0 || task.Kind == r.last && now < r.nextAt {
 		return
 	}
 	r.busy, r.last = true, task.Kind
@@ -36,7 +36,6 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 	nonce := c.group.Nonce()
 	c.group.AtTarget(task, func(b backup.Bucket) (err error) {
 		result, err = backup.Run(b, task, present, nonce)
-		result.Key = backup.KeyOf(b)
 		return err
 	}, func(err error, now time.Duration) {
 		r.busy, r.nextAt, result.Task = false, now+every, *task

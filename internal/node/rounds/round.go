@@ -18,8 +18,6 @@ const (
 	meanWait = 3500 * time.Microsecond
 	// So many writes leave little more to share.
 	fullRound = 32
-	// Behind so many logged writes, the next gains nothing by leaving at once.
-	crowd = 64
 	// A write that follows its owner's last within this time is one of a series.
 	seriesGap = 25 * time.Millisecond
 	// For this long after two of its turns have overlapped, an owner has many callers, and no series.
@@ -41,9 +39,6 @@ const (
 // Only the write that ends a turn may wait: its owner has been read since its last write, and that
 // was a while ago. Any other entry leaves at once, and takes those that wait along.
 type Round struct {
-	// InHand counts the proposals that have not applied yet, those that wait included.
-	InHand int
-
 	// By the owner's hash. One that loses its slot to another does not wait.
 	read   [1 << 15]atomic.Uint32
 	writes [1 << 12]lastWrite
@@ -100,13 +95,10 @@ func (r *Round) EndsTurn(owner string, overlaps bool, now time.Duration) bool {
 	return rested
 }
 
-// Crowded reports whether any write may Join, since it would wait for those ahead of it anyway.
-func (r *Round) Crowded() bool { return r.InHand-r.waiting >= crowd }
-
 // Join reports whether a write waits. If not, the caller must End the round. overlaps says
 // that another write is under way: rounds begin only then, so a lone caller meets none.
 func (r *Round) Join(overlaps bool, now time.Duration) (waits bool) {
-	if r.credit <= 0 && !r.Crowded() {
+	if r.credit <= 0 {
 		if !overlaps || now < r.retryAt {
 			return false
 		}
@@ -117,7 +109,7 @@ func (r *Round) Join(overlaps bool, now time.Duration) (waits bool) {
 	}
 	r.waiting++
 	r.joinedAt, r.lateness = now, r.lateness+now-r.beganAt
-	return r.waiting < fullRound || r.Crowded()
+	return r.waiting < fullRound
 }
 
 // EndsAt is when the caller must End the round, or sched.Never.

@@ -38,16 +38,13 @@ func (in *inspector) step(time.Duration) {
 	if in.rate > 0 {
 		rows = min(rows, in.rate)
 	}
-	// It works on one core, so with a claim to several it rests less. When calls are in trouble, it keeps only
-	// those of the nodes whose leaders have gathered here.
-	cores := max(k.rekeyCores()*k.cfg.Pacer.Spare(), 1) * max(k.mover.portion, 1)
+	// It works on one core, so with a claim to several it rests less, unless calls are in trouble.
+	cores := max(k.rekeyCores()*max(k.mover.portion, 1)*k.cfg.Pacer.Spare(), 1)
 	k.cfg.Loop.Go(func() {
 		began := k.cfg.Loop.Now()
 		rows, more, err := in.Step(rows)
 		ended := k.cfg.Loop.Now()
-		// A timer can be as late as a rest is long, so the step counts from when it was due.
-		due := min(max(k.cfg.Pacer.NextAt(admit.Rekey), began-moment), began)
-		restUntil := k.cfg.Pacer.Worked(admit.Rekey, admit.Unhurried, due, due+time.Duration(float64(ended-began)/cores))
+		restUntil := k.cfg.Pacer.Worked(admit.Rekey, admit.Unhurried, ended-time.Duration(float64(ended-began)/cores), ended)
 		k.cfg.Loop.Post(func(now time.Duration) {
 			k.mover.begin(began)
 			k.mover.charge(rows, in.rate)

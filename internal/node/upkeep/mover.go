@@ -15,9 +15,7 @@ const (
 	// A batch that its pace spreads over more time than this would be a needless burst.
 	batchSpans = 100 * time.Millisecond
 	// So many rows are inspected for each that the pace lets move.
-	inspectedPerRow = 64
-	// On a shared host calls always wait a little. So a re-key without a pace keeps this part of its cores beyond the first.
-	hurriedPart = 0.75
+	inspectedPerRow = 32
 )
 
 type mover struct {
@@ -42,11 +40,7 @@ func (k *Keeper) Allowance(leader wire.NodeID, now time.Duration) admit.Allowanc
 			its++
 		}
 	}
-	urgency := admit.Unhurried
-	if order := k.node.Migration(); order != nil && order.Pace() == wire.Unthrottled {
-		urgency = admit.Urgency(hurriedPart * (1 - 1/k.rekeyCores()))
-	}
-	return k.cfg.Pacer.Allowance(k.rekeyCores()*max(its, 1)/float64(max(len(k.mover.leaders), 1)), urgency, now)
+	return k.cfg.Pacer.Allowance(k.rekeyCores()*max(its, 1)/float64(max(len(k.mover.leaders), 1)), now)
 }
 
 // rekeyCores is what a node at leisure gives a re-key: half of its cores beyond two, and at least one.

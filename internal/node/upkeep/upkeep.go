@@ -138,9 +138,7 @@ type Keeper struct {
 	mover   mover
 	purger  purger
 	gauges  gauges
-	sender  sender
 	copying int // shards that it is backing up or restoring
-	hashing int // digests under way
 }
 
 // New returns a Keeper without replicas.
@@ -167,10 +165,6 @@ type Replica struct {
 	askAboutPurgesAt time.Duration
 	copying          bool
 	copyAt           time.Duration
-	backlog          backlog
-	loggingSent      bool
-	lackingSince     time.Duration
-	lacked           memory.Time // up to which its leader wants it to send
 }
 
 // NewReplica returns one that is left alone until Add.
@@ -218,7 +212,6 @@ func (k *Keeper) Tick(now time.Duration) {
 	k.measureRoom(now)
 	k.shareOutRekey(now)
 	k.tickPurge(now)
-	k.tickIncrements(now)
 }
 
 // Turn logs the batches that are due. It runs in every turn of the loop.

@@ -34,10 +34,6 @@ type leader struct {
 	deposed bool
 	admit   func(*write.Write) write.Verdict // may be nil
 	log     []proposed
-
-	tickets    map[*write.Write]bool
-	ordering   bool // an entry that erases wait for is in the log
-	afterOrder func()
 }
 
 type proposed struct {
@@ -72,6 +68,7 @@ func (l *leader) Read(f func(kv.Reader) error) error             { return l.Repl
 func (*leader) Tenure() (uint64, time.Duration)                  { return 1, 0 }
 func (*leader) Redirection() *wire.Response                      { return wire.Refusal(errNotLeader) }
 func (l *leader) MayHavePassed(t memory.Time) bool               { return t < l.clock.Present(l.loop.Now()) }
+func (*leader) AwaitLast(func(wire.EntryKind) bool, func()) bool { return false }
 func (l *leader) Confirm(_ time.Duration, done func(bool))       { done(!l.deposed) }
 func (*leader) Pace(*write.Write, time.Duration) write.Verdict   { return write.Next }
 func (*leader) Borrow(*write.Write, time.Duration) write.Verdict { return write.Next }
@@ -89,14 +86,7 @@ func (l *leader) Route(memory.Hash, time.Duration) *wire.Response {
 	return nil
 }
 
-func (l *leader) AwaitLast(_ func(wire.EntryKind) bool, then func()) bool {
-	if l.ordering {
-		l.afterOrder = then
-	}
-	return l.ordering
-}
-
-func (l *leader) Leave(w *write.Write, _ bool) { delete(l.tickets, w) }
+func (*leader) Leave(*write.Write, bool) {}
 
 func (l *leader) Admit(w *write.Write, _ time.Duration) write.Verdict {
 	if l.admit != nil {
@@ -275,26 +265,3 @@ func TestAReadWaitsOnlyForWritesThatAreDue(t *testing.T) {
 }
 
 func (l *leader) ElapsedUnderLock() time.Duration { return l.Elapsed() }
-
-func TestAnOwnersQueueHoldsNoRoomAtTheGate(t *testing.T) {
-	l := newLeader(t)
-	l.admit = func(*write.Write) write.Verdict { return write.Wait }
-	erasing, behind := l.send(1, erase), l.send(2, put)
-	l.admit, l.ordering, l.tickets = nil, true, map[*write.Write]bool{erasing.write: true, behind.write: true}
-	erasing.write.Run(l.loop.Now())
-	if behind.write.Run(l.loop.Now()); len(l.log) > 0 || len(l.tickets) > 0 {
-		t.Errorf("behind an order, %d writes are logged, and %d keep their room", len(l.log), len(l.tickets))
-	}
-}
-
-func TestALateEraseHoldsUpNoWrite(t *testing.T) {
-	l := newLeader(t)
-	l.ordering = true
-	erasing, behind := l.send(1, erase), l.send(2, put)
-	erasing.Deadline = l.loop.Now()
-	l.afterOrder() // and the next order is logged already
-	l.loop.Pass(0)
-	l.commit()
-	l.expect(erasing, read.ErrLate)
-	l.expect(behind, nil)
-}

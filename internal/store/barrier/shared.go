@@ -181,7 +181,6 @@ func (o *Owner) moveLifetime(s *sharedLifetime, deadline memory.Time, renewal Re
 		o.scheduleLifetime(s, dueAt(renewal.At, deadline))
 	}
 	o.moveDeadline(s.deadline, deadline)
-	o.observeLifetime(s, deadline, renewal)
 	s.deadline, s.renewal = deadline, renewal
 }
 

@@ -20,8 +20,7 @@ type View struct {
 	*Rules
 	Now memory.Time // the logged time
 	// OnOwner, if set, is told of each place that Owner opens.
-	OnOwner  func(memory.Hash)
-	Observer Observer // or nil
+	OnOwner func(memory.Hash)
 
 	reader    packed.Reader
 	present   memory.Time

@@ -26,7 +26,6 @@ func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revi
 	if expiresAt = o.insert(&row, record, lineage); replaced != nil {
 		o.moveDeadline(o.deadline(replaced), expiresAt)
 	}
-	o.observePut(&row, record, lineage)
 	return row.revision, expiresAt
 }
 
@@ -93,9 +92,6 @@ func (o *Owner) list(row *Row, lineage Lineage) (expiresAt memory.Time) {
 
 // Delete removes a row with all that belongs to it, its quarantined copy included.
 func (o *Owner) Delete(row *Row, why Fate) {
-	if why == Replaced {
-		o.observeReplaced(row)
-	}
 	o.unlist(row)
 	if row.flags&valueApart != 0 {
 		o.batch.Delete(o.key(layout.ValuePart, row.contentRevision()))
@@ -146,8 +142,6 @@ func (o *Owner) setValue(row *Row, value []byte) {
 
 // RecordErase raises the epoch and leaves the evidence of an erase of this
 // scope. Migration counts the open migration, and is zero if none is open.
-func (o *Owner) RecordErase(scope, subject memory.Hash, migration uint64) erase.Evidence {
-	e := erase.Evidence{Time: o.Now, Scope: scope, Subject: subject}
-	o.state.Record(o.batch, o.place, e, migration)
-	return e
+func (o *Owner) RecordErase(scope memory.Hash, migration uint64) {
+	o.state.Record(o.batch, o.place, erase.Evidence{Time: o.Now, Scope: scope}, migration)
 }

@@ -13,8 +13,6 @@ import (
 type Evidence struct {
 	Time  memory.Time
 	Scope memory.Hash // zero if the erase gave a name that no record can have
-
-	Subject memory.Hash // of an owner's erase from store floor 5 on; see wire.Subject
 }
 
 // Scope hashes what an erase aims at. A namespace erase has no key, and an owner
@@ -37,14 +35,6 @@ func EraKey(era int) string { return "\xff" + strconv.Itoa(era) }
 
 // Code is the binary form.
 func (e *Evidence) Code(c *codec.Coder) {
-	if e.CodeWithoutSubject(c); codec.Tail(c, e.Subject != memory.Hash{}) {
-		codec.Fixed(c, e.Subject[:])
-		c.Require(e.Subject != memory.Hash{})
-	}
-}
-
-// CodeWithoutSubject is the form that other values can follow.
-func (e *Evidence) CodeWithoutSubject(c *codec.Coder) {
 	codec.Word(c, &e.Time)
 	codec.Fixed(c, e.Scope[:])
 }
@@ -153,12 +143,6 @@ func (d Dossier) Covers(hasher memory.Hasher, names []memory.Name, written uint6
 // CoversKey reports whether an erase of just this scope came after an epoch.
 func (d Dossier) CoversKey(hasher memory.Hasher, ns memory.Namespace, key string, written uint64) bool {
 	return d.last(Scope(hasher, d.place, ns, key)) > written
-}
-
-// Happened reports whether the erase that made an epoch was logged at a time.
-func Happened(r kv.Reader, place memory.Hash, epoch uint64, at memory.Time) bool {
-	e, ok := evidenceOf(r, place, epoch)
-	return ok && e.Time == at
 }
 
 // evidenceOf returns that of the erase which made an epoch, unless it is missing or cannot be read.

@@ -20,8 +20,6 @@ type State struct {
 	Epoch    uint64 // the number of erases so far
 	Revision uint64 // the last one given out
 
-	ClosedUntil memory.Time // nothing is saved before this logged time; from store version 5 on, and only if Packed
-
 	// The latest owner erase covers the rows written below MinEpoch, which are
 	// those up to ErasedRevision. Those up to Unswept may still be on disk.
 	MinEpoch       uint64
@@ -143,10 +141,10 @@ func (s *State) Code(c *codec.Coder) {
 	if s.Packed = codec.Tail(c, s.Packed); s.Packed {
 		codec.Uint(c, &s.Unpacked)
 	}
-	moved, shortened, closed := s.Moved.By != 0, s.Shortened != 0, s.ClosedUntil != 0
-	if codec.Tail(c, s.Underived || moved || shortened || closed) {
-		codec.Bools(c, &s.Underived, &moved, &shortened, &closed)
-		c.Require(s.Underived || moved || shortened || closed)
+	moved, shortened := s.Moved.By != 0, s.Shortened != 0
+	if codec.Tail(c, s.Underived || moved || shortened) {
+		codec.Bools(c, &s.Underived, &moved, &shortened)
+		c.Require(s.Underived || moved || shortened)
 	}
 	if moved {
 		codec.Int(c, &s.Moved.By)
@@ -156,10 +154,6 @@ func (s *State) Code(c *codec.Coder) {
 	if shortened {
 		codec.Uint(c, &s.Shortened)
 		c.Require(s.Shortened != 0)
-	}
-	if closed {
-		codec.Word(c, &s.ClosedUntil)
-		c.Require(s.ClosedUntil != 0)
 	}
 }
 

@@ -28,8 +28,7 @@ type step struct {
 	version    memory.Version
 	vetted     bool
 	ownerStage int
-	rivals     []int  // the later steps that might claim a name which this one retired
-	twins      *Twins // or nil
+	rivals     []int // the later steps that might claim a name which this one retired
 }
 
 // extend appends a step. Finding rivals here keeps the search for a record's
@@ -71,7 +70,7 @@ func (c chain) asOf(i int, n memory.Name) memory.Name {
 // pair returns what step i makes of n. A new name without a twin is no record's,
 // so the step leaves it alone.
 func (c chain) pair(i int, n memory.Name) (side Side, twin memory.Name, ok bool) {
-	side, twin, ok = c.steps[i].twins.Pair(c.steps[i].Mapping, c.asOf(i, n))
+	side, twin, ok = c.steps[i].pair(c.asOf(i, n))
 	if c.owners != nil {
 		twin.Owner = n.Owner
 	}

@@ -224,9 +224,6 @@ func FuzzPattern(f *testing.F) {
 		if m.Side(n) != wantSide || twin != wantTwin || ok != wantOK {
 			t.Fatalf("side %d and twin %v (%t), want %d and %v (%t)", m.Side(n), twin, ok, wantSide, wantTwin, wantOK)
 		}
-		if side, twin, ok := new(rekey.Twins).Pair(m, n); side != wantSide || twin != wantTwin || ok != wantOK {
-			t.Fatalf("Twins gives side %d and twin %v (%t), want %d and %v (%t)", side, twin, ok, wantSide, wantTwin, wantOK)
-		}
 	})
 }
 

@@ -71,10 +71,8 @@ func (p *pattern) excludes(other *pattern) bool {
 }
 
 func (p *pattern) match(n memory.Name, b *bindings) bool {
-	return p.matchScope(n, b) && p.matchKey(n.Key, b)
+	return p.matchScope(n, b) && (p.key == nil || p.key.match(n.Key, b))
 }
-
-func (p *pattern) matchKey(key string, b *bindings) bool { return p.key == nil || p.key.match(key, b) }
 
 // matchScope matches all but the key.
 func (p *pattern) matchScope(n memory.Name, b *bindings) bool {
@@ -98,14 +96,6 @@ func (p *pattern) matchLabels(ns memory.Namespace, b *bindings) (matched int, ok
 
 // render rewrites n, which fitted the source pattern with these bindings.
 func (p *pattern) render(n memory.Name, source *pattern, b *bindings) memory.Name {
-	if p.key != nil {
-		n.Key = p.key.render(b)
-	}
-	return p.renderScope(n, source, b)
-}
-
-// renderScope leaves the key alone.
-func (p *pattern) renderScope(n memory.Name, source *pattern, b *bindings) memory.Name {
 	if p.sealed() {
 		n.Owner = p.owner.seal.open(source.owner, n.Owner)
 	} else if p.owner != nil {
@@ -113,6 +103,9 @@ func (p *pattern) renderScope(n memory.Name, source *pattern, b *bindings) memor
 	}
 	if len(p.labels)+len(source.labels) > 0 {
 		n.Namespace = p.renderLabels(n.Namespace, source, b)
+	}
+	if p.key != nil {
+		n.Key = p.key.render(b)
 	}
 	return n
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard/rules"
@@ -48,8 +47,6 @@ type step struct {
 	scratch scratch
 	trial   bool // it is not the entry's turn
 	aim     *wire.Aim
-
-	previousTime memory.Time
 }
 
 func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {

@@ -3,14 +3,12 @@ package shard
 import (
 	"encoding/json"
 	"errors"
-	"slices"
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
-	"github.com/lanternway/lethe/internal/store/erasures"
 	"github.com/lanternway/lethe/internal/store/migrate"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard/journal"
@@ -27,9 +25,6 @@ type copying struct {
 	Kept      wire.Keeping        `json:"kept,omitzero"`
 	Identity  wire.TargetIdentity `json:"identity,omitzero"`
 	Adoptions uint64              `json:"adoptions,omitzero"`
-	Sending   Sending             `json:"sending,omitzero"`
-	// LostDestroyed is as in the order.
-	LostDestroyed memory.Time `json:"lost_destroyed,omitzero"`
 	// Terms outlast the restores that brought them. The pointer keeps work comparable.
 	Terms *wire.PolicyTerms `json:"policy_terms,omitzero"`
 }
@@ -57,7 +52,6 @@ type backupChange struct {
 	Order   *wire.BackupOrder `json:"order,omitzero"`
 	Shipped uint64            `json:"shipped,omitzero"`
 	Stream  uint64            `json:"stream,omitzero"` // of Shipped
-	Sent    *sentChange       `json:"sent,omitzero"`
 
 	Job     memory.Time        `json:"job,omitzero"`
 	Range   wire.Range         `json:"range,omitzero"`
@@ -90,12 +84,9 @@ func (st *step) applyBackup(body []byte) error {
 		if change.Stream == st.work.Journal.Stream.ID {
 			st.work.Journal.Arrived(st.batch, change.Shipped)
 		}
-	case change.Sent != nil:
-		st.noteSent(change.Sent)
 	case change.Job != w.job() || change.Range != st.rules.Range:
 	case change.Part != nil:
 		w.Part, w.Problem, st.work.Journal.Part = *change.Part, "", change.After
-		w.findBase()
 	case change.Loaded != nil && w.Plan != nil:
 		w.From, w.Tally, w.Loaded, w.Problem = change.Loaded.Place, change.Loaded.Tally, change.Loaded.Done, ""
 		v := st.edit()
@@ -111,7 +102,6 @@ func (st *step) orderBackup(order *wire.BackupOrder) error {
 	if order.Step <= w.Step {
 		return nil
 	}
-	st.orderSending(order)
 	if order.Stream != j.Stream {
 		j.Forget(st.batch, j.Last.Note)
 		*j = journal.Journal{Journal: backup.Journal{Stream: order.Stream, Last: backup.Position{Shard: st.id}}}
@@ -119,7 +109,6 @@ func (st *step) orderBackup(order *wire.BackupOrder) error {
 		st.noteEra() // in a copy that lacks earlier notes, this one shows a restore the gap
 	}
 	w.Identity, w.Adoptions = order.Identity, order.Adoptions
-	w.LostDestroyed = order.LostDestroyed
 	w.Step, w.Take, w.Kept, w.Problem = order.Step, order.Take, order.Kept, ""
 	w.Closed = order.Closed && (w.Closed || st.neverUsed())
 	if !w.Closed {
@@ -141,11 +130,7 @@ func (st *step) neverUsed() bool {
 // the backup are unknown, so revisions go on from the time in microseconds, which
 // no owner's count of writes can have reached.
 func (st *step) beginRestore(plan *wire.RestorePlan) error {
-	plan.Reach = slices.DeleteFunc(plan.Reach, func(r wire.Reach) bool { return !r.Range.Overlaps(st.rules.Range) })
 	st.work.Copying.Plan, st.time = plan, max(st.time, plan.Time+1)
-	if plan.Fences.Store >= memory.PlainVersion {
-		st.work.Ledger = erasures.Restored(plan.LedgerDropped)
-	}
 	if len(plan.Terms) > 0 && max(st.StoreFence(), plan.Fences.Store) >= memory.StrictVersion {
 		st.work.Copying.Terms = new(plan.Terms.EndedBy(plan.Time))
 	}
@@ -204,7 +189,7 @@ func (s *State) NewJob(r packed.Reader, nonce uint64) *Job {
 	}
 	job.Location, job.after = j.Stream.Location, j.Last.Note
 	ordered := s.rules.Ordered()
-	ordered.Terms, ordered.Marks, ordered.LedgerDropped = w.terms(), s.marksForBackup(), s.work.Ledger.Dropped
+	ordered.Terms, ordered.Marks = w.terms(), s.marksForBackup()
 	job.writer = backup.NewWriter(w.Take, r, s.rules.Barrier(), ordered, s.time, &j.Journal, nonce)
 	return job
 }

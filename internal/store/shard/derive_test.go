@@ -247,14 +247,8 @@ func TestRestoreLeavesOutWhatWentWithItsSource(t *testing.T) {
 
 	n := k.restored()
 	n.holds("ana", "f/2", "c/2")
-	var purge wire.Purge
-	resp := askReceipt(n.replica, n.bench, hasher.Owner("ana"), epoch)
-	if k.state.StoreFence() < memory.PlainVersion { // it kept no ledger
-		if resp.Err == nil || resp.Err.Code != memory.NotFound {
-			t.Errorf("the restored shard reports on an erase of the lost one: %+v", resp)
-		}
-	} else if resp.Err != nil || codec.Decode(resp.Results[0].Report, &purge) != nil || !purge.Uncounted || purge.At != 0 {
-		t.Errorf("the restored shard must tell of the lost one's erase, without a count or a purge: %+v", resp)
+	if resp := askReceipt(n.replica, n.bench, hasher.Owner("ana"), epoch); resp.Err == nil || resp.Err.Code != memory.NotFound {
+		t.Errorf("the restored shard reports on an erase of the lost one: %+v", resp)
 	}
 	n.ok("ana", eraseNamespace("a"))
 	n.holds("ana")

@@ -10,10 +10,10 @@ import (
 
 // erase applies an erase of any scope that has passed checkErase. It reaches records
 // by their retired names too.
-func (w *writing) erase(op *wire.Op, result *wire.Result) {
-	o, name, subject := w.owner, w.req.NameOf(op), w.subjectOf(op)
+func (w *writing) erase(op *wire.Op) {
+	o, name := w.owner, w.req.NameOf(op)
 	record := func(scope memory.Hash) memory.Hash {
-		w.lastErase = o.RecordErase(scope, subject, w.openMigration())
+		o.RecordErase(scope, w.openMigration())
 		w.rememberErase(o, scope)
 		if run := &w.work.Migration; run.Open() && run.Phase != wire.Move {
 			o.KeepUpAudit(run.Seq)
@@ -27,9 +27,6 @@ func (w *writing) erase(op *wire.Op, result *wire.Result) {
 	switch op.Kind {
 	case wire.EraseOwner:
 		w.notes.Erase(record(erase.Scope(o.Hasher, o.Place(), memory.Namespace{}, "")), false)
-		w.notes.Subject(subject)
-		w.closeFor(op.CloseFor)
-		result.SetClosedUntil(o.ClosedUntil())
 		o.EraseOwner()
 		w.evidence().ForgetFormerOwners(w.batch, w.importing)
 	case wire.EraseNamespace:

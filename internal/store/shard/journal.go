@@ -27,7 +27,6 @@ func (st *step) splitJournal(child *step, kept wire.Range) {
 		j.NoteEra(st.batch, st.time, st.rules, kept, child.id)
 		child.work.Journal = j.ForChild(child.id)
 		child.noteEra()
-		st.splitSending(child)
 	}
 }
 

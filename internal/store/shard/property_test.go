@@ -504,18 +504,8 @@ func (w *world) eraseEverything() {
 	for w.sweep(5) {
 	}
 	w.compare()
-	inLedger := func(p pair) bool {
-		key := []byte(p.Key)
-		return key[0] == layout.ShardSpace && layout.ErasuresAfter(layout.ShardIn(key), wire.ErasureID{}).Contains(key)
-	}
-	rest := slices.DeleteFunc(w.shards[0].dump(allState...), func(p pair) bool { return p.Key[0] == layout.OwnerSpace || inLedger(p) })
+	rest := slices.DeleteFunc(w.shards[0].dump(allState...), func(p pair) bool { return p.Key[0] == layout.OwnerSpace })
 	if len(rest) != 3*len(w.shards) || slices.ContainsFunc(rest, func(p pair) bool { return strings.Contains(p.Value, "ended") }) {
-		w.Fatalf("besides owners and the ledger, the store holds %q", rest)
-	}
-	w.wait(wire.ErasuresKept)
-	for w.sweep(5) {
-	}
-	if slices.ContainsFunc(w.shards[0].dump(allState...), inLedger) {
-		w.Fatal("the ledger has outlived its retention")
+		w.Fatalf("besides owners, the store holds %q", rest)
 	}
 }

@@ -88,16 +88,13 @@ func (s *State) Naming() any { return s.names() }
 func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow func() bool) Found {
 	options := query.Options{Most: most, Present: present, Slow: slow, Pace: a.pace, Rewrites: a.rewrites, Indexes: a.indexes}
 	kind := a.req.Ops[0].Kind
-	if kind == wire.ListErasures {
-		return a.state.listErasures(r, &a.req.Ops[0], present)
-	}
 	if kind == wire.Recall {
 		if refusal := a.state.CheckReuse(a.req, a.permit, present); refusal != nil {
 			return Found{Response: wire.Refusal(refusal)}
 		}
 	}
 	if kind == wire.Recall || kind == wire.GetPurge || kind == wire.GetTraces {
-		return (&reading{State: a.state, reader: r, req: a.req, present: present}).read(r, a.place, options)
+		options.Report = (&reading{State: a.state, reader: r, req: a.req, present: present}).report
 	}
 	return a.state.queried().Read(r, a.req, a.place, options)
 }
@@ -114,17 +111,6 @@ type reading struct {
 	req     *wire.Request
 	present memory.Time
 	corrupt error
-
-	statement *wire.Statement
-}
-
-func (r *reading) read(rows packed.Reader, place memory.Hash, options query.Options) Found {
-	options.Report = r.report
-	found := r.queried().Read(rows, r.req, place, options)
-	if found.Response != nil && found.Response.Err == nil {
-		found.Response.Statement = r.statement
-	}
-	return found
 }
 
 func (r *reading) report(o *barrier.Owner, op *wire.Op, result *wire.Result) (refusal *memory.Error, corrupt error) {

@@ -12,7 +12,7 @@ import (
 
 var (
 	errNoErase = memory.Errorf(memory.NotFound, "this cluster made no such erase; check the receipt and the cluster. "+
-		"Below store floor 5, a restored cluster honours the erases of the one that was lost, but cannot report on its disks")
+		"A restored cluster honours the erases of the one that was lost, but cannot report on its disks")
 	errOtherErase = memory.Errorf(memory.NotFound, "the receipt is not that of this erase; give the owner, namespace and key exactly as the erase did")
 )
 
@@ -27,7 +27,8 @@ func (r *reading) checkReceipt(op *wire.Op) *memory.Error {
 	if r.corrupt = codec.Decode(stored, &evidence); r.corrupt != nil {
 		return errNoErase
 	}
-	if evidence.Time != op.ErasedAt || r.ofLostCluster(evidence.Time) && r.StoreFence() < memory.PlainVersion {
+	// A restore sets RevisionBase to its time. Earlier erases are those of the lost cluster.
+	if evidence.Time != op.ErasedAt || uint64(evidence.Time) < r.rules.RevisionBase {
 		return errNoErase
 	}
 	owner := r.req.Owner
@@ -41,31 +42,16 @@ func (r *reading) checkReceipt(op *wire.Op) *memory.Error {
 	return nil
 }
 
-// ofLostCluster reports whether an erase came before a restore, which sets RevisionBase to its time.
-func (s *State) ofLostCluster(erased memory.Time) bool { return uint64(erased) < s.rules.RevisionBase }
-
-// purgeOf needs nothing of this cluster's nodes for an erase of the lost one, since a restore loads no erased row.
-func (r *reading) purgeOf(op *wire.Op) (*wire.Purge, error) {
-	if r.ofLostCluster(op.ErasedAt) {
-		return &wire.Purge{At: r.work.Copying.LostDestroyed, LostCluster: true, Uncounted: true}, nil
-	}
-	report, err := r.rules.Holders.Report(r.reader, r.id, op.ErasedAt)
-	if err == nil {
-		r.reportDerivedCount(op, report)
-	}
-	return report, err
-}
-
 // reportPurge answers a receipt.
 func (r *reading) reportPurge(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := r.checkReceipt(op); err != nil {
 		return err
 	}
-	report, err := r.purgeOf(op)
+	report, err := r.rules.Holders.Report(r.reader, r.id, op.ErasedAt)
 	if r.corrupt = err; err == nil {
 		report.BackupsUntil, report.ScopeChecked = r.work.Copying.Kept.Until(op.ErasedAt), r.req.Owner != ""
+		r.reportDerivedCount(op, report)
 		result.Report = codec.Append(nil, report)
-		r.statement = r.attestPurge(op, report)
 	}
 	return nil
 }

@@ -60,7 +60,6 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 	changed.End()
 	v := st.edit()
 	o := v.Owner(batch.Place)
-	st.record(o)
 	outcome.Response = &wire.Response{Results: make([]wire.Result, len(batch.Revisions))}
 	for i, revision := range batch.Revisions {
 		if row := o.Row(revision); row != nil {
@@ -69,7 +68,6 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 			}
 		}
 	}
-	st.keepRecorded()
 	return st.settle(v)
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -21,7 +20,7 @@ type Run struct {
 	step          step
 }
 
-var spareRuns = sync.Pool{New: func() any { return &Run{step: step{scratch: scratch{recorder: new(backup.Recorder)}}} }}
+var spareRuns = sync.Pool{New: func() any { return new(Run) }}
 
 // Begin starts a Run, which sets the batch's savepoints. The State stays as it is.
 func (s *State) Begin(b packed.Batch) *Run {
@@ -37,7 +36,7 @@ func (r *Run) Apply(index uint64, e *wire.Entry) (Outcome, error) {
 	before, st := &r.before, &r.step
 	r.batch.Keep()
 	*before, st.time = r.state, r.state.timeAt(e.Time)
-	st.batch, st.index, st.look, st.aim, st.previousTime = r.batch, index, e.Look, e.Aim, before.time
+	st.batch, st.index, st.look, st.aim = r.batch, index, e.Look, e.Aim
 	outcome, err := st.apply(e)
 	if err != nil {
 		return Outcome{}, fmt.Errorf("shard %d cannot apply entry %d: %w", st.id, index, err)
@@ -64,7 +63,7 @@ func (r *Run) End() *State {
 	if r.state.time != next.time {
 		next = new(r.state)
 		next.store(r.batch, r.first)
-		next.justLoaded, next.recorded, next.recordedSince = false, r.step.scratch.recorder.Take(), r.first.time
+		next.justLoaded = false
 	}
 	r.release()
 	return next
@@ -72,10 +71,9 @@ func (r *Run) End() *State {
 
 func (r *Run) release() {
 	r.step.scratch.rows.End()
-	r.step.scratch.recorder.Take()
-	rows, recorder := r.step.scratch.rows, r.step.scratch.recorder
+	rows := r.step.scratch.rows
 	*r = Run{}
-	r.step.scratch.rows, r.step.scratch.recorder = rows, recorder
+	r.step.scratch.rows = rows
 	spareRuns.Put(r)
 }
 
@@ -91,14 +89,13 @@ func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outc
 
 // scratch is the memory that one write after another uses, so that a put allocates only its response.
 type scratch struct {
-	req      wire.Request
-	coder    codec.Coder
-	writing  writing
-	rows     barrier.Reading
-	recorder *backup.Recorder
-	oneOp    [1]wire.Op
-	key      [64]byte
-	value    [128]byte
+	req     wire.Request
+	coder   codec.Coder
+	writing writing
+	rows    barrier.Reading
+	oneOp   [1]wire.Op
+	key     [64]byte
+	value   [128]byte
 }
 
 // decode returns a request that is valid until the next call.

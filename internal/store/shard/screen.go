@@ -65,6 +65,5 @@ func (st *step) repeat(req *wire.Request, m *memo) Outcome {
 	if applied {
 		outcome.Note = st.work.Journal.NoteBehind(req)
 	}
-	st.attestRepeat(req, &m.response)
 	return outcome
 }

@@ -70,25 +70,3 @@ func TestRowsShareNoProofOnceKeysHaveChanged(t *testing.T) {
 	b.run(notesToEpisodic, wire.Audit, wire.Restore)
 	b.holds("ada", "notes/old/neighbour", "notes/kept")
 }
-
-// The re-key turns a label into a part of the key, so neighbours have come from two namespaces.
-func TestRowsThatShareAProofAreAskedAboutUnderTheirOwnNames(t *testing.T) {
-	flatten := notesToEpisodic
-	flatten.From = wire.Pattern{Namespace: &[]string{"notes", "{topic}"}, Key: new("{id}")}
-	flatten.To = wire.Pattern{Namespace: &[]string{"flat"}, Key: new("{topic}:{id}")}
-	b := newBench(t)
-	for _, path := range []string{"notes/a/doomed", "notes/a/1", "notes/b/doomed", "notes/a/2"} {
-		b.ok("ada", put(path, `{}`, forever))
-	}
-	b.run(flatten, wire.Check, wire.Move)
-	putBack := b.keepOwner(hasher.Owner("ada"))
-	b.ok("ada", on(wire.EraseKey, "notes/a/doomed"))
-	b.ok("ada", eraseNamespace("notes/b/"))
-	b.sweep()
-	putBack()
-	if held := len(records(b.ok("ada", list("", wire.MaxLimit)))); held != 4 {
-		t.Fatalf("only %d rows are left for the rollback to judge", held)
-	}
-	b.run(flatten, wire.Audit, wire.Restore)
-	b.holds("ada", "notes/a/2", "notes/a/1")
-}

@@ -15,7 +15,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
-	"github.com/lanternway/lethe/internal/store/erasures"
 	"github.com/lanternway/lethe/internal/store/migrate"
 	"github.com/lanternway/lethe/internal/store/shard/changes"
 	"github.com/lanternway/lethe/internal/store/shard/journal"
@@ -38,8 +37,6 @@ type State struct {
 	rules          *rules.Rules    // nil until the shard is founded
 	justLoaded     bool            // no entry has applied since
 	changes        *changes.Lately // shared with the States before and after it
-	recorded       []byte          // see Changes
-	recordedSince  memory.Time
 }
 
 // work is how far the shard has come with what it does in batches.
@@ -54,7 +51,6 @@ type work struct {
 	Windows    windows              `json:"request_windows"`
 	Reads      windows              `json:"read_windows,omitzero"` // of those that renew, from store floor 5
 	Journal    journal.Journal      `json:"journal,omitzero"`
-	Ledger     erasures.Ledger      `json:"ledger,omitzero"`
 	Copying    copying              `json:"copying,omitzero"`
 	Survey     survey               `json:"survey,omitzero"`
 	Swept      memory.Time          `json:"swept"`       // when a sweep last left nothing to do

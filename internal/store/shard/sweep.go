@@ -27,7 +27,7 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time, rows int) *wire.Entr
 		return nil
 	}
 	w, now := s.work, max(s.time, present)
-	if w.Erased || w.Reviewing || w.Windows.outdated(now) || w.Reads.outdated(now) || w.Ledger.Due(now) || s.rules.Barrier().ExpiryDue(r, w.Expiry, now) {
+	if w.Erased || w.Reviewing || w.Windows.outdated(now) || w.Reads.outdated(now) || s.rules.Barrier().ExpiryDue(r, w.Expiry, now) {
 		return Sweep(rows)
 	}
 	return nil
@@ -76,7 +76,6 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 	w, v := &st.work, st.editInPassing()
 	w.Windows.forget(st.batch, st.rules.Range, st.time)
 	w.Reads.forget(st.batch, st.rules.Range, st.time)
-	w.Ledger.Trim(st.batch, st.id, st.time, batch.Rows*keysPerRow)
 
 	v.Allow(batch.Rows)
 	noneExpired := v.SweepExpired(&w.Expiry)

@@ -31,7 +31,6 @@ func (st *step) write(body []byte) (Outcome, error) {
 	o := st.scratch.rows.Edit(st.batch, st.rules.Barrier(), st.time, place, st.eraseState(place))
 	v := o.View()
 	st.meter.backlog = o.Backlog()
-	st.record(o)
 	response, results := newResponse(len(req.Ops))
 	response.Settled, response.Place, response.Epoch = true, place, o.Epoch()
 	w := &st.scratch.writing
@@ -47,7 +46,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
-	if response.Err = cmp.Or(w.checkClosed(), resent, outOfTurn, st.queried().CheckReads(o, req), w.checkOtherNames()); response.Err == nil {
+	if response.Err = cmp.Or(resent, outOfTurn, st.queried().CheckReads(o, req), w.checkOtherNames()); response.Err == nil {
 		response.Results, response.Err = w.run(results)
 	}
 	rows := st.meter.keys / keysPerRow
@@ -69,7 +68,6 @@ func (st *step) write(body []byte) (Outcome, error) {
 		return Outcome{Response: response, Rows: rows}, v.Err()
 	}
 	o.Save()
-	st.keepRecorded()
 	st.work.Erased = st.work.Erased || o.Unfinished()
 	if req.Erases() {
 		st.noteErase()
@@ -80,7 +78,6 @@ func (st *step) write(body []byte) (Outcome, error) {
 	}
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
-	w.attest(response)
 	return Outcome{Response: response, Hid: req.Erases(), ErasedOwner: req.Ops[0].Kind == wire.EraseOwner, Note: st.work.Journal.Record(st.batch, &w.notes), Rows: rows}, st.settle(v)
 }
 
@@ -105,8 +102,6 @@ type writing struct {
 	notes  journal.Notes
 	traced int // sources and ancestors so far
 
-	lastErase erase.Evidence
-
 	erases    *erase.Times    // nil unless it needs them
 	importing *imports.Import // nil unless it has lines
 }
@@ -126,13 +121,8 @@ func (w *writing) run(results []wire.Result) ([]wire.Result, *memory.Error) {
 			if err := w.checkErase(op); err != nil {
 				return nil, wire.InOp(err, i, len(results))
 			}
-			w.erase(op, result)
-			w.enterErase(op)
+			w.erase(op)
 			result.ExpiresAt = w.time
-		case op.Kind == wire.ReopenOwner:
-			if err := w.reopen(); err != nil {
-				return nil, err
-			}
 		case op.Kind == wire.CheckKey:
 			if err := w.checkKey(op, result); err != nil {
 				return nil, wire.InOp(err, i, len(results))

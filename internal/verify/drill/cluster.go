@@ -37,11 +37,6 @@ func (d *drill) open(ctx context.Context) (err error) {
 	if err := d.prepareSpares(); err != nil {
 		return err
 	}
-	if d.Target != "" {
-		if err := d.giveBackupKey(); err != nil {
-			return err
-		}
-	}
 	for _, node := range d.machines {
 		node.Argv = append(node.Argv, "--memory-mb=256", "--clock-file="+clockFile(node))
 		if len(d.Faults) > 0 {

@@ -132,22 +132,13 @@ func operationOf(owner string, op wire.Op) client.Operation {
 		return client.PutRequest{
 			Owner: owner, Namespace: labels, Key: op.Key, Lifetime: lifetime, IfRevision: op.IfRevision, IfEpoch: op.IfEpoch,
 			Value: op.Value, Embedding: op.Embedding.AppendTo(nil), Unindexed: op.Unindexed, DerivedFrom: sources,
-			KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch, ExpiresWith: sharedLifetimeOf(op),
+			KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch,
 		}
-	case wire.CheckKey:
-		return client.CheckRequest{Namespace: labels, Key: op.Key, IfRevision: op.IfRevision}
 	case wire.Touch:
 		return client.TouchRequest{Owner: owner, Namespace: labels, Key: op.Key, Lifetime: lifetime, IfRevision: op.IfRevision, IfEpoch: op.IfEpoch}
 	default:
 		return client.EraseKeyRequest{Owner: owner, Namespace: labels, Key: op.Key}
 	}
-}
-
-func sharedLifetimeOf(op wire.Op) []string {
-	if op.ExpiresWith == nil {
-		return nil
-	}
-	return op.ExpiresWith.Labels()
 }
 
 func orderOf(o *wire.KeyOrder) (_ client.Order, start, end string) {

@@ -161,22 +161,6 @@ func (d *drill) loseAndRestore(ctx context.Context) error {
 	if err := kill(d.cluster.Processes()...); err != nil {
 		return err
 	}
-	if err := d.foundAnew(ctx); err != nil {
-		return err
-	}
-	d.say("Every node is killed and its directory deleted. A new, empty cluster with 5 shards is up.")
-	if err := d.restoreWithoutLastEvidence(ctx); err != nil {
-		return err
-	}
-	restore, err := mustRestore(ctx, d.admin, d.target(), client.RestoreOptions{})
-	if err == nil {
-		d.say("With the file back, the restore goes ahead: %s", show.Tally(restore.Tally))
-	}
-	return err
-}
-
-// foundAnew puts an empty cluster in the place of one that has been killed.
-func (d *drill) foundAnew(ctx context.Context) error {
 	d.admin.Close()
 	for _, node := range d.cluster.Nodes {
 		if err := errors.Join(node.ForgetWitness(), os.RemoveAll(node.Dir)); err != nil {
@@ -193,7 +177,15 @@ func (d *drill) foundAnew(ctx context.Context) error {
 		return err
 	}
 	d.admin = admin
-	return nil
+	d.say("Every node is killed and its directory deleted. A new, empty cluster with 5 shards is up.")
+	if err := d.restoreWithoutLastEvidence(ctx); err != nil {
+		return err
+	}
+	restore, err := mustRestore(ctx, d.admin, d.target(), client.RestoreOptions{})
+	if err == nil {
+		d.say("With the file back, the restore goes ahead: %s", show.Tally(restore.Tally))
+	}
+	return err
 }
 
 func tryRestore(ctx context.Context, admin *client.Client, target string, options client.RestoreOptions) (*wire.RestoreStatus, error) {

@@ -104,8 +104,6 @@ func (d *drill) play(ctx context.Context) (err error) {
 	}
 	story := len(d.Faults) == 0 && d.cluster != nil
 	switch {
-	case d.Target != "":
-		return d.round(ctx, d.loseUnderLoad)
 	case d.OldBinary != "":
 		err = d.round(ctx, d.playUpgrade)
 	case !story:
@@ -138,18 +136,15 @@ func (d *drill) round(ctx context.Context, play func(context.Context) error) err
 	}
 	err = cmp.Or(context.Cause(ctx), err)
 
-	history, conversations := d.ledger.close(), d.ledger.takeConversations()
+	history := d.ledger.close()
 	verdict := check.Judge(history, check.Options{Recovery: recovery, StoreFloor: d.storeFloor})
-	for _, c := range conversations {
-		verdict.Add(check.JudgeConversation(c))
-	}
 	d.report.judged.Add(verdict)
 	err = errors.Join(err, d.report.addIncidents(d.incidents.all, outagesOf(history)))
 	if verdict.Wrong() != nil {
 		err = cmp.Or(err, errBroken)
 	}
 	if err != nil || d.Keep {
-		return errors.Join(err, save(filepath.Join(d.dir, "history.json"), history), save(filepath.Join(d.dir, "threads.json"), conversations))
+		return errors.Join(err, save(filepath.Join(d.dir, "history.json"), history))
 	}
 	return nil
 }
@@ -170,12 +165,12 @@ func (d *drill) workload() workload.Config {
 	return cfg
 }
 
-func save(path string, record any) error {
+func save(path string, history *check.History) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(file).Encode(record), file.Close())
+	return errors.Join(json.NewEncoder(file).Encode(history), file.Close())
 }
 
 // inOrder runs steps until one fails.

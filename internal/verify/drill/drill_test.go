@@ -100,8 +100,7 @@ func TestStoryAndTampering(t *testing.T) {
 	t.Parallel()
 	r := start(t, "--records=400", "--tamper=all")
 	r.passes(t, check.ReadAfterCrash, check.ReadAfterErase, check.ReadAfterExpiry, check.FencedCall, check.ProofVerified,
-		check.EraseDuringRekey, check.LiveAfterRollback, check.GoneAfterRollback, check.RollbackRefused,
-		check.ListedByKey, check.ThreadBeganAnew, check.CheckStoppedPuts)
+		check.EraseDuringRekey, check.LiveAfterRollback, check.GoneAfterRollback, check.RollbackRefused)
 	for _, line := range []string{"below_floor, 0 given data", "expired memories: 0 came back", "The planted row was left out", "That is the very erase", "the restore goes ahead"} {
 		if !strings.Contains(r.story(), line) {
 			t.Errorf("the story lacks %q", line)

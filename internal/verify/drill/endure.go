@@ -32,7 +32,6 @@ func (d *drill) endure(ctx context.Context) error {
 			d.heading("Round %d", d.rounds)
 			defer d.watch(ctx)()
 			defer d.runTransfers(ctx)()
-			defer d.fleet.keepThreads()()
 			return inOrder(ctx, d.load, d.staff, storm, d.calm, d.fleet.retire, d.clearAway)
 		})
 		if err != nil {

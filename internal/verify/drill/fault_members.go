@@ -22,7 +22,7 @@ const spares = 2
 
 func (d *drill) prepareSpares() error {
 	d.machines = slices.Clone(d.cluster.Nodes)
-	if !chosen(d.Faults, "join") && !chosen(d.Faults, "drain") && d.Target == "" {
+	if !chosen(d.Faults, "join") && !chosen(d.Faults, "drain") {
 		return nil
 	}
 	for range spares {

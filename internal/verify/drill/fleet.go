@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,10 +16,9 @@ import (
 // slot calls through the gateway.
 type fleet struct {
 	// staffing is held while slots change hands.
-	staffing  sync.Mutex
-	slots     []*member
-	binary    string      // of the workers to come
-	converses atomic.Bool // likewise
+	staffing sync.Mutex
+	slots    []*member
+	binary   string // of the workers to come
 
 	mu       sync.Mutex
 	hired    int
@@ -34,7 +32,7 @@ func (d *drill) assign(version memory.Version, gateway string) assignment {
 	job := assignment{
 		Name: d.fleet.newName("app"), Version: version, Clock: d.clock, Nodes: d.addresses, Gateway: gateway,
 		Rate: float64(d.Rate) / float64(d.Processes), Workload: d.world.Config, Input: d.world.Input,
-		Converses: d.fleet.converses.Load() && d.storeFloor >= memory.PlainVersion, binary: d.fleet.binary,
+		binary: d.fleet.binary,
 	}
 	if job.binary == d.OldBinary {
 		job.storeVersion = d.storeFloor

@@ -74,7 +74,7 @@ func bodyOf(owner string, op wire.Op) (path string, body any, batched api.Operat
 		put := &api.Put{
 			Name: name, Lifetime: lifetimeOf(op.Lifetime), Conditions: conditions,
 			Value: op.Value, Embedding: op.Embedding.AppendTo(nil), Index: new(!op.Unindexed),
-			KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch, ExpiresWith: sharedLifetimeOf(op),
+			KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch,
 		}
 		for _, s := range op.Sources {
 			put.DerivedFrom = append(put.DerivedFrom, api.Source{Namespace: s.Namespace.Labels(), Key: s.Key})
@@ -83,8 +83,6 @@ func bodyOf(owner string, op wire.Op) (path string, body any, batched api.Operat
 	case wire.Touch:
 		touch := &api.Touch{Name: name, Lifetime: lifetimeOf(op.Lifetime), Conditions: conditions}
 		return api.PathTouch, touch, api.Operation{Touch: touch}
-	case wire.CheckKey: // only a batch takes one
-		return "", nil, api.Operation{Check: &api.Check{Name: name, IfRevision: op.IfRevision}}
 	case wire.EraseKey:
 		erase := &api.Erase{Owner: owner, Scope: api.KeyScope, Namespace: name.Namespace, Key: &op.Key}
 		return api.PathErase, erase, api.Operation{Erase: erase}

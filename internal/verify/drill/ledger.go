@@ -13,28 +13,14 @@ import (
 type ledger struct {
 	clock clock
 
-	mu            sync.Mutex
-	history       check.History
-	conversations []*check.Conversation
+	mu      sync.Mutex
+	history check.History
 }
 
 func (l *ledger) addCall(call check.Call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.history.Calls = append(l.history.Calls, call)
-}
-
-func (l *ledger) addConversation(c *check.Conversation) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.conversations = append(l.conversations, c)
-}
-
-func (l *ledger) takeConversations() (taken []*check.Conversation) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	taken, l.conversations = l.conversations, nil
-	return taken
 }
 
 // addStep keeps only the first and the last of a run of polls that say the same.

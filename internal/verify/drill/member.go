@@ -101,8 +101,6 @@ func (m *member) listen(out io.Reader, ledger *ledger) {
 		case n.Call != nil:
 			delete(unfinished, n.Serial)
 			ledger.addCall(*n.Call)
-		case n.Conversation != nil:
-			ledger.addConversation(n.Conversation)
 		case n.Holding:
 			m.holding.Store(true)
 		default:

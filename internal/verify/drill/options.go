@@ -36,7 +36,6 @@ type Options struct {
 	Round    time.Duration // how much of the Duration is judged at a time
 	Tamper   []string      // from TamperNames, or "all"
 	Disaster bool          // in place of the rest of the story, or after the Faults
-	Target   string        // an empty backup target, with which it plays only the loss of every node under load
 }
 
 func (o *Options) check() error {
@@ -50,8 +49,6 @@ func (o *Options) check() error {
 		return errors.New("--gateway belongs to a running cluster; give its nodes' addresses in --nodes")
 	case o.OldBinary != "" && (!own || o.Nodes < 3):
 		return errors.New("--old-binary needs the drill's own cluster, of at least 3 nodes")
-	case o.Target != "" && (o.Nodes < 3 || len(o.Faults)+len(o.Tamper) > 0 || o.Disaster || o.OldBinary != ""):
-		return errors.New("--target plays a scene of its own, on at least 3 nodes that the drill starts")
 	case own && o.Nodes < 3 && len(o.Faults) > 0:
 		return errors.New("--faults needs at least 3 nodes, so that a majority outlives the loss of one")
 	case !own && (len(o.Faults)+len(o.Tamper) > 0 || o.Disaster):

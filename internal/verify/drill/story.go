@@ -19,7 +19,6 @@ import (
 // story is the main job: recall during change.
 func (d *drill) story(ctx context.Context) error {
 	defer d.runTransfers(ctx)()
-	defer d.fleet.keepThreads()()
 	return inOrder(ctx, d.prologue, d.straggler, d.badRekey, d.goodRekey, d.oldNames, d.expiry, d.fleet.retire, d.epilogue)
 }
 

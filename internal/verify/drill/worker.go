@@ -36,8 +36,6 @@ type assignment struct {
 	Rate     float64 // calls a second
 	Workload workload.Config
 	Input    []workload.Record
-	// Converses has it keep threads too, and make the other calls that need store floor 5.
-	Converses bool
 
 	binary       string
 	storeVersion memory.Version // of the old binary, if it runs that; its gateway is rolled with it
@@ -55,8 +53,6 @@ type news struct {
 	Holding bool        `json:",omitempty"`
 	Serial  int         `json:",omitempty"` // of Call
 	Call    *check.Call `json:",omitempty"`
-
-	Conversation *check.Conversation `json:",omitempty"`
 }
 
 // maxInFlight bounds a worker's calls. It is high so that calls stuck on one shard
@@ -85,9 +81,9 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	defer route.close()
 
 	job.Workload.Input = job.Input
-	w, world := &worker{out: json.NewEncoder(out)}, workload.New(job.Workload)
-	w.clock, w.route, w.process = job.Clock, route, world.Process(job.Name, job.Version)
-	w.process.Derives, w.process.Renews, w.process.Guards = true, true, job.Converses
+	w := &worker{out: json.NewEncoder(out)}
+	w.clock, w.route, w.process = job.Clock, route, workload.New(job.Workload).Process(job.Name, job.Version)
+	w.process.Derives, w.process.Renews = true, true
 	w.record = func(serial int, call check.Call) { w.tell(news{Serial: serial, Call: &call}) }
 
 	employed, dismiss := context.WithCancel(ctx)
@@ -99,12 +95,6 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 			w.tell(news{Obeyed: next.Serial})
 		}
 	}()
-
-	var talk sync.WaitGroup
-	defer talk.Wait()
-	if job.Converses {
-		talk.Go(func() { w.converse(employed, world.Process(job.Name, job.Version)) })
-	}
 
 	var calls errgroup.Group
 	calls.SetLimit(maxInFlight)

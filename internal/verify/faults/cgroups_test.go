@@ -86,3 +86,10 @@ func (c *cluster) shareCores(first, second int) (string, string) {
 	}
 	return strings.Join(cores[:first], ","), strings.Join(cores[first:], ",")
 }
+
+func (c *cluster) must(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}

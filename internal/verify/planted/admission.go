@@ -24,26 +24,8 @@ var admissionBugs = []bug{
 	{
 		name: "full-link-unseen", promise: check.Available,
 		mistake: "A client goes only by the wait that a node reports, and not by replies that queue on its link.",
-		edits:   []edit{{"edge/session/lanes.go", `waited = max(waited, l.path`, `_ = max(waited, l.path`}},
+		edits:   []edit{{"edge/session/lanes.go", `node[shortRead].path = new(path)`, ``}},
 		test:    test{"edge/session", "TestAFullLinkCarriesFewRepliesThatLapse"},
-	},
-	{
-		name: "no-convoys", promise: check.Available,
-		mistake: "Each call takes a packet of its own on a link that is full.",
-		edits:   []edit{{"edge/session/path.go", `if queue > queueTarget {`, `if false {`}},
-		test:    test{"edge/session", "TestCallsLeaveInConvoysWhileReadsQueue"},
-	},
-	{
-		name: "lone-caller-waits-for-a-convoy", promise: check.Available,
-		mistake: "A caller who makes one call at a time waits for others.",
-		edits:   []edit{{"edge/session/path.go", `if overlaps {`, `if true {`}},
-		test:    test{"edge/session", "TestALoneOrHurriedCallWaitsForNoConvoy"},
-	},
-	{
-		name: "queue-floods-the-next-leader", promise: check.Available,
-		mistake: "All that has waited in a narrow lane goes to a new leader at once.",
-		edits:   []edit{{"edge/session/turn.go", `s.lane.takeQueueOf(former)`, ``}},
-		test:    test{"edge/session", "TestAQueueTakesItsLimitToTheNextLeader"},
 	},
 	{
 		name: "busy-node-sheds-all", promise: check.Available,
@@ -54,7 +36,7 @@ var admissionBugs = []bug{
 	{
 		name: "lane-steered-by-latency", promise: check.Available,
 		mistake: "A session takes a slow link for a queue at the node.",
-		edits:   []edit{{"edge/session/lanes.go", `l.Observe(waited)`, `l.Observe(took)`}},
+		edits:   []edit{{"edge/session/lanes.go", `l.Observe(max(response.Waited, l.path.queued(took, now)))`, `l.Observe(took)`}},
 		test:    test{"edge/session", "TestAStallOrASlowLinkIsNoFlood"},
 	},
 	{

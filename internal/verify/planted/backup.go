@@ -6,72 +6,10 @@ var (
 	undone  = sign{"a restore undid a confirmation", "restore: the acknowledged"}
 	unruled = sign{"a restore fell behind the rules", "restore: it has the rules"}
 	revived = sign{"a restore revived a record", " revives revision"}
-	lacking = sign{"a restore fell short of its status", " lacks revision"}
-	overrun = sign{"a restore went beyond its time", " has the later revision"}
 	lateRow = sign{"a deleted backup got an object", "receipts say that its backup is gone"}
 )
 
 var backupBugs = []bug{
-	{
-		name: "coverage-counts-unsent-writes", promise: check.Saved,
-		mistake: "The status counts writes as restorable that are still in a backlog.",
-		edits:   []edit{{"node/upkeep/backlog.go", `return b.runs[0].current`, `return b.current`}},
-		sign:    lacking,
-	},
-	{
-		name: "split-breaks-increments", promise: check.Saved,
-		mistake: "Nothing joins a child's increments to its parent's.",
-		edits:   []edit{{"node/upkeep/backlog.go", ` || next.Range() != before.Range()`, ``}},
-		sign:    lacking,
-	},
-	{
-		name: "restore-ignores-until", promise: check.Saved,
-		mistake: "A restore until a time takes all the increments.",
-		edits:   []edit{{"backup/reach.go", `max(min(reach.Until, until, limit), part.Time)`, `max(min(reach.Until, limit), part.Time)`}},
-		sign:    overrun,
-	},
-	{
-		name: "until-drops-later-deadlines", promise: check.Gone,
-		mistake: "A restore until a time ignores a deadline that was shortened after it.",
-		edits:   []edit{{"backup/replay.go", ` && note.Time <= reach.Until`, ``}},
-		test:    test{"store/shard", "TestARestoreUntilATimeUndoesWritesAndNoErase"},
-	},
-	{
-		name: "restore-passes-an-earlier-one", promise: check.Gone,
-		mistake: "A restore takes writes that the cluster before it never had, and whose end its evidence cannot show.",
-		edits:   []edit{{"backup/reach.go", `limit := max(limitOf(earlier, places), part.Time)`, `limit := max(limitOf(earlier, places), Latest)`}},
-		test:    test{"store/shard", "TestNoRestoreGoesFurtherThanOneBeforeIt"},
-	},
-	{
-		name: "increment-overtakes-evidence", promise: check.Gone,
-		mistake: "A row reaches the target before the erase that began its epoch.",
-		edits:   []edit{{"node/upkeep/backlog.go", ` && b.runs[i].note <= b.state.Journal().Shipped`, ``}},
-		test:    test{"node", "TestAWriteIsNotSentAheadOfTheEvidenceBeforeIt"},
-	},
-	{
-		name: "increment-outlives-its-backup", promise: check.Gone,
-		mistake: "A parcel is written without the fence.",
-		edits:   []edit{{"backup/increment.go", `fence{t.Stream, t.Backup, nonce}.create(b, name, `, `b.Put(name, `}},
-		sign:    lateRow,
-	},
-	{
-		name: "restore-revives-an-ended-thread", promise: check.Gone,
-		mistake: "A restore gives the rows of a thread that had ended the lifetime of the next.",
-		edits:   []edit{{"backup/replay.go", `record.Revision < l.First || `, ``}},
-		test:    test{"store/shard", "TestARestoreIsTheShardAsItWasLessWhatHasGoneSince"},
-	},
-	{
-		name: "restore-misses-a-threads-pause", promise: check.Gone,
-		mistake: "A restore renews the rows that a policy had hidden while their thread was idle.",
-		edits:   []edit{{"store/barrier/observer.go", `, Paused: s.renewal.At`, ``}},
-		test:    test{"store/shard", "TestARestoreIsTheShardAsItWasLessWhatHasGoneSince"},
-	},
-	{
-		name: "increment-lacks-import-evidence", promise: check.Gone,
-		mistake: "An imported record is restored without the evidence of its import.",
-		edits:   []edit{{"backup/change.go", `!layout.IsAboutImports(key)`, `len(key) > 0`}},
-		test:    test{"store/shard", "TestARestoredImportHasItsEvidence"},
-	},
 	{
 		name: "restore-skips-evidence", promise: check.Gone,
 		mistake: "A restore loads a backup's rows without holding them against the evidence.",

@@ -44,9 +44,9 @@ type test struct{ pkg, name string }
 
 var bugs = slices.Concat(
 	savedBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
-	backupBugs, encryptionBugs, moveBugs, livenessBugs, purgeBugs, feedBugs, derivedBugs, accessBugs, readBugs, limitBugs,
-	selectionBugs, pagingBugs, langGraphBugs, threadBugs, closingBugs, effectBugs,
-	thriftBugs, progressBugs, starvedBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
+	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
+	selectionBugs, pagingBugs, langGraphBugs, threadBugs, effectBugs,
+	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
 	growthBugs, windowBugs, outageBugs, roundBugs, copyBugs,
 )

@@ -7,7 +7,7 @@ var draftBugs = []bug{
 	{
 		name: "settle-forgets-a-commit", promise: check.Linearizable,
 		mistake: "A snapshot is taken after a job has committed, and labelled as if it had not.",
-		edits:   []edit{{"node/apply/job.go", `return j.committed`, `return nil`}},
+		edits:   []edit{{"node/apply/job.go", `return j.committed`, `return false`}},
 		test:    test{"node/apply", "TestSettleLeavesNothingUnheardOfInTheStore"},
 	},
 	{

@@ -5,12 +5,6 @@ import "github.com/lanternway/lethe/internal/verify/check"
 // These aim at the rules that keep a burst, an old rename or a long journal from becoming an outage.
 var outageBugs = []bug{
 	{
-		name: "last-to-fill-is-not-needed", promise: check.Available,
-		mistake: "A replica that fills just after the other two have found room takes their refill.",
-		edits:   []edit{{"node/space.go", `n.reviewLoan(now); spare < ampleBytes`, `n.reviewLoan(now); sp.full()`}},
-		test:    test{"node", "TestAReplicaThatFillsJustAfterTheOthersIsWaitedForToo"},
-	},
-	{
 		name: "rate-sheds-a-burst", promise: check.Available,
 		mistake: "A client drops calls under a key's rate, though the server has room.",
 		edits:   []edit{{"base/admit/budget.go", `if b.scope == memory.KeyRate {`, `if false {`}},

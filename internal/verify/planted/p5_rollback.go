@@ -97,20 +97,8 @@ var rollbackBugs = []bug{
 	{
 		name: "shared-proof-skips-former-keys", promise: check.ProvenRollback,
 		mistake: "A row whose neighbour has passed is asked about only under its stored name.",
-		edits:   []edit{{"store/barrier/proof.go", `name.Namespace, name.Key`, `live.Namespace, name.Key`}},
+		edits:   []edit{{"store/barrier/proof.go", `name.Namespace, live.Key`, `live.Namespace, live.Key`}},
 		test:    test{"store/shard", "TestRowsThatShareAProofAreEachHeldToTheEvidence"},
-	},
-	{
-		name: "shared-proof-keeps-the-stored-key", promise: check.ProvenRollback,
-		mistake: "A row whose neighbour has passed is asked about as if its key had never changed.",
-		edits:   []edit{{"store/barrier/proof.go", `name.Namespace, name.Key`, `name.Namespace, live.Key`}},
-		test:    test{"store/shard", "TestRowsThatShareAProofAreAskedAboutUnderTheirOwnNames"},
-	},
-	{
-		name: "proof-shared-across-origins", promise: check.ProvenRollback,
-		mistake: "A row vouches for a neighbour that has come from another namespace.",
-		edits:   []edit{{"store/barrier/proof.go", ` && slices.Equal(other.abodes, p.abodes)`, ``}},
-		test:    test{"store/shard", "TestRowsThatShareAProofAreAskedAboutUnderTheirOwnNames"},
 	},
 	{
 		name: "restore-ignores-evidence", promise: check.ProvenRollback,

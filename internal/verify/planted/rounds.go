@@ -5,12 +5,6 @@ import "github.com/lanternway/lethe/internal/verify/check"
 // These aim at rounds and gathered leaders.
 var roundBugs = []bug{
 	{
-		name: "a-crowd-never-leaves", promise: check.Available,
-		mistake: "After one burst, every write waits for a round.",
-		edits:   []edit{{"node/applying.go", `g.node.round.InHand--`, ``}},
-		test:    test{"node", "TestALoopOfPutsWaitsForARoundOnlyBehindACrowd"},
-	},
-	{
 		name: "a-series-waits-for-rounds", promise: check.Available,
 		mistake: "Each write of a loop on one owner waits for a round.",
 		edits:   []edit{{"node/rounds/round.go", `now-w.lastAt >= seriesGap`, `true`}},

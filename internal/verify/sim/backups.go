@@ -35,7 +35,6 @@ const (
 var backupCases = []Case{
 	confirmationRestored, backupCompared, restoreLeftOutErased, restoreCrossedRekey, backupPruned, eraseUnconfirmed,
 	writerOutlivedBackup, stoppedBesideWriter, restoredBesideSurvivors, survivorsCutOff, claimGivenBack, rehearsed,
-	restoredUntil, restoredLastWrites, bundleRestored, gapShown,
 }
 
 // keeping is what the simulator knows of backups.
@@ -44,8 +43,6 @@ type keeping struct {
 	targetBackAt time.Duration
 	lastRead     []sighting
 	epochs       map[memory.Hash]uint64 // of each owner's last acknowledged erase
-
-	written []check.Written
 
 	listed []wire.Backup // by the control group, when it was last asked
 	gone   []memory.Time // listed once, and no longer
@@ -68,7 +65,7 @@ func (w *world) keepBackups() {
 	for w.now < w.calmAt {
 		w.sleep(w.withinStorm(w.between(0, 12*time.Second)))
 		if w.now < w.calmAt {
-			pick(w.dice, w.outliveBackup, w.outliveBackup, w.restoreBeside, w.restoreBeside, w.rehearse, w.switchContinuity)()
+			pick(w.dice, w.outliveBackup, w.outliveBackup, w.restoreBeside, w.restoreBeside, w.rehearse)()
 		}
 	}
 }
@@ -102,7 +99,6 @@ type restored struct {
 	tally wire.Tally
 	store *packed.Store
 	rules barrier.Rules
-	whole bool // it has lost no write and no renewal
 }
 
 // restore takes no time, and judges rows as of the given one. It returns nil if
@@ -235,7 +231,6 @@ func (w *world) compareBackups() {
 		if err := r.compare(w.lastRead, policyTerms(w.history.Steps)); err != nil {
 			w.fail("restore: backup %s %w", b.Time, err)
 		}
-		w.findInLedger(r)
 		if w.count(backupCompared); r.tally.Erased > 0 {
 			w.count(restoreLeftOutErased)
 		}

@@ -42,13 +42,13 @@ func required() []Case {
 		forgetfulCaughtUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
 		nodeJoined, nodeRemoved, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitBesideLaggard, splitReplayed, splitFollowed, parentProbed,
-		purgeSearched, patternsSearched, purgeHeldUp, receiptForged, closingRestored, proofOutlived,
+		purgeSearched, patternsSearched, purgeHeldUp, receiptForged,
 		lateCopySent, floodQueued, eraseFollowedElection,
 		adriftClient, raiseWithdrawn, storeFloorRaised, upgradedOffline, "re-keys committed", "re-keys rolled_back",
 		reuseRefused, strangerRefused, strangerCollided,
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}
-	cases = slices.Concat(cases, commandCases, tierCases, feedCases, harshCases)
+	cases = slices.Concat(cases, commandCases, tierCases, harshCases)
 	for _, f := range faults {
 		cases = append(cases, f.name)
 	}
@@ -75,7 +75,7 @@ func (t *Tally) Add(other *Tally) {
 
 // Err names each violation, and each promise and hard case that was never met.
 func (t *Tally) Err() error {
-	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases, check.ConversationCases, check.ClosingCases, check.FeedCases, check.NameCases)...)}
+	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases, check.ConversationCases, check.NameCases)...)}
 	for _, c := range required() {
 		if t.Cases[c] == 0 {
 			all = append(all, fmt.Errorf("there was no case of: %s", c))

@@ -180,7 +180,6 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 		call.Ops[0].WithEmbeddings = true // which also shows when each record was renewed
 	}
 	replies := 0
-	w.referTo(call.Ops, call.ID)
 	request := &session.Request{Owner: call.Owner, Ops: call.Ops, IdempotencyKey: call.ID, Validity: validity}
 	request.Decode = func(reply session.Reply) error {
 		if replies++; replies == 2 {
@@ -203,8 +202,6 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 		w.unconfirmed(err)
 	} else {
 		*event = a.FinishResponse(call, start, w.time(), ended.Reply().Response)
-		w.acknowledged(call.Ops, ended.Reply().Response)
-		w.wrote(event, ended.Reply().Place)
 		w.confirmed(call.Ops, ended.Reply().Response)
 		if a.last {
 			w.sighted(ended.Reply().Response)

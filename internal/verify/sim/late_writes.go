@@ -115,7 +115,6 @@ func (w *world) watchBackups() {
 				w.fail("backup: the cluster lists %s as complete, and the target does not", before.Time)
 			}
 		}
-		w.checkReach(status)
 		w.listed, whole = status.Kept, w.completeBackups()
 	}
 }

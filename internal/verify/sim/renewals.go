@@ -43,7 +43,7 @@ func policyTerms(steps []check.Step) (terms []policyTerm) {
 // have run out by the restore had it never been.
 func (r *restored) livesByLostRenewal(s sighting, terms []policyTerm) bool {
 	backedUp := r.plan.Backup.Add(-wire.ClockSlack)
-	if r.whole || s.renewedAt <= backedUp {
+	if s.renewedAt <= backedUp {
 		return false
 	}
 	return s.lifetime != 0 && s.writtenAt.Add(s.lifetime) <= r.plan.Time || slices.ContainsFunc(terms, func(p policyTerm) bool {

@@ -55,7 +55,6 @@ func (w *world) loadBeside(plan *wire.RestorePlan) {
 		return
 	}
 	w.count(restoredBesideSurvivors)
-	w.findInLedger(r)
 	uncut, cutOff := w.restoreNow(), false
 	for _, place := range slices.SortedFunc(maps.Keys(w.epochs), memory.Hash.Compare) {
 		epoch := r.owner(place).Epoch

@@ -16,7 +16,6 @@ import subprocess
 import tempfile
 import time
 import uuid
-from pathlib import Path
 
 import psycopg
 from langchain_core.messages import AIMessage, HumanMessage
@@ -136,25 +135,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--turns", type=int, nargs="+", default=[50, 500])
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--typescript", action="store_true", help="time the savers of LangGraph.js")
     options = parser.parse_args()
-    lengths = sorted(options.turns * options.runs)
-    with lethe_cluster() as url, postgres_cluster() as uri:
-        if options.typescript:
-            script = Path(__file__).parents[2] / "typescript/bench/conversations.js"
-            subprocess.run(["node", script, url, uri, *map(str, lengths)], check=True)
-        else:
-            compare(url, uri, lengths)
-
-
-def compare(url, uri, lengths):
-    with PostgresSaver.from_conn_string(uri) as postgres:
+    with lethe_cluster() as url, postgres_cluster() as uri, PostgresSaver.from_conn_string(uri) as postgres:
         postgres.setup()
         lethe = LetheSaver(url, owner="{owner}/*", ttl={"default_ttl": 30 * 24 * 60})
         converse({"lethe": lethe, "postgres": postgres}, "warm", 20)
         postgres_bytes(uri)
         print("turns  saver     median ms  p99 ms  last ten ms  one copy, MB")
-        for turns in lengths:
+        for turns in sorted(options.turns * options.runs):
             owner = uuid.uuid4().hex
             waits = converse({"lethe": lethe, "postgres": postgres, "memory": InMemorySaver()}, owner, turns)
             sizes = {"lethe": lethe_bytes(lethe.client, owner), "postgres": postgres_bytes(uri)}

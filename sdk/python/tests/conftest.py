@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import http.client
 import inspect
 import json
@@ -25,11 +24,6 @@ from lethe import AsyncLethe, Lethe
 for name in list(os.environ):
     if name.startswith(("LANGSMITH_", "LANGCHAIN_", "LANGGRAPH_", "LETHE_")):  # tracing, keys and addresses
         del os.environ[name]
-
-
-def pytest_collection_finish():
-    # With the agent frameworks imported, a full collection would outlast the tests' shortest timeouts.
-    gc.freeze()
 
 
 def free_ports(count):

@@ -205,17 +205,6 @@ def test_an_erased_thread_cannot_be_resumed_or_put_back(saver, other, owner, tri
         assert list(other.all(owner)) == []
 
 
-@any_durability
-def test_an_erased_state_does_not_come_back_through_a_subgraph(saver, other, owner, trip, invoke, durability):
-    graph = chat(chat().compile(checkpointer=True)).compile(checkpointer=saver)
-    invoke(graph, say("secret"), trip)
-    state = graph.get_state(trip)
-    other.erase_owner(owner)
-    with pytest.raises(StaleEpochError):
-        invoke(graph, state.values, state.config, durability=durability)
-    assert list(other.all(owner)) == []
-
-
 def test_a_thread_ends_as_a_whole(saver, other, owner, trip):
     chat().compile(checkpointer=saver_on(other, ttl={"default_ttl": math.inf})).invoke(say("first"), trip)
     chat().compile(checkpointer=saver).invoke(say("second"), trip)

@@ -1,16 +1,13 @@
-import { eraseEach } from "./bulk.js";
 import { noteErase } from "./erases.js";
 import { MAX_VALIDITY_MS } from "./clock.js";
 import { LetheError, OutcomeUnknownError } from "./errors.js";
 import { errorFor, type Kind, Session } from "./session.js";
-import { openThread, type Thread, type ThreadOptions } from "./thread/thread.js";
 import { MAX_RECORDS, type QuickRead } from "./together.js";
 import type * as t from "./types.js";
 import * as wire from "./wire.js";
 
 const ERASE: Kind = { writes: true, erases: true };
 const DEFAULT_LIMIT = 20; // a gateway's, of a list
-const LONGEST_WAIT_SECONDS = 20; // of one request
 
 /** A client. A process needs one, and it opens no connection before the first call. */
 export class Lethe {
@@ -109,11 +106,6 @@ export class Lethe {
     throw Object.assign(error, { results });
   }
 
-  /** Opens a conversation. Its guard begins now, so open it before you read what the model will see. */
-  thread<M = unknown>(options: ThreadOptions): Promise<Thread<M>> {
-    return openThread(this, options, this.#session.timeoutMs);
-  }
-
   /** Reads the namespaces that hold a live memory, sorted. */
   namespaces(request: t.Owned & t.ListNamespaces, options?: t.CallOptions): Promise<t.Namespaces> {
     return this.#call("/v1/namespaces/list", request, wire.namespaces, options, { reads: true, scans: true });
@@ -127,70 +119,29 @@ export class Lethe {
     return this.#call("/v1/revisions/list", request, wire.revisions, options, { reads: true, scans: true });
   }
 
-  /** Counts an owner's live memories. The cluster reads them all for it. */
-  stats(request: t.Owned, options?: t.CallOptions): Promise<t.Stats> {
-    return this.#call("/v1/owners/stats", request, wire.stats, options, { scans: true });
-  }
-
   /** Reads one page of the owners that have a live memory. */
   owners(request: { limit?: number; cursor?: string | null } = {}, options?: t.CallOptions): Promise<t.Owners> {
     return this.#call("/v1/owners/list", request, wire.owners, options, { reads: true, scans: true });
   }
 
   /** Erases one memory. Once this resolves, no reader gets it. */
-  eraseKey(request: t.Owned & t.Name & t.Referenced, options?: t.CallOptions): Promise<t.Erased> {
+  eraseKey(request: t.Owned & t.Name, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "key" }, wire.erased, options, ERASE);
   }
 
   /** Erases the memories in a namespace and below it. */
-  eraseNamespace(
-    request: t.Owned & { namespace: t.Namespace } & t.Referenced,
-    options?: t.CallOptions,
-  ): Promise<t.Erased> {
+  eraseNamespace(request: t.Owned & { namespace: t.Namespace }, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "namespace" }, wire.erased, options, ERASE);
   }
 
   /** Erases all that an owner has. */
-  eraseOwner(request: t.Owned & t.Closing & t.Referenced, options?: t.CallOptions): Promise<t.Erased> {
+  eraseOwner(request: t.Owned, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "owner" }, wire.erased, options, ERASE).then(noteErase);
   }
 
-  /** Erases owners side by side while you loop, and yields each with its result, in order. It is not atomic. */
-  eraseOwners(
-    { owners, ...terms }: { owners: Iterable<string> | AsyncIterable<string> } & t.Closing & t.Referenced,
-    options?: t.CallOptions,
-  ): AsyncGenerator<[owner: string, result: t.Erased | LetheError], void> {
-    return eraseEach(owners, options, (owner, shared) => this.eraseOwner({ ...terms, owner }, shared));
-  }
-
-  /** Ends an owner's closing, if it has one. It brings nothing back. */
-  reopenOwner(request: t.Owned, options?: t.CallOptions): Promise<void> {
-    return this.#call("/v1/owners/reopen", request, () => undefined, options, { writes: true });
-  }
-
-  /** Asks how far an erase has come. With an owner, it must be the erase of just these names. */
-  receipt(request: string | ({ receipt: string } & t.EraseName), options?: t.CallOptions): Promise<t.Receipt> {
-    const { receipt, ...name } = typeof request === "object" ? request : { receipt: request };
-    const erase = typeof request === "object" ? { ...name, scope: wire.scopeOf(request) } : undefined;
-    return this.#call("/v1/receipts/get", { receipt, erase }, wire.receipt, options, {});
-  }
-
-  /**
-   * Reads all owners' erases after a cursor, or of the last 30 days. If there is none, it may wait for one.
-   * Whoever goes on from each page's cursor sees every acknowledged erase. Or else it throws CursorLostError.
-   */
-  async erasures(
-    { waitSeconds = 0, ...request }: { cursor?: string | null; limit?: number; waitSeconds?: number } = {},
-    options?: t.CallOptions,
-  ): Promise<t.Erasures> {
-    const end = performance.now() + 1000 * waitSeconds;
-    for (;;) {
-      const body = { ...request, waitSeconds: Math.min(waitSeconds, LONGEST_WAIT_SECONDS) };
-      const page = await this.#call("/v1/erasures/list", body, wire.erasures, options, { scans: true });
-      waitSeconds = (end - performance.now()) / 1000;
-      if (page.erasures.length > 0 || waitSeconds <= 0) return page;
-      request.cursor = page.cursor;
-    }
+  /** Asks how far an erase has come. */
+  receipt(receipt: string, options?: t.CallOptions): Promise<t.Receipt> {
+    return this.#call("/v1/receipts/get", { receipt }, wire.receipt, options, {});
   }
 
   /** Closes the idle connections, which keep no process alive in any case. A later call opens new ones. */

@@ -5,8 +5,6 @@
 export class LetheError extends Error {
   override readonly name: string = this.constructor.name;
   readonly code: string = "unknown";
-  /** What the gateway calls the last attempt, if that was refused there. */
-  declare requestId?: string;
 }
 
 /** The request is malformed. */
@@ -69,16 +67,6 @@ export class RecentlyErasedError extends LetheError {
   override readonly code = "recently_erased";
 }
 
-/** An erase has closed the owner, and nothing can be saved for it until that ends. */
-export class OwnerClosedError extends LetheError {
-  override readonly code = "owner_closed";
-}
-
-/** verifyReceipt was not given the signed proof of that erase. */
-export class InvalidProofError extends LetheError {
-  override readonly code = "invalid_proof";
-}
-
 /** A read of a repeated batch may have been changed by the batch's writes. It is found in results, never thrown. */
 export class NotRepeatableError extends LetheError {
   override readonly code = "not_repeatable";
@@ -113,9 +101,4 @@ export class OutcomeUnknownError extends LetheError {
   override readonly code = "outcome_unknown";
   /** Of a batch whose writes were applied: each result, with a {@link LetheError} for each read that failed. */
   declare results?: unknown[];
-}
-
-/** The feed of erases cannot go on from this cursor without a gap. */
-export class CursorLostError extends LetheError {
-  override readonly code = "cursor_lost";
 }

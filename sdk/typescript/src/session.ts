@@ -78,7 +78,7 @@ export class Session {
   readonly #gateways: Gateway[];
   readonly #leaders: Leaders;
   readonly #together = new Together();
-  readonly timeoutMs: number;
+  readonly #timeoutMs: number;
   readonly #turns = new Turns(CALLS_AT_ONCE);
   readonly #budget = new Budget();
   readonly #arrivals: number[] = []; // of the newest calls
@@ -88,8 +88,8 @@ export class Session {
   constructor(options: ClientOptions) {
     const endpoint = options.endpoint ?? (process.env.LETHE_ENDPOINT || "http://127.0.0.1:7400");
     const ca = options.ca ?? authorityFromEnvironment();
-    this.timeoutMs = options.timeoutMs ?? 10_000;
-    if (!(this.timeoutMs > 0 && this.timeoutMs <= MAX_TIMEOUT_MS)) {
+    this.#timeoutMs = options.timeoutMs ?? 10_000;
+    if (!(this.#timeoutMs > 0 && this.#timeoutMs <= MAX_TIMEOUT_MS)) {
       throw new RangeError(`timeoutMs must be more than 0 and at most ${MAX_TIMEOUT_MS}`);
     }
     const program = `${basename(process.argv[1] ?? "node")}@${hostname()}`.replace(/[^!-~]/g, "?").slice(0, 200);
@@ -128,7 +128,7 @@ export class Session {
     const { signal, idempotencyKey } = call.options;
     const headers = this.#headersFor(call.kind, call.options);
     const owner = typeof call.body.owner === "string" ? call.body.owner : "";
-    const allowed = this.timeoutMs * (scans && !writes ? SCAN_FACTOR : 1);
+    const allowed = this.#timeoutMs * (scans && !writes ? SCAN_FACTOR : 1);
     // A silent gateway must leave time to ask another.
     const patience = this.#gateways.length === 1 ? allowed : allowed / 3;
     const began = new Stopwatch();
@@ -217,7 +217,7 @@ export class Session {
     const headers: Headers = {};
     if (validForMs !== undefined) headers[VALID_FOR] = wholeMs(validForMs);
     if (writes || renews) headers["idempotency-key"] = checkHeader("idempotencyKey", idempotencyKey ?? randomUUID());
-    if (writes) headers["lethe-not-after"] = this.#notAfter(this.timeoutMs);
+    if (writes) headers["lethe-not-after"] = this.#notAfter(this.#timeoutMs);
     return headers;
   }
 
@@ -286,15 +286,10 @@ export function errorFor({ code, message }: { code: string; message: string }): 
   return Object.assign(new (BY_CODE.get(code) ?? LetheError)(message), { code });
 }
 
-function withRequestId(error: errors.LetheError, id: unknown): errors.LetheError {
-  if (typeof id === "string") error.requestId = id;
-  return error;
-}
-
 function refusalIn(body: string): errors.LetheError | undefined {
   try {
-    const { code, message, request_id: id } = (JSON.parse(body) as { error: Json & { message: string } }).error;
-    if (typeof code === "string") return withRequestId(errorFor({ code, message }), id);
+    const { code, message } = (JSON.parse(body) as { error: { code: unknown; message: string } }).error;
+    if (typeof code === "string") return errorFor({ code, message });
   } catch {
     return undefined;
   }
@@ -322,8 +317,9 @@ function foreign(gateway: Gateway, how: string, cause?: unknown): Error {
 function final(cause: Error, inDoubt: boolean): Error {
   if (!inDoubt || cause instanceof OutcomeUnknownError || (cause instanceof LetheError && SETTLED.has(cause.code)))
     return cause;
-  const message = `the write may have been applied; its last attempt ended with ${String(cause)}`;
-  return withRequestId(new OutcomeUnknownError(message, { cause }), cause instanceof LetheError && cause.requestId);
+  return new OutcomeUnknownError(`the write may have been applied; its last attempt ended with ${String(cause)}`, {
+    cause,
+  });
 }
 
 function serialize(body: Json): string {

@@ -155,7 +155,7 @@ export type Operation =
   | { put: Put }
   | { touch: Touch }
   | { check: Check }
-  | { erase: Name & Referenced };
+  | { erase: Name };
 
 /** A live record. Its value is taken on trust to be a V. */
 export interface Memory<V = unknown> {
@@ -229,40 +229,6 @@ export interface Erased {
   /** Absent from a gateway of store version 4. */
   ownerId?: string;
   era?: number;
-  /** After an erase of an owner who is closed. */
-  closedUntil?: Date;
-  /** For verifyReceipt. Absent below store floor 5, and beside other operations in a batch. */
-  proof?: string;
-}
-
-/** What an erase aimed at: an owner, one of its namespaces, or a key. */
-export type EraseName = Owned & Partial<Name>;
-
-export interface Referenced {
-  /** Up to 256 bytes, such as a ticket's number, which the feed of erases shows. It should name nobody. */
-  reference?: string;
-}
-
-/** One erase, as the ledger has it. It holds no name. */
-export interface Erasure {
-  ownerId: string;
-  scope: "owner" | "namespace" | "key" | "none";
-  /** The owner's after it. It can cover only what was read at a lower one. */
-  epoch: number;
-  erasedAt: Date;
-  reference: string | null;
-  receipt: string;
-}
-
-/** One page of the feed, oldest first. If it is shorter than its limit, it has reached the present. */
-export interface Erasures {
-  erasures: Erasure[];
-  cursor: string;
-}
-
-export interface Closing {
-  /** For so long after the erase, the owner's writes throw OwnerClosedError. It never shortens a closing. */
-  closeForSeconds?: number;
 }
 
 export interface Receipt {
@@ -272,8 +238,6 @@ export interface Receipt {
   erasedAt: Date;
   /** How many memories went with their sources. Null while they are being counted, and after a restore. */
   derivedErased: number | null;
-  /** Of this state, for verifyReceipt. Absent below store floor 5. */
-  proof?: string;
   /** The whole reply, as the HTTP API describes it. */
   details: Record<string, unknown>;
 }
@@ -293,10 +257,4 @@ export interface Revisions {
   ownerId: string;
   era: number;
   validity: Validity;
-}
-
-/** An owner's live memories, and the bytes of their keys, values and embeddings. */
-export interface Stats {
-  memories: number;
-  bytes: number;
 }

@@ -4,8 +4,6 @@ import type { Validity } from "./clock.js";
 import { InvalidRequestError } from "./errors.js";
 import type {
   Erased,
-  Erasure,
-  Erasures,
   Found,
   Memory,
   Name,
@@ -138,10 +136,6 @@ export function revisions(body: Json, validity: Validity): Revisions {
   return { runs: required(body, "runs"), ownerId: required(body, "owner_id"), era: required(body, "era"), validity };
 }
 
-export function stats(body: Json): { memories: number; bytes: number } {
-  return { memories: required(body, "memories"), bytes: required(body, "bytes") };
-}
-
 /** Fails on another server's 200, or another call's, which must not pass for an acknowledgement. */
 function required<T>(body: Json, field: string): T {
   if (body[field] === undefined) throw new TypeError(`the reply has no ${field}`);
@@ -154,47 +148,15 @@ export function written(body: Json): Written {
   return { revision: required(body, "revision"), expiresAt: deadline(body.expires_at), epoch: epochOf(body) };
 }
 
-const proofOf = (body: Json) => (body.proof === undefined ? {} : { proof: body.proof as string });
-
-export const scopeOf = ({ namespace, key }: Partial<Name>) =>
-  key !== undefined ? "key" : namespace?.length ? "namespace" : "owner";
-
 export function erased(body: Json): Erased {
   const owner = body.owner_id === undefined ? {} : { ownerId: body.owner_id as string };
-  const closing = body.closed_until === undefined ? {} : { closedUntil: new Date(body.closed_until as string) };
-  return {
-    receipt: required(body, "receipt"),
-    epoch: epochOf(body),
-    ...owner,
-    ...eraOf(body),
-    ...closing,
-    ...proofOf(body),
-  };
+  return { receipt: required(body, "receipt"), epoch: epochOf(body), ...owner, ...eraOf(body) };
 }
 
 export function receipt(body: Json): Receipt {
   const state = required<Receipt["state"]>(body, "state");
   const derivedErased = (body.derived_erased as number | null | undefined) ?? null;
-  return {
-    state,
-    epoch: epochOf(body),
-    erasedAt: new Date(body.erased_at as string),
-    derivedErased,
-    ...proofOf(body),
-    details: body,
-  };
-}
-
-export function erasures(body: Json): Erasures {
-  const erasure = (entry: Json): Erasure => ({
-    ownerId: required(entry, "owner_id"),
-    scope: required(entry, "scope"),
-    epoch: epochOf(entry),
-    erasedAt: new Date(entry.erased_at as string),
-    reference: required(entry, "reference"),
-    receipt: required(entry, "receipt"),
-  });
-  return { erasures: required<Json[]>(body, "erasures").map(erasure), cursor: required(body, "cursor") };
+  return { state, epoch: epochOf(body), erasedAt: new Date(body.erased_at as string), derivedErased, details: body };
 }
 
 export function owners(body: Json, validity: Validity): Owners {

@@ -2,9 +2,8 @@
 
 import assert from "node:assert/strict";
 import { RunnableLambda } from "@langchain/core/runnables";
-import { emptyCheckpoint } from "@langchain/langgraph-checkpoint";
 import { StaleEpochError } from "@lanternway/lethe";
-import { LetheSaver, LetheStore } from "@lanternway/lethe/langgraph";
+import { LetheStore } from "@lanternway/lethe/langgraph";
 
 const [store, home] = [new LetheStore({ owner: "{owner}", ttl: { defaultTtl: 5 } }), ["typescript"]];
 const summarize = RunnableLambda.from(async () => {
@@ -16,7 +15,3 @@ const summarize = RunnableLambda.from(async () => {
 await store.put(home, "fact", { text: "tea" });
 await assert.rejects(summarize.invoke({}), StaleEpochError);
 assert.deepEqual(await store.search(home), []);
-
-const [saver, checkpoint] = [new LetheSaver({ owner: "{owner}", ttl: { defaultTtl: 5 } }), emptyCheckpoint()];
-const config = await saver.put({ configurable: { thread_id: "typescript" } }, checkpoint, {}, {});
-assert.deepEqual(await saver.get(config), checkpoint);

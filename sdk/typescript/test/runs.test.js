@@ -727,13 +727,14 @@ test("the store loads where nothing can be required, as in an ES bundle", async 
 });
 
 test("an ES program's bundle gets no CommonJS build, which may not resolve", async () => {
-  const imported = new Set([import.meta.resolve("@lanternway/lethe/langgraph")]);
-  for (const url of imported) {
-    assert.doesNotMatch(url, /\.cjs$/);
-    const text = await readFile(new URL(url), "utf8");
-    for (const [, next] of text.matchAll(/from "(\.[^"]+)"/g)) imported.add(new URL(next, url).href);
+  const folder = new URL(".", import.meta.resolve("@lanternway/lethe/langgraph"));
+  const imported = ["./store.js"];
+  for (const name of imported) {
+    assert.doesNotMatch(name, /\.cjs$/);
+    const text = await readFile(new URL(name, folder), "utf8");
+    for (const [, next] of text.matchAll(/from "(\.\/[^"]+)"/g)) if (!imported.includes(next)) imported.push(next);
   }
-  assert.ok([...imported].some((url) => url.endsWith("/current.js")));
+  assert.ok(imported.includes("./current.js"));
 });
 
 test("a CommonJS program gets the same store", () => {

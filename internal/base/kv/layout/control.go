@@ -25,7 +25,6 @@ const (
 	ControlProofs       ControlList  = 'p' // position: wire.DrainProof
 	ControlCalls        ControlList  = 'r' // call id: its remembered outcome
 	ControlReports      ControlList  = 's' // shard id: wire.ShardReport
-	ControlSigning      ControlValue = 'u' // : the keys of the proofs of erases
 	ControlViewVersion  ControlValue = 'v' // : the View's version
 	ControlPolicies     ControlValue = 'y' // : the policies
 )

@@ -95,11 +95,6 @@ func ImportedFrom(place, scope memory.Hash) kv.Span {
 // Imports holds the times of an owner's first and last import.
 func Imports(place memory.Hash) []byte { return owner(place).Byte(importedPart).Byte(0) }
 
-// IsAboutImports reports whether a key is from Imported or Imports.
-func IsAboutImports(key []byte) bool {
-	return len(key) > placeEnd+1 && key[0] == OwnerSpace && key[placeEnd] == importedPart
-}
-
 // FormerOwners holds the former names that an owner's imports have brought.
 func FormerOwners(place memory.Hash) []byte { return owner(place).Byte(formerOwnersPart).Byte(0) }
 

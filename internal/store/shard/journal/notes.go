@@ -1,14 +1,11 @@
 package journal
 
 import (
-	"slices"
-
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Notes are those of one request. They enter the journal only if it succeeds.
@@ -30,16 +27,6 @@ func (j *Journal) Begin(o *barrier.Owner, fence memory.Version, now memory.Time)
 func (n *Notes) Erase(scope memory.Hash, cascade bool) {
 	if n.on {
 		n.notes = append(n.notes, backup.Note{Time: n.time, Place: n.owner.Place(), Scope: scope, Epoch: n.owner.Epoch(), Derived: cascade})
-	}
-}
-
-// Enter gives the note of an erase its entry in the ledger, so that a restore has that too.
-func (n *Notes) Enter(e *wire.Erasure) {
-	for i := range slices.Backward(n.notes) {
-		if n.notes[i].Epoch == e.ID.Epoch {
-			n.notes[i].Ledger = new(e.ErasureFacts)
-			return
-		}
 	}
 }
 

@@ -188,7 +188,7 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 		if live, ok := r.visible(r.owner.Row(op.Row.Revision)); ok {
 			r.add(op, result, &hit{Live: live, name: live.Name()})
 		}
-	case wire.List, wire.Search, wire.ListNamespaces, wire.ListRevisions, wire.GetStats:
+	case wire.List, wire.Search, wire.ListNamespaces, wire.ListRevisions:
 		return r.scan(op, result)
 	case wire.ListOwners:
 		return r.listOwners(op, result)
@@ -205,7 +205,7 @@ func (r *reading) checkNames(op *wire.Op) *memory.Error {
 	switch op.Kind {
 	case wire.Get:
 		return r.rules.CheckName(r.req.NameOf(op))
-	case wire.List, wire.Search, wire.ListNamespaces, wire.ListRevisions, wire.GetStats:
+	case wire.List, wire.Search, wire.ListNamespaces, wire.ListRevisions:
 		return r.rules.CheckOwner(r.req.Owner)
 	default:
 		return nil

@@ -30,7 +30,7 @@ const scanBytes = 32 << 10
 
 var errCutShort = memory.Errorf(memory.Overloaded, "the read was cut short")
 
-// scan runs a List, Search, ListNamespaces, ListRevisions or GetStats.
+// scan runs a List, Search, ListNamespaces or ListRevisions.
 func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	bytes := len(op.Filter) + len(op.Query)
 	if !r.rehearsal { // which ranks nothing, and whose keys are counted apart
@@ -64,8 +64,6 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 		return s.search(result)
 	case wire.ListRevisions:
 		s.revisions(result)
-	case wire.GetStats:
-		return s.stats(result)
 	default:
 		err = s.namespaces(result)
 	}

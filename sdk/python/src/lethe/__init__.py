@@ -5,10 +5,8 @@ from ._clock import Validity
 from ._errors import (
     BelowFloorError,
     ConflictError,
-    CursorLostError,
     ExpiryRequiredError,
     ForbiddenError,
-    InvalidProofError,
     InvalidRequestError,
     LetheError,
     NameRetiredError,
@@ -17,7 +15,6 @@ from ._errors import (
     NotRepeatableError,
     OutcomeUnknownError,
     OverloadedError,
-    OwnerClosedError,
     RecentlyErasedError,
     RevisionMismatchError,
     RollbackRefusedError,
@@ -26,30 +23,21 @@ from ._errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from ._feed import Erasure, Erasures, Revisions
 from ._operations import Basis, Check, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
-from ._proofs import verify_receipt
 from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
-from ._stats import Stats
-from ._threads._handles import AsyncThread, Thread
 
 __all__ = [
     "AsyncLethe",
-    "AsyncThread",
     "Basis",
     "BelowFloorError",
     "Check",
     "ConflictError",
-    "CursorLostError",
     "EraseKey",
     "Erased",
-    "Erasure",
-    "Erasures",
     "ExpiryRequiredError",
     "ForbiddenError",
     "Found",
     "Get",
-    "InvalidProofError",
     "InvalidRequestError",
     "Lethe",
     "LetheError",
@@ -65,25 +53,20 @@ __all__ = [
     "Order",
     "OutcomeUnknownError",
     "OverloadedError",
-    "OwnerClosedError",
     "Owners",
     "Page",
     "Put",
     "Receipt",
     "RecentlyErasedError",
     "RevisionMismatchError",
-    "Revisions",
     "RollbackRefusedError",
     "Search",
     "Source",
     "StaleEpochError",
-    "Stats",
-    "Thread",
     "TooLargeError",
     "Touch",
     "UnauthenticatedError",
     "UnavailableError",
     "Validity",
     "Written",
-    "verify_receipt",
 ]

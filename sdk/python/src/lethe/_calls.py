@@ -11,8 +11,7 @@ from ._clock import MAX_VALIDITY, Validity
 from ._decoding import Answer, answer
 from ._errors import LetheError, OutcomeUnknownError, error_for
 from ._messages import QuickRead
-from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch, _if_set
-from ._proofs import erase_of
+from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
 from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
 from ._session import Options, Plan, Session, StrayReplyError
 from ._together import MAX_RECORDS
@@ -332,62 +331,31 @@ def owners(session: Session, *, limit: int = 100, cursor: str | None = None) -> 
 
 
 def erase_key(
-    session: Session,
-    owner: str,
-    namespace: Namespace,
-    key: str,
-    *,
-    reference: str | None = None,
-    idempotency_key: str | None = None,
+    session: Session, owner: str, namespace: Namespace, key: str, *, idempotency_key: str | None = None
 ) -> Plan[Erased]:
-    """Erases one memory. Once this returns, no reader gets it. The feed of erases shows the reference."""
-    return single(session, owner, EraseKey(namespace, key, reference=reference), idempotency_key=idempotency_key)
+    """Erases one memory. Once this returns, no reader gets it."""
+    return single(session, owner, EraseKey(namespace, key), idempotency_key=idempotency_key)
 
 
 def erase_namespace(
-    session: Session,
-    owner: str,
-    namespace: Namespace,
-    *,
-    reference: str | None = None,
-    idempotency_key: str | None = None,
+    session: Session, owner: str, namespace: Namespace, *, idempotency_key: str | None = None
 ) -> Plan[Erased]:
     """Erases the memories in a namespace and below it."""
-    body = {"owner": owner, "scope": "namespace", "namespace": namespace} | _if_set(reference=reference)
+    body = {"owner": owner, "scope": "namespace", "namespace": namespace}
     options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
     return session._call("/v1/erase", body, _decoding.erased_scope, options)
 
 
-def erase_owner(
-    session: Session,
-    owner: str,
-    *,
-    close_for: float | timedelta | None = None,
-    reference: str | None = None,
-    idempotency_key: str | None = None,
-) -> Plan[Erased]:
-    """Erases all that an owner has. For close_for from then on, its writes raise OwnerClosedError."""
-    body: Json = {"owner": owner, "scope": "owner"} | _if_set(reference=reference)
-    if close_for is not None:
-        body["close_for_seconds"] = close_for.total_seconds() if isinstance(close_for, timedelta) else close_for
+def erase_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[Erased]:
+    """Erases all that an owner has."""
+    body = {"owner": owner, "scope": "owner"}
     options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
     return _erases.note((yield from session._call("/v1/erase", body, _decoding.erased_scope, options)))
 
 
-def reopen_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[None]:
-    """Ends an owner's closing, if it has one. It brings nothing back."""
-    options = Options(writes=True, idempotency_key=idempotency_key)
-    return session._call("/v1/owners/reopen", {"owner": owner}, _decoding.nothing, options)
-
-
-def receipt(
-    session: Session, receipt: str, *, owner: str | None = None, namespace: Namespace = (), key: str | None = None
-) -> Plan[Receipt]:
-    """Asks how far an erase has come. With an owner, it must be the erase of just these names."""
-    body: Json = {"receipt": receipt}
-    if named := erase_of(owner, namespace, key):
-        body["erase"] = named
-    return session._call("/v1/receipts/get", body, _decoding.receipt, Options())
+def receipt(session: Session, receipt: str) -> Plan[Receipt]:
+    """Asks how far an erase has come."""
+    return session._call("/v1/receipts/get", {"receipt": receipt}, _decoding.receipt, Options())
 
 
 class Walk:

@@ -4,25 +4,20 @@ import asyncio
 import functools
 import os
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import aclosing
 from contextvars import copy_context
 from dataclasses import replace
-from datetime import timedelta
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from . import _bulk, _calls, _feed, _stats
+from . import _calls
 from ._async_http import AsyncPool
 from ._clock import MAX_VALIDITY, elapsed
-from ._errors import LetheError
 from ._http import BlockingPool
 from ._messages import NoReply, Reply, Request
 from ._operations import List, Namespace, Order
-from ._results import Erased, Memory
+from ._results import Memory
 from ._session import Plan, Session, overtaken
-from ._threads._handles import AsyncThread, Thread
-from ._threads._log import Lifetime, namespace_of, open_log
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -158,10 +153,6 @@ class Lethe(Runner):
     erase_key = _blocking(_calls.erase_key)
     erase_namespace = _blocking(_calls.erase_namespace)
     erase_owner = _blocking(_calls.erase_owner)
-    reopen_owner = _blocking(_calls.reopen_owner)
-    erasures = _blocking(_feed.erasures)
-    revisions = _blocking(_feed.revisions)
-    stats = _blocking(_stats.stats)
     receipt = _blocking(_calls.receipt)
 
     def all(
@@ -181,19 +172,6 @@ class Lethe(Runner):
         walk = _calls.Walk(self, owner, replace(op, order=order, start=start, end=end))
         while self._run(walk.fill()):
             yield from iter(walk.take, None)
-
-    def thread(
-        self, owner: str, thread_id: str, *, ttl: float | timedelta | None = None, keep_until_erased: bool = False
-    ) -> Thread:
-        """Opens a conversation, which lives for ttl from its last write. Its guard begins now."""
-        opening = open_log(self, owner, namespace_of(thread_id), Lifetime(ttl, keep_until_erased))
-        return Thread(self, self._run(opening))
-
-    def erase_owners(
-        self, owners: Iterable[str], *, close_for: float | timedelta | None = None, reference: str | None = None
-    ) -> Iterator[tuple[str, Erased | LetheError]]:
-        """Erases owners side by side while you loop, and yields each with its result, in order. It is not atomic."""
-        return _bulk.erase_each(owners, lambda owner: self.erase_owner(owner, close_for=close_for, reference=reference))
 
     def close(self) -> None:
         """Closes the idle connections. A later call opens new ones."""
@@ -220,10 +198,6 @@ class AsyncLethe(Runner):
     erase_key = _awaitable(_calls.erase_key)
     erase_namespace = _awaitable(_calls.erase_namespace)
     erase_owner = _awaitable(_calls.erase_owner)
-    reopen_owner = _awaitable(_calls.reopen_owner)
-    erasures = _awaitable(_feed.erasures)
-    revisions = _awaitable(_feed.revisions)
-    stats = _awaitable(_stats.stats)
     receipt = _awaitable(_calls.receipt)
 
     async def all(
@@ -244,24 +218,6 @@ class AsyncLethe(Runner):
         while await self._arun(walk.fill()):
             for memory in iter(walk.take, None):
                 yield memory
-
-    async def thread(
-        self, owner: str, thread_id: str, *, ttl: float | timedelta | None = None, keep_until_erased: bool = False
-    ) -> AsyncThread:
-        """Opens a conversation, which lives for ttl from its last write. Its guard begins now."""
-        opening = open_log(self, owner, namespace_of(thread_id), Lifetime(ttl, keep_until_erased))
-        return AsyncThread(self, await self._arun(opening))
-
-    async def erase_owners(
-        self, owners: Iterable[str], *, close_for: float | timedelta | None = None, reference: str | None = None
-    ) -> AsyncIterator[tuple[str, Erased | LetheError]]:
-        """Erases owners side by side while you loop, and yields each with its result, in order. It is not atomic."""
-        results = _bulk.aerase_each(
-            owners, lambda owner: self.erase_owner(owner, close_for=close_for, reference=reference)
-        )
-        async with aclosing(results):
-            async for result in results:
-                yield result
 
     async def close(self) -> None:
         """Closes this event loop's connections once their calls have ended. A later call opens new ones."""

@@ -26,8 +26,6 @@ class Answer(msgspec.Struct):
     revision: int | UnsetType = UNSET
     expires_at: datetime | UnsetType | None = UNSET
     receipt: str | UnsetType = UNSET
-    closed_until: datetime | None = None
-    proof: str | None = None
     error: dict[str, Any] | None = None
     results: "list[Answer] | UnsetType" = UNSET
 
@@ -77,17 +75,11 @@ def written(reply: Answer, _: Validity) -> Written:
 
 
 def erased(reply: Answer, _: Validity) -> Erased:
-    return Erased(
-        given(reply.receipt), given(reply.epoch), reply.owner_id or "", reply.era, reply.closed_until, reply.proof
-    )
+    return Erased(given(reply.receipt), given(reply.epoch), reply.owner_id or "", reply.era)
 
 
 def erased_scope(body: bytes, validity: Validity) -> Erased:
     return erased(answer(body), validity)
-
-
-def nothing(body: bytes, _: Validity) -> None:
-    answer(body)
 
 
 def namespaces(body: bytes, validity: Validity) -> Namespaces:

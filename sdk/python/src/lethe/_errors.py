@@ -10,8 +10,6 @@ class LetheError(Exception):
     """
 
     code = "unknown"
-    request_id: str | None = None
-    """What the gateway calls the last attempt, if that was refused there."""
 
 
 class InvalidRequestError(LetheError):
@@ -84,24 +82,6 @@ class RecentlyErasedError(LetheError):
     """The write may be a retry from before an erase."""
 
     code = "recently_erased"
-
-
-class CursorLostError(LetheError):
-    """The feed of erases cannot go on from this cursor without a gap."""
-
-    code = "cursor_lost"
-
-
-class OwnerClosedError(LetheError):
-    """An erase has closed the owner, and nothing can be saved for it until that ends."""
-
-    code = "owner_closed"
-
-
-class InvalidProofError(LetheError):
-    """verify_receipt was not given the signed proof of that erase."""
-
-    code = "invalid_proof"
 
 
 class NotRepeatableError(LetheError):

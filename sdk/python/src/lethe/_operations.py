@@ -219,16 +219,13 @@ class EraseKey:
 
     namespace: Namespace
     key: str
-    _: KW_ONLY
-    reference: str | None = None
 
     verb: ClassVar = "erase"
     writes: ClassVar = True
     decode = staticmethod(_decoding.erased)
 
     def body(self) -> Json:
-        name = {"scope": "key", "namespace": _labels(self.namespace), "key": self.key}
-        return name | _if_set(reference=self.reference)
+        return {"scope": "key", "namespace": _labels(self.namespace), "key": self.key}
 
 
 Operation = Get | List | Search | Put | Touch | Check | EraseKey

@@ -145,10 +145,6 @@ class Erased:
     owner_id: str = ""
     """Empty from a gateway of store version 4."""
     era: int = 0
-    closed_until: datetime | None = None
-    """After an erase of an owner who is closed."""
-    proof: str | None = field(default=None, repr=False)
-    """For verify_receipt. None below store floor 5, and beside other operations in a batch."""
 
 
 @dataclass(slots=True)
@@ -161,12 +157,6 @@ class Receipt:
     erased_at: datetime
     details: Json
     """The whole reply, as the HTTP API describes it."""
-
-    @property
-    def proof(self) -> str | None:
-        """Of this state, for verify_receipt. None below store floor 5."""
-        proof: str | None = self.details.get("proof")
-        return proof
 
     @property
     def derived_erased(self) -> int | None:

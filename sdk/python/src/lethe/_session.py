@@ -282,7 +282,6 @@ def _judge(reply: Reply | NoReply, endpoint: str) -> tuple[LetheError, bool, _Fa
     try:
         refusal = json.loads(reply.body)["error"]
         error = error_for(refusal["code"], refusal["message"])
-        error.request_id = refusal.get("request_id")
     except (KeyError, TypeError, ValueError):
         error = _foreign(endpoint, f"HTTP {reply.status}")
     else:
@@ -312,7 +311,7 @@ def _final(error: LetheError, in_doubt: bool) -> LetheError:
     if not in_doubt or error.code in _SETTLED or isinstance(error, OutcomeUnknownError):
         return error
     unknown = OutcomeUnknownError(f"the write may have been applied; its last attempt ended with: {error}")
-    unknown.__cause__, unknown.request_id = error, error.request_id
+    unknown.__cause__ = error
     return unknown
 
 

@@ -6,4 +6,4 @@ require("./current.js").follow({
   ...require("@langchain/core/runnables"),
   ...require("@langchain/core/tools"),
 });
-module.exports = require("./index.js");
+module.exports = require("./store.js");

@@ -11,7 +11,6 @@ import * as runnables from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
 import * as tools from "@langchain/core/tools";
 import type { Lethe } from "../client.js";
-import { markContinuations, onGraphClass } from "./graphs.js";
 import { type Guard, Run, Start } from "./runs.js";
 
 const runs = new AsyncLocalStorage<Run>();
@@ -86,8 +85,6 @@ export function follow(build: Build): void {
   // Any other batch makes one call for each input, and so one run.
   for (const kind of [build.RunnableSequence, build.RunnableWithFallbacks, build.RunnableRetry])
     wrap(kind.prototype, "batch", inRun);
-  onGraphClass(build, (graph) => wrap(graph, "bulkUpdateState", inRun));
-  markContinuations(build);
 }
 
 follow({ ...retrievers, ...runnables, ...tools });

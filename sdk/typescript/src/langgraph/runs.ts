@@ -10,8 +10,6 @@ export const MANY_READS = 1024;
 
 export const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
 
-type Sighting = Pick<t.Memory, "namespace" | "key" | "revision" | "createdAt" | "derived" | "ancestors">;
-
 const byAge = (a: t.Seen, b: t.Seen) => a.epoch - b.epoch || a.revision - b.revision;
 
 /** Gives the first in each namespace. */
@@ -90,7 +88,7 @@ export class Guard {
 
   constructor(readonly run: Run) {}
 
-  read(owner: string, { ownerId, epoch, era = 0, ownerErasedSecondsAgo }: t.Read, memories: Sighting[]): void {
+  read(owner: string, { ownerId, epoch, era = 0, ownerErasedSecondsAgo }: t.Read, memories: t.Memory[]): void {
     const notes = this.run.byId.get(ownerId) ?? new Notes(ownerId, epoch, era, this.run.start);
     this.run.byId.set(ownerId, notes);
     this.owners.set(owner, notes);
@@ -106,11 +104,6 @@ export class Guard {
     }
   }
 
-  /** Counts a reply as the read of an item in a namespace, whatever it holds. */
-  watch(owner: string, reply: t.Read, namespace: string[]): void {
-    this.read(owner, reply, [{ namespace, key: "-", revision: 1, createdAt: new Date(0) }]);
-  }
-
   note(owner: string, op: t.Operation, result: unknown): void {
     const notes = this.owners.get(owner);
     if ("put" in op) {
@@ -121,7 +114,7 @@ export class Guard {
       const [{ epoch, era }, name] = [result as t.Erased, nameOf(op.erase)];
       if (epoch > (notes?.deletes.get(name)?.epoch ?? 0))
         notes?.deletes.set(name, { namespace: [...namespace], key, epoch, era });
-    } else if (!("check" in op || result instanceof Error)) {
+    } else if (!(result instanceof Error)) {
       this.read(owner, result as t.Read, memoriesOf(result as t.Found | t.Page));
     }
   }

@@ -6,21 +6,11 @@ from collections.abc import Callable
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
-from langchain_core.runnables.config import var_child_runnable_config
 
 from .._current import _wrap, carrying, current_run, run_if_any
 
-_CONTINUES = "__lethe_continues"
-
-
-def continues(config: RunnableConfig) -> bool:
-    """Tells whether a graph is reading the checkpoint that its caller has named, or whose interrupt it answers."""
-    given = config["configurable"]
-    return _CONTINUES in given and not given.get("checkpoint_ns") and not given.get("__pregel_task_id")
-
-
-def _configurable(config: RunnableConfig | None) -> dict[str, Any]:
-    return dict((config or {}).get("configurable") or {})
+RESUMES = "__lethe_resumes"
+"""In a config, the thread whose interrupt the call answers. It is empty if the graph has that in its own config."""
 
 
 def _in_a_run(config: RunnableConfig) -> RunnableConfig:
@@ -29,12 +19,11 @@ def _in_a_run(config: RunnableConfig) -> RunnableConfig:
 
 def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(stream)
-    def wrapper(graph: Any, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
+    def wrapper(graph: object, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
         config = _in_a_run(config or {})
-        own = _configurable(graph.config) | _configurable(config)
-        place = own if "thread_id" in own else _configurable(var_child_runnable_config.get()) | own
-        if place.get("checkpoint_id") or (isinstance(input, Command) and input.resume is not None):
-            config = {**config, "configurable": _configurable(config) | {_CONTINUES: True}}
+        if isinstance(input, Command) and input.resume is not None:
+            given = config.get("configurable") or {}
+            config = {**config, "configurable": {**given, RESUMES: str(given.get("thread_id", ""))}}
         return stream(graph, input, config, **options)
 
     return wrapper

@@ -95,10 +95,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 return found
         if id and (chain := chain_of(thread, ns)).last is None:
             chain.missing = id
-        # LangGraph would start the graph anew, with an old snapshot or the answer to a question that has gone.
-        if _graphs.continues(config):
+        # LangGraph would start the graph anew, with the answer to a question that has gone.
+        if not ns and config["configurable"].get(_graphs.RESUMES) in (thread.id, ""):
             raise StaleEpochError(
-                "the checkpoint has been erased or has expired, so there is nothing to resume; start anew"
+                "the thread has been erased or has expired, so there is nothing to resume; start anew"
             )
         return None
 

@@ -7,7 +7,7 @@ from typing import Any
 
 from ... import _calls
 from ..._client import Lethe
-from ..._errors import InvalidRequestError, NotFoundError, StaleEpochError
+from ..._errors import NotFoundError, StaleEpochError
 from ..._operations import Check, EraseKey, Get, List, Operation, Put
 from ..._results import Found, Json, Memory, Page
 from ..._session import Plan
@@ -31,16 +31,6 @@ class GoneError(Exception):
 
 def gone(id: str) -> StaleEpochError:
     return StaleEpochError(f"checkpoint {id} has been erased or has expired; drop what was read from it")
-
-
-def _readable(reply: Found | Page) -> Sequence[Memory]:
-    records = reply.memories if isinstance(reply, Page) else [reply.memory] if reply.memory else []
-    if any("js" in each.value for each in records):
-        raise InvalidRequestError(
-            "LangGraph.js's LetheSaver wrote this thread, and Python cannot read its checkpoints;"
-            " use TypeScript, or another thread id"
-        )
-    return records
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,7 +59,6 @@ class Thread:
 
     def _watch(self, reply: Any) -> Any:
         """From its first read on, a run saves nothing once the thread has been deleted, even if it was empty."""
-        _readable(reply)
         if self.run:
             self.run.through(self.client).watch(self.owner, reply, self.namespace)
         return reply
@@ -82,7 +71,8 @@ class Thread:
             sent, waiting = waiting[:_READS_AT_ONCE], waiting[_READS_AT_ONCE:]
             replies: list[Found | Page] = yield from _calls.batch(self.client, self.owner, sent)
             for op, reply in zip(sent, replies, strict=True):
-                found |= {(each.namespace, each.key): each for each in _readable(reply)}
+                memories = reply.memories if isinstance(reply, Page) else [reply.memory] if reply.memory else []
+                found |= {(each.namespace, each.key): each for each in memories}
                 if isinstance(op, List) and isinstance(reply, Page) and reply.cursor:
                     waiting.append(replace(op, cursor=reply.cursor))
         return found

@@ -1,1 +1,0 @@
-"""Conversations as lists of messages. docs/threads.md has their layout, which TypeScript shares."""

@@ -1,2 +1,0 @@
-export { LetheSaver, type SaverOptions } from "./checkpointer/saver.js";
-export * from "./store.js";
