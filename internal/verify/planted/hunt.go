@@ -21,7 +21,7 @@ const hangsAfter = 45 * time.Minute
 
 // hunt says what catches a bug. It fails if nothing does, if the bug does not
 // build, or if its catcher also fails without it.
-func hunt(ctx context.Context, root string, b *bug, seeds Seeds) (catcher string, err error) {
+func hunt(ctx context.Context, root string, shared cache, b *bug, seeds Seeds) (catcher string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, hangsAfter)
 	defer cancel()
 	dir, err := os.MkdirTemp("", "lethe-planted-")
@@ -34,12 +34,21 @@ func hunt(ctx context.Context, root string, b *bug, seeds Seeds) (catcher string
 		return "", err
 	}
 	if b.test.name != "" {
-		return "test " + b.test.pkg + "." + b.test.name, b.test.catches(ctx, root, overlay)
+		if err := b.test.passes(ctx, root, shared); err != nil {
+			return "", err
+		}
+	}
+	own, err := shared.fork(filepath.Join(dir, "cache"))
+	if err != nil {
+		return "", err
+	}
+	if b.test.name != "" {
+		return "test " + b.test.pkg + "." + b.test.name, b.test.catches(ctx, root, own, overlay)
 	}
 
 	// The mutant is this very program, with the bug in the store that it simulates.
 	mutant := filepath.Join(dir, "mutant")
-	if _, err := output(ctx, root, "go", "build", overlay, "-buildvcs=false", "-ldflags=-s -w", "-o", mutant, "./internal/verify/planted"); err != nil {
+	if _, err := own.output(ctx, root, "go", "build", overlay, "-buildvcs=false", "-ldflags=-s -w", "-o", mutant, "./internal/verify/planted"); err != nil {
 		return "", fmt.Errorf("it does not build: %w", err)
 	}
 	out, err := output(ctx, root, mutant, "search", b.name, fmt.Sprint("--from=", seeds.From), fmt.Sprint("--count=", seeds.Count))
@@ -59,18 +68,25 @@ func hunt(ctx context.Context, root string, b *bug, seeds Seeds) (catcher string
 // cleanRuns has each test's run without a bug, which all the bugs that name it share.
 var cleanRuns sync.Map // of test to func() ([]byte, error)
 
-func (t test) catches(ctx context.Context, root, overlay string) error {
-	args := []string{"./internal/" + t.pkg, "-vet=off", "-count=1", "-failfast", "-timeout=5m", "-run=^" + t.name + "$"}
+func (t test) command() []string {
+	return []string{"go", "test", "./internal/" + t.pkg, "-vet=off", "-count=1", "-failfast", "-timeout=5m", "-run=^" + t.name + "$"}
+}
+
+func (t test) passes(ctx context.Context, root string, shared cache) error {
 	clean, _ := cleanRuns.LoadOrStore(t, sync.OnceValues(func() ([]byte, error) {
-		return output(ctx, root, "go", append([]string{"test"}, args...)...)
+		return shared.output(ctx, root, t.command()...)
 	}))
 	if out, err := clean.(func() ([]byte, error))(); err != nil {
 		return fmt.Errorf("%s also fails without the bug: %w\n%s", t.name, err, out)
 	}
+	return nil
+}
+
+func (t test) catches(ctx context.Context, root string, own cache, overlay string) error {
 	// In the environment, the bug also reaches the binaries that the test builds.
 	flags := "GOFLAGS=" + os.Getenv("GOFLAGS") + " " + overlay
 	// Property tests would spend half a minute shrinking the failure, leave a file with it, and replay it from then on.
-	out, err := output(ctx, root, "env", append([]string{flags, "RAPID_SHRINKTIME=0s", "RAPID_NOFAILFILE=true", "go", "test"}, args...)...)
+	out, err := own.output(ctx, root, append([]string{"env", flags, "RAPID_SHRINKTIME=0s", "RAPID_NOFAILFILE=true"}, t.command()...)...)
 	switch {
 	case err == nil:
 		return fmt.Errorf("it survived %s", t.name)

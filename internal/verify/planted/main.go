@@ -43,6 +43,9 @@ type runCmd struct {
 	Seeds
 }
 
+// fewBugs may build in the user's own cache, which spares them a build of everything.
+const fewBugs = 10
+
 func (c *runCmd) Run(ctx context.Context) error {
 	root, err := moduleRoot()
 	if err != nil {
@@ -59,6 +62,17 @@ func (c *runCmd) Run(ctx context.Context) error {
 	for i := 0; len(c.Names) == 0 && i < len(bugs); i++ {
 		chosen = append(chosen, &bugs[i])
 	}
+	var shared cache
+	if len(chosen) > fewBugs {
+		dir, err := os.MkdirTemp("", "lethe-planted-cache-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		if shared, err = newCache(ctx, root, dir); err != nil {
+			return err
+		}
+	}
 
 	// Most bugs show within a few seeds, and cost little more than their build.
 	var hunts errgroup.Group
@@ -70,7 +84,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	for _, b := range chosen {
 		hunts.Go(func() error {
 			began := time.Now()
-			catcher, err := hunt(ctx, root, b, c.Seeds)
+			catcher, err := hunt(ctx, root, shared, b, c.Seeds)
 			if err != nil {
 				missed.Add(1)
 				catcher = "NOTHING: " + err.Error()
