@@ -35,6 +35,38 @@ type guarding struct {
 	deleted map[memory.Source]bool         // by the request so far
 }
 
+// maxGuardSteps is well under a second of work.
+const maxGuardSteps = 1 << 21
+
+var errDearGuard = memory.Errorf(memory.TooLarge, "checking the request's guard and based_on would take more than %d steps: one for each put and each read of its name, "+
+	"and one for each name in them and each re-key so far; put each name once, or do the work in shorter runs", maxGuardSteps)
+
+// checkGuardSteps counts the work that touches no key, and that the meter therefore misses. Only a
+// leader asks, since an entry that is in the log must apply whatever it costs.
+func (s *State) checkGuardSteps(req *wire.Request) *memory.Error {
+	names, steps := 0, 0
+	for i := range req.Ops {
+		names += len(req.Ops[i].BasedOn)
+	}
+	if guard := req.Guard; guard != nil {
+		reads := map[memory.Source]int{}
+		for i := range guard.Reads {
+			reads[guard.Reads[i].Source]++
+			names += 1 + len(guard.Reads[i].Ancestors)
+		}
+		for i := range req.Ops {
+			if op := &req.Ops[i]; op.Kind == wire.Put {
+				steps += reads[req.NameOf(op).Source()]
+			}
+		}
+		names += len(guard.Deletes)
+	}
+	if steps+names*len(s.rules.Renames) > maxGuardSteps {
+		return errDearGuard
+	}
+	return nil
+}
+
 // guardMissesErases reports whether any erase has come since a read of the guard.
 func (w *writing) guardMissesErases() bool {
 	return w.req.Guard != nil && slices.ContainsFunc(w.req.Guard.Reads, func(read wire.Read) bool { return w.erasedAnySince(read.Basis) })
@@ -116,6 +148,7 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 		return op, nil
 	}
 	held := *op
+	held.Ancestors = slices.Clip(op.Ancestors) // the request's own stay as they are
 	live, alive := g.owner.Alive(name)
 	for _, read := range g.reads[origin] {
 		switch livesOn := alive && live.First() <= read.Revision; {
@@ -153,7 +186,7 @@ func (g *guarding) restoreAncestors(op *wire.Op, read *wire.Read) *memory.Error 
 		case g.deleted[g.names().Origin(name)] || g.keyErasedSince(basis) || g.namespaceErasedSince(basis):
 			return errSourceErased
 		}
-		op.Ancestors = append(slices.Clip(op.Ancestors), name.Source())
+		op.Ancestors = append(op.Ancestors, name.Source())
 	}
 	return nil
 }

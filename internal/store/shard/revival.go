@@ -47,14 +47,16 @@ func (w *writing) checkOtherNames() *memory.Error {
 		}
 	}
 	var pairs []string
+	unpaired := map[memory.Source]bool{} // or each put of one name would pass all its bases again
 	for i := range w.req.Ops {
-		if op := &w.req.Ops[i]; op.AsksOtherNames() && len(pairs) < maxOtherNames {
-			name := w.req.NameOf(op)
+		if op := &w.req.Ops[i]; op.AsksOtherNames() && len(pairs) < maxOtherNames && !unpaired[w.req.NameOf(op).Source()] {
+			name, before := w.req.NameOf(op), len(pairs)
 			for _, j := range byOrigin[w.names().Origin(name)] {
 				if bases[j].Source != name.Source() && len(pairs) < 2*maxOtherNames {
 					pairs = append(pairs, fmt.Sprintf("%d=%d", i+1, j+1))
 				}
 			}
+			unpaired[name.Source()] = len(pairs) == before
 		}
 	}
 	if len(pairs) == 0 {
