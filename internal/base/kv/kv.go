@@ -65,8 +65,8 @@ type Snapshot interface {
 	Close() error
 }
 
-// A Batch is an atomic set of writes. Its reads see the store with those writes
-// on top, except that a scan does not see what is written while it runs.
+// A Batch is an atomic set of writes. Each of its reads sees every commit before that read, with
+// those writes on top. A scan does not see what is written while it runs.
 type Batch interface {
 	Reader
 	LogWriter

@@ -9,7 +9,7 @@ type Segments interface {
 	AppendSegment(id uint32, offset uint32, data []byte) error
 	ReadSegment(id uint32, offset uint32, into []byte) error
 	// ExpectRead begins to fetch what ReadSegment will soon be asked for. Many such reads
-	// together cost a quarter of what they would one after another.
+	// together cost a quarter of what they would one after another. It may meet RemoveSegment.
 	ExpectRead(id, offset, size uint32)
 	// Condemn fails the whole store as corrupt, for a reader that has found damage in what it read.
 	Condemn(cause error)

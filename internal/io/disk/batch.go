@@ -11,8 +11,8 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
 
-// A batch is a list of writes. If it scans, or reads when it has grown long, it
-// also copies them into an indexed batch of Pebble's, which is never committed.
+// A batch is a list of writes. If it scans, it also copies them into an indexed batch of Pebble's,
+// which is never committed.
 //
 // It holds nothing open between calls, so it may be dropped without a commit.
 type batch struct {
@@ -21,9 +21,6 @@ type batch struct {
 	indexed      *pebble.Batch
 	copied, kept int // so many writes
 }
-
-// maxSearched is the longest list that a get looks through.
-const maxSearched = 2048
 
 var spareLists = sync.Pool{New: func() any { return new(writes) }}
 
@@ -38,7 +35,6 @@ func (s *Store) Batch() kv.Batch {
 
 func (b *batch) index() *pebble.Batch {
 	if b.indexed == nil {
-		b.store.drain()
 		b.indexed = b.store.db.NewIndexedBatch()
 	}
 	for _, w := range b.writes.list[b.copied:] {
@@ -55,8 +51,6 @@ func (b *batch) Get(key []byte) []byte {
 		return nil
 	case layout.IsEntry(key):
 		return s.entry(key)
-	case len(b.writes.list) > maxSearched:
-		return s.get(b.index(), key)
 	}
 	hash := hashOf(key)
 	if value, found := b.writes.lookup(hash, key); found {
@@ -66,8 +60,8 @@ func (b *batch) Get(key []byte) []byte {
 }
 
 // get returns a copy of what Pebble has under a key.
-func (s *Store) get(from pebble.Reader, key []byte) []byte {
-	value, pin, err := from.Get(key)
+func (s *Store) get(key []byte) []byte {
+	value, pin, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}
@@ -80,6 +74,9 @@ func (s *Store) get(from pebble.Reader, key []byte) []byte {
 func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 	return b.store.withEntries(span, func(yield func(key, value []byte) bool) {
 		if !isEmpty(span) && b.store.Err() == nil {
+			if b.store.pending.mayChangeSpan(span) {
+				b.store.drain()
+			}
 			b.store.scan(b.index(), span)(yield)
 		}
 	})

@@ -26,7 +26,7 @@ func (s *Store) entry(key []byte) []byte {
 		return s.fetch(ref, nil)
 	}
 	s.drain()
-	return s.get(s.db, key)
+	return s.get(key)
 }
 
 // fetch reads an entry into the buffer. It returns nil if it has just been deleted.
@@ -35,7 +35,7 @@ func (s *Store) fetch(ref entryRef, buffer []byte) []byte {
 	err := s.log.read(value, ref.at)
 	if errors.Is(err, errRemoved) { // since the ref was found
 		s.drain()
-		return s.get(s.db, ref.key[:])
+		return s.get(ref.key[:])
 	}
 	if err = cmp.Or(err, ref.check(value)); err != nil {
 		s.blow(err)

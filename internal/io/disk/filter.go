@@ -166,7 +166,7 @@ func (s *Store) getFiltered(hash uint64, key []byte) []byte {
 	switch {
 	case found:
 	case prefix == nil:
-		value = s.get(s.db, key)
+		value = s.get(key)
 	default: // a miss is likely, and Pebble's own Get would read a block of the last level for it
 		snapshot := s.drained()
 		value = snapshot.Get(key)

@@ -152,6 +152,17 @@ func (p *pending) mayChange(place kv.Place) bool {
 	return p.filling.places[slot] || p.leaving.places[slot] || len(p.filling.others)+len(p.leaving.others) > 0
 }
 
+// mayChangeSpan reports false only if Pebble has every commit to a span.
+func (p *pending) mayChangeSpan(span kv.Span) bool {
+	place, owned := layout.PlaceOf(span.Start)
+	if !owned || span.Start[0] != layout.OwnerSpace || bytes.Compare(span.End, layout.Owner(place).End) > 0 || span.Contains(layout.EraseState(place)) {
+		return true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.mayChange(kv.Place(place))
+}
+
 // commit logs some writes and makes them visible.
 func (s *Store) commit(ws *writes) {
 	if len(ws.data) > largeCommitBytes {

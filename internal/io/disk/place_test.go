@@ -96,3 +96,21 @@ func TestSnapshotOfAPlaceKeepsTheHeadsOfItsMoment(t *testing.T) {
 		t.Errorf("it finds %q", got)
 	}
 }
+
+func TestEachScanOfABatchSeesTheCommitsBeforeIt(t *testing.T) {
+	store := open(t, vfs.NewMem())
+	defer store.Close()
+	place, reader := memory.Hash{1}, store.Batch()
+	for revision := range uint64(3) {
+		key, b, found := layout.ValuePart.Key(place, revision), store.Batch(), false
+		b.Set(key, nil)
+		must(t, b.Commit())
+		for range reader.Scan(kv.Under(key)) {
+			found = true
+		}
+		if !found {
+			t.Errorf("scan %d misses a commit", revision+1)
+		}
+	}
+	must(t, reader.Discard())
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -16,8 +17,22 @@ type segments struct {
 	dir     string
 	maxOpen int
 
-	mu   sync.RWMutex
-	open map[uint32]vfs.File
+	mu       sync.RWMutex
+	open     map[uint32]*segmentFile
+	removals uint64
+}
+
+// A segmentFile is closed by its last user. The list of open ones is a user too.
+type segmentFile struct {
+	vfs.File
+	users atomic.Int32
+}
+
+func (f *segmentFile) release() error {
+	if f.users.Add(-1) > 0 {
+		return nil
+	}
+	return f.Close()
 }
 
 const segmentName = "rows-%08x.seg"
@@ -26,35 +41,51 @@ func (ss *segments) path(id uint32) string {
 	return ss.fs.PathJoin(ss.dir, fmt.Sprintf(segmentName, id))
 }
 
-// reader returns a segment's file, which the caller closes unless it is kept.
-func (ss *segments) reader(id uint32) (_ vfs.File, kept bool, _ error) {
+// reader returns a segment's file, which the caller releases.
+func (ss *segments) reader(id uint32) (*segmentFile, error) {
 	ss.mu.RLock()
-	file := ss.open[id]
-	ss.mu.RUnlock()
+	file, removals := ss.open[id], ss.removals
 	if file != nil {
-		return file, true, nil
+		defer ss.mu.RUnlock()
+		file.users.Add(1)
+		return file, nil
 	}
-	file, err := ss.fs.Open(ss.path(id), vfs.RandomReadsOption)
+	ss.mu.RUnlock()
+	opened, err := ss.fs.Open(ss.path(id), vfs.RandomReadsOption)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
+	file = &segmentFile{File: opened}
+	file.users.Add(1)
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if kept = ss.open[id] == nil && len(ss.open) < ss.maxOpen; kept {
+	// One that was removed meanwhile would keep its bytes on the disk for good.
+	if ss.removals == removals && ss.open[id] == nil && len(ss.open) < ss.maxOpen {
 		ss.open[id] = file
+		file.users.Add(1)
 	}
-	return file, kept, nil
+	return file, nil
 }
 
 func (ss *segments) withFile(id uint32, use func(vfs.File) error) error {
-	file, kept, err := ss.reader(id)
+	file, err := ss.reader(id)
 	if err != nil {
 		return err
 	}
-	if !kept {
-		defer file.Close()
+	return cmp.Or(use(file.File), file.release())
+}
+
+// forget follows a segment's removal.
+func (ss *segments) forget(id uint32) error {
+	ss.mu.Lock()
+	file := ss.open[id]
+	delete(ss.open, id)
+	ss.removals++
+	ss.mu.Unlock()
+	if file == nil {
+		return nil
 	}
-	return use(file)
+	return file.release()
 }
 
 func (ss *segments) read(id, offset uint32, into []byte) error {
@@ -102,14 +133,8 @@ func (s *Store) Condemn(cause error) { s.blow(cause) }
 // RemoveSegment implements kv.Segments.
 func (s *Store) RemoveSegment(id uint32) error {
 	ss := &s.segments
-	ss.mu.Lock()
-	if file := ss.open[id]; file != nil {
-		s.blow(file.Close())
-	}
-	delete(ss.open, id)
-	ss.mu.Unlock()
 	defer s.reserver.wake()
-	return s.await(func() error { return cmp.Or(ss.fs.Remove(ss.path(id)), syncDir(ss.fs, ss.dir)) })
+	return s.await(func() error { return cmp.Or(ss.fs.Remove(ss.path(id)), ss.forget(id), syncDir(ss.fs, ss.dir)) })
 }
 
 // ListSegments implements kv.Segments.
@@ -136,7 +161,7 @@ func (ss *segments) close() (err error) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	for _, file := range ss.open {
-		err = errors.Join(err, file.Close())
+		err = errors.Join(err, file.release())
 	}
 	clear(ss.open)
 	return err

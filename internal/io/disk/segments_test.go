@@ -93,3 +93,28 @@ func TestSegmentsKeepWithinTheirDescriptors(t *testing.T) {
 		t.Errorf("%d are left open", fs.open.Load())
 	}
 }
+
+// An overtakenFS lets something happen just after a file is opened.
+type overtakenFS struct {
+	countedFS
+	meanwhile *func()
+}
+
+func (fs overtakenFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.countedFS.Open(name, opts...)
+	if strings.HasSuffix(name, ".seg") {
+		(*fs.meanwhile)()
+	}
+	return f, err
+}
+
+func TestASegmentThatIsRemovedAsItIsOpenedDoesNotStayOpen(t *testing.T) {
+	fs := overtakenFS{countedFS{vfs.NewMem(), new(atomic.Int64)}, new(func())}
+	store := open(t, fs)
+	defer store.Close()
+	must(t, store.AppendSegment(1, 0, []byte("erased")))
+	*fs.meanwhile = func() { must(t, store.RemoveSegment(1)) }
+	if store.ExpectRead(1, 0, 6); fs.open.Load() != 0 {
+		t.Error("it is still open")
+	}
+}

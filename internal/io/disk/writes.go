@@ -21,8 +21,9 @@ type writes struct {
 	data   []byte
 	keeper spare.Keeper
 
-	// A bit for the hash of each of the first writes, up to any that deletes a span. Only a long list has them.
-	bits   *[256]uint64
+	// An index of the first writes. Only a long list has it.
+	latest map[uint64]int // by the hash of a key, its last write, counted from 1
+	spans  []int          // the writes that delete one, likewise
 	marked int
 }
 
@@ -101,7 +102,7 @@ func (ws *writes) leaves(w write) []byte {
 
 // lookup returns what the writes leave under a key, if any changes it.
 func (ws *writes) lookup(hash uint64, key []byte) (value []byte, found bool) {
-	for _, w := range slices.Backward(ws.list[ws.spared(hash):]) {
+	for _, w := range slices.Backward(ws.list[:ws.reach(hash, key)]) {
 		if ws.changes(w, hash, key) {
 			return ws.leaves(w), true
 		}
@@ -109,26 +110,30 @@ func (ws *writes) lookup(hash uint64, key []byte) (value []byte, found bool) {
 	return nil, false
 }
 
-// spared returns how many of the first writes cannot change a key. Without it, a batch that
-// looks up each key before it sets it would take quadratic time.
-func (ws *writes) spared(hash uint64) int {
+// reach returns how many writes there are up to the last that may change a key. Without it,
+// a batch that looks up each key before it sets it would take quadratic time.
+func (ws *writes) reach(hash uint64, key []byte) int {
 	const short = 32
 	if len(ws.list) <= short {
-		return 0
+		return len(ws.list)
 	}
-	if ws.bits == nil {
-		ws.bits = new([256]uint64)
-	} else if ws.marked == 0 {
-		clear(ws.bits[:])
+	if ws.marked == 0 {
+		ws.latest, ws.spans = make(map[uint64]int, len(ws.list)), ws.spans[:0]
 	}
-	for ; ws.marked < len(ws.list) && ws.list[ws.marked].kind != deleteSpan; ws.marked++ {
-		marked := ws.list[ws.marked].hash
-		ws.bits[marked>>56] |= 1 << (marked % 64)
+	for ; ws.marked < len(ws.list); ws.marked++ {
+		if w := ws.list[ws.marked]; w.kind == deleteSpan {
+			ws.spans = append(ws.spans, ws.marked+1)
+		} else {
+			ws.latest[w.hash] = ws.marked + 1
+		}
 	}
-	if ws.bits[hash>>56]&(1<<(hash%64)) != 0 {
-		return 0
+	last := ws.latest[hash]
+	for _, at := range slices.Backward(ws.spans) {
+		if at < last || ws.span(ws.list[at-1]).Contains(key) {
+			return max(at, last)
+		}
 	}
-	return ws.marked
+	return last
 }
 
 func (ws *writes) copyTo(b *pebble.Batch, w write) error {
@@ -142,13 +147,17 @@ func (ws *writes) copyTo(b *pebble.Batch, w write) error {
 	}
 }
 
-func (ws *writes) reset() { ws.list, ws.data, ws.marked = ws.list[:0], ws.keeper.Emptied(ws.data), 0 }
+func (ws *writes) reset() {
+	ws.list, ws.data, ws.latest, ws.marked = ws.list[:0], ws.keeper.Emptied(ws.data), nil, 0
+}
 
 // cut leaves the first n.
 func (ws *writes) cut(n int) {
 	if n == 0 {
 		ws.reset()
-	} else {
-		ws.list, ws.data, ws.marked = ws.list[:n], ws.data[:ws.list[n-1].end], min(ws.marked, n)
+		return
+	}
+	if ws.list, ws.data = ws.list[:n], ws.data[:ws.list[n-1].end]; n < ws.marked {
+		ws.marked = 0
 	}
 }

@@ -1,9 +1,6 @@
 package packed
 
-import (
-	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/wire"
-)
+import "github.com/lanternway/lethe/internal/base/memory"
 
 // A Draft is a Batch whose reads may turn out to be of no use.
 type Draft interface {
@@ -25,7 +22,7 @@ func (b *batch) open(place memory.Hash) *owner {
 	s := b.source.store
 	if !b.memoryOnly && !b.pinned {
 		s.committing.of(place).RLock()
-		s.retired.pin(&b.pin, wire.Everywhere)
+		s.retired.pinOnward(&b.pin)
 		s.committing.of(place).RUnlock()
 		b.pinned = true
 	}

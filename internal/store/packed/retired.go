@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -34,6 +35,15 @@ func (r *retired) pin(p *pin, places wire.Range) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	*p = pin{places: places, newest: r.newest}
+	r.pins[p] = true
+}
+
+// pinOnward is pin for a reader that takes each root as of when it needs it, and so
+// may be led into segments that have yet to begin.
+func (r *retired) pinOnward(p *pin) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	*p = pin{places: wire.Everywhere, newest: math.MaxUint32}
 	r.pins[p] = true
 }
 

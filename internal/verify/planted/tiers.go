@@ -164,7 +164,7 @@ var tierBugs = []bug{
 	{
 		name: "removal-ignores-snapshots", promise: check.Available,
 		mistake: "A segment is removed while a snapshot may still read it.",
-		edits:   []edit{{"store/packed/retired.go", `r.pins[p] = true`, ``}},
+		edits:   []edit{{"store/packed/retired.go", "r.newest}\n\tr.pins[p] = true", `r.newest}`}},
 		test:    packedModel,
 	},
 	{
@@ -248,7 +248,7 @@ var tierBugs = []bug{
 	{
 		name: "segment-removal-unsynced", promise: check.Gone,
 		mistake: "A power loss can bring back a segment that a purge has removed.",
-		edits:   []edit{{"io/disk/segments.go", `ss.fs.Remove(ss.path(id)), syncDir(ss.fs, ss.dir))`, `ss.fs.Remove(ss.path(id)))`}},
+		edits:   []edit{{"io/disk/segments.go", `ss.forget(id), syncDir(ss.fs, ss.dir))`, `ss.forget(id))`}},
 		test:    segmentFiles,
 	},
 
