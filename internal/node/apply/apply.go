@@ -8,7 +8,6 @@ package apply
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -76,7 +75,6 @@ type Shard struct {
 	inLine   bool
 	hasPlace bool // among the pool's running jobs
 	slow     bool // its last job was
-	scouts   atomic.Int32
 
 	waiting uint64 // the index of the last entry that had to
 	since   time.Duration
@@ -90,7 +88,8 @@ func (p *Pool) NewShard(id wire.GroupID, m Machine) *Shard {
 // Prepare takes the committed entries. If the first ones are a run, it applies them, now or in a job.
 // It reports true if the caller is to apply the first entry now, with Evaluate.
 func (s *Shard) Prepare(entries []*raftpb.Entry) (ready bool) {
-	ready, waits := s.prepare(entries)
+	ready, waits, forPlace := s.prepare(entries)
+	s.queue(forPlace)
 	if s.job == nil || s.job.over {
 		s.leave()
 	}
@@ -104,19 +103,19 @@ func (s *Shard) Prepare(entries []*raftpb.Entry) (ready bool) {
 	return now-s.since > patience && !s.Settle()
 }
 
-func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits bool) {
+func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits, forPlace bool) {
 	if j := s.job; j != nil {
 		s.scoutBehind(j, entries)
-		return j.over, !j.over
+		return j.over, !j.over, false
 	}
 	kind, _ := wire.PeekEntry(entries[0].GetData())
 	background := kind == wire.SweepEntry || kind == wire.MigrateEntry
 	writes := kind == wire.WriteEntry || kind == wire.RenewEntry
 	switch {
 	case !writes && !background: // it reads no rows
-		return true, false
+		return true, false, false
 	case writes && s.machine.Crowded():
-		return false, true
+		return false, true, false
 	}
 
 	members, alone := s.gather(entries)
@@ -125,17 +124,18 @@ func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits bool) {
 	busy := !alone && (p.long > 0 || p.spent+weight >= p.LongRun)
 	switch long := weight >= p.LongRun; {
 	case long || busy || background:
-		if s.enter() {
-			s.start(&job{alone: alone, long: long}, members)
+		if !s.enter() {
+			return false, true, true
 		}
+		s.start(&job{alone: alone, long: long}, members)
 	case s.tryInMemory(members, alone):
 		p.spent += weight
-		return alone, false
+		return alone, false, false
 	default:
 		s.start(&job{alone: alone, scouted: members[0].GetIndex()}, members)
 		s.scoutBehind(s.job, entries)
 	}
-	return false, true
+	return false, true, false
 }
 
 // gather returns the run that the entries begin with, or else only the first.
@@ -187,7 +187,9 @@ func (s *Shard) finish(r *run) {
 func (s *Shard) Evaluate(raw *raftpb.Entry) (_ packed.Batch, next *shard.State, _ Result, _ error) {
 	r := &s.short
 	if s.job != nil {
-		r = &s.takeJob().run
+		j := s.takeJob()
+		j.cancel() // for its scouts
+		r = &j.run
 	} else if r.batch == nil {
 		r.evaluate(s.pool, s.machine.State(), s.pool.Store.Batch(), []*raftpb.Entry{raw}, func() bool { return false })
 	}
@@ -197,19 +199,34 @@ func (s *Shard) Evaluate(raw *raftpb.Entry) (_ packed.Batch, next *shard.State, 
 	return b, r.next, r.results[0], r.err
 }
 
-// enter reports whether the shard may have a job that keeps a core busy. If not, it is woken once it may.
+// enter reports whether the shard may have a job that keeps a core busy.
 func (s *Shard) enter() bool {
 	switch p := s.pool; {
 	case s.hasPlace || s.machine.Leads():
 	case p.running < p.Jobs:
 		p.running, s.hasPlace = p.running+1, true
-	case s.inLine:
-		return false
 	default:
-		p.line, s.inLine = append(p.line, s), true
 		return false
 	}
 	return true
+}
+
+// queue keeps the shard in the line for just as long as its next entry needs a place. It is woken once
+// it has one, and only a shard with such an entry is sure to use that or pass it on.
+func (s *Shard) queue(forPlace bool) {
+	switch p := s.pool; {
+	case forPlace && !s.inLine:
+		p.line = append(p.line, s)
+	case !forPlace && s.inLine:
+		p.line = slices.DeleteFunc(p.line, func(other *Shard) bool { return other == s })
+	}
+	s.inLine = forPlace
+}
+
+// Idles reports whether the shard holds a place, or waits for one, with no use for it. That is a bug
+// once the wakes so far have been followed up.
+func (s *Shard) Idles() bool {
+	return s.hasPlace && s.job == nil || s.inLine && s.pool.running < s.pool.Jobs
 }
 
 // leave passes the shard's place on.
@@ -230,7 +247,7 @@ func (s *Shard) leave() {
 // heard of. It waits for no more than a commit, and reports whether there was one.
 func (s *Shard) Settle() (applied bool) {
 	if s.inLine {
-		s.pool.line, s.inLine = slices.DeleteFunc(s.pool.line, func(other *Shard) bool { return other == s }), false
+		s.queue(false)
 		s.machine.Wake()
 	}
 	s.leave()

@@ -13,9 +13,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/apply"
 	"github.com/lanternway/lethe/internal/node/sched/schedtest"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/store/shard/shardtest"
 	"github.com/lanternway/lethe/internal/wire"
@@ -277,4 +280,66 @@ func TestASlowJobCommitsBeforeItIsOvertaken(t *testing.T) {
 	}
 	f.finish()
 	f.expect("at the end", backlog, 2)
+}
+
+func TestAShardThatHasAppliedOnTheLoopGetsNoPlace(t *testing.T) {
+	f := newFollower(t)
+	other := f.neighbour()
+	other.warm("bob")
+	f.warm("ada")
+	third := f.neighbour()
+	third.warm("cy")
+	third.commit("cy", longRun-1)
+	f.commit("ada", 1)     // a short run takes the only place,
+	other.commit("bob", 1) // and another waits for it,
+	f.pool.BeginTurn()
+	other.advance() // until a calmer turn
+	other.expect("in a calm turn", 1, 1)
+	if f.finish(); other.Idles() {
+		t.Error("a shard without entries holds a place")
+	}
+	f.commit("ada", longRun)
+	f.finish()
+	f.expect("at the end", 1+longRun, 2)
+}
+
+// A stalledDisk lets something happen during one read of a batch, and counts the reads that follow.
+type stalledDisk struct {
+	kv.Store
+	meanwhile func()
+	after     int
+}
+
+type stalledBatch struct {
+	kv.Batch
+	disk *stalledDisk
+}
+
+func (d *stalledDisk) Batch() kv.Batch { return stalledBatch{d.Store.Batch(), d} }
+
+func (b stalledBatch) Get(key []byte) []byte {
+	if meanwhile := b.disk.meanwhile; meanwhile != nil {
+		b.disk.meanwhile, b.disk.after = nil, -1
+		meanwhile()
+	}
+	b.disk.after++
+	return b.Batch.Get(key)
+}
+
+func TestNeitherAJobNorItsScoutsReadOnceTheShardHasSettled(t *testing.T) {
+	f, disk := newFollower(t), &stalledDisk{Store: memkv.New()}
+	store, err := packed.Open(disk, packed.Options{})
+	f.Stop(err)
+	f.pool.Store = store
+	f.commit("ada", 1)
+	f.commit("bob", 2)
+	if len(f.loop.tasks) < 2 {
+		t.Fatal("a cold job has no scouts")
+	}
+	disk.meanwhile = func() { f.Settle() }
+	// The state's read is under way, and takes the root's along.
+	if f.loop.work(); disk.after > 1 {
+		t.Errorf("%d reads have followed", disk.after)
+	}
+	f.expect("with the job called off", 0, 0)
 }

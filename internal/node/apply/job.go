@@ -18,9 +18,10 @@ type job struct {
 	alone, long bool
 	over        bool   // and its entry waits for Evaluate
 	scouted     uint64 // the last entry that has had a scout, if the loop has found the job cold
+	scouts      atomic.Int32
 
 	mu        sync.Mutex
-	cancelled atomic.Bool
+	cancelled atomic.Bool // also as it commits: its shard's rows may change from then on
 	committed bool
 }
 
@@ -35,10 +36,10 @@ func (s *Shard) start(j *job, members []*raftpb.Entry) {
 		if j.cancelled.Load() {
 			return
 		}
-		if mayBeCold && !p.warm(state, entries[0]) {
-			s.scout(state, entries[1:])
+		if mayBeCold && !p.warm(j, state, entries[0]) {
+			s.scout(j, state, entries[1:])
 		}
-		j.evaluate(p, state, p.Store.Batch(), entries, func() bool { return !j.cancelled.Load() && p.Loop.Now()-began < longestJob })
+		j.evaluate(p, state, j.view(p.Store.Batch()), entries, func() bool { return !j.cancelled.Load() && p.Loop.Now()-began < longestJob })
 		j.results[0].Took = p.Loop.Now() - began
 
 		// Whatever a read of these writes leads to on the loop comes after their results.
@@ -51,7 +52,7 @@ func (s *Shard) start(j *job, members []*raftpb.Entry) {
 		case j.alone:
 			end()
 		default:
-			j.committed = true
+			j.committed = !j.cancelled.Swap(true)
 			j.commit(s, end)
 		}
 	})

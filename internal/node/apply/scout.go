@@ -14,7 +14,7 @@ import (
 )
 
 // A job would have only one read at the disk at a time. So beside one that is cold, scouts
-// evaluate the writes that follow, only for what that leaves in the caches.
+// evaluate the writes that follow, only for what that leaves in the caches. They end with their job.
 const (
 	maxScouts      = 16
 	maxScoutedSize = 16 << 10 // to evaluate more twice, as of an import, costs more than the reads that it spares
@@ -25,23 +25,26 @@ const (
 // scoutBehind takes the entries that have come since the last call, if the job is cold.
 func (s *Shard) scoutBehind(j *job, entries []*raftpb.Entry) {
 	if first, last := entries[0].GetIndex(), entries[len(entries)-1].GetIndex(); j.scouted != 0 && !j.over {
-		s.scout(s.machine.State(), entries[j.scouted+1-first:])
+		s.scout(j, s.machine.State(), entries[j.scouted+1-first:])
 		j.scouted = last
 	}
 }
 
 // scout may be called from any goroutine.
-func (s *Shard) scout(state *shard.State, entries []*raftpb.Entry) {
-	p, free := s.pool, maxScouts-int(s.scouts.Load())
+func (s *Shard) scout(j *job, state *shard.State, entries []*raftpb.Entry) {
+	p, free := s.pool, maxScouts-int(j.scouts.Load())
 	if free <= 0 || len(entries) == 0 {
 		return
 	}
 	for part := range slices.Chunk(slices.Clone(entries), (len(entries)-1)/free+1) {
-		s.scouts.Add(1)
+		j.scouts.Add(1)
 		p.Loop.Go(func() {
-			defer s.scouts.Add(-1)
+			defer j.scouts.Add(-1)
 			for _, raw := range part {
-				b := p.Store.Batch()
+				if j.cancelled.Load() {
+					return
+				}
+				b := j.view(p.Store.Batch())
 				p.try(state, b, raw)
 				_ = b.Discard() // the job will meet the same error
 			}
@@ -50,9 +53,9 @@ func (s *Shard) scout(state *shard.State, entries []*raftpb.Entry) {
 }
 
 // warm reports whether memory has all that an entry needs.
-func (p *Pool) warm(state *shard.State, raw *raftpb.Entry) bool {
+func (p *Pool) warm(j *job, state *shard.State, raw *raftpb.Entry) bool {
 	draft := p.Store.DraftInMemory()
-	p.try(state, draft, raw)
+	p.try(state, j.view(draft), raw)
 	sound := draft.Sound()
 	return draft.Discard() == nil && sound
 }

@@ -41,6 +41,30 @@ var draftBugs = []bug{
 		test:    test{"store/packed", "TestASoundDraftHasReadRight"},
 	},
 	{
+		name: "batch-pins-only-old-segments", promise: check.Available,
+		mistake: "A batch keeps no segment that began after it, though it reads the latest roots.",
+		edits:   []edit{{"store/packed/retired.go", `newest: math.MaxUint32`, `newest: min(r.newest, math.MaxUint32)`}},
+		test:    test{"store/packed", "TestLongBatchesOnARealStoreBesideWriteBacks"},
+	},
+	{
+		name: "long-batch-reads-a-stale-root", promise: check.Gone,
+		mistake: "A long batch misses the commits that have yet to reach Pebble.",
+		edits:   []edit{{"io/disk/batch.go", `return s.getFiltered(hash, key)`, "if len(b.writes.list) > 2048 {\n\t\treturn s.get(key)\n\t}\n\treturn s.getFiltered(hash, key)"}},
+		test:    test{"store/packed", "TestLongBatchesOnARealStoreBesideWriteBacks"},
+	},
+	{
+		name: "cancelled-job-reads-on", promise: check.Available,
+		mistake: "A job that was called off goes on reading, while a snapshot replaces its shard.",
+		edits:   []edit{{"node/apply/view.go", `return !v.outdated.Load()`, `return true`}},
+		test:    test{"node/apply", "TestNeitherAJobNorItsScoutsReadOnceTheShardHasSettled"},
+	},
+	{
+		name: "idle-shard-keeps-a-place", promise: check.Available,
+		mistake: "A shard that has applied its entries on the loop stays in the line, and keeps the place that it is given.",
+		edits:   []edit{{"node/apply/apply.go", `s.queue(forPlace)`, `s.queue(forPlace || s.inLine)`}},
+		test:    test{"node/apply", "TestAShardThatHasAppliedOnTheLoopGetsNoPlace"},
+	},
+	{
 		name: "draft-misses-unnoticed", promise: check.Linearizable,
 		mistake: "An entry applies as if what memory lacks did not exist.",
 		edits:   []edit{{"store/packed/draft.go", "nil, false\n\treturn !b.source.missed", "nil, false\n\treturn true"}},
