@@ -68,6 +68,7 @@ type follower struct {
 	last, watched uint64
 	revisions     []uint64 // of the puts that it has heard of
 	commits       int
+	expiresWith   *memory.Namespace // of its puts
 }
 
 func newFollower(t *testing.T) *follower {
@@ -125,7 +126,7 @@ func (f *follower) advance() {
 func (f *follower) commit(owner string, puts int) {
 	for range puts {
 		f.last++
-		req := shardtest.Request(0, owner, wire.Op{Kind: wire.Put, Key: fmt.Sprint(f.last), Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}})
+		req := shardtest.Request(0, owner, wire.Op{Kind: wire.Put, Key: fmt.Sprint(f.last), Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}, ExpiresWith: f.expiresWith})
 		binary.BigEndian.PutUint64(req.ID[:], f.last)
 		e := &wire.Entry{Kind: wire.WriteEntry, Time: shardtest.Dawn, Proposal: f.last, Body: codec.Append(nil, req)}
 		f.committed = append(f.committed, &raftpb.Entry{Index: new(f.last), Data: codec.Append(nil, e)})
@@ -331,6 +332,7 @@ func TestNeitherAJobNorItsScoutsReadOnceTheShardHasSettled(t *testing.T) {
 	store, err := packed.Open(disk, packed.Options{})
 	f.Stop(err)
 	f.pool.Store = store
+	f.expiresWith = new(memory.Namespace) // so that a put reads more than its owner
 	f.commit("ada", 1)
 	f.commit("bob", 2)
 	if len(f.loop.tasks) < 2 {
