@@ -114,6 +114,10 @@ def stored_bytes(client, owner):
     return sum(len(json.dumps(memory.value)) for memory in client.all(owner))
 
 
+def content_bytes(client, owner):
+    return sum(len(json.dumps(memory.value)) for memory in client.all(owner) if memory.value.get("text"))
+
+
 def test_it_passes_the_conformance_suite(own_cluster):
     @checkpointer_test(name="LetheSaver")
     async def lethe():
@@ -205,6 +209,17 @@ def test_an_erased_thread_cannot_be_resumed_or_put_back(saver, other, owner, tri
         assert list(other.all(owner)) == []
 
 
+@any_durability
+def test_an_erased_state_does_not_come_back_through_a_subgraph(saver, other, owner, trip, invoke, durability):
+    graph = chat(chat().compile(checkpointer=True)).compile(checkpointer=saver)
+    invoke(graph, say("secret"), trip)
+    state = graph.get_state(trip)
+    other.erase_owner(owner)
+    with pytest.raises(StaleEpochError):
+        invoke(graph, state.values, state.config, durability=durability)
+    assert list(other.all(owner)) == []
+
+
 def test_a_thread_ends_as_a_whole(saver, other, owner, trip):
     chat().compile(checkpointer=saver_on(other, ttl={"default_ttl": math.inf})).invoke(say("first"), trip)
     chat().compile(checkpointer=saver).invoke(say("second"), trip)
@@ -235,7 +250,8 @@ def test_any_list_comes_back_and_costs_what_is_new_in_it(other, owner, trip, enc
     assert stored_bytes(other, owner) < 200 * 3000 * 3.5
     saver.prune([f"{owner}/trip"])
     assert saver.get_tuple(trip).checkpoint["channel_values"] == {"items": items}
-    assert stored_bytes(other, owner) < 10 * 3000 * 3
+    assert content_bytes(other, owner) < 10 * 3000 * 3
+    assert stored_bytes(other, owner) - content_bytes(other, owner) < 200 * 400
 
 
 def test_a_message_that_is_changed_in_place_is_saved_anew(saver, trip):
@@ -387,9 +403,10 @@ def test_a_pruned_copy_goes_on_without_its_source(saver, other, owner, trip, cha
     said = texts(graph.get_state(graph.update_state(trip, say("edited"))).values)
     saver.copy_thread(f"{owner}/trip", f"{owner}/copy")
     saver.delete_thread(f"{owner}/trip")
-    before = stored_bytes(other, owner)
+    before = content_bytes(other, owner)
     saver.prune([f"{owner}/copy"])
-    assert stored_bytes(other, owner) < 0.8 * before
+    after = content_bytes(other, owner)
+    assert after < 0.8 * before if channel == "plain" else after == before
     assert texts(graph.invoke(say("more"), copy))[:-1] == [*said, "more"]
 
 
@@ -399,7 +416,7 @@ def test_a_copy_ends_with_an_erase_of_its_source(saver, proxy, other, owner, tri
         return forward()
 
     save(saver, trip, text="secret")
-    proxy.faults += [lambda forward: forward()] * 3 + [delete_first]
+    proxy.faults += [lambda forward: forward()] * 4 + [delete_first]
     with saver_on(proxy.url) as slow, pytest.raises(StaleEpochError):
         slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
     assert list(other.all(owner)) == []
@@ -450,13 +467,13 @@ def test_the_latest_takes_one_request_until_another_process_has_saved(endpoint, 
     with monkeypatch.context() as elsewhere:
         elsewhere.setattr(_guesses, "_guesses", OrderedDict())
         graph.invoke(say("c"), config)
-    assert read() == (["a", "b", "c"], 2)
+    assert read() == (["a", "b", "c"], 3)
     for text in "de":
         graph.invoke(say(text), config)
     assert read() == (list("abcde"), 1)
 
     saver.delete_thread(f"{owner}/chat")
-    assert read() == ([], 1)
+    assert read() == ([], 2)
 
 
 @any_durability

@@ -13,7 +13,7 @@ from langgraph.types import Command, interrupt
 from test_saver import answer, any_channel, any_durability, chat, on, save, saver_on, say, texts
 
 from lethe import StaleEpochError
-from lethe.langgraph._checkpointer import _upkeep
+from lethe.langgraph._checkpointer import _copy
 
 
 @pytest.fixture
@@ -54,7 +54,7 @@ def test_a_copy_ends_with_the_expiry_of_its_source(saver, proxy, other, owner):
         return forward()
 
     save(saver, on(f"{owner}/trip"), text="secret")
-    proxy.faults += [lambda forward: forward()] * 3 + [expire_first]
+    proxy.faults += [lambda forward: forward()] * 4 + [expire_first]
     with saver_on(proxy.url) as slow, pytest.raises(StaleEpochError):
         slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
     assert list(other.all(owner)) == []
@@ -140,8 +140,8 @@ def test_a_copy_that_a_prune_overtakes_has_only_whole_checkpoints(saver, proxy, 
     config = on(f"{owner}/trip")
     for _ in range(3):
         config = save(saver, config, file=(file := os.urandom(1000)))
-    monkeypatch.setattr(_upkeep, "PAGE", 3)  # which ends between a head and its value
-    proxy.faults += [lambda forward: forward()] * 3 + [prune_first]
+    monkeypatch.setattr(_copy, "PAGE", 3)  # which ends between a head and its value
+    proxy.faults += [lambda forward: forward()] * 4 + [prune_first]
     with saver_on(proxy.url) as slow:
         slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
     assert [each.checkpoint["channel_values"] for each in saver.list(on(f"{owner}/copy"))] == [{"file": file}]

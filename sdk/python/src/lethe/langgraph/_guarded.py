@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+from collections.abc import Collection
 from dataclasses import replace
 from typing import Any
 
@@ -20,7 +21,7 @@ from .._operations import EraseKey, Get, Operation, Put
 from .._results import Json
 from .._session import Plan, Session
 from . import _floor4
-from ._runs import Guard, Notes
+from ._runs import Guard, Notes, threads_around
 
 _LOOKS = 8  # a slow reply leaves it open whether an erase just before the run's start came before it
 
@@ -28,7 +29,11 @@ _LOOKS = 8  # a slow reply leaves it open whether an erase just before the run's
 class Sender:
     """Without a guard, as outside any run, it only sends."""
 
-    def __init__(self, session: Session, guard: Guard | None, owner: str, valid_for: float | None) -> None:
+    def __init__(
+        self, session: Session, guard: Guard | None, owner: str, valid_for: float | None, threads: Collection[str] = ()
+    ) -> None:
+        """A delete of one of the threads ends its puts. By default they are those of the graphs that call it."""
+        self._threads = threads or threads_around()
         self._session, self._guard, self._owner, self._valid_for = session, guard, owner, valid_for
 
     def send(self, ops: list[Operation]) -> Plan[list[Any]]:
@@ -95,7 +100,7 @@ class Sender:
         key = secrets.token_hex(16)  # so that only one of the two forms can apply
         if not guard.below_floor_5:
             try:
-                return (yield from self._batch(ops, notes.guard(puts, whole=again), key))
+                return (yield from self._batch(ops, notes.guard(puts, self._threads, whole=again), key))
             except LetheError as error:
                 if not _knows_no_guard(error.__cause__ if isinstance(error, OutcomeUnknownError) else error):
                     raise

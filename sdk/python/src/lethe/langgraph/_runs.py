@@ -1,9 +1,12 @@
 """What one run of a graph has read and deleted. It goes with each put, and the shard judges it."""
 
 import threading
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
+
+from langchain_core.runnables.config import var_child_runnable_config
 
 from .. import _erases
 from .._client import Lethe
@@ -15,6 +18,30 @@ from ._templates import Labels
 MANY_READS = 1024  # beyond these, a put first tries with only those that matter unless a re-key has been open
 
 Name = tuple[Labels, str]
+
+
+THREADS = "__lethe_threads"
+"""In a config, the ids of the threads of the graphs that it is within."""
+
+
+def threads_around() -> tuple[str, ...]:
+    config = var_child_runnable_config.get()
+    return tuple((config.get("configurable") or {}).get(THREADS, ())) if isinstance(config, dict) else ()
+
+
+class _Delete(NamedTuple):
+    erased: Erased
+    thread: Labels
+    elapsed: float
+    spares: "Start | None"  # that of a run that has cleared a scratch thread of its own
+
+
+_deletes: deque[_Delete] = deque(maxlen=1024)
+
+
+def note_delete(erased: Erased, thread: Labels, spares: "Run | None") -> None:
+    """No read tells when a thread was deleted, so a run that has yet to read it learns only of this process's."""
+    _deletes.append(_Delete(erased, thread, elapsed(), spares.start if spares else None))
 
 
 def name_of(named: Memory | Put | EraseKey) -> Name:
@@ -50,6 +77,7 @@ class Notes:
     era: int  # likewise
     unerased: bool = False  # a read has shown that the owner was not erased since the run began
     reads: dict[object, Read] = field(default_factory=dict)  # the first of each item, in each form that it was seen in
+    threads: dict[str, Read] = field(default_factory=dict)  # the first read of each conversation, by its id
     deletes: dict[Name, tuple[int, int]] = field(default_factory=dict)  # the epoch and era of the run's last
     puts: dict[Name, int] = field(default_factory=dict)  # the revision of the run's last
     lock: threading.Lock = field(default_factory=threading.Lock)
@@ -66,13 +94,14 @@ class Notes:
         with self.lock:
             self.deletes[read.name], self.reads[read] = (read.epoch, read.era), read
 
-    def all_reads(self) -> list[Read]:
-        """The earliest first."""
+    def all_reads(self, threads: Collection[str] = ()) -> list[Read]:
+        """The earliest first. Of conversations only the given ones count, or all if none is given."""
         with self.lock:
-            return sorted(self.reads.values(), key=lambda read: (read.epoch, read.revision))
+            watched = [read for id, read in self.threads.items() if id in threads or not threads]
+            return sorted([*self.reads.values(), *watched], key=lambda read: (read.epoch, read.revision))
 
-    def guard(self, puts: Sequence[Put], *, whole: bool) -> Json:
-        names, reads = {name_of(put) for put in puts}, self.all_reads()
+    def guard(self, puts: Sequence[Put], threads: Collection[str], *, whole: bool) -> Json:
+        names, reads = {name_of(put) for put in puts}, self.all_reads(threads)
         with self.lock:
             deletes = list(self.deletes.items())
         if partial := not whole and max(len(reads), len(deletes)) > MANY_READS:
@@ -120,6 +149,11 @@ class Run:
     def __reduce__(self) -> tuple[type["Run"], tuple[()]]:
         return Run, ()
 
+    def forget(self, owner_id: str, thread_id: str) -> None:
+        if notes := self.by_id.get(owner_id):
+            with notes.lock:
+                notes.threads.pop(thread_id, None)
+
     def through(self, client: Lethe) -> "Guard":
         return self._guards.setdefault(client, Guard(self))
 
@@ -146,12 +180,20 @@ class Guard:
                 form = read.name, memory.created_at, read.derived and (read.ancestors or read.revision)
                 notes.reads[form] = min(read, notes.reads.get(form, read))
 
-    def watch(self, owner: str, reply: Found | Page, namespace: Labels) -> None:
-        """Counts a reply as the read of an item in a namespace, whatever it holds."""
+    def watch(self, owner: str, reply: Found | Page, thread: Labels, id: str) -> None:
+        """Counts a reply as the read of an item in a conversation, whatever it holds."""
         self.read(owner, reply, ())
-        notes, read = self.owners[owner], Read((namespace, "-"), reply.epoch, 1, False, (), reply.era)
+        notes, start = self.owners[owner], self.run.start
+        missed = [
+            each.erased.epoch - 1
+            for each in (() if id in notes.threads else _deletes.copy())
+            if each.elapsed > start.elapsed
+            and each.spares is not start
+            and (each.erased.owner_id, each.thread) == (reply.owner_id, thread)
+        ]
+        read = Read((thread, "-"), min([reply.epoch, *missed]), 1, False, (), reply.era)
         with notes.lock:
-            notes.reads[namespace] = min(read, notes.reads.get(namespace, read))
+            notes.threads[id] = min(read, notes.threads.get(id, read))
 
     def note(self, owner: str, op: Operation, result: Any) -> None:
         if isinstance(result, Found):

@@ -4,8 +4,9 @@ A head has its "parent", its "number" of ancestors and an entry for each of its 
 checkpoint without its values, the metadata, and the values that are inline.
 """
 
-from collections.abc import Callable
-from dataclasses import dataclass
+import re
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, replace
 from typing import Any, TypeVar
 
 from langchain_core.runnables import RunnableConfig
@@ -18,6 +19,7 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.serde.types import _TranscriptRef, _TranscriptWrite
 
+from ... import _calls
 from ..._clock import Validity
 from ..._errors import NotFoundError, RevisionMismatchError
 from ..._operations import Check, Get, List, Put
@@ -25,13 +27,15 @@ from ..._results import Found, Json, Memory, Page
 from ..._session import Plan
 from .._runs import Name
 from . import _guesses, _transcripts, _values, _writes
-from ._chain import Chain, Parcel, Parent, chain_of, joined
-from ._thread import GoneError, Thread, gone
+from ._chain import Parent, chain_of
+from ._fields import NEEDS, PRUNED, RUN, emptied, run_tag
+from ._thread import PAGE, GoneError, Thread, gone
 from ._values import Value
 
 T = TypeVar("T")
 
-_DELTAS = "counters_since_delta_snapshot"  # in the metadata of a graph with a DeltaChannel
+VERSION_DIGITS = 32  # as in LangGraph's own savers, since versions compare as text
+_SHORT_VERSION = re.compile(r"\d{10}\.[0-9a-f]{8}")  # of older savers
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,9 +58,31 @@ def find(thread: Thread, ns: str, id: str | None, *, refresh: bool = False) -> P
     heads = thread.at("heads", ns)
     if id:
         found: Found = yield from thread.read(Get(heads, id, refresh_ttl=refresh))
-        return Head(found.memory, found.validity) if found.memory else None
-    page: Page = yield from thread.read(List(heads, order="-key", limit=1, refresh_ttl=refresh))
-    return Head(page.memories[0], page.validity) if page.memories else None
+        return Head(found.memory, found.validity) if found.memory and not emptied(found.memory) else None
+    op = List(heads, order="-key", limit=1)
+    while True:
+        page: Page = yield from thread.read(op)
+        if latest := next((each for each in page if not emptied(each)), None):
+            if refresh:  # by its id, since an emptied head has a lifetime of its own
+                yield from thread.read(Get(heads, latest.key, refresh_ttl=True))
+            return Head(latest, page.validity)
+        if not page.cursor:
+            return None
+        op = replace(op, limit=PAGE, cursor=page.cursor)
+
+
+def check_new(thread: Thread) -> Plan[None]:
+    """Raises if a thread without checkpoints has had some. The values of the first may come before it."""
+    kinds = "heads", "values", "transcripts"
+    heads, values, transcripts = yield from _calls.batch(
+        thread.client, thread.owner, [List(thread.at(kind, ""), order="-key", limit=1) for kind in kinds]
+    )
+    later = [each for each in values if int(each.key.partition(".")[0]) and not emptied(each)]
+    if not heads.memories and (later or transcripts.memories):
+        raise NotFoundError(
+            f"thread {thread.id} has values but no checkpoint: a copy into it has not ended, or an erase, a policy or"
+            " a restore has covered only a part of it; delete the thread to start anew"
+        )
 
 
 def find_to_load(thread: Thread, ns: str, id: str | None, *, refresh: bool) -> Plan[Head | None]:
@@ -64,18 +90,23 @@ def find_to_load(thread: Thread, ns: str, id: str | None, *, refresh: bool) -> P
         return (yield from find(thread, ns, id, refresh=refresh))
     ahead = _reads(thread, ns, guess.id, guess.channels) if guess.trusted else []
     page, below = yield from thread.read_ahead(List(thread.at("heads", ns), order="-key", limit=1), ahead)
+    if any(map(emptied, page)):
+        return (yield from find(thread, ns, None))
     guess.trusted = [(each.key, each.value["channels"]) for each in page.memories] == [(guess.id, guess.channels)]
     return Head(page.memories[0], page.validity, below if guess.trusted else None) if page.memories else None
 
 
 def while_it_lives(thread: Thread, head: Head, reading: Plan[T]) -> Plan[T | None]:
-    """Gives what was read below a head, or None if that has gone by the end. Its records never go before it."""
+    """Gives what was read below a head, or None if that has gone by the end. Its records never go before it.
+
+    Nothing tells writes that have gone from none, so only what came in one reply with the head needs no second look.
+    """
     result, broken = None, False
     try:
         result = yield from reading
     except GoneError:
         broken = True
-    if broken or head.validity.lapsed:
+    if broken or head.below is None or head.validity.lapsed:
         again = yield from find(thread, head.ns, head.record.key)
         if not again or again.record.created_at != head.record.created_at:
             return None
@@ -96,10 +127,13 @@ def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]
     if found is None:
         found = yield from thread.gather(_reads(thread, ns, id, head.value["channels"]))
     values = yield from assemble(thread, head, inline, found)
-    writes = yield from _writes.load(thread, _writes.by_checkpoint(thread, found.values()).get((ns, id), []))
-    transcripts = transcripts_of(head)
-    last = Parent(id, head.value["number"], dict(checkpoint["channel_versions"]), values, transcripts)
-    _keep(chain_of(thread, ns), last, metadata)
+    written: dict[str, set[str]] = {}
+    records = _writes.by_checkpoint(thread, found.values()).get((ns, id), [])
+    writes = yield from _writes.load(thread, records, written=written)
+    transcripts, chain = transcripts_of(head), chain_of(thread, ns)
+    versions = dict(checkpoint["channel_versions"])
+    chain.last = Parent(id, head.value["number"], versions, values, transcripts, head.revision)
+    chain.note_writes(id, written)
     checkpoint["channel_values"] = {name: value.load(thread.codec) for name, value in values.items()} | transcripts
     return CheckpointTuple(
         config_of(thread, ns, id), checkpoint, metadata, parent and config_of(thread, ns, parent), writes
@@ -107,8 +141,18 @@ def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]
 
 
 def open_head(thread: Thread, head: Memory) -> Plan[tuple[Checkpoint, CheckpointMetadata, Json]]:
-    checkpoint, metadata, inline = yield from thread.open(head)
-    return thread.codec.load(tuple(checkpoint)), thread.codec.load(tuple(metadata)), inline
+    packed, metadata, inline = yield from thread.open(head)
+    checkpoint = thread.codec.load(tuple(packed))
+    for versions in checkpoint["channel_versions"], *checkpoint.get("versions_seen", {}).values():
+        for name, version in versions.items():
+            if isinstance(version, str) and _SHORT_VERSION.fullmatch(version):
+                versions[name] = "0" * (VERSION_DIGITS - 10) + version
+    return checkpoint, thread.codec.load(tuple(metadata)), inline
+
+
+def deltas_of(metadata: CheckpointMetadata) -> Collection[str]:
+    """Gives the DeltaChannels of the graph that saved a checkpoint, but for those with a snapshot in it."""
+    return metadata.get("counters_since_delta_snapshot") or ()
 
 
 def transcripts_of(head: Memory) -> dict[str, _TranscriptRef]:
@@ -142,23 +186,22 @@ def assemble(thread: Thread, head: Memory, inline: Json, found: dict[Name, Memor
 def as_parent(thread: Thread, head: Memory) -> Plan[Parent]:
     checkpoint, _, inline = yield from open_head(thread, head)
     values = yield from assemble(thread, head, inline, (yield from thread.gather(value_reads(thread, head))))
-    return Parent(head.key, head.value["number"], checkpoint["channel_versions"], values, transcripts_of(head))
+    versions = checkpoint["channel_versions"]
+    return Parent(head.key, head.value["number"], versions, values, transcripts_of(head), head.revision)
 
 
-def _keep(chain: Chain, last: Parent, metadata: CheckpointMetadata) -> None:
-    chain.last = last
-    chain.has_deltas |= _DELTAS in metadata
-
-
-def _parent(thread: Thread, ns: str, id: str | None) -> Plan[Parent]:
-    if not id:
-        return Parent()
-    if (last := chain_of(thread, ns).last) and last.id == id:
-        return last
-    head = yield from find(thread, ns, id)
-    if head and (parent := (yield from while_it_lives(thread, head, as_parent(thread, head.record)))):
-        return parent
-    raise gone(id)
+def _parent(thread: Thread, ns: str, id: str, *, may_be_pruned: bool) -> Plan[Parent]:
+    """A pruned one has no values, so its child saves all of its own."""
+    while True:
+        found: Found = yield from thread.read(Get(thread.at("heads", ns), id))
+        if not (head := found.memory) or emptied(head) not in (None, PRUNED) or (emptied(head) and not may_be_pruned):
+            raise gone(id)
+        if emptied(head):
+            if not (yield from find(thread, ns, None)):  # it may outlive a thread that was shortened
+                raise gone(id)
+            return Parent(id, head.value["number"], revision=head.revision)
+        if parent := (yield from while_it_lives(thread, Head(head, found.validity), as_parent(thread, head))):
+            return parent
 
 
 def save(
@@ -169,37 +212,47 @@ def save(
     metadata: CheckpointMetadata,
     new: ChannelVersions,
 ) -> Plan[RunnableConfig]:
-    chain = chain_of(thread, ns)
-    chain.saving = True
-    try:
-        own, puts = _records(thread, ns, (yield from _parent(thread, ns, after)), checkpoint, metadata, new)
-        parcel = Parcel(puts, [Check(thread.at("heads", ns), after)] if after else [], [checkpoint["id"]])
-        may_wait = thread.run and metadata.get("source") == "input" and _DELTAS not in metadata
-        if any(put.if_revision is not None for put in puts):
-            yield from _append(thread, ns, own, parcel, (yield from chain.take()))
-        elif not (may_wait and (yield from chain.hand_over_input(parcel))):
-            yield from joined((yield from chain.take()), parcel).send(thread)
-        _keep(chain, own, metadata)
-        _guesses.note(thread, ns, checkpoint["id"], {name: value.entry for name, value in own.values.items()})
-    finally:
-        chain.saving = False
+    chain, values = chain_of(thread, ns), checkpoint["channel_values"]
+    rebuilt = set(deltas_of(metadata)) - values.keys()
+    written = chain.writes.pop(after or "", {}).copy()
+    fields: Json = {RUN: run_tag(metadata.get("run_id"))}
+    if needs := [key.rpartition("/")[2] for key, channels in written.items() if channels & rebuilt]:
+        fields[NEEDS] = needs
+    # A run has read its parent while that was whole, and a prune since need not fail it.
+    stands_alone = not (rebuilt or any(isinstance(each, _TranscriptRef | _TranscriptWrite) for each in values.values()))
+    parent = chain.last if after else Parent()
+    while True:
+        if after and not (parent and parent.id == after):
+            parent = yield from _parent(thread, ns, after, may_be_pruned=bool(thread.run) and stands_alone)
+        assert parent
+        own, puts = _records(thread, ns, parent, checkpoint, metadata, new, fields)
+        checks = [Check(thread.at("heads", ns), after, if_revision=parent.revision)] if after else []
+        try:
+            chain.last = replace(own, revision=(yield from thread.save(puts, *checks)))
+            break
+        except RevisionMismatchError as error:
+            if after and not (
+                (now := (yield from thread.read(Get(checks[0].namespace, after))).memory)
+                and now.revision == parent.revision
+            ):
+                parent = None
+                continue
+            saved = yield from find(thread, ns, own.id)
+            if not saved or transcripts_of(saved.record) != own.transcripts:
+                raise TranscriptConflictError("another run has appended to the transcript") from error
+            return config_of(thread, ns, checkpoint["id"])  # this is a repeat
+    _guesses.note(thread, ns, checkpoint["id"], {name: value.entry for name, value in own.values.items()})
     return config_of(thread, ns, checkpoint["id"])
 
 
-def _append(thread: Thread, ns: str, own: Parent, parcel: Parcel, earlier: Parcel) -> Plan[None]:
-    """Saves a checkpoint that appends to transcripts. What it has taken from other calls is saved in any case."""
-    try:
-        yield from joined(earlier, parcel).send(thread)
-    except RevisionMismatchError as error:
-        yield from earlier.send(thread)
-        saved = yield from find(thread, ns, own.id)
-        if not saved or transcripts_of(saved.record) != own.transcripts:
-            raise TranscriptConflictError("another run has appended to the transcript") from error
-        own.values.clear()  # this is a repeat, and the first attempt's values have other keys
-
-
 def _records(
-    thread: Thread, ns: str, parent: Parent, checkpoint: Checkpoint, metadata: CheckpointMetadata, new: ChannelVersions
+    thread: Thread,
+    ns: str,
+    parent: Parent,
+    checkpoint: Checkpoint,
+    metadata: CheckpointMetadata,
+    new: ChannelVersions,
+    more: Json,
 ) -> tuple[Parent, list[Put]]:
     own = Parent(checkpoint["id"], parent.number + 1, dict(checkpoint["channel_versions"]))
     puts = _save_values(thread, ns, parent, own, checkpoint["channel_values"], new)
@@ -215,7 +268,7 @@ def _records(
     content = thread.codec.dump(bare), thread.codec.dump(metadata), inline
     if own.transcripts:
         fields["transcripts"] = own.transcripts
-    puts += thread.record((thread.at("heads", ns), checkpoint["id"]), fields, content)
+    puts += thread.record((thread.at("heads", ns), checkpoint["id"]), fields | more, content)
     puts.sort(key=lambda put: put.namespace != thread.at("pieces"))  # so that appends share the head's batch
     return own, puts
 

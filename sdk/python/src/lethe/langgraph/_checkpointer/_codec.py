@@ -1,34 +1,15 @@
 """Between Python's objects and the text of a record."""
 
 import base64
-import marshal
 import zlib
 from typing import Any
 
 import ormsgpack
-from langchain_core.messages import AIMessage, HumanMessage, SystemMessage, ToolMessage
 from langgraph.checkpoint.serde.base import CipherProtocol, SerializerProtocol
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 
 Typed = tuple[str, bytes]
 """An object as a serializer has written it."""
-
-_MESSAGES = {AIMessage, HumanMessage, SystemMessage, ToolMessage}  # a subclass may have other state
-
-
-def likeness(item: Any) -> bytes | None:
-    """Gives the same bytes only for messages that serialize alike, in a fraction of the time. Others have none.
-
-    Identity would not do, since a node can change a message in place.
-    """
-    if type(item) in _MESSAGES:
-        try:
-            return marshal.dumps(
-                (type(item).__name__, item.__dict__, item.__pydantic_extra__), 2
-            )  # which shares nothing
-        except ValueError:  # it holds more than plain data
-            return None
-    return None
 
 
 class Codec:

@@ -2,15 +2,48 @@
 
 import contextlib
 import functools
-from collections.abc import Callable
+import inspect
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
+from langchain_core.runnables.config import var_child_runnable_config
 
 from .._current import _wrap, carrying, current_run, run_if_any
+from .._runs import THREADS, threads_around
+from ._checkpoints import Head
 
-RESUMES = "__lethe_resumes"
-"""In a config, the thread whose interrupt the call answers. It is empty if the graph has that in its own config."""
+_CONTINUES = "__lethe_continues"
+_UPDATES = "__lethe_updates"
+
+nested_read: ContextVar[list[Head] | None] = ContextVar("lethe_nested_read", default=None)
+"""Within a read of a state with its subgraphs, the head that it began from, once it has that."""
+
+
+def continues(config: RunnableConfig) -> bool:
+    """Tells whether a graph is reading the checkpoint that its caller has named, or whose interrupt it answers."""
+    given = config["configurable"]
+    ns, id, nested = given.get("checkpoint_ns"), given.get("checkpoint_id"), given.get("__pregel_task_id")
+    if id and (updates(config) or (ns and nested and given.get("checkpoint_map", {}).get(ns) == id)):
+        return True
+    return _CONTINUES in given and not ns and not nested
+
+
+def updates(config: RunnableConfig) -> bool:
+    return _UPDATES in config["configurable"]
+
+
+def replays(config: RunnableConfig) -> bool:
+    return bool(config["configurable"].get("__pregel_replay_state"))
+
+
+def _with(config: RunnableConfig, name: str, value: object) -> RunnableConfig:
+    return {**config, "configurable": _configurable(config) | {name: value}}
+
+
+def _configurable(config: RunnableConfig | None) -> dict[str, Any]:
+    return dict((config or {}).get("configurable") or {})
 
 
 def _in_a_run(config: RunnableConfig) -> RunnableConfig:
@@ -19,11 +52,14 @@ def _in_a_run(config: RunnableConfig) -> RunnableConfig:
 
 def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(stream)
-    def wrapper(graph: object, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
+    def wrapper(graph: Any, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
         config = _in_a_run(config or {})
-        if isinstance(input, Command) and input.resume is not None:
-            given = config.get("configurable") or {}
-            config = {**config, "configurable": {**given, RESUMES: str(given.get("thread_id", ""))}}
+        own = _configurable(graph.config) | _configurable(config)
+        place = own if "thread_id" in own else _configurable(var_child_runnable_config.get()) | own
+        if place.get("checkpoint_id") or (isinstance(input, Command) and input.resume is not None):
+            config = _with(config, _CONTINUES, True)
+        if own.get("thread_id") is not None and (id := str(own["thread_id"])) not in threads_around():
+            config = _with(config, THREADS, (*threads_around(), id))
         return stream(graph, input, config, **options)
 
     return wrapper
@@ -32,9 +68,30 @@ def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
 def _updating_in_a_run(update: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(update)
     def wrapper(graph: object, config: RunnableConfig, *args: Any, **options: Any) -> Any:
-        return update(graph, _in_a_run(config), *args, **options)
+        return update(graph, _with(_in_a_run(config), _UPDATES, True), *args, **options)
 
     return wrapper
+
+
+def _as_one_read(get_state: Callable[..., Any]) -> Callable[..., Any]:
+    @contextlib.contextmanager
+    def reading(options: dict[str, Any]) -> Iterator[None]:
+        outer = nested_read.get()
+        token = nested_read.set([] if outer is None and options.get("subgraphs") else outer)
+        try:
+            yield
+        finally:
+            nested_read.reset(token)
+
+    def called(*args: Any, **options: Any) -> Any:
+        with reading(options):
+            return get_state(*args, **options)
+
+    async def awaited(*args: Any, **options: Any) -> Any:
+        with reading(options):
+            return await get_state(*args, **options)
+
+    return functools.wraps(get_state)(awaited if inspect.iscoroutinefunction(get_state) else called)
 
 
 with contextlib.suppress(ImportError):
@@ -43,3 +100,4 @@ with contextlib.suppress(ImportError):
 
     _wrap(Pregel, _streaming_in_a_run, "stream", "astream")
     _wrap(Pregel, _updating_in_a_run, "bulk_update_state", "abulk_update_state")
+    _wrap(Pregel, _as_one_read, "get_state", "aget_state")

@@ -1,7 +1,7 @@
 """Reads of many checkpoints."""
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 from langgraph.checkpoint.base import CheckpointMetadata, CheckpointTuple, DeltaChannelHistory
@@ -12,7 +12,8 @@ from ..._session import Plan
 from .._templates import Labels
 from . import _checkpoints, _writes
 from ._checkpoints import Head
-from ._thread import PAGE, GoneError, Thread, between
+from ._fields import NEEDS, RUN, emptied
+from ._thread import PAGE, GoneError, Thread, between, gone
 
 _FIRST_PAGE = 64
 
@@ -29,11 +30,11 @@ class Listing:
 
     def peek(self) -> Plan[str | None]:
         """Gives the id of the next."""
-        if not self._ahead and (self._page is None or self._page.cursor):
+        while not self._ahead and (self._page is None or self._page.cursor):
             cursor, limit = (None, _FIRST_PAGE) if self._page is None else (self._page.cursor, PAGE)
             op = List(self._heads, order="-key", start=self._start, end=self._end, limit=limit, cursor=cursor)
             self._page = page = yield from self._thread.read(op)
-            self._ahead = deque(Head(record, page.validity) for record in page)
+            self._ahead = deque(Head(record, page.validity) for record in page if not emptied(record))
         return self._ahead[0].record.key if self._ahead else None
 
     def take(self) -> Plan[CheckpointTuple | None]:
@@ -56,12 +57,34 @@ def next_of(listings: Sequence[Listing]) -> Plan[CheckpointTuple | None]:
             return found
 
 
+def replay_start(thread: Thread, ns: str, before: str) -> Plan[CheckpointTuple | None]:
+    """Gives the checkpoint that a subgraph replays from. If that was pruned, it must not start from any other."""
+    heads = thread.at("heads", ns)
+    for record in (page := (yield from thread.read(List(heads, order="-key", end=before, limit=1)))):
+        head = Head(record, page.validity)
+        if found := (
+            yield from _checkpoints.while_it_lives(thread, head, _checkpoints.load(thread, head, lambda _: True))
+        ):
+            return found
+        raise gone(record.key)
+    for oldest in (yield from thread.read(List(heads, order="key", limit=1))):
+        if oldest.value["parent"] and RUN not in oldest.value:  # an older saver's prune left no trace
+            raise gone(oldest.value["parent"])
+    return None
+
+
 def deltas(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[dict[str, DeltaChannelHistory]]:
     ns, histories = head.namespace[-1], {name: DeltaChannelHistory(writes=[]) for name in channels}
-    if not (ancestors := (yield from replayed(thread, head, channels, {}))):
+    if not (ancestors := (yield from replayed(thread, head, channels))):
         return histories
     found = yield from thread.gather([_writes.read(thread, ns, [ancestor.key for ancestor, _ in ancestors])])
     writes = _writes.by_checkpoint(thread, found.values())
+    for child in head, *(ancestor for ancestor, _ in ancestors[:-1]):
+        if any(
+            (thread.at("writes", ns), f"{child.value['parent']}/{key}") not in found
+            for key in child.value.get(NEEDS, ())
+        ):
+            raise GoneError
     for ancestor, names in reversed(ancestors):
         if seeded := names & _filled(ancestor):
             seeds = yield from _checkpoints.as_parent(thread, ancestor)
@@ -72,20 +95,27 @@ def deltas(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[dict[s
     return histories
 
 
-def replayed(
-    thread: Thread, head: Memory, channels: Sequence[str], known: dict[str, Memory]
-) -> Plan[list[tuple[Memory, set[str]]]]:
+def replayed(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[list[tuple[Memory, set[str]]]]:
     """Gives the ancestors that DeltaChannels are rebuilt from, the nearest first, each with those that need it."""
     ancestors, names, limit = [], set(channels), 4 * _FIRST_PAGE
+    known: dict[str, Memory] = {}
     while names and (id := head.value["parent"]):
         if id not in known:
             page: Page = yield from thread.read(between(head.namespace, None, id, limit))
             known, limit = known | {each.key: each for each in page}, PAGE
-        if id not in known:
-            raise GoneError
+        if id not in known or emptied(known[id]):
+            if (yield from unfilled(thread, head, names)):
+                raise GoneError
+            break
         ancestors.append((head := known[id], names))
         names = names - _filled(head)
     return ancestors
+
+
+def unfilled(thread: Thread, head: Memory, channels: Collection[str]) -> Plan[set[str]]:
+    """Gives those of the channels that it needs its parent for. One without a version has yet to be written."""
+    checkpoint, _, _ = yield from _checkpoints.open_head(thread, head)
+    return (checkpoint["channel_versions"].keys() & channels) - _filled(head)
 
 
 def _filled(head: Memory) -> set[str]:

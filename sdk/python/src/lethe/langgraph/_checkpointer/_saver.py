@@ -5,11 +5,11 @@ import itertools
 import math
 import secrets
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
-    WRITES_IDX_MAP,
     BaseCheckpointSaver,
     ChannelVersions,
     Checkpoint,
@@ -25,17 +25,18 @@ from langgraph.store.base import TTLConfig
 
 from ... import _calls
 from ..._client import Lethe
-from ..._errors import ExpiryRequiredError, InvalidRequestError, NotFoundError, StaleEpochError
-from ..._operations import Check
+from ..._errors import ConflictError, ExpiryRequiredError, InvalidRequestError, NotFoundError, StaleEpochError
+from ..._operations import Check, Get
 from ..._session import Plan
 from .._current import current_run, run_if_any
 from .._options import check_options
-from .._runs import Run
+from .._runs import THREADS, Run, note_delete, threads_around
 from .._store import Connected
 from .._templates import Templates
-from . import _checkpoints, _graphs, _history, _transcripts, _upkeep, _writes
-from ._chain import Parcel, chain_of
+from . import _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
+from ._chain import chain_of
 from ._codec import Codec
+from ._fields import DELETED, emptied, run_tag
 from ._thread import PAGE, ROOT, Thread, gone
 
 Writes = Sequence[tuple[str, Any]]
@@ -77,7 +78,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
 
     def get_next_version(self, current: str | None, channel: None) -> str:
         """The random part keeps the versions of two forks apart."""
-        return f"{int(str(current or 0).partition('.')[0]) + 1:010}.{secrets.token_hex(4)}"
+        return f"{int(str(current or 0).partition('.')[0]) + 1:0{_checkpoints.VERSION_DIGITS}}.{secrets.token_hex(4)}"
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         return self.client._run(self._get_tuple(config))
@@ -87,20 +88,39 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
 
     def _get_tuple(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
         thread, ns, id = self._place(config)
-        while head := (yield from _checkpoints.find_to_load(thread, ns, id, refresh=self._refresh)):
-            loading = _checkpoints.load(thread, head, lambda _: True)
-            if found := (yield from _checkpoints.while_it_lives(thread, head, loading)):
-                if not (ns or id) or not thread.anchor():
-                    thread.anchor_at(head.record)
-                return found
-        if id and (chain := chain_of(thread, ns)).last is None:
-            chain.missing = id
-        # LangGraph would start the graph anew, with the answer to a question that has gone.
-        if not ns and config["configurable"].get(_graphs.RESUMES) in (thread.id, ""):
+        found, head = None, None
+        while not found and (head := (yield from _checkpoints.find_to_load(thread, ns, id, refresh=self._refresh))):
+            found = yield from _checkpoints.while_it_lives(
+                thread, head, _checkpoints.load(thread, head, lambda _: True)
+            )
+        if (begun := _graphs.nested_read.get()) is not None:
+            yield from self._check_nested(thread, head, begun)
+        if head:
+            if not (ns or id) or not thread.anchor():
+                thread.anchor_at(head.record)
+            if thread.run:
+                latest = (yield from _checkpoints.find(thread, ns, None)) if id and _graphs.updates(config) else head
+                yield from _clocks.wait_past((latest or head).record.key)
+            return found
+        if not (ns or id):
+            yield from _checkpoints.check_new(thread)
+        # LangGraph would start the graph anew, with an old snapshot or the answer to a question that has gone.
+        if _graphs.continues(config):
             raise StaleEpochError(
-                "the thread has been erased or has expired, so there is nothing to resume; start anew"
+                "the checkpoint has been erased or has expired, so there is nothing to resume; start anew"
             )
         return None
+
+    def _check_nested(
+        self, thread: Thread, head: _checkpoints.Head | None, begun: builtins.list[_checkpoints.Head]
+    ) -> Plan[None]:
+        """A subgraph without a checkpoint has yet to begin, unless the root's has gone too."""
+        if not begun:
+            begun += [head] if head else []
+        elif (root := begun[0].record).namespace[:-1] == thread.at("heads"):
+            now = (yield from thread.read(Get(root.namespace, root.key))).memory
+            if not now or now.created_at != root.created_at or emptied(now) == DELETED:
+                raise gone(root.key)
 
     def list(
         self,
@@ -110,6 +130,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         before: RunnableConfig | None = None,
         limit: int | None = None,
     ) -> Iterator[CheckpointTuple]:
+        if start := self._replay_start(config, before, limit):
+            if found := self.client._run(start):
+                yield found
+            return
         listings = self.client._run(self._listings(config, filter, before))
         yield from itertools.islice(iter(lambda: self.client._run(_history.next_of(listings)), None), limit)
 
@@ -121,11 +145,25 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         before: RunnableConfig | None = None,
         limit: int | None = None,
     ) -> AsyncIterator[CheckpointTuple]:
+        if start := self._replay_start(config, before, limit):
+            if found := await self.client._arun(start):
+                yield found
+            return
         listings = await self.client._arun(self._listings(config, filter, before))
         for _ in itertools.islice(itertools.count(), limit):
             if not (found := await self.client._arun(_history.next_of(listings))):
                 return
             yield found
+
+    def _replay_start(
+        self, config: RunnableConfig | None, before: RunnableConfig | None, limit: int | None
+    ) -> Plan[CheckpointTuple | None] | None:
+        """Gives a plan if this is how a subgraph asks where to replay from."""
+        if config and before and limit == 1 and "configurable" in config and _graphs.replays(config):
+            thread, ns, id = self._place(config)
+            if ns and not id and (bound := get_checkpoint_id(before)):
+                return _history.replay_start(thread, ns, bound)
+        return None
 
     def _listings(
         self, config: RunnableConfig | None, filter: dict[str, Any] | None, before: RunnableConfig | None
@@ -167,15 +205,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
     def _put_writes(self, config: RunnableConfig, writes: Writes, task: tuple[str, str]) -> Plan[None]:
         thread, ns, _ = self._place(config)
         id = config["configurable"]["checkpoint_id"]
-        puts, chain = _writes.record(thread, ns, id, task, writes), chain_of(thread, ns)
-        if chain.missing and chain.last is None:
-            raise gone(chain.missing)
-        if not thread.run:  # a run's writes may come before their checkpoint, and it has its anchor instead
-            yield from thread.save(puts, Check(thread.at("heads", ns), id))
-        elif chain.has_deltas or any(channel in WRITES_IDX_MAP for channel, _ in writes):  # LangGraph may wait for them
-            yield from thread.save(puts)
-        else:
-            yield from chain.save_writes(thread, Parcel(puts))
+        puts = _writes.record(thread, ns, id, task, writes, run_tag(get_checkpoint_metadata(config, {}).get("run_id")))
+        # A run's writes may come before their checkpoint, and it has its anchor instead.
+        yield from thread.save(puts, *([] if thread.run else [Check(thread.at("heads", ns), id)]))
+        chain_of(thread, ns).note_writes(id, {puts[-1].key: {channel for channel, _ in writes}})
 
     def get_transcript(self, *, config: RunnableConfig, ref: _TranscriptRef) -> _Transcript:
         return self.client._run(self._get_transcript(config, ref))
@@ -233,9 +266,17 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             raise ValueError(f'strategy must be "keep_latest" or "delete", not {strategy!r}')
         for thread in [self._thread(id, None) for id in _ids("thread_ids", thread_ids)]:
             if strategy == "delete":
-                yield from _calls.erase_namespace(self.client, thread.owner, thread.namespace)
+                yield from self._delete(thread)
             else:
                 yield from _upkeep.keep_latest(thread)
+
+    def _delete(self, thread: Thread) -> Plan[None]:
+        erased = yield from _calls.erase_namespace(self.client, thread.owner, thread.namespace)
+        run, around = run_if_any(None), threads_around()
+        if scratch := run if around and thread.id not in around else None:  # a node may use that id again
+            scratch.forget(erased.owner_id, thread.id)
+            scratch.anchors.pop((self.client, thread.owner, thread.namespace), None)
+        note_delete(erased, thread.namespace, scratch)
 
     def delete_for_runs(self, run_ids: Sequence[str]) -> None:
         self.client._run(self._delete_for_runs(run_ids))
@@ -244,19 +285,24 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         await self.client._arun(self._delete_for_runs(run_ids))
 
     def _delete_for_runs(self, run_ids: Sequence[str]) -> Plan[None]:
-        doomed, ids = [], set(_ids("run_ids", run_ids))
-        for thread in (yield from self._all_threads()) if ids else []:
-            doomed.append((thread, (yield from _upkeep.of_runs(thread, ids))))
-        for thread, heads in doomed:
-            yield from _upkeep.drop(thread, heads)
+        tags = {run_tag(id) for id in _ids("run_ids", run_ids)}
+        for _ in range(_upkeep.TRIES):  # a copy or a late write may have come meanwhile
+            doomed = []
+            for thread in (yield from self._all_threads()) if tags else []:
+                doomed += [thread] if (yield from _upkeep.has_runs(thread, tags)) else []
+            if not doomed:
+                return
+            for thread in doomed:
+                yield from _upkeep.delete_runs(thread, tags)
+        raise ConflictError("these runs are still saving; delete them again once they have ended")
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
-        self.client._run(self._copy(source_thread_id, target_thread_id))
+        self.client._run(self._copy_thread(source_thread_id, target_thread_id))
 
     async def acopy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
-        await self.client._arun(self._copy(source_thread_id, target_thread_id))
+        await self.client._arun(self._copy_thread(source_thread_id, target_thread_id))
 
-    def _copy(self, source_id: str, target_id: str) -> Plan[None]:
+    def _copy_thread(self, source_id: str, target_id: str) -> Plan[None]:
         run = current_run()
         source, target = self._thread(source_id, run), self._thread(target_id, run)
         if source.owner != target.owner:
@@ -265,7 +311,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             )
         if source.namespace == target.namespace:
             raise InvalidRequestError("a thread cannot be copied onto itself; give the copy another id")
-        return _upkeep.copy(source, target)
+        return _copy.copy(source, replace(target, within=(source.id, *threads_around())))
 
     def _place(self, config: RunnableConfig) -> tuple[Thread, str, str | None]:
         """Gives the thread, the checkpoint's namespace and its id."""
@@ -273,6 +319,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         if given.get("thread_id") is None:
             raise InvalidRequestError('the config names no thread; give {"configurable": {"thread_id": ...}}')
         thread = self._thread(given["thread_id"], run_if_any(config))
+        thread = replace(thread, within=(*given.get(THREADS, ()), *threads_around()))
         return thread, given.get("checkpoint_ns") or "", given.get("checkpoint_id")
 
     def _thread(self, thread_id: object, run: Run | None) -> Thread:
@@ -318,4 +365,6 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
 def _ids(name: str, ids: Sequence[object]) -> list[str]:
     if isinstance(ids, str):
         raise TypeError(f"{name} must be a list of ids, not one text")
+    if None in (ids := list(ids)):
+        raise TypeError(f"{name} has a None; leave it out")
     return [str(id) for id in ids]

@@ -1,27 +1,32 @@
 """The records of one thread: reading them in few requests, and saving them under a run's guard."""
 
+import json
 import secrets
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import Any, TypeVar
 
 from ... import _calls
 from ..._client import Lethe
 from ..._errors import NotFoundError, StaleEpochError
 from ..._operations import Check, EraseKey, Get, List, Operation, Put
-from ..._results import Found, Json, Memory, Page
+from ..._results import Found, Json, Memory, Page, Written
 from ..._session import Plan
 from .._guarded import Sender
 from .._runs import Name, Run
 from .._templates import Labels
 from ._codec import Codec
+from ._fields import as_saved, emptied
 
 ROOT = "checkpoints"
 PAGE = 1000
+SAVED, TIDIED = "saved", "tidied"  # the keys of the marks
+
+Write = TypeVar("Write", bound=Put | EraseKey)
 
 _PIECE_BYTES = 1_000_000
 _BATCH_BYTES = 6_000_000  # which leaves room for the guard
-_BATCH_OPERATIONS = 500
+_BATCH_OPERATIONS = 490  # which leaves room for a check of each
 _READS_AT_ONCE = 8  # each may add a whole record to a reply that is full
 
 
@@ -42,6 +47,7 @@ class Thread:
     namespace: Labels
     ttl: float | None  # None means "until erased"
     run: Run | None
+    within: tuple[str, ...] = ()  # the ids of other threads whose delete ends its saves
 
     def at(self, *labels: str) -> Labels:
         return *self.namespace, *labels
@@ -54,14 +60,23 @@ class Thread:
         if not 0 < len(more) < _READS_AT_ONCE:
             return (yield from self.read(op)), None
         page, *others = yield from _calls.batch(self.client, self.owner, [op, *more])
-        found = {(each.namespace, each.key): each for other in others for each in other.memories}
+        found = {(each.namespace, each.key): each for other in others for each in _records(other)}
         return self._watch(page), None if any(other.cursor for other in others) else found
 
     def _watch(self, reply: Any) -> Any:
         """From its first read on, a run saves nothing once the thread has been deleted, even if it was empty."""
+        _records(reply)
         if self.run:
-            self.run.through(self.client).watch(self.owner, reply, self.namespace)
+            self.run.through(self.client).watch(self.owner, reply, self.namespace, self.id)
         return reply
+
+    def marks(self) -> Plan[dict[str, int]]:
+        """Gives their revisions."""
+        page = yield from self.read(List(self.at("marks"), limit=2))
+        return {SAVED: 0, TIDIED: 0} | {each.key: each.revision for each in page}
+
+    def saved_mark(self) -> Put:
+        return self.put((self.at("marks"), SAVED), {})
 
     def gather(self, ops: Sequence[Get | List]) -> Plan[dict[Name, Memory]]:
         """Gives all that the reads find, on all their pages."""
@@ -71,19 +86,20 @@ class Thread:
             sent, waiting = waiting[:_READS_AT_ONCE], waiting[_READS_AT_ONCE:]
             replies: list[Found | Page] = yield from _calls.batch(self.client, self.owner, sent)
             for op, reply in zip(sent, replies, strict=True):
-                memories = reply.memories if isinstance(reply, Page) else [reply.memory] if reply.memory else []
-                found |= {(each.namespace, each.key): each for each in memories}
+                found |= {(each.namespace, each.key): each for each in _records(reply)}
                 if isinstance(op, List) and isinstance(reply, Page) and reply.cursor:
                     waiting.append(replace(op, cursor=reply.cursor))
         return found
 
     def open(self, record: Memory) -> Plan[Any]:
         """Gives the content that it was made with."""
+        if emptied(record):
+            raise GoneError
         if "text" in record.value:
             return self.codec.unpack(record.value["text"])
         names = self.pieces_of(record)
         found = yield from self.gather([Get(*name) for name in names])
-        if len(found) < len(names):
+        if len(found) < len(names) or any(map(emptied, found.values())):
             raise GoneError
         return self.codec.unpack("".join(found[name].value["text"] for name in names))
 
@@ -111,27 +127,36 @@ class Thread:
             if_revision=if_revision,
         )
 
-    def save(self, puts: Sequence[Put], *checks: Check) -> Plan[None]:
-        """Saves in order, and the last ones together."""
-        for batch in reversed(list(_batches(puts[::-1]))):
-            yield from self._send(batch[::-1], checks)
-        if heads := [put for put in puts if self.is_head(put)]:
-            self.anchor_at(heads[-1])
+    def save(self, puts: Sequence[Put], *checks: Check) -> Plan[int]:
+        """Saves in order, and the last ones together. Gives the revision of the last."""
+        last = puts[-1]
+        for batch in reversed(list(batches([self.saved_mark()] * self.is_head(last) + list(puts[::-1])))):
+            results = yield from self.send(batch[::-1], checks)
+        if self.is_head(last):
+            self.anchor_at(last)
+        revision: int = results[-1 - self.is_head(last)].revision
+        return revision
 
-    def _send(self, puts: list[Put], given: Sequence[Check]) -> Plan[None]:
+    def send(self, puts: list[Put], given: Sequence[Check]) -> Plan[list[Written]]:
         guard = self.run.through(self.client) if self.run else None
+        sender = Sender(self.client, guard, self.owner, None, (self.id, *self.within))
         while True:
             checks = given or self.anchor()
             ops: list[Operation] = [*checks, *puts]
             try:
-                yield from Sender(self.client, guard, self.owner, None).send(ops)
-                return
+                return (yield from sender.send(ops))[len(checks) :]
             except NotFoundError as error:
                 if given or checks == self.anchor():  # or else the run has gone on, and a prune may have followed
-                    raise gone(checks[0].key) from error
+                    raise gone(checks[-1].key) from error
 
     def is_head(self, record: Put | Memory) -> bool:
         return record.namespace[:-1] == self.at("heads")
+
+    def is_writes(self, record: Memory) -> bool:
+        return record.namespace[:-1] == self.at("writes")
+
+    def is_mark(self, record: Memory) -> bool:
+        return record.namespace == self.at("marks")
 
     def anchor(self) -> Sequence[Check]:
         """The guard knows nothing of expiry. So a save without a parent needs the run's latest checkpoint to live."""
@@ -141,10 +166,9 @@ class Thread:
         if self.run:
             self.run.anchors[self.client, self.owner, self.namespace] = [Check(head.namespace, head.key)]
 
-    def erase(self, names: Sequence[Name]) -> Plan[None]:
-        for at in range(0, len(names), _BATCH_OPERATIONS):
-            ops = [EraseKey(*name) for name in names[at : at + _BATCH_OPERATIONS]]
-            yield from _calls.batch(self.client, self.owner, ops)
+
+def _records(reply: Found | Page) -> list[Memory]:
+    return list(map(as_saved, reply.memories if isinstance(reply, Page) else [reply.memory] if reply.memory else []))
 
 
 def between(namespace: Labels, first: str | None, last: str | None, limit: int = PAGE) -> List:
@@ -152,15 +176,17 @@ def between(namespace: Labels, first: str | None, last: str | None, limit: int =
     return List(namespace, order="-key", start=first, end=last and last + "\0", limit=limit)
 
 
-def _batches(puts: Sequence[Put]) -> Iterator[list[Put]]:
-    batch: list[Put] = []
+def batches(writes: Sequence[Write]) -> Iterator[list[Write]]:
+    batch: list[Write] = []
     total = 0
-    for put in puts:
-        size = len(put.value.get("text", "")) + 4 * (len(put.key) + sum(map(len, put.namespace)))
+    for write in writes:
+        size = 2 * len(json.dumps([write.namespace, write.key])) + (
+            len(json.dumps(write.value)) if isinstance(write, Put) else 0
+        )
         if batch and (total + size > _BATCH_BYTES or len(batch) == _BATCH_OPERATIONS):
             yield batch
             batch, total = [], 0
-        batch.append(put)
+        batch.append(write)
         total += size
     if batch:
         yield batch

@@ -4,9 +4,8 @@ from langgraph.checkpoint.serde.types import _Transcript, _TranscriptEntry, _Tra
 
 from ..._operations import Put
 from ..._session import Plan
+from ._fields import FORK
 from ._thread import GoneError, Thread, between
-
-FORK = "-"  # the key of the record that says which transcript it has its first entries from
 
 
 def save(thread: Thread, ns: str, write: _TranscriptWrite, heads: dict[str, int]) -> list[Put]:

@@ -1,97 +1,199 @@
-"""Copies threads, and deletes some of their checkpoints."""
+"""Prunes threads, and deletes the checkpoints of runs.
 
-import contextlib
+Each plans from one listing of the whole thread, and applies only while the thread's marks say that this still holds.
+"""
+
 from collections.abc import Collection, Iterable
+from dataclasses import dataclass
 
-from ..._errors import ConflictError, StaleEpochError
-from ..._operations import Check, Get, List
-from ..._results import Memory
+from langgraph.checkpoint.base import WRITES_IDX_MAP
+from langgraph.checkpoint.serde.types import RESUME
+
+from ... import _calls
+from ..._errors import ConflictError, RevisionMismatchError
+from ..._operations import Check, EraseKey, List, Operation, Put
+from ..._results import Json, Memory
 from ..._session import Plan
 from .._runs import Name, name_of
-from . import _checkpoints, _history, _transcripts, _writes
-from ._thread import PAGE, GoneError, Thread
+from . import _checkpoints, _history, _writes
+from ._fields import DELETED, EMPTIED, FORK, NEEDS, PRUNED, RUN, emptied, run_tag
+from ._thread import PAGE, SAVED, TIDIED, GoneError, Thread, batches
+
+TRIES = 16
 
 
-def copy(source: Thread, target: Thread) -> Plan[None]:
-    """Both need a run, whose guard ends the copy if either is erased meanwhile."""
-    for thread in source, target:
-        yield from thread.read(Get(thread.namespace, "-"))
-    found = yield from source.gather([List(source.namespace, limit=PAGE)])
-    records = sorted(found.values(), key=lambda each: (source.is_head(each), each.key))  # a head follows what it names
-    if not records or not source.is_head(latest := records[-1]):
-        return
-    whole = {name_of(head) for head in [latest, *(yield from _heads(source))]}  # a prune may have come between pages
-    puts = [
-        target.put((target.at(*each.namespace[len(source.namespace) :]), each.key), _writes.to_copy(source, each))
-        for each in records
-        if name_of(each) in whole or not source.is_head(each)
-    ]
-    try:
-        yield from target.save(puts, Check(*name_of(latest)))  # or the copy would outlive a source that has expired
-    except StaleEpochError:
-        yield from target.erase([name_of(put) for put in reversed(puts)])
-        raise
+@dataclass(frozen=True, slots=True)
+class _Listing:
+    thread: Thread
+    marks: dict[str, int]  # from before its first page
+    found: dict[Name, Memory]
+    heads: list[Memory]  # the oldest first, also the emptied ones
+
+    @property
+    def live(self) -> list[Memory]:
+        return [head for head in self.heads if not emptied(head)]
+
+
+def _list(thread: Thread) -> Plan[_Listing]:
+    marks = yield from thread.marks()
+    found = yield from thread.gather([List(thread.namespace, limit=PAGE)])
+    return _Listing(thread, marks, found, sorted(filter(thread.is_head, found.values()), key=lambda head: head.key))
 
 
 def keep_latest(thread: Thread) -> Plan[None]:
-    heads = yield from _heads(thread)
-    latest = list({head.namespace: head for head in sorted(heads, key=lambda head: head.key)}.values())
-    kept = {name_of(head) for head in latest} | (yield from _replayed(thread, latest, heads))
-    yield from drop(thread, [head for head in heads if name_of(head) not in kept])
+    """Empties records, since a restore would repeat an erase. It leaves a thread that keeps changing."""
+    for _ in range(TRIES):
+        try:
+            listing = yield from _list(thread)
+            kept = yield from _kept(listing)
+            old = [head for head in listing.heads if name_of(head) not in kept]
+            records = [*old, *_only_below(listing, old)]
+            yield from _apply(listing, [_emptying(each, PRUNED) for each in records if not emptied(each)])
+            return
+        except (GoneError, RevisionMismatchError):
+            continue
 
 
-def of_runs(thread: Thread, run_ids: Collection[str]) -> Plan[list[Memory]]:
-    """Gives the heads that some runs have saved, if the others can do without them."""
-    heads = yield from _heads(thread)
-    theirs: list[Memory] = []
-    others: list[Memory] = []
+def _kept(listing: _Listing) -> Plan[set[Name]]:
+    live = listing.live
+    if (yield from _rebuilt(listing)):  # also by a release of the graph that did not save the latest
+        return set(map(name_of, live))
+    latest = {head.namespace[-1]: head for head in live}
+    kept = set(map(name_of, latest.values()))
+    if root := latest.get(""):
+        # A retry starts a subgraph from before the root's checkpoint, or before the one that an edit came from.
+        _, metadata, _ = yield from _checkpoints.open_head(listing.thread, root)
+        edited = metadata.get("source") in ("update", "fork") and root.value["parent"]
+        for bound in root.key, edited or root.key:
+            before = {head.namespace[-1]: head for head in live if head.key < bound and head.namespace[-1]}
+            kept.update(map(name_of, before.values()))
+    return kept
+
+
+def _rebuilt(listing: _Listing) -> Plan[set[str]]:
+    """Gives the channels that a reader may rebuild from a checkpoint's ancestors."""
+    channels: set[str] = set()
+    for head in listing.live:
+        _, metadata, _ = yield from _checkpoints.open_head(listing.thread, head)
+        channels |= {*_checkpoints.deltas_of(metadata), *_checkpoints.transcripts_of(head)}
+    return channels
+
+
+def has_runs(thread: Thread, tags: Collection[str | None]) -> Plan[bool]:
+    """Raises if the thread's other checkpoints cannot do without them."""
+    try:
+        return bool((yield from _erasing_runs((yield from _list(thread)), tags)))
+    except GoneError:  # it is changing
+        return True
+
+
+def delete_runs(thread: Thread, tags: Collection[str | None]) -> Plan[None]:
+    for _ in range(TRIES):
+        try:
+            listing = yield from _list(thread)
+            yield from _apply(listing, (yield from _erasing_runs(listing, tags)))
+            return
+        except (GoneError, RevisionMismatchError):
+            continue
+    raise ConflictError(f"thread {thread.id} keeps changing; delete these runs again once it is at rest")
+
+
+def _erasing_runs(listing: _Listing, tags: Collection[str | None]) -> Plan[list[Put | EraseKey]]:
+    """The heads are emptied first and erased last, so a delete that breaks off shows no part, and can be repeated."""
+    thread, heads = listing.thread, []
+    for head in listing.heads:
+        if RUN in head.value:
+            tag = head.value[RUN]
+        else:
+            tag = run_tag((yield from _checkpoints.open_head(thread, head))[1].get("run_id"))
+        if tag in tags:
+            heads.append(head)
+    # A run's first writes lie under the last checkpoint of the run before.
+    writes = [each for each in listing.found.values() if thread.is_writes(each) and each.value.get(RUN) in tags]
+    if heads or writes:
+        yield from _check_others(listing, heads, writes)
+    pieces = [listing.found[name] for each in writes for name in thread.pieces_of(each) if name in listing.found]
+    names = dict.fromkeys(map(name_of, [*_only_below(listing, heads), *writes, *pieces, *heads]))
+    if heads and len(heads) == len(listing.heads):
+        names |= dict.fromkeys((thread.at("marks"), key) for key in (SAVED, TIDIED))
+    return [*(_emptying(head, DELETED) for head in reversed(heads)), *(EraseKey(*name) for name in names)]
+
+
+def _check_others(listing: _Listing, heads: list[Memory], writes: list[Memory]) -> Plan[None]:
+    thread, gone = listing.thread, set(map(name_of, heads))
+    rebuilt, gone_writes = (yield from _rebuilt(listing)), {each.key for each in writes}
+    for head in listing.live:
+        if name_of(head) in gone:
+            continue
+        parent = head.value["parent"]
+        needs = any(f"{parent}/{key}" in gone_writes for key in head.value.get(NEEDS, ()))
+        if needs or ((head.namespace, parent) in gone and (yield from _history.unfilled(thread, head, rebuilt))):
+            raise ConflictError(
+                f"a later checkpoint of thread {thread.id} has a DeltaChannel that is rebuilt from those of these runs;"
+                " delete the later runs too, or the thread"
+            )
+    by_checkpoint = _writes.by_checkpoint(thread, listing.found.values())
     for head in heads:
-        with contextlib.suppress(GoneError):
-            _, metadata, _ = yield from _checkpoints.open_head(thread, head)
-            (theirs if str(metadata.get("run_id")) in run_ids else others).append(head)
-    ids = {head.key for head in theirs}
-    needed = yield from _replayed(thread, [head for head in others if head.value["parent"] in ids], heads)
-    if any(name_of(head) in needed for head in theirs):
-        raise ConflictError(
-            f"a later checkpoint of thread {thread.id} has a DeltaChannel that is rebuilt from those of these runs;"
-            " delete the later runs too, or the thread"
-        )
-    return theirs
+        if emptied(head) or (head.namespace, parent := head.value["parent"]) in gone:
+            continue
+        untagged = [each for each in by_checkpoint.get((head.namespace[-1], parent), []) if RUN not in each.value]
+        if (
+            untagged
+            and (yield from _checkpoints.open_head(thread, head))[1].get("source") != "input"
+            and any(
+                to == RESUME or to not in WRITES_IDX_MAP for _, to, _ in (yield from _writes.load(thread, untagged))
+            )
+        ):
+            raise ConflictError(
+                f"an older saver did not note which run of thread {thread.id} made the writes that these runs began"
+                " from; delete the run before them too, or the thread"
+            )
 
 
-def _heads(thread: Thread) -> Plan[list[Memory]]:
-    return list((yield from thread.gather([List(thread.at("heads"), limit=PAGE)])).values())
+def _emptying(record: Memory, why: str) -> Put:
+    """Keeps the fields that lead to other records, for a later delete."""
+    value = record.value | ({"text": ""} if "text" in record.value else {}) | {EMPTIED: why}
+    return _apart(name_of(record), value, record.revision, record)
 
 
-def _replayed(thread: Thread, heads: list[Memory], among: list[Memory]) -> Plan[set[Name]]:
-    """Gives the ancestors that the heads' DeltaChannels need."""
-    needed: set[Name] = set()
-    for head in heads:
-        with contextlib.suppress(GoneError):  # the thread is being erased
-            checkpoint, metadata, _ = yield from _checkpoints.open_head(thread, head)
-            deltas = metadata.get("counters_since_delta_snapshot", {}).keys() & checkpoint["channel_versions"].keys()
-            if channels := list(deltas - head.value["channels"].keys()):
-                known = {each.key: each for each in among if each.namespace == head.namespace}
-                needed |= {name_of(each) for each, _ in (yield from _history.replayed(thread, head, channels, known))}
-    return needed
+def _apart(name: Name, value: Json, if_revision: int, like: Memory) -> Put:
+    """A put into the thread's lifetime would give the whole thread its deadline, also one that is out of date."""
+    end = like.expires_at
+    return Put(*name, value, expires_at=end, keep_until_erased=end is None, index=False, if_revision=if_revision)
 
 
-def drop(thread: Thread, heads: list[Memory]) -> Plan[None]:
-    """The heads go first. No checkpoint can follow them then, so what only they have named is out of use for good."""
-    if not heads:
-        return
-    yield from thread.erase([name_of(head) for head in sorted(heads, key=lambda head: head.key, reverse=True)])
-    found = yield from thread.gather([List(thread.namespace, limit=PAGE)])
-    left = [each for each in found.values() if thread.is_head(each)]
-    yield from thread.erase(sorted(_named(thread, heads, found) - _named(thread, left, found)))
+def _apply(listing: _Listing, ops: Iterable[Put | EraseKey]) -> Plan[None]:
+    """Raises RevisionMismatchError once another call has changed the thread's checkpoints."""
+    thread, tidied = listing.thread, listing.marks[TIDIED]
+    for batch in batches(list(ops)):
+        # A thread from an older saver has no marks that would go with an erase.
+        witness = listing.found.get(name_of(batch[0]))
+        first = [Check(*name_of(witness), if_revision=witness.revision)] if witness and not tidied else []
+        like = listing.found.get((thread.at("marks"), SAVED)) or next(iter(listing.live or listing.found.values()))
+        sent: list[Operation] = [
+            _apart((thread.at("marks"), TIDIED), {}, tidied, like),
+            Check(thread.at("marks"), SAVED, if_revision=listing.marks[SAVED]),
+            *first,
+            *batch,
+        ]
+        tidied = (yield from _calls.batch(thread.client, thread.owner, sent))[0].revision
 
 
-def _named(thread: Thread, heads: Iterable[Memory], found: dict[Name, Memory]) -> set[Name]:
+def _only_below(listing: _Listing, heads: list[Memory]) -> list[Memory]:
+    """Gives what these heads lead to and no other does. A record comes before those that lead to it."""
+    own = set(map(name_of, heads))
+    names = _named(listing, heads) - _named(listing, [head for head in listing.heads if name_of(head) not in own])
+    records = [listing.found[name] for name in names if name in listing.found]
+    return sorted(records, key=lambda each: (each.namespace != listing.thread.at("pieces"), each.key == FORK, each.key))
+
+
+def _named(listing: _Listing, heads: Iterable[Memory]) -> set[Name]:
     """Gives all that some heads lead to."""
+    thread, found = listing.thread, listing.found
     writes = _writes.by_checkpoint(thread, found.values())
     records: dict[Name, Memory] = {}
     pieces: set[Name] = set()
-    transcripts = set()
+    lengths: dict[tuple[str, ...], int] = {}  # of the transcripts
     for head in heads:
         ns = head.namespace[-1]
         pieces.update(thread.pieces_of(head))
@@ -102,9 +204,12 @@ def _named(thread: Thread, heads: Iterable[Memory], found: dict[Name, Memory]) -
                 while name in found and name not in records:
                     records[name] = found[name]
                     name = name[0], found[name].value["base"]
-        for id, _ in _checkpoints.transcripts_of(head).values():
-            while id and (namespace := thread.at("transcripts", ns, id)) not in transcripts:
-                transcripts.add(namespace)
-                id = fork.value["parent"] if (fork := found.get((namespace, _transcripts.FORK))) else ""
-    records |= {name: each for name, each in found.items() if each.namespace in transcripts}
+        for id, length in _checkpoints.transcripts_of(head).values():
+            while id and lengths.get(namespace := thread.at("transcripts", ns, id), -1) < length:
+                lengths[namespace] = length
+                fork = found.get((namespace, FORK))
+                id, length = (fork.value["parent"], min(length, fork.value["head"])) if fork else ("", 0)
+    for name, each in found.items():
+        if each.namespace in lengths and (each.key == FORK or int(each.key) < lengths[each.namespace]):
+            records[name] = each
     return {*records, *pieces, *(piece for each in records.values() for piece in thread.pieces_of(each))}

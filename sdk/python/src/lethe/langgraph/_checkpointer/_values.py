@@ -6,7 +6,6 @@ place of the steps since the last leap.
 """
 
 import secrets
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -15,10 +14,11 @@ from ..._results import Json, Memory
 from ..._session import Plan
 from .._runs import Name
 from .._templates import Labels
-from ._codec import Codec, Typed, likeness
+from ._codec import Codec, Typed
 from ._thread import GoneError, Thread, between
 
 _INLINE_BYTES = 256  # so much costs less in each head than the way to a record
+_NAME_BYTES = 3000  # a wide join's name holds those of all its nodes, and may not fit in a namespace
 _STEPS_A_LEAP = 16
 
 Edit = tuple[int, int] | Typed
@@ -33,18 +33,9 @@ class Value:
     leapt: list[Typed] = field(default_factory=list)  # the items as of the last leap
     leaps_bytes: int = 0  # that a read goes through
     steps_bytes: tuple[int, ...] = ()  # likewise, for each
-    known: dict[bytes | None, Typed] = field(default_factory=dict)  # the items that are messages, by their likeness
 
     def load(self, codec: Codec) -> Any:
-        if not self.entry["list"]:
-            return codec.load(self.items[0])
-        loaded = [codec.load(item) for item in self.items]
-        self.learn(map(likeness, loaded))
-        return loaded
-
-    def learn(self, likenesses: Iterable[bytes | None]) -> None:
-        self.known.update(zip(likenesses, self.items, strict=True))
-        self.known.pop(None, None)
+        return [codec.load(item) for item in self.items] if self.entry["list"] else codec.load(self.items[0])
 
 
 def is_inline(entry: Json) -> bool:
@@ -58,24 +49,14 @@ def save(
     dump = thread.codec.dump
     if type(value) is not list or (value and isinstance(value[0], int | float)):
         return _save(thread, namespace, number, Value({"list": False}, [dump(value)]), None)
-    objects, known = value.copy(), before.known if before else {}
-    likenesses = [likeness(item) for item in objects]
-    items = []
-    for at, item in enumerate(objects):
-        if not (typed := known.get(likenesses[at])):
-            kind, data = dump(item)
-            typed = kind, bytes(data)  # a bytearray is its own serialization, and may yet change
-            if likeness(item) != likenesses[at]:  # the next step, which may be running, has just changed it
-                likenesses[at] = None
-        items.append(typed)
-    saved, puts = _save(thread, namespace, number, Value({"list": True}, items), before)
-    saved.learn(likenesses)
-    return saved, puts
+    # A bytearray is its own serialization, and may yet change.
+    items = [(kind, bytes(data)) for kind, data in map(dump, value.copy())]
+    return _save(thread, namespace, number, Value({"list": True}, items), before)
 
 
 def _save(thread: Thread, namespace: Labels, number: int, new: Value, before: Value | None) -> tuple[Value, list[Put]]:
     entry, items = new.entry, new.items
-    if (size := _bytes(items)) <= _INLINE_BYTES:
+    if (size := _bytes(items)) <= _INLINE_BYTES or len("".join(namespace).encode()) > _NAME_BYTES:
         return new, []
 
     def record(kind: str, base: str | None, edits: list[Edit]) -> tuple[str, list[Put]]:

@@ -9,13 +9,16 @@ from langgraph.checkpoint.base import WRITES_IDX_MAP, PendingWrite, writes_sort_
 from ..._operations import List, Put
 from ..._results import Json, Memory
 from ..._session import Plan
+from ._fields import RUN
 from ._thread import Thread, between
 
 
-def record(thread: Thread, ns: str, id: str, task: tuple[str, str], writes: Sequence[tuple[str, Any]]) -> list[Put]:
+def record(
+    thread: Thread, ns: str, id: str, task: tuple[str, str], writes: Sequence[tuple[str, Any]], run: str | None
+) -> list[Put]:
     """The task is its id and its path."""
     dumped = [(WRITES_IDX_MAP.get(to, i), to, *thread.codec.dump(value)) for i, (to, value) in enumerate(writes)]
-    return thread.record((thread.at("writes", ns), f"{id}/{secrets.token_hex(8)}"), {}, [*task, dumped])
+    return thread.record((thread.at("writes", ns), f"{id}/{secrets.token_hex(8)}"), {RUN: run}, [*task, dumped])
 
 
 def read(thread: Thread, ns: str, ids: Collection[str]) -> List:
@@ -26,7 +29,7 @@ def by_checkpoint(thread: Thread, records: Iterable[Memory]) -> dict[tuple[str, 
     """Picks the writes among some records, by the namespace and id of their checkpoint."""
     grouped: dict[tuple[str, str], list[Memory]] = {}
     for each in records:
-        if each.namespace[:-1] == thread.at("writes"):
+        if thread.is_writes(each):
             grouped.setdefault((each.namespace[-1], each.key.rpartition("/")[0]), []).append(each)
     return grouped
 
@@ -39,14 +42,24 @@ def _moment(record: Memory) -> list[float]:
 def to_copy(thread: Thread, record: Memory) -> Json:
     """Gives the value for a copy of any record. Writes take their order along."""
     value: Json = record.value
-    return value | {"moment": _moment(record)} if record.namespace[:-1] == thread.at("writes") else value
+    return value | {"moment": _moment(record)} if thread.is_writes(record) else value
 
 
-def load(thread: Thread, records: list[Memory], channels: Collection[str] | None = None) -> Plan[list[PendingWrite]]:
-    """Takes one checkpoint's. Of a repeated write the first counts, but of an error or an interrupt the last."""
+def load(
+    thread: Thread,
+    records: list[Memory],
+    channels: Collection[str] | None = None,
+    written: dict[str, set[str]] | None = None,
+) -> Plan[list[PendingWrite]]:
+    """Takes one checkpoint's. Of a repeated write the first counts, but of an error or an interrupt the last.
+
+    It notes in written which channels each record is for.
+    """
     kept = {}
     for each in sorted(records, key=_moment):
         task, path, writes = yield from thread.open(each)
+        if written is not None:
+            written[each.key] = {channel for _, channel, _, _ in writes}
         for index, channel, kind, data in writes:
             if index < 0 or (task, index) not in kept:
                 kept[task, index] = writes_sort_key(path, task, index), task, channel, (kind, data)

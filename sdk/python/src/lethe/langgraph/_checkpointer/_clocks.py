@@ -1,0 +1,23 @@
+"""The latest checkpoint is the one with the highest id, and LangGraph makes ids from the clock of the app's server."""
+
+from langgraph.checkpoint.base.id import UUID, uuid6
+
+from ..._errors import ConflictError
+from ..._session import Plan
+
+_PATIENCE = 3.0  # seconds
+
+
+def wait_past(id: str) -> Plan[None]:
+    """Returns once this process makes higher ids, or else a run's turn would be saved and never read."""
+    try:
+        saved = UUID(id)
+    except ValueError:
+        return
+    while saved.version == 6 and (behind := (saved.time - uuid6().time) / 1e7) >= 0:
+        if behind > _PATIENCE:
+            raise ConflictError(
+                f"this server's clock is {behind:.0f} s behind that of the one that saved checkpoint {id},"
+                " so a turn would be lost; set the clocks right, or try again after that time"
+            )
+        yield behind + 0.001

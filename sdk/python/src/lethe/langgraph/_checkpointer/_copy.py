@@ -1,0 +1,66 @@
+"""Copies a thread into an empty one."""
+
+import contextlib
+from dataclasses import replace
+
+from ... import _calls
+from ..._errors import ConflictError, RevisionMismatchError, StaleEpochError
+from ..._operations import Check, EraseKey, List, Operation, Put
+from ..._session import Plan
+from .._runs import Name, name_of
+from . import _writes
+from ._fields import emptied
+from ._thread import PAGE, SAVED, TIDIED, Thread, batches, between
+from ._upkeep import TRIES
+
+
+def copy(source: Thread, target: Thread) -> Plan[None]:
+    """Both need a run, whose guard ends the copy if either is erased meanwhile."""
+    for _ in range(TRIES):
+        if (yield from target.read(List(target.namespace, limit=1))).memories:
+            raise ConflictError(f"thread {target.id} is not empty; delete it first, or give the copy another id")
+        copied: dict[Name, int] = {}
+        try:
+            yield from _attempt(source, target, copied)
+            return
+        except RevisionMismatchError:
+            yield from _take_back(target, copied)
+        except StaleEpochError:
+            yield from _take_back(target, copied)
+            raise
+    raise ConflictError(f"thread {source.id} is pruned or has runs deleted all the time; copy it once it is at rest")
+
+
+def _attempt(source: Thread, target: Thread, copied: dict[Name, int]) -> Plan[None]:
+    """Notes the revision of each record that it has made."""
+    tidied = (yield from source.marks())[TIDIED]
+    # From the latest down, and before the rest, so that each comes with all that it names.
+    listed = yield from source.gather([between(source.at("heads"), None, None)])
+    heads = sorted((head for head in listed.values() if not emptied(head)), key=lambda head: head.key)
+    found = yield from source.gather([List(source.namespace, limit=PAGE)])
+    rest = [each for each in found.values() if not (source.is_head(each) or source.is_mark(each) or emptied(each))]
+    checks = [Check(source.at("marks"), TIDIED, if_revision=tidied), Check(target.at("marks"), TIDIED, if_revision=0)]
+    if not heads:
+        if (yield from source.marks())[TIDIED] != tidied:
+            raise RevisionMismatchError("the thread has changed")
+        return
+    checks.append(Check(*name_of(heads[-1])))  # or the copy would outlive a source that has expired
+    puts = [
+        target.put((target.at(*each.namespace[len(source.namespace) :]), each.key), _writes.to_copy(source, each), 0)
+        for each in [*sorted(rest, key=lambda each: each.key), *heads]
+    ]
+    for batch in batches(puts):
+        mark = target.saved_mark()
+        sent: list[Put] = [mark if copied else replace(mark, if_revision=0), *batch]
+        results = yield from target.send(sent, checks)
+        copied |= {name_of(put): result.revision for put, result in zip(sent, results, strict=True)}
+
+
+def _take_back(target: Thread, copied: dict[Name, int]) -> Plan[None]:
+    """It stops at what another call has changed."""
+    with contextlib.suppress(RevisionMismatchError):
+        for batch in batches([EraseKey(*name) for name in reversed(copied)]):
+            ops: list[Operation] = [Check(*name_of(op), if_revision=copied[name_of(op)]) for op in batch]
+            mark = target.at("marks"), SAVED
+            ops.append(Check(*mark, if_revision=copied[mark]))  # no run has gone on from the copy
+            yield from _calls.batch(target.client, target.owner, [*ops, *batch])

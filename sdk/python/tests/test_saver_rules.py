@@ -1,0 +1,489 @@
+"""No call of the checkpointer loses a conversation, shows a part of one, or brings back what has gone."""
+
+import asyncio
+import base64
+import contextlib
+import operator
+import os
+import subprocess
+import sys
+import time
+import zlib
+from typing import Annotated, TypedDict
+
+import pytest
+from conftest import dev, migrate
+from langchain_core.messages import ToolMessage
+from langchain_core.runnables import RunnableLambda
+from langgraph.channels.delta import DeltaChannel
+from langgraph.checkpoint.base import id as ids
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
+from langgraph.graph import START, StateGraph, add_messages
+from langgraph.types import Command, Send, interrupt
+from test_saver import CHANNELS, answer, any_channel, any_durability, chat, on, save, saver_on, say, texts
+
+from lethe import ConflictError, Lethe, NotFoundError, StaleEpochError
+from lethe.langgraph import LetheStore
+from lethe.langgraph._checkpointer import _copy, _upkeep
+
+
+@pytest.fixture
+def saver(endpoint):
+    with saver_on(endpoint) as saver:
+        yield saver
+
+
+@pytest.fixture
+def slow(proxy):
+    with saver_on(proxy.url) as saver:
+        yield saver
+
+
+@pytest.fixture
+def trip(owner):
+    return on(f"{owner}/trip")
+
+
+@pytest.fixture(scope="module")
+def small_cluster(tmp_path_factory):
+    with dev(tmp_path_factory.mktemp("lethe"), "--nodes=1", "--shards=1") as cluster:
+        yield cluster.endpoints[0]
+
+
+@pytest.fixture
+def scanning(small_cluster):
+    with saver_on(small_cluster, scan_owners=1) as saver:
+        yield saver
+        saver.client.erase_owner("ana")
+
+
+def before(proxy, part, act):
+    """Acts just before the first request that holds the part."""
+
+    def fault(forward):
+        act() if part in proxy.seen[-1][1] else proxy.faults.append(fault)
+        return forward()
+
+    proxy.faults.append(fault)
+
+
+def by(run, thread="ana/trip"):
+    return on(thread) | {"metadata": {"run_id": run}}
+
+
+def holds(client, owner, word):
+    packed = [text for each in client.all(owner) if (text := each.value.get("text"))]
+    return any(word.encode() in zlib.decompress(base64.b64decode(text[1:])) for text in packed)
+
+
+def extend(items, updates):
+    return items + [each for update in updates for each in update]
+
+
+def with_files(saver, channel=None):
+    fields = {"messages": Annotated[list, add_messages], "files": Annotated[list, channel or DeltaChannel(extend)]}
+    builder = StateGraph(TypedDict("State", fields)).add_node("n0", answer, input_schema=TypedDict("In", fields))
+    return builder.add_edge(START, "n0").compile(checkpointer=saver)
+
+
+def with_expert(saver, down):
+    """Its subgraph remembers the questions, and fails while down has an item."""
+
+    class Outer(TypedDict, total=False):
+        question: str
+        answer: list
+
+    class Inner(Outer):
+        heard: Annotated[list, operator.add]
+
+    def think(state):
+        if down:
+            raise ConnectionError
+        return {"heard": [state["question"]], "answer": [*state["heard"], state["question"]]}
+
+    expert = StateGraph(Inner).add_node(think).add_edge(START, "think").compile(checkpointer=True)
+    return StateGraph(Outer).add_node("expert", expert).add_edge(START, "expert").compile(checkpointer=saver)
+
+
+def test_each_save_is_committed_when_it_returns(endpoint, saver, trip):
+    class Checked(type(saver)):
+        def put(self, *args):
+            config = super().put(*args)
+            assert saver.client.get(owner, [*thread, "heads", ""], config["configurable"]["checkpoint_id"])
+            return config
+
+        def put_writes(self, config, writes, task_id, task_path=""):
+            super().put_writes(config, writes, task_id, task_path)
+            assert holds(saver.client, owner, task_id)
+
+    owner, thread = trip["configurable"]["thread_id"].split("/")[0], ["checkpoints", "{owner}/trip"]
+    with Checked(endpoint, owner="{owner}/*", ttl={"default_ttl": 5}) as checked:
+        for _ in range(5):
+            chat(answer, answer).compile(checkpointer=checked).invoke(say("hi"), trip)
+
+
+def test_tasks_side_by_side_may_share_a_subgraph(saver, trip):
+    builder = chat(chat().compile(checkpointer=True)).add_conditional_edges(START, lambda s: [Send("n0", s)] * 3)
+    for turn in range(10):
+        builder.compile(checkpointer=saver).invoke(say("hi"), on(f"{trip['configurable']['thread_id']}{turn}"))
+
+
+def test_a_read_beside_a_save_changes_no_item(saver, trip):
+    """The save runs after each line of the read, where another thread could."""
+
+    def run(_, config):
+        def trace(frame, event, _):
+            if event == "line" and frame.f_code.co_filename.endswith("_values.py"):
+                saved.append(save(saver, place, items=items))
+            return trace
+
+        place = {"callbacks": config["callbacks"], "configurable": first["configurable"]}
+        sys.settrace(trace)
+        try:
+            saver.get_tuple(place)
+        finally:
+            sys.settrace(None)
+
+    items, saved = ["a" * 200, "b" * 200], []
+    first = save(saver, trip, items=items)
+    RunnableLambda(run).invoke(0)
+    assert {tuple(saver.get_tuple(each).checkpoint["channel_values"]["items"]) for each in saved} == {tuple(items)}
+
+
+def test_a_message_that_changes_only_a_type_is_saved_anew(other, trip):
+    def tool(artifact):
+        return lambda _: {"messages": [ToolMessage("x" * 300, tool_call_id="1", id="1", artifact=artifact)]}
+
+    class Exact(JsonPlusSerializer):
+        def dumps_typed(self, value):
+            if isinstance(value, ToolMessage):
+                value = value.model_copy(update={"artifact": type(value.artifact).__name__})
+            return super().dumps_typed(value)
+
+    graph = chat(tool(b"ab"), tool(bytearray(b"ab"))).compile(checkpointer=saver_on(other, serde=Exact()))
+    graph.invoke(say("hi"), trip, durability="sync")
+    assert graph.get_state(trip).values["messages"][-1].artifact == "bytearray"
+
+
+@pytest.mark.parametrize("channel", ["plain", "delta"])
+def test_a_read_beside_a_delete_gives_no_part(saver, slow, proxy, owner, trip, channel):
+    """Its validity does not lapse, since the erase applies before it is answered."""
+    builder = chat(lambda _: say(interrupt("sure?")), channel=channel)
+    builder.compile(checkpointer=saver).invoke({"messages": ["hi"]}, trip)
+    at = saver.get_tuple(trip).config
+    before(proxy, b'"writes"', lambda: saver.delete_thread(f"{owner}/trip"))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("lethe._clock.Validity.lapsed", property(lambda _: False))
+        if channel == "plain":
+            assert slow.get_tuple(at) is None
+        else:
+            with pytest.raises(StaleEpochError):
+                slow.get_delta_channel_history(config=at, channels=["messages"])
+
+
+@pytest.mark.parametrize("awaited", [False, True])
+def test_a_state_comes_with_its_subgraph_or_not_at_all(saver, slow, proxy, owner, trip, awaited):
+    builder = chat(chat(lambda _: say(interrupt("sure?"))).compile())
+    builder.compile(checkpointer=saver).invoke(say("hi"), trip)
+    graph = builder.compile(checkpointer=slow)
+    assert texts(graph.get_state(trip, subgraphs=True).tasks[0].state.values) == ["hi"]
+    before(proxy, b'"n0:', lambda: saver.delete_thread(f"{owner}/trip"))
+    with pytest.raises(StaleEpochError):
+        asyncio.run(graph.aget_state(trip, subgraphs=True)) if awaited else graph.get_state(trip, subgraphs=True)
+
+
+def test_a_delta_channel_that_has_lost_a_write_says_so(saver, other, owner, trip):
+    graph = chat(channel="delta").compile(checkpointer=saver)
+    graph.invoke(say("hi"), trip)
+    last = other.list(owner, ["checkpoints", "{owner}/trip", "writes"], order="-key", limit=1).memories[0]
+    other.erase_key(owner, last.namespace, last.key)
+    with pytest.raises(NotFoundError, match="only a part"):
+        graph.get_state(trip)
+
+
+@pytest.mark.parametrize("channel", ["plain", "transcript"])
+def test_a_thread_without_its_heads_does_not_pass_for_a_new_one(saver, other, owner, trip, channel):
+    graph = chat(channel=channel).compile(checkpointer=saver)
+    graph.invoke(say("hi"), trip)
+    other.erase_namespace(owner, ["checkpoints", "{owner}/trip", "heads"])
+    with pytest.raises(NotFoundError, match="no checkpoint"):
+        graph.invoke(say("more"), trip)
+
+
+def test_a_delta_channel_may_be_first_written_after_a_prune_or_a_delete(scanning):
+    for thread, tidy in [
+        ("ana/1", lambda: scanning.prune(["ana/1"])),
+        ("ana/2", lambda: scanning.delete_for_runs(["ana/2"])),
+    ]:
+        old, new = chat().compile(checkpointer=scanning), with_files(scanning)
+        old.invoke(say("one"), by(thread, thread))
+        old.invoke(say("two"), on(thread))
+        tidy()
+        new.invoke(say("three") | {"files": ["plan"]}, on(thread))
+        assert new.get_state(on(thread)).values["files"] == ["plan"]
+
+
+@pytest.mark.parametrize("channel", ["delta", "transcript"])
+def test_a_prune_leaves_what_any_release_of_the_graph_rebuilds(saver, owner, trip, channel):
+    new = with_files(saver, CHANNELS[channel]())
+    for turn in range(4):
+        new.invoke(say("hi") | {"files": say(f"file {turn}")["messages"]}, trip)
+    chat().compile(checkpointer=saver).invoke(say("older"), trip)
+    history = [state.values for state in new.get_state_history(trip)]
+    saver.prune([f"{owner}/trip"])
+    assert [state.values for state in new.get_state_history(trip)] == history
+
+
+@pytest.mark.parametrize("channel", ["plain", "delta"])
+def test_a_fork_that_comes_within_a_prune_stays_whole(saver, slow, proxy, owner, trip, channel):
+    graph = chat().compile(checkpointer=saver)
+    graph.invoke(say("one"), trip)
+    early, fork = graph.get_state(trip).config, chat(channel=channel).compile(checkpointer=saver)
+    graph.invoke(say("two"), trip)
+    before(proxy, b'"tidied"', lambda: fork.invoke(say("forked"), early))
+    slow.prune([f"{owner}/trip"])
+    assert texts(fork.get_state(trip).values)[::2] == ["one", "forked"]
+
+
+def test_two_prunes_may_overlap(saver, slow, proxy, owner, trip, monkeypatch):
+    def meanwhile():
+        graph.invoke({"question": "c" * 300}, trip)
+        saver.prune([f"{owner}/trip"])
+
+    graph = with_expert(saver, [])
+    for question in "ab":
+        graph.invoke({"question": question * 300}, trip)
+    monkeypatch.setattr(_upkeep, "PAGE", 5)
+    before(proxy, b'"cursor":"', meanwhile)
+    slow.prune([f"{owner}/trip"])
+    assert [each[0] for each in graph.invoke({"question": "d"}, trip)["answer"]] == list("abcd")
+
+
+@any_durability
+def test_a_retry_after_a_prune_keeps_a_subgraphs_memory(saver, owner, trip, durability):
+    graph = with_expert(saver, down := [])
+    graph.invoke({"question": "a"}, trip, durability=durability)
+    down.append(True)
+    for input in {"question": "b"}, None:
+        with pytest.raises(ConnectionError):
+            graph.invoke(input, graph.get_state(trip).config, durability=durability)
+        saver.prune([f"{owner}/trip"])
+    down.clear()
+    graph.invoke(None, graph.get_state(trip).config, durability=durability)
+    assert graph.invoke({"question": "c"}, trip)["answer"] == list("abc")
+
+
+def test_a_run_goes_on_though_its_start_is_pruned(saver, owner, trip):
+    graph = chat().compile(checkpointer=saver)
+    graph.invoke(say("first"), trip)
+    first = graph.get_state(trip).config
+    waiting = graph.stream(say("slow"), trip, durability="exit", stream_mode="values")
+    next(waiting)
+    graph.invoke(say("quick"), trip)
+    saver.prune([f"{owner}/trip"])
+    list(waiting)
+    assert texts(graph.get_state(trip).values)[::2] == ["first", "slow"]
+    for begin in lambda: graph.invoke(say("late"), first), lambda: graph.update_state(first, say("late")):
+        with pytest.raises(StaleEpochError):
+            begin()
+
+
+def test_a_prune_does_not_prolong_a_thread(saver, other, owner, trip):
+    chat().compile(checkpointer=saver).invoke(say("hi"), trip)
+    deadlines = {each.expires_at for each in other.all(owner)}
+    saver_on(other, ttl={"default_ttl": 99}).prune([f"{owner}/trip"])
+    assert {each.expires_at for each in other.all(owner)} == deadlines
+
+
+def test_a_restore_repeats_deletes_but_no_prune(tmp_path):
+    def lethe(cluster, *words):
+        subprocess.run(["lethe", *words, f"--endpoint={cluster.endpoints[0]}"], check=True, capture_output=True)
+
+    one = "--nodes=1", "--shards=1"
+    with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=1) as saver:
+        graph, threads = chat().compile(checkpointer=saver), ["ana/pruned", "ana/run", "ana/deleted"]
+        for thread in threads:
+            graph.invoke(say("kept"), on(thread))
+            graph.invoke(say("last" if thread == "ana/pruned" else "secret"), by(thread, thread))
+        lethe(old, "backup", tmp_path / "backups")
+        for thread in threads:
+            graph.invoke(say("later"), on(thread))
+        saver.prune(threads)
+        saver.delete_for_runs(["ana/run"])
+        saver.prune(["ana/deleted"], strategy="delete")
+    with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0]) as saver:
+        lethe(new, "restore", tmp_path / "backups")
+        graph = chat().compile(checkpointer=saver)
+        assert [texts(graph.get_state(on(each)).values)[::2] for each in threads] == [["kept", "last"], ["kept"], []]
+
+
+@any_channel
+def test_a_copy_needs_an_empty_target(saver, slow, proxy, other, owner, trip, channel):
+    graph = chat(channel=channel).compile(checkpointer=saver)
+    graph.invoke(say("hi"), trip)
+    before(proxy, b'"put"', lambda: graph.invoke(say("own"), on(f"{owner}/copy")))
+    for copying in slow, saver:
+        with pytest.raises(ConflictError, match="not empty"):
+            copying.copy_thread(f"{owner}/trip", f"{owner}/copy")
+        assert texts(graph.get_state(on(f"{owner}/copy")).values)[::2] == ["own"]
+
+
+def test_a_copy_beside_a_prune_has_the_conversation(saver, slow, proxy, owner, trip):
+    def meanwhile():
+        graph.invoke(say("never mind"), trip)
+        saver.prune([f"{owner}/trip"])
+
+    def ask(state):
+        return say(interrupt("sure?")) if texts(state)[-1] == "book it" else answer(state)
+
+    graph = chat(chat(ask).compile()).compile(checkpointer=saver)
+    graph.invoke(say("book it"), trip)
+    before(proxy, b'"heads"', meanwhile)
+    slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
+    assert graph.get_state(on(f"{owner}/copy")).values == graph.get_state(trip).values
+
+
+def test_a_copy_in_several_requests_is_taken_back(saver, slow, proxy, other, owner, trip, monkeypatch):
+    chat().compile(checkpointer=saver).invoke(say("secret"), trip)
+    monkeypatch.setattr(_copy, "batches", lambda writes: ([each] for each in writes))
+    before(proxy, b'"{owner}/copy","heads"', lambda: saver.delete_thread(f"{owner}/trip"))
+    with pytest.raises(StaleEpochError):
+        slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
+    assert list(other.all(owner)) == []
+
+
+def test_a_thread_with_many_channels_is_copied(saver, owner, trip):
+    config = trip
+    for _ in range(45):
+        config = save(saver, config, **{f"{i:0999}": i for i in range(200)})
+    saver.copy_thread(f"{owner}/trip", f"{owner}/copy")
+    assert len(saver.get_tuple(on(f"{owner}/copy")).checkpoint["channel_values"]) == 200
+
+
+@any_channel
+@any_durability
+def test_an_old_snapshot_starts_no_node(saver, other, owner, trip, channel, durability):
+    calls = []
+    graph = chat(lambda state: calls.append(1) or answer(state), channel=channel).compile(checkpointer=saver)
+    graph.invoke(say("secret"), trip)
+    state = graph.get_state(trip)
+    saver.delete_thread(f"{owner}/trip")
+    for input in state.values, None:
+        with pytest.raises(StaleEpochError):
+            graph.invoke(input, state.config, durability=durability)
+    assert (calls, list(other.all(owner))) == ([1], [])
+
+
+def delete_while_a_run_waits(saver, owner, trip, delete):
+    graph = chat().compile(checkpointer=saver)
+    graph.invoke(say("hi"), trip)
+    with contextlib.suppress(StaleEpochError):
+        (RunnableLambda(lambda input: (delete(), input)[1]) | graph).invoke(say("secret"), trip)
+    assert graph.get_state(trip).values == {}
+    assert texts(graph.invoke(say("anew"), trip))[0] == "anew"
+
+
+def test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_a_delete(saver, other, owner, trip):
+    delete_while_a_run_waits(saver, owner, trip, lambda: saver_on(other).delete_thread(f"{owner}/trip"))
+
+
+@pytest.mark.xfail(strict=True, reason="no read tells when a namespace was erased")
+def test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_another_process_deletes(
+    saver, endpoint, owner, trip
+):
+    erase = ["lethe", "erase", "-o", owner, "-n", '["checkpoints", "{owner}/trip"]', "--all", f"--endpoint={endpoint}"]
+    delete_while_a_run_waits(saver, owner, trip, lambda: subprocess.check_output(erase))
+
+
+@any_channel
+@any_durability
+def test_a_deleted_run_leaves_nothing(scanning, channel, durability):
+    graph = chat(answer, lambda _: say(interrupt("card?")), channel=channel).compile(checkpointer=scanning)
+    graph.invoke(say("book it"), by("first"), durability=durability)
+    graph.invoke(Command(resume="secret"), by("second"), durability=durability)
+    scanning.delete_for_runs(["second"])
+    assert not holds(scanning.client, "ana", "secret")
+    assert texts(graph.invoke(Command(resume="other"), by("third")))[::2] == ["book it", "other"]
+    scanning.delete_for_runs(["first", "third"])
+    assert list(scanning.client.all("ana")) == []
+
+
+def test_no_run_is_called_none(scanning):
+    graph = chat().compile(checkpointer=scanning)
+    graph.invoke(say("hi"), on("ana/trip"))
+    with pytest.raises(TypeError, match="None"):
+        scanning.delete_for_runs([None])
+    scanning.delete_for_runs(["None"])
+    assert graph.get_state(on("ana/trip")).values
+
+
+@pytest.mark.parametrize("seconds", [0.3, 60])
+def test_a_turn_on_a_slow_clock_is_not_lost(saver, trip, monkeypatch, seconds):
+    graph, now = chat().compile(checkpointer=saver), time.time_ns
+    graph.invoke(say("one"), trip)
+    with monkeypatch.context() as behind:
+        behind.setattr(time, "time_ns", lambda: now() - int(seconds * 1e9))
+        behind.setattr(ids, "_last_v6_timestamp", None)
+        with pytest.raises(ConflictError, match="clock") if seconds > 3 else contextlib.nullcontext():
+            graph.invoke(say("two"), trip)
+    assert texts(graph.get_state(trip).values)[::2] == (["one"] if seconds > 3 else ["one", "two"])
+
+
+def goes_on_in_memory(saver, thread):
+    latest, memory = saver.get_tuple(thread), InMemorySaver()
+    memory.put(latest.parent_config, latest.checkpoint, latest.metadata, latest.checkpoint["channel_versions"])
+    graph = chat().compile(checkpointer=memory)
+    graph.invoke(say("elsewhere"), thread)
+    assert texts(graph.get_state(thread).values)[-2] == "elsewhere"
+
+
+def test_a_checkpoint_goes_on_in_another_saver(saver, trip):
+    chat().compile(checkpointer=saver).invoke(say("one"), trip)
+    goes_on_in_memory(saver, trip)
+
+
+def test_a_thread_outlives_a_rename_of_its_fields(tmp_path):
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, saver_on(url := cluster.endpoints[0]) as saver:
+        for channel in CHANNELS:
+            chat(channel=channel).compile(checkpointer=saver).invoke(say("hi"), on(f"ana/{channel}"))
+        save(saver, on("ana/large"), file=(file := os.urandom(1 << 20)))
+        names = "text", "parent", "number", "channels", "transcripts", "base", "head", "pieces"
+        owners = '--from={"owner": "ana"}', '--to={"owner": "bea"}'
+        migrate(url, "start", "bea", "--version=2", *owners, *(f"--field={name}=new_{name}" for name in names))
+        with saver_on(Lethe(url, version=2)) as new:
+            assert any("new_text" in each.value for each in new.client.all("bea"))
+            assert new.get_tuple(on("bea/large")).checkpoint["channel_values"] == {"file": file}
+            for channel in CHANNELS:
+                graph = chat(channel=channel).compile(checkpointer=new)
+                assert texts(graph.get_state(on(f"bea/{channel}")).values)[::2] == ["hi"]
+
+
+def test_a_node_may_use_a_scratch_thread_and_delete_it(saver, other, owner, trip):
+    def delegate(_):
+        found = chat().compile(checkpointer=saver).invoke(say("look it up"), on(f"{owner}/scratch"))
+        saver.delete_thread(f"{owner}/scratch")
+        LetheStore(other, owner="{owner}", ttl={"default_ttl": 5}).put((owner,), "fact", {})
+        return {"messages": found["messages"][-1:]}
+
+    graph = chat(delegate, delegate).compile(checkpointer=saver)
+    graph.invoke(say("hi"), trip)
+    assert len(graph.get_state(trip).values["messages"]) == 3
+
+
+def test_a_scratch_thread_takes_nothing_from_a_deleted_one(saver, other, owner, trip):
+    def delegate(state):
+        saver.delete_thread(f"{owner}/trip")
+        return chat().compile(checkpointer=saver).invoke(state, on(f"{owner}/scratch"))
+
+    with pytest.raises(StaleEpochError):
+        chat(delegate).compile(checkpointer=saver).invoke(say("secret"), trip)
+    assert list(other.all(owner)) == []
+
+
+def test_a_wide_join_is_saved(saver, trip):
+    builder, names = chat(), [f"{i:0100}" for i in range(50)]
+    for name in names:
+        builder.add_node(name, lambda _: {}).add_edge(START, name)
+    graph = builder.add_node("merge", answer).add_edge(names, "merge").compile(checkpointer=saver)
+    assert graph.invoke(say("hi"), trip) == graph.get_state(trip).values
