@@ -55,7 +55,9 @@ func (s *State) checkGuardSteps(req *wire.Request) *memory.Error {
 			names += 1 + len(guard.Reads[i].Ancestors)
 		}
 		for i := range req.Ops {
-			if op := &req.Ops[i]; op.Kind == wire.Put {
+			if op := &req.Ops[i]; op.Line != nil { // it may be skipped, and then maxTraced does not end the request
+				steps += names * (1 + len(s.rules.Renames))
+			} else if op.Kind == wire.Put {
 				steps += reads[req.NameOf(op).Source()]
 			}
 		}

@@ -32,11 +32,17 @@ func TestALeaderLogsNoGuardThatTakesTooManySteps(t *testing.T) {
 	r := newRun(t)
 	r.gets("facts/a")
 	r.guard.Reads = slices.Repeat(r.guard.Reads, wire.MaxGuarded)
-	for puts, refused := range map[int]bool{100: false, 1000: true} {
+	same, line := put("facts/a", `{}`, forever), put("facts/b", `{}`, forever)
+	line.Line = new(wire.Line)
+	for i, c := range []struct {
+		op      wire.Op
+		times   int
+		refused bool
+	}{{same, 100, false}, {same, 1000, true}, {put("facts/b", `{}`, forever), 1000, false}, {line, 1000, true}} {
 		b := r.store.Batch()
-		outcome, err := r.state.Screen(b, r.guarded(slices.Repeat([]wire.Op{put("facts/a", `{}`, forever)}, puts)), &wire.Entry{})
-		if got := outcome.Response; err != nil || b.Discard() != nil || (got != nil) != refused || refused && got.Err.Code != memory.TooLarge {
-			t.Errorf("%d puts get %+v, %v", puts, got, err)
+		outcome, err := r.state.Screen(b, r.guarded(slices.Repeat([]wire.Op{c.op}, c.times)), &wire.Entry{})
+		if got := outcome.Response; err != nil || b.Discard() != nil || (got != nil) != c.refused || c.refused && got.Err.Code != memory.TooLarge {
+			t.Errorf("case %d gets %+v, %v", i, got, err)
 		}
 	}
 }
