@@ -35,7 +35,7 @@ func (op *Op) codeOrder(c *codec.Coder) {
 	codec.String(c, &op.Order.End)
 }
 
-// checkExpiresWith passes any line, since a re-key can move a part of a thread out of its namespace.
+// checkExpiresWith leaves a line to the shard's leader, which knows whether it is a repeat.
 func (op *Op) checkExpiresWith() *memory.Error {
 	switch {
 	case op.ExpiresWith == nil:
@@ -44,6 +44,16 @@ func (op *Op) checkExpiresWith() *memory.Error {
 		return memory.Errorf(memory.InvalidRequest, "expires_with must be the memory's namespace, or its first labels")
 	}
 	return op.ExpiresWith.Check()
+}
+
+// JoinsThreads reports whether any of its puts shares a lifetime.
+func (r *Request) JoinsThreads() bool {
+	for i := range r.Ops {
+		if r.Ops[i].ExpiresWith != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (op *Op) isForThreads() bool {

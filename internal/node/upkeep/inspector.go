@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 const (
@@ -30,7 +31,7 @@ func (r *Replica) inspect(rate int, now time.Duration) {
 	r.shard.Settle()
 	snapshot := r.keeper.cfg.Store.SnapshotOfRange(r.shard.State().Range())
 	r.keeper.mover.inspecting = true
-	(&inspector{r.shard.State().Inspect(snapshot), r, snapshot, rate, now + inspectionLasts}).step(now)
+	(&inspector{r.shard.State().Inspect(snapshot, r.keeper.mover.ahead[r.id]), r, snapshot, rate, now + inspectionLasts}).step(now)
 }
 
 func (in *inspector) step(time.Duration) {
@@ -63,6 +64,10 @@ func (in *inspector) end(err error, now time.Duration) {
 	if k.mover.inspecting = false; k.node.Stop(cmp.Or(in.snapshot.Close(), err)) || k.replica(r.id) != r {
 		return
 	}
+	if k.mover.ahead == nil {
+		k.mover.ahead = map[wire.GroupID]shard.Lookahead{}
+	}
+	k.mover.ahead[r.id] = in.Ahead
 	if r.shard.Log(in.Entry(), now, func(*shard.Outcome, time.Duration) {
 		r.batches[admit.Rekey]--
 		r.atDeadRow, k.mover.lookAt = in.AtDeadRow, 0

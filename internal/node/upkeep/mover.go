@@ -23,6 +23,7 @@ type mover struct {
 	dueAt      time.Duration // the next batch, by the migration's pace
 	took       time.Duration // the last one
 	inspecting bool
+	ahead      map[wire.GroupID]shard.Lookahead // of each shard's last inspection
 
 	// As of the last tick:
 	leaders []wire.NodeID // one for each shard here that has work left
@@ -74,7 +75,7 @@ func (k *Keeper) moveRows(now time.Duration) {
 	m.next(k, now, func(r *Replica) bool {
 		switch allowedAt := k.cfg.Pacer.AllowedAt(r.group.Replica().Voters); {
 		case !r.shard.State().Migrating():
-		case r.shard.State().Inspects() && !r.atDeadRow:
+		case r.shard.State().Inspects() && (!r.atDeadRow || !m.ahead[r.id].Clears(r.shard.State())):
 			r.inspect(rate*inspectedPerRow, now)
 			return true
 		case order.Phase == wire.Move && r.shard.AnyLacksSpace(), order.Phase == wire.Restore && r.shard.AnyIsCramped():

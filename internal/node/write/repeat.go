@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A write that will not run stays out of the log. It may be a repeat or a late copy of
@@ -14,6 +15,10 @@ import (
 
 // screen catches every repeat, also one whose first attempt has yet to apply.
 func (w *Write) screen(time.Duration) Verdict {
+	// A put into a thread is judged by the re-keys, so it must know of one that is in the log.
+	if s := w.shard; w.wire().JoinsThreads() && s.log.AwaitLast(isMigrationOrder, func() { s.Loop.Post(w.Run) }) {
+		return Wait
+	}
 	if _, waits := w.shard.logged.ids[w.id()]; !waits {
 		if outcome, err := w.judge(); err == nil && outcome.Response == nil {
 			return Next
@@ -21,6 +26,8 @@ func (w *Write) screen(time.Duration) Verdict {
 	}
 	return Verdict{action: logStandIn}
 }
+
+func isMigrationOrder(kind wire.EntryKind) bool { return kind == wire.MigrationEntry }
 
 // judge returns a response only if the write would not run.
 func (w *Write) judge() (shard.Outcome, error) {

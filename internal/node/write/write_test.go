@@ -34,6 +34,9 @@ type leader struct {
 	deposed bool
 	admit   func(*write.Write) write.Verdict // may be nil
 	log     []proposed
+
+	migrates bool // the order of a migration waits in the log
+	awaiting []func()
 }
 
 type proposed struct {
@@ -68,10 +71,16 @@ func (l *leader) Read(f func(kv.Reader) error) error             { return l.Repl
 func (*leader) Tenure() (uint64, time.Duration)                  { return 1, 0 }
 func (*leader) Redirection() *wire.Response                      { return wire.Refusal(errNotLeader) }
 func (l *leader) MayHavePassed(t memory.Time) bool               { return t < l.clock.Present(l.loop.Now()) }
-func (*leader) AwaitLast(func(wire.EntryKind) bool, func()) bool { return false }
 func (l *leader) Confirm(_ time.Duration, done func(bool))       { done(!l.deposed) }
 func (*leader) Pace(*write.Write, time.Duration) write.Verdict   { return write.Next }
 func (*leader) Borrow(*write.Write, time.Duration) write.Verdict { return write.Next }
+
+func (l *leader) AwaitLast(among func(wire.EntryKind) bool, then func()) (found bool) {
+	if found = l.migrates && among(wire.MigrationEntry); found {
+		l.awaiting = append(l.awaiting, then)
+	}
+	return found
+}
 
 func (l *leader) Stop(err error) {
 	if err != nil {
@@ -186,6 +195,28 @@ func TestAfterAWaitAWriteIsScreenedAgain(t *testing.T) {
 	}
 	if first, second := l.expect(overtaking, nil).Results[0], l.expect(waiting, nil).Results[0]; first.Revision != second.Revision {
 		t.Errorf("the attempts have revisions %d and %d", first.Revision, second.Revision)
+	}
+}
+
+func TestAPutIntoAThreadIsJudgedByTheReKeyAheadOfIt(t *testing.T) {
+	l, joining := newLeader(t), put
+	joining.Namespace = memory.NewNamespace("chats", "trip")
+	joining.ExpiresWith, l.migrates = &joining.Namespace, true
+	waiting := l.send(1, joining)
+	if l.send(2, put); len(l.log) != 1 {
+		t.Fatalf("%d writes are logged behind the order, want only the plain one", len(l.log))
+	}
+	l.commit()
+	order := l.State().NextOrder(&wire.Orders{Migration: &wire.MigrationOrder{Seq: 1, Step: 1, Phase: wire.Check, Migration: wire.Migration{
+		Name: "flat", Version: 2,
+		From: wire.Pattern{Namespace: &[]string{"chats", "{t}"}, Key: new("{n}")}, To: wire.Pattern{Namespace: &[]string{"messages"}, Key: new("{t}:{n}")},
+	}}})
+	l.Apply(order)
+	l.migrates = false
+	l.awaiting[0]()
+	l.loop.Pass(0)
+	if l.commit(); len(waiting.answers) != 1 || waiting.answers[0].Err == nil || waiting.answers[0].Err.Code != memory.Conflict {
+		t.Errorf("the put has the answers %v", waiting.answers)
 	}
 }
 

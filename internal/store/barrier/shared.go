@@ -46,13 +46,6 @@ func (s *sharedLifetime) Code(c *codec.Coder) {
 
 func (s *sharedLifetime) has(row *Row) bool { return s.rows > 0 && row.revision >= s.first }
 
-// OriginOfLifetime returns that of the lifetime which a record shares with a namespace. The
-// record's key goes along, since a re-key may have moved only some keys.
-func (n *Names) OriginOfLifetime(record memory.Name, with memory.Namespace) memory.Namespace {
-	record.Namespace = with
-	return n.Origin(record).Namespace
-}
-
 // LifetimeScope stands for a shared lifetime in keys and in evidence.
 func (r *Rules) LifetimeScope(place memory.Hash, origin memory.Namespace) memory.Hash {
 	return erase.Scope(r.Hasher, place, origin, "\xfflifetime") // which is not UTF-8, so no record has it

@@ -25,20 +25,23 @@ type Finding struct {
 	ToMove     uint64          `json:"to_move"`
 	Collisions uint64          `json:"collisions,omitzero"`
 	Collision  *wire.Collision `json:"collision,omitempty"`
+
+	BreaksThreads bool `json:"-"` // some collision is one that a Batch would not see
 }
 
 // NextFinding returns an empty one where the check stands.
 func (r *Run) NextFinding() Finding { return Finding{Step: r.Step, From: r.Cursor, To: r.Cursor} }
 
 // Extend adds the rows of a View's allowance to a Finding, and reports whether it has stopped at a dead one.
-func (r *Run) Extend(f *Finding, v *barrier.View, mapping *rekey.Mapping) (atDeadRow bool) {
-	c := checker{mapping: mapping, strict: true, found: f}
+// One that is made ahead of the check passes those.
+func (r *Run) Extend(f *Finding, v *barrier.View, mapping *rekey.Mapping, ahead bool) (atDeadRow bool) {
+	c := checker{mapping: mapping, strict: true, found: f, threads: v.Names.Threads().With(mapping)}
 	f.Done = v.Pass(&f.To, func(o *barrier.Owner, from uint64) uint64 {
 		var dead uint64
 		next := o.Visit(o.All(from), func(row *barrier.Row) {
 			if live, fate := o.Judge(row); fate == barrier.Alive {
 				c.vet(o, live)
-			} else if !r.DryRun {
+			} else if !r.DryRun && !ahead {
 				dead, atDeadRow = row.Revision(), true
 				o.Allow(0)
 			}
@@ -76,6 +79,7 @@ type checker struct {
 	mapping *rekey.Mapping
 	strict  bool
 	found   *Finding
+	threads *rekey.Threads // with the migration; nil in the log, where store version 5 does not look at them
 
 	twins  rekey.Twins
 	mapped []byte
@@ -98,10 +102,29 @@ func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
 	if problem = cmp.Or(problem, Strands(c.mapping, live.Ancestors())); problem == "" && c.strict {
 		problem = cmp.Or(Takes(c.mapping, o.Names, live.Name()), Takes(c.mapping, o.Names, live.Ancestors()...))
 	}
+	if problem == "" && c.breaksThread(o, live) {
+		problem, c.found.BreaksThreads = breaksThread, true
+	}
 	if problem == "" {
 		return
 	}
 	if c.found.Collisions++; c.found.Collision == nil {
 		c.found.Collision = &wire.Collision{Row: wire.RowRef{Place: o.Place(), Revision: live.Revision()}, Reason: problem}
 	}
+}
+
+const breaksThread = "it shares a lifetime by expires_with, and its thread would be split or merged with another; " +
+	"rename the thread's whole namespace to one that has no threads, or put the record again without expires_with"
+
+// breaksThread passes a record that an earlier migration has taken out of its thread.
+func (c *checker) breaksThread(o *barrier.Owner, live barrier.Live) bool {
+	origin := live.ExpiresWith()
+	if origin == nil || c.threads == nil {
+		return false
+	}
+	if _, stays := c.threads.Of(live.Name(), *origin); stays {
+		return false
+	}
+	_, was := o.Names.Threads().Of(live.Name(), *origin)
+	return was
 }

@@ -26,17 +26,18 @@ const (
 // owners alone, then the row within that owner. So any name of an owner goes
 // with any name of its rows, and no name leads out of its owner's place.
 type History struct {
-	owners chain
-	rows   []step
-	all    []step // of both kinds, in order
-	open   *Mapping
+	owners  chain
+	rows    []step
+	all     []step // of both kinds, in order
+	open    *Mapping
+	threads *Threads
 	// lasting leaves out the migrations that were rolled back. It is nil if none was.
 	lasting *History
 }
 
 // NewHistory compiles renames, oldest first. Only the last may be open.
 func NewHistory(renames []wire.Rename) (*History, error) {
-	h := new(History)
+	h := &History{threads: new(Threads)}
 	for i, rename := range renames {
 		mapping, err := Compile(rename.Migration)
 		if err != nil {
@@ -49,6 +50,7 @@ func NewHistory(renames []wire.Rename) (*History, error) {
 		case !s.committed() && !s.rolledBack():
 			return nil, fmt.Errorf("migration %d of %d in the history cannot be in state %q", i+1, len(renames), rename.State)
 		}
+		h.threads.add(s)
 		if h.all = append(h.all, s); mapping.owners {
 			h.owners.steps = extend(h.owners.steps, s)
 		} else {

@@ -43,6 +43,7 @@ type replica struct {
 	log   []wire.Entry // kept unless nil
 
 	atDeadRow bool // the last Inspection ended so
+	ahead     shard.Lookahead
 }
 
 func newReplica(t testing.TB, store *store, id wire.GroupID, r wire.Range) *replica {
@@ -348,7 +349,7 @@ func (r *replica) nextOfMigration(rows int) (e *wire.Entry) {
 		return r.state.NextMigrate(rows)
 	}
 	r.view(func(s packed.Reader) {
-		in := r.state.Inspect(s)
+		in := r.state.Inspect(s, r.ahead)
 		_, more, err := in.Step((rows + 1) / 2)
 		if more && err == nil {
 			_, _, err = in.Step(rows / 2)
@@ -356,7 +357,7 @@ func (r *replica) nextOfMigration(rows int) (e *wire.Entry) {
 		if err != nil {
 			r.Fatal(err)
 		}
-		e, r.atDeadRow = in.Entry(), in.AtDeadRow
+		e, r.atDeadRow, r.ahead = in.Entry(), in.AtDeadRow, in.Ahead
 	})
 	return e
 }

@@ -16,6 +16,23 @@ type Inspection struct {
 
 	// AtDeadRow says that it has ended at a row which only a batch of NextMigrate can pass.
 	AtDeadRow bool
+	// Ahead is for the shard's next Inspection.
+	Ahead Lookahead
+}
+
+// A Lookahead is the check of all rows from the first dead one on. A batch in the log does not look at
+// threads, so none is logged until this has shown that the migration breaks none.
+type Lookahead struct{ found inspected }
+
+// Clears reports whether a batch of the shard's check may be logged.
+func (l Lookahead) Clears(s *State) bool {
+	return s.rules.Mapping().RenamesOwners() || l.found.Step == s.work.Migration.Step && l.found.Done && !l.found.BreaksThreads
+}
+
+// isDue reports whether the check stands where it began, and waits for it.
+func (l Lookahead) isDue(s *State) bool {
+	run := &s.work.Migration
+	return l.found.Step == run.Step && l.found.From == run.Cursor && l.found.Range == s.Range() && !l.Clears(s)
 }
 
 // inspected is the body of a CheckEntry.
@@ -33,9 +50,9 @@ func (s *State) Inspects() bool {
 	return run.Phase == wire.Check && run.Running() && s.StoreFence() >= memory.PlainVersion
 }
 
-// Inspect begins one on the State's snapshot.
-func (s *State) Inspect(rows packed.Reader) *Inspection {
-	return &Inspection{state: s, rows: rows, found: inspected{s.work.Migration.NextFinding(), s.Range()}}
+// Inspect begins one on the State's snapshot. It is given the Lookahead of the last, if any.
+func (s *State) Inspect(rows packed.Reader, ahead Lookahead) *Inspection {
+	return &Inspection{state: s, rows: rows, Ahead: ahead, found: inspected{s.work.Migration.NextFinding(), s.Range()}}
 }
 
 // Step looks at up to so many more rows. It returns how many, and whether another Step may follow.
@@ -43,8 +60,21 @@ func (in *Inspection) Step(rows int) (worked int, more bool, _ error) {
 	s := in.state
 	v := barrier.Read(in.rows, s.rules.Barrier(), s.time, 0)
 	v.Allow(rows)
-	in.AtDeadRow = s.work.Migration.Extend(&in.found.Finding, v, s.rules.Mapping())
-	return v.Worked(), !in.AtDeadRow && !in.found.Done, v.Err()
+	run, ahead := &s.work.Migration, &in.Ahead.found
+	if in.Ahead.isDue(s) {
+		if !ahead.Done {
+			run.Extend(&ahead.Finding, v, s.rules.Mapping(), true)
+		}
+		if ahead.Done && ahead.BreaksThreads { // so the migration is refused, and dead rows may stay
+			in.found = *ahead
+		}
+		return v.Worked(), !in.found.Done, v.Err()
+	}
+	atDeadRow := run.Extend(&in.found.Finding, v, s.rules.Mapping(), false)
+	if in.AtDeadRow = atDeadRow && in.Ahead.Clears(s); atDeadRow && !in.AtDeadRow {
+		*ahead = inspected{migrate.Finding{Step: run.Step, From: in.found.To, To: in.found.To}, s.Range()}
+	}
+	return v.Worked(), !atDeadRow && !in.found.Done, v.Err()
 }
 
 // Entry returns what it has found. That may be logged once the snapshot has closed without an error.

@@ -88,7 +88,7 @@ func BenchmarkInspection(b *testing.B) {
 	s.begin(notesToEpisodic, wire.Check)
 	for b.Loop() {
 		s.view(func(rows packed.Reader) {
-			for in, more := s.state.Inspect(rows), true; more; {
+			for in, more := s.state.Inspect(rows, s.ahead), true; more; {
 				_, more, _ = in.Step(512)
 			}
 		})

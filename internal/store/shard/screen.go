@@ -11,7 +11,7 @@ import (
 )
 
 // Screen returns the outcome of a request that would not run if it were applied now: it is
-// a repeat, late, or shut out. For any other the Response is nil. It only reads the batch.
+// a repeat, late, shut out, or not to be logged. For any other the Response is nil. It only reads the batch.
 func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcome, error) {
 	r := s.Begin(b)
 	defer r.release()
@@ -22,7 +22,7 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 	}
 	_, outcome, err := st.screen(req)
 	if err == nil && outcome.Response == nil {
-		if refusal := cmp.Or(st.checkGuardSteps(req), imports.CheckMirrors(st.rules, req)); refusal != nil {
+		if refusal := cmp.Or(st.checkGuardSteps(req), imports.CheckMirrors(st.rules, req), st.checkThreads(req)); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
 		}
 	}

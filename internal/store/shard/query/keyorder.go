@@ -137,16 +137,12 @@ func compareByKey(order *wire.KeyOrder, a, b memory.Source) int {
 }
 
 // expiresWithAs names the namespace whose lifetime a record shares, in the layout that the record is shown in.
+// It names none that a put of the record would not join, since a copy would then be in another thread.
 func (r *reading) expiresWithAs(h *hit) *memory.Namespace {
-	origin, names := h.ExpiresWith(), r.view.Names
-	if origin == nil {
-		return nil
-	}
-	name, _ := names.Current(h.name.Owner, memory.Source{Namespace: *origin, Key: names.Origin(h.name).Key})
-	if open := names.Open(); open != nil && open.Side(h.name) == rekey.New && open.Side(name) == rekey.Old {
-		if other, ok := open.Twin(name); ok {
-			name = other
+	if origin := h.ExpiresWith(); origin != nil {
+		if thread, in := r.view.Names.Threads().Of(h.name, *origin); in {
+			return new(thread)
 		}
 	}
-	return &name.Namespace
+	return nil
 }

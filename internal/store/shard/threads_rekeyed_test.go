@@ -1,0 +1,282 @@
+package shard_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/longtest"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const runbooks = "notes#{id}>episodic/v2#note:{id}"
+
+func sayIn(thread, path string, lifetime memory.Lifetime) wire.Op {
+	op := put(path, `{"n":1}`, lifetime)
+	op.ExpiresWith = new(ns(thread))
+	return op
+}
+
+// screened sends what a leader would log.
+func (b *bench) screened(owner string, ops ...wire.Op) *memory.Error {
+	req, batch := b.request(owner, ops...), b.store.Batch()
+	e := writeEntry(req)
+	e.Time = b.now
+	outcome := must(b.state.Screen(batch, req, e))
+	if err := batch.Discard(); err != nil {
+		b.Fatal(err)
+	}
+	if outcome.Response != nil {
+		return outcome.Response.Err
+	}
+	return b.send(req).Err
+}
+
+func migrationOf(text string) wire.Migration {
+	from, to, _ := strings.Cut(text, ">")
+	return wire.Migration{Name: text, Version: 2, From: sketched(from), To: sketched(to)}
+}
+
+func TestAPutThatWouldSplitOrMergeThreadsIsRefused(t *testing.T) {
+	for _, c := range []struct{ rekeys, thread, path string }{
+		{"messages#{t}:{n}>threads/{t}#{n}", "threads/diary", "threads/diary/1"},
+		{"chats/{t}#{n}>messages#{t}:{n}", "messages", "messages/trip:1"},
+		{runbooks, "episodic/v2/trip", "episodic/v2/trip/summary"},
+		{"chats>chats/v2", "chats", "chats/v2/1"},
+	} {
+		b := newBench(t)
+		b.rekey(c.rekeys)
+		if err := b.screened("ana", sayIn(c.thread, c.path, forever)); err == nil || err.Code != memory.Conflict {
+			t.Errorf("after %s, a put of %s gets %v", c.rekeys, c.path, err)
+		}
+		if err := b.screened("ana", put(c.path, "1", forever), say("fresh/trip/1", forever)); err != nil {
+			t.Errorf("after %s, the ways out get %v", c.rekeys, err)
+		}
+	}
+}
+
+func TestALineJoinsNoThreadOutsideItsNamespace(t *testing.T) {
+	b, line := newBench(t), sayIn("chats/trip", "scratch/trip/1", forever)
+	line.Line = new(wire.Line)
+	if err := b.screened("ana", line); err == nil || err.Code != memory.InvalidRequest {
+		t.Errorf("the line gets %v", err)
+	}
+	line.ExpiresWith = &line.Namespace
+	if err := b.screened("ana", line); err != nil {
+		t.Errorf("the mended line gets %v", err)
+	}
+}
+
+func TestAReKeyThatWouldBreakAThreadCollidesAlsoBehindDeadRows(t *testing.T) {
+	for _, c := range []struct{ rekey, thread, path string }{
+		{"chats/{t}/messages>threads/{t}/messages", "chats/trip", "chats/trip/messages/1"},
+		{"chats/{t}#{n}>messages#{t}:{n}", "chats/trip", "chats/trip/1"},
+		{"messages#{t}:{n}>threads/{t}#{n}", "messages", "messages/trip:1"},
+		{runbooks, "episodic/v2/trip", "episodic/v2/trip/summary"},
+	} {
+		for _, dead := range []int{0, 700} {
+			b := newBench(t)
+			b.ok("ana", sayIn(c.thread, c.path, forever))
+			b.fill("ana", "live", 700, forever)
+			b.fill("ana", "dead", dead, ttl(time.Second))
+			b.wait(time.Minute)
+			if got := b.run(migrationOf(c.rekey), wire.Check); got.Collisions != 1 || got.Covered.Rows != 701 {
+				t.Errorf("behind %d dead rows, %s finds %+v", dead, c.rekey, got)
+			}
+			if b.screened("bo", sayIn(c.thread, c.path, forever)) == nil {
+				t.Errorf("a put gets past the check of %s", c.rekey)
+			}
+		}
+	}
+}
+
+// The bench logs what a leader would now refuse.
+func mergedThreads(t *testing.T) *bench {
+	b := newBench(t)
+	b.rekey("messages#{t}:{n}>threads/{t}#{n}")
+	b.ok("ana", say("threads/diary/1", forever), say("threads/scratch/1", forever))
+	return b
+}
+
+func TestThreadsThatWereMergedCanBeReadReKeyedAndMended(t *testing.T) {
+	b := mergedThreads(t)
+	b.rekey("threads>talks")
+	if got := b.record("talks/diary/1").ExpiresWith; got != nil {
+		t.Errorf("it shows the lifetime %s, which a put of it would not join", got)
+	}
+	if err := b.screened("ana", put("talks/scratch/1", "1", ttl(time.Second))); err != nil {
+		t.Fatal(err)
+	}
+	b.wait(time.Minute)
+	b.holds("ana", "talks/diary/1")
+}
+
+func TestATouchEndsNoThreadThatWasMergedWithItsOwn(t *testing.T) {
+	if openbug.Reproduces(t, "the diary has ended") {
+		return
+	}
+	b := mergedThreads(t)
+	_ = b.screened("ana", touchFor("threads/scratch/1", ttl(time.Second)))
+	if b.wait(time.Minute); len(records(b.ok("ana", list("threads/diary", 1)))) == 0 {
+		t.Error("the diary has ended")
+	}
+}
+
+// A talk knows which thread each record was put into, by the records' own names alone.
+type talk struct {
+	*bench
+	rng     *rand.Rand
+	threads map[string]int // by value
+}
+
+// named returns the records as gets show them, by value.
+func (k *talk) named() map[string]memory.Record {
+	all := map[string]memory.Record{}
+	for _, r := range records(k.ok("ana", list("", wire.MaxLimit))) {
+		all[string(r.Value)] = records(k.ok("ana", wire.Op{Kind: wire.Get, Namespace: r.Namespace, Key: r.Key}))[0]
+	}
+	return all
+}
+
+// put shows that it moves the deadlines of just the records that show its expires_with.
+func (k *talk) put(op wire.Op) *memory.Error {
+	op.Value, op.Lifetime = fmt.Append(nil, len(k.threads)), ttl(time.Hour)
+	if err := k.screened("ana", op); err != nil {
+		return err
+	}
+	all := k.named()
+	own, thread := all[string(op.Value)], len(k.threads)
+	if own.Source() == (memory.Source{Namespace: op.Namespace, Key: op.Key}) && (own.ExpiresWith == nil || *own.ExpiresWith != *op.ExpiresWith) {
+		k.Fatalf("%s was put with %s, and shows %s", own.Name, op.ExpiresWith, own.ExpiresWith)
+	}
+	for value, r := range all {
+		if earlier, known := k.threads[value]; known && r.ExpiresAt == own.ExpiresAt {
+			thread = earlier
+		}
+	}
+	k.threads[string(op.Value)] = thread
+	k.check()
+	return nil
+}
+
+func (k *talk) check() {
+	all := k.named()
+	for a, one := range all {
+		if one.ExpiresWith == nil || !one.ExpiresWith.Covers(one.Namespace) {
+			k.Fatalf("%s shows the lifetime %s", one.Name, one.ExpiresWith)
+		}
+		for b, other := range all {
+			same := k.threads[a] == k.threads[b]
+			if other.ExpiresWith != nil && same != (*one.ExpiresWith == *other.ExpiresWith) || same != (one.ExpiresAt == other.ExpiresAt) {
+				k.Fatalf("%s in %s and %s in %s end at %s and %s; one thread: %t", one.Name, one.ExpiresWith, other.Name, other.ExpiresWith, one.ExpiresAt, other.ExpiresAt, same)
+			}
+		}
+	}
+}
+
+func (k *talk) pick(texts ...string) string { return texts[k.rng.IntN(len(texts))] }
+
+// goOn puts at random, and then into every thread again under each release's names, which must be accepted.
+func (k *talk) goOn(puts int, versions ...memory.Version) {
+	for _, k.version = range versions {
+		for range puts {
+			path := []string{k.pick("a", "b", "c"), k.pick("x", "y", "v"), k.pick("x", "m")}[:1+k.rng.IntN(3)]
+			_ = k.put(sayIn(strings.Join(path[:k.rng.IntN(len(path)+1)], "/"), strings.Join(path, "/")+"/"+k.pick("1", "n:1", "x:1", "y:2"), forever))
+		}
+		k.check()
+		if all := k.named(); len(all) > 0 {
+			r := all[k.pick(slices.Sorted(maps.Keys(all))...)]
+			if err := k.put(wire.Op{Kind: wire.Put, Namespace: r.Namespace, Key: r.Key, ExpiresWith: r.ExpiresWith}); err != nil {
+				k.Fatalf("%s cannot be put as it is shown: %v", r.Name, err)
+			}
+		}
+	}
+}
+
+func TestNoHistoryOfReKeysSplitsOrMergesAThread(t *testing.T) {
+	longtest.Mark(t)
+	shapes := []string{
+		"A>B", "A>A/v", "A/v>B", "A/{t}>B/{t}", "A/{t}/m>B/{t}/m", "A/{t}/m>A/{t}/x", "A/{t}>{t}/B", "A#{k}>B#n:{k}", "A#n:{k}>B#{k}",
+		"A#{k}>A#n:{k}", "A/x#n:{k}>A/x#m:{k}", "A#{t}:{k}>B/{t}#{k}", "A/{t}#{k}>B#{t}:{k}", "A#{k}>A/v#n:{k}", "A/{t}#{k}>B/{t}#{t}:{k}",
+	}
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			k := &talk{newBench(t), rand.New(rand.NewPCG(seed, 0)), map[string]int{}}
+			for range 4 {
+				k.goOn(k.rng.IntN(4), 2)
+				at := k.rng.Perm(3)
+				m := migrationOf(strings.NewReplacer("A", "abc"[at[0]:][:1], "B", "abc"[at[1]:][:1]).Replace(k.pick(shapes...)))
+				if t.Log(m.Name); k.run(m, wire.Check).Collisions > 0 {
+					k.run(m, wire.Abandon)
+					continue
+				}
+				k.goOn(2, 1)
+				k.run(m, wire.Move)
+				k.goOn(2, 1, 2)
+				k.run(m, [][]wire.Phase{{wire.Commit}, {wire.Commit}, {wire.Audit, wire.Restore}}[k.rng.IntN(3)]...)
+			}
+			k.goOn(6, 2)
+		})
+	}
+}
+
+func TestOrdinaryReKeysTakeThreadsAlongAndRefuseNoPut(t *testing.T) {
+	longtest.Mark(t)
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			b, rng := newBench(t), rand.New(rand.NewPCG(seed, 1))
+			type names struct{ owner, top, id, key string }
+			now, count := names{"ana", "checkpoints", "trip", ""}, 0
+			talk := func(n names) {
+				count++
+				thread := n.top + "/" + n.id
+				if err := b.screened(n.owner, sayIn(thread, fmt.Sprint(thread, "/heads/", n.key, count), ttl(time.Minute)), say("aside/1/k", ttl(time.Minute))); err != nil {
+					t.Fatalf("a put into %s gets %v", thread, err)
+				}
+				if b.wait(40 * time.Second); len(records(b.ok(n.owner, list(thread, 99)))) != count {
+					t.Fatalf("%s has lost a part", thread)
+				}
+			}
+			for step := range 5 {
+				var text string
+				next, fresh := now, fmt.Sprint("v", step)
+				switch rng.IntN(7) {
+				case 0:
+					next.top, text = fresh, now.top+">"+fresh
+				case 1:
+					next.top, text = now.top+"/"+fresh, now.top+"/{t}>"+now.top+"/"+fresh+"/{t}"
+				case 2:
+					next.id, text = fresh+now.id, now.top+"/{t}>"+now.top+"/"+fresh+"{t}"
+				case 3:
+					next.owner, text = fresh+now.owner, "{o}@>"+fresh+"{o}@"
+				case 4:
+					next.top, next.key, text = fresh, fresh+":", now.top+"#"+now.key+"{k}>"+fresh+"#"+fresh+":{k}"
+				case 5:
+					next.key, text = fresh+":", now.top+"#"+now.key+"{k}>"+now.top+"#"+fresh+":{k}"
+				default:
+					text = "#" + fresh + "-{k}>" + fresh + "#" + fresh + "+{k}" // takes other keys out of every namespace
+				}
+				m := migrationOf(text)
+				if talk(now); b.run(m, wire.Check).Collisions > 0 {
+					t.Fatalf("%s collides", text)
+				}
+				talk(now)
+				b.run(m, wire.Move)
+				talk(now)
+				if talk(next); rng.IntN(3) == 0 {
+					b.run(m, wire.Audit, wire.Restore)
+				} else {
+					b.run(m, wire.Commit)
+					now = next
+				}
+			}
+			talk(now)
+		})
+	}
+}
