@@ -27,6 +27,20 @@ func (h *History) FormerEras(owner string, ns memory.Namespace, m Meaning, calle
 	return eras
 }
 
+// KeysLeft returns the eras after which a commit took keys right out of a live owner's namespace, and may have left it live.
+func (h *History) KeysLeft(owner string, ns memory.Namespace) (eras []Era) {
+	if !h.renamesRows() {
+		return nil
+	}
+	rows := h.rowsOf(owner)
+	for i, s := range h.rows {
+		if s.committed() && s.from.key != nil && len(s.from.labels) <= len(ns.Labels()) && s.takesOut(ns) && rows.selects(i, owner) {
+			eras = append(eras, openEra(i))
+		}
+	}
+	return eras
+}
+
 // Outdated reports whether an owner's name is retired, and a namespace may have changed since it
 // first was. The commit that has retired the namespace changes nothing in what it means.
 func (h *History) Outdated(owner string, ns memory.Namespace, m Meaning) bool {

@@ -22,7 +22,8 @@ func (s prover) doubtMeaning(p *Proof, op *wire.Op) []doubt {
 	case status == rekey.Gone || op.Kind == wire.EraseOwner:
 		return nil
 	case op.Kind == wire.EraseNamespace:
-		return s.doubtNamespace(p, owner, op.Namespace)
+		doubts := s.doubtNamespace(p, owner, op.Namespace)
+		return append(doubts, s.doubtKeysLeft(p, owner, op.Namespace)...)
 	case names.Ambiguous(memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}):
 		return refuseWith(errReused)
 	}
@@ -74,6 +75,18 @@ func (s prover) doubtNamespace(p *Proof, owner string, ns memory.Namespace) []do
 		doubts = append(doubts, doubt{against: left, refusal: func(record) *memory.Error { return errMeantByRelease }})
 	}
 	return doubts
+}
+
+// doubtKeysLeft refuses an aimed erase that would take nothing, while keys that have left its namespace live on.
+func (s prover) doubtKeysLeft(p *Proof, owner string, ns memory.Namespace) []doubt {
+	aim, now := p.era, s.names().Era()
+	left := slices.DeleteFunc(s.names().KeysLeft(owner, ns), func(era rekey.Era) bool { return era == aim })
+	if len(left) == 0 {
+		return nil
+	}
+	taken := s.searchCovered(ns, aim)
+	taken.fits = func(r record) bool { return s.covers(aim, ns, r) || s.covers(now, ns, r) }
+	return []doubt{{unless: taken, against: s.searchLeft(ns, aim, left...), refusal: s.errInDoubt(p.req, ns)}}
 }
 
 var errMeantByRelease = memory.Errorf(memory.Conflict, "this version's migration was rolled back, so the namespace may mean its own records, or also those that went back; "+
