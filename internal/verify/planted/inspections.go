@@ -6,7 +6,7 @@ var inspectionBugs = []bug{
 	{
 		name: "check-leaves-dead-rows", promise: check.Saved,
 		mistake: "The leader's check passes over dead rows, so one lies under a new name when that comes into use.",
-		edits:   []edit{{"store/migrate/check.go", `} else if !r.DryRun {`, `} else if false {`}},
+		edits:   []edit{{"store/migrate/check.go", `} else if !r.DryRun && !ahead {`, `} else if false {`}},
 		test:    test{"store/shard", "TestACheckOffTheLogLeavesWhatOneInItDoes"},
 	},
 	{
