@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
@@ -21,8 +22,29 @@ func (s *shardGroup) renewRead(req *request, resp *wire.Response) {
 				req.answer(refusal)
 			case renewal.Outrun:
 				s.serveLater(req)
+			case len(renewal.Missed) > 0:
+				s.answerIfNoneExpired(req, renewal, resp.Place)
 			default:
 				req.answer(renewal.Response())
+			}
+		})
+	})
+}
+
+// answerIfNoneExpired spares a read beside a busy writer of its records from beginning again and again.
+func (s *shardGroup) answerIfNoneExpired(req *request, renewal *shard.Renewal, place memory.Hash) {
+	state, snapshot := s.reads.View(place)
+	s.node.loop.Go(func() {
+		neededNone, corrupt := renewal.NeededNone(state, snapshot)
+		if err := cmp.Or(snapshot.Close(), corrupt); err != nil {
+			req.Fail(err)
+			return
+		}
+		s.onLoop(req, func(time.Duration) {
+			if neededNone {
+				req.answer(renewal.Response())
+			} else {
+				s.serveLater(req)
 			}
 		})
 	})

@@ -211,3 +211,40 @@ func TestAReadsIDIsKeptForAMinuteAndGoneAfterTwo(t *testing.T) {
 		t.Errorf("%d ids have become %d", before, ids())
 	}
 }
+
+func TestARenewingReadShowsNoRecordWhoseThreadHasEndedMeanwhile(t *testing.T) {
+	inThread := func(key string, lifetime time.Duration) wire.Op {
+		op := put(key, lifetime)
+		op.Namespace, op.ExpiresWith = memory.NewNamespace("chat"), new(memory.NewNamespace("chat"))
+		return op
+	}
+	read := renewing("a")
+	read.Namespace = memory.NewNamespace("chat")
+	for name, story := range map[string]struct {
+		meanwhile wire.Op
+		unrenewed bool // one that needed no renewal is shown as it was read, so that no writer can starve a reader
+	}{
+		"its thread ends": {inThread("b", time.Microsecond), false},
+		"it is replaced":  {inThread("a", time.Hour), true},
+		"it is erased":    {wire.Op{Kind: wire.EraseKey, Namespace: read.Namespace, Key: "a"}, true},
+	} {
+		c, unrenewed := newCluster(t, 3), false
+		for lag := range 30 { // the steps by which the read follows the write
+			saved, leader := c.do(inThread("a", time.Hour)), c.awaitLead()
+			c.wait(time.Second)
+			resp, steps := new(wire.Response), 0
+			c.afterStep = func() {
+				if steps++; steps == lag+1 {
+					resp = leader.submit(c.keyed(byte(lag), c.owner, read).Frame())
+				}
+			}
+			leader.submit(c.request(story.meanwhile))
+			c.until("the read is answered", func() bool { return len(resp.Results) > 0 })
+			c.wait(time.Second)
+			_ = resp.Results[0].Records.Each(func(r memory.Record) { unrenewed = unrenewed || r.ExpiresAt == saved.ExpiresAt })
+		}
+		if unrenewed != story.unrenewed {
+			t.Errorf("when %s, it is shown unrenewed: %v", name, unrenewed)
+		}
+	}
+}

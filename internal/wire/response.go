@@ -145,6 +145,7 @@ type Result struct {
 	// valid. The session repeats the Op with these in Only and no Offset or
 	// Cursor, which is quick, and keeps the Cursor above. If one of them has gone
 	// by then, its Report may hold a cursor that finds the same page anew, and quickly.
+	// Records may then hold just the revisions and their deadlines, which older sessions ignore.
 	Ranked []uint64
 	Scores []float64 // of a Search: one for each of Ranked
 

@@ -43,7 +43,7 @@ func (s *Shown) Check(ctx context.Context) error {
 		body.Memories = append(body.Memories, *body.Memory)
 	}
 	for i := range body.Memories {
-		all = append(all, SightingOf(&body.Memories[i], body.Epoch))
+		all = append(all, SightingOf(&body.Memories[i], body.OwnerID, body.Epoch))
 	}
 	if len(all) == 0 {
 		return nil
@@ -68,32 +68,33 @@ type Sighting struct {
 	Bytes int // about, in a reply
 }
 
-// SightingOf takes a memory, and the epoch of its read.
-func SightingOf(m *api.Memory, epoch uint64) Sighting {
+// SightingOf takes a memory, and the owner's id and epoch that its read gave.
+func SightingOf(m *api.Memory, ownerID memory.Hash, epoch uint64) Sighting {
 	const bytesPerFloat = 12 // in JSON
-	return Sighting{m.Name, *sight(m), epoch, len(m.Value) + bytesPerFloat*len(m.Embedding)*(1+len(m.MoreEmbeddings))}
+	return Sighting{m.Name, *sight(m, ownerID), epoch, len(m.Value) + bytesPerFloat*len(m.Embedding)*(1+len(m.MoreEmbeddings))}
 }
 
-func sight(m *api.Memory) *memory.Sighting {
+func sight(m *api.Memory, ownerID memory.Hash) *memory.Sighting {
 	if m == nil {
 		return nil
 	}
-	s := &memory.Sighting{Revision: m.Revision, FirstRevision: m.FirstRevision, CreatedAt: memory.TimeOf(m.CreatedAt), ExpiresAt: memory.UntilErased}
+	s := &memory.Sighting{OwnerID: ownerID, Revision: m.Revision, FirstRevision: m.FirstRevision, CreatedAt: memory.TimeOf(m.CreatedAt), ExpiresAt: memory.UntilErased}
 	if m.ExpiresAt != nil {
 		s.ExpiresAt = memory.TimeOf(*m.ExpiresAt)
 	}
 	return s
 }
 
-func (s *Sighting) stands(now *api.Found, date time.Time) bool {
-	latest := date.Add(time.Second) // a date is cut to seconds
-	return s.Stands(sight(now.Memory), now.Epoch != s.epoch, memory.TimeOf(latest))
+func (s *Sighting) beside(now *api.Found, date time.Time) Again {
+	latest := memory.TimeOf(date.Add(time.Second)) // a date is cut to seconds
+	return Again{*now, s.Stands(sight(now.Memory, now.OwnerID), now.Epoch != s.epoch, latest), s.Outdated(latest)}
 }
 
 // An Again is what has the name of a Sighting now.
 type Again struct {
 	api.Found
-	Stands bool // what was read before may still be shown
+	Stands   bool // what was read before may still be shown
+	Outdated bool // the deadline that it showed may have passed
 }
 
 // GetAgain gets some of one owner's memories, and says when that lapses, on host.Elapsed.
@@ -115,7 +116,7 @@ func (g *Gateway) GetAgain(ctx context.Context, seen []Sighting, withEmbeddings 
 		return nil, 0, fmt.Errorf("%s gave %d results for %d gets", g.Endpoint, len(found.Results), len(batch.Operations))
 	}
 	for i := range found.Results {
-		now = append(now, Again{found.Results[i], seen[i].stands(&found.Results[i], shown.date)})
+		now = append(now, seen[i].beside(&found.Results[i], shown.date))
 	}
 	return now, shown.validUntil, nil
 }

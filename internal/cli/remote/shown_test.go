@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
@@ -43,18 +44,18 @@ func TestALapsedListIsCheckedInOneRequest(t *testing.T) {
 
 func TestAMemoryThatWasSavedAnewVouchesForNoEarlierOne(t *testing.T) {
 	now := time.Now()
-	seen := SightingOf(&api.Memory{Revision: 1, CreatedAt: now.Add(-time.Hour)}, 0)
+	seen := SightingOf(&api.Memory{Revision: 1, CreatedAt: now.Add(-time.Hour)}, memory.Hash{}, 0)
 	for created, stands := range map[time.Time]bool{now.Add(-time.Hour): true, now: false} {
-		if got := seen.stands(&api.Found{Memory: &api.Memory{Revision: 2, CreatedAt: created}}, now); got != stands {
+		if got := seen.beside(&api.Found{Memory: &api.Memory{Revision: 2, CreatedAt: created}}, now).Stands; got != stands {
 			t.Errorf("beside one that was created at %s, it stands: %v", created, got)
 		}
 	}
 }
 
 func TestALaterImportVouchesForNoEarlierCopy(t *testing.T) {
-	seen := SightingOf(&api.Memory{Revision: 2}, 0)
+	seen := SightingOf(&api.Memory{Revision: 2}, memory.Hash{}, 0)
 	for first, stands := range map[uint64]bool{1: true, 2: true, 3: false} {
-		if got := seen.stands(&api.Found{Memory: &api.Memory{Revision: 3, FirstRevision: first}}, time.Now()); got != stands {
+		if got := seen.beside(&api.Found{Memory: &api.Memory{Revision: 3, FirstRevision: first}}, time.Now()).Stands; got != stands {
 			t.Errorf("beside one that began with revision %d, it stands: %v", first, got)
 		}
 	}
@@ -80,5 +81,16 @@ func TestACheckWaitsOutAKeysRate(t *testing.T) {
 	}
 	if _, _, err := g.GetAgain(t.Context(), make([]Sighting, 1), false); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAnotherOwnersMemoryVouchesForNone(t *testing.T) {
+	seen := SightingOf(&api.Memory{Revision: 2}, memory.Hash{1}, 0)
+	for ownerID, stands := range map[memory.Hash]bool{{1}: true, {2}: false} {
+		for _, now := range []api.Memory{{Revision: 2}, {Revision: 3, FirstRevision: 1}} {
+			if got := seen.beside(&api.Found{Memory: &now, OwnerID: ownerID}, time.Now()).Stands; got != stands {
+				t.Errorf("beside revision %d of owner %s, it stands: %v", now.Revision, ownerID, got)
+			}
+		}
 	}
 }

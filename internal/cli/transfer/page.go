@@ -20,6 +20,7 @@ type listing struct {
 	Memories []listed    `json:"memories"`
 	Cursor   *string     `json:"cursor"`
 	Epoch    uint64      `json:"epoch"`
+	OwnerID  memory.Hash `json:"owner_id"`
 	Layout   memory.Hash `json:"layout"`
 }
 
@@ -68,7 +69,7 @@ func (e *Exporter) fetch(ctx context.Context, s stretch) (exportPage, error) {
 		lines = make([]line, 0, len(page.Memories))
 		for i := range slices.Backward(page.Memories) {
 			if m := &page.Memories[i]; s.written < m.Revision && m.Revision <= s.at.top {
-				lines = append(lines, e.lineOf(m, page.Epoch))
+				lines = append(lines, e.lineOf(m, page.OwnerID, page.Epoch))
 			}
 		}
 		return nil, lines
@@ -104,15 +105,15 @@ func (e *Exporter) read(ctx context.Context, s stretch, prepare func(*listing) (
 	}
 }
 
-func (m *listed) sighting(epoch uint64) remote.Sighting {
-	s := remote.SightingOf(&m.Memory, epoch)
+func (m *listed) sighting(ownerID memory.Hash, epoch uint64) remote.Sighting {
+	s := remote.SightingOf(&m.Memory, ownerID, epoch)
 	s.Bytes += len(m.EmbeddingText) + len(m.MoreEmbeddingsText)
 	return s
 }
 
-func (e *Exporter) lineOf(m *listed, epoch uint64) line {
+func (e *Exporter) lineOf(m *listed, ownerID memory.Hash, epoch uint64) line {
 	const otherFields = 640 // bytes, as a rule
-	seen := m.sighting(epoch)
+	seen := m.sighting(ownerID, epoch)
 	text := api.AppendLineWith(make([]byte, 0, seen.Bytes+otherFields), api.LineOf(e.cluster, &m.Memory), m.EmbeddingText, m.MoreEmbeddingsText)
 	if e.Escape != nil {
 		text = []byte(e.Escape(string(text)))

@@ -93,7 +93,7 @@ func (e *Exporter) writeRest(ctx context.Context, s stretch) error {
 		page, err := e.read(ctx, stretch{owner: s.owner, at: *at}, func(page *listing) (older *mark, lines []line) {
 			for i := range page.Memories {
 				if m := &page.Memories[i]; m.Revision > s.written {
-					lines = append(lines, line{Sighting: m.sighting(page.Epoch)})
+					lines = append(lines, line{Sighting: m.sighting(page.OwnerID, page.Epoch)})
 				}
 			}
 			if page.Cursor != nil {

@@ -80,14 +80,14 @@ func (e *Exporter) renew(ctx context.Context, lines []line) (renewed []line, val
 	now, validUntil, err := e.Gateway.GetAgain(ctx, seen, true)
 	for i, again := range now {
 		was := lines[i]
-		stands := again.Stands && was.text != nil
+		stands := again.Stands && was.text != nil && (was.begun || !again.Outdated)
 		switch e.gotAgain = e.gotAgain || !stands; {
 		case stands:
 			renewed = append(renewed, was)
 		case was.begun:
 			return nil, 0, 0, remote.ErrWithdrawn
-		case again.Memory != nil:
-			renewed = append(renewed, e.lineOf(&listed{Memory: *again.Memory}, again.Epoch))
+		case again.Memory != nil && again.OwnerID == was.OwnerID:
+			renewed = append(renewed, e.lineOf(&listed{Memory: *again.Memory}, again.OwnerID, again.Epoch))
 		}
 	}
 	return append(renewed, lines[len(now):]...), len(renewed), validUntil, err

@@ -61,3 +61,24 @@ func TestAPageThatWasReadAheadShowsNothingErasedSince(t *testing.T) {
 		t.Errorf("it has %d of %d others: %v", kept, count/3, err)
 	}
 }
+
+func TestALineIsRenewedOnlyByItsOwnMemory(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSiteWith(t, dev.Config{Nodes: 1, Shards: 1}), devtest.Context(t)
+	s.gateway.Version = 2
+	s.load(strings.NewReader(lines("ana", 3)+lines("bea", 3)), Imported{Imported: 6})
+	e := Exporter{Gateway: s.gateway}
+	e.pageSize.Store(exportPageSize)
+	page, err := e.fetch(ctx, stretch{owner: "bea", at: head})
+	s.must(nil, err)
+
+	page.lines[0].ExpiresAt = 1 // as if it lived on only by a renewal
+	renewed, _, _, err := e.renew(ctx, page.lines)
+	if err != nil || len(renewed) != 3 || renewed[0].ExpiresAt == 1 {
+		t.Errorf("a line whose deadline has passed is not made anew: %v", err)
+	}
+	devtest.GiveName(t, devtest.Dial(t, s.cluster, client.Options{Version: 2}), "ana", "bea")
+	if renewed, _, _, err = e.renew(ctx, page.lines); err != nil || len(renewed) > 0 {
+		t.Errorf("%d lines of the erased owner are left: %v", len(renewed), err)
+	}
+}

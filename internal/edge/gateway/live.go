@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -25,6 +26,7 @@ const (
 // A finding is what one read returned.
 type finding struct {
 	memories []client.Memory
+	ownerID  client.OwnerID
 	repeat   func(skip, limit int) client.Operation // a part of that read
 }
 
@@ -32,12 +34,12 @@ func gotten(found *client.GetResult) finding {
 	if found.Memory == nil {
 		return finding{}
 	}
-	return finding{memories: []client.Memory{*found.Memory}}
+	return finding{memories: []client.Memory{*found.Memory}, ownerID: found.OwnerID}
 }
 
 func (c *call) listed(list api.List, found *client.ListResult) finding {
 	list.RefreshTTL, list.WithEmbeddings = false, false
-	return finding{found.Memories, func(skip, limit int) client.Operation {
+	return finding{found.Memories, found.OwnerID, func(skip, limit int) client.Operation {
 		part := c.listRequest(&list)
 		part.Owner, part.Offset, part.Limit = "", list.Offset+skip, limit
 		return part
@@ -46,7 +48,7 @@ func (c *call) listed(list api.List, found *client.ListResult) finding {
 
 func (c *call) searched(search api.Search, found *client.SearchResult) finding {
 	search.RefreshTTL, search.WithEmbeddings = false, false
-	return finding{found.Memories, func(skip, limit int) client.Operation {
+	return finding{found.Memories, found.OwnerID, func(skip, limit int) client.Operation {
 		part := c.searchRequest(&search)
 		part.Owner, part.Offset, part.Limit = "", search.Offset+skip, limit
 		return part
@@ -71,17 +73,19 @@ func (c *call) batchLives(operations []api.Operation, batch *client.BatchResult)
 
 // memoriesLive takes what was found of one owner, and the epoch at which it was read.
 func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
-	stands := func(was *client.Memory, now *client.GetResult) bool {
-		return sightingOf(was).Stands(sightingOf(now.Memory), now.Epoch != epoch, memory.TimeOf(c.client.Now()))
-	}
 	return func(ctx context.Context) ([]client.Validity, error) {
-		doubted := map[revisionName]*client.Memory{}
+		var ownerID client.OwnerID // all findings that hold anything have the same
+		doubted := map[memory.Source]*client.Memory{}
 		for _, f := range findings {
 			for i := range f.memories {
-				doubted[revisionNameOf(&f.memories[i])] = &f.memories[i]
+				ownerID, doubted[sourceOf(&f.memories[i])] = f.ownerID, &f.memories[i]
 			}
 		}
-		validities, err := c.repeatReads(ctx, findings, func(shown *client.Memory) { delete(doubted, revisionNameOf(shown)) })
+		validities, err := c.repeatReads(ctx, findings, func(now *client.Memory, of client.OwnerID) {
+			if name := sourceOf(now); doubted[name] != nil && sightingOf(doubted[name], ownerID).SameWrite(sightingOf(now, of)) {
+				delete(doubted, name)
+			}
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -95,7 +99,8 @@ func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
 				return nil, err
 			}
 			for i, result := range batch.Results {
-				if !stands(group[i].first, result.Get) {
+				was, now := sightingOf(group[i].first, ownerID), sightingOf(result.Get.Memory, result.Get.OwnerID)
+				if !was.Stands(now, result.Get.Epoch != epoch, memory.TimeOf(c.client.Now())) {
 					return nil, httpserver.ErrWithdrawn
 				}
 			}
@@ -105,11 +110,11 @@ func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
 	}
 }
 
-func sightingOf(m *client.Memory) *memory.Sighting {
+func sightingOf(m *client.Memory, ownerID client.OwnerID) *memory.Sighting {
 	if m == nil {
 		return nil
 	}
-	s := &memory.Sighting{Revision: m.Revision, FirstRevision: m.FirstRevision, CreatedAt: memory.TimeOf(m.CreatedAt), ExpiresAt: memory.UntilErased}
+	s := &memory.Sighting{OwnerID: ownerID, Revision: m.Revision, FirstRevision: m.FirstRevision, CreatedAt: memory.TimeOf(m.CreatedAt), ExpiresAt: memory.UntilErased}
 	if !m.UntilErased {
 		s.ExpiresAt = memory.TimeOf(m.ExpiresAt)
 	}
@@ -117,7 +122,7 @@ func sightingOf(m *client.Memory) *memory.Sighting {
 }
 
 // repeatReads tells what the lists and searches show now. It fails only if gets would too.
-func (c *call) repeatReads(ctx context.Context, findings []finding, shows func(*client.Memory)) (validities []client.Validity, _ error) {
+func (c *call) repeatReads(ctx context.Context, findings []finding, shows func(*client.Memory, client.OwnerID)) (validities []client.Validity, _ error) {
 	if c.misses == maxMisses {
 		return nil, nil
 	}
@@ -137,8 +142,9 @@ func (c *call) repeatReads(ctx context.Context, findings []finding, shows func(*
 			break
 		}
 		for _, result := range batch.Results {
-			for _, m := range slices.Concat(orZero(result.List).Memories, orZero(result.Search).Memories) {
-				shows(&m)
+			list, search := orZero(result.List), orZero(result.Search)
+			for _, m := range slices.Concat(list.Memories, search.Memories) {
+				shows(&m, cmp.Or(list.OwnerID, search.OwnerID))
 			}
 		}
 		validities = append(validities, batch.Validity)
@@ -199,13 +205,6 @@ func bytesOf(m *client.Memory) int {
 	return bytes
 }
 
-// A revisionName is what a memory shares with no other, and with no later write of itself.
-type revisionName struct {
-	namespace memory.Namespace
-	key       string
-	revision  uint64
-}
-
-func revisionNameOf(m *client.Memory) revisionName {
-	return revisionName{memory.NewNamespace(m.Namespace...), m.Key, m.Revision}
+func sourceOf(m *client.Memory) memory.Source {
+	return memory.Source{Namespace: memory.NewNamespace(m.Namespace...), Key: m.Key}
 }

@@ -218,3 +218,26 @@ func TestNoToolsReplyLapsesWhileAnothersIsRechecked(t *testing.T) {
 		t.Error("a reply that has lapsed and been withdrawn may be shown")
 	}
 }
+
+func TestAnotherOwnerWithTheSameNameVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	direct, ctx := devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), client.Options{Version: 2}), devtest.Context(t)
+	saveNotes(t, direct, "ana")
+	saveNotes(t, direct, "bea")
+	calls := map[string]*call{"a listing of namespaces": {doors: &Doors{}, client: direct}}
+	for read := range largeReads {
+		devtest.Eventually(t, func() (err error) {
+			calls[read], err = lapsedCall(t, direct, read, "bea")
+			return err
+		})
+	}
+	if _, err := calls["a listing of namespaces"].namespaces(ctx, &api.ListNamespaces{Owner: "bea"}); err != nil {
+		t.Fatal(err)
+	}
+	devtest.GiveName(t, direct, "ana", "bea")
+	for read, c := range calls {
+		if c.validity = new(client.Validity); c.mayShow(ctx) {
+			t.Errorf("%s of the erased owner may be shown", read)
+		}
+	}
+}

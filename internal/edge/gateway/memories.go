@@ -57,12 +57,19 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Na
 	if err != nil {
 		return api.Namespaces{}, err // the call may go on, and must not rely on this
 	}
+	ofSameOwner := func(ctx context.Context, r client.NamespacesRequest) (client.NamespacesResult, error) {
+		again, err := c.client.Namespaces(ctx, r, client.ValidFor(client.MaxValidity))
+		if again.OwnerID != result.OwnerID {
+			again.Namespaces = nil
+		}
+		return again, err
+	}
 	c.rely(result.Validity, stillListed(result.Namespaces, slices.Equal, func(ctx context.Context) ([][]string, client.Validity, error) {
-		again, err := c.client.Namespaces(ctx, request, client.ValidFor(client.MaxValidity))
+		again, err := ofSameOwner(ctx, request)
 		return again.Namespaces, again.Validity, err
 	}, func(ctx context.Context, name []string) (bool, client.Validity, error) {
 		below := client.NamespacesRequest{Owner: request.Owner, Prefix: name, Suffix: request.Suffix, MaxDepth: request.MaxDepth, Limit: client.MaxLimit}
-		found, err := c.client.Namespaces(ctx, below, client.ValidFor(client.MaxValidity))
+		found, err := ofSameOwner(ctx, below)
 		return slices.ContainsFunc(found.Namespaces, func(other []string) bool { return slices.Equal(name, other) }), found.Validity, err
 	}))
 	return api.Namespaces{

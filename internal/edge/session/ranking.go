@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -16,10 +17,9 @@ const noRevision = 0
 // A ranking is a response that took too long to be handed on. To scan again would
 // take as long, so a quick follow-up asks for just the records that were found.
 //
-// The answer is still the ranking's snapshot as a whole: its epoch, its cursors,
-// and the absence of all else. The follow-up shows that every record still lives,
-// which earns a fresh validity. The records handed on are the follow-up's, since a
-// renewal or a policy may have moved a deadline under the same revision.
+// The answer is still the ranking's snapshot as a whole: its epoch, its cursors, its
+// deadlines, and the absence of all else. The follow-up shows that every record still
+// lives, which earns a fresh validity. Only a read that renews shows the follow-up's deadlines.
 type ranking struct {
 	*wire.Response
 	followUp []wire.Op
@@ -41,8 +41,8 @@ func newRanking(ops []wire.Op, response *wire.Response) *ranking {
 		case op.Kind == wire.ListNamespaces:
 			continue // its records have no revisions, but it was quick enough not to be ranked
 		default:
-			for _, found := range identities(result) {
-				op.Only = append(op.Only, found.revision)
+			for _, found := range recordsOf(result) {
+				op.Only = append(op.Only, found.Revision)
 			}
 		}
 		if op.Offset, op.Cursor = 0, nil; result.Layout() != 0 {
@@ -52,24 +52,41 @@ func newRanking(ops []wire.Op, response *wire.Response) *ranking {
 	return r
 }
 
-// refreshed returns the answer, or nil if one of its records has gone. To leave
+// refreshed returns the answer, or nil if one of its records has gone or is outdated. To leave
 // that one out would not do: if it was overwritten, a live record would be missed.
-func (r *ranking) refreshed(followUp *wire.Response) *wire.Response {
+func (r *ranking) refreshed(followUp *wire.Response, present memory.Time) *wire.Response {
 	answer := *r.Response
 	answer.Validity, answer.Results = followUp.Validity, slices.Clone(r.Results)
 	for i, fetched := range followUp.Results {
-		switch result := &answer.Results[i]; {
+		result := &answer.Results[i]
+		seen, now := recordsOf(*result), recordsOf(fetched)
+		count := max(len(result.Ranked), len(seen))
+		switch {
 		case result.Layout() != 0 && result.Layout() != fetched.Layout():
 			return nil
-		case isRanked(*result):
-			if fetched.Records.Len() != len(result.Ranked) {
+		case count == 0:
+			continue
+		case followUp.Place != r.Place || len(now) != count: // a re-key may have given the name to another owner
+			return nil
+		}
+		for j := range seen {
+			was := seen[j].Sighting(r.Place)
+			if !was.SameWrite(new(now[j].Sighting(followUp.Place))) || !isRanked(*result) && seen[j].Name != now[j].Name {
 				return nil
 			}
-			result.Records, result.Ranked, result.Scores, result.Report = scored(fetched.Records, result.Scores), nil, nil, fetched.Report
-		case result.Records.Len() > 0 && !slices.Equal(identities(*result), identities(fetched)):
-			return nil
-		case result.Records.Len() > 0:
-			result.Records, result.Report = scored(fetched.Records, scoresOf(&r.followUp[i], result.Records)), fetched.Report
+			if now[j].Score = seen[j].Score; !r.followUp[i].Renew && was.Revision != noRevision { // a name alone has no deadline
+				if now[j].ExpiresAt, now[j].ForExport = was.ExpiresAt, cmp.Or(seen[j].ForExport, now[j].ForExport); was.Outdated(present) {
+					return nil
+				}
+			}
+		}
+		// The follow-up cannot work out scores again, since they depend on the records that were not found.
+		for j, score := range result.Scores {
+			now[j].Score = score
+		}
+		result.Records, result.Ranked, result.Scores, result.Report = wire.Records{}, nil, nil, fetched.Report
+		for j := range now {
+			result.Records.Add(&now[j])
 		}
 	}
 	return &answer
@@ -87,36 +104,8 @@ func (r *ranking) rescan(ops []wire.Op) []wire.Op {
 	return ops
 }
 
-// scored gives a search's records the scores of its ranking. The follow-up cannot
-// work them out again, since they depend on the records that were not found.
-func scored(fetched wire.Records, scores []float64) (records wire.Records) {
-	if len(scores) == 0 {
-		return fetched
-	}
-	if fetched.Each(func(r memory.Record) {
-		r.Score = scores[records.Len()]
-		records.Add(&r)
-	}) != nil {
-		return fetched // to fail when the caller decodes them
-	}
-	return records
-}
-
-// scoresOf returns the scores of a search's records, and nil for any other read.
-func scoresOf(op *wire.Op, records wire.Records) (scores []float64) {
-	if op.Kind == wire.Search {
-		_ = records.Each(func(r memory.Record) { scores = append(scores, r.Score) }) // as in identities
-	}
-	return scores
-}
-
-type identity struct {
-	name     memory.Name
-	revision uint64
-}
-
-func identities(result wire.Result) (all []identity) {
-	// Malformed records fail later, when the caller decodes them.
-	_ = result.Records.Each(func(r memory.Record) { all = append(all, identity{r.Name, r.Revision}) })
+// recordsOf leaves out what is malformed, so that its result is not confirmed.
+func recordsOf(result wire.Result) (all []memory.Record) {
+	_ = result.Records.Each(func(r memory.Record) { all = append(all, r) })
 	return all
 }

@@ -24,7 +24,7 @@ func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) err
 		c.session.link.observe(took, c.now)
 	}
 	if j.ranking != nil {
-		if response = j.ranking.refreshed(response); response == nil {
+		if response = j.ranking.refreshed(response, c.session.clock.at(c.now)); response == nil {
 			ops := j.ranking.rescan(j.Ops)
 			j.ranking = nil
 			if j.readAgain(c, errUnsteady, 0); !c.writes {

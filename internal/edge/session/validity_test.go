@@ -155,7 +155,7 @@ func TestSlowSearchKeepsItsScores(t *testing.T) {
 	fetched.Results[0].Records.Add(&memory.Record{Revision: 2})
 	fetched.Results[0].Records.Add(&memory.Record{Revision: 1})
 	var scores []float64
-	answer := newRanking([]wire.Op{{Kind: wire.Search}}, ranked).refreshed(fetched)
+	answer := newRanking([]wire.Op{{Kind: wire.Search}}, ranked).refreshed(fetched, 0)
 	err := answer.Results[0].Records.Each(func(r memory.Record) { scores = append(scores, r.Score) })
 	if err != nil || !slices.Equal(scores, []float64{7, 3}) {
 		t.Errorf("the scores are %v (%v)", scores, err)
@@ -187,7 +187,7 @@ func TestSlowScans(t *testing.T) {
 // records returns a result with a record for each revision, whose value is that digit.
 func records(revisions ...uint64) (result wire.Result) {
 	for _, revision := range revisions {
-		result.Records.Add(&memory.Record{Revision: revision, Value: []byte{'0' + byte(revision)}})
+		result.Records.Add(&memory.Record{Revision: revision, Value: []byte{'0' + byte(revision)}, ExpiresAt: memory.UntilErased})
 	}
 	return result
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -123,6 +124,9 @@ type Renewal struct {
 
 	// Outrun says that a record of the reply expired before it could be renewed.
 	Outrun bool
+	// Missed are the revisions that had gone before the deadline shown. Unless they were replaced or erased,
+	// a put to their thread or a policy has brought that forward, and they have been outrun too.
+	Missed []uint64
 }
 
 // NewRenewal finds the records that a request has asked to renew. One that has no
@@ -195,20 +199,31 @@ func (r *Renewal) Next() *wire.Entry {
 	return wire.JSONEntry(wire.RenewEntry, batch)
 }
 
-// Applied takes in the results of that entry, and the logged time after it. A
-// record that was replaced or erased meanwhile needed no renewal.
+// Applied takes in the results of that entry, and the logged time after it.
 func (r *Renewal) Applied(results []wire.Result, now memory.Time) {
 	for i, result := range results {
-		if revision := r.waiting[i]; result.ExpiresAt != 0 {
+		switch revision := r.waiting[i]; {
+		case result.ExpiresAt != 0:
 			r.shown[revision] = result.ExpiresAt
-		} else if result.Err != nil {
+		case result.Err != nil:
 			r.refused[revision] = result.Err
-		} else if r.shown[revision] <= now {
+		case r.shown[revision] <= now:
 			r.Outrun = true
+		default:
+			r.Missed = append(r.Missed, revision)
 		}
 	}
 	r.waiting = slices.Delete(r.waiting, 0, len(results))
 	r.unfinished = r.unfinished && len(r.waiting) > 0
+}
+
+// NeededNone reports whether the Missed records were all replaced or erased. The reader goes with the State,
+// which has applied the renewal.
+func (r *Renewal) NeededNone(s *State, reader packed.Reader) (bool, error) {
+	if place, refusal := s.admit(r.req); refusal != nil || place != r.resp.Place {
+		return false, nil
+	}
+	return s.queried().ReplacedOrErased(reader, r.resp, r.Missed)
 }
 
 // Response returns the reply with its records' new deadlines. A read fails if it would show one that was not renewed.

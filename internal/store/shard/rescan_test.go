@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/verify/longtest"
@@ -110,5 +111,16 @@ func BenchmarkRewrittenPage(b *testing.B) {
 				s.read(s.state, req, s.now, nil)
 			}
 		})
+	}
+}
+
+func TestASlowScanTellsTheDeadlinesThatItSaw(t *testing.T) {
+	b := newBench(t)
+	saved := b.ok("ana", put("notes/1", `"tea"`, ttl(time.Hour)))
+	for _, op := range []wire.Op{list("notes", 5), {Kind: wire.List, Limit: 5, Order: new(wire.KeyOrder)}, {Kind: wire.Search, Limit: 5, Query: "tea"}} {
+		slow := b.slowPage(op)
+		if got := records(slow); len(slow.Ranked) != 1 || len(got) != 1 || got[0].ExpiresAt != saved.ExpiresAt || len(got[0].Value) > 0 || got[0].Key != "" {
+			t.Errorf("%+v gave %+v beside %v", op, got, slow.Ranked)
+		}
 	}
 }

@@ -23,8 +23,12 @@ var batchBugs = []bug{
 	{
 		name: "batch-trusts-an-old-deadline", promise: check.Gone,
 		mistake: "A slow batch shows a memory whose deadline a touch has brought forward.",
-		edits:   []edit{{"base/memory/sighting.go", `return now != nil`, `return now != nil || !maybeErased`}},
-		test:    test{"node", "TestASlowBatchShowsNoMemoryThatHasGoneMeanwhile"},
+		edits: []edit{{"base/memory/sighting.go", `		return false
+	}
+	return was.SameWrite(now) ||`, `		return !maybeErased
+	}
+	return was.SameWrite(now) ||`}},
+		test: test{"node", "TestASlowBatchShowsNoMemoryThatHasGoneMeanwhile"},
 	},
 	{
 		name: "batch-trusts-the-logged-time", promise: check.Gone,
@@ -34,9 +38,9 @@ var batchBugs = []bug{
 	},
 	{
 		name: "follow-up-keeps-old-deadlines", promise: check.Gone,
-		mistake: "A lapsed list gets a new validity, but shows the deadlines that its records had before a renewal.",
-		edits:   []edit{{"edge/session/ranking.go", `case result.Records.Len() > 0:`, `case result.Records.Len() > 0 && r.followUp[i].Kind == wire.Get:`}},
-		test:    test{"edge/session", "TestALapsedReplyShowsTheDeadlinesOfItsFollowUp"},
+		mistake: "A lapsed list gets a new validity, but shows deadlines that have passed.",
+		edits:   []edit{{"edge/session/ranking.go", `was.Outdated(present) {`, `was.Outdated(present) && r.followUp[i].Kind == wire.Get {`}},
+		test:    test{"edge/session", "TestALapsedReplyShowsItsOwnDeadlinesUnlessTheyHavePassed"},
 	},
 	{
 		name: "repeat-overtakes-batch", promise: check.Gone,

@@ -148,3 +148,20 @@ func Eventually(t testing.TB, check func() error) {
 		}
 	}
 }
+
+// GiveName erases an owner, and gives their name to another by a re-key to version 2, which the client must have.
+func GiveName(t testing.TB, c *client.Client, to, name string) {
+	t.Helper()
+	ctx := Context(t)
+	if _, err := c.EraseOwner(ctx, name); err != nil {
+		t.Fatal(err)
+	}
+	m := client.Migration{Name: "rename", Version: 2, From: client.Pattern{Owner: &to}, To: client.Pattern{Owner: &name}}
+	Eventually(t, func() error {
+		status, err := c.StartMigration(ctx, m, client.MigrationOptions{})
+		if err == nil && status.State != wire.Moved {
+			err = fmt.Errorf("the re-key is %s", status.State)
+		}
+		return err
+	})
+}

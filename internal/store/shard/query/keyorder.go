@@ -55,7 +55,7 @@ func (s *selection) listByKey(result *wire.Result) *memory.Error {
 	}
 	for i, revision := range revisions {
 		if i == s.op.Limit || i > 0 && s.pageFull() {
-			result.Cursor, revisions = codec.Append(nil, &at), revisions[:i]
+			result.Cursor = codec.Append(nil, &at)
 			break
 		}
 		if h, ok := s.match(s.owner.Row(revision)); ok {
@@ -64,7 +64,7 @@ func (s *selection) listByKey(result *wire.Result) *memory.Error {
 		}
 	}
 	if result.Records.Len() > 0 && s.tooSlow() {
-		result.Ranked, result.Records = revisions, wire.Records{}
+		s.withholdContent(result)
 	}
 	return nil
 }

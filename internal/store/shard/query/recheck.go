@@ -24,18 +24,35 @@ func (s Shard) StillHolds(r packed.Reader, req *wire.Request, resp *wire.Respons
 		if resp.Taken[record.Revision] {
 			return !maybeErased
 		}
-		was := memory.Sighting{Revision: record.Revision, CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt}
-		return was.Stands(sight(o, record.Name), maybeErased, latest)
+		return record.Sighting(resp.Place).Stands(sight(o, record.Name), maybeErased, latest)
 	}
 	holds := true
 	for i := range resp.Results {
 		op := &req.Ops[i]
 		_ = resp.Results[i].Records.Each(func(record memory.Record) { // just encoded
-			holds = holds && record.ExpiresAt > latest && stands(op, &record)
+			holds = holds && !record.Sighting(resp.Place).Outdated(latest) && stands(op, &record)
 		})
 	}
 	// The barrier calls a row alive until the log has passed its deadline, which an idle shard may not have.
 	return holds && !v.NeedsTime(), v.Err()
+}
+
+// ReplacedOrErased reports whether that is the fate of each of a response's records that have one of some
+// revisions. Any other that has gone has expired, perhaps by an earlier deadline than the response shows.
+func (s Shard) ReplacedOrErased(r packed.Reader, resp *wire.Response, revisions []uint64) (bool, error) {
+	v := barrier.Read(r, s.Rules.Barrier(), s.Time, 0)
+	o, all := v.Owner(resp.Place), true
+	since := o.RecentErases(resp.Epoch, 0)
+	for i := range resp.Results {
+		_ = resp.Results[i].Records.Each(func(record memory.Record) { // just encoded
+			if !all || !slices.Contains(revisions, record.Revision) {
+				return
+			}
+			was, now := record.Sighting(resp.Place), sight(o, record.Name)
+			all = !was.SameWrite(now) && was.Stands(now, false, s.Time) || o.Erased(since, record.Name, barrier.Lineage{}, resp.Epoch)
+		})
+	}
+	return all, v.Err()
 }
 
 // sight returns nil unless a live record has the name.
@@ -48,7 +65,7 @@ func sight(o *barrier.Owner, name memory.Name) *memory.Sighting {
 	if fate != barrier.Alive {
 		return nil
 	}
-	return &memory.Sighting{Revision: live.Revision(), FirstRevision: live.First(), CreatedAt: live.Header().CreatedAt}
+	return &memory.Sighting{OwnerID: o.Place(), Revision: live.Revision(), FirstRevision: live.First(), CreatedAt: live.Header().CreatedAt}
 }
 
 // taken returns the revisions that a batch shows and itself erases, by their names or with their sources.

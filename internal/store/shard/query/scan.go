@@ -124,6 +124,20 @@ func (r *reading) errRetiredScope(ns, current memory.Namespace) *memory.Error {
 // tooSlow reports whether the Result should name its records, not hold them.
 func (s *selection) tooSlow() bool { return s.op.Only == nil && s.slow != nil && s.slow() }
 
+// withholdContent turns the records of a Result into a ranking.
+func (s *selection) withholdContent(result *wire.Result) {
+	records := result.Records
+	result.Records = wire.Records{}
+	_ = records.Each(func(record memory.Record) { s.addToRanking(result, record.Revision, record.ExpiresAt) }) // just encoded
+}
+
+// addToRanking keeps the deadline, since that may move before the fetch. A read that renews shows the one that its fetch gives.
+func (s *selection) addToRanking(result *wire.Result, revision uint64, deadline memory.Time) {
+	if result.Ranked = append(result.Ranked, revision); !s.op.Renew {
+		result.Records.Add(&memory.Record{Revision: revision, ExpiresAt: deadline})
+	}
+}
+
 // hits yields what is left of the selection's walk, or the records of the Op's Only.
 func (s *selection) hits() iter.Seq[hit] {
 	return func(yield func(hit) bool) {
@@ -192,8 +206,7 @@ func (s *selection) list(result *wire.Result) *memory.Error {
 	s.page.after.found = nil
 	s.hits()(s.addToPage)
 	if result.Records.Len() > 0 && s.tooSlow() {
-		_ = result.Records.Each(func(record memory.Record) { result.Ranked = append(result.Ranked, record.Revision) }) // just encoded
-		if result.Records = (wire.Records{}); !s.walk.plain && len(s.page.skipped) == s.op.Offset {
+		if s.withholdContent(result); !s.walk.plain && len(s.page.skipped) == s.op.Offset {
 			result.Report = s.rescanCursor(append(s.page.skipped, result.Ranked...), s.page.beyond)
 		}
 	}

@@ -24,9 +24,10 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 		return s.errMisfit()
 	}
 	for _, found := range best[min(s.op.Offset, len(best)):] {
-		if slow {
-			result.Ranked, result.Scores = append(result.Ranked, found.ID), append(result.Scores, found.Score)
-		} else if h, ok := s.fetch(found.ID); ok && !s.full() {
+		if h, ok := s.fetch(found.ID); ok && slow {
+			s.addToRanking(result, found.ID, h.Header().ExpiresAt)
+			result.Scores = append(result.Scores, found.Score)
+		} else if ok && !s.full() {
 			h.score = found.Score
 			s.add(s.op, result, &h)
 		}
