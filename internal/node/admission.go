@@ -176,19 +176,46 @@ func (req *request) giveUpAt() time.Duration {
 // since another attempt may have been logged meanwhile.
 func (s *shardGroup) Admit(w *write.Write, now time.Duration) write.Verdict {
 	req := w.Caller.(*request)
-	switch {
+	switch noRoom := s.checkSpace(w, now); {
 	case req.shed != nil:
 		return write.RefuseIfLeading(refusalOf(req.shed))
 	case req.IsLate(now):
 		return write.RefuseIfLeading(read.ErrLate)
-	case s.OutOfSpace(now) && slices.ContainsFunc(w.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }):
-		return write.RefuseIfLeading(errDisksFull)
+	case noRoom != nil:
+		return write.RefuseIfLeading(noRoom)
 	case !s.enterLog(w, req):
 		return write.Wait
 	}
 	req.loggedAt = now
 	s.node.space.logged += int64(len(w.Body))
 	return write.Next
+}
+
+// checkSpace refuses a write that would take room for good, where the disks have none.
+func (s *shardGroup) checkSpace(w *write.Write, now time.Duration) *memory.Error {
+	switch puts := slices.ContainsFunc(w.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }); {
+	case puts && s.OutOfSpace(now):
+		return errDisksFull
+	case puts && s.sitsOut:
+		return errSitsOut
+	case w.Uncarried > 0 && s.lacksRoomFor(w.Uncarried, sparePerEntry, now):
+		return errTooLargeForDisks
+	case !puts && (s.sitsOut || s.needsNodeAtItsEnd()):
+		return s.checkFrees(w)
+	}
+	return nil
+}
+
+func (s *shardGroup) checkFrees(w *write.Write) *memory.Error {
+	rows := s.node.store.SnapshotOf(w.Place)
+	grows := s.state.OnlyGrows(rows, &w.Request.Request)
+	switch s.node.stop(rows.Close()); {
+	case !grows:
+		return nil
+	case s.needsNodeAtItsEnd() || s.OutOfSpace(s.node.turnAt):
+		return errFreesNothing
+	}
+	return errSitsOut
 }
 
 func (s *shardGroup) enterLog(w *write.Write, req *request) (entered bool) {
@@ -198,7 +225,11 @@ func (s *shardGroup) enterLog(w *write.Write, req *request) (entered bool) {
 		return true
 	}
 	req.ticket.Leave()
-	work := admit.Work{Class: class, Tenant: req.claim.Tenant, Owner: w.Place, Cost: gates.Cost(class, len(w.Ops), len(w.Body)+s.state.Rewritten(req.wire()))}
+	bytes := len(w.Body) + s.state.Rewritten(req.wire())
+	if class == admit.Bulk { // a single put seldom inherits much, and would keep many others waiting
+		bytes += w.Uncarried
+	}
+	work := admit.Work{Class: class, Tenant: req.claim.Tenant, Owner: w.Place, Cost: gates.Cost(class, len(w.Ops), bytes)}
 	req.gate = gate
 	if req.ticket, entered = gate.TryEnter(work); !entered {
 		work.Deadline = max(req.giveUpAt(), 1)

@@ -16,6 +16,10 @@ import (
 // Prepare implements replica.Env.
 func (g *group) Prepare(entries []*raftpb.Entry) bool {
 	s, isShard := g.machine.(*shardGroup)
+	if g.sitsOut && !g.replica.Leading() {
+		g.Settle()
+		return false
+	}
 	return g.node.err == nil && (!isShard || s.applier.Prepare(entries))
 }
 
@@ -88,6 +92,9 @@ func (s *shardGroup) apply(raw *raftpb.Entry, mark func(kv.Batch)) (applied, err
 
 func (s *shardGroup) noteApplied(result *apply.Result) {
 	n := s.node
+	if s.term != 0 {
+		n.space.logged += int64(result.Uncarried)
+	}
 	if n.rest.resting = false; result.ErasedOwner {
 		n.eraseAges.applied(ownerErase{result.Response.Place, result.Response.Results[0].ExpiresAt}, n.host.Elapsed())
 		if s.term != 0 {

@@ -35,6 +35,9 @@ type group struct {
 	// Until then it asks not to be handed the group, which is not its own and may have made it sick.
 	shunnedUntil time.Duration
 
+	sitsOut    bool          // for lack of space: see floor.go
+	tookPartAt time.Duration // when it last did not
+
 	snapshots snapshots
 	upkeep    *upkeep.Replica
 }

@@ -32,6 +32,7 @@ func (k kept) StoreFence() memory.Version       { return k.n.storeFence() }
 func (k kept) Load(key []byte, value any) error { return k.n.loadJSON(key, value) }
 func (k kept) Save(key []byte, value any) error { return k.n.save(key, wire.JSON(value)) }
 func (k kept) UseSpace(bytes int)               { k.n.space.logged += int64(bytes) }
+func (k kept) Purged()                          { k.n.space.purged() }
 func (k kept) AfterSync(then func())            { k.n.syncer.AfterSync(true, then) }
 
 func (k kept) Migration() *wire.MigrationOrder {

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/write"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -33,14 +34,21 @@ const (
 	touches rewriteKind = iota
 	largeRenewal
 	smallRenewal
+	emptyRenewal // stores only its read's id
 	rewriteKinds
 )
 
-// smallRenewalBytes covers a dozen records.
-const smallRenewalBytes = 96 << 10
+const (
+	// smallRenewalBytes covers a dozen records.
+	smallRenewalBytes = 96 << 10
+	emptyRenewalBytes = 128
+)
 
 func renewalOf(bytes int) rewriteKind {
-	if bytes <= smallRenewalBytes {
+	switch {
+	case bytes == 0:
+		return emptyRenewal
+	case bytes <= smallRenewalBytes:
 		return smallRenewal
 	}
 	return largeRenewal
@@ -109,12 +117,14 @@ func (n *Node) reviewLoan(now time.Duration) {
 
 func (a allowance) leewayFor(kind rewriteKind) uint64 {
 	switch {
-	case a.loans == 0:
-		return a.leeway
-	case a.loans == 1 && kind != touches:
-		return a.leeway / leewayPerSlowed
-	case a.loans < freePerLent-1 && kind == smallRenewal:
-		return a.leeway / leewayPerTrickle
+	case kind == emptyRenewal && (a.Needed || a.Loans > 0): // no tidying brings that back, but only time
+		return a.Leeway / leewayPerTrickle
+	case a.Loans == 0:
+		return a.Leeway
+	case a.Loans == 1 && kind != touches:
+		return a.Leeway / leewayPerSlowed
+	case a.Loans < freePerLent-1 && kind == smallRenewal:
+		return a.Leeway / leewayPerTrickle
 	}
 	return 0
 }
@@ -128,6 +138,9 @@ func (sp *space) lacksLeeway(kind rewriteKind, id wire.NodeID) bool {
 // lends takes the room for a rewrite, or reports false. It counts the leader as needed, since that must apply what it logs.
 func (g *group) lends(kind rewriteKind, bytes int, now time.Duration) bool {
 	sp := &g.node.space
+	if kind == emptyRenewal {
+		bytes = emptyRenewalBytes
+	}
 	lacks := func(id wire.NodeID) bool { return sp.lacksLeeway(kind, id) }
 	if bytes > 0 && (lacks(g.node.cfg.ID) || g.outOf(lacks, now)) {
 		return false
@@ -142,19 +155,23 @@ const (
 	renewalPatience = wire.RenewWithin - time.Second
 )
 
-// Borrow implements write.Gate. It has a write wait until the disks have room for its touches.
+// Borrow implements write.Gate. It has a write wait until the disks have room for what it stores but does not carry.
 func (s *shardGroup) Borrow(w *write.Write, now time.Duration) write.Verdict {
-	switch {
-	case s.lends(touches, s.state.Rewritten(&w.Request.Request), now):
+	req, refusal, giveUpAt := &w.Request.Request, errNoLeeway, w.Arrived+touchPatience
+	w.Uncarried = shard.Uncarried(req)
+	if ahead := s.node.writes.Uncarried; w.Uncarried > 0 && ahead > 0 && s.lacksRoomFor(ahead, sparePerLogged, now) {
+		refusal, giveUpAt = errTooLargeForDisks, w.Caller.(*request).giveUpAt()
+	} else if s.lends(touches, s.state.Rewritten(req), now) {
 		return write.Next
-	case now < w.Arrived+touchPatience:
-		s.node.loop.At(now+TickEvery, w.Run)
-		return write.Wait
 	}
-	return write.RefuseIfLeading(errNoLeeway)
+	if now >= giveUpAt {
+		return write.RefuseIfLeading(refusal)
+	}
+	s.node.loop.At(now+TickEvery, w.Run)
+	return write.Wait
 }
 
 // AnyIsCramped is for rewrites that can wait, and so should fill no replica's disk.
 func (g *group) AnyIsCramped() bool {
-	return slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool { return g.node.space.tight[id].loans > 0 })
+	return slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool { return g.node.space.tight[id].Loans > 0 })
 }

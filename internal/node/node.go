@@ -226,6 +226,7 @@ func (n *Node) Tick() {
 			return
 		}
 		n.judgeHealth(now)
+		n.giveWayIfFull(now)
 		n.gatherLeaders(now)
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
 		n.keepTime(now)

@@ -96,7 +96,7 @@ func (n *Node) flushMail(now time.Duration) {
 func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	switch letter.Topic {
 	case wire.BeatTopic:
-		n.tellSpare(from, now)
+		n.tellSpare(from)
 		decoded(letter, func(beat *wire.Beat) { n.answerBeat(from, beat, now) })
 	case wire.BeatBackTopic:
 		decoded(letter, func(back *wire.BeatBack) { n.beatAnswered(from, back, now) })
@@ -147,7 +147,7 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	g.touch()
 	switch letter.Topic {
 	case wire.RaftTopic:
-		if m, err := raftlog.ParseMessage(letter.Body); err == nil && m.GetType() != raftpb.MsgSnap && !g.wouldReplay(m) {
+		if m, err := raftlog.ParseMessage(letter.Body); err == nil && m.GetType() != raftpb.MsgSnap && !g.wouldReplay(m) && !g.declines(m) {
 			g.replica.Step(m, now)
 		}
 	case wire.AskTopic:

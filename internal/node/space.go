@@ -6,35 +6,44 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A store must write before it can free anything, and replicas fill together. So a node keeps
 // back what erases and purges need, and tells the leaders how much it can spare beyond that.
-// They log only a part of it before they hear again.
+// They log only a part of it before they hear again. A node that they can do without sees to itself: see floor.go.
 const (
 	// A node that can spare more says nothing, and measures seldom.
 	ampleBytes        = 4 << 30
 	measureAmpleEvery = time.Second
 	// A write takes up to three times its size at first, and other leaders have heard the same.
 	sparePerLogged = 8
-	// Replicas that have filled together free their garbage at different moments. This covers a round of passes.
-	filledTogetherFor = 45 * time.Second
-	warnOfFullEvery   = time.Minute
+	// One entry may be larger than that part.
+	sparePerEntry   = 4
+	warnOfFullEvery = time.Minute
 )
 
 // The code ends a call at once. Calls that waited for room would keep reads and erases out of their gateway.
 var errDisksFull = memory.Errorf(wire.RateLimited,
 	"the disks of this shard's nodes are nearly full, so it takes no puts; erase records or let them expire, or give the nodes more space")
 
+var (
+	errTooLargeForDisks = memory.Errorf(wire.RateLimited,
+		"the disks of this shard's nodes may lack room for the ancestors that these puts inherit; send fewer at once, or make room")
+	errFreesNothing = memory.Errorf(wire.RateLimited,
+		"the disks of this shard's nodes are nearly full, so it takes only erases that each find a record; erase records or owners that exist, or give the nodes more space")
+)
+
 // space is what a node knows of its own disk, and of its peers'.
 type space struct {
-	free, spare uint64
-	measuring   bool
-	measureAt   time.Duration
-	neededTil   time.Duration
-	warnAt      time.Duration
+	free, keptBack uint64
+	spare          uint64
+	settled        uint64 // what was free at the start, or after the last purge
+	needed         bool   // it is using up what it keeps back, and some group cannot do without it
+	sitsOut        int    // of so many shards
+	measuring      bool
+	measureAt      time.Duration
+	warnAt         time.Duration
 
 	logged int64                     // bytes, by this node as a leader
 	tight  map[wire.NodeID]allowance // those that have lately had less than ampleBytes
@@ -45,10 +54,8 @@ type space struct {
 }
 
 type allowance struct {
-	upTo    int64 // of space.logged
-	leeway  uint64
-	loans   uint8
-	needed  bool
+	upTo int64 // of space.logged
+	wire.Spare
 	heardAt time.Duration
 }
 
@@ -62,7 +69,8 @@ func (sp *space) lacks(id wire.NodeID) bool {
 
 func (n *Node) openSpace() {
 	n.space.tight = map[wire.NodeID]allowance{}
-	n.spaceMeasured(n.keys.Free(), n.store.Spare(), n.startedAt)
+	n.space.settled = n.keys.Free()
+	n.spaceMeasured(n.space.settled, n.store.KeptBack(), n.startedAt)
 }
 
 func (n *Node) measureSpace(now time.Duration) {
@@ -76,20 +84,19 @@ func (n *Node) measureSpace(now time.Duration) {
 	}
 	sp.measuring = true
 	n.host.Go(func() {
-		free, spare := n.keys.Free(), n.store.Spare()
-		n.loop.Post(func(now time.Duration) { n.spaceMeasured(free, spare, now) })
+		free, keptBack := n.keys.Free(), n.store.KeptBack()
+		n.loop.Post(func(now time.Duration) { n.spaceMeasured(free, keptBack, now) })
 	})
 }
 
-func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
+func (n *Node) spaceMeasured(free, keptBack uint64, now time.Duration) {
 	sp := &n.space
-	sp.free, sp.spare, sp.measuring = free, spare, false
+	sp.free, sp.keptBack, sp.spare, sp.measuring = free, keptBack, free-min(keptBack, free), false
 	n.store.SetTight(sp.full())
 	n.store.SetRekeying(slices.ContainsFunc(n.groups, (*group).movesRows))
-	if n.reviewLoan(now); sp.full() {
-		n.noteNeed(now)
-	}
-	if n.noteSpare(n.cfg.ID, sp.report(now), now); spare >= ampleBytes {
+	n.reviewLoan(now)
+	n.reviewFloor(now)
+	if n.noteSpare(n.cfg.ID, sp.report(), now); sp.spare >= ampleBytes {
 		sp.measureAt = now + measureAmpleEvery
 	}
 	if sp.full() && now >= sp.warnAt {
@@ -103,14 +110,14 @@ func (g *group) movesRows() bool {
 	return ok && s.state.MovesRows()
 }
 
-func (sp *space) report(now time.Duration) *wire.Spare {
-	return &wire.Spare{Bytes: sp.spare, Leeway: sp.leeway(), Loans: sp.loansGone(), Needed: now < sp.neededTil}
+func (sp *space) report() *wire.Spare {
+	return &wire.Spare{Bytes: sp.spare, Leeway: sp.leeway(), Loans: sp.loansGone(), Needed: sp.needed}
 }
 
 // tellSpare answers a heartbeat.
-func (n *Node) tellSpare(to wire.NodeID, now time.Duration) {
+func (n *Node) tellSpare(to wire.NodeID) {
 	if n.space.spare < ampleBytes {
-		n.send(to, wire.SpareTopic, 0, n.space.report(now))
+		n.send(to, wire.SpareTopic, 0, n.space.report())
 	}
 }
 
@@ -121,7 +128,7 @@ func (n *Node) noteSpare(of wire.NodeID, spare *wire.Spare, now time.Duration) {
 		return
 	}
 	// The writes in hand may have yet to reach that disk.
-	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.admission.memory.Held(), spare.Leeway, spare.Loans, spare.Needed, now}
+	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.admission.memory.Held(), *spare, now}
 }
 
 // AnyLacksSpace is for work that can wait, and so should fill no replica's disk.
@@ -138,20 +145,23 @@ func (g *group) outOf(lacks func(wire.NodeID) bool, now time.Duration) bool {
 		return false
 	}
 	_, well := g.countVoters(lacks, now)
-	return !g.isMajority(well) || slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool { return lacks(id) && sp.tight[id].needed })
+	return !g.isMajority(well) || slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool { return lacks(id) && sp.tight[id].Needed })
 }
 
-// noteNeed finds out whether a group would stop with this node.
-func (n *Node) noteNeed(now time.Duration) {
-	for _, g := range n.groups {
-		if heard, well := g.countVoters(n.space.lacks, now); g.replica.Votes(n.cfg.ID) && g.isMajority(heard) && !g.isMajority(well) {
-			lasts := 2 * replica.BeatEvery
-			if heard-well > 1 {
-				lasts = filledTogetherFor
-			}
-			n.space.neededTil = max(n.space.neededTil, now+lasts)
-		}
-	}
+// needsNodeAtItsEnd reports whether a voter must apply what is logged, though it is using up what it keeps back.
+func (g *group) needsNodeAtItsEnd() bool {
+	return slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool { return g.node.space.tight[id].Needed })
+}
+
+// lacksRoomFor reports whether some bytes are more than a part of what the group's nodes can spare.
+// The leader must apply them in any case, and may go down to its floor for that.
+func (g *group) lacksRoomFor(bytes int, part uint64, now time.Duration) bool {
+	sp := &g.node.space
+	exceeds := func(room uint64) bool { return uint64(bytes)*part > min(room, ampleBytes) }
+	return exceeds(sp.free-min(sp.floor(), sp.free)) || g.outOf(func(id wire.NodeID) bool {
+		said, tight := sp.tight[id]
+		return tight && exceeds(said.Bytes)
+	}, now)
 }
 
 // countVoters returns how many have been heard lately, and how many of those have room.

@@ -39,8 +39,8 @@ type Store interface {
 	Size(span Span) uint64
 	// Free returns the bytes that its disk still has room for. It is as slow as Size.
 	Free() uint64
-	// Spare returns how much of that it can do without, and still compact and purge. It is as slow.
-	Spare() uint64
+	// KeptBack returns how much of that it needs to compact and purge. It is as slow.
+	KeptBack() uint64
 	// Behind reports whether more commits would soon have to wait for the disk. It is quick.
 	Behind() bool
 }

@@ -11,14 +11,13 @@ func (s *Store) Free() uint64 {
 	return usage.AvailBytes
 }
 
-// Spare implements kv.Store.
-func (s *Store) Spare() uint64 {
+// KeptBack implements kv.Store.
+func (s *Store) KeptBack() uint64 {
 	memTable, tables := s.backlog.memTableBytes, s.db.Metrics().Total().TablesSize
 	// A compaction has its output beside its input. The largest is of level 0 and the next, until the last level outgrows those.
 	compacting := min(tables, s.largestOfLevel0()+tables/8)
 	// Flushes come before a file of the log can go.
-	needed := uint64(compacting + 2*memTable + 2*int64(s.log.fileBytes))
-	return max(s.Free(), needed) - needed
+	return uint64(compacting + 2*memTable + 2*int64(s.log.fileBytes))
 }
 
 func (s *Store) largestOfLevel0() int64 { return 16*s.backlog.memTableBytes + 128<<20 }

@@ -50,6 +50,12 @@ func (s *Store) sinkTables(rest kv.Rest) error {
 		if i < 0 {
 			return nil
 		}
+		// An open snapshot keeps each compaction's input beside its output, and the disk keeps back room for only one.
+		if s.Free() < s.KeptBack() {
+			if err := s.awaitRemoval(); err != nil {
+				return err
+			}
+		}
 		began, key := time.Now(), above[i].Smallest.UserKey
 		if err := s.db.Compact(context.Background(), key, append(slices.Clip(key), 0), false); err != nil {
 			return err

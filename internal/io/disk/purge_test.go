@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/disk/disktest"
 	"github.com/lanternway/lethe/internal/verify/longtest"
@@ -77,4 +82,39 @@ func TestPurgeTakesDeletedBytesOutOfEveryFile(t *testing.T) {
 	must(t, reader.Close())
 	must(t, <-purged)
 	expect("after the purge", "k")
+}
+
+// A snapshot keeps the input of each compaction beside its output.
+func TestOnAFullDiskAPurgeCopiesLittleBesideASnapshot(t *testing.T) {
+	const owners, valueBytes, free = 256, 32 << 10, 12 << 20
+	d := smallDisk{vfs.NewCrashableMem(), new(atomic.Int64), new(atomic.Int64)}
+	d.free.Store(100 << 20)
+	store, random := open(t, d), rand.NewChaCha8([32]byte{})
+	write := func(key string, size int) {
+		b := store.Batch()
+		for owner := range owners {
+			value := make([]byte, size)
+			_, _ = random.Read(value)
+			b.Set(fmt.Append(layout.Owner(memory.Hash{byte(owner)}).Start, key), value)
+		}
+		must(t, b.Commit())
+	}
+	write("large", valueBytes)
+	write("small", 1)
+	must(t, store.Purge(nil))
+	write("key", 1)
+	write("small", 1)
+	must(t, store.ShedLog())
+	reader := store.Snapshot()
+	d.free.Store(free)
+	purged := make(chan error)
+	go func() { purged <- store.Purge(nil) }()
+	time.Sleep(time.Second)
+	if copied := free - d.free.Load(); copied > owners*valueBytes/2 {
+		t.Errorf("it has copied %d of %d bytes", copied, owners*valueBytes)
+	}
+	d.free.Store(100 << 20)
+	must(t, reader.Close())
+	must(t, <-purged)
+	must(t, store.Close())
 }

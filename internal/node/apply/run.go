@@ -24,6 +24,7 @@ type Result struct {
 	shard.Outcome
 	Term, Proposal uint64
 	Took           time.Duration // of the first in a job: to evaluate them all
+	Uncarried      int           // bytes that it has stored beyond its own size
 }
 
 // A run is the effects of some entries, in one batch.
@@ -42,10 +43,11 @@ func (r *run) evaluate(p *Pool, state *shard.State, b packed.Batch, entries []*r
 	r.batch, r.results = b, slices.Grow(r.results[:0], min(len(entries), runRows))
 	applying, rows := state.Begin(b), 0
 	for _, raw := range entries {
-		result := Result{Term: raw.GetTerm()}
+		result, before := Result{Term: raw.GetTerm()}, b.Written()
 		if r.err = p.decode(raw, &r.entry); r.err == nil {
 			result.Proposal = r.entry.Proposal
 			result.Outcome, r.err = applying.Apply(raw.GetIndex(), &r.entry)
+			result.Uncarried = max(b.Written()-before-len(raw.GetData()), 0)
 		}
 		r.results, r.last, rows = append(r.results, result), raw.GetIndex(), rows+1+result.Rows
 		if r.err != nil {

@@ -189,6 +189,7 @@ func (k *Keeper) rewriteFiles(p *pass) {
 		k.cfg.Loop.Post(func(now time.Duration) {
 			if !k.node.Stop(err) {
 				k.cfg.Logger.Info("purged", "through", p.through())
+				k.node.Purged()
 				k.purger.running, k.purger.done = nil, p
 				k.purger.restsTil = now + max(fullPassRest, now-p.trimAt)
 				k.node.Stop(k.schedulePass(p.began))

@@ -61,6 +61,8 @@ type Node interface {
 	Space() Space
 	// UseSpace counts rows that are about to be logged against what the replicas can spare.
 	UseSpace(bytes int)
+	// Purged says that a pass has freed what it could.
+	Purged()
 	// Load leaves the value as it is if the key has none. Both use JSON.
 	Load(key []byte, value any) error
 	Save(key []byte, value any) error

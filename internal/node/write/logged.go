@@ -37,12 +37,16 @@ func (w *Write) inTime(time.Duration) Verdict {
 	return Next
 }
 
-func (l *logged) add(w *Write) { l.writes, l.ids[w.id()] = append(l.writes, w), struct{}{} }
+func (l *logged) add(w *Write) {
+	l.writes, l.ids[w.id()] = append(l.writes, w), struct{}{}
+	w.shard.Uncarried += w.Uncarried
+}
 
 // Applied implements Proposer.
 func (w *Write) Applied(outcome *shard.Outcome) {
 	l := &w.shard.logged
 	delete(l.ids, w.id())
+	w.shard.Uncarried -= w.Uncarried
 	if l.writes[0], l.writes = nil, l.writes[1:]; len(l.writes) == 0 {
 		w.shard.Review()
 	}

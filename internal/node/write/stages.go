@@ -24,7 +24,7 @@ func (w *Write) pass(now time.Duration) Verdict {
 		(*Write).follow,  // Is the import that it names in the log?
 		(*Write).preview, // Might it read an expired record?
 		(*Write).order,   // Is it this owner's turn, and is the erase proved?
-		(*Write).borrow,  // Do the disks have room for its touches?
+		(*Write).borrow,  // Do the disks have room for what it does not carry?
 		(*Write).admit,   // Is there room?
 		(*Write).inTime,  // Is it still in time?
 	} {

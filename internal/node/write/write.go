@@ -25,6 +25,8 @@ type Server struct {
 	Reads *read.Server
 	// Leaving says that the node is about to stop, and so takes on no batch that reads.
 	Leaving bool
+	// Uncarried adds up that of the writes which wait in the logs.
+	Uncarried int
 }
 
 // A Log is what writes need of their replica.
@@ -62,7 +64,7 @@ type Proposer interface {
 type Gate interface {
 	// Pace may have bulk work wait.
 	Pace(w *Write, now time.Duration) Verdict
-	// Borrow may have touches wait for disk space.
+	// Borrow may have touches and derived puts wait for disk space.
 	Borrow(w *Write, now time.Duration) Verdict
 	// Admit asks whether there is room. No earlier attempt has applied, or waits in the log.
 	Admit(w *Write, now time.Duration) Verdict
@@ -114,6 +116,8 @@ type Write struct {
 	Caller Caller
 	Body   []byte      // the request, as it is logged
 	Place  memory.Hash // the owner's, as of this pass through the stages
+	// Uncarried is the most that its puts may store beyond its Body. The Gate sets it.
+	Uncarried int
 
 	shard *Shard
 	entry wire.Entry // as far as this pass has made it

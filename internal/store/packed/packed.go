@@ -172,11 +172,16 @@ func (s *Store) Size(places wire.Range) uint64 {
 	return s.keys.Size(layout.Owners(places)) + s.tails.size(places) + s.weights.of(places)
 }
 
-// Spare returns how many more bytes the disk can take, if the tails are still to be written back and garbage freed.
+// KeptBack returns how much free space it takes to write the tails back and to free garbage.
 // It is safe for concurrent use, and may read the disk.
-func (s *Store) Spare() uint64 {
+func (s *Store) KeptBack() uint64 {
 	// A page that loses a row is written anew, and so is the rest of its segment, before anything is free.
 	garbage := s.weights.of(wire.Everywhere) / livePerRewritten
-	needed := garbage + uint64(s.tails.bytes.Load()) + 2*max(s.weights.dearestMove(), uint64(s.sizes.segment))
-	return max(s.keys.Spare(), needed) - needed
+	return s.keys.KeptBack() + garbage + uint64(s.tails.bytes.Load()) + 2*max(s.weights.dearestMove(), uint64(s.sizes.segment))
+}
+
+// Spare returns how many more bytes the disk can take beyond that.
+func (s *Store) Spare() uint64 {
+	free := s.keys.Free()
+	return free - min(s.KeptBack(), free)
 }

@@ -25,8 +25,8 @@ func (s *Store) Free() uint64 {
 	return math.MaxUint64 - s.taken
 }
 
-// Spare implements kv.Store.
-func (s *Store) Spare() uint64 { return s.Free() }
+// KeptBack implements kv.Store.
+func (*Store) KeptBack() uint64 { return 0 }
 
 // SetFree sets what Free returns. No write fails for it.
 func (s *Store) SetFree(bytes uint64) {

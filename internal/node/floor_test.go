@@ -1,0 +1,146 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const belowFloor = 12 << 20 // under half of what a node keeps back
+
+func TestANodeBelowItsFloorTakesNoWritesUntilItHasRoom(t *testing.T) {
+	for i := range 3 {
+		for _, together := range []bool{false, true} {
+			c := newCurrentCluster(t, 3, nil)
+			c.do(put("k", time.Hour))
+			c.do(putOfSize("too large for a snapshot", 1_000_000))
+			c.do(putOfSize("to fit", 1_000_000))
+			c.awaitLead()
+			full := c.members[i]
+			if together { // the others then free their garbage first
+				c.setFree(nearlyFull, c.members...)
+				c.setFree(endless, c.members[(i+1)%3], c.members[(i+2)%3])
+			}
+			c.setFree(belowFloor, full)
+			before := full.shard()
+			for key := range 20 {
+				if err := c.leader().refusalOf(c.request(putOfSize(fmt.Sprint(key), 200_000))); err != nil {
+					t.Fatalf("with only node %d full, a put gets %v", full.id, err)
+				}
+			}
+			if c.wait(2 * time.Second); full.shard().Applied != before.Applied || c.leader() == full {
+				t.Fatalf("node %d went from %+v to %+v", full.id, before, full.shard())
+			}
+			c.setFree(endless, full)
+			c.awaitSameState()
+		}
+	}
+}
+
+func TestANodeBelowItsFloorTakesPartOnceItIsNeeded(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.setFree(belowFloor, c.members[2])
+	c.do(put("k", time.Hour))
+	c.members[0].kill()
+	c.do(eraseKey("k"))
+	c.expect("k", 0)
+}
+
+// It has no garbage of its own, and the erase that would free it comes after it has begun to sit out.
+func TestANodeBelowItsFloorLearnsOfErasesAfterAPurge(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	for i := range 1000 {
+		c.do(putOfSize(fmt.Sprint(i), 4000))
+	}
+	full := c.members[2]
+	c.setFree(belowFloor, full)
+	c.do(wire.Op{Kind: wire.EraseOwner})
+	for range 3 {
+		c.wait(50 * time.Second)
+	}
+	if left := full.storedBytes(); left > 400_000 {
+		t.Errorf("%d bytes are left", left)
+	}
+}
+
+func TestDisksAtTheirEndTakeOnlyErasesThatFindRecords(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	notes := memory.NewNamespace("notes")
+	for _, op := range []wire.Op{put("k", time.Hour), put("other", time.Hour), in("notes", put("k", time.Hour))} {
+		c.do(op)
+	}
+	leader, earlier := c.awaitLead(), c.request(eraseKey("missing"))
+	leader.exchange(earlier)
+	c.setFree(belowFloor, c.members...)
+	for _, batch := range [][]wire.Op{
+		{eraseKey("missing")},
+		{eraseKey("k"), eraseKey("missing")},
+		{{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace("missing")}},
+		{{Kind: wire.CheckKey, Key: "missing", IfRevision: new(uint64(0))}},
+	} {
+		if err := leader.refusalOf(c.request(batch...)); err == nil || !strings.Contains(err.Message, "disks") {
+			t.Errorf("%+v gets %v", batch, err)
+		}
+	}
+	if err := leader.refusalOf(earlier); err != nil {
+		t.Errorf("a repeat gets %v", err)
+	}
+	for _, op := range []wire.Op{eraseKey("k"), {Kind: wire.EraseNamespace, Namespace: notes}, {Kind: wire.EraseOwner}} {
+		if err := leader.refusalOf(c.request(op)); err != nil {
+			t.Errorf("%+v gets %v", op, err)
+		}
+	}
+	c.setFree(endless, c.members...)
+	c.do(eraseKey("missing"))
+}
+
+func TestRenewalsOfNothingOnlyTrickleOnDisksAtTheirEnd(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.do(put("k", time.Hour))
+	c.setFree(nearlyFull, c.members...)
+	if served := c.servedIn(500*time.Millisecond, 500, []wire.Op{renewing("none")}); served == 0 || served > 200 {
+		t.Errorf("%d of 500 are served at once", served)
+	}
+	if err := c.awaitLead().refusalOf(c.request(renewing("k"))); err != nil {
+		t.Errorf("a renewal of a record gets %v", err)
+	}
+}
+
+func TestDerivedPutsCountByWhatTheyStore(t *testing.T) {
+	const free, ancestors, nameBytes, puts = 100 << 20, 30, 2000, 20
+	c := newCurrentCluster(t, 3, nil)
+	summary := put("summary", time.Hour)
+	for i := range ancestors {
+		key := fmt.Sprintf("%*d", nameBytes, i)
+		c.do(put(key, time.Hour))
+		summary.Sources = append(summary.Sources, memory.Source{Key: key})
+	}
+	c.do(summary)
+	batchOf := func(count int) (batch []wire.Op) {
+		for i := range count {
+			op := put(fmt.Sprint(c.requests, "-", i), time.Hour)
+			op.Sources = []memory.Source{{Key: "summary"}}
+			batch = append(batch, op)
+		}
+		return batch
+	}
+	leader := c.awaitLead()
+	c.setFree(free, c.members...)
+	if err := leader.refusalOf(c.request(batchOf(250)...)); err == nil || !strings.Contains(err.Message, "ancestors") {
+		t.Errorf("a batch that may not fit gets %v", err)
+	}
+	var answers []*wire.Response
+	for range 100 {
+		answers = append(answers, leader.submit(c.request(batchOf(puts)...)))
+	}
+	c.wait(50 * time.Millisecond)
+	taken := len(slices.DeleteFunc(answers, func(resp *wire.Response) bool { return len(resp.Results) == 0 })) * puts * ancestors * nameBytes
+	if taken == 0 || taken > free/4 {
+		t.Errorf("with %d bytes free, %d were stored at once", free, taken)
+	}
+}
