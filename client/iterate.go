@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // All yields every record that a ListRequest covers, last written first, in
@@ -14,12 +16,14 @@ import (
 // Each record is valid as it is yielded, however slow the loop: a page that has
 // lapsed is read again. The pages are not one snapshot. A record that is live
 // throughout is yielded, and one that is rewritten before its turn comes last.
-// None is yielded twice.
+// None is yielded twice. In an order by key, none is yielded behind its turn.
+// If a re-key gives the name to another owner meanwhile, it ends with ErrConflict.
 func (c *Client) All(ctx context.Context, r ListRequest, options ...CallOption) iter.Seq2[Memory, error] {
 	return func(yield func(Memory, error) bool) {
 		r, first := r, r.Cursor
 		r.Limit = cmp.Or(r.Limit, 200)
-		done := yielded{revisions: map[uint64]bool{}, records: map[identity]bool{}}
+		done := yielded{order: r.Order, revisions: map[uint64]bool{}, records: map[identity]bool{}}
+		var ownerID OwnerID
 		paginate(first, options, func(cursor string, options []CallOption) (page[Memory], error) {
 			if r.Cursor = cursor; cursor != first {
 				r.Offset = 0
@@ -29,17 +33,25 @@ func (c *Client) All(ctx context.Context, r ListRequest, options ...CallOption) 
 				next.Limit = 1 // if it lapsed half way, it could not be read again without newer records
 			}
 			list, err := c.List(ctx, next, options...)
+			if ownerID = cmp.Or(ownerID, list.OwnerID); err == nil && list.OwnerID != ownerID {
+				err = errAnotherOwner
+			}
 			return page[Memory]{slices.DeleteFunc(list.Memories, done.has), list.Cursor, list.Validity}, err
 		}, func(m Memory, err error) bool {
-			done.revisions[m.Revision], done.revisions[firstRevision(m)], done.records[identityOf(m)] = true, true, true
+			done.add(m)
 			return yield(m, err)
 		})
 	}
 }
 
+var errAnotherOwner = memory.Errorf(ErrConflict, "a re-key has given the name to another owner since the first page; start again")
+
 // yielded is what a walk has handed on. Nothing changes a record's first revision, but older
 // nodes do not tell it. There a re-key keeps its revision, and a write keeps its identity.
 type yielded struct {
+	order Order
+	last  Memory // its name, in an order by key; a page that is read again may have new records behind that
+
 	revisions map[uint64]bool
 	records   map[identity]bool
 }
@@ -55,7 +67,19 @@ func identityOf(m Memory) identity {
 
 func firstRevision(m Memory) uint64 { return cmp.Or(m.FirstRevision, m.Revision) }
 
+func (y *yielded) add(m Memory) {
+	if y.order != "" {
+		y.last = Memory{Namespace: slices.Clone(m.Namespace), Key: m.Key}
+		return
+	}
+	y.revisions[m.Revision], y.revisions[firstRevision(m)], y.records[identityOf(m)] = true, true, true
+}
+
 func (y *yielded) has(m Memory) bool {
+	if y.last.Key != "" {
+		side := cmp.Or(strings.Compare(m.Key, y.last.Key), slices.Compare(m.Namespace, y.last.Namespace))
+		return side == 0 || (side < 0) == (y.order == ByKey)
+	}
 	return y.revisions[m.Revision] || y.revisions[firstRevision(m)] || y.records[identityOf(m)]
 }
 

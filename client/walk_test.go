@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"testing"
@@ -166,4 +167,41 @@ func (c pager) namespacesDoNotShift(t *testing.T) {
 	if !slices.Equal(got, want) {
 		t.Fatalf("the pages show %q", got)
 	}
+}
+
+func TestAllByKeyNeverGoesBackwards(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, devtest.Start(t, dev.Config{Nodes: 1}), client.Options{})
+	for order, keys := range map[client.Order][]string{client.ByKey: {"10", "20", "30", "40", "50"}, client.ByKeyDescending: {"50", "40", "30", "20", "10"}} {
+		u.owner = "by " + string(order)
+		for _, key := range keys {
+			u.put(key, "1")
+		}
+		var got []string
+		for m, err := range u.All(u.ctx, client.ListRequest{Owner: u.owner, Order: order}) {
+			same(t, err, nil)
+			if got = append(got, m.Key); len(got) == 4 {
+				u.put(min(keys[2], keys[3])+"5", "1")
+				must(u.EraseKey(u.ctx, client.EraseKeyRequest{Owner: u.owner, Key: "30"}))(t) // which outwaits the page
+				u.put("30", "2")
+			}
+		}
+		same(t, got, keys)
+	}
+}
+
+func TestAllDoesNotGoOnWithAnotherOwner(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, devtest.Start(t, dev.Config{Nodes: 1}), client.Options{Version: 2})
+	for _, u.owner = range []string{"ana", "bea"} {
+		u.put("a", "1")
+		u.put("b", "1")
+	}
+	next, stop := iter.Pull2(u.All(u.ctx, client.ListRequest{Owner: "bea"}))
+	defer stop()
+	_, err, _ := next()
+	same(t, err, nil)
+	devtest.GiveName(t, u.Client, "ana", "bea")
+	_, err, _ = next()
+	refused(t, client.ErrConflict, err)
 }

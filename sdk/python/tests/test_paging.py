@@ -10,7 +10,7 @@ import pytest
 from langgraph.store.base import PutOp
 from langgraph_sdk import get_sync_client
 
-from lethe import InvalidRequestError, Lethe, NameRetiredError, Put
+from lethe import ConflictError, InvalidRequestError, Lethe, NameRetiredError, Put
 from lethe.langgraph import LetheStore
 
 KEYS = [f"{i:02}" for i in range(30)]
@@ -140,3 +140,27 @@ def test_all_shows_what_is_newer_than_an_imported_head(lethe, other, endpoint, o
     line = {"owner": owner, "key": "old", "value": {}, "keep_until_erased": True, "updated_at": "2020-01-01T00:00:00Z"}
     subprocess.run(["lethe", "import", "--endpoint", endpoint, "-"], input=json.dumps(line), text=True, check=True)
     assert sorted(memory.key for memory in lethe.all(owner, page_size=10)) == [*KEYS, "old"]
+
+
+@pytest.mark.parametrize("order", ["key", "-key"])
+def test_all_by_key_never_goes_backwards(lethe, owner, order):
+    keys, seen = sorted(["10", "20", "30", "40", "50"], reverse=order == "-key"), []
+    lethe.batch(owner, [Put([], key, 1, ttl=60) for key in keys])
+    for memory in lethe.all(owner, order=order):
+        seen.append(memory.key)
+        if len(seen) == 4:
+            lethe.put(owner, [], min(keys[2:4]) + "5", 1, ttl=60)
+            lethe.erase_key(owner, [], "30")  # which outwaits the page
+            lethe.put(owner, [], "30", 2, ttl=60)
+    assert seen == keys
+
+
+def test_all_does_not_go_on_with_another_owner(lethe, proxy, owner):
+    def of_another(forward):
+        status, headers, body = forward()
+        return status, headers, body.replace(json.loads(body)["owner_id"].encode(), b"0" * 32)
+
+    lethe.batch(owner, [Put([], key, 1, ttl=60) for key in "ab"])
+    with Lethe(proxy.url) as client, pytest.raises(ConflictError):
+        for _ in client.all(owner):
+            proxy.faults = [of_another] * 9

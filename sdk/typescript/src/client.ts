@@ -1,6 +1,7 @@
+import { Buffer } from "node:buffer";
 import { noteErase } from "./erases.js";
 import { MAX_VALIDITY_MS } from "./clock.js";
-import { LetheError, OutcomeUnknownError } from "./errors.js";
+import { ConflictError, LetheError, OutcomeUnknownError } from "./errors.js";
 import { errorFor, type Kind, Session } from "./session.js";
 import { MAX_RECORDS, type QuickRead } from "./together.js";
 import type * as t from "./types.js";
@@ -8,6 +9,10 @@ import * as wire from "./wire.js";
 
 const ERASE: Kind = { writes: true, erases: true };
 const DEFAULT_LIMIT = 20; // a gateway's, of a list
+
+/** Sorts as a list by key does: by the key's bytes, and then by each label's. */
+const placeOf = ({ key, namespace }: t.Memory) =>
+  Buffer.from([key, ...namespace].map((text) => text.replaceAll("\0", "\0\x01")).join("\0\0"));
 
 /** A client. A process needs one, and it opens no connection before the first call. */
 export class Lethe {
@@ -48,15 +53,24 @@ export class Lethe {
     const yielded = new Set<number | string>();
     const identity = ({ namespace, key, createdAt }: t.Memory) => JSON.stringify([namespace, key, createdAt]);
     const marks = (memory: t.Memory) => [memory.revision, memory.firstRevision ?? memory.revision, identity(memory)];
-    const isDue = (memory: t.Memory) => !marks(memory).some((mark) => yielded.has(mark));
+    // In an order by key, a page that is read again may have new memories behind the last one.
+    let last: Buffer | undefined;
+    let ownerId: string | undefined;
+    const isDue = (memory: t.Memory) =>
+      last
+        ? placeOf(memory).compare(last) === (selection.order === "key" ? 1 : -1)
+        : !marks(memory).some((mark) => yielded.has(mark));
     for (;;) {
       // A first page that lapsed half way could not be read again without newer memories, so it holds just one.
       const limit = selection.cursor ? pageSize : 1;
       const page = await this.list<V>({ ...selection, limit }, options);
+      if (page.ownerId !== (ownerId ??= page.ownerId))
+        throw new ConflictError("a re-key has given the name to another owner since the first page; start again");
       const ahead = page.memories.filter(isDue).reverse();
       while (ahead.length > 0 && !page.validity.lapsed) {
         const memory = ahead.pop()!;
-        for (const mark of marks(memory)) yielded.add(mark);
+        if (selection.order) last = placeOf(memory);
+        else for (const mark of marks(memory)) yielded.add(mark);
         yield memory;
       }
       if (ahead.length > 0) options = { signal: options?.signal, validForMs: MAX_VALIDITY_MS };

@@ -1,11 +1,11 @@
 // Pages beside renewals, writes, policies and re-keys.
 
-import { dev, keys, newOwner } from "./harness.js";
+import { dev, keys, newOwner, proxy } from "./harness.js";
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
-import { Lethe, NameRetiredError } from "@lanternway/lethe";
+import { ConflictError, Lethe, NameRetiredError } from "@lanternway/lethe";
 import { LetheStore } from "@lanternway/lethe/langgraph";
 
 const { endpoint } = await dev(after);
@@ -150,4 +150,33 @@ test("all shows what is newer than an imported head", async () => {
   const walked = [];
   for await (const { key } of lethe.all({ owner, pageSize: 10 })) walked.push(key);
   assert.deepEqual(walked.sort(), [...KEYS, "old"]);
+});
+
+for (const order of ["key", "-key"]) {
+  test(`all by ${order} never goes backwards`, async () => {
+    const [owner, all, seen] = [newOwner(), ["10", "20", "30", "40", "50"], []];
+    const save = (key) => lethe.put({ owner, namespace: [], key, value: 1, ttlSeconds: 60 });
+    for (const key of order === "key" ? all : all.reverse()) await save(key);
+    for await (const { key } of lethe.all({ owner, order })) {
+      if (seen.push(key) !== 4) continue;
+      await save(order === "key" ? "35" : "25");
+      await lethe.eraseKey({ owner, namespace: [], key: "30" }); // which outwaits the page
+      await save("30");
+    }
+    assert.deepEqual(seen, all);
+  });
+}
+
+test("all does not go on with another owner", async (t) => {
+  const ofAnother = async (forward) => {
+    const [status, headers, body] = await forward();
+    return [status, headers, body.replace(JSON.parse(body).owner_id, "0".repeat(32))];
+  };
+  const faults = [];
+  const walk = new Lethe({ endpoint: (await proxy(t, endpoint, faults)).url, version: 2 }).all({
+    owner: await filled([]),
+  });
+  await walk.next();
+  faults.push(...Array(9).fill(ofAnother));
+  await assert.rejects(walk.next(), ConflictError);
 });

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 from . import _decoding, _erases
 from ._clock import MAX_VALIDITY, Validity
 from ._decoding import Answer, answer
-from ._errors import LetheError, OutcomeUnknownError, error_for
+from ._errors import ConflictError, LetheError, OutcomeUnknownError, error_for
 from ._messages import QuickRead
 from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
 from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
@@ -369,15 +369,21 @@ class Walk:
         # but a re-key keeps its revision, and a write its identity.
         self._revisions: set[int] = set()
         self._identities: set[object] = set()
+        # In an order by key, a page that is read again may have new memories behind this one.
+        self._last: tuple[str, tuple[str, ...]] | None = None
         self._valid_for: float | None = None
 
     def take(self) -> Memory | None:
         """Gives the next memory, or None if that takes a call of fill."""
         if not self._ahead or self._page is None or self._page.validity.lapsed:
             return None
-        self._revisions |= _revisions(self._ahead[0])
-        self._identities.add(_identity(self._ahead[0]))
-        return self._ahead.popleft()
+        memory = self._ahead.popleft()
+        if self._op.order:
+            self._last = memory.key, memory.namespace
+        else:
+            self._revisions |= _revisions(memory)
+            self._identities.add(_identity(memory))
+        return memory
 
     def fill(self) -> Plan[bool]:
         """Reads the next page, or the same again if it has lapsed. It is false at the end."""
@@ -389,11 +395,16 @@ class Walk:
             self._op = replace(self._op, cursor=self._page.cursor)
         # A first page that lapsed half way could not be read again without newer memories, so it holds just one.
         op = replace(self._op, limit=1) if self._op.cursor is None else self._op
-        self._page = page = yield from single(self._session, self._owner, op, valid_for=self._valid_for)
-        self._ahead = deque(filter(self._is_due, page))
+        page = yield from single(self._session, self._owner, op, valid_for=self._valid_for)
+        if self._page is not None and page.owner_id != self._page.owner_id:
+            raise ConflictError("a re-key has given the name to another owner since the first page; start again")
+        self._page, self._ahead = page, deque(filter(self._is_due, page))
         return True
 
     def _is_due(self, memory: Memory) -> bool:
+        if self._last:  # code points sort as their UTF-8 does
+            place = memory.key, memory.namespace
+            return place > self._last if self._op.order == "key" else place < self._last
         return self._revisions.isdisjoint(_revisions(memory)) and _identity(memory) not in self._identities
 
 
