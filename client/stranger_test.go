@@ -17,16 +17,17 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
-// A client asks its nodes in a random order. On a starved machine some may seem silent, so the starts in a row may take another round.
-func alwaysMeets(t *testing.T, cluster string, starts int, nodes []string) error {
+// alwaysRefuses is for addresses of two clusters. On a starved machine some may seem silent, so the starts in a row may take another round.
+func alwaysRefuses(t *testing.T, starts int, nodes []string) error {
 	t.Helper()
 	for range starts {
 		c, err := client.Dial(devtest.Context(t), client.Options{Nodes: nodes})
-		if err != nil {
-			return err
+		if err == nil {
+			_ = c.Close()
+			return fmt.Errorf("given %v, the client took cluster %s", nodes, c.ClusterID())
 		}
-		if _ = c.Close(); c.ClusterID() != cluster {
-			return fmt.Errorf("given %v, the client took the other cluster", nodes)
+		if !errors.Is(err, client.ErrInvalidRequest) || !strings.Contains(err.Error(), "--cluster") {
+			return err
 		}
 	}
 	return nil
@@ -34,25 +35,18 @@ func alwaysMeets(t *testing.T, cluster string, starts int, nodes []string) error
 
 func TestAClientTakesNoStrangerAmongItsNodesForItsCluster(t *testing.T) {
 	t.Parallel()
-	own, other := devtest.Start(t, dev.Config{Shards: 1}), devtest.Start(t, dev.Config{Nodes: 1, Shards: 1})
-	want := devtest.Dial(t, own, client.Options{}).ClusterID()
-	mostlyOwn, tied := append(other.Addresses(), own.Addresses()[1:]...), append(other.Addresses(), own.Addresses()[0])
-	devtest.Eventually(t, func() error { return alwaysMeets(t, want, 40, mostlyOwn) })
-	devtest.Eventually(t, func() error {
-		if err := alwaysMeets(t, want, 1, tied); !errors.Is(err, client.ErrInvalidRequest) {
-			return fmt.Errorf("with one node of each, the client was not refused: %w", err)
-		}
-		return nil
-	})
+	own, other := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), devtest.Start(t, dev.Config{Shards: 1})
+	mostlyOther, tied := append(own.Addresses(), other.Addresses()[1:]...), append(own.Addresses(), other.Addresses()[0])
+	devtest.Eventually(t, func() error { return errors.Join(alwaysRefuses(t, 40, mostlyOther), alwaysRefuses(t, 1, tied)) })
 
-	own.Nodes[1].Kill()
-	devtest.Eventually(t, func() error { return alwaysMeets(t, want, 12, mostlyOwn) })
+	other.Nodes[1].Kill()
+	devtest.Eventually(t, func() error { return alwaysRefuses(t, 12, mostlyOther) })
 }
 
 func TestAClientTakesNoStrangerThatListsAllItsNodes(t *testing.T) {
 	t.Parallel()
 	own, other := devtest.Start(t, dev.Config{Shards: 1}), devtest.Start(t, dev.Config{Shards: 1})
-	want, stranger := devtest.Dial(t, own, client.Options{}).ClusterID(), devtest.Dial(t, other, client.Options{})
+	stranger := devtest.Dial(t, other, client.Options{})
 	reused := own.Addresses()[1:]
 	for i, address := range reused {
 		if _, err := stranger.JoinNode(devtest.Context(t), client.Member{Address: address, Ticket: uint64(i + 1)}); err != nil {
@@ -63,7 +57,7 @@ func TestAClientTakesNoStrangerThatListsAllItsNodes(t *testing.T) {
 		if err := stranger.Ping(devtest.Context(t)); err != nil || len(stranger.Members()) != 5 {
 			return fmt.Errorf("the stranger lists %v: %w", stranger.Members(), err)
 		}
-		return alwaysMeets(t, want, 60, append(reused, other.Addresses()[0]))
+		return alwaysRefuses(t, 60, append(reused, other.Addresses()[0]))
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 
 // Addresses get reused, so without TLS the node that answers may be a stranger's. A client therefore
 // takes the cluster that it was told of, or else one that answers at, or lists, over half of its addresses.
+// If two clusters answer it takes neither, since the stranger may as well be the one with more.
 
 // strangerPatience is how long the addresses have to answer for themselves, before a cluster's list speaks for them.
 const strangerPatience = 500 * time.Millisecond
@@ -48,7 +49,7 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 	}
 	var found *Client
 	awaited, patience := len(v.Nodes), time.After(strangerPatience)
-	for found == nil && awaited > 0 {
+	for found == nil && awaited > 0 && !v.contested() {
 		select {
 		case a := <-answers:
 			awaited--
@@ -59,7 +60,7 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 			v.patient = false
 		}
 		v.patient = v.patient && awaited > 0
-		if found = v.choice(); found == nil && !v.patient && len(v.answers) < len(v.Nodes) {
+		if found = v.choice(); found == nil && !v.patient && !v.contested() && len(v.answers) < len(v.Nodes) {
 			v.lookUp(ctx)
 			found = v.choice()
 		}
@@ -81,20 +82,23 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 	return found, nil
 }
 
-// choice returns nil unless exactly one cluster qualifies.
-func (v *canvass) choice() (chosen *Client) {
-	seen := map[string]bool{}
+// choice returns nil unless a cluster qualifies.
+func (v *canvass) choice() *Client {
 	for _, c := range v.answers {
-		id := c.ClusterID()
-		if seen[id] || id != v.Cluster && (v.Cluster != "" || len(v.addressesOf(c)) <= len(v.Nodes)/2) {
-			continue
+		if c.ClusterID() == v.Cluster || v.Cluster == "" && !v.patient && !v.contested() && len(v.addressesOf(c)) > len(v.Nodes)/2 {
+			return c
 		}
-		if chosen != nil {
-			return nil
-		}
-		chosen, seen[id] = c, true
 	}
-	return chosen
+	return nil
+}
+
+// contested reports whether two clusters have answered, and nothing says which is meant.
+func (v *canvass) contested() bool {
+	ids := map[string]bool{}
+	for _, c := range v.answers {
+		ids[c.ClusterID()] = true
+	}
+	return v.Cluster == "" && len(ids) > 1
 }
 
 func (v *canvass) addressesOf(c *Client) []string {
@@ -149,6 +153,10 @@ func (v *canvass) failure() error {
 	}
 	if v.Cluster != "" {
 		return memory.Errorf(code, "each node that answers belongs to another cluster than %s: %v; correct the addresses, or the cluster's id", v.Cluster, found)
+	}
+	if v.contested() {
+		return memory.Errorf(ErrInvalidRequest, "the addresses %v belong to several clusters: %v. "+
+			"List only present members, or give your cluster's id in --cluster or Options.Cluster", v.Nodes, found)
 	}
 	return memory.Errorf(code, "no one cluster has over half of the addresses %v; found %v. "+
 		"List only present members, or give your cluster's id in --cluster or Options.Cluster", v.Nodes, found)
