@@ -26,6 +26,7 @@ type doorman struct {
 	askedAt  atomic.Int64 // on host.Elapsed; zero before the first time
 	nodes    atomic.Int64 // in the cluster
 	heard    atomic.Bool  // until then, no keys does not mean that the cluster has none
+	cutOff   atomic.Bool  // the last fetch has failed, so a key that the copy lacks may be new
 }
 
 // How old the keys may be for a caller that they admit, and for one that they do not.
@@ -35,6 +36,8 @@ const (
 )
 
 var errKeysUnknown = memory.Errorf(memory.Unavailable, "no storage node has told this gateway the cluster's keys yet; try again")
+
+var errKeysOld = memory.Errorf(memory.Unavailable, "this gateway does not know the key, and reaches no storage node to ask whether it is new; try again, or another gateway")
 
 func keyOf(r *http.Request) string {
 	return keyIn(r.Header.Get("Authorization"), r.Header.Get("X-Api-Key"))
@@ -73,6 +76,9 @@ func (g *gateway) identify(r *http.Request) (access.Caller, *client.Client, erro
 	if !heard {
 		return access.Caller{}, nil, errKeysUnknown
 	}
+	if refusal != nil && credential != (wire.Credential{}) && d.cutOff.Load() {
+		return caller, nil, errKeysOld
+	}
 	if refusal != nil {
 		return caller, nil, refusal
 	}
@@ -92,7 +98,8 @@ func (d *doorman) fetch(cluster *client.Client, before time.Duration) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	if keys, err := cluster.KeyDigests(ctx, d.ring.Load().Revision); err == nil { // without a node, nothing can be served anyway
+	keys, err := cluster.KeyDigests(ctx, d.ring.Load().Revision)
+	if d.cutOff.Store(err != nil); err == nil { // without a node, nothing can be served anyway
 		d.ring.Store(d.ring.Load().With(keys))
 		d.nodes.Store(int64(len(cluster.Members())))
 		d.heard.Store(true)

@@ -164,3 +164,22 @@ func TestKeysAtEveryDoor(t *testing.T) {
 		t.Errorf("a key's secret is in %v, or its id is nowhere", in)
 	}
 }
+
+func TestAGatewayThatReachesNoNodeCallsNoKeyWrong(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1})
+	direct, c := devtest.Dial(t, cluster, client.Options{}), serve(t, Options{Nodes: cluster.Addresses()})
+	root, _, err := direct.CreateKey(devtest.Context(t), client.KeySpec{Name: "root", Roles: []client.Role{client.AdminRole}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.ok(api.PathFloorGet, `{"fleet": "app"}`, "Authorization: Bearer "+root)
+	newer, _, err := direct.WithKey(root).CreateKey(devtest.Context(t), client.KeySpec{Name: "new", Roles: []client.Role{client.ReadRole}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster.Nodes[0].Kill()
+	time.Sleep(refusalsLastFor)
+	c.refused(http.StatusServiceUnavailable, memory.Unavailable, api.PathList, `{"owner": "ana"}`, "Authorization: Bearer "+newer)
+	c.refused(http.StatusUnauthorized, memory.Unauthenticated, api.PathList, `{"owner": "ana"}`)
+}
