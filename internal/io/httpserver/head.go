@@ -67,11 +67,22 @@ func (h *headReader) read() (*http.Request, error) {
 			return nil, errNoRoomForHead
 		}
 	}
+	coded, sized := hasField(head, "Transfer-Encoding:"), hasField(head, "Content-Length:")
 	r, err := http.ReadRequest(h.in)
-	if err != nil {
+	// The parser drops one of the two. A proxy that goes by the other could pass a body off as a request.
+	if err != nil || coded && (sized || r.ProtoMinor == 0) {
 		return nil, badHead(http.StatusBadRequest)
 	}
 	return r, check(r)
+}
+
+func hasField(head []byte, start string) bool {
+	for line := range bytes.Lines(head) {
+		if len(line) >= len(start) && bytes.EqualFold(line[:len(start)], []byte(start)) {
+			return true
+		}
+	}
+	return false
 }
 
 // gather waits until the buffer holds an empty line, beyond which the parser never reads.

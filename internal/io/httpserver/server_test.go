@@ -103,7 +103,7 @@ func TestRequestsAreFramedAndAnsweredAsByTheStandardServer(t *testing.T) {
 		post("/", "", inner), post("/unread", "", inner), post("/", "content-length: 2\r\n", "{}"), post("/", "X: y\n", inner), post("/", "", strings.Repeat("\r\n", 50_000)),
 		post("/", "X: "+strings.Repeat("y", 4050)+"\r\n", inner), post("/", "X: "+strings.Repeat("y", 60_000)+"\r\n", inner), post("/", strings.Repeat("X: y\r\n", 500), ""),
 		"POST / HTTP/1.1\r\nHost: h\r\nX: y\r\n Content-Length: 5\r\n\r\n",
-		fmt.Sprintf("%s\r\n%x\r\n%s\r\n0\r\n\r\n", chunked, len(inner), inner), chunked + "Content-Length: 1\r\n\r\n2\r\nab\r\n0\r\nX: trailer\r\n\r\n",
+		fmt.Sprintf("%s\r\n%x\r\n%s\r\n0\r\n\r\n", chunked, len(inner), inner), chunked + "\r\n2\r\nab\r\n0\r\nX: trailer\r\n\r\n",
 	}
 	last := []string{
 		"GET / HTTP/1.0\r\n\r\n", "GET /pieces HTTP/1.0\r\nConnection: keep-alive\r\n\r\n", post("/", "Connection: close\r\n", "{}"),
@@ -134,6 +134,18 @@ func TestRequestsAreFramedAndAnsweredAsByTheStandardServer(t *testing.T) {
 		}
 		if got, want := replies(address), replies(standard.Listener.Addr().String()); !slices.Equal(got, want) || slices.Index(got, "") != 5 {
 			t.Fatalf("%.90q\ngets %.40q,\nwant %.40q", requests, got, want)
+		}
+	}
+}
+
+// The standard server takes these, against RFC 9112, 6.1.
+func TestARequestThatCanBeFramedInTwoWaysIsRefused(t *testing.T) {
+	for _, head := range []string{
+		"POST / HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n",
+		"POST / HTTP/1.1\r\nHost: h\r\ntransfer-encoding: chunked\r\nContent-Length: 1\r\n\r\n",
+	} {
+		if _, err := newHeadReader(strings.NewReader(head), ration.NewRoom(2*maxHeadBytes), nil).read(); !errors.Is(err, badHead(http.StatusBadRequest)) {
+			t.Errorf("%q gets %v", head, err)
 		}
 	}
 }
