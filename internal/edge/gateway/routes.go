@@ -93,7 +93,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	err := g.guard.check(r)
 	switch {
 	case err != nil:
-	case !known:
+	case !known: // the Python and TypeScript clients know these words
 		err = memory.Errorf(memory.NotFound, "there is no such path; GET /openapi.json lists them all")
 	case route.handler(r.Method) == nil:
 		methods := slices.Sorted(maps.Keys(route))

@@ -4,6 +4,8 @@ import json
 import os
 import signal
 import socket
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -283,3 +285,48 @@ def test_a_read_renews_what_has_come_into_its_page_since_a_lost_reply(connect, p
     (memory,) = connect(proxy.url).list(owner, limit=1, refresh_ttl=True)
     assert memory.key == "old"
     assert memory.expires_at > written.expires_at
+
+
+def test_a_clock_that_is_put_right_lets_no_write_apply_late(proxy, owner, monkeypatch):
+    now = time.time
+    with Lethe(proxy.url) as lethe:
+        monkeypatch.setattr(time, "time", lambda: now() - 300)
+        lethe.put(owner, [], "k", 1, ttl=60)
+        monkeypatch.undo()
+        lethe.put(owner, [], "k", 2, ttl=60)
+    assert datetime.fromisoformat(proxy.seen[-1][0]["Lethe-Not-After"]).timestamp() < time.time() + 16
+
+
+def test_a_wrong_path_says_nothing_of_a_write_in_doubt(proxy, owner):
+    proxy.faults = [lose]
+    with Lethe([proxy.url, proxy.url + "/v1"]) as lethe:
+        assert lethe.put(owner, [], "k", 1, ttl=60).revision == 1
+    proxy.faults = [lose, lambda forward: forward(), refuse(409, "below_floor")]
+    with Lethe([proxy.url, proxy.url + "/v1"]) as lethe, pytest.raises(OutcomeUnknownError):
+        lethe.put(owner, [], "k", 2, ttl=60)
+
+
+def test_a_proxys_408_is_tried_again(proxy, owner):
+    proxy.faults = [lambda _: (408, {}, b"")]
+    with Lethe(proxy.url) as lethe:
+        assert lethe.put(owner, [], "k", 1, ttl=60).revision == 1
+
+
+def test_a_keys_rate_sends_no_call_to_another_gateway(proxy, owner):
+    proxy.faults = [lambda _: (429, {}, b'{"error": {"code": "overloaded", "message": "no", "scope": "rate"}}')]
+    with Lethe([proxy.url, proxy.url + "/other"]) as lethe:
+        lethe.put(owner, [], "k", 1, ttl=60)
+    assert len(proxy.seen) == 2
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has that clock")
+def test_a_build_without_the_name_of_the_boot_clock_can_import():
+    program = "import time; vars(time).pop('CLOCK_BOOTTIME', None); import lethe._clock as c; c.elapsed()"
+    subprocess.run([sys.executable, "-c", program], check=True)
+
+
+@pytest.mark.xfail(strict=True, reason="a refusal cannot speak for a copy that a proxy has sent before")
+def test_a_write_that_a_proxy_repeats_is_not_said_to_have_failed(proxy, owner):
+    proxy.faults = [lambda forward: (forward(), refuse(409, "below_floor")(forward))[1]]
+    with Lethe(proxy.url) as lethe, contextlib.suppress(OutcomeUnknownError):
+        lethe.put(owner, [], "k", 1, ttl=60)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import threading
+from unittest import mock
 
 import pytest
 import uvloop
@@ -116,3 +117,32 @@ def test_only_the_endpoint_gets_a_request(connect, proxy, endpoint, owner, monke
 def test_an_endpoint_may_have_any_host_and_a_path(url, server, head):
     assert route(url)[0] == server
     assert route(url)[1].startswith(head)
+
+
+def test_a_failed_connection_takes_the_idle_ones_with_it():
+    pool, url = BlockingPool(None), "http://127.0.0.1:1/"
+    dead = mock.Mock(reusable=False, **{"has_input.return_value": False, "exchange.side_effect": ConnectionResetError})
+    idle = pool._idle[route(url)[0]]
+    idle.extend([dead] * 9)
+    assert isinstance(pool.send(Request(url, {}, b"", 1)), NoReply)
+    assert not idle
+
+
+def test_a_silent_address_leaves_time_for_the_next(monkeypatch):
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: [(0, 0, 0, "", (f"127.0.0.{i}", 1)) for i in (1, 2)])
+    monkeypatch.setattr(socket, "create_connection", connect := mock.Mock(side_effect=TimeoutError))
+    BlockingPool(None).send(Request("http://gateway:1/", {}, b"", 10))
+    first, second = (each.args for each in connect.call_args_list)
+    assert (first[0][0], second[0][0]) == ("127.0.0.1", "127.0.0.2")
+    assert first[1] <= 5
+
+
+def test_a_loop_with_its_own_tasks_races_no_addresses():
+    async def options():
+        loop = asyncio.get_running_loop()
+        loop.set_task_factory(lambda loop, work, **more: asyncio.Task(work, loop=loop, **more))
+        with mock.patch.object(loop, "create_connection", side_effect=ConnectionRefusedError) as connect:
+            await AsyncPool(None).send(Request("http://127.0.0.1:1/", {}, b"", 1))
+        return connect.call_args.kwargs
+
+    assert "happy_eyeballs_delay" not in asyncio.run(options())

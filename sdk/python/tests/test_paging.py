@@ -161,6 +161,8 @@ def test_all_does_not_go_on_with_another_owner(lethe, proxy, owner):
         return status, headers, body.replace(json.loads(body)["owner_id"].encode(), b"0" * 32)
 
     lethe.batch(owner, [Put([], key, 1, ttl=60) for key in "ab"])
-    with Lethe(proxy.url) as client, pytest.raises(ConflictError):
-        for _ in client.all(owner):
-            proxy.faults = [of_another] * 9
+    with Lethe(proxy.url) as client:
+        next(walk := client.all(owner))
+        proxy.faults = [of_another] * 9
+        with pytest.raises(ConflictError):
+            next(walk)

@@ -29,3 +29,19 @@ export class Validity {
     return this.#sent.ms >= this.#ms;
   }
 }
+
+/** Carries the gateways' time forward on the monotonic clock, since this machine's wall clock may be set at any moment. */
+export class ClusterClock {
+  #origin: number | undefined;
+
+  /** Their time when performance.now() was zero. Until one has answered, the wall clock must do. */
+  get origin(): number {
+    return this.#origin ?? Date.now() - performance.now();
+  }
+
+  /** Moves only as far as a reply's date, which is cut to seconds, proves it wrong. So a slow reply does no harm. */
+  observe(date: string | undefined, sent: Stopwatch): void {
+    const least = Date.parse(date ?? "") - performance.now();
+    if (!Number.isNaN(least)) this.#origin = Math.min(Math.max(this.origin, least), least + sent.ms + 1000);
+  }
+}

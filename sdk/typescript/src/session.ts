@@ -8,9 +8,10 @@ import { basename, join } from "node:path";
 import { performance } from "node:perf_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Budget } from "./budget.js";
-import { MAX_VALIDITY_MS, Stopwatch, Validity } from "./clock.js";
+import { ClusterClock, MAX_VALIDITY_MS, Stopwatch, Validity } from "./clock.js";
 import * as errors from "./errors.js";
 import { Gateway, type Headers, type NoReply, type Reply } from "./http.js";
+import { parse, stringify } from "./json.js";
 import { Leaders } from "./leaders.js";
 import { type QuickRead, Together } from "./together.js";
 import { Turns } from "./turns.js";
@@ -82,8 +83,8 @@ export class Session {
   readonly #turns = new Turns(CALLS_AT_ONCE);
   readonly #budget = new Budget();
   readonly #arrivals: number[] = []; // of the newest calls
+  readonly #clock = new ClusterClock();
   #current = 0; // of the gateways
-  #skewMs = 0; // how far their clocks are ahead of ours
 
   constructor(options: ClientOptions) {
     const endpoint = options.endpoint ?? (process.env.LETHE_ENDPOINT || "http://127.0.0.1:7400");
@@ -133,7 +134,7 @@ export class Session {
     const patience = this.#gateways.length === 1 ? allowed : allowed / 3;
     const began = new Stopwatch();
     let deadline = allowed;
-    let skew = this.#skewMs;
+    let origin = this.#clock.origin;
     let inDoubt = false;
     let failures = 0;
     let lapses = 0;
@@ -156,6 +157,7 @@ export class Session {
       headers["lethe-timeout-ms"] = String(Math.ceil(timeout));
       const share = first && quick && (await this.#together.join(gateway, quick, headers, timeout, signal));
       const reply = share || (await gateway.post(call.path, headers, call.data, timeout - sent.ms, signal));
+      if ("status" in reply) this.#clock.observe(reply.headers["lethe-date"], sent); // Date may be a proxy's
       const refused = "status" in reply && reply.status === 429;
       if (counted && !refused) this.#budget.served(parties, performance.now());
       counted = refused && !erases && !inDoubt;
@@ -183,8 +185,8 @@ export class Session {
       const { error, unsure, fault } = outcome;
       inDoubt ||= unsure && writes;
       // If our clock is wrong, the not-after time may be all that was refused.
-      const skewed = writes && !inDoubt && Math.abs(this.#learnSkew(reply) - skew) > CLOCK_SLACK_MS;
-      if (skewed) [skew, headers["lethe-not-after"]] = [this.#skewMs, this.#notAfter(deadline - began.ms)];
+      const skewed = writes && !inDoubt && Math.abs(this.#clock.origin - origin) > CLOCK_SLACK_MS;
+      if (skewed) [origin, headers["lethe-not-after"]] = [this.#clock.origin, this.#notAfter(deadline - began.ms)];
       // The first retry is at once: most often an idle connection had been closed.
       let rest = failures++ || refused ? Math.min(25 * 2 ** (failures - 1), 1000) * (1 - Math.random() / 2) : 0;
       const { scope, retryAfterMs = 0 } = refused ? adviceIn(reply) : {};
@@ -199,12 +201,14 @@ export class Session {
         if (fault !== "request") {
           // Any other refusal would only come by a longer way.
           if (!refused || scope === "server") this.#leaders.failed(current, sent.ms);
-          if (current === this.#current) this.#current = this.#nextGateway(current + 1, ruledOut);
+          const alikeEverywhere = scope !== undefined && scope !== "server";
+          if (current === this.#current && !alikeEverywhere) this.#current = this.#nextGateway(current + 1, ruledOut);
         }
         if (began.ms + rest >= deadline) throw final(error, inDoubt);
         await sleep(rest, undefined, { signal }).catch(() => {});
       }
-      if (signal?.aborted) throw final(signal.reason as Error, inDoubt);
+      // The reason may be any error, even the cluster's word on another write.
+      if (signal?.aborted) throw inDoubt ? unknownAfter(signal.reason as Error) : (signal.reason as Error);
     }
   }
 
@@ -223,14 +227,7 @@ export class Session {
 
   /** Keeps an attempt that is stuck on its way from applying long after its call has given up. */
   #notAfter(ms: number): string {
-    return new Date(Date.now() + this.#skewMs + ms + 2 * CLOCK_SLACK_MS).toISOString();
-  }
-
-  /** The Date header may be a proxy's. */
-  #learnSkew(reply: Reply | NoReply): number {
-    const theirs = "status" in reply ? Date.parse(String(reply.headers["lethe-date"])) : NaN;
-    if (!Number.isNaN(theirs)) this.#skewMs = theirs - Date.now();
-    return this.#skewMs;
+    return new Date(this.#clock.origin + performance.now() + ms + 2 * CLOCK_SLACK_MS).toISOString();
   }
 }
 
@@ -255,7 +252,7 @@ function accept<T>(
 ): { result: T; validity: Validity; route?: string } | Failure {
   try {
     const validity = new Validity(sent, kind.reads ? granted(reply) : Infinity);
-    const result = decode(reply.parsed ?? (JSON.parse(reply.body) as Json), validity, body);
+    const result = decode(reply.parsed ?? (parse(reply.body) as Json), validity, body);
     return { result, validity, route: reply.headers["lethe-route"] };
   } catch (cause) {
     const how =
@@ -273,11 +270,12 @@ function judge(reply: Reply | NoReply, gateway: Gateway): Failure {
   }
   const error = refusalIn(reply.body);
   if (error instanceof errors.OverloadedError) Object.assign(error, adviceIn(reply));
+  if (error && isWrongPath(error)) return { error, unsure: false, fault: "gateway" };
   // A code that is unknown here may be a proxy's.
   if (error && BY_CODE.has(error.code))
     return { error, unsure: error.code === "outcome_unknown", fault: FAULTS.get(error.code) ?? "request" };
   const { status } = reply;
-  const fault = status >= 500 || status === 429 ? "passing" : "gateway";
+  const fault = status >= 500 || status === 408 || status === 429 ? "passing" : "gateway";
   return { error: error ?? foreign(gateway, `HTTP ${status}`), unsure: status >= 500, fault };
 }
 
@@ -315,8 +313,15 @@ function foreign(gateway: Gateway, how: string, cause?: unknown): Error {
 
 /** A refusal of a later attempt says nothing of an earlier one whose answer was lost. */
 function final(cause: Error, inDoubt: boolean): Error {
-  if (!inDoubt || cause instanceof OutcomeUnknownError || (cause instanceof LetheError && SETTLED.has(cause.code)))
-    return cause;
+  const settled = cause instanceof LetheError && SETTLED.has(cause.code) && !isWrongPath(cause);
+  return !inDoubt || settled || cause instanceof OutcomeUnknownError ? cause : unknownAfter(cause);
+}
+
+/** Every release of the gateway says so, under the code that also means that a memory is missing. */
+const isWrongPath = ({ code, message }: errors.LetheError) =>
+  code === "not_found" && message.startsWith("there is no such path");
+
+function unknownAfter(cause: Error): Error {
   return new OutcomeUnknownError(`the write may have been applied; its last attempt ended with ${String(cause)}`, {
     cause,
   });
@@ -325,7 +330,7 @@ function final(cause: Error, inDoubt: boolean): Error {
 function serialize(body: Json): string {
   let data;
   try {
-    data = JSON.stringify(body);
+    data = stringify(body);
   } catch (cause) {
     throw new InvalidRequestError(`the request cannot be written as JSON: ${(cause as Error).message}`, { cause });
   }

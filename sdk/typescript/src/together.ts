@@ -2,7 +2,9 @@
 // This lies below the retries. Each call gets what it would have got alone, and judges that for itself.
 
 import { nextTick } from "node:process";
+import { setImmediate } from "node:timers";
 import type { Gateway, Headers, NoReply, Reply } from "./http.js";
+import { parse } from "./json.js";
 import type { Json } from "./wire.js";
 
 /** Of the usual size, these fit the 128 KiB that a gateway lets a read return without taking room and reading again. */
@@ -83,7 +85,8 @@ export class Together {
     } catch {
       // Alone, each finds out what is wrong.
     }
-    settles.forEach((settle, i) => settle(shares[i]));
+    // A caller's code must follow its own check of the validity at once, and not after the code of the others.
+    settles.forEach((settle, i) => (shares[i] ? setImmediate(settle, shares[i]) : settle(undefined)));
   }
 }
 
@@ -97,7 +100,7 @@ function shareOut(outcome: Reply | NoReply, reads: QuickRead[]): Share[] {
   const count = reads.length;
   if ("cause" in outcome || outcome.status === 429 || outcome.status >= 500) return Array<Share>(count).fill(outcome);
   const { status, headers, body } = outcome;
-  const results = status === 200 ? (JSON.parse(body) as { results: Json[] }).results : [];
+  const results = status === 200 ? (parse(body) as { results: Json[] }).results : [];
   if (results.length !== count) return [];
   return results.map((parsed, i) => (isCrowdedOut(parsed, reads[i]!) ? undefined : { status, headers, body, parsed }));
 }

@@ -57,7 +57,7 @@ export type Touch = Name & Lifetime & Conditions;
 export type Check = Name & Pick<Conditions, "ifRevision">;
 
 export type Put = Touch & {
-  /** Anything that JSON.stringify takes. */
+  /** Anything that JSON.stringify takes, and bigints. */
   value: unknown;
   /** The namespace, or its first labels. Memories with the same one share a lifetime: each put gives them all its own. */
   expiresWith?: Namespace;

@@ -1,5 +1,6 @@
 // Between this package's objects and the HTTP API's JSON.
 
+import { parse, stringify } from "./json.js";
 import type { Validity } from "./clock.js";
 import { InvalidRequestError } from "./errors.js";
 import type {
@@ -51,7 +52,7 @@ function snakeCase(name: string): string {
 const isText = (label: unknown) => typeof label === "string";
 
 const asSent = (part: unknown): unknown =>
-  Array.isArray(part) && part.every(isText) ? [...part] : JSON.parse(JSON.stringify(part));
+  Array.isArray(part) && part.every(isText) ? [...part] : parse(stringify(part));
 
 /** Packs an embedding's numbers, which is many times quicker than printing them. */
 function pack(embedding: unknown): unknown {

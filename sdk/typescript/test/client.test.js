@@ -107,12 +107,14 @@ test("erases", async () => {
 });
 
 test("bad input", async () => {
+  const circular = [];
+  circular.push(circular);
   for (const [change, message, code = "invalid_request"] of [
     [{ namespace: "prefs" }, /namespace/],
     [{ ifEpoc: 1 }, /if_epoc/],
     [{ ifEpoch: NaN }, /ifEpoch/],
     [{ value: undefined }, /value/],
-    [{ value: 1n }, /JSON/],
+    [{ value: circular }, /JSON/],
     [{ key: "\ud800" }, /surrogate/],
     [{ embedding: [1, null] }, /embedding/],
     [{ value: "x".repeat(2 << 20) }, /value/, "too_large"],
@@ -165,4 +167,17 @@ test("a derived memory goes with its source", async () => {
   assert.equal((await lethe.get(fact)).memory, null);
   assert.equal((await lethe.receipt(receipt)).derivedErased, 1);
   await assert.rejects(derive(), exported.NotFoundError);
+});
+
+test("no integer is rounded on its way in or out", async () => {
+  const name = { owner: newOwner(), namespace: [], key: "k" };
+  const value = {
+    id: 1234567890123456789n,
+    all: [-9007199254740993n, 2 ** 60, 0.1 + 0.2],
+    text: '" 1234567890123456789',
+  };
+  await lethe.put({ ...name, value, ttlSeconds: 60 });
+  const joined = await Promise.all([lethe.get(name), lethe.get(name)]);
+  for (const { memory } of [await lethe.get(name), ...joined]) assert.deepEqual(memory.value, value);
+  assert.equal((await lethe.list({ owner: name.owner, filter: { id: value.id } })).memories.length, 1);
 });

@@ -236,3 +236,38 @@ test("a read renews what has come into its page since a lost reply", async (t) =
   const [memory] = (await new Lethe(url).list({ owner, limit: 1, refreshTtl: true })).memories;
   assert.ok(memory.key === "old" && memory.expiresAt > written.expiresAt);
 });
+
+test("a clock that is put right lets no write apply late", async (t) => {
+  const { url, seen } = await proxy(t, endpoint);
+  const [client, now] = [new Lethe(url), Date.now];
+  const behind = t.mock.method(Date, "now", () => now() - 300_000);
+  await save(client, newOwner());
+  behind.mock.restore();
+  await save(client, newOwner());
+  assert.ok(Date.parse(seen.at(-1).headers["lethe-not-after"]) < Date.now() + 16_000);
+});
+
+test("an abort's reason says nothing of a write in doubt", async (t) => {
+  const refusal = await lethe.touch({ owner: newOwner(), namespace: [], key: "k", ttlSeconds: 1 }).catch((e) => e);
+  for (const reason of [refusal, Object.assign(new OutcomeUnknownError("another's"), { results: [] })]) {
+    const controller = new AbortController();
+    const { url } = await proxy(t, endpoint, [(forward) => forward().then(() => controller.abort(reason))]);
+    const error = await save(new Lethe(url), newOwner(), "a", "k", { signal: controller.signal }).catch((e) => e);
+    assert.ok(error instanceof OutcomeUnknownError && error.cause === reason && !error.results);
+  }
+});
+
+test("a wrong path says nothing of a write in doubt", async (t) => {
+  const lose = (forward) => forward().then(() => {});
+  const through = async (faults) => new Lethe({ endpoint: [(await proxy(t, endpoint, faults)).url, endpoint + "/v1"] });
+  assert.equal((await save(await through([lose]), newOwner())).revision, 1);
+  await assert.rejects(save(await through([lose, refuse(409, "below_floor")]), newOwner()), OutcomeUnknownError);
+});
+
+test("neither a proxy's 408 nor a key's rate ends a call, and the rate sends none to another gateway", async (t) => {
+  await save(new Lethe((await proxy(t, endpoint, [() => [408, {}, ""]])).url), newOwner());
+  const atRate = () => [429, {}, JSON.stringify({ error: { code: "overloaded", message: "no", scope: "rate" } })];
+  const [first, second] = [await proxy(t, endpoint, [atRate]), await proxy(t, endpoint)];
+  await save(new Lethe({ endpoint: [first.url, second.url] }), newOwner());
+  assert.equal(second.seen.length, 0);
+});

@@ -1,6 +1,7 @@
 // Reads that begin together share a request, and nothing else.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
 import { Lethe } from "@lanternway/lethe";
 import { dev, devOfRelease4, keys, newOwner, proxy } from "./harness.js";
@@ -102,4 +103,11 @@ test("an aborted read leaves at once, and takes no other with it", async (t) => 
   const { told, sizes } = await behindProxy(t, [abortFirst]);
   const aborted = told("a", { signal: controller.signal });
   assert.deepEqual([await told("b"), await aborted, sizes()], ["b", "AbortError", [2]]);
+});
+
+test("each is checked after the work of those before it", async (t) => {
+  const { owner, get } = await behindProxy(t);
+  const erasing = get("a").then(() => execFileSync("lethe", ["erase", "--endpoint", endpoint, "-o", owner, "--all"]));
+  assert.equal((await get("b")).memory, null);
+  await erasing;
 });

@@ -122,6 +122,8 @@ class AsyncPool:
     async def _connect(self, server: Server, patience: float) -> _Connection:
         if server.secure:
             self._tls = self._tls or ssl.create_default_context()
+        # The race is beyond uvloop, and some releases of Python fail in it with eager tasks.
+        races = isinstance(self._loop, asyncio.BaseEventLoop) and self._loop.get_task_factory() is None
         async with asyncio.timeout(patience):
             transport, connection = await self._loop.create_connection(
                 lambda: _Connection(self._buffer),
@@ -129,7 +131,7 @@ class AsyncPool:
                 server.port,
                 ssl=self._tls if server.secure else None,
                 server_hostname=server.host.rstrip(".") if server.secure else None,
-                **(_RACE_ADDRESSES if isinstance(self._loop, asyncio.BaseEventLoop) else {}),  # uvloop cannot
+                **(_RACE_ADDRESSES if races else {}),
             )
         if transport.is_closing() or os.getpid() != self._pid:  # after a fork it is the parent's too
             transport.abort()

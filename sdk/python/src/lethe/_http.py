@@ -73,6 +73,15 @@ def _close_all(idle: dict[Server, deque[_Connection]]) -> None:
                 connections.pop().close()
 
 
+def _dial(server: Server, deadline: float) -> socket.socket:
+    """Shares the time among a name's addresses, since a silent one would use it all up."""
+    *others, last = [str(each[4][0]) for each in socket.getaddrinfo(server.host, server.port, type=socket.SOCK_STREAM)]
+    for address in others:
+        with contextlib.suppress(OSError):
+            return socket.create_connection((address, server.port), _left(deadline) / (len(others) + 1))
+    return socket.create_connection((last, server.port), _left(deadline))
+
+
 class BlockingPool:
     """The connections of one process."""
 
@@ -109,6 +118,7 @@ class BlockingPool:
         try:
             return connection.exchange(serialize(head + self._common_headers, request), deadline)
         except OSError as cause:
+            _close_all({server: idle})  # if its machine has restarted, each would cost a try
             return NoReply(cause, sent=True)
         finally:
             if connection.reusable and len(idle) < CONNECTIONS:
@@ -128,7 +138,7 @@ class BlockingPool:
 
     def _connect(self, server: Server, deadline: float) -> _Connection:
         with contextlib.ExitStack() as on_failure:
-            sock = on_failure.enter_context(socket.create_connection((server.host, server.port), _left(deadline)))
+            sock = on_failure.enter_context(_dial(server, deadline))
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if server.secure:
                 self._tls = self._tls or ssl.create_default_context()

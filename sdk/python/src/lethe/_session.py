@@ -12,12 +12,10 @@ import secrets
 import socket
 import ssl
 import sys
-import time
 from collections.abc import Callable, Generator, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
 from datetime import UTC, datetime
-from email.utils import parsedate_to_datetime
 from enum import Enum, auto
 from pathlib import Path
 from typing import Any, TypeVar
@@ -26,7 +24,7 @@ from urllib.parse import urlsplit
 from msgspec import Struct
 
 from ._budget import Budget
-from ._clock import MAX_VALIDITY, Validity, elapsed
+from ._clock import MAX_VALIDITY, ClusterClock, Validity, elapsed
 from ._errors import (
     InvalidRequestError,
     LetheError,
@@ -138,12 +136,12 @@ class Session:
         if api_key := api_key or os.environ.get("LETHE_API_KEY"):
             self._headers["Authorization"] = "Bearer " + _check_header("api_key", api_key.strip())
         self._current = 0  # of the endpoints
-        self._skew = 0.0  # how far the gateways' clocks are ahead of ours
+        self._clock = ClusterClock()
         self._budget = Budget()
         self._leaders = Leaders(len(self._endpoints))
 
     def _call(self, path: str, body: Json, decode: Callable[[bytes, Validity], T], options: Options) -> Plan[T]:
-        data, skew, headers = encode(body), self._skew, self._headers_for(options)
+        data, origin, headers = encode(body), self._clock.origin, self._headers_for(options)
         owner, kind = str(body.get("owner", "")), (options.writes, options.scans)
         allowed = self._timeout * (_SCAN_FACTOR if options.scans and not options.writes else 1)
         # A silent gateway must leave time to ask another.
@@ -170,6 +168,8 @@ class Session:
             timeout = patience if sent == began else max(min(patience, deadline - sent), min(patience, 1))
             url, headers["Lethe-Timeout-Ms"] = self._endpoints[endpoint], str(math.ceil(timeout * 1000))
             reply = yield Request(url + path, headers, data, timeout, lapses > 1, quick)
+            if isinstance(reply, Reply):
+                self._clock.observe(reply.headers.get("Lethe-Date"), sent)  # Date may be a proxy's
             refused = isinstance(reply, Reply) and reply.status == 429
             if counted and not refused and self._budget.in_use:
                 self._budget.served(parties, elapsed())
@@ -204,9 +204,9 @@ class Session:
                 error, unsure, fault = _judge(reply, url)
                 in_doubt = in_doubt or (unsure and options.writes)
 
-            if options.writes and not in_doubt and abs(self._learn_skew(reply) - skew) > _CLOCK_SLACK:
+            if options.writes and not in_doubt and abs(self._clock.origin - origin) > _CLOCK_SLACK:
                 # Our clock is wrong, and the not-after time may be all that was refused.
-                skew, fault = self._skew, _Fault.PASSING
+                origin, fault = self._clock.origin, _Fault.PASSING
                 headers["Lethe-Not-After"] = self._not_after(deadline - elapsed())
             if error.code == "not_repeatable" and not options.writes and options.idempotency_key is None:
                 # An earlier attempt has ended this renewal, and other records have come into its page since.
@@ -219,7 +219,8 @@ class Session:
             scope, retry_after = _advice(reply) if refused else (None, None)
             if not refused or scope == "server":  # any other refusal would only come by a longer way
                 self._leaders.failed(endpoint, elapsed() - sent)
-            self._current = self._next_gateway(self._current + (endpoint == self._current), ruled_out)
+            moves_on = endpoint == self._current and scope in (None, "server")  # the others are alike everywhere
+            self._current = self._next_gateway(self._current + moves_on, ruled_out)
             # The first retry is at once: most often an idle connection had been closed.
             rest = min(0.025 * 2**failures, 1) * random.uniform(0.5, 1) if failures or refused else 0.0
             if refused:
@@ -255,14 +256,7 @@ class Session:
 
     def _not_after(self, seconds: float) -> str:
         """Keeps an attempt that is stuck on its way from applying long after its call has given up."""
-        return datetime.fromtimestamp(time.time() + self._skew + seconds + 2 * _CLOCK_SLACK, UTC).isoformat()
-
-    def _learn_skew(self, reply: Reply | NoReply) -> float:
-        """The Date header may be a proxy's."""
-        if isinstance(reply, Reply):
-            with suppress(KeyError, ValueError):
-                self._skew = parsedate_to_datetime(reply.headers["Lethe-Date"]).timestamp() - time.time()
-        return self._skew
+        return datetime.fromtimestamp(self._clock.origin + elapsed() + seconds + 2 * _CLOCK_SLACK, UTC).isoformat()
 
 
 def lapse_error() -> LetheError:
@@ -287,9 +281,17 @@ def _judge(reply: Reply | NoReply, endpoint: str) -> tuple[LetheError, bool, _Fa
     else:
         if isinstance(error, OverloadedError):
             error.scope, error.retry_after = _advice(reply)
+        if _is_wrong_path(error):
+            return error, False, _Fault.GATEWAY
         if type(error) is not LetheError:  # a code that is unknown here may be a proxy's
             return error, error.code == "outcome_unknown", _FAULTS.get(error.code, _Fault.REQUEST)
-    return error, reply.status >= 500, _Fault.PASSING if reply.status >= 500 or reply.status == 429 else _Fault.GATEWAY
+    passing = reply.status >= 500 or reply.status in (408, 429)
+    return error, reply.status >= 500, _Fault.PASSING if passing else _Fault.GATEWAY
+
+
+def _is_wrong_path(error: LetheError) -> bool:
+    """Every release of the gateway says so, under the code that also means that a memory is missing."""
+    return error.code == "not_found" and str(error).startswith("there is no such path")
 
 
 def _advice(reply: Reply) -> tuple[str | None, float | None]:
@@ -308,7 +310,7 @@ def _foreign(endpoint: str, how: str) -> LetheError:
 
 def _final(error: LetheError, in_doubt: bool) -> LetheError:
     """A refusal of a later attempt says nothing of an earlier one whose answer was lost."""
-    if not in_doubt or error.code in _SETTLED or isinstance(error, OutcomeUnknownError):
+    if not in_doubt or (error.code in _SETTLED and not _is_wrong_path(error)) or isinstance(error, OutcomeUnknownError):
         return error
     unknown = OutcomeUnknownError(f"the write may have been applied; its last attempt ended with: {error}")
     unknown.__cause__ = error

@@ -3,6 +3,7 @@ import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, Stopwatch, type Validity } from "../clock.js";
 import { InvalidRequestError, LetheError, NotRepeatableError, OutcomeUnknownError, TooLargeError } from "../errors.js";
 import { BodyTooLargeError, lapseError } from "../session.js";
+import { stringify } from "../json.js";
 import type * as t from "../types.js";
 import { Sender } from "./guarded.js";
 import { MAX_LIMIT } from "./ranking.js";
@@ -327,7 +328,7 @@ const isWrite = (op: t.Operation) => "put" in op || "erase" in op;
 
 /** A write to one item may change the scores of others. */
 const unscored = (result: unknown) =>
-  JSON.stringify(result, (field, value: unknown) => (field === "score" ? undefined : value));
+  stringify(result, (field, value: unknown) => (field === "score" ? undefined : value));
 
 function selectionOf(op: t.Operation): t.Selection {
   return "list" in op ? op.list : "search" in op ? op.search : {};

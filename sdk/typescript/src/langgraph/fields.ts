@@ -1,9 +1,11 @@
+import { stringify } from "../json.js";
+
 /**
  * Gives the texts at a path such as `a.b`, `a[0]`, `a[*].b`, `*` or `{a,b.c}`; `$` is the whole value.
  * The function that LangGraph exports for this knows fewer paths than its own stores do.
  */
 export function textsAt(value: unknown, path: string): string[] {
-  return valuesAt(value, path).map((found) => (typeof found === "string" ? found : JSON.stringify(found)));
+  return valuesAt(value, path).map((found) => (typeof found === "string" ? found : stringify(found)));
 }
 
 function valuesAt(value: unknown, path: string): unknown[] {

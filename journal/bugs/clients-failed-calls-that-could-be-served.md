@@ -1,0 +1,12 @@
+# The clients failed calls that could be served
+
+**Who found it.** A tester of the clients, and one who held the code against public bug reports.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| `import lethe` failed on a build of Python 3.12.1. | It lacks the name `CLOCK_BOOTTIME`. The package has the number too. | `test_a_build_without_the_name_of_the_boot_clock_can_import` |
+| After a gateway's machine restarted, blocking calls failed for 25 s. | Each try took the next dead connection. One failure now closes all idle ones, at the cost of dialling again. | `test_a_failed_connection_takes_the_idle_ones_with_it` |
+| One silent address of a name stopped the blocking client. | It got all the time. The addresses now share it. | `test_a_silent_address_leaves_time_for_the_next` |
+| With eager tasks, every asyncio call raised `AssertionError`. | Some releases of Python fail in their race of addresses. A loop with its own task factory now tries them in turn. | `test_a_loop_with_its_own_tasks_races_no_addresses` |
+| A key at its rate sent calls back to a silent gateway. | Any refusal moved the client on. One that would be alike everywhere no longer does. | `test_a_keys_rate_sends_no_call_to_another_gateway`, and its twin in TypeScript |
+| A proxy's 408 ended a call. | It passed for a wrong address, and is now tried again. | `test_a_proxys_408_is_tried_again`, and the same twin |
