@@ -111,7 +111,7 @@ func (p *Proof) raiseDoubts(s prover) {
 			}
 			continue
 		}
-		for _, d := range slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtWildcard(p, op)) {
+		for _, d := range slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtConversation(p.req, op), s.doubtWildcard(p, op)) {
 			d.op, d.unless.puts, d.against.puts = i, puts, puts
 			p.doubts = append(p.doubts, d)
 		}

@@ -10,14 +10,15 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// An erase takes its name as plain text. This file has the two ways in which its caller may not:
-// by spelling out the owner where LangGraph's store has memory.OwnerLabel, and by a wildcard.
+// An erase takes its name as plain text. This file has the ways in which its caller may not:
+// by spelling out the owner where LangGraph's store has memory.OwnerLabel, by giving a conversation's id
+// otherwise than its saver does, and by a wildcard.
 // Such an erase would miss its records and still get a receipt, so a Proof refuses it.
 
-// mayBeMisspelled reports whether a request has an erase of either kind.
+// mayBeMisspelled reports whether a request has an erase of such a kind.
 func mayBeMisspelled(req *wire.Request) bool {
 	return slices.ContainsFunc(req.Ops, func(op wire.Op) bool {
-		return op.Kind.Erases() && (slices.Contains(op.Namespace.Labels(), req.Owner) || wildcardIn(&op) != "")
+		return op.Kind.Erases() && (slices.Contains(op.Namespace.Labels(), req.Owner) || len(conversationsMeant(req, &op)) > 0 || wildcardIn(&op) != "")
 	})
 }
 
@@ -39,6 +40,38 @@ func (s prover) doubtOwnerLabel(req *wire.Request, op *wire.Op) (doubts []doubt)
 		for _, against := range []rowSearch{s.searchShown(above, s.eraOf(req, above)), s.searchShown(stored, s.eraOf(req, stored)), meant} {
 			doubts = append(doubts, doubt{unless: given, against: against, refusal: refusal})
 		}
+	}
+	return doubts
+}
+
+// conversations is the first label of what LangGraph's saver keeps. The second is a thread's whole id.
+const conversations = "checkpoints"
+
+// conversationsMeant returns the other namespaces that the saver may have for the id which an erase spells.
+func conversationsMeant(req *wire.Request, op *wire.Op) []memory.Namespace {
+	labels := op.Namespace.Labels()
+	if op.Kind == wire.EraseKey || len(labels) < 2 || labels[0] != conversations {
+		return nil
+	}
+	id := strings.Join(labels[1:], "/")
+	meant, parts := []memory.Namespace{memory.NewNamespace(conversations, id)}, strings.Split(id, "/")
+	for at, part := range parts {
+		if part == req.Owner && !slices.Contains(parts, memory.OwnerLabel) {
+			stored := slices.Concat(parts[:at], []string{memory.OwnerLabel}, parts[at+1:])
+			meant = append(meant, memory.NewNamespace(conversations, strings.Join(stored, "/")))
+		}
+	}
+	return slices.DeleteFunc(meant, func(ns memory.Namespace) bool { return ns == op.Namespace })
+}
+
+var errConversation = memory.Errorf(memory.InvalidRequest, "LangGraph's saver keeps a thread's whole id as one label, in which a template's owner is the text %s; "+
+	`nothing was erased. Give the labels as in ["%s", "%[1]s/trip"], or call the saver's delete_thread`, memory.OwnerLabel, conversations)
+
+// doubtConversation refuses an erase that covers nothing, and spells the id of a conversation.
+func (s prover) doubtConversation(req *wire.Request, op *wire.Op) (doubts []doubt) {
+	for _, stored := range conversationsMeant(req, op) {
+		against := s.searchShown(stored, s.eraOf(req, stored))
+		doubts = append(doubts, doubt{unless: s.searchGiven(req, op), against: against, refusal: func(record) *memory.Error { return errConversation }})
 	}
 	return doubts
 }
