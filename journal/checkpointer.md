@@ -13,7 +13,7 @@ even if that is empty. The first `get_tuple` comes before LangChain hands anythi
 as the store's does. In `configurable`, a tool with a config of its own would have landed in another run.
 
 A check of the parent was meant to stop old snapshots. A test showed that it does not suffice: `invoke` with an erased checkpoint's config
-failed as it should, but `put_writes` had saved the input by then, since writes may precede their checkpoint. A run that finds its start missing now saves nothing.
+failed as it should, but `put_writes` had saved the input by then, since writes may precede their checkpoint. A run that finds its start missing is now [refused at that read](bugs/saver-puts-back-an-old-snapshot.md).
 
 ## Storing a message once
 
@@ -47,5 +47,7 @@ The first idea was that requests cost by their number. But LangGraph already sen
 The transport was the other surprise. A request took 0.6 to 1.1 ms of the client's CPU in `urllib3`, and takes 0.2 to 0.3. A sketch of it alone gained 16 to 21%.
 
 To skip a message, identity is not enough, since nodes change messages in place. The saver compares what `marshal` makes of its fields.
+
+The shared requests and the comparison by `marshal` [lost data](bugs/saver-calls-share-unsaved-state.md), and have gone. The figures above are from before that.
 
 The goal of 0.5 is missed. LangGraph's own work is 0.3 to 0.4 of PostgreSQL's wait, and at 50 turns most of the rest is two commits and the read.

@@ -1,19 +1,27 @@
 """Seeded random histories, which must go as with LangGraph's own saver."""
 
 import asyncio
+import contextlib
+import operator
 import os
 import random
+import uuid
 from collections import OrderedDict
+from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, TypedDict
 
 import pytest
+from conftest import dev
 from langchain_core.messages import AIMessage, HumanMessage, RemoveMessage
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
 from test_saver import CHANNELS, on, saver_on
 
+from lethe import ConflictError
 from lethe.langgraph._checkpointer import _guesses
+
+SEEDS = range(int(os.environ.get("SEEDS", 3)))
 
 
 def builder(channel):
@@ -86,7 +94,7 @@ def story(seed, thread, processes, upkeep):
     return seen + [shown(graph.get_state(config)) for config in kept]
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", 3))))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_a_random_history_goes_as_in_memory(endpoint, owner, monkeypatch, seed):
     def process(saver):
         guesses = OrderedDict()
@@ -103,5 +111,176 @@ def test_a_random_history_goes_as_in_memory(endpoint, owner, monkeypatch, seed):
     want = story(seed, f"{owner}/t", [process(InMemorySaver())] * 2, lambda _, thread: thread)
     with saver_on(endpoint) as one, saver_on(endpoint) as two:
         got = story(seed, f"{owner}/t", [process(one), process(two)], upkeep)
+    for step, wanted in zip(got, want, strict=True):
+        assert step == wanted
+
+
+MIXES = [["plain"], ["delta"], ["plain"], ["transcript"], ["plain"], list(CHANNELS)]
+
+
+def troubled(saver, channels, trouble):
+    """An expert that remembers, and then two nodes side by side. Trouble holds what the expert does in this run."""
+
+    class Expert(TypedDict):
+        turn: int
+        heard: Annotated[list, operator.add]
+        advice: list
+
+    def consult(state):
+        if "fail" in trouble:
+            raise ConnectionError
+        said = f"{state['turn']} {interrupt('sure?') if state['turn'] % 3 == 0 else ''}" * 30
+        return {"heard": [said], "advice": [*state["heard"], said]}
+
+    def speak(name):
+        def node(state):
+            said = f"{name} {state['turn']} " * 40
+            return {each: [AIMessage(said, id=f"{name}{state['turn']}.{len(state[each])}")] for each in channels}
+
+        return node
+
+    fields = {"turn": int, "advice": list} | {each: Annotated[list, CHANNELS[each]()] for each in channels}
+    expert = StateGraph(Expert).add_node(consult).add_edge(START, "consult").compile(checkpointer=True)
+    graph = StateGraph(TypedDict("State", fields)).add_node("expert", expert).add_edge(START, "expert")
+    for name in "left", "right":
+        graph.add_node(name, speak(name)).add_edge("expert", name)
+    return graph.compile(checkpointer=saver)
+
+
+class Model(InMemorySaver):
+    """Adds the calls that it lacks. A prune changes nothing that the histories look at."""
+
+    def __init__(self):
+        super().__init__()
+        self.writers = {}
+
+    def put_writes(self, config, writes, task_id, task_path=""):
+        place = tuple(config["configurable"][name] for name in ("thread_id", "checkpoint_ns", "checkpoint_id"))
+        self.writers.setdefault(config["metadata"].get("run_id"), {}).setdefault(place, dict(self.writes[place]))
+        super().put_writes(config, writes, task_id, task_path)
+
+    def delete_for_runs(self, run_ids):
+        """Only for the latest run."""
+        [run] = run_ids
+        self.writes.update(self.writers.pop(run, {}))
+        for found in list(self.list(None, filter={"run_id": run})):
+            place = found.config["configurable"]
+            del self.storage[place["thread_id"]][place["checkpoint_ns"]][place["checkpoint_id"]]
+
+    def prune(self, thread_ids):
+        pass
+
+
+def troubled_story(seed, saver, thread, beside, move):
+    """Beside gives a context in which others tidy the thread, and move goes on in a copy of it."""
+    rng, trouble, seen, forks = random.Random(seed), set(), [], []
+    graph = troubled(saver, channels := MIXES[seed % len(MIXES)], trouble)
+
+    async def cancelled(input, config, durability):
+        """It is cancelled where it waits between two steps, so that each saver has had the same calls."""
+        async with contextlib.aclosing(
+            graph.astream(input, config, durability=durability, stream_mode="values")
+        ) as steps:
+            await anext(steps, None)
+            asyncio.current_task().cancel()
+            await asyncio.sleep(0)
+
+    def look(turn, action):
+        state = graph.get_state(on(thread))
+        values = {
+            name: [each.content for each in value] if name in channels else value
+            for name, value in state.values.items()
+        }
+        seen.append((turn, action, values, state.next, [each.value for each in state.interrupts]))
+        return state
+
+    state = look(0, None)
+    for turn in range(1, 31):
+        action = rng.choice(
+            ["say"] * 4
+            + ["fail", "retry", "fork", "cancel", "undo", "prune", "prune", "copy"]
+            + ["delete"] * (turn % 7 == 0)
+        )
+        input = {"turn": turn} | {each: [HumanMessage(f"turn {turn}", id=f"h{turn}")] for each in channels}
+        config, durability, awaited = on(thread), rng.choice(["sync", "async", "exit"]), rng.random() < 0.5
+        if action == "retry" and state.next:
+            input, config = None, state.config
+        elif action == "fork" and forks:
+            config = {"configurable": {"thread_id": thread, "checkpoint_ns": "", "checkpoint_id": rng.choice(forks)}}
+        elif state.interrupts and action != "cancel":
+            input = Command(resume=f"yes {turn}")
+        config = config | {"metadata": {"run_id": (run := uuid.uuid4().hex)}}
+        trouble.update({action})
+        if action == "prune":
+            saver.prune([thread])
+            forks = []
+        elif action == "copy":
+            thread = move(saver, thread)
+        elif action == "delete":
+            saver.delete_thread(thread)
+            forks = []
+        else:
+            # A prune beside a run takes its ancestors, and those that an undo would go back to.
+            calm = action in ("undo", "fork") or rng.random() < 0.7
+            forks = forks if calm else []
+            with (
+                contextlib.nullcontext() if calm else beside(thread),
+                contextlib.suppress(ConnectionError, asyncio.CancelledError),
+            ):
+                if action == "cancel":
+                    asyncio.run(cancelled(input, config, durability))
+                elif awaited:
+                    asyncio.run(graph.ainvoke(input, config, durability=durability))
+                else:
+                    graph.invoke(input, config, durability=durability)
+            if action == "undo":
+                saver.delete_for_runs([run])
+        trouble.clear()
+        if (state := look(turn, action)).values and not state.next:
+            forks.append(state.config["configurable"]["checkpoint_id"])
+    return seen
+
+
+@pytest.fixture(scope="module")
+def small_cluster(tmp_path_factory):
+    with dev(tmp_path_factory.mktemp("lethe"), "--nodes=1", "--shards=1") as cluster:
+        yield cluster.endpoints[0]
+
+
+@pytest.mark.parametrize("seed", range(len(MIXES) * len(SEEDS) // 3))
+def test_a_history_with_failures_and_deletes_goes_as_in_memory(small_cluster, owner, seed):
+    @contextlib.contextmanager
+    def tidying(thread):
+        def tidy(call):
+            while not ended:
+                call()
+
+        def copy():
+            with contextlib.suppress(ConflictError):  # the prunes may keep overtaking it
+                job.copy_thread(thread, spare := f"{owner}/{uuid.uuid4().hex}")
+                troubled(job, MIXES[seed % len(MIXES)], set()).get_state(on(spare), subgraphs=True)
+                job.delete_thread(spare)
+
+        ended = False
+        with ThreadPoolExecutor() as pool:
+            jobs = [pool.submit(tidy, call) for call in (*[lambda: job.prune([thread])] * 2, copy)]
+            try:
+                yield
+            finally:
+                ended = True
+        for each in jobs:
+            each.result()
+
+    def move(saver, thread):
+        saver.copy_thread(thread, thread + "+")
+        saver.delete_thread(thread)
+        return thread + "+"
+
+    want = troubled_story(seed, Model(), f"{owner}/t", lambda _: contextlib.nullcontext(), lambda _, thread: thread)
+    with saver_on(small_cluster, scan_owners=1) as saver, saver_on(small_cluster) as job:
+        try:
+            got = troubled_story(seed, saver, f"{owner}/t", tidying, move)
+        finally:
+            saver.client.erase_owner(owner)
     for step, wanted in zip(got, want, strict=True):
         assert step == wanted

@@ -3,8 +3,10 @@
 import asyncio
 import base64
 import contextlib
+import itertools
 import operator
 import os
+import re
 import subprocess
 import sys
 import time
@@ -23,9 +25,8 @@ from langgraph.graph import START, StateGraph, add_messages
 from langgraph.types import Command, Send, interrupt
 from test_saver import CHANNELS, answer, any_channel, any_durability, chat, on, save, saver_on, say, texts
 
-from lethe import ConflictError, Lethe, NotFoundError, StaleEpochError
+from lethe import ConflictError, InvalidRequestError, Lethe, NotFoundError, StaleEpochError
 from lethe.langgraph import LetheStore
-from lethe.langgraph._checkpointer import _copy, _upkeep
 
 
 @pytest.fixture
@@ -58,11 +59,11 @@ def scanning(small_cluster):
         saver.client.erase_owner("ana")
 
 
-def before(proxy, part, act):
-    """Acts just before the first request that holds the part."""
+def before(proxy, pattern, act):
+    """Acts just before the first request that has the pattern."""
 
     def fault(forward):
-        act() if part in proxy.seen[-1][1] else proxy.faults.append(fault)
+        act() if re.search(pattern, proxy.seen[-1][1]) else proxy.faults.append(fault)
         return forward()
 
     proxy.faults.append(fault)
@@ -130,25 +131,28 @@ def test_tasks_side_by_side_may_share_a_subgraph(saver, trip):
 
 
 def test_a_read_beside_a_save_changes_no_item(saver, trip):
-    """The save runs after each line of the read, where another thread could."""
+    """The save runs before each line of the read in turn, where another thread could."""
 
-    def run(_, config):
+    def run(turn, config):
         def trace(frame, event, _):
-            if event == "line" and frame.f_code.co_filename.endswith("_values.py"):
+            if event == "line" and frame.f_code.co_filename.endswith("_values.py") and next(lines) == turn:
                 saved.append(save(saver, place, items=items))
             return trace
 
         place = {"callbacks": config["callbacks"], "configurable": first["configurable"]}
+        lines, saved = itertools.count(), []
         sys.settrace(trace)
         try:
             saver.get_tuple(place)
         finally:
             sys.settrace(None)
+        return saved
 
-    items, saved = ["a" * 200, "b" * 200], []
-    first = save(saver, trip, items=items)
-    RunnableLambda(run).invoke(0)
-    assert {tuple(saver.get_tuple(each).checkpoint["channel_values"]["items"]) for each in saved} == {tuple(items)}
+    first, turn = save(saver, trip, items=(items := ["a" * 200, "b" * 200])), 0
+    while saved := RunnableLambda(run).invoke(turn):
+        assert saver.get_tuple(saved[0]).checkpoint["channel_values"] == {"items": items}
+        turn += 1
+    assert turn > 10
 
 
 def test_a_message_that_changes_only_a_type_is_saved_anew(other, trip):
@@ -202,7 +206,7 @@ def test_a_delta_channel_that_has_lost_a_write_says_so(saver, other, owner, trip
         graph.get_state(trip)
 
 
-@pytest.mark.parametrize("channel", ["plain", "transcript"])
+@any_channel
 def test_a_thread_without_its_heads_does_not_pass_for_a_new_one(saver, other, owner, trip, channel):
     graph = chat(channel=channel).compile(checkpointer=saver)
     graph.invoke(say("hi"), trip)
@@ -254,8 +258,8 @@ def test_two_prunes_may_overlap(saver, slow, proxy, owner, trip, monkeypatch):
     graph = with_expert(saver, [])
     for question in "ab":
         graph.invoke({"question": question * 300}, trip)
-    monkeypatch.setattr(_upkeep, "PAGE", 5)
-    before(proxy, b'"cursor":"', meanwhile)
+    monkeypatch.setattr("lethe.langgraph._checkpointer._upkeep.PAGE", 1)
+    before(proxy, rb'trip"\].*"cursor":"', meanwhile)
     slow.prune([f"{owner}/trip"])
     assert [each[0] for each in graph.invoke({"question": "d"}, trip)["answer"]] == list("abcd")
 
@@ -346,7 +350,7 @@ def test_a_copy_beside_a_prune_has_the_conversation(saver, slow, proxy, owner, t
 
 def test_a_copy_in_several_requests_is_taken_back(saver, slow, proxy, other, owner, trip, monkeypatch):
     chat().compile(checkpointer=saver).invoke(say("secret"), trip)
-    monkeypatch.setattr(_copy, "batches", lambda writes: ([each] for each in writes))
+    monkeypatch.setattr("lethe.langgraph._checkpointer._copy.batches", lambda writes: ([each] for each in writes))
     before(proxy, b'"{owner}/copy","heads"', lambda: saver.delete_thread(f"{owner}/trip"))
     with pytest.raises(StaleEpochError):
         slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
@@ -407,6 +411,31 @@ def test_a_deleted_run_leaves_nothing(scanning, channel, durability):
     assert texts(graph.invoke(Command(resume="other"), by("third")))[::2] == ["book it", "other"]
     scanning.delete_for_runs(["first", "third"])
     assert list(scanning.client.all("ana")) == []
+
+
+def test_an_erase_that_spells_a_thread_otherwise_is_refused(saver, other, owner, trip):
+    save(saver, trip, text="secret")
+    for labels in ["{owner}", "trip"], [owner, "trip"], [f"{owner}/trip"]:
+        with pytest.raises(InvalidRequestError, match="one label"):
+            other.erase_namespace(owner, ["checkpoints", *labels])
+    other.erase_namespace(owner, ["checkpoints", owner, "other"])
+    other.erase_namespace(owner, ["checkpoints", "{owner}/trip"])
+    assert list(other.all(owner)) == []
+
+
+def test_a_run_does_not_build_on_the_writes_of_a_deleted_one(scanning):
+    def ask(_):
+        said = interrupt("sure?")
+        scanning.delete_for_runs(["second"])
+        return say(said)
+
+    graph = chat(lambda _: {}, lambda _: say(interrupt("what?")), channel="delta").add_node(ask).add_edge("n0", "ask")
+    graph = graph.compile(checkpointer=scanning)
+    asked = {each.value: each.id for each in graph.invoke(say("hi"), by("first"))["__interrupt__"]}
+    graph.invoke(Command(resume={asked["what?"]: "secret"}), by("second"))
+    with pytest.raises(StaleEpochError):
+        graph.invoke(Command(resume={asked["sure?"]: "yes"}), by("third"))
+    assert "secret" not in texts(graph.get_state(on("ana/trip")).values)
 
 
 def test_no_run_is_called_none(scanning):

@@ -22,18 +22,19 @@ from langgraph.checkpoint.serde.types import _TranscriptRef, _TranscriptWrite
 from ... import _calls
 from ..._clock import Validity
 from ..._errors import NotFoundError, RevisionMismatchError
-from ..._operations import Check, Get, List, Put
+from ..._operations import Check, Get, List, Operation, Put
 from ..._results import Found, Json, Memory, Page
 from ..._session import Plan
 from .._runs import Name
 from . import _guesses, _transcripts, _values, _writes
 from ._chain import Parent, chain_of
 from ._fields import NEEDS, PRUNED, RUN, emptied, run_tag
-from ._thread import PAGE, GoneError, Thread, gone
+from ._thread import PAGE, SAVED, GoneError, Thread, gone
 from ._values import Value
 
 T = TypeVar("T")
 
+_CHECKED_WRITES = 400  # which fit in a batch beside its puts
 VERSION_DIGITS = 32  # as in LangGraph's own savers, since versions compare as text
 _SHORT_VERSION = re.compile(r"\d{10}\.[0-9a-f]{8}")  # of older savers
 
@@ -72,15 +73,19 @@ def find(thread: Thread, ns: str, id: str | None, *, refresh: bool = False) -> P
 
 
 def check_new(thread: Thread) -> Plan[None]:
-    """Raises if a thread without checkpoints has had some. The values of the first may come before it."""
-    kinds = "heads", "values", "transcripts"
-    heads, values, transcripts = yield from _calls.batch(
-        thread.client, thread.owner, [List(thread.at(kind, ""), order="-key", limit=1) for kind in kinds]
-    )
+    """Raises if a thread without checkpoints has had some. Those of subgraphs may come before the root's first.
+
+    An older saver left no mark, and the values of a first checkpoint may come before it.
+    """
+    reads: list[Operation] = [
+        List(thread.at(kind, ""), order="-key", limit=1) for kind in ("heads", "values", "transcripts")
+    ]
+    reads += [List(thread.at("heads"), limit=1), Get(thread.at("marks"), SAVED)]
+    roots, values, transcripts, heads, mark = yield from _calls.batch(thread.client, thread.owner, reads)
     later = [each for each in values if int(each.key.partition(".")[0]) and not emptied(each)]
-    if not heads.memories and (later or transcripts.memories):
+    if (mark.memory and not heads.memories) or (not roots.memories and (later or transcripts.memories)):
         raise NotFoundError(
-            f"thread {thread.id} has values but no checkpoint: a copy into it has not ended, or an erase, a policy or"
+            f"thread {thread.id} has records but no checkpoint: a copy into it has not ended, or an erase, a policy or"
             " a restore has covered only a part of it; delete the thread to start anew"
         )
 
@@ -216,8 +221,10 @@ def save(
     rebuilt = set(deltas_of(metadata)) - values.keys()
     written = chain.writes.pop(after or "", {}).copy()
     fields: Json = {RUN: run_tag(metadata.get("run_id"))}
-    if needs := [key.rpartition("/")[2] for key, channels in written.items() if channels & rebuilt]:
-        fields[NEEDS] = needs
+    if needs := [key for key, channels in written.items() if channels & rebuilt]:
+        fields[NEEDS] = [key.rpartition("/")[2] for key in needs]
+    # Those that the run has loaded come first, and their own run may have been deleted since.
+    needed = [Check(thread.at("writes", ns), key) for key in needs[:_CHECKED_WRITES]]
     # A run has read its parent while that was whole, and a prune since need not fail it.
     stands_alone = not (rebuilt or any(isinstance(each, _TranscriptRef | _TranscriptWrite) for each in values.values()))
     parent = chain.last if after else Parent()
@@ -228,7 +235,7 @@ def save(
         own, puts = _records(thread, ns, parent, checkpoint, metadata, new, fields)
         checks = [Check(thread.at("heads", ns), after, if_revision=parent.revision)] if after else []
         try:
-            chain.last = replace(own, revision=(yield from thread.save(puts, *checks)))
+            chain.last = replace(own, revision=(yield from thread.save(puts, *needed, *checks)))
             break
         except RevisionMismatchError as error:
             if after and not (

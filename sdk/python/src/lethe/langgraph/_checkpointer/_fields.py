@@ -14,6 +14,7 @@ PRUNED, DELETED = "pruned", "deleted"
 
 # A re-key may rename any field, but keeps their order. These come before the content.
 _LEADING = {"heads": ["parent", "number", "channels"], "values": ["base"], "transcripts": ["head"]}
+_TRAILING = "transcripts", "text", "pieces", "moment"
 FORK = "-"
 """The key of the record that says which transcript another has its first entries from."""
 
@@ -23,7 +24,10 @@ def as_saved(record: Memory) -> Memory:
     kind = record.namespace[2] if len(record.namespace) > 2 else None
     if kind not in (*_LEADING, "writes", "pieces") or not isinstance(record.value, dict):
         return record
-    leading = iter(["parent", "head"] if (kind, record.key) == ("transcripts", FORK) else _LEADING.get(kind or "", []))
+    names = ["parent", "head"] if (kind, record.key) == ("transcripts", FORK) else _LEADING.get(kind or "", [])
+    if all(name in names or name in _TRAILING or name.startswith("lethe:") for name in record.value):
+        return record  # in any order, as after a tool has sorted an export
+    leading = iter(names)
     value: Json = {}
     for name, part in record.value.items():
         value[name if name.startswith("lethe:") else next(leading, None) or _trailing(part, value)] = part

@@ -40,7 +40,18 @@ class Listing:
     def take(self) -> Plan[CheckpointTuple | None]:
         """Gives that one, unless it has gone or the filter leaves it out."""
         head = self._ahead.popleft()
-        return _checkpoints.while_it_lives(self._thread, head, _checkpoints.load(self._thread, head, self._wants))
+        return _checkpoints.while_it_lives(self._thread, head, self._load(head))
+
+    def _load(self, head: Head) -> Plan[CheckpointTuple | None]:
+        """An older saver's prune may have kept a checkpoint only for its writes, without what it is rebuilt from."""
+        found = yield from _checkpoints.load(self._thread, head, self._wants)
+        if found and RUN not in head.record.value:
+            deltas = found.checkpoint["channel_versions"].keys() & _checkpoints.deltas_of(found.metadata)
+            try:
+                yield from replayed(self._thread, head.record, list(deltas - _filled(head.record)))
+            except GoneError:
+                return None
+        return found
 
     def _wants(self, metadata: CheckpointMetadata) -> bool:
         return all(metadata.get(name) == value for name, value in self._filter.items())

@@ -3,6 +3,7 @@
 Each plans from one listing of the whole thread, and applies only while the thread's marks say that this still holds.
 """
 
+import contextlib
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
@@ -47,8 +48,10 @@ def keep_latest(thread: Thread) -> Plan[None]:
             listing = yield from _list(thread)
             kept = yield from _kept(listing)
             old = [head for head in listing.heads if name_of(head) not in kept]
-            records = [*old, *_only_below(listing, old)]
-            yield from _apply(listing, [_emptying(each, PRUNED) for each in records if not emptied(each)])
+            ops = yield from _emptying(
+                thread, [each for each in (*old, *_only_below(listing, old)) if not emptied(each)], PRUNED
+            )
+            yield from _apply(listing, ops)
             return
         except (GoneError, RevisionMismatchError):
             continue
@@ -102,11 +105,7 @@ def _erasing_runs(listing: _Listing, tags: Collection[str | None]) -> Plan[list[
     """The heads are emptied first and erased last, so a delete that breaks off shows no part, and can be repeated."""
     thread, heads = listing.thread, []
     for head in listing.heads:
-        if RUN in head.value:
-            tag = head.value[RUN]
-        else:
-            tag = run_tag((yield from _checkpoints.open_head(thread, head))[1].get("run_id"))
-        if tag in tags:
+        if (yield from _run_of(thread, head)) in tags:
             heads.append(head)
     # A run's first writes lie under the last checkpoint of the run before.
     writes = [each for each in listing.found.values() if thread.is_writes(each) and each.value.get(RUN) in tags]
@@ -116,7 +115,7 @@ def _erasing_runs(listing: _Listing, tags: Collection[str | None]) -> Plan[list[
     names = dict.fromkeys(map(name_of, [*_only_below(listing, heads), *writes, *pieces, *heads]))
     if heads and len(heads) == len(listing.heads):
         names |= dict.fromkeys((thread.at("marks"), key) for key in (SAVED, TIDIED))
-    return [*(_emptying(head, DELETED) for head in reversed(heads)), *(EraseKey(*name) for name in names)]
+    return [*(yield from _emptying(thread, heads[::-1], DELETED)), *(EraseKey(*name) for name in names)]
 
 
 def _check_others(listing: _Listing, heads: list[Memory], writes: list[Memory]) -> Plan[None]:
@@ -150,10 +149,23 @@ def _check_others(listing: _Listing, heads: list[Memory], writes: list[Memory]) 
             )
 
 
-def _emptying(record: Memory, why: str) -> Put:
-    """Keeps the fields that lead to other records, for a later delete."""
-    value = record.value | ({"text": ""} if "text" in record.value else {}) | {EMPTIED: why}
-    return _apart(name_of(record), value, record.revision, record)
+def _run_of(thread: Thread, head: Memory) -> Plan[str | None]:
+    tag: str | None = head.value.get(RUN)
+    if RUN not in head.value:
+        with contextlib.suppress(GoneError):  # a damaged thread must not stop the deletes in all others
+            tag = run_tag((yield from _checkpoints.open_head(thread, head))[1].get("run_id"))
+    return tag
+
+
+def _emptying(thread: Thread, records: list[Memory], why: str) -> Plan[list[Put]]:
+    """Keeps the run and the fields that lead to other records, for a later delete."""
+    puts = []
+    for record in records:
+        value = record.value | ({"text": ""} if "text" in record.value else {}) | {EMPTIED: why}
+        if thread.is_head(record):
+            value[RUN] = yield from _run_of(thread, record)
+        puts.append(_apart(name_of(record), value, record.revision, record))
+    return puts
 
 
 def _apart(name: Name, value: Json, if_revision: int, like: Memory) -> Put:

@@ -1,0 +1,17 @@
+# The saver gave a part of a state
+
+**Found by** a tester of the connectors, a tester who followed the others' leads, and one who tried the known limits.
+
+**How it showed.** Beside a delete, `get_state` gave an empty `DeltaChannel`, no interrupt, or an empty subgraph. After an erase of one write, a `DeltaChannel` lacked that message with no error.
+
+**Cause.** No head names its writes or its subgraphs, so those that had gone passed for none. A read looked at its head again only if its validity had lapsed, but an erase applies before that.
+
+**Fix.** A read of several requests looks at its head last. `get_state(subgraphs=True)` looks at the root's after each subgraph. A head names the writes of its parent that a `DeltaChannel` is rebuilt from.
+
+**Other ways.** A changed version without a write would show a loss in older threads too. But it misses one of two parallel writes, and a wrong guess would make a sound thread unreadable.
+
+**Cost.** One more request for each read, but for that of a latest checkpoint which this process has saved.
+
+**Open.** Heads that an older saver stored name no writes, so an erase of just one of those still goes unnoticed.
+
+**Test.** `test_a_read_beside_a_delete_gives_no_part`, `test_a_state_comes_with_its_subgraph_or_not_at_all` and `test_a_delta_channel_that_has_lost_a_write_says_so` in `sdk/python/tests/test_saver_rules.py`.
