@@ -26,7 +26,7 @@ type Finding struct {
 	Collisions uint64          `json:"collisions,omitzero"`
 	Collision  *wire.Collision `json:"collision,omitempty"`
 
-	BreaksThreads bool `json:"-"` // some collision is one that a Batch would not see
+	OffTheLog bool `json:"-"` // some collision is one that a Batch would not see
 }
 
 // NextFinding returns an empty one where the check stands.
@@ -79,7 +79,7 @@ type checker struct {
 	mapping *rekey.Mapping
 	strict  bool
 	found   *Finding
-	threads *rekey.Threads // with the migration; nil in the log, where store version 5 does not look at them
+	threads *rekey.Threads // with the migration; nil in the log, where store version 5 looks at neither threads nor owners' parts
 
 	twins  rekey.Twins
 	mapped []byte
@@ -102,8 +102,9 @@ func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
 	if problem = cmp.Or(problem, Strands(c.mapping, live.Ancestors())); problem == "" && c.strict {
 		problem = cmp.Or(Takes(c.mapping, o.Names, live.Name()), Takes(c.mapping, o.Names, live.Ancestors()...))
 	}
-	if problem == "" && c.breaksThread(o, live) {
-		problem, c.found.BreaksThreads = breaksThread, true
+	if problem == "" && c.threads != nil {
+		problem = cmp.Or(c.breaksThread(o, live), Hides(c.mapping, live.Name()))
+		c.found.OffTheLog = c.found.OffTheLog || problem != ""
 	}
 	if problem == "" {
 		return
@@ -113,18 +114,18 @@ func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
 	}
 }
 
-const breaksThread = "it shares a lifetime by expires_with, and its thread would be split or merged with another; " +
-	"rename the thread's whole namespace to one that has no threads, or put the record again without expires_with"
-
 // breaksThread passes a record that an earlier migration has taken out of its thread.
-func (c *checker) breaksThread(o *barrier.Owner, live barrier.Live) bool {
+func (c *checker) breaksThread(o *barrier.Owner, live barrier.Live) (problem string) {
 	origin := live.ExpiresWith()
-	if origin == nil || c.threads == nil {
-		return false
+	if origin == nil {
+		return ""
 	}
 	if _, stays := c.threads.Of(live.Name(), *origin); stays {
-		return false
+		return ""
 	}
-	_, was := o.Names.Threads().Of(live.Name(), *origin)
-	return was
+	if _, was := o.Names.Threads().Of(live.Name(), *origin); !was {
+		return ""
+	}
+	return "it shares a lifetime by expires_with, and its thread would be split or merged with another; " +
+		"rename the thread's whole namespace to one that has no threads, or put the record again without expires_with"
 }

@@ -20,13 +20,13 @@ type Inspection struct {
 	Ahead Lookahead
 }
 
-// A Lookahead is the check of all rows from the first dead one on. A batch in the log does not look at
-// threads, so none is logged until this has shown that the migration breaks none.
+// A Lookahead is the check of all rows from the first dead one on. A batch in the log misses some
+// kinds of collision, so none is logged until this has shown that there are none of those.
 type Lookahead struct{ found inspected }
 
 // Clears reports whether a batch of the shard's check may be logged.
 func (l Lookahead) Clears(s *State) bool {
-	return s.rules.Mapping().RenamesOwners() || l.found.Step == s.work.Migration.Step && l.found.Done && !l.found.BreaksThreads
+	return l.found.Step == s.work.Migration.Step && l.found.Done && !l.found.OffTheLog
 }
 
 // isDue reports whether the check stands where it began, and waits for it.
@@ -65,7 +65,7 @@ func (in *Inspection) Step(rows int) (worked int, more bool, _ error) {
 		if !ahead.Done {
 			run.Extend(&ahead.Finding, v, s.rules.Mapping(), true)
 		}
-		if ahead.Done && ahead.BreaksThreads { // so the migration is refused, and dead rows may stay
+		if ahead.Done && ahead.OffTheLog { // so the migration is refused, and dead rows may stay
 			in.found = *ahead
 		}
 		return v.Worked(), !in.found.Done, v.Err()

@@ -4,6 +4,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/migrate"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // While a migration is open a record has two names. This file says which it is stored under.
@@ -39,6 +40,21 @@ func (s *State) taken(live ...memory.Name) (problem string) {
 		return ""
 	}
 	return migrate.Takes(s.rules.Mapping(), s.names(), live...)
+}
+
+// checkOwnerParts is the leader's refusal of a put that the check of a migration would have counted for migrate.Hides.
+func (s *State) checkOwnerParts(req *wire.Request) *memory.Error {
+	if run := &s.work.Migration; !run.Closed() && !run.Open() {
+		return nil
+	}
+	for i := range req.Ops {
+		if op := &req.Ops[i]; op.Kind == wire.Put {
+			if problem := migrate.Hides(s.rules.Mapping(), req.NameOf(op)); problem != "" {
+				return wire.InOp(s.errUnmovable(problem), i, len(req.Ops))
+			}
+		}
+	}
+	return nil
 }
 
 func (s *State) errUnmovable(problem string) *memory.Error {

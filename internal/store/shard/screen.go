@@ -22,7 +22,7 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 	}
 	_, outcome, err := st.screen(req)
 	if err == nil && outcome.Response == nil {
-		if refusal := cmp.Or(st.checkGuardSteps(req), imports.CheckMirrors(st.rules, req), st.checkThreads(req)); refusal != nil {
+		if refusal := cmp.Or(st.checkGuardSteps(req), imports.CheckMirrors(st.rules, req), st.checkThreads(req), st.checkOwnerParts(req)); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
 		}
 	}

@@ -1,0 +1,31 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestAnOwnerIsRenamedOnlyAfterTheLabelsThatSpellItsParts(t *testing.T) {
+	b, m := newBench(t), migrationOf("acme:{id}@>globex:{id}@")
+	b.keep("acme:42", "memories/acme/42/drink", "acme/other", "42/acme/other", "acme:42/other")
+	b.fill("acme:42", "dead", 3, ttl(time.Second))
+	b.wait(time.Minute)
+	if got := b.run(m, wire.Check); got.Collisions != 1 {
+		t.Fatalf("the check finds %+v", got)
+	}
+	b.run(m, wire.Abandon)
+	b.rekey("memories/acme>memories/globex")
+	if got := b.run(m, wire.Check); got.Collisions != 0 {
+		t.Fatalf("once the labels are re-keyed, the check finds %+v", got)
+	}
+	b.run(m, wire.Move)
+	if err := b.screened("acme:7", put("turns/acme/7/k", "1", forever)); err == nil || err.Code != memory.Conflict {
+		t.Errorf("a put by the old parts gets %v", err)
+	}
+	if err := b.screened("globex:7", put("turns/globex/7/k", "1", forever)); err != nil {
+		t.Errorf("a put by the new parts gets %v", err)
+	}
+}
