@@ -2,7 +2,6 @@ package shard_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -11,8 +10,8 @@ import (
 func TestAnOwnerIsRenamedOnlyAfterTheLabelsThatSpellItsParts(t *testing.T) {
 	b, m := newBench(t), migrationOf("acme:{id}@>globex:{id}@")
 	b.keep("acme:42", "memories/acme/42/drink", "acme/other", "42/acme/other", "acme:42/other")
-	b.fill("acme:42", "dead", 3, ttl(time.Second))
-	b.wait(time.Minute)
+	b.fill("acme:42", "dead", 3, forever)
+	b.ok("acme:42", eraseNamespace("dead"))
 	if got := b.run(m, wire.Check); got.Collisions != 1 {
 		t.Fatalf("the check finds %+v", got)
 	}

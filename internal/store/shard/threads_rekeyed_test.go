@@ -80,12 +80,12 @@ func TestAReKeyThatWouldBreakAThreadCollidesAlsoBehindDeadRows(t *testing.T) {
 		{"messages#{t}:{n}>threads/{t}#{n}", "messages", "messages/trip:1"},
 		{runbooks, "episodic/v2/trip", "episodic/v2/trip/summary"},
 	} {
-		for _, dead := range []int{0, 700} {
+		for _, dead := range []int{0, 3, 700} {
 			b := newBench(t)
-			b.ok("ana", sayIn(c.thread, c.path, forever))
 			b.fill("ana", "live", 700, forever)
-			b.fill("ana", "dead", dead, ttl(time.Second))
-			b.wait(time.Minute)
+			b.ok("ana", sayIn(c.thread, c.path, forever))
+			b.fill("ana", "dead", dead, forever)
+			b.ok("ana", eraseNamespace("dead"))
 			if got := b.run(migrationOf(c.rekey), wire.Check); got.Collisions != 1 || got.Covered.Rows != 701 {
 				t.Errorf("behind %d dead rows, %s finds %+v", dead, c.rekey, got)
 			}
