@@ -11,6 +11,7 @@ and [writes that are no puts](bugs/writes-that-free-nothing-fill-full-disks.md).
 1. Below half of what it keeps back, a node sits out of each shard that has a majority of roomier replicas (`node/floor.go`). To its peers it is a slow follower.
 2. A node that cannot sit out says that it is needed, once a quarter of what it keeps back is gone. Leaders then log only what frees room, or is paid from a loan.
 3. A put counts as the most that it may store until it has applied, and then as what it did store.
+   Touches and renewals count their rows' ancestors, which the leader reads once a replica has under 1 GiB to spare.
 
 The 45 s for which a node that had filled together with another stayed needed are deleted, with their bookkeeping. The flag `Needed` keeps its form, and leaders of both builds heed it.
 Replicas rank each other by the `Leeway` that they already report, which grows with the free space.
@@ -30,16 +31,19 @@ Those without a figure were rejected by reasoning, and not run.
 | Hand over at once | Tried. Of three disks that filled together, the first to measure gave its shard away, which ended its backup. It now waits 500 ms for its peers' reports. |
 | Evaluate a derived put at the leader, to learn its size | That doubles the work, and misses the entries that wait ahead of it. |
 | Charge each derived put in full at the log's gate | Under load that gate shrinks to 256 KiB, or one such put for each sync. Only bulk batches are charged there. |
+| Count each touch as a row with the longest ancestors | Ordinary touches on tight disks would get a fourteenth of their rate. |
 | Pay for erases of missing keys from the loans | A loan is renewed after each tidying, and evidence is never garbage, so the disk would still fill. |
 
 ## What it costs
 
 - While a node sits out, its shards have one replica fewer. One whose disk is too small for its live rows stays up and behind, so nothing replaces it by itself.
+- With under 1 GiB to spare, a leader reads touched rows on its loop.
 - Erases of missing records are refused on disks near their end.
 - A batch of 100 derived puts counts as 12 MiB, and needs 50 MiB of spare room. One of 1,000 needs 256 MiB. A leader has about 320 single derived puts in its logs at most, and fewer under 4 GiB of spare room. The effect on speed was not measured.
 
 ## Left open
 
-- A touch or a renewal of a row with long ancestors counts as 8 KiB before it applies, and a row with imported ancestors of up to 1 MiB as 64 KiB. Followers have their floor against those, but a needed node has not.
+- A put that keeps imported ancestors of up to 1 MiB counts as 64 KiB in a batch, until it has applied.
+- One batch of touches passes whenever the loan has any room, however much it rewrites.
 - Touches and renewals can still take a needed node below its floor, by loan after loan.
 - A replica whose shard is larger than the room for a snapshot stays behind until it has a larger disk.

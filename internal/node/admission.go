@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/node/gates"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/write"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -76,6 +77,9 @@ type passage struct {
 	queued time.Duration // in its socket, and for the loop
 	claim  admit.Claim   // of memory, once it is held
 	paced  bool
+
+	weighed       bool // the ancestors of the rows that it touches
+	ancestorBytes int
 
 	gate     *admit.Gate // of the log
 	ticket   admit.Ticket
@@ -207,9 +211,9 @@ func (s *shardGroup) checkSpace(w *write.Write, now time.Duration) *memory.Error
 }
 
 func (s *shardGroup) checkFrees(w *write.Write) *memory.Error {
-	rows := s.node.store.SnapshotOf(w.Place)
-	grows := s.state.OnlyGrows(rows, &w.Request.Request)
-	switch s.node.stop(rows.Close()); {
+	var grows bool
+	s.readRows(w.Place, func(rows packed.Reader) { grows = s.state.OnlyGrows(rows, &w.Request.Request) })
+	switch {
 	case !grows:
 		return nil
 	case s.needsNodeAtItsEnd() || s.OutOfSpace(s.node.turnAt):
@@ -225,7 +229,7 @@ func (s *shardGroup) enterLog(w *write.Write, req *request) (entered bool) {
 		return true
 	}
 	req.ticket.Leave()
-	bytes := len(w.Body) + s.state.Rewritten(req.wire())
+	bytes := len(w.Body) + s.touchedBytes(w)
 	if class == admit.Bulk { // a single put seldom inherits much, and would keep many others waiting
 		bytes += w.Uncarried
 	}

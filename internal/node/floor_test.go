@@ -111,9 +111,9 @@ func TestRenewalsOfNothingOnlyTrickleOnDisksAtTheirEnd(t *testing.T) {
 	}
 }
 
-func TestDerivedPutsCountByWhatTheyStore(t *testing.T) {
-	const free, ancestors, nameBytes, puts = 100 << 20, 30, 2000, 20
-	c := newCurrentCluster(t, 3, nil)
+const ancestors, nameBytes = 30, 2000
+
+func (c *cluster) putSummaryOfLongNames() {
 	summary := put("summary", time.Hour)
 	for i := range ancestors {
 		key := fmt.Sprintf("%*d", nameBytes, i)
@@ -121,6 +121,23 @@ func TestDerivedPutsCountByWhatTheyStore(t *testing.T) {
 		summary.Sources = append(summary.Sources, memory.Source{Key: key})
 	}
 	c.do(summary)
+}
+
+func TestTouchesAndRenewalsCountTheirRowsAncestors(t *testing.T) {
+	for _, op := range []wire.Op{touch("summary"), renewing("summary"), {Kind: wire.List, Limit: 1, Renew: true}} {
+		c := newCurrentCluster(t, 3, nil)
+		c.putSummaryOfLongNames()
+		c.setFree(nearlyFull, c.members...)
+		if taken := c.servedIn(200*time.Millisecond, 200, []wire.Op{op}) * ancestors * nameBytes; taken == 0 || taken > nearlyFull/8 {
+			t.Errorf("with %d bytes free, %+v copied %d at once", nearlyFull, op, taken)
+		}
+	}
+}
+
+func TestDerivedPutsCountByWhatTheyStore(t *testing.T) {
+	const free, puts = 100 << 20, 20
+	c := newCurrentCluster(t, 3, nil)
+	c.putSummaryOfLongNames()
 	batchOf := func(count int) (batch []wire.Op) {
 		for i := range count {
 			op := put(fmt.Sprint(c.requests, "-", i), time.Hour)

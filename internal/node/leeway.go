@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/write"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -161,7 +162,7 @@ func (s *shardGroup) Borrow(w *write.Write, now time.Duration) write.Verdict {
 	w.Uncarried = shard.Uncarried(req)
 	if ahead := s.node.writes.Uncarried; w.Uncarried > 0 && ahead > 0 && s.lacksRoomFor(ahead, sparePerLogged, now) {
 		refusal, giveUpAt = errTooLargeForDisks, w.Caller.(*request).giveUpAt()
-	} else if s.lends(touches, s.state.Rewritten(req), now) {
+	} else if s.lends(touches, s.touchedBytes(w), now) {
 		return write.Next
 	}
 	if now >= giveUpAt {
@@ -169,6 +170,43 @@ func (s *shardGroup) Borrow(w *write.Write, now time.Duration) write.Verdict {
 	}
 	s.node.loop.At(now+TickEvery, w.Run)
 	return write.Wait
+}
+
+// A row's ancestors may be many times its value, but to weigh them takes a read on the loop.
+// Above this much spare room, the log's gate holds too few rewrites for them to matter.
+const weighsAncestorsBelow = ampleBytes / 4
+
+func (g *group) weighsAncestors() bool {
+	return slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool {
+		said, tight := g.node.space.tight[id]
+		return tight && said.Bytes < weighsAncestorsBelow
+	})
+}
+
+// touchedBytes returns about what a write's touches will store. It reads their rows once at most.
+func (s *shardGroup) touchedBytes(w *write.Write) int {
+	req := w.Caller.(*request)
+	bytes := s.state.Rewritten(req.wire())
+	if bytes > 0 && !req.weighed && s.weighsAncestors() {
+		req.weighed = true
+		s.readRows(w.Place, func(rows packed.Reader) { req.ancestorBytes = s.state.TouchedAncestors(rows, req.wire()) })
+	}
+	return bytes + req.ancestorBytes
+}
+
+// renewedBytes is the same for a renewal's next entry.
+func (s *shardGroup) renewedBytes(req *request, renewal *shard.Renewal) int {
+	bytes := renewal.MostRewritten()
+	if renewal.Derived && bytes > 0 && s.replica.Leading() && s.state.MayLookAt(req.Owner) && s.weighsAncestors() {
+		s.readRows(s.state.Place(req.Owner), func(rows packed.Reader) { bytes += s.state.RenewedAncestors(rows, renewal) })
+	}
+	return bytes
+}
+
+func (s *shardGroup) readRows(place memory.Hash, read func(packed.Reader)) {
+	rows := s.node.store.SnapshotOf(place)
+	read(rows)
+	s.node.stop(rows.Close())
 }
 
 // AnyIsCramped is for rewrites that can wait, and so should fill no replica's disk.

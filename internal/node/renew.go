@@ -59,13 +59,13 @@ func (req *request) Renew(renewal *shard.Renewal, now time.Duration, done func(r
 // if all have applied.
 func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
 	n := s.node
-	switch bytes := renewal.MostRewritten(); {
+	switch bytes := s.renewedBytes(req, renewal); {
 	case renewal.Done():
 		done(nil)
 	case !s.replica.Leading():
 		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
 	case s.lends(renewalOf(bytes), bytes, now):
-		s.admitRenewal(req, renewal, now, done)
+		s.admitRenewal(req, renewal, bytes, now, done)
 	case now >= req.Arrived+renewalPatience || n.space.waitingReplies > n.replicationBytes():
 		done(wire.Refusal(errNoLeeway))
 	default:
@@ -81,10 +81,10 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 var errLogTooBusy = memory.Errorf(memory.Unavailable, "the shard's log has no room for this renewal; try again shortly")
 
 // admitRenewal charges the next entry in full at the log's gate, but never makes it wait with bulk work.
-func (s *shardGroup) admitRenewal(req *request, renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
+func (s *shardGroup) admitRenewal(req *request, renewal *shard.Renewal, bytes int, now time.Duration, done func(refusal *wire.Response)) {
 	gate, work := s.gate.Gate(admit.Write), admit.Work{
 		Class: admit.Write, Tenant: req.claim.Tenant, Owner: s.state.Place(req.Owner),
-		Cost: gates.Cost(admit.Bulk, 1, renewal.MostRewritten()), Deadline: now + renewalPatience,
+		Cost: gates.Cost(admit.Bulk, 1, bytes), Deadline: now + renewalPatience,
 	}
 	if ticket, entered := gate.TryEnter(work); entered {
 		s.renewNext(req, renewal, &ticket, now, done)

@@ -9,4 +9,7 @@
 **Fix.** `shard.Uncarried` bounds what a request's puts store beyond its size. A put waits while the bounds of those in the logs come to an eighth of the spare room, and is refused if its own is over a quarter.
 Once any entry has applied, its leader counts what it did store. [The decision](../disk-floor.md) has the other options, and the cost.
 
-**Test.** `TestDerivedPutsCountByWhatTheyStore`.
+**The same mistake elsewhere.** Touches and renewals store those ancestors again, and counted only their values. Batches of such touches stopped a node on full disks in the fixer's own run.
+On tight disks the leader now reads their rows, and counts the ancestors. The same run then left 49 MB free.
+
+**Tests.** `TestDerivedPutsCountByWhatTheyStore` and `TestTouchesAndRenewalsCountTheirRowsAncestors`.

@@ -122,6 +122,8 @@ type Renewal struct {
 	final      bool        // no fetch of a ranking will follow
 	unfinished bool        // the shard is to remember it, and its last entry has yet to apply
 
+	// Derived says that some of its records have ancestors.
+	Derived bool
 	// Outrun says that a record of the reply expired before it could be renewed.
 	Outrun bool
 	// Missed are the revisions that had gone before the deadline shown. Unless they were replaced or erased,
@@ -141,6 +143,7 @@ func NewRenewal(req *wire.Request, resp *wire.Response) *Renewal {
 		_ = resp.Results[i].Records.Each(func(record memory.Record) { // just encoded
 			if _, met := r.shown[record.Revision]; !met && record.ExpiresAt != memory.UntilErased {
 				r.shown[record.Revision], r.waiting = record.ExpiresAt, append(r.waiting, record.Revision)
+				r.Derived = r.Derived || record.Derived || len(record.Ancestors) > 0
 				if len(record.Value) <= barrier.MaxInlineBytes {
 					r.rowBytes += len(record.Value)
 				}

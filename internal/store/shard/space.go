@@ -37,6 +37,49 @@ func Uncarried(req *wire.Request) int {
 	return min(owners+names+min(keys, maxWorkKeys)*ancestorKeyBytes, maxWorkBytes)
 }
 
+// TouchedAncestors returns the bytes that a request's touches will store again for their rows' ancestors.
+func (s *State) TouchedAncestors(r packed.Reader, req *wire.Request) (bytes int) {
+	var rows barrier.Reading
+	defer rows.End()
+	o := rows.Begin(r, s.rules.Barrier(), s.time, 0, s.Place(req.Owner))
+	for i := 0; i < len(req.Ops) && bytes < maxWorkBytes; i++ {
+		if op := &req.Ops[i]; op.Kind == wire.Touch {
+			if live, alive := o.Alive(req.NameOf(op)); alive {
+				bytes += lineageBytes(live)
+			}
+		}
+	}
+	return bytes
+}
+
+// RenewedAncestors is the same for a renewal's next entry.
+func (s *State) RenewedAncestors(r packed.Reader, renewal *Renewal) (bytes int) {
+	var rows barrier.Reading
+	defer rows.End()
+	o := rows.Begin(r, s.rules.Barrier(), s.time, 0, renewal.resp.Place)
+	for _, revision := range renewal.waiting[:min(len(renewal.waiting), renewRows)] {
+		if row := o.Row(revision); row != nil {
+			if live, fate := o.Judge(row); fate == barrier.Alive {
+				bytes += lineageBytes(live)
+			}
+		}
+	}
+	return bytes
+}
+
+func lineageBytes(live barrier.Live) int {
+	if !live.Derived() {
+		return 0
+	}
+	lineage, keys := live.Lineage(), 0
+	for _, ancestor := range lineage.Ancestors {
+		for range ancestor.Namespace.Prefixes() {
+			keys++
+		}
+	}
+	return len(lineage.Encode()) + (len(lineage.Ancestors)+keys)*ancestorKeyBytes
+}
+
 // OnlyGrows reports whether a request without puts would take room and free none: it only checks,
 // or it has an erase that finds no record, whose evidence stays all the same. The reader goes with the State.
 func (s *State) OnlyGrows(r packed.Reader, req *wire.Request) bool {
