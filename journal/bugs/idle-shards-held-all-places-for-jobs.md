@@ -8,7 +8,7 @@
 had no entry, and so never passed that on.
 
 **Fix.** Each `Prepare` decides anew whether the shard is in the line. Whenever a node's loop runs dry, the simulator checks that no shard holds a place without a job,
-or waits while one is free.
+or waits while one is free. With the bug put back, 340 seeds did not reach it, so the unit test is what guards it.
 
 **Cost.** None.
 
