@@ -40,7 +40,7 @@ func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire
 		result.Identity, err = identify(b)
 		return result, err
 	case wire.PruneTask:
-		return result, prune(b, e.Stream, e.Backup)
+		return result, pruneButLast(b, e, nonce)
 	default:
 		return result, putPulse(b, e, present)
 	}
@@ -187,50 +187,6 @@ func deleteFolders(b Bucket, stream uint64, upTo memory.Time) error {
 		}
 	}
 	return err
-}
-
-// prune also deletes the notes that the oldest backup left reflects. That backup
-// holds the evidence of their erases.
-func prune(b Bucket, stream uint64, upTo memory.Time) error {
-	if err := deleteBackups(b, stream, upTo); err != nil {
-		return err
-	}
-	times, err := backupTimes(b)
-	if err != nil || len(times) == 0 {
-		return err
-	}
-	if err := pruneEvidence(b, times[0]); !unusable(err) {
-		return err
-	}
-	return nil // that backup is not whole, so the notes stay until its own turn comes
-}
-
-func pruneEvidence(b Bucket, oldest memory.Time) error {
-	m, err := getOne[manifest](b, backupPrefix(oldest)+manifestName)
-	if err != nil {
-		return err
-	}
-	parts, err := indexes(b, m.Parts)
-	if err != nil {
-		return err
-	}
-	for _, part := range parts {
-		runs, err := listRuns(b, m.Stream, part.After.Shard)
-		if err := errors.Join(err, deleteRuns(b, runs, part.After.Note)); err != nil {
-			return err
-		}
-	}
-	l, err := readLineage(b)
-	return errors.Join(err, deleteStreams(b, l.Streams[:max(slices.Index(l.Streams, m.Stream), 0)]))
-}
-
-func deleteStreams(b Bucket, streams []uint64) error {
-	for _, stream := range streams {
-		if err := deleteFolder(b, streamPrefix(stream)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // vacate deletes the backups too: with no more evidence to come, they could never

@@ -211,15 +211,41 @@ func (m *Machine) Task() *wire.Task {
 			e.Obstacle = fmt.Errorf("node %d runs store version %d, which could still write to a deleted backup; upgrade it", old[0].Node, old[0].Versions.Store)
 		}
 	case b.Prune != 0:
-		e.Kind, e.Backup = wire.PruneTask, b.Prune
+		e.Kind, e.Backup, e.Last, e.Successor = wire.PruneTask, b.Prune, b.lastIfDue(), m.sealTask()
 	case !b.Identified && m.knowsIdentities(): // a full target needs the prune first, and a node at a copy fails every seal
 		e.Kind = wire.AdoptTask
-	case b.Order.Take != 0 && floor.Everywhere(m.shards, b.hasPart):
-		e.Kind, e.Backup, e.Parts, e.Places = wire.SealTask, b.Order.Take, m.parts(), m.cluster.Placer()
 	default:
-		return nil
+		return m.sealTask()
 	}
 	return e
+}
+
+// sealTask is nil until every part of the backup under way is written.
+func (m *Machine) sealTask() *wire.Task {
+	b := &m.backups
+	if b.Order.Take == 0 || !floor.Everywhere(m.shards, b.hasPart) {
+		return nil
+	}
+	return &wire.Task{Kind: wire.SealTask, Target: b.Target, Stream: b.Stream, Identity: b.Order.Identity, Backup: b.Order.Take, Parts: m.parts(), Places: m.cluster.Placer()}
+}
+
+// lastIfDue returns the last complete backup if its retention has ended, or else zero.
+func (b *backups) lastIfDue() memory.Time {
+	for _, kept := range slices.Backward(b.Kept) {
+		switch {
+		case !kept.Complete:
+		case kept.Time > b.Prune:
+			return 0
+		default:
+			return kept.Time
+		}
+	}
+	return 0
+}
+
+// spares reports whether the last prune has left a backup, and the next will too.
+func (m *Machine) spares(backup memory.Time) bool {
+	return m.backups.Problem == wire.ErrLastBackup(backup).Error() && m.sealTask() == nil
 }
 
 // Pulse returns the task to repeat for as long as there is a target, or nil.
@@ -297,7 +323,7 @@ func (m *Machine) backupsStatus() *wire.Backups {
 		status.WaitingFor = m.waitForShards(b.hasPart, "write its part of the backup")
 	}
 	for i := range status.Kept {
-		if kept := &status.Kept[i]; kept.Time <= b.Prune || b.State == wire.TargetStopping {
+		if kept := &status.Kept[i]; kept.Time <= b.Prune && !m.spares(kept.Time) || b.State == wire.TargetStopping {
 			kept.Complete = false // it is being deleted
 		}
 	}

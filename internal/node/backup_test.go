@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"slices"
+	"strings"
 	"bytes"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/backup/membucket"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -68,8 +71,52 @@ func TestFailedTriesOfABackupLeaveEvidenceItsRoom(t *testing.T) {
 }
 
 func TestAFullTargetIsFreedByItsRetention(t *testing.T) {
-	c, _ := newClusterWithBackup(t)
+	c, target := newClusterWithBackup(t)
 	first := c.backups()[0].Time
+	c.bucket = target.Bucket
+	c.wait(5 * time.Second)
+	c.call(wire.Call{Verb: wire.TakeBackup})
+	c.until("the second backup is complete", func() bool { return c.backups()[1].Complete })
+	c.bucket, target.room = target, len(target.Bucket)
+	c.keepBackupsFor10s()
+	c.until("the first backup is deleted", func() bool { return c.backups()[0].Time != first })
+}
+
+func (c *cluster) keepBackupsFor10s() {
 	c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups", EverySeconds: 5, RetentionSeconds: 10}}})
-	c.until("the backup is deleted", func() bool { return c.backups()[0].Time != first })
+}
+
+func TestTheLastBackupOutlastsItsRetentionUntilAnotherIsComplete(t *testing.T) {
+	c, target := newClusterWithBackup(t)
+	last := c.backups()[0].Time
+	target.room += 1000
+	c.bucket = chunklessTarget{target}
+	c.keepBackupsFor10s()
+	c.wait(40 * time.Second)
+	if listed := c.backups()[0]; listed.Time != last || !listed.Complete || !strings.Contains(c.problem(), "passed its retention") {
+		t.Fatalf("the status lists %+v, with the problem %q", listed, c.problem())
+	}
+	if plan := c.restorePlan(); plan.Backup != last {
+		t.Fatalf("a restore would take backup %s", plan.Backup)
+	}
+
+	c.bucket = target
+	c.until("the old backup is deleted", func() bool {
+		listed, err := backup.List(target)
+		if err != nil || !slices.ContainsFunc(listed, func(b wire.Backup) bool { return b.Complete }) {
+			t.Fatalf("the target has %+v: %v", listed, err)
+		}
+		return listed[0].Time > last
+	})
+	c.until("the status has the new one", func() bool { return c.backups()[0].Time > last && c.backups()[0].Complete && c.problem() == "" })
+}
+
+func TestAReceiptGivesNoPastDateForABackupThatIsLeft(t *testing.T) {
+	kept, erased := wire.Keeping{Oldest: dawn, Retention: time.Hour}, dawn.Add(time.Minute)
+	if until := kept.Until(erased, erased); until != erased.Add(time.Hour+wire.ClockSlack) {
+		t.Errorf("at first the date is %s", until)
+	}
+	if late := dawn.Add(2 * time.Hour); kept.Until(erased, late) <= late {
+		t.Errorf("at %s the date is %s", late, kept.Until(erased, late))
+	}
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -80,12 +81,16 @@ type Keeping struct {
 const ClockSlack = 2 * time.Second
 
 // Until returns by when the backups that may hold what was erased at the given
-// time are deleted, or zero if none is left.
-func (k Keeping) Until(erased memory.Time) memory.Time {
-	if latest := erased.Add(ClockSlack); k.Oldest != 0 && k.Oldest <= latest {
+// time are deleted, or zero if none is left. If one has outlasted that date, the date moves on.
+func (k Keeping) Until(erased, present memory.Time) memory.Time {
+	switch latest := erased.Add(ClockSlack); {
+	case k.Oldest == 0 || k.Oldest > latest:
+		return 0
+	case present < latest.Add(k.Retention):
 		return latest.Add(k.Retention)
+	default:
+		return present.Add(k.Retention)
 	}
-	return 0
 }
 
 // Rules are the orders that decide what is served, and to whom.
@@ -171,12 +176,20 @@ type Task struct {
 	Since   memory.Time    `json:"-"` // Listen: a pulse after this shows a cluster alive
 	Base    memory.Time    `json:"-"` // Own and Pulse: the backup that has been restored, if any
 
+	Last      memory.Time `json:"-"` // Prune: the last complete backup, if it is among them
+	Successor *Task       `json:"-"` // Prune: the Seal of the backup that takes its place, once that is written
+
 	Identity TargetIdentity `json:"-"` // that the target must not contradict
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim
 	Unused    bool  `json:"-"` // Vacate: no shard was ever told of the target
 	Obstacle  error `json:"-"` // Plan and Vacate: why it must not succeed
+}
+
+// ErrLastBackup is the problem of a prune that has spared a backup.
+func ErrLastBackup(last memory.Time) error {
+	return fmt.Errorf("backup %s has passed its retention, and is kept until a newer one is complete; `lethe backup stop --delete-backups` deletes it now", last)
 }
 
 // TaskKind says what a Task does.

@@ -49,7 +49,7 @@ func (r *reading) reportPurge(op *wire.Op, result *wire.Result) *memory.Error {
 	}
 	report, err := r.rules.Holders.Report(r.reader, r.id, op.ErasedAt)
 	if r.corrupt = err; err == nil {
-		report.BackupsUntil, report.ScopeChecked = r.work.Copying.Kept.Until(op.ErasedAt), r.req.Owner != ""
+		report.BackupsUntil, report.ScopeChecked = r.work.Copying.Kept.Until(op.ErasedAt, r.present), r.req.Owner != ""
 		r.reportDerivedCount(op, report)
 		result.Report = codec.Append(nil, report)
 	}

@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// pruneButLast spares the last complete backup, whatever its age. The control group seals nothing while a
+// prune is due, so the backup that takes its place is sealed here first.
+func pruneButLast(b Bucket, e *wire.Task, nonce uint64) error {
+	if e.Last == 0 {
+		return prune(b, e.Stream, e.Backup)
+	}
+	if e.Successor == nil {
+		return cmp.Or(prune(b, e.Stream, e.Last-1), wire.ErrLastBackup(e.Last))
+	}
+	if err := seal(b, e.Successor, nonce); err != nil {
+		return err
+	}
+	return prune(b, e.Stream, e.Backup)
+}
+
+// prune also deletes the notes that the oldest backup left reflects. That backup
+// holds the evidence of their erases.
+func prune(b Bucket, stream uint64, upTo memory.Time) error {
+	if err := deleteBackups(b, stream, upTo); err != nil {
+		return err
+	}
+	times, err := backupTimes(b)
+	if err != nil || len(times) == 0 {
+		return err
+	}
+	if err := pruneEvidence(b, times[0]); !unusable(err) {
+		return err
+	}
+	return nil // that backup is not whole, so the notes stay until its own turn comes
+}
+
+func pruneEvidence(b Bucket, oldest memory.Time) error {
+	m, err := getOne[manifest](b, backupPrefix(oldest)+manifestName)
+	if err != nil {
+		return err
+	}
+	parts, err := indexes(b, m.Parts)
+	if err != nil {
+		return err
+	}
+	for _, part := range parts {
+		runs, err := listRuns(b, m.Stream, part.After.Shard)
+		if err := errors.Join(err, deleteRuns(b, runs, part.After.Note)); err != nil {
+			return err
+		}
+	}
+	l, err := readLineage(b)
+	return errors.Join(err, deleteStreams(b, l.Streams[:max(slices.Index(l.Streams, m.Stream), 0)]))
+}
+
+func deleteStreams(b Bucket, streams []uint64) error {
+	for _, stream := range streams {
+		if err := deleteFolder(b, streamPrefix(stream)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
