@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -16,12 +17,15 @@ func BearsOnNames(verb wire.Verb) bool {
 	return verb == wire.StartMigration || verb == wire.SetPolicy || verb == wire.DeletePolicy
 }
 
-// CheckNames refuses, before it is logged, a re-key that the log would accept and may get wrong.
+// CheckNames refuses, before it is logged, a re-key or a policy's delete that the log would accept and may get wrong.
 func (m *Machine) CheckNames(call *wire.Call) *memory.Error {
-	if call.Verb != wire.StartMigration || !m.isNew(call) {
-		return nil
+	switch {
+	case call.Verb == wire.StartMigration && m.isNew(call):
+		return m.checkStart(call)
+	case call.Verb == wire.DeletePolicy && m.isNew(call):
+		return m.checkDelete(call.Policy.Namespace)
 	}
-	return m.checkStart(call)
+	return nil
 }
 
 // isNew is false for a call that the log refuses whatever its names, or has answered before.
@@ -47,8 +51,9 @@ func (m *Machine) checkStart(call *wire.Call) *memory.Error {
 	if err := m.checkReuse(spec); err != nil {
 		return err
 	}
+	plain, _ := rekey.Compile(spec) // as checkReuse has
 	spec = m.sealed(spec)
-	mapping, _ := rekey.Compile(spec) // as checkReuse has
+	mapping, _ := rekey.Compile(spec)
 	before, after := m.history(), m.history(spec)
 	if earlier, revives := before.Revives(mapping); revives {
 		return errReuse(earlier)
@@ -67,7 +72,7 @@ func (m *Machine) checkStart(call *wire.Call) *memory.Error {
 			return errPrefixUnderPolicy(ns)
 		}
 	}
-	return nil
+	return cmp.Or(m.checkCapsKept(plain), m.checkKeysKept(plain))
 }
 
 // wouldMistakePrefix reports whether a policy of store version 3 or 4 would be wrong about a name of the next
@@ -86,7 +91,7 @@ func (m *Machine) wouldMistakePrefix(ns memory.Namespace, after *rekey.History) 
 
 func errPrefixUnderPolicy(ns memory.Namespace) *memory.Error {
 	return memory.Errorf(memory.NeedsFloor, "below store floor %[2]d, a policy on %[1]s cannot follow a re-key that adds a prefix, since it would be wrong about a memory "+
-		"whose name is just that prefix, or has it twice; run `lethe floor raise --fleet store %[2]d`, or have the policy only on the re-key's new namespace", ns, memory.PlainVersion)
+		"whose name is just that prefix, or has it twice; run `lethe floor raise --fleet store %[2]d`, or set the policy only on the re-key's new namespace, once that has started", ns, memory.PlainVersion)
 }
 
 func errUnbound(ns memory.Namespace, floor memory.Version) *memory.Error {
@@ -104,6 +109,11 @@ func (m *Machine) admitPolicy(call wire.Call) (*wire.Call, *memory.Error) {
 	}
 	if call.Migration = nil; !m.isNew(&call) {
 		return &call, nil
+	}
+	if !call.Naming.Confirm {
+		if err := m.checkLoosening(*call.Policy); err != nil {
+			return nil, err
+		}
 	}
 	p, ps := call.Policy, &m.policies
 	ns, waits := p.Namespace, p.Version > m.floors.App.Version

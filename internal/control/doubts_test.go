@@ -264,9 +264,9 @@ func TestAPolicyThatHasWaitedSinceFloor3FollowsNoPrefix(t *testing.T) {
 
 func TestBelowFloor5APrefixMayBeAddedBesideOtherPolicies(t *testing.T) {
 	c := foundAt(t, memory.MendedVersion)
-	for _, path := range []string{"chat", "episodic"} {
-		c.ok(c.admitted(policyOn(path, 1)))
-	}
+	c.ok(c.admitted(policyOn("chat", 1)))
+	c.ok(c.admitted(prefixing("notes", "episodic")))
+	c.ok(c.admitted(policyOn("episodic", 1)))
 	for _, rekey := range []wire.Call{prefixing("notes", "episodic"), moving("chat", "talk", 1), renaming("tenant", "{id}", "acme:{id}")} {
 		c.migrate(c.admitted(rekey), wire.CommitMigration)
 	}

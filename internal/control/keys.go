@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/floor"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -50,6 +51,17 @@ func administers(k wire.Key) bool { return slices.Contains(k.Roles, wire.AdminRo
 
 func (m *Machine) keyAt(id wire.KeyID) (int, bool) {
 	return slices.BinarySearchFunc(m.keys.Live, id, func(k wire.Key, id wire.KeyID) int { return cmp.Compare(k.ID, id) })
+}
+
+// checkKeysKept refuses a re-key that would bring an owner within reach of a confined key.
+func (m *Machine) checkKeysKept(mapping *rekey.Mapping) *memory.Error {
+	for _, k := range m.keys.Live {
+		if old, exists := mapping.FormerOwner(k.Owner+k.OwnerPrefix, k.Owner != ""); exists && !k.Reaches(old) {
+			return memory.Errorf(memory.Conflict, "key %s is confined to names that this migration gives to owners whom it may not use now; "+
+				"revoke it, and make the keys for the new names once the migration has started", k.ID)
+		}
+	}
+	return nil
 }
 
 // admitActor refuses a call whose key was revoked after a node had let it in.

@@ -159,6 +159,8 @@ func TestBelowFloor4NoRekeyOutrunsAPolicyThatWaits(t *testing.T) {
 	}
 	c.refusedByLeader(moving("chat/facts", "facts", 1), memory.Conflict, `policy on ["chat"]`)
 	c.migrate(c.admitted(moving("notes", "archive", 1)), wire.CommitMigration) // which it follows, whenever it is bound
+	c.refusedByLeader(moving("turns", "turns/v2", 1), memory.Conflict, "caps this migration's new names")
+	c.ok(c.admitted(policyOn("turns", 1)))
 	c.migrate(c.admitted(moving("turns", "turns/v2", 1)), wire.CommitMigration)
 }
 

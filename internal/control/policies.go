@@ -33,9 +33,13 @@ func in(ns memory.Namespace) func(wire.Policy) bool {
 	return func(p wire.Policy) bool { return p.Namespace == ns }
 }
 
+func (ps *policies) has(ns memory.Namespace) bool {
+	return slices.ContainsFunc(ps.Waiting, in(ns)) || slices.ContainsFunc(ps.Ordered.Active, in(ns))
+}
+
 func (m *Machine) setPolicy(call *wire.Call) wire.Reply {
 	ps, p := &m.policies, *call.Policy
-	known := slices.ContainsFunc(ps.Waiting, in(p.Namespace)) || slices.ContainsFunc(ps.Ordered.Active, in(p.Namespace))
+	known := ps.has(p.Namespace)
 	if !known && len(ps.Waiting)+len(ps.Ordered.Active) >= maxPolicies {
 		return refuse(memory.Errorf(memory.TooLarge, "there are %d policies, which is the limit; delete one, or cover several namespaces by their parent", maxPolicies))
 	}

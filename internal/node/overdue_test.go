@@ -54,7 +54,15 @@ func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
 		"a touch and a new leader": {func(c *cluster) { touch(c); c.leader().kill() }, " too", "other"},
 		"a policy":                 {func(c *cluster) { capFor(c, "notes", 60) }, "", "other"},
 		"a re-key into a policy": {func(c *cluster) {
-			c.call(wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"notes"}, []string{"brief"}))})
+			start := wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"notes"}, []string{"brief"}))}
+			if c.members[0].binary < memory.PlainVersion {
+				c.call(start)
+				return
+			}
+			start.Migration = new(moving([]string{"notes"}, []string{"later"})) // today's leader refuses the other order
+			c.call(start)
+			c.wait(time.Second)
+			capFor(c, "later", 60)
 		}, "", "more"},
 	} {
 		for _, version := range []memory.Version{memory.DerivedVersion, memory.StoreVersion} {

@@ -144,3 +144,8 @@ const (
 	ListKeys  Verb = "keys/list"   // → Keys
 	ListAudit Verb = "audit/list"  // After → Audit
 )
+
+// Reaches reports whether the key may use an owner's name.
+func (k *Key) Reaches(owner string) bool {
+	return (k.Owner == "" || owner == k.Owner) && strings.HasPrefix(owner, k.OwnerPrefix)
+}

@@ -7,7 +7,6 @@ package access
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -176,7 +175,7 @@ func (p Permit) Keys() uint64 {
 // MayReach refuses a request that a migration has led to an owner
 // that the key may not use. The refusal does not name that owner.
 func (p Permit) MayReach(currentOwner string) *memory.Error {
-	if p.key == nil || p.key.reaches(currentOwner) {
+	if p.key == nil || p.key.Reaches(currentOwner) {
 		return nil
 	}
 	return forbidden("a migration has moved this owner's name, and key %s is confined to other owners than the one that it leads to", p.key.ID)
@@ -192,10 +191,6 @@ func (p Permit) KeyID() wire.KeyID {
 
 // MayRead reports whether the key may be told the names of records.
 func (p Permit) MayRead() bool { return p.key == nil || slices.Contains(p.key.Roles, wire.ReadRole) }
-
-func (k *key) reaches(owner string) bool {
-	return (k.Owner == "" || owner == k.Owner) && strings.HasPrefix(owner, k.OwnerPrefix)
-}
 
 func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 	roles := []wire.Role{wire.ReadRole}
@@ -217,7 +212,7 @@ func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 	case kind == wire.GetPurge && owner == "": // it takes a receipt, and shows no name
 	case kind == wire.ListOwners || kind == wire.Locate:
 		return forbidden("key %s is confined to some owners, and this looks across all", k.ID)
-	case !k.reaches(owner):
+	case !k.Reaches(owner):
 		return forbidden("key %s is confined to other owners than this one", k.ID)
 	}
 	return nil

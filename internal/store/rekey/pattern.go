@@ -134,10 +134,4 @@ func (p *pattern) renderLabels(ns memory.Namespace, source *pattern, b *bindings
 const anyText = "\uffff"
 
 // example returns the most general name that fits the pattern.
-func (p *pattern) example() memory.Name {
-	var b bindings
-	for v := range variable(maxVariables) {
-		b.bind(v, string('\ufdd0'+rune(v))) // more noncharacters
-	}
-	return p.render(memory.Name{Owner: anyText, Key: anyText}, &pattern{}, &b)
-}
+func (p *pattern) example() memory.Name { return p.exampleIn(area{}) }

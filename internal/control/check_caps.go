@@ -1,0 +1,86 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A policy goes by the name that it was set on, wherever re-keys have taken its memories. The leader
+// refuses a call that would leave a memory with another cap than the operator has reason to expect.
+
+type capping struct {
+	wire.Policy
+	*rekey.Capped
+}
+
+// cappings returns the active and the waiting policies, with both names of a migration that may yet commit.
+// A policy in doubt is judged by today's rule.
+func (m *Machine) cappings() (all []capping) {
+	renames := m.renames()
+	if g := m.latest(); g != nil && g.mayYetCommit() {
+		renames = append(renames, wire.Rename{Migration: g.Order.Migration, State: wire.BothNames})
+	}
+	history := compiled(renames)
+	for _, p := range slices.Concat(m.policies.Ordered.Active, m.policies.Waiting) {
+		b := m.eventualBinding(p.Namespace)
+		if b == nil || b.Follows == "" {
+			b = cmp.Or(m.verdictOn(p.Namespace).restated, b, &wire.Binding{Namespace: p.Namespace})
+		}
+		all = append(all, capping{p, history.Capped(*b)})
+	}
+	return all
+}
+
+// checkCapsKept refuses a re-key into a policy's names from outside. That would either end the moved
+// memories at its start, or take the cap off those names.
+func (m *Machine) checkCapsKept(mapping *rekey.Mapping) *memory.Error {
+	all := m.cappings()
+	for _, gaining := range all {
+		for _, old := range gaining.Gains(mapping) {
+			asTight := func(c capping) bool {
+				return c.MaxTTLSeconds <= gaining.MaxTTLSeconds && c.Version <= max(gaining.Version, m.floors.App.Version) && c.Has(old)
+			}
+			if !slices.ContainsFunc(all, asTight) {
+				return memory.Errorf(memory.Conflict, "the policy on %s caps this migration's new names at %v, and not its old ones; "+
+					"choose other names, or set that cap on the old names first if it is meant for their memories, "+
+					"or delete the policy and set it again where it belongs", gaining.Namespace, lifetime(gaining.Policy))
+			}
+		}
+	}
+	return nil
+}
+
+// checkDelete refuses to call a namespace's policy deleted if it has none, and another caps it.
+func (m *Machine) checkDelete(ns memory.Namespace) *memory.Error {
+	if m.policies.has(ns) {
+		return nil
+	}
+	for _, c := range m.cappings() {
+		if c.Meets(ns) {
+			return memory.Errorf(memory.Conflict, "there is no policy on %s, but the one on %s caps memories there; delete or change it by that name", ns, c.Namespace)
+		}
+	}
+	return nil
+}
+
+// checkLoosening refuses a longer lifetime for memories that a shorter policy has followed to this namespace.
+func (m *Machine) checkLoosening(p wire.Policy) *memory.Error {
+	all := m.cappings()
+	if slices.ContainsFunc(all, func(c capping) bool { return c.Namespace == p.Namespace && c.MaxTTLSeconds >= p.MaxTTLSeconds }) {
+		return nil
+	}
+	for _, c := range all {
+		if c.MaxTTLSeconds < p.MaxTTLSeconds && c.HasFollowedInto(p.Namespace) {
+			return memory.Errorf(memory.Conflict, "the policy on %s has followed its memories to %s, and would go on capping them at %v; "+
+				"change it by its own name, or give --confirm to have both", c.Namespace, p.Namespace, lifetime(c.Policy))
+		}
+	}
+	return nil
+}
+
+func lifetime(p wire.Policy) time.Duration { return time.Duration(p.MaxTTLSeconds) * time.Second }

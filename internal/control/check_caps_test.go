@@ -1,0 +1,144 @@
+package control_test
+
+import (
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func capOn(path string, seconds int64) wire.Call {
+	call := policyOn(path, 1)
+	call.Policy.MaxTTLSeconds = seconds
+	return call
+}
+
+func deleteOn(path string) wire.Call {
+	call := policyOn(path, 1)
+	call.Verb = wire.DeletePolicy
+	return call
+}
+
+func withKeys(start wire.Call, from, to string) wire.Call {
+	start.Migration.From.Key, start.Migration.To.Key = &from, &to
+	return start
+}
+
+// Each of these takes the memories of notes to archive.
+var archivings = map[string]func() wire.Call{
+	"the namespace":  func() wire.Call { return moving("notes", "archive", 1) },
+	"below it":       func() wire.Call { return moving("notes/{kind}", "archive/{kind}-old", 1) },
+	"keys, prefixed": func() wire.Call { return withKeys(moving("notes", "archive", 1), "{id}", "note:{id}") },
+	"keys, suffixed": func() wire.Call { return withKeys(moving("notes", "archive", 1), "{id}", "{id}.note") },
+}
+
+func TestAPolicyIsNeitherDeletedNorLoosenedInVainByItsMemoriesNewName(t *testing.T) {
+	for name, start := range archivings {
+		t.Run(name, func(t *testing.T) {
+			c := foundAt(t, memory.StoreVersion)
+			c.ok(c.admitted(capOn("notes", 60)))
+			c.ok(c.admitted(start()))
+			for range 2 { // while it is open, and afterwards
+				c.settle()
+				c.refusedByLeader(deleteOn("archive"), memory.Conflict, `the one on ["notes"]`)
+				c.refusedByLeader(capOn("archive", 3600), memory.Conflict, `policy on ["notes"] has followed`)
+				c.admitted(capOn("archive", 30))
+				c.admitted(capOn("other", 3600))
+				c.admitted(deleteOn("other"))
+				c.ok(named(wire.CommitMigration, start().Migration.Name))
+			}
+			both := capOn("archive", 3600)
+			both.Naming.Confirm = true
+			c.admitted(both)
+
+			c.ok(c.admitted(deleteOn("notes")))
+			c.admitted(deleteOn("notes"))
+			c.admitted(deleteOn("archive"))
+			c.admitted(capOn("archive", 3600))
+		})
+	}
+}
+
+func TestNestedPoliciesMayHaveAnyLifetimes(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	for _, set := range []wire.Call{capOn("chat/turns", 60), capOn("chat", 3600), capOn("chat/facts", 7200)} {
+		c.ok(c.admitted(set))
+	}
+	c.refusedByLeader(deleteOn("chat/drafts"), memory.Conflict, `the one on ["chat"]`)
+}
+
+func TestNoRekeyBringsMemoriesUnderATighterCap(t *testing.T) {
+	for _, start := range []wire.Call{
+		moving("notes", "turns/notes", 2),
+		moving("notes/{kind}", "{kind}/notes", 2),
+		withKeys(moving("notes", "{kind}/v2", 2), "{kind}:{id}", "{id}"),
+	} {
+		c := foundAt(t, memory.StoreVersion)
+		c.ok(c.admitted(capOn("turns", 60)))
+		c.ok(c.admitted(capOn("notes", 3600)))
+		dry := start
+		dry.DryRun = true
+		c.refusedByLeader(dry, memory.Conflict, `policy on ["turns"]`)
+		c.refusedByLeader(start, memory.Conflict, `policy on ["turns"]`)
+		c.ok(c.admitted(capOn("notes", 60)))
+		c.admitted(start)
+	}
+}
+
+func TestMemoriesMayMoveWithinAPolicyOutOfItAndBack(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	c.ok(c.admitted(capOn("turns", 60)))
+	for _, start := range []wire.Call{moving("turns/a", "turns/b", 1), moving("turns", "chat", 1), moving("chat/b", "chat/c", 1), moving("chat", "turns", 1)} {
+		c.migrate(c.admitted(start), wire.CommitMigration)
+	}
+	c.admitted(renaming("owners", "{id}", "acme:{id}"))
+}
+
+func TestNoRekeyMakesAHoleInAPolicyThatHasFollowedItsMemories(t *testing.T) {
+	for name, start := range archivings {
+		t.Run(name, func(t *testing.T) {
+			c := foundAt(t, memory.StoreVersion)
+			c.ok(c.admitted(capOn("notes", 60)))
+			c.migrate(c.admitted(start()), wire.CommitMigration)
+			c.refusedByLeader(moving("drafts", "archive/drafts-old", 1), memory.Conflict, `policy on ["notes"]`)
+			c.admitted(moving("drafts", "sketches", 1))
+		})
+	}
+}
+
+func TestNoOwnerIsRenamedIntoAnothersPolicy(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	c.ok(c.admitted(capOn("memories/ana", 60)))
+	c.refusedByLeader(renaming("rename", "bea", "ana"), memory.Conflict, `policy on ["memories", "ana"]`)
+	c.admitted(renaming("rename", "ana", "carla"))
+}
+
+func TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach(t *testing.T) {
+	for _, test := range []struct {
+		key      wire.KeySpec
+		from, to string
+		refused  bool
+	}{
+		{wire.KeySpec{Owner: "ana"}, "bea", "ana", true},
+		{wire.KeySpec{Owner: "acme:ana"}, "{id}", "acme:{id}", true},
+		{wire.KeySpec{OwnerPrefix: "acme:"}, "globex:{id}", "acme:{id}", true},
+		{wire.KeySpec{OwnerPrefix: "acme:eu:"}, "globex:{id}", "acme:{id}", true},
+		{wire.KeySpec{OwnerPrefix: "acme:"}, "bea", "acme:bea", true},
+		{wire.KeySpec{Owner: "ana"}, "bea", "carla", false},
+		{wire.KeySpec{Owner: "ana"}, "{id}", "acme:{id}", false},
+		{wire.KeySpec{OwnerPrefix: "acme:"}, "acme:{id}", "globex:{id}", false},
+		{wire.KeySpec{OwnerPrefix: "acme:"}, "acme:{id}", "acme:eu:{id}", false},
+		{wire.KeySpec{}, "bea", "ana", false},
+	} {
+		c := foundAt(t, memory.StoreVersion)
+		for i, key := range []wire.Key{{}, {KeySpec: test.key}} {
+			key.ID, key.Name, key.Roles = (&wire.Credential{byte(i)}).ID(), "key", []wire.Role{wire.AdminRole, wire.ReadRole}[i:]
+			c.ok(wire.Call{Verb: wire.CreateKey, Key: &key})
+		}
+		if start := renaming("rename", test.from, test.to); test.refused {
+			c.refusedByLeader(start, memory.Conflict, "is confined to names")
+		} else {
+			c.admitted(start)
+		}
+	}
+}

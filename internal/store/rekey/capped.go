@@ -1,0 +1,163 @@
+package rekey
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Capped is the names that a policy covers, in all its spellings. The control leader holds a re-key
+// or a change of policy against it, by trying the most general name of each area where coverage may differ.
+type Capped struct {
+	spellings []cappedSpelling
+	areas     []area
+}
+
+type cappedSpelling struct {
+	owner stem
+	cover Cover
+}
+
+// Capped returns the names that a policy with this binding covers.
+func (h *History) Capped(b wire.Binding) *Capped {
+	c := new(Capped)
+	for at, ns := range spellings(b.Namespace) {
+		s := cappedSpelling{cover: h.Cover(ns, b.Commits, b.Follows.Steps(at))}
+		if at > 0 {
+			owner, _ := h.Lasting().ResolveOwner(b.Namespace.Labels()[at-1])
+			s.owner = stem{owner, true}
+		}
+		for _, a := range h.areasOf(&s.cover) {
+			a.owner = a.owner.within(s.owner)
+			c.areas = append(c.areas, a)
+		}
+		c.spellings = append(c.spellings, s)
+	}
+	return c
+}
+
+func (h *History) areasOf(c *Cover) (areas []area) {
+	for _, ns := range h.Reach(c.own, true) {
+		areas = append(areas, areaOf(ns))
+	}
+	t := c.followed
+	for ; t.step != nil; t = t.before {
+		to, _ := t.step.to.area()
+		areas = append(areas, to)
+	}
+	for _, r := range t.rules {
+		areas = append(areas, r.area)
+	}
+	if c.followed.step != nil { // areas cannot say what these patterns do
+		for _, n := range h.examplesFrom(c.own) {
+			a := areaOf(n.Namespace)
+			a.owner, a.key = stem{n.Owner, true}, stem{n.Key, true}
+			areas = append(areas, a)
+		}
+	}
+	return append(areas, areaOf(c.own))
+}
+
+// examplesFrom returns what has become of the most general name that each step could take from a namespace.
+func (h *History) examplesFrom(ns memory.Namespace) (names []memory.Name) {
+	for _, s := range h.Lasting().Past() {
+		names = append(names, s.from.exampleIn(areaOf(ns)))
+		for i, n := range names {
+			if side, twin, ok := s.pair(n); side == Old && ok {
+				names[i] = twin
+			}
+		}
+	}
+	return slices.Compact(names)
+}
+
+// Has reports whether the policy covers a name.
+func (c *Capped) Has(n memory.Name) bool {
+	return slices.ContainsFunc(c.spellings, func(s cappedSpelling) bool { return s.owner.has(n.Owner) && s.cover.Has(n) })
+}
+
+// Meets reports whether the policy covers a name in or below a namespace.
+func (c *Capped) Meets(ns memory.Namespace) bool { return slices.ContainsFunc(c.examplesIn(ns), c.Has) }
+
+// HasFollowedInto is Meets for the names outside the policy's own namespace.
+func (c *Capped) HasFollowedInto(ns memory.Namespace) bool {
+	cover := &c.spellings[0].cover
+	return slices.ContainsFunc(c.examplesIn(ns), func(n memory.Name) bool { return !cover.own.Covers(n.Namespace) && cover.Has(n) })
+}
+
+func (c *Capped) examplesIn(ns memory.Namespace) (names []memory.Name) {
+	var inside pattern
+	for label := range ns.All() {
+		inside.labels = append(inside.labels, template{prefix: label})
+	}
+	for _, a := range c.areas {
+		names = append(names, inside.exampleIn(a))
+	}
+	return names
+}
+
+// Gains returns old names of a migration that the policy does not cover, though it covers their new ones.
+func (c *Capped) Gains(m *Mapping) (old []memory.Name) {
+	for _, a := range c.areas {
+		for _, n := range []memory.Name{m.to.exampleIn(a), m.from.exampleIn(a)} {
+			side, twin, ok := m.pair(n)
+			if side == New {
+				n, twin = twin, n
+			}
+			if ok && c.Has(twin) && !c.Has(n) && !slices.Contains(old, n) {
+				old = append(old, n)
+			}
+		}
+	}
+	return old
+}
+
+// FormerOwner returns the most general old name of the owners whom the migration calls by a text, or by a name with that prefix.
+func (m *Mapping) FormerOwner(text string, whole bool) (old string, exists bool) {
+	named := area{owner: stem{text, whole}}
+	n := m.to.exampleIn(named)
+	side, twin, ok := m.pair(n)
+	return twin.Owner, m.owners && named.owner.has(n.Owner) && side == New && ok
+}
+
+// exampleIn returns the most general name that fits the pattern and, as far as that allows, lies in an area.
+func (p *pattern) exampleIn(a area) memory.Name {
+	var b bindings
+	p.owner.narrow(a.owner, &b)
+	p.key.narrow(a.key, &b)
+	var further []string
+	for i, label := range a.labels {
+		if i < len(p.labels) {
+			p.labels[i].narrow(label, &b)
+		} else {
+			further = append(further, label.example())
+		}
+	}
+	for v := range variable(maxVariables) {
+		b.bind(v, string('\ufdd0'+rune(v))) // more noncharacters, for those that are still free
+	}
+	return p.render(memory.Name{Owner: a.owner.example(), Namespace: memory.NewNamespace(further...), Key: a.key.example()}, &pattern{}, &b)
+}
+
+// narrow binds the variables that a text must have to fit both the template and a stem.
+func (t *template) narrow(s stem, b *bindings) {
+	if t == nil || len(t.holes) == 0 {
+		return
+	}
+	rest, longer := strings.CutPrefix(s.text, t.prefix)
+	switch {
+	case s.whole:
+		t.match(s.text, b)
+	case longer && rest != "":
+		for _, h := range t.holes {
+			var text string
+			if text, rest, longer = strings.Cut(rest, h.literal); !longer || h.literal == "" {
+				b.bind(h.variable, text+rest+anyText)
+				return
+			}
+			b.bind(h.variable, text)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# An erased owner's key reached whoever was renamed to that name
+
+**Found by** a tester of the listed bugs.
+
+**How it showed.** `ana` was erased, and `bea` renamed to `ana`. The first Ana's confined key read and overwrote Bea's memories.
+
+**Cause.** A key goes by names, and a re-key's start did not look at keys.
+
+**Fix.** The control leader refuses a re-key of owners while a key is confined to a new name, and may not use the old one.
+
+**Cost.** Keys for the new names are made after the start. An app that signs up a new user under an erased one's name must still revoke the old key: the store cannot tell that user from one who has come back.
+
+**Test.** `TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach`.
