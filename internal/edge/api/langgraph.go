@@ -67,6 +67,23 @@ func (p *PutItem) Indexed() bool {
 	return index.Type != gjson.False && (!index.IsArray() || len(index.Array()) > 0)
 }
 
+// leftOut returns a field that may hold text, and that a list of fields to index does not name whole.
+func (p *PutItem) leftOut() (field string, found bool) {
+	index := gjson.ParseBytes(p.Index)
+	names := func(field string) bool {
+		return slices.ContainsFunc(index.Array(), func(path gjson.Result) bool { return path.Str == field })
+	}
+	if !index.IsArray() || !p.Indexed() || names("$") {
+		return "", false
+	}
+	for key, value := range gjson.ParseBytes(p.Value).ForEach {
+		if (value.Type == gjson.String || value.Type == gjson.JSON) && !names(key.Str) {
+			return key.Str, true
+		}
+	}
+	return "", false
+}
+
 func (p *PutItem) check() *memory.Error {
 	index, ttl := gjson.ParseBytes(p.Index), gjson.ParseBytes(p.TTL)
 	switch {
@@ -80,6 +97,10 @@ func (p *PutItem) check() *memory.Error {
 		return invalid("index must be false or a list of fields")
 	case ttl.Type != gjson.Null && !(ttl.Num > 0 && ttl.Num <= MaxTTLSeconds/60):
 		return invalid("ttl is in minutes, and must be a number above 0 and at most 100 years, or null for no expiry")
+	}
+	if field, found := p.leftOut(); found {
+		return invalid(`index leaves out the field %.100q, but these routes index all of an item's text or none; `+
+			`give ["$"] or false, or save that field as an item of its own`, field)
 	}
 	return nil
 }

@@ -90,6 +90,11 @@ func testItems(t *testing.T, c *caller) {
 	for _, bad := range []string{`[], "value": {}`, `["a.b"], "value": {}`, `["langgraph"], "value": {}`, `["lg"], "value": 1`, `["lg"], "value": {}, "index": 1`} {
 		c.do(http.MethodPut, api.PathItems, `{"key": "k", "ttl": 1, "namespace": `+bad+`}`).isRefusal(t, 400, memory.InvalidRequest)
 	}
+	partly := `{"namespace": ["lg"], "key": "k", "ttl": 1, "value": {"title": "trip", "passport": "X1", "n": 1}, "index": `
+	c.do(http.MethodPut, api.PathItems, partly+`["title"]}`).isRefusal(t, 400, memory.InvalidRequest)
+	c.done(http.MethodPut, partly+`["title", "passport"]}`)
+	c.done(http.MethodPut, partly+`["$"]}`)
+	c.done(http.MethodDelete, `{"namespace": ["lg"], "key": "k"}`)
 	c.item("key=k").isRefusal(t, 400, memory.InvalidRequest)
 	c.refused(400, memory.InvalidRequest, api.PathItemSearch, `{"namespace_prefix": ["memories"]}`)
 

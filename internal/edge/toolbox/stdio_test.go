@@ -181,6 +181,31 @@ func TestForgetClaimsNoMemoryThatItHasNotSeen(t *testing.T) {
 	}
 }
 
+func TestForgetReportsAMemoryThatWasSavedSinceItsLook(t *testing.T) {
+	for beforeErase, missed := range map[string]bool{`null`: true, `{"key": "k"}`: false} {
+		a := serve(t, func(_ context.Context, path string, _ any, prepare func([]byte) error) error {
+			if path == api.PathBatch {
+				return prepare([]byte(`{"results": [{"memory": ` + beforeErase + `}, {"receipt": "the receipt"}]}`))
+			}
+			return prepare([]byte(`{"memory": null, "receipt": "the receipt"}`))
+		})
+		if text, failed := a.use("forget_memory", `{"key": "k"}`); failed != missed || !strings.Contains(text, "the receipt") {
+			t.Errorf("with %s before the erase: %s", beforeErase, text)
+		}
+	}
+}
+
+func TestAnEditKeepsAMemorysSources(t *testing.T) {
+	var kept bool
+	a := serve(t, func(_ context.Context, _ string, body any, prepare func([]byte) error) error {
+		kept = body.(*api.Put).KeepSources
+		return prepare([]byte(`{}`))
+	})
+	if text, failed := a.use("save_memory", `{"key": "fact", "text": "likes green tea"}`); failed || !kept {
+		t.Errorf("the put keeps the sources: %t; the tool says %s", kept, text)
+	}
+}
+
 func TestEveryCallIsAnsweredAfterTheInputHasEnded(t *testing.T) {
 	stdin, host, err := os.Pipe()
 	if err != nil {

@@ -77,6 +77,8 @@ func (t *Toolbox) save(ctx context.Context, in saveInput) (string, error) {
 			Text string `json:"text"`
 		}{in.Text}),
 		Lifetime: cmp.Or(api.Lifetime{TTLSeconds: in.TTLSeconds, KeepUntilErased: in.KeepUntilErased}, t.DefaultLifetime),
+		// A model is never shown a memory's sources, so it cannot name them again.
+		KeepSources: in.Key != "",
 	}
 	for _, source := range in.DerivedFrom {
 		put.DerivedFrom = append(put.DerivedFrom, api.Source{Namespace: source.Namespace, Key: source.Key})
@@ -156,15 +158,14 @@ func (t *Toolbox) forget(ctx context.Context, in nameInput) (string, error) {
 	_, looked := t.get(ctx, in)
 	erase := &api.Erase{Owner: t.Owner, Scope: api.KeyScope, Namespace: append([]string{}, in.Namespace...), Key: &in.Key}
 	missing := memory.CodeOf(looked) == memory.NotFound
-	text, err := t.eraseNoting(ctx, erase, missing)
-	if t.IdempotencyKey != "" && memory.CodeOf(err) == memory.Conflict { // the first look may have ended otherwise
-		missing = !missing
-		text, err = t.eraseNoting(ctx, erase, missing)
+	text, missed, err := t.eraseNoting(ctx, erase, missing)
+	if t.IdempotencyKey != "" && memory.CodeOf(err) == memory.Conflict && !errors.Is(looked, memory.Forbidden) { // the first look may have ended otherwise
+		text, missed, err = t.eraseNoting(ctx, erase, !missing)
 	}
 	switch {
 	case err != nil:
 		return "", err
-	case missing:
+	case missed:
 		return "", memory.Errorf(memory.NotFound, "%s. If there once was, whatever was derived from it is now erased: %s", errNoMemory.Message, text)
 	case looked == nil, errors.Is(looked, memory.NotFound), errors.Is(looked, memory.Forbidden): // a key that only erases can never look
 		return text, nil
@@ -172,17 +173,27 @@ func (t *Toolbox) forget(ctx context.Context, in nameInput) (string, error) {
 	return "", fmt.Errorf("%w. So it is not known whether there was such a memory. If there was, it is now erased: %s", looked, text)
 }
 
-// eraseNoting leaves word of the look for a repeat, whose own look comes too late. A
-// shard remembers which request took an idempotency key and refuses any other, so a
-// miss is sent as another request with the same effect: the erase twice over.
-func (t *Toolbox) eraseNoting(ctx context.Context, erase *api.Erase, missing bool) (string, error) {
-	if !missing || t.IdempotencyKey == "" {
-		return t.erase(ctx, erase)
+// eraseNoting looks again in the erase's own batch after a miss, since a save may have come between. That also
+// leaves word of the miss for a repeat, whose own look comes too late: a shard remembers which request took an
+// idempotency key, and refuses any other.
+func (t *Toolbox) eraseNoting(ctx context.Context, erase *api.Erase, missing bool) (text string, missed bool, err error) {
+	if !missing {
+		text, err = t.erase(ctx, erase)
+		return text, false, err
 	}
 	inBatch := *erase
 	inBatch.Owner = ""
-	twice := &api.Batch{Owner: t.Owner, Operations: []api.Operation{{Erase: &inBatch}, {Erase: &inBatch}}}
-	return ask(ctx, t, api.PathBatch, twice, func(all *api.Results[api.Erased]) any { return showErased(&all.Results[0]) })
+	look := &api.Get{Name: api.Name{Namespace: erase.Namespace, Key: *erase.Key}}
+	type result struct {
+		api.Erased
+		Memory *struct{} `json:"memory"`
+	}
+	both := &api.Batch{Owner: t.Owner, Operations: []api.Operation{{Get: look}, {Erase: &inBatch}}}
+	text, err = ask(ctx, t, api.PathBatch, both, func(all *api.Results[result]) any {
+		missed = all.Results[0].Memory == nil
+		return showErased(&all.Results[1].Erased)
+	})
+	return text, missed, err
 }
 
 func (t *Toolbox) forgetAll(ctx context.Context, _ struct{}) (string, error) {

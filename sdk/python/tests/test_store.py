@@ -327,6 +327,16 @@ def test_an_index(open_store, owner):
     assert "worded" in keys(open_store(index=index, fuse=True).search((owner,), query="bb"))
 
 
+def test_an_item_with_nothing_to_index_is_not_indexed(store, open_store, owner):
+    store.put((owner,), "none", {"text": "tea"}, index=[])
+    store.put((owner,), "all", {"text": "tea", "n": 1}, index=["text"])
+    with pytest.raises(ValueError, match="passport"):
+        store.put((owner,), "part", {"text": "tea", "passport": "X1"}, index=["text"])
+    index = {"dims": 1, "embed": lambda texts: [[1] for _ in texts], "fields": ["title"]}
+    open_store(index=index).put((owner,), "untitled", {"text": "tea"})
+    assert [hit.key for hit in store.search((owner,), query="tea") if hit.score] == ["all"]
+
+
 def test_options_of_the_postgresql_store_are_honoured_or_refused(open_store, owner):
     index = {"dims": 2, "embed": lambda texts: [[text.count("a"), text.count("b")] for text in texts], "fields": "text"}
     store = open_store(

@@ -29,6 +29,7 @@ export function encode(request: object): Json {
     if (name !== "value" && (typeof field === "number" || field instanceof Date) && !Number.isFinite(Number(field))) {
       throw new InvalidRequestError(`${name} cannot be ${String(field)}`);
     }
+    if (name === "filter" && field !== undefined) checkFilter(field);
     body[snakeCase(name)] = name === "embedding" ? pack(field) : field;
   }
   // The reply is held against the name later, so it is kept as it is sent: a key may be a Date, for example.
@@ -37,6 +38,15 @@ export function encode(request: object): Json {
   if (typeof body.key === "object") body.key = asSent(body.key);
   if (Array.isArray(body.more_embeddings)) body.more_embeddings = body.more_embeddings.map(pack);
   return body;
+}
+
+/** Refuses what JSON would drop or make null, since the filter would then select other memories. */
+function checkFilter(part: unknown): void {
+  const isNumeric = typeof part === "number" || part instanceof Date;
+  if (["undefined", "function", "symbol"].includes(typeof part) || (isNumeric && !Number.isFinite(Number(part)))) {
+    throw new InvalidRequestError(`a filter cannot hold ${String(part)}; leave that condition out, or give null`);
+  }
+  if (typeof part === "object" && part !== null) Object.values(part).forEach(checkFilter);
 }
 
 const snakeCases = new Map<string, string>();

@@ -34,6 +34,25 @@ test("a graph remembers until its user is erased", async () => {
   assert.deepEqual(await say("Drinks?"), []);
 });
 
+test("an item with nothing to index is not indexed", async () => {
+  const owner = newOwner();
+  await store.put([owner], "none", { text: "tea" }, []);
+  await store.put([owner], "all", { text: "tea", n: 1 }, ["text"]);
+  await assert.rejects(store.put([owner], "part", { text: "tea", passport: "X1" }, ["text"]), /passport/);
+  const index = { embed: (texts) => texts.map(() => [1]), fields: ["title"] };
+  await open({ index }).put([owner], "untitled", { text: "tea" });
+  assert.deepEqual(keys((await store.search([owner], { query: "tea" })).filter((hit) => hit.score)), ["all"]);
+});
+
+test("a filter that JSON would change is refused", async () => {
+  const owner = newOwner();
+  for (const n of [undefined, NaN, { $ne: undefined }, { $ne: Infinity }, { $in: [1, undefined] }]) {
+    await assert.rejects(lethe.list({ owner, filter: { n } }), InvalidRequestError);
+    await assert.rejects(store.search([owner], { filter: { n } }), InvalidRequestError);
+  }
+  assert.deepEqual((await lethe.list({ owner, filter: { n: { $ne: null } } })).memories, []);
+});
+
 test("the owner's label is a placeholder", async () => {
   const owner = newOwner();
   await store.put(["memories", owner, "facts"], "a", {});

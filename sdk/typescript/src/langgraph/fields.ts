@@ -22,3 +22,19 @@ function follow(value: unknown, step: string): unknown[] {
   if (step.startsWith("[")) return Array.isArray(value) ? [value.at(Number(inside))] : [];
   return Object.hasOwn(value, step) ? [(value as Record<string, unknown>)[step]] : [];
 }
+
+/** Says whether an item is indexed by a store that has no index of its own, and so takes all text or none. */
+export function indexesAll(fields: false | string[] | undefined, value: object): boolean {
+  if (fields === false || fields?.length === 0) return false;
+  const named = [fields ?? "$"].flat();
+  for (const [field, content] of Object.entries(value)) {
+    const mayHoldText = typeof content === "string" || (typeof content === "object" && content !== null);
+    if (mayHoldText && !named.includes("$") && !named.includes(field)) {
+      throw new TypeError(
+        `index leaves out the field ${field}, but a store without an index searches all of an item's text or none;` +
+          ' give ["$"] or false, or give the store an index',
+      );
+    }
+  }
+  return true;
+}

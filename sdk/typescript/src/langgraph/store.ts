@@ -12,7 +12,7 @@ import { Lethe } from "../client.js";
 import { ExpiryRequiredError } from "../errors.js";
 import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
 import { currentGuard } from "./current.js";
-import { textsAt } from "./fields.js";
+import { indexesAll, textsAt } from "./fields.js";
 import { type Embedder, embedderOf, type IndexOptions, refuseOthers, refuseUnless, TTL_OPTIONS } from "./options.js";
 import { Templates } from "./templates.js";
 
@@ -140,10 +140,12 @@ export class LetheStore extends BaseStore {
       );
     }
     const lifetime = minutes === Infinity ? { keepUntilErased: true as const } : { ttlSeconds: minutes * 60 };
-    const [embedding, ...moreEmbeddings] = this.#fields(op)
+    const texts = this.#fields(op);
+    const [embedding, ...moreEmbeddings] = texts
       .map((text) => documents.get(text))
       .filter((vector) => vector !== undefined);
-    const content = { value: op.value, embedding, moreEmbeddings, index: op.index !== false };
+    const index = this.#index ? texts.length > 0 : indexesAll(op.index, op.value);
+    const content = { value: op.value, embedding, moreEmbeddings, index };
     // An item has no place for its sources, so whoever changes one cannot name them again.
     return {
       owner,

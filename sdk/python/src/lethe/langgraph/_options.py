@@ -1,7 +1,7 @@
 """Takes the options of LangGraph's own stores. Each is honoured, changes no answer here, or is refused by its name."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, Literal
 
 _TTL = {"default_ttl", "refresh_on_read"}
 _INDEX = {"embed", "fields", "distance_type"}
@@ -25,3 +25,17 @@ def _refuse_others(name: str, options: Mapping[str, Any], known: set[str]) -> No
 
 def paths(fields: str | Sequence[str]) -> Sequence[str]:
     return [fields] if isinstance(fields, str) else fields
+
+
+def indexes_all(fields: Literal[False] | Sequence[str] | None, value: Mapping[str, Any]) -> bool:
+    """Says whether an item is indexed by a store that has no index of its own, and so takes all text or none."""
+    if not fields:
+        return fields is None
+    named = paths(fields)
+    for field, content in value.items():
+        if "$" not in named and field not in named and not isinstance(content, int | float | None):
+            raise ValueError(
+                f"index leaves out the field {field!r}, but a store without an index searches all of an item's text"
+                ' or none; give ["$"] or False, or give the store an index'
+            )
+    return True

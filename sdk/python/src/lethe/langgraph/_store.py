@@ -25,7 +25,7 @@ from .._operations import EraseKey, Put
 from .._session import Plan
 from ._batch import Batch, Step
 from ._current import current_guard
-from ._options import check_options, paths
+from ._options import check_options, indexes_all, paths
 from ._templates import Templates
 
 Vectors = dict[str, list[float]]
@@ -195,7 +195,8 @@ class LetheStore(Connected, BaseStore):
                 ' math.inf means "until erased"'
             )
         minutes = self._for_none() if op.ttl is None else op.ttl
-        vectors = [documents[text] for text in self._fields(op) if text in documents]
+        texts = self._fields(op)
+        vectors = [documents[text] for text in texts if text in documents]
         return owner, Put(
             namespace,
             op.key,
@@ -204,7 +205,7 @@ class LetheStore(Connected, BaseStore):
             keep_until_erased=minutes == math.inf,
             embedding=vectors[0] if vectors else None,
             more_embeddings=vectors[1:],
-            index=op.index is not False,
+            index=bool(texts) if self.index_config else indexes_all(op.index, op.value),
             keep_sources=not afresh,  # an Item has no place for them, so whoever changes one cannot name them again
         )
 
