@@ -92,6 +92,7 @@ func TestARetiredNameLeadsAConfinedKeyToNoOtherTenant(t *testing.T) {
 // Some write waits in the log behind the entry that retires its name.
 func TestAWriteThatARollbackOvertakesIsToldNoName(t *testing.T) {
 	c := newCluster(t, 3)
+	c.call(wire.Call{Verb: wire.StartMigration, Migration: &sale})
 	admin, globex := c.confine("globex:")
 	c.until("the records have moved", func() bool {
 		return c.callWith(admin, wire.Call{Verb: wire.StartMigration, Migration: &sale}).Migration.State == wire.Moved

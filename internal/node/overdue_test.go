@@ -30,6 +30,18 @@ func (c *cluster) codeOf(owner string, ops ...wire.Op) memory.Code {
 	return resp.Err.Code
 }
 
+// beginRekeyPaused holds a re-key from notes to brief in its check. A policy on brief must come after its start.
+func (c *cluster) beginRekeyPaused() {
+	c.call(wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"notes"}, []string{"brief"}))})
+	if state := c.pauseRekey(true); state != wire.Preparing {
+		c.Fatalf("the re-key is already %s", state)
+	}
+}
+
+func (c *cluster) pauseRekey(paused bool) wire.MigrationState {
+	return c.call(wire.Call{Verb: wire.PaceMigration, Name: "brief", Paused: &paused}).Migration.State
+}
+
 func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
 	longtest.Mark(t)
 	list := wire.Op{Kind: wire.List, Limit: 10}
@@ -53,17 +65,7 @@ func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
 		"a touch and a split":      {func(c *cluster) { touch(c); c.split() }, " too", "other"},
 		"a touch and a new leader": {func(c *cluster) { touch(c); c.leader().kill() }, " too", "other"},
 		"a policy":                 {func(c *cluster) { capFor(c, "notes", 60) }, "", "other"},
-		"a re-key into a policy": {func(c *cluster) {
-			start := wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"notes"}, []string{"brief"}))}
-			if c.members[0].binary < memory.PlainVersion {
-				c.call(start)
-				return
-			}
-			start.Migration = new(moving([]string{"notes"}, []string{"later"})) // today's leader refuses the other order
-			c.call(start)
-			c.wait(time.Second)
-			capFor(c, "later", 60)
-		}, "", "more"},
+		"a re-key into a policy":   {func(c *cluster) { c.pauseRekey(false) }, "", "more"},
 	} {
 		for _, version := range []memory.Version{memory.DerivedVersion, memory.StoreVersion} {
 			t.Run(fmt.Sprint(name, " at version ", version), func(t *testing.T) {
@@ -71,6 +73,9 @@ func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
 				c.do(in("notes", put("k", time.Hour)))
 				c.do(in("other", put("k", time.Hour)))
 				capFor(c, "other", 3600)
+				if name == "a re-key into a policy" {
+					c.beginRekeyPaused()
+				}
 				capFor(c, "brief", 60)
 				target := c.setTarget()
 				c.until("the backup is complete", func() bool { return c.backups()[0].Complete })
@@ -135,11 +140,12 @@ func TestAWriteThatShowsAnAbsenceWaitsForItsEvidence(t *testing.T) {
 func TestAPutThatAReKeyHasCappedWaitsForItsEvidence(t *testing.T) {
 	c, kept := newCluster(t, 3), in("notes", put("k", time.Hour))
 	c.do(kept)
+	c.beginRekeyPaused()
 	c.call(wire.Call{Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("brief"), MaxTTLSeconds: 60, Version: 1}})
 	target := c.setTarget()
 	c.until("the backup is complete", func() bool { return c.backups()[0].Complete })
 	target.down = true
-	c.call(wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"notes"}, []string{"brief"}))})
+	c.pauseRekey(false)
 	if c.wait(10 * time.Second); c.confirms(kept) {
 		t.Error("the put is acknowledged with a cap that a restore would not know")
 	}
