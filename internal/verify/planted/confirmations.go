@@ -30,7 +30,7 @@ var confirmationBugs = []bug{
 	{
 		name: "repeated-forget-looks-anew", promise: check.Linearizable,
 		mistake: "The repeat of forget_memory answers by what it finds after its own erase.",
-		edits:   []edit{{"edge/toolbox/tools.go", `if !missing || t.IdempotencyKey == "" {`, `if true {`}},
+		edits:   []edit{{"edge/toolbox/tools.go", `if !missing {`, `if true {`}},
 		test:    test{"edge/gateway", "TestARepeatedForgetGivesItsFirstResult"},
 	},
 	{
