@@ -13,6 +13,8 @@ A run whose parent is pruned saves its next checkpoint whole.
 
 A reader takes a missing parent for the start if the channel has no version there, and a history leaves out what an older prune made unreadable. So such threads open again.
 
+**What failed.** It first kept a subgraph's checkpoint from before the root's parent only after an edit. One of 120 random histories showed that a retry with `durability="exit"` always starts there.
+
 **Other ways.** With one mark for both, each turn would restart a copy. To demand all heads in one reply would end the pruning of long threads, and not stop a fork.
 
 **Cost.** Threads with those channels are not pruned. Each checkpoint has one more put, in the same request.

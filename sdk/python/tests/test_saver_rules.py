@@ -278,6 +278,23 @@ def test_a_retry_after_a_prune_keeps_a_subgraphs_memory(saver, owner, trip, dura
     assert graph.invoke({"question": "c"}, trip)["answer"] == list("abc")
 
 
+@any_durability
+def test_a_retry_of_a_fork_goes_as_without_a_prune(saver, owner, durability):
+    def story(thread, tidy):
+        graph = with_expert(saver, down := [])
+        graph.invoke({"question": "a"}, on(thread), durability=durability)
+        early = graph.get_state(on(thread)).config
+        graph.invoke({"question": "b"}, on(thread), durability=durability)
+        down.append(True)
+        with pytest.raises(ConnectionError):
+            graph.invoke({"question": "c"}, early, durability=durability)
+        down.clear()
+        tidy([thread])
+        return graph.invoke(None, graph.get_state(on(thread)).config, durability=durability)
+
+    assert story(f"{owner}/pruned", saver.prune) == story(f"{owner}/whole", lambda _: None)
+
+
 def test_a_run_goes_on_though_its_start_is_pruned(saver, owner, trip):
     graph = chat().compile(checkpointer=saver)
     graph.invoke(say("first"), trip)

@@ -64,10 +64,8 @@ def _kept(listing: _Listing) -> Plan[set[Name]]:
     latest = {head.namespace[-1]: head for head in live}
     kept = set(map(name_of, latest.values()))
     if root := latest.get(""):
-        # A retry starts a subgraph from before the root's checkpoint, or before the one that an edit came from.
-        _, metadata, _ = yield from _checkpoints.open_head(listing.thread, root)
-        edited = metadata.get("source") in ("update", "fork") and root.value["parent"]
-        for bound in root.key, edited or root.key:
+        # A retry starts a subgraph from before the root's checkpoint, or else from before that one's parent.
+        for bound in root.key, root.value["parent"] or root.key:
             before = {head.namespace[-1]: head for head in live if head.key < bound and head.namespace[-1]}
             kept.update(map(name_of, before.values()))
     return kept
