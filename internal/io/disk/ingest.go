@@ -3,7 +3,10 @@ package disk
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"strings"
 	"sync"
@@ -26,6 +29,22 @@ type ingester struct {
 
 const ingestPrefix = "ingest-"
 
+// The commit log cannot make up for ingested tables that a damaged manifest has dropped. So
+// each ingest is counted twice: among its tables, and once those are durable, in the log.
+var ingestsInTablesKey, ingestsInLogKey = []byte{0, 1}, []byte{0, 2}
+
+// ingestsAt reads one of those counts, as far as Pebble has it.
+func (s *Store) ingestsAt(key []byte) uint64 {
+	if value := s.get(key); len(value) == 8 {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+func (s *Store) hasLostIngest() bool {
+	return s.ingestsAt(ingestsInTablesKey) < s.ingestsAt(ingestsInLogKey)
+}
+
 // Ingest implements kv.Store.
 func (s *Store) Ingest(pairs iter.Seq2[[]byte, []byte]) error {
 	if err := s.Sync(); err != nil {
@@ -39,13 +58,23 @@ func (s *Store) Ingest(pairs iter.Seq2[[]byte, []byte]) error {
 		}
 		s.ingester.handing.Lock()
 		defer s.ingester.handing.Unlock()
-		err = s.db.Ingest(context.Background(), paths)
+		count := binary.BigEndian.AppendUint64(nil, s.ingestsAt(ingestsInTablesKey)+1)
+		counting, err := s.writeTables(func(yield func(key, value []byte) bool) { yield(ingestsInTablesKey, count) })
+		if err != nil {
+			return err
+		}
+		err = s.db.Ingest(context.Background(), append(counting, paths...))
 		if s.filter.forget(); err != nil {
 			return err
 		}
 		// Pebble has no log, so tables that it has queued behind a memtable are not durable yet.
 		// And a start must not replay an earlier delete over them.
-		return s.db.Flush()
+		if err := s.db.Flush(); err != nil {
+			return err
+		}
+		b := s.Batch()
+		b.Set(ingestsInLogKey, count)
+		return b.Commit()
 	})
 }
 
@@ -83,7 +112,10 @@ func (s *Store) writeTables(pairs iter.Seq2[[]byte, []byte]) (paths []string, er
 
 // removeIngested removes the tables that a crash has left under their first names.
 func (s *Store) removeIngested() error {
-	names, _ := s.log.fs.List(s.log.dir) // the directory may have yet to be made
+	names, err := s.log.fs.List(s.log.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // the directory may have yet to be made
+		return err
+	}
 	for _, name := range names {
 		if strings.HasPrefix(name, ingestPrefix) {
 			if err := s.log.fs.Remove(s.log.fs.PathJoin(s.log.dir, name)); err != nil {

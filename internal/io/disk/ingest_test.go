@@ -1,14 +1,17 @@
 package disk_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -68,5 +71,77 @@ func TestIngestedKeysPassTheFilter(t *testing.T) {
 	must(t, store.Ingest(func(yield func(key, value []byte) bool) { yield(key, []byte("v")) }))
 	if string(get()) != "v" {
 		t.Error("the filter hides it")
+	}
+}
+
+// ingestRound replaces all keys as the install of a snapshot does, and then says so through the log.
+func ingestRound(t *testing.T, store kv.Store, round string) {
+	b := store.Batch()
+	b.DeleteSpan(kv.Under([]byte{'k'}))
+	must(t, b.Commit())
+	must(t, store.Ingest(func(yield func(key, value []byte) bool) { yield([]byte("k ingested"), []byte(round)) }))
+	b = store.Batch()
+	b.Set([]byte("k finished"), []byte(round))
+	must(t, b.Commit())
+	must(t, store.Sync())
+}
+
+// reopened fails the test if the store has finished an ingest, and lacks its key.
+func reopened(t *testing.T, fs vfs.FS) error {
+	store, err := disk.Open(dir, small(fs))
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	snapshot := store.Snapshot()
+	if got := contents(snapshot); got["k finished"] != "" && got["k finished"] != got["k ingested"] {
+		t.Fatalf("the store has opened with %v", got)
+	}
+	return snapshot.Close()
+}
+
+func TestADamagedManifestDropsNoIngestUnnoticed(t *testing.T) {
+	whole := vfs.NewCrashableMem()
+	for _, round := range []string{"first", "second"} {
+		store := open(t, whole)
+		must(t, commit(store, 1))
+		ingestRound(t, store, round)
+		must(t, store.Close())
+
+		names, err := whole.List(dir)
+		must(t, err)
+		manifest := whole.PathJoin(dir, slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })))
+		for at := 0; at < len(readFile(t, whole, manifest)); at += 8 {
+			fs := copyOf(whole)
+			data := readFile(t, fs, manifest)
+			data[at] ^= 1
+			writeFile(t, fs, manifest, data)
+			for range 2 { // the first try has written a new manifest
+				if err := reopened(t, fs); err != nil && !errors.Is(err, disk.ErrCorrupt) {
+					t.Fatal(err)
+				}
+				fs = copyOf(fs)
+			}
+		}
+	}
+}
+
+func TestAPowerLossAtAnyStepOfAnIngestIsNoDamage(t *testing.T) {
+	var mu sync.Mutex
+	var left []*vfs.MemFS
+	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 4))
+	store := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			left = append(left, fs.CrashClone(vfs.CrashCloneCfg{}), fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}))
+		}
+		return nil
+	})))
+	ingestRound(t, store, "first")
+	ingestRound(t, store, "second")
+	must(t, store.Close())
+	for _, fs := range left {
+		must(t, reopened(t, fs))
 	}
 }

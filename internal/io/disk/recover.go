@@ -65,8 +65,8 @@ func (s *Store) recover() error {
 	if end < m.drained {
 		return errMissing
 	}
-	if s.drain(); s.Err() != nil {
-		return s.Err()
+	if s.drain(); s.hasLostIngest() || s.Err() != nil {
+		return cmp.Or(s.Err(), errMissing)
 	}
 	// With a flush, a node that keeps crashing does not replay the same each time.
 	return cmp.Or(s.log.resume(end), s.db.Flush())

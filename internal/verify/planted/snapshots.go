@@ -32,7 +32,7 @@ var snapshotBugs = []bug{
 	{
 		name: "ingest-unflushed", promise: check.Saved,
 		mistake: "An install ends while its tables wait behind a memtable, which a power loss takes.",
-		edits:   []edit{{"io/disk/ingest.go", `return s.db.Flush()`, `return nil`}},
+		edits:   []edit{{"io/disk/ingest.go", `err := s.db.Flush(); err != nil`, `false`}},
 		test:    ingestOrder,
 	},
 	{
