@@ -82,3 +82,31 @@ func TestCompletionInBash(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCommandLineNamesTheCluster(t *testing.T) {
+	for name, value := range map[string]string{
+		"LETHE_PEERS": "1=other:1", "LETHE_NODE_STATUS_PEERS": "1=other:1", "LETHE_ENDPOINT": "http://other",
+		"LETHE_NODE_REMOVE_NODES": "other:1", "LETHE_KEY_CREATE_NODES": "other:1", "LETHE_NODE_JOIN": "other:1",
+	} {
+		t.Setenv(name, value)
+	}
+	for args, holds := range map[string]func(CLI) bool{
+		"node declare-lost 3 --endpoint e":               func(c CLI) bool { return c.Node.DeclareLost.Cluster.Peers == nil },
+		"node declare-lost 3":                            func(c CLI) bool { return len(c.Node.DeclareLost.Cluster.Peers) == 1 },
+		"node declare-lost 3 --endpoint e --peers 2=a:1": func(c CLI) bool { return c.Node.DeclareLost.Cluster.Peers[0].ID == 2 },
+		"node status --endpoint e":                       func(c CLI) bool { return c.Node.Status.Cluster.Peers == nil },
+		"node remove 3 --endpoint e":                     func(c CLI) bool { return c.Node.Remove.Nodes == nil },
+		"node remove 3":                                  func(c CLI) bool { return len(c.Node.Remove.Nodes) == 1 },
+		"key create k --roles admin --endpoint e":        func(c CLI) bool { return c.Key.Create.Nodes == nil },
+		"node --dir d --id 2 --peers 2=a:1":              func(c CLI) bool { return c.Node.Run.Joining.Join == nil },
+		"node --dir d":                                   func(c CLI) bool { return len(c.Node.Run.Joining.Join) == 1 },
+	} {
+		var cli CLI
+		if _, err := newParser(&cli).Parse(strings.Fields(args)); err != nil || !holds(cli) {
+			t.Errorf("lethe %s goes to the wrong cluster, or failed: %v", args, err)
+		}
+	}
+	if _, err := newParser(&CLI{}).Parse([]string{"node", "remove", "3", "--nodes", ""}); err == nil {
+		t.Error("an empty --nodes leaves the choice to the environment")
+	}
+}

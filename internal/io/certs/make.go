@@ -82,6 +82,9 @@ func hostsOf(path string) (hosts []string) {
 func loadOrMakeAuthority(dir string, now time.Time) (*tls.Certificate, error) {
 	certificate, key := filepath.Join(dir, authorityFile), filepath.Join(dir, authorityKeyFile)
 	if _, err := os.Stat(certificate); errors.Is(err, fs.ErrNotExist) {
+		if err := refuseIssued(dir); err != nil {
+			return nil, err
+		}
 		template := &x509.Certificate{
 			Subject: pkix.Name{CommonName: "Lethe cluster " + rand.Text()[:8]}, NotBefore: now.AddDate(0, 0, -1), NotAfter: now.AddDate(authorityYears, 0, 0),
 			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
@@ -95,6 +98,19 @@ func loadOrMakeAuthority(dir string, now time.Time) (*tls.Certificate, error) {
 		return nil, fmt.Errorf("the authority in %s: %w; for a new cluster, give an empty directory", dir, err)
 	}
 	return &authority, nil
+}
+
+// refuseIssued keeps a new authority from overwriting an earlier one's key, or what that has issued.
+func refuseIssued(dir string) error {
+	for _, name := range []string{authorityKeyFile, "node/" + keyFile, "node/" + certificateFile, "node/" + authorityFile,
+		"gateway/" + keyFile, "gateway/" + certificateFile, "gateway/" + authorityFile} {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return fmt.Errorf("%s has %s but no ca.crt; to renew, put ca.crt and ca.key back (node/ca.crt is a copy); for a new cluster, give an empty directory", dir, name)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func issue(dir string, template *x509.Certificate, authority *tls.Certificate) error {

@@ -1,7 +1,9 @@
 package certs_test
 
 import (
+	"bytes"
 	"crypto/tls"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -26,6 +28,30 @@ func TestARenewalKeepsTheHostsUnlessItIsGivenOthers(t *testing.T) {
 			if err := gateway.Leaf.VerifyHostname(host); (err == nil) != valid {
 				t.Errorf("after a run with %q, %s got %v", run.hosts, host, err)
 			}
+		}
+	}
+}
+
+func TestARenewalMakesNoNewAuthority(t *testing.T) {
+	for _, moved := range [][]string{{"ca.crt"}, {"ca.key"}, {"ca.crt", "ca.key"}, {"ca.crt", "node", "gateway"}, {"ca.crt", "ca.key", "node"}} {
+		dir, away := t.TempDir(), t.TempDir()
+		_, err := certs.Make(dir, nil)
+		must(t, err)
+		authority, err := os.ReadFile(filepath.Join(dir, "ca.crt"))
+		must(t, err)
+		for _, name := range moved {
+			must(t, os.Rename(filepath.Join(dir, name), filepath.Join(away, name)))
+		}
+		if _, err := certs.Make(dir, nil); err == nil {
+			t.Fatalf("without %v, a new authority has taken the place of the cluster's", moved)
+		}
+		for _, name := range moved {
+			must(t, os.Rename(filepath.Join(away, name), filepath.Join(dir, name)))
+		}
+		_, err = certs.Make(dir, nil)
+		must(t, err)
+		if trusted, err := os.ReadFile(filepath.Join(dir, "node", "ca.crt")); err != nil || !bytes.Equal(trusted, authority) {
+			t.Errorf("with %v back, the nodes trust another authority: %v", moved, err)
 		}
 	}
 }
