@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -33,10 +34,10 @@ const (
 	leftName = "left"
 )
 
-func readHome(store string) (h home) {
-	data, _ := os.ReadFile(filepath.Join(store, homeName)) // what cannot be read is no sign
-	_ = json.Unmarshal(data, &h)
-	return h
+func readHome(store string) (h home, err error) {
+	text, _, err := readNote(filepath.Join(store, homeName))
+	_ = json.Unmarshal([]byte(text), &h) // what makes no sense is no sign
+	return h, err
 }
 
 func realPath(path string) (string, error) {
@@ -48,86 +49,126 @@ func realPath(path string) (string, error) {
 }
 
 // settleHome reports whether the store has been left. It comes before any write to it.
+// A mark lasts, so none is made, or passed over, because a read has failed.
 func settleHome(cfg Config) (left bool, err error) {
 	dir, dirErr := realPath(cfg.Dir)
 	store, err := realPath(StoreDir(cfg.Dir))
 	if err = cmp.Or(dirErr, err); err != nil {
 		return false, err
 	}
-	last := readHome(store)
+	last, err := readHome(store)
+	if err != nil {
+		return false, err
+	}
 	here := home{cmp.Or(last.Name, rand.Text()), dir, store}
-	switch {
-	case last.Name == "", isSameFile(last.Store, here.Store):
-	case readHome(last.Store).Name != last.Name:
-		cfg.Node.Logger.Warn("the store has come from another directory; if that is still anywhere, delete it", "from", last.Store)
-	default:
-		if err := succeed(cfg, last, here); err != nil {
-			return false, err
+	if last.Name != "" && last.Store != here.Store {
+		if err := lookBack(cfg, last, here); err != nil {
+			return false, fmt.Errorf("cannot tell whether the store has gone on in %s, where it last ran: %w\n"+
+				"Start the node again. If that disk has failed for good, delete %s first", last.Store, err, filepath.Join(store, homeName))
 		}
 	}
 	if last != here {
 		data, _ := json.Marshal(here)
-		err = host.ReplaceFile(filepath.Join(store, homeName), data)
+		if err := host.ReplaceFile(filepath.Join(store, homeName), data); err != nil {
+			return false, err
+		}
 	}
-	successor, missing := os.ReadFile(filepath.Join(store, leftName))
-	if missing == nil {
-		cfg.Node.Logger.Warn("this store has gone on in another directory", "there", string(successor))
+	successor, left, err := readNote(filepath.Join(store, leftName))
+	if left {
+		cfg.Node.Logger.Warn("this store has gone on in another directory", "there", successor)
 	}
-	return !errors.Is(missing, fs.ErrNotExist), err
+	return left, err
+}
+
+// lookBack deals with whatever is at the store's former path.
+func lookBack(cfg Config, last, here home) error {
+	there, err := readHome(last.Store)
+	if err != nil && !errors.Is(err, fs.ErrPermission) { // another user's
+		return err
+	}
+	if there.Name != last.Name {
+		cfg.Node.Logger.Warn("the store has come from another directory; if that is still anywhere, delete it", "from", last.Store)
+		return nil
+	}
+	if same, err := isSameFile(last.Store, here.Store); same || err != nil {
+		return err
+	}
+	return succeed(cfg, last, here)
 }
 
 // succeed marks the original as left, or else the copy.
-func succeed(cfg Config, original, copied home) (err error) {
-	if isSameFile(StoreDir(original.Dir), original.Store) { // or else no node can be running on it there
+func succeed(cfg Config, original, copied home) error {
+	mayRun, err := isSameFile(StoreDir(original.Dir), original.Store) // or else no node can be running on it there
+	if err != nil {
+		return err
+	}
+	var unmarked error
+	if mayRun {
 		var lock io.Closer
-		if lock, err = host.LockDir(original.Dir); err == nil {
+		if lock, unmarked = host.LockDir(original.Dir); unmarked == nil {
 			defer lock.Close()
 		}
 	}
-	mark := filepath.Join(original.Store, leftName)
-	successor, unmarked := os.ReadFile(mark)
-	_, notBehind := os.Stat(filepath.Join(original.Store, behindName))
-	if errors.Is(err, host.ErrDirInUse) || unmarked == nil && string(successor) != copied.Store || notBehind == nil || !hasCommitsOf(copied.Store, original.Store) {
+	overtaken := errors.Is(unmarked, host.ErrDirInUse)
+	if !overtaken {
+		if overtaken, err = hasOvertaken(original.Store, copied.Store); err != nil {
+			return err
+		}
+	}
+	if overtaken {
 		return host.ReplaceFile(filepath.Join(copied.Store, leftName), []byte(original.Store))
 	}
-	if err == nil {
-		err = host.ReplaceFile(mark, []byte(copied.Store))
+	if unmarked == nil {
+		unmarked = host.ReplaceFile(filepath.Join(original.Store, leftName), []byte(copied.Store))
 	}
-	if err != nil { // as on a disk that has failed, which is a reason to copy
-		cfg.Node.Logger.Warn("the store is a copy, and its original cannot be marked as left; delete it", "original", original.Store, "error", err)
+	if unmarked != nil { // as on a disk that has failed, which is a reason to copy
+		cfg.Node.Logger.Warn("the store is a copy, and its original cannot be marked as left; delete it", "original", original.Store, "error", unmarked)
 	}
 	return nil
 }
 
-// hasCommitsOf goes by the commit log, which every write and every start changes.
-func hasCommitsOf(copied, original string) bool {
-	logs, _ := fs.Glob(os.DirFS(original), "commits-0*.log") // the pattern is sound
-	for _, name := range logs {
-		if theirs := digestOf(filepath.Join(original, name)); theirs == "" || theirs != digestOf(filepath.Join(copied, name)) {
-			return false
-		}
-	}
-	return true
+// hasOvertaken reports whether a stopped original has gone on since it was copied, there or in another copy.
+func hasOvertaken(original, copied string) (bool, error) {
+	successor, left, leftErr := readNote(filepath.Join(original, leftName))
+	_, behind, behindErr := readNote(filepath.Join(original, behindName))
+	current, err := hasCommitsOf(copied, original)
+	return left && successor != copied || behind || !current, cmp.Or(leftErr, behindErr, err)
 }
 
-// digestOf is empty for a file that cannot be read.
-func digestOf(path string) string {
+// hasCommitsOf goes by the commit log, which every write and every start changes.
+func hasCommitsOf(copied, original string) (bool, error) {
+	files, err := os.ReadDir(original)
+	if err != nil {
+		return false, err
+	}
+	for _, file := range files {
+		if isLog, _ := filepath.Match("commits-0*.log", file.Name()); isLog { // the pattern is sound
+			theirs, theirErr := digestOf(filepath.Join(original, file.Name()))
+			ours, err := digestOf(filepath.Join(copied, file.Name()))
+			if err = cmp.Or(theirErr, err); err != nil || theirs != ours {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+// digestOf is empty for a file that is not there.
+func digestOf(path string) (string, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return ""
+		return "", unlessAbsent(err)
 	}
 	defer f.Close()
 	sum := sha256.New()
-	if _, err := io.Copy(sum, f); err != nil {
-		return ""
-	}
-	return string(sum.Sum(nil))
+	_, err = io.Copy(sum, f)
+	return string(sum.Sum(nil)), err
 }
 
-func isSameFile(a, b string) bool {
-	one, _ := os.Stat(a) // nil is the same as nothing
-	other, _ := os.Stat(b)
-	return os.SameFile(one, other)
+func isSameFile(a, b string) (bool, error) {
+	one, oneErr := os.Stat(a) // nil is the same as nothing
+	other, err := os.Stat(b)
+	return os.SameFile(one, other), cmp.Or(unlessAbsent(oneErr), unlessAbsent(err))
 }
 
 // forgetLeft follows a start that has begun to rejoin, or a refusal that has been recorded.

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/host"
@@ -17,6 +19,12 @@ import (
 // StoreDir returns where in a node's directory its store is.
 func StoreDir(dir string) string { return filepath.Join(dir, "store") }
 
+// storeFiles lists that folder, less what a file system has at its root.
+func storeFiles(dir string) ([]fs.DirEntry, error) {
+	files, err := os.ReadDir(StoreDir(dir))
+	return slices.DeleteFunc(files, func(file fs.DirEntry) bool { return file.Name() == "lost+found" }), err
+}
+
 // makeStoreDir keeps other users of the machine out, whatever the mode of the node's directory.
 func makeStoreDir(cfg Config) error {
 	dir := StoreDir(cfg.Dir)
@@ -26,7 +34,7 @@ func makeStoreDir(cfg Config) error {
 	if err := os.Chmod(dir, 0o700); err != nil && !errors.Is(err, fs.ErrPermission) { // another user's, and so their affair
 		return err
 	}
-	if files, err := os.ReadDir(dir); err != nil || len(files) > 0 {
+	if files, err := storeFiles(cfg.Dir); err != nil || len(files) > 0 {
 		return err
 	}
 	// A new store has lost nothing, and the witness is of an earlier one.
@@ -75,49 +83,29 @@ func behind(cfg Config) error {
 
 func refuseDamaged(cfg Config) error {
 	dir := cfg.Dir
-	if _, err := os.Stat(behindFile(dir)); err == nil {
+	if _, found, err := readNote(behindFile(dir)); err != nil {
+		return err
+	} else if found {
 		return behind(cfg)
 	}
-	cause, err := os.ReadFile(damageFile(dir))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
+	cause, found, err := readNote(damageFile(dir))
+	if !found {
 		return err
 	}
 	return damaged(dir, fmt.Errorf("the node last stopped because %s", cause))
 }
 
-// Discard deletes a stopped node's store, so that the node rebuilds it from its
-// peers. Unless forced, it refuses a store that was not found damaged.
-func Discard(dir string, force bool) error {
-	_, noStore := os.Stat(StoreDir(dir))
-	_, noDamage := os.Stat(damageFile(dir))
-	if noStore != nil && noDamage != nil {
-		return fmt.Errorf("%s holds no store; give the node's --dir", dir)
+// readNote reads a small file that need not be there.
+func readNote(path string) (text string, found bool, err error) {
+	data, err := os.ReadFile(path)
+	return string(data), err == nil, unlessAbsent(err)
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil
 	}
-	lock, err := host.LockDir(dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if noDamage != nil {
-		if !force {
-			return fmt.Errorf("the node has found no damage in %s; to delete its copy of the data anyway, add --force", dir)
-		}
-		// An interrupted discard must not leave half a store that looks sound.
-		if err := WriteSynced(damageFile(dir), "its store was being discarded"); err != nil {
-			return err
-		}
-	}
-	// The files are deleted, not set aside: no later erase would reach them.
-	if err := os.RemoveAll(StoreDir(dir)); err != nil {
-		return err
-	}
-	if err := host.Sync(dir); err != nil {
-		return err
-	}
-	return os.Remove(damageFile(dir))
+	return err
 }
 
 // WriteSynced writes a small file, and returns once it is durable.

@@ -19,7 +19,7 @@ var copyBugs = []bug{
 	{
 		name: "stale-copy-takes-over", promise: check.Saved,
 		mistake: "A lone node's copy serves although its original has gone on.",
-		edits:   []edit{{"io/server/copies.go", ` || !hasCommitsOf(copied.Store, original.Store)`, ``}},
+		edits:   []edit{{"io/server/copies.go", `behind || !current,`, `behind || !current && false,`}},
 		test:    test{"io/server", "TestALoneNodeRefusesACopyThatHasBeenOvertaken"},
 	},
 	{

@@ -1,0 +1,59 @@
+package server_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/io/server"
+)
+
+func TestDiscardDeletesOnlyAStore(t *testing.T) {
+	const log = "store/commits-0000000000000000.log"
+	for name, c := range map[string]struct {
+		files   map[string]string
+		deleted bool
+	}{
+		"a stranger's folder":           {files: map[string]string{"store/orders.csv": ""}},
+		"another program's Pebble":      {files: map[string]string{"store/000004.sst": "", "store/MANIFEST-000001": "", "lock": ""}},
+		"a stranger's list of damage":   {files: map[string]string{"damaged": "two vases"}},
+		"a store among other files":     {files: map[string]string{log: "", "store/orders.csv": ""}},
+		"a store":                       {map[string]string{log: "", "store/000004.sst": "", "store/home": "", "store/left.new": ""}, true},
+		"a store with a torn record":    {map[string]string{log: "", "damaged": ""}, true},
+		"a store that has lost its log": {map[string]string{"store/000004.sst": "", "damaged": "the store is corrupt: some writes are missing"}, true},
+		"an interrupted discard":        {map[string]string{"damaged": "its store was being discarded"}, true},
+	} {
+		d, dir := diary{T: t}, t.TempDir()
+		for path, text := range c.files {
+			path = filepath.Join(dir, path)
+			d.must(os.MkdirAll(filepath.Dir(path), 0o700))
+			d.must(os.WriteFile(path, []byte(text), 0o600))
+		}
+		if err := server.Discard(dir, true); (err == nil) != c.deleted {
+			t.Errorf("%s: %v", name, err)
+		}
+		for path := range c.files {
+			if _, err := os.Stat(filepath.Join(dir, path)); (err != nil) != c.deleted {
+				t.Errorf("%s, %s: %v", name, path, err)
+			}
+		}
+	}
+}
+
+func TestDiscardFollowsALinkToTheStore(t *testing.T) {
+	d, p := loneNode(t)
+	d.fill(diarist, "notes", 10, untilErased)
+	p.Kill()
+	elsewhere := p.Dir + "-store"
+	d.must(os.Rename(server.StoreDir(p.Dir), elsewhere))
+	d.must(os.Symlink(elsewhere, server.StoreDir(p.Dir)))
+	twin := t.TempDir()
+	d.must(os.Symlink(elsewhere, server.StoreDir(twin)))
+	if err := server.Discard(twin, true); err == nil {
+		t.Fatal("a link has led to the discard of another directory's store")
+	}
+	d.must(server.Discard(p.Dir, true))
+	if left, err := os.ReadDir(elsewhere); err != nil || len(left) > 0 {
+		t.Errorf("no erase will reach %v: %v", left, err)
+	}
+}
