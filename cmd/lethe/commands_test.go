@@ -56,6 +56,8 @@ func TestMemoryCommands(t *testing.T) {
 		term.expect(1, receiptOf(`-o cy -n a/b -k 1`)+other, "not that of this erase")
 	}
 	term.expect(1, receiptOf(`-o cy -k 1`)+`-k 1`, "owner is missing")
+	term.expect(1, receiptOf(`-o cy --all`)+`-o ''`, "owner is missing")
+	term.expect(1, receiptOf(`-o cy --all`)+`-n '[]'`, "owner is missing")
 	term.expect(0, `lethe node status`, "node 3 at")
 
 	term.cluster.Gateways[0].Kill()
@@ -83,6 +85,7 @@ func TestRaiseNamesItsHoldoutAndLocksNoOneOut(t *testing.T) {
 	term.expect(0, `lethe policy delete a/{id} --wait`)
 
 	term.expect(0, `lethe floor raise 2 --evict --wait --json > raised.json`)
+	term.expect(1, `lethe floor withdraw`, "none was withdrawn", "floor is 2")
 	term.expect(0, `lethe get -o ana -k 1`, "1\n")
 	term.expect(0, `lethe floor proof 2`, "straggler", "evicted")
 	term.expect(0, `lethe floor verify raised.json && lethe floor proofs --json | lethe floor verify -`, "The proof holds")
@@ -132,4 +135,15 @@ func TestMigrationRefusals(t *testing.T) {
 	term.expect(0, `lethe migrate commit m`, "waiting for: the app floor")
 	term.expect(1, `lethe migrate rollback m --wait`, "rollback_refused")
 	term.expect(1, `lethe migrate show other`, "not_found")
+}
+
+func TestAStartThatWasRolledBackFails(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	const start = `lethe migrate start --version 2 --from '{"namespace": ["old"]}' --to '{"namespace": ["new"]}' --wait `
+	term.expect(0, `lethe put -o ana -n old -k 1 --ttl 1h 1 && `+start+`m && `+start+`m && lethe migrate rollback m --wait`)
+	term.expect(1, start+`m`, "rolled_back", "under a new name")
+	term.expect(1, start+`m --dry-run`, "under a new name")
+	term.expect(0, `lethe status`, "under a new name")
+	term.expect(0, start+`m2`, "1 row moved")
 }

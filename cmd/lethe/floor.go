@@ -77,9 +77,24 @@ func (c *FloorRaiseCmd) Run(ctx context.Context) error {
 // FloorWithdrawCmd is `lethe floor withdraw`.
 type FloorWithdrawCmd struct{ FleetFlags }
 
-// Run calls off a raise.
+// Run calls off a raise. The call alone also succeeds once that has finished, so it looks before and after.
 func (c *FloorWithdrawCmd) Run(ctx context.Context) error {
-	return askOnce(ctx, &c.RemoteFlags, api.PathFloorWithdraw, c.fleet(), show.Floor)
+	return c.with(func(out console) error {
+		floor, err := remote.Call[wire.FloorStatus](ctx, out.Gateway, api.PathFloorGet, c.fleet())
+		if err != nil {
+			return err
+		}
+		target := floor.Target
+		if floor.Floor < target {
+			if floor, err = remote.Call[wire.FloorStatus](ctx, out.Gateway, api.PathFloorWithdraw, c.fleet()); err != nil {
+				return err
+			}
+		}
+		if floor.Floor >= target {
+			return memory.Errorf(memory.Conflict, "no raise is under way, so none was withdrawn: the %s floor is %d, and only that version and later ones can run", c.Fleet, floor.Floor)
+		}
+		return out.print(floor, func(w io.Writer) { show.Floor(w, floor) })
+	})
 }
 
 // FloorProofsCmd is `lethe floor proofs`.

@@ -97,7 +97,8 @@ func (f *MigrationFlags) drive(ctx context.Context, path string, body any, pendi
 		if err != nil {
 			return err
 		}
-		if path == api.PathMigrationStart { // repeating a start would run a refused one again
+		starts := path == api.PathMigrationStart
+		if starts { // repeating a start would run a refused one again
 			path, body = api.PathMigrationGet, f.migration()
 		}
 		if m, err = watch(ctx, out, m, path, body, pending); err != nil {
@@ -105,6 +106,8 @@ func (f *MigrationFlags) drive(ctx context.Context, path string, body any, pendi
 		}
 		if m.State == wire.Refused {
 			err = errors.New("the migration was refused, and nothing has moved")
+		} else if starts && (m.State == wire.RollingBack || m.State == wire.RolledBack) {
+			err = fmt.Errorf("migration %q is %s; to get its layout, start it again under a new name", f.Name, m.State)
 		}
 		return errors.Join(err, printMigration(ctx, out, m, func(w io.Writer) { show.Migration(w, m) }))
 	})

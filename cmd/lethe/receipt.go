@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"regexp"
@@ -15,7 +16,7 @@ import (
 type ReceiptCmd struct {
 	Receipt   string     `arg:"" help:"What the erase returned."`
 	Wait      bool       `help:"Wait until the bytes have left every replica."`
-	Owner     string     `short:"o" help:"Also check that it is the receipt of the erase of this owner, or of the --namespace or --key given."`
+	Owner     *string    `short:"o" help:"Also check that it is the receipt of the erase of this owner, or of the --namespace or --key given."`
 	Namespace labelsFlag `short:"n" placeholder:"A/B" help:"With --owner: the namespace that the erase named."`
 	Key       *string    `short:"k" help:"With --owner: the key that the erase named."`
 	RemoteFlags
@@ -37,8 +38,8 @@ func receiptLast(args []string) []string {
 func (c *ReceiptCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
 		body := &api.GetReceipt{Receipt: c.Receipt}
-		if c.Owner != "" || c.Key != nil || len(c.Namespace.labels) > 0 {
-			body.Erase = eraseOf(c.Owner, c.Namespace.labels, c.Key)
+		if c.Owner != nil || c.Key != nil || c.Namespace.labels != nil {
+			body.Erase = eraseOf(*cmp.Or(c.Owner, new(string)), c.Namespace.labels, c.Key)
 		}
 		receipt, err := remote.Call[api.Receipt](ctx, out.Gateway, api.PathReceipt, body)
 		if err == nil && c.Wait {

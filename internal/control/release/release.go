@@ -254,7 +254,7 @@ func (j *judge) migration(m *wire.MigrationStatus) {
 		}
 	case m.State == wire.RolledBack:
 		if needed {
-			j.find(wire.Go, it+" was rolled back.", fmt.Sprintf("Start it again before you roll out a version %d that needs it.", m.Version))
+			j.find(wire.Go, it+" was rolled back.", fmt.Sprintf("Start it again, under a new name, before you roll out a version %d that needs it.", m.Version))
 		}
 	case m.Gap != nil && m.State != wire.Committing:
 		j.find(wire.Stop, fmt.Sprintf("%s cannot be rolled back: shard %d lacks the evidence of an erase.", it, m.Gap.Shard),
