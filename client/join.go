@@ -143,7 +143,7 @@ func (j *joiner) lead(place *meetingPlace, p *party) {
 		joint.release()
 		return
 	}
-	joint.decodeAll, joint.request.MaxReplyBytes = keepReply, partyBytes
+	joint.decodeAll, joint.request.MaxReplyBytes, joint.request.Joined = keepReply, partyBytes, true
 	var err error
 	switch p.reply, err = joint.do(&p.ctx, nil); {
 	case err == nil:

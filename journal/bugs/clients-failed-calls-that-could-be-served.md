@@ -9,4 +9,5 @@
 | One silent address of a name stopped the blocking client. | It got all the time. The addresses now share it. | `test_a_silent_address_leaves_time_for_the_next` |
 | With eager tasks, every asyncio call raised `AssertionError`. | Some releases of Python fail in their race of addresses. A loop with its own task factory now tries them in turn. | `test_a_loop_with_its_own_tasks_races_no_addresses` |
 | A key at its rate sent calls back to a silent gateway. | Any refusal moved the client on. One that would be alike everywhere no longer does. | `test_a_keys_rate_sends_no_call_to_another_gateway`, and its twin in TypeScript |
+| In Go, a joined get of a live record failed with another get's `unavailable`, while the backup target was away. | The refusal passed for each one's own. After a node's first such refusal they now go alone. | `TestJoinedReadsGoAloneAfterANodesRefusal` |
 | A proxy's 408 ended a call. | It passed for a wrong address, and is now tried again. | `test_a_proxys_408_is_tried_again`, and the same twin |

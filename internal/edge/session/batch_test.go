@@ -63,3 +63,14 @@ func TestAKeyedWriteAsksItsOwnersFormerPlace(t *testing.T) {
 		})
 	}
 }
+
+func TestJoinedReadsGoAloneAfterANodesRefusal(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		w := newWorld(t)
+		w.script(outcome{reply: &wire.Response{Err: memory.Errorf(memory.Unavailable, "no"), Settled: settled}})
+		r := request(wire.Get, wire.Get)
+		r.Joined = true
+		equal(w, "error", w.finish(w.start(r)).Err(), ErrGoAlone)
+		equal(w, "attempts", len(w.attempts), 1)
+	}
+}

@@ -38,6 +38,9 @@ type Request struct {
 
 	MaxReplyBytes int // of a request that only reads; 0 for no limit
 
+	// Joined marks the reads of several callers. A node's refusal may be due to just one, so it ends them with ErrGoAlone.
+	Joined bool
+
 	Guard *wire.Guard // of its puts, or nil
 
 	Stalls *admit.Stalls // as in admit.Work, for a caller who has not told how long it waits
@@ -58,6 +61,9 @@ const scanFactor = 6
 const overloadPatience = 250 * time.Millisecond
 
 const longestOverloadRest = 2 * time.Second
+
+// ErrGoAlone tells the callers of a Joined request to send their own.
+var ErrGoAlone = memory.Errorf(memory.Conflict, "a node has refused reads that were sent together")
 
 var errMismatch = errors.New("the response does not fit the request")
 
@@ -284,6 +290,8 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 	}
 	switch err := response.Err; {
 	case j.changesID(c, response):
+	case j.Joined && err.Code == memory.Unavailable:
+		c.end(ErrGoAlone)
 	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better
 		c.end(err)
 	case response.SplitChild != 0 && response.SplitChild != j.attempt.Shard:
