@@ -55,14 +55,14 @@ func (m *Machine) checkCapsKept(mapping *rekey.Mapping) *memory.Error {
 	return nil
 }
 
-// checkDelete refuses to call a namespace's policy deleted if it has none, and another caps it.
+// checkDelete refuses to call a namespace's policy deleted if it has none, and another has followed its memories there.
 func (m *Machine) checkDelete(ns memory.Namespace) *memory.Error {
-	if m.policies.has(ns) {
+	if m.policies.has(ns) || slices.ContainsFunc(m.policies.Unlogged, func(c policyChange) bool { return c.Namespace == ns }) {
 		return nil
 	}
 	for _, c := range m.cappings() {
-		if c.Meets(ns) {
-			return memory.Errorf(memory.Conflict, "there is no policy on %s, but the one on %s caps memories there; delete or change it by that name", ns, c.Namespace)
+		if c.HasFollowedInto(ns) {
+			return memory.Errorf(memory.Conflict, "there is no policy on %s, but the one on %s has followed its memories there; delete or change it by that name", ns, c.Namespace)
 		}
 	}
 	return nil

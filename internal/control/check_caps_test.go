@@ -59,12 +59,15 @@ func TestAPolicyIsNeitherDeletedNorLoosenedInVainByItsMemoriesNewName(t *testing
 	}
 }
 
-func TestNestedPoliciesMayHaveAnyLifetimes(t *testing.T) {
+func TestNestedPoliciesAreSetAndDeletedFreely(t *testing.T) {
 	c := foundAt(t, memory.StoreVersion)
 	for _, set := range []wire.Call{capOn("chat/turns", 60), capOn("chat", 3600), capOn("chat/facts", 7200)} {
 		c.ok(c.admitted(set))
 	}
-	c.refusedByLeader(deleteOn("chat/drafts"), memory.Conflict, `the one on ["chat"]`)
+	for range 2 { // callers poll by repeating the call
+		c.ok(c.admitted(deleteOn("chat/turns")))
+		c.settle()
+	}
 }
 
 func TestNoRekeyBringsMemoriesUnderATighterCap(t *testing.T) {

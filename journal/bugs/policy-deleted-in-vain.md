@@ -6,8 +6,10 @@
 
 **Cause.** A policy keeps the name that it was set on, and a delete of any other name passed for a repeat.
 
-**Fix.** The control leader refuses a delete of a name without a policy while another policy caps names there. It refuses a longer lifetime where a shorter policy has followed its memories, unless it is confirmed.
+**Fix.** The control leader refuses a delete of a name without a policy if another policy has followed its memories there. It refuses a longer lifetime where a shorter policy has followed its memories, unless it is confirmed.
 
-**Cost.** A repeated delete is refused if a parent or a child still has a policy.
+**What failed.** The first rule refused whenever any policy capped the name, a parent's too. The simulator, which polls a delete by repeating it, was then refused beside nested policies.
+
+**Cost.** A repeated delete is refused if another policy has followed its memories to that name.
 
 **Test.** `TestAPolicyIsNeitherDeletedNorLoosenedInVainByItsMemoriesNewName`.

@@ -113,7 +113,7 @@ func TestARepeatedForgetGivesItsFirstResult(t *testing.T) {
 				t.Errorf("the repeat got %s, not %s", repeat.Raw, first.Raw)
 			}
 		}
-		c.ok(api.PathList, `{"owner": "ana"}`).has(t, "epoch", "3")
+		c.ok(api.PathList, `{"owner": "ana"}`).has(t, "epoch", "2")
 		put()
 	}
 }

@@ -29,7 +29,6 @@ func TestAConfinedKeyDoesNotFollowARetiredNameToAnotherTenant(t *testing.T) {
 	all := []client.Role{client.ReadRole, client.WriteRole, client.EraseRole}
 	admin := withKey(anyone, client.KeySpec{Name: "root", Roles: append(all[:3:3], client.AdminRole)})
 	acme := withKey(admin, client.KeySpec{Name: "acme", Roles: all, OwnerPrefix: "acme:"})
-	globex := withKey(admin, client.KeySpec{Name: "globex", Roles: all, OwnerPrefix: "globex:"})
 
 	until := func(state wire.MigrationState, ask func() (*client.MigrationStatus, error)) {
 		devtest.Eventually(t, func() error {
@@ -43,6 +42,7 @@ func TestAConfinedKeyDoesNotFollowARetiredNameToAnotherTenant(t *testing.T) {
 	until("moved", func() (*client.MigrationStatus, error) {
 		return admin.StartMigration(ctx, rename, client.MigrationOptions{})
 	})
+	globex := withKey(admin, client.KeySpec{Name: "globex", Roles: all, OwnerPrefix: "globex:"})
 	until("rolled_back", func() (*client.MigrationStatus, error) { return admin.RollBackMigration(ctx, rename.Name, false) })
 
 	var users errgroup.Group

@@ -78,24 +78,18 @@ func (c *Capped) Has(n memory.Name) bool {
 	return slices.ContainsFunc(c.spellings, func(s cappedSpelling) bool { return s.owner.has(n.Owner) && s.cover.Has(n) })
 }
 
-// Meets reports whether the policy covers a name in or below a namespace.
-func (c *Capped) Meets(ns memory.Namespace) bool { return slices.ContainsFunc(c.examplesIn(ns), c.Has) }
-
-// HasFollowedInto is Meets for the names outside the policy's own namespace.
+// HasFollowedInto reports whether the policy covers a name in or below a namespace, and outside its own.
+// While a migration is open, it has followed its memories to both of their names.
 func (c *Capped) HasFollowedInto(ns memory.Namespace) bool {
-	cover := &c.spellings[0].cover
-	return slices.ContainsFunc(c.examplesIn(ns), func(n memory.Name) bool { return !cover.own.Covers(n.Namespace) && cover.Has(n) })
-}
-
-func (c *Capped) examplesIn(ns memory.Namespace) (names []memory.Name) {
 	var inside pattern
 	for label := range ns.All() {
 		inside.labels = append(inside.labels, template{prefix: label})
 	}
-	for _, a := range c.areas {
-		names = append(names, inside.exampleIn(a))
-	}
-	return names
+	cover := &c.spellings[0].cover
+	return slices.ContainsFunc(c.areas, func(a area) bool {
+		n := inside.exampleIn(a)
+		return !cover.own.Covers(n.Namespace) && cover.Has(n)
+	})
 }
 
 // Gains returns old names of a migration that the policy does not cover, though it covers their new ones.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -16,9 +17,10 @@ const (
 	NameReused    Case = "re-keys refused for giving a retired name to other records"
 	PolicyInDoubt Case = "policies refused since their namespace is in doubt for some owners"
 	PrefixUnsafe  Case = "policies and re-keys refused since a policy cannot follow a prefix below store floor 5"
+	CapAtStake    Case = "re-keys and changes of policy refused since another policy caps those names"
 )
 
-var nameRefusals = []Case{EraseRefused, NameReused, PolicyInDoubt, PrefixUnsafe}
+var nameRefusals = []Case{EraseRefused, NameReused, PolicyInDoubt, PrefixUnsafe, CapAtStake}
 
 // checkAdmissions demands a cause for each such refusal.
 func (j *judge) checkAdmissions() {
@@ -28,9 +30,11 @@ func (j *judge) checkAdmissions() {
 		case err == nil || err.Code != memory.Conflict && err.Code != memory.NeedsFloor:
 			continue
 		case call.Verb == wire.SetPolicy:
-			cause = j.causeForPolicy(step)
+			cause = cmp.Or(j.causeForPolicy(step), j.causeInAnotherPolicy(step))
+		case call.Verb == wire.DeletePolicy:
+			cause = j.causeInAnotherPolicy(step)
 		case call.Verb == wire.StartMigration && call.Migration != nil:
-			cause = j.causeForRekey(step)
+			cause = cmp.Or(j.causeForRekey(step), j.causeInAnotherPolicy(step))
 		default:
 			continue
 		}
@@ -91,16 +95,18 @@ func (j *judge) causeBelowFloor5(step *Step, next *migration) Case {
 
 // followsAPrefix reports whether records of a namespace may come to a migration whose new names have a prefix.
 func followsAPrefix(ns memory.Namespace, migrations []*migration) bool {
+	return slices.ContainsFunc(followed(ns, migrations), func(m *migration) bool { return m.to.hasPrefix() })
+}
+
+// followed returns the migrations that records of a namespace may come to.
+func followed(ns memory.Namespace, migrations []*migration) (met []*migration) {
 	ways := []memory.Namespace{ns}
 	for _, m := range migrations {
 		if slices.ContainsFunc(ways, func(way memory.Namespace) bool { return areNear(way, m.from.probe().Namespace) }) {
-			if m.to.hasPrefix() {
-				return true
-			}
-			ways = append(ways, m.to.probe().Namespace)
+			met, ways = append(met, m), append(ways, m.to.probe().Namespace)
 		}
 	}
-	return false
+	return met
 }
 
 func (p *pattern) hasPrefix() bool {

@@ -121,7 +121,7 @@ func (w *world) start(call wire.Call) bool {
 	// The checker demands the cause.
 	if justly && reply.Err.Code == memory.Conflict {
 		w.count(reuseRefused)
-	} else if reply.Err.Code != memory.NeedsFloor {
+	} else if reply.Err.Code != memory.NeedsFloor && reply.Err.Code != memory.Conflict {
 		w.fail("%s was refused: %w", wire.JSON(call), reply.Err)
 	}
 	w.openRekey = ""
@@ -221,14 +221,25 @@ func (w *world) changePolicy() {
 		call.Policy = new(w.records.DrawPolicy(w.releases, w.Rand, w.fleet.version+pick[memory.Version](w.dice, 0, 0, 1)))
 		w.policies = append(w.policies, call.Policy.Namespace)
 	}
-	if err := w.ask(call).Err; err != nil && call.Verb == wire.SetPolicy && (err.Code == memory.NeedsFloor || err.Code == memory.Conflict) {
+	if err := w.ask(call).Err; err != nil && (err.Code == memory.NeedsFloor || err.Code == memory.Conflict) {
 		return // the checker demands the cause
 	}
 	if call.Policy.Version > w.fleet.version {
 		w.must(call)
 		return
 	}
-	w.poll(call, func(r wire.Reply) bool { return r.Policy.State != wire.PolicyWaiting })
+	for {
+		switch reply := w.ask(call); {
+		case reply.Err != nil && reply.Err.Code == memory.Conflict && call.Verb == wire.DeletePolicy:
+			return // as above
+		case reply.Err != nil:
+			w.fail("%s was refused: %w", wire.JSON(call), reply.Err)
+			w.suspend()
+		case reply.Policy.State != wire.PolicyWaiting:
+			return
+		}
+		w.sleep(w.between(0, pollEvery))
+	}
 }
 
 const reuseRefused Case = "re-keys refused for reusing a name"
