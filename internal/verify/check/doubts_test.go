@@ -141,7 +141,11 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 		return steps
 	}
 	beside := func(open string, steps []check.Step) []check.Step { return append(told(open)[:1], steps...) }
-	waiting := setting("a", 5, wire.PolicyWaiting)
+	waiting, active := setting("a", 5, wire.PolicyWaiting), setting("a", 1, wire.PolicyActive)
+	deletion := func(ns string) wire.Call {
+		return wire.Call{Verb: wire.DeletePolicy, Policy: &wire.Policy{Namespace: path(ns)}}
+	}
+	deleted := check.Step{Call: deletion("a"), Reply: wire.Reply{Policy: &wire.PolicyStatus{State: wire.PolicyDeleted}}}
 	for i, c := range []struct {
 		floor memory.Version
 		story string
@@ -170,6 +174,15 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 		{4, "", early(rekey("a", "c", waiting)), ""},
 		{4, "a#{k}>c#m:{k}", policy(memory.NeedsFloor, "a", 1), check.PrefixUnsafe},
 		{4, "a#{k}>c#m:{k}", policy(memory.NeedsFloor, "c", 1), ""},
+
+		{5, "", rekey("b", "a/b", active), check.CapAtStake},
+		{5, "a>c", rekey("b", "c/b", active), check.CapAtStake},
+		{5, "", rekey("b", "c/b", active), ""},
+		{5, "", rekey("a/b", "a/c", active), ""},
+		{5, "", rekey("b", "a/b", active, deleted), ""},
+		{5, "a>c", []check.Step{active, refused(memory.Conflict, deletion("c"))}, check.CapAtStake},
+		{5, "a>c", []check.Step{active, refused(memory.Conflict, deletion("a"))}, ""},
+		{5, "", []check.Step{active, refused(memory.Conflict, deletion("a/b"))}, ""},
 
 		{4, "a>b", rekey("c", "a"), check.NameReused},
 		{4, "a<b", rekey("c", "b/c"), check.NameReused},
