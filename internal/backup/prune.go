@@ -67,4 +67,3 @@ func deleteStreams(b Bucket, streams []uint64) error {
 	}
 	return nil
 }
-

@@ -1,10 +1,10 @@
 package node_test
 
 import (
-	"slices"
-	"strings"
 	"bytes"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
