@@ -21,6 +21,8 @@ const (
 	floorPerLowest = 4
 	// At this part of the floor it takes no backlog even where it is needed. An exit would end the shard's reads too.
 	floorPerLast = 4
+	// What is stored goes to the commit log, to a table or a segment, and through a compaction.
+	takenPerStored = 3
 	// Peers that have filled at the same moment get time to say so.
 	handsOverAfter = 5 * replica.BeatEvery
 )
@@ -31,12 +33,21 @@ func (sp *space) floor() uint64 { return min(sp.keptBack, sp.settled) / keptPerF
 
 func (sp *space) purged() { sp.settled = max(sp.free, min(sp.settled, sp.keptBack/floorPerLowest)) }
 
+// noteStored counts what an entry has stored beyond its size. A backlog of such entries can fill a disk between two measurements.
+func (n *Node) noteStored(bytes int) {
+	sp := &n.space
+	if sp.unmeasured += takenPerStored * uint64(bytes); bytes > 0 && sp.free >= sp.floor() && sp.free < sp.floor()+sp.unmeasured {
+		n.reviewFloor(n.turnAt)
+	}
+}
+
 // reviewFloor follows each measurement.
 func (n *Node) reviewFloor(now time.Duration) {
 	sp := &n.space
+	free := sp.free - min(sp.unmeasured, sp.free)
 	// Leaders should hear of it well before the floor.
-	nearsFloor := sp.free < sp.keptBack-sp.keptBack/(2*keptPerFloor)
-	below, sitOut := sp.free < sp.floor(), 0
+	nearsFloor := free < sp.keptBack-sp.keptBack/(2*keptPerFloor)
+	below, sitOut := free < sp.floor(), 0
 	// Of replicas that are all full, the fullest sits out.
 	noRoomier := func(id wire.NodeID) bool {
 		said, tight := sp.tight[id]
@@ -54,7 +65,7 @@ func (n *Node) reviewFloor(now time.Duration) {
 		heard, roomier := g.countVoters(noRoomier, now)
 		spared := g.isMajority(roomier)
 		sp.needed = sp.needed || !spared && g.isMajority(heard)
-		if g.sitsOut = below && spared || sp.free < sp.floor()/floorPerLast && g.replica.Overdue(now) >= replica.NearTime; g.sitsOut {
+		if g.sitsOut = below && spared || free < sp.floor()/floorPerLast && g.replica.Overdue(now) >= replica.NearTime; g.sitsOut {
 			sitOut++
 		} else {
 			g.tookPartAt = now

@@ -39,6 +39,7 @@ type space struct {
 	free, keptBack uint64
 	spare          uint64
 	settled        uint64 // what was free at the start, or after the last purge
+	unmeasured     uint64 // what applying may have taken lately, and no measurement shows yet
 	needed         bool   // it is using up what it keeps back, and some group cannot do without it
 	sitsOut        int    // of so many shards
 	measuring      bool
@@ -79,6 +80,7 @@ func (n *Node) measureSpace(now time.Duration) {
 	for kind, bytes := range sp.rewritten {
 		sp.rewritten[kind] = bytes * 3 / 4
 	}
+	sp.unmeasured = sp.unmeasured * 3 / 4
 	if sp.measuring || now < sp.measureAt {
 		return
 	}
