@@ -33,6 +33,18 @@ Those without a figure were rejected by reasoning, and not run.
 | Charge each derived put in full at the log's gate | Under load that gate shrinks to 256 KiB, or one such put for each sync. Only bulk batches are charged there. |
 | Count each touch as a row with the longest ancestors | Ordinary touches on tight disks would get a fourteenth of their rate. |
 | Pay for erases of missing keys from the loans | A loan is renewed after each tidying, and evidence is never garbage, so the disk would still fill. |
+| Go by measurements alone | Tried. A backlog of touches at store floor 4 took a follower with 70 MB free down to 29 and 32. Counting three times what applying stores, it kept 43 to 47, though on busier cores. |
+
+## Measured
+
+On four shared cores, with other runs beside them. Each figure is the least free space of any node, and no node stopped.
+
+| Case | Before | After |
+|---|---|---|
+| Equal disks of 1,200 MB, whose data expires under a flood | One node stopped | 97 to 224 MB in five runs |
+| Derived puts on empty disks of 400 MB | Two nodes stopped | 110 to 167 MB in five runs |
+| Erases of missing keys on full disks of 400 MB | Two or three stopped | 81 MB in one run |
+| A purge beside a slow copy | The sender stopped | 346 MB in one run |
 
 ## What it costs
 
@@ -43,6 +55,7 @@ Those without a figure were rejected by reasoning, and not run.
 
 ## Left open
 
+- In `TestErasesFreeDisksThatSmallValuesKeepFull` a disk came to 44 MB once, while it was first being filled. What took that room is not known.
 - A put that keeps imported ancestors of up to 1 MiB counts as 64 KiB in a batch, until it has applied.
 - One batch of touches passes whenever the loan has any room, however much it rewrites.
 - Touches and renewals can still take a needed node below its floor, by loan after loan.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
 
@@ -51,3 +52,13 @@ func HoldShedding(s *Store) (release func()) {
 func (s *Store) FilterLacks(key []byte) bool { return s.filter.lacks(layout.Family(key), hashOf(key)) }
 
 func (s *Store) HasPending() bool { return s.pending.any.Load() }
+
+// CommitSlowly calls between once a batch is in the commit log, and before the store has taken it in.
+func CommitSlowly(b kv.Batch, between func()) {
+	s, ws := b.(*batch).store, b.(*batch).writes
+	s.pending.mu.Lock()
+	defer s.pending.mu.Unlock()
+	at, _ := s.log.append(ws.data)
+	between()
+	s.absorb(ws, at)
+}

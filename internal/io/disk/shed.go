@@ -91,6 +91,7 @@ func (s *Store) removeShed() error {
 // few entries of idle groups, so it reads only the stretches in which they lie.
 func (s *Store) empty(end position) error {
 	const stretchBytes = 256 << 10
+	s.awaitCommit()
 	s.drain() // or a delete that is older than an entry could follow it into Pebble
 	var stretch []byte
 	for refs := s.entries.before(end); len(refs) > 0; {
@@ -108,6 +109,12 @@ func (s *Store) empty(end position) error {
 	s.pending.mark.first = end
 	s.hand(s.db.NewBatch())
 	return s.Err()
+}
+
+// awaitCommit lets the commit under way end. Its bytes may lie in a file that has been cut, though nothing knows of its writes yet.
+func (s *Store) awaitCommit() {
+	s.pending.mu.Lock()
+	defer s.pending.mu.Unlock()
 }
 
 // moveEntries moves those of a stretch that are still live. Should one be deleted

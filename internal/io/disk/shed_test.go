@@ -3,6 +3,7 @@ package disk_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -69,5 +70,24 @@ func TestWritesWaitWhileTheCommitLogIsPastItsBound(t *testing.T) {
 	if must(t, disk.ShedOldFiles(store)); store.Behind() {
 		t.Error("the store is still behind")
 	}
+	must(t, store.Close())
+}
+
+func TestSheddingWaitsForACommitThatIsUnderWay(t *testing.T) {
+	store := open(t, vfs.NewCrashableMem())
+	must(t, store.ShedLog())
+	b, shed := store.Batch(), make(chan error, 1)
+	b.Set(layout.Entry(1, 1), []byte("entry"))
+	disk.CommitSlowly(b, func() {
+		go func() { shed <- store.ShedLog() }()
+		time.Sleep(200 * time.Millisecond)
+	})
+	must(t, <-shed)
+	must(t, store.ShedLog())
+	snapshot := store.Snapshot()
+	if got := snapshot.Get(layout.Entry(1, 1)); string(got) != "entry" {
+		t.Errorf("the entry is %q", got)
+	}
+	must(t, snapshot.Close())
 	must(t, store.Close())
 }
