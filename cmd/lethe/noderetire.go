@@ -48,7 +48,7 @@ func pause(ctx context.Context) error {
 }
 
 // awaitDrained waits until the map lists the node for no group, and the node, if
-// it answers, has deleted its replicas and confirmed that their bytes are gone.
+// it answers, has deleted its replicas and confirmed that their bytes are gone. It keeps node current.
 func awaitDrained(ctx context.Context, c *client.Client, node *client.NodeStatus) error {
 	var ticker show.Ticker
 	for node.Groups > 0 || stillHolds(ctx, c, node) {
@@ -60,7 +60,7 @@ func awaitDrained(ctx context.Context, c *client.Client, node *client.NodeStatus
 			return err
 		}
 		if next, err := c.GetNode(ctx, node.ID); err == nil {
-			node = next
+			*node = *next
 		} else if !errors.Is(err, client.ErrUnavailable) {
 			return err
 		}
@@ -85,7 +85,7 @@ type NodeDrainCmd struct {
 	Cancel bool `xor:"mode" help:"Let the node hold replicas again."`
 }
 
-// Run returns once the node holds nothing. It is safe to repeat.
+// Run returns once the node holds nothing, or says that it cannot tell. It is safe to repeat.
 func (d *NodeDrainCmd) Run(ctx context.Context) error {
 	return d.with(ctx, func(c *client.Client) error {
 		change, outcome := c.DrainNode, "Node %d holds nothing, and gets nothing new. It may be stopped or removed.\n"
@@ -96,7 +96,10 @@ func (d *NodeDrainCmd) Run(ctx context.Context) error {
 		}
 		node, err := change(ctx, d.ID)
 		if err == nil && !d.Cancel && !d.NoWait {
-			err = partWay(awaitDrained(ctx, c, node))
+			if err = partWay(awaitDrained(ctx, c, node)); node.OwesPurges > 0 {
+				outcome = "Node %d is in no group, but does not answer. Its disk may still hold rows, and receipts wait for it. " +
+					"Start it and repeat this, or remove it and destroy that disk.\n"
+			}
 		}
 		if err == nil {
 			fmt.Printf(outcome, d.ID)

@@ -19,10 +19,10 @@ import (
 // StoreDir returns where in a node's directory its store is.
 func StoreDir(dir string) string { return filepath.Join(dir, "store") }
 
-// storeFiles lists that folder, less what a file system has at its root.
+// storeFiles lists that folder, less such folders as a file system has at its root. A store has none.
 func storeFiles(dir string) ([]fs.DirEntry, error) {
 	files, err := os.ReadDir(StoreDir(dir))
-	return slices.DeleteFunc(files, func(file fs.DirEntry) bool { return file.Name() == "lost+found" }), err
+	return slices.DeleteFunc(files, fs.DirEntry.IsDir), err
 }
 
 // makeStoreDir keeps other users of the machine out, whatever the mode of the node's directory.

@@ -57,3 +57,12 @@ func TestDiscardFollowsALinkToTheStore(t *testing.T) {
 		t.Errorf("no erase will reach %v: %v", left, err)
 	}
 }
+
+func TestDiscardLeavesAFileSystemsOwnFolders(t *testing.T) {
+	d, dir := diary{T: t}, t.TempDir()
+	kept := filepath.Join(server.StoreDir(dir), ".snapshot")
+	d.must(os.MkdirAll(kept, 0o700))
+	d.must(os.WriteFile(filepath.Join(server.StoreDir(dir), "rows-00000001.seg"), nil, 0o600))
+	d.must(server.Discard(dir, true))
+	d.must(os.Remove(kept))
+}

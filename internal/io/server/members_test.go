@@ -83,6 +83,13 @@ func TestDeadNodeIsReplacedAndComesBackHarmless(t *testing.T) {
 	r.proveWhole(dead)
 }
 
+func TestADrainDoesNotCallASilentDiskEmpty(t *testing.T) {
+	r := newRig(t)
+	r.Nodes[0].Kill()
+	r.join()
+	r.node("drain", r.Nodes[0], true, "may still hold rows")
+}
+
 func TestJoinedNodeKeepsItsID(t *testing.T) {
 	r := newRig(t)
 	p := r.join()
