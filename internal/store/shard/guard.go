@@ -41,6 +41,8 @@ const maxGuardSteps = 1 << 21
 var errDearGuard = memory.Errorf(memory.TooLarge, "checking the request's guard and based_on would take more than %d steps: one for each put and each read of its name, "+
 	"and one for each name in them and each re-key so far; put each name once, or do the work in shorter runs", maxGuardSteps)
 
+var errGuardOfLines = memory.Errorf(memory.TooLarge, "the guard of a batch with a line of an import may name at most %d ancestors; send the line apart from it", maxTraced)
+
 // checkGuardSteps counts the work that touches no key, and that the meter therefore misses. Only a
 // leader asks, since an entry that is in the log must apply whatever it costs.
 func (s *State) checkGuardSteps(req *wire.Request) *memory.Error {
@@ -49,13 +51,17 @@ func (s *State) checkGuardSteps(req *wire.Request) *memory.Error {
 		names += len(req.Ops[i].BasedOn)
 	}
 	if guard := req.Guard; guard != nil {
-		reads := map[memory.Source]int{}
+		reads, ancestors := map[memory.Source]int{}, 0
 		for i := range guard.Reads {
 			reads[guard.Reads[i].Source]++
-			names += 1 + len(guard.Reads[i].Ancestors)
+			ancestors += len(guard.Reads[i].Ancestors)
 		}
+		names += len(guard.Reads) + ancestors
 		for i := range req.Ops {
 			if op := &req.Ops[i]; op.Line != nil { // it may be skipped, and then maxTraced does not end the request
+				if ancestors > maxTraced {
+					return errGuardOfLines
+				}
 				steps += names * (1 + len(s.rules.Renames))
 			} else if op.Kind == wire.Put {
 				steps += reads[req.NameOf(op).Source()]
@@ -188,7 +194,10 @@ func (g *guarding) restoreAncestors(op *wire.Op, read *wire.Read) *memory.Error 
 		case g.deleted[g.names().Origin(name)] || g.keyErasedSince(basis) || g.namespaceErasedSince(basis):
 			return errSourceErased
 		}
-		op.Ancestors = append(op.Ancestors, name.Source())
+		// A re-key may have made each name long. A put is refused before it comes to more, but a line may be skipped.
+		if len(op.Ancestors) <= maxTraced || op.Line != nil {
+			op.Ancestors = append(op.Ancestors, name.Source())
+		}
 	}
 	return nil
 }

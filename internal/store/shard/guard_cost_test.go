@@ -3,7 +3,9 @@ package shard_test
 import (
 	"fmt"
 	"runtime"
+	"runtime/metrics"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -45,4 +47,56 @@ func TestALeaderLogsNoGuardThatTakesTooManySteps(t *testing.T) {
 			t.Errorf("case %d gets %+v, %v", i, got, err)
 		}
 	}
+}
+
+func TestARequestHoldsFewOfTheLongNamesThatARekeyGivesItsShortOnes(t *testing.T) {
+	const lists, length, mostBytes = 100, 1000, 120 << 20 // all names would take 400 MB
+	long := strings.Repeat("n", 4000)
+	names := func(list int) (all []memory.Source) {
+		for i := range length {
+			all = append(all, source(fmt.Sprint("short/", list, "/", i)))
+		}
+		return all
+	}
+	holdsLittle := func(t *testing.T, send func()) {
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}} // as of the last collection
+		runtime.GC()
+		metrics.Read(live)
+		before := live[0].Value.Uint64()
+		send()
+		if metrics.Read(live); live[0].Value.Uint64() > before+mostBytes {
+			t.Errorf("it has held %d MiB", (live[0].Value.Uint64()-before)>>20)
+		}
+	}
+	t.Run("guard", func(t *testing.T) {
+		r := newRun(t)
+		r.gets("facts/f")
+		r.guard.Reads[0].Ancestors = names(0)
+		r.guard.Reads = slices.Repeat(r.guard.Reads, lists)
+		r.resaves("facts/f")
+		r.committed(renaming("short", long))
+		op := put("facts/f", `{}`, forever)
+		holdsLittle(t, func() { r.refused(memory.TooLarge, r.guarded([]wire.Op{op})) })
+
+		op.Line = new(wire.Line)
+		b := r.store.Batch()
+		outcome, err := r.state.Screen(b, r.guarded([]wire.Op{op}), &wire.Entry{})
+		if got := outcome.Response; err != nil || b.Discard() != nil || got == nil || got.Err.Code != memory.TooLarge {
+			t.Errorf("a line gets %+v, %v", got, err)
+		}
+	})
+	t.Run("based_on", func(t *testing.T) {
+		b := newBench(t)
+		b.committed(renaming(long, "short"))
+		var ops []wire.Op
+		for list := range lists {
+			op := put(fmt.Sprint("facts/", list), `{}`, forever)
+			op.IfEpoch = new(uint64(wire.LastEpoch))
+			for _, name := range names(list) {
+				op.BasedOn = append(op.BasedOn, wire.Basis{Source: name})
+			}
+			ops = append(ops, op)
+		}
+		holdsLittle(t, func() { b.ok("ana", ops...) })
+	})
 }

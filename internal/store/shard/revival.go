@@ -36,14 +36,19 @@ func (w *writing) checkOtherNames() *memory.Error {
 		return nil
 	}
 	var bases []wire.Basis
+	byOrigin := map[memory.Source][]int{} // only those of the puts, since an origin may be far longer than its name
 	for i := range w.req.Ops {
-		bases = append(bases, w.req.Ops[i].BasedOn...)
+		op := &w.req.Ops[i]
+		if bases = append(bases, op.BasedOn...); op.AsksOtherNames() {
+			byOrigin[w.names().Origin(w.req.NameOf(op))] = nil
+		}
 	}
-	byOrigin := map[memory.Source][]int{}
 	for i, basis := range bases {
 		if name, status := w.names().Resolve(basis.Of(w.req.Owner)); status != rekey.Gone {
 			origin := w.names().Origin(name)
-			byOrigin[origin] = append(byOrigin[origin], i)
+			if earlier, isPut := byOrigin[origin]; isPut {
+				byOrigin[origin] = append(earlier, i)
+			}
 		}
 	}
 	var pairs []string
