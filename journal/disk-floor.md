@@ -55,7 +55,7 @@ On four shared cores, with other runs beside them. Each figure is the least free
 
 ## Left open
 
-- In `TestErasesFreeDisksThatSmallValuesKeepFull` a disk came to 44 MB once, while it was first being filled. What took that room is not known.
+- `TestErasesFreeDisksThatSmallValuesKeepFull` passed three runs, but their least free space was 70, 44 and 32 MB, the last during the erases. What took that room is not known. A purge that begins at the floor has only half of what is kept back for it.
 - A put that keeps imported ancestors of up to 1 MiB counts as 64 KiB in a batch, until it has applied.
 - One batch of touches passes whenever the loan has any room, however much it rewrites.
 - Touches and renewals can still take a needed node below its floor, by loan after loan.
