@@ -13,7 +13,7 @@ import (
 // openBugMarks find the name of a test that is expected to fail, by its file's extension.
 var openBugMarks = map[string]*regexp.Regexp{
 	".go": regexp.MustCompile(`func (Test\w+)\(t \*testing\.T\) \{\n(?:\tt\.Parallel\(\)\n)?\tif openbug\.Reproduces`),
-	".py": regexp.MustCompile(`(?s)@pytest\.mark\.xfail.*?def (test_\w+)`),
+	".py": regexp.MustCompile(`(?s)@(?:pytest\.mark\.xfail|open_bug|open_race).*?def (test_\w+)`),
 	".js": regexp.MustCompile(`\bopenBug\(\s*"([^"]+)"`),
 }
 

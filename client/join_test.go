@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestJoinedReadsAnswerAsLoneOnesDo(t *testing.T) {
@@ -41,6 +44,43 @@ func TestJoinedReadsThatRunOutOfTimeNameTheCause(t *testing.T) {
 	u.ReadTogether(ctx, u.owner, func() {}, func() {
 		if _, err := u.Get(ctx, u.getRequest("k")); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), cluster.Addresses()[0]) {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAJoinedGetIsServedThoughAnotherWaitsForTheBackupTarget(t *testing.T) {
+	t.Parallel()
+	if openbug.Reproduces(t, "the get of a live record fails") {
+		return
+	}
+	cluster, target := devtest.Start(t, dev.Config{Nodes: 1}), filepath.Join(t.TempDir(), "target")
+	u := newUser(t, cluster, client.Options{})
+	u.put("live", "1")
+	u.put("short", "1")
+	must(u.SetBackupTarget(u.ctx, client.BackupTarget{Location: target}))(t)
+	devtest.Eventually(t, func() error {
+		if kept := must(u.Backups(u.ctx))(t).Kept; len(kept) == 0 || !kept[0].Complete {
+			return errors.New("no backup is complete")
+		}
+		return nil
+	})
+	if err := os.Rename(target, target+".away"); err != nil {
+		t.Fatal(err)
+	}
+	devtest.Eventually(t, func() error {
+		ctx, cancel := context.WithTimeout(u.ctx, 3*time.Second)
+		defer cancel()
+		_, _ = u.Touch(ctx, client.TouchRequest{Owner: u.owner, Key: "short", Lifetime: client.Lifetime{TTL: time.Millisecond}}) // it cannot be confirmed
+		if _, err := u.Get(u.ctx, u.getRequest("missing")); !errors.Is(err, client.ErrUnavailable) {
+			return fmt.Errorf("a get of a missing record does not wait for the target: %w", err)
+		}
+		return nil
+	})
+
+	u.finds("live", "1")()
+	u.ReadTogether(u.ctx, u.owner, func() {}, func() { // its leader gets a missing record, and so must wait
+		if _, err := u.Get(u.ctx, u.getRequest("live")); err != nil {
+			t.Errorf("the get of a live record fails: %v", err)
 		}
 	})
 }

@@ -1,0 +1,125 @@
+import json
+import time
+
+from harness import DAY, Cluster, name, outlast, record, until
+from mocks import Request, serve
+from verdict import open_bug, promise
+
+
+@open_bug
+def test_a_policy_of_version_4_ends_no_key_that_was_never_in_its_namespace() -> None:
+    c = Cluster(version=4)
+    c.cli("policy", "set", "notes", "--max-ttl=4s", "--version=1", "--wait")
+    c.rekey({"namespace": ["notes"], "key": "{id}"}, {"namespace": ["episodic"], "key": "note:{id}"})
+    c.upgrade()
+    c.put("ana", "episodic/other")
+    c.put("ana", "episodic/note:")
+    time.sleep(7)
+    assert c.get("ana", "episodic/other")
+    promise(c.get("ana", "episodic/note:"), "the memory was saved until erased, and is gone")
+
+
+@open_bug
+def test_a_fused_search_leaves_out_no_memory_of_an_earlier_model_in_silence() -> None:
+    size = 4
+
+    def embed(request: Request) -> tuple[int, bytes]:
+        texts = json.loads(request.body)["input"]
+        vectors = [([0.1, 1.0] if "van" in text else [1.0, 0.1]) + [0.0] * (size - 2) for text in texts]
+        return 200, json.dumps({"data": [{"index": i, "embedding": v} for i, v in enumerate(vectors)]}).encode()
+
+    c = Cluster(gateway_flags=[f"--embed-url={serve(embed)}/v1", "--embed-model=mock"])
+    search = {"owner": "ana", "query": "pet"}
+    c.put("ana", "cat", {"text": "adopted a kitten"})
+    assert c.call("/v1/memories/search", search)["memories"]
+    size = 8
+    c.put("ana", "car", {"text": "drives a van"})
+    reply = c.insist("/v1/memories/search", search)
+    if reply.code == "ok":
+        keys = [memory["key"] for memory in reply.body["memories"]]
+        promise("cat" in keys, f"a search for a pet gives {keys}")
+
+
+@open_bug
+def test_the_repeat_of_a_batch_that_ends_a_thread_does_not_call_it_empty() -> None:
+    c = Cluster()
+    c.put("ana", "trip/messages/1", "hello", DAY, expires_with=["trip"])
+    read_and_close = [{"get": name("trip/messages/1")}, {"put": record("trip/state", ttl=1, expires_with=["trip"])}]
+    first = c.batch("ana", read_and_close, once="close")
+    outlast(first[1]["expires_at"])
+    again = c.batch("ana", read_and_close, once="close")[0]
+    promise(again.get("error") or again["memory"], "the repeat's get shows the batch's own write")
+
+
+@open_bug
+def test_a_receipt_counts_the_derived_memories_of_a_thread_that_begins_anew() -> None:
+    c, count = Cluster(), 30_000
+    for owner in "abcde":  # the thread must begin anew before the sweep has ended
+        c.put(owner, "turn")
+        derived = (
+            record(f"trip/{n}", ttl=DAY, expires_with=["trip"], derived_from=[name("turn")]) for n in range(count)
+        )
+        c.put_all(owner, derived, at_once=500)
+        close = record("trip/last", ttl=0.01, expires_with=["trip"])
+        receipt = c.batch(owner, [{"erase": {"scope": "key", **name("turn")}}, {"put": close}])[0]["receipt"]
+        time.sleep(0.05)
+        c.put(owner, "trip/new", ttl=DAY, expires_with=["trip"])
+        counted = derived_erased(c, receipt)
+        promise(counted == count, f"the receipt counts {counted} of {count} memories")
+
+
+def derived_erased(c: Cluster, receipt: str) -> int:
+    until(lambda: c.receipt(receipt).get("derived_erased") is not None)
+    return int(c.receipt(receipt)["derived_erased"])
+
+
+@open_bug
+def test_a_list_by_key_starts_at_a_key_that_it_has_shown_during_a_rekey() -> None:
+    c = Cluster()
+    c.put("ana", "mem/notes/1")
+    c.put("ana", "mem/prefs/tea")
+    c.start_rekey(
+        {"namespace": ["mem", "notes"], "key": "{id}"}, {"namespace": ["mem", "episodic"], "key": "note:{id}"}
+    )
+    until(lambda: c.rekey_is("moved"))
+    c.app_version += 1
+    by_key = {"owner": "ana", "namespace": ["mem"], "order": "key"}
+    assert [memory["key"] for memory in c.call("/v1/memories/list", by_key)["memories"]] == ["note:1", "tea"]
+    code = c.insist("/v1/memories/list", {**by_key, "start": "tea"}).code
+    promise(code != "conflict", "a start at the list's own key gets conflict")
+    assert code == "ok"
+
+
+@open_bug
+def test_a_small_batch_into_a_large_thread_is_saved_after_a_rekey() -> None:
+    c = Cluster(shards=1)
+    c.put_all("ana", (record(f"chats/{n:07}", "x" * 6000, expires_with=["chats"], index=False) for n in range(14_000)))
+    c.rekey({"namespace": ["chats"]}, {"namespace": ["threads"]})
+    puts = [{"put": record(f"threads/{n:07}", expires_with=["threads"], index=False)} for n in range(20_000, 20_200)]
+    code = c.insist("/v1/memories/batch", {"owner": "ana", "operations": puts}).code
+    promise(code != "too_large", "200 puts of one byte get too_large")
+    assert code == "ok"
+
+
+@open_bug
+def test_at_floor_4_a_rekey_adds_a_prefix_in_a_namespace_with_a_policy() -> None:
+    c = Cluster(version=4)
+    c.cli("policy", "set", "notes", "--max-ttl=30d", "--version=1", "--wait")
+    c.upgrade()
+    code = c.start_rekey({"namespace": ["notes"], "key": "{id}"}, {"namespace": ["episodic"], "key": "note:{id}"}).code
+    promise(code != "needs_floor", "a re-key that version 4 accepted gets needs_floor")
+    assert code == "ok"
+
+
+@open_bug
+def test_a_cursor_does_not_lead_on_into_another_owners_memories() -> None:
+    c = Cluster()
+    for owner in "old", "heir":
+        for key in "123":
+            c.put(owner, key, owner)
+    first = {"owner": "old", "order": "key", "limit": 1}
+    cursor = c.call("/v1/memories/list", first)["cursor"]
+    c.erase("old")
+    c.rekey({"owner": "heir"}, {"owner": "old"})
+    reply = c.insist("/v1/memories/list", {**first, "cursor": cursor})
+    promise(reply.code != "ok" or not reply.body["memories"], "the walk goes on with the name's next holder")

@@ -1,0 +1,235 @@
+import itertools
+import json
+import random
+import subprocess
+import time
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from harness import DAY, ENV, SOON, Cluster, outlast, record, restored, until
+from mocks import Relay, spawn_ahead
+from verdict import open_bug, promise
+
+TRIP = ["chats", "trip"]
+LONG = [f"{n:05}" for n in range(3000)]  # several pages of an export
+
+
+def say(cluster: Cluster, keys: Iterable[str], ttl: float | None, owner: str = "ana") -> None:
+    cluster.put_all(owner, (record(f"chats/trip/{key}", "x" * 200, ttl, expires_with=TRIP) for key in keys))
+
+
+@open_bug
+def test_an_import_brings_all_of_a_thread_that_grew_during_its_export() -> None:
+    source, target = Cluster(), Cluster()
+    say(source, LONG, DAY)
+    deadline = source.touch("ana", "chats/trip/00000", 2 * SOON)
+    first = source.cli("export")
+    say(source, ["more"], DAY)
+    assert target.load(first)
+    assert target.keys("ana") == LONG
+    outlast(deadline)
+    assert not target.keys("ana")
+
+    def talk() -> None:
+        time.sleep(random.uniform(0, 0.05))
+        say(source, ["more"], DAY)
+
+    relay = Relay(source.port)
+    relay.before_sending = talk
+
+    def export_with_pages_out_of_order() -> str:
+        file = source.cli("export", "--endpoint", relay.url)
+        read_at = [json.loads(line)["renewed_at"] for line in file.splitlines()[: len(LONG)]]
+        return file if any(a > b for a, b in itertools.pairwise(map(datetime.fromisoformat, read_at))) else ""
+
+    assert target.load(until(export_with_pages_out_of_order))
+    missing = set(LONG) - set(target.keys("ana"))
+    promise(not missing, f"the import succeeded, and the live thread lacks {len(missing)} messages")
+
+
+@open_bug
+def test_an_import_brings_all_of_a_thread_that_was_extended_during_its_export() -> None:
+    source, target = Cluster(), Cluster()
+    say(source, LONG, DAY)
+    deadline = source.touch("ana", "chats/trip/00000", SOON)
+    command = [source.binary, "export", "--endpoint", source.url]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=ENV) as export:
+        assert export.stdout
+        file = export.stdout.readline()  # the full pipe holds up the later pages
+        say(source, ["pin"], None)
+        file += export.stdout.read()
+    assert export.returncode == 0
+    outlast(deadline)
+    assert len(source.keys("ana")) == len(LONG) + 1
+    assert target.load(file)
+    missing = set(LONG) - set(target.keys("ana"))
+    promise(not missing, f"the import succeeded, and the live thread lacks {len(missing)} messages")
+
+
+@open_bug
+def test_an_import_after_a_restore_brings_the_rest_of_a_shortened_thread(tmp_path: Path) -> None:
+    source, target = Cluster(), Cluster()
+    say(source, "12", 30 * DAY)
+    assert target.load(source.cli("export"))
+    target.cli("backup", tmp_path / "backups")
+    say(source, "345", DAY)
+    second = source.cli("export")
+    assert target.load(second)
+    assert target.keys("ana") == list("12345")
+    target.stop()
+
+    target = restored(tmp_path / "backups")
+    assert target.load(second)
+    keys = target.keys("ana")
+    promise(keys == list("12345"), f"the import succeeded, and the live thread has only {keys}")
+
+
+@open_bug
+def test_an_old_export_undoes_no_later_shortening_of_a_thread() -> None:
+    c = Cluster()
+    say(c, "123", DAY)
+    original = c.cli("export")
+    deadline = (datetime.now(UTC) + timedelta(seconds=SOON)).isoformat()
+    edited = [json.dumps(json.loads(line) | {"expires_at": deadline}) for line in original.splitlines()]
+    assert c.load("\n".join(edited))
+    assert datetime.fromisoformat(c.get("ana", "chats/trip/1")["expires_at"]) <= datetime.fromisoformat(deadline)
+    c.load(original)
+    outlast(deadline)
+    promise(not c.keys("ana"), "the thread is served after its confirmed deadline")
+
+
+@open_bug
+def test_an_import_after_a_restore_undoes_no_shortening_of_a_thread(tmp_path: Path) -> None:
+    source, target = Cluster(), Cluster()
+    say(source, "123", 30 * DAY)
+    assert target.load(source.cli("export"))
+    target.cli("backup", tmp_path / "backups")
+    source.touch("ana", "chats/trip/3", 30 * DAY)
+    second = source.cli("export")
+    assert target.load(second)
+    time.sleep(3)  # more than two clusters' clocks may differ by
+    deadline = target.touch("ana", "chats/trip/3", 2 * SOON)
+    target.stop()
+
+    target = restored(tmp_path / "backups")
+    assert target.get("ana", "chats/trip/1")["expires_at"] == deadline
+    target.load(second)
+    outlast(deadline)
+    promise(not target.keys("ana"), "the thread is served after its confirmed deadline")
+
+
+@open_bug
+def test_a_repeated_import_from_a_clock_ahead_undoes_no_later_touch() -> None:
+    source, target = Cluster(start=False), Cluster()
+    source.spawn = spawn_ahead(1)  # as when each clock is 500 ms off
+    source.start()
+    owners = (f"user{n}" for n in itertools.count())
+
+    def touch_before_the_time_of_the_put() -> tuple[str, str, str] | None:
+        owner, began = next(owners), time.monotonic()
+        say(source, "123", 30 * DAY, owner)
+        file = source.cli("export", "--owner", owner)
+        assert target.load(file)
+        deadline = target.touch(owner, "chats/trip/1", SOON)
+        return (owner, file, deadline) if time.monotonic() - began < 0.9 else None
+
+    scene = until(touch_before_the_time_of_the_put)
+    assert scene
+    owner, file, deadline = scene
+    time.sleep(1.5)
+    target.load(file)
+    outlast(deadline)
+    promise(not target.keys(owner), "the thread is served after its confirmed deadline")
+
+
+@open_bug
+def test_an_import_revives_no_thread_whose_deadline_was_set_here() -> None:
+    source, target = Cluster(), Cluster()
+    say(source, "123", SOON)
+    first = source.cli("export")
+    assert target.load(first)
+    deadline = target.touch("ana", "chats/trip/3", SOON)
+    source.touch("ana", "chats/trip/3", DAY)
+    outlast(deadline)
+    assert not target.keys("ana")
+    target.load(source.cli("export"))
+    back = target.keys("ana")
+    promise(not back, f"of the thread that had ended, {back} are back")
+
+
+@open_bug
+def test_a_file_whose_thread_has_ended_ends_the_whole_copy() -> None:
+    source, target = Cluster(), Cluster()
+    say(source, "123", 30 * DAY)
+    assert target.load(source.cli("export"))
+    source.erase("ana", "chats/trip/1")
+    deadline = source.touch("ana", "chats/trip/3", SOON)
+    second = source.cli("export")
+    assert len(second.splitlines()) == 2
+    outlast(deadline)
+    assert target.load(second)
+    left = target.keys("ana")
+    promise(not left, f"the thread's latest lines have ended, and {left} is served")
+
+
+@open_bug
+def test_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -> None:
+    source, target = Cluster(), Cluster()
+    target.cli("backup", tmp_path / "backups")
+    source.put("ana", "secret")
+    older = source.cli("export")
+    deadline = source.touch("ana", "secret", SOON)
+    assert target.load(source.cli("export"))
+    assert target.get("ana", "secret")
+    outlast(deadline)
+    assert not target.get("ana", "secret")
+    target.stop()
+
+    target = restored(tmp_path / "backups")
+    target.load(older)
+    promise(not target.get("ana", "secret"), "the memory that was seen expired is back")
+
+
+@open_bug
+def test_a_first_import_brings_nothing_that_was_saved_before_an_erase_here() -> None:
+    source, target = Cluster(), Cluster()
+    source.put("ana", "secret")
+    time.sleep(3)  # more than two clusters' clocks may differ by
+    target.erase("ana")
+    time.sleep(3)
+    target.load(source.cli("export"))
+    promise(not target.get("ana", "secret"), "the erased owner's earlier memory is served")
+
+
+@open_bug
+def test_a_replaced_value_stays_out_after_floor_3_skipped_its_expired_replacement() -> None:
+    source, target = Cluster(version=3), Cluster(version=3)
+    source.put("ana", "home", "replaced")
+    monday = source.cli("export")
+    time.sleep(3)
+    deadline = source.put("ana", "home", "expires", SOON)["expires_at"]
+    tuesday = source.cli("export")
+    assert tuesday
+    outlast(deadline)
+    assert target.load(tuesday)
+    for floor, version in (4, 4), (5, None):
+        target.upgrade(version)
+        target.raise_store_floor(floor)
+    target.load(monday)
+    promise(not target.get("ana", "home"), "the value that had been replaced is served")
+
+
+@open_bug
+def test_one_tenants_import_refuses_none_of_anothers() -> None:
+    acmes, globexes, c = Cluster(version=2), Cluster(), Cluster()
+    acmes.put("acme:ana", "note")
+    globexes.put("globex:bo", "note")
+    c.use_key(c.new_key("root", "admin,read"))
+    acme, globex = (c.new_key(tenant, "read,write", f"--owner-prefix={tenant}:") for tenant in ("acme", "globex"))
+    c.use_key(acme)
+    assert c.load(acmes.cli("export"))
+    c.use_key(globex)
+    second = c.try_cli("import", "-", stdin=globexes.cli("export"))
+    promise("conflict" not in second.stdout + second.stderr, "the second tenant's first import gets conflict")
+    assert c.get("globex:bo", "note")

@@ -1,0 +1,185 @@
+import itertools
+import json
+import os
+import re
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import BIN, ENV, Cluster, end, ports, sh, spawn, until, within
+from mocks import Request, serve
+from verdict import open_bug, open_race, promise
+
+SECRET = "a-text-on-the-disk"
+
+
+def holds_secret(folder: Path) -> bool:
+    return subprocess.run(["grep", "-rqs", SECRET, folder]).returncode == 0
+
+
+def cluster_with_the_secret_on_a_stopped_node() -> Cluster:
+    c = Cluster("--purge-within=6s", nodes=3)
+    c.put("ana", "note", SECRET)
+    until(lambda: holds_secret(c.folder(3)))
+    end(c.nodes[3])
+    return c
+
+
+@open_bug
+def test_a_receipt_does_not_say_purged_while_a_replaced_disk_has_the_bytes() -> None:
+    c = cluster_with_the_secret_on_a_stopped_node()
+    receipt = c.erase("ana")
+    until(lambda: sum(bool(replica["purged_at"]) for replica in c.receipt(receipt)["replicas"]) == 2)
+    c.lose_witnesses()
+    c.join(4, "--id=3")
+    purged = within(120, lambda: c.receipt(receipt)["state"] == "purged")
+    assert holds_secret(c.folder(3))
+    vouched = any(replica["vouched"] for replica in c.receipt(receipt)["replicas"])
+    promise(vouched or not purged, "the receipt says purged, and the former disk has the text")
+
+
+@open_bug
+def test_a_drain_does_not_say_that_a_stopped_node_holds_nothing() -> None:
+    c = cluster_with_the_secret_on_a_stopped_node()
+    c.join(4)
+    until(lambda: c.node_status(4).get("up"))
+    said = c.try_cli("node", "drain", 3).stdout
+    assert holds_secret(c.folder(3))
+    promise("holds nothing" not in said, "the drain says that the node holds nothing, and its disk has the text")
+
+
+@open_bug
+def test_the_audit_trail_names_the_key_that_declared_a_node_lost() -> None:
+    c = Cluster(nodes=4)
+    c.use_key(c.new_key("night-shift", "admin"))
+    end(c.nodes[4], signal.SIGKILL)
+    until(lambda: not c.node_status(4)["up"])
+    until(lambda: c.try_cli("node", "declare-lost", 4, "--yes").returncode == 0)
+
+    def actors() -> list[dict[str, str]]:
+        entries = json.loads(c.cli("audit", "--json"))["entries"]
+        return [entry["by"] for entry in entries if entry["action"] == "nodes/declare-lost"]
+
+    by = until(actors)
+    promise(any(actor.get("key") == c.key.split("_")[1] for actor in by), f"the trail has {by}")
+
+
+@open_race("a status must come within about 0.2 s of the hand-over")
+def test_the_status_calls_no_live_node_down_after_a_planned_hand_over() -> None:
+    c = Cluster(nodes=4, shards=8)
+
+    def leader() -> int:
+        return next((int(node["id"]) for node in c.admin("status")["nodes"] if node["control_leader"]), 0)
+
+    for _ in range(3):
+        until(lambda: all(node["up"] for node in c.admin("status")["nodes"]))
+        drained = until(leader)
+        c.cli("node", "drain", drained, "--no-wait")
+        deadline = time.monotonic() + 20
+        while time.monotonic() < deadline:
+            down = [node["id"] for node in c.admin("status")["nodes"] if not node["up"]]
+            promise(not down, f"all nodes run, and the status calls {down} down")
+            time.sleep(0.02)
+        c.cli("node", "drain", drained, "--cancel")
+
+
+@open_bug
+def test_a_credential_process_needs_no_argument(tmp_path: Path) -> None:
+    signatures = []
+
+    def empty_bucket(request: Request) -> tuple[int, bytes]:
+        signatures.append(request.headers.get("Authorization", ""))
+        missing = 404, b"<Error><Code>NoSuchKey</Code></Error>"
+        return (200, b"<ListBucketResult/>") if "list-type" in request.path else missing
+
+    url, program, config = serve(empty_bucket), tmp_path / "keys", tmp_path / "config"
+    keys = json.dumps({"Version": 1, "AccessKeyId": "made-up", "SecretAccessKey": "made-up"})
+    program.write_text(f"#!/bin/sh\necho '{keys}'\n")
+    program.chmod(0o755)
+
+    def signs_with(command: str) -> bool:
+        config.write_text(f"[default]\ncredential_process = {command}\n")
+        signatures.clear()
+        env = {**ENV, "HOME": str(tmp_path), "AWS_CONFIG_FILE": str(config), "LETHE_ENDPOINT": url}
+        subprocess.run([BIN / "lethe", "backup", "list", f"s3://bucket/lethe?endpoint={url}"], env=env, timeout=120)
+        return any("Credential=made-up/" in each for each in signatures)
+
+    assert signs_with(f"{program} lethe")
+    promise(signs_with(str(program)) and signs_with(f'"{program}" lethe'), "the program's keys are not used")
+
+
+@open_bug
+def test_the_alert_for_a_late_backup_holds_while_backups_fail(tmp_path: Path) -> None:
+    sh("mkdir small && mount -t tmpfs -o size=2m tmpfs small")
+    port = next(ports)
+    c = Cluster(f"--metrics-listen=127.0.0.1:{port}", shards=1)
+    c.cli("backup", tmp_path / "small/target", "--every=10s", "--retention=20s")
+    for key in range(12):  # no further backup fits
+        c.put("ana", str(key), os.urandom(250_000).hex())
+    until(lambda: not any(backup["complete"] for backup in c.admin("backups/get")["backups"]))
+
+    def seems_in_time() -> bool:
+        with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as metrics:
+            ages = re.findall(r"(?m)^lethe_cluster_backup_age_seconds (\S+)", metrics.read().decode())
+        return any(float(age) < 20 for age in ages)  # two intervals, as in deploy/monitoring/alerts.yml
+
+    promise(not within(60, seems_in_time), "no backup is left, and the metrics show a recent one")
+
+
+@open_bug
+def test_a_lone_node_serves_again_if_its_copy_never_started() -> None:
+    c = Cluster()
+    c.stop()
+    sh(f"cp -a {c.folder(1)} copy && rm copy/store/MANIFEST-*")
+    flags = ["--id=1", f"--peers=1={c.seeds}", "--dir=copy", f"--witness-dir={tempfile.mkdtemp(dir='.')}"]
+    assert spawn("copy", [c.binary, "node", *flags]).wait(120) != 0
+    c.start(wait=False)
+    until(lambda: c.nodes[1].poll() is not None or c.serves())
+    promise("lacks writes" not in Path(f"{c.folder(1)}.log").read_text(), "the original is locked out")
+    assert c.serves()
+
+
+@open_bug
+def test_two_nodes_of_four_serve_their_shards_after_a_restart() -> None:
+    c = Cluster(nodes=4, shards=8)
+    owners = [f"user{n}" for n in range(40)]
+
+    def served() -> list[str]:
+        def serves(owner: str) -> bool:
+            return c.attempt("/v1/memories/get", {"owner": owner, "key": "k"}).code == "ok"
+
+        with ThreadPoolExecutor(len(owners)) as pool:
+            return list(itertools.compress(owners, pool.map(serves, owners)))
+
+    for owner in owners:
+        c.put(owner, "k")
+    for node in 3, 4:
+        end(c.nodes[node], signal.SIGKILL)
+    owners = until(served)
+    for node in 1, 2:
+        end(c.nodes[node])
+        c.start_node(node)
+    promise(within(40, served), "a majority of their shards' replicas is up, and no owner is served")
+
+
+@open_bug
+def test_a_shard_serves_after_one_nodes_death_and_anothers_reboot() -> None:
+    c = Cluster(nodes=3)
+    c.put("ana", "note")
+    end(c.nodes[3], signal.SIGKILL)
+    end(c.nodes[2])
+    c.lose_witnesses()
+    c.start_node(2)
+    promise(within(40, c.serves), "two of three nodes are up, and nothing is served")
+
+
+@open_bug
+def test_a_backup_is_not_plain_text(tmp_path: Path) -> None:
+    c = Cluster()
+    c.put("ana", "note", SECRET)
+    c.cli("backup", tmp_path / "target")
+    promise(not holds_secret(tmp_path / "target"), "whoever can read the target can read the memories")

@@ -1,0 +1,177 @@
+import json
+import re
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from harness import DAY, SOON, Cluster, end, name, outlast, restored, sh, until, within
+from mocks import spawn_ahead
+from verdict import open_bug, promise
+
+
+def copy_at_rest(c: Cluster, commands: str) -> None:
+    """Runs commands while no node writes to the target."""
+    for node in c.nodes.values():
+        node.send_signal(signal.SIGSTOP)
+    time.sleep(1)
+    sh(commands)
+    for node in c.nodes.values():
+        node.send_signal(signal.SIGCONT)
+
+
+@open_bug
+def test_no_erase_is_confirmed_at_a_clone_of_the_target(tmp_path: Path) -> None:
+    sh("truncate -s 64M share.img && mkfs.ext4 -q share.img && mkdir share clone && mount -o loop share.img share")
+    c, target, owners = Cluster(nodes=3, shards=6), tmp_path / "share/target", [f"user{n}" for n in range(200)]
+    for owner in *owners, "keeper":
+        c.put(owner, "secret")
+    c.cli("backup", target)
+    sh("fsfreeze -f share && cp --sparse=always share.img clone.img; fsfreeze -u share")
+    sh("mount -o loop clone.img clone")
+    end(c.nodes[3])
+    c.under[3] = ["unshare", "--mount", "sh", "-c", 'mount --bind clone share && exec "$@"', "sh"]
+    c.start_node(3)
+    time.sleep(SOON)  # for the cluster to notice
+
+    confirmed = []
+    for owner in owners:
+        if not within(90, lambda: c.shards_led_by(3)):
+            break
+        if c.attempt("/v1/erase", {"owner": owner, "scope": "owner"}).code == "ok":
+            confirmed.append(owner)
+    c.stop()
+
+    c = restored(target)
+    assert c.get("keeper", "secret")
+    back = [owner for owner in confirmed if c.get(owner, "secret")]
+    promise(not back, f"the restore undid {len(back)} of {len(confirmed)} confirmed erases")
+
+
+@open_bug
+def test_a_target_that_is_put_back_undoes_no_erase(tmp_path: Path) -> None:
+    c, target = Cluster(), tmp_path / "target"
+    c.put("ana", "secret")
+    c.put("bo", "note")
+    c.cli("backup", target)
+    copy_at_rest(c, "cp -a target earlier && rm -rf earlier/identity earlier/lineage")
+    c.erase("ana")
+    # As a file server's "revert to snapshot" does, this keeps the files by which the target is known.
+    later = "find target -mindepth 1 -maxdepth 1 ! -name identity ! -name lineage"
+    copy_at_rest(c, f"{later} | xargs rm -rf && cp -a earlier/* target")
+    time.sleep(SOON)  # for the cluster to notice
+    seems_well = c.try_cli("backup", "status").returncode == 0
+    c.stop()
+
+    c = Cluster()
+    if c.try_cli("restore", target).returncode:
+        promise(not seems_well, "the status found nothing wrong, and the restore is refused")
+    else:
+        assert c.get("bo", "note")
+        promise(not c.get("ana", "secret"), "the restore serves the erased memory")
+
+
+@open_bug
+def test_a_lone_node_serves_no_stale_original_beside_its_target(tmp_path: Path) -> None:
+    c = Cluster()
+    place = c.folder(1)
+    c.put("ana", "secret")
+    c.cli("backup", tmp_path / "target")
+    c.stop()
+    sh(f"mv {place} original && cp -a original {place}")  # as when a new disk is mounted in the old one's place
+    c.lose_witnesses()
+    c.start()
+    c.erase("ana")
+    c.stop()
+
+    sh(f"mv {place} copy && mv original {place}")  # that mount fails at the next boot
+    c.lose_witnesses()
+    c.start(wait=False)
+    get = {"owner": "ana", **name("secret")}
+    promise(not within(60, lambda: c.attempt("/v1/memories/get", get).body.get("memory")), "the erased memory is back")
+
+
+@open_bug
+def test_a_start_with_a_clock_far_ahead_leaves_a_backup_with_the_memories(tmp_path: Path) -> None:
+    c, target = Cluster(), tmp_path / "target"
+    c.put("ana", "turn", ttl=20 * DAY)
+    c.cli("backup", target)
+
+    def some_backup_has_it() -> bool:
+        backups = json.loads(c.try_cli("backup", "list", target, "--json").stdout or "{}").get("backups") or []
+        checks = (c.try_cli("backup", "verify", target, "--backup", each["time"]) for each in backups)
+        return any(re.search(r": 1 memory live", check.stdout) for check in checks)
+
+    assert some_backup_has_it()
+    c.stop()
+    c.spawn = spawn_ahead(30 * DAY)
+    c.start_node(1)
+    within(90, lambda: not some_backup_has_it())
+    end(c.nodes[1])
+    promise(some_backup_has_it(), "with the right clock again, no backup has the memory")
+
+
+@open_bug
+def test_a_restore_keeps_a_memory_that_was_shortened_and_extended_again(tmp_path: Path) -> None:
+    c = Cluster()
+    c.put("ana", "note")
+    c.cli("backup", tmp_path / "target")
+    deadline = c.touch("ana", "note", SOON)
+    c.touch("ana", "note")
+    outlast(deadline)
+    assert c.get("ana", "note")
+    c.stop()
+    promise(restored(tmp_path / "target").get("ana", "note"), "the memory was live throughout, and is missing")
+
+
+@open_bug
+def test_a_restore_keeps_a_memory_whose_new_source_nobody_erased(tmp_path: Path) -> None:
+    c = Cluster()
+    for path in "profile", "turns/1", "turns/2":
+        c.put("ana", path)
+    c.put("ana", "facts/2", derived_from=[name("turns/2")])
+    c.cli("backup", tmp_path / "target")
+    c.put("ana", "profile", derived_from=[name("turns/1")])
+    c.erase("ana", "turns/2")
+    assert c.get("ana", "profile")
+    c.stop()
+    promise(restored(tmp_path / "target").get("ana", "profile"), "the memory was live throughout, and is missing")
+
+
+@open_bug
+def test_a_restore_keeps_a_record_that_left_its_thread(tmp_path: Path) -> None:
+    c = Cluster()
+    for path in "trip/message", "trip/pinned":
+        c.put("ana", path, expires_with=["trip"])
+    c.cli("backup", tmp_path / "target")
+    c.put("ana", "trip/pinned")
+    outlast(c.touch("ana", "trip/message", 1))
+    assert c.keys("ana") == ["pinned"]
+    c.stop()
+
+    c = restored(tmp_path / "target")
+    assert not c.get("ana", "trip/message")
+    promise(c.get("ana", "trip/pinned"), "the record never had a deadline, and is missing")
+
+
+@open_bug
+def test_each_complete_backup_of_an_adopted_copy_can_be_restored(tmp_path: Path) -> None:
+    c, target = Cluster(), tmp_path / "target"
+    c.put("ana", "1")
+    c.put("ana", "2")
+    c.cli("backup", target)
+    copy_at_rest(c, "cp -a target copy")
+    until(c.serves)
+    c.erase("ana", "1")
+    c.cli("backup", target)
+    shutil.move(target, "former")
+    shutil.move("copy", target)
+    c.cli("backup", "adopt")
+
+    def unusable() -> list[str]:
+        complete = [each["time"] for each in c.admin("backups/get")["backups"] if each["complete"]]
+        assert complete
+        return [at for at in complete if c.try_cli("backup", "verify", target, "--backup", at).returncode]
+
+    until(lambda: c.try_cli("backup", "verify", target).returncode == 0)
+    promise(within(10, lambda: not unusable()), "the status calls backups complete that cannot be restored")

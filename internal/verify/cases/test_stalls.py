@@ -1,0 +1,217 @@
+"""Work that nothing bounds. Where they can, these go by processor time and memory, not by the clock."""
+
+import base64
+import os
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import DAY, Cluster, cpu_seconds, end, memory_mb, name, outlast, record, sh, spawn, until, within
+from verdict import open_bug, open_race, promise
+
+
+@open_bug
+def test_the_start_of_a_rekey_stalls_no_node_after_many_of_its_kind() -> None:
+    c = Cluster(shards=1)
+    for n in range(45):
+        before = cpu_seconds(c.nodes[1])
+        started = c.start_rekey(
+            {"namespace": ["notes"], "key": f"k{n}:{{id}}"}, {"namespace": ["notes", f"k{n}"], "key": "{id}"}
+        )
+        spent = cpu_seconds(c.nodes[1]) - before
+        promise(spent < 1, f"after {n} re-keys, a start takes {spent:.1f} s of the node's loop")
+        assert started.code == "ok", started
+        c.commit_rekey()
+
+
+@open_bug
+def test_an_import_stalls_no_node_after_many_rekeys_there_and_back() -> None:
+    c = Cluster(shards=1)
+    c.put("ana", "v0/k")
+    for n in range(30):
+        c.rekey({"namespace": [f"v{n % 2}"]}, {"namespace": [f"v{1 - n % 2}"]})
+    c.erase("ana", "v0/k")
+    lines = [record(f"v0/{n}", updated_at="2026-01-01T00:00:00Z") for n in range(1000)]
+    before = cpu_seconds(c.nodes[1])
+    reply = c.attempt("/v1/memories/import", {"owner": "ana", "lines": lines})
+    stalled = within(30 if reply.may_pass else 0, lambda: cpu_seconds(c.nodes[1]) - before > 1)
+    promise(not stalled, f"one import takes {cpu_seconds(c.nodes[1]) - before:.1f} s of the node's loop")
+
+
+@open_bug
+def test_a_list_by_key_with_a_large_offset_keeps_within_the_nodes_memory() -> None:
+    c, rows = Cluster("--memory-mb=128", shards=1), 80_000
+    c.put_all("ana", (record(f"{n:06}".ljust(4000, "k")) for n in range(rows)), at_once=500)
+    last = {"owner": "ana", "order": "key", "offset": rows - 1, "limit": 1}
+    with ThreadPoolExecutor() as pool:
+        lists = [
+            pool.submit(c.attempt, "/v1/memories/list", last, headers={"Lethe-Timeout-Ms": 50_000}) for _ in "abcd"
+        ]
+        while not all(each.done() for each in lists):
+            used = memory_mb(c.nodes[1])
+            promise(used < 192, f"lists of one memory take a node of 128 MB to {used} MB")
+            time.sleep(0.02)
+
+
+@open_bug
+def test_shortened_threads_hold_up_no_purge() -> None:
+    c = Cluster("--purge-within=20s", shards=1)
+    threads = [["chats", str(n)] for n in range(5000)]
+    c.put_all("team", (record("/".join([*each, "1"]), ttl=DAY, expires_with=each) for each in threads), at_once=1000)
+    c.put_all("team", (record(f"facts/{n}") for n in range(100_000)), at_once=1000)
+    c.put_all("team", (record("/".join([*each, "2"]), ttl=5, expires_with=each) for each in threads), at_once=1000)
+    outlast(c.put("ana", "note", ttl=5)["expires_at"])
+    receipt = c.erase("ana")
+    promise(within(40, lambda: c.receipt(receipt)["state"] == "purged"), "another owner's purge is overdue")
+
+
+@open_bug
+def test_a_rollback_at_a_low_pace_ends() -> None:
+    c = Cluster(shards=1)
+    c.put("ana", "notes/kept")
+    c.start_rekey({"namespace": ["notes"]}, {"namespace": ["journal"]})
+    until(lambda: c.rekey_is("moved"))
+    for first in range(0, 400, 100):
+        c.batch("ana", [{"erase": {"scope": "key", **name(f"notes/{n}")}} for n in range(first, first + 100)])
+    c.admin("migrations/pace", name="to-2", rows_per_second=5)
+    c.admin("migrations/rollback", name="to-2", evict=True)
+    promise(within(60, lambda: c.rekey_is("rolled_back")), "one row is not rolled back in a minute")
+
+
+@open_bug
+def test_a_slow_list_by_key_is_served_beside_a_writer() -> None:
+    c, pinned = Cluster(shards=1), {"tags": ["pinned"]}
+    by_key = {"owner": "ana", "order": "key", "limit": 10, "filter": {"tags": {"$in": ["pinned"]}}}
+    c.put("ana", "pinned", pinned)
+
+    def cost_of_a_list() -> float:
+        before, began = cpu_seconds(c.nodes[1]), time.monotonic()
+        assert len(c.call("/v1/memories/list", by_key)["memories"]) == 1
+        return min(cpu_seconds(c.nodes[1]) - before, time.monotonic() - began)
+
+    for first in range(0, 100_000, 2000):
+        c.put_all("ana", (record(str(n), {"tags": list(range(1400))}) for n in range(first, first + 2000)))
+        if all(cost_of_a_list() > 0.6 for _ in range(5)):
+            break
+    done = threading.Event()
+
+    def write() -> None:
+        while not done.wait(0.05):
+            c.put("ana", "pinned", pinned)
+
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(write)
+        codes = [c.attempt("/v1/memories/list", by_key).code for _ in range(2)]
+        done.set()
+    writer.result()
+    promise("unavailable" not in codes, f"beside the writer, the lists get {codes}")
+    assert codes == ["ok"] * 2
+
+
+@open_race("how fast the hashes pile up depends on how busy the node finds itself")
+def test_hashes_of_the_state_do_not_pile_up_on_a_busy_node() -> None:
+    c = Cluster("--memory-mb=64", "--digest-every=500ms", nodes=3, shards=4)
+    for owner in range(100):
+        c.put_all(f"user{owner}", (record(str(n), os.urandom(1000).hex()) for n in range(200)))
+    core = max(os.sched_getaffinity(0))
+    for node in c.nodes.values():
+        sh(f"taskset --all-tasks --pid --cpu-list {core} {node.pid} >/dev/null || true")  # a thread may end meanwhile
+    spawn("bench", [c.binary, "bench", f"--endpoint={c.url}", "--owners=1000", "--records=5", "--duration=150s"])
+    promise(not within(120, lambda: max(map(memory_mb, c.nodes.values())) > 160), "a node of 64 MB has over 160")
+
+
+@open_race("the leader gets its shards handed over in time in about half of the runs")
+def test_a_leader_behind_a_slow_link_fails_no_put() -> None:
+    far = spawn("far", ["unshare", "--net", "sleep", "infinity"]).pid
+    until(lambda: os.readlink(f"/proc/{far}/ns/net") != os.readlink("/proc/self/ns/net"))
+    there = f"nsenter --net --target {far}"
+    sh(f"ip link add near type veth peer far netns {far} && ip addr add 10.78.0.1/24 dev near && ip link set near up")
+    sh(f"{there} sh -c 'ip addr add 10.78.0.3/24 dev far && ip link set far up && ip link set lo up'")
+    c = Cluster("--insecure", nodes=3, shards=6, start=False)
+    c.addresses = {1: "10.78.0.1:7501", 2: "10.78.0.1:7502", 3: "10.78.0.3:7503"}
+    c.under[3] = there.split()
+    c.start()
+    until(lambda: c.shards_led_by(3))
+    sh("tc qdisc add dev near root tbf rate 1mbit burst 70k latency 300ms")
+
+    def put(n: int) -> str:
+        return c.attempt("/v1/memories/put", {"owner": f"user{n % 500}", **record("k", "x" * 3000)}).code
+
+    puts = []
+    with ThreadPoolExecutor(1500) as pool:
+        for n in range(4500):
+            puts.append(pool.submit(put, n))
+            time.sleep(1 / 150)
+    failed = sum(each.result() != "ok" for each in puts)
+    promise(not failed, f"two of three nodes are well, and {failed} of {len(puts)} puts fail")
+
+
+@open_race("the sender must purge while the snapshot is open")
+def test_a_purge_beside_a_slow_snapshot_fills_no_disk() -> None:
+    c, owners = Cluster("--memory-mb=256", nodes=3, start=False), 200
+    for node in c.addresses:
+        sh(f"mkdir {c.folder(node)} && mount -t tmpfs -o size=1300m tmpfs {c.folder(node)}")
+    c.start()
+    refusals = 0
+    for n in range(10_000):
+        puts = [{"put": record(f"{n // owners}-{i}", base64.b64encode(os.urandom(37_500)).decode())} for i in range(10)]
+        reply = c.attempt("/v1/memories/batch", {"owner": str(n % owners), "operations": puts})
+        if (refusals := 0 if reply.code == "ok" else refusals + ("disk" in str(reply.body))) == 10:
+            break
+        time.sleep(0.2 * bool(refusals))
+    end(c.nodes[3], signal.SIGKILL)
+    sh(f"rm -rf {c.folder(3)}/* {c.folder(3)}.log")
+    c.lose_witnesses()
+    c.start_node(3)
+
+    def log(node: int) -> str:
+        return Path(f"{c.folder(node)}.log").read_text()
+
+    def run_in_fits() -> None:
+        while "installing" not in log(3):  # the control group's copy comes first
+            time.sleep(0.002)
+        while c.nodes[3].poll() is None:
+            for how, seconds in (signal.SIGSTOP, 0.7), (signal.SIGCONT, 0.004):
+                c.nodes[3].send_signal(how)
+                time.sleep(seconds)
+
+    threading.Thread(target=run_in_fits, daemon=True).start()
+    deadline = time.monotonic() + 80
+    for n in range(owners * 10):
+        c.attempt("/v1/erase", {"owner": str(n % owners), "scope": "key", "key": f"0-{n // owners}"})
+        for node in 1, 2:
+            promise(c.nodes[node].poll() is None or "disk is full" not in log(node), "a node stops with a full disk")
+        if time.monotonic() > deadline:
+            break
+        time.sleep(0.02 if n < owners else 0.2)
+
+
+@open_race("the patient read must join the hasty one while that waits for a lane")
+def test_a_read_from_a_slow_disk_gets_no_other_reads_refusal() -> None:
+    c = Cluster("--memory-mb=64", shards=1)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda n: c.put(f"user{n}", "k", os.urandom(3000).hex()), range(1500)))
+    c.stop()
+    c.start()
+    for n in range(1100, 1500):  # so that only each owner's own rows are cold
+        c.get(f"user{n}", "k")
+    slow = ["--trace=pread64,preadv2", "--inject=preadv2:error=EAGAIN", "--inject=pread64:delay_enter=700ms"]
+    spawn("strace", ["strace", "-f", "-o", os.devnull, "-p", str(c.nodes[1].pid), *slow])
+    time.sleep(1.5)
+
+    def get(n: int, timeout_ms: int = 30_000) -> str:
+        request = {"owner": f"user{n}", "key": "k"}
+        return c.attempt("/v1/memories/get", request, headers={"Lethe-Timeout-Ms": timeout_ms}).code
+
+    with ThreadPoolExecutor(64) as pool:
+        for first in range(100, 1100, 100):
+            get(first + 99)  # after one slow read, the next take lanes
+            others = pool.map(get, range(first, first + 40))
+            time.sleep(0.15)
+            pool.submit(get, first + 50, 300)
+            time.sleep(0.2)
+            began = time.monotonic()
+            refused_at_once = get(first + 50) == "overloaded" and time.monotonic() - began < 1
+            promise(set(others) != {"ok"} or not refused_at_once, "a get with 30 s is refused, and 40 others served")
