@@ -15,7 +15,6 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestJoinedReadsAnswerAsLoneOnesDo(t *testing.T) {
@@ -50,9 +49,6 @@ func TestJoinedReadsThatRunOutOfTimeNameTheCause(t *testing.T) {
 
 func TestAJoinedGetIsServedThoughAnotherWaitsForTheBackupTarget(t *testing.T) {
 	t.Parallel()
-	if openbug.Reproduces(t, "the get of a live record fails") {
-		return
-	}
 	cluster, target := devtest.Start(t, dev.Config{Nodes: 1}), filepath.Join(t.TempDir(), "target")
 	u := newUser(t, cluster, client.Options{})
 	u.put("live", "1")

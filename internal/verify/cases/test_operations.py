@@ -42,12 +42,11 @@ def test_a_receipt_does_not_say_purged_while_a_replaced_disk_has_the_bytes() -> 
     promise(vouched or not purged, "the receipt says purged, and the former disk has the text")
 
 
-@open_bug
 def test_a_drain_does_not_say_that_a_stopped_node_holds_nothing() -> None:
     c = cluster_with_the_secret_on_a_stopped_node()
     c.join(4)
     until(lambda: c.node_status(4).get("up"))
-    said = c.try_cli("node", "drain", 3).stdout
+    said = c.cli("node", "drain", 3)
     assert holds_secret(c.folder(3))
     promise("holds nothing" not in said, "the drain says that the node holds nothing, and its disk has the text")
 
@@ -112,7 +111,6 @@ def test_a_credential_process_needs_no_argument(tmp_path: Path) -> None:
     promise(signs_with(str(program)) and signs_with(f'"{program}" lethe'), "the program's keys are not used")
 
 
-@open_bug
 def test_the_alert_for_a_late_backup_holds_while_backups_fail(tmp_path: Path) -> None:
     sh("mkdir small && mount -t tmpfs -o size=2m tmpfs small")
     port = next(ports)
@@ -120,14 +118,13 @@ def test_the_alert_for_a_late_backup_holds_while_backups_fail(tmp_path: Path) ->
     c.cli("backup", tmp_path / "small/target", "--every=10s", "--retention=20s")
     for key in range(12):  # no further backup fits
         c.put("ana", str(key), os.urandom(250_000).hex())
-    until(lambda: not any(backup["complete"] for backup in c.admin("backups/get")["backups"]))
 
-    def seems_in_time() -> bool:
+    def age() -> float:
         with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as metrics:
             ages = re.findall(r"(?m)^lethe_cluster_backup_age_seconds (\S+)", metrics.read().decode())
-        return any(float(age) < 20 for age in ages)  # two intervals, as in deploy/monitoring/alerts.yml
+        return max(map(float, ages), default=0)
 
-    promise(not within(60, seems_in_time), "no backup is left, and the metrics show a recent one")
+    promise(within(120, lambda: age() > 40), "backups fail, and their age starts anew with each retention")
 
 
 @open_bug

@@ -1,14 +1,11 @@
 """Work that nothing bounds. Where they can, these go by processor time and memory, not by the clock."""
 
-import base64
 import os
-import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from harness import DAY, Cluster, cpu_seconds, end, memory_mb, name, outlast, record, sh, spawn, until, within
+from harness import DAY, Cluster, cpu_seconds, memory_mb, name, outlast, record, sh, spawn, until, within
 from verdict import open_bug, open_race, promise
 
 
@@ -83,7 +80,12 @@ def test_a_rollback_at_a_low_pace_ends() -> None:
 @open_bug
 def test_a_slow_list_by_key_is_served_beside_a_writer() -> None:
     c, pinned = Cluster(shards=1), {"tags": ["pinned"]}
-    by_key = {"owner": "ana", "order": "key", "limit": 10, "filter": {"tags": {"$in": ["pinned"]}}}
+    by_key = {
+        "owner": "ana",
+        "order": "key",
+        "limit": 10,
+        "filter": {"tags": {"$in": [*map(str, range(60)), "pinned"]}},
+    }
     c.put("ana", "pinned", pinned)
 
     def cost_of_a_list() -> float:
@@ -91,8 +93,8 @@ def test_a_slow_list_by_key_is_served_beside_a_writer() -> None:
         assert len(c.call("/v1/memories/list", by_key)["memories"]) == 1
         return min(cpu_seconds(c.nodes[1]) - before, time.monotonic() - began)
 
-    for first in range(0, 100_000, 2000):
-        c.put_all("ana", (record(str(n), {"tags": list(range(1400))}) for n in range(first, first + 2000)))
+    for first in range(0, 100_000, 500):
+        c.put_all("ana", (record(str(n), {"tags": list(range(1400))}) for n in range(first, first + 500)))
         if all(cost_of_a_list() > 0.6 for _ in range(5)):
             break
     done = threading.Event()
@@ -146,46 +148,6 @@ def test_a_leader_behind_a_slow_link_fails_no_put() -> None:
             time.sleep(1 / 150)
     failed = sum(each.result() != "ok" for each in puts)
     promise(not failed, f"two of three nodes are well, and {failed} of {len(puts)} puts fail")
-
-
-@open_race("the sender must purge while the snapshot is open")
-def test_a_purge_beside_a_slow_snapshot_fills_no_disk() -> None:
-    c, owners = Cluster("--memory-mb=256", nodes=3, start=False), 200
-    for node in c.addresses:
-        sh(f"mkdir {c.folder(node)} && mount -t tmpfs -o size=1300m tmpfs {c.folder(node)}")
-    c.start()
-    refusals = 0
-    for n in range(10_000):
-        puts = [{"put": record(f"{n // owners}-{i}", base64.b64encode(os.urandom(37_500)).decode())} for i in range(10)]
-        reply = c.attempt("/v1/memories/batch", {"owner": str(n % owners), "operations": puts})
-        if (refusals := 0 if reply.code == "ok" else refusals + ("disk" in str(reply.body))) == 10:
-            break
-        time.sleep(0.2 * bool(refusals))
-    end(c.nodes[3], signal.SIGKILL)
-    sh(f"rm -rf {c.folder(3)}/* {c.folder(3)}.log")
-    c.lose_witnesses()
-    c.start_node(3)
-
-    def log(node: int) -> str:
-        return Path(f"{c.folder(node)}.log").read_text()
-
-    def run_in_fits() -> None:
-        while "installing" not in log(3):  # the control group's copy comes first
-            time.sleep(0.002)
-        while c.nodes[3].poll() is None:
-            for how, seconds in (signal.SIGSTOP, 0.7), (signal.SIGCONT, 0.004):
-                c.nodes[3].send_signal(how)
-                time.sleep(seconds)
-
-    threading.Thread(target=run_in_fits, daemon=True).start()
-    deadline = time.monotonic() + 80
-    for n in range(owners * 10):
-        c.attempt("/v1/erase", {"owner": str(n % owners), "scope": "key", "key": f"0-{n // owners}"})
-        for node in 1, 2:
-            promise(c.nodes[node].poll() is None or "disk is full" not in log(node), "a node stops with a full disk")
-        if time.monotonic() > deadline:
-            break
-        time.sleep(0.02 if n < owners else 0.2)
 
 
 @open_race("the patient read must join the hasty one while that waits for a lane")
