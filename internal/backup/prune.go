@@ -12,16 +12,40 @@ import (
 // pruneButLast spares the last complete backup, whatever its age. The control group seals nothing while a
 // prune is due, so the backup that takes its place is sealed here first.
 func pruneButLast(b Bucket, e *wire.Task, nonce uint64) error {
-	if e.Last == 0 {
+	last, err := lastDue(b, e)
+	if err != nil {
+		return err
+	}
+	if last == 0 {
 		return prune(b, e.Stream, e.Backup)
 	}
 	if e.Successor == nil {
-		return cmp.Or(prune(b, e.Stream, e.Last-1), wire.ErrLastBackup(e.Last))
+		return cmp.Or(prune(b, e.Stream, last-1), wire.ErrLastBackup(last))
 	}
 	if err := seal(b, e.Successor, nonce); err != nil {
 		return err
 	}
 	return prune(b, e.Stream, e.Backup)
+}
+
+// lastDue also finds a backup that an earlier prune has sealed, and whose own seal was never logged.
+func lastDue(b Bucket, e *wire.Task) (memory.Time, error) {
+	if !e.NoneKnown {
+		return e.Last, nil
+	}
+	times, err := backupTimes(b)
+	if err != nil {
+		return 0, err
+	}
+	for _, backup := range slices.Backward(times) {
+		switch m, err := getOne[manifest](b, backupPrefix(backup)+manifestName); {
+		case err != nil && !unusable(err):
+			return 0, err
+		case err == nil && m.Stream == e.Stream && backup <= e.Backup:
+			return backup, nil
+		}
+	}
+	return 0, nil
 }
 
 // prune also deletes the notes that the oldest backup left reflects. That backup

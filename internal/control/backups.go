@@ -212,6 +212,7 @@ func (m *Machine) Task() *wire.Task {
 		}
 	case b.Prune != 0:
 		e.Kind, e.Backup, e.Last, e.Successor = wire.PruneTask, b.Prune, b.lastIfDue(), m.sealTask()
+		e.NoneKnown = !slices.ContainsFunc(b.Kept, func(kept wire.Backup) bool { return kept.Complete })
 	case !b.Identified && m.knowsIdentities(): // a full target needs the prune first, and a node at a copy fails every seal
 		e.Kind = wire.AdoptTask
 	default:

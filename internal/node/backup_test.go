@@ -111,6 +111,47 @@ func TestTheLastBackupOutlastsItsRetentionUntilAnotherIsComplete(t *testing.T) {
 	c.until("the status has the new one", func() bool { return c.backups()[0].Time > last && c.backups()[0].Complete && c.problem() == "" })
 }
 
+func TestABackupThatAPruneHasSealedIsSparedToo(t *testing.T) {
+	c, target := newClusterWithBackup(t)
+	first := c.backups()[0].Time
+	target.room += 1000
+	c.bucket = chunklessTarget{target}
+	c.keepBackupsFor10s()
+	c.wait(15 * time.Second)
+	c.bucket = &onceSealingTarget{chunklessTarget: chunklessTarget{target}}
+	c.until("the first backup is deleted", func() bool { return c.backups()[0].Time != first })
+	c.wait(40 * time.Second)
+	if listed, err := backup.List(target); err != nil || !slices.ContainsFunc(listed, func(b wire.Backup) bool { return b.Complete }) {
+		t.Fatalf("the target has %+v: %v", listed, err)
+	}
+}
+
+// A onceSealingTarget takes one backup. After that it takes no rows, and the repeat of the seal fails.
+type onceSealingTarget struct {
+	chunklessTarget
+	manifest string
+	reads    int // of its indexes since
+}
+
+func (o *onceSealingTarget) Swap(name string, old, data []byte) error {
+	if o.manifest != "" {
+		return o.chunklessTarget.Swap(name, old, data)
+	}
+	if old != nil && strings.HasSuffix(name, "/manifest") {
+		o.manifest = name
+	}
+	return o.smallTarget.Swap(name, old, data)
+}
+
+func (o *onceSealingTarget) Get(names ...string) ([][]byte, error) {
+	if o.manifest != "" && len(names) > 0 && strings.HasSuffix(names[0], "/index") {
+		if o.reads++; o.reads > 1 { // the first is the prune's
+			return nil, errors.New("input/output error")
+		}
+	}
+	return o.smallTarget.Get(names...)
+}
+
 func TestAReceiptGivesNoPastDateForABackupThatIsLeft(t *testing.T) {
 	kept, erased := wire.Keeping{Oldest: dawn, Retention: time.Hour}, dawn.Add(time.Minute)
 	if until := kept.Until(erased, erased); until != erased.Add(time.Hour+wire.ClockSlack) {

@@ -177,6 +177,7 @@ type Task struct {
 	Base    memory.Time    `json:"-"` // Own and Pulse: the backup that has been restored, if any
 
 	Last      memory.Time `json:"-"` // Prune: the last complete backup, if it is among them
+	NoneKnown bool        `json:"-"` // Prune: the control group knows of no complete backup, though one may be sealed
 	Successor *Task       `json:"-"` // Prune: the Seal of the backup that takes its place, once that is written
 
 	Identity TargetIdentity `json:"-"` // that the target must not contradict

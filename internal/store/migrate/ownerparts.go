@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -21,10 +22,19 @@ func Hides(m *rekey.Mapping, name memory.Name) (problem string) {
 }
 
 // spellsOwner reports whether two or more labels, joined in their order, are the owner.
+// The checkpointer keeps those of a thread's id in one, with slashes between them.
 func spellsOwner(name memory.Name) bool {
-	rest := name.Owner
-	for label := range name.Namespace.All() {
-		if label == rest && rest != name.Owner {
+	if !strings.Contains(name.Owner, ":") {
+		return false
+	}
+	labels := name.Namespace.Labels()
+	return spell(labels, name.Owner) || slices.ContainsFunc(labels, func(id string) bool { return spell(strings.Split(id, "/"), name.Owner) })
+}
+
+func spell(labels []string, owner string) bool {
+	rest := owner
+	for _, label := range labels {
+		if label == rest && rest != owner {
 			return true
 		}
 		if part, after, more := strings.Cut(rest, ":"); more && part == label {

@@ -108,12 +108,27 @@ func (c *Capped) Gains(m *Mapping) (old []memory.Name) {
 	return old
 }
 
-// FormerOwner returns the most general old name of the owners whom the migration calls by a text, or by a name with that prefix.
-func (m *Mapping) FormerOwner(text string, whole bool) (old string, exists bool) {
-	named := area{owner: stem{text, whole}}
-	n := m.to.exampleIn(named)
-	side, twin, ok := m.pair(n)
-	return twin.Owner, m.owners && named.owner.has(n.Owner) && side == New && ok
+// FormerOwners returns the most general old names of the owners whom the migration calls by a text, or by a name with that prefix.
+func (m *Mapping) FormerOwners(text string, whole bool) (old []string) {
+	if !m.owners {
+		return nil
+	}
+	named := stem{text, whole}
+	stems := []stem{named}
+	for _, h := range m.to.owner.holes { // a prefix may end inside the text after a variable
+		for end := 1; !whole && end < len(h.literal); end++ {
+			if strings.HasSuffix(text, h.literal[:end]) {
+				stems = append(stems, stem{text + h.literal[end:], false})
+			}
+		}
+	}
+	for _, s := range stems {
+		n := m.to.exampleIn(area{owner: s})
+		if side, twin, ok := m.pair(n); named.has(n.Owner) && side == New && ok {
+			old = append(old, twin.Owner)
+		}
+	}
+	return old
 }
 
 // exampleIn returns the most general name that fits the pattern and, as far as that allows, lies in an area.

@@ -28,3 +28,21 @@ func TestAnOwnerIsRenamedOnlyAfterTheLabelsThatSpellItsParts(t *testing.T) {
 		t.Errorf("a put by the new parts gets %v", err)
 	}
 }
+
+func TestAnOwnerIsNotRenamedWhileAThreadsIDSpellsItsParts(t *testing.T) {
+	for _, test := range []struct {
+		label      string
+		collisions uint64
+	}{
+		{"acme/42/trip", 1},
+		{"globex/42/trip", 0},
+		{"{owner}/trip", 0},
+	} {
+		b, saved := newBench(t), put("checkpoints/head", "1", forever)
+		saved.Namespace = memory.NewNamespace("checkpoints", test.label)
+		b.ok("acme:42", saved)
+		if got := b.run(migrationOf("acme:{id}@>globex:{id}@"), wire.Check); got.Collisions != test.collisions {
+			t.Errorf("beside the thread %s, the check finds %+v", test.label, got)
+		}
+	}
+}
