@@ -29,6 +29,7 @@ type Exporter struct {
 	text         []byte    // being written
 	ownerCounted bool
 	layout       memory.Hash // that its pages have had
+	ownerID      memory.Hash // that this owner's pages have had
 	gotAgain     bool        // a line of this owner's has been made or left out by a get, which tells no layout
 }
 
@@ -36,10 +37,15 @@ var errOldCluster = errors.New("the cluster is below store floor 3; upgrade it, 
 
 var errOtherLayout = errors.New("a re-key has changed the names that it sees, and one file must not mix two layouts; export anew")
 
-// checkLayout passes a page that has none, which is from an older node or gateway.
-func (e *Exporter) checkLayout(page exportPage) error {
+var errOtherOwner = errors.New("a re-key has given an owner's name to another, and one file must not mix the two; export anew")
+
+// checkNames passes a page that has no layout or owner's id, which is from an older node or gateway.
+func (e *Exporter) checkNames(page exportPage) error {
 	if e.layout = cmp.Or(e.layout, page.layout); e.layout != cmp.Or(page.layout, e.layout) {
 		return errOtherLayout
+	}
+	if e.ownerID = cmp.Or(e.ownerID, page.ownerID); e.ownerID != cmp.Or(page.ownerID, e.ownerID) {
+		return errOtherOwner
 	}
 	return nil
 }

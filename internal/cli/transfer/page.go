@@ -46,6 +46,7 @@ type exportPage struct {
 	listed     int // memories
 	bytes      int // of the reply
 	layout     memory.Hash
+	ownerID    memory.Hash
 	validUntil time.Duration
 }
 
@@ -93,7 +94,7 @@ func (e *Exporter) read(ctx context.Context, s stretch, prepare func(*listing) (
 			case len(page.Memories) == 0 && page.Cursor != nil:
 				return errEmptyPage
 			}
-			out.listed, out.bytes, out.layout = len(page.Memories), len(reply), page.Layout
+			out.listed, out.bytes, out.layout, out.ownerID = len(page.Memories), len(reply), page.Layout, page.OwnerID
 			out.older, out.lines = prepare(&page)
 			return nil
 		}

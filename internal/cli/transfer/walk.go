@@ -32,19 +32,19 @@ func (e *Exporter) finish(ctx context.Context, page exportPage) error {
 	if page.at != head {
 		return e.walk(ctx, page)
 	}
-	e.ownerCounted, e.gotAgain = false, false
+	e.ownerID, e.ownerCounted, e.gotAgain = page.ownerID, false, false
 	defer e.pageSize.Store(exportPageSize)
 	if err := e.walk(ctx, page); err != nil || !e.gotAgain {
 		return err
 	}
 	e.pageSize.Store(1)
 	page, err := e.fetch(ctx, page.stretch)
-	return cmp.Or(err, e.checkLayout(page))
+	return cmp.Or(err, e.checkNames(page))
 }
 
 func (e *Exporter) walk(ctx context.Context, page exportPage) (err error) {
 	for s, descents := page.stretch, 0; ; {
-		if err := cmp.Or(err, e.checkLayout(page)); err != nil {
+		if err := cmp.Or(err, e.checkNames(page)); err != nil {
 			return err
 		}
 		if page.older == nil {
@@ -101,7 +101,7 @@ func (e *Exporter) writeRest(ctx context.Context, s stretch) error {
 			}
 			return older, lines
 		})
-		if err := cmp.Or(err, e.checkLayout(page)); err != nil {
+		if err := cmp.Or(err, e.checkNames(page)); err != nil {
 			return err
 		}
 		rest, at = append(rest, page.lines...), page.older

@@ -1,8 +1,12 @@
 package transfer
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -80,5 +84,27 @@ func TestALineIsRenewedOnlyByItsOwnMemory(t *testing.T) {
 	devtest.GiveName(t, devtest.Dial(t, s.cluster, client.Options{Version: 2}), "ana", "bea")
 	if renewed, _, _, err = e.renew(ctx, page.lines); err != nil || len(renewed) > 0 {
 		t.Errorf("%d lines of the erased owner are left: %v", len(renewed), err)
+	}
+}
+
+func TestAnExportDoesNotGoOnWithAnotherOwner(t *testing.T) {
+	t.Parallel()
+	const count = 3 * exportPageSize
+	var given atomic.Bool // the name, as by a re-key that the export's version sees no other sign of
+	s := newSiteWith(t, dev.Config{Nodes: 1, Shards: 1}).through(nil, func(r *http.Response) error {
+		body, err := io.ReadAll(r.Body)
+		if given.Load() {
+			body = regexp.MustCompile(`"owner_id":"\w{32}"`).ReplaceAll(body, []byte(`"owner_id":"`+strings.Repeat("1", 32)+`"`))
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		return err
+	})
+	s.load(strings.NewReader(lines("bea", count)), Imported{Imported: count})
+	e := Exporter{Gateway: s.gateway, Out: writerFunc(func(page []byte) (int, error) {
+		given.Store(true)
+		return len(page), nil
+	})}
+	if err := e.Owner(devtest.Context(t), "bea"); !errors.Is(err, errOtherOwner) || e.Memories > exportPageSize {
+		t.Errorf("it has written %d lines: %v", e.Memories, err)
 	}
 }
