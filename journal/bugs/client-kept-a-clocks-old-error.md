@@ -8,6 +8,8 @@
 
 **Fix.** They keep the cluster's time on the elapsed clock, and check it against every reply, as the Go client does.
 
-**Cost.** One date is looked at for each reply.
+A tester of that fix found that a write's reply had no date. So a client that only wrote, with a clock 2 minutes ahead, still had a put apply 12 s late. Gateways now date those replies too.
 
-**Tests.** `test_a_clock_that_is_put_right_lets_no_write_apply_late`, and its twin in TypeScript.
+**Cost.** One date is looked at for each reply, and a write's reply has one more header.
+
+**Tests.** `test_a_clock_that_is_put_right_lets_no_write_apply_late`, its twin in TypeScript, and `test_a_client_that_only_writes_learns_that_its_clock_is_ahead`.

@@ -238,6 +238,7 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 			return c.failure(err)
 		}
 		g.tellRoute(w, c.owner)
+		g.date(w)
 		if _, empty := reply.(noContent); empty {
 			w.WriteHeader(http.StatusNoContent)
 			return nil
@@ -256,7 +257,6 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 				continue
 			}
 			w.Header().Set(api.HeaderValidFor, strconv.FormatInt(validFor(c.validity.Granted, taken, left).Milliseconds(), 10))
-			g.date(w)
 		}
 		if c.leave(); held != nil {
 			held.call.Store(c)

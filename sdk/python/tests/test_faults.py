@@ -297,6 +297,15 @@ def test_a_clock_that_is_put_right_lets_no_write_apply_late(proxy, owner, monkey
     assert datetime.fromisoformat(proxy.seen[-1][0]["Lethe-Not-After"]).timestamp() < time.time() + 16
 
 
+def test_a_client_that_only_writes_learns_that_its_clock_is_ahead(proxy, owner, monkeypatch):
+    now = time.time
+    monkeypatch.setattr(time, "time", lambda: now() + 300)
+    with Lethe(proxy.url) as lethe:
+        lethe.put(owner, [], "k", 1, ttl=60)
+        lethe.put(owner, [], "k", 2, ttl=60)
+    assert datetime.fromisoformat(proxy.seen[-1][0]["Lethe-Not-After"]).timestamp() < now() + 16
+
+
 def test_a_wrong_path_says_nothing_of_a_write_in_doubt(proxy, owner):
     proxy.faults = [lose]
     with Lethe([proxy.url, proxy.url + "/v1"]) as lethe:
