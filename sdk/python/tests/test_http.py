@@ -146,3 +146,23 @@ def test_a_loop_with_its_own_tasks_races_no_addresses():
         return connect.call_args.kwargs
 
     assert "happy_eyeballs_delay" not in asyncio.run(options())
+
+
+def test_a_loop_that_races_no_addresses_gets_past_a_silent_one(monkeypatch):
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: [(0, 0, 0, "", (f"127.0.0.{i}", 1)) for i in (1, 2)])
+    tried = []
+
+    async def connect(_, host, *__, **___):
+        tried.append(host)
+        if len(tried) == 1:
+            await asyncio.Future()
+        raise ConnectionRefusedError
+
+    async def send():
+        loop = asyncio.get_running_loop()
+        loop.set_task_factory(lambda loop, work, **more: asyncio.Task(work, loop=loop, **more))
+        with mock.patch.object(loop, "create_connection", connect):
+            await AsyncPool(None).send(Request("http://gateway:1/", {}, b"", 2))
+
+    asyncio.run(send())
+    assert tried == ["127.0.0.1", "127.0.0.2"]

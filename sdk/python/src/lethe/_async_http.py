@@ -6,13 +6,17 @@ import socket
 import ssl
 import sys
 from collections import defaultdict, deque
-from collections.abc import AsyncGenerator
-from typing import Any, cast
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from typing import Any, TypeVar, cast
 from weakref import WeakSet
 
 from ._http import CONNECTIONS, READ_BYTES, not_connected
 from ._messages import NoReply, Reply, ReplyReader, Request, Server, route, serialize
 from ._together import Together
+
+T = TypeVar("T")
 
 _RACE_ADDRESSES: dict[str, Any] = {"happy_eyeballs_delay": 0.25}  # of a host that has several
 _IDLE_FOR = 15  # seconds, after which a firewall may have dropped a connection in silence
@@ -83,6 +87,17 @@ if sys.platform != "win32":
     os.register_at_fork(after_in_child=_disown_sockets)
 
 
+async def _dial_in_turn(connect: Callable[[str], Awaitable[T]], server: Server, patience: float) -> T:
+    """Shares the time among a name's addresses, since a silent one would use it all up."""
+    found = await asyncio.get_running_loop().getaddrinfo(server.host, server.port, type=socket.SOCK_STREAM)
+    *others, last = [str(each[4][0]) for each in found]
+    for address in others:
+        with suppress(OSError):
+            async with asyncio.timeout(patience / len(found)):
+                return await connect(address)
+    return await connect(last)
+
+
 class AsyncPool:
     """The connections of one event loop in one process."""
 
@@ -122,17 +137,19 @@ class AsyncPool:
     async def _connect(self, server: Server, patience: float) -> _Connection:
         if server.secure:
             self._tls = self._tls or ssl.create_default_context()
-        # The race is beyond uvloop, and some releases of Python fail in it with eager tasks.
-        races = isinstance(self._loop, asyncio.BaseEventLoop) and self._loop.get_task_factory() is None
+        connect: Callable[..., Awaitable[tuple[asyncio.Transport, _Connection]]] = partial(
+            self._loop.create_connection,
+            lambda: _Connection(self._buffer),
+            port=server.port,
+            ssl=self._tls if server.secure else None,
+            server_hostname=server.host.rstrip(".") if server.secure else None,
+        )
         async with asyncio.timeout(patience):
-            transport, connection = await self._loop.create_connection(
-                lambda: _Connection(self._buffer),
-                server.host,
-                server.port,
-                ssl=self._tls if server.secure else None,
-                server_hostname=server.host.rstrip(".") if server.secure else None,
-                **(_RACE_ADDRESSES if races else {}),
-            )
+            # The race is beyond uvloop, and some releases of Python fail in it with eager tasks.
+            if isinstance(self._loop, asyncio.BaseEventLoop) and self._loop.get_task_factory() is None:
+                transport, connection = await connect(server.host, **_RACE_ADDRESSES)
+            else:
+                transport, connection = await _dial_in_turn(connect, server, patience)
         if transport.is_closing() or os.getpid() != self._pid:  # after a fork it is the parent's too
             transport.abort()
             raise ConnectionError("the connection was closed at once")
