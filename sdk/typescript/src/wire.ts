@@ -40,13 +40,22 @@ export function encode(request: object): Json {
   return body;
 }
 
-/** Refuses what JSON would drop or make null, since the filter would then select other memories. */
-function checkFilter(part: unknown): void {
-  const isNumeric = typeof part === "number" || part instanceof Date;
-  if (["undefined", "function", "symbol"].includes(typeof part) || (isNumeric && !Number.isFinite(Number(part)))) {
+const KEPT_BY_JSON = new Set(["Null", "Boolean", "Number", "BigInt", "String", "Date", "Array", "Object"]);
+
+/** Refuses what JSON would drop, empty or make null, since the filter would then select other memories. */
+function checkFilter(given: unknown): void {
+  const part = given instanceof Date ? given : asWritten(given);
+  const kind = Object.prototype.toString.call(part).slice("[object ".length, -1);
+  if (!KEPT_BY_JSON.has(kind) || ((kind === "Number" || kind === "Date") && !Number.isFinite(Number(part)))) {
     throw new InvalidRequestError(`a filter cannot hold ${String(part)}; leave that condition out, or give null`);
   }
-  if (typeof part === "object" && part !== null) Object.values(part).forEach(checkFilter);
+  if (kind === "Array") Array.from(part as unknown[]).forEach(checkFilter); // with its holes
+  if (kind === "Object") Object.values(part as object).forEach(checkFilter);
+}
+
+function asWritten(part: unknown): unknown {
+  const { toJSON } = Object(part) as { toJSON?: unknown };
+  return typeof toJSON === "function" ? toJSON.call(part) : part;
 }
 
 const snakeCases = new Map<string, string>();

@@ -46,11 +46,13 @@ test("an item with nothing to index is not indexed", async () => {
 
 test("a filter that JSON would change is refused", async () => {
   const owner = newOwner();
-  for (const n of [undefined, NaN, { $ne: undefined }, { $ne: Infinity }, { $in: [1, undefined] }]) {
+  const emptied = [/a/, new Map([["a", 1]]), { $ne: Promise.resolve(1) }, { $in: Array(1) }];
+  for (const n of [undefined, NaN, { $ne: undefined }, { $ne: Infinity }, { $in: [1, undefined] }, ...emptied]) {
     await assert.rejects(lethe.list({ owner, filter: { n } }), InvalidRequestError);
     await assert.rejects(store.search([owner], { filter: { n } }), InvalidRequestError);
   }
   assert.deepEqual((await lethe.list({ owner, filter: { n: { $ne: null } } })).memories, []);
+  assert.deepEqual((await lethe.list({ owner, filter: { n: { toJSON: () => 1, zone: undefined } } })).memories, []);
 });
 
 test("the owner's label is a placeholder", async () => {
