@@ -148,3 +148,11 @@ func TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach(t *testing.T) {
 		}
 	}
 }
+
+func TestAPolicyIsNotDeletedInVainByLangGraphsNameForItsMemories(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	c.ok(c.admitted(capOn("memories/ana", 60)))
+	c.admitted(deleteOn("memories/{owner}"))
+	c.migrate(c.admitted(moving("memories", "archive", 1)), wire.CommitMigration)
+	c.refusedByLeader(deleteOn("archive/{owner}"), memory.Conflict, "has followed its memories")
+}

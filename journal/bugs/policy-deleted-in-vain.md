@@ -13,3 +13,6 @@
 **Cost.** A repeated delete is refused if another policy has followed its memories to that name.
 
 **Test.** `TestAPolicyIsNeitherDeletedNorLoosenedInVainByItsMemoriesNewName`.
+
+**Found again** by a tester of this fix, with random patterns. The check looked only at a policy's own spelling, so a delete of `archive/{owner}` passed while the policy on `memories/ana` capped it.
+It now looks at every spelling: `TestAPolicyIsNotDeletedInVainByLangGraphsNameForItsMemories`.

@@ -85,10 +85,9 @@ func (c *Capped) HasFollowedInto(ns memory.Namespace) bool {
 	for label := range ns.All() {
 		inside.labels = append(inside.labels, template{prefix: label})
 	}
-	cover := &c.spellings[0].cover
 	return slices.ContainsFunc(c.areas, func(a area) bool {
 		n := inside.exampleIn(a)
-		return !cover.own.Covers(n.Namespace) && cover.Has(n)
+		return c.Has(n) && !slices.ContainsFunc(c.spellings, func(s cappedSpelling) bool { return s.cover.own.Covers(n.Namespace) })
 	})
 }
 
