@@ -35,7 +35,11 @@ func deletedName(stream uint64) string { return streamPrefix(stream) + "deleted"
 
 // markDeleted closes the backups up to a time to the stream's writers.
 func markDeleted(b Bucket, stream uint64, upTo memory.Time) error {
-	return update(b, deletedName(stream), func(mark *memory.Time) error {
+	return raiseMark(b, deletedName(stream), upTo)
+}
+
+func raiseMark(b Bucket, name string, upTo memory.Time) error {
+	return update(b, name, func(mark *memory.Time) error {
 		*mark = max(*mark, upTo)
 		return nil
 	})

@@ -19,13 +19,59 @@ func pruneButLast(b Bucket, e *wire.Task, nonce uint64) error {
 	if last == 0 {
 		return prune(b, e.Stream, e.Backup)
 	}
-	if e.Successor == nil {
-		return cmp.Or(prune(b, e.Stream, last-1), wire.ErrLastBackup(last))
+	unsealed := wire.ErrLastBackup(last)
+	if e.Successor != nil {
+		unsealed = seal(b, e.Successor, nonce)
 	}
-	if err := seal(b, e.Successor, nonce); err != nil {
-		return err
+	if unsealed != nil {
+		return cmp.Or(prune(b, e.Stream, last-1), deleteAbandoned(b, e, last), unsealed)
 	}
 	return prune(b, e.Stream, e.Backup)
+}
+
+// A backup that was given up takes the room that its successor needs. The stream's mark cannot pass the spared
+// one, so a second mark keeps a late seal from completing it: each side writes first, and then reads the other's.
+
+func abandonedName(stream uint64) string { return streamPrefix(stream) + "abandoned" }
+
+// deleteAbandoned deletes the due backups after the spared one that have not been sealed.
+func deleteAbandoned(b Bucket, e *wire.Task, spared memory.Time) error {
+	if e.Backup == spared {
+		return nil
+	}
+	if err := raiseMark(b, abandonedName(e.Stream), e.Backup); err != nil {
+		return err
+	}
+	times, err := backupTimes(b)
+	if err == nil { // after the listing, as in deleteFolders
+		err = checkOwner(b, e.Stream)
+	}
+	for _, backup := range times {
+		if err == nil && spared < backup && backup <= e.Backup {
+			if err = checkSealed(b, backup); unusable(err) {
+				err = deleteFolder(b, backupPrefix(backup))
+			}
+		}
+	}
+	return err
+}
+
+// checkSealed also fails for a manifest that a late seal has put into an emptied folder.
+func checkSealed(b Bucket, backup memory.Time) error {
+	m, err := getOne[manifest](b, backupPrefix(backup)+manifestName)
+	if err == nil {
+		_, err = indexes(b, m.Parts)
+	}
+	return err
+}
+
+// checkNotAbandoned fails a seal that has come too late, so that no prune relies on it.
+func checkNotAbandoned(b Bucket, e *wire.Task) error {
+	mark, err := getOrZero[memory.Time](b, abandonedName(e.Stream))
+	if err == nil && e.Backup <= mark {
+		return errDeleted
+	}
+	return err
 }
 
 // lastDue also finds a backup that an earlier prune has sealed, and whose own seal was never logged.

@@ -147,7 +147,10 @@ func seal(b Bucket, e *wire.Task, nonce uint64) error {
 		return err
 	}
 	name := backupPrefix(e.Backup) + manifestName
-	return fence{e.Stream, e.Backup, nonce}.complete(b, name, pack(name, wire.JSON(manifest{e.Stream, e.Target, e.Places, e.Parts})))
+	if err := (fence{e.Stream, e.Backup, nonce}).complete(b, name, pack(name, wire.JSON(manifest{e.Stream, e.Target, e.Places, e.Parts}))); err != nil {
+		return err
+	}
+	return checkNotAbandoned(b, e)
 }
 
 func indexes(b Bucket, parts []wire.Part) ([]index, error) {

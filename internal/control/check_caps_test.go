@@ -124,9 +124,9 @@ func TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach(t *testing.T) {
 	}{
 		{wire.KeySpec{Owner: "ana"}, "bea", "ana", true},
 		{wire.KeySpec{Owner: "acme:ana"}, "{id}", "acme:{id}", true},
-		{wire.KeySpec{OwnerPrefix: "acme:"}, "globex:{id}", "acme:{id}", true},
+		{wire.KeySpec{OwnerPrefix: "acme:"}, "globex:{id}", "acme:{id}", false},
 		{wire.KeySpec{OwnerPrefix: "acme:eu:"}, "globex:{id}", "acme:{id}", true},
-		{wire.KeySpec{OwnerPrefix: "acme:"}, "bea", "acme:bea", true},
+		{wire.KeySpec{OwnerPrefix: "acme:"}, "bea", "acme:bea", false},
 		{wire.KeySpec{OwnerPrefix: "acme:"}, "{id}", "{id}:main", true},
 		{wire.KeySpec{OwnerPrefix: "acme:"}, "{tenant}/{id}", "{tenant}::{id}", true},
 		{wire.KeySpec{OwnerPrefix: "acme:"}, "{id}", "{id}-main", false},
@@ -137,10 +137,7 @@ func TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach(t *testing.T) {
 		{wire.KeySpec{}, "bea", "ana", false},
 	} {
 		c := foundAt(t, memory.StoreVersion)
-		for i, key := range []wire.Key{{}, {KeySpec: test.key}} {
-			key.ID, key.Name, key.Roles = (&wire.Credential{byte(i)}).ID(), "key", []wire.Role{wire.AdminRole, wire.ReadRole}[i:]
-			c.ok(wire.Call{Verb: wire.CreateKey, Key: &key})
-		}
+		c.createKey(test.key)
 		if start := renaming("rename", test.from, test.to); test.refused {
 			c.refusedByLeader(start, memory.Conflict, "is confined to names")
 		} else {
@@ -155,4 +152,20 @@ func TestAPolicyIsNotDeletedInVainByLangGraphsNameForItsMemories(t *testing.T) {
 	c.admitted(deleteOn("memories/{owner}"))
 	c.migrate(c.admitted(moving("memories", "archive", 1)), wire.CommitMigration)
 	c.refusedByLeader(deleteOn("archive/{owner}"), memory.Conflict, "has followed its memories")
+}
+
+func (c *cluster) createKey(spec wire.KeySpec) {
+	for i, key := range []wire.Key{{}, {KeySpec: spec}} {
+		key.ID, key.Name, key.Roles = (&wire.Credential{byte(i)}).ID(), "key", []wire.Role{wire.AdminRole, wire.ReadRole}[i:]
+		c.ok(wire.Call{Verb: wire.CreateKey, Key: &key})
+	}
+}
+
+func TestAnOwnersRenameCanBeUndoneBesideTheirKey(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	c.createKey(wire.KeySpec{Owner: "ana"})
+	there := renaming("there", "ana", "carla")
+	there.Migration.Version = 1
+	c.migrate(c.admitted(there), wire.CommitMigration)
+	c.admitted(renaming("back", "carla", "ana"))
 }

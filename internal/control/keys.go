@@ -55,8 +55,10 @@ func (m *Machine) keyAt(id wire.KeyID) (int, bool) {
 
 // checkKeysKept refuses a re-key that would bring an owner within reach of a confined key.
 func (m *Machine) checkKeysKept(mapping *rekey.Mapping) *memory.Error {
+	history := m.history()
 	for _, k := range m.keys.Live {
-		if slices.ContainsFunc(mapping.FormerOwners(k.Owner+k.OwnerPrefix, k.Owner != ""), func(old string) bool { return !k.Reaches(old) }) {
+		own, _ := history.ResolveOwner(k.Owner) // to whom the name may go back
+		if slices.ContainsFunc(mapping.FormerOwners(k.Owner+k.OwnerPrefix, k.Owner != ""), func(old string) bool { return old != own && !k.Reaches(old) }) {
 			return memory.Errorf(memory.Conflict, "key %s is confined to names that this migration gives to owners whom it may not use now; "+
 				"revoke it, and make the keys for the new names once the migration has started", k.ID)
 		}

@@ -126,6 +126,32 @@ func TestABackupThatAPruneHasSealedIsSparedToo(t *testing.T) {
 	}
 }
 
+// A manifestlessTarget takes all of a backup but its seal.
+type manifestlessTarget struct{ *smallTarget }
+
+func (m manifestlessTarget) Swap(name string, old, data []byte) error {
+	if strings.HasSuffix(name, "/manifest") {
+		return errors.New("no space left on device")
+	}
+	return m.smallTarget.Swap(name, old, data)
+}
+
+func TestBackupsThatWereGivenUpDoNotPileUpBehindTheSparedOne(t *testing.T) {
+	c, target := newClusterWithBackup(t)
+	last := c.backups()[0].Time
+	target.room += 1000
+	c.bucket = manifestlessTarget{target}
+	c.keepBackupsFor10s()
+	for range 3 {
+		c.wait(30 * time.Second)
+		if listed, err := backup.List(target); err != nil || len(listed) > 3 || listed[0].Time != last || !listed[0].Complete {
+			t.Fatalf("the target has %+v: %v", listed, err)
+		}
+	}
+	c.bucket = target
+	c.until("a new one is complete", func() bool { return c.backups()[0].Time > last && c.backups()[0].Complete })
+}
+
 // A onceSealingTarget takes one backup. After that it takes no rows, and the repeat of the seal fails.
 type onceSealingTarget struct {
 	chunklessTarget

@@ -8,6 +8,8 @@
 
 **Fix.** The control leader refuses a re-key of owners while a key is confined to a new name, and may not use the old one.
 
+**What failed.** The first rule also refused a move into a tenant's prefix, as the drill makes, and the undoing of a rename. A prefix that the re-key spells out is the operator's word, so its keys gain those owners.
+
 **Cost.** Keys for the new names are made after the start. An app that signs up a new user under an erased one's name must still revoke the old key: the store cannot tell that user from one who has come back.
 
 **Test.** `TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach`.

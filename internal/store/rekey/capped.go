@@ -108,8 +108,9 @@ func (c *Capped) Gains(m *Mapping) (old []memory.Name) {
 }
 
 // FormerOwners returns the most general old names of the owners whom the migration calls by a text, or by a name with that prefix.
+// It returns none for a prefix that the migration spells out, since it is then meant to give that tenant more owners.
 func (m *Mapping) FormerOwners(text string, whole bool) (old []string) {
-	if !m.owners {
+	if !m.owners || !whole && strings.HasPrefix(m.to.owner.prefix, text) {
 		return nil
 	}
 	named := stem{text, whole}
