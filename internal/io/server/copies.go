@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/lanternway/lethe/internal/io/host"
 )
@@ -121,10 +122,16 @@ func succeed(cfg Config, original, copied home) error {
 	if unmarked == nil {
 		unmarked = host.ReplaceFile(filepath.Join(original.Store, leftName), []byte(copied.Store))
 	}
-	if unmarked != nil { // as on a disk that has failed, which is a reason to copy
-		cfg.Node.Logger.Warn("the store is a copy, and its original cannot be marked as left; delete it", "original", original.Store, "error", unmarked)
+	if !takesNoWrites(unmarked) {
+		return unmarked // no later start would try again, once this one has recorded its home
 	}
+	cfg.Node.Logger.Warn("the store is a copy, and its original cannot be marked as left; delete it", "original", original.Store, "error", unmarked)
 	return nil
+}
+
+// takesNoWrites reports a disk that is read-only, full or another user's, each of which is a reason to copy.
+func takesNoWrites(err error) bool {
+	return errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, fs.ErrPermission)
 }
 
 // hasOvertaken reports whether a stopped original has gone on since it was copied, there or in another copy.

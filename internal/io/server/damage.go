@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/lanternway/lethe/internal/io/disk"
@@ -19,10 +20,12 @@ import (
 // StoreDir returns where in a node's directory its store is.
 func StoreDir(dir string) string { return filepath.Join(dir, "store") }
 
-// storeFiles lists that folder, less such folders as a file system has at its root. A store has none.
+// storeFiles lists that folder, less such folders as a file system has at its root. Any other may hold rows.
 func storeFiles(dir string) ([]fs.DirEntry, error) {
 	files, err := os.ReadDir(StoreDir(dir))
-	return slices.DeleteFunc(files, fs.DirEntry.IsDir), err
+	return slices.DeleteFunc(files, func(file fs.DirEntry) bool {
+		return file.IsDir() && (file.Name() == "lost+found" || strings.HasPrefix(file.Name(), "."))
+	}), err
 }
 
 // makeStoreDir keeps other users of the machine out, whatever the mode of the node's directory.

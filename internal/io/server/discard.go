@@ -61,6 +61,9 @@ func discardable(dir string) (paths []string, damaged bool, err error) {
 	if err = cmp.Or(err, unlessAbsent(unlisted)); err != nil {
 		return nil, false, err
 	}
+	if target, notLink := os.Readlink(StoreDir(dir)); notLink == nil && unlisted != nil {
+		return nil, false, fmt.Errorf("%s leads to %s, which is not there, and nothing was deleted; mount that disk, or remove the link, and repeat this", StoreDir(dir), target)
+	}
 	ours, stranger := isDamageRecord(cause), ""
 	for _, file := range files {
 		path := filepath.Join(StoreDir(dir), file.Name())

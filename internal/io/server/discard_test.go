@@ -18,6 +18,7 @@ func TestDiscardDeletesOnlyAStore(t *testing.T) {
 		"another program's Pebble":      {files: map[string]string{"store/000004.sst": "", "store/MANIFEST-000001": "", "lock": ""}},
 		"a stranger's list of damage":   {files: map[string]string{"damaged": "two vases"}},
 		"a store among other files":     {files: map[string]string{log: "", "store/orders.csv": ""}},
+		"a store beside a copy":         {files: map[string]string{log: "", "store/old/rows-00000001.seg": ""}},
 		"a store":                       {map[string]string{log: "", "store/000004.sst": "", "store/home": "", "store/left.new": ""}, true},
 		"a store with a torn record":    {map[string]string{log: "", "damaged": ""}, true},
 		"a store that has lost its log": {map[string]string{"store/000004.sst": "", "damaged": "the store is corrupt: some writes are missing"}, true},
@@ -65,4 +66,15 @@ func TestDiscardLeavesAFileSystemsOwnFolders(t *testing.T) {
 	d.must(os.WriteFile(filepath.Join(server.StoreDir(dir), "rows-00000001.seg"), nil, 0o600))
 	d.must(server.Discard(dir, true))
 	d.must(os.Remove(kept))
+}
+
+func TestDiscardRefusesALinkThatLeadsNowhere(t *testing.T) {
+	d, dir := diary{T: t}, t.TempDir()
+	d.must(os.WriteFile(filepath.Join(dir, "damaged"), []byte("the store is corrupt"), 0o600))
+	d.must(os.Symlink(filepath.Join(dir, "unmounted"), server.StoreDir(dir)))
+	if err := server.Discard(dir, false); err == nil {
+		t.Fatal("a store that is out of reach counts as discarded")
+	}
+	d.must(os.Remove(server.StoreDir(dir)))
+	d.must(server.Discard(dir, false))
 }

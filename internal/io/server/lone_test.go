@@ -254,3 +254,13 @@ func TestANodeRefusesToStartWithTooFewDescriptors(t *testing.T) {
 		devtest.Binary(t), "node", "--id=1", "--peers=1=127.0.0.1:1", "--listen=127.0.0.1:0", "--dir="+dir, "--witness-dir="+dir).CombinedOutput()
 	expect(t, string(output), err, false, "needs 1024 file descriptors", "256")
 }
+
+func TestALoneNodeRefusesAStoreThatLiesOneFolderTooDeep(t *testing.T) {
+	d, p := loneNode(t)
+	d.fill(diarist, "notes", 10, untilErased)
+	p.Kill()
+	store, saved := server.StoreDir(p.Dir), p.Dir+"-saved"
+	d.must(os.Rename(store, saved))
+	d.must(os.CopyFS(server.StoreDir(store), os.DirFS(saved)))
+	d.refusesOn(p, p.Dir)
+}

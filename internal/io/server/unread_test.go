@@ -48,7 +48,8 @@ func TestAFailedReadAtAStartStopsOnlyThatStart(t *testing.T) {
 	d.must(os.CopyFS(copied, os.DirFS(original)))
 	logs, err := filepath.Glob(filepath.Join(store, "commits-0*.log"))
 	d.must(err)
-	for _, path := range []string{store, filepath.Join(store, "home"), filepath.Join(store, "left"), filepath.Join(store, "behind"), slices.Max(logs)} {
+	for _, path := range []string{store, filepath.Join(store, "home"), filepath.Join(store, "left"), filepath.Join(store, "behind"), slices.Max(logs),
+		filepath.Join(original, "lock"), filepath.Join(store, "left.new")} {
 		d.failsToRead(p, copied, path)
 	}
 	d.startOn(p, copied)
