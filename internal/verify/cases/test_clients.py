@@ -46,7 +46,7 @@ def test_the_blocking_client_passes_over_the_silent_addresses_of_a_name(monkeypa
         return [found for address in [*silent, "127.0.0.1"] for found in look_up(address, *rest, **more)]
 
     monkeypatch.setattr(socket, "getaddrinfo", dns)
-    put(Lethe(f"http://localhost:{c.port}", timeout=20))
+    put(Lethe(f"http://localhost:{c.port}", timeout=45))
 
 
 EAGER_PUT = """

@@ -40,7 +40,7 @@ def test_an_import_brings_all_of_a_thread_that_grew_during_its_export() -> None:
 
     def export_with_pages_out_of_order() -> str:
         file = source.cli("export", "--endpoint", relay.url)
-        read_at = [json.loads(line)["renewed_at"] for line in file.splitlines()[: len(LONG)]]
+        read_at = [line["renewed_at"] for line in map(json.loads, file.splitlines()) if line["key"] != "more"]
         return file if any(a > b for a, b in itertools.pairwise(map(datetime.fromisoformat, read_at))) else ""
 
     assert target.load(until(export_with_pages_out_of_order))
@@ -57,6 +57,7 @@ def test_an_import_brings_all_of_a_thread_that_was_extended_during_its_export() 
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=ENV) as export:
         assert export.stdout
         file = export.stdout.readline()  # the full pipe holds up the later pages
+        time.sleep(1)
         say(source, ["pin"], None)
         file += export.stdout.read()
     assert export.returncode == 0

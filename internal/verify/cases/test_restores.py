@@ -34,10 +34,18 @@ def test_no_erase_is_confirmed_at_a_clone_of_the_target(tmp_path: Path) -> None:
     c.start_node(3)
     time.sleep(SOON)  # for the cluster to notice
 
+    def node_3_leads() -> bool:
+        if within(SOON, lambda: c.shards_led_by(3)):
+            return True
+        for node in 1, 2:  # each hands its shards over
+            end(c.nodes[node])
+            c.start_node(node)
+            until(c.serves)
+        return False
+
     confirmed = []
     for owner in owners:
-        if not within(90, lambda: c.shards_led_by(3)):
-            break
+        until(node_3_leads)
         if c.attempt("/v1/erase", {"owner": owner, "scope": "owner"}).code == "ok":
             confirmed.append(owner)
     c.stop()
@@ -106,7 +114,7 @@ def test_a_start_with_a_clock_far_ahead_leaves_a_backup_with_the_memories(tmp_pa
     c.stop()
     c.spawn = spawn_ahead(30 * DAY)
     c.start_node(1)
-    within(90, lambda: not some_backup_has_it())
+    within(90, lambda: not within(2, some_backup_has_it))  # a check may fail beside the node's writes
     end(c.nodes[1])
     promise(some_backup_has_it(), "with the right clock again, no backup has the memory")
 

@@ -42,14 +42,14 @@ def test_a_list_by_key_with_a_large_offset_keeps_within_the_nodes_memory() -> No
     c, rows = Cluster("--memory-mb=128", shards=1), 80_000
     c.put_all("ana", (record(f"{n:06}".ljust(4000, "k")) for n in range(rows)), at_once=500)
     last = {"owner": "ana", "order": "key", "offset": rows - 1, "limit": 1}
+    patient = {"Lethe-Timeout-Ms": 50_000}
     with ThreadPoolExecutor() as pool:
-        lists = [
-            pool.submit(c.attempt, "/v1/memories/list", last, headers={"Lethe-Timeout-Ms": 50_000}) for _ in "abcd"
-        ]
-        while not all(each.done() for each in lists):
-            used = memory_mb(c.nodes[1])
-            promise(used < 192, f"lists of one memory take a node of 128 MB to {used} MB")
-            time.sleep(0.02)
+        for _ in range(3):  # on a busy machine, lists may run out of time
+            lists = [pool.submit(c.attempt, "/v1/memories/list", last, headers=patient) for _ in range(4)]
+            while not all(each.done() for each in lists):
+                used = memory_mb(c.nodes[1])
+                promise(used < 192, f"lists of one memory take a node of 128 MB to {used} MB")
+                time.sleep(0.02)
 
 
 @open_bug
@@ -79,13 +79,9 @@ def test_a_rollback_at_a_low_pace_ends() -> None:
 
 @open_bug
 def test_a_slow_list_by_key_is_served_beside_a_writer() -> None:
-    c, pinned = Cluster(shards=1), {"tags": ["pinned"]}
-    by_key = {
-        "owner": "ana",
-        "order": "key",
-        "limit": 10,
-        "filter": {"tags": {"$in": [*map(str, range(60)), "pinned"]}},
-    }
+    c, pinned = Cluster(shards=1), {"pinned": True}
+    costly = {f"missing{n}": {"$ne": 1} for n in range(200)}  # each reads the whole value
+    by_key = {"owner": "ana", "order": "key", "limit": 10, "filter": {**costly, **pinned}}
     c.put("ana", "pinned", pinned)
 
     def cost_of_a_list() -> float:
@@ -94,7 +90,7 @@ def test_a_slow_list_by_key_is_served_beside_a_writer() -> None:
         return min(cpu_seconds(c.nodes[1]) - before, time.monotonic() - began)
 
     for first in range(0, 100_000, 500):
-        c.put_all("ana", (record(str(n), {"tags": list(range(1400))}) for n in range(first, first + 500)))
+        c.put_all("ana", (record(str(n), {str(i): i for i in range(300)}) for n in range(first, first + 500)))
         if all(cost_of_a_list() > 0.6 for _ in range(5)):
             break
     done = threading.Event()
@@ -124,30 +120,34 @@ def test_hashes_of_the_state_do_not_pile_up_on_a_busy_node() -> None:
     promise(not within(120, lambda: max(map(memory_mb, c.nodes.values())) > 160), "a node of 64 MB has over 160")
 
 
-@open_race("the leader gets its shards handed over in time in about half of the runs")
+@open_race("in most runs the leader hands its shards over just in time")
 def test_a_leader_behind_a_slow_link_fails_no_put() -> None:
     far = spawn("far", ["unshare", "--net", "sleep", "infinity"]).pid
     until(lambda: os.readlink(f"/proc/{far}/ns/net") != os.readlink("/proc/self/ns/net"))
     there = f"nsenter --net --target {far}"
     sh(f"ip link add near type veth peer far netns {far} && ip addr add 10.78.0.1/24 dev near && ip link set near up")
     sh(f"{there} sh -c 'ip addr add 10.78.0.3/24 dev far && ip link set far up && ip link set lo up'")
-    c = Cluster("--insecure", nodes=3, shards=6, start=False)
-    c.addresses = {1: "10.78.0.1:7501", 2: "10.78.0.1:7502", 3: "10.78.0.3:7503"}
-    c.under[3] = there.split()
+    c = Cluster("--insecure", nodes=3, shards=12, start=False)
+    c.addresses = {1: "10.78.0.3:7501", 2: "10.78.0.1:7502", 3: "10.78.0.1:7503"}
+    c.under[1] = there.split()
     c.start()
-    until(lambda: c.shards_led_by(3))
-    sh("tc qdisc add dev near root tbf rate 1mbit burst 70k latency 300ms")
+    until(lambda: c.shards_led_by(1))
 
     def put(n: int) -> str:
         return c.attempt("/v1/memories/put", {"owner": f"user{n % 500}", **record("k", "x" * 3000)}).code
 
-    puts = []
-    with ThreadPoolExecutor(1500) as pool:
-        for n in range(4500):
-            puts.append(pool.submit(put, n))
-            time.sleep(1 / 150)
-    failed = sum(each.result() != "ok" for each in puts)
-    promise(not failed, f"two of three nodes are well, and {failed} of {len(puts)} puts fail")
+    def failures(seconds: int) -> int:
+        puts = []
+        with ThreadPoolExecutor(1500) as pool:
+            for n in range(150 * seconds):
+                puts.append(pool.submit(put, n))
+                time.sleep(1 / 150)
+        return sum(each.result() != "ok" for each in puts)
+
+    until(lambda: not failures(15))
+    sh("tc qdisc add dev near root tbf rate 1mbit burst 70k latency 300ms")
+    failed = failures(30)
+    promise(not failed, f"two of three nodes are well, and {failed} puts fail")
 
 
 @open_race("the patient read must join the hasty one while that waits for a lane")
