@@ -1,9 +1,11 @@
 import json
 import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import DAY, Cluster, name, outlast, record, until
 from mocks import Request, serve
-from verdict import open_bug, promise
+from verdict import open_bug, open_race, promise
 
 
 @open_bug
@@ -123,3 +125,22 @@ def test_a_cursor_does_not_lead_on_into_another_owners_memories() -> None:
     c.rekey({"owner": "heir"}, {"owner": "old"})
     reply = c.insist("/v1/memories/list", {**first, "cursor": cursor})
     promise(reply.code != "ok" or not reply.body["memories"], "the walk goes on with the name's next holder")
+
+
+@open_race("an erase must come between a list and its renewal")
+def test_a_renewing_list_is_served_at_its_first_try_beside_erases_of_sources() -> None:
+    c, deadline = Cluster(nodes=3, shards=1), time.monotonic() + 20
+    c.put_all("ana", (record(f"facts/old{n}", ttl=DAY) for n in range(60)))
+
+    def derive_and_erase(key: str) -> None:
+        while time.monotonic() < deadline:
+            c.put("ana", f"turns/{key}", ttl=DAY)
+            c.put("ana", f"facts/{key}", ttl=DAY, derived_from=[name(f"turns/{key}")])
+            c.erase("ana", f"turns/{key}")
+
+    renew, codes = {"owner": "ana", "namespace": ["facts"], "limit": 10, "refresh_ttl": True}, set()
+    with ThreadPoolExecutor() as pool:
+        pool.map(derive_and_erase, "abcd")
+        while time.monotonic() < deadline:
+            codes.add(c.attempt("/v1/memories/list", renew, headers={"Idempotency-Key": uuid.uuid4().hex}).code)
+    promise("not_repeatable" not in codes, "a list under a new key gets not_repeatable")

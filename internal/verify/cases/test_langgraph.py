@@ -4,7 +4,7 @@ import math
 import subprocess
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypedDict
 
@@ -12,6 +12,7 @@ from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage
 from langchain_core.outputs import ChatGeneration, ChatResult
 from langgraph.graph import START, StateGraph
+from langgraph.store.base import IndexConfig
 from langmem import create_memory_store_manager  # type: ignore[import-untyped]
 from lethe import Lethe, StaleEpochError
 from lethe.langgraph import LetheStore
@@ -27,8 +28,8 @@ class State(TypedDict):
     user: str
 
 
-def store_on(c: Cluster) -> LetheStore:
-    return LetheStore(Lethe(c.url, timeout=60), owner=STORED, ttl={"default_ttl": math.inf})
+def store_on(c: Cluster, index: IndexConfig | None = None) -> LetheStore:
+    return LetheStore(Lethe(c.url, timeout=60), owner=STORED, ttl={"default_ttl": math.inf}, index=index)
 
 
 def run_graph(store: LetheStore, step: Callable[[], object]) -> None:
@@ -164,3 +165,21 @@ def test_a_merge_of_langmem_outlives_a_deleted_policy() -> None:
     outlast(cap)
     assert c.get("ana", f"{STORED}/other")
     promise(c.get("ana", f"{STORED}/fact"), "the merge has expired at the cap of a policy that was deleted")
+
+
+@open_bug
+def test_no_field_outside_a_stores_index_is_sent_out_if_its_model_gives_zeros() -> None:
+    sent = []
+
+    def embed(request: Request) -> tuple[int, bytes]:
+        sent.append(request.body)
+        return 200, json.dumps({"data": [{"index": 0, "embedding": [1.0] * 4}]}).encode()
+
+    def zeros(texts: Sequence[str]) -> list[list[float]]:
+        return [[0.0] * 4 for _ in texts]
+
+    c = Cluster(gateway_flags=[f"--embed-url={serve(embed)}/v1", "--embed-model=mock"])
+    store_on(c, {"embed": zeros, "dims": 4, "fields": ["title"]}).put(
+        HOME, "card", {"title": "?", "passport": "secret"}
+    )
+    promise(b"secret" not in b"".join(sent), "the gateway's endpoint has got a field that was not to be indexed")

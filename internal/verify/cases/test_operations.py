@@ -2,6 +2,7 @@ import itertools
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -10,7 +11,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import BIN, ENV, Cluster, end, ports, sh, spawn, until, within
+from harness import BIN, ENV, Cluster, end, ports, record, sh, spawn, until, within
 from mocks import Request, serve
 from verdict import open_bug, open_race, promise
 
@@ -171,7 +172,9 @@ def test_a_shard_serves_after_one_nodes_death_and_anothers_reboot() -> None:
     end(c.nodes[2])
     c.lose_witnesses()
     c.start_node(2)
-    promise(within(40, c.serves), "two of three nodes are up, and nothing is served")
+    put = {"owner": "ana", **record("note")}  # the leader's lease lets it serve reads for a moment
+    saved = within(40, lambda: c.attempt("/v1/memories/put", put).code == "ok")
+    promise(saved, "two of three nodes are up, and nothing is saved")
 
 
 @open_bug
@@ -180,3 +183,22 @@ def test_a_backup_is_not_plain_text(tmp_path: Path) -> None:
     c.put("ana", "note", SECRET)
     c.cli("backup", tmp_path / "target")
     promise(not holds_secret(tmp_path / "target"), "whoever can read the target can read the memories")
+
+
+@open_race("the room that a failed backup keeps depends on how far its shards got")
+def test_backups_go_on_once_a_full_target_has_room_again(tmp_path: Path) -> None:
+    sh("mkdir small && mount -t tmpfs -o size=200m tmpfs small")
+    c, target = Cluster(shards=16), tmp_path / "small/target"
+    for owner in range(250):
+        c.put_all(str(owner), (record(str(n), os.urandom(2000).hex()) for n in range(20)))
+    c.cli("backup", target)
+    size, first = shutil.disk_usage("small").used, c.admin("backups/get")["backups"][0]["time"]
+    sh(f"mount -o remount,size={int(2.5 * size)} small && fallocate -l {int(0.7 * size)} small/other")
+    c.admin("backups/set", location=str(target), every_seconds=6, retention_seconds=12)
+    time.sleep(22)
+    os.remove("small/other")
+
+    def has_a_new_backup() -> bool:
+        return any(each["complete"] and each["time"] != first for each in c.admin("backups/get")["backups"])
+
+    promise(within(60, has_a_new_backup), "the target is large enough for two backups, and none completes")

@@ -1,5 +1,7 @@
 """Work that nothing bounds. Where they can, these go by processor time and memory, not by the clock."""
 
+import itertools
+import json
 import os
 import threading
 import time
@@ -177,3 +179,28 @@ def test_a_read_from_a_slow_disk_gets_no_other_reads_refusal() -> None:
             began = time.monotonic()
             refused_at_once = get(first + 50) == "overloaded" and time.monotonic() - began < 1
             promise(set(others) != {"ok"} or not refused_at_once, "a get with 30 s is refused, and 40 others served")
+
+
+@open_bug
+def test_a_large_guard_stalls_no_node_after_a_few_rekeys() -> None:
+    c = Cluster(shards=1)
+    for old, new in itertools.pairwise("ABCDE"):
+        c.rekey({"key": old + "{id}"}, {"key": new + "{id}"})
+    for part in range(4):
+        sources = [f"E{n:x}" for n in range(255 * part, 255 * (part + 1))]
+        c.put_all("ana", map(record, sources))
+        c.put("ana", f"Epart{part}", derived_from=[*map(name, sources)])
+    c.put("ana", "Esummary", derived_from=[name(f"Epart{part}") for part in range(4)])
+    got = c.call("/v1/memories/get", {"owner": "ana", "key": "Esummary"})
+    c.put("ana", "Esummary")
+    seen = {"epoch": got["epoch"], "era": got["era"]}
+    ancestors = [{"key": each["key"]} for each in got["memory"]["ancestors"]]
+    read = {"key": "Esummary", "revision": got["memory"]["revision"], "derived": True, "ancestors": ancestors, **seen}
+    guard = {"owner_id": got["owner_id"], "reads": [read] * 510, **seen}
+    batch = json.dumps(
+        {"owner": "ana", "operations": [{"put": record("Esummary")}], "guard": guard}, separators=(",", ":")
+    )
+    before = cpu_seconds(c.nodes[1])
+    reply = c.attempt("/v1/memories/batch", batch.encode(), headers={"Lethe-Timeout-Ms": 50_000})
+    stalled = within(60 if reply.may_pass else 0, lambda: cpu_seconds(c.nodes[1]) - before > 1)
+    promise(not stalled, f"one put takes {cpu_seconds(c.nodes[1]) - before:.1f} s of the node's loop")
