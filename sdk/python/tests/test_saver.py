@@ -115,7 +115,7 @@ def stored_bytes(client, owner):
 
 
 def content_bytes(client, owner):
-    return sum(len(json.dumps(memory.value)) for memory in client.all(owner) if memory.value.get("text"))
+    return sum(len(json.dumps(memory.value)) for memory in client.all(owner) if "lethe:emptied" not in memory.value)
 
 
 def test_it_passes_the_conformance_suite(own_cluster):
@@ -416,7 +416,7 @@ def test_a_copy_ends_with_an_erase_of_its_source(saver, proxy, other, owner, tri
         return forward()
 
     save(saver, trip, text="secret")
-    proxy.faults += [lambda forward: forward()] * 4 + [delete_first]
+    proxy.faults += [lambda forward: forward()] * 5 + [delete_first]
     with saver_on(proxy.url) as slow, pytest.raises(StaleEpochError):
         slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
     assert list(other.all(owner)) == []

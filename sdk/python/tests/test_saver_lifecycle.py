@@ -54,7 +54,7 @@ def test_a_copy_ends_with_the_expiry_of_its_source(saver, proxy, other, owner):
         return forward()
 
     save(saver, on(f"{owner}/trip"), text="secret")
-    proxy.faults += [lambda forward: forward()] * 4 + [expire_first]
+    proxy.faults += [lambda forward: forward()] * 5 + [expire_first]
     with saver_on(proxy.url) as slow, pytest.raises(StaleEpochError):
         slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
     assert list(other.all(owner)) == []

@@ -5,16 +5,19 @@ import os
 import random
 import subprocess
 import sys
+from datetime import timedelta
 from pathlib import Path
 from typing import Annotated, TypedDict
 
 import pytest
 from conftest import dev
+from langchain_core.messages import RemoveMessage
 from langgraph.channels.delta import DeltaChannel
 from langgraph.graph import START, StateGraph
+from langgraph.graph.message import REMOVE_ALL_MESSAGES
 from langgraph.types import Command, interrupt
 from test_saver import CHANNELS, answer, any_channel, chat, on, save, saver_on, say, texts
-from test_saver_rules import by, extend, goes_on_in_memory, with_expert, with_files
+from test_saver_rules import by, extend, goes_on_in_memory, holds, with_expert, with_files
 
 from lethe import ConflictError, NotFoundError, StaleEpochError
 
@@ -70,21 +73,31 @@ def store(saver):
 
 
 @pytest.fixture(scope="module")
-def saver(tmp_path_factory):
+def release(tmp_path_factory):
+    """Gives the environment of a process with the released saver."""
     folder = tmp_path_factory.mktemp("release")
     archive = subprocess.check_output(["git", "archive", RELEASE, "sdk/python/src"], cwd=Path(__file__).parents[3])
     subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
-    with dev(folder / "lethe", "--nodes=1", "--shards=1") as cluster:
-        released = os.environ | {"PYTHONPATH": str(folder / "sdk/python/src")}
-        subprocess.run([sys.executable, __file__, cluster.endpoints[0]], env=released, check=True)
+    return os.environ | {"PYTHONPATH": str(folder / "sdk/python/src")}
+
+
+@pytest.fixture(scope="module")
+def saver(tmp_path_factory, release):
+    with dev(tmp_path_factory.mktemp("lethe"), "--nodes=1", "--shards=1") as cluster:
+        subprocess.run([sys.executable, __file__, cluster.endpoints[0], "store"], env=release, check=True)
         with saver_on(cluster.endpoints[0], scan_owners=1) as saver:
             assert not any("lethe:run" in each.value for each in saver.client.all("ana"))
             yield saver
 
 
+@pytest.fixture
+def a_day_later(monkeypatch):
+    monkeypatch.setattr("lethe.langgraph._checkpointer._upkeep._OLDER_RUNS_END", timedelta())
+
+
 @any_channel
 @pytest.mark.parametrize("copy", ["", "-copy"])
-def test_its_threads_open_whole_and_go_on(saver, channel, copy):
+def test_its_threads_open_whole_and_go_on(saver, a_day_later, channel, copy):
     graph, thread = asking(saver, channel), on(id := f"ana/{channel}{copy}")
     said = [*(f"turn {turn}" for turn in range(10)), "book it"]
     assert len(list(graph.get_state_history(thread))) == 32
@@ -108,8 +121,9 @@ def test_its_checkpoint_goes_on_in_another_saver(saver):
     goes_on_in_memory(saver, on("ana/chat"))
 
 
-def test_its_run_is_deleted_whole_or_not_at_all(saver):
+def test_its_run_is_deleted_whole_or_not_at_all(saver, a_day_later):
     saver.prune(["ana/chat"])
+    assert len(list(saver.list(on("ana/chat")))) == 1
     saver.delete_for_runs(["third"])
     assert texts(asking(saver, "plain").get_state(on("ana/runs")).values) == ["book it", "secret"]
     with pytest.raises(ConflictError, match="older saver"):
@@ -136,6 +150,86 @@ def test_a_retry_after_its_prune_does_not_empty_a_subgraph(saver):
     assert graph.invoke({"question": "c"}, thread)["answer"] == ["a", "c"]
 
 
+@pytest.fixture
+def both(tmp_path, release):
+    """Gives a saver, and a way to start a function of this file with the released one."""
+
+    def start(function, *args):
+        command = [sys.executable, __file__, cluster.endpoints[0], function.__name__, *args]
+        return subprocess.Popen(command, env=release, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, saver_on(cluster.endpoints[0]) as saver:
+        yield saver, start
+
+
+def succeeds(process):
+    process.communicate("\n")
+    return process.returncode == 0
+
+
+def take_a_slow_turn(saver, durability):
+    def think(state):
+        input("thinking\n")
+        return answer(state)
+
+    chat(think).compile(checkpointer=saver).invoke(say("slow"), on("ana/trip"), durability=durability)
+
+
+def delete_runs(saver, *runs):
+    saver.delete_for_runs(runs)
+
+
+def list_checkpoints(saver):
+    list(saver.list(on("ana/trip")))
+
+
+def prune_beside_its_run(saver, start, durability):
+    graph = chat().compile(checkpointer=saver)
+    graph.invoke(say(first := "long " * 100), on("ana/trip"))
+    with start(take_a_slow_turn, durability) as run:
+        assert run.stdout.readline() == "thinking\n"
+        graph.update_state(on("ana/trip"), {"messages": [RemoveMessage(REMOVE_ALL_MESSAGES)]}, as_node="n0")
+        saver.prune(["ana/trip"])
+        said = [first, "slow"] if succeeds(run) else []
+    assert texts(graph.get_state(on("ana/trip")).values)[::2] == said
+
+
+def test_a_prune_beside_its_run_keeps_the_thread(both):
+    prune_beside_its_run(*both, "sync")
+
+
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="it takes an emptied parent for a whole one")
+def test_a_prune_beside_its_run_that_has_saved_nothing_keeps_the_thread(both):
+    prune_beside_its_run(*both, "exit")
+
+
+def test_it_deletes_runs_after_a_prune(both):
+    saver, start = both
+    graph = chat().compile(checkpointer=saver)
+    for run in "first", "second":
+        graph.invoke(say("secret " * 50), by(run))
+    saver.prune(["ana/trip"])
+    assert all(succeeds(start(delete_runs, run)) for run in ("other", "first", "second"))
+    assert not holds(saver.client, "ana", "secret")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot skip an emptied checkpoint")
+def test_it_lists_a_pruned_thread(both):
+    saver, start = both
+    chat().compile(checkpointer=saver).invoke(say("hi"), on("ana/trip"))
+    saver.prune(["ana/trip"])
+    assert succeeds(start(list_checkpoints))
+
+
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="it leaves the mark of a thread that has checkpoints")
+def test_a_thread_starts_anew_once_it_has_deleted_the_only_run(both):
+    saver, start = both
+    chat().compile(checkpointer=saver).invoke(say("hi"), by("only"))
+    assert succeeds(start(delete_runs, "only"))
+    assert saver.get_tuple(on("ana/trip")) is None
+
+
 if __name__ == "__main__":
-    with saver_on(sys.argv[1]) as released:
-        store(released)
+    url, function, *args = sys.argv[1:]
+    with saver_on(url, scan_owners=1) as released:
+        globals()[function](released, *args)

@@ -318,9 +318,6 @@ def test_a_prune_does_not_prolong_a_thread(saver, other, owner, trip):
 
 
 def test_a_restore_repeats_deletes_but_no_prune(tmp_path):
-    def lethe(cluster, *words):
-        subprocess.run(["lethe", *words, f"--endpoint={cluster.endpoints[0]}"], check=True, capture_output=True)
-
     one = "--nodes=1", "--shards=1"
     with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=1) as saver:
         graph, threads = chat().compile(checkpointer=saver), ["ana/pruned", "ana/run", "ana/deleted"]
@@ -533,3 +530,57 @@ def test_a_wide_join_is_saved(saver, trip):
         builder.add_node(name, lambda _: {}).add_edge(START, name)
     graph = builder.add_node("merge", answer).add_edge(names, "merge").compile(checkpointer=saver)
     assert graph.invoke(say("hi"), trip) == graph.get_state(trip).values
+
+
+def test_a_copy_beside_a_run_has_no_answer_that_its_subgraph_lacks(saver, slow, proxy, owner, trip):
+    graph = with_expert(saver, down := [])
+    graph.invoke({"question": "a"}, trip)
+    down.append(True)
+    with pytest.raises(ConnectionError):
+        graph.invoke({"question": "b"}, trip)
+    down.clear()
+    before(proxy, rb'trip"\],"limit":1000', lambda: graph.invoke(None, trip))
+    slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
+    assert graph.get_state(trip).values["answer"] == ["a", "b"]
+    graph.invoke(None, copy := on(f"{owner}/copy"))
+    assert graph.invoke({"question": "c"}, copy)["answer"] == list("abc")
+
+
+def lethe(cluster, *words):
+    subprocess.run(["lethe", *words, f"--endpoint={cluster.endpoints[0]}"], check=True, capture_output=True)
+
+
+def test_a_prune_under_a_policy_ends_no_part_of_a_restored_thread(tmp_path):
+    one = "--nodes=1", "--shards=1"
+    with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], ttl={"default_ttl": 60}) as saver:
+        lethe(old, "policy", "set", "checkpoints", "--max-ttl=10m", "--version=1", "--wait")
+        graph, brief = chat().compile(checkpointer=saver), saver_on(saver.client, ttl={"default_ttl": 5})
+        graph.invoke(say("kept"), on("ana/trip"))
+        lethe(old, "backup", tmp_path / "backups")
+        graph.invoke(say("later"), on("ana/trip"))
+        chat().compile(checkpointer=brief).invoke(say("hi"), on("bea/trip"))
+        saver.prune(["ana/trip", "bea/trip"])
+        assert len(list(saver.list(on("ana/trip")))) == 1
+        assert len({each.expires_at for each in saver.client.all("bea")}) == 1
+    with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0], ttl={"default_ttl": 60}) as saver:
+        lethe(new, "restore", tmp_path / "backups")
+        chat().compile(checkpointer=saver).invoke(say("more"), on("ana/trip"))
+        assert len({each.expires_at for each in saver.client.all("ana")}) == 1
+
+
+def test_a_delete_leaves_no_text_that_only_pruned_checkpoints_lead_to(scanning):
+    graph = chat().compile(checkpointer=scanning)
+    graph.invoke(say("secret " * 50), by("first"))
+    graph.invoke(say("more"), by("second"))
+    scanning.prune(["ana/trip"])
+    scanning.delete_for_runs(["second"])
+    assert not holds(scanning.client, "ana", "secret")
+    scanning.client.erase_namespace("ana", ["checkpoints", "{owner}/trip", "heads"])  # as their deadline would
+    assert graph.get_state(on("ana/trip")).values == {}
+
+
+def test_the_latest_checkpoint_is_forked_after_a_prune(saver, owner, trip):
+    graph = chat().compile(checkpointer=saver)
+    values = graph.invoke(say("long " * 100), trip)
+    saver.prune([f"{owner}/trip"])
+    assert graph.get_state(graph.update_state(trip, None, as_node="__copy__")).values == values

@@ -227,10 +227,11 @@ def save(
     needed = [Check(thread.at("writes", ns), key) for key in needs[:_CHECKED_WRITES]]
     # A run has read its parent while that was whole, and a prune since need not fail it.
     stands_alone = not (rebuilt or any(isinstance(each, _TranscriptRef | _TranscriptWrite) for each in values.values()))
+    has_read = bool(thread.run) or metadata.get("source") == "fork"  # LangGraph saves a fork without its run's config
     parent = chain.last if after else Parent()
     while True:
         if after and not (parent and parent.id == after):
-            parent = yield from _parent(thread, ns, after, may_be_pruned=bool(thread.run) and stands_alone)
+            parent = yield from _parent(thread, ns, after, may_be_pruned=has_read and stands_alone)
         assert parent
         own, puts = _records(thread, ns, parent, checkpoint, metadata, new, fields)
         checks = [Check(thread.at("heads", ns), after, if_revision=parent.revision)] if after else []

@@ -1,11 +1,13 @@
 """Copies a thread into an empty one."""
 
 import contextlib
+import math
 from dataclasses import replace
 
 from ... import _calls
 from ..._errors import ConflictError, RevisionMismatchError, StaleEpochError
 from ..._operations import Check, EraseKey, List, Operation, Put
+from ..._results import Memory
 from ..._session import Plan
 from .._runs import Name, name_of
 from . import _writes
@@ -35,10 +37,15 @@ def _attempt(source: Thread, target: Thread, copied: dict[Name, int]) -> Plan[No
     """Notes the revision of each record that it has made."""
     tidied = (yield from source.marks())[TIDIED]
     # From the latest down, and before the rest, so that each comes with all that it names.
-    listed = yield from source.gather([between(source.at("heads"), None, None)])
-    heads = sorted((head for head in listed.values() if not emptied(head)), key=lambda head: head.key)
+    all_heads = [between(source.at("heads"), None, None)]
+    listed = yield from source.gather(all_heads)
     found = yield from source.gather([List(source.namespace, limit=PAGE)])
-    rest = [each for each in found.values() if not (source.is_head(each) or source.is_mark(each) or emptied(each))]
+    # The copy ends before the first head that it has missed, since later writes may rest on a subgraph's.
+    missed = [head for name, head in (yield from source.gather(all_heads)).items() if name not in listed]
+    end = min(map(_first_revision, missed), default=math.inf)
+    whole = [each for each in (found | listed).values() if not emptied(each) and _first_revision(each) < end]
+    heads = sorted((each for each in whole if name_of(each) in listed), key=lambda head: head.key)
+    rest = [each for each in whole if not (source.is_head(each) or source.is_mark(each))]
     checks = [Check(source.at("marks"), TIDIED, if_revision=tidied), Check(target.at("marks"), TIDIED, if_revision=0)]
     if not heads:
         if (yield from source.marks())[TIDIED] != tidied:
@@ -54,6 +61,10 @@ def _attempt(source: Thread, target: Thread, copied: dict[Name, int]) -> Plan[No
         sent: list[Put] = [mark if copied else replace(mark, if_revision=0), *batch]
         results = yield from target.send(sent, checks)
         copied |= {name_of(put): result.revision for put, result in zip(sent, results, strict=True)}
+
+
+def _first_revision(record: Memory) -> int:
+    return record.first_revision or record.revision
 
 
 def _take_back(target: Thread, copied: dict[Name, int]) -> Plan[None]:

@@ -4,8 +4,9 @@ Each plans from one listing of the whole thread, and applies only while the thre
 """
 
 import contextlib
-from collections.abc import Collection, Iterable
-from dataclasses import dataclass
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, replace
+from datetime import UTC, datetime, timedelta
 
 from langgraph.checkpoint.base import WRITES_IDX_MAP
 from langgraph.checkpoint.serde.types import RESUME
@@ -13,7 +14,7 @@ from langgraph.checkpoint.serde.types import RESUME
 from ... import _calls
 from ..._errors import ConflictError, RevisionMismatchError
 from ..._operations import Check, EraseKey, List, Operation, Put
-from ..._results import Json, Memory
+from ..._results import Json, Memory, Written
 from ..._session import Plan
 from .._runs import Name, name_of
 from . import _checkpoints, _history, _writes
@@ -21,6 +22,7 @@ from ._fields import DELETED, EMPTIED, FORK, NEEDS, PRUNED, RUN, emptied, run_ta
 from ._thread import PAGE, SAVED, TIDIED, GoneError, Thread, batches
 
 TRIES = 16
+_OLDER_RUNS_END = timedelta(days=1)  # after their last checkpoint
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,9 +50,8 @@ def keep_latest(thread: Thread) -> Plan[None]:
             listing = yield from _list(thread)
             kept = yield from _kept(listing)
             old = [head for head in listing.heads if name_of(head) not in kept]
-            ops = yield from _emptying(
-                thread, [each for each in (*old, *_only_below(listing, old)) if not emptied(each)], PRUNED
-            )
+            below = _only_below(listing, old, listing.heads)
+            ops = yield from _emptying(thread, [each for each in (*old, *below) if not emptied(each)], PRUNED)
             yield from _apply(listing, ops)
             return
         except (GoneError, RevisionMismatchError):
@@ -61,6 +62,8 @@ def _kept(listing: _Listing) -> Plan[set[Name]]:
     live = listing.live
     if (yield from _rebuilt(listing)):  # also by a release of the graph that did not save the latest
         return set(map(name_of, live))
+    if any(RUN not in head.value and datetime.now(UTC) - head.updated_at < _OLDER_RUNS_END for head in live):
+        return set(map(name_of, live))  # an older saver's run would take an emptied parent for a whole one
     latest = {head.namespace[-1]: head for head in live}
     kept = set(map(name_of, latest.values()))
     if root := latest.get(""):
@@ -110,10 +113,18 @@ def _erasing_runs(listing: _Listing, tags: Collection[str | None]) -> Plan[list[
     if heads or writes:
         yield from _check_others(listing, heads, writes)
     pieces = [listing.found[name] for each in writes for name in thread.pieces_of(each) if name in listing.found]
-    names = dict.fromkeys(map(name_of, [*_only_below(listing, heads), *writes, *pieces, *heads]))
-    if heads and len(heads) == len(listing.heads):
+    names = dict.fromkeys(map(name_of, [*_only_below(listing, heads, listing.heads), *writes, *pieces, *heads]))
+    if heads and all(name_of(head) in names for head in listing.live):
         names |= dict.fromkeys((thread.at("marks"), key) for key in (SAVED, TIDIED))
-    return [*(yield from _emptying(thread, heads[::-1], DELETED)), *(EraseKey(*name) for name in names)]
+    # What they share only with pruned heads is pruned too. A backup may have those whole.
+    shared = [
+        each for each in _only_below(listing, heads, listing.live) if not (emptied(each) or name_of(each) in names)
+    ]
+    return [
+        *(yield from _emptying(thread, heads[::-1], DELETED)),
+        *(yield from _emptying(thread, shared, PRUNED)),
+        *(EraseKey(*name) for name in names),
+    ]
 
 
 def _check_others(listing: _Listing, heads: list[Memory], writes: list[Memory]) -> Plan[None]:
@@ -156,43 +167,80 @@ def _run_of(thread: Thread, head: Memory) -> Plan[str | None]:
 
 
 def _emptying(thread: Thread, records: list[Memory], why: str) -> Plan[list[Put]]:
-    """Keeps the run and the fields that lead to other records, for a later delete."""
+    """Keeps the run and the fields that lead to records below, for a later delete."""
     puts = []
     for record in records:
         value = record.value | ({"text": ""} if "text" in record.value else {}) | {EMPTIED: why}
         if thread.is_head(record):
             value[RUN] = yield from _run_of(thread, record)
+            value |= {"parent": None, "text": (yield from _stub(thread, record))}
         puts.append(_apart(name_of(record), value, record.revision, record))
     return puts
 
 
-def _apart(name: Name, value: Json, if_revision: int, like: Memory) -> Put:
+def _stub(thread: Thread, head: Memory) -> Plan[str]:
+    """Gives what an older saver's delete of runs needs, which opens the heads of all threads."""
+    try:
+        run = (yield from _checkpoints.open_head(thread, head))[1].get("run_id")
+    except GoneError:
+        return str(head.value.get("text", ""))
+    codec = thread.codec
+    return codec.pack((codec.dump(None), codec.dump({} if run is None else {"run_id": run}), {}))
+
+
+def _apart(name: Name, value: Json, if_revision: int | None, like: Memory) -> Put:
     """A put into the thread's lifetime would give the whole thread its deadline, also one that is out of date."""
     end = like.expires_at
     return Put(*name, value, expires_at=end, keep_until_erased=end is None, index=False, if_revision=if_revision)
 
 
-def _apply(listing: _Listing, ops: Iterable[Put | EraseKey]) -> Plan[None]:
+def _apply(listing: _Listing, ops: Sequence[Put | EraseKey]) -> Plan[None]:
     """Raises RevisionMismatchError once another call has changed the thread's checkpoints."""
     thread, tidied = listing.thread, listing.marks[TIDIED]
-    for batch in batches(list(ops)):
-        # A thread from an older saver has no marks that would go with an erase.
-        witness = listing.found.get(name_of(batch[0]))
-        first = [Check(*name_of(witness), if_revision=witness.revision)] if witness and not tidied else []
-        like = listing.found.get((thread.at("marks"), SAVED)) or next(iter(listing.live or listing.found.values()))
-        sent: list[Operation] = [
-            _apart((thread.at("marks"), TIDIED), {}, tidied, like),
-            Check(thread.at("marks"), SAVED, if_revision=listing.marks[SAVED]),
-            *first,
-            *batch,
+    if not ops:
+        return
+    like = listing.found.get((thread.at("marks"), SAVED)) or next(iter(listing.live or listing.found.values()))
+    mark = _apart((thread.at("marks"), TIDIED), {}, None, like)
+
+    def send(batch: Sequence[Put | EraseKey]) -> Plan[list[Written]]:
+        nonlocal tidied
+        checks = [
+            Check(thread.at("marks"), key, if_revision=at) for key, at in (listing.marks | {TIDIED: tidied}).items()
         ]
-        tidied = (yield from _calls.batch(thread.client, thread.owner, sent))[0].revision
+        # A thread from an older saver has no marks that would go with an erase.
+        if not tidied and (witness := listing.found.get(name_of(ops[0]))):
+            checks.append(Check(*name_of(witness), if_revision=witness.revision))
+        # The mark goes last, unless the batch erases it.
+        erased = any(isinstance(op, EraseKey) and name_of(op) == name_of(mark) for op in batch)
+        sent: list[Operation] = [*checks, *batch, *[mark] * (not erased)]
+        results: list[Written] = yield from _calls.batch(thread.client, thread.owner, sent)
+        tidied = 0 if erased else results[-1].revision
+        return results[len(checks) :]
+
+    # A read shows a policy's cap in place of a later deadline. A put with that would shorten the record, and a
+    # restore would repeat it. So where the cap may be what ends the thread, the policy alone ends what is pruned.
+    if like.expires_at and any(map(_prunes, ops)):
+        written = max((each.updated_at for each in listing.live), default=like.updated_at)
+        ttl = max(like.expires_at - written, timedelta()) + timedelta(seconds=1)
+        as_long, longest, _ = yield from send([replace(mark, expires_at=None, ttl=ttl), _endless(mark)])
+        if as_long.expires_at == longest.expires_at:
+            ops = [_endless(op) if isinstance(op, Put) else op for op in ops]
+    for batch in batches(ops):
+        yield from send(batch)
 
 
-def _only_below(listing: _Listing, heads: list[Memory]) -> list[Memory]:
-    """Gives what these heads lead to and no other does. A record comes before those that lead to it."""
+def _prunes(op: Put | EraseKey) -> bool:
+    return isinstance(op, Put) and op.value[EMPTIED] == PRUNED
+
+
+def _endless(put: Put) -> Put:
+    return replace(put, expires_at=None, keep_until_erased=True)
+
+
+def _only_below(listing: _Listing, heads: list[Memory], among: list[Memory]) -> list[Memory]:
+    """Gives what these heads lead to and no other among those does. A record comes before those that lead to it."""
     own = set(map(name_of, heads))
-    names = _named(listing, heads) - _named(listing, [head for head in listing.heads if name_of(head) not in own])
+    names = _named(listing, heads) - _named(listing, [head for head in among if name_of(head) not in own])
     records = [listing.found[name] for name in names if name in listing.found]
     return sorted(records, key=lambda each: (each.namespace != listing.thread.at("pieces"), each.key == FORK, each.key))
 

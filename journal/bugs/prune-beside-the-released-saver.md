@@ -1,0 +1,18 @@
+# A prune ruined threads beside the released saver, and failed good calls
+
+**Found by** a tester of the saver's fixes.
+
+**How it showed.** A turn of the saver of store version 5 succeeded beside an update and a prune, and the thread then raised `NotFoundError`.
+After any prune, that saver's `delete_for_runs` raised `zlib.error` for all owners. In today's saver, `update_state(..., as_node="__copy__")` raised `StaleEpochError`.
+
+**Cause.** The released saver checks only that a parent is there, which an emptied head is. It also opens every head of every thread to find a run.
+LangGraph saves a fork under the latest's parent without the run's config, and only a run could follow a pruned parent.
+
+**Fix.** A prune leaves a thread for a day after the released saver's last checkpoint there. An emptied head keeps its run's id in a form that the released saver opens. A fork may follow a pruned parent.
+
+**Other ways.** Without the limit of a day, no thread from before the upgrade could ever be pruned. A head that the released saver takes for lost would make its deletes skip pruned runs with no error.
+
+**Still open.** A prune cannot see a released saver's run that has saved nothing, or nothing for a day. That saver's `list` cannot skip a head, and an empty checkpoint in its place would be a wrong answer.
+Its delete of a thread's only run leaves today's mark, which cannot be told from a thread that has lost its heads.
+
+**Test.** The last five tests of `sdk/python/tests/test_saver_of_release_5.py`, of which three are expected to fail, and `test_the_latest_checkpoint_is_forked_after_a_prune` in `sdk/python/tests/test_saver_rules.py`.
