@@ -202,8 +202,11 @@ func (s *shardGroup) checkSpace(w *write.Write, now time.Duration) *memory.Error
 		return errDisksFull
 	case puts && s.sitsOut:
 		return errSitsOut
-	case w.Uncarried > 0 && s.lacksRoomFor(w.Uncarried, sparePerEntry, now):
+	case w.Uncarried > 0 && s.votersLackRoomFor(w.Uncarried, sparePerEntry, now):
 		return errTooLargeForDisks
+	case s.node.space.cannotLead(w.Uncarried, sparePerEntry):
+		s.tooLarge = w.Uncarried
+		return errSitsOut
 	case !puts && (s.sitsOut || s.needsNodeAtItsEnd()):
 		return s.checkFrees(w)
 	}

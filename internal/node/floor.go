@@ -48,10 +48,11 @@ func (n *Node) reviewFloor(now time.Duration) {
 	// Leaders should hear of it well before the floor.
 	nearsFloor := free < sp.keptBack-sp.keptBack/(2*keptPerFloor)
 	below, sitOut := free < sp.floor(), 0
-	// Of replicas that are all full, the fullest sits out.
+	// Of replicas that are all full, the fullest sits out. A peer that is behind stands in for nobody: it may have no room to catch up.
 	noRoomier := func(id wire.NodeID) bool {
 		said, tight := sp.tight[id]
-		return id == n.cfg.ID || tight && said.Bytes == 0 && said.Leeway <= sp.leeway()
+		return id == n.cfg.ID || tight && said.Bytes == 0 && said.Leeway <= sp.leeway() ||
+			n.peer(id).health.said.Waits[wire.LagSign] >= replica.NearTime
 	}
 	sp.needed = false
 	for _, g := range n.groups {
@@ -80,7 +81,10 @@ func (n *Node) reviewFloor(now time.Duration) {
 // giveWayIfFull follows judgeHealth.
 func (n *Node) giveWayIfFull(now time.Duration) {
 	for _, g := range n.groups {
-		if g.sitsOut && now-g.tookPartAt > handsOverAfter {
+		if g.tooLarge > 0 && (!n.space.cannotLead(g.tooLarge, sparePerEntry) || g.votersLackRoomFor(g.tooLarge, sparePerEntry, now)) {
+			g.tooLarge = 0
+		}
+		if g.tooLarge > 0 || g.sitsOut && now-g.tookPartAt > handsOverAfter {
 			g.replica.Health = max(g.replica.Health, replica.Overworked)
 		}
 	}

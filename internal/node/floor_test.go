@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -160,4 +161,58 @@ func TestDerivedPutsCountByWhatTheyStore(t *testing.T) {
 	if taken == 0 || taken > free/4 {
 		t.Errorf("with %d bytes free, %d were stored at once", free, taken)
 	}
+}
+
+func TestDisksAtTheirEndTakeTheEraseOfAnExpiredSource(t *testing.T) {
+	for _, erase := range []wire.Op{in("turns", eraseKey("1")), {Kind: wire.EraseNamespace, Namespace: memory.NewNamespace("turns")}} {
+		c := newCurrentCluster(t, 3, nil)
+		fact := put("fact", time.Hour)
+		fact.Sources = []memory.Source{{Namespace: erase.Namespace, Key: "1"}}
+		c.do(in("turns", put("1", 5*time.Second)))
+		c.do(fact)
+		c.wait(20 * time.Second)
+		c.setFree(belowFloor, c.members...)
+		if err := c.awaitLead().refusalOf(c.request(erase)); err != nil {
+			t.Fatalf("%+v gets %v", erase, err)
+		}
+		c.expect("fact", 0)
+		if err := c.awaitLead().refusalOf(c.request(erase)); err == nil {
+			t.Errorf("%+v is taken again, with nothing left", erase)
+		}
+	}
+}
+
+func TestALeaderWithoutRoomForADerivedPutHandsOver(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	var batch []wire.Op
+	for i := range 100 {
+		op := put(fmt.Sprint(i), time.Hour)
+		op.KeepSources = true
+		batch = append(batch, op)
+	}
+	c.wait(time.Minute)
+	full := c.awaitLead()
+	c.setFree(50<<20, full)
+	if err := full.refusalOf(c.request(batch...)); err == nil || err.Code != memory.Unavailable {
+		t.Fatalf("the batch gets %v, want a code that is retried", err)
+	}
+	for _, pause := range []time.Duration{2 * time.Second, time.Minute} {
+		c.wait(pause)
+		if err := c.leader().refusalOf(c.request(batch...)); err != nil {
+			t.Fatalf("%v later it gets %v", pause, err)
+		}
+	}
+}
+
+func TestNoNodeSitsOutForAPeerThatCannotCatchUp(t *testing.T) {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.PurgeWithin = time.Minute })
+	c.do(put("k", time.Hour))
+	c.setFree(belowFloor, c.members[2])
+	for i := range 14 { // too much for a snapshot
+		c.do(putOfSize(fmt.Sprint(i), 1_000_000))
+	}
+	c.wait(20 * time.Second)
+	c.setFree(belowFloor/4, c.members[1])
+	c.do(eraseKey("k"))
+	c.expect("k", 0)
 }

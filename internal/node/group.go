@@ -37,6 +37,7 @@ type group struct {
 
 	sitsOut    bool          // for lack of space: see floor.go
 	tookPartAt time.Duration // when it last did not
+	tooLarge   int           // a write that only this node has no room for, so that another should lead
 
 	snapshots snapshots
 	upkeep    *upkeep.Replica

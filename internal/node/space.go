@@ -156,13 +156,19 @@ func (g *group) needsNodeAtItsEnd() bool {
 }
 
 // lacksRoomFor reports whether some bytes are more than a part of what the group's nodes can spare.
-// The leader must apply them in any case, and may go down to its floor for that.
 func (g *group) lacksRoomFor(bytes int, part uint64, now time.Duration) bool {
-	sp := &g.node.space
-	exceeds := func(room uint64) bool { return uint64(bytes)*part > min(room, ampleBytes) }
-	return exceeds(sp.free-min(sp.floor(), sp.free)) || g.outOf(func(id wire.NodeID) bool {
-		said, tight := sp.tight[id]
-		return tight && exceeds(said.Bytes)
+	return g.node.space.cannotLead(bytes, part) || g.votersLackRoomFor(bytes, part, now)
+}
+
+// A leader must apply what it logs in any case, and may go down to its floor for that.
+func (sp *space) cannotLead(bytes int, part uint64) bool {
+	return uint64(bytes)*part > min(sp.free-min(sp.floor(), sp.free), ampleBytes)
+}
+
+func (g *group) votersLackRoomFor(bytes int, part uint64, now time.Duration) bool {
+	return g.outOf(func(id wire.NodeID) bool {
+		said, tight := g.node.space.tight[id]
+		return tight && uint64(bytes)*part > said.Bytes
 	}, now)
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -97,15 +98,19 @@ func (s *State) OnlyGrows(r packed.Reader, req *wire.Request) bool {
 }
 
 func (s *State) mayFind(o *barrier.Owner, erase wire.OpKind, name memory.Name) bool {
-	if erase == wire.EraseKey {
+	descends := func(of memory.Source) bool { return hasAny(o.Descendants(of, barrier.Newest)) } // a source may be long gone
+	switch erase {
+	case wire.EraseKey:
 		current, status := s.names().Resolve(name)
-		return status != rekey.Gone && o.Find(current) != nil
+		return status != rekey.Gone && (o.Find(current) != nil || descends(s.names().Origin(current)))
+	case wire.EraseNamespace:
+		return hasAny(o.Rows(s.names().Reach(name.Namespace, true), barrier.Newest)) || descends(memory.Source{Namespace: name.Namespace})
 	}
-	scope := barrier.Anywhere
-	if erase == wire.EraseNamespace {
-		scope = s.names().Reach(name.Namespace, true)
-	}
-	for range o.Rows(scope, barrier.Newest) {
+	return hasAny(o.Rows(barrier.Anywhere, barrier.Newest))
+}
+
+func hasAny(rows iter.Seq[*barrier.Row]) bool {
+	for range rows {
 		return true
 	}
 	return false
