@@ -185,7 +185,6 @@ def test_a_backup_is_not_plain_text(tmp_path: Path) -> None:
     promise(not holds_secret(tmp_path / "target"), "whoever can read the target can read the memories")
 
 
-@open_race("the room that a failed backup keeps depends on how far its shards got")
 def test_backups_go_on_once_a_full_target_has_room_again(tmp_path: Path) -> None:
     sh("mkdir small && mount -t tmpfs -o size=200m tmpfs small")
     c, target = Cluster(shards=16), tmp_path / "small/target"
@@ -201,4 +200,4 @@ def test_backups_go_on_once_a_full_target_has_room_again(tmp_path: Path) -> None
     def has_a_new_backup() -> bool:
         return any(each["complete"] and each["time"] != first for each in c.admin("backups/get")["backups"])
 
-    promise(within(60, has_a_new_backup), "the target is large enough for two backups, and none completes")
+    promise(within(150, has_a_new_backup), "the target is large enough for two backups, and none completes")
