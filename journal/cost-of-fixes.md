@@ -57,3 +57,16 @@ Store version 5's rules, and its changes for slow replicas, against version 4:
 No answer was wrong or missing. They cost nothing that these runs can show. The median of turns is 8% higher, but the ranges overlap, and nothing was done to make it so.
 
 These runs use the Go client, so no gateway's cost is in them. They have no purge, backup or re-key in them.
+
+## After store version 5
+
+The same two commands, on the same kind of machine. The candidate has the bug round's fixes to the store, but for the last ones to full disks and backups.
+
+| Each run, in order | `84f2faaa` | `e892dbfc` |
+|---|---|---|
+| Turns per CPU-second | 339, 1,213, 1,220, 1,245 | 1,253, 1,185, 1,274, 1,115 |
+| List p99, ms | 2,080, 3.80, 4.38, 4.42 | 4.33, 4.82, 4.03, 5.34 |
+| Puts per CPU-second | 2,516, 2,859, 2,959, 2,947 | 2,958, 2,936, 3,098, 2,725 |
+
+In the release's first run the host kept the machine waiting for 76 CPU-seconds. No answer was wrong. The medians differ by under 2% in CPU, which is within what the runs of one commit differ by.
+Cold data, derived puts and re-keys were not timed. A tester saw batches of 100 puts with `keep_sources` take 29% longer on disks with 3.3 GB free, in one run.
