@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -39,9 +40,18 @@ func deleteAbandoned(b Bucket, e *wire.Task, spared memory.Time) error {
 	if e.Backup == spared {
 		return nil
 	}
-	if err := raiseMark(b, abandonedName(e.Stream), e.Backup); err != nil {
+	mark := func() error { return raiseMark(b, abandonedName(e.Stream), e.Backup) }
+	err := mark()
+	if err != nil && !errors.Is(err, ErrSilent) && eachAbandoned(b, e, spared, deleteUnfinishedParts) == nil { // a full target has room for the mark only now
+		err = mark()
+	}
+	if err != nil {
 		return err
 	}
+	return eachAbandoned(b, e, spared, deleteFolder)
+}
+
+func eachAbandoned(b Bucket, e *wire.Task, spared memory.Time, visit func(b Bucket, folder string) error) error {
 	times, err := backupTimes(b)
 	if err == nil { // after the listing, as in deleteFolders
 		err = checkOwner(b, e.Stream)
@@ -49,7 +59,20 @@ func deleteAbandoned(b Bucket, e *wire.Task, spared memory.Time) error {
 	for _, backup := range times {
 		if err == nil && spared < backup && backup <= e.Backup {
 			if err = checkSealed(b, backup); unusable(err) {
-				err = deleteFolder(b, backupPrefix(backup))
+				err = visit(b, backupPrefix(backup))
+			}
+		}
+	}
+	return err
+}
+
+// deleteUnfinishedParts needs no mark: a seal names only parts that had their index before the backup was given up.
+func deleteUnfinishedParts(b Bucket, folder string) error {
+	names, err := b.List(folder)
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, "/") {
+			if _, err = getOne[index](b, name+indexName); unusable(err) {
+				err = deleteFolder(b, name)
 			}
 		}
 	}

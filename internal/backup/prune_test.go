@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"path"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/backup"
@@ -50,6 +51,39 @@ func TestALateSealOfABackupThatWasGivenUpDeletesNoOther(t *testing.T) {
 		t.Errorf("the paused leader's task gets %v", err)
 	}
 	giveUpSecond()
+	if listed, err := backup.List(b); err != nil || len(listed) != 1 || listed[0].Time != first || !listed[0].Complete {
+		t.Errorf("the target has %+v: %v", listed, err)
+	}
+}
+
+// A quotaBucket takes no write while it holds the object that has reached its quota.
+type quotaBucket struct {
+	membucket.Bucket
+	filledBy string
+}
+
+func (q *quotaBucket) Swap(name string, old, data []byte) error {
+	if found, _ := q.Get(q.filledBy); found[0] != nil {
+		return errors.New("QuotaExceeded")
+	}
+	return q.Bucket.Swap(name, old, data)
+}
+
+func TestABackupThatWasGivenUpIsDeletedThoughItHasFilledTheTarget(t *testing.T) {
+	const stream, first, second = 7, memory.Time(1e15), memory.Time(2e15)
+	b := &quotaBucket{membucket.Bucket{}, path.Dir(backup.ManifestOf(second)) + "/2-0/000000"}
+	run := func(e *wire.Task) error {
+		e.Stream = stream
+		_, err := backup.Run(b, e, second, 1)
+		return err
+	}
+	whole, finished := wire.Part{Backup: first, Range: wire.Everywhere}, wire.Part{Backup: second, Shard: 1}
+	if err := errors.Join(run(&wire.Task{Kind: wire.OwnTask}), backup.PutEmptyPart(b, whole), run(&wire.Task{Kind: wire.SealTask, Backup: first, Parts: []wire.Part{whole}}),
+		backup.PutEmptyPart(b, finished), b.Swap(b.filledBy, nil, []byte("rows"))); err != nil {
+		t.Fatal(err)
+	}
+
+	_ = run(&wire.Task{Kind: wire.PruneTask, Backup: second, Last: first}) // which says that it has spared the first
 	if listed, err := backup.List(b); err != nil || len(listed) != 1 || listed[0].Time != first || !listed[0].Complete {
 		t.Errorf("the target has %+v: %v", listed, err)
 	}
