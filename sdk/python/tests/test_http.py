@@ -166,3 +166,17 @@ def test_a_loop_that_races_no_addresses_gets_past_a_silent_one(monkeypatch):
 
     asyncio.run(send())
     assert tried == ["127.0.0.1", "127.0.0.2"]
+
+
+def test_a_loop_that_races_no_addresses_looks_up_no_address():
+    async def send():
+        loop = asyncio.get_running_loop()
+        loop.set_task_factory(lambda loop, work, **more: asyncio.Task(work, loop=loop, **more))
+        with (
+            mock.patch.object(loop, "create_connection", side_effect=ConnectionRefusedError) as connect,
+            mock.patch.object(loop, "getaddrinfo", side_effect=OSError) as look_up,
+        ):
+            await AsyncPool(None).send(Request("http://127.0.0.1:1/", {}, b"", 2))
+        return connect.call_count, look_up.call_count
+
+    assert asyncio.run(send()) == (1, 0)

@@ -9,6 +9,7 @@ from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from ipaddress import ip_address
 from typing import Any, TypeVar, cast
 from weakref import WeakSet
 
@@ -87,8 +88,18 @@ if sys.platform != "win32":
     os.register_at_fork(after_in_child=_disown_sockets)
 
 
+def _is_address(host: str) -> bool:
+    try:
+        ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
 async def _dial_in_turn(connect: Callable[[str], Awaitable[T]], server: Server, patience: float) -> T:
     """Shares the time among a name's addresses, since a silent one would use it all up."""
+    if _is_address(server.host):  # a look-up would wait for the loop's threads, which the app may keep busy
+        return await connect(server.host)
     found = await asyncio.get_running_loop().getaddrinfo(server.host, server.port, type=socket.SOCK_STREAM)
     *others, last = [str(each[4][0]) for each in found]
     for address in others:
