@@ -5,6 +5,6 @@
 **Found by** a record of clients' requests under faults, with seed 402, in its mode of full disks, at `7b9317ba`.
 
 **How it showed.** All disks were cut to 200 MB free under a flood of puts, while re-keys, rollbacks, splits and power losses went on. After 31 s one node of five exited with "the disk is full", as it wrote a table.
-It had been sitting out of six shards for 28 s. It started again, and nothing was lost or answered wrongly.
+It had logged 28 s earlier that it sat out of six shards. It started again, and nothing was lost or answered wrongly.
 
 **Cause.** Not traced. A node that sits out still writes back, compacts and installs snapshots, and a split had just given it a child shard.
