@@ -70,3 +70,12 @@ The same two commands, on the same kind of machine. The candidate has the bug ro
 
 In the release's first run the host kept the machine waiting for 76 CPU-seconds. No answer was wrong. The medians differ by under 2% in CPU, which is within what the runs of one commit differ by.
 Cold data, derived puts and re-keys were not timed. A tester saw batches of 100 puts with `keep_sources` take 29% longer on disks with 3.3 GB free, in one run.
+
+`LetheSaver` now commits each call. `sdk/python/bench/conversations.py --turns 50 --runs 1`, alternately:
+
+| Each run, in order | `84f2faaa` | `515018c4` |
+|---|---|---|
+| Median wait for a step, ms | 4.89, 4.76, 5.14 | 5.78, 6.06, 6.92 |
+| `PostgresSaver` in the same run | 5.66, 5.73, 5.96 | 5.65, 5.67, 6.30 |
+
+That is 24% more at the median. 500 turns were not timed again; the release had 0.69 of PostgreSQL's wait there, and 0.035 of its bytes.
