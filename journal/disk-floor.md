@@ -13,7 +13,8 @@ and [writes that are no puts](bugs/writes-that-free-nothing-fill-full-disks.md).
 3. A put counts as the most that it may store until it has applied, and then as what it did store.
    Touches and renewals count their rows' ancestors, which the leader reads once a replica has under 1 GiB to spare.
 
-The 45 s for which a node that had filled together with another stayed needed are deleted, with their bookkeeping. The flag `Needed` keeps its form, and leaders of both builds heed it.
+Puts still wait 45 s for the last of replicas that have filled together, but the leader now keeps that time, so it covers a third replica that fills a moment later.
+The wait was first deleted. On 32 cores a node then stopped in `TestErasesFreeDisksThatSmallValuesKeepFull`: its peers ended their purges 0.4 s before it, and their refill took it to its floor while its own purge needed all that it keeps back. The flag `Needed` keeps its form, and leaders of both builds heed it.
 Replicas rank each other by the `Leeway` that they already report, which grows with the free space.
 
 ## Options that lost

@@ -16,30 +16,24 @@ const belowFloor = 12 << 20 // under half of what a node keeps back
 
 func TestANodeBelowItsFloorTakesNoWritesUntilItHasRoom(t *testing.T) {
 	for i := range 3 {
-		for _, together := range []bool{false, true} {
-			c := newCurrentCluster(t, 3, nil)
-			c.do(put("k", time.Hour))
-			c.do(putOfSize("too large for a snapshot", 1_000_000))
-			c.do(putOfSize("to fit", 1_000_000))
-			c.awaitLead()
-			full := c.members[i]
-			if together { // the others then free their garbage first
-				c.setFree(nearlyFull, c.members...)
-				c.setFree(endless, c.members[(i+1)%3], c.members[(i+2)%3])
+		c := newCurrentCluster(t, 3, nil)
+		c.do(put("k", time.Hour))
+		c.do(putOfSize("too large for a snapshot", 1_000_000))
+		c.do(putOfSize("to fit", 1_000_000))
+		c.awaitLead()
+		full := c.members[i]
+		c.setFree(belowFloor, full)
+		before := full.shard()
+		for key := range 20 {
+			if err := c.leader().refusalOf(c.request(putOfSize(fmt.Sprint(key), 200_000))); err != nil {
+				t.Fatalf("with only node %d full, a put gets %v", full.id, err)
 			}
-			c.setFree(belowFloor, full)
-			before := full.shard()
-			for key := range 20 {
-				if err := c.leader().refusalOf(c.request(putOfSize(fmt.Sprint(key), 200_000))); err != nil {
-					t.Fatalf("with only node %d full, a put gets %v", full.id, err)
-				}
-			}
-			if c.wait(2 * time.Second); full.shard().Applied != before.Applied || c.leader() == full {
-				t.Fatalf("node %d went from %+v to %+v", full.id, before, full.shard())
-			}
-			c.setFree(endless, full)
-			c.awaitSameState()
 		}
+		if c.wait(2 * time.Second); full.shard().Applied != before.Applied || c.leader() == full {
+			t.Fatalf("node %d went from %+v to %+v", full.id, before, full.shard())
+		}
+		c.setFree(endless, full)
+		c.awaitSameState()
 	}
 }
 

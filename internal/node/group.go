@@ -39,6 +39,8 @@ type group struct {
 	tookPartAt time.Duration // when it last did not
 	tooLarge   int           // a write that only this node has no room for, so that another should lead
 
+	waitsForLastTil time.Duration // of replicas that have filled together: see space.go
+
 	snapshots snapshots
 	upkeep    *upkeep.Replica
 }

@@ -21,6 +21,8 @@ const (
 	// One entry may be larger than that part.
 	sparePerEntry   = 4
 	warnOfFullEvery = time.Minute
+	// Replicas that have filled together free their garbage at different moments. This covers a round of passes.
+	filledTogetherFor = 45 * time.Second
 )
 
 // The code ends a call at once. Calls that waited for room would keep reads and erases out of their gateway.
@@ -101,6 +103,9 @@ func (n *Node) spaceMeasured(free, keptBack uint64, now time.Duration) {
 	if n.noteSpare(n.cfg.ID, sp.report(), now); sp.spare >= ampleBytes {
 		sp.measureAt = now + measureAmpleEvery
 	}
+	if len(sp.tight) > 1 {
+		n.noteFilledTogether(now)
+	}
 	if sp.full() && now >= sp.warnAt {
 		sp.warnAt = now + warnOfFullEvery
 		n.cfg.Logger.Warn("the disk is nearly full: re-keys and moves to this node wait, and so do puts where it is needed for a majority; erase records, or make room")
@@ -139,7 +144,23 @@ func (g *group) AnyLacksSpace() bool {
 }
 
 // OutOfSpace reports whether more rows could stop a node that this group, or another, cannot do without.
-func (g *group) OutOfSpace(now time.Duration) bool { return g.outOf(g.node.space.lacks, now) }
+func (g *group) OutOfSpace(now time.Duration) bool {
+	return g.outOf(g.node.space.lacks, now) || now < g.waitsForLastTil && slices.ContainsFunc(g.replica.Voters, g.isHeardAndLacksSpace(now))
+}
+
+func (g *group) isHeardAndLacksSpace(now time.Duration) func(wire.NodeID) bool {
+	return func(id wire.NodeID) bool { return g.node.hears(id, now) && g.node.space.lacks(id) }
+}
+
+// noteFilledTogether has puts wait for the last of such replicas. It is about to purge as the others have,
+// and its floor does not leave it room for both that and their refill.
+func (n *Node) noteFilledTogether(now time.Duration) {
+	for _, g := range n.groups {
+		if heard, well := g.countVoters(n.space.lacks, now); heard-well > 1 && !g.isMajority(well) {
+			g.waitsForLastTil = now + filledTogetherFor
+		}
+	}
+}
 
 func (g *group) outOf(lacks func(wire.NodeID) bool, now time.Duration) bool {
 	sp := &g.node.space
@@ -174,15 +195,18 @@ func (g *group) votersLackRoomFor(bytes int, part uint64, now time.Duration) boo
 
 // countVoters returns how many have been heard lately, and how many of those have room.
 func (g *group) countVoters(lacks func(wire.NodeID) bool, now time.Duration) (heard, well int) {
-	n := g.node
 	for _, id := range g.replica.Voters {
-		if id == n.cfg.ID || now-n.peer(id).heardAt <= silentAfter {
+		if g.node.hears(id, now) {
 			if heard++; !lacks(id) {
 				well++
 			}
 		}
 	}
 	return heard, well
+}
+
+func (n *Node) hears(id wire.NodeID, now time.Duration) bool {
+	return id == n.cfg.ID || now-n.peer(id).heardAt <= silentAfter
 }
 
 func (g *group) isMajority(voters int) bool { return voters > len(g.replica.Voters)/2 }

@@ -75,6 +75,17 @@ func TestAFullDiskBesideADeadNodeRefusesPuts(t *testing.T) {
 	leader.expectOnlyNewPutsRefused(earlier, "disks")
 }
 
+// The last may be about to free as much as the others have, and would not survive their refill.
+func TestReplicasThatFilledTogetherWaitAWhileForTheLast(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	leader, earlier := c.awaitLead(), c.request(put("k", time.Hour))
+	leader.exchange(earlier)
+	c.setFree(nearlyFull, c.members...)
+	c.setFree(endless, c.members[:2]...)
+	leader.expectOnlyNewPutsRefused(earlier, "disks")
+	c.do(put("new", time.Hour))
+}
+
 func TestABurstOfPutsCannotOutrunTheNewsOfAFullDisk(t *testing.T) {
 	const free, each = 100 << 20, 500 << 10
 	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.CacheBytes = 1 << 30 })
