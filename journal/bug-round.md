@@ -13,11 +13,11 @@ No logged entry applies differently, and there is no store version 6 yet.
 
 | Group | Bugs | Attacked by |
 |---|---|---|
-| CI's disk | K87 | Nobody. A whole run of the planted bugs took about 4 GB beside other work. |
+| CI's disk | K87 | Nobody. Free space fell by at most 5 GB in four readings during a whole run, beside other work. |
 | Batches and applying | R1, E1, R2, S1 | The tester of the engine's fixes |
 | Full disks | S2 (K42, K88), S6, S7, D1, S8, K44, K45. New: touches of long ancestors, and shedding that overtook a commit. | The testers of the disks' and the operator's fixes |
 | Threads and names | B1, B2, B5, O2, D3, D2, K23 | The tester of the re-keys' fixes |
-| Policies, keys, the last backup | K17, K18, K27, K32, K4, and so N3 | The same |
+| Policies, keys, the last backup | K17, K18, K27, K32 for keys of one owner, K4, and so N3 | The same |
 | The same memory | F2, F3, H1, H2, H3 | The tester of the clients' fixes |
 | Clients and the gateway | C1 to C3, C5 to C11, D4, K24, K25, U12, U13, K21, K28, L16 | The same |
 | `LetheSaver` | L1 to L15, L17 to L22, U1 to U10, U14, U15, D5, D12, K29. L7 only within one process. | The tester of the saver's fixes |
@@ -35,7 +35,8 @@ Three stored or sent things changed, and `84f2faaa` ignores each: two keys that 
 - **C4.** A lookup would not be final, since the first copy can apply after it. A final refusal must be logged.
 - **New and open:** [a node stopped on full disks](bugs/full-disks-beside-rekeys-stop-a-node.md); a large guard stalls after a few re-keys; a false `not_repeatable`, which H3's fix caused;
   a store's zero embedding; a cursor that names no owner; three cases beside the released saver.
-- `TestErasesFreeDisksThatSmallValuesKeepFull` passes, but has come within 32 MB of a full disk, for no known cause.
+- **No tester has attacked the last fixes:** the wait for the last full replica, a due backup's status, `fd652d02` and `914ee9e4`. The second fixes of the saver, the disks and a node's start had only their scripts run again.
+- The five runs of each script were made on the fixes, and not again on the final commit.
 - The simulator checks only the pool of jobs for idle holders, not the gates, and 340 seeds did not show R2. A unit test does.
 - The outages of issue 54, and the eased tests and the documents' contradictions of issue 55.
 - The README's last list has no tests. Five tests are marked as races, and may pass.
@@ -57,7 +58,7 @@ Its last notes named those, `.ci/overload`, and links short of bytes; the README
 | The saver's fixes | 260 random histories; 3,400 rounds from five processes | 5, nearly all new. Three are fixed, and two in part. |
 | The disks' fixes | 235,000 calls with filled disks and kills | 3, all new. All are fixed. |
 | The operator's fixes | 282 power losses and 155 kills, with no false damage | 3, of which the fixes had caused 2. All are fixed. |
-@@LAST
+| The fixes of those finds | 20 of their scripts, once each | 4. Two are fixed. Open: K32 for a prefix that a re-key spells out, with the undoing beside a longer one; and a list of 1,000 due backups. |
 
 Leads that are left: `--quorum-reads`, missing evidence in a rollback, a rejoin during an install, reordered links, K40, upgrades with TLS or S3, drains and splits beside a node that sits out,
 `LetheStore`'s merged search and its renewals, the pipe and the shared namespace in `docs/moving.md`, `LETHE_PEERS` against a command's own endpoint variable, and `--cluster ""`.
@@ -66,12 +67,15 @@ Leads that are left: `--quorum-reads`, missing evidence in a rollback, a rejoin 
 
 | Test | Why | Review by another |
 |---|---|---|
-| `TestReplicasThatFilledTogetherWaitAWhileForTheLast`, deleted | It pinned the 45 s that the floor replaces. | Rightly deleted |
+| `TestReplicasThatFilledTogetherWaitAWhileForTheLast`, deleted and back unchanged | It pinned the 45 s that the floor was to replace. | The review agreed with the deletion. Both were wrong, as a bad run below shows. |
 | `TestAFullTargetIsFreedByItsRetention` | It demanded K4. | The old one was wrong. The new one missed the pile of abandoned backups, which now has two tests. |
 | `overdue_test.go`, `confined_test.go`, `names_test.go` and `doubts_test.go` | They began a re-key that is now refused. | As strict |
 | `TestALapsedReplyShowsTheDeadlinesOfItsFollowUp`, two tests of strangers, one framing, and `1n` in TypeScript | They demanded H1, K24, U13 and K25. | Rightly replaced. The review did not name the framing. |
 | Six tests of the saver | More requests, and no pruning of deltas | One is looser in total bytes, as emptying requires. One no longer prunes deltas. The others are as strict. |
-@@TESTS
+| The simulator's operator, and a new cause in the checker | The new refusals of policies and re-keys | Slightly looser: the cause for a re-key ignores lifetimes. |
+| `idempotency_test.go`, `tenants_test.go` | A miss erases once; a key is made later | As strict |
+| Two new rows of `check_caps_test.go`, turned round | The drill sells a tenant into a prefix that has a key. | Weaker. That case is now an open bug, with its test. |
+| Five tests of the saver, after its second fixes; the case `together` in `floor_test.go`; the status in the test of the last backup | A marker, one more request and a day's wait; the wait for the last replica is back; a due backup is not listed as complete | **None yet** |
 
 ### Bad runs
 
@@ -79,6 +83,8 @@ Leads that are left: `--quorum-reads`, missing evidence in a rollback, a rejoin 
 - Main was red for three minutes after the checks of policies landed, and the drill failed on it for half an hour: the first rules refused polling a delete, and moving owners into a tenant's prefix.
 - The first CI ran beside all other work, at a load of 60 to 100. Besides the drill, one planted bug survived behind a new second guard, and now takes both away.
   `TestMailLeavesAtOnceAndWaitsInOrderForRoom` had its connection reset, and an earlier run of `TestEveryNodesGatewayServesEveryOwnerAndNamesItsLeader` found one leader only. Neither was traced (K92).
+- The second CI ran each step but the planted bugs. `TestErasesFreeDisksThatSmallValuesKeepFull` failed, as a node stopped: the floor alone had not fixed K88. With the wait for the last replica it passed 8 of 8 runs side by side, with 65 MB free at the least.
+  Seed 42 of the simulator found a due backup listed as complete that the target did not have; the claim is removed, and the order of events was not traced. `TestSameDirBringsDataBack` found its port taken.
 - One run of R1's script ended in a panic of its own code, and its log was lost.
 - The record of requests after the fixes: seed 401 rolled from `84f2faaa` with backups, and had no violation in 69,739 calls. Seed 402, on full disks, had the stopped node above in 73,088.
 - The first timing of the saver was given too little time, and measured nothing.

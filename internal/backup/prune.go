@@ -111,7 +111,9 @@ func lastDue(b Bucket, e *wire.Task) (memory.Time, error) {
 		case err != nil && !unusable(err):
 			return 0, err
 		case err == nil && m.Stream == e.Stream && backup <= e.Backup:
-			return backup, nil
+			if _, err := indexes(b, m.Parts); !unusable(err) {
+				return backup, err
+			}
 		}
 	}
 	return 0, nil

@@ -244,11 +244,6 @@ func (b *backups) lastIfDue() memory.Time {
 	return 0
 }
 
-// spares reports whether the last prune has left a backup, and the next will too.
-func (m *Machine) spares(backup memory.Time) bool {
-	return m.backups.Problem == wire.ErrLastBackup(backup).Error() && m.sealTask() == nil
-}
-
 // Pulse returns the task to repeat for as long as there is a target, or nil.
 func (m *Machine) Pulse() *wire.Task {
 	b := &m.backups
@@ -324,8 +319,8 @@ func (m *Machine) backupsStatus() *wire.Backups {
 		status.WaitingFor = m.waitForShards(b.hasPart, "write its part of the backup")
 	}
 	for i := range status.Kept {
-		if kept := &status.Kept[i]; kept.Time <= b.Prune && !m.spares(kept.Time) || b.State == wire.TargetStopping {
-			kept.Complete = false // it is being deleted
+		if kept := &status.Kept[i]; kept.Time <= b.Prune || b.State == wire.TargetStopping {
+			kept.Complete = false // it may be deleted at any moment
 		}
 	}
 	if b.Restore != nil {

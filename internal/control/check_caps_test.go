@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -168,4 +169,25 @@ func TestAnOwnersRenameCanBeUndoneBesideTheirKey(t *testing.T) {
 	there.Migration.Version = 1
 	c.migrate(c.admitted(there), wire.CommitMigration)
 	c.admitted(renaming("back", "carla", "ana"))
+}
+
+func TestAFormerTenantsKeyGainsNoOwnersWhoGetItsPrefix(t *testing.T) {
+	if openbug.Reproduces(t, "got <nil>, want conflict") {
+		return
+	}
+	c := foundAt(t, memory.StoreVersion)
+	c.createKey(wire.KeySpec{OwnerPrefix: "acme:"}) // which has no owners
+	c.refusedByLeader(renaming("rename", "globex:{id}", "acme:{id}"), memory.Conflict, "is confined to names")
+}
+
+func TestATenantsRenameCanBeUndoneBesideAKeyForAPartOfIt(t *testing.T) {
+	if openbug.Reproduces(t, "is confined to names") {
+		return
+	}
+	c := foundAt(t, memory.StoreVersion)
+	c.createKey(wire.KeySpec{OwnerPrefix: "acme:eu:"})
+	there := renaming("there", "acme:{id}", "globex:{id}")
+	there.Migration.Version = 1
+	c.migrate(c.admitted(there), wire.CommitMigration)
+	c.admitted(renaming("back", "globex:{id}", "acme:{id}"))
 }

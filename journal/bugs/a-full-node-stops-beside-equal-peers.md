@@ -10,4 +10,4 @@ A tester of the listed issues showed the same end for a follower under large tou
 **Fix.** Below a floor of free bytes, a node appends and applies nothing in the shards that can do without it. [The decision](../disk-floor.md) has what failed, and the cost.
 
 **Tests.** `TestANodeBelowItsFloorTakesNoWritesUntilItHasRoom` and its neighbours in `internal/node/floor_test.go`.
-The first replaces `TestReplicasThatFilledTogetherWaitAWhileForTheLast`, which demanded the deleted shield of 45 s. It demands that the last node takes nothing, whether or not it filled with the others.
+The floor alone was not enough: [the design](../disk-floor.md) says why puts also wait for the last replica, as `TestReplicasThatFilledTogetherWaitAWhileForTheLast` demands.

@@ -10,6 +10,7 @@
 A receipt whose date has come while an older backup is left gives a later date.
 
 **What failed.** The report proposed that the leader hold back the prune. That never ends: replicas accept no seal while a prune is due, and that rule is frozen.
+The status first showed the spared backup as complete. Seed 42 of the simulator then found one listed so that the target did not have. Now no backup that is due is listed as complete.
 
 **Cost.** Erased bytes can stay at the target past the retention, while the status fails. A target with room for only one backup no longer frees itself.
 If 1,000 backups are listed and all have passed their retention, no new one starts until `lethe backup stop`; only a new store version can lift that. A leader of the previous release still deletes.

@@ -12,4 +12,6 @@
 
 **Cost.** Keys for the new names are made after the start. An app that signs up a new user under an erased one's name must still revoke the old key: the store cannot tell that user from one who has come back.
 
+**Open.** That exception lets an erased tenant's key gain the owners who get its prefix, and the control group cannot tell that from a sale. The undoing of a re-key is still refused beside a key for a longer prefix. Both have tests that are expected to fail.
+
 **Test.** `TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach`.
