@@ -257,7 +257,7 @@ func (c *cluster) putWith(key *wire.Credential, id byte, owner string) *memory.E
 
 func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
 	longtest.Mark(t)
-	for _, floor := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
+	for _, floor := range []memory.Version{oldestFloor, memory.StoreVersion} {
 		c, globex := withAKeyToGuess(t, floor)
 		if err := c.putWith(globex, 1, "globex:bo"); err != nil {
 			t.Errorf("at floor %d the key can tell which idempotency key the other tenant has used: %v", floor, err)
@@ -266,7 +266,7 @@ func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
 }
 
 func TestAConfinedKeyWritesForANewOwnerUnderAReusedPrefix(t *testing.T) {
-	c, globex := withAKeyToGuess(t, memory.MendedVersion)
+	c, globex := withAKeyToGuess(t, oldestFloor)
 	if err := c.putWith(globex, 2, "globex:new"); err != nil {
 		t.Error(err)
 	}

@@ -231,10 +231,13 @@ func TestAReturningNodeFetchesFewCopiesAtATime(t *testing.T) {
 // Its directory may yet be opened by version 4, which knows nothing of a half-installed copy.
 func TestANodeThatHasMissedTheFloorTakesChunks(t *testing.T) {
 	c := newClusterAt(t, memory.MendedVersion, memory.MendedVersion, memory.MendedVersion)
-	c.upgrade()
+	for _, m := range c.members {
+		m.restartOn(memory.PlainVersion)
+	}
 	away := c.members[2]
 	c.do(put("k", time.Hour))
 	away.kill()
+	away.binary = memory.StoreVersion
 	c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.PlainVersion})
 	c.wait(10 * time.Second)
 	c.outrunParent()

@@ -204,29 +204,3 @@ func TestARepeatOfARefusedEraseIsRefused(t *testing.T) {
 		}
 	}
 }
-
-// Store version 4 takes chat for retired here.
-func TestAnEraseThatNeededAFloorStaysRefused(t *testing.T) {
-	c := newClusterAt(t, 4, 4, 4)
-	c.upgrade()
-	for _, m := range []wire.Migration{moving([]string{}, []string{"v2"}), moving([]string{"{r}", "turns"}, []string{"chat", "{r}"})} {
-		c.reach(wire.Moved, wire.Call{Verb: wire.StartMigration, Migration: &m})
-		c.reach(wire.Committed, wire.Call{Verb: wire.CommitMigration, Name: m.Name})
-	}
-	erase := c.keyed(1, c.owner, eraseChat)
-	refused := func(attempt string) {
-		if err := c.sendWith(new(wire.Credential), erase).Err; err == nil || err.Code != memory.NeedsFloor {
-			t.Fatalf("%s got %v", attempt, err)
-		}
-	}
-	refused("the erase")
-	c.until("the floor is 5", func() bool {
-		reply := c.call(wire.Call{Verb: wire.GetStatus})
-		return !slices.ContainsFunc(reply.Status.Nodes, func(n wire.NodeStatus) bool { return n.StoreVersion < memory.PlainVersion }) &&
-			c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.PlainVersion}).Floor.State == wire.Raised
-	})
-	refused("its repeat")
-	if got := c.codeOf(c.owner, eraseChat); got != "" {
-		t.Errorf("a new erase got %q", got)
-	}
-}

@@ -74,18 +74,3 @@ func TestNoLineIsTakenUntilTheTargetHasItsMark(t *testing.T) {
 		t.Errorf("a restore would have the marks %+v", plan.Marks)
 	}
 }
-
-func TestAnotherClustersLinesWaitForFloor5(t *testing.T) {
-	c := newClusterAt(t, 4, 4, 4)
-	c.upgrade()
-	c.awaitLead()
-	for file := range byte(2) { // from a gateway of version 4, and from one of this
-		if got := c.codeOf(c.owner, c.lineOf(file)); got != memory.NeedsFloor {
-			t.Errorf("the line got %q", got)
-		}
-	}
-	c.expect("k", 0)
-	c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.PlainVersion})
-	c.do(c.lineOf(1))
-	c.expect("k", 1)
-}

@@ -13,7 +13,7 @@ import (
 
 var (
 	oldestFloor = memory.StoreVersion.OldestFloor()
-	olderFloors = []memory.Version{1, 2, 3}
+	olderFloors = []memory.Version{1, 2, 3, 4}
 )
 
 // newOldCluster has a record that is kept, and one that was erased.
@@ -175,9 +175,9 @@ func TestALostNodeHoldsUpNoUpgrade(t *testing.T) {
 }
 
 func TestANodeStopsBesideAnOlderBinaryBelowItsWindow(t *testing.T) {
-	for _, binary := range []memory.Version{3, 4} {
+	for _, binary := range []memory.Version{4, 5} {
 		for i := range 3 {
-			c := newOldCluster(t, 3)
+			c := newOldCluster(t, 4)
 			for _, m := range c.members {
 				m.restartOn(binary)
 			}
@@ -185,7 +185,7 @@ func TestANodeStopsBesideAnOlderBinaryBelowItsWindow(t *testing.T) {
 			m := c.members[i]
 			m.mayStop = true
 			m.restartOn(memory.StoreVersion)
-			if c.until("it stops", func() bool { return m.node == nil }); !strings.Contains(m.stopped.Error(), "raise the floor to 4 first") {
+			if c.until("it stops", func() bool { return m.node == nil }); !strings.Contains(m.stopped.Error(), "raise the floor to 5 first") {
 				t.Errorf("beside version %d it says: %v", binary, m.stopped)
 			}
 			m.mayStop = false
@@ -197,7 +197,7 @@ func TestANodeStopsBesideAnOlderBinaryBelowItsWindow(t *testing.T) {
 }
 
 func TestANodeThatMissedTheRaiseIntoItsWindowCatchesUp(t *testing.T) {
-	c := newOldCluster(t, 3)
+	c := newOldCluster(t, 4)
 	away := c.members[2]
 	away.kill()
 	for _, m := range c.members[:2] {

@@ -15,4 +15,4 @@ The leader turns that refusal back into the erase's code.
 **Cost.** One small entry for each refused erase. A repeat gets the code but not the first words, which may hold a name. From a leader with an older binary, it gets `invalid_request` about a lifetime.
 At first a proof's `needs_floor` was left out, and a second tester showed the same loss with it at floor 2. So after a raise, that erase needs a new key.
 
-**Test.** `TestARepeatOfARefusedEraseIsRefused` and `TestAnEraseThatNeededAFloorStaysRefused`.
+**Test.** `TestARepeatOfARefusedEraseIsRefused`.

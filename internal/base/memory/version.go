@@ -4,7 +4,7 @@ package memory
 type Version uint32
 
 // StoreVersion is this binary's version of the wire, the log entries and the disk.
-const StoreVersion = PlainVersion
+const StoreVersion = WholeVersion
 
 // The store versions after the first, by what they brought. Each stays unused in
 // a shard until its log has that fence.
@@ -13,6 +13,7 @@ const (
 	StrictVersion  Version = 3 // one meaning for each name; imports and renewals that the shard judges
 	MendedVersion  Version = 4 // the fixes to version 3 that change what an entry does
 	PlainVersion   Version = 5 // plain rules for imports, names and runs, which the leader decides and logs
+	WholeVersion   Version = 6 // the fixes to version 5 that change what an entry does, most of them to keep threads whole
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

@@ -3,7 +3,6 @@ package server_test
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -155,21 +154,5 @@ func TestAnImportIsKnownByItsRepeatAfterARaise(t *testing.T) {
 			t.Fatalf("got %v, %v", results, err)
 		}
 		d.raise(memory.StoreFleet, memory.StoreVersion)
-	}
-}
-
-func TestAnotherClustersLinesNeedFloor5(t *testing.T) {
-	t.Parallel()
-	d, ctx := openArchive(t, memory.MendedVersion, dev.Config{}), t.Context()
-	lines := []client.Line{{PutRequest: noteOf("newcomer", "copies/new"), Origin: client.Origin{Record: [16]byte{7}, Revision: 1}}}
-	for _, key := range []string{"", "k"} {
-		if _, err := d.Import(ctx, "newcomer", lines, client.IdempotencyKey(key)); !errors.Is(err, client.ErrNeedsFloor) {
-			t.Fatalf("under the key %q the line got %v", key, err)
-		}
-	}
-	d.raise(memory.StoreFleet, memory.StoreVersion)
-	lines[0].SameNames = true
-	if results, err := d.Import(ctx, "newcomer", lines, client.IdempotencyKey("k")); err != nil || results[0].Verdict != client.LineSaved {
-		t.Fatalf("got %v, %v", results, err)
 	}
 }

@@ -363,7 +363,7 @@ func TestAGuardTrustsNoRevisionThatARestoreLost(t *testing.T) {
 	r.searches()
 
 	r.bench = k.restored().bench
-	r.fenceStore(memory.PlainVersion)
+	r.fenceStore(memory.StoreVersion)
 	r.isRefused("gets the item", copyOf("facts/f"))
 	if got := r.send(r.request("bea", on(wire.Get, "k"))).OwnerErasedAt; got < erasedAt {
 		t.Errorf("a read says that the owner was erased at %s, and not at %s", got, erasedAt)

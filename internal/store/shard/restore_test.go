@@ -221,7 +221,6 @@ func TestARestoreDropsNoTighterPolicyThatWasSetRightAfterAnother(t *testing.T) {
 func TestARestoredPolicyCapsWhatItFollowsAndNoMore(t *testing.T) {
 	for _, setFirst := range []bool{true, false} { // so in the backup, or only in its evidence
 		k := newKept(t)
-		k.fenceStore(memory.PlainVersion)
 		k.rekey("chat#{k}>talk#m:{k} notes>archive")
 		k.keep("ana", "talk/m:1", "talk/m:", "talk/other", "archive/1")
 		if !setFirst {

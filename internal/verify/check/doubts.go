@@ -110,14 +110,3 @@ func mayMeet(probe, ns memory.Namespace) bool {
 	n := min(len(a), len(b))
 	return slices.EqualFunc(a[:n], b[:n], func(a, b string) bool { return a == b || strings.Contains(a, probeText) })
 }
-
-// version4MayMisjudge reports whether a call, below store floor 5, erases a namespace that several migrations have touched.
-func (j *judge) version4MayMisjudge(call *Call) bool {
-	touching := 0
-	for _, m := range j.active {
-		if ns := call.Ops[0].Namespace; m.began.earliest <= call.End && (crosses(&m.from, &m.to, ns) || crosses(&m.to, &m.from, ns)) {
-			touching++
-		}
-	}
-	return call.Ops[0].Kind == wire.EraseNamespace && touching > 1 && j.mayBeBelow(memory.PlainVersion, call.Start)
-}

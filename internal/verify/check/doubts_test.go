@@ -84,30 +84,6 @@ func TestAnEraseIsExcusedItsConflictOnlyIfItsNameIsInDoubt(t *testing.T) {
 	}
 }
 
-func TestAnEraseIsExcusedNeedsFloorOnlyWhereVersion4MayMisjudgeIt(t *testing.T) {
-	for _, c := range []struct {
-		floor   memory.Version
-		story   string
-		kind    wire.OpKind
-		excused bool
-	}{
-		{4, "a>c c>a", wire.EraseNamespace, true},
-		{5, "a>c c>a", wire.EraseNamespace, false},
-		{4, "a>c c>a", wire.EraseKey, false},
-		{4, "a>c", wire.EraseNamespace, false},
-		{4, "a>c b>d", wire.EraseNamespace, false},
-	} {
-		erase := callOn(c.kind, 20_000*ms, 20_001*ms, check.Result{}, "a")
-		if erase.Results, erase.Err = nil, memory.NeedsFloor; c.kind == wire.EraseNamespace {
-			erase.Ops[0].Key = ""
-		}
-		history := check.History{Steps: script(told(c.story)...), Calls: []check.Call{erase}}
-		if report := check.Judge(&history, check.Options{StoreFloor: c.floor}); (report.Broken[check.Linearizable] == 0) != c.excused {
-			t.Errorf("%+v: the violations are %v", c, report.Violations)
-		}
-	}
-}
-
 func TestARetiredOwnersNameAloneExcusesNoBatchThatErasesAndRevises(t *testing.T) {
 	for ns, inDoubt := range map[string]bool{"c/d": true, "c": false, "other": false} {
 		ops := []check.Op{{Kind: wire.Put, Key: "k", IfSourcesEpoch: new(uint64)}, {Kind: wire.EraseKey, Namespace: path(ns), Key: "k"}}

@@ -212,20 +212,9 @@ func (j *judge) checkFence(call *Call) {
 	}
 }
 
-// checkNeedsFloor holds a call with a guard or an order to the store floor. No other may be refused for that.
+// checkNeedsFloor lets no call be refused for the store floor, since none of the workload's needs more than the oldest.
 func (j *judge) checkNeedsFloor(call *Call) {
-	needs5 := call.Guarded || slices.ContainsFunc(call.Ops, func(op Op) bool { return op.Order != nil })
-	switch {
-	case needs5 && call.Err == "" && call.End < j.storeFloors.asked(memory.PlainVersion):
-		j.violate(call.End, []Promise{Fenced}, "a call was served below the store floor that allows it").cite(call)
-	case call.Err != memory.NeedsFloor:
-	case needs5 && call.Start <= j.storeFloors.raised(memory.PlainVersion):
-		j.excused[call] = true
-		j.test(Fenced, NeededFloor)
-	case j.version4MayMisjudge(call):
-		j.excused[call] = true
-		j.count(EraseRefused)
-	default:
+	if call.Err == memory.NeedsFloor {
 		j.violate(call.End, []Promise{Linearizable}, "a call got needs_floor, though the floor allowed it").cite(call)
 	}
 }

@@ -78,14 +78,13 @@ const (
 	putKeepsSources   flaw = "a put keeps the sources of what it replaces"
 	losesSources      flaw = "finds no source"
 	neverGuards       flaw = "wants a floor that it has"
-	guardsTooSoon     flaw = "takes guards below their floor"
 	sortsOnlyNewest   flaw = "sorts only the newest by key"
 	walksSkipRewrites flaw = "leaves out of a walk what is rewritten"
 )
 
 // withSources are the stores whose workload derives records.
 var withSources = []flaw{
-	soundWithSources, notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources, putKeepsSources, losesSources, neverGuards, guardsTooSoon, sortsOnlyNewest,
+	soundWithSources, notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources, putKeepsSources, losesSources, neverGuards, sortsOnlyNewest,
 }
 
 func TestSoundStorePasses(t *testing.T) {
@@ -122,7 +121,7 @@ func TestFlawedStoresFail(t *testing.T) {
 			eraseReachesTooFar, listsOldestFirst, listsSkipOne, listsBothNames, ignoresFilters, searchesOnlyNewest, oneValueLayout,
 			walksSkipRewrites, servesRetiredNames, putKeepsSources, losesSources, neverGuards, sortsOnlyNewest,
 		},
-		check.Fenced:         {fenceSkipsReads, fenceSkipsWrites, guardsTooSoon},
+		check.Fenced:         {fenceSkipsReads, fenceSkipsWrites},
 		check.ProvenRollback: {rollbackRestoresErased, rollbackRestoresOld, rollbackDropsNew},
 		check.Available:      {refusesAll, refusesReads},
 	} {

@@ -47,9 +47,6 @@ func record(seed uint64, calls int, f flaw, cfg workload.Config) *check.History 
 		p.Guards = p.Derives
 		r.call(p)
 	}
-	if slices.Contains(withSources, f) {
-		r.at(r.clock+1000*ms, r.raiseStoreFloor)
-	}
 	r.after(2000*ms, r.release)
 	r.after(5000*ms, r.policy)
 	r.after(9000*ms, r.crash)
@@ -185,14 +182,6 @@ func (r *run) release() {
 			}, func() { end(wire.CommitMigration, wire.NewNames, wire.Committed) })
 		}
 	})
-}
-
-func (r *run) raiseStoreFloor() {
-	r.step(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.PlainVersion}, func() wire.Reply {
-		reply := raised(memory.PlainVersion)
-		r.guards, reply.Floor.Fleet, reply.Floor.Proof.Fleet = true, memory.StoreFleet, memory.StoreFleet
-		return reply
-	}, func() {})
 }
 
 func raised(version memory.Version) wire.Reply {

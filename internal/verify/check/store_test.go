@@ -22,7 +22,6 @@ type store struct {
 	owners   map[string]*owner // by root
 	outcomes map[string]outcome
 	floor    memory.Version
-	guards   bool   // its store floor allows them
 	walks    []walk // by cursor
 	renames  []wire.Rename
 	names    *rekey.History
@@ -69,7 +68,7 @@ func (s *store) do(call *workload.Call, version memory.Version) ([]check.Result,
 		return nil, memory.Unavailable
 	}
 	byKey := slices.ContainsFunc(call.Ops, func(op wire.Op) bool { return op.Order != nil })
-	if (call.Guarded || byKey) && (!s.guards && s.flaw != guardsTooSoon || s.flaw == neverGuards) {
+	if (call.Guarded || byKey) && s.flaw == neverGuards {
 		return nil, memory.NeedsFloor
 	}
 	o := s.owner(call.Owner)
