@@ -43,8 +43,11 @@ func (l Live) Renew() (expiresAt memory.Time) {
 	o, row := l.owner, *l.row
 	row.renewal = Renewal{o.Now, l.TTL()}
 	row.deadline = max(row.deadline, min(o.Now.Add(l.TTL()), memory.LastTime))
-	if row.sharing != nil {
+	if l.Moves() != nil {
 		o.renewShared(&row)
+	} else if row.sharing != nil {
+		o.leave(&row)
+		row.sharing, row.flags = nil, row.flags&^shares
 	}
 	expiresAt = o.deadline(&row)
 	o.reschedule(&row, expiresAt)

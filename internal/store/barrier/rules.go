@@ -20,8 +20,8 @@ type Rules struct {
 	Names  *Names
 	// RevisionBase is below every revision that is given out. A restore raises it.
 	RevisionBase uint64
-	// Strict says that entries apply by the rules of store version 3, and Plain of version 5.
-	Strict, Plain bool
+	// Strict says that entries apply by the rules of store version 3, Plain of version 5, and Whole of version 6.
+	Strict, Plain, Whole bool
 
 	policies []compiledPolicy
 	ended    []endedPolicy

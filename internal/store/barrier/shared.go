@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/rekey"
 )
 
 // Rows that were put with the same expires_with share one lifetime, which has a key of its own.
@@ -57,6 +58,22 @@ func (l Live) ExpiresWith() *memory.Namespace {
 		return nil
 	}
 	return &l.row.sharing.origin
+}
+
+// Threads names the shared lifetimes.
+func (r *Rules) Threads() rekey.Threads { return r.Names.Threads(r.Whole) }
+
+// SharesForeign reports whether the record's lifetime may be that of another thread.
+func (l Live) SharesForeign() bool {
+	return l.row.sharing != nil && l.owner.Threads().Foreign(l.row.name, l.row.sharing.origin)
+}
+
+// Moves returns the lifetime that a touch or a renewal of the record moves, or nil if that is the record's alone.
+func (l Live) Moves() *memory.Namespace {
+	if l.owner.Whole && l.SharesForeign() {
+		return nil
+	}
+	return l.ExpiresWith()
 }
 
 // SharedDeadline is that of a shared lifetime, or zero if no row has it.

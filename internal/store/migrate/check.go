@@ -26,7 +26,7 @@ type Finding struct {
 	Collisions uint64          `json:"collisions,omitzero"`
 	Collision  *wire.Collision `json:"collision,omitempty"`
 
-	OffTheLog bool `json:"-"` // some collision is one that a Batch would not see
+	OffTheLog bool `json:"-"` // some collision is one that a Batch would not see below store floor 6
 }
 
 // NextFinding returns an empty one where the check stands.
@@ -35,7 +35,7 @@ func (r *Run) NextFinding() Finding { return Finding{Step: r.Step, From: r.Curso
 // Extend adds the rows of a View's allowance to a Finding, and reports whether it has stopped at a dead one.
 // One that is made ahead of the check passes those.
 func (r *Run) Extend(f *Finding, v *barrier.View, mapping *rekey.Mapping, ahead bool) (atDeadRow bool) {
-	c := checker{mapping: mapping, strict: true, found: f, threads: v.Names.Threads().With(mapping)}
+	c := checker{mapping: mapping, strict: true, found: f, threads: new(v.Threads().With(mapping))}
 	f.Done = v.Pass(&f.To, func(o *barrier.Owner, from uint64) uint64 {
 		var dead uint64
 		next := o.Visit(o.All(from), func(row *barrier.Row) {
@@ -67,6 +67,13 @@ func (r *Run) count(f *Finding) {
 // check is the pass that goes through the log.
 func (p pass) check(o *barrier.Owner, from uint64) uint64 {
 	c := checker{mapping: p.mapping, strict: p.strict, found: new(Finding)}
+	if o.Whole {
+		if p.threads == nil {
+			p.threads = new(o.Threads().With(p.mapping))
+		}
+		c.threads = p.threads
+		defer func() { p.Covered.Rows += c.found.Rows }()
+	}
 	defer p.count(c.found)
 	return o.Visit(o.All(from), func(row *barrier.Row) {
 		if live, alive := o.Reap(row); alive {
@@ -79,7 +86,7 @@ type checker struct {
 	mapping *rekey.Mapping
 	strict  bool
 	found   *Finding
-	threads *rekey.Threads // with the migration; nil in the log, where store version 5 looks at neither threads nor owners' parts
+	threads *rekey.Threads // with the migration; nil in the log of store version 5, which looks at neither threads nor owners' parts
 
 	twins  rekey.Twins
 	mapped []byte
@@ -123,7 +130,7 @@ func (c *checker) breaksThread(o *barrier.Owner, live barrier.Live) (problem str
 	if _, stays := c.threads.Of(live.Name(), *origin); stays {
 		return ""
 	}
-	if _, was := o.Names.Threads().Of(live.Name(), *origin); !was {
+	if _, was := o.Threads().Of(live.Name(), *origin); !was {
 		return ""
 	}
 	return "it shares a lifetime by expires_with, and its thread would be split or merged with another; " +

@@ -119,6 +119,7 @@ type pass struct {
 	*Run
 	mapping *rekey.Mapping
 	strict  bool
+	threads *rekey.Threads // for the check
 	twins   rekey.Twins
 	mapped  []byte // the latest value that was put into its other layout
 }

@@ -30,14 +30,14 @@ type History struct {
 	rows    []step
 	all     []step // of both kinds, in order
 	open    *Mapping
-	threads *Threads
+	threads Threads
 	// lasting leaves out the migrations that were rolled back. It is nil if none was.
 	lasting *History
 }
 
 // NewHistory compiles renames, oldest first. Only the last may be open.
 func NewHistory(renames []wire.Rename) (*History, error) {
-	h := &History{threads: new(Threads)}
+	h := &History{threads: Threads{settled: noLayout}}
 	for i, rename := range renames {
 		mapping, err := Compile(rename.Migration)
 		if err != nil {
@@ -50,7 +50,7 @@ func NewHistory(renames []wire.Rename) (*History, error) {
 		case !s.committed() && !s.rolledBack():
 			return nil, fmt.Errorf("migration %d of %d in the history cannot be in state %q", i+1, len(renames), rename.State)
 		}
-		h.threads.add(s)
+		h.threads = h.threads.after(s)
 		if h.all = append(h.all, s); mapping.owners {
 			h.owners.steps = extend(h.owners.steps, s)
 		} else {

@@ -1,78 +1,101 @@
 package rekey
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A thread's lifetime is a namespace, but a re-key maps a namespace together with a key. The log stores a
-// put under the OriginOfLifetime, which alone would give one namespace several lifetimes, or several one.
+// A thread's lifetime is a namespace, but a re-key maps a namespace together with a key. So lifetimes
+// have a history of their own: each follows the steps that carry lifetimes, and stays where it is
+// through the others. Every namespace thus has one lifetime, whatever the keys, and no two have the same.
 //
-// So each lifetime has at most one name, whatever the keys, and no two have the same. It follows the
-// steps that carry lifetimes, and stays where it is through the others. A record is in its thread if
-// a put of it with that name would join that lifetime. Leaders let no other record come about.
+// A lifetime's origin is its name before all steps. Where a step has carried one away, the namespace
+// may still take other keys, and a new one begins there. Its origin has a last label with that stage.
+//
+// A record is in its thread if a put of it with that name would join that lifetime. No other record
+// comes about, but earlier releases have left some.
 
-// OriginOfLifetime returns that of the lifetime which a put shares with a namespace. Logged entries rest on it.
-func (h *History) OriginOfLifetime(record memory.Name, with memory.Namespace) memory.Namespace {
-	record.Namespace = with
-	return h.Origin(record).Namespace
-}
+// stageMark begins that label. It is not UTF-8, so no namespace has it.
+const stageMark = "\xfe"
 
 // Threads names the lifetimes. While a migration of rows is under way, it answers for both of its outcomes.
 type Threads struct {
-	settled  layout
+	history  *History
+	settled  *layout
 	underWay *layout // once that has been committed
+	whole    bool    // from store floor 6
 }
 
 // A layout is a history in which nothing is open and nothing was rolled back.
 type layout struct {
 	History
 	carriers []step // without their keys
+	merges   bool   // keyedOrigin gives several namespaces one lifetime
 }
 
-// Threads returns those of the present.
-func (h *History) Threads() *Threads {
-	if h == nil || h.threads == nil {
-		return noThreads
+// Threads returns those of the present. Unless whole, they are those of store version 5.
+func (h *History) Threads(whole bool) Threads {
+	t := Threads{settled: noLayout}
+	if h != nil && h.threads.settled != nil {
+		t = h.threads
 	}
-	return h.threads
+	t.history, t.whole = h, whole
+	return t
 }
 
-var noThreads = new(Threads)
+var noLayout = new(layout)
 
 // With adds a migration that has yet to be active.
-func (t *Threads) With(m *Mapping) *Threads {
+func (t Threads) With(m *Mapping) Threads {
 	if m.owners {
 		return t
 	}
-	next := Threads{settled: t.settled}
-	next.settled.rows, next.settled.carriers = slices.Clip(next.settled.rows), slices.Clip(next.settled.carriers)
-	next.add(step{Mapping: m, ownerStage: len(t.settled.owners.steps)})
-	return &next
+	settled := *t.settled
+	settled.rows, settled.carriers = slices.Clip(settled.rows), slices.Clip(settled.carriers)
+	t.underWay = settled.after(step{Mapping: m, ownerStage: len(settled.owners.steps)})
+	return t
 }
 
-func (t *Threads) add(s step) {
+func (t Threads) after(s step) Threads {
 	switch {
 	case s.owners:
+		t.settled = new(*t.settled)
 		t.settled.owners.steps = append(t.settled.owners.steps, s)
 	case s.committed():
 		t.settled = t.settled.after(s)
 	case !s.rolledBack():
-		t.underWay = new(t.settled.after(s))
+		t.underWay = t.settled.after(s)
 	}
+	return t
 }
 
-func (l layout) after(s step) layout {
+func (l *layout) after(s step) *layout {
+	next := *l
 	s.state = wire.NewNames
 	if l.carries(s.Mapping) {
 		keyless := s
 		keyless.Mapping = &Mapping{from: s.from.withoutKey(), to: s.to.withoutKey()}
-		l.carriers = append(l.carriers, keyless)
+		next.carriers = append(next.carriers, keyless)
 	}
-	l.rows = append(l.rows, s)
-	return l
+	next.rows = append(next.rows, s)
+	next.merges = l.merges || s.labelsKeys()
+	return &next
+}
+
+// labelsKeys reports whether the migration moves a part of a key into a label.
+func (m *Mapping) labelsKeys() bool {
+	from, to := new(m.from.withoutKey()).uses(), new(m.to.withoutKey()).uses()
+	for v := range to {
+		if to[v] && !from[v] {
+			return true
+		}
+	}
+	return false
 }
 
 // carries reports whether a migration gives each namespace one new name of its own, and takes all of it:
@@ -89,31 +112,119 @@ func (p pattern) withoutKey() pattern {
 	return p
 }
 
+// Origin returns that of the lifetime which a put under a live name shares with a namespace.
+func (t Threads) Origin(record memory.Name, with memory.Namespace) memory.Namespace {
+	if !t.whole {
+		return t.history.keyedOrigin(record, with)
+	}
+	if side, _, _ := t.outcomes(record); side == New {
+		return t.underWay.originOf(record.Owner, with)
+	}
+	return t.settled.originOf(record.Owner, with)
+}
+
+// keyedOrigin is Origin in store version 5, on which logged entries rest. It can give one namespace
+// several lifetimes, or several one, so leaders log only the puts for which it is right.
+func (h *History) keyedOrigin(record memory.Name, with memory.Namespace) memory.Namespace {
+	record.Namespace = with
+	return h.Origin(record).Namespace
+}
+
 // Of returns the name of a lifetime in the layout of a record's live name, and whether the record is in that thread.
-func (t *Threads) Of(record memory.Name, origin memory.Namespace) (_ memory.Namespace, in bool) {
+func (t Threads) Of(record memory.Name, origin memory.Namespace) (_ memory.Namespace, in bool) {
+	side, before, after := t.outcomes(record)
+	thread, inBefore := t.settled.threadOf(before, origin, t.whole)
 	if t.underWay == nil {
-		return t.settled.threadOf(record, origin)
+		return thread, inBefore
 	}
-	before, after := record, record
-	side, twin, ok := t.underWay.rowsOf(record.Owner).pair(len(t.underWay.rows)-1, record)
-	if ok && side == Old {
-		after = twin
-	} else if ok {
-		before = twin
-	}
-	thread, inBefore := t.settled.threadOf(before, origin)
-	renamed, inAfter := t.underWay.threadOf(after, origin)
+	renamed, inAfter := t.underWay.threadOf(after, origin, t.whole)
 	if side == New {
 		thread = renamed
 	}
 	return thread, inBefore && inAfter
 }
 
-func (l *layout) threadOf(record memory.Name, origin memory.Namespace) (_ memory.Namespace, in bool) {
+// Successor returns the name that a re-key gave the lifetime of a namespace, if that holds the record too.
+func (t Threads) Successor(record memory.Name, with memory.Namespace) (_ memory.Namespace, ok bool) {
+	l := cmp.Or(t.underWay, t.settled)
+	return l.successor(record, l.originOf(record.Owner, with))
+}
+
+// MayBeMerged reports whether an earlier release may have given several threads one lifetime by a re-key.
+func (t Threads) MayBeMerged() bool { return cmp.Or(t.underWay, t.settled).merges }
+
+// Foreign reports whether a record's lifetime may be another thread's: by such a re-key, or by an edited import.
+// That of a thread which was only split, or has lost its name, is still its own.
+func (t Threads) Foreign(record memory.Name, origin memory.Namespace) bool {
+	_, in := t.Of(record, origin)
+	return !in && (t.MayBeMerged() || !origin.Covers(t.history.Origin(record).Namespace) && !origin.Covers(record.Namespace))
+}
+
+// outcomes returns a record's names after a rollback and after a commit.
+func (t Threads) outcomes(record memory.Name) (_ Side, before, after memory.Name) {
+	if t.underWay == nil {
+		return Neither, record, record
+	}
+	switch side, twin, ok := t.underWay.rowsOf(record.Owner).pair(len(t.underWay.rows)-1, record); {
+	case !ok:
+		return side, record, record
+	case side == Old:
+		return side, record, twin
+	default:
+		return side, twin, record
+	}
+}
+
+func (l *layout) carriersOf(owner string) chain { return chain{l.carriers, l.rowsOf(owner).owners} }
+
+func (l *layout) originOf(owner string, thread memory.Namespace) memory.Namespace {
+	carriers, n := l.carriersOf(owner), anyKeyIn(owner, thread)
+	for i := range slices.Backward(l.carriers) {
+		switch side, twin, _ := carriers.pair(i, n); side {
+		case Old:
+			return memory.NewNamespace(append(n.Namespace.Labels(), stageMark+strconv.Itoa(i+1))...)
+		case New:
+			n = twin
+		case Neither:
+		}
+	}
+	return n.Namespace
+}
+
+// beginning returns the first name of a lifetime, and the stage of the carriers at which it began.
+func beginning(origin memory.Namespace) (first memory.Namespace, stage int) {
+	for label := range origin.All() {
+		if number, marked := strings.CutPrefix(label, stageMark); marked {
+			labels := origin.Labels()
+			stage, _ = strconv.Atoi(number) // originOf wrote it
+			return memory.NewNamespace(labels[:len(labels)-1]...), stage
+		}
+	}
+	return origin, 0
+}
+
+// follow returns the name that a lifetime has come to from a stage on, and whether that holds the record.
+func (l *layout) follow(record memory.Name, first memory.Namespace, stage int) (_ memory.Namespace, holds bool) {
+	thread, named := l.carriersOf(record.Owner).follow(anyKeyIn(record.Owner, first), stage, len(l.carriers))
+	return thread.Namespace, named && stage <= len(l.carriers) && thread.Namespace.Covers(record.Namespace)
+}
+
+// successor follows the lifetime that was carried away from where another began.
+func (l *layout) successor(record memory.Name, origin memory.Namespace) (_ memory.Namespace, holds bool) {
+	first, stage := beginning(origin)
+	if stage == 0 {
+		return first, false
+	}
+	return l.follow(record, first, stage-1)
+}
+
+func (l *layout) threadOf(record memory.Name, origin memory.Namespace, whole bool) (_ memory.Namespace, in bool) {
 	if !l.renamesRows() {
 		return origin, origin.Covers(record.Namespace)
 	}
-	carriers := chain{l.carriers, l.rowsOf(record.Owner).owners}
-	thread, named := carriers.follow(anyKeyIn(record.Owner, origin), 0, len(l.carriers))
-	return thread.Namespace, named && thread.Namespace.Covers(record.Namespace) && l.OriginOfLifetime(record, thread.Namespace) == origin
+	first, stage := beginning(origin)
+	thread, holds := l.follow(record, first, stage)
+	// After chats has gone to chats/v2, a put there that still names chats would leave its thread behind.
+	_, outdated := l.successor(record, origin)
+	return thread, holds && !outdated && (whole || l.keyedOrigin(record, thread) == origin)
 }

@@ -20,13 +20,13 @@ type Inspection struct {
 	Ahead Lookahead
 }
 
-// A Lookahead is the check of all rows from the first dead one on. A batch in the log misses some
+// A Lookahead is the check of all rows from the first dead one on. Below store floor 6 a batch in the log misses some
 // kinds of collision, so none is logged until this has shown that there are none of those.
 type Lookahead struct{ found inspected }
 
 // Clears reports whether a batch of the shard's check may be logged.
 func (l Lookahead) Clears(s *State) bool {
-	return l.found.Step == s.work.Migration.Step && l.found.Done && !l.found.OffTheLog
+	return s.StoreFence() >= memory.WholeVersion || l.found.Step == s.work.Migration.Step && l.found.Done && !l.found.OffTheLog
 }
 
 // isDue reports whether the check stands where it began, and waits for it.

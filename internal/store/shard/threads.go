@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
@@ -26,21 +28,26 @@ func (w *writing) expiresWith(op *wire.Op) *memory.Namespace {
 	if op.ExpiresWith == nil {
 		return nil
 	}
-	return new(w.owner.Names.OriginOfLifetime(w.req.NameOf(op), *op.ExpiresWith))
+	return new(w.owner.Threads().Origin(w.req.NameOf(op), *op.ExpiresWith))
 }
 
 var (
 	errLineOutsideThread = memory.Errorf(memory.InvalidRequest, "expires_with must be the line's namespace, or its first labels; edit it together with the namespace, or remove it")
-	errNoThread          = memory.Errorf(memory.Conflict, "because of a re-key, this key cannot share the lifetime of expires_with, since that would split a thread or merge two; "+
-		"leave out expires_with, or keep the thread in a namespace that no re-key leads into or out of")
+	errThreadRenamed     = memory.Errorf(memory.Conflict, "a re-key has renamed the lifetime of expires_with; give the name that it has given that namespace")
+	errThreadUnderWay    = memory.Errorf(memory.Conflict, "a re-key is under way that would take this record out of the thread of expires_with, or merge that with another; "+
+		"leave out expires_with, or wait until the re-key ends")
+	errThreadBelowFloor = memory.Errorf(memory.Conflict, "because of a re-key, this key cannot share the lifetime of expires_with below store floor 6, or while that re-key is under way; "+
+		"raise the floor and end the re-key, or leave out expires_with")
+	errMergedBelowFloor = memory.Errorf(memory.Conflict, "a re-key may have merged this record's thread with others, which a touch below store floor 6 would move too; "+
+		"raise the floor, or put the record again without expires_with")
 )
 
-// checkThreads is the leader's refusal of a put that the log would not store in the thread that it names.
+// checkThreads refuses a put that would not be stored in the thread that it names.
 func (s *State) checkThreads(req *wire.Request) *memory.Error {
 	if !req.JoinsThreads() {
 		return nil
 	}
-	threads := s.names().Threads()
+	threads := s.rules.Barrier().Threads()
 	if s.work.Migration.Closed() {
 		threads = threads.With(s.rules.Mapping())
 	}
@@ -54,16 +61,43 @@ func (s *State) checkThreads(req *wire.Request) *memory.Error {
 	return nil
 }
 
-func (s *State) checkThread(threads *rekey.Threads, name memory.Name, with memory.Namespace) *memory.Error {
-	switch thread, in := threads.Of(name, s.names().OriginOfLifetime(name, with)); {
-	case in && thread == with, s.rules.CheckName(name) != nil: // the log refuses a retired name, and says why
-		return nil
+func (s *State) checkThread(threads rekey.Threads, name memory.Name, with memory.Namespace) *memory.Error {
+	if thread, in := threads.Of(name, threads.Origin(name, with)); in && thread == with || s.rules.CheckName(name) != nil {
+		return nil // the put refuses a retired name, and says why
+	}
+	switch _, renamed := threads.Successor(name, with); {
 	case !with.Covers(name.Namespace):
 		return errLineOutsideThread
-	case in:
-		return memory.Errorf(memory.Conflict, "a re-key has renamed the lifetime of expires_with; use %s", thread)
+	case renamed:
+		return errThreadRenamed
+	case s.StoreFence() < memory.WholeVersion:
+		return errThreadBelowFloor
 	}
-	return errNoThread
+	return errThreadUnderWay
+}
+
+// checkWhole applies the refusals that only the leader makes below store floor 6.
+func (w *writing) checkWhole() *memory.Error {
+	if !w.owner.Whole {
+		return nil
+	}
+	return cmp.Or(w.checkThreads(w.req), w.checkOwnerParts(w.req))
+}
+
+// checkTouches is the leader's refusal of one that store version 5 could apply to other threads too.
+func (st *step) checkTouches(place memory.Hash, req *wire.Request) *memory.Error {
+	rules := st.rules.Barrier()
+	if rules.Whole || !rules.Threads().MayBeMerged() {
+		return nil
+	}
+	for i := range req.Ops {
+		if op := &req.Ops[i]; op.Kind == wire.Touch {
+			if live, alive := barrier.Read(st.batch, rules, st.time, 0).Owner(place).Alive(req.NameOf(op)); alive && live.SharesForeign() {
+				return wire.InOp(errMergedBelowFloor, i, len(req.Ops))
+			}
+		}
+	}
+	return nil
 }
 
 // noteLifetime leaves evidence of the shared deadline that a write has resulted in, which for an

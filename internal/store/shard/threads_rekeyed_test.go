@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/longtest"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -50,7 +49,7 @@ func TestAPutThatWouldSplitOrMergeThreadsIsRefused(t *testing.T) {
 		{runbooks, "episodic/v2/trip", "episodic/v2/trip/summary"},
 		{"chats>chats/v2", "chats", "chats/v2/1"},
 	} {
-		b := newBench(t)
+		b := newBenchAt(t, memory.PlainVersion)
 		b.rekey(c.rekeys)
 		if err := b.screened("ana", sayIn(c.thread, c.path, forever)); err == nil || err.Code != memory.Conflict {
 			t.Errorf("after %s, a put of %s gets %v", c.rekeys, c.path, err)
@@ -80,8 +79,8 @@ func TestAReKeyThatWouldBreakAThreadCollidesAlsoBehindDeadRows(t *testing.T) {
 		{"messages#{t}:{n}>threads/{t}#{n}", "messages", "messages/trip:1"},
 		{runbooks, "episodic/v2/trip", "episodic/v2/trip/summary"},
 	} {
-		for _, dead := range []int{0, 3, 700} {
-			b := newBench(t)
+		for i, dead := range []int{0, 3, 700, 0, 3, 700} {
+			b := newBenchAt(t, memory.PlainVersion+memory.Version(i/3))
 			b.fill("ana", "live", 700, forever)
 			b.ok("ana", sayIn(c.thread, c.path, forever))
 			b.fill("ana", "dead", dead, forever)
@@ -98,14 +97,14 @@ func TestAReKeyThatWouldBreakAThreadCollidesAlsoBehindDeadRows(t *testing.T) {
 
 // The bench logs what a leader would now refuse.
 func mergedThreads(t *testing.T) *bench {
-	b := newBench(t)
+	b := newBenchAt(t, memory.PlainVersion)
 	b.rekey("messages#{t}:{n}>threads/{t}#{n}")
-	b.ok("ana", say("threads/diary/1", forever), say("threads/scratch/1", forever))
+	b.ok("ana", say("threads/diary/1", ttl(time.Hour)), say("threads/scratch/1", ttl(time.Hour)))
 	return b
 }
 
 func TestThreadsThatWereMergedCanBeReadReKeyedAndMended(t *testing.T) {
-	b := mergedThreads(t)
+	b := mergedThreads(t).fenceStore(memory.StoreVersion)
 	b.rekey("threads>talks")
 	if got := b.record("talks/diary/1").ExpiresWith; got != nil {
 		t.Errorf("it shows the lifetime %s, which a put of it would not join", got)
@@ -118,21 +117,78 @@ func TestThreadsThatWereMergedCanBeReadReKeyedAndMended(t *testing.T) {
 }
 
 func TestATouchEndsNoThreadThatWasMergedWithItsOwn(t *testing.T) {
-	if openbug.Reproduces(t, "the diary has ended") {
-		return
+	b, touch := mergedThreads(t), touchFor("threads/scratch/1", ttl(time.Second))
+	if err := b.screened("ana", touch); err == nil || err.Code != memory.Conflict {
+		t.Errorf("at floor 5 the touch gets %v", err)
 	}
-	b := mergedThreads(t)
-	_ = b.screened("ana", touchFor("threads/scratch/1", ttl(time.Second)))
-	if b.wait(time.Minute); len(records(b.ok("ana", list("threads/diary", 1)))) == 0 {
-		t.Error("the diary has ended")
+	if err := b.fenceStore(memory.WholeVersion).screened("ana", touch); err != nil {
+		t.Fatal(err)
 	}
+	b.wait(time.Minute)
+	b.holds("ana", "threads/diary/1")
+	b.wait(time.Hour)
+	b.storesNothing()
+}
+
+func TestARenewalProlongsNoThreadThatWasMergedWithItsOwn(t *testing.T) {
+	b := mergedThreads(t).fenceStore(memory.WholeVersion)
+	b.wait(50 * time.Minute)
+	(&site{bench: b, owner: "ana"}).renew("threads/scratch/1")
+	b.wait(50 * time.Minute)
+	b.holds("ana", "threads/scratch/1")
+	b.wait(time.Hour)
+	b.storesNothing()
+}
+
+func TestATouchOfAnEditedCopyEndsNoOriginal(t *testing.T) {
+	b, line := newBenchAt(t, memory.PlainVersion), sayIn("chats/trip", "scratch/trip/1", forever)
+	line.Line = new(wire.Line)
+	b.ok("ana", say("chats/trip/1", forever))
+	b.ok("ana", line)
+	b.fenceStore(memory.WholeVersion).ok("ana", touchFor("scratch/trip/1", ttl(time.Second)))
+	b.wait(time.Minute)
+	b.holds("ana", "chats/trip/1")
+	b.refused(memory.InvalidRequest, b.request("ana", line))
+}
+
+func TestATouchStillMovesAThreadThatHasOnlyLostItsName(t *testing.T) {
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey("chats/{t}#{n}>messages#{t}:{n}")
+	b.ok("ana", say("messages/trip:1", ttl(time.Minute)), say("messages/trip:2", ttl(time.Minute)), say("messages/other:1", ttl(time.Minute)))
+	b.fenceStore(memory.WholeVersion).ok("ana", touchFor("messages/trip:2", forever))
+	b.wait(time.Hour)
+	b.holds("ana", "messages/trip:2", "messages/trip:1")
+}
+
+func TestAfterAReKeyEachThreadHasOneLifetime(t *testing.T) {
+	for _, c := range []struct{ rekeys, first, second, other string }{
+		{runbooks, "episodic/v2/note:1", "episodic/v2/summary", "episodic/v3/note:1"},
+		{runbooks + " episodic/v2#note:{id}>facts/v3#fact:{id}", "episodic/v2/1", "episodic/v2/summary", "facts/v3/fact:1"},
+		{"messages#{t}:{n}>threads/{t}#{n}", "threads/scratch/1", "threads/scratch/2", "threads/diary/1"},
+		{"chats/{t}#{n}>messages#{t}:{n}", "messages/trip:1", "messages/work:1", "other/1"},
+	} {
+		b := newBench(t)
+		b.rekey(c.rekeys)
+		if err := b.screened("ana", say(c.other, forever), say(c.first, forever), say(c.second, ttl(time.Second))); err != nil {
+			t.Fatalf("after %s, the puts get %v", c.rekeys, err)
+		}
+		b.wait(time.Minute)
+		b.holds("ana", c.other)
+	}
+}
+
+func TestAPutThatNamesTheFormerLifetimeOfItsThreadIsRefused(t *testing.T) {
+	b := newBench(t)
+	b.rekey("chats>chats/v2")
+	b.refused(memory.Conflict, b.request("ana", sayIn("chats", "chats/v2/1", forever)))
 }
 
 // A talk knows which thread each record was put into, by the records' own names alone.
 type talk struct {
 	*bench
-	rng     *rand.Rand
-	threads map[string]int // by value
+	rng      *rand.Rand
+	threads  map[string]int // by value
+	takesAll bool           // the floor is 6, and no re-key is under way
 }
 
 // named returns the records as gets show them, by value.
@@ -145,9 +201,14 @@ func (k *talk) named() map[string]memory.Record {
 }
 
 // put shows that it moves the deadlines of just the records that show its expires_with.
-func (k *talk) put(op wire.Op) *memory.Error {
+func (k *talk) put(op wire.Op) (err *memory.Error) {
 	op.Value, op.Lifetime = fmt.Append(nil, len(k.threads)), ttl(time.Hour)
-	if err := k.screened("ana", op); err != nil {
+	if k.state.StoreFence() < memory.WholeVersion {
+		err = k.screened("ana", op)
+	} else {
+		err = k.send(k.request("ana", op)).Err // the log needs no leader's help
+	}
+	if err != nil {
 		return err
 	}
 	all := k.named()
@@ -187,7 +248,10 @@ func (k *talk) goOn(puts int, versions ...memory.Version) {
 	for _, k.version = range versions {
 		for range puts {
 			path := []string{k.pick("a", "b", "c"), k.pick("x", "y", "v"), k.pick("x", "m")}[:1+k.rng.IntN(3)]
-			_ = k.put(sayIn(strings.Join(path[:k.rng.IntN(len(path)+1)], "/"), strings.Join(path, "/")+"/"+k.pick("1", "n:1", "x:1", "y:2"), forever))
+			op := sayIn(strings.Join(path[:k.rng.IntN(len(path)+1)], "/"), strings.Join(path, "/")+"/"+k.pick("1", "n:1", "x:1", "y:2"), forever)
+			if err := k.put(op); err != nil && k.takesAll && err.Code != memory.NameRetired && (*op.ExpiresWith == op.Namespace || !strings.Contains(err.Message, "renamed")) {
+				k.Fatalf("a put of %s %s with %s gets %v", op.Namespace, op.Key, op.ExpiresWith, err)
+			}
 		}
 		k.check()
 		if all := k.named(); len(all) > 0 {
@@ -199,29 +263,44 @@ func (k *talk) goOn(puts int, versions ...memory.Version) {
 	}
 }
 
+func (k *talk) goOnAtRest(puts int) {
+	k.takesAll = k.state.StoreFence() >= memory.WholeVersion
+	k.goOn(puts, 2)
+	k.takesAll = false
+}
+
 func TestNoHistoryOfReKeysSplitsOrMergesAThread(t *testing.T) {
 	longtest.Mark(t)
 	shapes := []string{
 		"A>B", "A>A/v", "A/v>B", "A/{t}>B/{t}", "A/{t}/m>B/{t}/m", "A/{t}/m>A/{t}/x", "A/{t}>{t}/B", "A#{k}>B#n:{k}", "A#n:{k}>B#{k}",
 		"A#{k}>A#n:{k}", "A/x#n:{k}>A/x#m:{k}", "A#{t}:{k}>B/{t}#{k}", "A/{t}#{k}>B#{t}:{k}", "A#{k}>A/v#n:{k}", "A/{t}#{k}>B/{t}#{t}:{k}",
 	}
-	for seed := range uint64(100) {
+	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			k := &talk{newBench(t), rand.New(rand.NewPCG(seed, 0)), map[string]int{}}
-			for range 4 {
-				k.goOn(k.rng.IntN(4), 2)
+			k := &talk{bench: newBenchAt(t, memory.PlainVersion), rng: rand.New(rand.NewPCG(seed%100, 0)), threads: map[string]int{}}
+			raiseAt := func(moment uint64) {
+				if seed >= 100 && seed%6 == moment { // the first hundred stay at floor 5
+					k.fenceStore(memory.WholeVersion)
+				}
+			}
+			for round := range uint64(4) {
+				raiseAt(3 * round)
+				k.goOnAtRest(k.rng.IntN(4))
 				at := k.rng.Perm(3)
 				m := migrationOf(strings.NewReplacer("A", "abc"[at[0]:][:1], "B", "abc"[at[1]:][:1]).Replace(k.pick(shapes...)))
 				if t.Log(m.Name); k.run(m, wire.Check).Collisions > 0 {
 					k.run(m, wire.Abandon)
 					continue
 				}
+				raiseAt(3*round + 1)
 				k.goOn(2, 1)
 				k.run(m, wire.Move)
+				raiseAt(3*round + 2)
 				k.goOn(2, 1, 2)
 				k.run(m, [][]wire.Phase{{wire.Commit}, {wire.Commit}, {wire.Audit, wire.Restore}}[k.rng.IntN(3)]...)
 			}
-			k.goOn(6, 2)
+			raiseAt(seed % 6)
+			k.goOnAtRest(6)
 		})
 	}
 }

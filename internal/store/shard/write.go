@@ -46,7 +46,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
-	if response.Err = cmp.Or(resent, outOfTurn, st.queried().CheckReads(o, req), w.checkOtherNames()); response.Err == nil {
+	if response.Err = cmp.Or(resent, outOfTurn, st.queried().CheckReads(o, req), w.checkOtherNames(), w.checkWhole()); response.Err == nil {
 		response.Results, response.Err = w.run(results)
 	}
 	rows := st.meter.keys / keysPerRow

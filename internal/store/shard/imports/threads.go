@@ -39,7 +39,7 @@ func (im *Import) endedWithOthers(c *candidate, put memory.Time) bool {
 	if c.ExpiresWith == nil || c.alive || c.imported == nil && im.rules.RevisionBase == 0 {
 		return false
 	}
-	origin := im.owner.Names.OriginOfLifetime(c.names[0], *c.ExpiresWith)
+	origin := im.owner.Threads().Origin(c.names[0], *c.ExpiresWith)
 	known := im.importedAs(im.owner.LifetimeScope(im.owner.Place(), origin))
 	return known != nil && (known.UpdatedAt != 0 && earliestWrite(put) <= known.UpdatedAt || c.isKeptAlive() && refreshedAt(c.Line) < known.RenewedAt)
 }

@@ -140,7 +140,7 @@ func compareByKey(order *wire.KeyOrder, a, b memory.Source) int {
 // It names none that a put of the record would not join, since a copy would then be in another thread.
 func (r *reading) expiresWithAs(h *hit) *memory.Namespace {
 	if origin := h.ExpiresWith(); origin != nil {
-		if thread, in := r.view.Names.Threads().Of(h.name, *origin); in {
+		if thread, in := r.view.Threads().Of(h.name, *origin); in {
 			return new(thread)
 		}
 	}

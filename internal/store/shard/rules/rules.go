@@ -70,6 +70,7 @@ func (r *Rules) compile(id wire.GroupID) error {
 	r.layouts = r.sumLayouts()
 	r.barrier.Strict = r.Fences.Store.Version >= memory.StrictVersion
 	r.barrier.Plain = r.Fences.Store.Version >= memory.PlainVersion
+	r.barrier.Whole = r.Fences.Store.Version >= memory.WholeVersion
 	if r.Fences.Store.Version >= memory.MendedVersion {
 		r.Censuses = r.barrier.Censuses()
 	}
