@@ -13,6 +13,9 @@ The logs come from the shard's own tests at each of the four released commits, w
 883 were kept: for each version those that add coverage, chosen greedily, and a few of each test besides. Commit `6314015` replayed each twice to
 get its hash, of every outcome and of the state after 1, 2, 4, 8 and so on entries and at the end. They take 22 MB, or 500 KB packed.
 
-The archive is never written again. When version 5 is released, its logs go into a second one, made in the same way.
+No archive is ever written again. Version 5's logs are in a second one, which commit `84f2faaa` recorded and hashed. Its tests seldom put threads, imports
+and restores into one story, and that is where version 6's fixes lie. So 150 random stories of two clusters were recorded too, with threads, touches, sources,
+failing batches, repeats, edited and partial files, policies, re-keys, rollbacks and restores. Of 2,044 logs, 953 were kept: 156 by two rounds of the greedy choice,
+up to three of each test, and 404 from the stories. They take 6 MB, or 550 KB packed.
 
 It does not cover the control group's log, or a shard that began as the child of a split.

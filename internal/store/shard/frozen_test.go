@@ -17,11 +17,16 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The archive has logs that the tests of each released store version made. A file's name ends in the hash of
-// what the last release made of it: every outcome, and the state. None may ever change, or replicas
+// The archives have logs that the tests of each released store version made. A file's name ends in the hash of
+// what a release made of it: every outcome, and the state. None may ever change, or replicas
 // that replay a log after an upgrade would come to differ from those that applied it before.
 func TestLogsOfReleasedVersionsApplyAsTheyDid(t *testing.T) {
-	file := must(os.Open("testdata/released-logs.tar.zst"))
+	replayArchive(t, "testdata/released-logs.tar.zst") // versions 1 to 4
+	replayArchive(t, "testdata/released-logs-5.tar.zst")
+}
+
+func replayArchive(t *testing.T, path string) {
+	file := must(os.Open(path))
 	defer file.Close()
 	unpacked := must(zstd.NewReader(file))
 	defer unpacked.Close()
