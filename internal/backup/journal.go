@@ -33,6 +33,14 @@ type Note struct {
 	// Without, a write has made the record of the Scope share it.
 	Lifetime memory.Hash `json:"lifetime,omitzero"`
 
+	// From store floor 6, Until is the deadline that the Scope has from now on, in place of any that was noted before.
+	// A record then has the Lifetime beside it, or else its own. It is a number, since UntilErased is no date.
+	Until int64 `json:"until,omitzero"`
+	// Sources, beside Derived, are the scopes of the new ancestors and their namespaces, or those that the erase covered.
+	Sources []memory.Hash `json:"sources,omitempty"`
+	// Anew says that the record has no ancestors but those.
+	Anew bool `json:"anew,omitzero"`
+
 	// Marks are those that an order has brought. Like an Era, they concern the whole shard.
 	Marks wire.Marks `json:"marks,omitempty"`
 

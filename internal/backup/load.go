@@ -197,6 +197,9 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	if l.owner, err = newHistory(owner.place, owner.epoch, l.part.eras, notes); err != nil {
 		return err
 	}
+	if len(l.source.successors) > 0 {
+		onlyShortening(l.owner.notes)
+	}
 	l.load.Next = Checkpoint{Place: owner.place, Tally: l.tally}
 	owner.epoch, l.unsent = l.owner.epoch, l.owner.notes
 	l.add(owner)
@@ -223,12 +226,12 @@ func lostCopies(notes []Note) (lost erase.Imported) {
 }
 
 // queueShortened keeps out the lines that are older than a write which brought their
-// record's deadline forward, or gave it a source that may have been erased. They may have
+// record's deadline forward, or gave it a source or a thread that may have ended it. They may have
 // been imported since the backup, and the evidence of that is lost.
 func (l *Loader) queueShortened(notes []Note) {
 	first := true
 	for _, note := range slices.Backward(notes) {
-		if note.Deadline == 0 || l.shortened[note.Scope] {
+		if ends := note.Deadline != 0 || note.Joins() && l.shortened[note.Lifetime]; !ends || l.shortened[note.Scope] {
 			continue
 		}
 		if first {

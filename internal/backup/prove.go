@@ -56,7 +56,8 @@ type chapter struct {
 	*era
 	ended     memory.Time
 	erases    erase.Dossier
-	deadlines map[memory.Hash]Note // of the earliest that each name was given
+	deadlines map[memory.Hash][]int // the other notes of each scope, as the history counts them
+	followed  map[stretch]tie
 }
 
 // A history is what happened to one owner after its backup.
@@ -72,7 +73,7 @@ var errMovedOn = errors.New("the target has evidence that is newer than this res
 // newHistory takes the eras and the owner's notes, both by time. The last era is
 // the restore's own, and the owner was at the given epoch before the notes. It uses those up.
 func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*history, error) {
-	h, final := &history{place: place, notes: asDeadlines(notes)}, eras[len(eras)-1]
+	h, final := &history{place: place, notes: endWithSources(notes)}, eras[len(eras)-1]
 	for _, e := range eras {
 		if !e.Range.Contains(place) {
 			continue
@@ -86,12 +87,12 @@ func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*hi
 		h.chapters = append(h.chapters, chapter{era: e, ended: final.began})
 	}
 	at := 0
-	for _, note := range h.notes {
+	for i, note := range h.notes {
 		for at < len(h.chapters)-1 && note.Time > h.chapters[at].ended {
 			at++
 		}
 		if note.Epoch == 0 {
-			h.chapters[at].shorten(note)
+			h.chapters[at].file(note.Scope, i)
 			continue
 		}
 		if epoch++; note.Epoch != epoch {
@@ -103,58 +104,26 @@ func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*hi
 	return h, nil
 }
 
-// asDeadlines deals with the records that got more ancestors after the backup. The
-// notes do not name those, so the outdated row ends at the owner's next erase that
-// took any derived record: it may have been this one. Likewise, one that came to share a
-// lifetime has the earliest deadline that this was given since. It works in place.
-func asDeadlines(notes []Note) []Note {
-	first := len(notes)
-	var nextErase memory.Time
-	var later chapter
-	for _, note := range slices.Backward(notes) {
-		switch {
-		case note.Rekeyed:
-			continue
-		case note.Joins():
-			shortened, ok := later.deadlines[note.Lifetime]
-			if !ok {
-				continue
-			}
-			note.Deadline = shortened.Deadline
-		case note.Lifetime != memory.Hash{}:
-			later.shorten(note)
-		case !note.Derived:
-		case note.Epoch != 0:
-			nextErase = note.Time
-		case nextErase == 0:
-			continue
-		default:
-			note.Deadline = nextErase
-		}
-		first--
-		notes[first] = note
-	}
-	return notes[first:]
-}
-
-func (c *chapter) shorten(note Note) {
+func (c *chapter) file(scope memory.Hash, note int) {
 	if c.deadlines == nil {
-		c.deadlines = map[memory.Hash]Note{}
+		c.deadlines, c.followed = map[memory.Hash][]int{}, map[stretch]tie{}
 	}
-	if known, ok := c.deadlines[note.Scope]; !ok || note.Deadline < known.Deadline {
-		c.deadlines[note.Scope] = note
-	}
+	c.deadlines[scope] = append(c.deadlines[scope], note)
 }
 
 // prove reports whether a record is still alive, and if so gives it the name, the
 // layout and the deadline that it has by now.
 func (h *history) prove(record *barrier.Carried, tally *wire.Tally) (alive bool) {
-	reached := stage(h.chapters[0].Renames)
+	reached, deadlines := stage(h.chapters[0].Renames), h.spanOf(record)
 	for i := range h.chapters {
 		c := &h.chapters[i]
 		fits := true
 		for ; reached < stage(c.Renames); reached++ {
 			fits = fits && c.advance(record, reached)
+		}
+		if fits && c.deadlines != nil {
+			h.live(&deadlines, c, h.scopesOf(record, c))
+			deadlines.give(record)
 		}
 		switch {
 		case !fits || !c.names(record):
@@ -177,31 +146,16 @@ func (h *history) prove(record *barrier.Carried, tally *wire.Tally) (alive bool)
 	return true
 }
 
-// erased holds the record against a chapter's evidence, under every name that it
-// and its ancestors had then. If it lives on, it has the earliest deadline that it was given,
-// and renews for the lifetime that came with that.
+// erased holds the record against a chapter's evidence, under every name that it and its ancestors had then.
 func (h *history) erased(record *barrier.Carried, c *chapter) bool {
-	if c.erases.Found == 0 && c.deadlines == nil {
-		return false
-	}
-	if record.ExpiresWith != nil {
-		c.endSooner(record, c.rules.LifetimeScope(h.place, *record.ExpiresWith))
-	}
-	for _, name := range c.rules.Names.Aliases(record.Name) {
-		if c.endSooner(record, erase.Scope(c.rules.Hasher, h.place, name.Namespace, name.Key)) {
-			record.ExpiresWith = nil // that deadline is its own
-		}
-	}
 	return c.rules.Erased(c.erases, record.Name, record.Lineage, record.Epoch)
 }
 
-// endSooner reports whether a scope was given a deadline before the record's, which then has it.
-func (c *chapter) endSooner(record *barrier.Carried, scope memory.Hash) bool {
-	if note, ok := c.deadlines[scope]; ok && note.Deadline < record.ExpiresAt {
-		record.ExpiresAt, record.Renewal.TTL = note.Deadline, note.Deadline.Sub(note.Time)
-		return true
+func (h *history) scopesOf(record *barrier.Carried, c *chapter) (scopes []memory.Hash) {
+	for _, name := range c.rules.Names.Aliases(record.Name) {
+		scopes = append(scopes, erase.Scope(c.rules.Hasher, h.place, name.Namespace, name.Key))
 	}
-	return false
+	return scopes
 }
 
 // erasedWhole reports whether the owner has been erased since the backup.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -16,9 +15,8 @@ import (
 
 // screen catches every repeat, also one whose first attempt has yet to apply.
 func (w *Write) screen(time.Duration) Verdict {
-	// Below store floor 6 only the leader judges a put into a thread by the re-keys, so it must know of one that is in the log.
-	if s := w.shard; w.wire().JoinsThreads() && s.log.State().StoreFence() < memory.WholeVersion &&
-		s.log.AwaitLast(isMigrationOrder, func() { s.Loop.Post(w.Run) }) {
+	// A put into a thread is judged by the re-keys, so it must know of one that is in the log.
+	if s := w.shard; w.wire().JoinsThreads() && s.log.AwaitLast(isMigrationOrder, func() { s.Loop.Post(w.Run) }) {
 		return Wait
 	}
 	if _, waits := w.shard.logged.ids[w.id()]; !waits {

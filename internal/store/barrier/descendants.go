@@ -45,9 +45,6 @@ func (o *Owner) listsOf(l Lineage) []memory.Source {
 
 // listsFor returns lists that between them have every row which a cascade covers.
 func (o *Owner) listsFor(cascade *erase.Cascade) []memory.Source {
-	if o.state.Underived { // as most are, whose erases then need no seek
-		return nil
-	}
 	if cascade.Scope.Key != "" {
 		return []memory.Source{cascade.Scope}
 	}
@@ -62,6 +59,27 @@ func (o *Owner) listsFor(cascade *erase.Cascade) []memory.Source {
 		lists = append(lists, memory.Source{Namespace: origin})
 	}
 	return lists
+}
+
+// ScopesOf stands for a lineage in evidence. An erase covers none of its ancestors unless ScopesCovered has one of these.
+func (o *Owner) ScopesOf(l Lineage) []memory.Hash {
+	if len(l.Ancestors) == 0 {
+		return nil
+	}
+	return o.scopes(o.listsOf(l))
+}
+
+// ScopesCovered is given what EraseDerived is.
+func (o *Owner) ScopesCovered(scope memory.Source, at erase.Moment) []memory.Hash {
+	return o.scopes(o.listsFor(&erase.Cascade{Scope: scope, At: at}))
+}
+
+func (o *Owner) scopes(lists []memory.Source) []memory.Hash {
+	scopes := make([]memory.Hash, len(lists))
+	for i, list := range lists {
+		scopes[i] = erase.Scope(o.Hasher, o.place, list.Namespace, list.Key)
+	}
+	return scopes
 }
 
 // passOver is for a row that a cascade has looked at, and leaves.
@@ -81,6 +99,9 @@ const descendantChunk = 64
 // descendants yields the rows that a cascade may cover and has yet to look at, newest first.
 func (o *Owner) descendants(cascade *erase.Cascade) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
+		if o.state.Underived { // as most are, whose erases then need no seek
+			return
+		}
 		lists := o.listsFor(cascade)
 		for from := cascade.Unswept; from > cascade.Above && len(lists) > 0; {
 			var revisions []uint64

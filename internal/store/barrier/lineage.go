@@ -36,6 +36,11 @@ func (l Lineage) Includes(other Lineage) bool {
 	return !slices.ContainsFunc(other.Ancestors, func(s memory.Source) bool { return !l.has(s) })
 }
 
+// Without returns the ancestors that another lacks.
+func (l Lineage) Without(other Lineage) Lineage {
+	return Lineage{Ancestors: slices.DeleteFunc(slices.Clone(l.Ancestors), other.has)}
+}
+
 func (l Lineage) has(origin memory.Source) bool {
 	_, found := slices.BinarySearchFunc(l.Ancestors, origin, memory.Source.Compare)
 	return found

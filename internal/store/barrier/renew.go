@@ -37,12 +37,17 @@ func (l Live) TTL() time.Duration {
 	return cmp.Or(l.row.renewal.TTL, l.row.deadline.Sub(l.row.updatedAt))
 }
 
+// RenewedDeadline is the record's own once it has been renewed.
+func (l Live) RenewedDeadline() memory.Time {
+	return max(l.row.deadline, min(l.owner.Now.Add(l.TTL()), memory.LastTime))
+}
+
 // Renew begins the record's lifetime again, and returns the deadline that policies
 // leave it. Its revision stays, and so does its place in every list.
 func (l Live) Renew() (expiresAt memory.Time) {
 	o, row := l.owner, *l.row
 	row.renewal = Renewal{o.Now, l.TTL()}
-	row.deadline = max(row.deadline, min(o.Now.Add(l.TTL()), memory.LastTime))
+	row.deadline = l.RenewedDeadline()
 	if l.Moves() != nil {
 		o.renewShared(&row)
 	} else if row.sharing != nil {

@@ -46,6 +46,8 @@ type Row struct {
 	contentAt   uint64   // likewise, in a touched row: see contentRevision
 	sharing     *sharing // likewise, if it shares a lifetime
 	fresh       bool     // likewise, while it is being written under a new revision; that is not stored
+
+	cutAt memory.Time // from store version 6 on; see CutAt
 }
 
 type flags uint32
@@ -61,7 +63,8 @@ const (
 	keepsSources
 	borrows
 	shares
-	rekeyed    // by a migration that kept no copy
+	rekeyed // by a migration that kept no copy
+	cut
 	knownFlags = 1<<iota - 1
 )
 
@@ -131,6 +134,11 @@ func (r *Row) codeOptional(c *codec.Coder) {
 	} else {
 		r.sharing = nil
 	}
+	if r.flags&cut != 0 {
+		codec.Word(c, &r.cutAt)
+	} else {
+		r.cutAt = 0
+	}
 }
 
 // flag announces the optional fields.
@@ -152,6 +160,8 @@ func (r *Row) flag() {
 	}
 	if r.sharing != nil {
 		r.flags |= shares
+	} else if r.cutAt != 0 {
+		r.flags |= cut
 	}
 }
 

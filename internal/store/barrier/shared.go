@@ -26,6 +26,10 @@ type sharedLifetime struct {
 	due      uint64  // its bucket in the expiry index once it has been shortened, or zero
 	pauses   []pause // never changed in place
 
+	// From store version 6 on.
+	cutAt  memory.Time
+	listed bool // all its rows are in a list of their own, for its sweep
+
 	scope memory.Hash // from the key
 }
 
@@ -43,6 +47,10 @@ func (s *sharedLifetime) Code(c *codec.Coder) {
 		codec.Word(c, &p.from)
 		codec.Word(c, &p.to)
 	})
+	if codec.Tail(c, s.cutAt != 0 || s.listed) {
+		codec.Int(c, &s.cutAt)
+		codec.Bool(c, &s.listed)
+	}
 }
 
 func (s *sharedLifetime) has(row *Row) bool { return s.rows > 0 && row.revision >= s.first }
@@ -58,6 +66,12 @@ func (l Live) ExpiresWith() *memory.Namespace {
 		return nil
 	}
 	return &l.row.sharing.origin
+}
+
+// Shares reports whether the record has the lifetime of an origin or, for nil, its own.
+func (l Live) Shares(origin *memory.Namespace) bool {
+	has := l.ExpiresWith()
+	return has == origin || has != nil && origin != nil && *has == *origin
 }
 
 // Threads names the shared lifetimes.
@@ -143,6 +157,7 @@ func (o *Owner) share(row *Row) {
 	s := o.lifetime(row.sharing.origin)
 	if row.encoded = nil; s.has(row) {
 		row.deadline, row.renewal, row.sharing.pauses = s.deadline, s.renewal, s.pauses
+		row.cutAt = s.cutAt
 	} else {
 		row.deadline = row.updatedAt
 	}
@@ -157,7 +172,7 @@ func (o *Owner) join(row *Row) {
 	if row.refreshedAt() >= s.renewal.At {
 		o.moveLifetime(s, row.deadline, Renewal{row.refreshedAt(), Live{row: row}.TTL()})
 	}
-	s.first, s.rows = min(s.first, row.revision), s.rows+1
+	s.first, s.rows, s.cutAt = min(s.first, row.revision), s.rows+1, max(s.cutAt, row.cutAt)
 	o.storeLifetime(s)
 	o.share(row)
 }
@@ -189,6 +204,9 @@ func (o *Owner) moveLifetime(s *sharedLifetime, deadline memory.Time, renewal Re
 	}
 	if deadline < s.deadline {
 		o.scheduleLifetime(s, dueAt(renewal.At, deadline))
+		if o.Whole {
+			s.cutAt = o.Now
+		}
 	}
 	o.moveDeadline(s.deadline, deadline)
 	s.deadline, s.renewal = deadline, renewal

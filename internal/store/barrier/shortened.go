@@ -26,3 +26,20 @@ func (o *Owner) moveDeadline(from, to memory.Time) {
 		o.state.Shortened = o.state.Revision
 	}
 }
+
+// CutAt is when the record's deadline, or its thread's, was last brought forward, or zero. Backups
+// from before then need evidence of each extension. Store version 5 keeps no such time.
+func (l Live) CutAt() memory.Time { return l.row.cutAt }
+
+// SharedCutAt is CutAt for a shared lifetime, and for any record that has joined it.
+func (o *Owner) SharedCutAt(origin memory.Namespace) memory.Time { return o.lifetime(origin).cutAt }
+
+// deadlineOnceListed is a new row's own, unless it is a copy from before the last renewal of the thread that it joins.
+func (o *Owner) deadlineOnceListed(row *Row) memory.Time {
+	if row.sharing != nil {
+		if s := o.lifetime(row.sharing.origin); s.deadline > o.Now && row.refreshedAt() < s.renewal.At {
+			return s.deadline
+		}
+	}
+	return row.deadline
+}

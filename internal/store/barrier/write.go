@@ -54,6 +54,9 @@ func (o *Owner) nextRow(record *memory.Record, replaced *Row) Row {
 	}
 	if replaced != nil {
 		row.first, row.previous = replaced.First(), replaced.revision
+		if row.cutAt = replaced.cutAt; o.Whole && o.deadlineOnceListed(&row) < replaced.deadline {
+			row.cutAt = o.Now
+		}
 	}
 	if row.sharing != nil {
 		row.sharing.lead = o.leadOf(row.name, row.revision)

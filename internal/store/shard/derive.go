@@ -88,15 +88,17 @@ func (w *writing) checkMovable(lineage barrier.Lineage) *memory.Error {
 	return nil
 }
 
-// eraseDerived follows an erase of a key's origin or of a namespace, and reports
-// whether that may have taken any record with it.
-func (w *writing) eraseDerived(scope memory.Source, at erase.Moment) (took bool) {
+// eraseDerived follows an erase of a key's origin or of a namespace. If that may have taken
+// any record with it, it returns the scopes of the sources that it has covered.
+func (w *writing) eraseDerived(scope memory.Source, at erase.Moment) []memory.Hash {
 	if w.StoreFence() < memory.DerivedVersion {
-		return false
+		return nil
 	}
 	w.owner.EraseDerived(scope, at)
-	derivedCount, final := w.owner.DerivedCount(w.owner.Epoch())
-	return derivedCount > 0 || !final
+	if derivedCount, final := w.owner.DerivedCount(w.owner.Epoch()); derivedCount == 0 && final {
+		return nil
+	}
+	return w.owner.ScopesCovered(scope, at)
 }
 
 // reportDerivedCount adds to a receipt.

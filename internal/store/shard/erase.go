@@ -21,12 +21,12 @@ func (w *writing) erase(op *wire.Op) {
 		return scope
 	}
 	if _, status := w.names().ResolveOwner(name.Owner); status == rekey.Gone {
-		w.notes.Erase(record(memory.Hash{}), false)
+		w.notes.Erase(record(memory.Hash{}), nil)
 		return
 	}
 	switch op.Kind {
 	case wire.EraseOwner:
-		w.notes.Erase(record(erase.Scope(o.Hasher, o.Place(), memory.Namespace{}, "")), false)
+		w.notes.Erase(record(erase.Scope(o.Hasher, o.Place(), memory.Namespace{}, "")), nil)
 		o.EraseOwner()
 		w.evidence().ForgetFormerOwners(w.batch, w.importing)
 	case wire.EraseNamespace:
@@ -36,7 +36,8 @@ func (w *writing) erase(op *wire.Op) {
 		w.notes.Erase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}, at))
 	default:
 		record(erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key))
-		reached, cascade := memory.Hash{}, false
+		var reached memory.Hash
+		var cascade []memory.Hash
 		if current, status := w.names().Resolve(name); status != rekey.Gone {
 			reached = erase.Scope(o.Hasher, o.Place(), current.Namespace, current.Key)
 			if row := o.Find(current); row != nil {

@@ -1,9 +1,14 @@
 package shard
 
 import (
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/wire"
 )
+
+func (st *step) beginNotes(o *barrier.Owner) journal.Notes {
+	return st.work.Journal.Begin(o, st.StoreFence(), st.time, st.work.Copying.Kept)
+}
 
 func (st *step) noteEra() { st.work.Journal.NoteEra(st.batch, st.time, st.rules, st.rules.Range, 0) }
 

@@ -59,6 +59,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			w.evidence().Descend(w.batch, w.time, op, live, &record)
 			if former = live; record.ExpiresWith == nil {
 				w.notes.Deadline(live, record.ExpiresAt)
+				w.notes.Outcome(live, nil, record.ExpiresAt)
 			}
 			w.notes.Lineage(live, lineage)
 			w.notes.Sharing(live, record.ExpiresWith)

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard/journal"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -61,14 +62,16 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 	changed.End()
 	v := st.edit()
 	o := v.Owner(batch.Place)
+	notes := st.beginNotes(o)
 	outcome.Response = &wire.Response{Results: make([]wire.Result, len(batch.Revisions))}
 	for i, revision := range batch.Revisions {
 		if row := o.Row(revision); row != nil {
 			if live, alive := o.Reap(row); alive {
-				outcome.Response.Results[i] = batch.renew(live, finished)
+				outcome.Response.Results[i] = batch.renew(live, finished, &notes)
 			}
 		}
 	}
+	st.work.Journal.Record(st.batch, &notes)
 	return st.settle(v)
 }
 
@@ -98,14 +101,20 @@ func (st *step) finishRead(b *renewBatch) (before bool) {
 	return ended != nil
 }
 
-func (b *renewBatch) renew(live barrier.Live, finished bool) wire.Result {
+func (b *renewBatch) renew(live barrier.Live, finished bool, notes *journal.Notes) wire.Result {
 	switch record := live.Header(); {
 	case b.Once != 0 && max(record.UpdatedAt, live.RenewedAt()) >= b.Once:
 		return wire.Result{ExpiresAt: record.ExpiresAt}
 	case finished:
 		return wire.Result{Err: errRenewedBefore}
 	}
-	return wire.Result{ExpiresAt: live.Renew()}
+	expiresAt := live.Renew()
+	if origin := live.Moves(); origin != nil {
+		notes.Extension(*origin, live.OwnDeadline())
+	} else {
+		notes.Outcome(live, nil, live.RenewedDeadline())
+	}
+	return wire.Result{ExpiresAt: expiresAt}
 }
 
 // A Renewal takes one reply through the entries that renew its records.

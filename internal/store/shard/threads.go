@@ -107,10 +107,12 @@ func (w *writing) noteLifetime(op *wire.Op, origin memory.Namespace, before memo
 	deadline := o.SharedDeadline(origin)
 	if former != (barrier.Live{}) {
 		w.notes.Deadline(former, deadline)
-		if had := former.ExpiresWith(); had != nil && *had == origin {
+		w.notes.Outcome(former, &origin, deadline)
+		if former.Shares(&origin) {
 			before = former.OwnDeadline() // the lifetime went with it, if it was the only row
 		}
 	}
+	w.notes.Extension(origin, before)
 	shortens, copies := deadline < before, op.Line != nil && op.Line.Copies()
 	if !shortens && !copies {
 		return

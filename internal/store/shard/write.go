@@ -34,7 +34,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	response, results := newResponse(len(req.Ops))
 	response.Settled, response.Place, response.Epoch = true, place, o.Epoch()
 	w := &st.scratch.writing
-	*w = writing{step: st, owner: o, req: req, epoch: o.Epoch(), notes: st.work.Journal.Begin(o, st.StoreFence(), st.time)}
+	*w = writing{step: st, owner: o, req: req, epoch: o.Epoch(), notes: st.beginNotes(o)}
 	resent, err := w.checkResent()
 	if err != nil {
 		return Outcome{}, err

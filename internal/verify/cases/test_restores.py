@@ -119,7 +119,6 @@ def test_a_start_with_a_clock_far_ahead_leaves_a_backup_with_the_memories(tmp_pa
     promise(some_backup_has_it(), "with the right clock again, no backup has the memory")
 
 
-@open_bug
 def test_a_restore_keeps_a_memory_that_was_shortened_and_extended_again(tmp_path: Path) -> None:
     c = Cluster()
     c.put("ana", "note")
@@ -132,7 +131,6 @@ def test_a_restore_keeps_a_memory_that_was_shortened_and_extended_again(tmp_path
     promise(restored(tmp_path / "target").get("ana", "note"), "the memory was live throughout, and is missing")
 
 
-@open_bug
 def test_a_restore_keeps_a_memory_whose_new_source_nobody_erased(tmp_path: Path) -> None:
     c = Cluster()
     for path in "profile", "turns/1", "turns/2":
@@ -146,7 +144,6 @@ def test_a_restore_keeps_a_memory_whose_new_source_nobody_erased(tmp_path: Path)
     promise(restored(tmp_path / "target").get("ana", "profile"), "the memory was live throughout, and is missing")
 
 
-@open_bug
 def test_a_restore_keeps_a_record_that_left_its_thread(tmp_path: Path) -> None:
     c = Cluster()
     for path in "trip/message", "trip/pinned":

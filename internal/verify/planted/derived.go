@@ -26,7 +26,7 @@ var derivedBugs = []bug{
 	{
 		name: "namespace-erase-does-not-cascade", promise: check.Gone,
 		mistake: "Only the erase of a key reaches derived records.",
-		edits:   []edit{{"store/shard/erase.go", `w.eraseDerived(memory.Source{Namespace: name.Namespace}, at)`, `false`}},
+		edits:   []edit{{"store/shard/erase.go", `w.eraseDerived(memory.Source{Namespace: name.Namespace}, at)`, `nil`}},
 	},
 	{
 		name: "descendants-wait-for-the-sweeper", promise: check.Gone,

@@ -53,7 +53,7 @@ var pagingBugs = []bug{
 	{
 		name: "renewal-shortens", promise: check.Saved,
 		mistake: "A renewal brings a far deadline forward to the longest lifetime that it can count.",
-		edits:   []edit{{"store/barrier/renew.go", `max(row.deadline, min(`, `max(0, min(`}},
+		edits:   []edit{{"store/barrier/renew.go", `max(l.row.deadline, min(`, `max(0, min(`}},
 		test:    test{"store/shard", "TestRenewalNeverShortensOrOverflows"},
 	},
 	{

@@ -16,7 +16,7 @@ func TestAShortenedDeadlineIsHiddenUntilTheTargetHasItsNote(t *testing.T) {
 	live := o.Add(name, time.Hour)
 	j := &journal.Journal{Journal: backup.Journal{Stream: wire.Stream{ID: 1}, Last: backup.Position{Shard: 1}}}
 	rewrite := func(ttl time.Duration) (awaited uint64) {
-		notes := j.Begin(o.Owner, memory.StoreVersion, rulestest.Now)
+		notes := j.Begin(o.Owner, memory.StoreVersion, rulestest.Now, wire.Keeping{})
 		notes.Deadline(live, rulestest.Now.Add(ttl))
 		return j.Record(o.Batch, &notes)
 	}

@@ -1,0 +1,193 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+)
+
+// A restored record goes through the notes on its deadline in their order. It never outlives the
+// deadline in its backup, and once any has passed, no later note brings it back. Every shortening
+// has a note, so one that is missing can only have extended the record.
+
+// An ending is a deadline, and when it was given. The zero ending is none.
+type ending struct{ at, given memory.Time }
+
+func (n *Note) ending() ending { return ending{cmp.Or(n.Deadline, memory.Time(n.Until)), n.Time} }
+
+func (e ending) passedBy(t memory.Time) bool { return e.at != 0 && e.at <= t }
+
+func (e ending) orSooner(other ending) ending {
+	if other.at != 0 && (e.at == 0 || other.at < e.at) {
+		return other
+	}
+	return e
+}
+
+// A tie is a shared lifetime that a record may have.
+type tie struct {
+	lifetime memory.Hash
+	ends     ending
+	// firm is from below store floor 6, where the record may have left without a note. So no extension lifts it.
+	firm ending
+}
+
+func (t tie) ending() ending { return t.firm.orSooner(t.ends) }
+
+// A span is the deadlines that a record has by some note.
+type span struct {
+	backedUp barrier.Carried
+	thread   tie // the one in its backup, whether or not it is still there
+
+	own     ending
+	ties    []tie
+	sources ending // the erase of one that it was given since
+}
+
+func (h *history) spanOf(record *barrier.Carried) span {
+	s := span{backedUp: *record}
+	if record.ExpiresWith != nil && len(h.notes) > 0 {
+		s.thread.lifetime = h.chapters[0].rules.LifetimeScope(h.place, *record.ExpiresWith)
+		s.ties = []tie{s.thread}
+	}
+	return s
+}
+
+func (s *span) ending() ending {
+	e := s.own
+	for _, t := range s.ties {
+		e = e.orSooner(t.ending())
+	}
+	return e.orSooner(s.sources)
+}
+
+// live takes a span through a chapter, in which the record had the names of these scopes.
+func (h *history) live(s *span, c *chapter, scopes []memory.Hash) {
+	var own []int
+	for _, scope := range scopes {
+		own = append(own, c.deadlines[scope]...)
+	}
+	slices.Sort(own)
+	from := 0
+	for _, next := range append(own, len(h.notes)) {
+		for i := range s.ties {
+			s.ties[i] = h.follow(c, stretch{s.ties[i], from, next})
+		}
+		if from = next; next < len(h.notes) {
+			s.take(&h.notes[next])
+		}
+	}
+	s.thread = h.follow(c, stretch{s.thread, 0, len(h.notes)})
+}
+
+// take applies a note on the record itself.
+func (s *span) take(note *Note) {
+	noted := note.ending()
+	switch {
+	case s.ending().passedBy(note.Time):
+	case note.Anew:
+		s.sources = noted
+	case note.Derived:
+		s.sources = s.sources.orSooner(noted)
+	case note.Until != 0 && note.Joins():
+		s.own, s.ties = ending{}, []tie{{lifetime: note.Lifetime, ends: noted}}
+	case note.Until != 0:
+		s.own, s.ties = noted, nil
+	case note.Joins():
+		if !slices.ContainsFunc(s.ties, func(t tie) bool { return t.lifetime == note.Lifetime }) {
+			s.ties = append(s.ties, tie{lifetime: note.Lifetime})
+		}
+	default:
+		s.own = s.own.orSooner(noted)
+	}
+}
+
+// A stretch is a tie on its way between two of a history's notes.
+type stretch struct {
+	tie
+	from, to int
+}
+
+// follow applies a chapter's notes on a shared lifetime. It remembers the result, which most of a thread's records ask for.
+func (h *history) follow(c *chapter, way stretch) tie {
+	notes := c.deadlines[way.lifetime]
+	if len(notes) == 0 {
+		return way.tie
+	}
+	if t, known := c.followed[way]; known {
+		return t
+	}
+	t := way.tie
+	first, _ := slices.BinarySearch(notes, way.from)
+	end, _ := slices.BinarySearch(notes, way.to)
+	for _, i := range notes[first:end] {
+		switch note := &h.notes[i]; {
+		case c.Fences.Store < memory.WholeVersion:
+			t.firm = t.firm.orSooner(note.ending())
+		case note.Until == 0:
+			t.ends = t.ends.orSooner(note.ending())
+		case !t.ends.passedBy(note.Time):
+			t.ends = note.ending()
+		}
+	}
+	c.followed[way] = t
+	return t
+}
+
+// give sets the record's deadline, and has it renew for the lifetime that came with that.
+// It stays in the thread of its backup if they end together.
+func (s *span) give(record *barrier.Carried) {
+	backedUp := ending{at: s.backedUp.ExpiresAt}
+	e := backedUp.orSooner(s.ending())
+	record.ExpiresAt, record.Renewal, record.ExpiresWith = e.at, s.backedUp.Renewal, s.backedUp.ExpiresWith
+	if e != backedUp {
+		record.Renewal.TTL = e.at.Sub(e.given)
+	}
+	if e.at != backedUp.orSooner(s.thread.ending()).at {
+		record.ExpiresWith = nil
+	}
+}
+
+// endWithSources gives each note of new ancestors the time of the next erase that may have covered one
+// of them, as its Deadline. It leaves out the notes that bear on no record, and works in place.
+func endWithSources(notes []Note) []Note {
+	first := len(notes)
+	var nextErase memory.Time
+	nextOf := map[memory.Hash]memory.Time{}
+	for _, note := range slices.Backward(notes) {
+		switch {
+		case note.Rekeyed:
+			continue
+		case !note.Derived:
+		case note.Epoch != 0:
+			nextErase = note.Time
+			for _, source := range note.Sources {
+				nextOf[source] = note.Time
+			}
+		default:
+			var erased ending
+			if len(note.Sources) == 0 && !note.Anew { // from below store floor 6
+				erased.at = nextErase
+			}
+			for _, source := range note.Sources {
+				erased = erased.orSooner(ending{at: nextOf[source]})
+			}
+			if note.Deadline = erased.at; note.Deadline == 0 && !note.Anew {
+				continue
+			}
+		}
+		first--
+		notes[first] = note
+	}
+	return notes[first:]
+}
+
+// onlyShortening is for a backup whose cluster has been restored before. That restore lost writes and
+// left no notes on them, so a record may have expired there in spite of a note that extends it.
+func onlyShortening(notes []Note) {
+	for i := range notes {
+		notes[i].Until, notes[i].Anew = 0, false
+	}
+}
