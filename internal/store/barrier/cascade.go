@@ -3,6 +3,7 @@ package barrier
 import (
 	"slices"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
 )
@@ -56,7 +57,7 @@ func (n *Names) hasAncestorIn(at erase.Moment, scope memory.Source, row *Row, li
 // with: if it was alive until then, and that erase did not cover it by its own name.
 func (o *Owner) countDerived(row *Row) {
 	cascade := o.erasedWithSource(row)
-	if cascade == nil || row.revision <= cascade.Above || o.hadExpired(row, cascade.At.Time) {
+	if cascade == nil || row.revision <= cascade.Above || o.hadExpired(o.asItEnded(row), cascade.At.Time) {
 		return
 	}
 	byName := func(p erase.Pending) bool { return p.At.Time <= cascade.At.Time && o.covers(&p, row) }
@@ -65,6 +66,37 @@ func (o *Owner) countDerived(row *Row) {
 		return
 	}
 	erase.CountDerived(o.batch, o.place, cascade.Epoch)
+}
+
+// keepForCascades is given a lifetime that is about to begin anew. Only it tells that its rows were alive at their erase.
+func (o *Owner) keepForCascades(s *sharedLifetime) {
+	uncounted := func(c erase.Cascade) bool { return c.At.Time < s.deadline && s.first <= c.Unswept }
+	if o.Whole && slices.ContainsFunc(o.state.Cascades, uncounted) {
+		o.state.Ended = append(o.state.Ended, erase.EndedLifetime{Scope: s.scope, Stored: codec.Append(nil, s)})
+	}
+}
+
+// asItEnded returns a row with the lifetime that was kept for it, if any was.
+func (o *Owner) asItEnded(row *Row) *Row {
+	if row.sharing == nil || len(o.state.Ended) == 0 {
+		return row
+	}
+	present := o.lifetime(row.sharing.origin)
+	for _, kept := range slices.Backward(o.state.Ended) {
+		if kept.Scope != present.scope || present.has(row) {
+			continue
+		}
+		var s sharedLifetime
+		if codec.Decode(kept.Stored, &s) != nil {
+			o.Corrupt(row.revision, "had a shared lifetime that cannot be decoded")
+		} else if s.has(row) {
+			ended := *row
+			ended.sharing = new(*row.sharing)
+			s.giveTo(&ended)
+			return &ended
+		}
+	}
+	return row
 }
 
 // hadExpired leaves out the policies that came later.

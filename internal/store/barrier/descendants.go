@@ -98,14 +98,18 @@ const descendantChunk = 64
 
 // descendants yields the rows that a cascade may cover and has yet to look at, newest first.
 func (o *Owner) descendants(cascade *erase.Cascade) iter.Seq[*Row] {
+	if o.state.Underived { // as most are, whose erases then need no seek
+		return func(func(*Row) bool) {}
+	}
+	return o.listedRows(o.scopes(o.listsFor(cascade)), cascade.Unswept, cascade.Above)
+}
+
+// listedRows yields those of some lists between two revisions, newest first.
+func (o *Owner) listedRows(lists []memory.Hash, from, above uint64) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
-		if o.state.Underived { // as most are, whose erases then need no seek
-			return
-		}
-		lists := o.listsFor(cascade)
-		for from := cascade.Unswept; from > cascade.Above && len(lists) > 0; {
+		for from > above && len(lists) > 0 {
 			var revisions []uint64
-			revisions, lists = o.nextDescendants(lists, from, cascade.Above)
+			revisions, lists = o.nextDescendants(lists, from, above)
 			for _, revision := range revisions {
 				if row := o.indexed(revision); row == nil || !yield(row) {
 					return
@@ -117,10 +121,10 @@ func (o *Owner) descendants(cascade *erase.Cascade) iter.Seq[*Row] {
 }
 
 // nextDescendants merges the heads of some lists, and returns those that may have more.
-func (o *Owner) nextDescendants(lists []memory.Source, from, above uint64) (revisions []uint64, more []memory.Source) {
+func (o *Owner) nextDescendants(lists []memory.Hash, from, above uint64) (revisions []uint64, more []memory.Hash) {
 	for _, list := range lists {
 		before := len(revisions)
-		for key := range o.reader.Scan(kv.Span{Start: o.descendantKey(list, from), End: o.descendantKey(list, above)}) {
+		for key := range o.reader.Scan(kv.Span{Start: layout.Descendant(o.place, list, from), End: layout.Descendant(o.place, list, above)}) {
 			if revisions = append(revisions, layout.RevisionIn(key)); len(revisions) == before+descendantChunk {
 				break
 			}

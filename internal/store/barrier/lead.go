@@ -21,6 +21,9 @@ type lead struct {
 // a re-key of the thread, each put thus reaches so many rows further back than the last.
 const maxLeadSteps = 64
 
+// maxLeadBytes bounds what the puts of one entry read for that, from store version 6 on. The rest look at two rows each.
+const maxLeadBytes = 4 << 20
+
 // leadOf is for a row that is about to be stored under the last revision.
 func (o *Owner) leadOf(name memory.Name, revision uint64) lead {
 	ns, steps := name.Namespace, 0
@@ -29,7 +32,8 @@ func (o *Owner) leadOf(name memory.Name, revision uint64) lead {
 		return lead{}
 	}
 	for older := range o.rowsFrom(ns, era, func() string { return name.Key }) {
-		if steps++; older.name.Key > name.Key || steps > maxLeadSteps {
+		o.leadBytes += int(older.packedBytes)
+		if steps++; older.name.Key > name.Key || steps > maxLeadSteps || steps > 1 && o.Whole && o.leadBytes > maxLeadBytes {
 			return lead{revision - 1 - older.revision, era}
 		}
 	}

@@ -28,7 +28,7 @@ type sharedLifetime struct {
 
 	// From store version 6 on.
 	cutAt  memory.Time
-	listed bool // all its rows are in a list of their own, for its sweep
+	listed bool // the index of descendants has all its rows under its scope, for its sweep
 
 	scope memory.Hash // from the key
 }
@@ -54,6 +54,11 @@ func (s *sharedLifetime) Code(c *codec.Coder) {
 }
 
 func (s *sharedLifetime) has(row *Row) bool { return s.rows > 0 && row.revision >= s.first }
+
+func (s *sharedLifetime) giveTo(row *Row) {
+	row.deadline, row.renewal, row.sharing.pauses = s.deadline, s.renewal, s.pauses
+	row.cutAt = s.cutAt
+}
 
 // LifetimeScope stands for a shared lifetime in keys and in evidence.
 func (r *Rules) LifetimeScope(place memory.Hash, origin memory.Namespace) memory.Hash {
@@ -156,8 +161,7 @@ func (o *Owner) storeLifetime(s *sharedLifetime) {
 func (o *Owner) share(row *Row) {
 	s := o.lifetime(row.sharing.origin)
 	if row.encoded = nil; s.has(row) {
-		row.deadline, row.renewal, row.sharing.pauses = s.deadline, s.renewal, s.pauses
-		row.cutAt = s.cutAt
+		s.giveTo(row)
 	} else {
 		row.deadline = row.updatedAt
 	}
@@ -167,7 +171,11 @@ func (o *Owner) share(row *Row) {
 func (o *Owner) join(row *Row) {
 	s := o.lifetime(row.sharing.origin)
 	if s.deadline <= o.Now {
-		*s = sharedLifetime{scope: s.scope, first: row.revision}
+		o.keepForCascades(s)
+		*s = sharedLifetime{scope: s.scope, first: row.revision, listed: o.Whole}
+	}
+	if s.listed {
+		o.batch.Set(layout.Descendant(o.place, s.scope, row.revision), nil)
 	}
 	if row.refreshedAt() >= s.renewal.At {
 		o.moveLifetime(s, row.deadline, Renewal{row.refreshedAt(), Live{row: row}.TTL()})
@@ -179,7 +187,11 @@ func (o *Owner) join(row *Row) {
 
 // leave undoes the count.
 func (o *Owner) leave(row *Row) {
-	switch s := o.lifetime(row.sharing.origin); {
+	s := o.lifetime(row.sharing.origin)
+	if s.listed || o.Whole && !s.has(row) {
+		o.batch.Delete(layout.Descendant(o.place, s.scope, row.revision))
+	}
+	switch {
 	case !s.has(row):
 	case s.rows > 1:
 		s.rows--
@@ -249,53 +261,4 @@ func (p *Policy) ranOutFor(row *Row) memory.Time {
 		}
 	}
 	return first
-}
-
-// Each row is in the expiry index, and is filed anew if it is alive when due. That would be late for a
-// lifetime that has been shortened. So that has an entry too, under its first revision with this bit.
-const lifetimeBit = 1 << 63
-
-// A dueLifetime is the value of such an entry.
-type dueLifetime struct {
-	scope   memory.Hash
-	unswept uint64 // the revision at which its sweep goes on
-}
-
-// Code is the binary form.
-func (d *dueLifetime) Code(c *codec.Coder) {
-	codec.Fixed(c, d.scope[:])
-	codec.Uint(c, &d.unswept)
-}
-
-func (o *Owner) scheduleLifetime(s *sharedLifetime, due uint64) {
-	if s.due != 0 {
-		o.batch.Delete(layout.Expiry(s.due, o.place, s.first|lifetimeBit))
-	}
-	if s.due = due; due != 0 {
-		o.batch.Set(layout.Expiry(due, o.place, s.first|lifetimeBit), codec.Append(nil, &dueLifetime{s.scope, Newest}))
-		o.batch.Set(layout.Calendar(o.Shard, due), nil)
-	}
-}
-
-// reviewLifetime is Review for one that has come due. It reports false if the batch has ended first.
-func (o *Owner) reviewLifetime(key, value []byte) (done bool) {
-	var entry dueLifetime
-	first := layout.RevisionIn(key) &^ lifetimeBit
-	if codec.Decode(value, &entry) != nil {
-		o.Corrupt(first, "has an entry in the expiry index that cannot be decoded")
-		return false
-	}
-	if s := o.loadLifetime(entry.scope); s.first == first && s.deadline > o.Now {
-		o.scheduleLifetime(s, dueAt(s.renewal.At, s.deadline))
-		o.storeLifetime(s)
-		clear(o.lifetimes)
-		return true
-	}
-	since := func(yield func(*Row) bool) { o.packedRows(nil, entry.unswept, first-1, yield) }
-	if entry.unswept = o.Visit(since, o.reap); entry.unswept != 0 {
-		o.batch.Set(key, codec.Append(nil, &entry))
-		return false
-	}
-	o.batch.Delete(key)
-	return true
 }

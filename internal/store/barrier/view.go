@@ -33,9 +33,10 @@ type View struct {
 
 	firstDeadline memory.Time
 
-	batch   packed.Batch // nil in a View that only reads
-	budget  budget
-	leftOut LeftOut
+	batch     packed.Batch // nil in a View that only reads
+	budget    budget
+	leftOut   LeftOut
+	leadBytes int
 }
 
 // Read returns a View for a read that arrives at the given present.

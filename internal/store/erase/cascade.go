@@ -29,6 +29,12 @@ func (s *Cascade) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Above)
 }
 
+// An EndedLifetime is a shared one that has begun anew before a Cascade has counted its rows.
+type EndedLifetime struct {
+	Scope  memory.Hash
+	Stored []byte
+}
+
 // CoverDerived hides every row so far that has an ancestor in the scope. The erase
 // must have been recorded.
 func (s *State) CoverDerived(scope memory.Source, at Moment) {

@@ -43,6 +43,8 @@ type State struct {
 	// From store version 5 on, and only if Packed.
 	Moved     Moved
 	Shortened uint64 // the last revision whose write brought a deadline forward
+
+	Ended []EndedLifetime // from store version 6 on, oldest first; stored only beside Cascades
 }
 
 // Moved counts the rows that a migration has moved, less those that have since been deleted or restored.
@@ -141,10 +143,10 @@ func (s *State) Code(c *codec.Coder) {
 	if s.Packed = codec.Tail(c, s.Packed); s.Packed {
 		codec.Uint(c, &s.Unpacked)
 	}
-	moved, shortened := s.Moved.By != 0, s.Shortened != 0
-	if codec.Tail(c, s.Underived || moved || shortened) {
-		codec.Bools(c, &s.Underived, &moved, &shortened)
-		c.Require(s.Underived || moved || shortened)
+	moved, shortened, ended := s.Moved.By != 0, s.Shortened != 0, len(s.Ended) > 0 && len(s.Cascades) > 0
+	if codec.Tail(c, s.Underived || moved || shortened || ended) {
+		codec.Bools(c, &s.Underived, &moved, &shortened, &ended)
+		c.Require(s.Underived || moved || shortened || ended)
 	}
 	if moved {
 		codec.Int(c, &s.Moved.By)
@@ -154,6 +156,13 @@ func (s *State) Code(c *codec.Coder) {
 	if shortened {
 		codec.Uint(c, &s.Shortened)
 		c.Require(s.Shortened != 0)
+	}
+	if ended {
+		for lifetime := range codec.All(c, &s.Ended) {
+			codec.Fixed(c, lifetime.Scope[:])
+			codec.Bytes(c, &lifetime.Stored)
+		}
+		c.Require(len(s.Ended) > 0 && len(s.Cascades) > 0)
 	}
 }
 

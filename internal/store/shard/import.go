@@ -40,6 +40,5 @@ var errUnsettled = memory.Errorf(memory.Unavailable, "the import waits until eve
 
 // awaitMarks undoes a request that lacks marks, and asks for them. Its refusal is not remembered.
 func (w *writing) awaitMarks() (Outcome, error) {
-	w.batch.Reset()
 	return Outcome{Response: wire.Refusal(errUnsettled)}, w.wantMarks(w.importing.Unsettled()...)
 }

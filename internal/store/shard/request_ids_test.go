@@ -7,14 +7,10 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 func TestAFailingBatchWithAnEraseKeepsNoRequestIDsForGood(t *testing.T) {
-	if openbug.Reproduces(t, "are kept after a day") {
-		return
-	}
 	const window = 12 * time.Minute
 	for _, withErase := range []bool{false, true} {
 		b := newBench(t)

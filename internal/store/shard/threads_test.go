@@ -30,12 +30,14 @@ func byKey(namespace string, limit int, order wire.KeyOrder) wire.Op {
 	return op
 }
 
-// storesNothing checks that sweeps have left no row, no lifetime and no entry of the expiry index.
+// storesNothing checks that sweeps have left no row, no lifetime and no entry of an index.
 func (b *bench) storesNothing() {
 	b.Helper()
 	b.sweep()
 	lifetimes := layout.Lifetime(b.state.Place("ana"), memory.Hash{})
 	spans := []kv.Span{kv.Under(lifetimes[:len(lifetimes)-len(memory.Hash{})]), kv.Under(kv.In(layout.ExpirySpace)), layout.PackedRows(wire.Everywhere)}
+	listed := layout.Descendant(b.state.Place("ana"), memory.Hash{}, 0)
+	spans = append(spans, kv.Under(listed[:len(lifetimes)-len(memory.Hash{})]))
 	if left := b.dump(spans...); len(left) > 0 {
 		b.Fatalf("%d keys are left, the first of which is %q", len(left), left[0].Key)
 	}

@@ -27,6 +27,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	}
 
 	st.startMeter(req)
+	windows := st.work.Windows
 	st.checkEffect(place, req)
 	o := st.scratch.rows.Edit(st.batch, st.rules.Barrier(), st.time, place, st.eraseState(place))
 	v := o.View()
@@ -51,7 +52,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	}
 	rows := st.meter.keys / keysPerRow
 	if refusal := st.checkWork(req, o); refusal != nil {
-		st.meter.Reset()
+		st.undo(windows)
 		refused := wire.Refusal(refusal)
 		if refusal == errTooMuchWork && st.StoreFence() >= memory.MendedVersion {
 			refused.Settled, refused.Place = true, place
@@ -60,10 +61,11 @@ func (st *step) write(body []byte) (Outcome, error) {
 		return Outcome{Response: refused, Rows: rows}, nil
 	}
 	if response.Err == nil && w.importing.Unsettled() != nil {
+		st.undo(windows)
 		return w.awaitMarks()
 	}
 	if response.Err != nil {
-		st.batch.Reset()
+		st.undo(windows)
 		st.remember(req, response)
 		return Outcome{Response: response, Rows: rows}, v.Err()
 	}
@@ -79,6 +81,14 @@ func (st *step) write(body []byte) (Outcome, error) {
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
 	return Outcome{Response: response, Hid: req.Erases(), ErasedOwner: req.Ops[0].Kind == wire.EraseOwner, Note: st.work.Journal.Record(st.batch, &w.notes), Rows: rows}, st.settle(v)
+}
+
+// undo takes back a request's writes. An erase among them may have opened a window of outcomes, and
+// deleted the oldest. Store version 5 then goes on as if that were deleted, and so keeps it for good.
+func (st *step) undo(before windows) {
+	if st.batch.Reset(); st.StoreFence() >= memory.WholeVersion {
+		st.work.Windows = before
+	}
 }
 
 // newResponse allocates a lone result together with it.

@@ -42,7 +42,6 @@ def test_a_fused_search_leaves_out_no_memory_of_an_earlier_model_in_silence() ->
         promise("cat" in keys, f"a search for a pet gives {keys}")
 
 
-@open_bug
 def test_the_repeat_of_a_batch_that_ends_a_thread_does_not_call_it_empty() -> None:
     c = Cluster()
     c.put("ana", "trip/messages/1", "hello", DAY, expires_with=["trip"])
@@ -53,7 +52,6 @@ def test_the_repeat_of_a_batch_that_ends_a_thread_does_not_call_it_empty() -> No
     promise(again.get("error") or again["memory"], "the repeat's get shows the batch's own write")
 
 
-@open_bug
 def test_a_receipt_counts_the_derived_memories_of_a_thread_that_begins_anew() -> None:
     c, count = Cluster(), 30_000
     for owner in "abcde":  # the thread must begin anew before the sweep has ended
@@ -92,7 +90,6 @@ def test_a_list_by_key_starts_at_a_key_that_it_has_shown_during_a_rekey() -> Non
     assert code == "ok"
 
 
-@open_bug
 def test_a_small_batch_into_a_large_thread_is_saved_after_a_rekey() -> None:
     c = Cluster(shards=1)
     c.put_all("ana", (record(f"chats/{n:07}", "x" * 6000, expires_with=["chats"], index=False) for n in range(14_000)))

@@ -54,7 +54,6 @@ def test_a_list_by_key_with_a_large_offset_keeps_within_the_nodes_memory() -> No
                 time.sleep(0.02)
 
 
-@open_bug
 def test_shortened_threads_hold_up_no_purge() -> None:
     c = Cluster("--purge-within=20s", shards=1)
     threads = [["chats", str(n)] for n in range(5000)]

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -12,6 +13,7 @@ import (
 type footprint struct {
 	names      map[memory.Source]bool
 	namespaces map[memory.Namespace]bool // that hold those names, at any depth
+	threads    []memory.Namespace        // whose deadlines they have set
 	everywhere bool
 }
 
@@ -34,12 +36,37 @@ func (r *reading) footprint(results []wire.Result) footprint {
 				f.namespaces[prefix] = true
 			}
 		}
+		if thread := r.threadMovedBy(op, &results[i]); thread != nil && !slices.Contains(f.threads, *thread) {
+			f.threads = append(f.threads, r.view.Names.Reach(*thread, true)...)
+		}
 		if op.Kind.Erases() {
 			derivedCount, final := r.owner.DerivedCount(results[i].Epoch) // derived records may have been anywhere
 			f.everywhere = f.everywhere || derivedCount > 0 || !final
 		}
 	}
 	return f
+}
+
+// threadMovedBy returns a namespace with all the records whose shared deadline a write may have set, or nil.
+// Only its row tells which thread a touch was in. Without that, one that may have ended others counts everywhere.
+func (r *reading) threadMovedBy(op *wire.Op, result *wire.Result) *memory.Namespace {
+	if op.Kind != wire.Touch {
+		return op.ExpiresWith
+	}
+	if row := r.owner.Row(result.Revision); row != nil {
+		if live, fate := r.owner.Judge(row); fate == barrier.Alive {
+			if live.ExpiresWith() == nil {
+				return nil
+			}
+			if thread, in := r.view.Threads().Of(live.Name(), *live.ExpiresWith()); in {
+				return &thread
+			}
+		}
+	}
+	if r.owner.Shortened() < result.Revision {
+		return nil
+	}
+	return new(memory.Namespace)
 }
 
 // kin returns every name that a record may have had since it was written under this
@@ -62,6 +89,8 @@ func (f *footprint) covers(op *wire.Op) bool {
 	switch {
 	case op.Only != nil: // it asks only whether records that were read before still live
 		return false
+	case slices.ContainsFunc(f.threads, func(thread memory.Namespace) bool { return thread.Covers(op.Namespace) }):
+		return true
 	case op.Kind == wire.Get:
 		return f.everywhere || f.names[memory.Source{Namespace: op.Namespace, Key: op.Key}]
 	}
