@@ -100,8 +100,7 @@ def test_a_small_batch_into_a_large_thread_is_saved_after_a_rekey() -> None:
     assert code == "ok"
 
 
-@open_bug
-def test_at_floor_4_a_rekey_adds_a_prefix_in_a_namespace_with_a_policy() -> None:
+def test_after_version_4_a_rekey_adds_a_prefix_in_a_namespace_with_a_policy() -> None:
     c = Cluster(version=4)
     c.cli("policy", "set", "notes", "--max-ttl=30d", "--version=1", "--wait")
     c.upgrade()

@@ -74,8 +74,7 @@ def test_a_run_saves_nothing_for_an_erased_owner_from_a_plain_thread() -> None:
     promise(not c.keys("ana"), "the erased owner's text is back")
 
 
-@open_bug
-def test_at_floor_4_a_run_saves_nothing_for_an_erased_owner_that_it_has_not_read() -> None:
+def test_after_version_4_a_run_saves_nothing_for_an_erased_owner_that_it_has_not_read() -> None:
     c = Cluster(version=4)
     c.upgrade()
     store = store_on(c)

@@ -16,7 +16,7 @@ from types import SimpleNamespace
 from typing import TypedDict
 
 import pytest
-from conftest import dev, dev_of_release_4, migrate, rename
+from conftest import dev, dev_of_release_5, migrate, rename
 from langchain_core.callbacks import BaseCallbackHandler, CallbackManager
 from langchain_core.language_models import BaseChatModel, FakeListLLM
 from langchain_core.messages import AIMessage
@@ -32,11 +32,11 @@ from langgraph.runtime import RunControl
 from langgraph.store.base import GetOp, PutOp, SearchOp
 from langmem import ReflectionExecutor, create_memory_store_manager
 
-from lethe import Lethe, NeedsFloorError, Put, StaleEpochError
+from lethe import Lethe, Put, StaleEpochError
 from lethe.langgraph import LetheStore
 
-at_floors_4_and_5 = pytest.mark.parametrize(
-    "store", ["endpoint", "endpoint_at_floor_4", "endpoint_of_release_4"], indirect=True
+at_both_floors = pytest.mark.parametrize(
+    "store", ["endpoint", "endpoint_at_floor_5", "endpoint_of_release_5"], indirect=True
 )
 
 
@@ -132,7 +132,7 @@ def test_a_run_cannot_save_to_an_owner_erased_since_it_read(store, home, owner, 
     assert keys(store, home) == ["summary"]
 
 
-@at_floors_4_and_5
+@at_both_floors
 @pytest.mark.parametrize("read", ["get", "get nothing", "search", "list_namespaces"])
 def test_every_kind_of_read_counts(store, home, owner, read):
     async def node():
@@ -311,11 +311,11 @@ def test_the_next_run_of_a_thread_saves_again(store, home, owner, callbacks):
     assert keys(store, home) == ["summary"]
 
 
-def test_the_guard_follows_a_run_to_a_second_store_but_not_to_another_cluster(endpoint, endpoint_of_release_4, owner):
+def test_the_guard_follows_a_run_to_a_second_store_but_not_to_another_cluster(endpoint, endpoint_of_release_5, owner):
     home = "memories", owner
     first, second, abroad = (
         LetheStore(Lethe(url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5})
-        for url in (endpoint, endpoint, endpoint_of_release_4)
+        for url in (endpoint, endpoint, endpoint_of_release_5)
     )
 
     def node():
@@ -570,7 +570,7 @@ def test_a_batch_of_a_sequence_is_a_run_also_for_steps_that_get_no_config(store,
     assert keys(store, home) == ["summary"]
 
 
-@at_floors_4_and_5
+@at_both_floors
 def test_ordinary_deletes_fail_no_put(store, home):
     def consolidate():
         for item in store.search(home):
@@ -628,14 +628,14 @@ def source(store, home, owner):
     return owner, ["chat"], "1"
 
 
-@at_floors_4_and_5
+@at_both_floors
 def test_a_changed_item_goes_with_its_source(store, home, source):
     store.put(home, "fact", store.get(home, "fact").value | {"n": 2})
     store.client.erase_key(*source)
     assert keys(store, home) == ["a", "b"]
 
 
-@at_floors_4_and_5
+@at_both_floors
 def test_a_batch_that_deletes_and_then_puts_starts_the_item_afresh(store, home, owner, source):
     def node():
         store.get(home, "fact")
@@ -648,7 +648,7 @@ def test_a_batch_that_deletes_and_then_puts_starts_the_item_afresh(store, home, 
     assert store.get(home, "fact").value == {"n": 2}
 
 
-@at_floors_4_and_5
+@at_both_floors
 @pytest.mark.parametrize("by_search", [False, True])
 def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, source, by_search):
     def node():
@@ -670,7 +670,7 @@ def expire(store, owner, key):
         time.sleep(0.02)
 
 
-@at_floors_4_and_5
+@at_both_floors
 @pytest.mark.parametrize("by_search", [False, True])
 @pytest.mark.parametrize("anew", [False, True])
 def test_a_run_cannot_put_back_a_derived_item_that_has_expired(store, home, owner, source, by_search, anew):
@@ -691,7 +691,7 @@ def test_a_run_cannot_put_back_a_derived_item_that_has_expired(store, home, owne
     assert keys(store, home) == ["a", "b", "fact"]
 
 
-@at_floors_4_and_5
+@at_both_floors
 def test_a_batch_may_put_a_derived_item_twice(store, home, source):
     def node():
         store.search(home)
@@ -704,7 +704,7 @@ def test_a_batch_may_put_a_derived_item_twice(store, home, source):
     assert keys(store, home) == ["a", "b"]
 
 
-@at_floors_4_and_5
+@at_both_floors
 def test_a_batch_that_deletes_a_source_cannot_put_back_its_item(store, home, owner):
     def node():
         store.search(home)
@@ -717,7 +717,7 @@ def test_a_batch_that_deletes_a_source_cannot_put_back_its_item(store, home, own
     assert keys(store, home) == ["a", "b", "fact"]
 
 
-@at_floors_4_and_5
+@at_both_floors
 def test_no_number_of_reads_lets_a_run_put_back_what_was_erased(store, home, owner, source):
     def node():
         item = store.get(home, "a")
@@ -744,16 +744,16 @@ def ancestors(store, owner):
     return sorted(key for _, key in store.client.get(owner, STORED, "fact").memory.ancestors)
 
 
-@at_floors_4_and_5
+@at_both_floors
 @pytest.mark.parametrize("read", ["get", "search"])
-def test_a_copy_has_the_sources_that_were_read_or_is_refused(store, home, owner, source, read, request):
-    saved = read == "get" and request.node.callspec.params["store"] == "endpoint"
+def test_a_copy_has_the_sources_that_were_read_or_is_refused(store, home, owner, source, read):
+    saved = read == "get"
 
     def node():
         store.get(home, "fact") if read == "get" else store.search(home)
         rederive(store, owner, "a")
         store.get(home, "fact")
-        with contextlib.nullcontext() if saved else pytest.raises(StaleEpochError, match=r"gets the item|floor 5"):
+        with contextlib.nullcontext() if saved else pytest.raises(StaleEpochError, match="gets the item"):
             store.put(home, "fact", {"n": 2})
 
     chain(node).invoke({})
@@ -776,7 +776,7 @@ def test_each_hit_of_an_item_counts_though_the_run_has_got_it_before(store, home
         chain(node).invoke({})
 
 
-@pytest.mark.parametrize("cluster", [dev, dev_of_release_4])
+@pytest.mark.parametrize("cluster", [dev, dev_of_release_5])
 def test_a_run_is_held_to_what_a_name_meant_when_it_read(tmp_path, cluster):
     def node():
         store.get(("ana", "new"), "fact")
@@ -806,7 +806,7 @@ def test_a_run_may_read_any_number_of_items_once_a_rekey_has_ended(own_cluster):
         assert store.get(("ana",), "summary")
 
 
-@at_floors_4_and_5
+@at_both_floors
 def test_a_search_beside_a_put_of_its_derived_item_comes_first_and_counts(store, home, owner, source):
     def node():
         found, _ = store.batch([SearchOp(home, {"n": 1}), PutOp(home, "fact", {"n": 2})])
@@ -819,7 +819,7 @@ def test_a_search_beside_a_put_of_its_derived_item_comes_first_and_counts(store,
     assert (store.get(home, "fact").value, ancestors(store, owner)) == ({"n": 0}, [])
 
 
-@at_floors_4_and_5
+@at_both_floors
 @pytest.mark.parametrize("anew", [False, True])
 def test_an_item_that_was_read_as_plain_and_then_as_derived_is_derived(store, home, owner, anew):
     def node():
@@ -848,7 +848,7 @@ def test_a_run_saves_a_hit_that_another_has_changed(store, home, owner, source):
     assert (store.get(home, "fact").value, ancestors(store, owner)) == ({"n": 3}, ["1"])
 
 
-@at_floors_4_and_5
+@at_both_floors
 def test_a_run_is_held_to_each_namespace_that_it_read(store, home, owner):
     store.put((*home, "read"), "k", {})
     read, delete = lambda: store.get((*home, "read"), "k"), lambda: store.delete((*home, "read"), "k")
@@ -857,7 +857,7 @@ def test_a_run_is_held_to_each_namespace_that_it_read(store, home, owner):
         chain(read, erase, delete, lambda: store.put(home, "summary", {})).invoke({})
 
 
-@at_floors_4_and_5
+@at_both_floors
 @pytest.mark.parametrize("has_read", [False, True])
 @pytest.mark.parametrize("by_search", [False, True])
 @pytest.mark.parametrize("puts", [0, 1])
@@ -917,8 +917,8 @@ def test_a_search_of_derived_items_in_a_run_is_one_request(watched, proxy, owner
     assert sum("Lethe-Valid-For-Ms" not in headers for headers, _ in proxy.seen) == 1  # others follow a lapse
 
 
-@pytest.mark.parametrize("cluster", ["endpoint_at_floor_4", "endpoint_of_release_4"])
-def test_below_floor_5_a_put_outlasts_a_lost_refusal_of_its_guard(proxy, owner, cluster, request):
+@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_of_release_5"])
+def test_a_guarded_put_outlasts_a_lost_reply(proxy, owner, cluster, request):
     proxy.target = request.getfixturevalue(cluster).removeprefix("http://")
 
     def save():
@@ -934,39 +934,38 @@ def one_node(directory):
     return dev(directory, "--nodes=1")
 
 
-@pytest.fixture(scope="module", params=[one_node, dev_of_release_4], ids=["5", "4"])
+@pytest.fixture(scope="module", params=[one_node, dev_of_release_5], ids=["6", "5"])
 def moving(request, tmp_path_factory):
-    """Gives a store to which the namespaces "old" and "new" are one, and whether its store floor is 5."""
+    """Gives a store to which the namespaces "old" and "new" are one."""
     with request.param(tmp_path_factory.mktemp("lethe")) as cluster:
         migrate(cluster.endpoints[0], "start", "move", "--version=4", *OLD_TO_NEW)
         with LetheStore(cluster.endpoints[0], owner="{owner}", ttl={"default_ttl": 5}, ttl_none="default") as store:
-            yield store, request.param is not dev_of_release_4
+            yield store
 
 
 @pytest.mark.parametrize("count", [1, 1100])
 def test_a_run_knows_a_derived_item_under_its_other_name(moving, owner, count):
-    store, at_floor_5 = moving
+    store = moving
 
     def node():
         store.search((owner, "old"), limit=count)
         store.client.put(owner, ["{owner}", "old"], "0", {}, ttl=60)
-        with pytest.raises(StaleEpochError if at_floor_5 else NeedsFloorError):
+        with pytest.raises(StaleEpochError):
             store.put((owner, "new"), "0", {"copy": True})
-        if at_floor_5:
-            store.delete((owner, "new"), "0")
-            store.put((owner, "old"), "0", {"afresh": True})
+        store.delete((owner, "new"), "0")
+        store.put((owner, "old"), "0", {"afresh": True})
 
     store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
     facts = [Put(["{owner}", "old"], str(i), {}, ttl=60, derived_from=[(["chat"], "1")]) for i in range(count)]
     for i in range(0, count, 550):
         store.client.batch(owner, facts[i : i + 550])
     chain(node).invoke({})
-    assert store.get((owner, "new"), "0").value == ({"afresh": True} if at_floor_5 else {})
+    assert store.get((owner, "new"), "0").value == {"afresh": True}
 
 
 @pytest.mark.parametrize("moving", [one_node], indirect=True)
 def test_a_run_that_has_read_many_derived_items_puts_them_under_their_other_names(moving, owner):
-    store, _ = moving
+    store = moving
     store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
     facts = [Put(["{owner}", "old"], str(i), {}, ttl=60, derived_from=[(["chat"], "1")]) for i in range(1100)]
     for half in facts[:550], facts[550:]:
@@ -987,8 +986,8 @@ def test_a_run_that_has_read_many_derived_items_puts_them_under_their_other_name
     assert keys(store, (owner,)) == ["summary"]
 
 
-@pytest.mark.parametrize("store", ["endpoint_of_release_4"], indirect=True)
-def test_below_floor_5_any_erase_fails_a_run_that_has_read_many_items(store, home, owner):
+@at_both_floors
+def test_an_erase_of_a_namespace_fails_a_run_that_has_read_many_items_there(store, home, owner):
     store.batch([PutOp((*home, "many"), str(i), {}) for i in range(1100)])
     read, save = lambda: store.search(home, limit=2000), lambda: store.put(home, "summary", {})
     chain(read, save).invoke({})
@@ -1074,7 +1073,7 @@ def test_langmem_loses_nothing_in_a_merge_into_an_item_that_expires(store, owner
     assert contents(store, owner) == ["b"]
 
 
-@at_floors_4_and_5
+@at_both_floors
 @pytest.mark.parametrize("call", MANAGER_CALLS.values(), ids=MANAGER_CALLS)
 def test_langmem_keeps_a_merge_into_an_item_that_is_derived_from_the_other(store, owner, call):
     def derive_more():
@@ -1087,7 +1086,7 @@ def test_langmem_keeps_a_merge_into_an_item_that_is_derived_from_the_other(store
     assert contents(store, owner) == []
 
 
-@at_floors_4_and_5
+@at_both_floors
 def test_a_run_can_change_what_langmem_has_merged_in_it(store, owner):
     def call(manager, talk):
         chain(lambda: manager.invoke(talk), lambda: store.put(("memories", owner), "fact", {"n": 2})).invoke({})

@@ -29,7 +29,6 @@ from lethe import (
     ConflictError,
     InvalidRequestError,
     Lethe,
-    NeedsFloorError,
     NotFoundError,
     StaleEpochError,
     TooLargeError,
@@ -435,7 +434,7 @@ def test_runs_that_a_delta_channel_needs_are_not_deleted_and_a_renamed_owner_kee
         assert texts(graph.invoke(say("c"), on("bea/trip")))[::2] == ["a", "c"]
 
 
-def test_bad_calls_are_refused(saver, endpoint_at_floor_4):
+def test_bad_calls_are_refused(saver):
     for call, cause in [
         (lambda: saver.get_tuple(on("no-owner")), "has no owner"),
         (lambda: list(saver.list(None)), "scan_owners"),
@@ -444,8 +443,6 @@ def test_bad_calls_are_refused(saver, endpoint_at_floor_4):
     ]:
         with pytest.raises(InvalidRequestError, match=cause):
             call()
-    with saver_on(Lethe(endpoint_at_floor_4, version=2)) as early, pytest.raises(NeedsFloorError):
-        early.get_tuple(on("ana/1"))
 
 
 def test_the_latest_takes_one_request_until_another_process_has_saved(endpoint, owner, monkeypatch):

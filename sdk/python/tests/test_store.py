@@ -489,14 +489,12 @@ def slowly(forward):
 
 
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="no read confirms the pages in time")
-@pytest.mark.parametrize("gateway", ["endpoint", "endpoint_of_release_4"])
-def test_a_slow_search_is_served_without_a_quick_confirmation(request, gateway, proxy, owner):
+def test_a_slow_search_is_served_without_a_quick_confirmation(proxy, owner):
     def scan(forward):
         reply = slowly(forward)
         time.sleep(0.4 if b'"runs"' in reply[2] else 0)
         return reply
 
-    proxy.target = request.getfixturevalue(gateway).removeprefix("http://")
     with LetheStore(proxy.url, owner="{owner}", ttl={"default_ttl": 5}) as slow:
         slow.batch([PutOp((owner,), str(i), {}, ttl=5) for i in range(1001)])
         proxy.faults += [scan] * 100

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from lethe import Check, InvalidRequestError, Lethe, List, NeedsFloorError, NotFoundError, Put
+from lethe import Check, InvalidRequestError, Lethe, List, NotFoundError, Put
 
 CHAT = ("chats", "trip")
 
@@ -36,12 +36,6 @@ def test_a_thread_has_one_lifetime_an_order_and_checks(lethe, owner):
 def test_bad_input_is_refused(other, owner, op, cause):
     with pytest.raises(InvalidRequestError, match=cause):
         other.batch(owner, [op])
-
-
-@pytest.mark.parametrize("op", [say("a"), Check(CHAT, "a"), List(order="key")])
-def test_each_needs_floor_5(endpoint_at_floor_4, owner, op):
-    with Lethe(endpoint_at_floor_4, version=2) as lethe, pytest.raises(NeedsFloorError):
-        lethe.batch(owner, [op])
 
 
 def test_an_export_brings_a_thread_to_another_cluster(endpoint, own_cluster, other, owner):

@@ -187,9 +187,9 @@ export interface Read {
   epoch: number;
   /** The same under all of the owner's names. */
   ownerId: string;
-  /** At least so long ago, the whole owner was last erased. Absent if never, and below store floor 5. */
+  /** At least so long ago, the whole owner was last erased. Absent if never. */
   ownerErasedSecondsAgo?: number;
-  /** Grows whenever a re-key of namespaces or keys begins or ends. A guard needs it. Absent below store floor 5. */
+  /** Grows whenever a re-key of namespaces or keys begins or ends. A guard needs it. */
   era?: number;
   validity: Validity;
 }
@@ -226,7 +226,6 @@ export interface Written {
 export interface Erased {
   receipt: string;
   epoch: number;
-  /** Absent from a gateway of store version 4. */
   ownerId?: string;
   era?: number;
 }

@@ -1,6 +1,6 @@
 // What counts as a run, and a few whole graphs beside erases. The guard's own stories are among the shard's tests.
 
-import { dev, devOfRelease4, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
+import { dev, devOfRelease5, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
@@ -22,7 +22,7 @@ import {
   getStore,
   task,
 } from "@langchain/langgraph";
-import { Lethe, NeedsFloorError, StaleEpochError } from "@lanternway/lethe";
+import { Lethe, StaleEpochError } from "@lanternway/lethe";
 import { LetheStore } from "@lanternway/lethe/langgraph";
 import { traceable } from "langsmith/traceable";
 
@@ -69,7 +69,7 @@ async function expire(lethe, name) {
 
 const storeOn = (client) => new LetheStore({ client, owner: "memories/{owner}", ttl: { defaultTtl: 5 } });
 
-const clusters = { 4: await devOfRelease4(after), 5: await dev(after) };
+const clusters = { 5: await devOfRelease5(after), 6: await dev(after) };
 
 for (const { endpoint } of Object.values(clusters)) await rename(endpoint, "old-{id}", "new-{id}");
 
@@ -256,7 +256,7 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
 
   test(`floor ${floor}: the guard does not follow a run to another cluster`, async () => {
     const { owner, home, read, erase, save } = await newUser();
-    const abroad = storeOn(new Lethe({ endpoint: clusters[9 - floor].endpoint, version: 2 }));
+    const abroad = storeOn(new Lethe({ endpoint: clusters[11 - floor].endpoint, version: 2 }));
     await abroad.client.eraseOwner({ owner });
     await chain([read, erase, () => save(abroad)], { store }).invoke({});
     assert.deepEqual(keys(await abroad.search(home)), ["summary"]);
@@ -365,9 +365,9 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
   for (const how of ["get", "read"]) {
     test(`floor ${floor}: a copy has the sources that were read, or is refused: ${how}`, async () => {
       const { get, derive, change, has, ...user } = await withFact();
-      const saved = how === "get" && floor === "5";
+      const saved = how === "get";
       const run = chain([user[how] ?? get, () => derive("b"), get, change], { store }).invoke({});
-      await (saved ? run : assert.rejects(run, { code: "stale_epoch", message: /gets the item|floor 5/ }));
+      await (saved ? run : assert.rejects(run, { code: "stale_epoch", message: /gets the item/ }));
       await has(...(saved ? "ab" : "b"));
       await chain([get, change], { store }).invoke({});
     });
@@ -432,9 +432,9 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     const { home, save, change } = await withFact();
     await store.batch(Array.from({ length: 1100 }, (_, i) => ({ namespace: home, key: `${i}`, value: {} })));
     const nodes = [(given) => given.search(home, { limit: 2000 }), (given) => given.delete(home, "a"), save, change];
-    await assert.rejects(chain(nodes, { store }).invoke({}), floor === "5" ? StaleEpochError : NeedsFloorError);
-    assert.equal(!!(await store.get(home, "summary")), floor === "5");
-    // With only plain items left, an erase of their namespace counts at either floor.
+    await assert.rejects(chain(nodes, { store }).invoke({}), StaleEpochError);
+    assert.ok(await store.get(home, "summary"));
+    // With only plain items left, an erase of their namespace counts too.
     await chain([nodes[0], save], { store }).invoke({});
     const erase = () => lethe.eraseNamespace({ owner: home[1], namespace: ["memories"] });
     await assert.rejects(chain([nodes[0], erase, save], { store }).invoke({}), StaleEpochError);
@@ -450,9 +450,9 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
   });
 
   test(`floor ${floor}: a run knows a derived item under its other name`, async (t) => {
-    const { endpoint } = await (floor === "5"
+    const { endpoint } = await (floor === "6"
       ? dev((end) => t.after(end), "--nodes=1")
-      : devOfRelease4((end) => t.after(end)));
+      : devOfRelease5((end) => t.after(end)));
     const pattern = (label) => JSON.stringify({ namespace: ["memories", "{{owner}}", label] });
     await migrate(endpoint, "start", "move", "--version=4", `--from=${pattern("old")}`, `--to=${pattern("new")}`);
     const moving = storeOn(endpoint);
@@ -467,16 +467,12 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
       async function node() {
         await moving.search(at("old"), { limit: count });
         await moving.client.put({ owner, ...old("0") });
-        await assert.rejects(
-          moving.put(at("new"), "0", { copy: true }),
-          floor === "5" ? StaleEpochError : NeedsFloorError,
-        );
-        if (floor === "4") return;
+        await assert.rejects(moving.put(at("new"), "0", { copy: true }), StaleEpochError);
         await moving.delete(at("new"), "0");
         await moving.put(at("old"), "0", { afresh: true });
       }
       await chain([node]).invoke({});
-      assert.deepEqual((await moving.get(at("new"), "0")).value, floor === "5" ? { afresh: true } : {});
+      assert.deepEqual((await moving.get(at("new"), "0")).value, { afresh: true });
     }
   });
 
@@ -574,7 +570,7 @@ for (const [items, namespaces] of [
   [1100, 1100],
 ]) {
   test(`a run cannot save after an erase of a namespace that it read: ${items} items in ${namespaces}`, async () => {
-    const lethe = new Lethe({ endpoint: clusters[5].endpoint, version: 2 });
+    const lethe = new Lethe({ endpoint: clusters[6].endpoint, version: 2 });
     const store = storeOn(lethe);
     for (const erased of ["memories", "memories/{owner}/read/0", "memories/{owner}/unread"]) {
       const [owner, refused] = [newOwner(), !erased.endsWith("unread")];
@@ -597,7 +593,7 @@ for (const [items, namespaces] of [
 }
 
 test("a run that began before an erase saves nothing", async () => {
-  const store = storeOn(new Lethe({ endpoint: clusters[5].endpoint, version: 2 }));
+  const store = storeOn(new Lethe({ endpoint: clusters[6].endpoint, version: 2 }));
   for (const reads of [false, true]) {
     const owner = newOwner();
     const home = ["memories", owner];
@@ -618,7 +614,7 @@ test("no delay moves a run's start", async (t) => {
   const slowReply = (forward) => forward().then((reply) => sleep(300, reply));
   for (const delay of [slowRequest, slowReply]) {
     const [owner, faults] = [newOwner(), []];
-    const store = storeOn((await proxy(t, clusters[5].endpoint, faults)).url);
+    const store = storeOn((await proxy(t, clusters[6].endpoint, faults)).url);
     const erase = () => store.client.eraseOwner({ owner });
     const save = (given) => (faults.push(delay, delay), given.put(["memories", owner], "said", {}));
     await assert.rejects(chain([erase, save], { store }).invoke({}), StaleEpochError);
@@ -629,14 +625,14 @@ test("no delay moves a run's start", async (t) => {
 
 test("no delay fails a run that follows an erase by its own process", async (t) => {
   const [owner, faults] = [newOwner(), []];
-  const store = storeOn((await proxy(t, clusters[5].endpoint, faults)).url);
+  const store = storeOn((await proxy(t, clusters[6].endpoint, faults)).url);
   await store.client.eraseOwner({ owner });
   faults.push(...Array(100).fill((forward) => forward().then((reply) => sleep(300, reply))));
   await chain([(given) => given.put(["memories", owner], "said", {})], { store }).invoke({});
 });
 
 test("a run begins before it loads its checkpoint, or has its turn in a batch", async () => {
-  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[5].endpoint, version: 2 })), newOwner()];
+  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[6].endpoint, version: 2 })), newOwner()];
   const [erase, save] = [() => store.client.eraseOwner({ owner }), () => store.put(["memories", owner], "said", {})];
   class Slow extends MemorySaver {
     getTuple = (config) => erase().then(() => super.getTuple(config));
@@ -687,7 +683,7 @@ test("a run is held to what a name meant when it read", async (t) => {
 });
 
 test("only a run that has not read the owner pays a read", async (t) => {
-  const { url, seen } = await proxy(t, clusters[5].endpoint);
+  const { url, seen } = await proxy(t, clusters[6].endpoint);
   const [store, home, shared] = [storeOn(url), ["memories", newOwner()], ["memories", newOwner()]];
   async function requests(...homes) {
     const before = seen.length;
@@ -700,7 +696,7 @@ test("only a run that has not read the owner pays a read", async (t) => {
 
 test("a sequence of the CommonJS build is one run", async () => {
   const { RunnableLambda, RunnableSequence } = createRequire(import.meta.url)("@langchain/core/runnables");
-  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[5].endpoint, version: 2 })), newOwner()];
+  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[6].endpoint, version: 2 })), newOwner()];
   const steps = [
     () => store.search(["memories", owner]),
     () => store.client.eraseOwner({ owner }),

@@ -76,9 +76,9 @@ class Found:
     owner_id: str = ""
     """The same under all of the owner's names."""
     owner_erased_ago: float | None = None
-    """At least so many seconds ago, the whole owner was last erased. None if never, and below store floor 5."""
+    """At least so many seconds ago, the whole owner was last erased. None if never."""
     era: int = 0
-    """Grows whenever a re-key of namespaces or keys begins or ends. A guard needs it. 0 below store floor 5."""
+    """Grows whenever a re-key of namespaces or keys begins or ends. A guard needs it."""
 
     def __bool__(self) -> bool:
         return self.memory is not None
@@ -143,7 +143,6 @@ class Erased:
     receipt: str
     epoch: int
     owner_id: str = ""
-    """Empty from a gateway of store version 4."""
     era: int = 0
 
 

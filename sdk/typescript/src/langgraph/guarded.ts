@@ -1,16 +1,6 @@
-import { randomUUID } from "node:crypto";
 import type { Lethe } from "../client.js";
-import {
-  ConflictError,
-  ForbiddenError,
-  InvalidRequestError,
-  NeedsFloorError,
-  OutcomeUnknownError,
-  RevisionMismatchError,
-  StaleEpochError,
-} from "../errors.js";
+import { ConflictError, ForbiddenError, OutcomeUnknownError, StaleEpochError } from "../errors.js";
 import type * as t from "../types.js";
-import { conditioned, needsFloor } from "./floor4.js";
 import type { Guard, Notes } from "./runs.js";
 
 /** A slow reply leaves it open whether an erase just before the run's start came before it. */
@@ -42,7 +32,7 @@ export class Sender {
   async #put(guard: Guard, operations: t.Operation[], puts: t.Name[]): Promise<unknown[]> {
     const attempt = async (again: boolean) => {
       if (again) await this.#look(guard, puts[0]!);
-      return this.#attempt(guard, await this.#notes(guard, puts[0]!), operations, puts, again);
+      return this.#batch(operations, (await this.#notes(guard, puts[0]!)).guard(puts, again));
     };
     return (
       attempt(false)
@@ -66,7 +56,7 @@ export class Sender {
   /** The key cannot ask who the owner is, but the run may have read them with another. */
   async #putBlindly(guard: Guard, operations: t.Operation[], puts: t.Name[]): Promise<unknown[]> {
     for (const notes of [...guard.run.byId.values()].reverse()) {
-      const results = await this.#attempt(guard, notes, operations, puts, true).catch(on(ConflictError, () => {}));
+      const results = await this.#batch(operations, notes.guard(puts, true)).catch(on(ConflictError, () => {}));
       if (!results) continue; // they are another owner's
       guard.owners.set(this.owner, notes);
       return results;
@@ -81,38 +71,9 @@ export class Sender {
     }
   }
 
-  async #attempt(
-    guard: Guard,
-    notes: Notes,
-    operations: t.Operation[],
-    puts: t.Name[],
-    again: boolean,
-  ): Promise<unknown[]> {
-    const key = randomUUID(); // so that only one of the two forms can apply
-    if (!guard.belowFloor5) {
-      try {
-        return await this.#batch(operations, notes.guard(puts, again), key);
-      } catch (error) {
-        if (!knowsNoGuard(error instanceof OutcomeUnknownError ? error.cause : error)) throw error;
-        guard.belowFloor5 = true;
-      }
-    }
-    try {
-      return await this.#batch(conditioned(operations, notes), undefined, key);
-    } catch (cause) {
-      if (cause instanceof RevisionMismatchError)
-        throw new StaleEpochError(needsFloor("put a derived item that has changed or gone since it read it"), {
-          cause,
-        });
-      if (again && cause instanceof ConflictError && cause.message.includes("under other names"))
-        throw new NeedsFloorError(needsFloor("put an item under another name than it read"), { cause });
-      throw cause;
-    }
-  }
-
-  async #batch(operations: t.Operation[], guard?: t.Guard, idempotencyKey?: string): Promise<unknown[]> {
+  async #batch(operations: t.Operation[], guard?: t.Guard): Promise<unknown[]> {
     const { client, owner, validForMs } = this;
-    return client.batch({ owner, operations, guard }, { validForMs, idempotencyKey }).catch((error: unknown) => {
+    return client.batch({ owner, operations, guard }, { validForMs }).catch((error: unknown) => {
       if (error instanceof OutcomeUnknownError && error.results) return error.results;
       throw error;
     });
@@ -126,8 +87,3 @@ const on =
     if (error instanceof kind) return handle();
     throw error;
   };
-
-/** A gateway of store version 4 refuses the field. */
-const knowsNoGuard = (error: unknown) =>
-  error instanceof NeedsFloorError ||
-  (error instanceof InvalidRequestError && error.message.includes('unknown field "guard"'));

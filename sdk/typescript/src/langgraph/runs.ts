@@ -31,8 +31,6 @@ export class Notes {
   readonly reads = new Map<string, t.Seen>();
   /** The run's last of each item, with the epoch that it made. */
   readonly deletes = new Map<string, t.Dated>();
-  /** The revision of the run's last. */
-  readonly puts = new Map<string, number>();
 
   constructor(
     readonly ownerId: string,
@@ -84,7 +82,6 @@ export class Run {
 export class Guard {
   /** By name. A renamed owner's names share theirs. */
   readonly owners = new Map<string, Notes>();
-  belowFloor5 = false;
 
   constructor(readonly run: Run) {}
 
@@ -106,15 +103,12 @@ export class Guard {
 
   note(owner: string, op: t.Operation, result: unknown): void {
     const notes = this.owners.get(owner);
-    if ("put" in op) {
-      const name = nameOf(op.put);
-      notes?.puts.set(name, Math.max((result as t.Written).revision, notes.puts.get(name) ?? 0));
-    } else if ("erase" in op) {
+    if ("erase" in op) {
       const { namespace, key } = op.erase;
       const [{ epoch, era }, name] = [result as t.Erased, nameOf(op.erase)];
       if (epoch > (notes?.deletes.get(name)?.epoch ?? 0))
         notes?.deletes.set(name, { namespace: [...namespace], key, epoch, era });
-    } else if (!(result instanceof Error)) {
+    } else if (!("put" in op || result instanceof Error)) {
       this.read(owner, result as t.Read, memoriesOf(result as t.Found | t.Page));
     }
   }

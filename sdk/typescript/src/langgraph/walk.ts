@@ -1,6 +1,5 @@
 import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, type Validity } from "../clock.js";
-import { NeedsFloorError, NotFoundError } from "../errors.js";
 import type * as t from "../types.js";
 import { MAX_LIMIT, steadyPages } from "./ranking.js";
 
@@ -74,13 +73,9 @@ export class Walk {
   async confirm(client: Lethe): Promise<boolean> {
     if (this.hits.size === 0) return true;
     const from = [...this.hits.values()].reduce((least, { memory }) => Math.min(least, memory.revision), Infinity);
-    const live = await client
-      .revisions({ owner: this.owner, namespace: this.selection.namespace, from }, { validForMs: MAX_VALIDITY_MS })
-      .catch((error: unknown) => {
-        // Store version 4 has no such call.
-        if (!(error instanceof NeedsFloorError || error instanceof NotFoundError)) throw error;
-      });
-    if (!live || this.#names.add(namesOf(live)).size > 1) return false; // or a re-key has come between
+    const request = { owner: this.owner, namespace: this.selection.namespace, from };
+    const live = await client.revisions(request, { validForMs: MAX_VALIDITY_MS });
+    if (this.#names.add(namesOf(live)).size > 1) return false; // a re-key has come between
     this.validities = [live.validity];
     const revisions = new Set<number>();
     for (const [first, last] of live.runs) for (let each = first; each <= last; each++) revisions.add(each);

@@ -1,26 +1,15 @@
 """Sends one owner's batch under the guard of its run."""
 
 import contextlib
-import secrets
 from collections.abc import Collection
 from dataclasses import replace
 from typing import Any
 
 from .. import _calls
-from .._errors import (
-    ConflictError,
-    ForbiddenError,
-    InvalidRequestError,
-    LetheError,
-    NeedsFloorError,
-    OutcomeUnknownError,
-    RevisionMismatchError,
-    StaleEpochError,
-)
+from .._errors import ConflictError, ForbiddenError, LetheError, OutcomeUnknownError, StaleEpochError
 from .._operations import EraseKey, Get, Operation, Put
 from .._results import Json
 from .._session import Plan, Session
-from . import _floor4
 from ._runs import Guard, Notes, threads_around
 
 _LOOKS = 8  # a slow reply leaves it open whether an erase just before the run's start came before it
@@ -97,43 +86,14 @@ class Sender:
     def _attempt(
         self, guard: Guard, notes: Notes, ops: list[Operation], puts: list[Put], *, again: bool
     ) -> Plan[list[Any]]:
-        key = secrets.token_hex(16)  # so that only one of the two forms can apply
-        if not guard.below_floor_5:
-            try:
-                return (yield from self._batch(ops, notes.guard(puts, self._threads, whole=again), key))
-            except LetheError as error:
-                if not _knows_no_guard(error.__cause__ if isinstance(error, OutcomeUnknownError) else error):
-                    raise
-                guard.below_floor_5 = True
-        try:
-            return (yield from self._batch(_floor4.conditioned(ops, notes), None, key))
-        except RevisionMismatchError as error:
-            why = _floor4.NEEDS_FLOOR.format("put a derived item that has changed or gone since it read it")
-            raise StaleEpochError(why) from error
-        except ConflictError as error:
-            if again and "under other names" in str(error):
-                raise NeedsFloorError(
-                    _floor4.NEEDS_FLOOR.format("put an item under another name than it read")
-                ) from error
-            raise
+        return (yield from self._batch(ops, notes.guard(puts, self._threads, whole=again)))
 
-    def _batch(self, ops: list[Operation], guard: Json | None = None, key: str | None = None) -> Plan[list[Any]]:
+    def _batch(self, ops: list[Operation], guard: Json | None = None) -> Plan[list[Any]]:
         if len(ops) == 1 and not ops[0].writes:  # it may then travel with other tasks' reads
             return [(yield from _calls.single(self._session, self._owner, ops[0], valid_for=self._valid_for))]
         try:
-            return (
-                yield from _calls.batch(
-                    self._session, self._owner, ops, guard=guard, valid_for=self._valid_for, idempotency_key=key
-                )
-            )
+            return (yield from _calls.batch(self._session, self._owner, ops, guard=guard, valid_for=self._valid_for))
         except OutcomeUnknownError as error:
             if error.results is None:
                 raise
             return error.results
-
-
-def _knows_no_guard(error: BaseException | None) -> bool:
-    """A gateway of store version 4 refuses the field."""
-    return isinstance(error, NeedsFloorError) or (
-        isinstance(error, InvalidRequestError) and 'unknown field "guard"' in str(error)
-    )

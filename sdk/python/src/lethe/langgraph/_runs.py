@@ -79,7 +79,6 @@ class Notes:
     reads: dict[object, Read] = field(default_factory=dict)  # the first of each item, in each form that it was seen in
     threads: dict[str, Read] = field(default_factory=dict)  # the first read of each conversation, by its id
     deletes: dict[Name, tuple[int, int]] = field(default_factory=dict)  # the epoch and era of the run's last
-    puts: dict[Name, int] = field(default_factory=dict)  # the revision of the run's last
     lock: threading.Lock = field(default_factory=threading.Lock)
 
     def since(self) -> int:
@@ -164,7 +163,6 @@ class Guard:
     def __init__(self, run: Run) -> None:
         self.run = run
         self.owners: dict[str, Notes] = {}  # by name; a renamed owner's names share theirs
-        self.below_floor_5 = False
 
     def read(self, owner: str, reply: Found | Page | Namespaces, memories: Sequence[Memory]) -> None:
         first = Notes(reply.owner_id, self.run.start, reply.epoch, reply.era)
@@ -200,10 +198,7 @@ class Guard:
             self.read(owner, result, [result.memory] if result.memory else [])
         elif isinstance(result, Page):
             self.read(owner, result, result.memories)
-        elif isinstance(op, Put | EraseKey) and (notes := self.owners.get(owner)):
+        elif isinstance(op, EraseKey) and (notes := self.owners.get(owner)):
             name = name_of(op)
             with notes.lock:
-                if isinstance(op, Put):
-                    notes.puts[name] = max(result.revision, notes.puts.get(name, 0))
-                else:
-                    notes.deletes[name] = max((result.epoch, result.era), notes.deletes.get(name, (0, 0)))
+                notes.deletes[name] = max((result.epoch, result.era), notes.deletes.get(name, (0, 0)))

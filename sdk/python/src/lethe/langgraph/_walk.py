@@ -9,7 +9,6 @@ from typing import NamedTuple
 from langgraph.store.base import SearchItem
 
 from .._clock import MAX_VALIDITY, Validity
-from .._errors import NeedsFloorError, NotFoundError
 from .._json import parse
 from .._operations import List, Search
 from .._results import Memory, Page
@@ -77,11 +76,8 @@ class Walk:
             return True
         oldest = min(hit.memory.revision for hit in self.hits.values())
         body = {"owner": self.owner, "namespace": self.read.namespace, "from": oldest}
-        try:
-            options = Options(reads=True, scans=True, valid_for=MAX_VALIDITY)
-            live = yield from session._call("/v1/revisions/list", body, _live, options)
-        except (NeedsFloorError, NotFoundError):  # store version 4 has no such call
-            return False
+        options = Options(reads=True, scans=True, valid_for=MAX_VALIDITY)
+        live = yield from session._call("/v1/revisions/list", body, _live, options)
         if self._names != {live.names}:  # a re-key has come between
             return False
         self.validities = [live.validity]
