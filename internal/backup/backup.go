@@ -11,6 +11,8 @@
 //	pulse                                when its cluster was last alive
 //	evidence/STREAM/SHARD/notes/FROM-TO  a run of a journal
 //	evidence/STREAM/SHARD/end/TO         how far the journal goes, at least
+//	evidence/STREAM/SHARD/end/FLAG-N     what the shard has found since adoption N
+//	evidence/STREAM/adoptions            the last adoption that was made here
 //	evidence/STREAM/cut                  where its restore ended the journals before it
 //	evidence/STREAM/base                 the backup that it was restored from
 //	evidence/STREAM/deleted              the time up to which it deletes backups

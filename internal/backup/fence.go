@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,8 +39,8 @@ func markDeleted(b Bucket, stream uint64, upTo memory.Time) error {
 	return raiseMark(b, deletedName(stream), upTo)
 }
 
-func raiseMark(b Bucket, name string, upTo memory.Time) error {
-	return update(b, name, func(mark *memory.Time) error {
+func raiseMark[T cmp.Ordered](b Bucket, name string, upTo T) error {
+	return update(b, name, func(mark *T) error {
 		*mark = max(*mark, upTo)
 		return nil
 	})

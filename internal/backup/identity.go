@@ -35,3 +35,11 @@ func CheckIdentity(b Bucket, known wire.TargetIdentity) error {
 	}
 	return err
 }
+
+// adopt lets the journals go on at this target, whatever it lacks.
+func adopt(b Bucket, e *wire.Task) (wire.TargetIdentity, error) {
+	if err := raiseMark(b, adoptionsName(e.Stream), e.Adoption); err != nil {
+		return wire.TargetIdentity{}, err
+	}
+	return identify(b)
+}

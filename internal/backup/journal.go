@@ -2,9 +2,9 @@ package backup
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -98,9 +98,9 @@ func (j *Journal) Forget(b kv.Batch, upTo uint64) {
 
 // A Shipment is the notes of a journal that go to the target together.
 type Shipment struct {
-	Journal  // up to its last note
-	Notes    []json.RawMessage
-	Unserved bool // the shard confirms nothing yet, and its stream need not own the target
+	Watch // of the journal up to its last note
+	Notes []json.RawMessage
+	found ending // before it was shipped
 }
 
 // maxShipment bounds the notes that are read or deleted one by one, on the node's loop.
@@ -108,7 +108,7 @@ const maxShipment = 1024
 
 // Unshipped returns the next notes for the target.
 func (j *Journal) Unshipped(r kv.Reader) *Shipment {
-	s := &Shipment{Journal: *j}
+	s := &Shipment{Watch: Watch{Journal: *j}}
 	s.Last.Note = min(j.Last.Note, j.Shipped+maxShipment)
 	for note := j.Shipped + 1; note <= s.Last.Note; note++ {
 		s.Notes = append(s.Notes, r.Get(j.key(note)))
@@ -140,11 +140,14 @@ func (j *Journal) AwaitsParent() bool { return j.Shipped == 0 && j.Parent.Shard 
 
 // Ship returns nil once a restore is sure to find the notes, or to miss them.
 // Any replica may ship what its log has committed, as often as it likes.
-func (s *Shipment) Ship(b Bucket) error {
+func (s *Shipment) Ship(b Bucket) (err error) {
 	if s.AwaitsParent() {
 		if err := awaitEnd(b, s.Stream.ID, s.Parent); err != nil {
 			return err
 		}
+	}
+	if s.found, err = s.check(b); err != nil {
+		return err
 	}
 	// A child's journal exists, if empty, before any note sends a restore to it.
 	for _, raw := range s.Notes {
@@ -160,28 +163,33 @@ func (s *Shipment) Ship(b Bucket) error {
 	if err := putJSON(b, journalPrefix(s.Stream.ID, s.Last.Shard)+fmt.Sprintf(runFormat, s.Shipped+1, s.Last.Note), s.Notes); err != nil {
 		return err
 	}
-	if err := s.mark(b, s.Last); err != nil || s.Unserved {
+	if err = s.mark(b, s.Last); err == nil && !s.found.adopted {
+		err = putJSON(b, s.flagName(adoptedFormat), true)
+	}
+	if err != nil {
 		return err
 	}
-	// Only now: a restore that claims the target after this read finds the notes.
-	l, err := readLineage(b)
-	if err != nil || l.vacatedBy(s.Stream.ID) {
-		return err
-	}
-	return l.owned(s.Stream.ID)
+	return s.checkUnclaimed(b)
 }
 
 // mark says how far a journal goes. Without it, one whose last run was lost
 // would look complete.
-func (s *Shipment) mark(b Bucket, end Position) error {
-	return putJSON(b, journalPrefix(s.Stream.ID, end.Shard)+fmt.Sprintf(markFormat, end.Note), end)
+func (j *Journal) mark(b Bucket, end Position) error {
+	return putJSON(b, journalPrefix(j.Stream.ID, end.Shard)+fmt.Sprintf(markFormat, end.Note), end)
 }
 
 // Tidy deletes the marks that the shipment's own has replaced. Marks are never
 // overwritten, so that a former leader cannot move one back.
 func (s *Shipment) Tidy(b Bucket) error {
 	marks, err := listMarks(b, s.Stream.ID, s.Last.Shard)
-	return errors.Join(err, deleteRuns(b, marks, s.Last.Note-1))
+	if err != nil {
+		return err
+	}
+	marks = slices.DeleteFunc(marks, func(mark run) bool { return mark.last >= s.Last.Note })
+	if len(marks) > 0 && s.found.mark < s.Last.Note && !reaches(marks, s.found.mark) { // it was put back during the shipment
+		return s.flagBehind(b, ending{mark: s.Last.Note})
+	}
+	return deleteRuns(b, marks, s.Last.Note-1)
 }
 
 const (
@@ -206,18 +214,24 @@ func listRuns(b Bucket, stream uint64, shard wire.GroupID) ([]run, error) {
 
 // listMarks returns the highest last.
 func listMarks(b Bucket, stream uint64, shard wire.GroupID) ([]run, error) {
-	return list(b, journalPrefix(stream, shard), markFormat, func(r *run) []any { return []any{&r.last} })
+	return list(b, journalPrefix(stream, shard), markFormat, markNumbers)
 }
 
-func list(b Bucket, prefix, format string, numbers func(*run) []any) (runs []run, _ error) {
+func markNumbers(r *run) []any { return []any{&r.last} }
+
+func list(b Bucket, prefix, format string, numbers func(*run) []any) ([]run, error) {
 	names, err := b.List(prefix + path.Dir(format) + "/")
+	return parseRuns(names, prefix+format, numbers), err
+}
+
+func parseRuns(names []string, format string, numbers func(*run) []any) (runs []run) {
 	for _, name := range names {
 		r := run{name: name}
-		if _, err := fmt.Sscanf(name, prefix+format, numbers(&r)...); err == nil {
+		if _, err := fmt.Sscanf(name, format, numbers(&r)...); err == nil {
 			runs = append(runs, r)
 		}
 	}
-	return runs, err
+	return runs
 }
 
 func deleteRuns(b Bucket, runs []run, upTo uint64) error {

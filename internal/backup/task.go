@@ -37,13 +37,28 @@ func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire
 	case wire.SealTask:
 		return result, seal(b, e, nonce)
 	case wire.AdoptTask:
-		result.Identity, err = identify(b)
+		result.Identity, err = adopt(b, e)
 		return result, err
 	case wire.PruneTask:
 		return result, pruneButLast(b, e, nonce)
 	default:
-		return result, putPulse(b, e, present)
+		if err := putPulse(b, e, present); err != nil {
+			return result, err
+		}
+		return result, checkHas(b, e.Newest)
 	}
+}
+
+// checkHas notices a target that has lost a backup, though it may have all evidence.
+func checkHas(b Bucket, backup memory.Time) error {
+	if backup == 0 {
+		return nil
+	}
+	found, err := b.Get(backupPrefix(backup) + manifestName)
+	if err == nil && found[0] == nil {
+		return fmt.Errorf("backup %s %w: %w", backup, ErrMissing, ErrBehind)
+	}
+	return err
 }
 
 func own(b Bucket, e *wire.Task, present memory.Time) error {

@@ -201,7 +201,7 @@ func (m *Machine) Task() *wire.Task {
 	case b.State == wire.TargetSetting:
 		e.Kind = wire.OwnTask
 	case b.Adopting:
-		e.Kind, e.Identity = wire.AdoptTask, wire.TargetIdentity{}
+		e.Kind, e.Identity, e.Adoption = wire.AdoptTask, wire.TargetIdentity{}, b.Order.Adoptions+1
 	case b.State == wire.TargetStopping:
 		if !floor.Everywhere(m.shards, b.obeyed) { // one may still be writing its part
 			return nil
@@ -232,12 +232,15 @@ func (m *Machine) sealTask() *wire.Task {
 
 // lastIfDue returns the last complete backup if its retention has ended, or else zero.
 func (b *backups) lastIfDue() memory.Time {
+	if last := b.lastComplete(); last <= b.Prune {
+		return last
+	}
+	return 0
+}
+
+func (b *backups) lastComplete() memory.Time {
 	for _, kept := range slices.Backward(b.Kept) {
-		switch {
-		case !kept.Complete:
-		case kept.Time > b.Prune:
-			return 0
-		default:
+		if kept.Complete {
 			return kept.Time
 		}
 	}
@@ -251,7 +254,10 @@ func (m *Machine) Pulse() *wire.Task {
 		return nil
 	}
 	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
-	e.Identity = b.Order.Identity
+	e.Identity, e.Tick = b.Order.Identity, m.Tick()
+	if last := b.lastComplete(); last > b.Prune {
+		e.Newest = last
+	}
 	if r := b.Restore; r != nil && r.Stream == b.Stream {
 		e.Base = r.Backup
 	}

@@ -25,12 +25,17 @@ func (d directory) copied() directory {
 }
 
 func newClusterWithDirectory(t *testing.T) (*cluster, directory) {
-	c, target := newCurrentCluster(t, 1, nil), directory{membucket.Bucket{}, wire.TargetIdentity{Inode: 1, Born: 1}}
+	c := newCluster(t, 1)
+	return c, c.backUpToDirectory()
+}
+
+func (c *cluster) backUpToDirectory() directory {
+	target := directory{membucket.Bucket{}, wire.TargetIdentity{Inode: 1, Born: 1}}
 	c.bucket = target
 	c.do(put("drink", time.Hour))
 	c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}}})
 	c.until("the first backup is complete", func() bool { return len(c.backups()) > 0 && c.backups()[0].Complete })
-	return c, target
+	return target
 }
 
 func (c *cluster) restorable(target backup.Bucket) uint64 {

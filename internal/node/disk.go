@@ -43,6 +43,7 @@ func (n *Node) startSyncer() error {
 	}
 	n.cfg.Logger.Info("node opened", "disk_known_current", n.syncer.DiskCurrent, "groups", len(n.groups))
 	n.warnIfBelowWindow()
+	n.beginVetting()
 	return n.syncer.Start()
 }
 
@@ -54,7 +55,7 @@ func (n *Node) checkWitness() error {
 	if !n.syncer.DiskBehind {
 		return nil
 	}
-	if slices.ContainsFunc(n.groups, func(g *group) bool { return slices.Equal(g.replica.Voters, []wire.NodeID{n.cfg.ID}) }) {
+	if slices.ContainsFunc(n.groups, n.isSoleVoter) {
 		return ErrBehindWitness
 	}
 	n.cfg.Logger.Warn("the store is behind its witness, so it is damaged or an old copy; catching up from the peers")

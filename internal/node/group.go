@@ -144,6 +144,9 @@ func (g *group) tick(now time.Duration) {
 			g.replica.Pursue(move, g.node.clock.Present(now), now)
 		}
 	}
+	if s, ok := g.machine.(*shardGroup); ok {
+		s.evidence.Tick(now)
+	}
 	g.upkeep.Tick(now)
 }
 

@@ -172,7 +172,7 @@ func (n *Node) tellState(call *wire.NodeCall, now time.Duration, reply func(any)
 			Applied: r.Log().Applied(), LogLength: uint64(r.Log().Len()),
 			Roster: r.Roster, Snapshots: g.snapshots.installed, Digests: g.upkeep.DigestsMatched(),
 		}
-		if s, ok := g.machine.(*shardGroup); ok && !s.state.Founded() {
+		if s, ok := g.machine.(*shardGroup); ok && (!s.state.Founded() || n.vetting.holdsCalls.Load()) {
 			group.Serving = false
 		}
 		group.Behind = !r.KeepsUp(now)

@@ -24,6 +24,7 @@ import (
 	"github.com/lanternway/lethe/internal/node/apply"
 	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/node/durable"
+	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/rounds"
@@ -129,6 +130,8 @@ type Node struct {
 
 	held      bool // see window.go
 	eraseAges eraseAges
+	vetting   vetting
+	lookout   evidence.Lookout
 
 	writes        write.Server
 	identity      identity
@@ -230,6 +233,7 @@ func (n *Node) Tick() {
 		n.gatherLeaders(now)
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
 		n.keepTime(now)
+		n.vet(now)
 		for _, g := range n.groups {
 			g.tick(now)
 		}

@@ -40,6 +40,20 @@ func (s *shardGroup) AtTarget(work func(backup.Bucket) error, done func(err erro
 	s.node.atTarget(s.state.Journal().Stream.Location, s.state.TargetIdentity(), work, done)
 }
 
+// Voters implements evidence.Shard.
+func (s *shardGroup) Voters() []wire.NodeID { return s.replica.Voters }
+
+// CannotLook implements evidence.Shard.
+func (s *shardGroup) CannotLook(id wire.NodeID) bool {
+	binary := s.node.peer(id).binary
+	return s.node.cfg.StoreVersion < memory.WholeVersion || binary != 0 && binary < memory.WholeVersion
+}
+
+// Tell implements evidence.Shard.
+func (s *shardGroup) Tell(to wire.NodeID, topic wire.Topic, said *wire.Sighting) {
+	s.node.send(to, topic, s.id, said)
+}
+
 // ShipperOf implements evidence.Shard.
 func (s *shardGroup) ShipperOf(id wire.GroupID) *evidence.Shipper {
 	if other := (*s.node.shards.Load())[id]; other != nil {

@@ -79,6 +79,8 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(read.ErrLate)
 	case s == nil:
 		req.refuse(errNoReplica)
+	case n.vetting.holdsCalls.Load():
+		req.refuse(errVetting)
 	case !s.fenced(n.oldestFloor()):
 		s.onLoop(req, func(now time.Duration) { s.takeBelowWindow(req, now) })
 	case req.Present == 0:

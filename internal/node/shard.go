@@ -41,7 +41,7 @@ type shardGroup struct {
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
 	s := new(shardGroup)
 	s.reads, s.gate = n.reads.NewShard(), n.admission.logs.NewLog()
-	s.evidence = evidence.NewShipper(s, n.loop, n.cfg.ID, n.cfg.Logger)
+	s.evidence = evidence.NewShipper(s, n.loop, n.cfg.ID, n.cfg.Logger, &n.lookout)
 	s.writes = n.writes.NewShard(s, s, s.reads, s.evidence)
 	s.applier = n.appliers.NewShard(id, s)
 	s.group = n.newGroup(id, s)

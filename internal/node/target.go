@@ -17,6 +17,20 @@ func (n *Node) nonce() uint64 {
 
 // atTarget runs work off the loop, and then done on it.
 func (n *Node) atTarget(location string, known wire.TargetIdentity, work func(backup.Bucket) error, done func(err error, now time.Duration)) {
+	if !n.vetting.owed {
+		n.visitTarget(location, known, work, done)
+		return
+	}
+	n.vetting.waiting = append(n.vetting.waiting, func(err error) {
+		if err != nil {
+			done(err, n.loop.Now())
+		} else {
+			n.visitTarget(location, known, work, done)
+		}
+	})
+}
+
+func (n *Node) visitTarget(location string, known wire.TargetIdentity, work func(backup.Bucket) error, done func(err error, now time.Duration)) {
 	n.host.Go(func() {
 		b, err := n.cfg.OpenTarget(location)
 		if err == nil {

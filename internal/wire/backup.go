@@ -181,6 +181,9 @@ type Task struct {
 	Successor *Task       `json:"-"` // Prune: the Seal of the backup that takes its place, once that is written
 
 	Identity TargetIdentity `json:"-"` // that the target must not contradict
+	Adoption uint64         `json:"-"` // Adopt: its number, if it is the operator's
+	Tick     Tick           `json:"-"` // Pulse: the lease time that the log has reached
+	Newest   memory.Time    `json:"-"` // Pulse: a complete backup that the target must have
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim

@@ -75,6 +75,8 @@ const (
 	HealthTopic                         // Health
 	RelayedPurgeTopic                   // RelayedPurge
 	BequestTopic                        // Bequest
+	SightAskTopic                       // Sighting
+	SightingTopic                       // Sighting
 )
 
 // A Letter is one message in a Mail.

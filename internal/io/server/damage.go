@@ -80,7 +80,8 @@ func damaged(dir string, cause error) error {
 func behind(cfg Config) error {
 	path, unknown := witness.Path(cfg.WitnessDir, cfg.Dir, cfg.Node.ID)
 	return errors.Join(fmt.Errorf("%w\nNo other node has them. Replace the folder %s by its latest copy, or restore a backup. "+
-		"To go on with this store, in which erased records may be back, delete %s and %s, and start the node again",
+		"To go on with this store, in which erased records may be back, delete %s and %s, and start the node again. "+
+		"If a later copy has used its backup target, first move that out of reach, and then run `lethe backup stop --target-lost`",
 		node.ErrBehindWitness, StoreDir(cfg.Dir), behindFile(cfg.Dir), path), unknown)
 }
 

@@ -32,7 +32,7 @@ type leader struct {
 
 func newLeader(t *testing.T) *leader {
 	l := &leader{Replica: shardtest.New(t), t: t, loop: schedtest.NewLoop(), bucket: membucket.Bucket{}}
-	l.Shipper = evidence.NewShipper(l, l.loop, 1, slog.New(slog.DiscardHandler))
+	l.Shipper = evidence.NewShipper(l, l.loop, 1, slog.New(slog.DiscardHandler), new(evidence.Lookout))
 	_, err := backup.Run(l.bucket, &wire.Task{Kind: wire.OwnTask, Stream: 7000}, shardtest.Dawn, 1)
 	l.Stop(err)
 	l.order(wire.BackupOrder{Step: 1, Stream: wire.Stream{Location: "/backups", ID: 7000}})
@@ -43,6 +43,10 @@ func newLeader(t *testing.T) *leader {
 func (l *leader) Shown() *shard.State                    { return l.State() }
 func (*leader) TookOver() time.Duration                  { return 0 }
 func (*leader) ShipperOf(wire.GroupID) *evidence.Shipper { return nil }
+
+func (*leader) Voters() []wire.NodeID                        { return []wire.NodeID{1} }
+func (*leader) CannotLook(wire.NodeID) bool                  { return false }
+func (*leader) Tell(wire.NodeID, wire.Topic, *wire.Sighting) {}
 
 func (l *leader) Stop(err error) {
 	if err != nil {

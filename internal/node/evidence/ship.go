@@ -4,6 +4,7 @@ package evidence
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -37,6 +38,10 @@ type Shard interface {
 	AtTarget(work func(backup.Bucket) error, done func(err error, now time.Duration))
 	// Stop ends the node if err is not nil.
 	Stop(err error)
+	Voters() []wire.NodeID
+	// CannotLook reports whether a node is known to run a binary that answers no Sighting.
+	CannotLook(wire.NodeID) bool
+	Tell(to wire.NodeID, topic wire.Topic, said *wire.Sighting)
 
 	// The rest may be called from any goroutine.
 
@@ -51,10 +56,11 @@ type Shard interface {
 // A Shipper sends a shard's journal to the backup target, one shipment at a time,
 // so the notes that gather meanwhile share the next. All but CheckRead belongs to the loop.
 type Shipper struct {
-	shard  Shard
-	loop   sched.Loop
-	node   wire.NodeID
-	logger *slog.Logger
+	shard   Shard
+	loop    sched.Loop
+	node    wire.NodeID
+	logger  *slog.Logger
+	lookout *Lookout
 
 	stream   wire.Stream
 	shipped  uint64 // of that stream; the log may not say so yet
@@ -62,6 +68,9 @@ type Shipper struct {
 	waiting  []*awaitedNote
 	owed     journal.Owed
 	overdue  overdue
+	canvass  *canvass // or nil
+	sight    sight
+	alarm    alarm
 
 	busy, logging bool
 	retryAt       time.Duration
@@ -75,8 +84,8 @@ type Shipper struct {
 }
 
 // NewShipper returns the Shipper of a shard on a node.
-func NewShipper(of Shard, loop sched.Loop, node wire.NodeID, logger *slog.Logger) *Shipper {
-	return &Shipper{shard: of, loop: loop, node: node, logger: logger}
+func NewShipper(of Shard, loop sched.Loop, node wire.NodeID, logger *slog.Logger, lookout *Lookout) *Shipper {
+	return &Shipper{shard: of, loop: loop, node: node, logger: logger, lookout: lookout}
 }
 
 // read reports whether f and the disk have succeeded, and otherwise stops the node.
@@ -90,7 +99,7 @@ func (s *Shipper) read(f func(kv.Reader) error) (ok bool) {
 func (s *Shipper) journal() backup.Journal {
 	j := s.shard.State().Journal()
 	if j.Stream != s.stream {
-		s.stream, s.shipped, s.released, s.failure = j.Stream, 0, 0, nil
+		s.stream, s.shipped, s.released, s.sight.seen, s.failure = j.Stream, 0, 0, 0, nil
 	}
 	j.Shipped = max(j.Shipped, s.shipped)
 	return j
@@ -99,6 +108,9 @@ func (s *Shipper) journal() backup.Journal {
 func (s *Shipper) cause() string {
 	if s.failure != nil {
 		return s.failure.Error()
+	}
+	if s.canvass != nil {
+		return s.canvass.doubt.Error()
 	}
 	return "it is slow to answer"
 }
@@ -122,6 +134,7 @@ func (s *Shipper) reportDelay(now time.Duration) {
 		delay = fmt.Sprintf("erases wait for the target, as node %d cannot send their evidence: %s", s.node, s.cause())
 	}
 	s.overdue.lasting.Store(delay != "")
+	delay = cmp.Or(delay, s.alarmAt(now))
 	if delay == s.reported || s.reporting || delay != "" && now < s.reportedAt+patience {
 		return
 	}
@@ -148,27 +161,38 @@ func (s *Shipper) Ship(now time.Duration) {
 	if !s.read(func(r kv.Reader) error { shipment = j.Unshipped(r); return nil }) {
 		return
 	}
-	s.busy, shipment.Unserved = true, s.shard.State().Closed()
+	s.busy, shipment.Watch = true, *s.shard.State().Watch(shipment.Journal)
 	s.shard.AtTarget(shipment.Ship, func(err error, now time.Duration) {
-		rest := Retry
-		if shipment.AwaitsParent() && s.failure == nil { // most likely it has only overtaken the parent's
-			rest = 0
-		}
-		s.shipmentEnded(shipment, err, now)
 		if err != nil {
-			s.busy, s.retryAt = false, now+rest
+			s.shipmentEnded(shipment, err, now)
 			return
 		}
-		// A mark that is left behind does no harm, and goes with the next.
-		s.shard.AtTarget(shipment.Tidy, func(_ error, now time.Duration) {
-			if s.busy = false; len(s.waiting) > 0 {
-				s.Ship(now)
-			}
-		})
+		s.canvass = &canvass{shipment, []wire.NodeID{s.node}, errUnanswered, now + patience}
+		s.ask(now)
 	})
 }
 
+var errUnanswered = errors.New("no other node has said that it finds the evidence at the target")
+
 func (s *Shipper) shipmentEnded(shipment *backup.Shipment, err error, now time.Duration) {
+	rest := Retry
+	if shipment.AwaitsParent() && s.failure == nil { // most likely it has only overtaken the parent's
+		rest = 0
+	}
+	s.noteOutcome(shipment, err, now)
+	if err != nil {
+		s.busy, s.retryAt = false, now+rest
+		return
+	}
+	// A mark that is left behind does no harm, and goes with the next.
+	s.shard.AtTarget(shipment.Tidy, func(_ error, now time.Duration) {
+		if s.busy = false; len(s.waiting) > 0 {
+			s.Ship(now)
+		}
+	})
+}
+
+func (s *Shipper) noteOutcome(shipment *backup.Shipment, err error, now time.Duration) {
 	if shipment.Stream != s.stream {
 		return
 	}
@@ -180,6 +204,7 @@ func (s *Shipper) shipmentEnded(shipment *backup.Shipment, err error, now time.D
 		return
 	}
 	s.shipped, s.owedSince = max(s.shipped, shipment.Last.Note), 0
+	s.saw(s.shipped)
 	s.overdue.shipped(s.stream, s.shipped)
 	s.logShipped(now)
 	s.Settle()

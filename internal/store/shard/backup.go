@@ -155,6 +155,11 @@ func (s *State) Shipped(note uint64) *wire.Entry {
 // TargetIdentity is zero if the shard knows none.
 func (s *State) TargetIdentity() wire.TargetIdentity { return s.work.Copying.Identity }
 
+// Watch returns what the target must have of the shard's journal, as far as the caller knows that.
+func (s *State) Watch(j backup.Journal) *backup.Watch {
+	return &backup.Watch{Journal: j, Adoptions: s.work.Copying.Adoptions, Unserved: s.Closed()}
+}
+
 // Closed reports whether the shard serves nothing because of a restore.
 func (s *State) Closed() bool { return s.work.Copying.Closed }
 

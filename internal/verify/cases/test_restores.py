@@ -20,7 +20,6 @@ def copy_at_rest(c: Cluster, commands: str) -> None:
         node.send_signal(signal.SIGCONT)
 
 
-@open_bug
 def test_no_erase_is_confirmed_at_a_clone_of_the_target(tmp_path: Path) -> None:
     sh("truncate -s 64M share.img && mkfs.ext4 -q share.img && mkdir share clone && mount -o loop share.img share")
     c, target, owners = Cluster(nodes=3, shards=6), tmp_path / "share/target", [f"user{n}" for n in range(200)]
@@ -56,7 +55,6 @@ def test_no_erase_is_confirmed_at_a_clone_of_the_target(tmp_path: Path) -> None:
     promise(not back, f"the restore undid {len(back)} of {len(confirmed)} confirmed erases")
 
 
-@open_bug
 def test_a_target_that_is_put_back_undoes_no_erase(tmp_path: Path) -> None:
     c, target = Cluster(), tmp_path / "target"
     c.put("ana", "secret")
@@ -79,7 +77,6 @@ def test_a_target_that_is_put_back_undoes_no_erase(tmp_path: Path) -> None:
         promise(not c.get("ana", "secret"), "the restore serves the erased memory")
 
 
-@open_bug
 def test_a_lone_node_serves_no_stale_original_beside_its_target(tmp_path: Path) -> None:
     c = Cluster()
     place = c.folder(1)

@@ -17,6 +17,24 @@ var copyBugs = []bug{
 		test:    test{"node", "TestAnAdoptedCopyBringsBackNothingThatItHasMissed"},
 	},
 	{
+		name: "leader-alone-vouches-for-the-target", promise: check.Gone,
+		mistake: "A leader confirms an erase that no other replica has seen at the target.",
+		edits:   []edit{{"node/evidence/sight.go", `agreed > len(voters)/2`, `agreed > 0`}},
+		test:    test{"node", "TestNoEraseIsConfirmedAtAClone"},
+	},
+	{
+		name: "target-put-back-hides-its-gap", promise: check.Gone,
+		mistake: "A shard that finds its target put back leaves no mark of what is missing.",
+		edits:   []edit{{"backup/watch.go", `err == nil && found.mark < w.Shipped`, `false`}},
+		test:    test{"node", "TestATargetThatIsPutBackIsRefusedUntilItIsAdopted"},
+	},
+	{
+		name: "lone-node-serves-before-it-has-looked", promise: check.Gone,
+		mistake: "A lone node serves while it compares its store with the target.",
+		edits:   []edit{{"node/lone.go", `holdsCalls.Store(n.vetting.owed)`, `holdsCalls.Store(false)`}},
+		test:    test{"node", "TestATargetShowsALoneNodeThatItsStoreIsStale"},
+	},
+	{
 		name: "stale-copy-takes-over", promise: check.Saved,
 		mistake: "A lone node's copy serves although its original has gone on.",
 		edits:   []edit{{"io/server/copies.go", `behind || !current,`, `behind || !current && false,`}},

@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A target that was put back, or a clone of it, keeps its identity. But it lacks the marks of what has
+// been shipped since. Whoever finds that leaves a flag, which holds until the next adoption, and the
+// missing mark, which shows a restore the gap.
+
+// ErrBehind means that the target has lost what it once had, or is a clone that never got it.
+var ErrBehind = errors.New("the target lacks what the cluster has sent there, so it was put back to an earlier state, or the node sees a clone of it; " +
+	"lead every node to the right one or, if they all see this one, run `lethe backup adopt`")
+
+// Flags lie beside a journal's marks, and are named by the count of adoptions.
+const (
+	behindFormat  = "end/behind-%d"
+	adoptedFormat = "end/adopted-%d" // the journal has gone on here since that adoption
+)
+
+// adoptionsName holds the number of the last adoption that was made at this very target.
+func adoptionsName(stream uint64) string { return streamPrefix(stream) + "adoptions" }
+
+// A Watch is what a replica expects of the target.
+type Watch struct {
+	Journal
+	Adoptions uint64
+	Unserved  bool // the shard confirms nothing yet, and its stream need not own the target
+}
+
+// An ending is what the target says of where a journal ends.
+type ending struct {
+	mark            uint64 // the highest
+	behind, adopted bool
+}
+
+func (w *Watch) flagName(format string) string {
+	return journalPrefix(w.Stream.ID, w.Last.Shard) + fmt.Sprintf(format, w.Adoptions)
+}
+
+func (w *Watch) ending(b Bucket) (ending, error) {
+	prefix := journalPrefix(w.Stream.ID, w.Last.Shard)
+	names, err := b.List(prefix + "end/")
+	end := ending{behind: slices.Contains(names, w.flagName(behindFormat)), adopted: w.Adoptions == 0 || slices.Contains(names, w.flagName(adoptedFormat))}
+	for _, mark := range parseRuns(names, prefix+markFormat, markNumbers) {
+		end.mark = mark.last
+	}
+	return end, err
+}
+
+// Check returns ErrBehind if the target lacks notes that were shipped.
+func (w *Watch) Check(b Bucket) error {
+	_, err := w.check(b)
+	return err
+}
+
+func (w *Watch) check(b Bucket) (ending, error) {
+	end, err := w.ending(b)
+	if err == nil && end.mark < w.Shipped { // a listing may miss a mark that is being replaced
+		end, err = w.ending(b)
+	}
+	if err != nil || end.mark >= w.Shipped && !end.behind {
+		return end, err
+	}
+	if !end.adopted && !end.behind {
+		if made, err := getOrZero[uint64](b, adoptionsName(w.Stream.ID)); err != nil || made >= w.Adoptions {
+			return end, err
+		}
+	}
+	return end, w.flagBehind(b, end)
+}
+
+// flagBehind writes the flag first, since the mark would hide the loss from the next look.
+func (w *Watch) flagBehind(b Bucket, found ending) error {
+	l, err := readLineage(b)
+	if err != nil || l.vacatedBy(w.Stream.ID) || w.Unserved {
+		return err
+	}
+	if l.last() != w.Stream.ID {
+		return errNotOurs
+	}
+	if !found.behind {
+		err = putJSON(b, w.flagName(behindFormat), true)
+	}
+	if err == nil && found.mark < w.Shipped {
+		err = w.mark(b, Position{w.Last.Shard, w.Shipped})
+	}
+	return errors.Join(ErrBehind, err)
+}
+
+var errUnseen = errors.New("the evidence is not at the target that it sees, so one of the two nodes sees a clone; lead every node to the same target")
+
+// Sees returns nil if the target has the notes up to one, which another replica has shipped.
+func (w *Watch) Sees(b Bucket, note uint64) error {
+	switch end, err := w.check(b); {
+	case err != nil:
+		return err
+	case end.mark < note:
+		return errUnseen
+	}
+	return w.checkUnclaimed(b)
+}
+
+// checkUnclaimed comes last: a restore that claims the target after this read finds the notes.
+func (w *Watch) checkUnclaimed(b Bucket) error {
+	if w.Unserved {
+		return nil
+	}
+	l, err := readLineage(b)
+	if err != nil || l.vacatedBy(w.Stream.ID) {
+		return err
+	}
+	return l.owned(w.Stream.ID)
+}

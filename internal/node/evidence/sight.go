@@ -1,0 +1,153 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A leader may see a clone of the target. So a shipment counts only once most of the shard's voters have
+// found it, each at the target that it sees. And every replica keeps looking whether its target still has
+// all that was shipped, since that may be put back at any time.
+
+// A target that loses anything loses the latest shipment too, so a node looks for that one often.
+// A look at a bucket costs money.
+const (
+	lookOften  = 2 * time.Second
+	lookSeldom = 2 * time.Minute
+)
+
+// A Lookout is shared by a node's Shippers.
+type Lookout struct{ latest *Shipper }
+
+// A canvass is a shipment that waits to be seen.
+type canvass struct {
+	*backup.Shipment
+	seenBy []wire.NodeID
+	doubt  error // a voter's last answer, if that was no
+	endsAt time.Duration
+}
+
+// sight is what a replica knows of its own target.
+type sight struct {
+	seen      uint64 // the highest note that it has looked for
+	lookedAt  time.Duration
+	looking   bool
+	answering bool
+	behind    bool
+}
+
+func (s *Shipper) watch() *backup.Watch { return s.shard.State().Watch(s.journal()) }
+
+// ask goes on with the canvass, if there is one. Mail may be lost, so it runs on each tick.
+func (s *Shipper) ask(now time.Duration) {
+	c := s.canvass
+	if c == nil || s.endCanvass(now) {
+		return
+	}
+	for _, id := range s.shard.Voters() {
+		if !slices.Contains(c.seenBy, id) {
+			s.shard.Tell(id, wire.SightAskTopic, &wire.Sighting{Stream: c.Stream.ID, Note: c.Last.Note})
+		}
+	}
+}
+
+func (s *Shipper) endCanvass(now time.Duration) (ended bool) {
+	c, voters, agreed := s.canvass, s.shard.Voters(), 0
+	for _, id := range voters {
+		if slices.Contains(c.seenBy, id) || s.shard.CannotLook(id) {
+			agreed++
+		}
+	}
+	if agreed > len(voters)/2 {
+		c.doubt = nil
+	} else if now < c.endsAt && c.Stream == s.journal().Stream {
+		return false
+	}
+	s.canvass = nil
+	s.shipmentEnded(c.Shipment, c.doubt, now)
+	return true
+}
+
+// Asked answers a leader's question.
+func (s *Shipper) Asked(from wire.NodeID, ask *wire.Sighting) {
+	w := s.watch()
+	if s.sight.answering || !w.On() || w.Stream.ID != ask.Stream {
+		return
+	}
+	s.sight.answering = true
+	s.shard.AtTarget(func(b backup.Bucket) error { return w.Sees(b, ask.Note) }, func(err error, _ time.Duration) {
+		if s.sight.answering = false; err != nil {
+			ask.Problem = err.Error()
+		} else if w.Stream == s.stream {
+			s.saw(ask.Note)
+		}
+		s.shard.Tell(from, wire.SightingTopic, ask)
+	})
+}
+
+func (s *Shipper) saw(note uint64) { s.sight.seen, s.lookout.latest = max(s.sight.seen, note), s }
+
+// Told takes an answer or, without a note, word of a target that is behind.
+func (s *Shipper) Told(from wire.NodeID, said *wire.Sighting, now time.Duration) {
+	switch c := s.canvass; {
+	case said.Stream != s.journal().Stream.ID:
+	case said.Note == 0:
+		if said.Adoptions == s.watch().Adoptions && (s.alarmAt(now) == "" || from <= s.alarm.from) { // one of several, so that the report is steady
+			s.alarm = alarm{said, from, now + 3*lookOften}
+		}
+	case c == nil || c.Stream.ID != said.Stream || c.Last.Note != said.Note:
+	case said.Problem != "":
+		c.doubt = fmt.Errorf("node %d cannot confirm it: %s", from, said.Problem)
+	default:
+		c.seenBy = append(c.seenBy, from)
+		s.endCanvass(now)
+	}
+}
+
+type alarm struct {
+	*wire.Sighting
+	from  wire.NodeID
+	until time.Duration
+}
+
+func (s *Shipper) alarmAt(now time.Duration) string {
+	if a := s.alarm; now < a.until && a.Stream == s.stream.ID && a.Adoptions == s.watch().Adoptions {
+		return fmt.Sprintf("node %d finds that %s", a.from, a.Problem)
+	}
+	return ""
+}
+
+// Tick is for every replica, whether or not it leads.
+func (s *Shipper) Tick(now time.Duration) {
+	s.ask(now)
+	shipped, every := s.journal().Shipped, lookSeldom
+	if s.lookout.latest == s || s.sight.behind {
+		every = lookOften
+	}
+	if s.sight.looking || shipped == 0 || shipped <= s.sight.seen && now < s.sight.lookedAt+every {
+		return
+	}
+	if shipped > s.sight.seen {
+		s.saw(shipped)
+	}
+	w := s.watch()
+	s.sight.looking = true
+	s.shard.AtTarget(w.Check, func(err error, now time.Duration) {
+		s.sight.looking, s.sight.lookedAt, s.sight.behind = false, now, errors.Is(err, backup.ErrBehind)
+		if !s.sight.behind {
+			return
+		}
+		said := &wire.Sighting{Stream: w.Stream.ID, Adoptions: w.Adoptions, Problem: backup.ErrBehind.Error()}
+		s.Told(s.node, said, now)
+		for _, id := range s.shard.Voters() {
+			if id != s.node {
+				s.shard.Tell(id, wire.SightingTopic, said)
+			}
+		}
+	})
+}

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/evidence"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A lone node has no peer to tell it that a copy of its store has gone on, but its backup target may.
+// So after a start it writes nothing there before it has looked, and serves only then, or if the target is away.
+
+// vettingPatience is how long calls wait for a target that does not answer.
+const vettingPatience = 5 * time.Second
+
+var (
+	errVetting      = memory.Errorf(memory.Unavailable, "the node has just started, and is comparing its store with the backup target; try again")
+	errBehindTarget = fmt.Errorf("%w, as its backup target shows", ErrBehindWitness)
+)
+
+type vetting struct {
+	holdsCalls atomic.Bool
+
+	owed, busy bool
+	retryAt    time.Duration
+	tick       *wire.Tick        // that the store had at the start
+	waiting    []func(err error) // work at the target
+}
+
+func (n *Node) isSoleVoter(g *group) bool {
+	return slices.Equal(g.replica.Voters, []wire.NodeID{n.cfg.ID})
+}
+
+func (n *Node) isAlone() bool {
+	return n.control != nil && !slices.ContainsFunc(n.groups, func(g *group) bool { return !n.isSoleVoter(g) })
+}
+
+func (n *Node) beginVetting() {
+	n.vetting.owed = n.isAlone() && n.view.Load() != nil
+	n.vetting.holdsCalls.Store(n.vetting.owed)
+}
+
+// vet runs on each tick.
+func (n *Node) vet(now time.Duration) {
+	v := &n.vetting
+	switch {
+	case !v.owed || v.busy || now < v.retryAt:
+		return
+	case !n.isAlone():
+		v.end(nil, now)
+		return
+	case !n.control.replica.Ready():
+		return
+	}
+	state := n.control.controller.State()
+	if v.tick == nil {
+		v.tick = new(state.Tick())
+	}
+	if view := state.View(); view == nil || view.Orders.Backup.Stream.ID == 0 {
+		v.end(nil, now)
+	} else if !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.replica.Ready() }) {
+		n.compareWithTarget(view.Orders.Backup.Stream, now)
+	}
+}
+
+func (n *Node) compareWithTarget(stream wire.Stream, now time.Duration) {
+	v := &n.vetting
+	var journals []backup.Journal
+	for _, g := range n.groups {
+		if s, ok := g.machine.(*shardGroup); ok && s.state.Journal().Stream == stream {
+			journals = append(journals, s.state.Journal())
+		}
+	}
+	tips, tick := make([]backup.Tip, len(journals)), *v.tick
+	v.busy = true
+	n.loop.At(now+vettingPatience, func(time.Duration) { v.holdsCalls.Store(false) })
+	n.visitTarget(stream.Location, wire.TargetIdentity{}, func(b backup.Bucket) error { // a copy of the target proves as much
+		pulsed, err := backup.PulsedTick(b, stream.ID)
+		if pulsed > tick {
+			return errBehindTarget
+		}
+		for i := 0; i < len(tips) && err == nil; i++ {
+			tips[i], err = journals[i].Tip(b)
+		}
+		return err
+	}, func(err error, now time.Duration) {
+		for i, tip := range tips {
+			if s := (*n.shards.Load())[journals[i].Last.Shard]; s != nil && s.state.Journal().Stream == stream && s.lacks(tip) {
+				err = errBehindTarget
+			}
+		}
+		if errors.Is(err, errBehindTarget) && n.isAlone() {
+			n.stop(err)
+			return
+		}
+		v.end(err, now)
+	})
+}
+
+func (s *shardGroup) lacks(tip backup.Tip) (lacks bool) {
+	j := s.state.Journal()
+	err := s.Read(func(r kv.Reader) (err error) {
+		lacks, err = j.Lacks(r, tip)
+		return err
+	})
+	s.Stop(err)
+	return lacks && err == nil
+}
+
+// end follows a look that has found nothing against the store. One that has failed is repeated.
+func (v *vetting) end(err error, now time.Duration) {
+	waiting := v.waiting
+	v.owed, v.busy, v.retryAt, v.waiting = err != nil, false, now+evidence.Retry, nil
+	v.holdsCalls.Store(false)
+	for _, resume := range waiting {
+		resume(err)
+	}
+}
