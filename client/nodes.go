@@ -38,7 +38,7 @@ func (c *Client) RemoveNode(ctx context.Context, id NodeID) (*NodeStatus, error)
 	return c.onNode(ctx, wire.RemoveNode, id)
 }
 
-// DeclareDestroyed vouches that the disk of a node which is barred no longer
+// DeclareDestroyed vouches that the disk of a node which is barred, or the former disk of one that was replaced, no longer
 // exists, so that receipts stop waiting for it to purge.
 func (c *Client) DeclareDestroyed(ctx context.Context, id NodeID) (*NodeStatus, error) {
 	return c.onNode(ctx, wire.DeclareDestroyed, id)

@@ -69,6 +69,9 @@ func (c *BackupVerifyCmd) Run(ctx context.Context) error {
 	}
 	return c.with(ctx, func(b backup.Bucket, out console) error {
 		plan, _, err := backup.NewPlan(b, chosen)
+		if err == nil && chosen != 0 {
+			err = backup.UndoLeap(b, plan, memory.TimeOf(time.Now()))
+		}
 		if err != nil {
 			return fmt.Errorf("the backup cannot be restored: %w", err)
 		}

@@ -31,7 +31,7 @@ type NodeCmd struct {
 	Drain            NodeDrainCmd        `cmd:"" help:"Move all of a node's replicas to other nodes."`
 	Remove           NodeRemoveCmd       `cmd:"" help:"Drain a node, running or not, and then bar it for ever."`
 	DeclareLost      DeclareLostCmd      `cmd:"" help:"Tell the surviving nodes that one will never return."`
-	DeclareDestroyed DeclareDestroyedCmd `cmd:"" help:"Vouch that a lost or removed node's disk is gone, so that receipts stop waiting for it."`
+	DeclareDestroyed DeclareDestroyedCmd `cmd:"" help:"Vouch that a lost, removed or replaced node's disk is gone, so that receipts stop waiting for it."`
 	Discard          NodeDiscardCmd      `cmd:"" help:"Delete a stopped node's damaged store, so that it rebuilds from its peers."`
 }
 

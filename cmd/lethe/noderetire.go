@@ -52,6 +52,9 @@ func pause(ctx context.Context) error {
 func awaitDrained(ctx context.Context, c *client.Client, node *client.NodeStatus) error {
 	var ticker show.Ticker
 	for node.Groups > 0 || stillHolds(ctx, c, node) {
+		if node.FormerDisk && node.Groups == 0 {
+			return fmt.Errorf("receipts wait for the former disk of node %d; destroy it, run `lethe node declare-destroyed %[1]d`, and repeat this", node.ID)
+		}
 		if ticker.Due() {
 			fmt.Fprintf(os.Stderr, "Node %d is still in %s, and has %s to purge. Groups move while enough other nodes are up; see lethe status.\n",
 				node.ID, show.Count(node.Groups, "group", "groups"), show.Count(node.OwesPurges, "more", "more"))
@@ -140,8 +143,10 @@ type DeclareDestroyedCmd struct{ MemberFlags }
 // Run records the operator's word.
 func (d *DeclareDestroyedCmd) Run(ctx context.Context) error {
 	return d.with(ctx, func(c *client.Client) error {
-		_, err := c.DeclareDestroyed(ctx, d.ID)
-		if err == nil {
+		node, err := c.DeclareDestroyed(ctx, d.ID)
+		if err == nil && !node.Lost {
+			fmt.Printf("Receipts no longer wait for the former disk of node %d.\n", d.ID)
+		} else if err == nil {
 			fmt.Printf("Receipts will show node %d as purged, by an operator's word.\n", d.ID)
 		}
 		return err

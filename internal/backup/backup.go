@@ -14,9 +14,11 @@
 //	evidence/STREAM/SHARD/end/FLAG-N     what the shard has found since adoption N
 //	evidence/STREAM/adoptions            the last adoption that was made here
 //	evidence/STREAM/cut                  where its restore ended the journals before it
+//	evidence/STREAM/ceiling              the time that its restore gave to evidence from wrong clocks
 //	evidence/STREAM/base                 the backup that it was restored from
 //	evidence/STREAM/deleted              the time up to which it deletes backups
 //	backups/TIME/SHARD-TIME/NUMBER       a chunk of a shard's snapshot
+//	backups/TIME/SHARD-TIME/wanted       goes first if the backup is given up on a full target
 //	backups/TIME/SHARD-TIME/index        written after its chunks
 //	backups/TIME/manifest                written after its parts
 //
@@ -87,6 +89,7 @@ const (
 	pulseName      = "pulse"
 	evidencePrefix = "evidence/"
 	manifestName   = "manifest"
+	wantedName     = "wanted"
 	indexName      = "index"
 	timeLayout     = "20060102T150405.000000Z"
 )

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/floor"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -26,14 +27,17 @@ func cutName(successor uint64) string { return streamPrefix(successor) + "cut" }
 type journals struct {
 	bucket  Bucket
 	stream  uint64
-	cut     cut // nil if all notes count
-	reached cut // by the reads so far
+	cut     cut         // nil if all notes count
+	reached cut         // by the reads so far
+	ceiling memory.Time // see wire.RestorePlan
 }
 
 // openJournals takes the stream that was or is being restored from this one, or zero.
 func openJournals(b Bucket, stream, successor uint64) (j *journals, err error) {
 	if j = (&journals{bucket: b, stream: stream, reached: cut{}}); successor != 0 {
-		j.cut, err = getOrZero[cut](b, cutName(successor))
+		if j.cut, err = getOrZero[cut](b, cutName(successor)); err == nil {
+			j.ceiling, err = getOrZero[memory.Time](b, ceilingName(successor))
+		}
 	}
 	return j, err
 }
@@ -82,6 +86,9 @@ func (j *journals) notes(after Position, visit func(Note)) error {
 			}
 			for _, note := range content[len(content)-int(fresh):] {
 				if have++; !isCut || have <= end {
+					if j.ceiling != 0 && note.Time > j.ceiling {
+						note.Time, note.excess = j.ceiling, note.Time.Sub(j.ceiling)
+					}
 					visit(note)
 				}
 			}

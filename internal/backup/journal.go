@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -45,6 +46,8 @@ type Note struct {
 	Marks wire.Marks `json:"marks,omitempty"`
 
 	Era *Era `json:"era,omitzero"`
+
+	excess time.Duration // of its time over a ceiling, which keeps the order of the notes there
 }
 
 // Joins reports whether the note only says that a record has come to share a lifetime.
@@ -100,7 +103,7 @@ func (j *Journal) Forget(b kv.Batch, upTo uint64) {
 type Shipment struct {
 	Watch // of the journal up to its last note
 	Notes []json.RawMessage
-	found ending // before it was shipped
+	found tail // before it was shipped
 }
 
 // maxShipment bounds the notes that are read or deleted one by one, on the node's loop.
@@ -187,7 +190,7 @@ func (s *Shipment) Tidy(b Bucket) error {
 	}
 	marks = slices.DeleteFunc(marks, func(mark run) bool { return mark.last >= s.Last.Note })
 	if len(marks) > 0 && s.found.mark < s.Last.Note && !reaches(marks, s.found.mark) { // it was put back during the shipment
-		return s.flagBehind(b, ending{mark: s.Last.Note})
+		return s.flagBehind(b, tail{mark: s.Last.Note})
 	}
 	return deleteRuns(b, marks, s.Last.Note-1)
 }

@@ -73,7 +73,7 @@ func NewLoader(plan *wire.RestorePlan, places wire.Range, from Checkpoint) *Load
 // Step returns the next Load. After an error the Loader is of no more use.
 func (l *Loader) Step(b Bucket) (_ Load, err error) {
 	if l.source == nil {
-		if l.source, err = openSource(b, l.plan.Backup, l.plan.Claim, l.MaxNotes); err != nil {
+		if l.source, err = openSource(b, l.plan.Backup, l.plan.Claim, l.plan.Ceiling, l.MaxNotes); err != nil {
 			return Load{}, err
 		}
 		l.parts = l.source.Parts
@@ -149,7 +149,7 @@ func (l *Loader) readNotes(from memory.Hash) error {
 			if err != nil {
 				return err
 			}
-			p.eras = append(p.eras, e)
+			e.excess, p.eras = note.excess, append(p.eras, e)
 		}
 	}
 	return nil

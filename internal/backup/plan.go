@@ -29,7 +29,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 			return nil, nil, err
 		}
 	}
-	s, err := openSource(b, backup, claim, 0)
+	s, err := openSource(b, backup, claim, 0, 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -88,6 +88,23 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 		err = b.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))
 	}
 	return plan, kept, err
+}
+
+// restorableBefore returns the earlier backups that have all their chunks and evidence.
+func restorableBefore(b Bucket, end memory.Time) (sound []wire.Backup, _ error) {
+	listed, err := List(b)
+	for _, backup := range listed {
+		if !backup.Complete || backup.Time >= end {
+			continue
+		}
+		switch _, _, err := NewPlan(b, backup.Time); {
+		case err == nil:
+			sound = append(sound, backup)
+		case !unusable(err) && !errors.Is(err, ErrGap) && !errors.Is(err, errNoBase):
+			return nil, err
+		}
+	}
+	return sound, err
 }
 
 // newest passes over a backup that was never finished, but not one that has been damaged since.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -22,6 +23,7 @@ import (
 type era struct {
 	Era
 	began    memory.Time
+	excess   time.Duration // as in a Note
 	rules    barrier.Rules
 	mappings []*rekey.Mapping // one for each rename
 }
@@ -49,6 +51,10 @@ func stage(renames []wire.Rename) int {
 		return 2*len(renames) - 1
 	}
 	return 2 * len(renames)
+}
+
+func (e *era) precedes(note *Note) bool {
+	return e.began < note.Time || e.began == note.Time && e.excess < note.excess
 }
 
 // A chapter is what happened to one owner in one era.
@@ -88,7 +94,7 @@ func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*hi
 	}
 	at := 0
 	for i, note := range h.notes {
-		for at < len(h.chapters)-1 && note.Time > h.chapters[at].ended {
+		for at < len(h.chapters)-1 && h.chapters[at+1].precedes(&note) {
 			at++
 		}
 		if note.Epoch == 0 {

@@ -42,16 +42,16 @@ func deleteAbandoned(b Bucket, e *wire.Task, spared memory.Time) error {
 	}
 	mark := func() error { return raiseMark(b, abandonedName(e.Stream), e.Backup) }
 	err := mark()
-	if err != nil && !errors.Is(err, ErrSilent) && eachAbandoned(b, e, spared, deleteUnfinishedParts) == nil { // a full target has room for the mark only now
+	if err != nil && !errors.Is(err, ErrSilent) && eachAbandoned(b, e, spared, deleteUnmarked) == nil { // a full target has room for the mark only now
 		err = mark()
 	}
 	if err != nil {
 		return err
 	}
-	return eachAbandoned(b, e, spared, deleteFolder)
+	return eachAbandoned(b, e, spared, deleteBackup)
 }
 
-func eachAbandoned(b Bucket, e *wire.Task, spared memory.Time, visit func(b Bucket, folder string) error) error {
+func eachAbandoned(b Bucket, e *wire.Task, spared memory.Time, visit func(Bucket, memory.Time) error) error {
 	times, err := backupTimes(b)
 	if err == nil { // after the listing, as in deleteFolders
 		err = checkOwner(b, e.Stream)
@@ -59,21 +59,29 @@ func eachAbandoned(b Bucket, e *wire.Task, spared memory.Time, visit func(b Buck
 	for _, backup := range times {
 		if err == nil && spared < backup && backup <= e.Backup {
 			if err = checkSealed(b, backup); unusable(err) {
-				err = visit(b, backupPrefix(backup))
+				err = visit(b, backup)
 			}
 		}
 	}
 	return err
 }
 
-// deleteUnfinishedParts needs no mark: a seal names only parts that had their index before the backup was given up.
-func deleteUnfinishedParts(b Bucket, folder string) error {
-	names, err := b.List(folder)
-	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, "/") {
-			if _, err = getOne[index](b, name+indexName); unusable(err) {
-				err = deleteFolder(b, name)
+// deleteUnmarked needs no room. A seal names only parts that had their index before the backup was given up, so the others
+// can go. For the rest, deleting the object wantedName does what the mark would have done.
+func deleteUnmarked(b Bucket, backup memory.Time) error {
+	names, err := b.List(backupPrefix(backup))
+	for _, part := range names {
+		if err != nil || !strings.HasSuffix(part, "/") {
+			continue
+		}
+		var idx index
+		if idx, err = getOne[index](b, part+indexName); err == nil && idx.Wanted {
+			if err = b.Delete(part + wantedName); err == nil {
+				err = checkSealed(b, backup)
 			}
+		}
+		if unusable(err) {
+			err = deleteFolder(b, part)
 		}
 	}
 	return err
@@ -89,7 +97,16 @@ func checkSealed(b Bucket, backup memory.Time) error {
 }
 
 // checkNotAbandoned fails a seal that has come too late, so that no prune relies on it.
-func checkNotAbandoned(b Bucket, e *wire.Task) error {
+func checkNotAbandoned(b Bucket, e *wire.Task, parts []index) error {
+	var wanted []string
+	for i, part := range e.Parts {
+		if parts[i].Wanted {
+			wanted = append(wanted, partPrefix(part)+wantedName)
+		}
+	}
+	if _, err := getJSON[bool](b, wanted...); err != nil {
+		return err
+	}
 	mark, err := getOrZero[memory.Time](b, abandonedName(e.Stream))
 	if err == nil && e.Backup <= mark {
 		return errDeleted

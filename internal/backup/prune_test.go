@@ -3,6 +3,7 @@ package backup_test
 import (
 	"errors"
 	"path"
+	"strings"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/backup"
@@ -85,6 +86,40 @@ func TestABackupThatWasGivenUpIsDeletedThoughItHasFilledTheTarget(t *testing.T) 
 
 	_ = run(&wire.Task{Kind: wire.PruneTask, Backup: second, Last: first}) // which says that it has spared the first
 	if listed, err := backup.List(b); err != nil || len(listed) != 1 || listed[0].Time != first || !listed[0].Complete {
+		t.Errorf("the target has %+v: %v", listed, err)
+	}
+}
+
+// A marklessBucket has no room for the mark of a backup that was given up.
+type marklessBucket struct{ *pausingBucket }
+
+func (m marklessBucket) Swap(name string, old, data []byte) error {
+	if strings.HasSuffix(name, "/abandoned") {
+		return errors.New("QuotaExceeded")
+	}
+	return m.pausingBucket.Swap(name, old, data)
+}
+
+func TestALateSealDeletesNoOtherBackupThoughNoMarkCouldBeWritten(t *testing.T) {
+	const stream, first, second = 7, memory.Time(1e15), memory.Time(2e15)
+	b := marklessBucket{&pausingBucket{Bucket: membucket.Bucket{}, before: backup.ManifestOf(second)}}
+	run := func(e *wire.Task) error {
+		e.Stream = stream
+		_, err := backup.Run(b, e, second, 1)
+		return err
+	}
+	sealed, late := wire.Part{Backup: first, Range: wire.Everywhere}, wire.Part{Backup: second, Range: wire.Everywhere}
+	if err := errors.Join(run(&wire.Task{Kind: wire.OwnTask}), backup.PutWantedPart(b, sealed), backup.PutWantedPart(b, late),
+		run(&wire.Task{Kind: wire.SealTask, Backup: first, Parts: []wire.Part{sealed}})); err != nil {
+		t.Fatal(err)
+	}
+
+	b.meanwhile = func() { _ = run(&wire.Task{Kind: wire.PruneTask, Backup: second, Last: first}) }
+	seal := &wire.Task{Kind: wire.SealTask, Stream: stream, Backup: second, Parts: []wire.Part{late}}
+	if err := run(&wire.Task{Kind: wire.PruneTask, Backup: first, Last: first, Successor: seal}); !errors.Is(err, backup.ErrMissing) {
+		t.Errorf("the paused leader's task gets %v", err)
+	}
+	if listed, err := backup.List(b); err != nil || listed[0].Time != first || !listed[0].Complete {
 		t.Errorf("the target has %+v: %v", listed, err)
 	}
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -78,6 +79,8 @@ func restorableUpTo(b Bucket, l lineage) (map[uint64]memory.Time, error) {
 	return limits, nil
 }
 
+var errNoBase = errors.New("store version 2 or 3 has restored a cluster from this target, and did not record from which backup")
+
 // checkBases refuses a backup that a restore without a recorded base may have passed over.
 // Only the operator can know that it has not, and says so by an object of any content.
 func (s *source) checkBases(backup memory.Time) error {
@@ -88,9 +91,9 @@ func (s *source) checkBases(backup memory.Time) error {
 		}
 		word := baseName(stream) + "-from-" + backup.UTC().Format(timeLayout)
 		if !slices.Contains(names, baseName(stream)) && !slices.Contains(names, word) {
-			return fmt.Errorf("store version 2 or 3 has restored a cluster from this target, and did not record from which backup. If that was older than backup %s, "+
+			return fmt.Errorf("%w. If that was older than backup %s, "+
 				"records that have expired there would come back. Restore one that the restored cluster took or, if it was restored from this one or a later one, "+
-				"create an empty file %s at the target", backup, word)
+				"create an empty file %s at the target", errNoBase, backup, word)
 		}
 	}
 	return nil
@@ -107,7 +110,7 @@ type source struct {
 }
 
 // openSource takes the stream of the restore that has claimed the target, or zero.
-func openSource(b Bucket, backup memory.Time, claim uint64, maxNotes int) (s *source, err error) {
+func openSource(b Bucket, backup memory.Time, claim uint64, ceiling memory.Time, maxNotes int) (s *source, err error) {
 	s = &source{bucket: b, laterNotes: sheaf{wants: wire.Everywhere.Contains, limit: maxNotes}}
 	if s.manifest, err = getOne[manifest](b, backupPrefix(backup)+manifestName); err != nil {
 		return nil, err
@@ -137,7 +140,7 @@ func openSource(b Bucket, backup memory.Time, claim uint64, maxNotes int) (s *so
 		if s.last, err = openJournals(b, stream, successors[i]); err != nil {
 			return nil, err
 		}
-		if i == 0 {
+		if s.last.ceiling = cmp.Or(s.last.ceiling, ceiling); i == 0 {
 			s.own = s.last
 			continue
 		}

@@ -18,7 +18,8 @@ var ErrTooSoon = errors.New("the cluster that uses the target may still be runni
 func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire.TaskResult, err error) {
 	switch e.Kind {
 	case wire.ListenTask:
-		return result, listen(b, e, present)
+		result.Heard, err = listen(b, e, present)
+		return result, err
 	case wire.PlanTask:
 		result.Plan, result.Kept, err = planRestore(b, e, present)
 		return result, err
@@ -35,7 +36,10 @@ func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire
 	}
 	switch e.Kind {
 	case wire.SealTask:
-		return result, seal(b, e, nonce)
+		if err = seal(b, e, nonce); err == nil && e.ProveEarlier {
+			result.Kept, err = restorableBefore(b, e.Backup)
+		}
+		return result, err
 	case wire.AdoptTask:
 		result.Identity, err = adopt(b, e)
 		return result, err
@@ -70,7 +74,12 @@ func own(b Bucket, e *wire.Task, present memory.Time) error {
 			return err
 		}
 	}
-	return update(b, LineageName, func(l *lineage) error {
+	if e.Ceiling != 0 {
+		if err := putJSON(b, ceilingName(e.Stream), e.Ceiling); err != nil {
+			return err
+		}
+	}
+	err := update(b, LineageName, func(l *lineage) error {
 		if e.Unclaimed {
 			_ = l.claim(e.Stream) // own says if it is too late for that
 		}
@@ -79,28 +88,40 @@ func own(b Bucket, e *wire.Task, present memory.Time) error {
 		}
 		return putPulse(b, e, present)
 	})
+	for i := 0; i < len(e.Discard) && err == nil; i++ {
+		err = deleteBackup(b, e.Discard[i])
+	}
+	return err
 }
 
 // listen takes no claim, so a restore that it refuses has none to give back. An old
 // pulse tells nothing: the target may have only just come back.
-func listen(b Bucket, e *wire.Task, present memory.Time) error {
+func listen(b Bucket, e *wire.Task, present memory.Time) (heard wire.Hearing, _ error) {
 	last, err := getOne[pulse](b, pulseName)
+	if err != nil && !unusable(err) {
+		return heard, err
+	}
+	alive, since := last.Time > e.Since.Add(wire.ClockSlack), e.Since
+	if last.Time > present.Add(wire.ClockSlack) { // one of the clusters has wrong clocks, so only a change tells
+		if heard = e.Heard; heard.At == 0 || heard.At < e.Since {
+			heard = wire.Hearing{Pulse: last.Time, At: present}
+		}
+		alive, since = last.Time != heard.Pulse, heard.At
+	}
 	switch {
-	case err != nil && !unusable(err):
-		return err
-	case last.Time > e.Since.Add(wire.ClockSlack):
-		return errors.New("the cluster that uses the target is still running; stop it first, or restore as a rehearsal")
-	case present < e.Since.Add(quietFor):
-		return ErrTooSoon
+	case alive:
+		return heard, errors.New("the cluster that uses the target is still running; stop it first, or restore as a rehearsal")
+	case present < since.Add(quietFor):
+		return heard, ErrTooSoon
 	}
 	l, err := readLineage(b)
 	if err == nil {
 		err = l.claim(e.Stream) // on a copy
 	}
 	if err != nil {
-		return err
+		return heard, err
 	}
-	return b.Check()
+	return heard, b.Check()
 }
 
 func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
@@ -122,11 +143,14 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	if errors.Is(err, ErrChanged) {
 		plan, kept, err = newPlan(b, e.Backup, claim, last)
 	}
+	if err == nil && e.Backup != 0 && e.Floor >= memory.WholeVersion {
+		err = UndoLeap(b, plan, present)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	if !e.Rehearsal && plan.Time > present.Add(wire.ClockSlack) {
-		return nil, nil, fmt.Errorf("the evidence goes up to %s, and the nodes' clocks say %s; set them right", plan.Time, present)
+		return nil, nil, errEvidenceAhead(plan, kept, present)
 	}
 	for i := range kept {
 		kept[i].Complete = kept[i].Complete && kept[i].Time <= plan.Backup // once the target is taken over
@@ -158,14 +182,15 @@ func seal(b Bucket, e *wire.Task, nonce uint64) error {
 	if err := checkCover(e.Parts); err != nil {
 		return err
 	}
-	if _, err := indexes(b, e.Parts); err != nil {
+	parts, err := indexes(b, e.Parts)
+	if err != nil {
 		return err
 	}
 	name := backupPrefix(e.Backup) + manifestName
 	if err := (fence{e.Stream, e.Backup, nonce}).complete(b, name, pack(name, wire.JSON(manifest{e.Stream, e.Target, e.Places, e.Parts}))); err != nil {
 		return err
 	}
-	return checkNotAbandoned(b, e)
+	return checkNotAbandoned(b, e, parts)
 }
 
 func indexes(b Bucket, parts []wire.Part) ([]index, error) {
@@ -191,7 +216,14 @@ func deleteBackups(b Bucket, stream uint64, upTo memory.Time) error {
 	return b.Check()
 }
 
-// deleteFolders takes each manifest first, so that no backup seems whole and is not.
+// deleteBackup takes the manifest first, so that no backup seems whole and is not.
+func deleteBackup(b Bucket, backup memory.Time) error {
+	if err := b.Delete(backupPrefix(backup) + manifestName); err != nil {
+		return err
+	}
+	return deleteFolder(b, backupPrefix(backup))
+}
+
 func deleteFolders(b Bucket, stream uint64, upTo memory.Time) error {
 	times, err := backupTimes(b)
 	if err == nil { // after the listing, or a deleter that was paused could take a later stream's
@@ -199,9 +231,7 @@ func deleteFolders(b Bucket, stream uint64, upTo memory.Time) error {
 	}
 	for _, backup := range times {
 		if err == nil && backup <= upTo {
-			if err = b.Delete(backupPrefix(backup) + manifestName); err == nil {
-				err = deleteFolder(b, backupPrefix(backup))
-			}
+			err = deleteBackup(b, backup)
 		}
 	}
 	return err

@@ -30,8 +30,8 @@ type Watch struct {
 	Unserved  bool // the shard confirms nothing yet, and its stream need not own the target
 }
 
-// An ending is what the target says of where a journal ends.
-type ending struct {
+// A tail is what the target says of where a journal ends.
+type tail struct {
 	mark            uint64 // the highest
 	behind, adopted bool
 }
@@ -40,10 +40,10 @@ func (w *Watch) flagName(format string) string {
 	return journalPrefix(w.Stream.ID, w.Last.Shard) + fmt.Sprintf(format, w.Adoptions)
 }
 
-func (w *Watch) ending(b Bucket) (ending, error) {
+func (w *Watch) tail(b Bucket) (tail, error) {
 	prefix := journalPrefix(w.Stream.ID, w.Last.Shard)
 	names, err := b.List(prefix + "end/")
-	end := ending{behind: slices.Contains(names, w.flagName(behindFormat)), adopted: w.Adoptions == 0 || slices.Contains(names, w.flagName(adoptedFormat))}
+	end := tail{behind: slices.Contains(names, w.flagName(behindFormat)), adopted: w.Adoptions == 0 || slices.Contains(names, w.flagName(adoptedFormat))}
 	for _, mark := range parseRuns(names, prefix+markFormat, markNumbers) {
 		end.mark = mark.last
 	}
@@ -56,10 +56,10 @@ func (w *Watch) Check(b Bucket) error {
 	return err
 }
 
-func (w *Watch) check(b Bucket) (ending, error) {
-	end, err := w.ending(b)
+func (w *Watch) check(b Bucket) (tail, error) {
+	end, err := w.tail(b)
 	if err == nil && end.mark < w.Shipped { // a listing may miss a mark that is being replaced
-		end, err = w.ending(b)
+		end, err = w.tail(b)
 	}
 	if err != nil || end.mark >= w.Shipped && !end.behind {
 		return end, err
@@ -73,7 +73,7 @@ func (w *Watch) check(b Bucket) (ending, error) {
 }
 
 // flagBehind writes the flag first, since the mark would hide the loss from the next look.
-func (w *Watch) flagBehind(b Bucket, found ending) error {
+func (w *Watch) flagBehind(b Bucket, found tail) error {
 	l, err := readLineage(b)
 	if err != nil || l.vacatedBy(w.Stream.ID) || w.Unserved {
 		return err

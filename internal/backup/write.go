@@ -18,7 +18,8 @@ const chunkBytes = 2 << 20
 type index struct {
 	After  Position      `json:"after"` // the last note that the snapshot reflects
 	Rules  wire.Rules    `json:"rules"`
-	Chunks []memory.Hash `json:"chunks"` // the last place in each
+	Chunks []memory.Hash `json:"chunks"`          // the last place in each
+	Wanted bool          `json:"wanted,omitzero"` // from store floor 6: no seal holds without the object wantedName beside it
 }
 
 // A Writer copies one snapshot of a shard. Rows pass the barrier, so no backup
@@ -65,6 +66,10 @@ func (w *Writer) Step(b Bucket) (done bool, err error) {
 		w.Part.Bytes += uint64(len(object))
 		w.index.Chunks = append(w.index.Chunks, w.last)
 		err = w.fence.create(b, name, object)
+	}
+	if w.index.Wanted = w.index.Rules.Fences.Store >= memory.WholeVersion; err == nil && done && w.index.Wanted {
+		name := partPrefix(w.Part) + wantedName
+		err = w.fence.create(b, name, pack(name, wire.JSON(true)))
 	}
 	if err == nil && done {
 		name := partPrefix(w.Part) + indexName

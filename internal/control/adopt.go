@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -24,10 +26,27 @@ func (m *Machine) adopted(identity wire.TargetIdentity) {
 	b.order(func(o *wire.BackupOrder) { o.Identity = identity })
 	if b.Adopting && b.State == wire.TargetActive {
 		b.Order.Adoptions++
+		if b.Unproven = m.mendsBackups(); b.Unproven {
+			for i := range b.Kept {
+				b.Kept[i].Complete = false
+			}
+		}
 		if b.Order.Take = 0; len(b.Kept) < maxKept {
 			m.takeBackup()
 		}
 		b.Prune = max(b.Prune, b.Kept[0].Time-1)
 	}
 	b.Identified, b.Adopting, b.Silence = true, false, ""
+}
+
+// proved follows the first seal after an adoption. Each shard's journal has gone on by then, so any gap shows.
+func (b *backups) proved(restorable []wire.Backup) {
+	if !b.Unproven {
+		return
+	}
+	for i := range b.Kept {
+		kept := &b.Kept[i]
+		kept.Complete = kept.Complete || slices.ContainsFunc(restorable, func(r wire.Backup) bool { return r.Time == kept.Time })
+	}
+	b.Unproven = false
 }

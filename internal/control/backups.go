@@ -23,6 +23,10 @@ type backups struct {
 
 	Identified bool `json:"identified,omitzero"` // see adopt.go
 	Adopting   bool `json:"adopting,omitzero"`
+	Unproven   bool `json:"unproven,omitzero"` // the next seal finds out which backups an adopted target can restore
+
+	Seen  memory.Time `json:"seen,omitzero"` // the time of a recent entry
+	Leaps []leap      `json:"leaps,omitempty"`
 
 	Kept  []wire.Backup `json:"kept"`
 	Prune memory.Time   `json:"prune"` // the backups up to this one are being deleted
@@ -45,6 +49,7 @@ func (m *Machine) saveBackups() {
 	var kept wire.Keeping
 	if len(b.Kept) > 0 {
 		kept = wire.Keeping{Oldest: b.Kept[0].Time, Retention: b.Target.Retention()}
+		_, kept.Since = b.spared()
 	}
 	if kept != b.Order.Kept {
 		b.order(func(o *wire.BackupOrder) { o.Kept = kept })
@@ -157,11 +162,15 @@ func (m *Machine) advanceBackups() {
 	if m.advanceRestore(); b.State != wire.TargetActive || m.time == 0 || m.restoring() {
 		return
 	}
-	step, prune := b.Order.Step, b.Prune
+	step, prune, changed := b.Order.Step, b.Prune, m.mendsBackups() && m.followLeaps()
+	spared, _ := b.spared()
 	for _, kept := range b.Kept {
-		if m.time >= kept.Time.Add(b.Target.Retention()) {
+		if kept.Time < spared && m.time >= kept.Time.Add(b.Target.Retention()) {
 			b.Prune = max(b.Prune, kept.Time)
 		}
+	}
+	if m.mendsBackups() && len(b.Kept) >= maxKept {
+		changed = b.unlistDue() || changed
 	}
 	due := len(b.Kept) == 0 || len(b.Kept) < maxKept && m.time >= b.Kept[len(b.Kept)-1].Time.Add(b.Target.Every())
 	switch {
@@ -170,9 +179,16 @@ func (m *Machine) advanceBackups() {
 	case b.Order.Take == 0 && due:
 		m.takeBackup()
 	}
-	if b.Order.Step != step || b.Prune != prune {
+	if changed || b.Order.Step != step || b.Prune != prune {
 		m.saveBackups()
 	}
+}
+
+// unlistDue makes room for the backup that a prune waits for. The prune goes by what the target has, and receipts by the oldest.
+func (b *backups) unlistDue() (changed bool) {
+	count, needed := len(b.Kept), []memory.Time{b.Kept[0].Time, b.lastComplete(), b.Kept[len(b.Kept)-1].Time}
+	b.Kept = slices.DeleteFunc(b.Kept, func(kept wire.Backup) bool { return kept.Time <= b.Prune && !slices.Contains(needed, kept.Time) })
+	return len(b.Kept) != count
 }
 
 func (b *backups) hasPart(s *wire.ShardReport) bool { return s.Backup.Part.Backup == b.Order.Take }
@@ -227,7 +243,10 @@ func (m *Machine) sealTask() *wire.Task {
 	if b.Order.Take == 0 || !floor.Everywhere(m.shards, b.hasPart) {
 		return nil
 	}
-	return &wire.Task{Kind: wire.SealTask, Target: b.Target, Stream: b.Stream, Identity: b.Order.Identity, Backup: b.Order.Take, Parts: m.parts(), Places: m.cluster.Placer()}
+	return &wire.Task{
+		Kind: wire.SealTask, Target: b.Target, Stream: b.Stream, Identity: b.Order.Identity,
+		Backup: b.Order.Take, Parts: m.parts(), Places: m.cluster.Placer(), ProveEarlier: b.Unproven,
+	}
 }
 
 // lastIfDue returns the last complete backup if its retention has ended, or else zero.
@@ -254,7 +273,7 @@ func (m *Machine) Pulse() *wire.Task {
 		return nil
 	}
 	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
-	e.Identity, e.Tick = b.Order.Identity, m.Tick()
+	e.Identity, e.Tick, e.Leapt = b.Order.Identity, m.Tick(), b.leapt()
 	if last := b.lastComplete(); last > b.Prune {
 		e.Newest = last
 	}
@@ -310,6 +329,7 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 		last := &b.Kept[len(b.Kept)-1]
 		*last = wire.BackupOf(last.Time, m.parts())
 		last.Complete = true
+		b.proved(r.Kept)
 		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
 	}
 }

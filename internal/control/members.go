@@ -97,6 +97,10 @@ func (m *Machine) rejoin(call *wire.Call, member *wire.Member) *memory.Error {
 	}
 	next := *member
 	next.Address, next.Zone, next.Ticket = call.Node.Address, cmp.Or(call.Node.Zone, member.Zone), call.Node.Ticket
+	// A founder draws its first ticket also when it only moves, so it says itself whether it has its store.
+	if m.floors.Store.Version >= memory.WholeVersion && next.Ticket != member.Ticket && (member.Ticket != 0 || call.Node.FormerDisk) {
+		next.FormerDisk = true
+	}
 	m.replaceMember(next)
 	return nil
 }
@@ -137,11 +141,11 @@ func (m *Machine) undrain(_ *wire.Call, member *wire.Member) *memory.Error {
 }
 
 func (m *Machine) declareDestroyed(_ *wire.Call, member *wire.Member) *memory.Error {
-	if !member.Lost {
+	if !member.Lost && !member.FormerDisk {
 		return memory.Errorf(memory.Conflict, "node %d may still return; first run lethe node remove or declare-lost", member.ID)
 	}
 	next := *member
-	next.Destroyed = true
+	next.Destroyed, next.FormerDisk = member.Lost, false
 	m.replaceMember(next)
 	return nil
 }
@@ -171,6 +175,6 @@ func (m *Machine) nodeStatus(member *wire.Member, holdings map[wire.NodeID]holdi
 	return wire.NodeStatus{
 		ID: member.ID, Address: member.Address, Zone: member.Zone, StoreVersion: m.binaries[member.ID],
 		Groups: holdings[member.ID].groups, OwesPurges: holdings[member.ID].owesPurges,
-		Lost: member.Lost, Draining: member.Draining, Control: slices.Contains(m.cluster.Control, member.ID),
+		Lost: member.Lost, FormerDisk: member.FormerDisk, Draining: member.Draining, Control: slices.Contains(m.cluster.Control, member.ID),
 	}
 }

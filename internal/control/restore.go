@@ -117,10 +117,14 @@ func (m *Machine) restoreTask() *wire.Task {
 		return e
 	case r.State == wire.RestoreLoading && floor.Everywhere(m.shards, b.loaded):
 		plan := b.Order.Restore
-		return &wire.Task{
+		e := &wire.Task{
 			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0,
 			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered,
 		}
+		if m.mendsBackups() {
+			e.Discard, e.Ceiling = b.datedAhead(), plan.Ceiling
+		}
+		return e
 	}
 	return nil
 }
@@ -130,6 +134,10 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 	switch {
 	case result.Task.Kind == wire.OwnTask && result.Problem == "":
 		b.State, b.Target, b.Stream = wire.TargetActive, result.Task.Target, result.Task.Stream
+		if ahead := b.datedAhead(); m.mendsBackups() {
+			b.Kept = slices.DeleteFunc(b.Kept, func(kept wire.Backup) bool { return slices.Contains(ahead, kept.Time) })
+			b.Seen = b.Restore.Backup // this cluster's clocks may be ahead too
+		}
 		m.open()
 	case result.Task.Kind == wire.ListenTask && result.Problem == "":
 		b.Restore.Claiming = true

@@ -122,6 +122,9 @@ func TestAnAdoptedCopyBringsBackNothingThatItHasMissed(t *testing.T) {
 			if _, err := backup.Run(moved, older, dawn.Add(c.now), 1); err == nil {
 				t.Error("the older backup can be restored without the erase")
 			}
+			if c.backups()[0].Complete {
+				t.Error("the status calls the older backup complete")
+			}
 			if !c.confirms(eraseKey("later")) {
 				t.Error("no erase is confirmed at the adopted directory")
 			}
@@ -146,5 +149,13 @@ func TestAnAdoptedCopyKeepsNoBackupThatHadBeenDeleted(t *testing.T) {
 	c.wait(5 * time.Second)
 	if c.adopt(moved); len(stale) == 0 || moved.Bucket[stale[0]] != nil {
 		t.Errorf("the target still has %v", stale)
+	}
+}
+
+func TestTheBackupsOfAnAdoptedCopyThatHasMissedNothingStayComplete(t *testing.T) {
+	c, original := newClusterWithDirectory(t)
+	c.do(eraseKey("drink"))
+	if c.adopt(original.copied()); !c.backups()[0].Complete {
+		t.Errorf("the status lists %+v", c.backups())
 	}
 }

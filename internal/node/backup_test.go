@@ -187,3 +187,26 @@ func TestAReceiptGivesNoPastDateForABackupThatIsLeft(t *testing.T) {
 		t.Errorf("at %s the date is %s", late, kept.Until(erased, late))
 	}
 }
+
+// A crowdedTarget takes a backup's parts, but then another program has taken all room.
+type crowdedTarget struct{ manifestlessTarget }
+
+func (c crowdedTarget) Swap(name string, old, data []byte) error {
+	if !backup.HoldsRows(name) {
+		return errFull
+	}
+	return c.manifestlessTarget.Swap(name, old, data)
+}
+
+func TestAnUnfinishedBackupLeavesATargetThatStaysFull(t *testing.T) {
+	c, target := newClusterWithBackup(t)
+	target.room += 1000
+	c.bucket = crowdedTarget{manifestlessTarget{target}}
+	c.call(wire.Call{Verb: wire.TakeBackup})
+	last, unfinished := c.backups()[0].Time, c.backups()[1].Time
+	c.keepBackupsFor10s()
+	c.wait(15 * time.Second)
+	if listed, err := backup.List(target); err != nil || c.restorePlan().Backup != last || len(listed) > 1 && listed[1].Time == unfinished {
+		t.Errorf("the target has %+v: %v", listed, err)
+	}
+}

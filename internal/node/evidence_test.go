@@ -205,17 +205,23 @@ func TestTheStatusShowsAShardsTroubleWithTheTarget(t *testing.T) {
 	}
 }
 
-// A laggingTarget hides a shard's marks twice: from that shard, which tidies them, and from its child.
+// A laggingTarget hides a shard's marks twice after its next shipment: from that shard, which tidies them, and from its child.
 type laggingTarget struct {
 	backup.Bucket
 	c       *cluster
 	marks   string
+	shipped bool
 	hidden  int
 	askedAt time.Duration // by the child
 }
 
+func (l *laggingTarget) Put(name string, data []byte) error {
+	l.shipped = l.shipped || strings.Contains(name, l.marks)
+	return l.Bucket.Put(name, data)
+}
+
 func (l *laggingTarget) List(prefix string) ([]string, error) {
-	if strings.HasSuffix(prefix, l.marks) && l.hidden < 2 {
+	if strings.HasSuffix(prefix, l.marks) && l.shipped && l.hidden < 2 {
 		l.hidden, l.askedAt = l.hidden+1, l.c.now
 		return nil, nil
 	}

@@ -87,6 +87,8 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(n.clock.Refusal())
 	case follows:
 		req.answer(&wire.Response{Err: &memory.Error{Code: wire.NotLeader, Message: errNotLeader.Message, RetryAfter: promised}, Leader: leader})
+	case req.Writes() && s.isAheadOf(req):
+		req.refuse(errLogAhead(s.Shown().Time(), req.Present))
 	case shed != nil:
 		req.refuse(shed)
 	case doubt > 0 && (req.Writes() || req.Renews()):

@@ -75,6 +75,7 @@ type BackupOrder struct {
 type Keeping struct {
 	Oldest    memory.Time   `json:"oldest"` // zero if there is none
 	Retention time.Duration `json:"retention"`
+	Since     memory.Time   `json:"since,omitzero"` // from store floor 6: the retention of one has begun anew then
 }
 
 // ClockSlack is more than the clocks of two groups can be apart.
@@ -86,8 +87,8 @@ func (k Keeping) Until(erased, present memory.Time) memory.Time {
 	switch latest := erased.Add(ClockSlack); {
 	case k.Oldest == 0 || k.Oldest > latest:
 		return 0
-	case present < latest.Add(k.Retention):
-		return latest.Add(k.Retention)
+	case present < max(latest, k.Since).Add(k.Retention):
+		return max(latest, k.Since).Add(k.Retention)
 	default:
 		return present.Add(k.Retention)
 	}
@@ -112,6 +113,8 @@ type RestorePlan struct {
 	Claim  uint64        `json:"claim,omitzero"` // the stream that has claimed it; zero in a rehearsal
 	Places memory.Hasher `json:"places"`
 	Time   memory.Time   `json:"time"` // at which rows are judged; later than all evidence
+	// Ceiling, unless it is zero, stands for any later time of the evidence, which wrong clocks have given.
+	Ceiling memory.Time `json:"ceiling,omitzero"`
 	Rules
 	Waiting []Policy `json:"waiting,omitempty"` // set as of the last pulse, and logged by no shard
 	Marked  bool     `json:"marked,omitzero"`   // the Marks cover every import, as the backup is from store floor 5 or later
@@ -185,6 +188,12 @@ type Task struct {
 	Tick     Tick           `json:"-"` // Pulse: the lease time that the log has reached
 	Newest   memory.Time    `json:"-"` // Pulse: a complete backup that the target must have
 
+	Leapt        time.Duration `json:"-"` // Pulse: how far the clocks have lately leapt
+	Heard        Hearing       `json:"-"` // Listen: the result of the last try
+	Discard      []memory.Time `json:"-"` // Own: backups of earlier streams
+	Ceiling      memory.Time   `json:"-"` // Own: the plan's
+	ProveEarlier bool          `json:"-"` // Seal: the result lists the earlier backups that can be restored
+
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim
 	Unused    bool  `json:"-"` // Vacate: no shard was ever told of the target
@@ -217,10 +226,14 @@ type TaskResult struct {
 	Task    Task         `json:"errand"`
 	Problem string       `json:"problem,omitempty"`
 	Plan    *RestorePlan `json:"plan,omitempty"`
-	Kept    []Backup     `json:"kept,omitempty"` // with a Plan: the backups at the target
+	Kept    []Backup     `json:"kept,omitempty"` // with a Plan: the backups at the target; see also ProveEarlier
 
 	Identity TargetIdentity `json:"identity,omitzero"` // of an Adopt
+	Heard    Hearing        `json:"-"`                 // of a Listen
 }
+
+// A Hearing is the time in a pulse, and when that was first read.
+type Hearing struct{ Pulse, At memory.Time }
 
 // Backups is the state of a cluster's backups, and the JSON of the admin API.
 type Backups struct {

@@ -29,10 +29,12 @@ type Member struct {
 	Zone    string `json:"zone,omitempty"`
 	Lost    bool   `json:"lost,omitempty"` // declared lost, and barred for ever
 	// Draining has its replicas move away. With Lost, the node has been removed.
-	Draining  bool   `json:"draining,omitempty"`
-	Destroyed bool   `json:"destroyed,omitempty"` // an operator vouches that its disk is gone
-	Ticket    uint64 `json:"ticket,omitempty"`    // drawn by a node that joins; founders have none
-	Changed   uint64 `json:"changed"`             // the Map.Version of the last change
+	Draining  bool `json:"draining,omitempty"`
+	Destroyed bool `json:"destroyed,omitempty"` // an operator vouches that its disk is gone
+	// FormerDisk, from store floor 6, holds from a join in its place until an operator vouches that the disk before is gone.
+	FormerDisk bool   `json:"former_disk,omitempty"`
+	Ticket     uint64 `json:"ticket,omitempty"` // drawn by a node that joins; founders have none
+	Changed    uint64 `json:"changed"`          // the Map.Version of the last change
 }
 
 // A Shard is a range of owners and the nodes that hold it.

@@ -30,12 +30,13 @@ type NodeStatus struct {
 	Zone         string         `json:"zone"`
 	StoreVersion memory.Version `json:"store_version"`
 	Lost         bool           `json:"lost"`
-	Draining     bool           `json:"draining"`       // with Lost, it has been removed
-	Groups       int            `json:"groups"`         // that it holds or is about to, the control group included
-	OwesPurges   int            `json:"owes_purges"`    // shards that have moved off it, and whose rows its files may still hold
-	Control      bool           `json:"control"`        // it votes in the control group
-	LeadsControl bool           `json:"control_leader"` // filled in by the node that answers
-	Up           bool           `json:"up"`             // likewise
+	Draining     bool           `json:"draining"`             // with Lost, it has been removed
+	Groups       int            `json:"groups"`               // that it holds or is about to, the control group included
+	OwesPurges   int            `json:"owes_purges"`          // shards that have moved off it, and whose rows its files may still hold
+	FormerDisk   bool           `json:"former_disk,omitzero"` // receipts wait for a disk that it had before
+	Control      bool           `json:"control"`              // it votes in the control group
+	LeadsControl bool           `json:"control_leader"`       // filled in by the node that answers
+	Up           bool           `json:"up"`                   // likewise
 	Troubles                    // likewise
 	// Barred are the nodes that it alone, or a minority, takes for lost. It is filled in likewise.
 	Barred []NodeID `json:"barred,omitempty"`

@@ -46,6 +46,11 @@ func Status(w io.Writer, s *wire.Status) {
 		nodes = append(nodes, []any{n.ID, n.Address, n.Zone, nodeState(n), n.StoreVersion, holds[n.ID], leads[n.ID], controlRole(n)})
 	}
 	section(w, "NODE\tADDRESS\tZONE\tSTATE\tSTORE VERSION\tSHARDS\tLEADS\tCONTROL", nodes)
+	for _, n := range s.Nodes {
+		if n.FormerDisk {
+			line(w, "Receipts wait for the former disk of node %d. Destroy it, then run: lethe node declare-destroyed %[1]d", n.ID)
+		}
+	}
 	section(w, "APP VERSION\tLEASES\tHELD BY", leasesByVersion(s.Leases))
 	if len(s.Migrations) > 0 {
 		fmt.Fprintln(w)

@@ -88,8 +88,8 @@ func TestEvidenceUnderAMountPointConfirmsNothing(t *testing.T) {
 	swapAnywhere(t, func(s *swapping) {
 		s.swap()
 		shipment := &backup.Shipment{
-			Journal: backup.Journal{Stream: wire.Stream{ID: stream}, Last: backup.Position{Shard: 1, Note: 1}},
-			Notes:   []json.RawMessage{wire.JSON(backup.Note{Time: 2, Epoch: 1})},
+			Watch: backup.Watch{Journal: backup.Journal{Stream: wire.Stream{ID: stream}, Last: backup.Position{Shard: 1, Note: 1}}},
+			Notes: []json.RawMessage{wire.JSON(backup.Note{Time: 2, Epoch: 1})},
 		}
 		confirmed := shipment.Ship(s) == nil
 		if found, _ := filepath.Glob(s.point + "/evidence/*/1/*/*"); confirmed && len(found) != 2 {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -22,6 +23,7 @@ type s3 struct {
 	client         minio.Core
 	once           *minio.Client // sends no request twice
 	bucket, prefix string
+	raced          atomic.Bool // it has passed checkRaces
 }
 
 const (
@@ -49,7 +51,7 @@ func openS3(location string) (*s3, error) {
 	if err := cmp.Or(err, onceErr); err != nil {
 		return nil, err
 	}
-	return &s3{minio.Core{Client: client}, once, l.bucket, l.prefix}, nil
+	return &s3{client: minio.Core{Client: client}, once: once, bucket: l.bucket, prefix: l.prefix}, nil
 }
 
 func (s *s3) Put(name string, data []byte) error {

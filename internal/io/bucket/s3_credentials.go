@@ -39,9 +39,7 @@ func credentialsFromEnvironment() (*credentials.Credentials, error) {
 	case anySet("AWS_WEB_IDENTITY_TOKEN_FILE"):
 		r.fetch = role(os.Getenv("AWS_ENDPOINT_URL_STS"), http.DefaultTransport)
 	case anySet("AWS_PROFILE", "AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"):
-		r.fetch = func() (credentials.Value, error) {
-			return new(credentials.FileAWSCredentials).RetrieveWithCredContext(nil)
-		}
+		r.fetch = profileCredentials
 	case anySet("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI"):
 		r.fetch = role("", unproxied)
 	case anySet("AWS_EC2_METADATA_SERVICE_ENDPOINT"):

@@ -158,3 +158,25 @@ func TestNoCallWaitsForASilentSourceWhileCredentialsHold(t *testing.T) {
 		return i.fetches.Load() > 1
 	})
 }
+
+func TestACredentialProcessIsSplitAsByAShell(t *testing.T) {
+	i, dir := newIssuer(t, time.Hour), t.TempDir()
+	script := `#!/bin/sh
+[ "${1-a b}" = "a b" ] && echo '{"Version": 1, "AccessKeyId": "id", "SecretAccessKey": "secret", "SessionToken": "1"}'`
+	for _, name := range []string{"keys", "my keys"} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(script), 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	onlyCredentials(t, "AWS_CONFIG_FILE", i.file, "AWS_PROFILE", "backups")
+	for command, works := range map[string]bool{
+		`%s/keys`: true, `"%s/my keys"`: true, `"%s/my keys" "a b"`: true, `%s/my\ keys 'a b'`: true, `%s/keys a b`: false, `%s/keys "a b`: false,
+	} {
+		if err := host.ReplaceFile(i.file, fmt.Appendf(nil, "[profile backups]\ncredential_process = "+command, dir)); err != nil {
+			t.Fatal(err)
+		}
+		if err := i.store(t).Delete("pulse"); (err == nil) != works {
+			t.Errorf("with %s, a call gives %v", command, err)
+		}
+	}
+}

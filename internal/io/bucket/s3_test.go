@@ -75,6 +75,11 @@ var storesFilled atomic.Int64
 
 // A literalStore compares If-Match byte for byte. It spells an ETag in one form, and expects it in another.
 func literalStore(t *testing.T, gives, expects string) backup.Bucket {
+	return racyStore(t, gives, expects, "None")
+}
+
+// A racyStore is one that lets others in between the test of a header and the write.
+func racyStore(t *testing.T, gives, expects, header string) backup.Bucket {
 	filled := time.Unix(storesFilled.Add(1), 0).UTC()
 	var mu sync.Mutex
 	objects := map[string][]byte{}
@@ -99,6 +104,11 @@ func literalStore(t *testing.T, gives, expects string) backup.Bucket {
 		case exists && r.Header.Get("If-None-Match") == "*", match != "" && match != fmt.Sprintf(expects, crc32.ChecksumIEEE(object)):
 			w.WriteHeader(http.StatusPreconditionFailed)
 		default:
+			if r.Header.Get(header) != "" {
+				mu.Unlock()
+				time.Sleep(50 * time.Millisecond)
+				mu.Lock()
+			}
 			_, rest, _ := bytes.Cut(body, []byte("\r\n")) // it comes as one signed chunk
 			objects[r.URL.Path], _, _ = bytes.Cut(rest, []byte("\r\n0;chunk-signature"))
 			w.Header().Set("ETag", fmt.Sprintf(gives, crc32.ChecksumIEEE(objects[r.URL.Path])))
@@ -119,5 +129,13 @@ func TestAnETagGoesBackAsTheStoreSpellsIt(t *testing.T) {
 func TestAStoreThatMatchesNoETagIsRefused(t *testing.T) {
 	if err := literalStore(t, `W/"%x"`, `"%x"`).Check(); err == nil || !strings.Contains(err.Error(), "the ETag that it has just given") {
 		t.Errorf("the check gives %v", err)
+	}
+}
+
+func TestAStoreThatLetsRacingWritesThroughIsRefused(t *testing.T) {
+	for _, header := range []string{"If-None-Match", "If-Match"} {
+		if err := racyStore(t, `"%x"`, `"%x"`, header).Check(); err == nil || !strings.Contains(err.Error(), "racing writes") {
+			t.Errorf("with a gap after %s, the check gives %v", header, err)
+		}
 	}
 }

@@ -162,6 +162,8 @@ func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Durati
 		return nil
 	}
 	self := wire.Member{ID: cmp.Or(s.ID, cfg.ID), Address: cfg.Address, Zone: cfg.Zone, Ticket: s.Ticket}
+	_, noStore := os.Stat(server.StoreDir(cfg.Dir))
+	self.FormerDisk = self.ID != 0 && noStore != nil
 	if err := refuseTwin(ctx, c, self); err != nil {
 		return err
 	}
@@ -171,6 +173,9 @@ func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Durati
 	status, err := c.JoinNode(ctx, self)
 	if err == nil {
 		s.ID, s.Cluster = status.ID, c.ClusterID()
+		if status.FormerDisk {
+			cfg.Logger.Warn(fmt.Sprintf("receipts wait for this node's former disk; destroy it, and then run `lethe node declare-destroyed %d`", s.ID))
+		}
 	}
 	return err
 }

@@ -41,6 +41,11 @@ func readHome(store string) (h home, err error) {
 	return h, err
 }
 
+func writeHome(store string, h home) error {
+	data, _ := json.Marshal(h)
+	return host.ReplaceFile(filepath.Join(store, homeName), data)
+}
+
 func realPath(path string) (string, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
@@ -51,14 +56,10 @@ func realPath(path string) (string, error) {
 
 // settleHome reports whether the store has been left. It comes before any write to it.
 // A mark lasts, so none is made, or passed over, because a read has failed.
-func settleHome(cfg Config) (left bool, err error) {
+func settleHome(cfg Config, last home) (left bool, err error) {
 	dir, dirErr := realPath(cfg.Dir)
 	store, err := realPath(StoreDir(cfg.Dir))
 	if err = cmp.Or(dirErr, err); err != nil {
-		return false, err
-	}
-	last, err := readHome(store)
-	if err != nil {
 		return false, err
 	}
 	here := home{cmp.Or(last.Name, rand.Text()), dir, store}
@@ -69,8 +70,7 @@ func settleHome(cfg Config) (left bool, err error) {
 		}
 	}
 	if last != here {
-		data, _ := json.Marshal(here)
-		if err := host.ReplaceFile(filepath.Join(store, homeName), data); err != nil {
+		if err := writeHome(store, here); err != nil {
 			return false, err
 		}
 	}
@@ -120,13 +120,40 @@ func succeed(cfg Config, original, copied home) error {
 		return host.ReplaceFile(filepath.Join(copied.Store, leftName), []byte(original.Store))
 	}
 	if unmarked == nil {
-		unmarked = host.ReplaceFile(filepath.Join(original.Store, leftName), []byte(copied.Store))
+		unmarked = markLeft(original.Store, copied.Store)
 	}
 	if !takesNoWrites(unmarked) {
 		return unmarked // no later start would try again, once this one has recorded its home
 	}
 	cfg.Node.Logger.Warn("the store is a copy, and its original cannot be marked as left; delete it", "original", original.Store, "error", unmarked)
 	return nil
+}
+
+// markLeft makes do with a link on a full disk, since that needs no block. Such a mark names no successor.
+func markLeft(original, copied string) error {
+	mark := filepath.Join(original, leftName)
+	err := host.ReplaceFile(mark, []byte(copied))
+	if takesNoWrites(err) && os.Link(filepath.Join(original, homeName), mark) == nil {
+		return host.Sync(original)
+	}
+	return err
+}
+
+// giveWay follows a first start of a copy that has failed before the node could do anything.
+// The original may then go on. The home goes back first, so that the copy's next start looks again.
+func giveWay(cfg Config, original home) error {
+	store, err := realPath(StoreDir(cfg.Dir))
+	if err != nil || original.Name == "" || original.Store == store {
+		return err
+	}
+	mark := filepath.Join(original.Store, leftName)
+	if successor, _, _ := readNote(mark); successor != store { // what cannot be read stays
+		return nil
+	}
+	if err := writeHome(store, original); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(mark), host.Sync(original.Store))
 }
 
 // takesNoWrites reports a disk that is read-only, full or another user's, each of which is a reason to copy.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -75,7 +76,7 @@ func Run(ctx context.Context, cfg Config) error {
 	return advise(cfg, serve(ctx, cfg))
 }
 
-func serve(ctx context.Context, cfg Config) error {
+func serve(ctx context.Context, cfg Config) (failure error) {
 	listener, err := transport.Listen(ctx, cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or give another in --peers and --listen", err)
@@ -89,7 +90,17 @@ func serve(ctx context.Context, cfg Config) error {
 	if err := makeStoreDir(cfg); err != nil {
 		return err
 	}
-	if cfg.Node.Left, err = settleHome(cfg); err != nil {
+	lastHome, err := readHome(StoreDir(cfg.Dir))
+	if err != nil {
+		return err
+	}
+	var store *disk.Store
+	defer func() {
+		if store == nil {
+			failure = errors.Join(failure, giveWay(cfg, lastHome))
+		}
+	}()
+	if cfg.Node.Left, err = settleHome(cfg, lastHome); err != nil {
 		return err
 	}
 	counter, err := witness.Take(cfg.WitnessDir, cfg.Dir, cfg.Node.Address, cfg.Node.ID)
@@ -112,7 +123,7 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, LogFileBytes: shares.logFileBytes(), OpenFiles: openFiles, Logger: cfg.Node.Logger, BeforeWait: events.BeforeWait})
+	store, err = disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, LogFileBytes: shares.logFileBytes(), OpenFiles: openFiles, Logger: cfg.Node.Logger, BeforeWait: events.BeforeWait})
 	if err != nil {
 		return err
 	}

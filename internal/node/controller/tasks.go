@@ -14,6 +14,7 @@ type runner struct {
 	busy   bool
 	last   wire.TaskKind
 	nextAt time.Duration // for another of that kind
+	heard  wire.Hearing
 }
 
 // runTasks does the control group's work at the backup target. The pulse has a
@@ -31,14 +32,14 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 	if task == nil || present == 0 || task.Kind == r.last && now < r.nextAt {
 		return
 	}
-	r.busy, r.last = true, task.Kind
+	r.busy, r.last, task.Heard = true, task.Kind, r.heard
 	var result wire.TaskResult
 	nonce := c.group.Nonce()
 	c.group.AtTarget(task, func(b backup.Bucket) (err error) {
 		result, err = backup.Run(b, task, present, nonce)
 		return err
 	}, func(err error, now time.Duration) {
-		r.busy, r.nextAt, result.Task = false, now+every, *task
+		r.busy, r.nextAt, r.heard, result.Task = false, now+every, result.Heard, *task
 		if err != nil {
 			result.Problem = err.Error()
 		}

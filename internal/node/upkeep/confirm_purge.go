@@ -120,6 +120,9 @@ func (r *Replica) confirmPurge(from wire.NodeID, claim *wire.PurgeClaim, now tim
 	if !r.mayTrim(claim.Trimmed) {
 		return // its entry would trim this log too; the node is asked again
 	}
+	if member := r.keeper.node.Map().Member(from); member != nil && member.FormerDisk {
+		return // it cannot speak for that one
+	}
 	claim.Node = from
 	r.shard.Log(r.shard.State().NextPurge(claim), now, func(*shard.Outcome, time.Duration) {})
 }

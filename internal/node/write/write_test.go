@@ -56,7 +56,7 @@ func newLeader(t testing.TB) *leader {
 	l.rows = l.reads.NewShard()
 	l.show()
 	server := &write.Server{Loop: l.loop, Clock: &l.clock, Store: l.Store, Reads: l.reads}
-	l.writes = server.NewShard(l, l, l.rows, evidence.NewShipper(l, l.loop, 1, nil))
+	l.writes = server.NewShard(l, l, l.rows, evidence.NewShipper(l, l.loop, 1, nil, new(evidence.Lookout)))
 	l.loop.Pass(2 * wire.MaxValidity) // that an earlier leader may have granted
 	return l
 }

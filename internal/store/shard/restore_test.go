@@ -240,3 +240,20 @@ func TestARestoredPolicyCapsWhatItFollowsAndNoMore(t *testing.T) {
 		n.holds("ana", "archive/1", "talk/other", "talk/m:")
 	}
 }
+
+func TestEvidenceFromWrongClocksKeepsItsOrderUnderACeiling(t *testing.T) {
+	k := newKept(t)
+	k.putAll("a/early", "a/late")
+	k.ok("ana", put("a/kept", `{"text":1}`, ttl(time.Hour)))
+	at, present := k.backUp(), k.tick()
+	k.wait(24 * time.Hour)
+	k.ok("ana", on(wire.EraseKey, "a/early"))
+	k.run(renaming("a", "c"), wire.Check, wire.Move, wire.Commit)
+	k.ok("ana", on(wire.EraseKey, "c/late"))
+	k.ship()
+
+	plan, _, err := backup.NewPlan(k.target, at)
+	must(0, err)
+	plan.Ceiling, k.now = present, present
+	must(k.load(plan, wire.Everywhere, math.MaxInt)).holds("ana", "c/kept")
+}

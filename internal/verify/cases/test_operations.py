@@ -30,7 +30,6 @@ def cluster_with_the_secret_on_a_stopped_node() -> Cluster:
     return c
 
 
-@open_bug
 def test_a_receipt_does_not_say_purged_while_a_replaced_disk_has_the_bytes() -> None:
     c = cluster_with_the_secret_on_a_stopped_node()
     receipt = c.erase("ana")
@@ -41,6 +40,9 @@ def test_a_receipt_does_not_say_purged_while_a_replaced_disk_has_the_bytes() -> 
     assert holds_secret(c.folder(3))
     vouched = any(replica["vouched"] for replica in c.receipt(receipt)["replicas"])
     promise(vouched or not purged, "the receipt says purged, and the former disk has the text")
+    assert "lethe node declare-destroyed 3" in c.try_cli("status").stdout
+    c.cli("node", "declare-destroyed", 3)
+    until(lambda: c.receipt(receipt)["state"] == "purged")
 
 
 def test_a_drain_does_not_say_that_a_stopped_node_holds_nothing() -> None:
@@ -87,7 +89,6 @@ def test_the_status_calls_no_live_node_down_after_a_planned_hand_over() -> None:
         c.cli("node", "drain", drained, "--cancel")
 
 
-@open_bug
 def test_a_credential_process_needs_no_argument(tmp_path: Path) -> None:
     signatures = []
 
@@ -128,7 +129,6 @@ def test_the_alert_for_a_late_backup_holds_while_backups_fail(tmp_path: Path) ->
     promise(within(120, lambda: age() > 40), "backups fail, and their age starts anew with each retention")
 
 
-@open_bug
 def test_a_lone_node_serves_again_if_its_copy_never_started() -> None:
     c = Cluster()
     c.stop()
@@ -201,3 +201,21 @@ def test_backups_go_on_once_a_full_target_has_room_again(tmp_path: Path) -> None
         return any(each["complete"] and each["time"] != first for each in c.admin("backups/get")["backups"])
 
     promise(within(150, has_a_new_backup), "the target is large enough for two backups, and none completes")
+
+
+def test_a_lone_node_serves_no_original_that_it_has_left_on_a_full_disk() -> None:
+    c = Cluster()
+    c.put("ana", "secret")
+    c.stop()
+    place = c.folder(1)
+    sh(f"mv {place} copy && mkdir {place} && mount -t tmpfs -o size=512m tmpfs {place} && cp -a copy/. {place}")
+    sh(f"cat /dev/zero > {place}/filler || true")
+    flags = ["--id=1", f"--peers=1={c.seeds}", "--dir=copy", f"--witness-dir={tempfile.mkdtemp(dir='.')}"]
+    copy = spawn("copy", [c.binary, "node", *flags])
+    until(lambda: "listening" in Path("copy.log").read_text())
+    end(copy)
+    sh(f"rm {place}/filler")
+    c.lose_witnesses()
+    c.start(wait=False)
+    until(lambda: c.nodes[1].poll() is not None or c.serves())
+    promise("lacks writes" in Path(f"{place}.log").read_text(), "the original serves again")

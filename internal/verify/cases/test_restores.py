@@ -96,7 +96,6 @@ def test_a_lone_node_serves_no_stale_original_beside_its_target(tmp_path: Path) 
     promise(not within(60, lambda: c.attempt("/v1/memories/get", get).body.get("memory")), "the erased memory is back")
 
 
-@open_bug
 def test_a_start_with_a_clock_far_ahead_leaves_a_backup_with_the_memories(tmp_path: Path) -> None:
     c, target = Cluster(), tmp_path / "target"
     c.put("ana", "turn", ttl=20 * DAY)
@@ -114,6 +113,29 @@ def test_a_start_with_a_clock_far_ahead_leaves_a_backup_with_the_memories(tmp_pa
     within(90, lambda: not within(2, some_backup_has_it))  # a check may fail beside the node's writes
     end(c.nodes[1])
     promise(some_backup_has_it(), "with the right clock again, no backup has the memory")
+
+
+def test_a_restore_undoes_a_start_with_a_clock_far_ahead(tmp_path: Path) -> None:
+    c, target = Cluster(), tmp_path / "target"
+    for owner in "ana", "bo":
+        c.put(owner, "turn", ttl=20 * DAY)
+    c.cli("backup", target)
+    before = c.admin("backups/get")["backups"][0]["time"]
+    c.stop()
+    c.spawn = spawn_ahead(30 * DAY)
+    c.start()
+    c.erase("bo")
+    until(lambda: [each["complete"] for each in c.admin("backups/get")["backups"]] == [True, True])
+    time.sleep(5)  # for a pulse
+    c.stop()
+
+    c = Cluster()
+    assert f"--backup {before}" in c.try_cli("restore", target).stderr
+    c.cli("restore", target, "--backup", before)
+    promise(c.get("ana", "turn") and not c.get("bo", "turn"), "the restore lacks the memory, or the erase")
+    c.put("ana", "new")
+    c.cli("backup")
+    promise(": 2 memories live" in c.cli("backup", "verify", target), "the next restore would lack them")
 
 
 def test_a_restore_keeps_a_memory_that_was_shortened_and_extended_again(tmp_path: Path) -> None:
@@ -156,7 +178,6 @@ def test_a_restore_keeps_a_record_that_left_its_thread(tmp_path: Path) -> None:
     promise(c.get("ana", "trip/pinned"), "the record never had a deadline, and is missing")
 
 
-@open_bug
 def test_each_complete_backup_of_an_adopted_copy_can_be_restored(tmp_path: Path) -> None:
     c, target = Cluster(), tmp_path / "target"
     c.put("ana", "1")

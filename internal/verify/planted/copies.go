@@ -35,6 +35,12 @@ var copyBugs = []bug{
 		test:    test{"node", "TestATargetShowsALoneNodeThatItsStoreIsStale"},
 	},
 	{
+		name: "leap-spares-no-backup", promise: check.Saved,
+		mistake: "A start with the clocks ahead deletes the backup from before.",
+		edits:   []edit{{"control/leaps.go", `l.Spares = last`, `l.Spares = 0`}},
+		test:    test{"node", "TestTheBackupFromBeforeALeapStaysForOneRetentionOfRunning"},
+	},
+	{
 		name: "stale-copy-takes-over", promise: check.Saved,
 		mistake: "A lone node's copy serves although its original has gone on.",
 		edits:   []edit{{"io/server/copies.go", `behind || !current,`, `behind || !current && false,`}},

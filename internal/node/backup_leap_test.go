@@ -1,0 +1,91 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// leapAhead starts a lone node with its clock a month ahead, and returns the backup from before.
+func (c *cluster) leapAhead() memory.Time {
+	before := c.backups()[0].Time
+	c.setClocks(month)
+	c.members[0].restart()
+	c.until("a later backup is complete", func() bool {
+		latest := c.backups()[len(c.backups())-1]
+		return latest.Complete && latest.Time > before
+	})
+	return before
+}
+
+func TestTheBackupFromBeforeALeapStaysForOneRetentionOfRunning(t *testing.T) {
+	c, _ := newClusterWithDirectory(t)
+	c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups", EverySeconds: 20, RetentionSeconds: 40}}})
+	before := c.leapAhead()
+	c.wait(15 * time.Second)
+	c.setClocks(year)
+	c.members[0].restart()
+	if c.wait(15 * time.Second); c.backups()[0].Time != before || !c.backups()[0].Complete || c.problem() != "" {
+		t.Fatalf("the status lists %+v, with the problem %q", c.backups(), c.problem())
+	}
+	if c.wait(15 * time.Second); c.backups()[0].Time == before {
+		t.Error("it stays for longer")
+	}
+}
+
+func TestAWriteBehindALeapIsToldOfTheClocks(t *testing.T) {
+	c, _ := newClusterWithDirectory(t)
+	c.leapAhead()
+	c.setClocks(0)
+	c.members[0].restart()
+	c.wait(5 * time.Second)
+	var resp wire.Response
+	err := codec.Decode(c.leader().exchange(c.request(put("new", time.Hour))), &resp)
+	if err != nil || resp.Err == nil || !strings.Contains(resp.Err.Message, "clocks") || !strings.Contains(resp.Err.Message, "lethe restore") {
+		t.Errorf("a put gets %v, %v", resp.Err, err)
+	}
+}
+
+func (c *cluster) restoreFrom(target backup.Bucket, at memory.Time) (status *wire.RestoreStatus) {
+	c.bucket = target
+	c.call(wire.Call{Verb: wire.RestoreBackup, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}, Time: at}})
+	c.until("the restore has ended", func() bool {
+		status = c.call(wire.Call{Verb: wire.GetBackups}).Backups.Restore
+		return !status.Running()
+	})
+	return status
+}
+
+func TestARestoreUndoesALeapButNotItsErases(t *testing.T) {
+	lost := newCluster(t, 1)
+	lost.do(put("secret", time.Hour))
+	target := lost.backUpToDirectory()
+	before := lost.leapAhead()
+	lost.members[0].kill()
+	lost.now += month // so that requests are of its time
+	lost.setClocks(0)
+	lost.members[0].start()
+	lost.do(eraseKey("secret"))
+	lost.wait(5 * time.Second)
+
+	c := newCluster(t, 1)
+	c.wait(time.Minute)
+	if refusal := c.restoreFrom(target, 0).Refusal; refusal == nil || !strings.Contains(*refusal, "--backup "+before.String()) {
+		t.Fatalf("the restore of the newest gets %s", wire.JSON(refusal))
+	}
+	if status := c.restoreFrom(target, before); status.Tally != (wire.Tally{Restored: 1, Erased: 1}) {
+		t.Fatalf("the restore ends with %s", wire.JSON(status))
+	}
+	c.wait(5 * time.Second)
+	if kept := c.backups(); len(kept) != 2 || kept[1].Time > dawn.Add(c.now) || c.restorePlan().Backup != kept[1].Time {
+		t.Errorf("the new cluster has the backups %+v", kept)
+	}
+	if plan, _, err := backup.NewPlan(target, before); err != nil || plan.Time > dawn.Add(c.now) {
+		t.Errorf("another restore of the same backup would have the plan %+v: %v", plan, err)
+	}
+}
