@@ -1,4 +1,4 @@
-# Open: erases are confirmed at a stale copy of the target
+# Erases were confirmed at a stale copy of the target
 
 **How it showed.** A target directory was copied, as in a move to another share, and one of three nodes saw the other copy. All 12 erases were confirmed, and `lethe backup status` and `verify` found nothing.
 A restore served the 4 erased memories of that node's shard. Once the mount is set right, the next erase or backup leaves a gap, and a restore is refused.
@@ -21,6 +21,6 @@ It also left the test below failing: where the control group's leader sees the c
 what the leader sends every node, and a read for each shipment. By reasoning it leaves the first seconds open, and the shards of a control leader that sees the copy.
 Until one of two copies is written to, nothing in them can say which a restore will read.
 
-**The way out.** Set the mount right, run `lethe backup stop --delete-backups`, and set the target again. A restore then brought nothing back. After `lethe backup` alone it was refused for a gap.
+**Fix.** A copy has [another identity](../copies.md). A clone has not, so a shipment also counts only once most of the shard's voters have found its mark. [The design](../target-is-checked.md) has the options and the cost.
 
-**Test.** `TestNoEraseIsConfirmedAtAStaleCopyOfTheTarget` is expected to fail.
+**Tests.** `TestNoEraseIsConfirmedAtAStaleCopyOfTheTarget`, `TestNoEraseIsConfirmedAtAClone`, `TestATargetThatOneReplicaIsLeftWithCannotBeRestored` and `test_no_erase_is_confirmed_at_a_clone_of_the_target`.

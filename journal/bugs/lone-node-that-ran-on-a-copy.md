@@ -11,7 +11,7 @@ in a file `-latest-arrival` for the address and id. At first that held one count
 **Cost.** One more small file in the witness folder. To go back to the original after a trial on a copy, the operator must delete the files that the message names.
 An older binary does not note where it ran, so a copy that the new binary last ran on is not refused at a path where an older one has run since (by reading).
 
-**Still open.** The original is served if it has no such note. `TestALoneNodeRefusesItsOriginalAfterAReboot` shows the first row.
+**Left open then,** until [marks](../copies.md) and [the target](stale-original-beside-its-target.md) told more. The original is served if it has no such note. `TestALoneNodeRefusesItsOriginalAfterAReboot` shows the first row.
 
 | The copy | Why no fix exists |
 |---|---|

@@ -1,0 +1,11 @@
+# A copy could not mark its original on a full disk
+
+**Found by.** It was on the list of known issues without a test.
+
+**How it showed.** Once it had room, the original served again.
+
+**Cause.** The mark was a new file with content.
+
+**Fix.** On a full disk it is a hard link to the file `home`, which needs no block. A read-only original cannot be marked at all, and only [its target](stale-original-beside-its-target.md) can stop it.
+
+**Test.** `test_a_lone_node_serves_no_original_that_it_has_left_on_a_full_disk`.

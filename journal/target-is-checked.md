@@ -1,0 +1,37 @@
+# Checking the target against what was sent there
+
+## Problem
+
+A clone of the target, and a target that is put back, keep [its identity](copies.md). Erases were confirmed there, and a restore undid them. The docs called that unknowable,
+because a node must confirm an erase while the rest of the cluster is down. That was wrong: an erase needs a majority of its shard anyway.
+
+## Options
+
+None but the chosen ones was built.
+
+| Option | Outcome |
+|---|---|
+| Compare the pulse | [Tried before](bugs/erases-at-a-copy-of-the-target.md). It leaves the first seconds open, and ties erases to the control group. |
+| Most voters must find the mark | Chosen. A leader at a clone confirms nothing, from the first moment. |
+| All voters must | One dead node would stop erases. Instead the others look once the log has the shipment, and mark a target that lacks it. |
+| A voter that misses a mark writes it at once | One leader at a clone would then leave a gap in the true target. So only what the log calls shipped is written. |
+| Adopt a target that is behind without asking | A node cannot tell a target that was put back from a clone that only it sees. |
+
+Three details came from thinking through races.
+
+- The missing mark makes the next check pass. So a flag goes first, named by the count of adoptions.
+- An adoption must excuse a loss once, and not when the same snapshot is put back again. So the adoption leaves its number at the target, and each shard's next shipment notes that it has used it.
+- A busy shard is nearly always within a shipment, where its own new mark would hide the loss. So the tidying checks that the mark from before is still there.
+
+A lone node reads the same marks the other way round: one beyond its journal, or a note that is not its own, shows that a copy has gone on.
+A copy that only put memories leaves no note, so the pulse now carries the lease time, which only the log advances.
+
+## Cost
+
+A shipment has one more listing, a round trip to the followers, and three reads by each of them. Erases wait if only the leader reaches the target.
+An idle node makes two reads every 2 s, and two for each replica every 2 minutes. A lone node serves up to 5 s later after a start. None of it was timed.
+
+## Not covered
+
+All running replicas of a shard may see one clone while the other nodes see the target. To tell that, a shard would have to ask nodes outside its group.
+A lone original that has outrun its copy's lease time while the target was away passes at its next start, unless the copy has left a note.
