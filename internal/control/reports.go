@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 
@@ -24,6 +25,9 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 		if lost := m.cluster.Member(id); lost != nil && !lost.Lost {
 			news.Lost = append(news.Lost, id)
 		}
+	}
+	if news.Lost != nil && m.floors.Store.Version >= memory.WholeVersion {
+		news.LostBy = report.LostBy
 	}
 	for _, shard := range report.Leads {
 		// A replica of version 2 would not store this.
@@ -72,7 +76,8 @@ func (m *Machine) hear(report *wire.NodeReport) {
 	}
 	for _, id := range news.Lost {
 		m.changeMember(id, func(member *wire.Member) { member.Lost = true })
-		m.audit(&wire.Call{Verb: declaredLost, Node: &wire.Member{ID: id}, By: wire.Actor{Name: fmt.Sprint("a caller of node ", news.Node)}}, nil)
+		by := cmp.Or(news.LostBy[id], wire.Actor{Name: fmt.Sprint("a caller of node ", news.Node)})
+		m.audit(&wire.Call{Verb: declaredLost, Node: &wire.Member{ID: id}, By: by}, nil)
 	}
 	for _, end := range news.Moved {
 		m.endMove(end)

@@ -86,6 +86,11 @@ func (c *controlGroup) Present(now time.Duration) memory.Time { return c.node.cl
 func (c *controlGroup) BelowWindow() bool                     { return c.node.belowWindow() }
 func (c *controlGroup) Nonce() uint64                         { return c.node.nonce() }
 
+func (c *controlGroup) LeadsSince() time.Duration {
+	_, since := c.replica.Tenure()
+	return since
+}
+
 func (c *controlGroup) Log(e *wire.Entry, now time.Duration, done func([]wire.Reply, bool)) bool {
 	return c.propose(e, now, proposal{done: func(result *applied) {
 		if result == nil {

@@ -157,10 +157,10 @@ func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duratio
 		reply(wire.NodeReply{Err: refusal})
 		return
 	}
-	n.listenFor(call, now, now, func(now time.Duration) { n.tellState(call, now, reply) })
+	n.listenFor(call, now, now, func(now time.Duration) { n.tellState(from, call, now, reply) })
 }
 
-func (n *Node) tellState(call *wire.NodeCall, now time.Duration, reply func(any)) {
+func (n *Node) tellState(from sender, call *wire.NodeCall, now time.Duration, reply func(any)) {
 	state := wire.NodeReply{Node: n.cfg.ID, Clock: n.clock.Present(now) != 0, ClockFault: n.clockFault(now), Unreached: n.unproven(now)}
 	if view := n.view.Load(); call.Map && view != nil {
 		state.Map = view.Map
@@ -180,7 +180,7 @@ func (n *Node) tellState(call *wire.NodeCall, now time.Duration, reply func(any)
 		group.Rejoining = group.Rejoining || r.MayBearForgotten()
 		state.Groups = append(state.Groups, group)
 	}
-	if n.stop(n.answerLoss(call, &state, now)); n.err != nil {
+	if n.stop(n.answerLoss(from, call, &state, now)); n.err != nil {
 		reply(wire.NodeReply{Err: memory.Errorf(memory.OutcomeUnknown, "the node's disk has failed")})
 		return
 	}

@@ -111,7 +111,8 @@ func (n *Node) judgeHealth(now time.Duration) {
 		// An average stays high for a while after a stall that is over.
 		h.longSince[sign] = cmp.Or(h.longSince[sign], now)
 		lasted, still := now-h.longSince[sign], latest[sign] >= signs[sign].long
-		swamped := h.busy && lasted >= busyLasts && min(latest[sign], h.waits[sign]) >= sickTimes*signs[sign].long
+		choked := sign == wire.TripSign && latest[sign] >= longestTrip/2 // its calls cannot wait
+		swamped := (h.busy || choked) && lasted >= busyLasts && min(latest[sign], h.waits[sign]) >= sickTimes*signs[sign].long
 		h.sickBy[sign] = h.sickBy[sign] || lasted >= signs[sign].lasts && still || swamped
 		h.waning = h.waning && (!h.sickBy[sign] || !still)
 	}

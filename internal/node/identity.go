@@ -24,6 +24,7 @@ type identity struct {
 	Lost    []wire.NodeID `json:"lost,omitempty"`
 	// A binary before store version 4 drops the rest at its start, since it would not keep it true.
 	Unserved []wire.Range                  `json:"unserved,omitempty"` // see unserved.go
+	LostBy   map[wire.NodeID]wire.Actor    `json:"lost_by,omitempty"`  // for the audit trail
 	Met      map[wire.NodeID]peers.Meeting `json:"met,omitempty"`      // see package peers
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func (n *Node) listenFor(call *wire.NodeCall, arrived, now time.Duration, then f
 	n.loop.At(now+replica.BeatEvery, func(now time.Duration) { n.listenFor(call, arrived, now, then) })
 }
 
-func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply, now time.Duration) error {
+func (n *Node) answerLoss(from sender, call *wire.NodeCall, reply *wire.NodeReply, now time.Duration) error {
 	var vote wire.LossVote
 	if err := n.loadJSON(layout.NodeLossVote.Key(), &vote); err != nil {
 		return err
@@ -49,6 +50,11 @@ func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply, now time.D
 	if id := call.DeclareLost; id != 0 {
 		if reply.Err = n.checkLoss(call, vote, now); reply.Err != nil {
 			return nil
+		}
+		if !n.isLost(id) {
+			by := map[wire.NodeID]wire.Actor{id: from.Actor()}
+			maps.Copy(by, n.identity.LostBy)
+			n.identity.LostBy = by
 		}
 		defer n.meetPeers()
 		return n.bar(id)

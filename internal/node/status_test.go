@@ -131,3 +131,18 @@ func TestANodeThatHasJustStartedNamesItsCut(t *testing.T) {
 	c.severed = nil
 	c.until("all is well", func() bool { return len(c.stopHazards(stays)) == 0 })
 }
+
+func TestANewControlLeaderCallsNoLiveNodeDown(t *testing.T) {
+	c := newCluster(t, 5)
+	c.wait(10 * time.Second)
+	leader := func() wire.NodeID {
+		nodes := c.status().Nodes
+		if i := slices.IndexFunc(nodes, func(n wire.NodeStatus) bool { return !n.Up }); i >= 0 {
+			t.Fatalf("node %d runs, and is called down", nodes[i].ID)
+		}
+		return nodes[slices.IndexFunc(nodes, func(n wire.NodeStatus) bool { return n.LeadsControl })].ID
+	}
+	first := leader()
+	c.members[first-1].node.HandOver()
+	c.until("another leads", func() bool { return leader() != first })
+}

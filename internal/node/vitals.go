@@ -62,7 +62,7 @@ func (n *Node) Vitals(done func(*Vitals)) {
 		for _, g := range n.groups {
 			v.add(g, now)
 		}
-		if c := n.control; c != nil && c.replica.Ready() && c.controller.State().View() != nil {
+		if c := n.control; c != nil && c.replica.Ready() && c.controller.State().View() != nil && !c.controller.AwaitsCheckIns(now) {
 			v.Cluster = c.controller.Query(&wire.Call{Verb: wire.GetStatus}, now).Status
 			v.Backups = c.controller.Query(&wire.Call{Verb: wire.GetBackups}, now).Backups
 		}

@@ -26,14 +26,15 @@ type Genesis struct {
 
 // A NodeReport is what a node tells the control group's leader about itself.
 type NodeReport struct {
-	Node         NodeID         `json:"node"`
-	Address      string         `json:"address"`
-	StoreVersion memory.Version `json:"store_version"`
-	Lost         []NodeID       `json:"lost,omitempty"`  // nodes that were declared lost here
-	Leads        []ShardReport  `json:"leads,omitempty"` // the shards that it leads
-	Moved        []MoveEnd      `json:"moved,omitempty"`
-	Troubles                    // for the status; they are never logged
-	Unbriefed    bool           `json:"unbriefed,omitempty"` // the leader's answers do not reach it; nor is this
+	Node         NodeID           `json:"node"`
+	Address      string           `json:"address"`
+	StoreVersion memory.Version   `json:"store_version"`
+	Lost         []NodeID         `json:"lost,omitempty"`    // nodes that were declared lost here
+	LostBy       map[NodeID]Actor `json:"lost_by,omitempty"` // who declared them; logged from store floor 6
+	Leads        []ShardReport    `json:"leads,omitempty"`   // the shards that it leads
+	Moved        []MoveEnd        `json:"moved,omitempty"`
+	Troubles                      // for the status; they are never logged
+	Unbriefed    bool             `json:"unbriefed,omitempty"` // the leader's answers do not reach it; nor is this
 }
 
 // A View is what every node needs of the control group's state. It is never

@@ -23,7 +23,8 @@ import (
 const (
 	// LongRun is the usual weight from which a job is cheaper than the loop's time. The short runs of one turn add up.
 	LongRun = 16
-	// After this long the loop does the work itself, so that a node whose disk hangs loses its leases.
+	// After so long a wait the loop does the work itself, so that a node whose disk hangs loses its leases.
+	// It leaves a job that is only slow to finish, or the node's other groups would wait too.
 	patience = 10 * replica.BeatEvery
 )
 
@@ -88,6 +89,7 @@ func (p *Pool) NewShard(id wire.GroupID, m Machine) *Shard {
 // Prepare takes the committed entries. If the first ones are a run, it applies them, now or in a job.
 // It reports true if the caller is to apply the first entry now, with Evaluate.
 func (s *Shard) Prepare(entries []*raftpb.Entry) (ready bool) {
+	running := s.job
 	ready, waits, forPlace := s.prepare(entries)
 	s.queue(forPlace)
 	if s.job == nil || s.job.over {
@@ -100,7 +102,8 @@ func (s *Shard) Prepare(entries []*raftpb.Entry) (ready bool) {
 	if first := entries[0].GetIndex(); s.waiting != first || s.inLine {
 		s.waiting, s.since = first, now
 	}
-	return now-s.since > patience && !s.Settle()
+	works := running != nil && now-running.pulse.lastAt(now) <= patience
+	return now-s.since > patience && !works && !s.Settle()
 }
 
 func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits, forPlace bool) {

@@ -29,12 +29,16 @@ const longRun = 4
 // A loop keeps work off the loop until the test runs it.
 type loop struct {
 	*schedtest.Loop
-	tasks []func()
-	mu    sync.Mutex
-	slow  time.Duration // passes between two looks at the clock
+	tasks  []func()
+	mu     sync.Mutex
+	slow   time.Duration // passes between two looks at the clock
+	onLook func()
 }
 
 func (l *loop) Now() time.Duration {
+	if l.onLook != nil {
+		l.onLook()
+	}
 	if l.slow > 0 {
 		l.Pass(l.slow)
 	}
@@ -266,6 +270,35 @@ func TestTheLoopOvertakesAJobThatHangs(t *testing.T) {
 	f.expect("without the job", longRun, 2)
 	f.finish()
 	f.expect("once that has run after all", longRun, 2)
+}
+
+func TestTheLoopLeavesASlowEntryToItsJob(t *testing.T) {
+	f, looks := newFollower(t), 0
+	f.warm("ada")
+	f.commit("ada", longRun)
+	f.loop.onLook = func() {
+		if looks++; looks == 2 { // the job's, after its first entry
+			for range 5 {
+				f.loop.Pass(time.Second)
+				f.advance()
+			}
+			f.expect("while the job computes", 0, 0)
+		}
+	}
+	f.finish()
+	f.expect("at the end", longRun, 2)
+}
+
+func TestAnEntryAppliesThoughEachOfItsJobsIsCalledOff(t *testing.T) {
+	f := newFollower(t)
+	f.warm("ada")
+	f.commit("ada", longRun)
+	for range 5 {
+		f.Settle()
+		f.loop.Pass(250 * time.Millisecond)
+	}
+	f.advance()
+	f.expect("without any job", longRun, 2)
 }
 
 func TestASlowJobCommitsBeforeItIsOvertaken(t *testing.T) {

@@ -9,8 +9,25 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A slow job commits what it has, well before the loop would lose patience and throw its work away.
+// A slow job commits what it has, since its first entries' callers wait, and Settle would throw its work away.
 const longestJob = patience / 5
+
+// A pulse tells a job that is slow from one that hangs. Its count is odd while the job computes, and even while it reads or waits.
+type pulse struct {
+	count  atomic.Uint32
+	felt   uint32
+	feltAt time.Duration
+}
+
+func (p *pulse) beat() { p.count.Add(1) }
+
+// lastAt returns when the loop last found that the job had computed.
+func (p *pulse) lastAt(now time.Duration) time.Duration {
+	if count := p.count.Load(); count != p.felt || count%2 == 1 {
+		p.felt, p.feltAt = count, now
+	}
+	return p.feltAt
+}
 
 // A job evaluates a run off the loop, and commits it there. An entry that is alone is left for the loop to commit.
 type job struct {
@@ -19,6 +36,7 @@ type job struct {
 	over        bool   // and its entry waits for Evaluate
 	scouted     uint64 // the last entry that has had a scout, if the loop has found the job cold
 	scouts      atomic.Int32
+	pulse       pulse
 
 	mu        sync.Mutex
 	cancelled atomic.Bool // also as it commits: its shard's rows may change from then on
@@ -39,7 +57,9 @@ func (s *Shard) start(j *job, members []*raftpb.Entry) {
 		if mayBeCold && !p.warm(j, state, entries[0]) {
 			s.scout(j, state, entries[1:])
 		}
-		j.evaluate(p, state, j.view(p.Store.Batch()), entries, func() bool { return !j.cancelled.Load() && p.Loop.Now()-began < longestJob })
+		j.pulse.beat()
+		j.evaluate(p, state, j.view(p.Store.Batch(), &j.pulse), entries, func() bool { return !j.cancelled.Load() && p.Loop.Now()-began < longestJob })
+		j.pulse.beat()
 		j.results[0].Took = p.Loop.Now() - began
 
 		// Whatever a read of these writes leads to on the loop comes after their results.

@@ -44,7 +44,7 @@ func (s *Shard) scout(j *job, state *shard.State, entries []*raftpb.Entry) {
 				if j.cancelled.Load() {
 					return
 				}
-				b := j.view(p.Store.Batch())
+				b := j.view(p.Store.Batch(), new(pulse))
 				p.try(state, b, raw)
 				_ = b.Discard() // the job will meet the same error
 			}
@@ -55,7 +55,7 @@ func (s *Shard) scout(j *job, state *shard.State, entries []*raftpb.Entry) {
 // warm reports whether memory has all that an entry needs.
 func (p *Pool) warm(j *job, state *shard.State, raw *raftpb.Entry) bool {
 	draft := p.Store.DraftInMemory()
-	p.try(state, j.view(draft), raw)
+	p.try(state, j.view(draft, new(pulse)), raw)
 	sound := draft.Sound()
 	return draft.Discard() == nil && sound
 }

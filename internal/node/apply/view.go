@@ -16,11 +16,16 @@ import (
 type view struct {
 	packed.Batch
 	outdated *atomic.Bool
+	pulse    *pulse
 }
 
-func (j *job) view(b packed.Batch) packed.Batch { return &view{b, &j.cancelled} }
+func (j *job) view(b packed.Batch, p *pulse) packed.Batch { return &view{b, &j.cancelled, p} }
 
-func (v *view) current() bool { return !v.outdated.Load() }
+// current is called as a read begins, and as it ends or yields.
+func (v *view) current() bool {
+	v.pulse.beat()
+	return !v.outdated.Load()
+}
 
 // Get implements packed.Batch.
 func (v *view) Get(key []byte) []byte {
@@ -36,7 +41,8 @@ func (v *view) Get(key []byte) []byte {
 func (v *view) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		if v.current() {
-			v.Batch.Scan(span)(func(key, value []byte) bool { return v.current() && yield(key, value) })
+			v.Batch.Scan(span)(func(key, value []byte) bool { return v.visit(func() bool { return yield(key, value) }) })
+			v.pulse.beat()
 		}
 	}
 }
@@ -44,7 +50,8 @@ func (v *view) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 // Rows implements packed.Batch.
 func (v *view) Rows(q packed.Query, yield func(packed.Row) bool) {
 	if v.current() {
-		v.Batch.Rows(q, func(row packed.Row) bool { return v.current() && yield(row) })
+		v.Batch.Rows(q, func(row packed.Row) bool { return v.visit(func() bool { return yield(row) }) })
+		v.pulse.beat()
 	}
 }
 
@@ -61,6 +68,13 @@ func (v *view) Newest(q packed.Query) (packed.Row, bool) {
 // Holders implements packed.Batch.
 func (v *view) Holders(from memory.Hash, last uint32, now memory.Time, yield func(memory.Hash) bool) {
 	if v.current() {
-		v.Batch.Holders(from, last, now, func(place memory.Hash) bool { return v.current() && yield(place) })
+		v.Batch.Holders(from, last, now, func(place memory.Hash) bool { return v.visit(func() bool { return yield(place) }) })
+		v.pulse.beat()
 	}
+}
+
+// visit hands on one find of a read that goes on.
+func (v *view) visit(yield func() bool) bool {
+	defer v.pulse.beat()
+	return v.current() && yield()
 }

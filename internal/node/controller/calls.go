@@ -27,6 +27,8 @@ func (c *Controller) Call(call *wire.Call, now time.Duration, reply func(wire.Re
 		reply(wire.Reply{Err: errCallIsDue})
 	case c.mayBeLate(call, now):
 		reply(wire.Reply{Err: write.ErrMayBeLate})
+	case call.Verb == wire.GetStatus && c.AwaitsCheckIns(now):
+		c.Loop.At(now+wire.TickPeriod/4, func(now time.Duration) { c.Call(call, now, reply) })
 	case call.Verb.Reads():
 		c.group.Confirm(now, func(confirmed bool) {
 			if confirmed {

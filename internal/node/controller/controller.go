@@ -22,6 +22,8 @@ type Group interface {
 	// Ready reports whether it leads, and has applied all that earlier leaders committed.
 	Ready() bool
 	Leader(now time.Duration) wire.NodeID
+	// LeadsSince returns when a leader took over.
+	LeadsSince() time.Duration
 	// NoteTerm ends the commands of a term that is over.
 	NoteTerm(now time.Duration)
 	// Log reports whether the entry was proposed. If so, done follows, also if the term ends first.

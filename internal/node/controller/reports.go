@@ -46,6 +46,14 @@ func (c *Controller) up(id wire.NodeID, now time.Duration) bool {
 	return heard && now-heardAt < UpFor
 }
 
+// AwaitsCheckIns reports whether a new leader cannot yet tell a node that is down from one that has yet to find it.
+func (c *Controller) AwaitsCheckIns(now time.Duration) bool {
+	since := c.group.LeadsSince()
+	return now-since < UpFor && slices.ContainsFunc(c.state.View().Map.Members, func(m wire.Member) bool {
+		return !m.Lost && c.heardAt[m.ID] <= since
+	})
+}
+
 // unreachedBy returns the nodes that do not answer one: its neighbours, and this leader.
 func (c *Controller) unreachedBy(id wire.NodeID, now time.Duration) []wire.NodeID {
 	report, self := c.reports[id], c.Self

@@ -15,8 +15,13 @@ import (
 // ErrDiverged stops a replica whose state differs from a majority's.
 var ErrDiverged = errors.New("this node's state differs from its peers'")
 
-// A digest works for this long between its rests.
-const digestStep = 20 * time.Millisecond
+const (
+	// A digest works for this long between its rests.
+	digestStep = 20 * time.Millisecond
+	// Each holds on to the tails and memtables of its moment, and all share one pace. So on a
+	// busy node more would only wait, and fill its memory, which makes it busier.
+	maxDigests = 2
+)
 
 // digests has the replicas of a group hash their state at one log index, and compare.
 type digests struct {
@@ -42,9 +47,13 @@ func (r *Replica) proposeDigestIfDue(now time.Duration) {
 	d.dueAt = now + every/2 + time.Duration(r.keeper.cfg.Random.Int64N(int64(every)))
 }
 
-// StartDigest hashes the state, which has just applied a DigestEntry.
+// StartDigest hashes the state, which has just applied a DigestEntry, unless the node has enough of that under way.
 func (r *Replica) StartDigest(index uint64) {
 	k := r.keeper
+	if k.hashing == maxDigests {
+		return
+	}
+	k.hashing++
 	state, hash, since := r.group.OpenState(), sha256.New(), k.cfg.Loop.Now()
 	var work func()
 	work = func() {
@@ -63,6 +72,7 @@ func (r *Replica) StartDigest(index uint64) {
 		}
 		digest, err := wire.Digest{Index: index, Sum: memory.Hash(hash.Sum(nil))}, state.Close()
 		k.cfg.Loop.Post(func(time.Duration) {
+			k.hashing--
 			if k.node.Stop(err); err != nil {
 				return
 			}

@@ -102,7 +102,7 @@ func (r *Replica) logBatch(rows, rate int, now time.Duration) bool {
 		rows = k.cfg.Pacer.RekeyRows(rows, now)
 	}
 	if rate > 0 {
-		rows = min(rows, max(least, int(float64(rate)*max(m.took, batchSpans).Seconds())), rate)
+		rows = min(rows, max(least, int(float64(rate)*max(m.took, batchSpans).Seconds())), max(rate, barrier.RowsBeforeProof+1))
 	}
 	batch := []*wire.Entry{r.shard.State().NextMigrate(rows)}
 	logged := k.cfg.Pacer.Admits(voters, now) && m.log(r, admit.Unhurried, rows, batch, now, func(result *shard.Outcome) {

@@ -141,6 +141,7 @@ type Keeper struct {
 	purger  purger
 	gauges  gauges
 	copying int // shards that it is backing up or restoring
+	hashing int // digests under way
 }
 
 // New returns a Keeper without replicas.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -32,15 +33,17 @@ func (w *Write) order(now time.Duration) Verdict {
 	switch {
 	case h != nil && h.by != w:
 		h.behind = append(h.behind, w)
-		return Wait
+		return w.waitForOwner()
 	case !proves:
 		return Next
+	case w.IsLate(now): // its turn would only make those behind it late too
+		return RefuseIfLeading(read.ErrLate)
 	case h == nil:
 		h = &hold{by: w, place: w.Place}
 	}
 	if h.waiting = s.awaitProof(h, now); h.waiting {
 		s.holds[w.Place] = h
-		return Wait
+		return w.waitForOwner()
 	}
 	if h.proof == nil || h.proof.Refusal == nil {
 		e.Aim = s.log.State().Aim(h.proof)
@@ -51,6 +54,12 @@ func (w *Write) order(now time.Duration) Verdict {
 	}
 	w.refusal, e.Look = h.proof.Refusal, wire.Look{}
 	return Verdict{action: logRefusal}
+}
+
+// waitForOwner gives back any room that the write has got at its gate, or one owner's queue would keep all others out.
+func (w *Write) waitForOwner() Verdict {
+	w.shard.gate.Leave(w, false)
+	return Wait
 }
 
 // awaitProof takes an erase one step toward its proof, and reports false once none is left.

@@ -68,7 +68,7 @@ type Gate interface {
 	Borrow(w *Write, now time.Duration) Verdict
 	// Admit asks whether there is room. No earlier attempt has applied, or waits in the log.
 	Admit(w *Write, now time.Duration) Verdict
-	// Leave says that a write is no longer in the log.
+	// Leave says that a write is no longer in the log, or waits for its owner instead.
 	Leave(w *Write, applied bool)
 }
 

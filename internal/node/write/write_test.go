@@ -37,6 +37,7 @@ type leader struct {
 
 	migrates bool // the order of a migration waits in the log
 	awaiting []func()
+	tickets  map[*write.Write]bool
 }
 
 type proposed struct {
@@ -95,7 +96,7 @@ func (l *leader) Route(memory.Hash, time.Duration) *wire.Response {
 	return nil
 }
 
-func (*leader) Leave(*write.Write, bool) {}
+func (l *leader) Leave(w *write.Write, _ bool) { delete(l.tickets, w) }
 
 func (l *leader) Admit(w *write.Write, _ time.Duration) write.Verdict {
 	if l.admit != nil {
@@ -296,3 +297,26 @@ func TestAReadWaitsOnlyForWritesThatAreDue(t *testing.T) {
 }
 
 func (l *leader) ElapsedUnderLock() time.Duration { return l.Elapsed() }
+
+func TestAnOwnersQueueHoldsNoRoomAtTheGate(t *testing.T) {
+	l := newLeader(t)
+	l.admit = func(*write.Write) write.Verdict { return write.Wait }
+	erasing, behind := l.send(1, erase), l.send(2, put)
+	l.admit, l.migrates, l.tickets = nil, true, map[*write.Write]bool{erasing.write: true, behind.write: true}
+	erasing.write.Run(l.loop.Now())
+	if behind.write.Run(l.loop.Now()); len(l.log) > 0 || len(l.tickets) > 0 {
+		t.Errorf("behind an order, %d writes are logged, and %d keep their room", len(l.log), len(l.tickets))
+	}
+}
+
+func TestALateEraseHoldsUpNoWrite(t *testing.T) {
+	l := newLeader(t)
+	l.migrates = true
+	erasing, behind := l.send(1, erase), l.send(2, put)
+	erasing.Deadline = l.loop.Now()
+	l.awaiting[0]() // and the next order is logged already
+	l.loop.Pass(0)
+	l.commit()
+	l.expect(erasing, read.ErrLate)
+	l.expect(behind, nil)
+}

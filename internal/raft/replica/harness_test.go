@@ -44,6 +44,9 @@ type member struct {
 	slowDisk  bool
 	slowReads bool // no entry is prepared
 	unsynced  []func()
+	// What is sent to it takes hearsAfter to arrive.
+	hearsAfter time.Duration
+	underWay   map[time.Duration][]func()
 }
 
 var voters = []wire.NodeID{1, 2, 3}
@@ -100,6 +103,7 @@ func (g *group) run(d time.Duration) {
 		g.now += replica.BeatEvery
 		for _, m := range g.running() {
 			if !m.paused {
+				g.queue = append(g.queue, m.underWay[g.now]...)
 				g.must(m.Tick(g.now))
 				if m.beat(); g.move != nil {
 					m.Pursue(g.move, 0, g.now)
@@ -169,7 +173,12 @@ func (g *group) wantConverged() {
 
 func (m *member) send(to wire.NodeID, deliver func(*member)) {
 	if g, peer := m.group, m.group.members[to]; !g.cut[[2]wire.NodeID{m.Self, to}] && peer != nil && !peer.paused {
-		g.queue = append(g.queue, func() { deliver(peer) })
+		if peer.hearsAfter == 0 {
+			g.queue = append(g.queue, func() { deliver(peer) })
+			return
+		}
+		at := g.now + peer.hearsAfter
+		peer.underWay[at] = append(peer.underWay[at], func() { deliver(peer) })
 	}
 }
 

@@ -70,6 +70,31 @@ func (r *Replica) giveWay(now time.Duration) {
 	r.transfer(now, func(f *follower) bool { return wins(f) && (f.id == r.Preferred || r.diskIsSlow()) })
 }
 
+// A transfer needs the successor's answers, so a sick leader that gets them late may never end one. After
+// deafFor it asks for no more promises. It leads on if the others have elected nobody within standsBackFor.
+const (
+	deafFor       = time.Second
+	standsBackFor = 3 * promiseFor
+)
+
+// standsBack runs at each tick of a leader.
+func (r *Replica) standsBack(now time.Duration) bool {
+	l, able := r.leader, 0
+	confirmedAt := l.majority(func(f *follower) time.Duration { return f.confirmedAt })
+	if now-max(confirmedAt, l.since) <= outOfTouchAfter/2 {
+		l.heardWellAt = now
+	}
+	for i := range l.followers {
+		if f := &l.followers[i]; f.votes && f.offered && now-f.heardAt < standsBackFor && now >= f.strainedUntil {
+			able++
+		}
+	}
+	if confirmedAt >= l.resumesAt && r.Health == Overworked && now-l.heardWellAt >= deafFor && 2*able > len(r.Voters) {
+		l.resumesAt = now + standsBackFor
+	}
+	return confirmedAt < l.resumesAt
+}
+
 func (r *Replica) sendStraw(to wire.NodeID, step wire.StrawStep) {
 	r.env.Send(to, wire.StrawTopic, &wire.Straw{Step: step})
 }

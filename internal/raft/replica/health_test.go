@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -110,5 +112,32 @@ func TestAnOverworkedLeaderPassesNoGroupToAVoterThatIsMovingOut(t *testing.T) {
 	leader.Preferred, leader.Destined, leader.Health = 4, []wire.NodeID{4, 1, 5}, replica.Overworked
 	if g.run(5 * time.Second); leader.Term() != term {
 		t.Error("it has handed over, and would get the group straight back")
+	}
+}
+
+func TestALeaderThatHearsLateStandsBackOnlyForAWellMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		leader, third replica.Health
+		replaced      bool
+	}{
+		"its own link is slow": {replica.Overworked, replica.Well, true},
+		"all links are":        {replica.Well, replica.Well, false},
+		"another ails too":     {replica.Overworked, replica.Overworked, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			g.run(5 * time.Second)
+			leader, term := g.members[1], g.members[1].Term()
+			leader.hearsAfter, leader.underWay = 800*time.Millisecond, map[time.Duration][]func(){}
+			g.intercept = func(m *raftpb.Message) bool { return m.GetTo() == 1 && m.GetType() == raftpb.MsgAppResp }
+			g.members[3].Health = test.third
+			g.write(1, "never acknowledged")
+			g.run(2 * time.Second)
+			leader.Health = test.leader
+			g.run(2 * time.Second)
+			if replaced := g.members[2].Term() > term; replaced != test.replaced || leader.Leading() == replaced {
+				t.Errorf("replaced: %t; leads on: %t", replaced, leader.Leading())
+			}
+		})
 	}
 }

@@ -44,15 +44,18 @@ type leadership struct {
 	// gaveUpLease is set by a transfer. The successor may campaign at any later
 	// time and gets votes despite promises, so it holds for the rest of the term.
 	gaveUpLease   bool
-	successor     wire.NodeID // while a transfer runs
-	mustProbe     bool        // some follower lags
-	hurried       bool        // see Hurry
-	appliedLately [3]uint64   // at the last ticks, oldest first
+	successor     wire.NodeID   // while a transfer runs
+	mustProbe     bool          // some follower lags
+	hurried       bool          // see Hurry
+	appliedLately [3]uint64     // at the last ticks, oldest first
+	heardWellAt   time.Duration // see standsBack
+	resumesAt     time.Duration
 }
 
 type follower struct {
 	id            wire.NodeID
 	votes         bool
+	offered       bool // to lead, in its last answer
 	commit        uint64
 	heardAt       time.Duration
 	confirmedAt   time.Duration // it was in this term at some time after this
@@ -84,7 +87,7 @@ func (r *Replica) noteRole(now time.Duration) {
 		r.awaitElection(now)
 	}
 	if leads && r.leader == nil {
-		r.leader = &leadership{term: status.GetTerm(), since: now, follows: r.log.Last().Term, inTouch: true}
+		r.leader = &leadership{term: status.GetTerm(), since: now, follows: r.log.Last().Term, inTouch: true, resumesAt: longAgo}
 		for i := range r.leader.appliedLately {
 			r.leader.appliedLately[i] = r.log.Last().Index
 		}
@@ -223,7 +226,7 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 	case f.wellSince == never || now-f.heardAt > outOfTouchAfter:
 		f.wellSince = now
 	}
-	f.heardAt, f.confirmedAt = now, max(f.confirmedAt, sentAt)
+	f.heardAt, f.confirmedAt, f.offered = now, max(f.confirmedAt, sentAt), support.CanLead
 	if f.commit = support.Commit; support.Promised {
 		f.promisedAt = max(f.promisedAt, sentAt)
 	}
@@ -244,8 +247,12 @@ func (r *Replica) tickLeader(now time.Duration) {
 	r.sendAllHeld(now)
 	r.chase.follow(r.raft.BasicStatus().GetCommit(), r.log.Applied(), now)
 	l.appliedLately = [...]uint64{l.appliedLately[1], l.appliedLately[2], r.log.Applied()}
-	if l.inTouch = now-l.majority(func(f *follower) time.Duration { return f.heardAt }) < outOfTouchAfter; !l.inTouch {
+	hears := now-l.majority(func(f *follower) time.Duration { return f.heardAt }) < outOfTouchAfter
+	if l.inTouch = !r.standsBack(now) && hears; !l.inTouch {
 		r.oweLog()
+	}
+	if now < l.resumesAt { // a probe would end a campaign
+		return
 	}
 	if l.mustProbe || l.successor != 0 {
 		l.mustProbe = false

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
 )
 
 // maxBatchBytes ends a batch of large rows before it has its number of rows.
@@ -37,6 +38,10 @@ const (
 	questionsPerRow    = 64 // that cost as much as moving one
 	questionsPerLookup = 8
 )
+
+// RowsBeforeProof is the most that a batch is charged before it proves an owner's first row.
+// One that is allowed no more than that may stand still.
+const RowsBeforeProof = (erase.MostInMemory + 1) / questionsPerRow
 
 func (v *View) chargeQuestion(lookedUp bool) {
 	if v.budget.questions++; lookedUp {

@@ -97,12 +97,12 @@ func (a *Audit) Dossier() Dossier {
 	return d
 }
 
-// mostInMemory erases are quicker to read in one scan than to seek among.
-const mostInMemory = 512
+// MostInMemory erases are quicker to read in one scan than to seek among.
+const MostInMemory = 512
 
 // InMemory returns the audit's Dossier as one that needs no lookups, unless the chain is long or broken.
 func (a *Audit) InMemory(d Dossier) Dossier {
-	if a.found > mostInMemory {
+	if a.found > MostInMemory {
 		return d
 	}
 	latest, before := make(map[memory.Hash]uint64, a.found), memory.Hash{}

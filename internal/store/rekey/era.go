@@ -95,7 +95,8 @@ func (h *History) EverShown(n memory.Name) iter.Seq2[Era, memory.Namespace] {
 		if !h.renamesRows() {
 			return
 		}
-		for _, held := range h.rowsOf(n.Owner).holders(n) {
+		same := func(a, b holder) bool { return a.current == b.current }
+		for _, held := range slices.CompactFunc(h.rowsOf(n.Owner).holders(n), same) {
 			for era, ns := range h.Shown(held.current) {
 				if ns != n.Namespace && !yield(era, ns) {
 					return

@@ -21,36 +21,50 @@ func (h *History) Past() Past {
 
 // Names returns n, and every other name of each record that has had it.
 func (p Past) Names(n memory.Name) []memory.Name {
-	names := []memory.Name{n}
+	names, walked := []memory.Name{n}, map[crossing]bool{}
 	for i, s := range p {
 		if s.Side(n) != Neither {
-			names = p.appendNames(p.appendNames(names, n, i), n, i+1)
+			names = p.appendNames(p.appendNames(names, n, i, walked), n, i+1, walked)
 		}
 	}
-	return p.appendNames(names, n, len(p))
+	return p.appendNames(names, n, len(p), walked)
+}
+
+// A crossing is a walk's way through one step. A second walk that comes to it would find nothing new.
+type crossing struct {
+	step     int
+	name     memory.Name
+	backward bool
 }
 
 // appendNames adds those of the record that was called n before step i.
-func (p Past) appendNames(names []memory.Name, n memory.Name, i int) []memory.Name {
+func (p Past) appendNames(names []memory.Name, n memory.Name, i int, walked map[crossing]bool) []memory.Name {
 	add := func(name memory.Name) {
 		if !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}
-	earlier := n
-	for _, s := range slices.Backward(p[:i]) {
-		if side, twin, ok := s.pair(earlier); ok && side == New {
+	again := func(c crossing) bool {
+		before := len(walked)
+		walked[c] = true
+		return len(walked) == before
+	}
+	for at, earlier := i-1, n; at >= 0; at-- {
+		if side, twin, ok := p[at].pair(earlier); ok && again(crossing{at, earlier, true}) {
+			break
+		} else if ok && side == New {
 			add(twin)
 			earlier = twin
-		} else if ok && s.state != wire.NewNames {
+		} else if ok && p[at].state != wire.NewNames {
 			add(twin)
 		}
 	}
-	for _, s := range p[i:] {
-		if side, twin, ok := s.pair(n); ok && side == New {
-			break // the step gave the name to another record
+	for at := i; at < len(p); at++ {
+		// On the side New, the step gave the name to another record.
+		if side, twin, ok := p[at].pair(n); ok && (side == New || again(crossing{at, n, false})) {
+			break
 		} else if ok {
-			if add(twin); s.state == wire.NewNames {
+			if add(twin); p[at].state == wire.NewNames {
 				n = twin
 			}
 		}

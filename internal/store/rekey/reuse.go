@@ -159,23 +159,38 @@ type holder struct {
 
 // holders returns those of a name, the latest first.
 func (c chain) holders(n memory.Name) (holders []holder) {
-	lostAt := -1
-	add := func(origin memory.Name) {
-		if current, live := c.follow(origin, 0, len(c.steps)); live {
-			holders = append(holders, holder{current, lostAt})
+	// These are of the line that had a name at a stage, if one had.
+	name, stage, began := n, 0, true
+	current, lives := c.follow(n, 0, len(c.steps))
+	if lives {
+		holders = append(holders, holder{current, -1})
+	}
+	for i := range c.steps {
+		side, twin, _ := c.pair(i, n)
+		if side != New {
+			continue
+		}
+		// One that merely returns is not traced again.
+		if was, live := (chain{c.steps[stage:], c.owners}).origin(twin, i-stage); !live || was != name {
+			was, began = c.origin(twin, i)
+			current, lives = c.follow(was, 0, len(c.steps))
+		}
+		if name, stage = twin, i; !began {
+			continue
+		}
+		if last := len(holders) - 1; last >= 0 && holders[last].lostAt < 0 {
+			holders[last].lostAt = i
+		}
+		if lives {
+			holders = append(holders, holder{current, -1})
 		}
 	}
-	for i := range slices.Backward(c.steps) {
-		if side, twin, _ := c.pair(i, n); side == New {
-			if origin, live := c.origin(twin, i); live {
-				add(origin)
-				lostAt = i
-			}
-		}
-	}
-	add(n)
+	slices.Reverse(holders)
 	return holders
 }
+
+// Each re-key that nests keys below their own namespace doubles its areas. One that has manyAreas is far from empty.
+const manyAreas = 32
 
 // Revives returns the migration that emptied a namespace into which m may bring names,
 // unless m repeats or undoes one. That keeps erases possible, and names without a twin out.
@@ -183,16 +198,22 @@ func (h *History) Revives(m *Mapping) (migration string, revives bool) {
 	if !h.renamesRows() || !m.namespaces || slices.ContainsFunc(h.rows, m.reverses) {
 		return "", false
 	}
-	next := len(h.rows)
+	next, tried := len(h.rows), map[memory.Name]bool{}
 	for _, s := range slices.Backward(h.rows) {
 		retired, _ := s.sides()
 		if !s.namespaces || retired.excludes(&m.to) || retired.owner.excludes(m.to.owner) {
 			continue
 		}
-		p := newProof(chain{steps: append(slices.Clip(h.rows), step{Mapping: m})}, retired.example().Owner)
-		p.unsure = func(i int) bool { return i == next }
 		emptied, _ := retired.rows()
-		if emptied.key = (stem{}); p.mayLive(emptied, next) == nil && (p.arrivals(emptied, next) != nil || m.leadsInto(emptied, p.owner)) {
+		emptied.key = stem{}
+		about := emptied.generic(retired.example().Owner)
+		if tried[about] {
+			continue
+		}
+		tried[about] = true
+		p := newProof(chain{steps: append(slices.Clip(h.rows), step{Mapping: m})}, about.Owner)
+		p.unsure, p.roughFrom = func(i int) bool { return i == next }, manyAreas
+		if p.mayLive(emptied, next) == nil && (p.arrivals(emptied, next) != nil || m.leadsInto(emptied, p.owner)) {
 			return s.name, true
 		}
 	}

@@ -35,11 +35,13 @@ type guarding struct {
 	deleted map[memory.Source]bool         // by the request so far
 }
 
-// maxGuardSteps is well under a second of work.
-const maxGuardSteps = 1 << 21
+const (
+	maxGuardSteps = 1 << 21 // well under a second of work
+	walksPerName  = 4       // through the re-keys: for its reuse, its present name, its origin and its erases
+)
 
 var errDearGuard = memory.Errorf(memory.TooLarge, "checking the request's guard and based_on would take more than %d steps: one for each put and each read of its name, "+
-	"and one for each name in them and each re-key so far; put each name once, or do the work in shorter runs", maxGuardSteps)
+	"and %d for each name in them and each re-key so far; put each name once, or do the work in shorter runs", maxGuardSteps, walksPerName)
 
 var errGuardOfLines = memory.Errorf(memory.TooLarge, "the guard of a batch with a line of an import may name at most %d ancestors; send the line apart from it", maxTraced)
 
@@ -62,14 +64,14 @@ func (s *State) checkGuardSteps(req *wire.Request) *memory.Error {
 				if ancestors > maxTraced {
 					return errGuardOfLines
 				}
-				steps += names * (1 + len(s.rules.Renames))
+				steps += names * (1 + walksPerName*len(s.rules.Renames))
 			} else if op.Kind == wire.Put {
 				steps += reads[req.NameOf(op).Source()]
 			}
 		}
 		names += len(guard.Deletes)
 	}
-	if steps+names*len(s.rules.Renames) > maxGuardSteps {
+	if steps+names*walksPerName*len(s.rules.Renames) > maxGuardSteps {
 		return errDearGuard
 	}
 	return nil

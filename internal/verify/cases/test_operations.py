@@ -13,7 +13,7 @@ from pathlib import Path
 
 from harness import BIN, ENV, Cluster, end, ports, record, sh, spawn, until, within
 from mocks import Request, serve
-from verdict import open_bug, open_race, promise
+from verdict import open_bug, promise
 
 SECRET = "a-text-on-the-disk"
 
@@ -54,7 +54,6 @@ def test_a_drain_does_not_say_that_a_stopped_node_holds_nothing() -> None:
     promise("holds nothing" not in said, "the drain says that the node holds nothing, and its disk has the text")
 
 
-@open_bug
 def test_the_audit_trail_names_the_key_that_declared_a_node_lost() -> None:
     c = Cluster(nodes=4)
     c.use_key(c.new_key("night-shift", "admin"))
@@ -70,7 +69,6 @@ def test_the_audit_trail_names_the_key_that_declared_a_node_lost() -> None:
     promise(any(actor.get("key") == c.key.split("_")[1] for actor in by), f"the trail has {by}")
 
 
-@open_race("a status must come within about 0.2 s of the hand-over")
 def test_the_status_calls_no_live_node_down_after_a_planned_hand_over() -> None:
     c = Cluster(nodes=4, shards=8)
 

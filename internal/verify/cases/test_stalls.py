@@ -11,7 +11,6 @@ from harness import DAY, Cluster, cpu_seconds, memory_mb, name, outlast, record,
 from verdict import open_bug, open_race, promise
 
 
-@open_bug
 def test_the_start_of_a_rekey_stalls_no_node_after_many_of_its_kind() -> None:
     c = Cluster(shards=1)
     for n in range(45):
@@ -25,7 +24,6 @@ def test_the_start_of_a_rekey_stalls_no_node_after_many_of_its_kind() -> None:
         c.commit_rekey()
 
 
-@open_bug
 def test_an_import_stalls_no_node_after_many_rekeys_there_and_back() -> None:
     c = Cluster(shards=1)
     c.put("ana", "v0/k")
@@ -65,7 +63,6 @@ def test_shortened_threads_hold_up_no_purge() -> None:
     promise(within(40, lambda: c.receipt(receipt)["state"] == "purged"), "another owner's purge is overdue")
 
 
-@open_bug
 def test_a_rollback_at_a_low_pace_ends() -> None:
     c = Cluster(shards=1)
     c.put("ana", "notes/kept")
@@ -109,7 +106,6 @@ def test_a_slow_list_by_key_is_served_beside_a_writer() -> None:
     assert codes == ["ok"] * 2
 
 
-@open_race("how fast the hashes pile up depends on how busy the node finds itself")
 def test_hashes_of_the_state_do_not_pile_up_on_a_busy_node() -> None:
     c = Cluster("--memory-mb=64", "--digest-every=500ms", nodes=3, shards=4)
     for owner in range(100):
@@ -121,7 +117,6 @@ def test_hashes_of_the_state_do_not_pile_up_on_a_busy_node() -> None:
     promise(not within(120, lambda: max(map(memory_mb, c.nodes.values())) > 160), "a node of 64 MB has over 160")
 
 
-@open_race("in most runs the leader hands its shards over just in time")
 def test_a_leader_behind_a_slow_link_fails_no_put() -> None:
     far = spawn("far", ["unshare", "--net", "sleep", "infinity"]).pid
     until(lambda: os.readlink(f"/proc/{far}/ns/net") != os.readlink("/proc/self/ns/net"))
@@ -180,7 +175,6 @@ def test_a_read_from_a_slow_disk_gets_no_other_reads_refusal() -> None:
             promise(set(others) != {"ok"} or not refused_at_once, "a get with 30 s is refused, and 40 others served")
 
 
-@open_bug
 def test_a_large_guard_stalls_no_node_after_a_few_rekeys() -> None:
     c = Cluster(shards=1)
     for old, new in itertools.pairwise("ABCDE"):
