@@ -71,7 +71,7 @@ var ownerSeed = maphash.MakeSeed()
 
 func mayJoin(op *wire.Op) bool {
 	plainList := op.Kind == wire.List && op.Filter == nil && op.Order == nil && op.Offset == 0 && len(op.Cursor) == 0 && op.Limit > 0
-	return (plainList || op.Kind == wire.Get) && !op.Renew && !op.WithEmbeddings
+	return (plainList || op.Kind == wire.Get) && !op.Renew && !op.WithEmbeddings && op.ErasedWithin == 0
 }
 
 // doTogether is do for one read that mayJoin.

@@ -77,6 +77,14 @@ type GetRequest struct {
 	// and restarts a policy's count. Its revision and its place in lists stay. It takes
 	// a key that may write.
 	RefreshTTL bool
+	// ErasedWithin asks for the LastErase, if that was at most so long ago. It needs store floor 6, and no batch takes it.
+	ErasedWithin time.Duration
+}
+
+// A LastErase is the latest erase of a name's key, of a namespace that holds it, or of its owner.
+type LastErase struct {
+	Epoch uint64        // that it raised the owner to, or zero if there was none
+	Ago   time.Duration // at least
 }
 
 // A GetResult answers a GetRequest.
@@ -89,7 +97,8 @@ type GetResult struct {
 	// It is zero if they never were, and below store floor 5.
 	OwnerErasedAgo time.Duration
 	// Era grows whenever a re-key of records begins or ends; see Guard. It is zero below store floor 5.
-	Era uint64
+	Era       uint64
+	LastErase LastErase // if asked for
 }
 
 // A ListRequest reads an owner's records.
@@ -223,7 +232,7 @@ type PutRequest struct {
 	IfOwnerID *OwnerID
 	// MayBeResent is for a put made on behalf of a caller that retries without an
 	// idempotency key. It is refused with ErrRecentlyErased if an earlier such put
-	// saved the same value under this name, and that was erased in the last minute.
+	// saved the same value under this name, and that was erased in the last 10 minutes (one, below store floor 6).
 	MayBeResent bool
 }
 

@@ -41,7 +41,7 @@ var _ = []Operation{GetRequest{}, ListRequest{}, SearchRequest{}, PutRequest{}, 
 
 func (r GetRequest) fill(op *wire.Op) (string, *Error) {
 	op.Kind, op.Namespace, op.Key = wire.Get, memory.NewNamespace(r.Namespace...), r.Key
-	op.WithEmbeddings, op.Renew = r.WithEmbedding, r.RefreshTTL
+	op.WithEmbeddings, op.Renew, op.ErasedWithin = r.WithEmbedding, r.RefreshTTL, r.ErasedWithin
 	return r.Owner, nil
 }
 

@@ -95,9 +95,9 @@ func (s *shardGroup) noteApplied(result *apply.Result) {
 	if n.noteStored(result.Uncarried); s.term != 0 {
 		n.space.logged += int64(result.Uncarried)
 	}
-	if n.rest.resting = false; result.ErasedOwner {
+	if n.rest.resting = false; result.ErasedOwner || result.ErasedNamespace {
 		n.eraseAges.applied(ownerErase{result.Response.Place, result.Response.Results[0].ExpiresAt}, n.host.Elapsed())
-		if s.term != 0 {
+		if s.term != 0 && result.ErasedOwner {
 			n.loop.Post(s.announceErase)
 		}
 	}

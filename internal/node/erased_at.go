@@ -9,9 +9,9 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A read tells how long ago its owner was erased, and must not make that seem longer than it was. The erase's
+// A read tells how long ago its owner or its name was erased, and must not make that seem longer than it was. The erase's
 // stamp says that only to within the clocks' error, even on the node that made it. The elapsed clock is exact,
-// so each node notes by that when it has applied the latest erases of owners.
+// so each node notes by that when it has applied the latest erases of owners and namespaces.
 
 const (
 	erasesNoted = 4096 // at least, and at most twice as many
@@ -53,10 +53,17 @@ func (a *eraseAges) atLeast(e ownerErase, present memory.Time, now time.Duration
 	return age
 }
 
-// dateErase puts the owner's last erase as late as it can have been.
-func (n *Node) dateErase(resp *wire.Response) {
-	age := n.eraseAges.atLeast(ownerErase{resp.Place, resp.OwnerErasedAt}, resp.Now, n.host.Elapsed())
-	resp.OwnerErasedAt = resp.Now.Add(-age)
+// dateErases puts each erase that a response tells of as late as it can have been.
+func (req *request) dateErases(resp *wire.Response) {
+	date := func(stamp *memory.Time) {
+		if *stamp != 0 {
+			n := req.shard.node
+			*stamp = resp.Now.Add(-n.eraseAges.atLeast(ownerErase{resp.Place, *stamp}, resp.Now, n.host.Elapsed()))
+		}
+	}
+	if date(&resp.OwnerErasedAt); len(resp.Results) == 1 && req.Ops[0].ErasedWithin > 0 {
+		date(&resp.Results[0].ExpiresAt)
+	}
 }
 
 // announceErase has the followers apply an owner's erase now, and not at the next heartbeat. Should one of them

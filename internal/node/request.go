@@ -151,9 +151,7 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 func (req *request) answer(resp *wire.Response) {
 	resp.Now, resp.Validity = req.Present, req.validityFromSend(resp.Validity)
 	resp.Timed, resp.Waited = req.Timeout > 0, req.queued
-	if resp.OwnerErasedAt != 0 {
-		req.shard.node.dateErase(resp)
-	}
+	req.dateErases(resp)
 	if req.observe(resp.Err); resp.Err == nil || resp.Settled && req.shard != nil {
 		req.shard.upkeep.Count(func() memory.Hash { return req.shard.Shown().Place(req.Owner) })
 		if !req.Writes() {

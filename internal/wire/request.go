@@ -97,6 +97,11 @@ func (r *Request) Imports() bool {
 
 // Needs returns the first store version that can read the request.
 func (r *Request) Needs() memory.Version {
+	for i := range r.Ops {
+		if r.Ops[i].ErasedWithin > 0 {
+			return memory.WholeVersion
+		}
+	}
 	if r.Guard != nil && r.Writes() {
 		return memory.PlainVersion
 	}
@@ -219,7 +224,7 @@ type Op struct {
 	Unindexed  bool
 	IfRevision *uint64 // 0: the record must not exist
 	IfEpoch    *uint64 // refused if the owner's epoch is higher
-	// MayBeResent refuses a Put if one with the same name and value came before an erase of the last minute.
+	// MayBeResent refuses a Put if one with the same name and value came before a recent erase.
 	MayBeResent bool
 	// An erase of any of these erases what a Put has saved. Sources must be live,
 	// and bring their own ancestors. Ancestors, from an export, are taken as they are.
@@ -248,6 +253,8 @@ type Op struct {
 	MaxDepth       int              // 0: no limit
 	Row            RowRef
 	ErasedAt       memory.Time
+	// ErasedWithin asks a Get for the last erase that covered its name, if that was at most so long ago.
+	ErasedWithin time.Duration
 
 	// Only narrows a scanning read to these revisions, from a Result's Ranked.
 	Only []uint64
@@ -287,7 +294,11 @@ func (op *Op) Code(c *codec.Coder) {
 	codec.String(c, &op.Key)
 	switch op.Kind {
 	case Get:
-		codec.Bools(c, &op.WithEmbeddings, &op.Renew)
+		dates := op.ErasedWithin > 0
+		if codec.Bools(c, &op.WithEmbeddings, &op.Renew, &dates); dates {
+			codec.Int(c, &op.ErasedWithin)
+			c.Require(op.ErasedWithin > 0)
+		}
 	case List, ListOwners:
 		codec.Bytes(c, &op.Cursor)
 		byKey := op.Order != nil

@@ -151,7 +151,7 @@ type Result struct {
 
 	Report []byte // of a GetPurge: a Purge; of a List with embeddings that is not Ranked: its layout
 
-	// Of a write.
+	// Of a write. A Get with ErasedWithin has those of the erase that it has found, whose time is then the latest possible.
 	Revision  uint64
 	ExpiresAt memory.Time // of an erase: its logged time, which goes into the receipt
 	Epoch     uint64      // the owner's, after this Op

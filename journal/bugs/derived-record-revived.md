@@ -22,5 +22,5 @@ Later floors pay nothing. A caller that sends only `if_sources_epoch` has floor 
 **Not taken.** Sending the `created_at` that was read, or remembering that a put kept sources: each is a new form, which the leader's
 trial could not use below the floor.
 
-**Tests.** `TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasSavedAnew` and `TestAResentPutIsRefusedForAMinuteAfterItsRecordWentWithASource`.
+**Tests.** `TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasSavedAnew` and `TestAResentPutIsRefusedForAWhileAfterItsRecordWentWithASource`.
 The Python and stock JavaScript clients have one each too.

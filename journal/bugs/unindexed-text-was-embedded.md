@@ -11,6 +11,6 @@
 **Not taken.** To honour such a list, the search by text would have to store it, which is a new stored form.
 
 **Cost.** Those puts are refused. With `fuse`, a store no longer matches the text of an item that lacks its indexed fields.
-An item whose own embeddings are all zeros stays indexed by text, so a gateway that embeds still takes it whole.
+It missed [embeddings of all zeros](zero-embedding-sends-the-item-out.md).
 
 **Tests.** `TestEveryRoute`, `test_an_item_with_nothing_to_index_is_not_indexed` and its TypeScript twin.

@@ -8,7 +8,12 @@
 
 **Fix.** A process remembers its latest 1,024 deletes of threads, and a run that began before one counts from the epoch before it.
 
-**Open.** A delete by another process. Receipts have the time of each epoch, but are sealed, so a client cannot ask for one. A record that the delete leaves behind would outlast it, and miss an operator's erase.
-The whole fix is a reply that tells the age of a namespace's last erase, which needs a new store version.
+That left a delete by another process. From store floor 6 a get can ask for the last erase that covered its name, and a run does so at its first read of a thread.
+The node dates that erase by its elapsed clock, [as it does an owner's](../run-guard.md#the-runs-start). If it may be younger than the run, the guard counts from before it.
 
-**Test.** `test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_a_delete` in `sdk/python/tests/test_saver_rules.py`. The one for another process is expected to fail.
+**Not taken.** A record that the delete leaves behind would outlast it, and miss an operator's erase. The run's age in the put is wrong by the put's delay.
+The age in every reply would need an index of all erases. The get says how far back it cares, so the shard reads only the evidence of that time.
+
+**Cost.** One more get for each run and thread, unless the owner has had no erase since the last that this process made. A gateway answers a namespace's erase 50 ms later, so that a run which follows it is not in doubt.
+
+**Tests.** In `test_saver_rules.py`: `test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_a_delete`, its twin for another process, and `test_deletes_before_a_run_or_of_other_threads_do_not_fail_it`. `TestAGetTellsTheLastEraseOfItsName`.

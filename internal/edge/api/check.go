@@ -56,6 +56,13 @@ func (l *Lifetime) check() *memory.Error {
 	return nil
 }
 
+func (g *Get) check() *memory.Error {
+	if g.ErasedWithin == nil {
+		return nil
+	}
+	return checkSeconds("erased_within_seconds", *g.ErasedWithin)
+}
+
 func (p *Put) check() *memory.Error {
 	return cmp.Or(p.Lifetime.check(), p.Provenance.check(), checkEmbedding(p.Embedding), memory.CheckSourceCounts(len(p.DerivedFrom), len(p.Ancestors)))
 }
@@ -126,7 +133,7 @@ func (op Operation) checkInBatch() *memory.Error {
 	case count(op.Get != nil, op.List != nil, op.Search != nil, op.Put != nil, op.Touch != nil, op.Check != nil, op.Erase != nil) != 1:
 		return invalid("an operation has exactly one of get, list, search, put, touch, check and erase")
 	case op.Get != nil:
-		owner = op.Get.Owner
+		owner, err = op.Get.Owner, op.Get.check()
 	case op.List != nil:
 		owner, err = op.List.Owner, op.List.check()
 	case op.Search != nil:

@@ -40,6 +40,13 @@ type Found struct {
 	OwnerID   memory.Hash `json:"owner_id,omitzero"`
 	ErasedAgo float64     `json:"owner_erased_seconds_ago,omitzero"`
 	Era       uint64      `json:"era,omitzero"`
+	LastErase LastErase   `json:"last_erase,omitzero"`
+}
+
+// A LastErase is as in package client.
+type LastErase struct {
+	Epoch uint64  `json:"epoch"`
+	Ago   float64 `json:"seconds_ago"`
 }
 
 // A Page answers a List.

@@ -69,6 +69,7 @@ type Put struct {
 	Ancestors      []Source    `json:"ancestors,omitzero"`
 	Embedding      []float32   `json:"embedding,omitzero"`
 	MoreEmbeddings [][]float32 `json:"more_embeddings,omitzero"`
+	Embed          *bool       `json:"embed,omitzero"` // false: the gateway computes none
 }
 
 // Unindexed reports whether the memory is to be left out of search.
@@ -90,8 +91,9 @@ type Check struct {
 // A Get reads one memory.
 type Get struct {
 	Name
-	WithEmbeddings bool `json:"with_embeddings,omitzero"`
-	RefreshTTL     bool `json:"refresh_ttl,omitzero"`
+	WithEmbeddings bool     `json:"with_embeddings,omitzero"`
+	RefreshTTL     bool     `json:"refresh_ttl,omitzero"`
+	ErasedWithin   *float64 `json:"erased_within_seconds,omitzero"`
 }
 
 // A Selection is the memories that a List or Search looks at.

@@ -61,7 +61,10 @@ func lifetime(l api.Lifetime) client.Lifetime {
 }
 
 func (c *call) getRequest(g *api.Get) client.GetRequest {
-	return client.GetRequest{Owner: g.Owner, Namespace: g.Namespace, Key: g.Key, WithEmbedding: g.WithEmbeddings, RefreshTTL: g.RefreshTTL}
+	return client.GetRequest{
+		Owner: g.Owner, Namespace: g.Namespace, Key: g.Key, WithEmbedding: g.WithEmbeddings, RefreshTTL: g.RefreshTTL,
+		ErasedWithin: time.Duration(orZero(g.ErasedWithin) * float64(time.Second)),
+	}
 }
 
 func (c *call) listRequest(l *api.List) client.ListRequest {
@@ -114,6 +117,7 @@ func written(r *client.WriteResult) *api.Written {
 
 func found(r *client.GetResult) *api.Found {
 	reply := &api.Found{Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era}
+	reply.LastErase = api.LastErase{Epoch: r.LastErase.Epoch, Ago: r.LastErase.Ago.Seconds()}
 	if r.Memory != nil {
 		reply.Memory = new(memoryOf(r.Memory))
 	}

@@ -69,7 +69,7 @@ func (c *call) toEmbed(operations []api.Operation) (texts []string, targets []*[
 	}
 	for _, op := range operations {
 		switch {
-		case op.Put != nil && op.Put.Embedding == nil && len(op.Put.MoreEmbeddings) == 0 && !op.Put.Unindexed():
+		case op.Put != nil && op.Put.Embedding == nil && len(op.Put.MoreEmbeddings) == 0 && !op.Put.Unindexed() && (op.Put.Embed == nil || *op.Put.Embed):
 			want(&op.Put.Embedding, strings.Join(appendStrings(nil, gjson.ParseBytes(op.Put.Value)), "\n"))
 		case op.Search != nil && op.Search.Embedding == nil:
 			want(&op.Search.Embedding, op.Search.Query)

@@ -70,6 +70,8 @@ func TestTheGatewayEmbedsText(t *testing.T) {
 			{"put": {"key": "wordless", "value": 1, "ttl_seconds": 600}}
 		]}`, api.HeaderIdempotencyKey+": once").has(t, "results.0.revision", "1")
 	}
+	c.refused(400, memory.InvalidRequest, api.PathSearch, `{"owner": "ana", "query": "any pets?"}`) // one has kept its own size
+	c.ok(api.PathPut, `{"owner": "ana", "key": "own", "value": "outage", "embed": false, "ttl_seconds": 600}`)
 	c.ok(api.PathSearch, `{"owner": "ana", "query": "any pets?"}`).has(t, "memories.#.key", `["dog","car"]`)
 	for _, text := range []string{"outage", "nonsense"} {
 		c.refused(503, memory.Unavailable, api.PathPut, `{"owner": "ana", "key": "k", "value": "`+text+`", "ttl_seconds": 600}`)

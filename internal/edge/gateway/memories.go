@@ -99,9 +99,10 @@ func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
 	case api.NamespaceScope:
 		result, err = c.client.EraseNamespace(ctx, body.Owner, body.Namespace, c.options()...)
 	case api.OwnerScope:
-		if result, err = c.client.EraseOwner(ctx, body.Owner, c.options()...); err == nil {
-			time.Sleep(ownerEraseMargin)
-		}
+		result, err = c.client.EraseOwner(ctx, body.Owner, c.options()...)
+	}
+	if err == nil && body.Scope != api.KeyScope {
+		time.Sleep(eraseMargin)
 	}
 	return api.Erased(result), err
 }

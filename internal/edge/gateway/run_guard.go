@@ -7,9 +7,9 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
-// ownerEraseMargin holds back the reply to an owner's erase. A run knows when that erase was only to within
+// eraseMargin holds back the reply to the erase of an owner or a namespace. A run knows when that erase was only to within
 // a read's round trip or a new leader's lag, and is refused in doubt. The margin spares one that begins after the reply.
-const ownerEraseMargin = 50 * time.Millisecond
+const eraseMargin = 50 * time.Millisecond
 
 func guardOf(g *api.Guard) *client.Guard {
 	if g == nil {

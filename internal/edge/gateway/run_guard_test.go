@@ -37,6 +37,22 @@ func TestAGuardHoldsABatchToItsReads(t *testing.T) {
 	}
 }
 
+func TestAGetTellsHowLongAgoItsNamespaceWasErased(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
+	before := time.Now()
+	c.ok(api.PathErase, `{"owner": "ana", "scope": "namespace", "namespace": ["chat"]}`)
+	last := c.ok(api.PathGet, `{"owner": "ana", "namespace": ["chat"], "key": "k", "erased_within_seconds": 600}`).Get("last_erase")
+	if ago := last.Get("seconds_ago").Float(); last.Get("epoch").Int() != 1 || ago < eraseMargin.Seconds()/2 || ago > time.Since(before).Seconds() {
+		t.Errorf("a get says %s", last.Raw)
+	}
+	if other := c.ok(api.PathGet, `{"owner": "ana", "key": "k", "erased_within_seconds": 3e9}`); other.Get("last_erase").Exists() {
+		t.Errorf("a get says of another name: %s", other.Raw)
+	}
+	c.refused(400, memory.InvalidRequest, api.PathGet, `{"owner": "ana", "key": "k", "erased_within_seconds": -1}`)
+	c.refused(400, memory.InvalidRequest, api.PathBatch, `{"owner": "ana", "operations": [{"get": {"key": "k", "erased_within_seconds": 1}}, {"get": {"key": "k"}}]}`)
+}
+
 func TestEveryReadTellsHowLongAgoItsOwnerWasErased(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
@@ -47,7 +63,7 @@ func TestEveryReadTellsHowLongAgoItsOwnerWasErased(t *testing.T) {
 		api.PathList: `{"owner": %q}`, api.PathNamespaces: `{"owner": %q}`,
 	} {
 		ago := c.ok(path, fmt.Sprintf(body, "ana")).Get("owner_erased_seconds_ago").Float()
-		if ago < ownerEraseMargin.Seconds()/2 || ago > time.Since(before).Seconds() {
+		if ago < eraseMargin.Seconds()/2 || ago > time.Since(before).Seconds() {
 			t.Errorf("%s says %f s", path, ago)
 		}
 		if never := c.ok(path, fmt.Sprintf(body, "bea")); never.Get("owner_erased_seconds_ago").Exists() {

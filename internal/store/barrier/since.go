@@ -1,6 +1,8 @@
 package barrier
 
 import (
+	"sort"
+
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
 )
@@ -16,6 +18,21 @@ func (o *Owner) ErasedAt() memory.Time {
 		return memory.Time(o.RevisionBase) // of the restore, if there was one
 	}
 	return erase.TimeOf(o.reader, o.place, o.state.MinEpoch, o.Now)
+}
+
+// LastErase returns the epoch and the time of the last erase that may have covered a name, from a time on, or zeros.
+// It looks at no more than MaxLooks erases, and the one before those may have covered anything.
+func (o *Owner) LastErase(name memory.Name, from memory.Time) (uint64, memory.Time) {
+	unseen := o.Epoch() - min(o.Epoch(), erase.MaxLooks)
+	recent := o.RecentErases(unseen, from)
+	last := unseen + uint64(sort.Search(int(o.Epoch()-unseen), func(i int) bool { return !o.Erased(recent, name, Lineage{}, unseen+uint64(i)) }))
+	if recent.Missing != 0 {
+		last = o.Epoch()
+	}
+	if at := erase.TimeOf(o.reader, o.place, last, o.Now); at >= from {
+		return last, at
+	}
+	return 0, 0
 }
 
 // CascadeSince reports whether an erase after an epoch may have taken a derived record.

@@ -17,6 +17,9 @@ func Check(req *wire.Request) *memory.Error {
 		return err
 	}
 	for i := range req.Ops {
+		if op := &req.Ops[i]; op.ErasedWithin > 0 && (len(req.Ops) > 1 || op.Renew) {
+			return memory.Errorf(memory.InvalidRequest, "a get that asks for the last erase cannot renew, or go with other operations; send it by itself")
+		}
 		if err := query.Check(&req.Ops[i]); err != nil {
 			return wire.InOp(err, i, len(req.Ops))
 		}

@@ -17,8 +17,8 @@ type Outcome struct {
 	// Hid says that the request, or the one that it repeats, erased something.
 	// Its answer must wait out the owner's reply horizon.
 	Hid bool
-	// ErasedOwner says that this very entry erased a whole owner.
-	ErasedOwner bool
+	// These say that this very entry erased a whole owner, or a namespace.
+	ErasedOwner, ErasedNamespace bool
 	// Note is how far the journal must have reached the backup target before the
 	// request is answered.
 	Note uint64

@@ -19,6 +19,8 @@ var (
 	errNamespaceErased = memory.Errorf(memory.StaleEpoch, "a namespace that the run has read was erased since; drop what the run holds")
 	errItemGone        = memory.Errorf(memory.StaleEpoch, "the item has gone since the run read it, and may have gone with a source; "+
 		"redo the work in a new run, or delete the item first to start it afresh")
+	errItemErased = memory.Errorf(memory.StaleEpoch, "the item has gone since the run read it, as another has erased it; "+
+		"redo the work in a new run, or delete the item first to start it afresh")
 	errSourceUnknown = memory.Errorf(memory.StaleEpoch, "the item has lost a source since the run read it, and the guard does not say which it had; "+
 		"redo the work in a new run, which gets the item and puts it under that name")
 	errSourceErased = memory.Errorf(memory.StaleEpoch, "a source that the item had when the run read it was erased; redo the work in a new run")
@@ -163,7 +165,10 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 	for _, read := range g.reads[origin] {
 		switch livesOn := alive && live.First() <= read.Revision; {
 		case !read.Derived:
-			// It may have been given a source, and gone with that. What another has deleted may be put back.
+			if !livesOn && g.StoreFence() >= memory.WholeVersion && g.keyErasedSince(read.Basis) {
+				return nil, errItemErased
+			}
+			// It may have been given a source, and gone with that.
 			if !livesOn && g.owner.CascadeSince(read.Epoch) && !g.keyErasedSince(read.Basis) {
 				return nil, errItemGone
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -335,12 +336,69 @@ func TestARunPutsBackAPlainItemUnlessItMayHaveGoneWithASource(t *testing.T) {
 	r.gets("facts/a")
 	r.isRefused("has gone", copyOf("facts/a"))
 
-	r.saves(copyOf("facts/b")) // another has deleted that
+	r.isRefused("another has erased", copyOf("facts/b"))
+	r.resaves("facts/b")
+	r = runOn(r.bench)
+	r.gets("facts/b")
 	r.resaves("facts/b", "facts/a")
 	r.gets("facts/b")
 	r.saves(copyOf("facts/b"))
 	r.erase("facts/b")
 	r.isRefused("has gone", copyOf("facts/b")) // it was read as derived too
+}
+
+func TestARunPutsBackNoItemThatAnotherHasErased(t *testing.T) {
+	for _, erased := range []string{"facts/a", "kept/a"} {
+		r := newRun(t)
+		r.searches()
+		r.openRekey("facts", "kept")
+		r.erase(erased)
+		r.isRefused("another has erased", copyOf("facts/a"))
+		r.resaves("facts/a")
+		r.isRefused("another has erased", copyOf("kept/a"))
+		r.saves(copyOf("facts/b"), copyOf("summary"))
+		r.deletes("facts/a")
+		r.saves(copyOf("facts/a"))
+	}
+}
+
+func TestAtFloor5ARunPutsBackNoErasedItem(t *testing.T) {
+	if openbug.Reproduces(t, "the erased item is back") {
+		return
+	}
+	r := runOn(newBenchAt(t, memory.PlainVersion))
+	r.resaves("facts/a")
+	r.gets("facts/a")
+	r.erase("facts/a")
+	if r.send(r.guarded([]wire.Op{copyOf("facts/a")})).Err == nil {
+		t.Error("the erased item is back")
+	}
+}
+
+func TestAGetTellsTheLastEraseOfItsName(t *testing.T) {
+	b := newBench(t)
+	wantLast := func(path string, want wire.Result) {
+		t.Helper()
+		get := on(wire.Get, path)
+		get.ErasedWithin = time.Minute
+		if got := b.ok("ana", get); got.Epoch != want.Epoch || got.ExpiresAt != want.ExpiresAt {
+			t.Errorf("%s was last erased in epoch %d at %s, want %d at %s", path, got.Epoch, got.ExpiresAt, want.Epoch, want.ExpiresAt)
+		}
+	}
+	wantLast("chats/1/k", wire.Result{})
+	b.run(renaming("chats", "talks"), wire.Check, wire.Move)
+	owner := b.ok("ana", wire.Op{Kind: wire.EraseOwner})
+	b.ok("ana", eraseNamespace("chats/1"))
+	all, one := b.ok("ana", eraseNamespace("chats")), b.ok("ana", eraseNamespace("talks/1"))
+	key := b.ok("ana", on(wire.EraseKey, "chats/1/other"))
+	b.wait(50 * time.Second)
+	b.sweep()
+	wantLast("chats/1/k", one)
+	wantLast("chats/1/other", key)
+	wantLast("chats/2/k", all)
+	wantLast("k", owner)
+	b.wait(20 * time.Second)
+	wantLast("chats/1/k", wire.Result{})
 }
 
 func TestAGuardKnowsOfNoSourcesFromBeforeStoreFloor5(t *testing.T) {

@@ -278,7 +278,7 @@ func (m *model) read(op wire.Op, name memory.Name, version memory.Version) (res 
 		misfit := func(r memory.Record) bool {
 			return r.Embedding != nil && !r.Unindexed && len(r.Embedding) != len(op.Embedding)
 		}
-		if (len(found) == 0 || op.Query == "") && op.Embedding != nil && slices.ContainsFunc(all, misfit) {
+		if op.Embedding != nil && slices.ContainsFunc(all, misfit) {
 			return res, memory.InvalidRequest
 		}
 		res.Records = page(found, op)

@@ -16,16 +16,28 @@ import (
 // content: it is remembered, with its epoch, under a keyed hash of its name and
 // value, just as a request is under its id.
 
-// resendWindow is longer than those callers go on trying.
-const resendWindow = time.Minute
+// resendsFrom is the time of the first erase that a resent put may have missed. A try on a
+// connection that hangs takes minutes, so a put without an id is known for as long as one with it.
+func (st *step) resendsFrom() memory.Time {
+	if st.StoreFence() < memory.WholeVersion {
+		return st.time.Add(-time.Minute)
+	}
+	return st.time.Add(-10 * time.Minute)
+}
 
 func contentID(o *barrier.Owner, op *wire.Op) *wire.Request {
 	name := erase.Scope(o.Hasher, o.Place(), op.Namespace, op.Key)
 	return &wire.Request{ID: o.Hasher.Text("content:" + string(name[:]) + string(op.Value)), Fingerprint: 1}
 }
 
-var errRecentlyErased = memory.Errorf(memory.RecentlyErased, "this very record was erased within the last minute, and this put may be a late "+
-	"retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute")
+func (st *step) errRecentlyErased() *memory.Error {
+	last, wait := "10 minutes", "10 minutes"
+	if st.StoreFence() < memory.WholeVersion {
+		last, wait = "minute", "a minute"
+	}
+	return memory.Errorf(memory.RecentlyErased, "this very record was erased within the last %s, and this put may be a late "+
+		"retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait %s", last, wait)
+}
 
 // checkResent refuses a put whose like was applied and has just been erased.
 func (w *writing) checkResent() (*memory.Error, error) {
@@ -45,10 +57,10 @@ func (w *writing) checkResent() (*memory.Error, error) {
 		written := first.response.Epoch
 		since := w.recentErases(o, written)
 		if o.Erased(since, req.NameOf(op), barrier.Lineage{}, written) {
-			return errRecentlyErased, nil
+			return w.errRecentlyErased(), nil
 		}
 		if w.StoreFence() >= memory.MendedVersion && w.wouldRevive(req.NameOf(op), w.beforeWindow(written)) {
-			return errRecentlyErased, nil
+			return w.errRecentlyErased(), nil
 		}
 	}
 	return nil, nil
@@ -56,7 +68,7 @@ func (w *writing) checkResent() (*memory.Error, error) {
 
 // beforeWindow returns the owner's last epoch from before the resend window, or the given one if that is later.
 func (w *writing) beforeWindow(epoch uint64) uint64 {
-	from := w.time.Add(-resendWindow)
+	from := w.resendsFrom()
 	return epoch + uint64(sort.Search(int(w.epoch-epoch), func(i int) bool {
 		return erase.TimeOf(w.batch, w.owner.Place(), epoch+uint64(i)+1, w.time) >= from
 	}))
@@ -65,7 +77,7 @@ func (w *writing) beforeWindow(epoch uint64) uint64 {
 // recentErases returns the evidence of those after an epoch that a resent put may have
 // missed. There may be any number, so from store version 3 on they are found by scope.
 func (st *step) recentErases(o *barrier.Owner, after uint64) erase.Dossier {
-	from := st.time.Add(-resendWindow)
+	from := st.resendsFrom()
 	if !st.strict() || st.rules.StrictSince >= from {
 		return o.RecentErases(after, from)
 	}

@@ -48,7 +48,7 @@ func resendableChange(path string) wire.Op {
 	return op
 }
 
-func TestAResentPutIsRefusedForAMinuteAfterItsRecordWentWithASource(t *testing.T) {
+func TestAResentPutIsRefusedForAWhileAfterItsRecordWentWithASource(t *testing.T) {
 	atEachFloor(t, func(b *bench, gets func(memory.Code, wire.Op)) {
 		b.ok("ana", put("turns/1", `{}`, forever), put("turns/2", `{}`, forever))
 		b.ok("ana", deriving("gone", source("turns/1")), deriving("anew", source("turns/1")), deriving("kept", source("turns/2")))
@@ -57,7 +57,9 @@ func TestAResentPutIsRefusedForAMinuteAfterItsRecordWentWithASource(t *testing.T
 		b.wait(2 * time.Minute)
 		b.ok("ana", on(wire.EraseKey, "turns/1"))
 		b.ok("ana", put("anew", `"fresh"`, forever))
-		b.wait(59 * time.Second)
+		if b.wait(59 * time.Second); b.state.StoreFence() >= memory.WholeVersion {
+			b.wait(9 * time.Minute)
+		}
 		gets(memory.RecentlyErased, resendableChange("gone"))
 		gets(memory.RecentlyErased, resendableChange("anew"))
 		gets("", resendableChange("kept"))
@@ -65,4 +67,19 @@ func TestAResentPutIsRefusedForAMinuteAfterItsRecordWentWithASource(t *testing.T
 		b.wait(2 * time.Second)
 		gets("", resendableChange("gone"))
 	})
+}
+
+func TestAResentPutIsRefusedForTenMinutesAfterAnErase(t *testing.T) {
+	for i := range 24 {
+		b := newBench(t)
+		b.wait(time.Duration(i) * time.Minute)
+		b.ok("ada", put("turns/1", `{}`, forever), deriving("facts/k", source("turns/1")))
+		b.ok("ada", resendableChange("facts/k"))
+		b.ok("ada", []wire.Op{{Kind: wire.EraseOwner}, eraseNamespace("facts"), on(wire.EraseKey, "facts/k"), on(wire.EraseKey, "turns/1")}[i%4])
+		b.wait(10*time.Minute - time.Second)
+		b.sweep()
+		b.refused(memory.RecentlyErased, b.request("ada", resendableChange("facts/k")))
+		b.wait(2 * time.Second)
+		b.ok("ada", resendableChange("facts/k"))
+	}
 }

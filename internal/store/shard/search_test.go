@@ -87,10 +87,7 @@ func TestSearchAmongEmbeddingsOfAnotherSizeIsRefused(t *testing.T) {
 	search := func(namespace, query string) wire.Op {
 		return wire.Op{Kind: wire.Search, Namespace: ns(namespace), Query: query, Embedding: memory.VectorOf([]float32{1, 0}), Limit: 5}
 	}
-	if got := len(records(b.ok("ada", search("mixed", "tea")))); got != 2 {
-		t.Errorf("found %d of both sizes by their text, want 2", got)
-	}
-	for _, op := range []wire.Op{search("old", ""), search("old", "coffee"), search("mixed", "")} {
+	for _, op := range []wire.Op{search("old", ""), search("old", "coffee"), search("mixed", ""), search("mixed", "tea")} {
 		refusal := b.refused(memory.InvalidRequest, b.request("ada", op)).Err
 		if !strings.Contains(refusal.Message, "has 2 dimensions") || !strings.Contains(refusal.Message, "has 3") {
 			t.Errorf("the refusal lacks a size: %v", refusal)

@@ -80,7 +80,8 @@ func (st *step) write(body []byte) (Outcome, error) {
 	}
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
-	return Outcome{Response: response, Hid: req.Erases(), ErasedOwner: req.Ops[0].Kind == wire.EraseOwner, Note: st.work.Journal.Record(st.batch, &w.notes), Rows: rows}, st.settle(v)
+	return Outcome{Response: response, Hid: req.Erases(), ErasedOwner: req.Ops[0].Kind == wire.EraseOwner, ErasedNamespace: req.Ops[0].Kind == wire.EraseNamespace,
+		Note: st.work.Journal.Record(st.batch, &w.notes), Rows: rows}, st.settle(v)
 }
 
 // undo takes back a request's writes. An erase among them may have opened a window of outcomes, and

@@ -21,7 +21,6 @@ def test_a_policy_of_version_4_ends_no_key_that_was_never_in_its_namespace() -> 
     promise(c.get("ana", "episodic/note:"), "the memory was saved until erased, and is gone")
 
 
-@open_bug
 def test_a_fused_search_leaves_out_no_memory_of_an_earlier_model_in_silence() -> None:
     size = 4
 

@@ -41,7 +41,6 @@ def run_graph(store: LetheStore, step: Callable[[], object]) -> None:
         graph.invoke({"user": "ana"})
 
 
-@open_bug
 def test_a_run_does_not_save_an_item_again_that_was_erased_by_key() -> None:
     c = Cluster()
     store = store_on(c)
@@ -57,7 +56,6 @@ def test_a_run_does_not_save_an_item_again_that_was_erased_by_key() -> None:
     promise(not c.keys("ana"), "the erased text is back under its key")
 
 
-@open_bug
 def test_a_run_saves_nothing_for_an_erased_owner_from_a_plain_thread() -> None:
     c = Cluster()
     store = store_on(c)
@@ -95,7 +93,6 @@ await new Client({ apiUrl: process.argv[1] }).store.putItem(["memories", "ana"],
 """
 
 
-@open_bug
 def test_a_late_retry_of_the_stock_client_revives_nothing() -> None:
     c = Cluster(gateway_flags=[f"--langgraph-owner={STORED}", "--default-ttl=30d"])
     erased: list[str] = []
@@ -148,7 +145,6 @@ class Merger(BaseChatModel):
         return ChatResult(generations=[ChatGeneration(message=AIMessage("", tool_calls=calls))])
 
 
-@open_bug
 def test_a_merge_of_langmem_outlives_a_deleted_policy() -> None:
     c = Cluster()
     manager = create_memory_store_manager(Merger(), namespace=HOME, store=store_on(c), enable_deletes=True)
@@ -166,7 +162,6 @@ def test_a_merge_of_langmem_outlives_a_deleted_policy() -> None:
     promise(c.get("ana", f"{STORED}/fact"), "the merge has expired at the cap of a policy that was deleted")
 
 
-@open_bug
 def test_no_field_outside_a_stores_index_is_sent_out_if_its_model_gives_zeros() -> None:
     sent = []
 

@@ -60,7 +60,7 @@ var langGraphBugs = []bug{
 		name: "retry-revives-a-derived-record", promise: check.Gone,
 		mistake: "A resent put is held only against the erases of its own names.",
 		edits:   []edit{{"store/shard/resent.go", `w.beforeWindow(written))`, `w.epoch)`}},
-		test:    test{"store/shard", "TestAResentPutIsRefusedForAMinuteAfterItsRecordWentWithASource"},
+		test:    test{"store/shard", "TestAResentPutIsRefusedForAWhileAfterItsRecordWentWithASource"},
 	},
 	{
 		name: "put-follows-a-name-to-another-owner", promise: check.Gone,
@@ -91,6 +91,24 @@ var langGraphBugs = []bug{
 		mistake: "A run's guard takes any live record of that name for the one that was read.",
 		edits:   []edit{{"store/shard/guard.go", `alive && live.First() <= read.Revision`, `alive`}},
 		test:    test{"store/shard", "TestARunPutsBackAPlainItemUnlessItMayHaveGoneWithASource"},
+	},
+	{
+		name: "guard-misses-an-erase-by-key", promise: check.Gone,
+		mistake: "A run saves back an item that another has erased since it was read.",
+		edits:   []edit{{"store/shard/guard.go", `return nil, errItemErased`, `continue`}},
+		test:    test{"store/shard", "TestARunPutsBackNoItemThatAnotherHasErased"},
+	},
+	{
+		name: "a-get-hides-its-names-erase", promise: check.Gone,
+		mistake: "A get tells of no erase of its name, so a run that began before its thread's delete saves.",
+		edits:   []edit{{"store/shard/query/query.go", `if op.ErasedWithin > 0 {`, `if false {`}},
+		test:    test{"store/shard", "TestAGetTellsTheLastEraseOfItsName"},
+	},
+	{
+		name: "resent-put-known-for-a-minute", promise: check.Gone,
+		mistake: "A put without an id that is tried again minutes after an erase passes for a new one.",
+		edits:   []edit{{"store/shard/resent.go", `-10 * time.Minute`, `-time.Minute`}},
+		test:    test{"store/shard", "TestAResentPutIsRefusedForTenMinutesAfterAnErase"},
 	},
 	{
 		name: "guard-misses-its-own-batch", promise: check.Gone,

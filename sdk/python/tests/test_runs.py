@@ -2,16 +2,21 @@
 
 import asyncio
 import contextlib
+import contextvars
 import copy
 import os
 import pickle
+import queue
 import re
 import signal
+import subprocess
+import sys
 import threading
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 from typing import TypedDict
 
@@ -79,9 +84,8 @@ def chain(*nodes, **options):
 
 
 def elsewhere(call, *args):
-    """A new thread is outside the run."""
-    with ThreadPoolExecutor() as pool:
-        return pool.submit(call, *args).result()
+    """An empty context is outside the run."""
+    return contextvars.Context().run(call, *args)
 
 
 def keys(store, home):
@@ -265,6 +269,82 @@ def test_the_store_leaves_a_programs_callbacks_alone(awaited):
     steps, config = RunnableLambda(str) | FakeListLLM(responses=["tea"]), {"callbacks": [Handler()]}
     asyncio.run(steps.ainvoke("hi", config)) if awaited else steps.invoke("hi", config)
     assert events == ["start", "end"]
+
+
+def test_handlers_get_the_same_events_with_the_connectors_as_without():
+    command = [sys.executable, Path(__file__).with_name("callback_events.py")]
+    without = subprocess.check_output(command, text=True)
+    assert "on_chat_model_start" in without
+    assert subprocess.check_output([*command, "with"], text=True) == without
+
+
+def in_a_thread(call):
+    outcome = Future()
+
+    def work():
+        try:
+            outcome.set_result(call())
+        except StaleEpochError as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=work).start()
+    return outcome
+
+
+@pytest.fixture(params=["a thread", "an older pool", "a thread's job"])
+def hand_over(request):
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(int).result()
+        yield {
+            "a thread": in_a_thread,
+            "an older pool": pool.submit,
+            "a thread's job": lambda call: in_a_thread(lambda: pool.submit(call).result()),
+        }[request.param]
+
+
+@pytest.mark.parametrize("by_graph", [False, True])
+def test_a_plain_thread_is_held_to_its_run(store, home, owner, hand_over, by_graph):
+    save = partial(store.put, home, "summary", {})
+    work = partial(chain(lambda: save()).invoke, {}) if by_graph else save
+    with pytest.raises(StaleEpochError):
+        chain(lambda: store.client.erase_owner(owner), lambda: hand_over(work).result()).invoke({})
+    assert keys(store, home) == []
+    chain(lambda: hand_over(work).result()).invoke({})
+    hand_over(work).result()
+    assert keys(store, home) == ["summary"]
+
+
+def test_a_plain_thread_that_outlives_its_run_is_held_to_it(store, home, owner, hand_over):
+    erased, jobs = threading.Event(), []
+    chain(lambda: jobs.append(hand_over(lambda: (erased.wait(60), store.put(home, "summary", {}))))).invoke({})
+    store.client.erase_owner(owner)
+    erased.set()
+    with pytest.raises(StaleEpochError):
+        jobs[0].result()
+
+
+def test_workers_that_a_run_has_started_save_for_a_user_who_comes_back(store, home, owner):
+    waiting, back, workers = queue.Queue(), threading.Event(), []
+
+    def start_workers():
+        pool.submit(int).result()
+        workers.append(in_a_thread(lambda: store.put(home, waiting.get(timeout=60), {})))
+        workers.append(in_a_thread(lambda: (back.wait(60), chain(lambda: store.put(home, "graph", {})).invoke({}))))
+
+    with ThreadPoolExecutor(1) as pool:
+        chain(lambda: store.search(home), start_workers).invoke({})
+        store.client.erase_owner(owner)
+        waiting.put("queue")
+        back.set()
+        for each in *workers, pool.submit(store.put, home, "pool", {}):
+            each.result()
+    assert keys(store, home) == ["graph", "pool", "queue"]
+
+
+def test_a_runs_delete_from_a_plain_thread_is_its_own(store, home, hand_over):
+    delete = partial(store.delete, home, "a")
+    chain(lambda: store.search(home), lambda: hand_over(delete).result(), lambda: store.put(home, "a", {})).invoke({})
+    assert store.get(home, "a").value == {}
 
 
 def test_a_task_that_outlives_its_run_is_held_to_it(store, home, owner):

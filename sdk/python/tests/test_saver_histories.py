@@ -13,9 +13,10 @@ from typing import Annotated, Any, TypedDict
 import pytest
 from conftest import dev
 from langchain_core.messages import AIMessage, HumanMessage, RemoveMessage
+from langgraph.channels import AnyValue, EphemeralValue, Topic, UntrackedValue
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, StateGraph
-from langgraph.types import Command, interrupt
+from langgraph.types import Command, Send, interrupt
 from test_saver import CHANNELS, on, saver_on
 
 from lethe import ConflictError
@@ -117,9 +118,35 @@ def test_a_random_history_goes_as_in_memory(endpoint, owner, monkeypatch, seed):
 
 MIXES = [["plain"], ["delta"], ["plain"], ["transcript"], ["plain"], list(CHANNELS)]
 
+OTHER_CHANNELS = {
+    "topic": Annotated[list, Topic(str, accumulate=True)],
+    "news": Annotated[list, Topic(str)],
+    "any": Annotated[int, AnyValue],
+    "brief": Annotated[int, EphemeralValue],
+    "untracked": Annotated[int, UntrackedValue],
+    "total": Annotated[int, operator.add],
+}
 
-def troubled(saver, channels, trouble):
+
+def add_other_channels(graph):
+    """A join, sends and a deferred node have channels of their own."""
+
+    def join(state):
+        sends = [Send("part", (state["turn"], i)) for i in range(2)]
+        return Command(update=dict.fromkeys(["brief", "untracked"], state["turn"]), goto=sends)
+
+    def part(sent):
+        turn, i = sent
+        said = f"{sent} {interrupt('go on?') if i and turn % 4 == 0 else ''}"
+        return {"topic": said, "news": said, "any": turn, "total": turn}
+
+    graph.add_node(join).add_node(part).add_node("last", lambda state: {"total": len(state["topic"])}, defer=True)
+    graph.add_edge(["left", "right"], "join").add_edge("part", "last")
+
+
+def troubled(saver, seed, trouble):
     """An expert that remembers, and then two nodes side by side. Trouble holds what the expert does in this run."""
+    channels, others = MIXES[seed % len(MIXES)], OTHER_CHANNELS if seed // len(MIXES) % 2 else {}
 
     class Expert(TypedDict):
         turn: int
@@ -141,9 +168,11 @@ def troubled(saver, channels, trouble):
 
     fields = {"turn": int, "advice": list} | {each: Annotated[list, CHANNELS[each]()] for each in channels}
     expert = StateGraph(Expert).add_node(consult).add_edge(START, "consult").compile(checkpointer=True)
-    graph = StateGraph(TypedDict("State", fields)).add_node("expert", expert).add_edge(START, "expert")
+    graph = StateGraph(TypedDict("State", fields | others)).add_node("expert", expert).add_edge(START, "expert")
     for name in "left", "right":
         graph.add_node(name, speak(name)).add_edge("expert", name)
+    if others:
+        add_other_channels(graph)
     return graph.compile(checkpointer=saver)
 
 
@@ -174,7 +203,7 @@ class Model(InMemorySaver):
 def troubled_story(seed, saver, thread, beside, move):
     """Beside gives a context in which others tidy the thread, and move goes on in a copy of it."""
     rng, trouble, seen, forks = random.Random(seed), set(), [], []
-    graph = troubled(saver, channels := MIXES[seed % len(MIXES)], trouble)
+    graph, channels = troubled(saver, seed, trouble), MIXES[seed % len(MIXES)]
 
     async def cancelled(input, config, durability):
         """It is cancelled where it waits between two steps, so that each saver has had the same calls."""
@@ -195,8 +224,8 @@ def troubled_story(seed, saver, thread, beside, move):
         return state
 
     state = look(0, None)
-    for turn in range(1, 31):
-        action = rng.choice(
+    for turn in range(1, 34):
+        action = {31: "delete", 32: "say"}.get(turn) or rng.choice(  # chance alone seldom deletes
             ["say"] * 4
             + ["fail", "retry", "fork", "cancel", "undo", "prune", "prune", "copy"]
             + ["delete"] * (turn % 7 == 0)
@@ -247,7 +276,7 @@ def small_cluster(tmp_path_factory):
         yield cluster.endpoints[0]
 
 
-@pytest.mark.parametrize("seed", range(len(MIXES) * len(SEEDS) // 3))
+@pytest.mark.parametrize("seed", range(2 * len(MIXES) * len(SEEDS) // 3))
 def test_a_history_with_failures_and_deletes_goes_as_in_memory(small_cluster, owner, seed):
     @contextlib.contextmanager
     def tidying(thread):
@@ -258,7 +287,7 @@ def test_a_history_with_failures_and_deletes_goes_as_in_memory(small_cluster, ow
         def copy():
             with contextlib.suppress(ConflictError):  # the prunes may keep overtaking it
                 job.copy_thread(thread, spare := f"{owner}/{uuid.uuid4().hex}")
-                troubled(job, MIXES[seed % len(MIXES)], set()).get_state(on(spare), subgraphs=True)
+                troubled(job, seed, set()).get_state(on(spare), subgraphs=True)
                 job.delete_thread(spare)
 
         ended = False

@@ -4,13 +4,17 @@ import asyncio
 import base64
 import contextlib
 import itertools
+import json
 import operator
 import os
 import re
 import subprocess
 import sys
 import time
+import urllib.request
 import zlib
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Annotated, TypedDict
 
 import pytest
@@ -406,12 +410,44 @@ def test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_a_delete(save
     delete_while_a_run_waits(saver, owner, trip, lambda: saver_on(other).delete_thread(f"{owner}/trip"))
 
 
-@pytest.mark.xfail(strict=True, reason="no read tells when a namespace was erased")
 def test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_another_process_deletes(
     saver, endpoint, owner, trip
 ):
     erase = ["lethe", "erase", "-o", owner, "-n", '["checkpoints", "{owner}/trip"]', "--all", f"--endpoint={endpoint}"]
     delete_while_a_run_waits(saver, owner, trip, lambda: subprocess.check_output(erase))
+
+
+def delete_unnoticed(endpoint, owner, name):
+    """As another process does, of whose erases this one has no notes."""
+    body = {"owner": owner, "scope": "namespace", "namespace": ["checkpoints", "{owner}/" + name]}
+    request = urllib.request.Request(f"{endpoint}/v1/erase", json.dumps(body).encode(), {"Lethe-Protocol-Version": "2"})
+    urllib.request.urlopen(request).close()
+
+
+@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_5", "endpoint_of_release_5"])
+def test_deletes_before_a_run_or_of_other_threads_do_not_fail_it(request, cluster, owner, trip):
+    delete = partial(delete_unnoticed, endpoint := request.getfixturevalue(cluster), owner)
+    with saver_on(Lethe(endpoint, version=2)) as saver:
+        graph = RunnableLambda(lambda input: (delete("other"), input)[1]) | chat().compile(checkpointer=saver)
+        for turn in "abcde":
+            delete("trip")
+            assert texts(graph.invoke(say(turn), trip))[0] == turn
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no read tells when a namespace was erased")
+def test_at_floor_5_a_waiting_run_saves_nothing_in_a_deleted_thread(endpoint_at_floor_5, owner, trip):
+    with saver_on(Lethe(endpoint_at_floor_5, version=2)) as saver:
+        delete_while_a_run_waits(saver, owner, trip, lambda: delete_unnoticed(endpoint_at_floor_5, owner, "trip"))
+
+
+def test_a_pools_job_may_use_its_scratch_thread_again(saver, owner, trip):
+    def twice():
+        for turn in "ab":
+            assert texts(chat().compile(checkpointer=saver).invoke(say(turn), on(f"{owner}/scratch")))[0] == turn
+            saver.delete_thread(f"{owner}/scratch")
+
+    with ThreadPoolExecutor() as pool:
+        chat(lambda _: pool.submit(twice).result()).compile(checkpointer=saver).invoke(say("hi"), trip)
 
 
 @any_channel

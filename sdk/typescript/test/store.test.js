@@ -44,6 +44,17 @@ test("an item with nothing to index is not indexed", async () => {
   assert.deepEqual(keys((await store.search([owner], { query: "tea" })).filter((hit) => hit.score)), ["all"]);
 });
 
+test("no gateway may embed an item whose own embeddings are all zeros", async (t) => {
+  const zeros = open({ index: { embed: (texts) => texts.map(() => [0]), fields: ["title"] } });
+  const batch = t.mock.method(zeros.client, "batch");
+  await zeros.put([newOwner()], "all", { title: "tea", n: 1 });
+  await zeros.put([newOwner()], "part", { title: "tea", passport: "X1" });
+  assert.deepEqual(
+    batch.mock.calls.map((call) => call.arguments[0].operations[0].put.embed),
+    [undefined, false],
+  );
+});
+
 test("a filter that JSON would change is refused", async () => {
   const owner = newOwner();
   const emptied = [/a/, new Map([["a", 1]]), { $ne: Promise.resolve(1) }, { $in: Array(1) }];

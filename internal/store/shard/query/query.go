@@ -184,6 +184,9 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 		if live, ok := r.visible(r.owner.Find(name)); ok {
 			r.add(op, result, &hit{Live: live, name: name})
 		}
+		if op.ErasedWithin > 0 {
+			result.Epoch, result.ExpiresAt = r.owner.LastErase(name, max(r.present, r.owner.Now).Add(-op.ErasedWithin))
+		}
 	case wire.Locate:
 		if live, ok := r.visible(r.owner.Row(op.Row.Revision)); ok {
 			r.add(op, result, &hit{Live: live, name: live.Name()})

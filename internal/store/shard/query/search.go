@@ -20,7 +20,7 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 	}
 	best, scale := s.rankAgain()
 	slow := s.tooSlow()
-	if s.misfit != 0 && s.op.Only == nil && (s.op.Query == "" || len(best) == 0) {
+	if s.misfit != 0 && s.op.Only == nil {
 		return s.errMisfit()
 	}
 	for _, found := range best[min(s.op.Offset, len(best)):] {
@@ -39,10 +39,10 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 }
 
 // errMisfit refuses a search that would leave records out because their embeddings
-// and its own come from different models. With a query, they are ranked by their text.
+// and its own come from different models.
 func (s *selection) errMisfit() *memory.Error {
 	return memory.Errorf(memory.InvalidRequest, "the embedding has %d dimensions, but a memory in this search has %d, and would be left out; "+
-		"save them all with one model, narrow the search by namespace or filter, or search by query", s.op.Embedding.Dimensions(), s.misfit)
+		"save them all with one model, or narrow the search by namespace or filter", s.op.Embedding.Dimensions(), s.misfit)
 }
 
 // maxLeads bounds the rows that are kept to spare a second fetch. The best come early.

@@ -343,7 +343,7 @@ def erase_namespace(
     """Erases the memories in a namespace and below it."""
     body = {"owner": owner, "scope": "namespace", "namespace": namespace}
     options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
-    return session._call("/v1/erase", body, _decoding.erased_scope, options)
+    return _erases.note((yield from session._call("/v1/erase", body, _decoding.erased_scope, options)))
 
 
 def erase_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[Erased]:

@@ -13,6 +13,11 @@ from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, 
 T = TypeVar("T")
 
 
+class LastErase(msgspec.Struct):
+    epoch: int
+    seconds_ago: float  # at least
+
+
 class Answer(msgspec.Struct):
     """The fields of the reply to any operation, or to a batch of them."""
 
@@ -23,6 +28,7 @@ class Answer(msgspec.Struct):
     owner_id: str | UnsetType = UNSET
     owner_erased_seconds_ago: float | None = None
     era: int = 0
+    last_erase: LastErase | None = None
     revision: int | UnsetType = UNSET
     expires_at: datetime | UnsetType | None = UNSET
     receipt: str | UnsetType = UNSET

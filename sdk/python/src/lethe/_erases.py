@@ -1,4 +1,4 @@
-"""The latest erases of owners that this process has had confirmed. Work that begins later surely follows them."""
+"""The latest erases of owners and namespaces that this process has had confirmed. Later work surely follows them."""
 
 import threading
 

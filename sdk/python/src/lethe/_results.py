@@ -39,6 +39,8 @@ class Memory(msgspec.Struct):
     """Set by a list if it has been rewritten, and by a get also if it was imported or re-keyed."""
     expires_with: tuple[str, ...] | None = None
     """The namespace whose lifetime it shares. Set by a get, and beside embeddings."""
+    for_export: dict[str, Any] | None = None
+    """What a copy needs, such as its own deadline under a policy, as the HTTP API gives it. Set beside embeddings."""
 
     def __repr__(self) -> str:
         shown = (f"{name}={getattr(self, name)!r}" for name in self.__struct_fields__ if "embedding" not in name)

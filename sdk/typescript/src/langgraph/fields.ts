@@ -26,15 +26,20 @@ function follow(value: unknown, step: string): unknown[] {
 /** Says whether an item is indexed by a store that has no index of its own, and so takes all text or none. */
 export function indexesAll(fields: false | string[] | undefined, value: object): boolean {
   if (fields === false || fields?.length === 0) return false;
-  const named = [fields ?? "$"].flat();
-  for (const [field, content] of Object.entries(value)) {
-    const mayHoldText = typeof content === "string" || (typeof content === "object" && content !== null);
-    if (mayHoldText && !named.includes("$") && !named.includes(field)) {
-      throw new TypeError(
-        `index leaves out the field ${field}, but a store without an index searches all of an item's text or none;` +
-          ' give ["$"] or false, or give the store an index',
-      );
-    }
+  const field = leftOut([fields ?? "$"].flat(), value);
+  if (field !== undefined) {
+    throw new TypeError(
+      `index leaves out the field ${field}, but a store without an index searches all of an item's text or none;` +
+        ' give ["$"] or false, or give the store an index',
+    );
   }
   return true;
+}
+
+/** Gives a field that may hold text, and is not among those named. */
+export function leftOut(named: string[], value: object): string | undefined {
+  const mayHoldText = (content: unknown) =>
+    typeof content === "string" || (typeof content === "object" && content !== null);
+  if (named.includes("$")) return undefined;
+  return Object.entries(value).find(([field, content]) => mayHoldText(content) && !named.includes(field))?.[0];
 }

@@ -12,7 +12,7 @@ import { Lethe } from "../client.js";
 import { ExpiryRequiredError } from "../errors.js";
 import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
 import { currentGuard } from "./current.js";
-import { indexesAll, textsAt } from "./fields.js";
+import { indexesAll, leftOut, textsAt } from "./fields.js";
 import { type Embedder, embedderOf, type IndexOptions, refuseOthers, refuseUnless, TTL_OPTIONS } from "./options.js";
 import { Templates } from "./templates.js";
 
@@ -145,7 +145,9 @@ export class LetheStore extends BaseStore {
       .map((text) => documents.get(text))
       .filter((vector) => vector !== undefined);
     const index = this.#index ? texts.length > 0 : indexesAll(op.index, op.value);
-    const content = { value: op.value, embedding, moreEmbeddings, index };
+    // A gateway would send all the text of an item without an embedding to its endpoint.
+    const isPrivate = texts.length > 0 && !embedding && leftOut(this.#paths(op), op.value) !== undefined;
+    const content = { value: op.value, embedding, moreEmbeddings, index, ...(isPrivate && { embed: false }) };
     // An item has no place for its sources, so whoever changes one cannot name them again.
     return {
       owner,
@@ -172,9 +174,12 @@ export class LetheStore extends BaseStore {
 
   /** The texts to index, of which each gets an embedding. */
   #fields(op: PutOperation): string[] {
+    return [...new Set(this.#paths(op).flatMap((path) => textsAt(op.value, path)))].filter(Boolean);
+  }
+
+  #paths(op: PutOperation): string[] {
     if (!this.#index || op.value === null || op.index === false) return [];
-    const paths = [op.index ?? this.#index.fields ?? "$"].flat();
-    return [...new Set(paths.flatMap((path) => textsAt(op.value, path)))].filter(Boolean);
+    return [op.index ?? this.#index.fields ?? "$"].flat();
   }
 }
 

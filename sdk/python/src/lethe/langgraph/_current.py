@@ -11,17 +11,21 @@ A run may wait before it has any part, for its checkpoint or for its turn in a b
 import contextlib
 import functools
 import inspect
+import queue
 import threading
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from typing import Any, cast
 
 from langchain_core.callbacks import (
     AsyncCallbackManager,
+    AsyncCallbackManagerForChainRun,
     AsyncParentRunManager,
     BaseCallbackHandler,
     BaseCallbackManager,
     CallbackManager,
+    CallbackManagerForChainRun,
     ParentRunManager,
 )
 from langchain_core.retrievers import BaseRetriever
@@ -29,13 +33,15 @@ from langchain_core.runnables import Runnable, RunnableConfig, RunnableSequence
 from langchain_core.runnables.config import var_child_runnable_config
 
 from .._client import Lethe
+from . import _errands
 from ._merges import deleting_last
-from ._runs import Guard, Run, Start
+from ._runs import Guard, Run, Start, current_errand
 
 _JOBS_RUN = "__lethe_run"
 _START = "_lethe_start"
+_ENDED = "_lethe_ended"
+_CARRIER = "_lethe_carrier"
 
-_lock = threading.Lock()
 _wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
 _batch_start: ContextVar[list[Start] | None] = ContextVar("lethe_start", default=None)  # emptied at the batch's end
 
@@ -76,7 +82,8 @@ def _enclosing_run() -> Run | None:
 
 def current_guard(client: Lethe) -> Guard | None:
     """A call outside any run holds nothing from before it, and needs none."""
-    return run.through(client) if (run := _enclosing_run()) else None
+    run = _enclosing_run() or (errand.run if (errand := current_errand()) else None)
+    return run.through(client) if run else None
 
 
 def _start() -> Start:
@@ -84,8 +91,9 @@ def _start() -> Start:
 
 
 def run_if_any(given: object) -> Run | None:
-    """Outside any runnable, a call belongs to the run of the config that it was given."""
-    return _enclosing_run() or (_run_of(cast(RunnableConfig, given)) if isinstance(given, dict) else None)
+    """Outside any runnable, a call belongs to the run of the config that it was given, or of its errand."""
+    run = _enclosing_run() or (_run_of(cast(RunnableConfig, given)) if isinstance(given, dict) else None)
+    return run or (errand.run if (errand := current_errand()) and errand.is_part_of_run() else None)
 
 
 def current_run(given: object = None, start: Start | None = None) -> Run:
@@ -107,14 +115,31 @@ def carrying(config: RunnableConfig, run: Run) -> RunnableConfig:
 def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(get_child)
     def wrapper(parent: ParentRunManager | AsyncParentRunManager, *args: Any, **kwargs: Any) -> Any:
-        if not _carried(parent.inheritable_handlers):
-            # The list may be that of the caller's manager, which outlives the run. Of two carriers the first counts.
-            carrier = _Carrier(current_run(start=getattr(parent, _START, None)))
-            with _lock:
-                parent.inheritable_handlers = [*parent.inheritable_handlers, carrier]
-        return get_child(parent, *args, **kwargs)
+        child = get_child(parent, *args, **kwargs)
+        # The parent's list of handlers may be that of the caller's manager, so it is neither changed nor replaced.
+        if not (carrier := vars(parent).get(_CARRIER)):
+            run = _carried(child.inheritable_handlers) or current_run(start=getattr(parent, _START, None))
+            carrier = vars(parent).setdefault(_CARRIER, _Carrier(run))
+            if _START in vars(parent) and _ENDED not in vars(parent):
+                carrier.run.outermost = carrier.run.outermost or parent.run_id
+        if not _carried(child.inheritable_handlers):
+            child.add_handler(carrier)
+        return child
 
     return wrapper
+
+
+def _noting_the_end(on_end: Callable[..., Any]) -> Callable[..., Any]:
+    def called(manager: ParentRunManager, *args: Any, **kwargs: Any) -> Any:
+        vars(manager)[_ENDED] = True
+        if (carrier := vars(manager).get(_CARRIER)) and carrier.run.outermost == manager.run_id:
+            carrier.run.outermost = None
+        return on_end(manager, *args, **kwargs)
+
+    async def awaited(*args: Any, **kwargs: Any) -> Any:
+        return await called(*args, **kwargs)
+
+    return functools.wraps(on_end)(awaited if inspect.iscoroutinefunction(on_end) else called)
 
 
 def _noting_the_start(on_chain_start: Callable[..., Any]) -> Callable[..., Any]:
@@ -226,6 +251,11 @@ _wrap(ParentRunManager, _handing_down, "get_child")
 _wrap(AsyncParentRunManager, _handing_down, "get_child")
 _wrap(CallbackManager, _noting_the_start, "on_chain_start")
 _wrap(AsyncCallbackManager, _noting_the_start, "on_chain_start")
+_wrap(CallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
+_wrap(AsyncCallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
+_wrap(ThreadPoolExecutor, functools.partial(_errands.submitting, _enclosing_run), "submit")
+_wrap(threading.Thread, functools.partial(_errands.starting, _enclosing_run), "start")
+_wrap(queue.Queue, _errands.taking_work, "get")
 _wrap(Runnable, _starting_together, "batch", "abatch", "batch_as_completed", "abatch_as_completed")
 _wrap(RunnableSequence, _as_one_run, "batch", "abatch")
 _wrap(BaseRetriever, _as_one_run, "invoke", "ainvoke")

@@ -10,9 +10,7 @@ from .._errors import ConflictError, ForbiddenError, LetheError, OutcomeUnknownE
 from .._operations import EraseKey, Get, Operation, Put
 from .._results import Json
 from .._session import Plan, Session
-from ._runs import Guard, Notes, threads_around
-
-_LOOKS = 8  # a slow reply leaves it open whether an erase just before the run's start came before it
+from ._runs import LOOKS, Guard, Notes, threads_around
 
 
 class Sender:
@@ -55,7 +53,7 @@ class Sender:
 
     def _notes(self, guard: Guard, put: Put) -> Plan[Notes]:
         """A run's input may be its user's data, so an erase counts from its start, whatever it has read."""
-        for _ in range(_LOOKS):
+        for _ in range(LOOKS):
             if (notes := guard.owners.get(self._owner)) and notes.unerased:
                 break
             yield from self._look(guard, put)

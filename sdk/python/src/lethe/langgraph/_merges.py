@@ -9,6 +9,7 @@ import functools
 import inspect
 from collections.abc import Callable
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any
 
 from .. import _calls
@@ -33,7 +34,11 @@ class _Copy(Put):
 
 
 def _lifetime(memory: Memory) -> dict[str, Any]:
-    return {"ttl": memory.expires_at - memory.updated_at} if memory.expires_at else {"keep_until_erased": True}
+    """Its own, since expires_at may be a policy's cap."""
+    assert memory.for_export
+    if own := memory.for_export["expires_at"]:
+        return {"ttl": datetime.fromisoformat(own) - memory.updated_at}
+    return {"keep_until_erased": True}
 
 
 def _copy(memory: Memory, epoch: int) -> _Copy:

@@ -31,11 +31,15 @@ def indexes_all(fields: Literal[False] | Sequence[str] | None, value: Mapping[st
     """Says whether an item is indexed by a store that has no index of its own, and so takes all text or none."""
     if not fields:
         return fields is None
-    named = paths(fields)
-    for field, content in value.items():
-        if "$" not in named and field not in named and not isinstance(content, int | float | None):
-            raise ValueError(
-                f"index leaves out the field {field!r}, but a store without an index searches all of an item's text"
-                ' or none; give ["$"] or False, or give the store an index'
-            )
+    if (field := left_out(paths(fields), value)) is not None:
+        raise ValueError(
+            f"index leaves out the field {field!r}, but a store without an index searches all of an item's text"
+            ' or none; give ["$"] or False, or give the store an index'
+        )
     return True
+
+
+def left_out(named: Sequence[str], value: Mapping[str, Any]) -> str | None:
+    """Gives a field that may hold text, and is not among those named."""
+    with_text = (field for field, content in value.items() if not isinstance(content, int | float | None))
+    return None if "$" in named else next((field for field in with_text if field not in named), None)

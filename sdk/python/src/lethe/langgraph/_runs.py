@@ -3,6 +3,7 @@
 import threading
 from collections import deque
 from collections.abc import Collection, Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -15,6 +16,7 @@ from .._operations import Check, EraseKey, Operation, Put
 from .._results import Erased, Found, Json, Memory, Namespaces, Page
 from ._templates import Labels
 
+LOOKS = 8  # a slow reply leaves it open whether an erase just before the run's start came before it
 MANY_READS = 1024  # beyond these, a put first tries with only those that matter unless a re-key has been open
 
 Name = tuple[Labels, str]
@@ -24,9 +26,29 @@ THREADS = "__lethe_threads"
 """In a config, the ids of the threads of the graphs that it is within."""
 
 
+class Errand(NamedTuple):
+    """Work that a run has handed to a Python thread, which does not get its context."""
+
+    run: "Run"
+    around: tuple[str, ...]  # as threads_around gave them
+    until: float | None  # by the elapsed clock, for a whole thread; a pool's job has an end of its own
+
+    def is_part_of_run(self) -> bool:
+        return self.until is None or self.run.outermost is not None
+
+
+errand: ContextVar[Errand | None] = ContextVar("lethe_errand", default=None)
+
+
+def current_errand() -> Errand | None:
+    mine = errand.get()
+    return mine if mine and (mine.is_part_of_run() or elapsed() < (mine.until or 0)) else None
+
+
 def threads_around() -> tuple[str, ...]:
-    config = var_child_runnable_config.get()
-    return tuple((config.get("configurable") or {}).get(THREADS, ())) if isinstance(config, dict) else ()
+    if isinstance(config := var_child_runnable_config.get(), dict):
+        return tuple((config.get("configurable") or {}).get(THREADS, ()))
+    return mine.around if (mine := current_errand()) else ()
 
 
 class _Delete(NamedTuple):
@@ -40,7 +62,7 @@ _deletes: deque[_Delete] = deque(maxlen=1024)
 
 
 def note_delete(erased: Erased, thread: Labels, spares: "Run | None") -> None:
-    """No read tells when a thread was deleted, so a run that has yet to read it learns only of this process's."""
+    """Below store floor 6, a run that has yet to read a thread learns only of this process's deletes."""
     _deletes.append(_Delete(erased, thread, elapsed(), spares.start if spares else None))
 
 
@@ -66,6 +88,10 @@ class Start:
     elapsed: float = field(default_factory=elapsed)
     erases: tuple[Erased, ...] = field(default_factory=_erases.confirmed)
 
+    def epoch_of(self, owner_id: str) -> int:
+        """One that the owner had surely reached by then."""
+        return max((each.epoch for each in self.erases if each.owner_id == owner_id), default=0)
+
 
 @dataclass(slots=True)
 class Notes:
@@ -86,7 +112,7 @@ class Notes:
         with self.lock:
             if self.unerased:
                 return self.epoch
-        return max((each.epoch for each in self.start.erases if each.owner_id == self.owner_id), default=0)
+        return self.start.epoch_of(self.owner_id)
 
     def saved_anew(self, read: Read) -> None:
         """Counts the item as deleted by the run, and then read."""
@@ -138,6 +164,8 @@ class Run:
         self.by_id: dict[str, Notes] = {}
         self.chains: dict[object, Any] = {}  # what the saver keeps of each graph's checkpoints
         self.anchors: dict[object, Sequence[Check]] = {}  # and of each thread
+        self.cleared: dict[tuple[str, Labels], int] = {}  # the epochs of its deletes of its own scratch threads
+        self.outermost: object = None  # the id of its outermost chain, while that is under way
         self._guards: dict[Lethe, Guard] = {}
 
     # A config carries its run. A copy of the config stays in it, and one in another process cannot.
@@ -148,8 +176,12 @@ class Run:
     def __reduce__(self) -> tuple[type["Run"], tuple[()]]:
         return Run, ()
 
-    def forget(self, owner_id: str, thread_id: str) -> None:
-        if notes := self.by_id.get(owner_id):
+    def watches(self, owner_id: str, thread_id: str) -> bool:
+        return owner_id in self.by_id and thread_id in self.by_id[owner_id].threads
+
+    def forget(self, erased: Erased, thread: Labels, thread_id: str) -> None:
+        self.cleared[erased.owner_id, thread] = erased.epoch
+        if notes := self.by_id.get(erased.owner_id):
             with notes.lock:
                 notes.threads.pop(thread_id, None)
 
@@ -178,8 +210,8 @@ class Guard:
                 form = read.name, memory.created_at, read.derived and (read.ancestors or read.revision)
                 notes.reads[form] = min(read, notes.reads.get(form, read))
 
-    def watch(self, owner: str, reply: Found | Page, thread: Labels, id: str) -> None:
-        """Counts a reply as the read of an item in a conversation, whatever it holds."""
+    def watch(self, owner: str, reply: Found | Page, thread: Labels, id: str, epoch: int) -> None:
+        """Counts a reply as the read of an item in a conversation at an epoch, whatever it holds."""
         self.read(owner, reply, ())
         notes, start = self.owners[owner], self.run.start
         missed = [
@@ -189,7 +221,7 @@ class Guard:
             and each.spares is not start
             and (each.erased.owner_id, each.thread) == (reply.owner_id, thread)
         ]
-        read = Read((thread, "-"), min([reply.epoch, *missed]), 1, False, (), reply.era)
+        read = Read((thread, "-"), min([epoch, *missed]), 1, False, (), reply.era)
         with notes.lock:
             notes.threads[id] = min(read, notes.threads.get(id, read))
 

@@ -22,15 +22,23 @@ from langgraph.store.base import (
 from .._client import Lethe
 from .._errors import ExpiryRequiredError
 from .._operations import EraseKey, Put
+from .._results import Json
 from .._session import Plan
 from ._batch import Batch, Step
 from ._current import current_guard
-from ._options import check_options, indexes_all, paths
+from ._options import check_options, indexes_all, left_out, paths
 from ._templates import Templates
 
 Vectors = dict[str, list[float]]
 
 _MAX_QUERY_BYTES = 64 << 10
+
+
+class _Unembedded(Put):
+    """A gateway would send all the text of an item without an embedding to its endpoint."""
+
+    def body(self) -> Json:
+        return Put.body(self) | {"embed": False}
 
 
 class _Done:
@@ -197,7 +205,8 @@ class LetheStore(Connected, BaseStore):
         minutes = self._for_none() if op.ttl is None else op.ttl
         texts = self._fields(op)
         vectors = [documents[text] for text in texts if text in documents]
-        return owner, Put(
+        private = texts and not vectors and left_out(self._paths(op), op.value) is not None
+        return owner, (_Unembedded if private else Put)(
             namespace,
             op.key,
             op.value,
@@ -214,12 +223,13 @@ class LetheStore(Connected, BaseStore):
 
     def _fields(self, op: PutOp) -> list[str]:
         """The texts to index, of which each gets an embedding."""
+        texts = (text for path in self._paths(op) for text in get_text_at_path(op.value, path))
+        return list(dict.fromkeys(filter(None, texts)))
+
+    def _paths(self, op: PutOp) -> Sequence[str]:
         if not self.index_config or op.value is None or op.index is False:
             return []
-        fields = (self.index_config.get("fields") or ["$"]) if op.index is None else op.index
-        return list(
-            dict.fromkeys(text for field in paths(fields) for text in get_text_at_path(op.value, field) if text)
-        )
+        return paths((self.index_config.get("fields") or ["$"]) if op.index is None else op.index)
 
 
 def _queries(ops: list[Op]) -> set[str]:

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -51,16 +51,32 @@ def _in_a_run(config: RunnableConfig) -> RunnableConfig:
 
 
 def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
+    def iterated(begin: Callable[[], Any]) -> Iterator[Any]:
+        yield from begin()
+
+    async def streamed(begin: Callable[[], Any]) -> AsyncIterator[Any]:
+        async with contextlib.aclosing(begin()) as chunks:
+            async for chunk in chunks:
+                yield chunk
+
+    later = streamed if stream.__name__ == "astream" else iterated  # another library may have wrapped it
+
     @functools.wraps(stream)
     def wrapper(graph: Any, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
-        config = _in_a_run(config or {})
+        config = config or {}
+        new_run = None if run_if_any(config) else current_run()
         own = _configurable(graph.config) | _configurable(config)
         place = own if "thread_id" in own else _configurable(var_child_runnable_config.get()) | own
         if place.get("checkpoint_id") or (isinstance(input, Command) and input.resume is not None):
             config = _with(config, _CONTINUES, True)
         if own.get("thread_id") is not None and (id := str(own["thread_id"])) not in threads_around():
             config = _with(config, THREADS, (*threads_around(), id))
-        return stream(graph, input, config, **options)
+
+        def begin() -> Any:
+            return stream(graph, input, carrying(config, new_run) if new_run else config, **options)
+
+        # A graph takes its caller's handlers as they are when the first chunk is asked for.
+        return later(begin) if new_run and "callbacks" in config else begin()
 
     return wrapper
 

@@ -274,7 +274,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         erased = yield from _calls.erase_namespace(self.client, thread.owner, thread.namespace)
         run, around = run_if_any(None), threads_around()
         if scratch := run if around and thread.id not in around else None:  # a node may use that id again
-            scratch.forget(erased.owner_id, thread.id)
+            scratch.forget(erased, thread.namespace, thread.id)
             scratch.anchors.pop((self.client, thread.owner, thread.namespace), None)
         note_delete(erased, thread.namespace, scratch)
 

@@ -16,6 +16,7 @@ from .._guarded import Sender
 from .._runs import Name, Run
 from .._templates import Labels
 from ._codec import Codec
+from ._deletes import epoch_to_guard_from
 from ._fields import as_saved, emptied
 
 ROOT = "checkpoints"
@@ -53,7 +54,7 @@ class Thread:
         return *self.namespace, *labels
 
     def read(self, op: Get | List) -> Plan[Any]:
-        return self._watch((yield from _calls.single(self.client, self.owner, op)))
+        return (yield from self._watch((yield from _calls.single(self.client, self.owner, op))))
 
     def read_ahead(self, op: List, more: Sequence[List]) -> Plan[tuple[Page, dict[Name, Memory] | None]]:
         """Also gives all that the other reads find, if one request suffices for that."""
@@ -61,13 +62,16 @@ class Thread:
             return (yield from self.read(op)), None
         page, *others = yield from _calls.batch(self.client, self.owner, [op, *more])
         found = {(each.namespace, each.key): each for other in others for each in _records(other)}
-        return self._watch(page), None if any(other.cursor for other in others) else found
+        return (yield from self._watch(page)), None if any(other.cursor for other in others) else found
 
-    def _watch(self, reply: Any) -> Any:
-        """From its first read on, a run saves nothing once the thread has been deleted, even if it was empty."""
+    def _watch(self, reply: Any) -> Plan[Any]:
+        """A run saves nothing once the thread has been deleted, even if it was empty."""
         _records(reply)
         if self.run:
-            self.run.through(self.client).watch(self.owner, reply, self.namespace, self.id)
+            epoch = reply.epoch
+            if not self.run.watches(reply.owner_id, self.id):
+                epoch = yield from epoch_to_guard_from(self.client, self.run, self.owner, self.namespace, reply)
+            self.run.through(self.client).watch(self.owner, reply, self.namespace, self.id, epoch)
         return reply
 
     def marks(self) -> Plan[dict[str, int]]:

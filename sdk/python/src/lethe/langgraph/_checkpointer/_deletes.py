@@ -1,0 +1,43 @@
+"""Whether a thread was deleted between a run's start and its first read there."""
+
+from ... import _decoding
+from ..._client import Lethe
+from ..._clock import Validity, elapsed
+from ..._errors import InvalidRequestError, NeedsFloorError
+from ..._results import Found, Page
+from ..._session import Options, Plan
+from .._runs import LOOKS, Run
+from .._templates import Labels
+
+_CLOCKS_DIFFER = 2.0  # seconds, at most
+_ON_THE_WAY = 10.0  # seconds that a look may take
+
+
+def epoch_to_guard_from(client: Lethe, run: Run, owner: str, thread: Labels, first: Found | Page) -> Plan[int]:
+    """Gives that of the first read, or the one before a delete that may have come during the run."""
+    surely_before = max(run.start.epoch_of(first.owner_id), run.cleared.get((first.owner_id, thread), 0))
+    if first.epoch <= surely_before:
+        return first.epoch
+    for _ in range(LOOKS):
+        within = elapsed() - run.start.elapsed + _ON_THE_WAY
+        last = yield from _last_erase(client, owner, thread, within + _CLOCKS_DIFFER)
+        age = elapsed() - run.start.elapsed
+        if (last.epoch <= surely_before or last.seconds_ago > age) if last else within > age:
+            return first.epoch
+    return surely_before
+
+
+def _last_erase(client: Lethe, owner: str, thread: Labels, within: float) -> Plan[_decoding.LastErase | None]:
+    """Below store floor 6 no read tells."""
+
+    def decode(reply: bytes, _: Validity) -> _decoding.LastErase | None:
+        _decoding.given((answer := _decoding.answer(reply)).memory)
+        return answer.last_erase
+
+    body = {"owner": owner, "namespace": [*thread], "key": "-", "erased_within_seconds": within}
+    try:
+        return (yield from client._call("/v1/memories/get", body, decode, Options()))
+    except (NeedsFloorError, InvalidRequestError) as error:
+        if isinstance(error, NeedsFloorError) or "unknown field" in str(error):  # by a gateway of store version 5
+            return None
+        raise

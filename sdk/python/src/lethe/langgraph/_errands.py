@@ -1,0 +1,73 @@
+"""Carries a run into the threads that it starts, and into the jobs that it gives to a pool of threads.
+
+A job belongs to its run for good. A thread may be a worker that happened to start during a run, and goes on to serve
+others. So once the run has ended, it leaves as it takes work from a queue, or after a while.
+"""
+
+import concurrent.futures
+import functools
+import queue
+import threading
+from collections.abc import Callable
+from contextvars import ContextVar
+from typing import Any
+
+from .._clock import elapsed
+from ._runs import Errand, Run, current_errand, errand, threads_around
+
+Method = Callable[..., Any]
+
+_THREAD_SECONDS = 600.0
+_PICKLING_POOL = getattr(concurrent.futures, "InterpreterPoolExecutor", ())
+
+_submitting: ContextVar[bool] = ContextVar("lethe_submitting", default=False)  # a pool then starts its own threads
+
+
+def _handed_on(run: Run | None, until: float | None) -> Errand | None:
+    return Errand(run, threads_around(), until) if run else current_errand()
+
+
+def _with_value(variable: ContextVar[Any], value: object, call: Method, /, *args: Any, **kwargs: Any) -> Any:
+    token = variable.set(value)
+    try:
+        return call(*args, **kwargs)
+    finally:
+        variable.reset(token)
+
+
+def submitting(own_run: Callable[[], Run | None], submit: Method) -> Method:
+    @functools.wraps(submit)
+    def wrapper(pool: object, job: Method, /, *args: Any, **kwargs: Any) -> Any:
+        if not (handed := _handed_on(own_run(), None)) or isinstance(pool, _PICKLING_POOL):
+            return submit(pool, job, *args, **kwargs)
+        job = functools.partial(_with_value, errand, handed, job)
+        return _with_value(_submitting, True, submit, pool, job, *args, **kwargs)
+
+    return wrapper
+
+
+def starting(own_run: Callable[[], Run | None], start: Method) -> Method:
+    @functools.wraps(start)
+    def wrapper(thread: threading.Thread) -> Any:
+        if not _submitting.get() and (handed := _handed_on(own_run(), elapsed() + _THREAD_SECONDS)):
+            work = thread.run
+
+            def run() -> None:
+                vars(thread).pop("run", None)  # or the thread would refer to itself
+                _with_value(errand, handed, work)
+
+            vars(thread)["run"] = run
+        return start(thread)
+
+    return wrapper
+
+
+def taking_work(get: Method) -> Method:
+    @functools.wraps(get)
+    def wrapper(*args: Any, **kwargs: Any) -> Any:
+        work = get(*args, **kwargs)
+        if (mine := errand.get()) and not mine.is_part_of_run() and not isinstance(args[0], queue.LifoQueue):
+            errand.set(None)  # a stack holds no work, but spare things, such as urllib3's connections
+        return work
+
+    return wrapper
