@@ -12,11 +12,15 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+const oldRowBytes = 10_000
+
 // upgraded returns a cluster that was founded at version 2 and has rows, just before its floor rises.
 func upgraded(t *testing.T) *cluster {
 	c := newClusterAt(t, 2, 2, 2)
 	for i := range 300 {
-		c.do(put(fmt.Sprint(i), time.Hour))
+		op := put(fmt.Sprint(i), time.Hour)
+		op.Value = fmt.Appendf(nil, `"%0*d"`, oldRowBytes, i)
+		c.do(op)
 	}
 	for _, m := range c.members {
 		m.kill()
@@ -50,13 +54,13 @@ func (m *member) keyedRows() (count int) {
 
 func TestAConversionWaitsForRoomOnEveryReplica(t *testing.T) {
 	longtest.Mark(t)
-	for i := range 3 {
+	for i := range 6 {
 		c := upgraded(t)
 		if c.converting() {
 			t.Fatal("a shard below the floor is said to be converting")
 		}
-		cramped := c.members[i]
-		cramped.disk.SetFree(1 << 20)
+		cramped := c.members[i%3]
+		cramped.disk.SetFree([]uint64{1 << 20, 290 * oldRowBytes}[i/3]) // full, or only too small
 		c.raiseToPacking()
 		if c.wait(20 * time.Second); !c.converting() || cramped.keyedRows() != 300 {
 			t.Fatalf("without room on node %d, %d rows are left; converting: %t", cramped.id, cramped.keyedRows(), c.converting())

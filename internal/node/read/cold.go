@@ -50,7 +50,7 @@ func (s *Server) endAtDisk(began time.Duration, resp *wire.Response) {
 // The reads of a turn need the same few values, so they take one lane and one trip.
 type loads struct {
 	mu      sync.Mutex
-	waiting map[memory.Hash][]func(refusal *memory.Error)
+	waiting map[memory.Hash][]func(served bool)
 }
 
 // maxFollowers is about two turns' reads. More would keep a busy owner to one lane.
@@ -58,7 +58,7 @@ const maxFollowers = 16
 
 // join has a read run after the one under way for its owner, or reports that it is first.
 // If it does neither, the read is on its own.
-func (l *loads) join(place memory.Hash, serve func(refusal *memory.Error)) (joined, first bool) {
+func (l *loads) join(place memory.Hash, follow func(served bool)) (joined, first bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	followers, loading := l.waiting[place]
@@ -66,12 +66,12 @@ func (l *loads) join(place memory.Hash, serve func(refusal *memory.Error)) (join
 	case !loading:
 		l.waiting[place] = nil
 	case len(followers) < maxFollowers:
-		l.waiting[place], joined = append(followers, serve), true
+		l.waiting[place], joined = append(followers, follow), true
 	}
 	return joined, !loading
 }
 
-func (l *loads) end(place memory.Hash) (followers []func(refusal *memory.Error)) {
+func (l *loads) end(place memory.Hash) (followers []func(served bool)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	followers = l.waiting[place]
@@ -84,24 +84,31 @@ func (s *Shard) serveCold(req *Request, leads replica.Leadership, place memory.H
 	if !req.hold() {
 		return
 	}
-	serve := func(refusal *memory.Error) {
-		if refusal == nil {
+	inLane := func(then func(served bool)) {
+		lanes := s.server.lanes[short]
+		s.server.inLane(lanes, s.server.work(req, lanes), func(*admit.Ticket) {
 			s.serve(req, leads, nil)
-		} else {
+			then(true)
+		}, func(refusal *memory.Error) {
 			req.Node.Refuse(refusal)
-		}
+			then(false)
+		})
 	}
-	joined, first := s.loads.join(place, serve)
+	joined, first := s.loads.join(place, func(served bool) {
+		if served {
+			s.serve(req, leads, nil)
+		} else { // it may have more time than the first
+			inLane(func(bool) {})
+		}
+	})
 	if joined {
 		return
 	}
-	serveAll := func(refusal *memory.Error) {
-		if serve(refusal); first {
+	inLane(func(served bool) {
+		if first {
 			for _, follow := range s.loads.end(place) {
-				follow(refusal)
+				follow(served)
 			}
 		}
-	}
-	lanes := s.server.lanes[short]
-	s.server.inLane(lanes, s.server.work(req, lanes), func(*admit.Ticket) { serveAll(nil) }, serveAll)
+	})
 }

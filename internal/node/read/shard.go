@@ -63,7 +63,7 @@ type Shard struct {
 
 // NewShard returns a Shard that needs a Commit before it serves.
 func (s *Server) NewShard() *Shard {
-	return &Shard{Horizon: s.horizon.NewShard(), server: s, loads: loads{waiting: map[memory.Hash][]func(*memory.Error){}}, readErases: map[memory.Hash]int{}}
+	return &Shard{Horizon: s.horizon.NewShard(), server: s, loads: loads{waiting: map[memory.Hash][]func(bool){}}, readErases: map[memory.Hash]int{}}
 }
 
 // State returns the latest that was committed. It does not wait for a commit under way.

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import DAY, Cluster, cpu_seconds, memory_mb, name, outlast, record, sh, spawn, until, within
-from verdict import open_bug, open_race, promise
+from verdict import open_bug, promise
 
 
 def test_the_start_of_a_rekey_stalls_no_node_after_many_of_its_kind() -> None:
@@ -146,7 +146,6 @@ def test_a_leader_behind_a_slow_link_fails_no_put() -> None:
     promise(not failed, f"two of three nodes are well, and {failed} puts fail")
 
 
-@open_race("the patient read must join the hasty one while that waits for a lane")
 def test_a_read_from_a_slow_disk_gets_no_other_reads_refusal() -> None:
     c = Cluster("--memory-mb=64", shards=1)
     with ThreadPoolExecutor(8) as pool:

@@ -342,11 +342,8 @@ var tierBugs = []bug{
 	{
 		name: "conversion-ignores-followers-room", promise: check.Available,
 		mistake: "A conversion goes on though a follower's disk is nearly full.",
-		edits: []edit{
-			{"node/upkeep/convert.go", `return !c.rooms[id].enough &&`, `return false &&`},
-			{"node/upkeep/convert.go", `!r.shard.AnyLacksSpace() && `, ``},
-		},
-		test: test{"node", "TestAConversionWaitsForRoomOnEveryReplica"},
+		edits:   []edit{{"node/upkeep/convert.go", `return !c.rooms[id].enough &&`, `return false &&`}},
+		test:    test{"node", "TestAConversionWaitsForRoomOnEveryReplica"},
 	},
 	{
 		name: "conversion-waits-for-the-dead", promise: check.Available,
