@@ -155,8 +155,12 @@ func (s *span) give(record *barrier.Carried) {
 func endWithSources(notes []Note) []Note {
 	first := len(notes)
 	var nextErase memory.Time
-	nextOf := map[memory.Hash]memory.Time{}
+	nextOf, restores := map[memory.Hash]memory.Time{}, 0
 	for _, note := range slices.Backward(notes) {
+		if note.restores != restores { // which lost the new ancestors
+			nextErase, restores = 0, note.restores
+			clear(nextOf)
+		}
 		switch {
 		case note.Rekeyed:
 			continue
@@ -184,8 +188,8 @@ func endWithSources(notes []Note) []Note {
 	return notes[first:]
 }
 
-// onlyShortening is for a backup whose cluster has been restored before. That restore lost writes and
-// left no notes on them, so a record may have expired there in spite of a note that extends it.
+// onlyShortening is for a backup whose cluster has been restored from a later one. That gave each record
+// at most its deadline there, so it may have expired in spite of a note that extends it.
 func onlyShortening(notes []Note) {
 	for i := range notes {
 		notes[i].Until, notes[i].Anew = 0, false

@@ -30,6 +30,8 @@ type journals struct {
 	cut     cut         // nil if all notes count
 	reached cut         // by the reads so far
 	ceiling memory.Time // see wire.RestorePlan
+	// restores counts those between a backup and this stream. It is zero unless all were of that backup.
+	restores int
 }
 
 // openJournals takes the stream that was or is being restored from this one, or zero.
@@ -89,6 +91,7 @@ func (j *journals) notes(after Position, visit func(Note)) error {
 					if j.ceiling != 0 && note.Time > j.ceiling {
 						note.Time, note.excess = j.ceiling, note.Time.Sub(j.ceiling)
 					}
+					note.restores = j.restores
 					visit(note)
 				}
 			}

@@ -47,7 +47,8 @@ type Note struct {
 
 	Era *Era `json:"era,omitzero"`
 
-	excess time.Duration // of its time over a ceiling, which keeps the order of the notes there
+	excess   time.Duration // of its time over a ceiling, which keeps the order of the notes there
+	restores int           // as its journals count them
 }
 
 // Joins reports whether the note only says that a record has come to share a lifetime.

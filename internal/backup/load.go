@@ -149,7 +149,7 @@ func (l *Loader) readNotes(from memory.Hash) error {
 			if err != nil {
 				return err
 			}
-			e.excess, p.eras = note.excess, append(p.eras, e)
+			e.excess, e.restores, p.eras = note.excess, note.restores, append(p.eras, e)
 		}
 	}
 	return nil
@@ -197,7 +197,7 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	if l.owner, err = newHistory(owner.place, owner.epoch, l.part.eras, notes); err != nil {
 		return err
 	}
-	if len(l.source.successors) > 0 {
+	if l.source.otherBases {
 		onlyShortening(l.owner.notes)
 	}
 	l.load.Next = Checkpoint{Place: owner.place, Tally: l.tally}

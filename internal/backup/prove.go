@@ -24,6 +24,7 @@ type era struct {
 	Era
 	began    memory.Time
 	excess   time.Duration // as in a Note
+	restores int           // as in its note
 	rules    barrier.Rules
 	mappings []*rekey.Mapping // one for each rename
 }
@@ -123,6 +124,9 @@ func (h *history) prove(record *barrier.Carried, tally *wire.Tally) (alive bool)
 	reached, deadlines := stage(h.chapters[0].Renames), h.spanOf(record)
 	for i := range h.chapters {
 		c := &h.chapters[i]
+		if i > 0 && c.restores > h.chapters[i-1].restores { // that cluster began with the record as it is now
+			deadlines = h.spanOf(record)
+		}
 		fits := true
 		for ; reached < stage(c.Renames); reached++ {
 			fits = fits && c.advance(record, reached)

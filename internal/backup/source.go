@@ -107,6 +107,7 @@ type source struct {
 	successors []uint64    // the streams of the clusters that were restored from this one
 	later      []*journals // theirs
 	laterNotes sheaf       // as far as they fit, since every part needs them
+	otherBases bool        // some successor was restored from another backup
 }
 
 // openSource takes the stream of the restore that has claimed the target, or zero.
@@ -135,6 +136,13 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling memory.Time,
 			"restore that older one, or one that the restored cluster took", limit, backup)
 	}
 	s.successors = l.Streams[at+1:]
+	for _, stream := range s.successors {
+		base, err := getOrZero[memory.Time](b, baseName(stream))
+		if err != nil {
+			return nil, err
+		}
+		s.otherBases = s.otherBases || base != backup
+	}
 	successors := slices.Concat(s.successors, []uint64{claim})
 	for i, stream := range l.Streams[at:] {
 		if s.last, err = openJournals(b, stream, successors[i]); err != nil {
@@ -143,6 +151,9 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling memory.Time,
 		if s.last.ceiling = cmp.Or(s.last.ceiling, ceiling); i == 0 {
 			s.own = s.last
 			continue
+		}
+		if !s.otherBases {
+			s.last.restores = i
 		}
 		if err := s.last.all(s.laterNotes.add); err != nil {
 			return nil, err

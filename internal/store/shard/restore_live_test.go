@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -67,6 +68,45 @@ func TestAnExtensionRevivesNothingThatExpiredAfterAnEarlierRestore(t *testing.T)
 	n.holds("ana")
 	n.ship()
 	must(n.restore(older, wire.Everywhere, math.MaxInt)).holds("ana")
+}
+
+// restoredFrom returns a cluster that has taken the target over.
+func (k *kept) restoredFrom(base memory.Time) *kept {
+	k.ship()
+	n := must(k.load(k.task(wire.Task{Kind: wire.PlanTask, Stream: 3, Backup: base}).Plan, wire.Everywhere, math.MaxInt))
+	n.task(wire.Task{Kind: wire.OwnTask, Stream: 3, After: 1, Base: base})
+	n.orderBackup(func(o *wire.BackupOrder) { o.Stream.ID = 3 })
+	return n
+}
+
+func TestASecondRestoreOfABackupGoesOnFromWhatTheFirstGave(t *testing.T) {
+	k, soon := newKept(t), ttl(time.Minute)
+	k.ok("ana", say("t/1/leaves", forever), put("t/2/joins", "1", forever), put("extended", "1", forever), put("derived", "1", forever), put("source", "1", forever))
+	base := k.backUp()
+	k.ok("ana", put("t/1/leaves", "1", forever), say("t/2/joins", soon), touchFor("extended", soon), touchFor("extended", forever), putFrom("derived", forever, "source"))
+	n := k.restoredFrom(base)
+	n.ok("ana", say("t/1/b", soon), say("t/2/b", forever), say("t/2/b", soon), say("t/2/b", forever), touchFor("extended", soon), touchFor("extended", forever))
+	n.ok("ana", putFrom("other", forever, "source"), on(wire.EraseKey, "source"))
+	n.wait(time.Hour)
+	n.holds("ana", "extended", "t/2/b", "derived")
+	n.restored().holds("ana", "derived", "extended")
+}
+
+func TestARestoreOfAnOlderBackupThanTheLastRestoresKeepsWhatWasExtended(t *testing.T) {
+	if openbug.Reproduces(t, "was live throughout") {
+		return
+	}
+	k := newKept(t)
+	k.ok("ana", put("a", "1", forever))
+	older := k.backUp()
+	k.ok("ana", touchFor("a", ttl(time.Minute)), touchFor("a", forever))
+	n := k.restoredFrom(k.backUp())
+	n.wait(time.Hour)
+	n.holds("ana", "a")
+	n.ship()
+	if again := must(n.restore(older, wire.Everywhere, math.MaxInt)); len(records(again.ok("ana", on(wire.Get, "a")))) == 0 {
+		t.Error("the record was live throughout, and is missing")
+	}
 }
 
 func TestOnlyWhatWasShortenedSinceAKeptBackupNotesItsExtensions(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/longtest"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -149,6 +150,21 @@ func TestATouchOfAnEditedCopyEndsNoOriginal(t *testing.T) {
 	b.wait(time.Minute)
 	b.holds("ana", "chats/trip/1")
 	b.refused(memory.InvalidRequest, b.request("ana", line))
+}
+
+func TestAPutIntoAThreadEndsNoCopyThatWasMergedWithIt(t *testing.T) {
+	if openbug.Reproduces(t, "the copy has ended") {
+		return
+	}
+	b, line := newBenchAt(t, memory.PlainVersion), sayIn("chats/trip", "scratch/trip/1", forever)
+	line.Line = new(wire.Line)
+	b.ok("ana", say("chats/trip/1", forever))
+	b.ok("ana", line)
+	b.fenceStore(memory.WholeVersion).sweep()
+	b.ok("ana", say("chats/trip/2", ttl(time.Second)))
+	if b.wait(time.Minute); len(records(b.ok("ana", list("scratch", 1)))) == 0 {
+		t.Error("the copy has ended")
+	}
 }
 
 func TestATouchStillMovesAThreadThatHasOnlyLostItsName(t *testing.T) {
