@@ -1,13 +1,27 @@
-# One lifetime for each thread: the plan for store version 6
+# One lifetime for each thread
 
-At store floor 5 the leader refuses the puts that would split or merge threads (`rekey/threads.go`). This plan has not been built or tried.
+**Problem.** Store version 5 finds a put's lifetime by mapping `expires_with` back together with the record's key, which [split and merged threads](bugs/re-keys-split-and-merged-threads.md).
+Its leaders can only refuse such puts, among them a key without `note:` after the runbook's re-key. Their check also misses a re-key that waits in the log, and the logged batches of a re-key's check.
 
-Give every namespace exactly one lifetime, whatever the key, and apply that in the log.
+**Decision.** From store floor 6 a lifetime goes by `expires_with` alone (`rekey/threads.go`).
 
-1. `Threads` gets the inverse of its naming: walk `expires_with` back through the carrying steps alone, without the key. Today's accepted puts get the origin that they have, so no sound thread changes.
-2. If that origin's name was lost to a carrying step (it lay in that step's target, or was itself carried away and the namespace takes keys again), the lifetime is the pair (the namespace as of then, that step's number), stored as the origin with a last label that is not UTF-8. It follows later carrying steps from that step on. Going forward this is one to one, so two threads never share it.
-3. So `summary` joins `note:1` under `notes/trip`, and `threads/diary` after B1's re-key gets the origin `threads/diary`. `threadOf` loses its last condition, and `checkThread` keeps only "covers both names of the record while a re-key is open".
-4. `checker.breaksThread` runs in the logged check too. Then `Lookahead` and the wait in `write.screen` serve only floor 5.
-5. A touch or renewal of a row that is not in its thread takes it out of the lifetime, with its present deadline, before it moves anything. That ends the open bug. Stored `summary` rows stay apart until they are put again.
-6. `imports.endedWithOthers` and the notes for a restore use the new origin from the fence on.
-7. `migrate.Hides` runs in the logged check and in `layOut`, with a flag on the migration that overrides it.
+- The namespace is walked back through the re-keys that carry lifetimes, without any key. Every put that a leader of floor 5 accepts gets the origin that it had, so no sound thread is converted.
+- If the walk meets a re-key that carried this name away, a new lifetime has begun there. Its origin has a last label with that stage, which is not UTF-8.
+- The log applies the refusals that are left, and the logged check counts collisions of threads and of owners' parts. So a check no longer reads its shard twice.
+- A record in another thread's lifetime gets its present deadline as its own: by a pass that the fence begins, by a touch or a renewal before that, or as a restore loads it.
+
+**Wrong guesses.**
+
+| Plan | Why it changed |
+|---|---|
+| Accept every put | After `chats` has gone to `chats/v2`, a put there that still names `chats` would begin a new thread, and the older messages would expire alone. It stays refused. |
+| Take every record that is not in its thread out of its lifetime | A thread that was only split, or has lost its name, lives on by touches of its last record. Only a lifetime that may be merged is left. |
+| A touch is enough to part merged threads | A put into the original still ended an edited copy. That took the pass. |
+| The review after a change of policy can be that pass | Purges wait for a review, and on cramped disks it stops all sweeps. |
+| A flag that overrides the check of owners' parts | It is a feature, and was not built. |
+
+**Cost.** The raise to floor 6 reads every row once, in the background. Until that reaches a merged record, a put into the namespace that its lifetime is named after still moves it.
+Once any re-key has moved a part of a key into a label, all records outside their threads count as merged. Split threads are not joined, since nothing says which deadline is meant. Nothing was timed.
+
+**Tests.** `shard.TestNoHistoryOfReKeysSplitsOrMergesAThread` has 200 seeded histories of four re-keys, each committed, rolled back or refused. Half stay at floor 5. The others reach floor 6 before, within or between re-keys,
+then write without a leader's check, and demand that puts are accepted while no re-key is under way.

@@ -22,6 +22,6 @@ the leader looks at all remaining rows before it logs the first.
 | An import drops a wrong `expires_with` | The copy's next put would begin another thread, in silence. |
 
 **Cost.** Some puts that were sound get `conflict`, such as a thread of other keys in the runbook's `episodic/v2`. A check that meets a dead row reads the rest of its shard twice. Neither was timed.
-Stored threads are not converted, so a touch still moves merged ones together until they are mended. Both limits need a new store version.
+[Store version 6](../threads-in-version-6.md) ends both costs, and parts the threads that are stored as merged.
 
 **Tests.** `shard.TestNoHistoryOfReKeysSplitsOrMergesAThread` and the others in its file, and `write.TestAPutIntoAThreadIsJudgedByTheReKeyAheadOfIt`.

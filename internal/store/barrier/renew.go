@@ -51,8 +51,7 @@ func (l Live) Renew() (expiresAt memory.Time) {
 	if l.Moves() != nil {
 		o.renewShared(&row)
 	} else if row.sharing != nil {
-		o.leave(&row)
-		row.sharing, row.flags = nil, row.flags&^shares
+		o.unshare(&row)
 	}
 	expiresAt = o.deadline(&row)
 	o.reschedule(&row, expiresAt)

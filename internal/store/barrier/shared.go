@@ -203,6 +203,24 @@ func (o *Owner) leave(row *Row) {
 	}
 }
 
+// PartThreads takes rows out of lifetimes that may be other threads', from a revision down. It returns what Visit does.
+func (o *Owner) PartThreads(from uint64) (next uint64) {
+	return o.Visit(o.All(from), func(row *Row) {
+		if live, fate := o.Judge(row); fate == Alive && live.SharesForeign() {
+			o.unshare(row)
+			o.reschedule(row, live.expiresAt)
+		} else {
+			o.Skip()
+		}
+	})
+}
+
+// unshare has a row keep its present deadline as its own. The caller stores it.
+func (o *Owner) unshare(row *Row) {
+	o.leave(row)
+	row.sharing, row.flags = nil, row.flags&^shares
+}
+
 // renewShared follows the renewal of one of its rows.
 func (o *Owner) renewShared(row *Row) {
 	s := o.lifetime(row.sharing.origin)

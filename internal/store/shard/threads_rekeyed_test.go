@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/longtest"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -153,17 +152,18 @@ func TestATouchOfAnEditedCopyEndsNoOriginal(t *testing.T) {
 }
 
 func TestAPutIntoAThreadEndsNoCopyThatWasMergedWithIt(t *testing.T) {
-	if openbug.Reproduces(t, "the copy has ended") {
-		return
-	}
-	b, line := newBenchAt(t, memory.PlainVersion), sayIn("chats/trip", "scratch/trip/1", forever)
+	k, line := newKeptAt(t, memory.PlainVersion), sayIn("chats/trip", "scratch/trip/1", ttl(time.Hour))
 	line.Line = new(wire.Line)
-	b.ok("ana", say("chats/trip/1", forever))
-	b.ok("ana", line)
-	b.fenceStore(memory.WholeVersion).sweep()
-	b.ok("ana", say("chats/trip/2", ttl(time.Second)))
-	if b.wait(time.Minute); len(records(b.ok("ana", list("scratch", 1)))) == 0 {
-		t.Error("the copy has ended")
+	k.ok("ana", say("chats/trip/1", forever))
+	k.ok("ana", line)
+	k.backUp()
+	k.fenceStore(memory.WholeVersion).sweep()
+	for _, b := range []*kept{k, k.restored()} {
+		b.ok("ana", say("chats/trip/2", ttl(time.Second)))
+		b.wait(time.Minute)
+		b.holds("ana", "scratch/trip/1")
+		b.wait(time.Hour)
+		b.holds("ana")
 	}
 }
 

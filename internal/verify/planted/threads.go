@@ -50,6 +50,24 @@ var threadBugs = []bug{
 		test:    test{"store/shard", "TestAListByKeyIsThePlainListSorted"},
 	},
 	{
+		name: "new-thread-follows-an-earlier-re-key", promise: check.Linearizable,
+		mistake: "A thread that begins where a re-key has carried another away is taken to have gone with it.",
+		edits:   []edit{{"store/rekey/threads.go", `stageMark+strconv.Itoa(i+1)`, `stageMark+strconv.Itoa(i)`}},
+		test:    test{"store/shard", "TestAfterAReKeyEachThreadHasOneLifetime"},
+	},
+	{
+		name: "restore-extends-an-ended-thread", promise: check.Gone,
+		mistake: "A restore gives a thread that had ended the deadline of the next one in its namespace.",
+		edits:   []edit{{"backup/deadlines.go", `case !t.ends.passedBy(note.Time):`, `default:`}},
+		test:    test{"store/shard", "TestARestoreHasJustTheRecordsThatLivedThroughout"},
+	},
+	{
+		name: "restore-extends-an-ended-record", promise: check.Gone,
+		mistake: "A restore gives a record that had expired the deadline of the next one under its name.",
+		edits:   []edit{{"backup/deadlines.go", `case s.ending().passedBy(note.Time):`, ``}},
+		test:    test{"store/shard", "TestARestoreHasJustTheRecordsThatLivedThroughout"},
+	},
+	{
 		name: "range-includes-its-end", promise: check.Linearizable,
 		mistake: "A list by key shows the key that is its end.",
 		edits:   []edit{{"wire/threads.go", `|| key < o.End`, `|| key <= o.End`}},
