@@ -19,7 +19,7 @@ from lethe.langgraph import LetheStore
 
 from harness import ENV, ROOT, SOON, Cluster, name, outlast, until
 from mocks import Request, serve
-from verdict import open_bug, promise
+from verdict import promise
 
 HOME, STORED = ("memories", "ana"), "memories/{owner}"
 

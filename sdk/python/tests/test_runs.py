@@ -327,8 +327,7 @@ def test_workers_that_a_run_has_started_save_for_a_user_who_comes_back(store, ho
     waiting, back, workers = queue.Queue(), threading.Event(), []
 
     def start_workers():
-        pool.submit(int).result()
-        workers.append(in_a_thread(lambda: store.put(home, waiting.get(timeout=60), {})))
+        workers.append(pool.submit(in_a_thread, lambda: store.put(home, waiting.get(timeout=60), {})).result())
         workers.append(in_a_thread(lambda: (back.wait(60), chain(lambda: store.put(home, "graph", {})).invoke({}))))
 
     with ThreadPoolExecutor(1) as pool:

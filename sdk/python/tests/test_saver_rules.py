@@ -440,14 +440,24 @@ def test_at_floor_5_a_waiting_run_saves_nothing_in_a_deleted_thread(endpoint_at_
         delete_while_a_run_waits(saver, owner, trip, lambda: delete_unnoticed(endpoint_at_floor_5, owner, "trip"))
 
 
+def test_a_slow_look_for_deletes_hands_on_no_lapsed_state(saver, slow, proxy, endpoint, owner, trip):
+    save(saver, trip, text="secret")
+    delete_unnoticed(endpoint, owner, "other")
+    slow.get_tuple(trip)
+    before(proxy, b"erased_within_seconds", lambda: delete_unnoticed(endpoint, owner, "trip"))
+    assert RunnableLambda(lambda _: slow.get_tuple(trip)).invoke({}) is None
+
+
 def test_a_pools_job_may_use_its_scratch_thread_again(saver, owner, trip):
-    def twice():
+    def twice(_):
         for turn in "ab":
             assert texts(chat().compile(checkpointer=saver).invoke(say(turn), on(f"{owner}/scratch")))[0] == turn
             saver.delete_thread(f"{owner}/scratch")
 
     with ThreadPoolExecutor() as pool:
-        chat(lambda _: pool.submit(twice).result()).compile(checkpointer=saver).invoke(say("hi"), trip)
+        chat(lambda _: pool.submit(RunnableLambda(twice).invoke, {}).result()).compile(checkpointer=saver).invoke(
+            say("hi"), trip
+        )
 
 
 @any_channel

@@ -24,7 +24,10 @@ _submitting: ContextVar[bool] = ContextVar("lethe_submitting", default=False)  #
 
 
 def _handed_on(run: Run | None, until: float | None) -> Errand | None:
-    return Errand(run, threads_around(), until) if run else current_errand()
+    if run:
+        return Errand(run, threads_around(), until)
+    mine = current_errand()
+    return mine._replace(until=mine.until or until) if mine else None
 
 
 def _with_value(variable: ContextVar[Any], value: object, call: Method, /, *args: Any, **kwargs: Any) -> Any:

@@ -46,8 +46,9 @@ def current_errand() -> Errand | None:
 
 
 def threads_around() -> tuple[str, ...]:
-    if isinstance(config := var_child_runnable_config.get(), dict):
-        return tuple((config.get("configurable") or {}).get(THREADS, ()))
+    config = var_child_runnable_config.get()
+    if isinstance(config, dict) and (ids := (config.get("configurable") or {}).get(THREADS)):
+        return tuple(ids)
     return mine.around if (mine := current_errand()) else ()
 
 
