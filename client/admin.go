@@ -109,13 +109,6 @@ func (c *Client) RaiseFloor(ctx context.Context, fleet Fleet, version Version, e
 	return reply.Floor, err
 }
 
-// RaiseFloorDespiteDoubts is RaiseFloor, but begins a raise to store floor 5 although stored policies
-// are in doubt. It then waits for those behind its fence, where it cannot be withdrawn.
-func (c *Client) RaiseFloorDespiteDoubts(ctx context.Context, fleet Fleet, version Version, evict bool) (*FloorStatus, error) {
-	reply, err := c.control(ctx, wire.Call{Verb: wire.RaiseFloor, Fleet: fleet, Version: version, Evict: evict, DespiteDoubts: true})
-	return reply.Floor, err
-}
-
 // WithdrawRaise calls off a raise whose fence has not begun.
 func (c *Client) WithdrawRaise(ctx context.Context, fleet Fleet) (*FloorStatus, error) {
 	reply, err := c.control(ctx, wire.Call{Verb: wire.WithdrawRaise, Fleet: fleet})
@@ -173,15 +166,6 @@ func (c *Client) RollBackMigration(ctx context.Context, name string, evict bool)
 func (c *Client) SetPolicy(ctx context.Context, p Policy) (*PolicyStatus, error) {
 	policy := wire.Policy{Namespace: memory.NewNamespace(p.Namespace...), MaxTTLSeconds: p.MaxTTLSeconds, Version: p.Version}
 	naming := wire.Naming{CurrentNames: p.CurrentNames, Confirm: p.Confirm}
-	if naming != (wire.Naming{}) { // which a leader of store version 4 would overlook
-		reply, err := c.control(ctx, wire.Call{Verb: wire.GetFloor, Fleet: memory.StoreFleet})
-		if err != nil {
-			return nil, err
-		}
-		if f := reply.Floor; f.Floor < memory.PlainVersion && (f.State != wire.Fencing || f.Target < memory.PlainVersion) {
-			return nil, wire.ErrNamingNeedsFloor
-		}
-	}
 	return c.changePolicy(ctx, wire.Call{Verb: wire.SetPolicy, Policy: &policy, Naming: naming})
 }
 

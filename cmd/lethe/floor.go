@@ -46,15 +46,13 @@ type FloorRaiseCmd struct {
 	// lose the outcome of their last writes (journal/drill.md). Turn it on for one that cannot be upgraded or stopped.
 	Evict bool `help:"Refuse the renewals of older leases, rather than wait for their processes to stop."`
 	Wait  bool `help:"Return once the floor has risen, and show meanwhile who holds it up."`
-	// Off because the raise then waits where it cannot be withdrawn (journal/plain-names.md). Turn it on once you have read its refusal.
-	DespiteDoubts bool `help:"Begin a raise to store floor 5 although stored policies are in doubt, and answer for them behind its fence."`
 	FleetFlags
 }
 
 // Run starts a raise, or reports on it.
 func (c *FloorRaiseCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
-		floor, err := remote.Call[wire.FloorStatus](ctx, out.Gateway, api.PathFloorRaise, &api.Raise{Fleet: *c.fleet(), Version: c.Version, Evict: c.Evict, DespiteDoubts: c.DespiteDoubts})
+		floor, err := remote.Call[wire.FloorStatus](ctx, out.Gateway, api.PathFloorRaise, &api.Raise{Fleet: *c.fleet(), Version: c.Version, Evict: c.Evict})
 		if err == nil && c.Wait {
 			// Repeating the raise would undo another operator's withdrawal.
 			over := func(f *wire.FloorStatus) bool { return f.Floor >= c.Version || f.Target != c.Version }

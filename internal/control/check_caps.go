@@ -19,7 +19,6 @@ type capping struct {
 }
 
 // cappings returns the active and the waiting policies, with both names of a migration that may yet commit.
-// A policy in doubt is judged by today's rule.
 func (m *Machine) cappings() (all []capping) {
 	renames := m.renames()
 	if g := m.latest(); g != nil && g.mayYetCommit() {
@@ -27,10 +26,7 @@ func (m *Machine) cappings() (all []capping) {
 	}
 	history := compiled(renames)
 	for _, p := range slices.Concat(m.policies.Ordered.Active, m.policies.Waiting) {
-		b := m.eventualBinding(p.Namespace)
-		if b == nil || b.Follows == "" {
-			b = cmp.Or(m.verdictOn(p.Namespace).restated, b, &wire.Binding{Namespace: p.Namespace})
-		}
+		b := cmp.Or(m.policies.Ordered.BindingOf(p.Namespace), &wire.Binding{Namespace: p.Namespace})
 		all = append(all, capping{p, history.Capped(*b)})
 	}
 	return all

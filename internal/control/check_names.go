@@ -54,55 +54,16 @@ func (m *Machine) checkStart(call *wire.Call) *memory.Error {
 	plain, _ := rekey.Compile(spec) // as checkReuse has
 	spec = m.sealed(spec)
 	mapping, _ := rekey.Compile(spec)
-	before, after := m.history(), m.history(spec)
-	if earlier, revives := before.Revives(mapping); revives {
+	if earlier, revives := m.history().Revives(mapping); revives {
 		return errReuse(earlier)
-	}
-	for _, p := range slices.Concat(m.policies.Ordered.Active, m.policies.Waiting) {
-		switch ns := p.Namespace; {
-		case m.policies.Ordered.BindingOf(ns) != nil:
-		case after.Forgets(ns, m.commits()):
-			return errUnbound(ns, memory.StrictVersion)
-		case slices.Contains(m.policies.Waiting, p) && !after.KeepsPolicy(before, ns):
-			return errUnbound(ns, memory.MendedVersion)
-		}
-	}
-	for _, ns := range m.policies.unsettled() {
-		if m.wouldMistakePrefix(ns, after) {
-			return errPrefixUnderPolicy(ns)
-		}
 	}
 	return cmp.Or(m.checkCapsKept(plain), m.checkKeysKept(plain))
 }
 
-// wouldMistakePrefix reports whether a policy of store version 3 or 4 would be wrong about a name of the next
-// commit, whatever it is wrong about already.
-func (m *Machine) wouldMistakePrefix(ns memory.Namespace, after *rekey.History) bool {
-	b := m.eventualBinding(ns)
-	if b == nil || m.bindsPlainly() && m.verdictOn(ns).doubt == "" { // the leader is about to restate it
-		return false
-	}
-	follows, ok := after.Restate(ns, b)
-	if !ok { // it depends on the owner, so it may follow any
-		return after.MistakesTwinlessFrom(m.commits(), ns, 0, make([][]int, 1+len(ns.Labels())))
-	}
-	return after.MistakesTwinlessFrom(m.commits(), ns, b.Commits, follows)
-}
-
-func errPrefixUnderPolicy(ns memory.Namespace) *memory.Error {
-	return memory.Errorf(memory.NeedsFloor, "below store floor %[2]d, a policy on %[1]s cannot follow a re-key that adds a prefix, since it would be wrong about a memory "+
-		"whose name is just that prefix, or has it twice; run `lethe floor raise --fleet store %[2]d`, or set the policy only on the re-key's new namespace, once that has started", ns, memory.PlainVersion)
-}
-
-func errUnbound(ns memory.Namespace, floor memory.Version) *memory.Error {
-	return memory.Errorf(memory.Conflict, "the policy on %s might not follow its records through this migration; "+
-		"delete it and set it again at store floor %d or above, or once the migration has ended on the namespaces that have them then", ns, floor)
-}
-
 // admitPolicy returns the call with what its namespace means, where the log can be told.
 func (m *Machine) admitPolicy(call wire.Call) (*wire.Call, *memory.Error) {
-	if call.Naming != (wire.Naming{}) && (call.Verb != wire.SetPolicy || !m.bindsPlainly()) {
-		return nil, wire.ErrNamingNeedsFloor
+	if call.Naming != (wire.Naming{}) && call.Verb != wire.SetPolicy {
+		return nil, invalid("current_names and confirm are for setting a policy")
 	}
 	if call.Binding = nil; call.Verb != wire.SetPolicy {
 		return m.Admit(&call)
@@ -122,11 +83,11 @@ func (m *Machine) admitPolicy(call wire.Call) (*wire.Call, *memory.Error) {
 	case label != "" && old == nil && !active && !call.Naming.Confirm:
 		return nil, invalid("a policy takes %q as plain text, and not as a pattern, so this one would cap nothing else; "+
 			"set it on the parent namespace or on each one, or give --confirm if that really is the label", label)
+	case old != nil && call.Naming == (wire.Naming{Confirm: true}) && !(active && waits):
+		call.Binding = new(old.Confirmed())
+		return &call, nil
 	case old != nil && (!call.Naming.CurrentNames || old.Follows == wire.FollowsNone):
-		call.Binding = m.restatedBy(&call, active && waits)
 		return &call, nil // it means what it did
-	case active && call.Naming == (wire.Naming{Confirm: true}) && slices.Contains(ps.Ordered.Active, *p):
-		return &call, nil // one of store version 2, which stays as it is
 	case active && waits && m.bindsPlainly():
 		return nil, memory.Errorf(memory.Conflict, "this would change what the policy covers ahead of app floor %d; set it for the current floor first", p.Version)
 	case call.Naming.CurrentNames:
@@ -136,44 +97,18 @@ func (m *Machine) admitPolicy(call wire.Call) (*wire.Call, *memory.Error) {
 		}
 		return &call, nil
 	}
-	return &call, m.decide(&call, active && waits)
+	return &call, m.decide(&call)
 }
 
 // decide applies the rule for namespaces to a policy that has no meaning yet.
-func (m *Machine) decide(call *wire.Call, bindsLate bool) *memory.Error {
+func (m *Machine) decide(call *wire.Call) *memory.Error {
 	ns, history := call.Policy.Namespace, m.history()
 	follows, ok := history.Follows(ns)
-	switch {
-	case !ok:
+	if !ok {
 		return memory.Errorf(memory.Conflict, "after %s, this namespace may mean more than one set of records; set the policy on the namespaces that have them now, "+
-			"with --current-names from store floor %d on", history.Blame(ns), memory.PlainVersion)
-	case m.bindsPlainly():
-		call.Binding = &wire.Binding{Namespace: ns, Commits: m.commits(), Follows: wire.Follows(wire.JSON(follows))}
-	case !history.Upholds(ns, &wire.Binding{Commits: m.commits(), Proved: true}) || !history.VouchesForPolicy(ns):
-		return memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this policy might not cover what its namespace means; "+
-			"set it on narrower, current namespaces, or run `lethe floor raise --fleet store %[1]d`", memory.PlainVersion)
-	case history.MistakesTwinless(ns, m.commits(), follows) || m.ifCommitted().MistakesTwinless(ns, m.commits(), follows):
-		return errPrefixUnderPolicy(ns)
-	case bindsLate:
-		return m.checkLateBinding(ns)
+			"with --current-names", history.Blame(ns))
 	}
-	return nil
-}
-
-// ifCommitted returns the history as it will be if the open migration, if any, commits.
-func (m *Machine) ifCommitted() *rekey.History {
-	if g := m.latest(); g != nil && g.mayYetCommit() {
-		return m.history(g.Order.Migration)
-	}
-	return m.history()
-}
-
-// checkLateBinding is for a policy of store version 2, which version 4 binds only once its replacement is ordered.
-func (m *Machine) checkLateBinding(ns memory.Namespace) *memory.Error {
-	if g := m.latest(); g != nil && g.mayYetCommit() && !m.ifCommitted().KeepsPolicy(m.history(), ns) {
-		return memory.Errorf(memory.Conflict, "while it waits for its floor, this policy might not follow its records through migration %q; "+
-			"set it for the current floor, or on the namespaces that have them once that has ended", g.Order.Name)
-	}
+	call.Binding = &wire.Binding{Namespace: ns, Commits: m.commits(), Follows: wire.Follows(wire.JSON(follows))}
 	return nil
 }
 

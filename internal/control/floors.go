@@ -129,13 +129,13 @@ func (m *Machine) floorStatus(f *floor.Floor) *wire.FloorStatus {
 		Fleet: f.Fleet, State: f.State(), Floor: f.Version, Target: f.Target(), Evict: f.Raise.Evict, Holdouts: m.holders(f.Shuts),
 	}
 	if f.State() == wire.Fencing {
-		status.WaitingFor = append(m.waitForShards(f.Fenced, fmt.Sprint("fence at version ", f.Target())), m.waitForPolicies(f.Fleet)...)
+		status.WaitingFor = m.waitForShards(f.Fenced, fmt.Sprint("fence at version ", f.Target()))
+		if m.awaitsPolicies(f.Fleet) {
+			status.WaitingFor = append(status.WaitingFor, "the control group to restate the stored policies")
+		}
 		return status
 	}
 	status.WaitingFor = append(waitForLeases(status.Holdouts, f.Fleet, "upgrade or stop it, or raise with evict"), m.obstacles(f)...)
-	for _, line := range m.waitForPolicies(f.Fleet) {
-		status.WaitingFor = append(status.WaitingFor, "once it is fencing and cannot be withdrawn, "+line)
-	}
 	if f.Fleet == memory.StoreFleet && !f.Raise.Evict {
 		status.Holdouts = append(status.Holdouts, m.oldNodes(f.Target())...)
 	}

@@ -40,7 +40,6 @@ type Machine struct {
 	keys       wire.Keys
 	trail      []wire.AuditEntry // oldest first
 	calls      []remembered
-	verdicts   verdicts // not stored
 
 	// Of the entry being applied. Its time only ends calls that come too late; no
 	// lease, floor or migration moves by it.

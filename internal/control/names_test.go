@@ -124,23 +124,6 @@ func TestAStartBehindADryRunOfItsNameReusesNoName(t *testing.T) {
 	c.refusedBehindReports(renaming("second", "cecilia", "anastasia"))
 }
 
-func TestNoRekeyTakesAnUnboundPolicyOffItsRecords(t *testing.T) {
-	c := foundAt(t, memory.DerivedVersion)
-	c.ok(c.admitted(policyOn("chat/facts", 1)))
-	c.ok(c.admitted(policyOn("notes", 1)))
-	for _, start := range []wire.Call{moving("notes", "archive", 1), moving("archive", "notes", 1), moving("chat/facts", "facts", 1), moving("chat", "talk", 1)} {
-		c.migrate(c.admitted(start), wire.CommitMigration)
-	}
-	undo := moving("talk", "chat", 1)
-	c.refusedByLeader(undo, memory.Conflict, `["chat", "facts"]`)
-
-	forget := policyOn("chat/facts", 1)
-	forget.Verb = wire.DeletePolicy
-	c.ok(forget)
-	c.migrate(c.admitted(undo), wire.CommitMigration)
-	c.refusedByLeader(policyOn("chat/facts", 1), memory.Conflict, "talk to chat")
-}
-
 func TestAPolicyThatWaitsMeansWhatItDidWhenItWasSet(t *testing.T) {
 	c := foundAt(t, memory.MendedVersion)
 	c.ok(c.admitted(policyOn("chat", 2)))
@@ -150,18 +133,6 @@ func TestAPolicyThatWaitsMeansWhatItDidWhenItWasSet(t *testing.T) {
 	ordered := c.View().Orders.Policies
 	want(t, "the policies in force", len(ordered.Active), 1)
 	want(t, "the binding", *ordered.BindingOf(memory.NewNamespace("chat")), wire.Binding{Namespace: memory.NewNamespace("chat"), Proved: true})
-}
-
-func TestBelowFloor4NoRekeyOutrunsAPolicyThatWaits(t *testing.T) {
-	c := foundAt(t, memory.StrictVersion)
-	for _, path := range []string{"chat", "notes", "archive", "turns/v2"} {
-		c.ok(c.admitted(policyOn(path, 2)))
-	}
-	c.refusedByLeader(moving("chat/facts", "facts", 1), memory.Conflict, `policy on ["chat"]`)
-	c.migrate(c.admitted(moving("notes", "archive", 1)), wire.CommitMigration) // which it follows, whenever it is bound
-	c.refusedByLeader(moving("turns", "turns/v2", 1), memory.Conflict, "caps this migration's new names")
-	c.ok(c.admitted(policyOn("turns", 1)))
-	c.migrate(c.admitted(moving("turns", "turns/v2", 1)), wire.CommitMigration)
 }
 
 func TestTheStatusShowsADeleteUntilEveryShardHasIt(t *testing.T) {

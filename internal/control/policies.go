@@ -17,7 +17,7 @@ type policies struct {
 	Ordered wire.Policies `json:"ordered"` // shared with Views, so never changed in place
 	// Unlogged is the ordered changes that some shard has yet to report.
 	Unlogged []policyChange `json:"unlogged"`
-	// Kept is the policies that go on by an older store version's rule, since they were upheld or confirmed so.
+	// Kept is the policies that store version 5 has upheld or confirmed, and left to an older version's rule.
 	Kept []memory.Namespace `json:"kept,omitempty"`
 }
 

@@ -82,7 +82,8 @@ func (q *Queue) Fill(cmd *wire.Command, m *Machine) (replies []func(wire.Reply))
 		cmd.Reports, size = append(cmd.Reports, q.reports[0]), size+len(wire.JSON(q.reports[0]))
 	}
 	if cmd.Tick {
-		cmd.Upheld = m.upheld()
+		m.restate(cmd)
+		replies = slices.Repeat([]func(wire.Reply){func(wire.Reply) {}}, len(cmd.Calls))
 	}
 	leases := m.leases.Forecast()
 	for size := 0; len(q.calls) > 0 && size < commandBytes; {

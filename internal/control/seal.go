@@ -18,11 +18,11 @@ var errSealed = invalid("an owner is a name or a template; write {{ and }} for l
 
 // Admit returns what the leader should log for a call, or why it logs nothing.
 func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
+	if BearsOnNames(call.Verb) && len(m.oldPolicies()) > 0 {
+		return nil, errRestating
+	}
 	if call.Verb == wire.SetPolicy || call.Binding != nil || call.Naming != (wire.Naming{}) {
 		return m.admitPolicy(*call)
-	}
-	if call.Verb == wire.RaiseFloor || call.DespiteDoubts {
-		return m.admitRaise(*call)
 	}
 	if call.Verb == wire.AdoptTarget {
 		return call, m.checkAdoption()

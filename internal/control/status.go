@@ -49,10 +49,11 @@ func (m *Machine) status() *wire.Status {
 		s.Migrations = append(s.Migrations, *m.migrationStatus(g))
 	}
 	dropOldReports(s.Migrations)
-	inDoubt := m.inDoubt()
 	for _, p := range slices.Concat(m.policies.Ordered.Active, m.policies.Waiting) {
 		status := m.policyStatus(p, wire.PolicyActive)
-		status.InDoubt = slices.Contains(inDoubt, p.Namespace)
+		if b := m.policies.Ordered.BindingOf(p.Namespace); b != nil {
+			status.InDoubt = b.InDoubt()
+		}
 		s.Policies = append(s.Policies, *status)
 	}
 	return s

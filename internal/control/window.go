@@ -5,6 +5,8 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+var theUpgrade = wire.Actor{Name: "the upgrade"}
+
 // StoreFloor returns the store fleet's floor.
 func (m *Machine) StoreFloor() memory.Version { return m.floors.Store.Version }
 
@@ -22,5 +24,5 @@ func (m *Machine) RaiseIntoWindow() *wire.Call {
 	if f.Raise != nil && f.Raise.Evict || m.checkMajorities(target) != nil {
 		return nil
 	}
-	return &wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: target, Evict: true, By: wire.Actor{Name: "the upgrade"}}
+	return &wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: target, Evict: true, By: theUpgrade}
 }

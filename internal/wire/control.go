@@ -58,7 +58,7 @@ const (
 
 	GetStatus Verb = "status" // → Status
 
-	RaiseFloor    Verb = "floor/raise"    // Fleet, Version, Evict, DespiteDoubts → Floor
+	RaiseFloor    Verb = "floor/raise"    // Fleet, Version, Evict → Floor
 	WithdrawRaise Verb = "floor/withdraw" // Fleet → Floor
 	GetFloor      Verb = "floor/get"      // Fleet → Floor
 	ListProofs    Verb = "floor/proofs"   // → Proofs
@@ -116,8 +116,7 @@ type Call struct {
 	RowsPerSecond *int           `json:"rows_per_second,omitempty"` // nil: as it is
 	Policy        *Policy        `json:"policy,omitempty"`
 	Naming        Naming         `json:"naming,omitzero"`
-	DespiteDoubts bool           `json:"despite_doubts,omitzero"` // of a raise; never logged
-	Binding       *Binding       `json:"binding,omitempty"`       // only the leader gives it
+	Binding       *Binding       `json:"binding,omitempty"` // only the leader gives it
 	Backup        *BackupCall    `json:"backup,omitempty"`
 	Node          *Member        `json:"node,omitempty"`
 	Key           *Key           `json:"key,omitempty"`

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/json"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -40,6 +41,29 @@ func (f Follows) Steps(spelling int) []int {
 	return all[spelling]
 }
 
+// doubtMark ends the Follows of a policy in doubt. It is a list beyond those of the spellings,
+// which store version 5 keeps through logs and backups, and never reads.
+const doubtMark = ",[-1]]"
+
+// InDoubt reports whether an upgrade has restated the policy, and could not tell all that it was meant for.
+func (b Binding) InDoubt() bool { return strings.HasSuffix(string(b.Follows), doubtMark) }
+
+// Doubted returns a binding, which has a list for each spelling, as one that is InDoubt.
+func (b Binding) Doubted() Binding {
+	if !b.InDoubt() {
+		b.Follows = b.Follows[:len(b.Follows)-1] + doubtMark
+	}
+	return b
+}
+
+// Confirmed undoes Doubted.
+func (b Binding) Confirmed() Binding {
+	if b.InDoubt() {
+		b.Follows = b.Follows[:len(b.Follows)-len(doubtMark)] + "]"
+	}
+	return b
+}
+
 // Naming is how a call that sets a policy wants its namespace understood.
 type Naming struct {
 	// CurrentNames covers what the namespace shows, and never reaches back through a re-key.
@@ -47,10 +71,6 @@ type Naming struct {
 	// Confirm accepts what a policy in doubt covers, and takes a label such as * as plain text.
 	Confirm bool `json:"confirm,omitzero"`
 }
-
-// ErrNamingNeedsFloor refuses a Naming that the cluster cannot store yet.
-var ErrNamingNeedsFloor = memory.Errorf(memory.NeedsFloor, "--current-names and --confirm are for setting a policy, once the raise to store floor %[1]d has reached its fence; "+
-	"run `lethe floor raise --fleet store %[1]d`", memory.PlainVersion)
 
 // SetLayout has the Result of a scan say how far the shard's migrations had come. A read has no other use for a Revision.
 func (r *Result) SetLayout(renames int, open bool) {

@@ -246,6 +246,6 @@ const (
 type PolicyStatus struct {
 	Policy
 	State      PolicyState `json:"state"`
-	InDoubt    bool        `json:"in_doubt,omitzero"` // an older store version has set it, and it may cover what is not meant
+	InDoubt    bool        `json:"in_doubt,omitzero"` // an older store version has set it, and it may not cover all that was meant
 	WaitingFor []string    `json:"waiting_for"`
 }

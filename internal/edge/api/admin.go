@@ -19,8 +19,6 @@ type Raise struct {
 	Fleet
 	Version memory.Version `json:"version"`
 	Evict   bool           `json:"evict,omitzero"`
-
-	DespiteDoubts bool `json:"despite_doubts,omitzero"`
 }
 
 // Proofs is every stored drain proof, oldest first.

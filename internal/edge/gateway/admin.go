@@ -15,9 +15,6 @@ func (c *call) floor(ctx context.Context, body *api.Fleet) (any, error) {
 }
 
 func (c *call) raiseFloor(ctx context.Context, body *api.Raise) (any, error) {
-	if body.DespiteDoubts {
-		return c.client.RaiseFloorDespiteDoubts(ctx, body.Fleet.Fleet, body.Version, body.Evict)
-	}
 	return c.client.RaiseFloor(ctx, body.Fleet.Fleet, body.Version, body.Evict)
 }
 

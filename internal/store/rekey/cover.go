@@ -44,7 +44,7 @@ type rule struct {
 func (h *History) Cover(ns memory.Namespace, commits int, earlier []int) Cover {
 	c := h.CoverInVersion4(ns, commits, Retirements{ForAll: earlier})
 	c.stepwise = new(trail)
-	endsTell := c.followed.step == nil && !h.mistakes(0, ns, commits, earlier, (*Mapping).doubled)
+	endsTell := c.followed.step == nil && !h.mistakes(ns, commits, earlier, (*Mapping).doubled)
 	for i, s := range h.Lasting().Past() {
 		c.stepwise = &trail{step: s.Mapping, before: c.stepwise, left: s.leaves(ns, i >= commits || slices.Contains(earlier, i))}
 		from, _ := s.from.area()

@@ -12,27 +12,22 @@ import (
 // MistakesTwinless reports whether a policy of store version 3 or 4 is wrong about some such name.
 // Follows is what it reaches back through.
 func (h *History) MistakesTwinless(ns memory.Namespace, commits int, follows [][]int) bool {
-	return h.MistakesTwinlessFrom(0, ns, commits, follows)
-}
-
-// MistakesTwinlessFrom is MistakesTwinless for the names of the commits from a step on.
-func (h *History) MistakesTwinlessFrom(step int, ns memory.Namespace, commits int, follows [][]int) bool {
 	for at, ns := range spellings(ns) {
-		if h.mistakes(step, ns, commits, follows[at], (*Mapping).bare) || h.mistakes(step, ns, commits, follows[at], (*Mapping).doubled) {
+		if h.mistakes(ns, commits, follows[at], (*Mapping).bare) || h.mistakes(ns, commits, follows[at], (*Mapping).doubled) {
 			return true
 		}
 	}
 	return false
 }
 
-// mistakes reports whether some step, from the first on, changes what a policy's trail says of a name without a twin.
-func (h *History) mistakes(first int, ns memory.Namespace, commits int, earlier []int, twinless func(*Mapping) []area) bool {
+// mistakes reports whether some step changes what a policy's trail says of a name without a twin.
+func (h *History) mistakes(ns memory.Namespace, commits int, earlier []int, twinless func(*Mapping) []area) bool {
 	after := new(trail)
 	for i, s := range h.Lasting().Past() {
 		before := after
 		if after = before.through(s.Mapping, s.leaves(ns, i >= commits || slices.Contains(earlier, i))); after.step != nil {
 			break // from here on it follows each name by itself
-		} else if after == before || i < first {
+		} else if after == before {
 			continue
 		}
 		for _, a := range twinless(s.Mapping) {

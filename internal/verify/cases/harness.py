@@ -294,8 +294,9 @@ class Cluster:
         self.commit_rekey()
 
 
-def restored(target: Path) -> Cluster:
+def restored(target: Path, app_version: int = 1) -> Cluster:
     cluster = Cluster()
+    cluster.app_version = app_version
     cluster.cli("restore", target)
     until(cluster.serves)
     return cluster

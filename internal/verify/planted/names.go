@@ -125,14 +125,14 @@ var nameBugs = []bug{
 	{
 		name: "raise-overlooks-a-policy-in-doubt", promise: check.Saved,
 		mistake: "The store floor rises to 5 although a stored policy may cap other records than it means.",
-		edits:   []edit{{"control/floors.go", `if m.awaitsPolicies(f.Fleet) {`, `if false {`}},
-		test:    test{"control", "TestTheRaiseToFloor5WaitsForEachPolicyInDoubt"},
+		edits:   []edit{{"control/floors.go", "if m.awaitsPolicies(f.Fleet) {\n\t\treturn", "if false {\n\t\treturn"}},
+		test:    test{"control", "TestTheLeaderRestatesAStoredPolicyThatIsInNoDoubt"},
 	},
 	{
-		name: "raise-fences-before-it-names-a-doubt", promise: check.Available,
-		mistake: "A raise to store floor 5 ends the way back, and only then names a policy in doubt.",
-		edits:   []edit{{"control/doubts.go", `if despite || f.Raise != nil`, `if true || despite || f.Raise != nil`}},
-		test:    test{"control", "TestARaiseNamesThePoliciesInDoubtBeforeItBegins"},
+		name: "upgrade-drops-a-waiting-policy", promise: check.Gone,
+		mistake: "The restatement of an older policy takes away the one that waits to replace it.",
+		edits:   []edit{{"control/old_policies.go", `if p.Namespace == ns {`, `if p.Namespace == ns && (slices.Contains(ps.Ordered.Active, p) || !slices.ContainsFunc(ps.Ordered.Active, in(ns))) {`}},
+		test:    test{"control", "TestAnUpgradeLeavesPoliciesWaitingForTheirFloor"},
 	},
 	{
 		name: "confined-key-follows-a-name", promise: check.Saved,

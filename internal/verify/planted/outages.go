@@ -11,10 +11,10 @@ var outageBugs = []bug{
 		test:    test{"base/admit", "TestAKeysRateSlowsAnyNumberOfCallsAndFailsNone"},
 	},
 	{
-		name: "doubted-policy-follows-a-prefix", promise: check.Saved,
-		mistake: "A policy that is in doubt already may come to cap the bare prefix of another re-key.",
-		edits:   []edit{{"control/check_names.go", `m.bindsPlainly() && m.verdictOn(ns).doubt == ""`, `m.bindsPlainly() || m.verdictOn(ns).doubt != ""`}},
-		test:    test{"control", "TestAPolicyInDoubtFollowsNoFurtherPrefix"},
+		name: "confirmed-policy-keeps-its-rule", promise: check.Saved,
+		mistake: "A policy that store version 5 has confirmed goes on capping bare prefixes.",
+		edits:   []edit{{"control/old_policies.go", `slices.Concat(m.policies.unsettled(), m.policies.Kept)`, `m.policies.unsettled()`}},
+		test:    test{"control", "TestAConfirmedPolicyGetsTodaysFormAndKeepsItsReach"},
 	},
 	{
 		name: "budget-limits-a-write-in-doubt", promise: check.Saved,

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -161,30 +160,13 @@ func (w *world) finishRekey(verb wire.Verb, name string) bool {
 func (w *world) patience() time.Duration { return pick(w.dice, 0, w.between(0, 5*time.Second)) }
 
 func (w *world) raise(fleet memory.Fleet, version memory.Version) {
-	despite := false
 	for patientUntil := w.now + w.patience(); ; w.sleep(w.between(0, pollEvery)) {
-		reply := w.ask(wire.Call{Verb: wire.RaiseFloor, Fleet: fleet, Version: version, Evict: w.now >= patientUntil, DespiteDoubts: despite})
-		despite = despite || reply.Err != nil && strings.Contains(reply.Err.Message, "--despite-doubts")
+		reply := w.ask(wire.Call{Verb: wire.RaiseFloor, Fleet: fleet, Version: version, Evict: w.now >= patientUntil})
 		if reply.Err == nil && reply.Floor.State == wire.Raised && reply.Floor.Floor >= version {
 			w.verified(floor.Verify(reply.Floor.Proof))
 			for _, end := range reply.Floor.Proof.Leases {
 				w.count(Case("leases " + end.Ended + " in a drain"))
 			}
-			return
-		}
-		if reply.Err == nil && fleet == memory.StoreFleet && reply.Floor.State == wire.Fencing {
-			w.confirmPolicies()
-		}
-	}
-}
-
-// confirmPolicies answers for those that the raise to store floor 5 finds in doubt.
-func (w *world) confirmPolicies() {
-	listed := w.must(wire.Call{Verb: wire.GetStatus}).Status.Policies
-	for _, p := range slices.Backward(listed) { // one that waits comes last, and must not be replaced
-		if p.InDoubt {
-			w.must(wire.Call{Verb: wire.SetPolicy, Policy: &p.Policy, Naming: wire.Naming{Confirm: true}})
-			w.count("policies in doubt that were confirmed")
 			return
 		}
 	}
