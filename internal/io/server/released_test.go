@@ -54,12 +54,13 @@ func (o operator) contents(export string) map[string]string {
 	all := map[string]string{}
 	for text := range strings.Lines(export) {
 		var line struct {
-			Owner, Key string
-			Namespace  []string
-			Value      any
-			Embedding  []float32
-			Ancestors  any
-			ExpiresAt  time.Time `json:"expires_at"`
+			Owner, Key  string
+			Namespace   []string
+			Value       any
+			Embedding   []float32
+			Ancestors   any
+			ExpiresAt   time.Time `json:"expires_at"`
+			ExpiresWith []string  `json:"expires_with"`
 		}
 		if err := json.Unmarshal([]byte(text), &line); err != nil {
 			o.Fatal(err)
@@ -93,6 +94,11 @@ func (o operator) fill(floor memory.Version, target string) (early string) {
 	if floor >= memory.DerivedVersion {
 		o.must("", "put -o user-0 -n facts -k gone 1 --keep-until-erased --derived-from turns/k1")
 		o.must("", "put -o user-0 -n facts -k kept 2 --keep-until-erased --derived-from turns/k4")
+	}
+	if floor >= memory.PlainVersion {
+		for i := range 12 { // the last put of each thread shortens it
+			o.must(fmt.Sprintf(`{"owner":"user-%d","namespace":["notes","chat"],"key":"m%d","value":1,"ttl_seconds":%d,"expires_with":["notes","chat"]}`, i%4, i, 90000-100*i), "import -")
+		}
 	}
 	o.must("", `migrate start episodic --version=1 --from={"namespace":["notes"]} --to={"namespace":["episodic"]} --field=text=content --wait`)
 	o.must("", "migrate commit episodic --wait")
@@ -147,10 +153,12 @@ func TestWhatAReleasedBinaryStoredOpensWhole(t *testing.T) {
 	if lines := len(old.contents(export)); lines >= len(old.contents(early)) || lines < (releasedOwners-2)*releasedKeys {
 		t.Fatalf("the export has %d memories", lines)
 	}
-	if _, err := admin.Get(t.Context(), client.GetRequest{Owner: "user-3", Key: "k"}); err == nil || !strings.Contains(err.Error(), "upgrade the nodes first") {
-		t.Errorf("a new client of the old nodes got %v", err)
+	if status.Floors.Store < memory.StoreVersion.OldestFloor() {
+		if _, err := admin.Get(t.Context(), client.GetRequest{Owner: "user-3", Key: "k"}); err == nil || !strings.Contains(err.Error(), "upgrade the nodes first") {
+			t.Errorf("a new client of the old nodes got %v", err)
+		}
+		old.rollInVain(old.cluster.Nodes[2])
 	}
-	old.rollInVain(old.cluster.Nodes[2])
 	old.holds(export)
 
 	// The gateway's lease outlives it, and the nodes have not stopped in order.

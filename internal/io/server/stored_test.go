@@ -81,6 +81,7 @@ const (
 )
 
 var (
+	storedAt   = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 	largeValue = json.RawMessage(`"` + strings.Repeat("large ", 500) + `"`)
 	toEpisodic = client.Migration{
 		Name: "episodic", Version: 2, Fields: map[string]string{"text": "content"},
@@ -176,15 +177,26 @@ func (d diary) storeFloor() memory.Version {
 	return status.Floors.Store
 }
 
-// writeDirectory leaves some of the history in tables, by a purge, and the rest in the
-// commit log. The node's clock is set back, so that no reader finds it in the future.
-func writeDirectory(t *testing.T, binary string) {
+// longAgo sets a node's clock back, so that no reader finds what it has stored in the future.
+func longAgo(t *testing.T) func(wire.NodeID) []string {
 	clock := filepath.Join(t.TempDir(), "clock")
-	if err := os.WriteFile(clock, []byte(time.Until(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)).String()), 0o600); err != nil {
+	if err := os.WriteFile(clock, []byte(time.Until(storedAt).String()), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	flags := func(wire.NodeID) []string { return []string{"--clock-file=" + clock, "--purge-within=4s"} }
-	d, ctx := open(t, dev.Config{Binary: binary, NodeArgs: flags}, 2), t.Context()
+	return func(wire.NodeID) []string { return []string{"--clock-file=" + clock, "--purge-within=4s"} }
+}
+
+// pack never replaces an archive.
+func (d diary) pack(dir, path string) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	d.ok(file, err)
+	archive := zip.NewWriter(file)
+	d.ok(nil, errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close(), file.Close()))
+}
+
+// writeDirectory leaves some of the history in tables, by a purge, and the rest in the commit log.
+func writeDirectory(t *testing.T, binary string) {
+	d, ctx := open(t, dev.Config{Binary: binary, NodeArgs: longAgo(t)}, 2), t.Context()
 	version := d.storeFloor()
 
 	large, expiring, lasting := note("files/large"), note("turns/expired"), note("turns/lasting")
@@ -227,11 +239,7 @@ func writeDirectory(t *testing.T, binary string) {
 		d.eraseAtVersion3()
 	}
 	d.ok(nil, errors.Join(d.Close(), d.cluster.Close()))
-
-	file, err := os.OpenFile(archiveOf(version), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	d.ok(file, err)
-	archive := zip.NewWriter(file)
-	d.ok(nil, errors.Join(archive.AddFS(os.DirFS(d.cluster.Nodes[0].Dir)), archive.Close(), file.Close()))
+	d.pack(d.cluster.Nodes[0].Dir, archiveOf(version))
 }
 
 // readDirectory finds what writeDirectory left, and goes on from there.
