@@ -35,7 +35,7 @@ type Deleted struct {
 }
 
 // Guarded refuses a call's puts with ErrStaleEpoch if they could bring back what was erased since
-// the guard's reads. A put of a derived record that was read keeps its ancestors. It needs store floor 5.
+// the guard's reads. A put of a derived record that was read keeps its ancestors.
 func Guarded(g *Guard) CallOption {
 	if g == nil {
 		return func(*session.Request) {}

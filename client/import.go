@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -41,7 +40,7 @@ type Line struct {
 	// and came at store floor 3 or later.
 	SameNames bool
 	// After, in the first line of an Import, is the IdempotencyKey of an earlier one for the same owner, which may still
-	// be under way. This one gets ErrConflict unless that one applies first. It needs store floor 5.
+	// be under way. This one gets ErrConflict unless that one applies first.
 	After string
 }
 
@@ -72,7 +71,7 @@ type LineResult struct {
 
 // Import saves those of an owner's lines that revive nothing and undo no later
 // write, in order and atomically. A line that no put could save fails them all, and so
-// does one that cannot be judged: with ErrConflict. Another cluster's lines need store floor 5.
+// does one that cannot be judged: with ErrConflict.
 func (c *Client) Import(ctx context.Context, owner string, lines []Line, options ...CallOption) ([]LineResult, error) {
 	if c.link.session.Map() == nil {
 		if err := c.Ping(ctx); err != nil {
@@ -117,11 +116,10 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 		ops[0].Line.After = session.IDOfKey(known.Hasher, lines[0].After)
 	}
 	nameFiles(wire.ClusterHash(known.Placer()), owner, lines, ops)
-	results, err := c.sendLines(ctx, owner, ops, options)
-	if errors.Is(err, ErrNeedsFloor) {
-		return c.recallLines(ctx, owner, ops, options, err)
-	}
-	return results, err
+	e := newExchange[[]LineResult](c, owner, len(ops))
+	copy(e.request.Ops, ops)
+	e.decodeAll = lineResults
+	return e.do(ctx, options)
 }
 
 // nameFiles gives each of another cluster's lines its series.
@@ -147,33 +145,6 @@ func nameFiles(here memory.Hash, owner string, lines []Line, ops []wire.Op) {
 	for _, line := range unnamed {
 		line.File = file
 	}
-}
-
-// recallLines returns the result of a first attempt that a process of store version 4 has made, or else
-// the refusal. It asks in that version's form, and too late for anything but a repeat to be answered.
-func (c *Client) recallLines(ctx context.Context, owner string, ops []wire.Op, options []CallOption, refusal error) ([]LineResult, error) {
-	var asked session.Request
-	for _, option := range options {
-		option(&asked)
-	}
-	for i := range ops {
-		ops[i].Line = ops[i].Line.WithoutFile()
-	}
-	if asked.IdempotencyKey == "" || (&wire.Request{Ops: ops}).Needs() > memory.MendedVersion {
-		return nil, refusal
-	}
-	results, err := c.sendLines(ctx, owner, ops, append(slices.Clip(options), NotAfter(time.Unix(1, 0))))
-	if errors.Is(err, ErrConflict) {
-		return nil, refusal
-	}
-	return results, err
-}
-
-func (c *Client) sendLines(ctx context.Context, owner string, ops []wire.Op, options []CallOption) ([]LineResult, error) {
-	e := newExchange[[]LineResult](c, owner, len(ops))
-	copy(e.request.Ops, ops)
-	e.decodeAll = lineResults
-	return e.do(ctx, options)
 }
 
 func lineResults(_ *Client, _ []wire.Op, reply session.Reply) ([]LineResult, error) {

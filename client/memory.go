@@ -94,9 +94,9 @@ type GetResult struct {
 	Validity Validity
 	OwnerID  OwnerID
 	// OwnerErasedAgo is at least how long before this read the whole owner was last erased.
-	// It is zero if they never were, and below store floor 5.
+	// It is zero if they never were.
 	OwnerErasedAgo time.Duration
-	// Era grows whenever a re-key of records begins or ends; see Guard. It is zero below store floor 5.
+	// Era grows whenever a re-key of records begins or ends; see Guard.
 	Era       uint64
 	LastErase LastErase // if asked for
 }
@@ -110,8 +110,8 @@ type ListRequest struct {
 	Cursor         string          // from the previous page
 	Offset         int             // records to pass over; a Cursor costs less
 	WithEmbeddings bool
-	RefreshTTL     bool   // as in GetRequest
-	Order          Order  // any but the zero one needs store floor 5
+	RefreshTTL     bool // as in GetRequest
+	Order          Order
 	Start, End     string // with an order by key, in either direction: Start <= key < End; an empty one is no bound
 }
 
@@ -201,7 +201,7 @@ type PutRequest struct {
 	Unindexed      bool // leaves the record out of search
 
 	// ExpiresWith, unless nil, is the Namespace or its first labels. All records that are put with the same
-	// one share a lifetime, and each put, touch or renewal of one gives them all its own. It needs store floor 5.
+	// one share a lifetime, and each put, touch or renewal of one gives them all its own.
 	ExpiresWith []string
 
 	// DerivedFrom names the live records that this one came from. An erase that

@@ -34,7 +34,7 @@ func (r *RevisionsResult) Has(revision uint64) bool {
 	return i < len(r.Runs) && revision <= r.Runs[i][1]
 }
 
-// Revisions confirms at once more records than one reply could hold. It needs store floor 5.
+// Revisions confirms at once more records than one reply could hold.
 func (c *Client) Revisions(ctx context.Context, r RevisionsRequest, options ...CallOption) (RevisionsResult, error) {
 	op := wire.Op{Kind: wire.ListRevisions, Namespace: memory.NewNamespace(r.Namespace...), Row: wire.RowRef{Revision: r.From}}
 	return one(ctx, c, operation{Op: op, owner: r.Owner}, options, func(a answer) (RevisionsResult, error) {

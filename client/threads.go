@@ -27,7 +27,7 @@ func (r *ListRequest) keyOrder() (*wire.KeyOrder, *Error) {
 }
 
 // A CheckRequest refuses its batch with ErrNotFound unless a record is live, after the writes
-// before it. It changes nothing, but counts as a write, and has a WriteResult. It needs store floor 5.
+// before it. It changes nothing, but counts as a write, and has a WriteResult.
 type CheckRequest struct {
 	Namespace  []string
 	Key        string

@@ -17,8 +17,9 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// This file is the snapshots of store version 4, which serve below floor 5. The leader sends the
-// logical state one chunk at a time, as mail. The replica stages the chunks among its keys, and
+// This file is the snapshots of store version 4, which bring replicas up to date on the way into the window,
+// while that version may yet open their directories. The leader sends the logical state one chunk at a time, as mail.
+// The replica stages the chunks among its keys, and
 // after the switch unpacks one in each turn of its loop, or after a crash before the group opens.
 const (
 	maxChunkBytes = 256 << 10

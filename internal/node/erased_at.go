@@ -69,7 +69,7 @@ func (req *request) dateErases(resp *wire.Response) {
 // announceErase has the followers apply an owner's erase now, and not at the next heartbeat. Should one of them
 // come to lead, it then refuses no run that began after the erase. Only a further entry tells them all of a commit.
 func (s *shardGroup) announceErase(now time.Duration) {
-	if s.term != 0 && s.state.StoreFence() >= memory.PlainVersion {
+	if s.term != 0 {
 		s.advanceTime(s.node.clock.Present(now), now, func(bool) {})
 		s.replica.Hurry()
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/rounds"
 	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/replica"
@@ -56,7 +55,7 @@ func (n *Node) endRound(now time.Duration) {
 
 // gatherLeaders runs at each tick.
 func (n *Node) gatherLeaders(now time.Duration) {
-	if n.cfg.CPU != nil && n.storeFence() >= memory.PlainVersion {
+	if n.cfg.CPU != nil && n.view.Load() != nil {
 		sample := rounds.Sample{At: now, CPU: n.cfg.CPU(), Well: n.health.state == replica.Well && !n.stalled && n.leaveBy == 0}
 		for _, s := range *n.shards.Load() {
 			sample.Requests += s.upkeep.Served()

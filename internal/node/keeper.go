@@ -6,7 +6,6 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -28,7 +27,6 @@ func (n *Node) openKeeper() {
 type kept struct{ n *Node }
 
 func (k kept) Map() *wire.Map                   { return k.n.knownMap() }
-func (k kept) StoreFence() memory.Version       { return k.n.storeFence() }
 func (k kept) Load(key []byte, value any) error { return k.n.loadJSON(key, value) }
 func (k kept) Save(key []byte, value any) error { return k.n.save(key, wire.JSON(value)) }
 func (k kept) UseSpace(bytes int)               { k.n.space.logged += int64(bytes) }

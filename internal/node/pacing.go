@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -46,20 +45,13 @@ func (n *Node) tellPacer(now time.Duration) {
 	}
 }
 
-// A node of store version 4 tells only whether it lags by this much.
-const plainLag = time.Second
-
 // tellLag answers a heartbeat. It says nothing if the disk is stalled or full, since waiting would not help.
 func (n *Node) tellLag(to wire.NodeID, now time.Duration) {
-	switch lag := n.overdue(false, now); {
-	case lag <= admit.ToleratedLag || n.stalled || n.space.full():
-	case n.speaksPlain(to):
+	if lag := n.overdue(false, now); lag > admit.ToleratedLag && !n.stalled && !n.space.full() {
 		n.send(to, wire.LaggingTopic, 0, &wire.Lagging{By: lag})
-	case lag >= plainLag:
-		n.send(to, wire.LaggingTopic, 0, &wire.Lagging{})
 	}
 }
 
 func (n *Node) noteLag(of wire.NodeID, said *wire.Lagging, now time.Duration) {
-	n.pacer.Lags(of, cmp.Or(said.By, admit.ToleratedLag+plainLag), now)
+	n.pacer.Lags(of, said.By, now)
 }

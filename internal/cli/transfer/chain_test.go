@@ -38,13 +38,6 @@ func TestAnOwnersLinesKeepTheirOrderWhateverBefallsTheirBatches(t *testing.T) {
 			}
 			return nth%3 == 1
 		},
-		"at a gateway of version 4": func(w http.ResponseWriter, nth int64) bool {
-			if nth > chainLength {
-				t.Error("the import goes on chaining")
-			}
-			http.Error(w, `{"error": {"code": "invalid_request", "message": "the body has an unknown field"}}`, http.StatusBadRequest)
-			return true
-		},
 	} {
 		var chained atomic.Int64
 		s := direct.through(func(w http.ResponseWriter, r *http.Request) bool {

@@ -52,7 +52,6 @@ type Importer struct {
 
 	cluster          string
 	needsName        atomic.Bool
-	unchained        atomic.Bool // the cluster is of store version 4, where no batch can name the one before
 	backlog          *backlog
 	window, underWay *semaphore.Weighted
 

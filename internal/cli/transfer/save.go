@@ -22,8 +22,6 @@ type turn struct {
 	chain  []*batch // each applies only after the one before
 	most   int      // lines in a batch
 	smooth bool     // the last batch was saved
-	// suspect is the refusal of a chained batch, while that is tried alone.
-	suspect memory.Code
 }
 
 func (im *Importer) save(ctx context.Context, lines []*input) error {
@@ -41,7 +39,7 @@ func (im *Importer) save(ctx context.Context, lines []*input) error {
 }
 
 func (t *turn) extend(ctx context.Context) {
-	for len(t.chain) == 0 || len(t.chain) < chainLength && t.smooth && !t.unchained.Load() {
+	for len(t.chain) == 0 || len(t.chain) < chainLength && t.smooth {
 		if len(t.lines)-t.sent < batchLines {
 			t.lines = append(t.lines, t.backlog.more(t.owner)...)
 		}
@@ -57,13 +55,10 @@ func (t *turn) extend(ctx context.Context) {
 }
 
 func (t *turn) saved(b *batch) {
-	if t.suspect == memory.InvalidRequest || t.suspect == memory.NeedsFloor {
-		t.unchained.Store(true)
-	}
 	t.count(b)
 	t.sent -= len(b.lines)
 	t.drop(len(b.lines))
-	t.chain, t.smooth, t.most, t.suspect = t.chain[1:], t.most == batchLines, min(2*t.most, batchLines), ""
+	t.chain, t.smooth, t.most = t.chain[1:], t.most == batchLines, min(2*t.most, batchLines)
 }
 
 // failed takes back the whole chain, of which none can apply now. It returns an error if the import cannot go on.
@@ -72,10 +67,9 @@ func (t *turn) failed(b *batch) error {
 		each.cancel()
 		<-each.done
 	}
-	t.chain, t.sent, t.smooth, t.suspect = nil, 0, false, ""
+	t.chain, t.sent, t.smooth = nil, 0, false
 	switch refusal, _ := errors.AsType[*memory.Error](b.err); {
-	case refusal != nil && b.after != "" && (aboutLine(refusal.Code) || refusal.Code == memory.NeedsFloor):
-		t.suspect = refusal.Code
+	case refusal != nil && b.after != "" && aboutLine(refusal.Code): // it is tried alone
 	case refusal == nil || !aboutLine(refusal.Code):
 		return b.err
 	case t.dropMalformed(len(b.lines)):

@@ -247,7 +247,7 @@ func TestOnlyNodesAtStoreFloor5AreToldTheTimeout(t *testing.T) {
 		return o
 	}
 	w.expect(request(wire.Get), "")
-	equal(w, "the first timeout", w.last().Timeout, 0)
+	equal(w, "the first timeout", w.last().Timeout, DefaultTimeout)
 	w.expect(request(wire.Get), "")
 	equal(w, "the session's timeout", w.last().Timeout, DefaultTimeout)
 	c := w.start(request(wire.Get))

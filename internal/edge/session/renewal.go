@@ -9,8 +9,6 @@ import (
 
 // All attempts at a read that renews share an id. Once one of them has ended, the others renew nothing,
 // so a copy that was held up cannot outlast the deadlines that the answer showed.
-// A node of store version 4 cannot read the id. So a Session gives one only once it has seen
-// store floor 5, or a shard has demanded it, as each does from its fence on.
 
 // identifyRead gives another read under the same idempotency key another id.
 func (j *dataJob) identifyRead(c *Call, hasher memory.Hasher) {
@@ -22,19 +20,12 @@ func (j *dataJob) identifyRead(c *Call, hasher memory.Hasher) {
 	j.attempt.ID = hasher.Text(string(binary.LittleEndian.AppendUint64(append([]byte("read:"), j.attempt.ID[:]...), j.attempt.Fingerprint)))
 }
 
-// changesID reports whether a read goes on after a refusal that is due to its id.
+// changesID reports whether a read goes on under a new id, since the reply to the attempt that ended was lost, or has lapsed.
 func (j *dataJob) changesID(c *Call, refusal *wire.Response) bool {
-	switch {
-	case c.writes || refusal.Err.Code != memory.NotRepeatable:
-		return false
-	case j.attempt.ID == memory.Hash{}:
-		c.session.identifiesReads.Store(true)
-		j.identifyRead(c, c.session.routes.Load().Hasher)
-	case j.IdempotencyKey == "": // the reply to the attempt that ended was lost, or has lapsed
-		c.session.host.Random(j.attempt.ID[:])
-	default:
+	if c.writes || refusal.Err.Code != memory.NotRepeatable || j.IdempotencyKey != "" {
 		return false
 	}
+	c.session.host.Random(j.attempt.ID[:])
 	c.startOver()
 	return true
 }

@@ -7,21 +7,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-func TestARenewingReadHasAnIDOnlyFromStoreFloor5(t *testing.T) {
-	w, none := newWorld(t), memory.Hash{}
-	read := request(wire.Get)
-	read.Ops[0].Renew, read.IdempotencyKey = true, "k"
-	w.expect(read, "")
-	equal(w, "the id below that floor, which a node of version 4 cannot read", w.attempts[0].ID, none)
-
-	w.script(refusal(memory.NotRepeatable), served)
-	w.expect(read, "")
-	equal(w, "it has one once a shard demands that", w.last().ID != none, true)
-	before := len(w.attempts)
-	w.expect(read, "")
-	equal(w, "the next call's first attempt has one", w.attempts[before].ID != none, true)
-}
-
 func TestARenewingReadKeepsItsIDUntilThatIsRefused(t *testing.T) {
 	w, none := newWorld(t), memory.Hash{}
 	w.session.config.Versions.Store = memory.StoreVersion

@@ -169,7 +169,7 @@ func (j *dataJob) route(c *Call) *group {
 		j.attempt.Validity = j.firstValidity(c)
 		if c.writes {
 			j.identify(c, routes.Hasher)
-		} else if j.attempt.Renews() && c.session.identifiesReads.Load() {
+		} else if j.attempt.Renews() {
 			j.identifyRead(c, routes.Hasher)
 		}
 	}
@@ -226,10 +226,8 @@ func (j *dataJob) appendFrame(buf []byte, c *Call) []byte {
 	if l := c.seat.lane; c.demand.kind == shortRead && j.Validity == 0 && l != nil && l.Limit() < laneLimit { // it is congested
 		j.attempt.Validity = max(j.attempt.Validity, min(2*l.lastTook(c.now), wire.MaxValidity))
 	}
-	if c.session.timesCalls.Load() {
-		if j.attempt.Timeout = c.budget; c.timeout != 0 {
-			j.attempt.Timeout = max(min(c.budget, c.started+c.timeout-c.now), 1)
-		}
+	if j.attempt.Timeout = c.budget; c.timeout != 0 {
+		j.attempt.Timeout = max(min(c.budget, c.started+c.timeout-c.now), 1)
 	}
 	return j.attempt.AppendFrame(buf, &j.coder)
 }
@@ -251,9 +249,6 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		return err
 	}
 	c.session.clock.observe(response.Now, f.sent, c.now)
-	if response.Era != 0 && !c.session.timesCalls.Load() {
-		c.session.timesCalls.Store(true)
-	}
 	if f.address == c.seat.address {
 		c.seat.lane.answered(response, c.now-f.sent, c.now)
 	}

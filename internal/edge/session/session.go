@@ -83,9 +83,6 @@ type Session struct {
 	reviewAt atomic.Int64               // when a call next looks whether that can be put off
 	news     atomic.Uint64              // counts new maps and lease outcomes, which parked calls wait for
 
-	identifiesReads atomic.Bool // see renewal.go
-	timesCalls      atomic.Bool // it has seen store floor 5, so nodes can read a timeout
-
 	stripes [stripes]stripe
 	// The runtime keeps a pool alive for one more collection, and so whatever it lies within.
 	released *sync.Pool // of *dataJob

@@ -26,10 +26,6 @@ func (s *Session) askFloor(l *lease, now time.Duration) (next time.Duration) {
 		} else if f != nil {
 			s.storeFloor = f.Floor
 		}
-		if s.storeFloor >= memory.PlainVersion {
-			s.identifiesReads.Store(true)
-			s.timesCalls.Store(true)
-		}
 		l.settle(wire.GrantLease, nil, err)
 		s.announce()
 	})

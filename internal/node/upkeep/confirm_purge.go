@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -36,7 +35,7 @@ func (r *Replica) askAboutPurges(now time.Duration) {
 func (r *Replica) askBeside(holder wire.NodeID, ask *wire.PurgeAsk, now time.Duration) {
 	k := r.keeper
 	others := slices.DeleteFunc(r.group.Replica().Peers(), func(id wire.NodeID) bool { return id == holder })
-	if len(others) > 0 && now-k.node.Peer(holder, now).MailAt > 2*longestPurgeAskGap && k.node.StoreFence() >= memory.PlainVersion {
+	if len(others) > 0 && now-k.node.Peer(holder, now).MailAt > 2*longestPurgeAskGap {
 		r.send(others[k.cfg.Random.IntN(len(others))], wire.RelayedPurgeTopic, &wire.RelayedPurge{Leader: k.cfg.ID, Holder: holder, Ask: *ask})
 	}
 }

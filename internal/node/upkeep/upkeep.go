@@ -52,7 +52,6 @@ type Clock interface {
 // A Node is what upkeep asks of the rest of its node.
 type Node interface {
 	Map() *wire.Map
-	StoreFence() memory.Version
 	Migration() *wire.MigrationOrder // or nil
 	Lost(wire.NodeID) bool
 	Peer(id wire.NodeID, now time.Duration) Peer

@@ -91,29 +91,6 @@ func TestTheRaiseToFloor5MarksEveryOwnersSources(t *testing.T) {
 	b.takesAs("renamed", a.file(), "conflict")
 }
 
-func TestBelowFloor5ALeaderLogsNoLineOfAnotherCluster(t *testing.T) {
-	a, b := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.MendedVersion)
-	a.ok("ana", put("notes/1", "1", forever))
-	b.ok("ana", put("notes/2", "2", forever))
-	unnamed := func(s *site) wire.Op {
-		return amended(s.file(), func(line *wire.Line) { line.File = memory.Hash{} })[0]
-	}
-	foreign, renamed, own := b.request("ana", unnamed(a)), b.request("ana", unnamed(a)), b.request("ana", unnamed(b))
-	renamed.Ops[0].Key = "copy"
-	screen := func(req *wire.Request) *wire.Response {
-		batch := b.store.Batch()
-		outcome := must(b.state.Screen(batch, req, &wire.Entry{Time: b.tick()}))
-		return must(outcome.Response, batch.Commit())
-	}
-	if got := screen(foreign); got == nil || got.Err.Code != memory.NeedsFloor || screen(renamed) != nil || screen(own) != nil {
-		t.Errorf("another cluster's line gets %+v, a renamed one %+v, and its own %+v", got, screen(renamed), screen(own))
-	}
-	b.send(foreign) // as a leader of version 4 has
-	if got := screen(foreign); got.Err != nil || string(got.Results[0].Report) != "saved" {
-		t.Errorf("the repeat gets %+v", got)
-	}
-}
-
 // Below store floor 3 an import was a plain put.
 func TestACopyThatCameBelowFloor3StaysOut(t *testing.T) {
 	for how, end := range endings {

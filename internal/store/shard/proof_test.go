@@ -398,11 +398,10 @@ func TestAProofSearchesAnOwnerOfAnySizeInSlices(t *testing.T) {
 }
 
 // Store version 4 takes chat for retired here.
-func TestAnEraseThatVersion4WouldAimOtherwiseWaitsForFloor5(t *testing.T) {
+func TestAnEraseThatVersion4WouldAimOtherwiseIsAimedRight(t *testing.T) {
 	b := newBenchAt(t, memory.MendedVersion)
 	b.keep("ana", "chat/1", "turns/1")
 	b.rekey("/>v2 {r}/turns>chat/{r}")
-	b.leadsTo(memory.NeedsFloor, "store 5", "ana", eraseNamespace("chat"))
 	b.fenceStore(memory.PlainVersion).leadsTo("", "", "ana", eraseNamespace("chat"))
 	b.holds("ana", "v2/chat/1")
 }

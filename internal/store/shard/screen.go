@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
-	"github.com/lanternway/lethe/internal/store/shard/imports"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -22,7 +21,7 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 	}
 	place, outcome, err := st.screen(req)
 	if err == nil && outcome.Response == nil {
-		if refusal := cmp.Or(st.checkGuardSteps(req), imports.CheckMirrors(st.rules, req), st.checkThreads(req), st.checkTouches(place, req), st.checkOwnerParts(req)); refusal != nil {
+		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkTouches(place, req), st.checkOwnerParts(req)); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
 		}
 	}

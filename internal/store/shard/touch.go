@@ -38,13 +38,9 @@ func touch(live barrier.Live, record *memory.Record, lineage barrier.Lineage) (r
 
 // Rewritten returns about the most that a request's touches may write, since it does not carry their rows.
 func (s *State) Rewritten(req *wire.Request) (bytes int) {
-	each := barrier.MaxInlineBytes
-	if s.StoreFence() < memory.PlainVersion {
-		each = memory.MaxValueBytes + memory.MaxEmbeddingsBytes
-	}
 	for i := range req.Ops {
 		if req.Ops[i].Kind == wire.Touch {
-			bytes += each
+			bytes += barrier.MaxInlineBytes
 		}
 	}
 	return min(bytes, maxWorkBytes/2) // they read as much

@@ -16,7 +16,7 @@ func TestAnEraseOfANamespaceThatIsLiveByANameWithoutATwinTakesNoOther(t *testing
 		{intoARetiredNamespace, "app/v2", "app/v2/v2/m:k", "old/keep"},
 		{"a/v/v>b a/v#{k}>a#m:{k}", "a/v", "a/v/m:m:k", "a/m:keep"},
 	} {
-		for floor := memory.MendedVersion; floor <= memory.StoreVersion; floor++ {
+		for floor := memory.PlainVersion; floor <= memory.StoreVersion; floor++ {
 			b := newBenchAt(t, floor)
 			b.keep("ana", c.erased+"/keep")
 			b.rekey(c.story)
@@ -32,7 +32,7 @@ func TestAnEraseMissesNothingThatWasDerivedFromANameWithoutATwin(t *testing.T) {
 		{intoARetiredNamespace, "app/v2", "app/v2/v2", "m:k"},
 		{"/>v a/v#{k}>a#m:{k} #{k}<#m:{k} v/a#m:{k}>b/v#m:{k}", "b", "b/v", "m:m:k"},
 	} {
-		for floor := memory.MendedVersion; floor <= memory.StoreVersion; floor++ {
+		for floor := memory.PlainVersion; floor <= memory.StoreVersion; floor++ {
 			b := newBenchAt(t, floor)
 			b.rekey(c.story)
 			derived := put("v/sum/m:m:1", `{}`, forever)
@@ -46,7 +46,7 @@ func TestAnEraseMissesNothingThatWasDerivedFromANameWithoutATwin(t *testing.T) {
 }
 
 func TestAnEraseTakesNoOtherNamespaceThoughARollbackLeftNamesWithoutATwin(t *testing.T) {
-	for floor := memory.MendedVersion; floor <= memory.StoreVersion; floor++ {
+	for floor := memory.PlainVersion; floor <= memory.StoreVersion; floor++ {
 		newBenchAt(t, floor).eraseBesideNamesWithoutATwin()
 	}
 }
@@ -60,10 +60,6 @@ func (b *bench) eraseBesideNamesWithoutATwin() {
 	b.leadsTo(memory.Conflict, `"a<a/v"`, "ana", eraseNamespace("a/v"))
 	b.holds("ana", "b/v/v/1")
 	b.leadsTo("", "", "ana", eraseNamespace("b/v/v"))
-	if b.state.StoreFence() < memory.PlainVersion {
-		b.leadsTo(memory.NeedsFloor, "by key", "bo", eraseNamespace("a/v"))
-		b.fenceStore(memory.PlainVersion)
-	}
 	b.leadsTo("", "", "bo", eraseNamespace("a/v")) // which a record of his shows to be live
 	b.holds("ana")
 	b.holds("bo")

@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -16,11 +15,10 @@ import (
 const (
 	NameReused    Case = "re-keys refused for giving a retired name to other records"
 	PolicyInDoubt Case = "policies refused since their namespace is in doubt for some owners"
-	PrefixUnsafe  Case = "policies and re-keys refused since a policy cannot follow a prefix below store floor 5"
 	CapAtStake    Case = "re-keys and changes of policy refused since another policy caps those names"
 )
 
-var nameRefusals = []Case{EraseRefused, NameReused, PolicyInDoubt, PrefixUnsafe, CapAtStake}
+var nameRefusals = []Case{EraseRefused, NameReused, PolicyInDoubt, CapAtStake}
 
 // checkAdmissions demands a cause for each such refusal.
 func (j *judge) checkAdmissions() {
@@ -38,7 +36,7 @@ func (j *judge) checkAdmissions() {
 		default:
 			continue
 		}
-		if cause == "" {
+		if cause == "" || step.Reply.Err.Code == memory.NeedsFloor {
 			j.violate(step.End, []Promise{Available}, "%s got %s, though the migrations so far give no cause", step.Call.Verb, step.Reply.Err.Code).cite(step)
 		} else {
 			j.count(cause)
@@ -46,13 +44,9 @@ func (j *judge) checkAdmissions() {
 	}
 }
 
-func (j *judge) mayBeBelow(floor memory.Version, at Time) bool {
-	return at <= j.storeFloors.raised(floor)
-}
-
 func (j *judge) causeForPolicy(step *Step) Case {
 	ns := step.Call.Policy.Namespace
-	if step.Call.Naming.CurrentNames || step.Reply.Err.Code == memory.NeedsFloor && !j.mayBeBelow(memory.PlainVersion, step.Start) {
+	if step.Call.Naming.CurrentNames {
 		return ""
 	}
 	committed, open := j.commitsDuring(step)
@@ -62,40 +56,17 @@ func (j *judge) causeForPolicy(step *Step) Case {
 			return PolicyInDoubt
 		}
 	}
-	if step.Reply.Err.Code == memory.NeedsFloor && followsAPrefix(ns, slices.Concat(committed, open)) {
-		return PrefixUnsafe
-	}
 	return ""
 }
 
 func (j *judge) causeForRekey(step *Step) Case {
 	spec := *step.Call.Migration
 	next := &migration{Migration: spec, from: newPattern(spec.From, spec.From), to: newPattern(spec.To, spec.From), outcome: wire.Committed}
-	if step.Reply.Err.Code == memory.NeedsFloor {
-		return j.causeBelowFloor5(step, next)
-	}
 	earlier := slices.DeleteFunc(slices.Clone(j.active), func(m *migration) bool { return m.ended.earliest > step.End })
 	if j.model(append(earlier, next)).lastReuses() {
 		return NameReused
 	}
 	return ""
-}
-
-func (j *judge) causeBelowFloor5(step *Step, next *migration) Case {
-	committed, open := j.commitsDuring(step)
-	wouldFollow := func(set *Step) bool {
-		return set.Call.Verb == wire.SetPolicy && set.Start <= step.End && !set.wasRefused() &&
-			followsAPrefix(set.Call.Policy.Namespace, slices.Concat(committed, open, []*migration{next}))
-	}
-	if j.mayBeBelow(memory.PlainVersion, step.Start) && next.to.hasPrefix() && slices.ContainsFunc(j.steps, wouldFollow) {
-		return PrefixUnsafe
-	}
-	return ""
-}
-
-// followsAPrefix reports whether records of a namespace may come to a migration whose new names have a prefix.
-func followsAPrefix(ns memory.Namespace, migrations []*migration) bool {
-	return slices.ContainsFunc(followed(ns, migrations), func(m *migration) bool { return m.to.hasPrefix() })
 }
 
 // followed returns the migrations that records of a namespace may come to.
@@ -107,12 +78,6 @@ func followed(ns memory.Namespace, migrations []*migration) (met []*migration) {
 		}
 	}
 	return met
-}
-
-func (p *pattern) hasPrefix() bool {
-	return slices.ContainsFunc(append([]*template{p.owner, p.key}, p.labels...), func(t *template) bool {
-		return t != nil && strings.Index(t.text, variableMark) > 0
-	})
 }
 
 func areNear(a, b memory.Namespace) bool { return a.Covers(b) || b.Covers(a) }

@@ -123,55 +123,46 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 	}
 	deleted := check.Step{Call: deletion("a"), Reply: wire.Reply{Policy: &wire.PolicyStatus{State: wire.PolicyDeleted}}}
 	for i, c := range []struct {
-		floor memory.Version
 		story string
 		then  []check.Step
 		cause check.Case
 	}{
-		{5, "a/b>c", policy(memory.Conflict, "a", 1), ""},
-		{5, "a/b>c", policy(memory.Conflict, "a/b", 1), ""},
-		{5, "a/b>c", policy(memory.Conflict, "c", 1), ""},
-		{5, "a/b<c", policy(memory.Conflict, "a", 1), ""},
-		{5, "a/b>a/c", policy(memory.Conflict, "a", 1), ""},
-		{4, "a/b>c", policy(memory.NeedsFloor, "a", 1), ""},
-		{5, "{id}@>t:{id}@ t:u{id}@a>b", policy(memory.Conflict, "a", 1), ""},
-		{5, "", beside("a/b<c", policy(memory.Conflict, "a", 5)), ""},
+		{"a/b>c", policy(memory.Conflict, "a", 1), ""},
+		{"a/b>c", policy(memory.Conflict, "a/b", 1), ""},
+		{"a/b>c", policy(memory.Conflict, "c", 1), ""},
+		{"a/b<c", policy(memory.Conflict, "a", 1), ""},
+		{"a/b>a/c", policy(memory.Conflict, "a", 1), ""},
+		{"{id}@>t:{id}@ t:u{id}@a>b", policy(memory.Conflict, "a", 1), ""},
+		{"", beside("a/b<c", policy(memory.Conflict, "a", 5)), ""},
 
-		{5, "a/b>c a>d d>a", policy(memory.Conflict, "a/b", 1), check.PolicyInDoubt},
-		{4, "a/b>c a>d d>a", policy(memory.NeedsFloor, "a/b", 1), check.PolicyInDoubt},
-		{5, "a/b>c a>d d>a", policy(memory.NeedsFloor, "a/b", 1), ""},
-		{5, "u{id}@a>b v{id}@a>c", policy(memory.Conflict, "a", 1), check.PolicyInDoubt},
+		{"a/b>c a>d d>a", policy(memory.Conflict, "a/b", 1), check.PolicyInDoubt},
+		{"a/b>c a>d d>a", policy(memory.NeedsFloor, "a/b", 1), ""},
+		{"u{id}@a>b v{id}@a>c", policy(memory.Conflict, "a", 1), check.PolicyInDoubt},
 
-		{4, "", rekey("a/b", "c", waiting), ""},
-		{4, "", early(rekey("a#{k}", "c#m:{k}", waiting)), check.PrefixUnsafe},
-		{5, "", early(rekey("a#{k}", "c#m:{k}", waiting)), ""},
-		{4, "", early(rekey("a#{k}", "c#m:{k}")), ""},
-		{4, "", early(rekey("b#{k}", "c#m:{k}", waiting)), ""},
-		{4, "", early(rekey("a", "c", waiting)), ""},
-		{4, "a#{k}>c#m:{k}", policy(memory.NeedsFloor, "a", 1), check.PrefixUnsafe},
-		{4, "a#{k}>c#m:{k}", policy(memory.NeedsFloor, "c", 1), ""},
+		{"", rekey("a/b", "c", waiting), ""},
+		{"", early(rekey("a#{k}", "c#m:{k}", waiting)), ""},
 
-		{5, "", rekey("b", "a/b", active), check.CapAtStake},
-		{5, "a>c", rekey("b", "c/b", active), check.CapAtStake},
-		{5, "", rekey("b", "c/b", active), ""},
-		{5, "", rekey("a/b", "a/c", active), ""},
-		{5, "", rekey("b", "a/b", active, deleted), ""},
-		{5, "a>c", []check.Step{active, refused(memory.Conflict, deletion("c"))}, check.CapAtStake},
-		{5, "a>c", []check.Step{active, refused(memory.Conflict, deletion("a"))}, ""},
-		{5, "", []check.Step{active, refused(memory.Conflict, deletion("a/b"))}, ""},
+		{"", rekey("b", "a/b", active), check.CapAtStake},
+		{"a>c", rekey("b", "c/b", active), check.CapAtStake},
+		{"", rekey("b", "c/b", active), ""},
+		{"", rekey("a/b", "a/c", active), ""},
+		{"", rekey("b", "a/b", active, deleted), ""},
+		{"a>c", []check.Step{active, refused(memory.Conflict, deletion("c"))}, check.CapAtStake},
+		{"a>c", []check.Step{active, refused(memory.Conflict, deletion("a"))}, ""},
+		{"", []check.Step{active, refused(memory.Conflict, deletion("a/b"))}, ""},
 
-		{4, "a>b", rekey("c", "a"), check.NameReused},
-		{4, "a<b", rekey("c", "b/c"), check.NameReused},
-		{4, "a>b", rekey("b", "a"), ""},
-		{4, "a<b", rekey("a", "b"), ""},
-		{4, "a>b", rekey("b", "c"), ""},
-		{4, "ana@>bo@", rekey("cy@", "ana@"), check.NameReused},
-		{4, "ana@>bo@", rekey("bo@", "ana@"), ""},
-		{4, "ana@>bo@", rekey("cy@", "di@"), ""},
+		{"a>b", rekey("c", "a"), check.NameReused},
+		{"a<b", rekey("c", "b/c"), check.NameReused},
+		{"a>b", rekey("b", "a"), ""},
+		{"a<b", rekey("a", "b"), ""},
+		{"a>b", rekey("b", "c"), ""},
+		{"ana@>bo@", rekey("cy@", "ana@"), check.NameReused},
+		{"ana@>bo@", rekey("bo@", "ana@"), ""},
+		{"ana@>bo@", rekey("cy@", "di@"), ""},
 	} {
-		report := check.Judge(&check.History{Steps: script(slices.Concat(told(c.story), c.then)...)}, check.Options{StoreFloor: c.floor})
+		report := check.Judge(&check.History{Steps: script(slices.Concat(told(c.story), c.then)...)}, check.Options{})
 		if excused := report.Broken[check.Available] == 0; excused != (c.cause != "") || excused && report.Hard[c.cause] != 1 {
-			t.Errorf("case %d, after %q at floor %d: want the cause %q, and got %v", i, c.story, c.floor, c.cause, report.Hard)
+			t.Errorf("case %d, after %q: want the cause %q, and got %v", i, c.story, c.cause, report.Hard)
 		}
 	}
 }

@@ -30,11 +30,7 @@ var floodCalls = [admit.Classes][]wire.Op{
 // erasesBeforeTouches is the most answers that a flood of erases gets while one batch of touches earns its turn at the log.
 // Weights of 4 and 8 credit the batch with a third of their cost. Each flooder may also have passed the gate already.
 func (w *world) erasesBeforeTouches() int {
-	const eraseKiB = 1
-	touchKiB := 9
-	if w.StoreFloor < memory.PlainVersion && w.cases[storeFloorRaised] == 0 {
-		touchKiB = 65
-	}
+	const eraseKiB, touchKiB = 1, 9
 	return 3*len(floodCalls[admit.Write])*touchKiB/(len(floodCalls[admit.Control])*eraseKiB) + flooders
 }
 

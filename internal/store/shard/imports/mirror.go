@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
-	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -117,14 +116,4 @@ func (im *Import) needMarks(line *wire.Line, c *candidate) {
 			im.unsettled = im.unsettled.With(mark)
 		}
 	}
-}
-
-// CheckMirrors is the leader's refusal of another cluster's lines below store floor 5.
-func CheckMirrors(r *rules.Rules, req *wire.Request) *memory.Error {
-	for i := range req.Ops {
-		if op := &req.Ops[i]; op.Line != nil && (op.Line.IsNotice() || op.Line.Mirrors(wire.ClusterHash(r.Hasher), req.NameOf(op))) {
-			return r.CheckNeeds(memory.PlainVersion)
-		}
-	}
-	return nil
 }

@@ -92,16 +92,6 @@ func (s prover) doubtKeysLeft(p *Proof, owner string, ns memory.Namespace) []dou
 var errMeantByRelease = memory.Errorf(memory.Conflict, "this version's migration was rolled back, so the namespace may mean its own records, or also those that went back; "+
 	"nothing was erased. Erase by key, or as another version, to which it means only its own")
 
-// checkVersion4 refuses an erase that the log would aim otherwise than the proof, since it cannot be told yet.
-func (s prover) checkVersion4(p *Proof) *memory.Error {
-	op := &p.req.Ops[0]
-	if _, owner := s.names().ResolveOwner(p.req.Owner); s.rules.StoreFence() >= memory.PlainVersion || op.Kind != wire.EraseNamespace || owner == rekey.Gone || s.meaningInVersion4(p.req, op.Namespace).Era == p.era {
-		return nil
-	}
-	return memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this erase might not cover what its namespace means; nothing was erased. "+
-		"Erase by key or by narrower, current namespaces, or run `lethe floor raise --fleet store %[1]d`", memory.PlainVersion)
-}
-
 // searchNamed is for the record with a live name.
 func (s prover) searchNamed(live memory.Name) rowSearch {
 	origin := s.names().Origin(live)

@@ -29,7 +29,6 @@ type Proof struct {
 	req    *wire.Request
 	basis  basis
 	begun  bool
-	first  bool // it is not about a repeat
 	doubts []doubt
 	era    rekey.Era // at which an erase of a namespace is aimed
 }
@@ -69,7 +68,7 @@ func (p *Proof) Stands(r *rules.Rules) bool { return r != nil && p.basis == basi
 // ByPatterns ends a proof that needs no row, and reports whether it has.
 func (p *Proof) ByPatterns(r *rules.Rules) bool {
 	if trial, s := *p, (prover{r}); !p.begun {
-		if trial.raiseDoubts(s); len(trial.doubts) == 0 && s.checkVersion4(&trial) == nil {
+		if trial.raiseDoubts(s); len(trial.doubts) == 0 {
 			p.era, p.begun, p.Done = trial.era, true, true
 		}
 	}
@@ -81,7 +80,6 @@ func (p *Proof) Prove(r *rules.Rules, o *barrier.Owner, isRepeat func() bool) er
 	s := prover{r}
 	if !p.begun && !isRepeat() {
 		p.raiseDoubts(s)
-		p.first = true
 	}
 	p.begun = true
 	for budget := proofSlice; p.Refusal == nil && len(p.doubts) > 0 && budget > 0; {
@@ -93,9 +91,7 @@ func (p *Proof) Prove(r *rules.Rules, o *barrier.Owner, isRepeat func() bool) er
 			p.doubts = p.doubts[1:]
 		}
 	}
-	if p.Done = p.Refusal != nil || len(p.doubts) == 0; p.Done && p.first && p.Refusal == nil {
-		p.Refusal = s.checkVersion4(p)
-	}
+	p.Done = p.Refusal != nil || len(p.doubts) == 0
 	return o.Err()
 }
 
