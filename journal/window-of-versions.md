@@ -42,3 +42,10 @@ The rule is `version - 1`, and not the number 4. So the next release needs no ne
 
 The leader's trials, the restated puts, the gateway's touches, the guarded cursors of plain walks, the heeding of other witnesses, the older `declare-lost`,
 and the checker's second model of names. What applies old entries stays, and [a replay](frozen-logs.md) holds it still.
+
+## Moving it to floors 5 and 6
+
+The raise into the window now passes the [stored policies](restating-policies.md). With floor 4 went the connectors' second guard, the leader's comparisons with version 4's names,
+the import's fallbacks, the session's probing for newer fields, and the checker's excuses for `needs_floor`.
+
+Snapshots in chunks looked like the largest deletion, and had to stay. A majority below the window may need one before it can log the raise, and the old binary may still come back to that directory.
