@@ -239,15 +239,10 @@ func TestACallThatWaitsForItsTurn(t *testing.T) {
 	equal(w, "it is still in the former leader's queue", l.Crowded(), false)
 }
 
-func TestOnlyNodesAtStoreFloor5AreToldTheTimeout(t *testing.T) {
+func TestNodesAreToldTheTimeout(t *testing.T) {
 	w := newWorld(t)
-	w.data = func(a attempt) outcome {
-		o := serve(a, "fresh")
-		o.reply.(*wire.Response).Era = 1
-		return o
-	}
 	w.expect(request(wire.Get), "")
-	equal(w, "the first timeout", w.last().Timeout, DefaultTimeout)
+	equal(w, "what the map and the lease have left of the first timeout", w.last().Timeout, DefaultTimeout-2*ms)
 	w.expect(request(wire.Get), "")
 	equal(w, "the session's timeout", w.last().Timeout, DefaultTimeout)
 	c := w.start(request(wire.Get))
