@@ -124,6 +124,14 @@ func TestAStartBehindADryRunOfItsNameReusesNoName(t *testing.T) {
 	c.refusedBehindReports(renaming("second", "cecilia", "anastasia"))
 }
 
+func TestAPolicyByANameThatAnUndoingHasRefilledIsRefused(t *testing.T) {
+	c := foundAt(t, memory.DerivedVersion)
+	for _, start := range []wire.Call{moving("chat/facts", "facts", 1), moving("chat", "talk", 1), moving("talk", "chat", 1)} {
+		c.migrate(c.admitted(start), wire.CommitMigration)
+	}
+	c.refusedByLeader(policyOn("chat/facts", 1), memory.Conflict, "talk to chat")
+}
+
 func TestAPolicyThatWaitsMeansWhatItDidWhenItWasSet(t *testing.T) {
 	c := foundAt(t, memory.MendedVersion)
 	c.ok(c.admitted(policyOn("chat", 2)))

@@ -119,9 +119,9 @@ func TestAnEraseIsProvedAgainstTheOrdersAheadOfIt(t *testing.T) {
 }
 
 func TestAPolicyAndARekeyAreCheckedOneAfterTheOther(t *testing.T) {
-	c := newClusterAt(t, 3, 3, 3)
+	c := newClusterAt(t, oldestFloor, oldestFloor, oldestFloor)
 	calls := []wire.Call{
-		{Cluster: c.id, Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("chat"), MaxTTLSeconds: 60, Version: 2}},
+		{Cluster: c.id, Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("facts"), MaxTTLSeconds: 60, Version: 2}},
 		{Cluster: c.id, Verb: wire.StartMigration, Migration: new(moving([]string{"chat", "facts"}, []string{"facts"}))},
 	}
 	var codes []memory.Code
@@ -138,7 +138,7 @@ func TestAPolicyAndARekeyAreCheckedOneAfterTheOther(t *testing.T) {
 	}
 	c.until("all have answered", func() bool { return len(codes) == len(c.members)*len(calls) })
 	if !slices.Contains(codes, "") || !slices.Contains(codes, memory.Conflict) {
-		t.Errorf("got %q, want the policy set, and the re-key that it would not follow refused", codes)
+		t.Errorf("got %q, want the policy set, and the re-key into its namespace refused", codes)
 	}
 }
 

@@ -14,4 +14,4 @@ re-keys beside a waiting policy. In one history the store refused, for no cause 
 
 **The oracle's false alarm 95001199.** Re-keys had nested the only live names four labels deep, and its search went to three. It now also takes names forward.
 
-**Tests.** `internal/verify/check/doubts_test.go`, `TestVersion2ForgetsNoRecordThatIsStillInTheNamespace`.
+**Tests.** `internal/verify/check/doubts_test.go`.

@@ -22,7 +22,7 @@ The tester's search then gave 12 leads for erases and 10 for policies in about 3
 and `chat` to `talk` after `facts` was taken out of both. After `chat/facts` to `facts` and `chat` to `talk`, so is an erase of `talk/facts`, which never held anything.
 
 **What failed.** To refuse the policy also where the commit selected owners. The oracle then found 28 of 7,318 policies on namespaces in use refused, which is over its limit, since other owners may still use the namespace.
-To count an undoing as leading in: that refused a policy after an ordinary undoing (`TestNoRekeyTakesAnUnboundPolicyOffItsRecords`).
+To count an undoing as leading in: that refused a policy after an ordinary undoing.
 A search of the owner's derived rows stopped the erase that missed one, but not the one that took too much.
 
 **Still open.** That policy for selected owners: `TestAPolicyCapsNoOtherNamespaceOfSelectedOwnersWhoHaveANameWithoutATwin` is expected to fail. A policy that was already accepted keeps its meaning.

@@ -10,4 +10,4 @@
 
 **What failed.** A policy for the re-key's own version looked safe, but the floor that releases both orders the commit first. The oracle found that a new prefix for keys can claim a name too.
 
-**Tests.** `control.TestAPolicyThatWaitsMeansWhatItDidWhenItWasSet`, `control.TestBelowFloor4NoRekeyOutrunsAPolicyThatWaits`, `control.TestNoRekeyTakesAnUnboundPolicyOffItsRecords`.
+**Tests.** `control.TestAPolicyThatWaitsMeansWhatItDidWhenItWasSet`. The refusals of re-keys have gone with their tests, since older policies are now [restated](../restating-policies.md).

@@ -114,8 +114,6 @@ func TestAnEraseThatTheLogWouldGetWrongIsRefused(t *testing.T) {
 			eraseNamespace("notes"), eraseNamespace("archive"), `["archive"]`, "other/1"},
 		{3, "chat/facts/1 notes/facts/1", "chat>chat/v2 notes#{i}<chat#note:{i}",
 			eraseNamespace("chat/facts"), eraseNamespace("chat/v2/facts"), `["chat", "v2", "facts"]`, "notes/facts/1"},
-		{3, "chat/1 turns/1", "/>v2 {r}/turns>chat/{r}",
-			eraseNamespace("chat"), eraseNamespace("chat/v2"), "store 5", "v2/chat/1"},
 		{3, "chat/facts/1 drafts/facts/1", "chat/facts>facts chat>talk talk>chat drafts<chat",
 			on(wire.EraseKey, "chat/facts/1"), on(wire.EraseKey, "facts/1"), `["facts"]`, "drafts/facts/1"},
 		{2, "chat/facts/1 other/1", "chat>chat/v2 chat>talk talk>chat",
@@ -125,7 +123,7 @@ func TestAnEraseThatTheLogWouldGetWrongIsRefused(t *testing.T) {
 			b := newBenchAt(t, story.floor)
 			b.keep("ana", strings.Fields(story.saved)...)
 			b.rekey(story.rekeys)
-			b.fenceStore(memory.MendedVersion)
+			b.fenceStore(memory.PlainVersion)
 			if err := b.prove(b.request("ana", story.erase)); err == nil || !strings.Contains(err.Message, story.words) {
 				t.Errorf("got %v, want a refusal that leads to %s", err, story.words)
 			}
