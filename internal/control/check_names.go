@@ -83,7 +83,7 @@ func (m *Machine) admitPolicy(call wire.Call) (*wire.Call, *memory.Error) {
 	case label != "" && old == nil && !active && !call.Naming.Confirm:
 		return nil, invalid("a policy takes %q as plain text, and not as a pattern, so this one would cap nothing else; "+
 			"set it on the parent namespace or on each one, or give --confirm if that really is the label", label)
-	case old != nil && call.Naming == (wire.Naming{Confirm: true}) && !(active && waits):
+	case old != nil && call.Naming == (wire.Naming{Confirm: true}) && (!active || !waits):
 		call.Binding = new(old.Confirmed())
 		return &call, nil
 	case old != nil && (!call.Naming.CurrentNames || old.Follows == wire.FollowsNone):

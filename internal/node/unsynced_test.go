@@ -36,7 +36,7 @@ func claims(letter wire.Letter, group wire.GroupID) bool {
 }
 
 func TestCandidateThatCrashesLeadsNoTermTwice(t *testing.T) {
-	c := newClusterAt(t, oldestFloor, oldestFloor, oldestFloor) // at floor 5 this story misses its planted bug
+	c := newClusterAt(t, 4, 4, 4) // from floor 5 this story misses its planted bug
 	c.digestEvery = time.Hour
 	c.keepLogs()
 	one, two := c.awaitLead(), c.members[1]

@@ -161,7 +161,7 @@ func TestARestoreBringsBackNoName(t *testing.T) {
 				lost.ok(nil, errors.Join(lost.Close(), lost.cluster.Close()))
 			}
 
-			d := open(t, dev.Config{NodeArgs: purgingOften}, 2)
+			d := open(t, dev.Config{NodeArgs: purgingOften})
 			devtest.Eventually(t, func() error {
 				backups, err := d.Restore(t.Context(), target, client.RestoreOptions{})
 				if err == nil && backups.Restore.State != wire.Restored {

@@ -58,7 +58,7 @@ func openArchive(t *testing.T, version memory.Version, cfg dev.Config) diary {
 func openArchiveAt(t *testing.T, path string, version memory.Version, cfg dev.Config) diary {
 	cfg.Dir = t.TempDir()
 	unpack(t, path, filepath.Join(cfg.Dir, "node-1"))
-	d := open(t, cfg, 2)
+	d := open(t, cfg)
 	devtest.Eventually(t, func() error {
 		if floor := d.storeFloor(); floor != max(version, memory.StoreVersion.OldestFloor()) {
 			return fmt.Errorf("the store floor is %d", floor)
@@ -93,10 +93,10 @@ var (
 	}
 )
 
-func open(t *testing.T, cfg dev.Config, app memory.Version) diary {
+func open(t *testing.T, cfg dev.Config) diary {
 	cfg.Nodes, cfg.Shards = 1, 1
 	cluster := devtest.Start(t, cfg)
-	return diary{t, devtest.Dial(t, cluster, client.Options{Version: app, Timeout: devtest.Patience}), cluster}
+	return diary{t, devtest.Dial(t, cluster, client.Options{Version: 2, Timeout: devtest.Patience}), cluster}
 }
 
 func (d diary) ok(_ any, err error) {
@@ -196,7 +196,7 @@ func (d diary) pack(dir, path string) {
 
 // writeDirectory leaves some of the history in tables, by a purge, and the rest in the commit log.
 func writeDirectory(t *testing.T, binary string) {
-	d, ctx := open(t, dev.Config{Binary: binary, NodeArgs: longAgo(t)}, 2), t.Context()
+	d, ctx := open(t, dev.Config{Binary: binary, NodeArgs: longAgo(t)}), t.Context()
 	version := d.storeFloor()
 
 	large, expiring, lasting := note("files/large"), note("turns/expired"), note("turns/lasting")

@@ -34,7 +34,7 @@ func (d diary) touchFor(path string, lifetime time.Duration) {
 
 // writeThreads leaves one thread that was extended, one that was re-keyed, and two that were shortened.
 func writeThreads(t *testing.T, binary string) {
-	d, target, all := open(t, dev.Config{Binary: binary, Gateways: 1, NodeArgs: longAgo(t)}, 2), t.TempDir(), t.TempDir()
+	d, target, all := open(t, dev.Config{Binary: binary, Gateways: 1, NodeArgs: longAgo(t)}), t.TempDir(), t.TempDir()
 	o := operator{t, binary, d.cluster}
 	d.ok(d.Put(t.Context(), message("extended/1", time.Hour)))
 	for _, path := range []string{"extended/2", "extended/erased", "notes/1", "notes/2", "shortened/1", "touched/1", "touched/2"} {
@@ -79,7 +79,7 @@ func TestTheThreadsThatVersion5StoredOpenWhole(t *testing.T) {
 			if unpack(t, threadsArchive, stored); command == "" {
 				cfg.Dir = stored
 			}
-			d := open(t, cfg, 2)
+			d := open(t, cfg)
 			if command != "" {
 				d.ok(operator{t, devtest.Binary(t), d.cluster}.run("", command, filepath.Join(stored, part)))
 			}
