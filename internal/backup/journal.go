@@ -33,6 +33,8 @@ type Note struct {
 	// Lifetime is the scope of a shared lifetime, from store floor 5. With a Deadline it is the Scope too.
 	// Without, a write has made the record of the Scope share it.
 	Lifetime memory.Hash `json:"lifetime,omitzero"`
+	// Word is the deadline that a line has brought for the Scope, from store floor 6. It bears on later lines, and on no row.
+	Word *NotedWord `json:"word,omitzero"`
 
 	// From store floor 6, Until is the deadline that the Scope has from now on, in place of any that was noted before.
 	// A record then has the Lifetime beside it, or else its own. It is a number, since UntilErased is no date.

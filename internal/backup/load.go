@@ -33,6 +33,8 @@ type Load struct {
 type Loader struct {
 	// Version2 keeps out what a replica of that store version could not read: renewals, and the evidence of imports.
 	Version2 bool
+	// Version5 adds the evidence of shortened threads that imports read below store floor 6.
+	Version5 bool
 	// MaxNotes bounds the evidence that it holds at once.
 	MaxNotes int
 
@@ -49,6 +51,7 @@ type Loader struct {
 	unsent    []Note // whose erases come first
 	queued    []item
 	shortened map[memory.Hash]bool // by scope
+	words     lostWords
 
 	tally wire.Tally
 	load  Load
@@ -175,6 +178,8 @@ func (l *Loader) nextItem(p *partReader) error {
 		it.imported.UpdatedAt, it.imported.Revision = max(it.imported.UpdatedAt, l.lost.UpdatedAt), max(it.imported.Revision, l.lost.Revision)
 		l.add(it)
 	case (it.kind == importedItem || it.kind == sequelItem) && l.shortened[it.scope]: // which is newer
+	case it.kind == sequelItem && l.words.notes[it.scope] != nil:
+		l.add(l.words.after(it.place, it.scope, it.imported.Words()))
 	case it.kind == formerOwnersItem:
 		if !l.owner.erasedWhole(l.plan.Places) {
 			l.add(it)
@@ -193,6 +198,7 @@ func (l *Loader) nextItem(p *partReader) error {
 
 func (l *Loader) beginOwner(owner item) (err error) {
 	notes := l.part.notes.take(owner.place)
+	l.words, notes = takeWords(notes)
 	l.lost = lostCopies(notes)
 	if l.owner, err = newHistory(owner.place, owner.epoch, l.part.eras, notes); err != nil {
 		return err
@@ -210,6 +216,12 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	if l.lost.UpdatedAt != 0 {
 		l.queued = append(l.queued, item{kind: importsItem, place: owner.place}, // or no backup would look for it
 			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: l.lost})
+	}
+	for i, scope := range l.words.scopes {
+		if i == 0 {
+			l.queued = append(l.queued, item{kind: importsItem, place: owner.place, imports: erase.Imports{First: l.words.notes[scope][0].heard}})
+		}
+		l.queued = append(l.queued, l.words.after(owner.place, scope, erase.Words{}))
 	}
 	l.queueShortened(l.owner.notes)
 	return nil
@@ -229,9 +241,14 @@ func lostCopies(notes []Note) (lost erase.Imported) {
 // record's deadline forward, or gave it a source or a thread that may have ended it. They may have
 // been imported since the backup, and the evidence of that is lost.
 func (l *Loader) queueShortened(notes []Note) {
-	first := true
+	first, cut := true, map[memory.Hash]bool{}
 	for _, note := range slices.Backward(notes) {
-		if ends := note.Deadline != 0 || note.Joins() && l.shortened[note.Lifetime]; !ends || l.shortened[note.Scope] {
+		if note.movesThread() {
+			if cut[note.Scope] = true; !l.Version5 {
+				continue
+			}
+		}
+		if ends := note.Deadline != 0 || note.Joins() && note.Scope != note.Lifetime && cut[note.Lifetime]; !ends || l.shortened[note.Scope] {
 			continue
 		}
 		if first {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
@@ -55,8 +56,9 @@ type Importer struct {
 	backlog          *backlog
 	window, underWay *semaphore.Weighted
 
-	mu     sync.Mutex
-	counts Imported
+	mu      sync.Mutex
+	counts  Imported
+	threads threads
 }
 
 const (
@@ -72,8 +74,9 @@ const (
 type input struct {
 	api.RawLine
 	owner   string
-	foreign bool   // another cluster has exported it
-	file    string // if it goes by that
+	foreign bool        // another cluster has exported it
+	file    string      // if it goes by that
+	thread  memory.Hash // zero unless it is followed in threads
 }
 
 // weight is about the memory that lines take.
@@ -119,6 +122,20 @@ func (im *Importer) Run(ctx context.Context, file io.Reader) (Imported, error) {
 		return Imported{}, err
 	}
 	im.cluster = nodes.Cluster
+	im.threads = threads{seen: map[memory.Hash]*threadLines{}}
+	err = im.pass(ctx, func(ctx context.Context) error { return im.deal(ctx, file) })
+	if again := im.threads.toSendAgain(); err == nil && again != nil {
+		im.counts.Expired -= len(again)
+		err = im.pass(ctx, func(ctx context.Context) error { return im.dealAgain(ctx, again) })
+	}
+	if err == nil && im.counts.Lines() == 0 {
+		err = ErrEmpty
+	}
+	return im.counts, err
+}
+
+// pass saves the lines that deal puts into the backlog.
+func (im *Importer) pass(ctx context.Context, deal func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	im.backlog, im.window, im.underWay = newBacklog(), semaphore.NewWeighted(windowBytes), semaphore.NewWeighted(linesUnderWay)
 	context.AfterFunc(ctx, im.backlog.close)
@@ -127,27 +144,36 @@ func (im *Importer) Run(ctx context.Context, file io.Reader) (Imported, error) {
 	}
 	// A read of a pipe cannot be interrupted, so the group does not wait for one.
 	dealt := make(chan error, 1)
-	go func() { dealt <- im.deal(ctx, file) }()
-	if err = group.Wait(); err == nil {
-		err = <-dealt
+	go func() {
+		defer im.backlog.close()
+		dealt <- deal(ctx)
+	}()
+	if err := group.Wait(); err != nil {
+		return err
 	}
-	im.mu.Lock()
-	defer im.mu.Unlock()
-	if err == nil && im.counts.Lines() == 0 {
-		err = ErrEmpty
+	return <-dealt
+}
+
+func (im *Importer) dealAgain(ctx context.Context, lines []*input) error {
+	for _, line := range lines {
+		if err := im.window.Acquire(ctx, weight(line)); err != nil {
+			return err
+		}
+		line.thread = memory.Hash{}
+		im.backlog.add(line)
 	}
-	return im.counts, err
+	return nil
 }
 
 // deal puts each line into the backlog.
 func (im *Importer) deal(ctx context.Context, file io.Reader) error {
-	defer im.backlog.close()
 	first := witness{seen: map[write]showing{}}
 	for raw, err := range api.ReadRawLines(file) {
 		if err != nil {
 			return err
 		}
 		line := &input{RawLine: raw, owner: gjson.GetBytes(raw.Text, "owner").Str}
+		line.thread = threadOf(line)
 		origin := gjson.GetBytes(raw.Text, "origin")
 		line.foreign = origin.IsObject() && origin.Get("clusters.0").Str != im.cluster
 		if origin.IsObject() && origin.Get("layout").Str == "" {
@@ -181,7 +207,12 @@ func (im *Importer) count(b *batch) {
 	im.window.Release(weight(b.lines...))
 	im.mu.Lock()
 	defer im.mu.Unlock()
-	for _, result := range b.results {
+	for i, result := range b.results {
+		if line := b.lines[i]; im.threads.note(line, result.Verdict, time.Now()) {
+			im.counts.Refused++
+			im.Refused(line.Number, errPartOfThread)
+			continue
+		}
 		switch result.Verdict {
 		case wire.LineSaved:
 			im.counts.Imported++

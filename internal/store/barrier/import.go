@@ -14,6 +14,18 @@ func (o *Owner) DeadlineOf(record *memory.Record) memory.Time {
 	return o.deadline(&row)
 }
 
+// SharedRenewal is the last of a shared lifetime, or zero if no row has it.
+func (o *Owner) SharedRenewal(origin memory.Namespace) Renewal { return o.lifetime(origin).renewal }
+
+// EndShared ends all rows of a shared lifetime now.
+func (o *Owner) EndShared(origin memory.Namespace) {
+	if s := o.lifetime(origin); s.deadline > o.Now {
+		o.takeRevision()
+		o.moveLifetime(s, o.Now, s.renewal)
+		o.storeLifetime(s)
+	}
+}
+
 // ForExport is what a copy of the record needs beside its Header.
 func (l Live) ForExport() *memory.ForExport {
 	return &memory.ForExport{OwnDeadline: l.OwnDeadline(), Renewal: l.TTL(), RenewedAt: l.RenewedAt(), ReadAt: max(l.owner.Now, l.owner.present)}

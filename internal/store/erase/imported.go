@@ -55,6 +55,7 @@ const (
 	TooLate                   // it had expired, and no line was saved before it
 	LeftAlone
 	Rewritten // a put, a touch or an edit has replaced its record
+	Touched   // from store version 6 on, in place of that, for a touch in a thread: its Words tell the rest
 )
 
 // Code is the binary form.

@@ -190,6 +190,7 @@ func (s *State) NewJob(r packed.Reader, nonce uint64) *Job {
 		job.Location = w.Plan.Target.Location
 		job.loader = backup.NewLoader(w.Plan, s.rules.Range, backup.Checkpoint{Place: w.From, Tally: w.Tally})
 		job.loader.Version2 = s.StoreFence() < memory.StrictVersion
+		job.loader.Version5 = s.StoreFence() < memory.WholeVersion
 		return job
 	}
 	job.Location, job.after = j.Stream.Location, j.Last.Note

@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/shard/imports"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -17,7 +20,25 @@ func (w *writing) beginImport() (refusal *memory.Error) {
 	return refusal
 }
 
+// checkLines is the leader's refusal of lines that the log would judge wrongly at store floor 5.
+func (st *step) checkLines(place memory.Hash, req *wire.Request) *memory.Error {
+	if st.StoreFence() != memory.PlainVersion || !req.Imports() {
+		return nil
+	}
+	w := &writing{step: st, owner: st.edit().Owner(place), req: req}
+	w.epoch = w.owner.Epoch()
+	defer st.batch.Reset() // of the erases that it has indexed
+	if cmp.Or(w.indexErases(), w.beginImport()) != nil {
+		return nil // the log refuses it too
+	}
+	return w.importing.CheckAtFloor5()
+}
+
 func (w *writing) evidence() imports.Evidence { return imports.EvidenceOf(w.rules, w.batch, w.owner) }
+
+func (w *writing) giveWord(op *wire.Op, record *memory.Record) {
+	w.evidence().GiveWord(w.batch, op, record.ExpiresWith, erase.Word{At: w.time, Deadline: record.ExpiresAt})
+}
 
 var errOutOfTurn = memory.Errorf(memory.Conflict, "the import that this one was to come after has not applied; send these lines again once it has")
 

@@ -36,6 +36,7 @@ type profile struct {
 // Real shards put, touch, derive, erase, cap, re-key, rename owners, upgrade, restore, export and import at random.
 // Those at the newest floor are held to the oracle. Older ones take lines as their release did.
 func TestTheMirrorRuleRevivesNothingAndDropsNothing(t *testing.T) {
+	t.Run("a thread, with edits, skewed clocks and restores", playThreadMoves)
 	for title, p := range map[string]profile{
 		"a move from version 5":              {floors: []memory.Version{newest, newest}, move: true, mayRefuse: 0.01},
 		"a move from version 4":              {floors: []memory.Version{4, newest}, move: true, mayRefuse: 0.01},

@@ -110,7 +110,7 @@ func TestAnEraseKeepsOutTheRestOfAnImport(t *testing.T) {
 }
 
 func TestOtherErasesKeepNothingOut(t *testing.T) {
-	inBothForms(t, func(b *bench, form func(wire.Op) wire.Op) {
+	story := func(b *bench, form func(wire.Op) wire.Op) {
 		b.ok("ana", put("a/old", "0", forever))
 		b.ok("ana", eraseNamespace("a"))
 		b.ok("ana", wire.Op{Kind: wire.EraseOwner})
@@ -123,6 +123,13 @@ func TestOtherErasesKeepNothingOut(t *testing.T) {
 		b.imports(form(second), wire.LineSaved)
 		b.sweep()
 		b.holds("ana", "a/2", "a/1")
+	}
+	story(newImporterAt(t, memory.PlainVersion), ofVersion2) // which has no time to show that it was put since
+	b := newImporter(t)
+	story(b, func(op wire.Op) wire.Op {
+		since := b.wait(3 * time.Second)
+		op.Line.CreatedAt, op.Line.UpdatedAt, op.Line.ExportedAt = since, since, since
+		return op
 	})
 }
 
@@ -132,8 +139,7 @@ func TestAnEraseCoversLinesByTheirTimes(t *testing.T) {
 	b.ok("ana", eraseNamespace("a"))
 	b.imports(before, wire.LineErased)
 
-	b.imports(b.foreign("a/1", 1), wire.LineSaved)
-	b.ok("ana", eraseNamespace("a"))
+	b.imports(b.foreign("a/1", 1), wire.LineErased) // exported since
 	b.wait(time.Hour)
 	b.imports(b.foreign("a/1", 2), wire.LineSaved) // written since
 }

@@ -56,6 +56,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 					return err
 				}
 			}
+			w.giveWord(op, &record) // while the lifetime has this row
 			w.evidence().Descend(w.batch, w.time, op, live, &record)
 			if former = live; record.ExpiresWith == nil {
 				w.notes.Deadline(live, record.ExpiresAt)
@@ -75,6 +76,9 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 	}
 	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record), w.checkMovable(lineage)); err != nil {
 		return err
+	}
+	if revision == 0 {
+		w.giveWord(op, &record)
 	}
 	if origin := record.ExpiresWith; origin != nil {
 		defer w.noteLifetime(op, *origin, o.SharedDeadline(*origin), former)

@@ -23,6 +23,8 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 	if err == nil && outcome.Response == nil {
 		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkTouches(place, req), st.checkOwnerParts(req)); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
+		} else if refusal := st.checkLines(place, req); refusal != nil {
+			outcome.Response = wire.Refusal(refusal)
 		}
 	}
 	return outcome, err

@@ -76,7 +76,8 @@ func TestAThreadThatWasShortenedHereIsNotImportedAgainAfterARestore(t *testing.T
 	to.ok("ana", say("t/1/b", ttl(time.Minute)))
 	to.wait(time.Hour)
 	to.restoreFrom(k)
-	to.takes(file, "changed")
+	to.takes(file, "conflict") // nothing shows that it has been here
+	to.holds("ana")
 }
 
 // Each record of a thread has a plain twin, which is touched at each of the thread's puts.

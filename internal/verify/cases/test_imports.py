@@ -19,7 +19,6 @@ def say(cluster: Cluster, keys: Iterable[str], ttl: float | None, owner: str = "
     cluster.put_all(owner, (record(f"chats/trip/{key}", "x" * 200, ttl, expires_with=TRIP) for key in keys))
 
 
-@open_bug
 def test_an_import_brings_all_of_a_thread_that_grew_during_its_export() -> None:
     source, target = Cluster(), Cluster()
     say(source, LONG, DAY)
@@ -48,7 +47,6 @@ def test_an_import_brings_all_of_a_thread_that_grew_during_its_export() -> None:
     promise(not missing, f"the import succeeded, and the live thread lacks {len(missing)} messages")
 
 
-@open_bug
 def test_an_import_brings_all_of_a_thread_that_was_extended_during_its_export() -> None:
     source, target = Cluster(), Cluster()
     say(source, LONG, DAY)
@@ -68,7 +66,6 @@ def test_an_import_brings_all_of_a_thread_that_was_extended_during_its_export() 
     promise(not missing, f"the import succeeded, and the live thread lacks {len(missing)} messages")
 
 
-@open_bug
 def test_an_import_after_a_restore_brings_the_rest_of_a_shortened_thread(tmp_path: Path) -> None:
     source, target = Cluster(), Cluster()
     say(source, "12", 30 * DAY)
@@ -86,7 +83,6 @@ def test_an_import_after_a_restore_brings_the_rest_of_a_shortened_thread(tmp_pat
     promise(keys == list("12345"), f"the import succeeded, and the live thread has only {keys}")
 
 
-@open_bug
 def test_an_old_export_undoes_no_later_shortening_of_a_thread() -> None:
     c = Cluster()
     say(c, "123", DAY)
@@ -100,7 +96,6 @@ def test_an_old_export_undoes_no_later_shortening_of_a_thread() -> None:
     promise(not c.keys("ana"), "the thread is served after its confirmed deadline")
 
 
-@open_bug
 def test_an_import_after_a_restore_undoes_no_shortening_of_a_thread(tmp_path: Path) -> None:
     source, target = Cluster(), Cluster()
     say(source, "123", 30 * DAY)
@@ -120,7 +115,6 @@ def test_an_import_after_a_restore_undoes_no_shortening_of_a_thread(tmp_path: Pa
     promise(not target.keys("ana"), "the thread is served after its confirmed deadline")
 
 
-@open_bug
 def test_a_repeated_import_from_a_clock_ahead_undoes_no_later_touch() -> None:
     source, target = Cluster(start=False), Cluster()
     source.spawn = spawn_ahead(1)  # as when each clock is 500 ms off
@@ -144,7 +138,6 @@ def test_a_repeated_import_from_a_clock_ahead_undoes_no_later_touch() -> None:
     promise(not target.keys(owner), "the thread is served after its confirmed deadline")
 
 
-@open_bug
 def test_an_import_revives_no_thread_whose_deadline_was_set_here() -> None:
     source, target = Cluster(), Cluster()
     say(source, "123", SOON)
@@ -159,7 +152,6 @@ def test_an_import_revives_no_thread_whose_deadline_was_set_here() -> None:
     promise(not back, f"of the thread that had ended, {back} are back")
 
 
-@open_bug
 def test_a_file_whose_thread_has_ended_ends_the_whole_copy() -> None:
     source, target = Cluster(), Cluster()
     say(source, "123", 30 * DAY)
@@ -174,7 +166,6 @@ def test_a_file_whose_thread_has_ended_ends_the_whole_copy() -> None:
     promise(not left, f"the thread's latest lines have ended, and {left} is served")
 
 
-@open_bug
 def test_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -> None:
     source, target = Cluster(), Cluster()
     target.cli("backup", tmp_path / "backups")
@@ -192,7 +183,6 @@ def test_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -
     promise(not target.get("ana", "secret"), "the memory that was seen expired is back")
 
 
-@open_bug
 def test_a_first_import_brings_nothing_that_was_saved_before_an_erase_here() -> None:
     source, target = Cluster(), Cluster()
     source.put("ana", "secret")

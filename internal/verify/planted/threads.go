@@ -35,8 +35,20 @@ var threadBugs = []bug{
 	{
 		name: "older-file-revives-a-thread", promise: check.Gone,
 		mistake: "A line is held only against its own record's last line, though another's has ended their thread.",
-		edits:   []edit{{"store/shard/imports/threads.go", ` || c.isKeptAlive() && refreshedAt(c.Line) < known.RenewedAt`, ``}},
+		edits:   []edit{{"store/shard/imports/threads.go", `case word.At > t.Lapsed && `, `case `}},
 		test:    test{"store/shard", "TestAnOlderFileRevivesNoThreadThatALaterOneEnded"},
+	},
+	{
+		name: "write-here-is-no-word", promise: check.Gone,
+		mistake: "A put or a touch moves an imported thread's deadline, and its evidence does not say so.",
+		edits:   []edit{{"store/shard/imports/words.go", `word.At); t.known {`, `word.At); false {`}},
+		test:    test{"store/shard", "TestAThreadComesBackOnlyIfItsSourceGaveItsLastDeadline"},
+	},
+	{
+		name: "restore-forgets-a-lines-deadline", promise: check.Gone,
+		mistake: "A line that its source had shortened leaves no note, so an older file revives it after a restore.",
+		edits:   []edit{{"store/shard/imports/mirror.go", `im.noteDeadline(line, c)`, ``}},
+		test:    test{"store/shard", "TestAnOlderFileRevivesNoCopyWhoseImportARestoreLost"},
 	},
 	{
 		name: "lead-passes-a-higher-key", promise: check.Linearizable,

@@ -19,11 +19,31 @@ func (im *Import) isErased(c *candidate, written memory.Time) bool {
 	if c.ours {
 		from = max(line.UpdatedAt, 1)
 	}
+	return im.isErasedSince(c, from)
+}
+
+func (im *Import) isErasedSince(c *candidate, from memory.Time) bool {
 	covered := func(names []memory.Name) bool { return im.entry.Erases.OfRecord(names) >= from }
 	return im.epoch > 0 && (covered(c.names) || slices.ContainsFunc(c.Ancestors, func(s memory.Source) bool {
 		return im.entry.Erases.LookedTooLong() || covered(im.entry.Erases.NamesOf(s.Of(im.req.Owner)))
 	}))
 }
+
+// judgeEarlyErases keeps out content that was put before an erase here, though that erase can have met no copy of it.
+// The content was put between two times.
+func (im *Import) judgeEarlyErases(c *candidate, earliest, latest memory.Time) (wire.Verdict, *memory.Error) {
+	byHand := c.Line.Record == memory.Hash{}
+	switch {
+	case !im.whole:
+	case (c.mirrored || byHand) && latest != 0 && im.isErasedSince(c, latest):
+		return wire.LineErased, nil
+	case !byHand && (im.isErasedSince(c, earliestWrite(earliest)) || c.Line.Former.Erased >= earliestWrite(earliest)):
+		return "", errMayBeErased
+	}
+	return wire.LineSaved, nil
+}
+
+var errMayBeErased = memory.Errorf(memory.Conflict, "this line may have been put before an erase here that covers it; to import it as a new write, remove its origin and its times")
 
 // coveredFrom returns the time of the earliest erase that covers a line from
 // elsewhere. Any erase since the export does. So does any since the line was

@@ -114,7 +114,13 @@ func (im *Import) noteLine(line *wire.Line, c *candidate, imported *erase.Import
 		im.allScopes[scope] = true
 	}
 	if im.noteClusters(line) || im.imports.Last != im.entry.Time {
-		im.imports.First, im.imports.Last = cmp.Or(im.imports.First, im.entry.Time), im.entry.Time
-		im.entry.Batch.Set(layout.Imports(place), codec.Append(nil, &im.imports))
+		im.imports.Last = im.entry.Time
+		im.storeSummary()
 	}
+}
+
+// storeSummary also has backups look for the owner's other evidence.
+func (im *Import) storeSummary() {
+	im.imports.First = cmp.Or(im.imports.First, im.entry.Time)
+	im.entry.Batch.Set(layout.Imports(im.owner.Place()), codec.Append(nil, &im.imports))
 }

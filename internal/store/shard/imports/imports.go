@@ -45,6 +45,7 @@ type Import struct {
 	records   memory.Hasher        // makes its RecordIDs
 	allScopes map[memory.Hash]bool // that have evidence, if the owner had none before the request
 	vacant    bool
+	whole     bool // it judges as store version 6 does
 
 	inHand     candidate
 	lineInHand wire.Line
@@ -60,6 +61,7 @@ type Import struct {
 func Begin(e Evidence, req *wire.Request, entry Entry) (*Import, *memory.Error) {
 	im := &Import{Evidence: e, entry: entry, req: req, epoch: e.owner.Epoch(), closed: map[memory.Hash]bool{}, formers: map[string]bool{}}
 	im.marks = slices.Concat(e.rules.Marks.All(), e.rules.WantedMarks)
+	im.whole = e.rules.StoreFence() >= memory.WholeVersion
 	im.here = wire.ClusterHash(e.rules.Hasher)
 	im.records = wire.RecordHasher(im.here.String())
 	if !e.load(layout.Imports(e.owner.Place()), &im.imports) {
@@ -97,7 +99,7 @@ func (im *Import) Line(op *wire.Op, result *wire.Result) *memory.Error {
 	}
 	im.vacant = false
 	c := im.candidateOf(op)
-	verdict, refusal := im.judge(c)
+	verdict, refusal := im.judge(op.Line, c)
 	switch result.Report = []byte(verdict); {
 	case im.entry.Erases.LookedTooLong():
 		return errTooManyLooks
@@ -106,13 +108,16 @@ func (im *Import) Line(op *wire.Op, result *wire.Result) *memory.Error {
 	case verdict != wire.LineSaved && !c.latest:
 		result.Revision, result.ExpiresAt = c.found.Revision, c.found.ExpiresAt
 		return nil
-	case c.ours || !op.Line.Copies():
+	case c.ours:
+		return im.putOwn(c, result)
+	case !op.Line.Copies():
 		return im.entry.Put(&c.Op, result)
 	}
 	return im.take(op.Line, c, result)
 }
 
-func (im *Import) judge(c *candidate) (wire.Verdict, *memory.Error) {
+// judge may change the candidate, which is a copy of the line.
+func (im *Import) judge(line *wire.Line, c *candidate) (wire.Verdict, *memory.Error) {
 	if !c.Line.Copies() {
 		return im.judgeNewWrite(c), nil
 	}
@@ -126,7 +131,14 @@ func (im *Import) judge(c *candidate) (wire.Verdict, *memory.Error) {
 		c.imported = im.lastImport(c.names)
 		return im.judgeOwn(c)
 	}
+	word := c.word()
 	verdict, refusal := im.judgeCopy(c)
+	if verdict == wire.LineSaved && (c.thread == nil || c.bringsContent()) && im.outlastsLostLine(line, c) {
+		verdict, refusal = "", errLaterLineLost
+	}
+	if c.thread != nil {
+		verdict, refusal = im.judgeInThread(c, word, verdict, refusal)
+	}
 	return im.judgeLifetime(c, verdict, refusal)
 }
 
@@ -179,6 +191,10 @@ type candidate struct {
 	latest       bool     // it has expired, and would have been saved otherwise
 	mirrored     bool     // see wire.Line.Mirrors; from store version 5 on
 	formerOwners []string // in store version 4; none unless it is from elsewhere, and has the name that its exporter gave it
+
+	// From store version 6 on.
+	thread *thread
+	moves  erase.Word // its own, if that is the latest of its thread
 }
 
 // candidateOf copies a line, so that judging may change it. The next call overwrites the copy.

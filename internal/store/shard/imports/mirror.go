@@ -73,8 +73,10 @@ func (im *Import) take(line *wire.Line, c *candidate, result *wire.Result) *memo
 	if c.bringsContent() {
 		c.Line.Pedigree = im.pedigreeToStore(c)
 		im.needMarks(line, c)
-	} else if !c.isIntact() || c.imported.Fate == erase.Rewritten {
-		fate = erase.Rewritten
+	} else if !c.isIntact() || c.imported.Fate == erase.Rewritten || c.imported.Fate == erase.Touched {
+		if fate = erase.Rewritten; c.thread != nil {
+			fate = erase.Touched
+		}
 	}
 	if c.latest {
 		if im.end(c) == erase.TooLate {
@@ -82,6 +84,12 @@ func (im *Import) take(line *wire.Line, c *candidate, result *wire.Result) *memo
 		}
 	} else if err := im.entry.Put(&c.Op, result); err != nil {
 		return err
+	}
+	if c.thread != nil {
+		im.noteInThread(c)
+	}
+	if im.whole {
+		im.noteDeadline(line, c)
 	}
 	im.noteLine(line, c, &erase.Imported{
 		Record: line.Record, Revision: line.Revision, UpdatedAt: line.UpdatedAt, ExportedAt: line.ExportedAt,

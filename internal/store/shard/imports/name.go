@@ -24,7 +24,11 @@ var (
 // judgeByName is right wherever a name has always meant the same memory.
 func (im *Import) judgeByName(c *candidate) (wire.Verdict, *memory.Error) {
 	line := c.Line
-	if c.imported = im.lastTaken(c.names); c.alive && im.isLiveContent(c) {
+	c.imported = im.lastTaken(c.names)
+	isLive := c.alive && im.isLiveContent(c)
+	if im.findThread(c, isLive); isLive && c.thread != nil {
+		return im.judgeLiveInThread(c)
+	} else if isLive {
 		return im.judgeNewDeadline(c)
 	}
 	earliest, latest := line.PutBetween(im.entry.Time)
@@ -45,7 +49,7 @@ func (im *Import) judgeByName(c *candidate) (wire.Verdict, *memory.Error) {
 	if im.mayHaveBeenHidden(c, max(earliest, 1)) && (line.UpdatedAt == 0 || !im.isCapped(c)) {
 		return "", errMayBeHidden
 	}
-	return wire.LineSaved, nil
+	return im.judgeEarlyErases(c, earliest, latest)
 }
 
 // judgeAge saves content that is newer than all that is known under its name.
@@ -142,7 +146,8 @@ func (im *Import) isOurContent(c *candidate) bool {
 // isKeptAlive reports whether the last line's content ran out here, while its source has touched or renewed it.
 func (c *candidate) isKeptAlive() bool {
 	line, last := c.Line, c.imported
-	return !c.alive && last != nil && last.Fate != erase.Rewritten && last.WrittenAt != 0 && last.WrittenAt == knownPut(line) &&
+	return !c.alive && last != nil && last.Fate != erase.Rewritten && (last.Fate != erase.Touched || c.thread != nil) &&
+		last.WrittenAt != 0 && last.WrittenAt == knownPut(line) &&
 		(line.UpdatedAt > last.UpdatedAt || line.UpdatedAt == last.UpdatedAt && (line.RenewedAt > last.RenewedAt || c.isNextOfSource()))
 }
 
@@ -161,21 +166,31 @@ func (im *Import) judgeNewDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 	moves, longer := c.Lifetime.Deadline != live.OwnDeadline(), c.Lifetime.Deadline > live.OwnDeadline()
 	current := refreshedAt(line) >= live.RenewedAt() // or a renewal here has followed it
 	next := c.isIntact() && c.isNextOfSource()
+	renewedAt, touchedHere := live.RenewedAt(), im.whole && !c.isIntact() && live.Header().UpdatedAt != im.pedigreeOf(live).WrittenAt
+	if im.whole {
+		renewedAt = max(renewedAt, last.RenewedAt) // likewise
+	}
 	switch {
 	case !next && (line.UpdatedAt != 0 && line.UpdatedAt < cmp.Or(last.UpdatedAt, updatedAt) || !c.isIntact() && line.UpdatedAt < updatedAt):
 		return wire.LineChanged, nil
 	case !im.hasSameBytes(c, live):
 		return "", errForeignEdit
+	case touchedHere && refreshedAt(line) > max(updatedAt, renewedAt) && mayPrecede(c.word(), erase.Word{At: live.Header().UpdatedAt, Deadline: live.OwnDeadline()}):
+		return "", errCloseWords
 	case line.UpdatedAt > updatedAt && (current || longer), // a touch
-		line.UpdatedAt == updatedAt && line.RenewedAt > live.RenewedAt() && (longer || moves && live.ExpiresWith() != nil), // a renewal, or another's put
+		line.UpdatedAt == updatedAt && line.RenewedAt > renewedAt && (longer || moves && live.ExpiresWith() != nil), // a renewal, or another's put
 		next && current && moves: // an edit of the deadline, or a touch in store version 2
-		c.Kind, c.Ancestors, c.Sources = wire.Touch, nil, nil
-		line.Pedigree, line.RenewedAt = im.pedigreeOf(live), max(line.RenewedAt, live.RenewedAt()) // policies go on counting from that
-		line.Pedigree.Imported = true
+		im.makeTouch(c)
 		return wire.LineSaved, nil
 	case moves && line.UpdatedAt != 0 && c.isIntact() && c.isSameLine() && line.RenewedAt == live.RenewedAt() && live.Revision() > im.rules.RevisionBase:
 		return "", errForeignEdit
 	}
 	c.found = live.Header()
 	return wire.LineUnchanged, nil
+}
+
+func (im *Import) makeTouch(c *candidate) {
+	c.Kind, c.Ancestors, c.Sources = wire.Touch, nil, nil
+	c.Line.Pedigree, c.Line.RenewedAt = im.pedigreeOf(c.live), max(c.Line.RenewedAt, c.live.RenewedAt()) // policies go on counting from that
+	c.Line.Pedigree.Imported = true
 }

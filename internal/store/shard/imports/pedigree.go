@@ -28,9 +28,14 @@ func (e Evidence) Descend(b kv.Batch, now memory.Time, op *wire.Op, replaced bar
 	if p := replaced.Pedigree(); p == nil || p.Record == (memory.Hash{}) && !p.Imported && p.WrittenAt != 0 {
 		return
 	}
+	fate := erase.Rewritten
+	keepsContent := op.Kind == wire.Touch || op.Line != nil && replaced.Pedigree() != nil && knownPut(op.Line) == replaced.Pedigree().WrittenAt
+	if keepsContent && record.ExpiresWith != nil && e.rules.StoreFence() >= memory.WholeVersion {
+		fate = erase.Touched
+	}
 	for scope, imported := range e.importsUnder(replaced.Name()) {
-		if imported.Fate == erase.LeftAlone {
-			imported.Fate = erase.Rewritten
+		if imported.Fate == erase.LeftAlone || imported.Fate == erase.Touched {
+			imported.Fate = fate
 			b.Set(layout.Imported(e.owner.Place(), scope), codec.Append(nil, imported))
 		}
 	}

@@ -82,6 +82,13 @@ func (n *Notes) Lifetime(scope memory.Hash, deadline memory.Time) {
 	}
 }
 
+// Word notes the deadline that a line gives a name or a shared lifetime. A restore would lose it, and then take an older line.
+func (n *Notes) Word(scope memory.Hash, word erase.Word) {
+	if n.on {
+		n.notes = append(n.notes, backup.Note{Time: n.time, Place: n.owner.Place(), Scope: scope, Word: &backup.NotedWord{At: int64(word.At), Deadline: int64(word.Deadline)}})
+	}
+}
+
 // Sharing notes a write that has a record share a lifetime which the row that it replaces does not.
 // A restore could not tell that the end of that lifetime is that row's too. From store version 6 on, Outcome does so.
 func (n *Notes) Sharing(replaced barrier.Live, origin *memory.Namespace) {
