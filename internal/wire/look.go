@@ -7,6 +7,8 @@ import "github.com/lanternway/lethe/internal/base/codec"
 type Look struct {
 	Fresh  Fresh  // from store version 3 on
 	Effect []byte // from store version 5 on; package shard owns its form
+	// Confined is the Owners.Bytes of an import's key, from store version 6 on. No replica could find that out.
+	Confined int
 }
 
 // Fresh says that no row up to a revision of a write's owner has a name that it puts, so
@@ -21,9 +23,13 @@ type Fresh struct {
 func (l *Look) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Fresh.Revision)
 	codec.Int(c, &l.Fresh.Renames)
-	hasEffect := l.Effect != nil
-	if codec.Bools(c, &l.Fresh.Open, &hasEffect); hasEffect {
+	hasEffect, confined := l.Effect != nil, l.Confined != 0
+	if codec.Bools(c, &l.Fresh.Open, &hasEffect, &confined); hasEffect {
 		codec.Bytes(c, &l.Effect)
 		c.Require(l.Effect != nil)
+	}
+	if confined {
+		codec.Int(c, &l.Confined)
+		c.Require(l.Confined > 0)
 	}
 }

@@ -14,11 +14,28 @@ type Mark struct {
 	// FirstNamed says that all of that content still had the name which it was put under.
 	FirstNamed bool        `json:"first_named,omitzero"`
 	Until      memory.Time `json:"until"`
+	// Owners are those of the confined key that brought it, from store floor 6.
+	Owners Owners `json:"owners,omitzero"`
+}
+
+// Owners stands for those whose names begin alike, without holding a name. The zero Owners are all.
+type Owners struct {
+	Bytes int         `json:"bytes"` // one more than a name has, for just that owner
+	Hash  memory.Hash `json:"hash"`
+}
+
+// OwnersLike returns those who share so many bytes with an owner.
+func OwnersLike(hasher memory.Hasher, owner string, bytes int) Owners {
+	if bytes <= 0 {
+		return Owners{}
+	}
+	ended := owner + "\xff" // which no name has
+	return Owners{bytes, hasher.Text("owners " + ended[:min(bytes, len(ended))])}
 }
 
 // covers reports whether the mark keeps out every line that another does.
 func (m Mark) covers(other Mark) bool {
-	return m.Until >= other.Until && (!m.FirstNamed || other.FirstNamed) &&
+	return m.Until >= other.Until && (!m.FirstNamed || other.FirstNamed) && (m.Owners == Owners{} || m.Owners == other.Owners) &&
 		(m.Series == memory.Hash{} || m.Series == other.Series) && (m.Cluster == memory.AnyCluster || m.Cluster == other.Cluster)
 }
 
@@ -43,15 +60,20 @@ func (ms Marks) Beyond(others Marks) (news Marks) {
 	return news
 }
 
-// With returns marks that cover these and some more. To stay within MaxMarks the older half
-// lose their series or, if that is not enough, their cluster. So they keep out more, and never less.
+// With returns marks that cover these and some more. To stay within MaxMarks, the older half of the Owners with the most
+// lose their series or, if that is not enough, their cluster. At last the older half of all lose their Owners. So they keep out more, and never less.
 func (ms Marks) With(more ...Mark) Marks {
 	for _, m := range more {
 		if ms = ms.with(m); len(ms) > MaxMarks {
-			ms = ms.widened(func(m Mark) Mark { return Mark{Cluster: m.Cluster, FirstNamed: m.FirstNamed, Until: m.Until} })
+			ms = ms.widened(ms.olderOfBusiest(), func(m Mark) Mark {
+				return Mark{Cluster: m.Cluster, FirstNamed: m.FirstNamed, Until: m.Until, Owners: m.Owners}
+			})
 		}
 		if len(ms) > MaxMarks {
-			ms = ms.widened(func(m Mark) Mark { return Mark{Until: m.Until} })
+			ms = ms.widened(ms.olderOfBusiest(), func(m Mark) Mark { return Mark{Until: m.Until, Owners: m.Owners} })
+		}
+		if len(ms) > MaxMarks {
+			ms = ms.widened(ms[:len(ms)/2], func(m Mark) Mark { return Mark{Until: m.Until} })
 		}
 	}
 	return ms
@@ -64,9 +86,20 @@ func (ms Marks) with(m Mark) Marks {
 	return append(slices.DeleteFunc(slices.Clone(ms), m.covers), m)
 }
 
-func (ms Marks) widened(widen func(Mark) Mark) (fewer Marks) {
-	for i, m := range ms {
-		if i < len(ms)/2 {
+// olderOfBusiest returns at least two marks of the same Owners, or none.
+func (ms Marks) olderOfBusiest() (most Marks) {
+	byOwners := map[Owners]Marks{}
+	for _, m := range ms {
+		if byOwners[m.Owners] = append(byOwners[m.Owners], m); len(byOwners[m.Owners]) > max(len(most), 1) {
+			most = byOwners[m.Owners]
+		}
+	}
+	return most[:max(len(most)/2, min(len(most), 2))]
+}
+
+func (ms Marks) widened(some Marks, widen func(Mark) Mark) (fewer Marks) {
+	for _, m := range ms {
+		if slices.Contains(some, m) {
 			m = widen(m)
 		}
 		fewer = fewer.with(m)

@@ -106,7 +106,7 @@ func TestWhatComesBackThroughOtherClustersRevivesNothing(t *testing.T) {
 	put(b, "ana", "derived", forever, client.Source{Key: "copied"})
 	put(b, "bo", "new", forever)
 	put(b, "cy", "never in a", forever)
-	c.must(c.EraseOwner(ctx, "ana")) // another ana
+	c.must(c.EraseKey(ctx, client.EraseKeyRequest{Owner: "ana", Key: "other"})) // so that her epoch differs there
 	c.imports(b.export(), Imported{Imported: 7})
 
 	a.must(a.EraseKey(ctx, client.EraseKeyRequest{Owner: "ana", Key: "copied"}))

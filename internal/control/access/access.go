@@ -181,6 +181,17 @@ func (p Permit) MayReach(currentOwner string) *memory.Error {
 	return forbidden("a migration has moved this owner's name, and key %s is confined to other owners than the one that it leads to", p.key.ID)
 }
 
+// Confined is the wire.Owners.Bytes of those whom the key may use.
+func (p Permit) Confined() int {
+	switch {
+	case p.key == nil:
+		return 0
+	case p.key.Owner != "":
+		return len(p.key.Owner) + 1
+	}
+	return len(p.key.OwnerPrefix)
+}
+
 // KeyID is empty if the caller needs no key.
 func (p Permit) KeyID() wire.KeyID {
 	if p.key == nil {

@@ -151,7 +151,9 @@ func (w *Write) look(time.Duration) Verdict {
 		}
 		return Wait
 	}
-	w.entry.Look = w.found
+	if w.entry.Look = w.found; w.wire().Imports() && w.shard.log.State().StoreFence() >= memory.WholeVersion {
+		w.entry.Look.Confined = w.Permit.Confined()
+	}
 	return Next
 }
 

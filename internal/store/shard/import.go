@@ -15,6 +15,7 @@ func (w *writing) beginImport() (refusal *memory.Error) {
 	if w.req.Imports() {
 		w.importing, refusal = imports.Begin(w.evidence(), w.req, imports.Entry{
 			Batch: w.batch, Time: w.time, Terms: w.work.Copying.terms(), Erases: w.erases, Notes: &w.notes, Put: w.put,
+			Owners: wire.OwnersLike(w.rules.Hasher, w.req.Owner, w.look.Confined),
 		})
 	}
 	return refusal

@@ -211,7 +211,6 @@ def test_a_replaced_value_stays_out_after_floor_3_skipped_its_expired_replacemen
     promise(not target.get("ana", "home"), "the value that had been replaced is served")
 
 
-@open_bug
 def test_one_tenants_import_refuses_none_of_anothers() -> None:
     acmes, globexes, c = Cluster(version=2), Cluster(), Cluster()
     acmes.put("acme:ana", "note")

@@ -27,6 +27,7 @@ type Entry struct {
 	Batch  kv.Batch
 	Time   memory.Time
 	Terms  wire.PolicyTerms // of the policies in the time that restores have lost
+	Owners wire.Owners      // whom its key may use
 	Erases *erase.Times
 	Notes  *journal.Notes
 	Put    func(*wire.Op, *wire.Result) *memory.Error // applies a Put or a Touch
@@ -60,7 +61,7 @@ type Import struct {
 // Begin comes before any of the request's operations.
 func Begin(e Evidence, req *wire.Request, entry Entry) (*Import, *memory.Error) {
 	im := &Import{Evidence: e, entry: entry, req: req, epoch: e.owner.Epoch(), closed: map[memory.Hash]bool{}, formers: map[string]bool{}}
-	im.marks = slices.Concat(e.rules.Marks.All(), e.rules.WantedMarks)
+	im.marks = slices.DeleteFunc(slices.Concat(e.rules.Marks.All(), e.rules.WantedMarks), im.isAnothers)
 	im.whole = e.rules.StoreFence() >= memory.WholeVersion
 	im.here = wire.ClusterHash(e.rules.Hasher)
 	im.records = wire.RecordHasher(im.here.String())

@@ -59,6 +59,16 @@ func (im *Import) checkMarks(c *candidate) *memory.Error {
 	return nil
 }
 
+// isAnothers reports whether a mark is another tenant's, and so does not count. Against a key for all
+// owners it still does if it names its source, which may have renamed an owner out of that tenant.
+func (im *Import) isAnothers(mark wire.Mark) bool {
+	reaches := func(owner string) bool {
+		return wire.OwnersLike(im.rules.Hasher, owner, mark.Owners.Bytes) == mark.Owners
+	}
+	return (im.entry.Owners != wire.Owners{} || mark.Cluster == memory.AnyCluster) &&
+		!reaches(im.req.Owner) && !slices.ContainsFunc(im.names().OtherNames(im.req.Owner), reaches)
+}
+
 func errOtherSeries(mark wire.Mark) *memory.Error {
 	taken := fmt.Sprintf("has taken files of another series (%s) from its source", mark.Series)
 	if mark.Series == (memory.Hash{}) {
@@ -118,7 +128,7 @@ func (im *Import) needMarks(line *wire.Line, c *candidate) {
 	}
 	until := max(cmp.Or(line.ExportedAt, im.entry.Time.Add(ClockError)), line.UpdatedAt, writtenAt(line))
 	for _, cluster := range line.Path(c.Derives()) {
-		mark := wire.Mark{Series: line.Series(), Cluster: cluster, FirstNamed: line.IsFirstNamed(c.Derives()), Until: until}
+		mark := wire.Mark{Series: line.Series(), Cluster: cluster, FirstNamed: line.IsFirstNamed(c.Derives()), Until: until, Owners: im.entry.Owners}
 		if !im.rules.Marks.Settled.Cover(mark) {
 			mark.Until += markStep - until%markStep
 			im.unsettled = im.unsettled.With(mark)

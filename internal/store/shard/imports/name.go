@@ -166,7 +166,7 @@ func (im *Import) judgeNewDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 	moves, longer := c.Lifetime.Deadline != live.OwnDeadline(), c.Lifetime.Deadline > live.OwnDeadline()
 	current := refreshedAt(line) >= live.RenewedAt() // or a renewal here has followed it
 	next := c.isIntact() && c.isNextOfSource()
-	renewedAt, touchedHere := live.RenewedAt(), im.whole && !c.isIntact() && live.Header().UpdatedAt != im.pedigreeOf(live).WrittenAt
+	renewedAt := live.RenewedAt()
 	if im.whole {
 		renewedAt = max(renewedAt, last.RenewedAt) // likewise
 	}
@@ -175,18 +175,29 @@ func (im *Import) judgeNewDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 		return wire.LineChanged, nil
 	case !im.hasSameBytes(c, live):
 		return "", errForeignEdit
-	case touchedHere && refreshedAt(line) > max(updatedAt, renewedAt) && mayPrecede(c.word(), erase.Word{At: live.Header().UpdatedAt, Deadline: live.OwnDeadline()}):
+	case refreshedAt(line) > max(updatedAt, renewedAt) && im.mayPrecedeTouch(c):
 		return "", errCloseWords
 	case line.UpdatedAt > updatedAt && (current || longer), // a touch
 		line.UpdatedAt == updatedAt && line.RenewedAt > renewedAt && (longer || moves && live.ExpiresWith() != nil), // a renewal, or another's put
 		next && current && moves: // an edit of the deadline, or a touch in store version 2
 		im.makeTouch(c)
 		return wire.LineSaved, nil
-	case moves && line.UpdatedAt != 0 && c.isIntact() && c.isSameLine() && line.RenewedAt == live.RenewedAt() && live.Revision() > im.rules.RevisionBase:
+	case moves && im.gaveLiveDeadline(c):
 		return "", errForeignEdit
 	}
 	c.found = live.Header()
 	return wire.LineUnchanged, nil
+}
+
+// mayPrecedeTouch reports whether only the clocks put the line after a touch here of the live record.
+func (im *Import) mayPrecedeTouch(c *candidate) bool {
+	touch := erase.Word{At: c.live.Header().UpdatedAt, Deadline: c.live.OwnDeadline()}
+	return im.whole && !c.isIntact() && touch.At != im.pedigreeOf(c.live).WrittenAt && mayPrecede(c.word(), touch)
+}
+
+// gaveLiveDeadline reports whether the live record has its deadline from this very line.
+func (im *Import) gaveLiveDeadline(c *candidate) bool {
+	return c.Line.UpdatedAt != 0 && c.isIntact() && c.isSameLine() && c.Line.RenewedAt == c.live.RenewedAt() && c.live.Revision() > im.rules.RevisionBase
 }
 
 func (im *Import) makeTouch(c *candidate) {

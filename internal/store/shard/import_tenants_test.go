@@ -1,0 +1,65 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// offerByKey is offer by a key that is confined to a prefix.
+func (s *site) offerByKey(prefix, owner string, line wire.Op) string {
+	for {
+		e := writeEntry(s.request(owner, line))
+		e.Look.Confined = len(prefix)
+		if resp := s.apply(s.tick(), e).Response; resp.Err == nil {
+			return string(resp.Results[0].Report)
+		} else if !s.settleMarks() {
+			return string(resp.Err.Code)
+		}
+	}
+}
+
+func TestAConfinedKeysMarksCountForItsOwnOwners(t *testing.T) {
+	from, to := newSite(t, 1, newest), newSite(t, 2, newest)
+	from.owner = "acme:ana"
+	from.ok("acme:ana", put("a/1", "1", forever))
+	from.ok("globex:bo", put("a/1", "2", forever))
+	expect := func(prefix, want string) {
+		t.Helper()
+		line := from.file()[0]
+		pass(time.Second, from, to)
+		if got := to.offerByKey(prefix, from.owner, line); got != want {
+			t.Errorf("the line of %s got %s, want %s", from.owner, got, want)
+		}
+	}
+	expect("acme:", "saved")
+	to.ok("acme:ana", wire.Op{Kind: wire.EraseOwner})
+	from.renameOwner("acme:anna")
+	expect("acme:", "conflict")
+	from.renameOwner("initech:anna")
+	expect("", "conflict")
+	from.owner = "globex:bo"
+	expect("globex:", "saved")
+}
+
+func TestAFloodOfOneTenantsMarksWidensNoOthers(t *testing.T) {
+	acme := wire.OwnersLike(hasher, "acme:ana", 5)
+	others := wire.Marks{
+		{Series: memory.Hash{1}, Cluster: memory.Hash{1}, Until: 1},
+		{Series: memory.Hash{2}, Cluster: memory.Hash{2}, Until: 1, Owners: wire.OwnersLike(hasher, "globex:bo", 7)},
+	}
+	marks := others
+	for i := range 1000 {
+		id := memory.Hash{9, byte(i), byte(i >> 8)}
+		flood := wire.Mark{Series: id, Cluster: id, Until: memory.Time(i + 2), Owners: acme}
+		if marks = marks.With(flood); len(marks) > wire.MaxMarks || !marks.Cover(flood) {
+			t.Fatalf("there are %d marks, or they lack the last", len(marks))
+		}
+	}
+	if left := slices.DeleteFunc(marks, func(m wire.Mark) bool { return m.Owners == acme }); !slices.Equal(left, others) {
+		t.Errorf("the others' marks are %v", left)
+	}
+}
