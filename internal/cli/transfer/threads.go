@@ -48,7 +48,7 @@ func (ts *threads) note(line *input, verdict wire.Verdict, now time.Time) (parti
 		ts.hold(t, line)
 	case verdict == wire.LineSaved:
 		ranOut := t.broken || t.live && !t.deadline.IsZero() && t.deadline.Before(now)
-		partial = t.dropped || ranOut && !deadline.Equal(t.deadline)
+		partial = t.dropped || t.broken || ranOut && !deadline.Equal(t.deadline)
 		ts.again = append(ts.again, t.expired...)
 		if t.live && !ranOut && !deadline.IsZero() && deadline.Before(now) { // it has taken the thread's
 			deadline = t.deadline
