@@ -119,8 +119,8 @@ func TestWhatComesBackThroughOtherClustersRevivesNothing(t *testing.T) {
 		}
 		return nil
 	})
-	a.imports(c.export(), Imported{Erased: 3, Changed: 1, Unchanged: 1, Imported: 2})
-	a.imports(b.export(), Imported{Erased: 3, Changed: 1, Unchanged: 3}) // two have come by way of c
+	a.imports(c.export(), Imported{Erased: 4, Changed: 1, Unchanged: 1, Imported: 1})
+	a.imports(b.export(), Imported{Erased: 4, Changed: 1, Unchanged: 2}) // one has come by way of c
 	if keys := a.keys("ana"); keys != nil {
 		t.Errorf("ana has %q", keys)
 	}
