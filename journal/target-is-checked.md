@@ -24,7 +24,7 @@ Three details came from thinking through races.
 - A busy shard is nearly always within a shipment, where its own new mark would hide the loss. So the tidying checks that the mark from before is still there.
 
 A lone node reads the same marks the other way round: one beyond its journal, or a note that is not its own, shows that a copy has gone on.
-A copy that only put memories leaves no note, so the pulse now carries the lease time, which only the log advances.
+A copy that only put memories leaves no note, so the pulse now carries the lease time, which only the log advances. The node keeps its own on the disk until a look has succeeded, or an original could outrun the pulse while the target is away.
 
 ## Cost
 
@@ -33,5 +33,4 @@ An idle node makes two reads every 2 s, and two for each replica every 2 minutes
 
 ## Not covered
 
-All running replicas of a shard may see one clone while the other nodes see the target. To tell that, a shard would have to ask nodes outside its group.
-A lone original that has outrun its copy's lease time while the target was away passes at its next start, unless the copy has left a note.
+All running replicas of a shard may see one clone while the other nodes see the target. To tell that, a shard would have to ask nodes outside its group. That was not built, and `TestNoEraseIsUndoneThoughAllOfItsReplicasSeeOneClone` is expected to fail.

@@ -9,15 +9,16 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 func (d directory) cloned() directory { return directory{maps.Clone(d.Bucket), d.identity} }
 
-// newClusterWithMounts returns three nodes, and what each of them sees in place of the target.
-func newClusterWithMounts(t *testing.T) (*cluster, directory, map[wire.NodeID]backup.Bucket) {
+// newClusterWithMounts also returns what each node sees in place of the target.
+func newClusterWithMounts(t *testing.T, nodes int) (*cluster, directory, map[wire.NodeID]backup.Bucket) {
 	mounts := map[wire.NodeID]backup.Bucket{}
-	c := newCurrentCluster(t, 3, func(cfg *node.Config) {
+	c := newCurrentCluster(t, nodes, func(cfg *node.Config) {
 		shared := cfg.OpenTarget
 		cfg.OpenTarget = func(location string) (backup.Bucket, error) {
 			if other := mounts[cfg.ID]; other != nil {
@@ -39,7 +40,7 @@ func (c *cluster) expectGap(target backup.Bucket) {
 }
 
 func TestNoEraseIsConfirmedAtAClone(t *testing.T) {
-	c, target, mounts := newClusterWithMounts(t)
+	c, target, mounts := newClusterWithMounts(t, 3)
 	mounts[c.leader().id] = target.cloned()
 	if c.confirms(wire.Op{Kind: wire.EraseOwner}) {
 		t.Error("the erase is confirmed")
@@ -54,7 +55,7 @@ func TestNoEraseIsConfirmedAtAClone(t *testing.T) {
 }
 
 func TestATargetThatOneReplicaIsLeftWithCannotBeRestored(t *testing.T) {
-	c, target, mounts := newClusterWithMounts(t)
+	c, target, mounts := newClusterWithMounts(t, 3)
 	former := target.cloned()
 	mounts[c.leader().id%3+1] = former
 	if !c.confirms(wire.Op{Kind: wire.EraseOwner}) || c.restorable(target) > 0 {
@@ -69,7 +70,7 @@ func TestATargetThatOneReplicaIsLeftWithCannotBeRestored(t *testing.T) {
 }
 
 func TestATargetThatIsPutBackIsRefusedUntilItIsAdopted(t *testing.T) {
-	c, target, _ := newClusterWithMounts(t)
+	c, target, _ := newClusterWithMounts(t, 3)
 	earlier := target.cloned()
 	for range 2 { // an adoption does not cover the next time
 		c.do(wire.Op{Kind: wire.EraseOwner})
@@ -125,8 +126,9 @@ func TestATargetThatHasLostOnlyABackupIsNoticed(t *testing.T) {
 }
 
 func TestATargetShowsALoneNodeThatItsStoreIsStale(t *testing.T) {
-	for name, story := range map[string]struct{ erases, away bool }{
+	for name, story := range map[string]struct{ erases, away, outruns bool }{
 		"by its pulse": {}, "by its evidence": {erases: true}, "once it is back": {erases: true, away: true},
+		"after it has run for longer than the copy": {away: true, outruns: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, target := newClusterWithDirectory(t)
@@ -154,6 +156,10 @@ func TestATargetShowsALoneNodeThatItsStoreIsStale(t *testing.T) {
 			if m.start(); away {
 				c.confirms(eraseKey("one")) // its journal is now the longer one
 				c.confirms(eraseKey("two"))
+				if story.outruns {
+					c.wait(10 * time.Second)
+					m.restart()
+				}
 				away = false
 			}
 			c.until("the node stops", func() bool {
@@ -167,3 +173,34 @@ func TestATargetShowsALoneNodeThatItsStoreIsStale(t *testing.T) {
 		})
 	}
 }
+
+func TestNoEraseIsUndoneThoughAllOfItsReplicasSeeOneClone(t *testing.T) {
+	if openbug.Reproduces(t, "the restore undoes it") {
+		return
+	}
+	c, target, mounts := newClusterWithMounts(t, 5)
+	clone := target.cloned()
+	for _, id := range c.leader().shard().Roster.Voters {
+		mounts[id] = clone
+	}
+	confirmed := c.confirms(wire.Op{Kind: wire.EraseOwner})
+	c.wait(10 * time.Second)
+	if _, _, err := backup.NewPlan(target, 0); confirmed && err == nil && c.restorable(target) > 0 {
+		t.Error("the erase is confirmed, and the restore undoes it")
+	}
+}
+
+func TestALoneNodeRestartsAfterAnOutageOfItsTarget(t *testing.T) {
+	c, target := newClusterWithDirectory(t)
+	for _, seen := range []backup.Bucket{unreadable{target}, target, target, unreadable{target}, unreadable{target}, target} {
+		c.bucket = seen
+		c.members[0].crash()
+		c.members[0].start()
+		c.expect("drink", 1)
+		c.wait(3 * time.Second)
+	}
+}
+
+type unreadable struct{ directory }
+
+func (unreadable) Get(...string) ([][]byte, error) { return nil, backup.ErrSilent }

@@ -26,6 +26,8 @@ type identity struct {
 	Unserved []wire.Range                  `json:"unserved,omitempty"` // see unserved.go
 	LostBy   map[wire.NodeID]wire.Actor    `json:"lost_by,omitempty"`  // for the audit trail
 	Met      map[wire.NodeID]peers.Meeting `json:"met,omitempty"`      // see package peers
+	// Unvetted is the lease time from which a lone node has run without comparing its store with the backup target.
+	Unvetted *wire.Tick `json:"unvetted,omitempty"`
 }
 
 // loadIdentity also returns the last view that the node saved, if any.

@@ -30,7 +30,6 @@ type vetting struct {
 
 	owed, busy bool
 	retryAt    time.Duration
-	tick       *wire.Tick        // that the store had at the start
 	waiting    []func(err error) // work at the target
 }
 
@@ -54,18 +53,22 @@ func (n *Node) vet(now time.Duration) {
 	case !v.owed || v.busy || now < v.retryAt:
 		return
 	case !n.isAlone():
-		v.end(nil, now)
+		n.endVetting(now)
 		return
 	case !n.control.replica.Ready():
 		return
 	}
 	state := n.control.controller.State()
-	if v.tick == nil {
-		v.tick = new(state.Tick())
+	view := state.View()
+	if view == nil || view.Orders.Backup.Stream.ID == 0 {
+		n.endVetting(now)
+		return
 	}
-	if view := state.View(); view == nil || view.Orders.Backup.Stream.ID == 0 {
-		v.end(nil, now)
-	} else if !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.replica.Ready() }) {
+	if n.identity.Unvetted == nil {
+		n.identity.Unvetted = new(state.Tick())
+		n.stop(n.saveIdentity())
+	}
+	if !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.replica.Ready() }) {
 		n.compareWithTarget(view.Orders.Backup.Stream, now)
 	}
 }
@@ -78,7 +81,7 @@ func (n *Node) compareWithTarget(stream wire.Stream, now time.Duration) {
 			journals = append(journals, s.state.Journal())
 		}
 	}
-	tips, tick := make([]backup.Tip, len(journals)), *v.tick
+	tips, tick := make([]backup.Tip, len(journals)), *n.identity.Unvetted
 	v.busy = true
 	n.loop.At(now+vettingPatience, func(time.Duration) { v.holdsCalls.Store(false) })
 	n.visitTarget(stream.Location, wire.TargetIdentity{}, func(b backup.Bucket) error { // a copy of the target proves as much
@@ -96,11 +99,14 @@ func (n *Node) compareWithTarget(stream wire.Stream, now time.Duration) {
 				err = errBehindTarget
 			}
 		}
-		if errors.Is(err, errBehindTarget) && n.isAlone() {
+		switch {
+		case err == nil:
+			n.endVetting(now)
+		case errors.Is(err, errBehindTarget) && n.isAlone():
 			n.stop(err)
-			return
+		default:
+			v.end(err, now)
 		}
-		v.end(err, now)
 	})
 }
 
@@ -112,6 +118,17 @@ func (s *shardGroup) lacks(tip backup.Tip) (lacks bool) {
 	})
 	s.Stop(err)
 	return lacks && err == nil
+}
+
+// endVetting syncs before the next pulse, which a later start would otherwise take for a copy's.
+func (n *Node) endVetting(now time.Duration) {
+	if n.identity.Unvetted == nil {
+		n.vetting.end(nil, now)
+		return
+	}
+	n.identity.Unvetted, n.vetting.busy = nil, true
+	n.syncer.AfterSync(true, func() { n.vetting.end(nil, now) })
+	n.stop(n.saveIdentity())
 }
 
 // end follows a look that has found nothing against the store. One that has failed is repeated.

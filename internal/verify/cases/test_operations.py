@@ -45,6 +45,17 @@ def test_a_receipt_does_not_say_purged_while_a_replaced_disk_has_the_bytes() -> 
     until(lambda: c.receipt(receipt)["state"] == "purged")
 
 
+@open_bug
+def test_a_receipt_waits_for_the_former_disk_of_a_founder() -> None:
+    c = cluster_with_the_secret_on_a_stopped_node()
+    receipt = c.erase("ana")
+    shutil.move(c.folder(3), "former")
+    c.start_node(3)
+    purged = within(120, lambda: c.receipt(receipt)["state"] == "purged")
+    assert holds_secret(Path("former"))
+    promise(not purged, "the receipt says purged, and the former disk has the text")
+
+
 def test_a_drain_does_not_say_that_a_stopped_node_holds_nothing() -> None:
     c = cluster_with_the_secret_on_a_stopped_node()
     c.join(4)
