@@ -270,8 +270,10 @@ func TestAnyLossAtTheTargetIsRefusedByName(t *testing.T) {
 			} else if k.target[name] = object; strings.Contains(name, "/end/") {
 				continue // its name is all that it has to say
 			}
-			_, err := k.restore(at, wire.Everywhere, math.MaxInt)
-			if said := fmt.Sprint(err); !strings.Contains(said, name) && !strings.Contains(said, "shard 1's journal") {
+			restored, err := k.restore(at, wire.Everywhere, math.MaxInt)
+			if strings.HasSuffix(name, "/wanted") { // only the seal reads it
+				must(restored, err).holds("ana", "a/4")
+			} else if said := fmt.Sprint(err); !strings.Contains(said, name) && !strings.Contains(said, "shard 1's journal") {
 				t.Errorf("with %s %s: %v", name, how, err)
 			}
 		}
