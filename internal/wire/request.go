@@ -221,9 +221,9 @@ type Op struct {
 	Value      []byte
 	Lifetime   memory.Lifetime
 	Embedding  memory.Vector // the record's in Put, the query in Search
+	IfRevision *uint64       // 0: the record must not exist
+	IfEpoch    *uint64       // refused if the owner's epoch is higher
 	Unindexed  bool
-	IfRevision *uint64 // 0: the record must not exist
-	IfEpoch    *uint64 // refused if the owner's epoch is higher
 	// MayBeResent refuses a Put if one with the same name and value came before a recent erase.
 	MayBeResent bool
 	// An erase of any of these erases what a Put has saved. Sources must be live,
