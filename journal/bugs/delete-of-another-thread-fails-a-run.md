@@ -6,7 +6,7 @@
 
 **Cause.** Each save was guarded by every thread that the run had read.
 
-**Fix.** A save is guarded by its own thread, and those of the graphs that it is within. A put outside any graph is still guarded by all. A node may use a scratch thread again that it has deleted.
+**Fix.** A save is guarded by its own thread, and those of the graphs that it is within. A put outside any graph is guarded by all that the run has not [itself deleted](../thread-visits.md). A node may use a scratch thread again that it has deleted.
 
 **Cost.** None.
 

@@ -90,12 +90,21 @@ def test_postgres_rows_are_found_by_an_indexed_search(copy_rows, other, owner):
     assert store.get(("memories", owner), "unindexed")
 
 
+@pytest.mark.parametrize("has_index", [False, True])
+def test_postgres_rows_outside_the_index_stay_out(copy_rows, other, owner, has_index):
+    vectors = f"CREATE TABLE store_vectors AS SELECT 'memories.{owner}' prefix, 'in' AS key, '[1,0,0]' embedding"
+    rows = f"""INSERT INTO store SELECT 'memories.{owner}', unnest(ARRAY['in', 'out']), '{{"text": "card"}}';"""
+    copy_rows(rows + vectors * has_index)
+    assert {hit.key for hit in other.search(owner, query="card")} == ({"in"} if has_index else {"in", "out"})
+
+
 def test_mem0_memories_keep_their_text_metadata_and_last_day(other, owner):
     items = [
         {"id": "far", "memory": "likes tea", "expiration_date": "9999-12-31", "created_at": "2026-01-01T09:00+09:00"},
         {"id": "texted", "memory": "has a cat", "metadata": {"text": "a note"}, "created_at": "2026-01-01T01:00Z"},
         {"id": "past", "memory": "had a dog", "expiration_date": "2020-01-01", "created_at": "2019-01-01T00:00Z"},
     ]
+    items[0] |= (speaker := {"role": "assistant", "actor_id": "bob", "attributed_to": "assistant"})
 
     def get_all(*, filters, top_k, show_expired):
         """Stands in for mem0's, whose package would bring a vector database and a model's client."""
@@ -108,6 +117,6 @@ def test_mem0_memories_keep_their_text_metadata_and_last_day(other, owner):
     scope["copy_user"](memory, other, owner)
     assert [(copy.key, copy.value, copy.expires_at) for copy in other.list(owner)] == [
         ("texted", {"text": "has a cat", "metadata": {"text": "a note"}}, None),
-        ("far", {"text": "likes tea", "metadata": {}}, datetime.max.replace(tzinfo=UTC)),
+        ("far", {"text": "likes tea", "metadata": {}, **speaker}, datetime.max.replace(tzinfo=UTC)),
     ]
     assert [hit.key for hit in other.search(owner, embedding=embed("tea"))] == ["far", "texted"]

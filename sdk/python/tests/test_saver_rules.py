@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import contextvars
 import itertools
 import json
 import operator
@@ -406,8 +407,11 @@ def delete_while_a_run_waits(saver, owner, trip, delete):
     assert texts(graph.invoke(say("anew"), trip))[0] == "anew"
 
 
-def test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_a_delete(saver, other, owner, trip):
-    delete_while_a_run_waits(saver, owner, trip, lambda: saver_on(other).delete_thread(f"{owner}/trip"))
+@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_5"])
+def test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_a_delete(request, cluster, owner, trip):
+    endpoint, outside_the_run = request.getfixturevalue(cluster), contextvars.Context().run
+    with saver_on(Lethe(endpoint, version=2)) as saver, saver_on(Lethe(endpoint, version=2)) as other:
+        delete_while_a_run_waits(saver, owner, trip, lambda: outside_the_run(other.delete_thread, f"{owner}/trip"))
 
 
 def test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_another_process_deletes(

@@ -35,7 +35,8 @@ from langchain_core.runnables.config import var_child_runnable_config
 from .._client import Lethe
 from . import _errands
 from ._merges import deleting_last
-from ._runs import Guard, Run, Start, current_errand
+from ._runs import Guard, Run, Start, current_errand, threads_around
+from ._visits import OwnDeletes, Visit
 
 _JOBS_RUN = "__lethe_run"
 _START = "_lethe_start"
@@ -55,8 +56,8 @@ class _Carrier(BaseCallbackHandler):
     ignore_llm = ignore_retry = ignore_chain = ignore_agent = True
     ignore_retriever = ignore_chat_model = ignore_custom_event = True
 
-    def __init__(self, run: Run) -> None:
-        self.run = run
+    def __init__(self, run: Run, input: str = "") -> None:
+        self.run, self.input = run, input
 
 
 def _carried(handlers: Iterable[BaseCallbackHandler]) -> Run | None:
@@ -68,12 +69,14 @@ def _current_config() -> RunnableConfig:
     return config if isinstance(config, dict) else {}  # LangMem leaves a marker there after a job
 
 
+def _handlers(config: RunnableConfig) -> Iterable[BaseCallbackHandler]:
+    callbacks = config.get("callbacks")
+    return callbacks if isinstance(callbacks, list) else getattr(callbacks, "inheritable_handlers", ())
+
+
 def _run_of(config: RunnableConfig) -> Run | None:
     jobs: Run | None = (config.get("configurable") or {}).get(_JOBS_RUN)
-    callbacks = config.get("callbacks")
-    return jobs or _carried(
-        callbacks if isinstance(callbacks, list) else getattr(callbacks, "inheritable_handlers", ())
-    )
+    return jobs or _carried(_handlers(config))
 
 
 def _enclosing_run() -> Run | None:
@@ -101,6 +104,21 @@ def current_run(given: object = None, start: Start | None = None) -> Run:
     return run_if_any(given) or Run(start or _start())
 
 
+def current_input(given: RunnableConfig | None = None) -> str:
+    """Tells the inputs of a sequence's batch apart."""
+    if around := threads_around():
+        return around[0].input
+    handlers = *_handlers(_current_config()), *_handlers(given or {})
+    return next((each.input for each in handlers if isinstance(each, _Carrier)), "")
+
+
+def visit_to(thread_id: str, run: Run | None, within: Iterable[Visit], given: RunnableConfig | None = None) -> Visit:
+    """A call within a graph on that thread shares the graph's."""
+    if shared := next((each for each in within if each.thread_id == thread_id), None):
+        return shared
+    return (run.own_deletes if run else OwnDeletes()).latest_visit(thread_id, current_input(given))
+
+
 def carrying(config: RunnableConfig, run: Run) -> RunnableConfig:
     """Gives a copy, since the caller may use its own again."""
     callbacks = config.get("callbacks")
@@ -119,7 +137,8 @@ def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
         # The parent's list of handlers may be that of the caller's manager, so it is neither changed nor replaced.
         if not (carrier := vars(parent).get(_CARRIER)):
             run = _carried(child.inheritable_handlers) or current_run(start=getattr(parent, _START, None))
-            carrier = vars(parent).setdefault(_CARRIER, _Carrier(run))
+            input = str(parent.run_id) if _wrapped_run.get() else ""
+            carrier = vars(parent).setdefault(_CARRIER, _Carrier(run, input))
             if _START in vars(parent) and _ENDED not in vars(parent):
                 carrier.run.outermost = carrier.run.outermost or parent.run_id
         if not _carried(child.inheritable_handlers):

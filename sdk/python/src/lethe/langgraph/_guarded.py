@@ -11,13 +11,19 @@ from .._operations import EraseKey, Get, Operation, Put
 from .._results import Json
 from .._session import Plan, Session
 from ._runs import LOOKS, Guard, Notes, threads_around
+from ._visits import Visit
 
 
 class Sender:
     """Without a guard, as outside any run, it only sends."""
 
     def __init__(
-        self, session: Session, guard: Guard | None, owner: str, valid_for: float | None, threads: Collection[str] = ()
+        self,
+        session: Session,
+        guard: Guard | None,
+        owner: str,
+        valid_for: float | None,
+        threads: Collection[Visit] = (),
     ) -> None:
         """A delete of one of the threads ends its puts. By default they are those of the graphs that call it."""
         self._threads = threads or threads_around()

@@ -2,7 +2,7 @@
 
 import threading
 from collections import deque
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -15,6 +15,7 @@ from .._clock import elapsed
 from .._operations import Check, EraseKey, Operation, Put
 from .._results import Erased, Found, Json, Memory, Namespaces, Page
 from ._templates import Labels
+from ._visits import OwnDeletes, Visit
 
 LOOKS = 8  # a slow reply leaves it open whether an erase just before the run's start came before it
 MANY_READS = 1024  # beyond these, a put first tries with only those that matter unless a re-key has been open
@@ -23,14 +24,14 @@ Name = tuple[Labels, str]
 
 
 THREADS = "__lethe_threads"
-"""In a config, the ids of the threads of the graphs that it is within."""
+"""In a config, the visits of the graphs that it is within."""
 
 
 class Errand(NamedTuple):
     """Work that a run has handed to a Python thread, which does not get its context."""
 
     run: "Run"
-    around: tuple[str, ...]  # as threads_around gave them
+    around: tuple[Visit, ...]  # as threads_around gave them
     until: float | None  # by the elapsed clock, for a whole thread; a pool's job has an end of its own
 
     def is_part_of_run(self) -> bool:
@@ -45,10 +46,14 @@ def current_errand() -> Errand | None:
     return mine if mine and (mine.is_part_of_run() or elapsed() < (mine.until or 0)) else None
 
 
-def threads_around() -> tuple[str, ...]:
+def visits_in(configurable: Mapping[str, Any]) -> tuple[Visit, ...]:
+    return tuple(map(Visit._make, configurable.get(THREADS, ())))  # JSON may have made lists of them
+
+
+def threads_around() -> tuple[Visit, ...]:
     config = var_child_runnable_config.get()
-    if isinstance(config, dict) and (ids := (config.get("configurable") or {}).get(THREADS)):
-        return tuple(ids)
+    if isinstance(config, dict) and (visits := visits_in(config.get("configurable") or {})):
+        return visits
     return mine.around if (mine := current_errand()) else ()
 
 
@@ -56,15 +61,14 @@ class _Delete(NamedTuple):
     erased: Erased
     thread: Labels
     elapsed: float
-    spares: "Start | None"  # that of a run that has cleared a scratch thread of its own
 
 
 _deletes: deque[_Delete] = deque(maxlen=1024)
 
 
-def note_delete(erased: Erased, thread: Labels, spares: "Run | None") -> None:
+def note_delete(erased: Erased, thread: Labels) -> None:
     """Below store floor 6, a run that has yet to read a thread learns only of this process's deletes."""
-    _deletes.append(_Delete(erased, thread, elapsed(), spares.start if spares else None))
+    _deletes.append(_Delete(erased, thread, elapsed()))
 
 
 def name_of(named: Memory | Put | EraseKey) -> Name:
@@ -100,11 +104,12 @@ class Notes:
 
     owner_id: str
     start: Start
+    own_deletes: OwnDeletes
     epoch: int  # of its first read
     era: int  # likewise
     unerased: bool = False  # a read has shown that the owner was not erased since the run began
     reads: dict[object, Read] = field(default_factory=dict)  # the first of each item, in each form that it was seen in
-    threads: dict[str, Read] = field(default_factory=dict)  # the first read of each conversation, by its id
+    threads: dict[Visit, Read] = field(default_factory=dict)  # the first read of each
     deletes: dict[Name, tuple[int, int]] = field(default_factory=dict)  # the epoch and era of the run's last
     lock: threading.Lock = field(default_factory=threading.Lock)
 
@@ -120,13 +125,14 @@ class Notes:
         with self.lock:
             self.deletes[read.name], self.reads[read] = (read.epoch, read.era), read
 
-    def all_reads(self, threads: Collection[str] = ()) -> list[Read]:
-        """The earliest first. Of conversations only the given ones count, or all if none is given."""
+    def all_reads(self, threads: Collection[Visit] = ()) -> list[Read]:
+        """The earliest first. Of visits the given ones count, or else all that the run has not itself ended."""
         with self.lock:
-            watched = [read for id, read in self.threads.items() if id in threads or not threads]
+            visits = threads or {each for each in self.threads if not self.own_deletes.ended(each, self.owner_id)}
+            watched = [read for visit, read in self.threads.items() if visit in visits]
             return sorted([*self.reads.values(), *watched], key=lambda read: (read.epoch, read.revision))
 
-    def guard(self, puts: Sequence[Put], threads: Collection[str], *, whole: bool) -> Json:
+    def guard(self, puts: Sequence[Put], threads: Collection[Visit], *, whole: bool) -> Json:
         names, reads = {name_of(put) for put in puts}, self.all_reads(threads)
         with self.lock:
             deletes = list(self.deletes.items())
@@ -165,7 +171,7 @@ class Run:
         self.by_id: dict[str, Notes] = {}
         self.chains: dict[object, Any] = {}  # what the saver keeps of each graph's checkpoints
         self.anchors: dict[object, Sequence[Check]] = {}  # and of each thread
-        self.cleared: dict[tuple[str, Labels], int] = {}  # the epochs of its deletes of its own scratch threads
+        self.own_deletes = OwnDeletes()
         self.outermost: object = None  # the id of its outermost chain, while that is under way
         self._guards: dict[Lethe, Guard] = {}
 
@@ -177,14 +183,8 @@ class Run:
     def __reduce__(self) -> tuple[type["Run"], tuple[()]]:
         return Run, ()
 
-    def watches(self, owner_id: str, thread_id: str) -> bool:
-        return owner_id in self.by_id and thread_id in self.by_id[owner_id].threads
-
-    def forget(self, erased: Erased, thread: Labels, thread_id: str) -> None:
-        self.cleared[erased.owner_id, thread] = erased.epoch
-        if notes := self.by_id.get(erased.owner_id):
-            with notes.lock:
-                notes.threads.pop(thread_id, None)
+    def watches(self, owner_id: str, visit: Visit) -> bool:
+        return owner_id in self.by_id and visit in self.by_id[owner_id].threads
 
     def through(self, client: Lethe) -> "Guard":
         return self._guards.setdefault(client, Guard(self))
@@ -198,7 +198,7 @@ class Guard:
         self.owners: dict[str, Notes] = {}  # by name; a renamed owner's names share theirs
 
     def read(self, owner: str, reply: Found | Page | Namespaces, memories: Sequence[Memory]) -> None:
-        first = Notes(reply.owner_id, self.run.start, reply.epoch, reply.era)
+        first = Notes(reply.owner_id, self.run.start, self.run.own_deletes, reply.epoch, reply.era)
         notes = self.owners[owner] = self.run.by_id.setdefault(reply.owner_id, first)
         with notes.lock:
             notes.epoch, notes.era = min(notes.epoch, reply.epoch), min(notes.era, reply.era)
@@ -211,20 +211,20 @@ class Guard:
                 form = read.name, memory.created_at, read.derived and (read.ancestors or read.revision)
                 notes.reads[form] = min(read, notes.reads.get(form, read))
 
-    def watch(self, owner: str, reply: Found | Page, thread: Labels, id: str, epoch: int) -> None:
+    def watch(self, owner: str, reply: Found | Page, thread: Labels, visit: Visit, epoch: int) -> None:
         """Counts a reply as the read of an item in a conversation at an epoch, whatever it holds."""
         self.read(owner, reply, ())
         notes, start = self.owners[owner], self.run.start
         missed = [
             each.erased.epoch - 1
-            for each in (() if id in notes.threads else _deletes.copy())
+            for each in (() if visit in notes.threads else _deletes.copy())
             if each.elapsed > start.elapsed
-            and each.spares is not start
+            and each.erased.epoch > self.run.own_deletes.epoch_before(visit, reply.owner_id)
             and (each.erased.owner_id, each.thread) == (reply.owner_id, thread)
         ]
         read = Read((thread, "-"), min([epoch, *missed]), 1, False, (), reply.era)
         with notes.lock:
-            notes.threads[id] = min(read, notes.threads.get(id, read))
+            notes.threads[visit] = min(read, notes.threads.get(visit, read))
 
     def note(self, owner: str, op: Operation, result: Any) -> None:
         if isinstance(result, Found):

@@ -28,7 +28,7 @@ from ..._session import Plan
 from .._runs import Name
 from . import _guesses, _transcripts, _values, _writes
 from ._chain import Parent, chain_of
-from ._fields import NEEDS, PRUNED, RUN, emptied, run_tag
+from ._fields import NEEDS, PRUNED, RUN, emptied
 from ._thread import PAGE, SAVED, GoneError, Thread, gone
 from ._values import Value
 
@@ -216,11 +216,12 @@ def save(
     checkpoint: Checkpoint,
     metadata: CheckpointMetadata,
     new: ChannelVersions,
+    run_tag: str | None,
 ) -> Plan[RunnableConfig]:
     chain, values = chain_of(thread, ns), checkpoint["channel_values"]
     rebuilt = set(deltas_of(metadata)) - values.keys()
     written = chain.writes.pop(after or "", {}).copy()
-    fields: Json = {RUN: run_tag(metadata.get("run_id"))}
+    fields: Json = {RUN: run_tag}
     if needs := [key for key, channels in written.items() if channels & rebuilt]:
         fields[NEEDS] = [key.rpartition("/")[2] for key in needs]
     # Those that the run has loaded come first, and their own run may have been deleted since.

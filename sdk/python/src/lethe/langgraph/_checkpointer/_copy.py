@@ -11,7 +11,7 @@ from ..._results import Memory
 from ..._session import Plan
 from .._runs import Name, name_of
 from . import _writes
-from ._fields import emptied
+from ._fields import PRUNED, emptied
 from ._thread import PAGE, SAVED, TIDIED, Thread, batches, between
 from ._upkeep import TRIES
 
@@ -52,9 +52,11 @@ def _attempt(source: Thread, target: Thread, copied: dict[Name, int]) -> Plan[No
             raise RevisionMismatchError("the thread has changed")
         return
     checks.append(Check(*name_of(heads[-1])))  # or the copy would outlive a source that has expired
+    parents = {(head.namespace, head.value["parent"]) for head in heads}  # a fork needs its parent, pruned or not
+    pruned = [head for name, head in listed.items() if name in parents and emptied(head) == PRUNED]
     puts = [
         target.put((target.at(*each.namespace[len(source.namespace) :]), each.key), _writes.to_copy(source, each), 0)
-        for each in [*sorted(rest, key=lambda each: each.key), *heads]
+        for each in [*sorted(rest, key=lambda each: each.key), *heads, *pruned]
     ]
     for batch in batches(puts):
         mark = target.saved_mark()

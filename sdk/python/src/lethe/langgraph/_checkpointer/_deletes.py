@@ -8,14 +8,17 @@ from ..._results import Found, Page
 from ..._session import Options, Plan
 from .._runs import LOOKS, Run
 from .._templates import Labels
+from .._visits import Visit
 
 _CLOCKS_DIFFER = 2.0  # seconds, at most
 _ON_THE_WAY = 10.0  # seconds that a look may take
 
 
-def epoch_to_guard_from(client: Lethe, run: Run, owner: str, thread: Labels, first: Found | Page) -> Plan[int]:
+def epoch_to_guard_from(
+    client: Lethe, run: Run, owner: str, thread: Labels, visit: Visit, first: Found | Page
+) -> Plan[int]:
     """Gives that of the first read, or the one before a delete that may have come during the run."""
-    surely_before = max(run.start.epoch_of(first.owner_id), run.cleared.get((first.owner_id, thread), 0))
+    surely_before = max(run.start.epoch_of(first.owner_id), run.own_deletes.epoch_before(visit, first.owner_id))
     if first.epoch <= surely_before:
         return first.epoch
     for _ in range(LOOKS):

@@ -9,13 +9,15 @@ from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import var_child_runnable_config
+from langgraph.checkpoint.base import CheckpointMetadata
 
-from .._current import _wrap, carrying, current_run, run_if_any
-from .._runs import THREADS, threads_around
+from .._current import _wrap, carrying, current_run, run_if_any, visit_to
+from .._runs import THREADS, Run, threads_around, visits_in
 from ._checkpoints import Head
 
 _CONTINUES = "__lethe_continues"
 _UPDATES = "__lethe_updates"
+_RUN_ID = "__lethe_run_id"
 
 nested_read: ContextVar[list[Head] | None] = ContextVar("lethe_nested_read", default=None)
 """Within a read of a state with its subgraphs, the head that it began from, once it has that."""
@@ -38,6 +40,13 @@ def replays(config: RunnableConfig) -> bool:
     return bool(config["configurable"].get("__pregel_replay_state"))
 
 
+def run_id(config: RunnableConfig, metadata: CheckpointMetadata) -> object:
+    """LangGraph leaves a UUID out of a checkpoint's metadata."""
+    given = _configurable(config)
+    ids = metadata.get("run_id"), (config.get("metadata") or {}).get("run_id"), given.get("run_id"), given.get(_RUN_ID)
+    return next((id for id in ids if id is not None), None)
+
+
 def _with(config: RunnableConfig, name: str, value: object) -> RunnableConfig:
     return {**config, "configurable": _configurable(config) | {name: value}}
 
@@ -48,6 +57,14 @@ def _configurable(config: RunnableConfig | None) -> dict[str, Any]:
 
 def _in_a_run(config: RunnableConfig) -> RunnableConfig:
     return config if run_if_any(config) else carrying(config, current_run())
+
+
+def _visiting(config: RunnableConfig, thread_id: object, run: Run | None) -> RunnableConfig:
+    """Keeps a graph, and all that it calls, to the visit that it begins in."""
+    within = [*threads_around(), *visits_in(_configurable(config))]
+    if thread_id is not None:
+        within.append(visit_to(str(thread_id), run, within, config))
+    return _with(config, THREADS, tuple(dict.fromkeys(within))) if within else config
 
 
 def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
@@ -69,8 +86,9 @@ def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
         place = own if "thread_id" in own else _configurable(var_child_runnable_config.get()) | own
         if place.get("checkpoint_id") or (isinstance(input, Command) and input.resume is not None):
             config = _with(config, _CONTINUES, True)
-        if own.get("thread_id") is not None and (id := str(own["thread_id"])) not in threads_around():
-            config = _with(config, THREADS, (*threads_around(), id))
+        if config.get("run_id"):  # which LangChain does not hand down to subgraphs
+            config = _with(config, _RUN_ID, place.get(_RUN_ID, config["run_id"]))
+        config = _visiting(config, place.get("thread_id"), new_run or run_if_any(config))
 
         def begin() -> Any:
             return stream(graph, input, carrying(config, new_run) if new_run else config, **options)
@@ -84,7 +102,9 @@ def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
 def _updating_in_a_run(update: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(update)
     def wrapper(graph: object, config: RunnableConfig, *args: Any, **options: Any) -> Any:
-        return update(graph, _with(_in_a_run(config), _UPDATES, True), *args, **options)
+        config = _in_a_run(config)
+        config = _visiting(config, _configurable(config).get("thread_id"), run_if_any(config))
+        return update(graph, _with(config, _UPDATES, True), *args, **options)
 
     return wrapper
 

@@ -77,11 +77,19 @@ def replay_start(thread: Thread, ns: str, before: str) -> Plan[CheckpointTuple |
             yield from _checkpoints.while_it_lives(thread, head, _checkpoints.load(thread, head, lambda _: True))
         ):
             return found
+        if emptied(record) and (yield from _of_a_former_conversation(thread, record)):
+            return None
         raise gone(record.key)
     for oldest in (yield from thread.read(List(heads, order="key", limit=1))):
         if oldest.value["parent"] and RUN not in oldest.value:  # an older saver's prune left no trace
             raise gone(oldest.value["parent"])
     return None
+
+
+def _of_a_former_conversation(thread: Thread, pruned: Memory) -> Plan[bool]:
+    """Emptied heads outlive a thread that was shortened, and a new one may have begun under its id since."""
+    later = yield from thread.gather([between(thread.at("heads", ""), pruned.key, None)])
+    return any(head.value["number"] == 0 and head.created_at > pruned.updated_at for head in later.values())
 
 
 def deltas(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[dict[str, DeltaChannelHistory]]:

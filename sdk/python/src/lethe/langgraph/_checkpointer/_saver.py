@@ -28,11 +28,12 @@ from ..._client import Lethe
 from ..._errors import ConflictError, ExpiryRequiredError, InvalidRequestError, NotFoundError, StaleEpochError
 from ..._operations import Check, Get
 from ..._session import Plan
-from .._current import current_run, run_if_any
+from .._current import current_input, current_run, run_if_any, visit_to
 from .._options import check_options
-from .._runs import THREADS, Run, note_delete, threads_around
+from .._runs import Run, note_delete, threads_around, visits_in
 from .._store import Connected
 from .._templates import Templates
+from .._visits import Visit
 from . import _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
 from ._chain import chain_of
 from ._codec import Codec
@@ -183,8 +184,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        metadata = get_checkpoint_metadata(config, metadata)
-        return self.client._run(_checkpoints.save(*self._place(config), checkpoint, metadata, new_versions))
+        return self.client._run(self._put(config, checkpoint, metadata, new_versions))
 
     async def aput(
         self,
@@ -193,8 +193,14 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
+        return await self.client._arun(self._put(config, checkpoint, metadata, new_versions))
+
+    def _put(
+        self, config: RunnableConfig, checkpoint: Checkpoint, metadata: CheckpointMetadata, new: ChannelVersions
+    ) -> Plan[RunnableConfig]:
         metadata = get_checkpoint_metadata(config, metadata)
-        return await self.client._arun(_checkpoints.save(*self._place(config), checkpoint, metadata, new_versions))
+        tag = run_tag(_graphs.run_id(config, metadata))
+        return _checkpoints.save(*self._place(config), checkpoint, metadata, new, tag)
 
     def put_writes(self, config: RunnableConfig, writes: Writes, task_id: str, task_path: str = "") -> None:
         self.client._run(self._put_writes(config, writes, (task_id, task_path)))
@@ -205,7 +211,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
     def _put_writes(self, config: RunnableConfig, writes: Writes, task: tuple[str, str]) -> Plan[None]:
         thread, ns, _ = self._place(config)
         id = config["configurable"]["checkpoint_id"]
-        puts = _writes.record(thread, ns, id, task, writes, run_tag(get_checkpoint_metadata(config, {}).get("run_id")))
+        tag = run_tag(_graphs.run_id(config, get_checkpoint_metadata(config, {})))
+        puts = _writes.record(thread, ns, id, task, writes, tag)
         # A run's writes may come before their checkpoint, and it has its anchor instead.
         yield from thread.save(puts, *([] if thread.run else [Check(thread.at("heads", ns), id)]))
         chain_of(thread, ns).note_writes(id, {puts[-1].key: {channel for channel, _ in writes}})
@@ -272,11 +279,9 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
 
     def _delete(self, thread: Thread) -> Plan[None]:
         erased = yield from _calls.erase_namespace(self.client, thread.owner, thread.namespace)
-        run, around = run_if_any(None), threads_around()
-        if scratch := run if around and thread.id not in around else None:  # a node may use that id again
-            scratch.forget(erased, thread.namespace, thread.id)
-            scratch.anchors.pop((self.client, thread.owner, thread.namespace), None)
-        note_delete(erased, thread.namespace, scratch)
+        note_delete(erased, thread.namespace)
+        if (run := run_if_any(None)) and thread.visit not in thread.within:
+            run.own_deletes.note(thread.id, current_input(), erased)
 
     def delete_for_runs(self, run_ids: Sequence[str]) -> None:
         self.client._run(self._delete_for_runs(run_ids))
@@ -311,18 +316,17 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             )
         if source.namespace == target.namespace:
             raise InvalidRequestError("a thread cannot be copied onto itself; give the copy another id")
-        return _copy.copy(source, replace(target, within=(source.id, *threads_around())))
+        return _copy.copy(source, replace(target, within=(source.visit, *target.within)))
 
     def _place(self, config: RunnableConfig) -> tuple[Thread, str, str | None]:
         """Gives the thread, the checkpoint's namespace and its id."""
         given = config.get("configurable", {})
         if given.get("thread_id") is None:
             raise InvalidRequestError('the config names no thread; give {"configurable": {"thread_id": ...}}')
-        thread = self._thread(given["thread_id"], run_if_any(config))
-        thread = replace(thread, within=(*given.get(THREADS, ()), *threads_around()))
+        thread = self._thread(given["thread_id"], run_if_any(config), visits_in(given))
         return thread, given.get("checkpoint_ns") or "", given.get("checkpoint_id")
 
-    def _thread(self, thread_id: object, run: Run | None) -> Thread:
+    def _thread(self, thread_id: object, run: Run | None, given: Sequence[Visit] = ()) -> Thread:
         id = label = str(thread_id)
         if isinstance(self._owner, Templates):
             try:
@@ -332,7 +336,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             label = "/".join(labels)  # in which "{owner}" stands for the name, so a re-key can change that
         else:
             owner = self._owner(id)
-        return Thread(self.client, Codec(self.serde), id, owner, (ROOT, label), self._ttl, run)
+        visit = visit_to(id, run, within := (*given, *threads_around()))
+        return Thread(self.client, Codec(self.serde), visit, owner, (ROOT, label), self._ttl, run, within)
 
     def _all_threads(self) -> Plan[builtins.list[Thread]]:
         owners: builtins.list[str] = []
@@ -359,7 +364,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         id = (
             "/".join(self._owner.shown(owner, tuple(label.split("/")))) if isinstance(self._owner, Templates) else label
         )
-        return Thread(self.client, Codec(self.serde), id, owner, (ROOT, label), self._ttl, None)
+        return Thread(self.client, Codec(self.serde), visit_to(id, None, ()), owner, (ROOT, label), self._ttl, None)
 
 
 def _ids(name: str, ids: Sequence[object]) -> list[str]:

@@ -15,6 +15,7 @@ from ..._session import Plan
 from .._guarded import Sender
 from .._runs import Name, Run
 from .._templates import Labels
+from .._visits import Visit
 from ._codec import Codec
 from ._deletes import epoch_to_guard_from
 from ._fields import as_saved, emptied
@@ -43,12 +44,16 @@ def gone(id: str) -> StaleEpochError:
 class Thread:
     client: Lethe
     codec: Codec
-    id: str
+    visit: Visit
     owner: str
     namespace: Labels
     ttl: float | None  # None means "until erased"
     run: Run | None
-    within: tuple[str, ...] = ()  # the ids of other threads whose delete ends its saves
+    within: tuple[Visit, ...] = ()  # its saves end with those too
+
+    @property
+    def id(self) -> str:
+        return self.visit.thread_id
 
     def at(self, *labels: str) -> Labels:
         return *self.namespace, *labels
@@ -69,9 +74,11 @@ class Thread:
         _records(reply)
         if self.run:
             epoch = reply.epoch
-            if not self.run.watches(reply.owner_id, self.id):
-                epoch = yield from epoch_to_guard_from(self.client, self.run, self.owner, self.namespace, reply)
-            self.run.through(self.client).watch(self.owner, reply, self.namespace, self.id, epoch)
+            if not self.run.watches(reply.owner_id, self.visit):
+                epoch = yield from epoch_to_guard_from(
+                    self.client, self.run, self.owner, self.namespace, self.visit, reply
+                )
+            self.run.through(self.client).watch(self.owner, reply, self.namespace, self.visit, epoch)
         return reply
 
     def marks(self) -> Plan[dict[str, int]]:
@@ -143,7 +150,7 @@ class Thread:
 
     def send(self, puts: list[Put], given: Sequence[Check]) -> Plan[list[Written]]:
         guard = self.run.through(self.client) if self.run else None
-        sender = Sender(self.client, guard, self.owner, None, (self.id, *self.within))
+        sender = Sender(self.client, guard, self.owner, None, (self.visit, *self.within))
         while True:
             checks = given or self.anchor()
             ops: list[Operation] = [*checks, *puts]
@@ -164,11 +171,11 @@ class Thread:
 
     def anchor(self) -> Sequence[Check]:
         """The guard knows nothing of expiry. So a save without a parent needs the run's latest checkpoint to live."""
-        return self.run.anchors.get((self.client, self.owner, self.namespace), ()) if self.run else ()
+        return self.run.anchors.get((self.client, self.owner, self.visit), ()) if self.run else ()
 
     def anchor_at(self, head: Put | Memory) -> None:
         if self.run:
-            self.run.anchors[self.client, self.owner, self.namespace] = [Check(head.namespace, head.key)]
+            self.run.anchors[self.client, self.owner, self.visit] = [Check(head.namespace, head.key)]
 
 
 def _records(reply: Found | Page) -> list[Memory]:

@@ -1,0 +1,36 @@
+"""A thread's delete ends every visit to it that had begun. A run that has itself deleted it may begin another."""
+
+from typing import NamedTuple
+
+from .._results import Erased
+
+
+class Visit(NamedTuple):
+    """A run's use of a thread, between its own deletes of that. A graph stays in the one that it was called in."""
+
+    thread_id: str
+    input: str  # the inputs of a sequence's batch share a run, but none knows of another's deletes
+    deletes: int  # how many came before it
+
+
+class OwnDeletes:
+    """The deletes of threads that a run has made from outside them."""
+
+    def __init__(self) -> None:
+        self._made: dict[tuple[str, str], list[Erased]] = {}
+
+    def note(self, thread_id: str, input: str, erased: Erased) -> None:
+        self._made.setdefault((thread_id, input), []).append(erased)
+
+    def latest_visit(self, thread_id: str, input: str) -> Visit:
+        return Visit(thread_id, input, len(self._made.get((thread_id, input), ())))
+
+    def epoch_before(self, visit: Visit, owner_id: str) -> int:
+        """That of the delete which the visit began after."""
+        return max((each.epoch for each in self._of(visit)[: visit.deletes] if each.owner_id == owner_id), default=0)
+
+    def ended(self, visit: Visit, owner_id: str) -> bool:
+        return any(each.owner_id == owner_id for each in self._of(visit)[visit.deletes :])
+
+    def _of(self, visit: Visit) -> list[Erased]:
+        return self._made.get((visit.thread_id, visit.input), [])

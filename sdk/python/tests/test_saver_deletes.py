@@ -1,0 +1,155 @@
+"""A thread's delete ends the graphs that had begun there. Those that the deleting run calls later start anew."""
+
+import threading
+import time
+import uuid
+
+import pytest
+from conftest import dev
+from langchain_core.runnables import RunnableLambda
+from langgraph.graph import START
+from test_saver import any_durability, chat, on, saver_on, say, texts
+
+from lethe import StaleEpochError
+from lethe.langgraph import LetheStore
+
+
+@pytest.fixture
+def saver(endpoint):
+    with saver_on(endpoint) as saver:
+        yield saver
+
+
+@pytest.fixture
+def trip(owner):
+    return f"{owner}/trip"
+
+
+@pytest.fixture
+def remember(saver, owner):
+    store = LetheStore(saver.client, owner="{owner}", ttl={"default_ttl": 5})
+    return lambda _=None: store.put((owner,), "summary", {})
+
+
+def kept(saver, owner):
+    """Gives the keys of all but the thread "other"."""
+    return [each.key for each in saver.client.all(owner) if "{owner}/other" not in each.namespace]
+
+
+@any_durability
+def test_a_helper_ends_with_the_thread_that_its_caller_has_inherited(saver, owner, trip, remember, durability):
+    def delegate(state):
+        saver.delete_thread(trip)
+        chat(remember).compile(checkpointer=saver).invoke(state, on(f"{owner}/helper"))
+
+    graph = chat(delegate).compile(checkpointer=saver)
+    with pytest.raises(StaleEpochError):
+        RunnableLambda(lambda input: graph.invoke(input, durability=durability)).invoke(say("secret"), on(trip))
+    assert kept(saver, owner) == []
+
+
+@pytest.mark.parametrize("used_again", [False, True])
+def test_a_nodes_delete_ends_a_graph_beside_it(saver, owner, trip, remember, used_again):
+    began, deleted, plain = threading.Event(), threading.Event(), chat().compile(checkpointer=saver)
+
+    def sum_up(_):
+        began.set()
+        assert deleted.wait(60)
+        remember()
+
+    def work(_):
+        with pytest.raises(StaleEpochError):
+            chat(sum_up).compile(checkpointer=saver).invoke(say("secret"), on(trip))
+
+    def forget(_):
+        assert began.wait(60)
+        saver.delete_thread(trip)
+        if used_again:
+            plain.invoke(say("anew"), on(trip))
+        deleted.set()
+
+    both = chat(work).add_node(forget).add_edge(START, "forget")
+    both.compile(checkpointer=saver).invoke(say("hi"), on(f"{owner}/other"))
+    assert "summary" not in kept(saver, owner)
+    assert texts(plain.get_state(on(trip)).values)[::2] == ["anew"] if used_again else not kept(saver, owner)
+
+
+def test_one_inputs_delete_ends_another_that_waits_in_the_same_batch(saver, owner, trip):
+    chain = RunnableLambda(say) | chat(lambda state: forget(state)).compile(checkpointer=saver)
+
+    def forget(state):
+        if texts(state) == ["forget"]:
+            saver.delete_thread(trip)
+
+    configs = [on(id) | {"max_concurrency": 1} for id in (f"{owner}/other", trip)]
+    done, waited = chain.batch(["forget", "secret"], configs, return_exceptions=True)
+    assert (type(done), type(waited), kept(saver, owner)) == (dict, StaleEpochError, [])
+
+
+@pytest.mark.parametrize("batched", [False, True])
+def test_a_chain_may_start_a_thread_over(saver, trip, remember, batched):
+    graph = chat().compile(checkpointer=saver)
+
+    def start_over(input):
+        graph.invoke(say("old"), on(trip))
+        saver.delete_thread(trip)
+        return input
+
+    chain = RunnableLambda(start_over) | graph | remember
+    chain.batch([say("new")], on(trip)) if batched else chain.invoke(say("new"), on(trip))
+    assert texts(graph.get_state(on(trip)).values)[::2] == ["new"]
+
+
+def test_a_thread_that_was_started_over_ends_with_anothers_delete(saver, other, owner, trip):
+    def start_over(input):
+        saver.delete_thread(trip)
+        other.erase_namespace(owner, ["checkpoints", "{owner}/trip"])
+        return input
+
+    with pytest.raises(StaleEpochError):
+        (RunnableLambda(start_over) | chat().compile(checkpointer=saver)).invoke(say("new"), on(trip))
+    assert kept(saver, owner) == []
+
+
+@pytest.mark.parametrize("has_thread", [False, True])
+def test_a_scratch_thread_fails_no_graph_that_was_given_no_config(saver, owner, trip, remember, has_thread):
+    def delegate(state):
+        chat().compile(checkpointer=saver).invoke(state, on(f"{owner}/scratch"))
+        saver.delete_thread(f"{owner}/scratch")
+        remember()
+
+    graph = chat(delegate).compile(checkpointer=saver if has_thread else None)
+    RunnableLambda(lambda input: graph.invoke(input)).invoke(say("hi"), on(trip) if has_thread else None)
+    assert "summary" in kept(saver, owner)
+
+
+def test_the_latest_checkpoint_is_forked_in_the_copy_of_a_pruned_thread(saver, owner, trip):
+    graph = chat().compile(checkpointer=saver)
+    values = graph.invoke(say("long " * 100), on(trip))
+    saver.prune([trip])
+    saver.copy_thread(trip, copy := f"{owner}/copy")
+    assert len(list(saver.list(on(copy)))) == 1
+    assert graph.get_state(graph.update_state(graph.get_state(on(copy)).config, None, "__copy__")).values == values
+
+
+def test_a_new_conversation_replays_where_a_pruned_one_has_ended(saver, trip):
+    graph = chat(chat().compile(checkpointer=True)).compile(checkpointer=saver)
+    for _ in range(3):
+        graph.invoke(say("old"), on(trip))
+    saver.prune([trip])
+    brief = saver_on(saver.client, ttl={"default_ttl": 0.02})
+    chat().compile(checkpointer=brief).invoke(say("last"), on(trip), durability="exit")
+    while saver.get_tuple(on(trip)):
+        time.sleep(0.1)
+    values = graph.invoke(say("new"), on(trip))
+    assert texts(graph.invoke(None, graph.get_state(on(trip)).parent_config)) == texts(values)
+
+
+def test_a_run_is_deleted_by_its_uuid(tmp_path):
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, saver_on(cluster.endpoints[0], scan_owners=1) as saver:
+        graph, thread = chat(chat().compile()).compile(checkpointer=saver), {"thread_id": "ana/trip"}
+        run = {"run_id": uuid.uuid4()}
+        for config in {"metadata": run}, {"configurable": thread | run}, run:
+            graph.invoke(say("hi"), {"configurable": thread} | config)
+            saver.delete_for_runs([run["run_id"]])
+            assert kept(saver, "ana") == [], config
