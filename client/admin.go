@@ -109,10 +109,26 @@ func (c *Client) RaiseFloor(ctx context.Context, fleet Fleet, version Version, e
 	return reply.Floor, err
 }
 
-// WithdrawRaise calls off a raise whose fence has not begun.
+// WithdrawRaise calls off a raise whose fence has not begun. Without a raise under
+// way it gets ErrConflict, unless the floor shuts out no version.
 func (c *Client) WithdrawRaise(ctx context.Context, fleet Fleet) (*FloorStatus, error) {
-	reply, err := c.control(ctx, wire.Call{Verb: wire.WithdrawRaise, Fleet: fleet})
-	return reply.Floor, err
+	floor, err := c.Floor(ctx, fleet)
+	if err != nil {
+		return nil, err
+	}
+	// The cluster also accepts the call once the raise has ended, so the floor must tell.
+	target := floor.Target
+	if floor.Floor < target {
+		reply, err := c.control(ctx, wire.Call{Verb: wire.WithdrawRaise, Fleet: fleet})
+		if err != nil {
+			return nil, err
+		}
+		floor = reply.Floor
+	}
+	if floor.Floor >= target && floor.Floor > 1 {
+		return nil, floor.NothingWithdrawn()
+	}
+	return floor, nil
 }
 
 // Floor reports on a fleet's floor.
@@ -127,13 +143,18 @@ func (c *Client) Proofs(ctx context.Context) ([]DrainProof, error) {
 	return reply.Proofs, err
 }
 
-// StartMigration starts a migration; a repeat reports on it.
+// StartMigration starts a migration; a repeat reports on it, and gets ErrConflict once its rollback has begun.
 func (c *Client) StartMigration(ctx context.Context, m Migration, options MigrationOptions) (*MigrationStatus, error) {
 	call := wire.Call{Verb: wire.StartMigration, Migration: &m, DryRun: options.DryRun}
 	if options.RowsPerSecond != 0 {
 		call.RowsPerSecond = &options.RowsPerSecond
 	}
 	reply, err := c.control(ctx, call)
+	if err == nil {
+		if err := reply.Migration.CheckStarted(); err != nil {
+			return nil, err
+		}
+	}
 	return reply.Migration, err
 }
 

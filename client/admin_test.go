@@ -55,6 +55,7 @@ func TestLeasesAndTheFloor(t *testing.T) {
 	straggler.put("k", "3")
 	same(t, raise(3, true).Proof.Leases[0].Ended, "evicted")
 	refused(t, client.ErrBelowFloor, errOf(straggler.Get(straggler.ctx, straggler.getRequest("k"))))
+	refused(t, client.ErrConflict, errOf(admin.WithdrawRaise(admin.ctx, client.AppFleet)))
 	same(t, string(admin.get("k").Value), "3")
 	same(t, must(admin.Floor(admin.ctx, client.AppFleet))(t).Floor, 3)
 	same(t, len(must(admin.Proofs(admin.ctx))(t)), 2)
@@ -84,6 +85,7 @@ func TestMigrationsAndPolicies(t *testing.T) {
 	same(t, must(u.PaceMigration(u.ctx, "again", client.Pace{RowsPerSecond: new(500)}))(t).RowsPerSecond, 500)
 	await("rolled_back", func() (*client.MigrationStatus, error) { return u.RollBackMigration(u.ctx, "again", false) })
 	refused(t, client.ErrNameRetired, errOf(u.Get(u.ctx, u.getRequest("episodic/a"))))
+	refused(t, client.ErrConflict, errOf(u.StartMigration(u.ctx, rows, client.MigrationOptions{})))
 
 	// The client learns of the owners' new names from a node's refusal alone.
 	await("moved", start(client.Migration{Name: "owners", Version: 2, From: client.Pattern{Owner: new("{id}")}, To: client.Pattern{Owner: new("acme:{id}")}}, client.MigrationOptions{}))

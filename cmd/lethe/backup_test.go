@@ -150,3 +150,14 @@ func damageAChunk(t *testing.T, location string) (damaged *regexp.Regexp, repair
 		}
 	}
 }
+
+func TestARehearsalThatTriesNothingSaysWhy(t *testing.T) {
+	t.Parallel()
+	term, target := newTerminal(t), t.TempDir()
+	term.expect(0, "lethe backup "+target)
+	term.cluster = devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, Gateways: 1, Lease: 2 * time.Second})
+	rehearse := "lethe restore --rehearsal " + target
+	term.expect(1, rehearse+" --backup 2026-01-01T00:00:00Z", "no backup of exactly")
+	term.expect(0, rehearse)
+	term.expect(1, rehearse, "nothing was tried")
+}

@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -81,11 +79,11 @@ func (b *BenchCmd) config() (bench.Config, error) {
 	}
 	switch {
 	case !b.Rekey && b.RekeyRate != 0:
-		return cfg, errors.New("--rekey-rate needs --rekey")
+		return cfg, wrongUsage("--rekey-rate needs --rekey")
 	case len(b.MoreGateways) > 0 && !b.HTTP:
-		return cfg, errors.New("--more-gateways needs --http")
+		return cfg, wrongUsage("--more-gateways needs --http")
 	case b.ListLimit > client.MaxLimit:
-		return cfg, fmt.Errorf("--list-limit must be at most %d", client.MaxLimit)
+		return cfg, wrongUsage("--list-limit must be at most %d", client.MaxLimit)
 	}
 	return cfg, cfg.Check()
 }

@@ -24,7 +24,7 @@ func TestBench(t *testing.T) {
 	term.expect(0, small, "correct turns per CPU-second", "counts only with: an open loop")
 	term.expect(1, small+"--lists 0 --gets 0 --puts 0", "at least one")
 	measure("--rate 100 --http", nodes+1)
-	term.expect(1, small+"--rekey-rate max", "needs --rekey")
+	term.expect(2, small+"--rekey-rate max", "needs --rekey")
 	term.expect(0, small+"--rate 100 --rekey --erases 60", "rollback", "read back and checked")
 
 	// Both names fit the bench's lists, so each version is shown its own layout.

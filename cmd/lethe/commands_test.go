@@ -24,7 +24,7 @@ func TestMemoryCommands(t *testing.T) {
 	term.expect(1, `lethe put -o ana -k 4 --ttl 1h '1, "key": "5"'`, "not valid JSON")
 	term.expect(1, `lethe put -o ana -k $'\xff' --ttl 1h 4`, "not valid UTF-8")
 	term.expect(1, `lethe put -o ana -k 3 --ttl 1h --if-revision 0 4`, "revision_mismatch")
-	term.expect(1, `lethe erase -o ana -n a`, "--all")
+	term.expect(2, `lethe erase -o ana -n a`, "--all")
 	term.expect(1, `lethe erase -o ana -n a -k ''`, "key is missing")
 	term.expect(2, `lethe erase -o ana -n '' --all`, "empty label")
 	term.expect(1, `lethe export -o ''`, "owner is missing")

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -75,11 +74,11 @@ func (d *DevCmd) Run(ctx context.Context) error {
 
 func (d *DevCmd) check() error {
 	if d.Nodes != nil && *d.Nodes < 1 {
-		return errors.New("--nodes must be at least 1")
+		return wrongUsage("--nodes must be at least 1")
 	}
 	_, _, malformed := net.SplitHostPort(d.Listen)
 	if malformed == nil && !isLoopback(d.Listen) || d.Metrics.IsValid() && !d.Metrics.Addr().IsLoopback() {
-		return errors.New("`lethe dev` has no TLS, so it listens only on loopback; to serve a network, run `lethe node` and `lethe gateway`")
+		return wrongUsage("`lethe dev` has no TLS, so it listens only on loopback; to serve a network, run `lethe node` and `lethe gateway`")
 	}
 	return nil
 }

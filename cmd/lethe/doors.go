@@ -48,7 +48,7 @@ func (f *doorFlags) doors() (doors gateway.Doors, err error) {
 	doors = gateway.Doors{Templates: f.LanggraphOwner, DefaultLifetime: f.DefaultTTL.Lifetime, MCPOwner: f.MCPOwner, MCPForgetAll: f.MCPForgetAll}
 	if f.EmbedURL != "" {
 		if doors.Embedder, err = embed.New(f.EmbedURL, f.EmbedModel, os.Getenv("LETHE_EMBED_API_KEY")); err != nil {
-			return doors, fmt.Errorf("--embed-url: %w", err)
+			return doors, wrongUsage("--embed-url: %w", err)
 		}
 	}
 	return doors, nil

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"reflect"
@@ -42,24 +41,6 @@ func fromEnvironment(parsed *kong.Context, command *kong.Path, flag *kong.Flag) 
 		return nil, fmt.Errorf("from %s: %s", name, strings.TrimPrefix(err.Error(), flag.ShortSummary()+": "))
 	}
 	return text, nil
-}
-
-// outranks pairs the flags that each name a cluster. Of two that are set, the first counts.
-var outranks = map[string]string{"peers": "endpoint", "nodes": "endpoint", "join": "peers"}
-
-// AfterApply keeps a command to the cluster that its command line names, whichever the environment does.
-func (*CLI) AfterApply(parsed *kong.Context) error {
-	typed := func(name string) bool {
-		return slices.ContainsFunc(parsed.Path, func(step *kong.Path) bool { return step.Flag != nil && !step.Resolved && step.Flag.Name == name })
-	}
-	for _, flag := range parsed.Flags() {
-		if !typed(flag.Name) && typed(outranks[flag.Name]) {
-			flag.Target.SetZero()
-		} else if flag.Name == "nodes" && typed(flag.Name) && flag.IsSlice() && flag.Target.Len() == 0 {
-			return errors.New("--nodes is empty; give HOST:PORT")
-		}
-	}
-	return nil
 }
 
 // excluded reports whether the command line has a flag that rules this one out.

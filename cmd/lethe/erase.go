@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -19,7 +18,7 @@ type EraseCmd struct {
 // Run erases for good. A forgotten flag never widens what it covers.
 func (c *EraseCmd) Run(ctx context.Context) error {
 	if c.Key == nil && !c.All {
-		return errors.New("say what to erase: --key for one memory, --namespace with --all for a namespace, or --all alone for the whole owner")
+		return wrongUsage("say what to erase: --key for one memory, --namespace with --all for a namespace, or --all alone for the whole owner")
 	}
 	return askOnce(ctx, &c.RemoteFlags, api.PathErase, eraseOf(c.Owner, c.Namespace.labels, c.Key), show.Erased)
 }

@@ -75,7 +75,7 @@ func (c *FloorRaiseCmd) Run(ctx context.Context) error {
 // FloorWithdrawCmd is `lethe floor withdraw`.
 type FloorWithdrawCmd struct{ FleetFlags }
 
-// Run calls off a raise. The call alone also succeeds once that has finished, so it looks before and after.
+// Run calls off a raise. At a gateway of store version 5 the call also succeeds once that has finished, so it looks before and after.
 func (c *FloorWithdrawCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
 		floor, err := remote.Call[wire.FloorStatus](ctx, out.Gateway, api.PathFloorGet, c.fleet())
@@ -89,7 +89,7 @@ func (c *FloorWithdrawCmd) Run(ctx context.Context) error {
 			}
 		}
 		if floor.Floor >= target {
-			return memory.Errorf(memory.Conflict, "no raise is under way, so none was withdrawn: the %s floor is %d, and only that version and later ones can run", c.Fleet, floor.Floor)
+			return floor.NothingWithdrawn()
 		}
 		return out.print(floor, func(w io.Writer) { show.Floor(w, floor) })
 	})

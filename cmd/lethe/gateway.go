@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime/debug"
 
+	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/edge/gateway"
@@ -44,6 +45,14 @@ type servingFlags struct {
 // ClusterFlag goes with a list of nodes.
 type ClusterFlag struct {
 	Cluster string `placeholder:"ID" help:"Take only the cluster with this id, which a gateway logs as it connects. Without it or TLS, over half of the given nodes must be members."`
+}
+
+// wayBy leads to the cluster by the nodes, or without any by the gateway.
+func (f ClusterFlag) wayBy(nodes []string, endpoint string) client.Options {
+	if len(nodes) == 0 {
+		return client.Options{Endpoint: endpoint, Cluster: f.Cluster}
+	}
+	return client.Options{Nodes: nodes, Cluster: f.Cluster}
 }
 
 const minGatewayMB = 256

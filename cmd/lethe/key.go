@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -59,10 +60,20 @@ func (c *KeyCreateCmd) Run(ctx context.Context) error {
 }
 
 func (c *KeyCreateCmd) create(ctx context.Context, out console, body *api.CreateKey) (*api.NewKey, error) {
-	if len(c.Nodes) == 0 {
+	if len(c.Nodes) == 0 && c.Cluster == "" {
 		return remote.Call[api.NewKey](ctx, out.Gateway, api.PathKeyCreate, body)
 	}
-	cluster, err := client.Dial(ctx, c.options(client.Options{Nodes: c.Nodes, Cluster: c.Cluster}))
+	options := c.options(c.wayBy(c.Nodes, c.Endpoint))
+	key, err := createAtNodes(ctx, options, body)
+	if errors.Is(err, client.ErrUnauthenticated) && c.APIKey != "" && c.isNode() { // the key may be a lost cluster's
+		options.APIKey = ""
+		return createAtNodes(ctx, options, body)
+	}
+	return key, err
+}
+
+func createAtNodes(ctx context.Context, options client.Options, body *api.CreateKey) (*api.NewKey, error) {
+	cluster, err := client.Dial(ctx, options)
 	if err != nil {
 		return nil, err
 	}

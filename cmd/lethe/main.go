@@ -62,6 +62,13 @@ const (
 	exitInterrupted = 130
 )
 
+// A usageError comes from the flags alone, so a supervisor does not try again.
+type usageError struct{ error }
+
+func (usageError) ExitCode() int { return exitUsage }
+
+func wrongUsage(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
 func main() { os.Exit(run(os.Args[1:])) }
 
 func newParser(cli *CLI) *kong.Kong {

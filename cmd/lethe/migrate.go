@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -106,8 +107,8 @@ func (f *MigrationFlags) drive(ctx context.Context, path string, body any, pendi
 		}
 		if m.State == wire.Refused {
 			err = errors.New("the migration was refused, and nothing has moved")
-		} else if starts && (m.State == wire.RollingBack || m.State == wire.RolledBack) {
-			err = fmt.Errorf("migration %q is %s; to get its layout, start it again under a new name", f.Name, m.State)
+		} else if undone := m.CheckStarted(); starts && undone != nil {
+			err = errors.New(undone.Error()) // no refusal, since the start may have taken effect
 		}
 		return errors.Join(err, printMigration(ctx, out, m, func(w io.Writer) { show.Migration(w, m) }))
 	})
@@ -125,6 +126,10 @@ func printMigration(ctx context.Context, out console, m *wire.MigrationStatus, w
 	}{MigrationStatus: *m}
 	if m.Collision != nil {
 		located, err := remote.Call[api.Located](ctx, out.Gateway, api.PathLocate, &m.Collision.Row)
+		if errors.Is(err, memory.Forbidden) {
+			fmt.Fprintln(os.Stderr, "To name the row that collides, run `lethe migrate show` with a key that may also read.")
+			return out.print(reply, words)
+		}
 		if err != nil {
 			return errors.Join(out.print(reply, words), fmt.Errorf("cannot name the row that collides: %v", err)) //nolint:errorlint // not the command's own refusal
 		}

@@ -89,9 +89,9 @@ const (
 func (f foundingFlags) check() error {
 	switch {
 	case f.Lease < minLease:
-		return fmt.Errorf("--lease must be at least %v", minLease)
+		return wrongUsage("--lease must be at least %v", minLease)
 	case f.Shards < 0 || f.Shards > wire.MaxShards:
-		return fmt.Errorf("--shards must be from 1 to %d", wire.MaxShards)
+		return wrongUsage("--shards must be from 1 to %d", wire.MaxShards)
 	}
 	return nil
 }
@@ -102,7 +102,7 @@ type purgeFlags struct {
 
 func (f purgeFlags) check() error {
 	if f.PurgeWithin < time.Second {
-		return errors.New("--purge-within must be at least 1s")
+		return wrongUsage("--purge-within must be at least 1s")
 	}
 	return nil
 }
@@ -114,11 +114,11 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	}
 	switch {
 	case r.Dir == "":
-		return errors.New("--dir is empty")
+		return wrongUsage("--dir is empty")
 	case r.MemoryMB < minMemoryMB || r.MemoryMB > 1<<30:
-		return fmt.Errorf("--memory-mb must be at least %d", minMemoryMB)
+		return wrongUsage("--memory-mb must be at least %d", minMemoryMB)
 	case r.DigestEvery < 0:
-		return errors.New("--digest-every must be positive")
+		return wrongUsage("--digest-every must be positive")
 	}
 	founder, _ := r.Peers.member(r.ID) // membership says what is wrong with these
 	bundle, err := r.Secure.load(access.Node, cmp.Or(r.Listen, founder.Address))
@@ -179,18 +179,13 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 		Faults:      server.Faults{ClockFile: r.ClockFile, Via: r.Via},
 	})
 	if errors.Is(err, node.ErrDeclaredLost) {
-		return barredError{err}
+		return usageError{err} // so that a supervisor does not start it again
 	}
 	if cause := context.Cause(ctx); errors.Is(cause, join.ErrDisplaced) {
 		return cause
 	}
 	return err
 }
-
-// A barredError exits as wrong usage does, so that a supervisor does not start the node again.
-type barredError struct{ error }
-
-func (barredError) ExitCode() int { return exitUsage }
 
 // serveProfiles serves for the rest of the process's life, if there is an address.
 func serveProfiles(address string) error {

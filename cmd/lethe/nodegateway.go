@@ -31,11 +31,11 @@ func (f *nodeGatewayFlags) runner(node listenFlags, memoryMB int64) (nodeRunner,
 	case reflect.ValueOf(*f).IsZero():
 		return server.Run, nil
 	case f.GatewayListen == "":
-		return nil, errors.New("a node takes a gateway's flags only with --gateway-listen")
+		return nil, wrongUsage("a node takes a gateway's flags only with --gateway-listen")
 	case (f.GatewayTLS == "") != (node.TLS == ""):
-		return nil, errors.New("with --gateway-listen, give both --tls and --gateway-tls, or neither")
+		return nil, wrongUsage("with --gateway-listen, give both --tls and --gateway-tls, or neither")
 	case memoryMB < 2*minGatewayMB:
-		return nil, fmt.Errorf("with --gateway-listen, --memory-mb must be at least %d", 2*minGatewayMB)
+		return nil, wrongUsage("with --gateway-listen, --memory-mb must be at least %d", 2*minGatewayMB)
 	}
 	options, err := f.Serving.options(listenFlags{TLS: f.GatewayTLS, Insecure: node.Insecure}, f.GatewayListen)
 	if err != nil {

@@ -30,7 +30,7 @@ type repairFlags struct {
 
 func (f repairFlags) check() error {
 	if f.ReplaceAfter < time.Second {
-		return errors.New("--replace-after must be at least 1s")
+		return wrongUsage("--replace-after must be at least 1s")
 	}
 	return nil
 }
@@ -47,9 +47,9 @@ func (r *NodeRunCmd) membership(ctx context.Context, stop context.CancelCauseFun
 	host, portText, _ := net.SplitHostPort(self.Address)
 	switch port, _ := strconv.ParseUint(portText, 10, 16); {
 	case r.Listen == "":
-		return self, joined, errors.New("--join needs --listen HOST:PORT")
+		return self, joined, wrongUsage("--join needs --listen HOST:PORT")
 	case host == "" || port == 0 || net.ParseIP(host).IsUnspecified():
-		return self, joined, fmt.Errorf("other nodes could not reach this one at %q; give a host and a port in --listen or --advertise", self.Address)
+		return self, joined, wrongUsage("other nodes could not reach this one at %q; give a host and a port in --listen or --advertise", self.Address)
 	}
 	membership, err := join.Take(ctx, join.Config{
 		Dir: r.Dir, WitnessDir: r.WitnessDir, Cluster: client.Options{Nodes: flags.Join, Cluster: flags.Cluster, TLS: r.Secure.TLS, APIKey: flags.JoinKey},
@@ -69,13 +69,13 @@ func (r *NodeRunCmd) founder() (wire.Member, error) {
 	self, err := r.Peers.member(r.ID)
 	switch {
 	case r.ID == 0 || len(r.Peers) == 0:
-		return self, errors.New("give --id and --peers to found a cluster, or --join to add this node to one")
+		return self, wrongUsage("give --id and --peers to found a cluster, or --join to add this node to one")
 	case err != nil:
-		return self, fmt.Errorf("%w; to add a node to a running cluster, use --join", err)
+		return self, wrongUsage("%w; to add a node to a running cluster, use --join", err)
 	case r.Joining.Advertise != "" || r.Joining.Zone != "":
-		return self, errors.New("--advertise and --zone go with --join; a founder's address and zone are in --peers")
+		return self, wrongUsage("--advertise and --zone go with --join; a founder's address and zone are in --peers")
 	case r.Joining.Cluster != "":
-		return self, errors.New("--cluster goes with --join; a founder's directory says which cluster it is of")
+		return self, wrongUsage("--cluster goes with --join; a founder's directory says which cluster it is of")
 	}
 	return self, nil
 }

@@ -57,29 +57,61 @@ func askEach(ctx context.Context, nodes peers, ask func(ctx context.Context, add
 type peersFlags struct {
 	Peers    peers  `env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"Some nodes, such as the founders. The rest are found from them."`
 	Endpoint string `env:"LETHE_ENDPOINT" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Without --peers, a gateway to find the nodes by (default: ${default})."`
+
+	mustAgree bool // the environment has given both
 }
 
-// find returns all the nodes.
+func (s *NodeStatusCmd) compareWays()  { s.Cluster.mustAgree = true }
+func (d *DeclareLostCmd) compareWays() { d.Cluster.mustAgree = true }
+
+var errUnconfirmed = errors.New("the environment names both nodes and a gateway, which does not confirm that they are of one cluster")
+
+// find returns all the nodes, also with errUnconfirmed.
 func (f peersFlags) find(ctx context.Context, as client.Options) (peers, error) {
-	if len(f.Peers) > 0 {
-		return everyone(ctx, as, f.Peers), nil
-	}
 	viaGateway := as
 	viaGateway.Endpoint = f.Endpoint
-	c, err := client.Dial(ctx, viaGateway)
-	if err != nil {
-		return nil, fmt.Errorf("%w\nTo do without a gateway, name some nodes with --peers", err)
+	if len(f.Peers) == 0 {
+		c, err := client.Dial(ctx, viaGateway)
+		if err != nil {
+			return nil, fmt.Errorf("%w\nTo do without a gateway, name some nodes with --peers", err)
+		}
+		defer c.Close()
+		nodes, _, err := everyone(ctx, as, c.Members(), c.ClusterID())
+		return nodes, err
 	}
-	defer c.Close()
-	return everyone(ctx, as, c.Members()), nil
+	nodes, cluster, err := everyone(ctx, as, f.Peers, "")
+	if err != nil || !f.mustAgree {
+		return nodes, err
+	}
+	const way = `give --peers "$LETHE_PEERS" or --endpoint "$LETHE_ENDPOINT" on the command line`
+	ctx, cancel := context.WithTimeout(ctx, nodeAnswerLimit)
+	defer cancel()
+	c, err := client.Dial(ctx, viaGateway)
+	if err == nil {
+		defer c.Close()
+	}
+	if err != nil || cluster == "" {
+		return nodes, fmt.Errorf("%w; %s", errUnconfirmed, way)
+	}
+	if c.ClusterID() != cluster {
+		return nil, fmt.Errorf("the environment names nodes of cluster %s, and a gateway of cluster %s; %s", cluster, c.ClusterID(), way)
+	}
+	return nodes, nil
 }
 
 // everyone adds to some nodes the members that any of them knows, but none that was removed.
-func everyone(ctx context.Context, as client.Options, some peers) peers {
+// They must be of one cluster, and of the given one, if any. It returns that one's id.
+func everyone(ctx context.Context, as client.Options, some peers, cluster string) (peers, string, error) {
 	known := &wire.Map{}
 	answers := askEach(ctx, some, as.NodeWithMap)
 	for _, a := range answers {
-		if a.State != nil && a.State.Map != nil && a.State.Map.Version > known.Version {
+		if a.State == nil || a.State.Map == nil || a.State.Map.Version == 0 {
+			continue
+		}
+		if cluster = cmp.Or(cluster, a.State.Map.ID()); cluster != a.State.Map.ID() {
+			return nil, "", fmt.Errorf("the node at %s is of another cluster, %s, than the rest, %s; correct --peers, or stop that node", a.Address, a.State.Map.ID(), cluster)
+		}
+		if a.State.Map.Version > known.Version {
 			known = a.State.Map
 		}
 	}
@@ -91,7 +123,7 @@ func everyone(ctx context.Context, as client.Options, some peers) peers {
 			all[i].Address = given.Address
 		}
 	}
-	return slices.DeleteFunc(all, func(m wire.Member) bool { return m.Lost && m.Draining })
+	return slices.DeleteFunc(all, func(m wire.Member) bool { return m.Lost && m.Draining }), cluster, nil
 }
 
 func (a nodeAnswer) String() string {
@@ -153,7 +185,9 @@ type NodeStatusCmd struct {
 func (s *NodeStatusCmd) Run(ctx context.Context) error {
 	as := s.options(client.Options{})
 	nodes, err := s.Cluster.find(ctx, as)
-	if err != nil {
+	if errors.Is(err, errUnconfirmed) { // it changes nothing, and is needed most when gateways are down
+		fmt.Fprintln(os.Stderr, "lethe:", err)
+	} else if err != nil {
 		return err
 	}
 	return printAnswers(askEach(ctx, nodes, as.Node), s.JSON)

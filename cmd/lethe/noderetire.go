@@ -26,11 +26,7 @@ type MemberFlags struct {
 }
 
 func (f *MemberFlags) with(ctx context.Context, work func(*client.Client) error) error {
-	options := f.options(client.Options{Nodes: f.Nodes, Cluster: f.Cluster})
-	if len(f.Nodes) == 0 {
-		options.Endpoint = f.Endpoint
-	}
-	c, err := client.Dial(ctx, options)
+	c, err := client.Dial(ctx, f.options(f.wayBy(f.Nodes, f.Endpoint)))
 	if err != nil {
 		return err
 	}

@@ -101,7 +101,7 @@ type PolicySetCmd struct {
 // Run sets a policy, or reports on it.
 func (c *PolicySetCmd) Run(ctx context.Context) error {
 	if _, fraction := math.Modf(float64(c.MaxTTL)); fraction != 0 {
-		return errors.New("--max-ttl must be a whole number of seconds")
+		return wrongUsage("--max-ttl must be a whole number of seconds")
 	}
 	return c.change(ctx, api.PathPolicySet, &api.SetPolicy{
 		Policy: api.Policy{Namespace: c.Namespace.labels}, MaxTTLSeconds: int64(c.MaxTTL), Version: c.Version,

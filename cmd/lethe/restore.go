@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"time"
 
@@ -33,6 +34,9 @@ func (c *RestoreCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
 		body := api.Restore{Location: string(c.Target), Backup: c.Backup, Rehearsal: c.Rehearsal}
 		status, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsRestore, &body)
+		if err == nil && c.Rehearsal && status.Restore.State == wire.Restored {
+			return fmt.Errorf("nothing was tried: this cluster holds the finished rehearsal of %s; rehearse on a new one", status.Restore.StartedAt)
+		}
 		if err == nil {
 			ended := func(b *wire.Backups) bool { return !b.Restore.Running() }
 			status, err = follow(ctx, out, status, api.PathBackupsGet, struct{}{}, ended, show.Restore)

@@ -265,3 +265,22 @@ func (c *confidant) records() map[string]string {
 	}
 	return records
 }
+
+func TestCommandsTakeNoMoreOfAKeyThanTheyNeed(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	const first = "lethe key create root --roles admin"
+	const start = `lethe migrate start m --version 2 --from '{"namespace": ["old"]}' --to '{"namespace": ["new"]}'`
+	term.expect(1, "lethe put -o ana -n new -k 1 --ttl 1h 1 && "+start, "1 collision")
+	admin := "LETHE_API_KEY=" + strings.TrimSpace(term.expect(0, first).stdout) + " "
+	devtest.Eventually(t, func() error {
+		if got := term.exec("", "bash", "-c", admin+"lethe migrate show m"); got.code != 0 || !strings.Contains(got.stderr, "may also read") {
+			return fmt.Errorf("%+v", got)
+		}
+		return nil
+	})
+
+	next := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, Secure: true})
+	term.expect(1, admin+first+" --nodes "+next.Addresses()[0]+" --tls "+next.Certs("ca.crt"))
+	term.expect(0, admin+first+" --nodes "+next.Addresses()[0]+" --tls "+next.Certs("node"))
+}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -47,6 +46,14 @@ func (f *AccessFlags) options(options client.Options) client.Options {
 	return options
 }
 
+func (f *AccessFlags) isNode() bool {
+	if f.TLS == "" {
+		return false
+	}
+	bundle, err := certs.LoadUndated(f.TLS)
+	return err == nil && bundle.Standing() == access.Node
+}
+
 // listenFlags say how a server is protected.
 type listenFlags struct {
 	TLS string `name:"tls" env:"LETHE_TLS" placeholder:"DIR" help:"This role's directory from 'lethe certs'. With it, every caller needs TLS and an API key."`
@@ -68,7 +75,7 @@ func (f *listenFlags) load(role access.Standing, address string) (*certs.Bundle,
 	case err != nil:
 		return nil, fmt.Errorf("--tls: %w", err)
 	case bundle.Standing() != role:
-		return nil, errors.New("--tls is not this role's directory: a node takes node, and a gateway takes gateway")
+		return nil, wrongUsage("--tls is not this role's directory: a node takes node, and a gateway takes gateway")
 	}
 	return bundle, nil
 }
@@ -78,7 +85,7 @@ func (f *listenFlags) mayExpose(address, otherWay string) error {
 	if f.Insecure || address == "" || isLoopback(address) {
 		return nil
 	}
-	return fmt.Errorf("%s is not on loopback, and would be open to all who can reach it; %s, or --insecure if that network is trusted", address, otherWay)
+	return wrongUsage("%s is not on loopback, and would be open to all who can reach it; %s, or --insecure if that network is trusted", address, otherWay)
 }
 
 func isLoopback(address string) bool {

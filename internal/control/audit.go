@@ -78,18 +78,30 @@ func (m *Machine) spareEntry(key wire.KeyID) int {
 
 // details is a call's arguments as the trail stores them.
 func (m *Machine) details(call wire.Call) []byte {
-	text := argumentsOf(call)
+	text := m.argumentsOf(call)
 	if len(text) > maxDetailsBytes && !m.mended() {
 		return []byte(tooLong + "}")
 	}
 	return shortened(text)
 }
 
-// argumentsOf leaves out secrets.
-func argumentsOf(call wire.Call) []byte {
+// unnamed stands for the owner or the prefix that a key is confined to.
+const unnamed = "(not shown)"
+
+// argumentsOf leaves out secrets and owners' names.
+func (m *Machine) argumentsOf(call wire.Call) []byte {
 	call.Cluster, call.Verb, call.By, call.ID, call.NotAfter = 0, "", wire.Actor{}, 0, 0
 	if k := call.Key; k != nil {
 		call.Key = &wire.Key{ID: k.ID, KeySpec: wire.KeySpec{Name: k.Name, Roles: k.Roles}}
+		if m.floors.Store.Fence() >= memory.WholeVersion {
+			call.Key.Rate = k.Rate
+			if k.Owner != "" {
+				call.Key.Owner = unnamed
+			}
+			if k.OwnerPrefix != "" {
+				call.Key.OwnerPrefix = unnamed
+			}
+		}
 	}
 	if node := call.Node; node != nil {
 		call.Node = &wire.Member{ID: node.ID, Address: node.Address, Zone: node.Zone}

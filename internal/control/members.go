@@ -124,6 +124,13 @@ func (m *Machine) drain(call *wire.Call, member *wire.Member) *memory.Error {
 		return memory.Errorf(memory.Conflict, "without node %d, %d nodes would be left for %d replicas of each shard; join another node first",
 			member.ID, staying, placement.Replication)
 	}
+	awaited := slices.IndexFunc(m.cluster.Members, func(other wire.Member) bool {
+		return other.Draining && !other.Lost && m.holdings()[other.ID].groups > 0
+	})
+	if staying < placement.Replication && awaited >= 0 && !member.Draining && !member.Lost && m.floors.Store.Fence() >= memory.WholeVersion {
+		return memory.Errorf(memory.Conflict, "without node %d, the replicas of the draining node %d would have nowhere to go; join another node first, or cancel that drain",
+			member.ID, m.cluster.Members[awaited].ID)
+	}
 	next := *member
 	next.Draining, next.Lost = true, member.Lost || call.Verb == wire.RemoveNode && !holds
 	m.replaceMember(next)

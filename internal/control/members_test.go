@@ -80,3 +80,15 @@ func TestUnsoundMovesAreDropped(t *testing.T) {
 	want(t, "a change of leader is a move", group.Move != nil, false)
 	want(t, "the preferred leader", group.Replicas[0], 3)
 }
+
+func TestAnEmptyNodeStaysWhileADrainNeedsIt(t *testing.T) {
+	g := genesis(3, 1, 1)
+	g.StoreVersion = memory.WholeVersion
+	c, joining := found(t, g), join(7, "a")
+	joining.Version = memory.WholeVersion
+	c.ok(joining)
+	c.ok(about(wire.DrainNode, 3))
+	c.refused(about(wire.RemoveNode, 4), memory.Conflict, "cancel that drain")
+	c.ok(about(wire.UndrainNode, 3))
+	want(t, "removed", c.ok(about(wire.RemoveNode, 4)).Node.Lost, true)
+}

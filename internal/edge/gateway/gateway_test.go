@@ -174,6 +174,7 @@ func testAdmin(t *testing.T, c *caller) {
 	c.await("moved", api.PathMigrationStart, migration("undone"))
 	c.ok(api.PathMigrationPace, `{"name": "undone", "rows_per_second": 500}`).has(t, "rows_per_second", "500")
 	c.await("rolled_back", api.PathMigrationRollback, `{"name": "undone", "evict": true}`).has(t, "report.totals.restored", "1")
+	c.refused(http.StatusConflict, memory.Conflict, api.PathMigrationStart, migration("undone"))
 
 	c.ok(api.PathPolicySet, `{"namespace": ["new"], "max_ttl_seconds": 3600, "version": 2}`).has(t, "state", `"waiting"`)
 	c.ok(api.PathFloorWithdraw, `{"fleet": "app"}`).has(t, "floor", "1")
