@@ -48,9 +48,9 @@ func (a answer) search() (SearchResult, error) {
 
 func (a answer) namespaces(limit int) (NamespacesResult, error) {
 	namespaces := make([][]string, 0, a.Records.Len())
-	var cursor []byte // the last namespace of a full page
+	cursor := a.Cursor // or, below store floor 6, the last namespace of a full page
 	err := a.Records.Each(func(r memory.Record) {
-		if namespaces = append(namespaces, r.Namespace.Labels()); len(namespaces) == limit {
+		if namespaces = append(namespaces, r.Namespace.Labels()); len(namespaces) == limit && len(cursor) == 0 {
 			cursor = codec.Append(nil, new(r.Namespace))
 		}
 	})

@@ -40,12 +40,13 @@ func (s *shardGroup) answerIfNoneExpired(req *request, renewal *shard.Renewal, p
 			req.Fail(err)
 			return
 		}
-		s.onLoop(req, func(time.Duration) {
-			if neededNone {
-				req.answer(renewal.Response())
-			} else {
+		s.onLoop(req, func(now time.Duration) {
+			if !neededNone {
 				s.serveLater(req)
+				return
 			}
+			renewal.Conclude()
+			s.renew(req, renewal, now, func(refusal *wire.Response) { req.answer(cmp.Or(refusal, renewal.Response())) })
 		})
 	})
 }

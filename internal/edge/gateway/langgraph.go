@@ -130,13 +130,15 @@ func (c *call) namespacesEndingInOwner(ctx context.Context, h home, body *api.Li
 		return nil, err
 	}
 	limit := min(cmp.Or(orZero(body.Limit), usualLimit), len(stored))
-	listing := search.NewNamespaces(search.NamespaceQuery{Suffix: memory.NewNamespace(body.Suffix...), MaxDepth: orZero(body.MaxDepth), Limit: limit, Offset: body.Offset})
-	for _, namespace := range stored {
-		listing.Offer(0, memory.NewNamespace(h.outside(namespace)...))
+	query := search.NamespaceQuery{Suffix: memory.NewNamespace(body.Suffix...), MaxDepth: orZero(body.MaxDepth), Limit: limit, Offset: body.Offset}
+	outside := func(i uint64) memory.Namespace { return memory.NewNamespace(h.outside(stored[i])...) }
+	listing := search.NewNamespaces(query, func(i uint64) (memory.Namespace, bool) { return outside(i), true })
+	for i := range uint64(len(stored)) {
+		listing.Offer(i, outside(i))
 	}
-	reply := new(api.ItemNamespaces)
-	for _, found := range listing.Page() {
-		reply.Namespaces = append(reply.Namespaces, found.Namespace.Labels())
+	reply, all := new(api.ItemNamespaces), listing.IDs()
+	for _, i := range all[min(body.Offset, len(all)):] {
+		reply.Namespaces = append(reply.Namespaces, query.Cut(outside(i)).Labels())
 	}
 	return reply, nil
 }

@@ -363,9 +363,14 @@ func (c *Call) inDoubt() bool { return c.writes && (c.doubt || len(c.flights) > 
 
 // fail ends the call without the store's word on its outcome.
 func (c *Call) fail(err *memory.Error) {
+	if q, ok := c.job.(*inquiry); ok && q.refusal != nil {
+		err = q.refusal
+	}
 	switch {
 	case c.inDoubt():
 		err = memory.Errorf(memory.OutcomeUnknown, "this may have been applied: %s. To find out, read it back or repeat it under the same idempotency key", err.Message)
+	case c.looksUp(err):
+		return
 	case c.keyed && mayFollowSuccess(err.Code):
 		err = new(*err) // with its scope and advice
 		err.Message += ". This request changed nothing, but an earlier one with its idempotency key may have"
@@ -374,7 +379,7 @@ func (c *Call) fail(err *memory.Error) {
 }
 
 // mayFollowSuccess reports whether a request can get the code although its id is
-// remembered, because the code comes before anyone has looked.
+// remembered, because the code can come before anyone has looked.
 func mayFollowSuccess(code memory.Code) bool {
 	return code == memory.Unavailable || code == memory.Overloaded || code == memory.BelowFloor
 }

@@ -24,6 +24,10 @@ type inquiry struct {
 	places   []memory.Hash // yet to answer
 	question wire.Request
 	sent     bool // the write's own attempts may have applied
+
+	// Of a write that has been refused, and only looks up its id.
+	refusal   *memory.Error
+	notBefore time.Duration
 }
 
 var errRenamedMeanwhile = memory.Errorf(memory.Unavailable, "a migration renamed the owner meanwhile")
@@ -71,7 +75,7 @@ func (j *dataJob) formerPlaces(routes *routes) []memory.Hash {
 
 func (q *inquiry) route(c *Call) *group {
 	j := q.write
-	token, ok := c.session.token(c, j.Version, j.Caller)
+	token, ok := q.token(c)
 	if !ok {
 		return nil
 	}
@@ -79,6 +83,13 @@ func (q *inquiry) route(c *Call) *group {
 	shard := routes.shardOf(q.places[0])
 	q.question = j.recall(token, routes.cluster, shard.id, q.places[0])
 	return shard
+}
+
+func (q *inquiry) token(c *Call) (wire.Token, bool) {
+	if q.refusal != nil {
+		return c.session.tokenOfNoLease(), c.now >= q.notBefore
+	}
+	return c.session.token(c, q.write.Version, q.write.Caller)
 }
 
 // recall returns the request that asks a place whether it remembers the job's id.
@@ -109,6 +120,12 @@ func (q *inquiry) receive(c *Call, f flight, reply []byte) error {
 		return errMismatch
 	}
 	switch remembered := response.Results[0].Revision != 0; {
+	case q.refusal != nil && remembered:
+		c.end(errAnsweredBefore(q.refusal))
+		return nil
+	case q.refusal != nil && len(q.places) == 1:
+		c.fail(q.refusal)
+		return nil
 	case q.sent && remembered:
 		c.fail(errRenamedMeanwhile)
 		return nil

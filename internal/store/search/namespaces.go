@@ -3,8 +3,6 @@ package search
 import (
 	"slices"
 
-	"github.com/google/btree"
-
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
@@ -17,32 +15,39 @@ type NamespaceQuery struct {
 	Offset, Limit  int
 }
 
-// A Witness is a namespace and the first record offered that lies in it.
-type Witness struct {
-	Namespace memory.Namespace
-	ID        uint64
+// Cut returns a record's namespace as it is listed.
+func (q NamespaceQuery) Cut(ns memory.Namespace) memory.Namespace {
+	return memory.NewNamespace(q.cut(ns.Labels())...)
 }
 
-// Namespaces finds one page of the distinct namespaces of many records, sorted
-// by their labels. It remembers no more than Offset+Limit of them.
+func (q NamespaceQuery) cut(labels []string) []string {
+	if q.MaxDepth > 0 {
+		return labels[:min(len(labels), q.MaxDepth)]
+	}
+	return labels
+}
+
+// Namespaces finds one page of the distinct namespaces of many records, sorted by their labels.
 type Namespaces struct {
 	query          NamespaceQuery
 	prefix, suffix []string
 	after          []string
-	first          *btree.BTreeG[labelled]
+	first          *Least[[]string]
 	scratch        []string
 }
 
-type labelled struct {
-	labels []string
-	Witness
-}
-
-func sortsBefore(a, b labelled) bool { return slices.Compare(a.labels, b.labels) < 0 }
-
-// NewNamespaces returns an empty listing.
-func NewNamespaces(query NamespaceQuery) *Namespaces {
-	n := &Namespaces{query: query, prefix: query.Prefix.Labels(), suffix: query.Suffix.Labels(), first: btree.NewG(16, sortsBefore)}
+// NewNamespaces returns an empty listing. It may ask again for the namespace of a record that was offered.
+func NewNamespaces(query NamespaceQuery, of func(id uint64) (memory.Namespace, bool)) *Namespaces {
+	n := &Namespaces{query: query, prefix: query.Prefix.Labels(), suffix: query.Suffix.Labels()}
+	n.first = NewLeast(query.Offset+query.Limit, Order[[]string]{
+		Compare: slices.Compare[[]string],
+		Clone:   func(labels []string) []string { return memory.NewNamespace(labels...).Labels() },
+		Bytes:   labelBytes,
+		Of: func(id uint64) ([]string, bool) {
+			ns, ok := of(id)
+			return query.cut(ns.Labels()), ok
+		},
+	})
 	if query.After != nil {
 		n.after = query.After.Labels()
 	}
@@ -58,33 +63,20 @@ func (n *Namespaces) Offer(id uint64, ns memory.Namespace) {
 		!slices.EqualFunc(n.suffix, labels[len(labels)-len(n.suffix):], labelFits) {
 		return
 	}
-	if n.query.MaxDepth > 0 {
-		labels = labels[:min(len(labels), n.query.MaxDepth)]
+	if labels = n.query.cut(labels); n.query.After == nil || slices.Compare(labels, n.after) > 0 {
+		n.first.Offer(id, labels)
 	}
-	if n.query.After != nil && slices.Compare(labels, n.after) <= 0 || n.first.Has(labelled{labels: labels}) {
-		return
-	}
-	if n.first.Len() == n.query.Offset+n.query.Limit {
-		if last, ok := n.first.Max(); !ok || sortsBefore(last, labelled{labels: labels}) {
-			return
-		}
-		n.first.DeleteMax()
-	}
-	ns = memory.NewNamespace(labels...)
-	n.first.ReplaceOrInsert(labelled{ns.Labels(), Witness{ns, id}})
 }
 
 func labelFits(pattern, label string) bool { return pattern == "*" || pattern == label }
 
-// Page returns the namespaces after Offset.
-func (n *Namespaces) Page() []Witness { return n.All()[min(n.query.Offset, n.first.Len()):] }
-
-// All returns those before Offset too.
-func (n *Namespaces) All() []Witness {
-	all := make([]Witness, 0, n.first.Len())
-	n.first.Ascend(func(item labelled) bool {
-		all = append(all, item.Witness)
-		return true
-	})
-	return all
+func labelBytes(labels []string) (bytes int) {
+	const header = 16
+	for _, label := range labels {
+		bytes += header + len(label)
+	}
+	return bytes
 }
+
+// IDs returns the first record offered of each namespace up to the end of the page, also of those before Offset.
+func (n *Namespaces) IDs() []uint64 { return n.first.IDs() }

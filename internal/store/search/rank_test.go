@@ -79,18 +79,26 @@ func TestNamespacesPage(t *testing.T) {
 			Prefix: memory.NewNamespace(prefix...), Suffix: memory.NewNamespace(suffix...),
 			MaxDepth: rapid.IntRange(0, 3).Draw(t, "depth"), Offset: rapid.IntRange(0, 3).Draw(t, "offset"), Limit: rapid.IntRange(1, 5).Draw(t, "limit"),
 		}
-		n := search.NewNamespaces(query)
-		var want []search.Witness
-		for id, l := range rapid.SliceOfN(labels(4, "", "aa", "b"), 20, 80).Draw(t, "records") {
+		records := rapid.SliceOfN(labels(4, "", "aa", "b"), 20, 80).Draw(t, "records")
+		n := search.NewNamespaces(query, func(id uint64) (memory.Namespace, bool) { return memory.NewNamespace(records[id]...), true })
+		type witness struct {
+			Namespace memory.Namespace
+			ID        uint64
+		}
+		var got, want []witness
+		for id, l := range records {
 			n.Offer(uint64(id), memory.NewNamespace(l...))
 			ns := memory.NewNamespace(l[:min(len(l), cmp.Or(query.MaxDepth, len(l)))]...)
-			if fits(prefix, l, 0) && fits(suffix, l, len(l)-len(suffix)) && !slices.ContainsFunc(want, func(w search.Witness) bool { return w.Namespace == ns }) {
-				want = append(want, search.Witness{ns, uint64(id)})
+			if fits(prefix, l, 0) && fits(suffix, l, len(l)-len(suffix)) && !slices.ContainsFunc(want, func(w witness) bool { return w.Namespace == ns }) {
+				want = append(want, witness{ns, uint64(id)})
 			}
 		}
-		slices.SortFunc(want, func(a, b search.Witness) int { return slices.Compare(a.Namespace.Labels(), b.Namespace.Labels()) })
-		if want = want[min(len(want), query.Offset):min(len(want), query.Offset+query.Limit)]; !slices.Equal(n.Page(), want) {
-			t.Fatalf("got %v, want %v", n.Page(), want)
+		slices.SortFunc(want, func(a, b witness) int { return slices.Compare(a.Namespace.Labels(), b.Namespace.Labels()) })
+		for _, id := range n.IDs() {
+			got = append(got, witness{query.Cut(memory.NewNamespace(records[id]...)), id})
+		}
+		if want = want[:min(len(want), query.Offset+query.Limit)]; !slices.Equal(got, want) {
+			t.Fatalf("got %v, want %v", got, want)
 		}
 	})
 }

@@ -31,6 +31,8 @@ type renewBatch struct {
 	Last  bool        `json:"last,omitzero"`
 	// Since is when a read without writes arrived, from store floor 5. Its id is in Batch, and its Last entry ends it likewise.
 	Since memory.Time `json:"since,omitzero"`
+	// With IfWhole, from store floor 6, a read's Last entry does not end it if a record has gone: it may have to read again.
+	IfWhole bool `json:"if_whole,omitzero"`
 }
 
 var errReadBefore = memory.Errorf(memory.NotRepeatable,
@@ -71,6 +73,9 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 			}
 		}
 	}
+	if batch.IfWhole && !finished && !slices.ContainsFunc(outcome.Response.Results, hasGone) {
+		st.endRead(batch)
+	}
 	st.work.Journal.Record(st.batch, &notes)
 	return st.settle(v)
 }
@@ -95,11 +100,17 @@ func (st *step) finishRead(b *renewBatch) (before bool) {
 	ended := st.work.Reads.find(st.batch, b.Place, b.Batch, st.time)
 	if ended != nil {
 		b.Once = memory.Time(binary.BigEndian.Uint64(ended))
-	} else if b.Last {
-		st.batch.Set(st.open(&st.work.Reads, readWindowOf(st.time)).key(b.Place, b.Batch), binary.BigEndian.AppendUint64(nil, uint64(b.Since)))
+	} else if b.Last && !b.IfWhole {
+		st.endRead(b)
 	}
 	return ended != nil
 }
+
+func (st *step) endRead(b *renewBatch) {
+	st.batch.Set(st.open(&st.work.Reads, readWindowOf(st.time)).key(b.Place, b.Batch), binary.BigEndian.AppendUint64(nil, uint64(b.Since)))
+}
+
+func hasGone(result wire.Result) bool { return result.ExpiresAt == 0 }
 
 func (b *renewBatch) renew(live barrier.Live, finished bool, notes *journal.Notes) wire.Result {
 	switch record := live.Header(); {
@@ -130,6 +141,8 @@ type Renewal struct {
 	plain      bool        // the shard is at store floor 5
 	final      bool        // no fetch of a ranking will follow
 	unfinished bool        // the shard is to remember it, and its last entry has yet to apply
+	tentative  bool        // a record that has gone leaves the read open, until Conclude
+	latest     []uint64    // the revisions of the last entry that has applied
 
 	// Derived says that some of its records have ancestors.
 	Derived bool
@@ -173,6 +186,7 @@ func (r *Renewal) RememberedBy(s *State, arrived memory.Time) *Renewal {
 			return &Renewal{req: r.req, resp: wire.Refusal(errNoReadID)}
 		default:
 			r.since, r.unfinished = arrived, r.final
+			r.tentative = r.final && s.StoreFence() >= memory.WholeVersion
 		}
 	}
 	return r
@@ -208,6 +222,10 @@ func (r *Renewal) Next() *wire.Entry {
 	if batch.Since = r.since; batch.Once != 0 || batch.Since != 0 {
 		batch.Batch, batch.Last = r.req.ID, r.final && len(r.waiting) <= renewRows
 	}
+	if r.tentative {
+		batch.Last = batch.Last && !r.Outrun && len(r.Missed) == 0
+		batch.IfWhole = batch.Last
+	}
 	return wire.JSONEntry(wire.RenewEntry, batch)
 }
 
@@ -225,7 +243,7 @@ func (r *Renewal) Applied(results []wire.Result, now memory.Time) {
 			r.Missed = append(r.Missed, revision)
 		}
 	}
-	r.waiting = slices.Delete(r.waiting, 0, len(results))
+	r.latest, r.waiting = r.waiting[:len(results)], r.waiting[len(results):]
 	r.unfinished = r.unfinished && len(r.waiting) > 0
 }
 
@@ -236,6 +254,14 @@ func (r *Renewal) NeededNone(s *State, reader packed.Reader) (bool, error) {
 		return false, nil
 	}
 	return s.queried().ReplacedOrErased(reader, r.resp, r.Missed)
+}
+
+// Conclude is for a read that is answered although it has Missed records. If that left it open, it takes its last
+// entry again, so that the reply shows no earlier deadline than a copy has given meanwhile.
+func (r *Renewal) Conclude() {
+	if r.tentative {
+		r.waiting, r.unfinished, r.tentative = r.latest, true, false
+	}
 }
 
 // Response returns the reply with its records' new deadlines. A read fails if it would show one that was not renewed.

@@ -165,3 +165,28 @@ func TestRenewalLastsThroughARestore(t *testing.T) {
 	restored.renewing(list("", 10))
 	restored.expires("notes/1", restored.now.Add(time.Minute))
 }
+
+func TestAReadThatMissedARecordEndsOnlyWhenItIsAnswered(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		b := newBench(t)
+		b.ok("ana", put("notes/1", "1", ttl(time.Hour)), put("notes/2", "1", ttl(time.Hour)), put("notes/3", "1", ttl(time.Hour)))
+		req := b.request("ana", wire.Op{Kind: wire.List, Limit: 2, Renew: true})
+		req.ID = memory.Hash{1}
+		read := func() *shard.Renewal { return shard.NewRenewal(req, b.send(req)).RememberedBy(b.state, b.tick()) }
+		log := func(r *shard.Renewal) *wire.Response {
+			for e := r.Next(); e != nil; e = r.Next() {
+				r.Applied(b.apply(b.tick(), e).Response.Results, b.now)
+			}
+			return r.Response()
+		}
+		first := read()
+		b.ok("ana", on(wire.EraseKey, "notes/3"))
+		if log(first); answered {
+			first.Conclude()
+			log(first)
+		}
+		if again := log(read()); (again.Err != nil) != answered {
+			t.Errorf("answered: %v; the read that finds another record gets %v", answered, again.Err)
+		}
+	}
+}

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import DAY, Cluster, name, outlast, record, until
 from mocks import Request, serve
-from verdict import open_bug, open_race, promise
+from verdict import promise
 
 
 def test_a_fused_search_leaves_out_no_memory_of_an_earlier_model_in_silence() -> None:
@@ -59,7 +59,6 @@ def derived_erased(c: Cluster, receipt: str) -> int:
     return int(c.receipt(receipt)["derived_erased"])
 
 
-@open_bug
 def test_a_list_by_key_starts_at_a_key_that_it_has_shown_during_a_rekey() -> None:
     c = Cluster()
     c.put("ana", "mem/notes/1")
@@ -86,7 +85,6 @@ def test_a_small_batch_into_a_large_thread_is_saved_after_a_rekey() -> None:
     assert code == "ok"
 
 
-@open_bug
 def test_a_cursor_does_not_lead_on_into_another_owners_memories() -> None:
     c = Cluster()
     for owner in "old", "heir":
@@ -100,7 +98,6 @@ def test_a_cursor_does_not_lead_on_into_another_owners_memories() -> None:
     promise(reply.code != "ok" or not reply.body["memories"], "the walk goes on with the name's next holder")
 
 
-@open_race("an erase must come between a list and its renewal")
 def test_a_renewing_list_is_served_at_its_first_try_beside_erases_of_sources() -> None:
     c, deadline = Cluster(nodes=3, shards=1), time.monotonic() + 20
     c.put_all("ana", (record(f"facts/old{n}", ttl=DAY) for n in range(60)))
@@ -117,3 +114,12 @@ def test_a_renewing_list_is_served_at_its_first_try_beside_erases_of_sources() -
         while time.monotonic() < deadline:
             codes.add(c.attempt("/v1/memories/list", renew, headers={"Idempotency-Key": uuid.uuid4().hex}).code)
     promise("not_repeatable" not in codes, "a list under a new key gets not_repeatable")
+    assert "ok" in codes
+
+
+def test_the_repeat_of_an_applied_write_is_not_refused_as_below_the_floor() -> None:
+    c, put = Cluster(), {"owner": "ana", **record("note")}
+    c.call("/v1/memories/put", put, once="applied")
+    until(lambda: c.admin("floor/raise", fleet="app", version=2, evict=True)["state"] == "raised")
+    for key, code in ("applied", "outcome_unknown"), ("new", "below_floor"):
+        assert c.attempt("/v1/memories/put", put, headers={"Idempotency-Key": key}).code == code

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import DAY, Cluster, cpu_seconds, memory_mb, name, outlast, record, sh, spawn, until, within
-from verdict import open_bug, promise
+from verdict import promise
 
 
 def test_the_start_of_a_rekey_stalls_no_node_after_many_of_its_kind() -> None:
@@ -37,7 +37,6 @@ def test_an_import_stalls_no_node_after_many_rekeys_there_and_back() -> None:
     promise(not stalled, f"one import takes {cpu_seconds(c.nodes[1]) - before:.1f} s of the node's loop")
 
 
-@open_bug
 def test_a_list_by_key_with_a_large_offset_keeps_within_the_nodes_memory() -> None:
     c, rows = Cluster("--memory-mb=128", shards=1), 80_000
     c.put_all("ana", (record(f"{n:06}".ljust(4000, "k")) for n in range(rows)), at_once=500)
@@ -75,7 +74,6 @@ def test_a_rollback_at_a_low_pace_ends() -> None:
     promise(within(60, lambda: c.rekey_is("rolled_back")), "one row is not rolled back in a minute")
 
 
-@open_bug
 def test_a_slow_list_by_key_is_served_beside_a_writer() -> None:
     c, pinned = Cluster(shards=1), {"pinned": True}
     costly = {f"missing{n}": {"$ne": 1} for n in range(200)}  # each reads the whole value

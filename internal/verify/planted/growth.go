@@ -88,6 +88,12 @@ var growthBugs = []bug{
 		test:    test{"store/shard", "TestAScanThatIsFoundAgainEqualsAFreshOne"},
 	},
 	{
+		name: "list-by-key-keeps-to-its-shortlist", promise: check.Linearizable,
+		mistake: "A page by key that is found again misses the record that should replace one of its own.",
+		edits:   []edit{{"store/shard/query/keyorder.go", ` && compareByKey(s.op.Order, edge, at.edge) <= 0`, ` || edge.Key == ""`}},
+		test:    test{"store/shard", "TestAPageByKeyThatIsFoundAgainEqualsAFreshOne"},
+	},
+	{
 		name: "namespaces-keep-to-their-shortlist", promise: check.Linearizable,
 		mistake: "A listing that is found again drops a namespace whose newest record has gone.",
 		edits:   []edit{{"store/shard/query/shortlist.go", `return missing == 0`, `return true`}},

@@ -1,12 +1,16 @@
 package query
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 	"strings"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -16,6 +20,10 @@ type keyCursor struct {
 	// The names that its order goes by.
 	era      rekey.Era
 	newNames bool
+
+	// If this page has been scanned before.
+	shortlist *shortlist
+	edge      memory.Source // all that the shortlist left out come after it; zero if it left out none
 }
 
 // Code is the binary form.
@@ -26,6 +34,11 @@ func (k *keyCursor) Code(c *codec.Coder) {
 	k.last.Code(c)
 	codec.Int(c, &k.era)
 	codec.Bool(c, &k.newNames)
+	if codec.Tail(c, k.shortlist != nil) {
+		k.shortlist = cmp.Or(k.shortlist, new(shortlist))
+		k.shortlist.Code(c)
+		k.edge.Code(c)
+	}
 }
 
 const keyCursorKind = "key"
@@ -36,94 +49,156 @@ var (
 )
 
 func (s *selection) listByKey(result *wire.Result) *memory.Error {
-	at := keyCursor{era: s.view.Names.SettledSince(s.scope)}
-	at.newNames = at.era.Open() && s.req.Lease.Versions.App >= s.rules.Migration.Version
-	if now := at; len(s.op.Cursor) > 0 {
-		if codec.Decode(s.op.Cursor, &at) != nil {
-			return errBadCursor
-		} else if at.era != now.era || at.newNames != now.newNames {
-			return errOtherKeys
-		}
+	at, err := s.beginKeyPage()
+	if err != nil {
+		return err
 	}
-	revisions := s.op.Only
-	if revisions == nil {
-		var err *memory.Error
-		if revisions, err = s.firstByKey(at.last, s.op.Offset+s.op.Limit+1); err != nil {
+	found, skip := s.op.Only, 0
+	if found == nil {
+		if found, err = s.findByKey(&at); err != nil {
 			return err
 		}
-		revisions = revisions[min(s.op.Offset, len(revisions)):]
+		skip = min(s.op.Offset, len(found))
 	}
-	for i, revision := range revisions {
+	next := keyCursor{last: at.last, era: at.era, newNames: at.newNames}
+	for i, revision := range found[skip:] {
 		if i == s.op.Limit || i > 0 && s.pageFull() {
-			result.Cursor = codec.Append(nil, &at)
+			result.Cursor = codec.Append(nil, &next)
 			break
 		}
 		if h, ok := s.match(s.owner.Row(revision)); ok {
 			s.add(s.op, result, &h)
-			at.last = h.name.Source()
+			next.last = h.name.Source()
 		}
 	}
 	if result.Records.Len() > 0 && s.tooSlow() {
 		s.withholdContent(result)
+		result.Report = s.rescanByKey(at, found)
 	}
 	return nil
 }
 
-// firstByKey returns the revisions of the first hits after a name, in order. It holds twice that many at most.
-func (s *selection) firstByKey(after memory.Source, count int) ([]uint64, *memory.Error) {
-	type found struct {
-		memory.Source
-		revision uint64
+func (s *selection) beginKeyPage() (keyCursor, *memory.Error) {
+	now := keyCursor{era: s.view.Names.SettledSince(s.scope)}
+	now.newNames = now.era.Open() && s.req.Lease.Versions.App >= s.rules.Migration.Version
+	_, cursor := splitCursor(s.op.Cursor)
+	if len(cursor) == 0 {
+		return now, nil
 	}
-	order, lowest := s.op.Order, s.op.Order.Start
-	var best []found
-	var worst memory.Source // of those that are kept, once they are enough
-	settle := func() {
-		slices.SortFunc(best, func(a, b found) int { return compareByKey(order, a.Source, b.Source) })
-		best = best[:min(len(best), count)]
+	var at keyCursor
+	switch {
+	case codec.Decode(cursor, &at) != nil:
+		return now, errBadCursor
+	case at.era == now.era && at.newNames == now.newNames:
+		return at, nil
+	case at.last.Key == "": // the first page, scanned again
+		return now, nil
+	}
+	return now, errOtherKeys
+}
+
+// wantedByKey counts the hits up to the end of the page, and one that shows whether another follows.
+func (s *selection) wantedByKey() int { return s.op.Offset + s.op.Limit + 1 }
+
+// findByKey returns the revisions of the wanted hits in order, from the cursor's shortlist if that is enough.
+func (s *selection) findByKey(at *keyCursor) (found []uint64, err *memory.Error) {
+	if s.narrowTo(at.shortlist, func() bool {
+		found, err = s.firstByKey(at.last, func(func() string) iter.Seq[*barrier.Row] { return s.rowsAgain(0, barrier.Newest) })
+		edge := s.edgeOf(found)
+		return err == nil && (at.edge.Key == "" || edge.Key != "" && compareByKey(s.op.Order, edge, at.edge) <= 0)
+	}) {
+		return found, nil
+	}
+	return s.firstByKey(at.last, func(lowest func() string) iter.Seq[*barrier.Row] { return s.owner.RowsFromKey(s.scope, lowest) })
+}
+
+// edgeOf returns the name of the last of the wanted hits, or zero if there are fewer.
+func (s *selection) edgeOf(found []uint64) (edge memory.Source) {
+	if len(found) == s.wantedByKey() {
+		edge, _ = s.nameOf(found[len(found)-1])
+	}
+	return edge
+}
+
+func (s *selection) nameOf(revision uint64) (memory.Source, bool) {
+	h, ok := s.match(s.owner.Row(revision))
+	return h.name.Source(), ok
+}
+
+// rescanByKey returns the cursor that finds a slow page again, or nil.
+func (s *selection) rescanByKey(at keyCursor, found []uint64) []byte {
+	at.shortlist, at.edge = s.newShortlist(found, wire.MaxLimit+1), s.edgeOf(found)
+	if at.shortlist == nil || s.rules.StoreFence() < memory.WholeVersion { // an older node would refuse it
+		return nil
+	}
+	return codec.Append(nil, &at)
+}
+
+// firstByKey returns the wanted hits after a name. The rows may leave out those below the lowest key.
+func (s *selection) firstByKey(after memory.Source, rows func(lowest func() string) iter.Seq[*barrier.Row]) ([]uint64, *memory.Error) {
+	order := s.op.Order
+	first := search.NewLeast(s.wantedByKey(), search.Order[memory.Source]{
+		Compare: func(a, b memory.Source) int { return compareByKey(order, a, b) },
+		Clone:   cloneSource,
+		Bytes:   func(n memory.Source) int { return n.Namespace.Size() + len(n.Key) },
+		Of:      s.nameOf,
+	})
+	lowest := func() string {
+		if worst, ok := first.Bound(); ok && order.Descending {
+			return worst.Key
+		}
+		return order.Start
 	}
 	erased := s.owner.ErasedUpTo(s.scope)
-	for row := range s.owner.RowsFromKey(s.scope, func() string { return lowest }) {
+	start, end := keyBound{key: order.Start}, keyBound{key: order.End}
+	for row := range rows(lowest) {
 		if row.Revision() <= erased {
 			break
 		}
 		h, ok := s.match(row)
-		if ok && s.boundedByTwin(h.name) {
-			return nil, errOtherBounds
-		}
-		if name := h.name.Source(); !ok || !order.Has(name.Key) ||
-			after.Key != "" && compareByKey(order, name, after) <= 0 || worst.Key != "" && compareByKey(order, name, worst) > 0 {
+		if !ok {
 			continue
 		}
-		if best = append(best, found{h.name.Clone().Source(), h.Revision()}); len(best) == count || len(best) == 2*count {
-			settle()
-			if worst = best[count-1].Source; order.Descending {
-				lowest = worst.Key
-			}
+		s.weigh(&start, h.name)
+		s.weigh(&end, h.name)
+		if name := h.name.Source(); order.Has(name.Key) && (after.Key == "" || compareByKey(order, name, after) > 0) {
+			first.Offer(h.Revision(), name)
 		}
 	}
-	settle()
-	revisions := make([]uint64, len(best))
-	for i := range best {
-		revisions[i] = best[i].revision
+	if start.misleads() || end.misleads() {
+		return nil, errOtherBounds
 	}
-	return revisions, nil
+	return first.IDs(), nil
 }
 
-// boundedByTwin reports whether a bound is a key of the layout in which a record is not shown, although it could be.
-// One that fits both layouts, as note:1 fits {id} too, is of the one with more text.
-func (s *selection) boundedByTwin(shown memory.Name) bool {
+// A keyBound is a list's start or end, and what the hits say of its layout while a re-key is open.
+type keyBound struct {
+	key    string
+	shown  bool // a hit is shown with this very key
+	ofTwin bool // it is in the layout in which a hit is not shown, and lies between that one's two keys
+}
+
+func (b *keyBound) misleads() bool { return b.ofTwin && !b.shown }
+
+// weigh holds a bound against a hit. One that fits both layouts, as note:1 fits {id} too, is of the one with more text.
+func (s *selection) weigh(b *keyBound, shown memory.Name) {
 	open := s.view.Names.Open()
-	if open == nil {
-		return false
+	if open == nil || b.key == "" {
+		return
 	}
+	b.shown = b.shown || shown.Key == b.key
 	twin, ok := s.twins.Of(open, shown)
-	return ok && twin.Key != shown.Key && s.fits(twin) && slices.ContainsFunc([]string{s.op.Order.Start, s.op.Order.End}, func(bound string) bool {
-		asShown, asTwin := shown, twin
-		asShown.Key, asTwin.Key = bound, bound
-		mapped, _ := open.Twin(asTwin)
-		return bound != "" && open.Side(asTwin) == open.Side(twin) && (open.Side(asShown) != open.Side(shown) || len(mapped.Key) < len(bound))
-	})
+	if !ok || (twin.Key < b.key) == (shown.Key < b.key) || !s.fits(twin) {
+		return
+	}
+	asShown, asTwin := shown, twin
+	asShown.Key, asTwin.Key = b.key, b.key
+	mapped, _ := open.Twin(asTwin)
+	b.ofTwin = b.ofTwin || open.Side(asTwin) == open.Side(twin) && (open.Side(asShown) != open.Side(shown) || len(mapped.Key) < len(b.key))
+}
+
+func cloneSource(s memory.Source) memory.Source {
+	return memory.Source{Namespace: s.Namespace.Clone(), Key: strings.Clone(s.Key)}
 }
 
 func compareByKey(order *wire.KeyOrder, a, b memory.Source) int {

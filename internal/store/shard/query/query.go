@@ -191,7 +191,9 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 		if live, ok := r.visible(r.owner.Row(op.Row.Revision)); ok {
 			r.add(op, result, &hit{Live: live, name: live.Name()})
 		}
-	case wire.List, wire.Search, wire.ListNamespaces, wire.ListRevisions:
+	case wire.List, wire.ListNamespaces:
+		return r.scanPage(op, result)
+	case wire.Search, wire.ListRevisions:
 		return r.scan(op, result)
 	case wire.ListOwners:
 		return r.listOwners(op, result)

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
@@ -261,11 +262,19 @@ func (s *selection) namespaces(result *wire.Result) *memory.Error {
 	}
 	all := s.findNamespaces(query, cursor.shortlist)
 	slow := s.tooSlow()
-	for _, found := range all[min(op.Offset, len(all)):] {
+	for i, revision := range all[min(op.Offset, len(all)):] {
+		whole, ok := s.namespaceOf(revision)
+		if !ok {
+			return errCutShort
+		}
+		shown := query.Cut(whole)
 		if slow {
-			result.Ranked = append(result.Ranked, found.ID)
+			result.Ranked = append(result.Ranked, revision)
 		} else {
-			s.append(result, &memory.Record{Name: memory.Name{Namespace: found.Namespace}})
+			s.append(result, &memory.Record{Name: memory.Name{Namespace: shown}})
+		}
+		if i == op.Limit-1 && s.rules.StoreFence() >= memory.WholeVersion {
+			result.Cursor = codec.Append(nil, &namespaceCursor{last: shown})
 		}
 	}
 	if result.Ranked != nil {

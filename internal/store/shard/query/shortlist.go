@@ -12,7 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A slow search or listing of namespaces is found again as a slow page is: among its own
+// A slow search, list by key or listing of namespaces is found again as a slow page is: among its own
 // records and what has been written since. But what it left out was merely behind those,
 // and may be needed if one of them has gone. So each checks that its second result is
 // whole, and otherwise scans again.
@@ -37,9 +37,9 @@ func (l *shortlist) Code(c *codec.Coder) {
 	c.Require(l.found != nil && len(l.firsts) <= wire.MaxLimit)
 }
 
-// newShortlist returns nil if there are too many for a cursor, or older binaries may be asked.
-func (s *selection) newShortlist(revisions []uint64) *shortlist {
-	if !s.rules.Strict() || len(revisions) > wire.MaxLimit {
+// newShortlist returns nil if there are more than its cursor may hold, or older binaries may be asked.
+func (s *selection) newShortlist(revisions []uint64, most int) *shortlist {
+	if !s.rules.Strict() || len(revisions) > most {
 		return nil
 	}
 	last := s.lastRevision()
@@ -80,7 +80,7 @@ func (s *selection) searchCursor(best []search.Hit, scale *search.Scale) []byte 
 	for _, found := range best {
 		revisions = append(revisions, found.ID)
 	}
-	l := s.newShortlist(revisions)
+	l := s.newShortlist(revisions, wire.MaxLimit)
 	if l == nil {
 		return nil
 	}
@@ -109,18 +109,19 @@ func (n *namespaceCursor) Code(c *codec.Coder) {
 }
 
 func parseNamespaceCursor(cursor []byte) (n namespaceCursor, _ *memory.Error) {
+	_, cursor = splitCursor(cursor)
 	if n.first = len(cursor) == 0; !n.first && (codec.Decode(cursor, &n) != nil || n.last.Check() != nil) {
 		return n, errBadCursor
 	}
 	return n, nil
 }
 
-// findNamespaces returns the namespaces up to the end of the query's page. A record keeps its
+// findNamespaces returns a record of each namespace up to the end of the query's page. A record keeps its
 // first revision and its namespace when it is rewritten, so if the whole shortlist lives on, so do those.
-func (s *selection) findNamespaces(query search.NamespaceQuery, l *shortlist) []search.Witness {
+func (s *selection) findNamespaces(query search.NamespaceQuery, l *shortlist) []uint64 {
 	var listing *search.Namespaces
 	offer := func(wanted []uint64) (all bool) {
-		listing = search.NewNamespaces(query)
+		listing = search.NewNamespaces(query, s.namespaceOf)
 		missing := len(wanted)
 		for h := range s.hits() {
 			listing.Offer(h.Revision(), h.name.Namespace)
@@ -131,28 +132,29 @@ func (s *selection) findNamespaces(query search.NamespaceQuery, l *shortlist) []
 		return missing == 0
 	}
 	if s.narrowTo(l, func() bool { return offer(l.firsts) }) {
-		return listing.All()
+		return listing.IDs()
 	}
 	view := s.indexed(index.Wants{Namespaces: true})
 	if view == nil {
 		offer(nil)
-		return listing.All()
+		return listing.IDs()
 	}
-	listing = search.NewNamespaces(query)
+	listing = search.NewNamespaces(query, s.namespaceOf)
 	for revision, ns := range view.Namespaces() {
 		listing.Offer(revision, ns)
 	}
 	// Like a search's results, these pass the barrier, which notes their deadlines.
-	return slices.DeleteFunc(listing.All(), func(w search.Witness) bool { return source{s}.Deadline(w.ID) == 0 })
+	return slices.DeleteFunc(listing.IDs(), func(id uint64) bool { return source{s}.Deadline(id) == 0 })
+}
+
+func (s *selection) namespaceOf(revision uint64) (memory.Namespace, bool) {
+	h, ok := s.match(s.owner.Row(revision))
+	return h.name.Namespace, ok
 }
 
 // namespacesCursor returns the cursor that finds a slow page of namespaces again, or nil.
-func (s *selection) namespacesCursor(cursor namespaceCursor, all []search.Witness) []byte {
-	var revisions []uint64
-	for _, witness := range all {
-		revisions = append(revisions, witness.ID)
-	}
-	if cursor.shortlist = s.newShortlist(revisions); cursor.shortlist == nil {
+func (s *selection) namespacesCursor(cursor namespaceCursor, revisions []uint64) []byte {
+	if cursor.shortlist = s.newShortlist(revisions, wire.MaxLimit); cursor.shortlist == nil {
 		return nil
 	}
 	for _, revision := range revisions {

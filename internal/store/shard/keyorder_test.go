@@ -1,0 +1,95 @@
+package shard_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestAPageByKeyThatIsFoundAgainEqualsAFreshOne(t *testing.T) {
+	for seed := range uint64(40) {
+		b, random := newBench(t), rand.New(rand.NewPCG(seed, 0))
+		change := func(times int) {
+			for range times {
+				if path := fmt.Sprint("notes/", random.IntN(2), "/", random.IntN(10)); random.IntN(5) == 0 {
+					b.ok("ana", on(wire.EraseKey, path))
+				} else {
+					b.ok("ana", put(path, fmt.Sprintf(`{"n":%d}`, min(random.IntN(4), 1)), forever))
+				}
+			}
+		}
+		change(40)
+		op := byKey("notes", 1+random.IntN(3), wire.KeyOrder{Descending: seed%2 == 0})
+		op.Filter, op.Offset = []byte(`{"n":1}`), random.IntN(2)
+		for more := true; more; more = op.Cursor != nil {
+			again := op
+			for range 2 {
+				if slow := b.slowPage(again); slow.Report != nil {
+					again.Cursor = slow.Report
+				}
+				change(random.IntN(6))
+			}
+			page, fresh := b.ok("ana", again), b.ok("ana", op)
+			if op.Cursor = page.Cursor; !reflect.DeepEqual(page, fresh) {
+				t.Fatalf("seed %d: the page has %v, and a fresh one %v", seed, records(page), records(fresh))
+			}
+		}
+	}
+}
+
+func TestASlowPageByKeyIsFoundAgainWithoutItsScan(t *testing.T) {
+	b := newBench(t)
+	b.ok("ana", put("notes/1", `{"n":1}`, forever), put("notes/2", `{"n":1}`, forever), put("notes/3", `{"n":1}`, forever))
+	b.fill("ana", "notes/other", 2000, forever)
+	op := byKey("notes", 2, wire.KeyOrder{})
+	op.Filter = []byte(`{"n":1}`)
+	op.Cursor = b.slowPage(op).Report
+	b.ok("ana", touch("notes/1"), put("notes/0", `{"n":1}`, forever))
+	b.view(func(r packed.Reader) {
+		counter := &rowCounter{Reader: r}
+		resp, _, err := readFrom(b.state, counter, b.request("ana", op), b.now, nil)
+		if err != nil || resp.Err != nil {
+			t.Fatal(err, resp)
+		}
+		if got := records(resp.Results[0]); len(got) != 2 || got[0].Key != "0" || got[1].Key != "1" || counter.rows > 20 {
+			t.Errorf("the page is %v, and took %d rows to find", got, counter.rows)
+		}
+	})
+}
+
+func TestAnOffsetPassesMoreNamesThanAReadHolds(t *testing.T) {
+	const count = 1500
+	b, long := newBench(t), strings.Repeat("n", 3000)
+	label := func(n int) string { return fmt.Sprintf("%s%04d", long, n) }
+	var puts []wire.Op
+	for n := range count {
+		if puts = append(puts, put(label(n*7%count)+"/"+label(n*11%count), "1", forever)); len(puts) == 100 {
+			b.ok("ana", puts...)
+			puts = nil
+		}
+	}
+	keys, namespaces := byKey("", 1, wire.KeyOrder{}), wire.Op{Kind: wire.ListNamespaces, Limit: 1}
+	for _, offset := range []int{700, count - 1} {
+		keys.Offset, namespaces.Offset = offset, offset
+		if records(b.ok("ana", keys))[0].Key != label(offset) || records(b.ok("ana", namespaces))[0].Namespace != ns(label(offset)) {
+			t.Errorf("offset %d leads to another name", offset)
+		}
+	}
+}
+
+func TestABoundIsServedDuringAReKeyUnlessItsLayoutIsInDoubt(t *testing.T) {
+	b := newBench(t)
+	b.keep("ana", "notes/1", "prefs/milk", "prefs/tea")
+	b.run(notesToEpisodic, wire.Check, wire.Move)
+	b.version = 2
+	for start, want := range map[string]int{"milk": 3, "tea": 1, "t": 1} {
+		if got := records(b.ok("ana", byKey("", 9, wire.KeyOrder{Start: start}))); len(got) != want {
+			t.Errorf("from %s it lists %v", start, got)
+		}
+	}
+}
