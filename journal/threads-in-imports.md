@@ -31,6 +31,8 @@ These were weighed, and not built.
 | Any end by a write here keeps out older lines. | The same seed refused a message for good, though the thread that had ended had never had a line. |
 | A line that was skipped as expired can always be sent again. | Seed 38. Not if an earlier copy had run out here. It now gets `conflict`. |
 | Only a touch keeps a copy's content. | Seed 275. So does an edit of its deadline, and the thread came back without that record. |
+| A line that agrees with a write here may count as the later. | Seed 716. It was the earlier, by a clock ahead, and so the thread came back after its end. |
+| Only a write that shortens a thread needs a note. | Seed 1530. A line took a sooner deadline from a thread here, and after a restore it had its own again. |
 | A note can hold any deadline as a date. | `keep_until_erased` has none, and a test stopped the shard. |
 
 ## Cost

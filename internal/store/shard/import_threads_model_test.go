@@ -51,7 +51,11 @@ type spoken struct {
 func playThreadMoves(t *testing.T) {
 	t.Parallel()
 	met := map[string]int{}
-	for seed := *mirrorFirst; seed < *mirrorFirst+*mirrorSeeds*3; seed++ {
+	seeds := []uint64{275, 376, 716, 818, 1530} // which have failed
+	for i := range *mirrorSeeds * 3 {
+		seeds = append(seeds, *mirrorFirst+i)
+	}
+	for _, seed := range seeds {
 		m := &threadMove{t: t, seed: seed, dice: rand.New(rand.NewPCG(seed, 6)), met: met, from: newSite(t, 1, newest), skew: time.Duration(seed%3-1) * time.Second}
 		m.to, m.kept = keptSite(t, newest)
 		m.now, m.messages, m.written, m.offered = m.from.now.Add(time.Hour), map[string]*message{}, map[string]memory.Time{}, map[string]memory.Time{}
@@ -262,7 +266,7 @@ func (m *threadMove) offer(line wire.Op) string {
 		m.met["must move"]++
 		m.require(after == line.Lifetime.Deadline || after == 0 && line.Lifetime.Deadline <= m.to.now, "the thread has not followed its latest line")
 	}
-	if m.latest = max(m.latest, said); before == 0 && is || said > m.last.at && (after == line.Lifetime.Deadline && got == "saved" || was && !is) {
+	if m.latest = max(m.latest, said); before == 0 && after == line.Lifetime.Deadline || said > m.last.at && (after == line.Lifetime.Deadline && got == "saved" || was && !is) {
 		m.last = spoken{at: said}
 	}
 	m.offered[line.Key] = max(m.offered[line.Key], each.putAt)

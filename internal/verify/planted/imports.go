@@ -50,7 +50,7 @@ var importBugs = []bug{
 	{
 		name: "import-misses-its-own-owner", promise: check.Gone,
 		mistake: "An erase here does not cover what another cluster has made of this one's records.",
-		edits:   []edit{{"store/shard/imports/erased.go", `, im.hasBeenHere(line):`, `:`}},
+		edits:   []edit{{"store/shard/imports/erased.go", `, im.hasBeenHere(line):`, `:`}, {"store/shard/imports/erased.go", `case !im.whole:`, `case true:`}},
 		test:    test{"cli/transfer", "TestWhatComesBackThroughOtherClustersRevivesNothing"},
 	},
 	{

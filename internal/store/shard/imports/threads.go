@@ -43,7 +43,10 @@ func (im *Import) threadNamedBy(c *candidate) *thread {
 
 // isMovedBy reports whether a line's word is the latest. So is the last one itself if a restore has left the thread less.
 func (t *thread) isMovedBy(word erase.Word) bool {
-	return word.At > t.Last.At || word.At == t.Last.At && !t.Here && (!t.live || word == t.Last && word.Deadline > t.deadline)
+	if t.Here { // a line that may precede it, and says the same, leaves it the last
+		return word.At > t.Last.At.Add(ClockError) || mayPrecede(word, t.Last)
+	}
+	return word.At > t.Last.At || word.At == t.Last.At && (!t.live || word == t.Last && word.Deadline > t.deadline)
 }
 
 // mayPrecede reports whether a word that is dated after a write here may have come before it, and says otherwise.
@@ -148,6 +151,8 @@ func (im *Import) noteInThread(c *candidate) {
 		}
 		im.entry.Notes.Word(t.scope, c.moves)
 		t.Hear(c.moves, false)
+	} else if t.Here && t.Since == 0 && !ends && c.Lifetime.Deadline != memory.UntilErased {
+		im.entry.Notes.Lifetime(t.scope, c.Lifetime.Deadline) // which may be sooner than the lines' own
 	}
 	if put := writtenAt(c.Line); !ends {
 		t.Since = min(cmp.Or(t.Since, put), put)
