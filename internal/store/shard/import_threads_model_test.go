@@ -46,12 +46,13 @@ type message struct {
 type spoken struct {
 	at         memory.Time
 	here, cuts bool
+	lost       bool // it was given here, and a restore need not remember it
 }
 
 func playThreadMoves(t *testing.T) {
 	t.Parallel()
 	met := map[string]int{}
-	seeds := []uint64{275, 376, 716, 818, 1530} // which have failed
+	seeds := []uint64{275, 376, 716, 818, 1438, 1530} // which have failed
 	for i := range *mirrorSeeds * 3 {
 		seeds = append(seeds, *mirrorFirst+i)
 	}
@@ -200,7 +201,7 @@ func (m *threadMove) restore() {
 	m.kept.backUp()
 	forget := func(word *spoken) {
 		if word.here && !word.cuts {
-			*word = spoken{}
+			*word = spoken{lost: true}
 		}
 	}
 	for _, each := range m.messages {
@@ -234,7 +235,7 @@ func (m *threadMove) importFile(n int) {
 	for _, line := range m.files[n] {
 		each := m.messages[string(line.Value)]
 		held := slices.ContainsFunc(m.to.all(), func(r memory.Record) bool { return string(r.Value) == string(line.Value) })
-		m.require(held || each.ranOut.here || m.isOpposed(line), "the thread has come without "+string(line.Value))
+		m.require(held || each.ranOut.here || each.ranOut.lost || m.isOpposed(line), "the thread has come without "+string(line.Value))
 	}
 }
 
