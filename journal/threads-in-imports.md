@@ -33,6 +33,7 @@ These were weighed, and not built.
 | Only a touch keeps a copy's content. | Seed 275. So does an edit of its deadline, and the thread came back without that record. |
 | A line that agrees with a write here may count as the later. | Seed 716. It was the earlier, by a clock ahead, and so the thread came back after its end. |
 | Only a write that shortens a thread needs a note. | Seed 1530. A line took a sooner deadline from a thread here, and after a restore it had its own again. |
+| A line without evidence has never been here. | Seed 1844. A restore had lost its import, and it came back past its own deadline. |
 | A note can hold any deadline as a date. | `keep_until_erased` has none, and a test stopped the shard. |
 
 ## Cost

@@ -52,7 +52,7 @@ type spoken struct {
 func playThreadMoves(t *testing.T) {
 	t.Parallel()
 	met := map[string]int{}
-	seeds := []uint64{275, 376, 716, 818, 1438, 1530} // which have failed
+	seeds := []uint64{275, 376, 716, 818, 1438, 1530, 1844} // which have failed
 	for i := range *mirrorSeeds * 3 {
 		seeds = append(seeds, *mirrorFirst+i)
 	}
@@ -158,7 +158,7 @@ func (m *threadMove) write(s *site) bool {
 
 func (m *threadMove) writeHere(write func() bool) {
 	if before := m.look(); write() {
-		m.last, m.latest = spoken{m.now, true, m.look() < before}, m.now
+		m.last, m.latest = spoken{at: m.now, here: true, cuts: m.look() < before}, m.now
 	}
 	m.look()
 }

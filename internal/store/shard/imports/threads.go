@@ -116,13 +116,14 @@ func (im *Import) judgeByEnds(c *candidate, word erase.Word) (wire.Verdict, *mem
 	put, _ := c.Line.PutBetween(im.entry.Time)
 	put = earliestWrite(min(put, c.Line.UpdatedAt))
 	t, ranOut := c.thread, c.ranOutHere()
+	isNew := !ranOut && earliestWrite(t.Lapsed) > memory.Time(im.rules.RevisionBase) // or a restore may have lost its import
 	switch {
 	case ranOut && (put <= t.cut || put <= t.Ended && c.imported.SavedAs > im.rules.RevisionBase):
 		return wire.LineChanged, nil
 	case put <= t.Ended, put <= t.cut && im.rules.RevisionBase != 0:
 		return "", errThreadEnded
 	case word.At > t.Lapsed && (!ranOut || c.imported.SavedAs != 0 || c.isKeptAlive()): // or it has been skipped as expired
-	case !ranOut && (word.At == t.Lapsed || t.Since != 0 && t.Since <= t.Lapsed && im.rules.RevisionBase == 0): // others have outlived that word
+	case isNew && (word.At == t.Lapsed || t.Since != 0 && t.Since <= t.Lapsed): // others have outlived that word
 	case t.goesOnFrom(word):
 		return "", errThreadWentOn
 	default:
