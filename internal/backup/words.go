@@ -11,6 +11,7 @@ import (
 type NotedWord struct {
 	At       int64 `json:"at"`
 	Deadline int64 `json:"deadline"`
+	Here     bool  `json:"here,omitzero"`
 }
 
 // lostWords are the notes of the deadlines that one owner's lines and threads were given since the
@@ -31,7 +32,7 @@ func takeWords(notes []Note) (lostWords, []Note) {
 	lost := lostWords{notes: map[memory.Hash][]lostWord{}}
 	for _, note := range notes {
 		if note.Word != nil {
-			lost.add(note.Scope, lostWord{erase.Word{At: memory.Time(note.Word.At), Deadline: memory.Time(note.Word.Deadline)}, note.Time, false})
+			lost.add(note.Scope, lostWord{erase.Word{At: memory.Time(note.Word.At), Deadline: memory.Time(note.Word.Deadline)}, note.Time, note.Word.Here})
 		} else if note.movesThread() {
 			lost.add(note.Scope, lostWord{erase.Word{At: note.Time, Deadline: note.Deadline}, note.Time, true})
 		}

@@ -52,7 +52,7 @@ type spoken struct {
 func playThreadMoves(t *testing.T) {
 	t.Parallel()
 	met := map[string]int{}
-	seeds := []uint64{275, 376, 716, 818, 1438, 1530, 1844} // which have failed
+	seeds := []uint64{275, 376, 716, 818, 1438, 1456, 1530, 1844} // which have failed
 	for i := range *mirrorSeeds * 3 {
 		seeds = append(seeds, *mirrorFirst+i)
 	}

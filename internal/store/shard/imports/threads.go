@@ -150,10 +150,10 @@ func (im *Import) noteInThread(c *candidate) {
 			im.entry.Notes.Lifetime(t.scope, now)
 			im.owner.EndShared(t.origin)
 		}
-		im.entry.Notes.Word(t.scope, c.moves)
+		im.entry.Notes.Word(t.scope, c.moves, false)
 		t.Hear(c.moves, false)
 	} else if t.Here && t.Since == 0 && !ends && c.Lifetime.Deadline != memory.UntilErased {
-		im.entry.Notes.Lifetime(t.scope, c.Lifetime.Deadline) // which may be sooner than the lines' own
+		im.entry.Notes.Word(t.scope, erase.Word{At: t.Last.At, Deadline: c.Lifetime.Deadline}, true) // which may be sooner than the lines' own
 	}
 	if put := writtenAt(c.Line); !ends {
 		t.Since = min(cmp.Or(t.Since, put), put)

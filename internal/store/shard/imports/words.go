@@ -60,7 +60,7 @@ var errLaterLineLost = memory.Errorf(memory.Conflict, "a later line of this memo
 // noteDeadline tells a restore of a line that may have ended its memory sooner than an older line would.
 func (im *Import) noteDeadline(line *wire.Line, c *candidate) {
 	if c.Lifetime.Deadline != memory.UntilErased && line.UpdatedAt > line.CreatedAt {
-		im.entry.Notes.Word(im.entry.Erases.Scope(c.Namespace, c.Key), erase.Word{At: line.UpdatedAt, Deadline: c.Lifetime.Deadline})
+		im.entry.Notes.Word(im.entry.Erases.Scope(c.Namespace, c.Key), erase.Word{At: line.UpdatedAt, Deadline: c.Lifetime.Deadline}, false)
 	}
 }
 

@@ -82,10 +82,10 @@ func (n *Notes) Lifetime(scope memory.Hash, deadline memory.Time) {
 	}
 }
 
-// Word notes the deadline that a line gives a name or a shared lifetime. A restore would lose it, and then take an older line.
-func (n *Notes) Word(scope memory.Hash, word erase.Word) {
+// Word notes the deadline that a line gives a name or a thread, or takes from a write here. A restore would lose it, and then take an older line.
+func (n *Notes) Word(scope memory.Hash, word erase.Word, here bool) {
 	if n.on {
-		n.notes = append(n.notes, backup.Note{Time: n.time, Place: n.owner.Place(), Scope: scope, Word: &backup.NotedWord{At: int64(word.At), Deadline: int64(word.Deadline)}})
+		n.notes = append(n.notes, backup.Note{Time: n.time, Place: n.owner.Place(), Scope: scope, Word: &backup.NotedWord{At: int64(word.At), Deadline: int64(word.Deadline), Here: here}})
 	}
 }
 
