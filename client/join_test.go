@@ -38,7 +38,7 @@ func TestJoinedReadsThatRunOutOfTimeNameTheCause(t *testing.T) {
 	u := newUser(t, cluster, client.Options{})
 	u.put("k", "1")
 	cluster.Nodes[0].Kill()
-	ctx, cancel := context.WithTimeout(u.ctx, 500*time.Millisecond)
+	ctx, cancel := context.WithTimeout(u.ctx, 3*time.Second) // there is no cause before a try has failed
 	defer cancel()
 	u.ReadTogether(ctx, u.owner, func() {}, func() {
 		if _, err := u.Get(ctx, u.getRequest("k")); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), cluster.Addresses()[0]) {

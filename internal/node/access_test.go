@@ -2,12 +2,15 @@ package node_test
 
 import (
 	"encoding/json"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -66,4 +69,41 @@ func TestAPeerWhoseCertificateIsUndatedOnlyHelpsToRejoin(t *testing.T) {
 	}
 	m.standing = access.Node
 	c.until("the node has caught up", func() bool { return m.shard().Applied >= goal })
+}
+
+func TestAKeyIsNotRevokedWhileMostNodesHaveMissedThat(t *testing.T) {
+	c := newCurrentCluster(t, 9, func(cfg *node.Config) { // nodes 1 and 2 are a majority of every shard
+		cfg.Shards, cfg.Founders = 9, slices.Clone(cfg.Founders)
+		for i := range cfg.Founders {
+			cfg.Founders[i].Zone = fmt.Sprint(min(i, 2))
+		}
+	})
+	admin, former := wire.Credential{1}, wire.Credential{2}
+	stateAfter := func(verb wire.Verb, of wire.Credential, by *wire.Credential) wire.KeyState {
+		key := &wire.Key{ID: of.ID(), Digest: of.Digest(), KeySpec: wire.KeySpec{Name: "admin", Roles: wire.Roles}}
+		frame := wire.JSONFrame(wire.ControlFrame, wire.Call{Cluster: c.id, Verb: verb, Key: key})
+		if by != nil {
+			frame = wire.Keyed(by, frame)
+		}
+		var reply wire.Reply
+		c.until("the control group answers", func() bool {
+			return slices.ContainsFunc(c.members[:3], func(m *member) bool { return json.Unmarshal(m.exchange(frame), &reply) == nil && reply.Key != nil })
+		})
+		c.wait(5 * time.Second)
+		return reply.Key.State
+	}
+	stateAfter(wire.CreateKey, admin, nil)
+	stateAfter(wire.CreateKey, former, &admin)
+	away := c.members[3:]
+	for _, m := range away {
+		m.kill()
+	}
+	stateAfter(wire.RevokeKey, former, &admin)
+	if state := stateAfter(wire.GetKey, former, &admin); state != wire.KeyWaiting {
+		t.Fatalf("six nodes have missed it, and the state is %s", state)
+	}
+	for _, m := range away[2:] {
+		m.start()
+	}
+	c.until("it is revoked without the last two", func() bool { return stateAfter(wire.GetKey, former, &admin) == wire.KeyRevoked })
 }

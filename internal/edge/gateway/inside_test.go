@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev"
@@ -35,6 +36,7 @@ func TestEveryNodesGatewayServesEveryOwnerAndNamesItsLeader(t *testing.T) {
 		if n == 2000 {
 			t.Fatalf("the leaders are %v", owners)
 		}
+		time.Sleep(15 * time.Millisecond) // a new cluster takes seconds to spread its leaders, and a brisk load gathers them
 		name := fmt.Sprintf(`{"owner": "user-%d", "key": "k"`, n)
 		own, leader := callers[n%3].ok(api.PathPut, name+`, "value": 1, "ttl_seconds": 600}`).route()
 		if owners[leader] = name + "}"; own != n%3+1 || leader < 1 || leader > 3 {

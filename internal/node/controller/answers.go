@@ -65,7 +65,7 @@ func (c *Controller) Query(call *wire.Call, now time.Duration) wire.Reply {
 			node.Barred = slices.DeleteFunc(slices.Clone(c.reports[node.ID].Lost), c.state.View().Map.IsLost)
 		}
 	}
-	reply.Migration = c.withPass(reply.Migration, now)
+	reply.Migration, reply.Key = c.withPass(reply.Migration, now), c.withNodes(reply.Key)
 	if reply.Node != nil {
 		describe(reply.Node)
 	}

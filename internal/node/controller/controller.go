@@ -86,6 +86,7 @@ type Controller struct {
 	loads   map[wire.GroupID]wire.ShardLoad
 	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses and troubles
 	wellAt  map[wire.NodeID]time.Duration   // see NoteWell
+	keys    map[wire.NodeID]uint64          // the revision that each has
 }
 
 // New returns a Controller that has yet to Load its state.
@@ -94,6 +95,7 @@ func New(cfg Config, group Group) *Controller {
 		Config: cfg, group: group, answers: sharedAnswers{}, dated: map[*wire.Call]struct{}{},
 		heardAt: map[wire.NodeID]time.Duration{}, wellAt: map[wire.NodeID]time.Duration{}, reports: map[wire.NodeID]wire.NodeReport{},
 		leaders: map[wire.GroupID]wire.NodeID{}, leading: map[wire.NodeID][]wire.GroupID{}, loads: map[wire.GroupID]wire.ShardLoad{},
+		keys: map[wire.NodeID]uint64{},
 	}
 }
 
@@ -147,6 +149,7 @@ func (c *Controller) submit(now time.Duration) {
 				reply(wire.Reply{Err: write.ErrUnknown})
 			} else {
 				results[i].Migration = c.withPass(results[i].Migration, c.Loop.Now())
+				results[i].Key = c.withNodes(results[i].Key)
 				reply(results[i])
 			}
 		}

@@ -14,7 +14,7 @@ const UpFor = 2 * time.Second
 
 // CheckedIn takes a node's heartbeat, and logs its report if that holds news.
 func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Duration) {
-	c.heardAt[from], c.leading[from] = now, in.Leading
+	c.heardAt[from], c.leading[from], c.keys[from] = now, in.Leading, in.Keys
 	for _, id := range in.Leading {
 		c.leaders[id] = from
 	}
@@ -70,6 +70,17 @@ func (c *Controller) confirmedLosses(report *wire.NodeReport) []wire.NodeID {
 	return slices.DeleteFunc(slices.Clone(report.Lost), func(id wire.NodeID) bool {
 		return cluster.IsLost(id) || !loss.Confirmed(cluster, func(by wire.NodeID) bool { return slices.Contains(c.reports[by].Lost, id) })
 	})
+}
+
+// withNodes calls no key revoked while the nodes that may have missed that could declare another lost.
+func (c *Controller) withNodes(key *wire.KeyStatus) *wire.KeyStatus {
+	view := c.state.View()
+	if key == nil || key.State != wire.KeyRevoked || !loss.Confirmed(view.Map, func(id wire.NodeID) bool { return c.keys[id] < view.Orders.Keys }) {
+		return key
+	}
+	waiting := *key
+	waiting.State, waiting.WaitingFor = wire.KeyWaiting, []string{"half of the nodes must hear of the change of keys; start those that are down"}
+	return &waiting
 }
 
 // ailing returns the nodes that are up, and should be given no more work.
