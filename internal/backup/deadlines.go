@@ -43,7 +43,20 @@ type span struct {
 
 	own     ending
 	ties    []tie
-	sources ending // the erase of one that it was given since
+	sources erasure // of one that it was given since
+}
+
+// An erasure is an erase, and its place among the notes, since those of a batch have one time. The zero erasure is none.
+type erasure struct {
+	ending
+	note int
+}
+
+func (e erasure) orEarlier(other erasure) erasure {
+	if other.at != 0 && (e.at == 0 || other.note < e.note) {
+		return other
+	}
+	return e
 }
 
 func (h *history) spanOf(record *barrier.Carried) span {
@@ -55,12 +68,13 @@ func (h *history) spanOf(record *barrier.Carried) span {
 	return s
 }
 
+// ending leaves out the sources.
 func (s *span) ending() ending {
 	e := s.own
 	for _, t := range s.ties {
 		e = e.orSooner(t.ending())
 	}
-	return e.orSooner(s.sources)
+	return e
 }
 
 // live takes a span through a chapter, in which the record had the names of these scopes.
@@ -76,21 +90,22 @@ func (h *history) live(s *span, c *chapter, scopes []memory.Hash) {
 			s.ties[i] = h.follow(c, stretch{s.ties[i], from, next})
 		}
 		if from = next; next < len(h.notes) {
-			s.take(&h.notes[next])
+			s.take(&h.notes[next], next)
 		}
 	}
 	s.thread = h.follow(c, stretch{s.thread, 0, len(h.notes)})
 }
 
 // take applies a note on the record itself.
-func (s *span) take(note *Note) {
+func (s *span) take(note *Note, number int) {
 	noted := note.ending()
-	switch {
+	switch erased := (erasure{noted, number + note.toErase}); {
 	case s.ending().passedBy(note.Time):
+	case s.sources.at != 0 && s.sources.note < number:
 	case note.Anew:
-		s.sources = noted
+		s.sources = erased
 	case note.Derived:
-		s.sources = s.sources.orSooner(noted)
+		s.sources = s.sources.orEarlier(erased)
 	case note.Until != 0 && note.Joins():
 		s.own, s.ties = ending{}, []tie{{lifetime: note.Lifetime, ends: noted}}
 	case note.Until != 0:
@@ -128,6 +143,7 @@ func (h *history) follow(c *chapter, way stretch) tie {
 			t.firm = t.firm.orSooner(note.ending())
 		case note.Until == 0:
 			t.ends = t.ends.orSooner(note.ending())
+		case t.ends.at == 0 || note.ending().at < t.ends.at: // an extension ends nothing, though the thread may have begun anew
 		case !t.ends.passedBy(note.Time):
 			t.ends = note.ending()
 		}
@@ -140,7 +156,7 @@ func (h *history) follow(c *chapter, way stretch) tie {
 // It stays in the thread of its backup if they end together.
 func (s *span) give(record *barrier.Carried) {
 	backedUp := ending{at: s.backedUp.ExpiresAt}
-	e := backedUp.orSooner(s.ending())
+	e := backedUp.orSooner(s.ending()).orSooner(s.sources.ending)
 	record.ExpiresAt, record.Renewal, record.ExpiresWith = e.at, s.backedUp.Renewal, s.backedUp.ExpiresWith
 	if e != backedUp {
 		record.Renewal.TTL = e.at.Sub(e.given)
@@ -154,11 +170,11 @@ func (s *span) give(record *barrier.Carried) {
 // of them, as its Deadline. It leaves out the notes that bear on no record, and works in place.
 func endWithSources(notes []Note) []Note {
 	first := len(notes)
-	var nextErase memory.Time
-	nextOf, restores := map[memory.Hash]memory.Time{}, 0
+	var nextErase erasure
+	nextOf, restores := map[memory.Hash]erasure{}, 0
 	for _, note := range slices.Backward(notes) {
 		if note.restores != restores { // which lost the new ancestors
-			nextErase, restores = 0, note.restores
+			nextErase, restores = erasure{}, note.restores
 			clear(nextOf)
 		}
 		switch {
@@ -166,19 +182,19 @@ func endWithSources(notes []Note) []Note {
 			continue
 		case !note.Derived:
 		case note.Epoch != 0:
-			nextErase = note.Time
+			nextErase = erasure{ending{at: note.Time}, first}
 			for _, source := range note.Sources {
-				nextOf[source] = note.Time
+				nextOf[source] = nextErase
 			}
 		default:
-			var erased ending
+			var erased erasure
 			if len(note.Sources) == 0 && !note.Anew { // from below store floor 6
-				erased.at = nextErase
+				erased = nextErase
 			}
 			for _, source := range note.Sources {
-				erased = erased.orSooner(ending{at: nextOf[source]})
+				erased = erased.orEarlier(nextOf[source])
 			}
-			if note.Deadline = erased.at; note.Deadline == 0 && !note.Anew {
+			if note.Deadline, note.toErase = erased.at, erased.note-first; note.Deadline == 0 && !note.Anew {
 				continue
 			}
 		}

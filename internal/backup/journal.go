@@ -51,6 +51,7 @@ type Note struct {
 
 	excess   time.Duration // of its time over a ceiling, which keeps the order of the notes there
 	restores int           // as its journals count them
+	toErase  int           // the notes from here to the erase that endWithSources has found
 }
 
 // Joins reports whether the note only says that a record has come to share a lifetime.

@@ -192,3 +192,18 @@ func TestACopyThatEndedWithAThreadItJoinedIsNotImportedAgainAfterARestore(t *tes
 	to.restoreFrom(k)
 	to.takes(file, "conflict")
 }
+
+func TestARestoreGoesByTheOrderOfABatchThatErasesASource(t *testing.T) {
+	plain, derived, eraseTurn := putFrom("profile", forever), putFrom("profile", forever, "other"), on(wire.EraseKey, "turn")
+	for _, c := range []struct {
+		batch []wire.Op
+		want  []string
+	}{{[]wire.Op{plain, eraseTurn}, []string{"profile"}}, {[]wire.Op{eraseTurn, derived, plain}, nil}} {
+		k := newKept(t)
+		k.ok("ana", plain)
+		k.backUp()
+		k.ok("ana", putFrom("turn", forever), putFrom("other", forever), putFrom("profile", forever, "turn"), putFrom("fact", forever, "turn"))
+		k.ok("ana", c.batch...)
+		k.restored().holds("ana", c.want...)
+	}
+}
