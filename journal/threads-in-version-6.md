@@ -8,7 +8,7 @@ Its leaders can only refuse such puts, among them a key without `note:` after th
 - The namespace is walked back through the re-keys that carry lifetimes, without any key. Every put that a leader of floor 5 accepts gets the origin that it had, so no sound thread is converted.
 - If the walk meets a re-key that carried this name away, a new lifetime has begun there. Its origin has a last label with that stage, which is not UTF-8.
 - The log applies the refusals that are left, and the logged check counts collisions of threads and of owners' parts. So a check no longer reads its shard twice.
-- A record in another thread's lifetime gets its present deadline as its own: by a pass that the fence begins, by a touch or a renewal before that, or as a restore loads it.
+- A pass that the fence begins [brings older records into their threads](bugs/raise-cut-threads-from-their-older-records.md). One that is left in another thread's lifetime gets its present deadline as its own: by that pass, by a touch or a renewal before that, or as a restore loads it.
 
 **Wrong guesses.**
 

@@ -59,8 +59,10 @@ func (v *View) AdoptOwner(place memory.Hash, epoch, revision uint64) {
 // Adopt stores a record as it was. AdoptOwner comes first, and no other row may have its name.
 func (v *View) Adopt(place memory.Hash, record *Carried) {
 	o, row := v.Owner(place), record.row()
-	if v.Whole && (Live{owner: o, row: &row}).SharesForeign() {
-		row.sharing = nil
+	if live := (Live{owner: o, row: &row}); v.Whole && live.SharesForeign() {
+		if _, regrouped := live.home(); !regrouped {
+			row.sharing = nil
+		}
 	}
 	if row.sharing == nil || o.Row(row.revision) == nil { // a load that is repeated must not count it again
 		o.insert(&row, &record.Record, record.Lineage)

@@ -188,7 +188,7 @@ func (o *Owner) join(row *Row) {
 // leave undoes the count.
 func (o *Owner) leave(row *Row) {
 	s := o.lifetime(row.sharing.origin)
-	if s.listed || o.Whole && !s.has(row) {
+	if o.Whole {
 		o.batch.Delete(layout.Descendant(o.place, s.scope, row.revision))
 	}
 	switch {
@@ -201,18 +201,6 @@ func (o *Owner) leave(row *Row) {
 		o.batch.Delete(layout.Lifetime(o.place, s.scope))
 		*s = sharedLifetime{scope: s.scope}
 	}
-}
-
-// PartThreads takes rows out of lifetimes that may be other threads', from a revision down. It returns what Visit does.
-func (o *Owner) PartThreads(from uint64) (next uint64) {
-	return o.Visit(o.All(from), func(row *Row) {
-		if live, fate := o.Judge(row); fate == Alive && live.SharesForeign() {
-			o.unshare(row)
-			o.reschedule(row, live.expiresAt)
-		} else {
-			o.Skip()
-		}
-	})
 }
 
 // unshare has a row keep its present deadline as its own. The caller stores it.

@@ -36,6 +36,7 @@ type layout struct {
 	History
 	carriers []step // without their keys
 	merges   bool   // keyedOrigin gives several namespaces one lifetime
+	splits   bool   // it gives one namespace a lifetime for each value of a label that has gone into the keys
 }
 
 // Threads returns those of the present. Unless whole, they are those of store version 5.
@@ -83,13 +84,14 @@ func (l *layout) after(s step) *layout {
 		next.carriers = append(next.carriers, keyless)
 	}
 	next.rows = append(next.rows, s)
-	next.merges = l.merges || s.labelsKeys()
+	next.merges = l.merges || labelsKeys(s.from, s.to)
+	next.splits = l.splits || labelsKeys(s.to, s.from)
 	return &next
 }
 
-// labelsKeys reports whether the migration moves a part of a key into a label.
-func (m *Mapping) labelsKeys() bool {
-	from, to := new(m.from.withoutKey()).uses(), new(m.to.withoutKey()).uses()
+// labelsKeys reports whether a part of the one pattern's key is in a label of the other.
+func labelsKeys(one, other pattern) bool {
+	from, to := new(one.withoutKey()).uses(), new(other.withoutKey()).uses()
 	for v := range to {
 		if to[v] && !from[v] {
 			return true
@@ -158,6 +160,26 @@ func (t Threads) MayBeMerged() bool { return cmp.Or(t.underWay, t.settled).merge
 func (t Threads) Foreign(record memory.Name, origin memory.Namespace) bool {
 	_, in := t.Of(record, origin)
 	return !in && (t.MayBeMerged() || !origin.Covers(t.history.Origin(record).Namespace) && !origin.Covers(record.Namespace))
+}
+
+// WentByKeys reports whether store version 5 may have given a put another lifetime than that of its namespace.
+func (t Threads) WentByKeys() bool {
+	return slices.ContainsFunc(cmp.Or(t.underWay, t.settled).rows, func(s step) bool { return s.from.key != nil })
+}
+
+// Home is for a record whose put got such a lifetime. It returns the one that the same put gets from store floor 6.
+// There is none once a re-key has brought the threads of many namespaces into one, since those would be merged.
+func (t Threads) Home(record memory.Name, origin memory.Namespace) (home memory.Namespace, ok bool) {
+	if _, in := t.Of(record, origin); in || !t.WentByKeys() || cmp.Or(t.underWay, t.settled).splits {
+		return home, false
+	}
+	for _, with := range slices.AppendSeq([]memory.Namespace{{}}, record.Namespace.Prefixes()) {
+		home = t.Origin(record, with)
+		if _, in := t.Of(record, home); in && t.history.keyedOrigin(record, with) == origin {
+			return home, true
+		}
+	}
+	return home, false
 }
 
 // outcomes returns a record's names after a rollback and after a commit.

@@ -144,7 +144,11 @@ func (st *step) beginRestore(plan *wire.RestorePlan) error {
 			st.work.Migration.Copyless = max(st.StoreFence(), plan.Fences.Store) >= memory.PlainVersion
 		}
 	})
-	return errors.Join(err, st.fence(&plan.Fences), st.restoreMarks(plan))
+	err = errors.Join(err, st.fence(&plan.Fences), st.restoreMarks(plan))
+	if restored := st.rules.Barrier(); restored.Whole && restored.Threads().WentByKeys() { // the backup may be from before the raise
+		st.beginRegrouping()
+	}
+	return err
 }
 
 // Shipped returns the entry which says that the target has the journal up to a note.

@@ -44,7 +44,7 @@ func (st *step) found(founding *wire.Founding) error {
 
 func (st *step) fence(versions *memory.Versions) error {
 	if st.StoreFence() == memory.PlainVersion && versions.Store >= memory.WholeVersion {
-		st.work.Parting = true
+		st.beginRegrouping()
 	}
 	return st.amend(func(r *rules.Rules) {
 		for _, fleet := range memory.Fleets {

@@ -43,9 +43,9 @@ type State struct {
 type work struct {
 	Migration  migrate.Run          `json:"migration"`
 	Expiry     barrier.ExpiryCursor `json:"expiry"`
-	Erased     bool                 `json:"erased"`           // erased rows may be on disk
-	Parting    bool                 `json:"parting,omitzero"` // threads that store version 5 has merged
-	Part       barrier.Cursor       `json:"part,omitzero"`
+	Erased     bool                 `json:"erased"`              // erased rows may be on disk
+	Regrouping memory.Time          `json:"regrouping,omitzero"` // since when rows of store version 5 are brought into their threads
+	Regroup    barrier.Cursor       `json:"regroup,omitzero"`
 	Reviewing  bool                 `json:"reviewing"` // rows are being held against changed policies
 	Review     barrier.Cursor       `json:"review"`
 	Converting bool                 `json:"converting,omitzero"` // keyed rows are being packed

@@ -27,7 +27,7 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time, rows int) *wire.Entr
 		return nil
 	}
 	w, now := s.work, max(s.time, present)
-	if w.Erased || w.Reviewing || w.Parting || w.Windows.outdated(now) || w.Reads.outdated(now) || s.rules.Barrier().ExpiryDue(r, w.Expiry, now) {
+	if w.Erased || w.Reviewing || w.Regrouping != 0 || w.Windows.outdated(now) || w.Reads.outdated(now) || s.rules.Barrier().ExpiryDue(r, w.Expiry, now) {
 		return Sweep(rows)
 	}
 	return nil
@@ -87,9 +87,10 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 		v.Allow(batch.Rows)
 		w.Reviewing = !v.Pass(&w.Review, func(o *barrier.Owner, from uint64) uint64 { return o.Visit(o.All(from), o.Review) })
 	}
-	if w.Parting {
-		v.Allow(batch.Rows)
-		w.Parting = !v.Pass(&w.Part, (*barrier.Owner).PartThreads)
+	if w.Regrouping != 0 {
+		if v.Allow(batch.Rows); v.Pass(&w.Regroup, st.regroup) {
+			w.Regrouping = 0
+		}
 	}
 	if w.Converting && batch.Convert {
 		v.Allow(batch.Rows)

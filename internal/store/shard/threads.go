@@ -123,3 +123,15 @@ func (w *writing) noteLifetime(op *wire.Op, origin memory.Namespace, before memo
 	}
 	w.evidence().MoveLifetime(w.batch, w.time, op, scope)
 }
+
+func (st *step) beginRegrouping() { st.work.Regrouping, st.work.Regroup = st.time, barrier.Cursor{} }
+
+// regroup leaves evidence as a put would, or a restore would have a row follow the lifetime that it has left.
+func (st *step) regroup(o *barrier.Owner, from uint64) (next uint64) {
+	notes := st.beginNotes(o)
+	next = o.Regroup(from, st.work.Regrouping, func(before, after barrier.Live) {
+		notes.Outcome(before, after.ExpiresWith(), after.OwnDeadline())
+	})
+	st.work.Journal.Record(st.batch, &notes)
+	return next
+}

@@ -263,8 +263,7 @@ func (k *talk) pick(texts ...string) string { return texts[k.rng.IntN(len(texts)
 func (k *talk) goOn(puts int, versions ...memory.Version) {
 	for _, k.version = range versions {
 		for range puts {
-			path := []string{k.pick("a", "b", "c"), k.pick("x", "y", "v"), k.pick("x", "m")}[:1+k.rng.IntN(3)]
-			op := sayIn(strings.Join(path[:k.rng.IntN(len(path)+1)], "/"), strings.Join(path, "/")+"/"+k.pick("1", "n:1", "x:1", "y:2"), forever)
+			op := k.anyPut()
 			if err := k.put(op); err != nil && k.takesAll && err.Code != memory.NameRetired && (*op.ExpiresWith == op.Namespace || !strings.Contains(err.Message, "renamed")) {
 				k.Fatalf("a put of %s %s with %s gets %v", op.Namespace, op.Key, op.ExpiresWith, err)
 			}
@@ -279,18 +278,24 @@ func (k *talk) goOn(puts int, versions ...memory.Version) {
 	}
 }
 
+func (k *talk) anyPut() wire.Op {
+	path := []string{k.pick("a", "b", "c"), k.pick("x", "y", "v"), k.pick("x", "m")}[:1+k.rng.IntN(3)]
+	return sayIn(strings.Join(path[:k.rng.IntN(len(path)+1)], "/"), strings.Join(path, "/")+"/"+k.pick("1", "n:1", "x:1", "y:2"), forever)
+}
+
 func (k *talk) goOnAtRest(puts int) {
 	k.takesAll = k.state.StoreFence() >= memory.WholeVersion
 	k.goOn(puts, 2)
 	k.takesAll = false
 }
 
+var rekeyShapes = []string{
+	"A>B", "A>A/v", "A/v>B", "A/{t}>B/{t}", "A/{t}/m>B/{t}/m", "A/{t}/m>A/{t}/x", "A/{t}>{t}/B", "A#{k}>B#n:{k}", "A#n:{k}>B#{k}",
+	"A#{k}>A#n:{k}", "A/x#n:{k}>A/x#m:{k}", "A#{t}:{k}>B/{t}#{k}", "A/{t}#{k}>B#{t}:{k}", "A#{k}>A/v#n:{k}", "A/{t}#{k}>B/{t}#{t}:{k}",
+}
+
 func TestNoHistoryOfReKeysSplitsOrMergesAThread(t *testing.T) {
 	longtest.Mark(t)
-	shapes := []string{
-		"A>B", "A>A/v", "A/v>B", "A/{t}>B/{t}", "A/{t}/m>B/{t}/m", "A/{t}/m>A/{t}/x", "A/{t}>{t}/B", "A#{k}>B#n:{k}", "A#n:{k}>B#{k}",
-		"A#{k}>A#n:{k}", "A/x#n:{k}>A/x#m:{k}", "A#{t}:{k}>B/{t}#{k}", "A/{t}#{k}>B#{t}:{k}", "A#{k}>A/v#n:{k}", "A/{t}#{k}>B/{t}#{t}:{k}",
-	}
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			k := &talk{bench: newBenchAt(t, memory.PlainVersion), rng: rand.New(rand.NewPCG(seed%100, 0)), threads: map[string]int{}}
@@ -303,7 +308,7 @@ func TestNoHistoryOfReKeysSplitsOrMergesAThread(t *testing.T) {
 				raiseAt(3 * round)
 				k.goOnAtRest(k.rng.IntN(4))
 				at := k.rng.Perm(3)
-				m := migrationOf(strings.NewReplacer("A", "abc"[at[0]:][:1], "B", "abc"[at[1]:][:1]).Replace(k.pick(shapes...)))
+				m := migrationOf(strings.NewReplacer("A", "abc"[at[0]:][:1], "B", "abc"[at[1]:][:1]).Replace(k.pick(rekeyShapes...)))
 				if t.Log(m.Name); k.run(m, wire.Check).Collisions > 0 {
 					k.run(m, wire.Abandon)
 					continue

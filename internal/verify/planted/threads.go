@@ -80,6 +80,18 @@ var threadBugs = []bug{
 		test:    test{"store/shard", "TestARestoreHasJustTheRecordsThatLivedThroughout"},
 	},
 	{
+		name: "regrouping-leaves-no-evidence", promise: check.Gone,
+		mistake: "A restore has a record follow the lifetime out of which the raise to store floor 6 took it.",
+		edits:   []edit{{"store/shard/threads.go", `st.work.Journal.Record(st.batch, &notes)`, ``}},
+		test:    test{"store/shard", "TestARestoreKnowsThatTheRaiseHasPartedARecord"},
+	},
+	{
+		name: "regrouping-revives-a-thread", promise: check.Gone,
+		mistake: "An old row joins a lifetime that has begun anew, which then reaches back over its ended rows.",
+		edits:   []edit{{"store/barrier/regroup.go", `lastEnded = s.first - 1`, `lastEnded = 0`}},
+		test:    test{"store/shard", "TestTheRaisesPassRevivesNoPartOfAThreadThatEndsMeanwhile"},
+	},
+	{
 		name: "range-includes-its-end", promise: check.Linearizable,
 		mistake: "A list by key shows the key that is its end.",
 		edits:   []edit{{"wire/threads.go", `|| key < o.End`, `|| key <= o.End`}},

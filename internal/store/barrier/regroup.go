@@ -1,0 +1,74 @@
+package barrier
+
+import (
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// Store version 5 chose a put's lifetime by its key too, so a row may have one that the puts into its thread
+// no longer move, or that another thread's do. One pass brings such rows into their threads. It ends none
+// sooner, and prolongs one only as a write to its thread has asked since the pass began.
+
+// Regroup is that pass, from a revision down. It tells of each row that it has changed, and returns what Visit does.
+func (o *Owner) Regroup(from uint64, began memory.Time, changed func(before, after Live)) (next uint64) {
+	wentByKeys := o.Threads().WentByKeys()
+	return o.Visit(o.All(from), func(row *Row) {
+		if row.sharing == nil {
+			o.Skip()
+			return
+		}
+		live, alive := o.Reap(row)
+		if !alive {
+			return
+		}
+		after := *row
+		switch home, has := live.home(); {
+		case has && o.takesIn(o.lifetime(home), row, began):
+			o.moveTo(home, &after)
+		case live.SharesForeign():
+			o.unshare(&after)
+		case wentByKeys: // so that takesIn finds it, should its lifetime end during the pass
+			o.batch.Set(layout.Descendant(o.place, o.lifetime(row.sharing.origin).scope, row.revision), nil)
+			return
+		default:
+			o.Skip()
+			return
+		}
+		changed(live, Live{owner: o, row: &after})
+		o.reschedule(&after, o.deadline(&after))
+	})
+}
+
+// home returns the origin of the lifetime that the row should have in place of its own.
+func (l Live) home() (_ memory.Namespace, has bool) {
+	return l.owner.Threads().Home(l.row.name, l.row.sharing.origin)
+}
+
+// takesIn reports whether a row can join a lifetime. That must not reach back over rows with which it has ended.
+// The pass has deleted those, or listed them.
+func (o *Owner) takesIn(s *sharedLifetime, row *Row, began memory.Time) bool {
+	lastEnded := Newest
+	if s.deadline > o.Now {
+		same := s.deadline == row.deadline && s.renewal.At == row.refreshedAt()
+		prolonged := s.deadline >= row.deadline && s.renewal.At > max(began, row.refreshedAt())
+		if lastEnded = s.first - 1; !same && !prolonged {
+			return false
+		}
+	}
+	for range o.listedRows([]memory.Hash{s.scope}, lastEnded, row.revision) {
+		return false
+	}
+	return true
+}
+
+// moveTo has a row share another lifetime. The caller stores it.
+func (o *Owner) moveTo(origin memory.Namespace, row *Row) {
+	o.leave(row)
+	if s := o.lifetime(origin); s.due != 0 && s.deadline > o.Now { // its entry goes by its first revision
+		o.scheduleLifetime(s, 0)
+		s.first = min(s.first, row.revision)
+		o.scheduleLifetime(s, dueAt(s.renewal.At, s.deadline))
+	}
+	row.sharing = &sharing{origin: origin, lead: row.sharing.lead}
+	o.join(row)
+}
