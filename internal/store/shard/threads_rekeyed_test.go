@@ -104,16 +104,18 @@ func mergedThreads(t *testing.T) *bench {
 }
 
 func TestThreadsThatWereMergedCanBeReadReKeyedAndMended(t *testing.T) {
-	b := mergedThreads(t).fenceStore(memory.StoreVersion)
-	b.rekey("threads>talks")
-	if got := b.record("talks/diary/1").ExpiresWith; got != nil {
-		t.Errorf("it shows the lifetime %s, which a put of it would not join", got)
+	for _, floor := range []memory.Version{memory.PlainVersion, memory.StoreVersion} {
+		b := mergedThreads(t).fenceStore(floor)
+		b.rekey("threads>talks")
+		if got := b.record("talks/diary/1").ExpiresWith; got != nil {
+			t.Errorf("it shows the lifetime %s, which a put of it would not join", got)
+		}
+		if err := b.screened("ana", put("talks/scratch/1", "1", ttl(time.Second))); err != nil {
+			t.Fatal(err)
+		}
+		b.wait(time.Minute)
+		b.holds("ana", "talks/diary/1")
 	}
-	if err := b.screened("ana", put("talks/scratch/1", "1", ttl(time.Second))); err != nil {
-		t.Fatal(err)
-	}
-	b.wait(time.Minute)
-	b.holds("ana", "talks/diary/1")
 }
 
 func TestATouchEndsNoThreadThatWasMergedWithItsOwn(t *testing.T) {
