@@ -54,7 +54,7 @@ func (a answer) namespaces(limit int) (NamespacesResult, error) {
 			cursor = codec.Append(nil, new(r.Namespace))
 		}
 	})
-	return NamespacesResult{namespaces, encodeCursor(cursor), a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo(), a.reply.Era}, err
+	return NamespacesResult{namespaces, encodeCursor(cursor), a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo(), a.reply.Era, a.ConfirmsEarlierPages()}, err
 }
 
 func (a answer) write() (WriteResult, error) {

@@ -173,6 +173,9 @@ type NamespacesResult struct {
 
 	OwnerErasedAgo time.Duration // as in GetResult
 	Era            uint64        // likewise
+
+	// ConfirmsEarlierPages says that the Validity holds for all pages that led to this one by their cursors.
+	ConfirmsEarlierPages bool
 }
 
 // An OwnersRequest lists the owners that have a live record, in no useful order.

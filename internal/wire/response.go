@@ -194,3 +194,11 @@ func (r *Result) Code(c *codec.Coder) {
 	codec.Int(c, &r.ExpiresAt)
 	codec.Uint(c, &r.Epoch)
 }
+
+const earlierPagesHold = "earlier pages hold"
+
+// ConfirmEarlierPages has a page of namespaces say that those of the pages before it are still there.
+func (r *Result) ConfirmEarlierPages() { r.Report = []byte(earlierPagesHold) }
+
+// ConfirmsEarlierPages reports whether it says so.
+func (r *Result) ConfirmsEarlierPages() bool { return string(r.Report) == earlierPagesHold }

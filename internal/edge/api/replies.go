@@ -91,6 +91,8 @@ type Namespaces struct {
 	OwnerID    memory.Hash `json:"owner_id,omitzero"`
 	ErasedAgo  float64     `json:"owner_erased_seconds_ago,omitzero"`
 	Era        uint64      `json:"era,omitzero"`
+
+	ConfirmsEarlierPages bool `json:"confirms_earlier_pages,omitzero"`
 }
 
 // Owners answers ListOwners. A page may be short, or empty, before the end.

@@ -241,3 +241,27 @@ func TestAnotherOwnerWithTheSameNameVouchesForNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAListingReliesOnlyOnAPageThatConfirmsTheEarlierOnes(t *testing.T) {
+	t.Parallel()
+	by, ctx := devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), client.Options{}), devtest.Context(t)
+	for _, erased := range []bool{false, true} {
+		mustApply(t, by, "ada", putNote("1", "note"))
+		devtest.Eventually(t, func() error { // on a busy machine a page may lapse
+			c, list := &call{doors: &Doors{}, client: by}, &api.ListNamespaces{Owner: "ada", Limit: new(1)}
+			first, err := c.namespaces(ctx, list)
+			if err != nil || first.Cursor == nil {
+				t.Fatal(first, err)
+			}
+			if c.validity, list.Cursor = &(client.Validity{}), *first.Cursor; erased {
+				mustApply(t, by, "ada", client.EraseKeyRequest{Key: "1"})
+			}
+			if _, err = c.namespaces(ctx, list); err != nil || erased && !c.lapsed() {
+				t.Fatalf("the second page gets %v, or confirms what was erased", err)
+			} else if !erased && c.lapsed() {
+				return errLapsed
+			}
+			return nil
+		})
+	}
+}

@@ -57,6 +57,9 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Na
 	if err != nil {
 		return api.Namespaces{}, err // the call may go on, and must not rely on this
 	}
+	if result.ConfirmsEarlierPages {
+		c.validity = nil // a call that lists namespaces relies on nothing but those pages
+	}
 	ofSameOwner := func(ctx context.Context, r client.NamespacesRequest) (client.NamespacesResult, error) {
 		again, err := c.client.Namespaces(ctx, r, client.ValidFor(client.MaxValidity))
 		if again.OwnerID != result.OwnerID {
@@ -74,6 +77,7 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Na
 	}))
 	return api.Namespaces{
 		Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch, OwnerID: result.OwnerID, ErasedAgo: result.OwnerErasedAgo.Seconds(), Era: result.Era,
+		ConfirmsEarlierPages: result.ConfirmsEarlierPages,
 	}, nil
 }
 

@@ -61,6 +61,9 @@ func (r *ranking) refreshed(followUp *wire.Response, present memory.Time) *wire.
 		result := &answer.Results[i]
 		seen, now := recordsOf(*result), recordsOf(fetched)
 		count := max(len(result.Ranked), len(seen))
+		if result.ConfirmsEarlierPages() {
+			result.Report = nil // that was for the first validity
+		}
 		switch {
 		case result.Layout() != 0 && result.Layout() != fetched.Layout():
 			return nil

@@ -94,6 +94,12 @@ var growthBugs = []bug{
 		test:    test{"store/shard", "TestAPageByKeyThatIsFoundAgainEqualsAFreshOne"},
 	},
 	{
+		name: "page-confirms-expired-namespaces", promise: check.Gone,
+		mistake: "A page of namespaces confirms the earlier ones although one of theirs has expired.",
+		edits:   []edit{{"store/shard/query/standing.go", `before.until > max(r.present, r.owner.Now)`, `before.until > 0`}},
+		test:    test{"store/shard", "TestAPageOfNamespacesConfirmsTheEarlierOnesUnlessOneMayHaveGone"},
+	},
+	{
 		name: "namespaces-keep-to-their-shortlist", promise: check.Linearizable,
 		mistake: "A listing that is found again drops a namespace whose newest record has gone.",
 		edits:   []edit{{"store/shard/query/shortlist.go", `return missing == 0`, `return true`}},

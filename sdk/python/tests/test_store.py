@@ -501,9 +501,32 @@ def test_a_slow_search_is_served_without_a_quick_confirmation(proxy, owner):
         assert len(slow.search((owner,), limit=9999, refresh_ttl=False)) == 1001
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the first page lapses before the last has come")
 def test_a_listing_of_namespaces_may_take_longer_than_a_reply_is_valid(store, proxy, owner):
     store.batch([PutOp((owner, str(i)), "k", {}) for i in range(1001)])
     proxy.faults += [slowly] * 100
+    with LetheStore(proxy.url, owner="{owner}") as slow:
+        assert len(slow.list_namespaces(prefix=(owner,), limit=9999)) == 1001
+
+
+def test_a_long_listing_leaves_out_a_namespace_that_is_erased_between_its_pages(store, proxy, owner):
+    def erase_first(forward):
+        if b"cursor" in proxy.seen[-1][1] and store.get((owner, "0"), "k"):
+            store.delete((owner, "0"), "k")
+        return forward()
+
+    store.batch([PutOp((owner, str(i)), "k", {}) for i in range(1002)])
+    proxy.faults += [erase_first] * 100
+    with LetheStore(proxy.url, owner="{owner}") as beside:
+        assert (owner, "0") not in beside.list_namespaces(prefix=(owner,), limit=9999)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="after any erase, no page confirms the earlier ones")
+def test_a_long_listing_of_namespaces_is_served_beside_erases(store, proxy, owner):
+    def erase(forward):
+        store.delete((owner, "other"), "k")
+        return slowly(forward)
+
+    store.batch([PutOp((owner, str(i)), "k", {}) for i in range(1001)])
+    proxy.faults += [lambda forward: (erase if b"cursor" in proxy.seen[-1][1] else slowly)(forward)] * 100
     with LetheStore(proxy.url, owner="{owner}") as slow:
         assert len(slow.list_namespaces(prefix=(owner,), limit=9999)) == 1001

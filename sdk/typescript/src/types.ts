@@ -208,6 +208,8 @@ export interface Namespaces extends Read {
   namespaces: string[][];
   /** Where the listing goes on; null at its end. */
   cursor: string | null;
+  /** Set if the validity holds for all pages that led to this one by their cursors. */
+  confirmsEarlierPages?: true;
 }
 
 /** A page may be short before the end. Only the last can be empty. */

@@ -149,7 +149,8 @@ export function page<V>(body: Json, validity: Validity, request: Json): Page<V> 
 }
 
 export function namespaces(body: Json, validity: Validity): Namespaces {
-  return asRead({ namespaces: required(body, "namespaces"), cursor: cursorOf(body) }, body, validity);
+  const confirms = body.confirms_earlier_pages === true && { confirmsEarlierPages: true as const };
+  return asRead({ namespaces: required(body, "namespaces"), cursor: cursorOf(body), ...confirms }, body, validity);
 }
 
 export function revisions(body: Json, validity: Validity): Revisions {

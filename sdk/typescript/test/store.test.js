@@ -396,6 +396,14 @@ test("tenants share an owner only if the template says so", async () => {
   }
 });
 
+test("a listing of namespaces may take longer than a reply is valid", async (t) => {
+  const owner = newOwner();
+  await store.batch(Array.from({ length: 1001 }, (_, i) => ({ namespace: [owner, String(i)], key: "k", value: {} })));
+  const slowly = (forward) => sleep(400).then(() => forward());
+  const { url } = await proxy(t, endpoint, Array(100).fill(slowly));
+  assert.equal((await open({ client: url }).listNamespaces({ prefix: [owner], limit: 9999 })).length, 1001);
+});
+
 for (const query of [undefined, "tea"]) {
   test(`a search by ${query} may take longer than a reply is valid, and shows nothing that has gone`, async (t) => {
     const owner = newOwner();

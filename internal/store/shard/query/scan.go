@@ -262,23 +262,27 @@ func (s *selection) namespaces(result *wire.Result) *memory.Error {
 	}
 	all := s.findNamespaces(query, cursor.shortlist)
 	slow := s.tooSlow()
+	pages, hold := s.pagesBefore(&cursor)
 	for i, revision := range all[min(op.Offset, len(all)):] {
-		whole, ok := s.namespaceOf(revision)
+		h, ok := s.match(s.owner.Row(revision))
 		if !ok {
 			return errCutShort
 		}
-		shown := query.Cut(whole)
+		shown := query.Cut(h.name.Namespace)
+		pages.until = min(pages.until, h.ExpiresAt())
 		if slow {
 			result.Ranked = append(result.Ranked, revision)
 		} else {
 			s.append(result, &memory.Record{Name: memory.Name{Namespace: shown}})
 		}
 		if i == op.Limit-1 && s.rules.StoreFence() >= memory.WholeVersion {
-			result.Cursor = codec.Append(nil, &namespaceCursor{last: shown})
+			result.Cursor = codec.Append(nil, &namespaceCursor{before: &pages, last: shown})
 		}
 	}
 	if result.Ranked != nil {
 		result.Report = s.namespacesCursor(cursor, all)
+	} else if hold && !cursor.first {
+		result.ConfirmEarlierPages()
 	}
 	return nil
 }

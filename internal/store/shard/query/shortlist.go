@@ -93,6 +93,7 @@ func (s *selection) searchCursor(best []search.Hit, scale *search.Scale) []byte 
 // A namespaceCursor is the last namespace of the page before. One that finds a slow page
 // again has its shortlist too, and may be that of the first page.
 type namespaceCursor struct {
+	before    *pagesSoFar // only in one that names its owner
 	last      memory.Namespace
 	first     bool
 	shortlist *shortlist
@@ -100,6 +101,9 @@ type namespaceCursor struct {
 
 // Code is the binary form.
 func (n *namespaceCursor) Code(c *codec.Coder) {
+	if n.before != nil {
+		n.before.Code(c)
+	}
 	n.last.Code(c)
 	if codec.Tail(c, n.shortlist != nil) {
 		n.shortlist = cmp.Or(n.shortlist, new(shortlist))
@@ -109,7 +113,10 @@ func (n *namespaceCursor) Code(c *codec.Coder) {
 }
 
 func parseNamespaceCursor(cursor []byte) (n namespaceCursor, _ *memory.Error) {
-	_, cursor = splitCursor(cursor)
+	tag, cursor := splitCursor(cursor)
+	if tag != nil {
+		n.before = new(pagesSoFar)
+	}
 	if n.first = len(cursor) == 0; !n.first && (codec.Decode(cursor, &n) != nil || n.last.Check() != nil) {
 		return n, errBadCursor
 	}

@@ -91,7 +91,8 @@ def erased_scope(body: bytes, validity: Validity) -> Erased:
 def namespaces(body: bytes, validity: Validity) -> Namespaces:
     reply = parse(body)
     owner = reply["owner_id"], reply.get("owner_erased_seconds_ago"), reply.get("era", 0)
-    return Namespaces([*map(tuple, reply["namespaces"])], reply["epoch"], validity, reply.get("cursor"), *owner)
+    names, confirms = [*map(tuple, reply["namespaces"])], reply.get("confirms_earlier_pages", False)
+    return Namespaces(names, reply["epoch"], validity, reply.get("cursor"), *owner, confirms)
 
 
 def owners(body: bytes, validity: Validity) -> Owners:

@@ -118,6 +118,8 @@ class Namespaces:
     owner_id: str = ""
     owner_erased_ago: float | None = None
     era: int = 0
+    confirms_earlier_pages: bool = False
+    """Whether the validity holds for all pages that led to this one by their cursors."""
 
 
 @dataclass(slots=True)

@@ -270,6 +270,7 @@ export class Batch {
       // The cluster has a placeholder for the owner's label, so it can neither match nor sort by that label.
       const exact = named && !suffix.includes(owner) && !suffix.includes(OWNER);
       let cursor: string | null = null;
+      const own: { labels: string[]; validity: Validity }[] = [];
       for (let offset = 0, more = end > 0; more;) {
         const limit = exact ? Math.min(end - offset, MAX_LIMIT) : MAX_LIMIT;
         const request = { owner, prefix: stored, limit, cursor, ...(exact && { suffix, maxDepth: op.maxDepth }) };
@@ -280,11 +281,13 @@ export class Batch {
         for (const namespace of namespaces) {
           const shown = templates.shown({ owner, namespace });
           const labels = shown.slice(0, op.maxDepth);
-          if (exact || endsWith(shown, suffix)) found.set(labels.join("\0"), { labels, validity });
+          if (exact || endsWith(shown, suffix)) own.push({ labels, validity });
         }
         offset += limit;
         more = namespaces.length === limit && (offset < end || !exact);
+        if (page.confirmsEarlierPages && !more) for (const each of own) each.validity = validity;
       }
+      for (const each of own) found.set(each.labels.join("\0"), each);
     }
     const kept = sortedAsUtf8([...found.keys()])
       .slice(start, end)

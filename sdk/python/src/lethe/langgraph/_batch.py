@@ -233,6 +233,7 @@ class Batch:
             # The cluster has a placeholder for the owner's label, so it can neither match nor sort by that label.
             exact = named and owner not in suffix and OWNER not in suffix
             offset, cursor, more = 0, None, end > 0
+            own: dict[Labels, Validity] = {}
             while more:
                 limit = min(end - offset, MAX_LIMIT) if exact else MAX_LIMIT
                 page = yield from _calls.namespaces(
@@ -250,9 +251,12 @@ class Batch:
                 for namespace in page.namespaces:
                     shown = self.templates.shown(owner, namespace)
                     if exact or _ends_with(shown, suffix):
-                        found[shown[: op.max_depth]] = page.validity
+                        own[shown[: op.max_depth]] = page.validity
                 offset, cursor = offset + limit, page.cursor
                 more = len(page.namespaces) == limit and (offset < end or not exact)
+                if page.confirms_earlier_pages and not more:
+                    own = dict.fromkeys(own, page.validity)
+            found |= own
         kept = sorted(found)[op.offset : end]
         return _Answer(kept, [found[namespace] for namespace in kept])
 
