@@ -21,10 +21,20 @@ func (w *Write) screen(time.Duration) Verdict {
 	}
 	if _, waits := w.shard.logged.ids[w.id()]; !waits {
 		if outcome, err := w.judge(); err == nil && outcome.Response == nil {
-			return Next
+			return w.awaitItemsErase()
 		}
 	}
 	return Verdict{action: logStandIn}
+}
+
+// awaitItemsErase keeps a guarded put from passing the screen while an erase that would fail it waits in the log.
+func (w *Write) awaitItemsErase() Verdict {
+	s := w.shard
+	erasesItem := s.log.State().ErasesToAwait(w.wire())
+	if erasesItem != nil && s.logged.awaitLast(func(ahead *Write) bool { return ahead.Place == w.Place && erasesItem(ahead.wire()) }, func() { s.Loop.Post(w.Run) }) {
+		return w.waitForOwner()
+	}
+	return Next
 }
 
 func isMigrationOrder(kind wire.EntryKind) bool { return kind == wire.MigrationEntry }

@@ -50,8 +50,10 @@ var (
 	errNoRoom    = memory.Errorf(memory.Overloaded, "no room")
 )
 
-func newLeader(t testing.TB) *leader {
-	l := &leader{Replica: shardtest.New(t), t: t, loop: schedtest.NewLoop()}
+func newLeader(t testing.TB) *leader { return newLeaderAt(t, memory.StoreVersion) }
+
+func newLeaderAt(t testing.TB, floor memory.Version) *leader {
+	l := &leader{Replica: shardtest.NewAt(t, floor), t: t, loop: schedtest.NewLoop()}
 	l.clock.Update(1, nil, shardtest.Dawn, 0, 0)
 	l.reads = read.NewServer(l, l.Store, 16<<20, 2)
 	l.rows = l.reads.NewShard()
@@ -196,6 +198,31 @@ func TestAfterAWaitAWriteIsScreenedAgain(t *testing.T) {
 	}
 	if first, second := l.expect(overtaking, nil).Results[0], l.expect(waiting, nil).Results[0]; first.Revision != second.Revision {
 		t.Errorf("the attempts have revisions %d and %d", first.Revision, second.Revision)
+	}
+}
+
+func TestAtFloor5AGuardedPutIsJudgedByTheEraseAheadOfIt(t *testing.T) {
+	l, other := newLeaderAt(t, memory.PlainVersion), put
+	other.Key = "other"
+	first := l.send(1, put)
+	l.commit()
+	saved := l.expect(first, nil)
+	guarded := func(id byte, op wire.Op) *call {
+		req := shardtest.Request(id, "ada", op)
+		req.Guard = &wire.Guard{OwnerID: saved.Place, Reads: []wire.Read{{Basis: wire.Basis{Source: memory.Source{Key: "k"}}, Revision: saved.Results[0].Revision}}}
+		c := l.callOf(req)
+		c.write.Run(l.loop.Now())
+		l.loop.Pass(0)
+		return c
+	}
+	l.send(2, erase)
+	back, beside := guarded(3, put), guarded(4, other)
+	if len(l.log) != 2 {
+		t.Errorf("%d writes are logged, want the erase and the put of another item", len(l.log))
+	}
+	l.commit()
+	if l.expect(beside, nil); len(back.answers) != 1 || back.answers[0].Err == nil || back.answers[0].Err.Code != memory.StaleEpoch {
+		t.Error("the put of the erased item is not refused as stale")
 	}
 }
 

@@ -35,6 +35,8 @@ type guarding struct {
 	reads   map[memory.Source][]*wire.Read // since the run's own last delete of each
 	traced  map[uint64]bool                // the revisions whose ancestors the guard names
 	deleted map[memory.Source]bool         // by the request so far
+
+	heedsKeyErases bool // of plain items too
 }
 
 const (
@@ -105,7 +107,7 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 			deletedAt[origin] = max(deletedAt[origin], deleted.Epoch)
 		}
 	}
-	g := &guarding{w, map[memory.Source][]*wire.Read{}, map[uint64]bool{}, map[memory.Source]bool{}}
+	g := &guarding{w, map[memory.Source][]*wire.Read{}, map[uint64]bool{}, map[memory.Source]bool{}, w.StoreFence() >= memory.WholeVersion}
 	for i := range guard.Reads {
 		read := &guard.Reads[i]
 		if w.namespaceErasedSince(read.Basis) {
@@ -142,8 +144,12 @@ func (w *writing) givenSince(era uint64, name memory.Source) bool {
 
 // originOf takes a live or a retired name.
 func (w *writing) originOf(source memory.Source) (_ memory.Source, known bool) {
-	name, status := w.names().Resolve(source.Of(w.req.Owner))
-	return w.names().Origin(name), status != rekey.Gone
+	return w.originOfName(source.Of(w.req.Owner))
+}
+
+func (s *State) originOfName(given memory.Name) (_ memory.Source, known bool) {
+	name, status := s.names().Resolve(given)
+	return s.names().Origin(name), status != rekey.Gone
 }
 
 // admit is given each operation just before it applies, and returns it as it must apply.
@@ -165,7 +171,7 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 	for _, read := range g.reads[origin] {
 		switch livesOn := alive && live.First() <= read.Revision; {
 		case !read.Derived:
-			if !livesOn && g.StoreFence() >= memory.WholeVersion && g.keyErasedSince(read.Basis) {
+			if !livesOn && g.heedsKeyErases && g.keyErasedSince(read.Basis) {
 				return nil, errItemErased
 			}
 			// It may have been given a source, and gone with that.

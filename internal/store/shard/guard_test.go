@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -363,15 +362,26 @@ func TestARunPutsBackNoItemThatAnotherHasErased(t *testing.T) {
 }
 
 func TestAtFloor5ARunPutsBackNoErasedItem(t *testing.T) {
-	if openbug.Reproduces(t, "the erased item is back") {
-		return
-	}
-	r := runOn(newBenchAt(t, memory.PlainVersion))
-	r.resaves("facts/a")
-	r.gets("facts/a")
-	r.erase("facts/a")
-	if r.send(r.guarded([]wire.Op{copyOf("facts/a")})).Err == nil {
-		t.Error("the erased item is back")
+	for _, erased := range []string{"facts/a", "kept/a"} {
+		r := runOn(newBenchAt(t, memory.PlainVersion))
+		wantRefused := func(want bool, ops ...wire.Op) {
+			t.Helper()
+			if err := r.sendScreened(r.guarded(ops)); (err != nil) != want || want && !strings.Contains(err.Message, "another has erased") {
+				t.Errorf("after the erase of %s the put gets %v", erased, err)
+			}
+		}
+		r.resaves("facts/a")
+		r.resaves("facts/b")
+		r.searches()
+		r.openRekey("facts", "kept")
+		r.erase(erased)
+		wantRefused(true, copyOf("facts/b"), copyOf("facts/a"))
+		r.resaves("facts/a")
+		wantRefused(true, copyOf("kept/a"))
+		wantRefused(false, copyOf("facts/b"), copyOf("summary"))
+		wantRefused(false, on(wire.EraseKey, "facts/a"), copyOf("facts/a"))
+		r.deletes("facts/a")
+		wantRefused(false, copyOf("facts/a"))
 	}
 }
 

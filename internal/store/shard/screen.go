@@ -25,6 +25,8 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 			outcome.Response = wire.Refusal(refusal)
 		} else if refusal := st.checkLines(place, req); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
+		} else if refusal := st.checkErasedItems(place, req); refusal != nil {
+			outcome.Response = wire.Refusal(refusal)
 		}
 	}
 	return outcome, err

@@ -24,7 +24,11 @@ func sayIn(thread, path string, lifetime memory.Lifetime) wire.Op {
 
 // screened sends what a leader would log.
 func (b *bench) screened(owner string, ops ...wire.Op) *memory.Error {
-	req, batch := b.request(owner, ops...), b.store.Batch()
+	return b.sendScreened(b.request(owner, ops...))
+}
+
+func (b *bench) sendScreened(req *wire.Request) *memory.Error {
+	batch := b.store.Batch()
 	e := writeEntry(req)
 	e.Time = b.now
 	outcome := must(b.state.Screen(batch, req, e))

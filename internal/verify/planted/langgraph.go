@@ -99,6 +99,18 @@ var langGraphBugs = []bug{
 		test:    test{"store/shard", "TestARunPutsBackNoItemThatAnotherHasErased"},
 	},
 	{
+		name: "floor-5-misses-an-erase-by-key", promise: check.Gone,
+		mistake: "At store floor 5 the leader logs a run's put of an item that another has erased.",
+		edits:   []edit{{"store/shard/guard_floor5.go", `g.heedsKeyErases = true`, `g.heedsKeyErases = false`}},
+		test:    test{"store/shard", "TestAtFloor5ARunPutsBackNoErasedItem"},
+	},
+	{
+		name: "guarded-put-passes-a-logged-erase", promise: check.Gone,
+		mistake: "At store floor 5 the leader judges a run's put while the item's erase waits in the log.",
+		edits:   []edit{{"node/write/repeat.go", `return w.awaitItemsErase()`, `return Next`}},
+		test:    test{"node/write", "TestAtFloor5AGuardedPutIsJudgedByTheEraseAheadOfIt"},
+	},
+	{
 		name: "a-get-hides-its-names-erase", promise: check.Gone,
 		mistake: "A get tells of no erase of its name, so a run that began before its thread's delete saves.",
 		edits:   []edit{{"store/shard/query/query.go", `if op.ErasedWithin > 0 {`, `if false {`}},

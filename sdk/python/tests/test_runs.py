@@ -38,6 +38,7 @@ from langgraph.store.base import GetOp, PutOp, SearchOp
 from langmem import ReflectionExecutor, create_memory_store_manager
 
 from lethe import Lethe, Put, StaleEpochError
+from lethe._clock import elapsed
 from lethe.langgraph import LetheStore
 
 at_both_floors = pytest.mark.parametrize(
@@ -323,7 +324,36 @@ def test_a_plain_thread_that_outlives_its_run_is_held_to_it(store, home, owner, 
         jobs[0].result()
 
 
-def test_workers_that_a_run_has_started_save_for_a_user_who_comes_back(store, home, owner):
+def test_a_thread_that_takes_its_runs_text_from_a_queue_is_held_to_it(store, home, owner):
+    texts, jobs = queue.Queue(), []
+    chain(lambda: jobs.append(in_a_thread(lambda: store.put(home, "summary", texts.get(timeout=60))))).invoke({})
+    store.client.erase_owner(owner)
+    texts.put({})
+    with pytest.raises(StaleEpochError):
+        jobs[0].result()
+
+
+BESIDE_SENTRY = """
+import threading
+
+def start(thread, plain=threading.Thread.start):
+    run = getattr(thread.run, "__func__", thread.run)
+    thread.run = lambda: run(thread)
+    plain(thread)
+
+threading.Thread.start = start
+import lethe.langgraph
+from langchain_core.runnables import RunnableLambda
+
+RunnableLambda(lambda _: threading.Thread(target=print, args=["ran"]).start()).invoke({})
+"""
+
+
+def test_a_runs_thread_runs_though_another_library_calls_its_run_as_a_method():
+    assert subprocess.check_output([sys.executable, "-c", BESIDE_SENTRY], text=True) == "ran\n"
+
+
+def test_workers_that_a_run_has_started_save_for_a_user_who_comes_back(store, home, owner, monkeypatch):
     waiting, back, workers = queue.Queue(), threading.Event(), []
 
     def start_workers():
@@ -333,11 +363,46 @@ def test_workers_that_a_run_has_started_save_for_a_user_who_comes_back(store, ho
     with ThreadPoolExecutor(1) as pool:
         chain(lambda: store.search(home), start_workers).invoke({})
         store.client.erase_owner(owner)
-        waiting.put("queue")
         back.set()
-        for each in *workers, pool.submit(store.put, home, "pool", {}):
-            each.result()
+        workers[1].result()
+        pool.submit(store.put, home, "pool", {}).result()
+        monkeypatch.setattr("lethe.langgraph._runs.elapsed", lambda: elapsed() + 600)
+        waiting.put("queue")
+        workers[0].result()
     assert keys(store, home) == ["graph", "pool", "queue"]
+
+
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="it looks like a thread that saves its run's summary")
+def test_a_young_worker_that_a_run_has_started_saves_for_a_user_who_comes_back(store, home, owner):
+    waiting, workers = queue.Queue(), []
+    chain(lambda: workers.append(in_a_thread(lambda: store.put(home, waiting.get(timeout=60), {})))).invoke({})
+    store.client.erase_owner(owner)
+    chain(lambda: waiting.put("new")).invoke({})
+    workers[0].result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pool calls it outside the job")
+def test_a_jobs_callback_is_held_to_its_run(store, home, owner):
+    erased = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        chain(lambda: pool.submit(erased.wait, 60).add_done_callback(lambda _: store.put(home, "late", {}))).invoke({})
+        store.client.erase_owner(owner)
+        erased.set()
+    assert keys(store, home) == []
+
+
+@pytest.mark.parametrize("store", ["endpoint", "endpoint_at_floor_5"], indirect=True)
+def test_a_run_puts_back_only_an_item_that_it_has_deleted_itself(store, home):
+    read, delete, put = (
+        partial(store.get, home, "a"),
+        partial(store.delete, home, "a"),
+        partial(store.put, home, "a", {}),
+    )
+    chain(read, delete, put).invoke({})
+    with pytest.raises(StaleEpochError, match="another has erased"):
+        chain(read, lambda: elsewhere(delete), put).invoke({})
+    assert keys(store, home) == ["b"]
+    chain(read, put).invoke({})
 
 
 def test_a_runs_delete_from_a_plain_thread_is_its_own(store, home, hand_over):

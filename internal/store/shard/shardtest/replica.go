@@ -28,13 +28,16 @@ type Replica struct {
 }
 
 // New returns a founded Replica.
-func New(t testing.TB) *Replica {
+func New(t testing.TB) *Replica { return NewAt(t, memory.StoreVersion) }
+
+// NewAt is New at a store floor.
+func NewAt(t testing.TB, floor memory.Version) *Replica {
 	r := &Replica{t: t, Keys: memkv.New(), state: shard.Unfounded(1, memory.StoreVersion)}
 	var err error
 	if r.Store, err = packed.Open(r.Keys, packed.Options{MemoryBytes: 16 << 20}); err != nil {
 		t.Fatal(err)
 	}
-	e := wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: wire.Everywhere, Hasher: memory.Hasher{Key: memory.Hash{1}}, Fences: versions})
+	e := wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: wire.Everywhere, Hasher: memory.Hasher{Key: memory.Hash{1}}, Fences: memory.Versions{App: versions.App, Store: floor}})
 	e.Time = Dawn
 	r.Apply(e)
 	return r

@@ -11,7 +11,6 @@ A run may wait before it has any part, for its checkpoint or for its turn in a b
 import contextlib
 import functools
 import inspect
-import queue
 import threading
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -274,7 +273,6 @@ _wrap(CallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_err
 _wrap(AsyncCallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
 _wrap(ThreadPoolExecutor, functools.partial(_errands.submitting, _enclosing_run), "submit")
 _wrap(threading.Thread, functools.partial(_errands.starting, _enclosing_run), "start")
-_wrap(queue.Queue, _errands.taking_work, "get")
 _wrap(Runnable, _starting_together, "batch", "abatch", "batch_as_completed", "abatch_as_completed")
 _wrap(RunnableSequence, _as_one_run, "batch", "abatch")
 _wrap(BaseRetriever, _as_one_run, "invoke", "ainvoke")

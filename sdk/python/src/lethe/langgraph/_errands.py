@@ -1,12 +1,11 @@
 """Carries a run into the threads that it starts, and into the jobs that it gives to a pool of threads.
 
 A job belongs to its run for good. A thread may be a worker that happened to start during a run, and goes on to serve
-others. So once the run has ended, it leaves as it takes work from a queue, or after a while.
+others. So once the run has ended, it leaves after a while.
 """
 
 import concurrent.futures
 import functools
-import queue
 import threading
 from collections.abc import Callable
 from contextvars import ContextVar
@@ -55,22 +54,11 @@ def starting(own_run: Callable[[], Run | None], start: Method) -> Method:
         if not _submitting.get() and (handed := _handed_on(own_run(), elapsed() + _THREAD_SECONDS)):
             work = thread.run
 
-            def run() -> None:
+            def run(*_: object) -> None:  # Sentry calls it as a method
                 vars(thread).pop("run", None)  # or the thread would refer to itself
                 _with_value(errand, handed, work)
 
             vars(thread)["run"] = run
         return start(thread)
-
-    return wrapper
-
-
-def taking_work(get: Method) -> Method:
-    @functools.wraps(get)
-    def wrapper(*args: Any, **kwargs: Any) -> Any:
-        work = get(*args, **kwargs)
-        if (mine := errand.get()) and not mine.is_part_of_run() and not isinstance(args[0], queue.LifoQueue):
-            errand.set(None)  # a stack holds no work, but spare things, such as urllib3's connections
-        return work
 
     return wrapper
