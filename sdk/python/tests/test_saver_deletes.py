@@ -1,5 +1,7 @@
 """A thread's delete ends the graphs that had begun there. Those that the deleting run calls later start anew."""
 
+import asyncio
+import contextlib
 import threading
 import time
 import uuid
@@ -9,6 +11,7 @@ from conftest import dev
 from langchain_core.runnables import RunnableLambda
 from langgraph.graph import START
 from test_saver import any_durability, chat, on, saver_on, say, texts
+from test_saver_rules import before, delete_unnoticed
 
 from lethe import StaleEpochError
 from lethe.langgraph import LetheStore
@@ -153,3 +156,57 @@ def test_a_run_is_deleted_by_its_uuid(tmp_path):
             graph.invoke(say("hi"), {"configurable": thread} | config)
             saver.delete_for_runs([run["run_id"]])
             assert kept(saver, "ana") == [], config
+
+
+@pytest.mark.parametrize("call", ["invoke", "ainvoke", "stream"])
+@pytest.mark.parametrize("more", [{}, {"callbacks": []}])
+def test_a_helper_in_a_chain_ends_with_its_callers_thread(saver, endpoint, owner, trip, call, more):
+    helper = RunnableLambda(lambda state: state) | chat().compile(checkpointer=saver)
+
+    def delegate(state):
+        delete_unnoticed(endpoint, owner, "trip")
+        result = getattr(helper, call)(state, on(f"{owner}/helper") | more)
+        (asyncio.run if call == "ainvoke" else list)(result)
+
+    with pytest.raises(StaleEpochError):
+        chat(delegate).compile(checkpointer=saver).invoke(say("secret"), on(trip), durability="sync")
+    assert kept(saver, owner) == []
+
+
+def test_a_tool_with_a_config_of_its_own_is_within_its_callers_thread(saver, owner, trip, remember):
+    tool = RunnableLambda(lambda _: (saver.delete_thread(trip), remember()))
+    graph = chat(lambda _: tool.invoke({}, {"configurable": {"tone": "brief"}})).compile(checkpointer=saver)
+    with pytest.raises(StaleEpochError):
+        graph.invoke(say("secret"), on(trip), durability="sync")
+    assert kept(saver, owner) == []
+
+
+def start_over(saver, trip, meanwhile):
+    """As a program does that replaces a long conversation with its summary."""
+    graph = chat().compile(checkpointer=saver)
+
+    def replace(_):
+        held = graph.get_state(on(trip)).values
+        meanwhile()
+        saver.delete_thread(trip)
+        graph.invoke(held, on(trip))
+
+    graph.invoke(say("secret"), on(trip))
+    RunnableLambda(replace).invoke({})
+
+
+def test_a_runs_own_delete_does_not_hide_anothers(saver, endpoint, owner, trip):
+    start_over(saver, trip, lambda: delete_unnoticed(endpoint, owner, "other"))
+    with pytest.raises(StaleEpochError):
+        start_over(saver, trip, lambda: delete_unnoticed(endpoint, owner, "trip"))
+    assert kept(saver, owner) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an erase does not tell of the one before it")
+def test_a_runs_own_delete_does_not_hide_one_just_before_it(proxy, endpoint, owner, trip):
+    with saver_on(proxy.url) as saver:
+        with contextlib.suppress(StaleEpochError):
+            start_over(
+                saver, trip, lambda: before(proxy, b'"scope"', lambda: delete_unnoticed(endpoint, owner, "trip"))
+            )
+        assert kept(saver, owner) == []

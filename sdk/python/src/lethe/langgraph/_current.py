@@ -21,7 +21,6 @@ from langchain_core.callbacks import (
     AsyncCallbackManager,
     AsyncCallbackManagerForChainRun,
     AsyncParentRunManager,
-    BaseCallbackHandler,
     BaseCallbackManager,
     CallbackManager,
     CallbackManagerForChainRun,
@@ -34,11 +33,12 @@ from langchain_core.runnables.config import var_child_runnable_config
 from .._client import Lethe
 from . import _errands
 from ._merges import deleting_last
-from ._runs import Guard, Run, Start, current_errand, threads_around
+from ._runs import Carrier, Guard, Run, Start, carrier_among, current_errand, handlers_of, threads_around
 from ._visits import OwnDeletes, Visit
 
 _JOBS_RUN = "__lethe_run"
 _START = "_lethe_start"
+_AROUND = "_lethe_around"
 _ENDED = "_lethe_ended"
 _CARRIER = "_lethe_carrier"
 
@@ -46,36 +46,14 @@ _wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
 _batch_start: ContextVar[list[Start] | None] = ContextVar("lethe_start", default=None)  # emptied at the batch's end
 
 
-class _Carrier(BaseCallbackHandler):
-    """LangChain hands it down to every node, subgraph and tool. It heeds no event.
-
-    It must not be run_inline, or LangChain would keep on_llm_start from all handlers that are not.
-    """
-
-    ignore_llm = ignore_retry = ignore_chain = ignore_agent = True
-    ignore_retriever = ignore_chat_model = ignore_custom_event = True
-
-    def __init__(self, run: Run, input: str = "") -> None:
-        self.run, self.input = run, input
-
-
-def _carried(handlers: Iterable[BaseCallbackHandler]) -> Run | None:
-    return next((handler.run for handler in handlers if isinstance(handler, _Carrier)), None)
-
-
 def _current_config() -> RunnableConfig:
     config = var_child_runnable_config.get()
     return config if isinstance(config, dict) else {}  # LangMem leaves a marker there after a job
 
 
-def _handlers(config: RunnableConfig) -> Iterable[BaseCallbackHandler]:
-    callbacks = config.get("callbacks")
-    return callbacks if isinstance(callbacks, list) else getattr(callbacks, "inheritable_handlers", ())
-
-
 def _run_of(config: RunnableConfig) -> Run | None:
     jobs: Run | None = (config.get("configurable") or {}).get(_JOBS_RUN)
-    return jobs or _carried(_handlers(config))
+    return jobs or (carrier.run if (carrier := carrier_among(handlers_of(config))) else None)
 
 
 def _enclosing_run() -> Run | None:
@@ -107,8 +85,8 @@ def current_input(given: RunnableConfig | None = None) -> str:
     """Tells the inputs of a sequence's batch apart."""
     if around := threads_around():
         return around[0].input
-    handlers = *_handlers(_current_config()), *_handlers(given or {})
-    return next((each.input for each in handlers if isinstance(each, _Carrier)), "")
+    handlers = *handlers_of(_current_config()), *handlers_of(given or {})
+    return next((each.input for each in handlers if isinstance(each, Carrier)), "")
 
 
 def visit_to(thread_id: str, run: Run | None, within: Iterable[Visit], given: RunnableConfig | None = None) -> Visit:
@@ -123,9 +101,9 @@ def carrying(config: RunnableConfig, run: Run) -> RunnableConfig:
     callbacks = config.get("callbacks")
     if isinstance(callbacks, BaseCallbackManager):
         callbacks = callbacks.copy()
-        callbacks.add_handler(_Carrier(run))
+        callbacks.add_handler(Carrier(run))
     else:
-        callbacks = [*(callbacks or ()), _Carrier(run)]
+        callbacks = [*(callbacks or ()), Carrier(run)]
     return {**config, "callbacks": callbacks}
 
 
@@ -133,14 +111,18 @@ def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(get_child)
     def wrapper(parent: ParentRunManager | AsyncParentRunManager, *args: Any, **kwargs: Any) -> Any:
         child = get_child(parent, *args, **kwargs)
+        inherited = carrier_among(child.inheritable_handlers)
         # The parent's list of handlers may be that of the caller's manager, so it is neither changed nor replaced.
         if not (carrier := vars(parent).get(_CARRIER)):
-            run = _carried(child.inheritable_handlers) or current_run(start=getattr(parent, _START, None))
+            run = inherited.run if inherited else current_run(start=getattr(parent, _START, None))
             input = str(parent.run_id) if _wrapped_run.get() else ""
-            carrier = vars(parent).setdefault(_CARRIER, _Carrier(run, input))
+            carrier = vars(parent).setdefault(_CARRIER, Carrier(run, input, getattr(parent, _AROUND, ())))
             if _START in vars(parent) and _ENDED not in vars(parent):
                 carrier.run.outermost = carrier.run.outermost or parent.run_id
-        if not _carried(child.inheritable_handlers):
+        if not inherited:
+            child.add_handler(carrier)
+        elif carrier.around and carrier.around != inherited.around:
+            child.remove_handler(inherited)
             child.add_handler(carrier)
         return child
 
@@ -163,6 +145,7 @@ def _noting_the_end(on_end: Callable[..., Any]) -> Callable[..., Any]:
 def _noting_the_start(on_chain_start: Callable[..., Any]) -> Callable[..., Any]:
     def noted(start: Start, manager: object) -> object:
         setattr(manager, _START, start)
+        setattr(manager, _AROUND, threads_around())  # which its config may lack, if that is its own
         return manager
 
     def called(*args: Any, **kwargs: Any) -> Any:

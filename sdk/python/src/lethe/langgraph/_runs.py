@@ -2,12 +2,13 @@
 
 import threading
 from collections import deque
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from langchain_core.runnables.config import var_child_runnable_config
+from langchain_core.callbacks import BaseCallbackHandler
+from langchain_core.runnables.config import RunnableConfig, var_child_runnable_config
 
 from .. import _erases
 from .._client import Lethe
@@ -25,6 +26,28 @@ Name = tuple[Labels, str]
 
 THREADS = "__lethe_threads"
 """In a config, the visits of the graphs that it is within."""
+
+
+class Carrier(BaseCallbackHandler):
+    """LangChain hands it down to every node, subgraph and tool. It heeds no event.
+
+    It must not be run_inline, or LangChain would keep on_llm_start from all handlers that are not.
+    """
+
+    ignore_llm = ignore_retry = ignore_chain = ignore_agent = True
+    ignore_retriever = ignore_chat_model = ignore_custom_event = True
+
+    def __init__(self, run: "Run", input: str = "", around: tuple[Visit, ...] = ()) -> None:
+        self.run, self.input, self.around = run, input, around
+
+
+def handlers_of(config: RunnableConfig) -> Iterable[BaseCallbackHandler]:
+    callbacks = config.get("callbacks")
+    return callbacks if isinstance(callbacks, list) else getattr(callbacks, "inheritable_handlers", ())
+
+
+def carrier_among(handlers: Iterable[BaseCallbackHandler]) -> Carrier | None:
+    return next((handler for handler in handlers if isinstance(handler, Carrier)), None)
 
 
 class Errand(NamedTuple):
@@ -52,8 +75,11 @@ def visits_in(configurable: Mapping[str, Any]) -> tuple[Visit, ...]:
 
 def threads_around() -> tuple[Visit, ...]:
     config = var_child_runnable_config.get()
-    if isinstance(config, dict) and (visits := visits_in(config.get("configurable") or {})):
-        return visits
+    if isinstance(config, dict):
+        if visits := visits_in(config.get("configurable") or {}):
+            return visits
+        if (carrier := carrier_among(handlers_of(config))) and carrier.around:
+            return carrier.around
     return mine.around if (mine := current_errand()) else ()
 
 

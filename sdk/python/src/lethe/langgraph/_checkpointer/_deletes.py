@@ -1,9 +1,9 @@
-"""Whether a thread was deleted between a run's start and its first read there."""
+"""Whether a thread was deleted before a run's first read there, or before its own delete."""
 
 from ... import _decoding
 from ..._client import Lethe
 from ..._clock import Validity, elapsed
-from ..._errors import InvalidRequestError, NeedsFloorError
+from ..._errors import InvalidRequestError, LetheError, NeedsFloorError
 from ..._results import Found, Page
 from ..._session import Options, Plan
 from .._runs import LOOKS, Run
@@ -28,6 +28,19 @@ def epoch_to_guard_from(
         if (last.epoch <= surely_before or last.seconds_ago > age) if last else within > age:
             return first.epoch
     return surely_before
+
+
+def deleted_since_read(client: Lethe, run: Run, owner: str, thread: Labels, visit: Visit) -> Plan[bool]:
+    """In doubt it was. No error of this look may hold up a delete."""
+    notes = run.through(client).owners.get(owner)
+    if not notes or not (read := notes.threads.get(visit)):
+        return False
+    within = elapsed() - run.start.elapsed + _ON_THE_WAY + _CLOCKS_DIFFER
+    try:
+        last = yield from _last_erase(client, owner, thread, within)
+    except LetheError:
+        return True
+    return last is not None and last.epoch > read.epoch
 
 
 def _last_erase(client: Lethe, owner: str, thread: Labels, within: float) -> Plan[_decoding.LastErase | None]:

@@ -37,6 +37,7 @@ from .._visits import Visit
 from . import _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
 from ._chain import chain_of
 from ._codec import Codec
+from ._deletes import deleted_since_read
 from ._fields import DELETED, emptied, run_tag
 from ._thread import PAGE, ROOT, Thread, gone
 
@@ -278,9 +279,12 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 yield from _upkeep.keep_latest(thread)
 
     def _delete(self, thread: Thread) -> Plan[None]:
+        run, visit = None if thread.visit in thread.within else run_if_any(None), thread.visit
+        # A run may start over with what it has read, unless another's delete came first.
+        stale = run and (yield from deleted_since_read(self.client, run, thread.owner, thread.namespace, visit))
         erased = yield from _calls.erase_namespace(self.client, thread.owner, thread.namespace)
         note_delete(erased, thread.namespace)
-        if (run := run_if_any(None)) and thread.visit not in thread.within:
+        if run and (not stale or run.own_deletes.ended(visit, erased.owner_id)):
             run.own_deletes.note(thread.id, current_input(), erased)
 
     def delete_for_runs(self, run_ids: Sequence[str]) -> None:
