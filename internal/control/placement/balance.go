@@ -155,7 +155,7 @@ func (g *group) gain(voters team, margin float64) float64 {
 	var gap, copies float64
 	for i, n := range voters {
 		if gap += g.voters[i].replicas - n.replicas; !g.voters.has(n) {
-			if copies++; !n.usable() || !n.free() || n.ails {
+			if copies++; !n.usable() || !n.free() || n.ails || !g.fitsOn(n) {
 				return 0
 			}
 		}

@@ -29,8 +29,14 @@ func (p *plan) size(g *group) int {
 // Not every cut stops a move, so a newcomer gives way only to a node that has none.
 func (p *plan) keeps(g *group, n *node) bool {
 	better := func(other *node) bool { return !g.voters.has(other) && p.cutFor(g, other) == 0 }
+	if !g.fitsOn(n) && slices.ContainsFunc(p.usable, func(other *node) bool { return better(other) && g.fitsOn(other) }) {
+		return false
+	}
 	return g.waitsItsTurn(n) || n.stays() && (g.held.has(n) || n.silent < GiveUpAfter) && (p.cutFor(g, n) < GiveUpAfter || !slices.ContainsFunc(p.usable, better))
 }
+
+// fitsOn reports whether a node holds the group or would take a copy. Even a full one takes the control group's.
+func (g *group) fitsOn(n *node) bool { return !n.full || g.held.has(n) || g.ID == wire.ControlGroup }
 
 // waitsItsTurn reports whether a holder that is aside stays until another has been replaced. To replace
 // both at once might take the control group's leader, which cannot join a group whose majority it does not reach.
@@ -125,7 +131,7 @@ func (p *plan) spreadOverZones(g *group) {
 		return cmp.Or(g.voters.inZone(a.Zone)-g.voters.inZone(b.Zone), cmp.Compare(a.replicas, b.replicas))
 	})
 	i := slices.Index(g.voters, crowded)
-	if n := p.recruit(g, slices.Delete(slices.Clone(g.voters), i, i+1)); n != nil && !n.ails && p.cutFor(g, n) == 0 {
+	if n := p.recruit(g, slices.Delete(slices.Clone(g.voters), i, i+1)); n != nil && !n.ails && g.fitsOn(n) && p.cutFor(g, n) == 0 {
 		if voters := g.voters.with(i, n); voters.crowding() < g.voters.crowding() {
 			p.order(g, voters)
 		}
@@ -143,16 +149,19 @@ func leastCrowding(voters, zones int) (pairs int) {
 // all in the best zones are busy.
 func (p *plan) recruit(g *group, voters team) *node {
 	type rank struct {
-		crowding, ails, busy, copies, excessPeers int
-		load                                      float64
-		cut                                       time.Duration
+		full, crowding, ails, busy, copies, excessPeers int
+		load                                            float64
+		cut                                             time.Duration
 	}
 	var best *node
 	var lowest rank
 	trial := append(slices.Clone(voters), nil)
 	for _, n := range p.usable {
 		r := rank{cut: min(p.cutFor(g, n), GiveUpAfter), crowding: voters.inZone(n.Zone), load: n.replicas}
-		if voters.has(n) || best != nil && r.cut == lowest.cut && r.crowding > lowest.crowding {
+		if !g.fitsOn(n) {
+			r.full = 1
+		}
+		if voters.has(n) || best != nil && r.cut == lowest.cut && r.full == lowest.full && r.crowding > lowest.crowding {
 			continue
 		}
 		if !g.held.has(n) {
@@ -164,8 +173,8 @@ func (p *plan) recruit(g *group, voters team) *node {
 		if trial[len(voters)] = n; g.ID != wire.ControlGroup {
 			r.excessPeers = max(trial.mostPeers()-maxPeers, 0)
 		}
-		if best == nil || cmp.Or(cmp.Compare(r.cut, lowest.cut), r.crowding-lowest.crowding, r.copies-lowest.copies, r.ails-lowest.ails, r.excessPeers-lowest.excessPeers,
-			r.busy-lowest.busy, cmp.Compare(r.load, lowest.load)) < 0 {
+		if best == nil || cmp.Or(cmp.Compare(r.cut, lowest.cut), r.full-lowest.full, r.crowding-lowest.crowding, r.copies-lowest.copies, r.ails-lowest.ails,
+			r.excessPeers-lowest.excessPeers, r.busy-lowest.busy, cmp.Compare(r.load, lowest.load)) < 0 {
 			best, lowest = n, r
 		}
 	}

@@ -35,6 +35,7 @@ type Facts struct {
 	Cuts         map[Link]time.Duration // for how long two nodes that are up have had no answers from each other
 	Aside        []wire.NodeID          // are not up only because the leader's answers miss them, so they may still vote and lead
 	Ailing       []wire.NodeID          // are up, but slower than their peers or behind in some shard
+	Full         []wire.NodeID          // have no room for a copy of a shard
 	Unsteady     bool                   // so nothing moves merely for balance
 	Loads        map[wire.GroupID]wire.ShardLoad
 	Leaders      map[wire.GroupID]wire.NodeID // where known; else the preferred one counts as leading
@@ -82,6 +83,7 @@ type node struct {
 	up, gone bool
 	aside    bool
 	ails     bool
+	full     bool
 	silent   time.Duration
 	// While requests count, a node stands in if it leads a shard whose preferred leader abstains.
 	standsIn, abstains bool
@@ -117,7 +119,7 @@ func survey(facts Facts) *plan {
 		n.up, n.silent = facts.Health(n.ID)
 		n.up, n.gone = n.up && !n.Lost, n.Lost || !n.up && n.silent > facts.ReplaceAfter
 		n.aside = !n.up && !n.Lost && slices.Contains(facts.Aside, n.ID)
-		n.ails = slices.Contains(facts.Ailing, n.ID)
+		n.ails, n.full = slices.Contains(facts.Ailing, n.ID), slices.Contains(facts.Full, n.ID)
 		if nodes[n.ID] = n; n.stays() {
 			p.staying++
 		}

@@ -24,6 +24,7 @@ type cluster struct {
 	loads  map[wire.GroupID]wire.ShardLoad
 	random *rand.Rand
 	copies int
+	full   []wire.NodeID
 }
 
 func newCluster(t testing.TB, nodes, zones, shards int) *cluster {
@@ -53,7 +54,7 @@ func (c *cluster) skew() {
 
 func (c *cluster) plan() []wire.MoveOrder {
 	return placement.Plan(placement.Facts{
-		Map: &c.Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.random.Uint64(),
+		Map: &c.Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.random.Uint64(), Full: c.full,
 		Health: func(id wire.NodeID) (bool, time.Duration) { return c.silent[id] == 0, c.silent[id] },
 		Rested: func(wire.GroupID) (bool, bool) { return true, true },
 	})

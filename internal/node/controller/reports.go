@@ -83,10 +83,10 @@ func (c *Controller) withNodes(key *wire.KeyStatus) *wire.KeyStatus {
 	return &waiting
 }
 
-// ailing returns the nodes that are up, and should be given no more work.
-func (c *Controller) ailing(now time.Duration) (nodes []wire.NodeID) {
+// troubled returns the nodes that are up, and report some trouble.
+func (c *Controller) troubled(has func(wire.Troubles) bool, now time.Duration) (nodes []wire.NodeID) {
 	for _, m := range c.state.View().Map.Members {
-		if c.up(m.ID, now) && c.reports[m.ID].Ails() {
+		if c.up(m.ID, now) && has(c.reports[m.ID].Troubles) {
 			nodes = append(nodes, m.ID)
 		}
 	}
