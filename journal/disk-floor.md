@@ -12,6 +12,7 @@ and [writes that are no puts](bugs/writes-that-free-nothing-fill-full-disks.md).
 2. A node that cannot sit out says that it is needed, once a quarter of what it keeps back is gone. Leaders then log only what frees room, or is paid from a loan.
 3. A put counts as the most that it may store until it has applied, and then as what it did store.
    Touches and renewals count their rows' ancestors, which the leader reads once a replica has under 1 GiB to spare.
+4. The room that a lowered floor opens is [counted out](bugs/a-lowered-floor-lets-a-backlog-fill-the-disk.md), a quarter of it for each purge, since no measurement shows what entries will take later.
 
 Puts still wait 45 s for the last of replicas that have filled together, but the leader now keeps that time, so it covers a third replica that fills a moment later.
 The wait was first deleted. On 32 cores a node then stopped in `TestErasesFreeDisksThatSmallValuesKeepFull`: its peers ended their purges 0.4 s before it, and their refill took it to its floor while its own purge needed all that it keeps back. The flag `Needed` keeps its form, and leaders of both builds heed it.
@@ -57,6 +58,7 @@ On four shared cores, with other runs beside them. Each figure is the least free
 ## Left open
 
 - `TestErasesFreeDisksThatSmallValuesKeepFull` passed three runs, but their least free space was 70, 44 and 32 MB, the last during the erases. What took that room is not known. A purge that begins at the floor has only half of what is kept back for it.
+- The 45 s wait also holds for a node that has long been full, whenever its peers are full for a moment. A flood of large values did that to peers of 600 MB, which then refused puts with 460 MB free.
 - A put that keeps imported ancestors of up to 1 MiB counts as 64 KiB in a batch, until it has applied.
 - One batch of touches passes whenever the loan has any room, however much it rewrites.
 - Touches and renewals can still take a needed node below its floor, by loan after loan.

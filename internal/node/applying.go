@@ -92,7 +92,7 @@ func (s *shardGroup) apply(raw *raftpb.Entry, mark func(kv.Batch)) (applied, err
 
 func (s *shardGroup) noteApplied(result *apply.Result) {
 	n := s.node
-	if n.noteStored(result.Uncarried); s.term != 0 {
+	if n.noteTaken(result.Carried, result.Uncarried); s.term != 0 {
 		n.space.logged += int64(result.Uncarried)
 	}
 	if n.rest.resting = false; result.ErasedOwner || result.ErasedNamespace {

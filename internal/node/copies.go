@@ -265,7 +265,7 @@ func (g *group) roomForSnapshot() uint64 {
 	switch s, isShard := g.machine.(*shardGroup); {
 	case !isShard:
 		return math.MaxUint64
-	case s.state.Founded() && g.sitsOut:
+	case s.state.Founded() && (g.sitsOut || g.spared && g.node.space.rationed()):
 		return g.node.space.free / freePerLent
 	case s.state.Founded():
 		return max(g.node.space.spare, g.node.space.free/2)

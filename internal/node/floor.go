@@ -18,7 +18,10 @@ const (
 	keptPerFloor = 2
 	// The erases that would free its disk may lie further on in its logs. So each purge that
 	// leaves it short of room lowers the floor, down to this part.
-	floorPerLowest = 4
+	floorPerLowest = 2
+	// Entries go on taking room long after they are taken, and only a purge ends that. So the room that
+	// a lower floor opens is counted out, not measured: until the next purge, entries get this part of it.
+	roomPerRation = 4
 	// At this part of the floor it takes no backlog even where it is needed. An exit would end the shard's reads too.
 	floorPerLast = 4
 	// What is stored goes to the commit log, to a table or a segment, and through a compaction.
@@ -31,12 +34,28 @@ var errSitsOut = memory.Errorf(memory.Unavailable, "the disk of the shard's lead
 
 func (sp *space) floor() uint64 { return min(sp.keptBack, sp.settled) / keptPerFloor }
 
-func (sp *space) purged() { sp.settled = max(sp.free, min(sp.settled, sp.keptBack/floorPerLowest)) }
+// left is what is free, less what entries may have taken since that was measured.
+func (sp *space) left() uint64 { return sp.free - min(sp.unmeasured, sp.free) }
 
-// noteStored counts what an entry has stored beyond its size. A backlog of such entries can fill a disk between two measurements.
-func (n *Node) noteStored(bytes int) {
-	sp := &n.space
-	if sp.unmeasured += takenPerStored * uint64(bytes); bytes > 0 && sp.free >= sp.floor() && sp.free < sp.floor()+sp.unmeasured {
+// rationed reports whether only a lowered floor can let the node take entries.
+func (sp *space) rationed() bool { return sp.left() < sp.keptBack/keptPerFloor }
+
+func (sp *space) atFloor() bool { return sp.left() < sp.floor() || sp.rationed() && sp.ration == 0 }
+
+func (sp *space) purged() { sp.settle(max(sp.free, min(sp.settled, sp.keptBack/floorPerLowest))) }
+
+func (sp *space) settle(at uint64) {
+	sp.settled = at
+	sp.ration = (sp.free - min(sp.floor(), sp.free)) / roomPerRation
+}
+
+// noteTaken counts entries as they are appended, and again as they are applied, with what they then store
+// beyond their size. A backlog can fill a disk between two measurements.
+func (n *Node) noteTaken(carried, uncarried int) {
+	sp, bytes := &n.space, uint64(carried+takenPerStored*uncarried)
+	hadRoom := !sp.atFloor()
+	sp.unmeasured, sp.ration = sp.unmeasured+bytes, sp.ration-min(bytes, sp.ration)
+	if hadRoom && sp.atFloor() {
 		n.reviewFloor(n.turnAt)
 	}
 }
@@ -44,10 +63,10 @@ func (n *Node) noteStored(bytes int) {
 // reviewFloor follows each measurement.
 func (n *Node) reviewFloor(now time.Duration) {
 	sp := &n.space
-	free := sp.free - min(sp.unmeasured, sp.free)
+	free := sp.left()
 	// Leaders should hear of it well before the floor.
 	nearsFloor := free < sp.keptBack-sp.keptBack/(2*keptPerFloor)
-	below, sitOut := free < sp.floor(), 0
+	below, sitOut := sp.atFloor(), 0
 	// Of replicas that are all full, the fullest sits out. A peer that is behind stands in for nobody: it may have no room to catch up.
 	noRoomier := func(id wire.NodeID) bool {
 		said, tight := sp.tight[id]
@@ -60,13 +79,13 @@ func (n *Node) reviewFloor(now time.Duration) {
 			continue
 		}
 		if !nearsFloor {
-			g.sitsOut, g.tookPartAt = false, now
+			g.sitsOut, g.spared, g.tookPartAt = false, false, now
 			continue
 		}
 		heard, roomier := g.countVoters(noRoomier, now)
-		spared := g.isMajority(roomier)
-		sp.needed = sp.needed || !spared && g.isMajority(heard)
-		if g.sitsOut = below && spared || free < sp.floor()/floorPerLast && g.replica.Overdue(now) >= replica.NearTime; g.sitsOut {
+		g.spared = g.isMajority(roomier)
+		sp.needed = sp.needed || !g.spared && g.isMajority(heard)
+		if g.sitsOut = below && g.spared || free < sp.floor()/floorPerLast && g.replica.Overdue(now) >= replica.NearTime; g.sitsOut {
 			sitOut++
 		} else {
 			g.tookPartAt = now
@@ -90,5 +109,14 @@ func (n *Node) giveWayIfFull(now time.Duration) {
 	}
 }
 
-// declines picks even empty appends. An answer to one would have the leader send its entries again and again.
-func (g *group) declines(m *raftpb.Message) bool { return g.sitsOut && m.GetType() == raftpb.MsgApp }
+// findsRoomFor counts an append's entries, or declines it. That goes even for an empty one,
+// whose answer would have the leader send its entries again and again.
+func (g *group) findsRoomFor(m *raftpb.Message) bool {
+	if g.sitsOut {
+		return m.GetType() != raftpb.MsgApp
+	}
+	for _, entry := range m.GetEntries() {
+		g.node.noteTaken(len(entry.GetData()), 0)
+	}
+	return true
+}

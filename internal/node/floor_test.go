@@ -16,24 +16,51 @@ const belowFloor = 12 << 20 // under half of what a node keeps back
 
 func TestANodeBelowItsFloorTakesNoWritesUntilItHasRoom(t *testing.T) {
 	for i := range 3 {
-		c := newCurrentCluster(t, 3, nil)
-		c.do(put("k", time.Hour))
-		c.do(putOfSize("too large for a snapshot", 1_000_000))
-		c.do(putOfSize("to fit", 1_000_000))
-		c.awaitLead()
-		full := c.members[i]
-		c.setFree(belowFloor, full)
-		before := full.shard()
-		for key := range 20 {
-			if err := c.leader().refusalOf(c.request(putOfSize(fmt.Sprint(key), 200_000))); err != nil {
-				t.Fatalf("with only node %d full, a put gets %v", full.id, err)
+		for _, together := range []bool{false, true} {
+			c := newCurrentCluster(t, 3, nil)
+			c.do(put("k", time.Hour))
+			c.do(putOfSize("too large for a snapshot", 1_000_000))
+			c.do(putOfSize("to fit", 1_000_000))
+			c.awaitLead()
+			full, free := c.members[i], uint64(belowFloor)
+			if together { // the others then free their garbage first, and wait for the last in vain
+				c.setFree(nearlyFull, c.members...)
+				c.setFree(endless, c.members[(i+1)%3], c.members[(i+2)%3])
+				c.wait(45 * time.Second)
+				free /= 2 // a purge has lowered its floor meanwhile
 			}
+			c.setFree(free, full)
+			before := full.shard()
+			for key := range 20 {
+				if err := c.leader().refusalOf(c.request(putOfSize(fmt.Sprint(key), 200_000))); err != nil {
+					t.Fatalf("with only node %d full, a put gets %v", full.id, err)
+				}
+			}
+			if c.wait(2 * time.Second); full.shard().Applied != before.Applied || c.leader() == full {
+				t.Fatalf("node %d went from %+v to %+v", full.id, before, full.shard())
+			}
+			c.setFree(endless, full)
+			c.awaitSameState()
 		}
-		if c.wait(2 * time.Second); full.shard().Applied != before.Applied || c.leader() == full {
-			t.Fatalf("node %d went from %+v to %+v", full.id, before, full.shard())
-		}
-		c.setFree(endless, full)
-		c.awaitSameState()
+	}
+}
+
+// The free space stays as it is, as it does while what was taken has yet to reach the tables.
+func TestALoweredFloorLetsInOnlyAPartOfTheBacklog(t *testing.T) {
+	const each = 100_000
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.LogEntries = 1000 })
+	c.do(put("k", time.Hour))
+	full := c.members[2]
+	c.setFree(belowFloor, full)
+	before := full.shard().Applied
+	for key := range 30 {
+		c.do(putOfSize(fmt.Sprint(key), each))
+	}
+	for range 2 {
+		c.wait(50 * time.Second)
+	}
+	if taken := (full.shard().Applied - before) * each; taken == 0 || taken > belowFloor/8 {
+		t.Errorf("with %d bytes free, two purges let in %d", belowFloor, taken)
 	}
 }
 

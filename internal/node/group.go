@@ -37,6 +37,7 @@ type group struct {
 
 	sitsOut    bool          // for lack of space: see floor.go
 	tookPartAt time.Duration // when it last did not
+	spared     bool          // the node nears its floor, and the group can do without it
 	tooLarge   int           // a write that only this node has no room for, so that another should lead
 
 	waitsForLastTil time.Duration // of replicas that have filled together: see space.go

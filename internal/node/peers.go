@@ -155,7 +155,7 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	g.touch()
 	switch letter.Topic {
 	case wire.RaftTopic:
-		if m, err := raftlog.ParseMessage(letter.Body); err == nil && m.GetType() != raftpb.MsgSnap && !g.wouldReplay(m) && !g.declines(m) {
+		if m, err := raftlog.ParseMessage(letter.Body); err == nil && m.GetType() != raftpb.MsgSnap && !g.wouldReplay(m) && g.findsRoomFor(m) {
 			g.replica.Step(m, now)
 		}
 	case wire.AskTopic:

@@ -41,7 +41,8 @@ type space struct {
 	free, keptBack uint64
 	spare          uint64
 	settled        uint64 // what was free at the start, or after the last purge
-	unmeasured     uint64 // what applying may have taken lately, and no measurement shows yet
+	ration         uint64 // what entries may still take of the room that this has opened: see floor.go
+	unmeasured     uint64 // what entries may have taken lately, and no measurement shows yet
 	needed         bool   // it is using up what it keeps back, and some group cannot do without it
 	sitsOut        int    // of so many shards
 	measuring      bool
@@ -70,10 +71,18 @@ func (sp *space) lacks(id wire.NodeID) bool {
 	return tight && sp.logged >= allowed.upTo
 }
 
+// hasFilled tells a disk that lacks room from one whose allowance a burst has used up for a moment.
+// Puts stop a little short of a full disk, so it is enough that the node can spare less than it would lend.
+func (sp *space) hasFilled(id wire.NodeID) bool {
+	said := sp.tight[id]
+	return sp.lacks(id) && 2*said.Bytes <= said.Leeway
+}
+
 func (n *Node) openSpace() {
-	n.space.tight = map[wire.NodeID]allowance{}
-	n.space.settled = n.keys.Free()
-	n.spaceMeasured(n.space.settled, n.store.KeptBack(), n.startedAt)
+	sp := &n.space
+	sp.tight, sp.free, sp.keptBack = map[wire.NodeID]allowance{}, n.keys.Free(), n.store.KeptBack()
+	sp.settle(sp.free)
+	n.spaceMeasured(sp.free, sp.keptBack, n.startedAt)
 }
 
 func (n *Node) measureSpace(now time.Duration) {
@@ -156,7 +165,7 @@ func (g *group) isHeardAndLacksSpace(now time.Duration) func(wire.NodeID) bool {
 // and its floor does not leave it room for both that and their refill.
 func (n *Node) noteFilledTogether(now time.Duration) {
 	for _, g := range n.groups {
-		if heard, well := g.countVoters(n.space.lacks, now); heard-well > 1 && !g.isMajority(well) {
+		if heard, well := g.countVoters(n.space.hasFilled, now); heard-well > 1 && !g.isMajority(well) {
 			g.waitsForLastTil = now + filledTogetherFor
 		}
 	}

@@ -86,6 +86,24 @@ func TestReplicasThatFilledTogetherWaitAWhileForTheLast(t *testing.T) {
 	c.do(put("new", time.Hour))
 }
 
+func TestABurstBesideOneFullNodeHoldsUpNoLaterPut(t *testing.T) {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.CacheBytes = 1 << 30 })
+	leader := c.awaitLead()
+	c.setFree(100<<20, c.members...)
+	c.setFree(nearlyFull, c.members[leader.id%3])
+	c.severed = func(_, to wire.NodeID) bool { return to == leader.id } // so that the puts stay in hand, past a measurement
+	for i := range 40 {
+		c.owner = fmt.Sprint(i)
+		leader.submit(c.request(putOfSize("k", 500<<10)))
+	}
+	c.wait(200 * time.Millisecond)
+	c.severed = nil
+	c.wait(3 * time.Second)
+	if err := c.leader().refusalOf(c.request(put("small", time.Hour))); err != nil {
+		t.Errorf("two disks of three have room, and a put gets %v", err)
+	}
+}
+
 func TestABurstOfPutsCannotOutrunTheNewsOfAFullDisk(t *testing.T) {
 	const free, each = 100 << 20, 500 << 10
 	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.CacheBytes = 1 << 30 })

@@ -1,6 +1,6 @@
 # A node stopped on full disks, beside re-keys and splits
 
-**Open.** It has no test yet.
+**Probably fixed.** Two more runs of the seed stopped no node even before the fix, so nothing confirms it.
 
 **Found by** a record of clients' requests under faults, with seed 402, in its mode of full disks, at `7b9317ba`.
 
@@ -8,3 +8,4 @@
 It had logged 28 s earlier that it sat out of six shards. It started again, and nothing was lost or answered wrongly.
 
 **Cause.** Not traced. A node that sits out still writes back, compacts and installs snapshots, and a split had just given it a child shard.
+The likely cause is [a backlog under a lowered floor](a-lowered-floor-lets-a-backlog-fill-the-disk.md): a purge that began at the cut would have ended after 30 s.

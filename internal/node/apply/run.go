@@ -24,7 +24,8 @@ type Result struct {
 	shard.Outcome
 	Term, Proposal uint64
 	Took           time.Duration // of the first in a job: to evaluate them all
-	Uncarried      int           // bytes that it has stored beyond its own size
+	Carried        int           // its own size
+	Uncarried      int           // bytes that it has stored beyond that
 }
 
 // A run is the effects of some entries, in one batch.
@@ -47,7 +48,8 @@ func (r *run) evaluate(p *Pool, state *shard.State, b packed.Batch, entries []*r
 		if r.err = p.decode(raw, &r.entry); r.err == nil {
 			result.Proposal = r.entry.Proposal
 			result.Outcome, r.err = applying.Apply(raw.GetIndex(), &r.entry)
-			result.Uncarried = max(b.Written()-before-len(raw.GetData()), 0)
+			result.Carried = len(raw.GetData())
+			result.Uncarried = max(b.Written()-before-result.Carried, 0)
 		}
 		r.results, r.last, rows = append(r.results, result), raw.GetIndex(), rows+1+result.Rows
 		if r.err != nil {
