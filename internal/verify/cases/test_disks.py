@@ -1,13 +1,15 @@
 """Nodes on small disks."""
 
+import contextlib
+import itertools
 import random
 import shutil
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import DAY, Cluster, Json, lifetime, name, record, sh
-from verdict import promise
+from harness import DAY, Cluster, Json, lifetime, name, record, sh, until, within
+from verdict import open_race, promise
 
 NOISE = random.Random(0).randbytes(500_000).hex()
 
@@ -67,3 +69,33 @@ def test_mixed_requests_on_small_disks_stop_no_node() -> None:
     promise(not c.stopped(), f"nodes {c.stopped()} have stopped")
     assert all(codes[route, "ok"] for route, _ in codes)
     assert "the disk is nearly full" in c.folder(3).with_suffix(".log").read_text()
+
+
+@open_race("the size of a compaction depends on when the tables were flushed")
+def test_a_node_that_one_owner_has_filled_stays_up_on_its_reserve() -> None:
+    c = Small([1400], "--memory-mb=8192", "--purge-within=40s", shards=1)
+    keys: list[str] = []
+    dice, refusals = random.Random(0), 0
+    while refusals < 10:
+        key = dice.randbytes(16).hex()
+        if c.attempt("/v1/memories/put", {"owner": "ana", **record(key, NOISE)}).code == "ok":
+            keys.append(key)
+            refusals = 0
+        else:
+            refusals += 1
+            time.sleep(0.1)
+    assert keys
+    assert not c.stopped()
+    with (c.folder(1) / "another program's").open("wb", buffering=0) as other:
+        while not c.stopped():
+            with contextlib.suppress(OSError):
+                other.write(bytes(64 << 10))
+
+    c.start_node(1)
+    until(lambda: c.stopped() or c.serves())
+    receipt = ""
+    for key in itertools.takewhile(lambda _: not c.stopped(), keys[::20]):
+        receipt = c.attempt("/v1/erase", {"owner": "ana", "scope": "key", **name(key)}).body.get("receipt", receipt)
+    stopped = within(30, c.stopped)
+    promise(not stopped, "the node has used up its reserve, and stopped again")
+    assert receipt
