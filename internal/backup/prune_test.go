@@ -123,3 +123,30 @@ func TestALateSealDeletesNoOtherBackupThoughNoMarkCouldBeWritten(t *testing.T) {
 		t.Errorf("the target has %+v: %v", listed, err)
 	}
 }
+
+func TestAManifestWithoutItsPartsIsNotTakenForTheLastBackup(t *testing.T) {
+	const stream, first, second = 7, memory.Time(1e15), memory.Time(2e15)
+	b := membucket.Bucket{}
+	run := func(e *wire.Task) error {
+		e.Stream = stream
+		_, err := backup.Run(b, e, second, 1)
+		return err
+	}
+	err := run(&wire.Task{Kind: wire.OwnTask})
+	for _, at := range []memory.Time{first, second} {
+		part := wire.Part{Backup: at, Range: wire.Everywhere}
+		err = errors.Join(err, backup.PutEmptyPart(b, part), run(&wire.Task{Kind: wire.SealTask, Backup: at, Parts: []wire.Part{part}}))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range b { // as a late seal leaves an emptied folder
+		if manifest := backup.ManifestOf(second); strings.HasPrefix(name, path.Dir(manifest)) && name != manifest {
+			delete(b, name)
+		}
+	}
+	_ = run(&wire.Task{Kind: wire.PruneTask, Backup: second, NoneKnown: true})
+	if listed, err := backup.List(b); err != nil || len(listed) != 1 || listed[0].Time != first || !listed[0].Complete {
+		t.Errorf("the target has %+v: %v", listed, err)
+	}
+}

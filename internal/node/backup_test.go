@@ -93,7 +93,7 @@ func TestTheLastBackupOutlastsItsRetentionUntilAnotherIsComplete(t *testing.T) {
 	c.bucket = chunklessTarget{target}
 	c.keepBackupsFor10s()
 	c.wait(40 * time.Second)
-	if listed := c.backups()[0]; listed.Time != last || !strings.Contains(c.problem(), "passed its retention") {
+	if listed := c.backups()[0]; listed.Time != last || listed.Complete || !strings.Contains(c.problem(), "passed its retention") {
 		t.Fatalf("the status lists %+v, with the problem %q", listed, c.problem())
 	}
 	if plan := c.restorePlan(); plan.Backup != last {

@@ -15,5 +15,5 @@ The status first showed the spared backup as complete. Seed 42 of the simulator 
 **Cost.** Erased bytes can stay at the target past the retention, while the status fails. A target with room for only one backup no longer frees itself.
 If 1,000 backups are listed and all have passed their retention, no new one starts until `lethe backup stop`; only a new store version can lift that. A leader of the previous release still deletes.
 
-**Tests.** `TestTheLastBackupOutlastsItsRetentionUntilAnotherIsComplete` and `TestAReceiptGivesNoPastDateForABackupThatIsLeft`.
+**Tests.** `TestTheLastBackupOutlastsItsRetentionUntilAnotherIsComplete`, `TestAManifestWithoutItsPartsIsNotTakenForTheLastBackup` and `TestAReceiptGivesNoPastDateForABackupThatIsLeft`.
 `TestAFullTargetIsFreedByItsRetention` demanded the deletion of the only backup. It now fills the target with two.
