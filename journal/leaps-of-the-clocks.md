@@ -19,7 +19,7 @@ To keep the backup was not enough. Reading the restore showed three more obstacl
 | Obstacle | Now |
 |---|---|
 | A pulse from the future passed for a running cluster. | Such a pulse counts only if it changes. |
-| One erase under the wrong clock had the restore refused, since its own clocks seemed behind. | The pulse says how far the clocks have leapt. If that explains the distance, and the operator names a backup from before, later evidence counts as of the present. |
+| One erase under the wrong clock had the restore refused, since its own clocks seemed behind. | The pulse lists the recent leaps. If [those since the backup](bugs/undoing-a-leap-revived-expired-memories.md) explain the distance, and the operator names a backup from before, later evidence counts as of the present. |
 | The new cluster named its backups after the last wrong date, and took no scheduled one until then. | It deletes those that are dated ahead. No restore could use them any more. |
 
 The first version only capped the times of the notes. But a restore assigns an erase to the names of its time, so one after a re-key would have missed its record. A note now keeps its excess over the cap, for the order.

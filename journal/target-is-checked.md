@@ -31,6 +31,19 @@ A copy that only put memories leaves no note, so the pulse now carries the lease
 A shipment has one more listing, a round trip to the followers, and three reads by each of them. Erases wait if only the leader reaches the target.
 An idle node makes two reads every 2 s, and two for each replica every 2 minutes. A lone node serves up to 5 s later after a start. None of it was timed.
 
+## All replicas at one clone
+
+Most voters agree if they all see the same clone. Only a node outside the shard can then tell.
+
+| Option | Outcome |
+|---|---|
+| An erase waits for most of the cluster's nodes | Not built. A shard must serve with its own majority, and three nodes of five at a clone would still pass. |
+| Every node looks after every shipment | Not built. At 300 nodes that is 300 listings for one erase. |
+| With each of its own looks, a replica tells one other node in turn how far the journal is shipped | Chosen. That node marks a target which lacks it, so a restore from there is refused. In a cluster of four or more it about doubles an idle node's reads. |
+
+`TestNoEraseIsUndoneThoughAllOfItsReplicasSeeOneClone` shows it.
+
 ## Not covered
 
-All running replicas of a shard may see one clone while the other nodes see the target. To tell that, a shard would have to ask nodes outside its group. That was not built, and `TestNoEraseIsUndoneThoughAllOfItsReplicasSeeOneClone` is expected to fail.
+The nodes that see the target may be down, or the cluster may be lost in the seconds before one of them is told. The running nodes then see just what they would at the true target, where they must confirm.
+The target is byte for byte what a cluster would have left that was lost at the cloning, which must be restored. So neither side can tell, and `TestNoEraseIsUndoneThoughAllRunningNodesSeeOneClone` is expected to fail.

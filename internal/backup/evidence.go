@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/floor"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -27,9 +26,9 @@ func cutName(successor uint64) string { return streamPrefix(successor) + "cut" }
 type journals struct {
 	bucket  Bucket
 	stream  uint64
-	cut     cut         // nil if all notes count
-	reached cut         // by the reads so far
-	ceiling memory.Time // see wire.RestorePlan
+	cut     cut // nil if all notes count
+	reached cut // by the reads so far
+	ceiling wire.Ceiling
 	// restores counts those between a backup and this stream. It is zero unless all were of that backup.
 	restores int
 }
@@ -38,7 +37,7 @@ type journals struct {
 func openJournals(b Bucket, stream, successor uint64) (j *journals, err error) {
 	if j = (&journals{bucket: b, stream: stream, reached: cut{}}); successor != 0 {
 		if j.cut, err = getOrZero[cut](b, cutName(successor)); err == nil {
-			j.ceiling, err = getOrZero[memory.Time](b, ceilingName(successor))
+			j.ceiling, err = getOrZero[wire.Ceiling](b, ceilingName(successor))
 		}
 	}
 	return j, err
@@ -88,9 +87,7 @@ func (j *journals) notes(after Position, visit func(Note)) error {
 			}
 			for _, note := range content[len(content)-int(fresh):] {
 				if have++; !isCut || have <= end {
-					if j.ceiling != 0 && note.Time > j.ceiling {
-						note.Time, note.excess = j.ceiling, note.Time.Sub(j.ceiling)
-					}
+					note.bringUnder(j.ceiling)
 					note.restores = j.restores
 					visit(note)
 				}

@@ -193,8 +193,15 @@ func (s *Shipment) Tidy(b Bucket) error {
 		return err
 	}
 	marks = slices.DeleteFunc(marks, func(mark run) bool { return mark.last >= s.Last.Note })
-	if len(marks) > 0 && s.found.mark < s.Last.Note && !reaches(marks, s.found.mark) { // it was put back during the shipment
-		return s.flagBehind(b, tail{mark: s.Last.Note})
+	if len(marks) > 0 && s.found.mark < s.Last.Note && !reaches(marks, s.found.mark) {
+		// Another leader has tidied and an old mark has come late, or else the target was put back during the shipment.
+		runs, err := listRuns(b, s.Stream.ID, s.Last.Shard)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(runs, func(r run) bool { return r.last == s.found.mark }) {
+			return s.flagBehind(b, tail{mark: s.Last.Note})
+		}
 	}
 	return deleteRuns(b, marks, s.Last.Note-1)
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -12,7 +13,7 @@ import (
 func ceilingName(successor uint64) string { return streamPrefix(successor) + "ceiling" }
 
 // UndoLeap is for the plan of a backup that the operator has named. If the evidence lies ahead of the present
-// by no more than its cluster's clocks have leapt, those were wrong. All of it then holds as of the present.
+// by no more than its cluster's clocks have leapt since that backup, those were wrong. All of it then holds as of the present.
 func UndoLeap(b Bucket, plan *wire.RestorePlan, present memory.Time) error {
 	latest := present.Add(wire.ClockSlack)
 	if plan.Time <= latest {
@@ -23,10 +24,40 @@ func UndoLeap(b Bucket, plan *wire.RestorePlan, present memory.Time) error {
 		return err
 	}
 	m, err := getOne[manifest](b, backupPrefix(plan.Backup)+manifestName)
-	if err == nil && plan.Time <= latest.Add(last.Leapt) && !slices.ContainsFunc(m.Parts, func(p wire.Part) bool { return p.Time > present }) {
-		plan.Time, plan.Ceiling = present, present
+	leaps := slices.DeleteFunc(last.Leaps, func(l wire.Leap) bool { return l.To <= plan.Backup })
+	if err == nil && plan.Time <= latest.Add(leaptBy(leaps, plan.Time)) && !slices.ContainsFunc(m.Parts, func(p wire.Part) bool { return p.Time > present }) {
+		plan.Time, plan.Ceiling = present, wire.Ceiling{At: present, Leaps: leaps}
 	}
 	return err
+}
+
+// leaptBy returns how far ahead the clocks can have been when they showed a time.
+// It goes by a leap's middle, since a shard's entries lie nearer to that than the control group's.
+func leaptBy(leaps []wire.Leap, shown memory.Time) (sum time.Duration) {
+	for _, l := range leaps {
+		if length := l.To.Sub(l.From); shown > l.From.Add(length/2) {
+			sum += length
+		}
+	}
+	return sum
+}
+
+// bringUnder also moves back the deadlines that wrong clocks have set, or what has run out since would live again.
+func (n *Note) bringUnder(ceiling wire.Ceiling) {
+	if ceiling.At == 0 {
+		return
+	}
+	ahead := leaptBy(ceiling.Leaps, n.Time)
+	back := func(deadline memory.Time) memory.Time {
+		if deadline == 0 || deadline == memory.UntilErased {
+			return deadline
+		}
+		return max(deadline.Add(-ahead), 1)
+	}
+	n.Deadline, n.Until = back(n.Deadline), int64(back(memory.Time(n.Until)))
+	if n.Time > ceiling.At {
+		n.Time, n.excess = ceiling.At, n.Time.Sub(ceiling.At)
+	}
 }
 
 func errEvidenceAhead(plan *wire.RestorePlan, kept []wire.Backup, present memory.Time) error {

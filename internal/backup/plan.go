@@ -29,7 +29,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 			return nil, nil, err
 		}
 	}
-	s, err := openSource(b, backup, claim, 0, 0)
+	s, err := openSource(b, backup, claim, wire.Ceiling{}, 0)
 	if errors.Is(err, ErrMissing) && !slices.ContainsFunc(kept, func(k wire.Backup) bool { return k.Time == backup }) {
 		return nil, nil, fmt.Errorf("the target has no backup of exactly %s; give the time as it is listed, with its fraction of a second: %w", backup, err)
 	}

@@ -26,16 +26,16 @@ type pulse struct {
 	Ordered wire.Policies `json:"ordered,omitzero"` // store versions 2 and 3 leave it out
 
 	// From store version 6.
-	Stream uint64        `json:"stream,omitzero"`
-	Tick   wire.Tick     `json:"tick,omitzero"`
-	Leapt  time.Duration `json:"leapt,omitzero"`
+	Stream uint64      `json:"stream,omitzero"`
+	Tick   wire.Tick   `json:"tick,omitzero"`
+	Leaps  []wire.Leap `json:"leaps,omitempty"`
 }
 
 func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 	if err := recordBase(b, e.Stream, e.Base); err != nil {
 		return err
 	}
-	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leapt})
+	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps})
 }
 
 // catchUp takes the waiting policies from a revision that was made after the pulse.

@@ -111,7 +111,7 @@ type source struct {
 }
 
 // openSource takes the stream of the restore that has claimed the target, or zero.
-func openSource(b Bucket, backup memory.Time, claim uint64, ceiling memory.Time, maxNotes int) (s *source, err error) {
+func openSource(b Bucket, backup memory.Time, claim uint64, ceiling wire.Ceiling, maxNotes int) (s *source, err error) {
 	s = &source{bucket: b, laterNotes: sheaf{wants: wire.Everywhere.Contains, limit: maxNotes}}
 	if s.manifest, err = getOne[manifest](b, backupPrefix(backup)+manifestName); err != nil {
 		return nil, err
@@ -148,7 +148,10 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling memory.Time,
 		if s.last, err = openJournals(b, stream, successors[i]); err != nil {
 			return nil, err
 		}
-		if s.last.ceiling = cmp.Or(s.last.ceiling, ceiling); i == 0 {
+		if s.last.ceiling.At == 0 {
+			s.last.ceiling = ceiling
+		}
+		if i == 0 {
 			s.own = s.last
 			continue
 		}

@@ -74,7 +74,7 @@ func own(b Bucket, e *wire.Task, present memory.Time) error {
 			return err
 		}
 	}
-	if e.Ceiling != 0 {
+	if e.Ceiling.At != 0 {
 		if err := putJSON(b, ceilingName(e.Stream), e.Ceiling); err != nil {
 			return err
 		}

@@ -273,7 +273,7 @@ func (m *Machine) Pulse() *wire.Task {
 		return nil
 	}
 	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
-	e.Identity, e.Tick, e.Leapt = b.Order.Identity, m.Tick(), b.leapt()
+	e.Identity, e.Tick, e.Leaps = b.Order.Identity, m.Tick(), b.recentLeaps()
 	if last := b.lastComplete(); last > b.Prune {
 		e.Newest = last
 	}

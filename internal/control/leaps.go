@@ -12,10 +12,8 @@ import (
 // So from store floor 6 the last backup from before such a leap stays for one retention of lease time,
 // which passes only while the cluster runs.
 
-// A leap is time that has passed, or seems to have, without an entry.
 type leap struct {
-	From   memory.Time `json:"from"`
-	To     memory.Time `json:"to"`
+	wire.Leap
 	Tick   wire.Tick   `json:"tick"`
 	Spares memory.Time `json:"spares,omitzero"` // a backup
 }
@@ -41,7 +39,7 @@ func (m *Machine) followLeaps() bool {
 		return len(b.Leaps) != count
 	}
 	if b.Seen != 0 && passed >= shortestLeap {
-		l := leap{From: b.Seen, To: m.time, Tick: m.Tick()}
+		l := leap{Leap: wire.Leap{From: b.Seen, To: m.time}, Tick: m.Tick()}
 		if last := b.lastComplete(); last > b.Prune && passed >= b.Target.Retention()/4 { // a shorter one leaves it as much anyway
 			l.Spares = last
 		}
@@ -65,12 +63,11 @@ func (b *backups) spared() (oldest, since memory.Time) {
 	return oldest, since
 }
 
-// leapt is how far ahead the clocks are if all recent leaps were false.
-func (b *backups) leapt() (sum time.Duration) {
+func (b *backups) recentLeaps() (leaps []wire.Leap) {
 	for _, l := range b.Leaps {
-		sum += l.To.Sub(l.From)
+		leaps = append(leaps, l.Leap)
 	}
-	return sum
+	return leaps
 }
 
 // datedAhead returns the backups that a restore has passed over, and that a wrong clock has named.

@@ -99,7 +99,7 @@ func (m *Machine) rejoin(call *wire.Call, member *wire.Member) *memory.Error {
 	next.Address, next.Zone, next.Ticket = call.Node.Address, cmp.Or(call.Node.Zone, member.Zone), call.Node.Ticket
 	// A founder draws its first ticket also when it only moves, so it says itself whether it has its store.
 	if m.floors.Store.Version >= memory.WholeVersion && next.Ticket != member.Ticket && (member.Ticket != 0 || call.Node.FormerDisk) {
-		next.FormerDisk = true
+		next.FormerDisk, next.Disk = true, 0 // so that its first report does not ask for the operator's word again
 	}
 	m.replaceMember(next)
 	return nil

@@ -29,6 +29,9 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 	if news.Lost != nil && m.floors.Store.Version >= memory.WholeVersion {
 		news.LostBy = report.LostBy
 	}
+	if report.Disk != member.Disk && m.floors.Store.Version >= memory.WholeVersion {
+		news.Disk = report.Disk
+	}
 	for _, shard := range report.Leads {
 		// A replica of version 2 would not store this.
 		shard.Converted = shard.Converted && m.floors.Store.Version >= memory.StrictVersion
@@ -46,7 +49,7 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 			news.Moved = append(news.Moved, end)
 		}
 	}
-	if news.Lost == nil && news.Moved == nil && news.Leads == nil && !m.moved(report) && !m.upgraded(report) {
+	if news.Lost == nil && news.Moved == nil && news.Leads == nil && news.Disk == 0 && !m.moved(report) && !m.upgraded(report) {
 		return nil
 	}
 	return news
@@ -73,6 +76,11 @@ func (m *Machine) hear(report *wire.NodeReport) {
 	}
 	if m.moved(news) {
 		m.changeMember(news.Node, func(member *wire.Member) { member.Address = news.Address })
+	}
+	if news.Disk != 0 {
+		m.changeMember(news.Node, func(member *wire.Member) {
+			member.Disk, member.FormerDisk = news.Disk, member.FormerDisk || member.Disk != 0
+		})
 	}
 	for _, id := range news.Lost {
 		m.changeMember(id, func(member *wire.Member) { member.Lost = true })

@@ -174,20 +174,40 @@ func TestATargetShowsALoneNodeThatItsStoreIsStale(t *testing.T) {
 	}
 }
 
-func TestNoEraseIsUndoneThoughAllOfItsReplicasSeeOneClone(t *testing.T) {
-	if openbug.Reproduces(t, "the restore undoes it") {
-		return
-	}
+// eraseAtAClone has all replicas of a shard see one clone, and the other nodes the target.
+func eraseAtAClone(t *testing.T, othersRun bool) (*cluster, directory) {
 	c, target, mounts := newClusterWithMounts(t, 5)
 	clone := target.cloned()
 	for _, id := range c.leader().shard().Roster.Voters {
 		mounts[id] = clone
 	}
+	for _, m := range c.members {
+		if !othersRun && mounts[m.id] == nil {
+			m.kill()
+		}
+	}
 	confirmed := c.confirms(wire.Op{Kind: wire.EraseOwner})
 	c.wait(10 * time.Second)
 	if _, _, err := backup.NewPlan(target, 0); confirmed && err == nil && c.restorable(target) > 0 {
-		t.Error("the erase is confirmed, and the restore undoes it")
+		t.Fatal("the erase is confirmed, and the restore undoes it")
 	}
+	c.expectGap(target)
+	clear(mounts)
+	return c, target
+}
+
+func TestNoEraseIsUndoneThoughAllOfItsReplicasSeeOneClone(t *testing.T) {
+	c, target := eraseAtAClone(t, true)
+	if c.adopt(target); !c.confirms(eraseKey("other")) || c.restorable(target) > 0 || c.problem() != "" {
+		t.Errorf("after the adoption erases wait or are undone, and the problem is %q", c.problem())
+	}
+}
+
+func TestNoEraseIsUndoneThoughAllRunningNodesSeeOneClone(t *testing.T) {
+	if openbug.Reproduces(t, "the restore undoes it") {
+		return
+	}
+	eraseAtAClone(t, false)
 }
 
 func TestALoneNodeRestartsAfterAnOutageOfItsTarget(t *testing.T) {

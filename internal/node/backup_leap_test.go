@@ -89,3 +89,44 @@ func TestARestoreUndoesALeapButNotItsErases(t *testing.T) {
 		t.Errorf("another restore of the same backup would have the plan %+v: %v", plan, err)
 	}
 }
+
+func TestWhatWasShortenedAndRanOutAfterALeapStaysOut(t *testing.T) {
+	lost := newCluster(t, 1)
+	lost.do(put("ended", year))
+	lost.do(put("shortened", year))
+	target := lost.backUpToDirectory()
+	before := lost.backups()[0].Time
+	lost.stopFor(month)
+	lost.do(put("ended", time.Second))
+	lost.do(put("shortened", time.Hour))
+	lost.wait(5 * time.Second)
+
+	c := newCluster(t, 1)
+	c.wait(time.Minute)
+	c.restoreFrom(target, before)
+	c.expect("ended", 0)
+	c.expect("shortened", 1)
+	c.stopFor(time.Hour)
+	c.expect("shortened", 0)
+}
+
+func (c *cluster) stopFor(d time.Duration) {
+	c.members[0].kill()
+	c.now += d
+	c.members[0].start()
+}
+
+func TestAStopBeforeTheBackupExcusesNoClockThatIsBehind(t *testing.T) {
+	lost, target := newClusterWithDirectory(t)
+	lost.stopFor(time.Hour)
+	lost.do(put("turn", 20*time.Second))
+	lost.call(wire.Call{Verb: wire.TakeBackup})
+	lost.wait(40 * time.Second)
+	lost.do(eraseKey("other"))
+
+	at := lost.backups()[1].Time
+	restore := &wire.Task{Kind: wire.PlanTask, Stream: 7, Backup: at, Floor: memory.WholeVersion}
+	if _, err := backup.Run(target, restore, at.Add(10*time.Second), 1); err == nil || !strings.Contains(err.Error(), "set them right") {
+		t.Errorf("the restore gets %v", err)
+	}
+}

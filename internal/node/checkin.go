@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -66,7 +67,7 @@ func (n *Node) checkInIfDue(now time.Duration) {
 		lead := &bare.Leads[i]
 		lead.Index, lead.Migration.Counts, lead.Migration.Covered = 0, wire.Counts{}, wire.Covered{}
 	}
-	if to != c.reportedTo || now-c.reportedAt >= reportEvery || !reflect.DeepEqual(bare, c.reported) {
+	if to != c.reportedTo || now-c.reportedAt >= reportEvery || n.diskUnlisted() || !reflect.DeepEqual(bare, c.reported) {
 		in.Report = wire.JSON(report)
 		c.reported, c.reportedTo, c.reportedAt = bare, to, now
 	} else if gap < every && !searching {
@@ -83,6 +84,16 @@ func (n *Node) checkInIfDue(now time.Duration) {
 		in.Report = wire.JSON(report)
 		n.checkInBeside(to, in, report.Unreached)
 	}
+}
+
+// diskUnlisted has a node repeat its report, so that the map knows of its disk before that has rows.
+func (n *Node) diskUnlisted() bool {
+	view := n.view.Load()
+	if n.cfg.Disk == 0 || view == nil {
+		return n.cfg.Disk != 0
+	}
+	self := view.Map.Member(n.cfg.ID)
+	return self != nil && self.Disk != n.cfg.Disk && view.Orders.Fences.Store >= memory.WholeVersion
 }
 
 // checkInBeside goes round a leader that may be out of reach, by a neighbour that answers.
@@ -107,7 +118,7 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 		in.View, in.Map, in.Keys = view.Version, view.Map.Version, view.Orders.Keys
 	}
 	report := wire.NodeReport{
-		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Lost: n.identity.Lost, LostBy: n.identity.LostBy,
+		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Disk: n.cfg.Disk, Lost: n.identity.Lost, LostBy: n.identity.LostBy,
 		Moved: n.movesEnded(), Troubles: wire.Troubles{ClockStep: n.clock.Step(), DiskStalled: n.stalled, DiskFull: n.space.full(), Unreached: n.unreached(now)},
 	}
 	for _, g := range n.groups {

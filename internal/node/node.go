@@ -52,6 +52,8 @@ type Config struct {
 	Contacts  []wire.Member
 	Seeds     []string // where the operator says that some members are now
 	ClusterID string   // of the cluster that it joined
+	// Disk changes whenever the node starts on a new store, unless it has deleted the last one itself. Zero is unknown.
+	Disk uint64
 
 	Shards       int           // at founding
 	LeasePeriod  time.Duration // at founding

@@ -43,6 +43,16 @@ func (s *shardGroup) AtTarget(work func(backup.Bucket) error, done func(err erro
 // Voters implements evidence.Shard.
 func (s *shardGroup) Voters() []wire.NodeID { return s.replica.Voters }
 
+// Outsiders implements evidence.Shard.
+func (s *shardGroup) Outsiders() (ids []wire.NodeID) {
+	for _, m := range s.node.knownMap().Members {
+		if !m.Lost && m.ID != s.node.cfg.ID && !s.replica.Votes(m.ID) && !s.CannotLook(m.ID) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
 // CannotLook implements evidence.Shard.
 func (s *shardGroup) CannotLook(id wire.NodeID) bool {
 	binary := s.node.peer(id).binary

@@ -42,3 +42,20 @@ func (n *Node) visitTarget(location string, known wire.TargetIdentity, work func
 		n.loop.Post(func(now time.Duration) { done(err, now) })
 	})
 }
+
+func (n *Node) lookAsOutsider(shard wire.GroupID, said *wire.Sighting) {
+	view := n.view.Load()
+	if view == nil || view.Map.Group(shard) == nil {
+		return
+	}
+	order := &view.Orders.Backup
+	n.lookout.Check(shard, said, order, func(work func(backup.Bucket) error, done func(error, time.Duration)) {
+		n.atTarget(order.Stream.Location, order.Identity, work, done)
+	}, func(loss *wire.Sighting) {
+		for _, id := range view.Map.Group(shard).Holders() {
+			if id != n.cfg.ID {
+				n.send(id, wire.SightingTopic, shard, loss)
+			}
+		}
+	})
+}

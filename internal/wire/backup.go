@@ -106,15 +106,14 @@ type Rules struct {
 // A RestorePlan is a backup whose evidence is complete, and the rules that its
 // cluster had reached when it was lost.
 type RestorePlan struct {
-	Target Target        `json:"target"`
-	Backup memory.Time   `json:"backup"`
-	Rows   uint64        `json:"rows"`
-	After  uint64        `json:"after"`          // the last stream to have used the target
-	Claim  uint64        `json:"claim,omitzero"` // the stream that has claimed it; zero in a rehearsal
-	Places memory.Hasher `json:"places"`
-	Time   memory.Time   `json:"time"` // at which rows are judged; later than all evidence
-	// Ceiling, unless it is zero, stands for any later time of the evidence, which wrong clocks have given.
-	Ceiling memory.Time `json:"ceiling,omitzero"`
+	Target  Target        `json:"target"`
+	Backup  memory.Time   `json:"backup"`
+	Rows    uint64        `json:"rows"`
+	After   uint64        `json:"after"`          // the last stream to have used the target
+	Claim   uint64        `json:"claim,omitzero"` // the stream that has claimed it; zero in a rehearsal
+	Places  memory.Hasher `json:"places"`
+	Time    memory.Time   `json:"time"` // at which rows are judged; later than all evidence
+	Ceiling Ceiling       `json:"ceiling,omitzero"`
 	Rules
 	Waiting []Policy `json:"waiting,omitempty"` // set as of the last pulse, and logged by no shard
 	Marked  bool     `json:"marked,omitzero"`   // the Marks cover every import, as the backup is from store floor 5 or later
@@ -188,10 +187,10 @@ type Task struct {
 	Tick     Tick           `json:"-"` // Pulse: the lease time that the log has reached
 	Newest   memory.Time    `json:"-"` // Pulse: a complete backup that the target must have
 
-	Leapt        time.Duration `json:"-"` // Pulse: how far the clocks have lately leapt
+	Leaps        []Leap        `json:"-"` // Pulse: the recent ones
 	Heard        Hearing       `json:"-"` // Listen: the result of the last try
 	Discard      []memory.Time `json:"-"` // Own: backups of earlier streams
-	Ceiling      memory.Time   `json:"-"` // Own: the plan's
+	Ceiling      Ceiling       `json:"-"` // Own: the plan's
 	ProveEarlier bool          `json:"-"` // Seal: the result lists the earlier backups that can be restored
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim

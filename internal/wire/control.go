@@ -29,6 +29,7 @@ type NodeReport struct {
 	Node         NodeID           `json:"node"`
 	Address      string           `json:"address"`
 	StoreVersion memory.Version   `json:"store_version"`
+	Disk         uint64           `json:"disk,omitempty"`    // names the disk of its store; logged from store floor 6
 	Lost         []NodeID         `json:"lost,omitempty"`    // nodes that were declared lost here
 	LostBy       map[NodeID]Actor `json:"lost_by,omitempty"` // who declared them; logged from store floor 6
 	Leads        []ShardReport    `json:"leads,omitempty"`   // the shards that it leads

@@ -77,6 +77,7 @@ const (
 	BequestTopic                        // Bequest
 	SightAskTopic                       // Sighting
 	SightingTopic                       // Sighting
+	ShippedTopic                        // Sighting
 )
 
 // A Letter is one message in a Mail.

@@ -31,8 +31,9 @@ type Member struct {
 	// Draining has its replicas move away. With Lost, the node has been removed.
 	Draining  bool `json:"draining,omitempty"`
 	Destroyed bool `json:"destroyed,omitempty"` // an operator vouches that its disk is gone
-	// FormerDisk, from store floor 6, holds from a join in its place until an operator vouches that the disk before is gone.
+	// FormerDisk, from store floor 6, holds from a start on another disk until an operator vouches that the disk before is gone.
 	FormerDisk bool   `json:"former_disk,omitempty"`
+	Disk       uint64 `json:"disk,omitempty"`   // from store floor 6: as the node last reported it
 	Ticket     uint64 `json:"ticket,omitempty"` // drawn by a node that joins; founders have none
 	Changed    uint64 `json:"changed"`          // the Map.Version of the last change
 }

@@ -15,10 +15,11 @@ func (id TargetIdentity) Contradicts(other TargetIdentity) bool {
 }
 
 // A Sighting asks a voter whether the target that it sees has a shard's journal up to a note, or answers that.
-// Without a Note it says unasked that its target is behind. It is of store version 6.
+// Without a Note it says unasked that its target is behind. To a node outside the shard it says what has been shipped.
+// It is of store version 6.
 type Sighting struct {
 	Stream, Note uint64
-	Adoptions    uint64 // without a Note: as many as the sender knew of
+	Adoptions    uint64 // unless it asks or answers: as many as the sender knew of
 	Problem      string // empty for yes
 }
 

@@ -130,17 +130,27 @@ func (f files) get(names []string, objects [][]byte) error {
 	})
 }
 
+// list does without ReadDir, which drops a name that goes while it looks. It could so miss both an object and its successor.
 func (f files) list(folder string) (names []string, _ error) {
-	dir, err := f.root.Open(path.Clean(folder))
+	root, err := f.root.OpenRoot(path.Clean(folder))
+	if err != nil {
+		return nil, unlessMissing(err)
+	}
+	defer root.Close()
+	dir, err := root.Open(".")
 	if err != nil {
 		return nil, unlessMissing(err)
 	}
 	defer dir.Close()
 	for err == nil {
-		var entries []fs.DirEntry
-		entries, err = dir.ReadDir(1024)
+		var entries []string
+		entries, err = dir.Readdirnames(1024)
 		for _, entry := range entries {
-			if names = append(names, folder+entry.Name()); entry.IsDir() {
+			info, err := root.Lstat(entry)
+			if unlessMissing(err) != nil {
+				return nil, err
+			}
+			if names = append(names, folder+entry); err == nil && info.IsDir() {
 				names[len(names)-1] += "/"
 			}
 		}

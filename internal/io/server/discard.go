@@ -50,6 +50,9 @@ func Discard(dir string, force bool) error {
 	if err := unlessAbsent(host.Sync(StoreDir(dir))); err != nil {
 		return err
 	}
+	if err := passOnDiskName(dir); err != nil {
+		return err
+	}
 	_ = syscall.Rmdir(StoreDir(dir)) // a link or a mount stays, for the next store
 	return errors.Join(os.Remove(damageFile(dir)), host.Sync(dir))
 }

@@ -190,8 +190,9 @@ func (r *rig) rebuild(p *dev.Process) {
 	r.progress()
 
 	r.lethe("node discard --dir "+p.Dir, true)
-	if left, _ := filepath.Glob(filepath.Join(p.Dir, "*")); len(left) != 1 {
-		r.t.Errorf("want only the lock to be left, got %q", left)
+	want := []string{filepath.Join(p.Dir, "disk.json"), filepath.Join(p.Dir, "lock")}
+	if left, _ := filepath.Glob(filepath.Join(p.Dir, "*")); !slices.Equal(left, want) {
+		r.t.Errorf("want only the disk's name and the lock to be left, got %q", left)
 	}
 	r.restart()
 	r.proveWhole(p)

@@ -103,6 +103,9 @@ func serve(ctx context.Context, cfg Config) (failure error) {
 	if cfg.Node.Left, err = settleHome(cfg, lastHome); err != nil {
 		return err
 	}
+	if cfg.Node.Disk, err = nameDisk(cfg.Dir); err != nil {
+		return err
+	}
 	counter, err := witness.Take(cfg.WitnessDir, cfg.Dir, cfg.Node.Address, cfg.Node.ID)
 	if err != nil {
 		return fmt.Errorf("cannot keep the sync counter: %w; remove that file, or choose a --witness-dir", err)

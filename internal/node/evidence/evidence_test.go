@@ -45,6 +45,7 @@ func (*leader) TookOver() time.Duration                  { return 0 }
 func (*leader) ShipperOf(wire.GroupID) *evidence.Shipper { return nil }
 
 func (*leader) Voters() []wire.NodeID                        { return []wire.NodeID{1} }
+func (*leader) Outsiders() []wire.NodeID                     { return nil }
 func (*leader) CannotLook(wire.NodeID) bool                  { return false }
 func (*leader) Tell(wire.NodeID, wire.Topic, *wire.Sighting) {}
 
@@ -141,5 +142,40 @@ func TestGivingUpTheTargetEndsTheWait(t *testing.T) {
 	l.order(wire.BackupOrder{Step: 2})
 	if l.beat(time.Second); *erase != (answer{given: true}) {
 		t.Errorf("the answer is %v", erase)
+	}
+}
+
+// A slowShard has three voters, whose every visit of the target takes 5 s. The second answers.
+type slowShard struct {
+	*leader
+	looking bool
+}
+
+func (*slowShard) Voters() []wire.NodeID { return []wire.NodeID{1, 2, 3} }
+
+func (s *slowShard) AtTarget(work func(backup.Bucket) error, done func(error, time.Duration)) {
+	s.loop.At(s.loop.Now()+5*time.Second, func(now time.Duration) { done(work(s.bucket), now) })
+}
+
+func (s *slowShard) Tell(to wire.NodeID, _ wire.Topic, ask *wire.Sighting) {
+	if to == 2 && !s.looking {
+		s.looking = true
+		s.AtTarget(backup.Bucket.Check, func(_ error, now time.Duration) {
+			s.looking = false
+			s.Told(to, ask, now)
+		})
+	}
+}
+
+func TestEvidenceCountsThoughTheOtherVotersTakeLongToFindIt(t *testing.T) {
+	l := newLeader(t)
+	l.Shipper = evidence.NewShipper(&slowShard{leader: l}, l.loop, 1, slog.New(slog.DiscardHandler), new(evidence.Lookout))
+	l.erase()
+	for range 60 {
+		l.beat(time.Second)
+		l.Tick(l.loop.Now())
+	}
+	if j := l.State().Journal(); j.Shipped != j.Last.Note {
+		t.Errorf("after a minute the journal is at %+v, with the problem %q", j, l.Problem())
 	}
 }

@@ -39,6 +39,8 @@ type Shard interface {
 	// Stop ends the node if err is not nil.
 	Stop(err error)
 	Voters() []wire.NodeID
+	// Outsiders are the cluster's other nodes.
+	Outsiders() []wire.NodeID
 	// CannotLook reports whether a node is known to run a binary that answers no Sighting.
 	CannotLook(wire.NodeID) bool
 	Tell(to wire.NodeID, topic wire.Topic, said *wire.Sighting)

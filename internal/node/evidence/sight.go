@@ -22,14 +22,19 @@ const (
 )
 
 // A Lookout is shared by a node's Shippers.
-type Lookout struct{ latest *Shipper }
+type Lookout struct {
+	latest   *Shipper
+	turn     int // of the outsider to tell next
+	tellAt   time.Duration
+	checking bool // for a shard of which the node has no replica
+}
 
 // A canvass is a shipment that waits to be seen.
 type canvass struct {
 	*backup.Shipment
 	seenBy []wire.NodeID
-	doubt  error // a voter's last answer, if that was no
-	endsAt time.Duration
+	doubt  error         // a voter's last answer, if that was no
+	endsAt time.Duration // if one has said no; a slow answer must still find the canvass
 }
 
 // sight is what a replica knows of its own target.
@@ -65,7 +70,7 @@ func (s *Shipper) endCanvass(now time.Duration) (ended bool) {
 	}
 	if agreed > len(voters)/2 {
 		c.doubt = nil
-	} else if now < c.endsAt && c.Stream == s.journal().Stream {
+	} else if (now < c.endsAt || errors.Is(c.doubt, errUnanswered)) && c.Stream == s.journal().Stream {
 		return false
 	}
 	s.canvass = nil
@@ -137,12 +142,13 @@ func (s *Shipper) Tick(now time.Duration) {
 	}
 	w := s.watch()
 	s.sight.looking = true
+	s.tellOutsider(w, now)
 	s.shard.AtTarget(w.Check, func(err error, now time.Duration) {
 		s.sight.looking, s.sight.lookedAt, s.sight.behind = false, now, errors.Is(err, backup.ErrBehind)
 		if !s.sight.behind {
 			return
 		}
-		said := &wire.Sighting{Stream: w.Stream.ID, Adoptions: w.Adoptions, Problem: backup.ErrBehind.Error()}
+		said := wordOfLoss(w)
 		s.Told(s.node, said, now)
 		for _, id := range s.shard.Voters() {
 			if id != s.node {
@@ -150,4 +156,8 @@ func (s *Shipper) Tick(now time.Duration) {
 			}
 		}
 	})
+}
+
+func wordOfLoss(w *backup.Watch) *wire.Sighting {
+	return &wire.Sighting{Stream: w.Stream.ID, Adoptions: w.Adoptions, Problem: backup.ErrBehind.Error()}
 }

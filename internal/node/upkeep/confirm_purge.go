@@ -21,7 +21,9 @@ func (r *Replica) askAboutPurges(now time.Duration) {
 	for _, id := range r.shard.State().OwedPurges() {
 		switch member := k.node.Map().Member(id); {
 		case id == k.cfg.ID:
-			r.confirmPurge(id, k.purgeClaim(r.id, ask), now)
+			if !k.hasFormerDisk() {
+				r.confirmPurge(id, k.purgeClaim(r.id, ask), now)
+			}
 		case member != nil && member.Destroyed:
 			r.confirmPurge(id, &wire.PurgeClaim{Destroyed: true}, now)
 		default:
@@ -62,6 +64,9 @@ func (k *Keeper) TakeRelayedPurge(from wire.NodeID, id wire.GroupID, relayed *wi
 // AnswerPurgeAsk also hurries a node that has given up all its shards. Its pass is
 // cheap, and it may be about to be removed.
 func (k *Keeper) AnswerPurgeAsk(id wire.GroupID, ask *wire.PurgeAsk, answer func(*wire.PurgeClaim)) {
+	if k.hasFormerDisk() {
+		return
+	}
 	claim := k.purgeClaim(id, ask)
 	if claim.Absent == 0 {
 		answer(claim)
@@ -71,6 +76,12 @@ func (k *Keeper) AnswerPurgeAsk(id wire.GroupID, ask *wire.PurgeAsk, answer func
 	if p := &k.purger; k.allShards(func(*Replica) bool { return false }) && p.dueAt != 0 {
 		p.dueAt = 1
 	}
+}
+
+// hasFormerDisk also holds before the control group, or the leader that asks, has heard of the new one.
+func (k *Keeper) hasFormerDisk() bool {
+	self := k.node.Map().Member(k.cfg.ID)
+	return k.cfg.Disk != 0 && (self == nil || self.FormerDisk || self.Disk != 0 && self.Disk != k.cfg.Disk)
 }
 
 // purgeClaim says that a shard is absent only if none of its rows can have come

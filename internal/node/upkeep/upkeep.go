@@ -33,7 +33,7 @@ type Config struct {
 	PurgeWithin, DigestEvery, ReplaceAfter time.Duration
 	LogEntries, Cores                      int
 	CacheBytes                             int64
-	ShardBytes                             uint64
+	Disk, ShardBytes                       uint64
 
 	Loop   sched.Loop
 	Clock  Clock

@@ -254,6 +254,6 @@ func TestEvidenceFromWrongClocksKeepsItsOrderUnderACeiling(t *testing.T) {
 
 	plan, _, err := backup.NewPlan(k.target, at)
 	must(0, err)
-	plan.Ceiling, k.now = present, present
+	plan.Ceiling.At, k.now = present, present
 	must(k.load(plan, wire.Everywhere, math.MaxInt)).holds("ana", "c/kept")
 }

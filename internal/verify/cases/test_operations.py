@@ -22,8 +22,8 @@ def holds_secret(folder: Path) -> bool:
     return subprocess.run(["grep", "-rqs", SECRET, folder]).returncode == 0
 
 
-def cluster_with_the_secret_on_a_stopped_node() -> Cluster:
-    c = Cluster("--purge-within=6s", nodes=3)
+def cluster_with_the_secret_on_a_stopped_node(version: int | None = None) -> Cluster:
+    c = Cluster("--purge-within=6s", nodes=3, version=version)
     c.put("ana", "note", SECRET)
     until(lambda: holds_secret(c.folder(3)))
     end(c.nodes[3])
@@ -45,7 +45,6 @@ def test_a_receipt_does_not_say_purged_while_a_replaced_disk_has_the_bytes() -> 
     until(lambda: c.receipt(receipt)["state"] == "purged")
 
 
-@open_bug
 def test_a_receipt_waits_for_the_former_disk_of_a_founder() -> None:
     c = cluster_with_the_secret_on_a_stopped_node()
     receipt = c.erase("ana")
@@ -54,6 +53,27 @@ def test_a_receipt_waits_for_the_former_disk_of_a_founder() -> None:
     purged = within(120, lambda: c.receipt(receipt)["state"] == "purged")
     assert holds_secret(Path("former"))
     promise(not purged, "the receipt says purged, and the former disk has the text")
+    c.cli("node", "declare-destroyed", 3)
+    until(lambda: c.receipt(receipt)["state"] == "purged")
+
+
+@open_bug
+def test_a_receipt_waits_for_a_founders_disk_from_before_floor_6() -> None:
+    c = cluster_with_the_secret_on_a_stopped_node(version=5)
+    receipt = c.erase("ana")
+    shutil.move(c.folder(3), "former")
+    c.upgrade()
+    purged = within(120, lambda: c.receipt(receipt)["state"] == "purged")
+    assert holds_secret(Path("former"))
+    promise(not purged, "the receipt says purged, and the former disk has the text")
+
+
+def test_no_receipt_waits_for_a_store_that_was_discarded() -> None:
+    c = cluster_with_the_secret_on_a_stopped_node()
+    receipt = c.erase("ana")
+    c.cli("node", "discard", "--force", "--dir", c.folder(3))
+    c.start_node(3)
+    promise(within(120, lambda: c.receipt(receipt)["state"] == "purged"), "the receipt waits")
 
 
 def test_a_drain_does_not_say_that_a_stopped_node_holds_nothing() -> None:

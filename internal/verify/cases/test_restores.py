@@ -3,9 +3,10 @@ import re
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import DAY, SOON, Cluster, end, name, outlast, restored, sh, until, within
+from harness import DAY, SOON, Cluster, end, name, outlast, restored, sh, spawn, until, within
 from mocks import spawn_ahead
 from verdict import promise
 
@@ -75,6 +76,24 @@ def test_a_target_that_is_put_back_undoes_no_erase(tmp_path: Path) -> None:
     else:
         assert c.get("bo", "note")
         promise(not c.get("ana", "secret"), "the restore serves the erased memory")
+
+
+def test_a_follower_with_a_slow_mount_finds_no_loss_at_a_sound_target(tmp_path: Path) -> None:
+    c = Cluster(nodes=3, shards=1)
+    c.cli("backup", tmp_path / "target")
+    follower = c.nodes[min(c.nodes, key=c.shards_led_by)]
+    delay = "-e trace=newfstatat -e inject=newfstatat:delay_enter=50000"
+    spawn("strace", f"strace -f -o /dev/null {delay} -p {follower.pid}".split())
+    deadline = time.monotonic() + 10
+
+    def erase(owner: str) -> None:
+        for n in range(10**6):
+            reply = c.attempt("/v1/erase", {"owner": f"{owner}{n}", "scope": "owner"})
+            promise("lethe backup adopt" not in str(reply.body), "the target is said to be behind")
+            if time.monotonic() > deadline:
+                return
+
+    list(ThreadPoolExecutor(8).map(erase, "abcdefgh"))
 
 
 def test_a_lone_node_serves_no_stale_original_beside_its_target(tmp_path: Path) -> None:

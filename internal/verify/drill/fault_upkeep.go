@@ -103,7 +103,21 @@ func (b *blow) purged(ctx context.Context, receipt string) error {
 	}
 	status, err := c.Receipt(ctx, receipt)
 	if c.Close(); err == nil && status.State != client.Purged {
-		return cmp.Or(host.Sleep(ctx, purgeWithin/32), fmt.Errorf("it says %+v", status))
+		return cmp.Or(b.vouchForFormerDisks(ctx), host.Sleep(ctx, purgeWithin/32), fmt.Errorf("it says %+v", status))
+	}
+	return err
+}
+
+// vouchForFormerDisks gives the operator's word for the stores that faults have deleted.
+func (d *drill) vouchForFormerDisks(ctx context.Context) error {
+	status, err := d.admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, node := range status.Nodes {
+		if err == nil && node.FormerDisk && !node.Lost {
+			_, err = d.admin.DeclareDestroyed(ctx, node.ID)
+		}
 	}
 	return err
 }

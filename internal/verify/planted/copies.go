@@ -41,6 +41,18 @@ var copyBugs = []bug{
 		test:    test{"node", "TestTheBackupFromBeforeALeapStaysForOneRetentionOfRunning"},
 	},
 	{
+		name: "leap-keeps-its-deadlines", promise: check.Gone,
+		mistake: "A restore that undoes a leap keeps the deadlines that the wrong clocks have set.",
+		edits:   []edit{{"backup/leap.go", `leaptBy(ceiling.Leaps, n.Time)`, `leaptBy(nil, n.Time)`}},
+		test:    test{"node", "TestWhatWasShortenedAndRanOutAfterALeapStaysOut"},
+	},
+	{
+		name: "only-replicas-look-at-the-target", promise: check.Gone,
+		mistake: "No node outside a shard looks for its evidence.",
+		edits:   []edit{{"node/evidence/sight.go", "	s.tellOutsider(w, now)\n", ""}},
+		test:    test{"node", "TestNoEraseIsUndoneThoughAllOfItsReplicasSeeOneClone"},
+	},
+	{
 		name: "stale-copy-takes-over", promise: check.Saved,
 		mistake: "A lone node's copy serves although its original has gone on.",
 		edits:   []edit{{"io/server/copies.go", `behind || !current,`, `behind || !current && false,`}},
