@@ -212,9 +212,17 @@ func (j *judge) checkFence(call *Call) {
 	}
 }
 
-// checkNeedsFloor lets no call be refused for the store floor, since none of the workload's needs more than the oldest.
+// checkNeedsFloor holds a get of the last erase to the store floor. No other call may be refused for that.
 func (j *judge) checkNeedsFloor(call *Call) {
-	if call.Err == memory.NeedsFloor {
+	needs6 := slices.ContainsFunc(call.Ops, func(op Op) bool { return op.ErasedWithin > 0 })
+	switch {
+	case needs6 && call.Err == "" && call.End < j.storeFloors.asked(memory.WholeVersion):
+		j.violate(call.End, []Promise{Fenced}, "a call was served below the store floor that allows it").cite(call)
+	case call.Err != memory.NeedsFloor:
+	case needs6 && call.Start <= j.storeFloors.raised(memory.WholeVersion):
+		j.excused[call] = true
+		j.test(Fenced, NeededFloor)
+	default:
 		j.violate(call.End, []Promise{Linearizable}, "a call got needs_floor, though the floor allowed it").cite(call)
 	}
 }

@@ -43,7 +43,7 @@ type Call struct {
 	Owner string `json:"owner"`
 	ID    string `json:"id,omitempty"` // the idempotency key, if the caller chose one
 	Ops   []Op   `json:"ops"`
-	// Guarded says that it has a guard, whose only effect is to need store floor 5.
+	// Guarded says that it has a guard, which has no put to refuse.
 	Guarded bool `json:"guarded,omitempty"`
 
 	Start Time `json:"start"`
@@ -81,6 +81,8 @@ type Op struct {
 	Cursor []byte    `json:"cursor,omitempty"`
 	// After goes with a cursor. The pages before have shown the list down to this revision.
 	After uint64 `json:"after,omitempty"`
+	// ErasedWithin makes a get need store floor 6. The erase that it finds is not recorded.
+	ErasedWithin time.Duration `json:"erased_within,omitempty"`
 }
 
 // A Result is what one Op returned.

@@ -77,14 +77,15 @@ const (
 	takesDeadSources  flaw = "accepts a source that is dead"
 	putKeepsSources   flaw = "a put keeps the sources of what it replaces"
 	losesSources      flaw = "finds no source"
-	neverGuards       flaw = "wants a floor that it has"
+	wantsItsFloor     flaw = "wants a floor that it has"
+	servesTooSoon     flaw = "serves a feature below its floor"
 	sortsOnlyNewest   flaw = "sorts only the newest by key"
 	walksSkipRewrites flaw = "leaves out of a walk what is rewritten"
 )
 
 // withSources are the stores whose workload derives records.
 var withSources = []flaw{
-	soundWithSources, notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources, putKeepsSources, losesSources, neverGuards, sortsOnlyNewest,
+	soundWithSources, notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources, putKeepsSources, losesSources, wantsItsFloor, servesTooSoon, sortsOnlyNewest,
 }
 
 func TestSoundStorePasses(t *testing.T) {
@@ -119,9 +120,9 @@ func TestFlawedStoresFail(t *testing.T) {
 		check.Linearizable: {
 			readsFromOldLeader, repeatsApplyAgain, repeatsReadAgain, halfBatches, deniesWrites, ignoresIfRevision, failsConditions, eraseResetsRevisions,
 			eraseReachesTooFar, listsOldestFirst, listsSkipOne, listsBothNames, ignoresFilters, searchesOnlyNewest, oneValueLayout,
-			walksSkipRewrites, servesRetiredNames, putKeepsSources, losesSources, neverGuards, sortsOnlyNewest,
+			walksSkipRewrites, servesRetiredNames, putKeepsSources, losesSources, wantsItsFloor, sortsOnlyNewest,
 		},
-		check.Fenced:         {fenceSkipsReads, fenceSkipsWrites},
+		check.Fenced:         {fenceSkipsReads, fenceSkipsWrites, servesTooSoon},
 		check.ProvenRollback: {rollbackRestoresErased, rollbackRestoresOld, rollbackDropsNew},
 		check.Available:      {refusesAll, refusesReads},
 	} {

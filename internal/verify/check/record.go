@@ -14,7 +14,7 @@ func OpOf(op *wire.Op) Op {
 		Value: string(op.Value), TTL: op.Lifetime.TTL, Deadline: Time(op.Lifetime.Deadline),
 		Embedding: op.Embedding, Unindexed: op.Unindexed, IfRevision: op.IfRevision, IfEpoch: op.IfEpoch,
 		Filter: string(op.Filter), Limit: op.Limit, Sources: op.Sources, Renew: op.Renew, Cursor: op.Cursor, Order: (*KeyOrder)(op.Order),
-		KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch,
+		KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch, ErasedWithin: op.ErasedWithin,
 	}
 	if op.Kind == wire.ListNamespaces {
 		recorded.Namespace = op.Prefix

@@ -44,8 +44,11 @@ func record(seed uint64, calls int, f flaw, cfg workload.Config) *check.History 
 	for i := range 6 {
 		p := r.world.Process(fmt.Sprint("p", i), 1)
 		p.Derives = slices.Contains(withSources, f)
-		p.Guards = p.Derives
+		p.Guards, p.AsksErases = p.Derives, p.Derives
 		r.call(p)
+	}
+	if slices.Contains(withSources, f) {
+		r.at(r.clock+1000*ms, r.raiseStoreFloor)
 	}
 	r.after(2000*ms, r.release)
 	r.after(5000*ms, r.policy)
@@ -182,6 +185,14 @@ func (r *run) release() {
 			}, func() { end(wire.CommitMigration, wire.NewNames, wire.Committed) })
 		}
 	})
+}
+
+func (r *run) raiseStoreFloor() {
+	r.step(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.WholeVersion}, func() wire.Reply {
+		reply := raised(memory.WholeVersion)
+		r.tellsErases, reply.Floor.Fleet, reply.Floor.Proof.Fleet = true, memory.StoreFleet, memory.StoreFleet
+		return reply
+	}, func() {})
 }
 
 func raised(version memory.Version) wire.Reply {

@@ -18,15 +18,16 @@ import (
 
 // A store is a plain in-memory Lethe that can be given one flaw.
 type store struct {
-	flaw     flaw
-	owners   map[string]*owner // by root
-	outcomes map[string]outcome
-	floor    memory.Version
-	walks    []walk // by cursor
-	renames  []wire.Rename
-	names    *rekey.History
-	policies map[memory.Namespace]policy
-	now      memory.Time
+	flaw        flaw
+	owners      map[string]*owner // by root
+	outcomes    map[string]outcome
+	floor       memory.Version
+	tellsErases bool   // its store floor lets a get ask for the last one
+	walks       []walk // by cursor
+	renames     []wire.Rename
+	names       *rekey.History
+	policies    map[memory.Namespace]policy
+	now         memory.Time
 }
 
 type owner struct {
@@ -68,7 +69,7 @@ func (s *store) do(call *workload.Call, version memory.Version) ([]check.Result,
 		return nil, memory.Unavailable
 	}
 	byKey := slices.ContainsFunc(call.Ops, func(op wire.Op) bool { return op.Order != nil })
-	if (call.Guarded || byKey) && s.flaw == neverGuards {
+	if asks := call.Ops[0].ErasedWithin > 0; asks && !s.tellsErases && s.flaw != servesTooSoon || (asks || call.Guarded || byKey) && s.flaw == wantsItsFloor {
 		return nil, memory.NeedsFloor
 	}
 	o := s.owner(call.Owner)

@@ -116,7 +116,7 @@ func operationOf(owner string, op wire.Op) client.Operation {
 	}
 	switch op.Kind {
 	case wire.Get:
-		return client.GetRequest{Owner: owner, Namespace: labels, Key: op.Key, RefreshTTL: op.Renew}
+		return client.GetRequest{Owner: owner, Namespace: labels, Key: op.Key, RefreshTTL: op.Renew, ErasedWithin: op.ErasedWithin}
 	case wire.List:
 		order, start, end := orderOf(op.Order)
 		return client.ListRequest{

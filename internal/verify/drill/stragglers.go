@@ -19,14 +19,14 @@ import (
 )
 
 // leaveBehind raises the store floor over a paused node, gateway and Go client of
-// the old binary, works on, and wakes them.
+// the old binary, uses what the floor allows, and wakes them.
 func (u *upgrade) leaveBehind(ctx context.Context) error {
 	u.heading("4. The store floor rises over a node and a gateway that sleep through it")
 	callers, err := u.hireStragglers(ctx)
 	if err != nil {
 		return err
 	}
-	if err := inOrder(ctx, u.deriveSome, beat); err != nil {
+	if err := inOrder(ctx, u.deriveSome, u.askTooSoon, beat); err != nil {
 		return err
 	}
 	rekey, err := u.openRekey(ctx)
@@ -48,7 +48,7 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 	settled()
 	u.say("The store floor is %d.", memory.StoreVersion)
 	crash := func(ctx context.Context) error { return u.crashAndRollBack(ctx, rekey) }
-	if err := inOrder(ctx, crash, u.deriveSome, u.forgetSource); err != nil {
+	if err := inOrder(ctx, crash, u.deriveSome, u.askInTime, u.forgetSource); err != nil {
 		return err
 	}
 
@@ -98,6 +98,44 @@ func (d *drill) deriveSome(ctx context.Context) error {
 		_, _, err := c.insist(ctx, func(p *workload.Process) *workload.Call { return p.Chain(c.names, owner) })
 		return err
 	})
+}
+
+// lastErase draws a call that needs store version 6.
+func (c *clerk) lastErase(owner int) draw {
+	return func(p *workload.Process) *workload.Call {
+		call := p.ReadBack(c.names, owner)
+		call.Ops = []wire.Op{{Kind: wire.Get, Key: "never put", ErasedWithin: time.Minute}}
+		return call
+	}
+}
+
+// askTooSoon sends each shard such a call while it may still have an old replica.
+func (u *upgrade) askTooSoon(ctx context.Context) error {
+	err := u.withClerk(ctx, u.world.Owners, func(ctx context.Context, c *clerk, owner int) error {
+		switch _, _, err := c.insist(ctx, c.lastErase(owner)); {
+		case err == nil:
+			return fmt.Errorf("a get of the last erase was served below store floor %d", memory.WholeVersion)
+		case errors.Is(err, memory.NeedsFloor):
+			return nil
+		default:
+			return err
+		}
+	})
+	if err == nil {
+		u.say("A get of the last erase is refused with needs_floor, for each of %s.", count(u.world.Owners, "owner"))
+	}
+	return err
+}
+
+func (u *upgrade) askInTime(ctx context.Context) error {
+	err := u.withClerk(ctx, u.world.Owners, func(ctx context.Context, c *clerk, owner int) error {
+		_, _, err := c.insist(ctx, c.lastErase(owner))
+		return err
+	})
+	if err == nil {
+		u.say("Gets of the last erase are served.")
+	}
+	return err
 }
 
 // forgetSource erases the first record of each chain, and asks for the last. The

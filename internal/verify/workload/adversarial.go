@@ -70,6 +70,9 @@ func (p *Process) adversarial(r *Releases, now check.Time) *Call {
 		op := &call.Ops[0]
 		op.Renew = op.Kind != wire.ListNamespaces
 	}
+	if op := &call.Ops[0]; p.AsksErases && count == 1 && op.Kind == wire.Get && !op.Renew && owner%2 == 0 {
+		op.ErasedWithin = time.Minute
+	}
 	puts := slices.ContainsFunc(call.Ops, func(op wire.Op) bool { return op.Kind == wire.Put })
 	call.Guarded = writes && !puts && p.Guards && p.oneIn(8)
 	if writes && p.oneIn(8) {

@@ -27,8 +27,7 @@ type Call struct {
 	next  *Call
 }
 
-// Guard returns nil unless the call is Guarded. Such a call has no put to guard,
-// so the only effect is that it needs store floor 5.
+// Guard returns nil unless the call is Guarded. Such a call has no put to guard, so it must be served as any other.
 func (c *Call) Guard() *wire.Guard {
 	if !c.Guarded {
 		return nil
@@ -47,6 +46,8 @@ type Process struct {
 	Derives bool           // some of its puts name sources
 	Renews  bool           // some of its reads renew and some of its puts revise
 	Guards  bool           // some of its writes have a guard and some of its lists an order, which take store version 5
+
+	AsksErases bool // some of its gets ask for the last erase, which takes store version 6
 
 	world *World
 	rng   *rand.Rand
