@@ -90,42 +90,51 @@ func (m *Machine) restate(cmd *wire.Command) {
 }
 
 // commitsBefore returns how many re-keys may have been committed when an old policy was set.
-// Store versions 1 and 2 did not note that, but their audit trail can show which began later.
+// Store versions 1 and 2 did not note that, but their audit trail can show which were committed later.
 func (m *Machine) commitsBefore(ns memory.Namespace) (count int) {
 	if b := m.policies.Ordered.BindingOf(ns); b != nil {
 		return b.Commits
 	}
-	setBy := m.setBy(ns)
+	followedFrom := cmp.Or(m.firstStartUnder(ns), memory.LastTime)
 	for _, g := range m.migrations {
-		if g.Order.Phase == wire.Commit && g.StartedAt <= setBy {
+		if g.Order.Phase == wire.Commit && g.StartedAt < followedFrom {
 			count++
 		}
 	}
 	return count
 }
 
-// setBy returns a time since which a namespace has surely had its policy: that of the first call that has set it since its last delete.
-func (m *Machine) setBy(ns memory.Namespace) memory.Time {
-	var first memory.Time
+// firstStartUnder returns when the first re-key began whose commit surely found the namespace's policy in place, or zero.
+func (m *Machine) firstStartUnder(ns memory.Namespace) (first memory.Time) {
+	var open, closedAt memory.Time // the first start since a re-key may last have been committed, and when that was
+	var seq uint64
+	set := false // a call has set it since it may last have been deleted
 	for _, entry := range m.trail {
-		var call wire.Call
-		if entry.Outcome != "ok" || entry.Action != wire.SetPolicy && entry.Action != wire.DeletePolicy {
-			continue
+		if seq++; entry.Seq != seq || entry.Action == wire.RestoreBackup && entry.Outcome == "ok" { // anything may have happened here
+			seq, first, open, closedAt, set = entry.Seq, 0, 0, entry.At, false
 		}
 		switch {
-		case json.Unmarshal(entry.Details, &call) != nil || call.Policy == nil: // it was too long for the trail
-			return m.time
-		case call.Policy.Namespace != ns:
-		case entry.Action == wire.DeletePolicy:
-			first = 0
-		case first == 0:
-			first = entry.At
+		case entry.Outcome != "ok" || entry.By == theUpgrade:
+		case entry.Action == wire.CommitMigration:
+			open, closedAt = 0, entry.At
+		case entry.Action == wire.StartMigration && entry.At > closedAt:
+			open, first = cmp.Or(open, entry.At), cmp.Or(first, entry.At)
+		case entry.Action == wire.DeletePolicy || entry.Action == wire.SetPolicy && !set:
+			if may, sure := concerns(&entry, ns); may {
+				first, set = open, sure && entry.Action == wire.SetPolicy
+			}
 		}
 	}
-	if first == 0 && m.backups.Restore == nil && len(m.trail) == maxAudit { // the call has left the trail
-		return m.trail[0].At
+	return first
+}
+
+// concerns reports whether an entry about a policy is about a namespace's. The trail drops long arguments.
+func concerns(entry *wire.AuditEntry, ns memory.Namespace) (may, sure bool) {
+	var call wire.Call
+	if json.Unmarshal(entry.Details, &call) != nil || call.Policy == nil {
+		return len(wire.JSON(ns)) > maxDetailsBytes/2, false
 	}
-	return cmp.Or(first, m.time)
+	return call.Policy.Namespace == ns, true
 }
 
 // uphold applies the restatements that change no cover. Store version 5 logged no Follows for a policy that it left as it was.

@@ -224,23 +224,30 @@ func TestAConfirmedPolicyGetsTodaysFormAndKeepsItsReach(t *testing.T) {
 
 func TestTheAuditTrailTellsWhichRekeysAPolicyOfVersion2Follows(t *testing.T) {
 	c := foundAt(t, memory.DerivedVersion)
-	operate := func(verb wire.Verb, path string) {
-		call := policyOn(path, 1)
-		call.Verb, call.By = verb, wire.Actor{Name: "operator"}
-		c.time = c.time.Add(time.Hour)
-		c.ok(call)
-		c.time = c.time.Add(time.Hour)
+	operate := func(calls ...wire.Call) {
+		for _, call := range calls {
+			call.By, c.time = wire.Actor{Name: "operator"}, c.time.Add(time.Hour)
+			c.ok(call)
+			c.settle()
+		}
 	}
-	operate(wire.SetPolicy, "chat")
-	operate(wire.SetPolicy, "notes")
-	c.migrate(moving("chat/facts", "facts", 1), wire.CommitMigration)
-	c.migrate(moving("notes/work", "work", 1), wire.CommitMigration)
-	operate(wire.SetPolicy, "chat")
-	operate(wire.DeletePolicy, "notes")
-	operate(wire.SetPolicy, "notes")
+	rekey := func(from, to string, meanwhile ...wire.Call) {
+		start := moving(from, to, 1)
+		operate(start)
+		operate(append(meanwhile, named(wire.CommitMigration, start.Migration.Name))...)
+	}
+	tooLongForTheTrail := strings.Repeat(strings.Repeat("x", 120)+"/", 9) + "x"
+	operate(policyOn("chat", 1), policyOn("notes", 1))
+	rekey("chat/facts", "facts")
+	rekey("notes/work", "work")
+	operate(policyOn("chat", 1), wire.Call{Verb: wire.DeletePolicy, Policy: policyOn("notes", 1).Policy}, policyOn("notes", 1))
+	rekey("turns/old", "past", policyOn("turns", 1))
+	operate(policyOn(tooLongForTheTrail, 1))
 	c.upgrade()
 	c.wantReach("chat", "0 []")
 	c.wantReach("notes", "2 []")
+	c.wantReach("turns", "2 []")
+	c.wantReach(tooLongForTheTrail, "3 []")
 	want(t, "what is in doubt", fmt.Sprint(c.inDoubt()), "[notes]")
 }
 

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, outlast, restored, until
-from verdict import promise
+from harness import Cluster, binary, outlast, restored, until, within
+from verdict import open_bug, promise
 
 TO_EPISODIC = {"namespace": ["notes"], "key": "{id}"}, {"namespace": ["episodic"], "key": "note:{id}"}
 
@@ -91,3 +91,28 @@ def test_after_version_4_a_rekey_adds_a_prefix_in_a_namespace_with_a_policy() ->
     cap(c, "notes")
     c.upgrade()
     promise(c.start_rekey(*TO_EPISODIC).code == "ok", "a re-key that version 4 accepted is refused")
+
+
+@open_bug
+def test_a_restored_policy_of_version_2_caps_what_has_left_its_namespace_since() -> None:
+    c = Cluster(version=2)
+    cap(c, "chat")
+    c.rekey({"namespace": ["chat", "facts"]}, {"namespace": ["facts"]})
+    assert c.put("ana", "facts/before")["expires_at"]
+    await_restatement(c := from_its_backup(c))
+    promise(c.put("ana", "facts/after")["expires_at"], "the policy has let go of memories that it was meant for")
+
+
+@open_bug
+def test_an_upgrade_while_the_target_is_away_serves_lists_under_a_policy() -> None:
+    c = Cluster(version=4)
+    cap(c, "notes")
+    c.cli("backup", "take", target := Path("backups").absolute())
+    c.stop()
+    target.rename("away")
+    target.touch()
+    c.binary = binary()
+    c.start(wait=False)
+    c.put("ana", "other/1")
+    refused = within(20, lambda: c.attempt("/v1/memories/list", {"owner": "ana"}).code == "unavailable")
+    promise(not refused, "lists are refused once the shard has the restated policy")

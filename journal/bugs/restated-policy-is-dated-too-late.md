@@ -1,0 +1,16 @@
+# A restated policy of store version 1 or 2 let go of its memories
+
+**Found by** the tester of the [restating of policies](../restating-policies.md), which had caused it, on the released binaries.
+
+**How it showed.** A policy was set on `chat` while a re-key of `chat/facts` to `facts` was open. Every version then caps `facts`, but after the upgrade those memories had no deadline.
+The same befell a policy from before the re-key, if any other policy's call had been too long for the audit trail.
+
+**Cause.** A re-key counted as earlier if it had *started* before the policy. One unreadable entry made every policy count as set just now.
+
+**Fix.** The trail is read in order, and a policy follows each re-key whose commit came later. An unreadable entry casts doubt only on a namespace that is long enough to be its own.
+A gap in the trail or a restore casts doubt only on what came before it.
+
+**Test.** `TestTheAuditTrailTellsWhichRekeysAPolicyOfVersion2Follows`.
+
+**Still open.** A backup of those versions has no trail, so its policy still lets go, and is marked as in doubt. Following every re-key would end memories that had left before the policy was set.
+No other source of the order was looked for. `test_a_restored_policy_of_version_2_caps_what_has_left_its_namespace_since` is expected to fail.
