@@ -68,8 +68,7 @@ func (s *store) do(call *workload.Call, version memory.Version) ([]check.Result,
 	if s.flaw == refusesAll || s.flaw == refusesReads && !writes {
 		return nil, memory.Unavailable
 	}
-	byKey := slices.ContainsFunc(call.Ops, func(op wire.Op) bool { return op.Order != nil })
-	if asks := call.Ops[0].ErasedWithin > 0; asks && !s.tellsErases && s.flaw != servesTooSoon || (asks || call.Guarded || byKey) && s.flaw == wantsItsFloor {
+	if s.needsFloor(call) {
 		return nil, memory.NeedsFloor
 	}
 	o := s.owner(call.Owner)
@@ -99,6 +98,14 @@ func (s *store) do(call *workload.Call, version memory.Version) ([]check.Result,
 	}
 	s.complete(results, call.Ops, first.results, repeated)
 	return results, first.err
+}
+
+func (s *store) needsFloor(call *workload.Call) bool {
+	asks := call.Ops[0].ErasedWithin > 0
+	if s.flaw == wantsItsFloor {
+		return asks || call.Guarded || slices.ContainsFunc(call.Ops, func(op wire.Op) bool { return op.Order != nil })
+	}
+	return asks && !s.tellsErases && s.flaw != servesTooSoon
 }
 
 // complete adds the results of a call's writes to those of its reads.

@@ -70,15 +70,20 @@ func (p *Process) adversarial(r *Releases, now check.Time) *Call {
 		op := &call.Ops[0]
 		op.Renew = op.Kind != wire.ListNamespaces
 	}
-	if op := &call.Ops[0]; p.AsksErases && count == 1 && op.Kind == wire.Get && !op.Renew && owner%2 == 0 {
-		op.ErasedWithin = time.Minute
-	}
+	p.askLastErase(call, owner)
 	puts := slices.ContainsFunc(call.Ops, func(op wire.Op) bool { return op.Kind == wire.Put })
 	call.Guarded = writes && !puts && p.Guards && p.oneIn(8)
 	if writes && p.oneIn(8) {
 		call.ID = p.unique()
 	}
 	return call
+}
+
+// askLastErase amends the lone gets of every other owner.
+func (p *Process) askLastErase(call *Call, owner int) {
+	if op := &call.Ops[0]; p.AsksErases && len(call.Ops) == 1 && op.Kind == wire.Get && !op.Renew && owner%2 == 0 {
+		op.ErasedWithin = time.Minute
+	}
 }
 
 func (p *Process) hotKey(owner int) int {
