@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -114,12 +115,19 @@ func (c *BackupTakeCmd) setTarget(ctx context.Context, out console, status *wire
 	return remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsSet, &body)
 }
 
-// awaitBackup waits until there is a complete backup, and none under way.
-func awaitBackup(ctx context.Context, out console, status *wire.Backups) (*wire.Backups, error) {
-	ended := func(b *wire.Backups) bool {
-		return b.State == wire.NoTarget || len(b.Kept) > 0 && b.Kept[len(b.Kept)-1].Complete
+// backupEnded tells when the newest backup of a status, or a later one, is complete. The next may begin in the same moment.
+func backupEnded(status *wire.Backups) func(*wire.Backups) bool {
+	var awaited memory.Time
+	if len(status.Kept) > 0 {
+		awaited = status.Kept[len(status.Kept)-1].Time
 	}
-	status, err := follow(ctx, out, status, api.PathBackupsGet, struct{}{}, ended, show.LatestBackup)
+	return func(b *wire.Backups) bool {
+		return b.State == wire.NoTarget || slices.ContainsFunc(b.Kept, func(kept wire.Backup) bool { return kept.Complete && kept.Time >= awaited })
+	}
+}
+
+func awaitBackup(ctx context.Context, out console, status *wire.Backups) (*wire.Backups, error) {
+	status, err := follow(ctx, out, status, api.PathBackupsGet, struct{}{}, backupEnded(status), show.LatestBackup)
 	switch {
 	case err != nil || status.State != wire.NoTarget:
 		return status, err

@@ -61,7 +61,7 @@ func (*CLI) AfterApply(parsed *kong.Context) error {
 			flag.Target.SetZero()
 		case own > other || own == fromDefault || own == fromCommandLine || name == "join": // a joiner may keep the founders' settings
 		default:
-			command, ok := parsed.Selected().Target.Addr().Interface().(comparer)
+			command, ok := reflect.TypeAssert[comparer](parsed.Selected().Target.Addr())
 			if !ok {
 				return fmt.Errorf("the environment gives both --%s and --%s, which may be of two clusters; give one on the command line", name, rival.Name)
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -81,5 +82,18 @@ func TestAResentPutIsRefusedForTenMinutesAfterAnErase(t *testing.T) {
 		b.refused(memory.RecentlyErased, b.request("ada", resendableChange("facts/k")))
 		b.wait(2 * time.Second)
 		b.ok("ada", resendableChange("facts/k"))
+	}
+}
+
+func TestAResentPutRevivesNothingHoweverLateItIs(t *testing.T) {
+	if openbug.Reproduces(t, "the erased record is back") {
+		return
+	}
+	b := newBench(t)
+	b.ok("ada", resendable("facts/k"))
+	b.ok("ada", wire.Op{Kind: wire.EraseOwner})
+	b.wait(11 * time.Minute)
+	if b.send(b.request("ada", resendable("facts/k"))).Err == nil {
+		t.Error("the erased record is back")
 	}
 }

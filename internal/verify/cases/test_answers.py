@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import DAY, Cluster, name, outlast, record, until
 from mocks import Request, serve
-from verdict import promise
+from verdict import open_bug, promise
 
 
 def test_a_fused_search_leaves_out_no_memory_of_an_earlier_model_in_silence() -> None:
@@ -86,7 +86,17 @@ def test_a_small_batch_into_a_large_thread_is_saved_after_a_rekey() -> None:
 
 
 def test_a_cursor_does_not_lead_on_into_another_owners_memories() -> None:
-    c = Cluster()
+    walk_on_after_the_name_is_given_away(Cluster())
+
+
+@open_bug
+def test_at_floor_5_a_cursor_leads_into_no_other_owners_memories() -> None:
+    c = Cluster(version=5)
+    c.upgrade()
+    walk_on_after_the_name_is_given_away(c)
+
+
+def walk_on_after_the_name_is_given_away(c: Cluster) -> None:
     for owner in "old", "heir":
         for key in "123":
             c.put(owner, key, owner)

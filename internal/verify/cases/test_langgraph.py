@@ -1,7 +1,9 @@
 import contextlib
 import json
 import math
+import queue
 import subprocess
+import threading
 import time
 import uuid
 from collections.abc import Callable, Sequence
@@ -19,7 +21,7 @@ from lethe.langgraph import LetheStore
 
 from harness import ENV, ROOT, SOON, Cluster, name, outlast, until
 from mocks import Request, serve
-from verdict import promise
+from verdict import open_bug, promise
 
 HOME, STORED = ("memories", "ana"), "memories/{owner}"
 
@@ -177,3 +179,22 @@ def test_no_field_outside_a_stores_index_is_sent_out_if_its_model_gives_zeros() 
         HOME, "card", {"title": "?", "passport": "secret"}
     )
     promise(b"secret" not in b"".join(sent), "the gateway's endpoint has got a field that was not to be indexed")
+
+
+@open_bug
+def test_a_run_saves_nothing_for_an_erased_owner_through_an_older_worker() -> None:
+    c = Cluster()
+    store, jobs = store_on(c), queue.Queue[dict[str, str]]()
+    store.put(HOME, "health", {"text": "has diabetes"})
+    worker = threading.Thread(target=lambda: store.put(HOME, "summary", jobs.get()), daemon=True)
+    worker.start()
+
+    def sum_up() -> None:
+        item = store.get(HOME, "health")
+        assert item
+        c.erase("ana")
+        jobs.put(item.value)
+        worker.join()
+
+    run_graph(store, sum_up)
+    promise(not c.keys("ana"), "the erased owner's text is back")

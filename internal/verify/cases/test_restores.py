@@ -8,7 +8,7 @@ from pathlib import Path
 
 from harness import DAY, SOON, Cluster, end, name, outlast, restored, sh, spawn, until, within
 from mocks import spawn_ahead
-from verdict import promise
+from verdict import open_bug, promise
 
 
 def copy_at_rest(c: Cluster, commands: str) -> None:
@@ -158,7 +158,17 @@ def test_a_restore_undoes_a_start_with_a_clock_far_ahead(tmp_path: Path) -> None
 
 
 def test_a_restore_keeps_a_memory_that_was_shortened_and_extended_again(tmp_path: Path) -> None:
-    c = Cluster()
+    restore_a_memory_that_was_extended_again(Cluster(), tmp_path)
+
+
+@open_bug
+def test_a_restore_keeps_what_was_shortened_and_extended_at_floor_5(tmp_path: Path) -> None:
+    c = Cluster(version=5)
+    c.upgrade()
+    restore_a_memory_that_was_extended_again(c, tmp_path)
+
+
+def restore_a_memory_that_was_extended_again(c: Cluster, tmp_path: Path) -> None:
     c.put("ana", "note")
     c.cli("backup", tmp_path / "target")
     deadline = c.touch("ana", "note", SOON)
@@ -217,3 +227,13 @@ def test_each_complete_backup_of_an_adopted_copy_can_be_restored(tmp_path: Path)
 
     until(lambda: c.try_cli("backup", "verify", target).returncode == 0)
     promise(within(10, lambda: not unusable()), "the status calls backups complete that cannot be restored")
+
+
+@open_bug
+def test_a_start_with_a_clock_far_ahead_ends_no_memory() -> None:
+    c = Cluster()
+    c.put("ana", "turn", ttl=20 * DAY)
+    c.stop()
+    c.spawn = spawn_ahead(30 * DAY)
+    c.start()
+    promise(c.get("ana", "turn"), "a memory with 20 days left has expired")
