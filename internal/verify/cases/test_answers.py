@@ -3,9 +3,9 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import DAY, Cluster, name, outlast, record, until
+from harness import DAY, Cluster, Reply, name, outlast, record, until
 from mocks import Request, serve
-from verdict import open_bug, promise
+from verdict import open_bug, open_race, promise
 
 
 def test_a_fused_search_leaves_out_no_memory_of_an_earlier_model_in_silence() -> None:
@@ -133,3 +133,18 @@ def test_the_repeat_of_an_applied_write_is_not_refused_as_below_the_floor() -> N
     until(lambda: c.admin("floor/raise", fleet="app", version=2, evict=True)["state"] == "raised")
     for key, code in ("applied", "outcome_unknown"), ("new", "below_floor"):
         assert c.attempt("/v1/memories/put", put, headers={"Idempotency-Key": key}).code == code
+
+
+@open_race("the entries of two copies must alternate in the log")
+def test_copies_of_a_large_renewing_list_leave_the_deadlines_that_they_show() -> None:
+    c, everything = Cluster(shards=1), {"owner": "ana", "limit": 1000}
+    c.put_all("ana", (record(f"note{n}", ttl=DAY) for n in range(1000)))
+
+    def renew(key: str) -> Reply:
+        return c.attempt("/v1/memories/list", {**everything, "refresh_ttl": True}, headers={"Idempotency-Key": key})
+
+    with ThreadPoolExecutor() as pool:
+        for _ in range(20):
+            answered = [reply for reply in pool.map(renew, [uuid.uuid4().hex] * 2) if reply.code == "ok"]
+            stored = c.call("/v1/memories/list", everything)["memories"]
+            promise(all(reply.body["memories"] == stored for reply in answered), "one call has renewed a record twice")
