@@ -41,6 +41,7 @@ func TestAConfinedKeysMarksCountForItsOwnOwners(t *testing.T) {
 	expect("acme:", "conflict")
 	from.renameOwner("initech:anna")
 	expect("", "conflict")
+	expect("initech:", "conflict")
 	from.owner = "globex:bo"
 	expect("globex:", "saved")
 }

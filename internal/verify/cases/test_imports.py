@@ -7,6 +7,8 @@ from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import pytest
+
 from harness import DAY, ENV, SOON, Cluster, outlast, record, restored, until
 from mocks import Relay, spawn_ahead
 from verdict import open_bug, promise
@@ -223,3 +225,92 @@ def test_one_tenants_import_refuses_none_of_anothers() -> None:
     second = c.try_cli("import", "-", stdin=globexes.cli("export"))
     promise("conflict" not in second.stdout + second.stderr, "the second tenant's first import gets conflict")
     assert c.get("globex:bo", "note")
+
+
+def tenants_keys(c: Cluster) -> list[str]:
+    c.use_key(c.new_key("root", "admin,read"))
+    return [c.new_key(tenant, "read,write,erase", f"--owner-prefix={tenant}:") for tenant in ("acme", "globex")]
+
+
+@pytest.mark.parametrize("version", [2, None])
+def test_an_owner_whom_the_source_gives_to_another_tenant_stays_erased(version: int | None) -> None:
+    source, c = Cluster(version=version), Cluster()
+    source.put("acme:ana", "secret")
+    acme, globex = tenants_keys(c)
+    c.use_key(acme)
+    assert c.load(source.cli("export"))
+    c.erase("acme:ana")
+    source.rekey({"owner": "acme:ana"}, {"owner": "globex:ana"})
+    file = source.cli("export")
+    assert "globex:ana" in file
+    c.use_key(globex)
+    second = c.try_cli("import", "-", stdin=file)
+    promise(not c.get("globex:ana", "secret"), "the erased memory is back under its owner's new name")
+    assert "conflict" in second.stdout + second.stderr
+
+
+@open_bug
+def test_one_tenants_import_refuses_none_of_anothers_rekeyed_lines() -> None:
+    acmes, globexes, c = Cluster(version=2), Cluster(), Cluster()
+    acmes.put("acme:ana", "note")
+    globexes.put("globex:bo", "notes/1")
+    globexes.rekey({"namespace": ["notes"]}, {"namespace": ["archive"]})
+    acme, globex = tenants_keys(c)
+    c.use_key(acme)
+    assert c.load(acmes.cli("export"))
+    c.use_key(globex)
+    second = c.try_cli("import", "-", stdin=globexes.cli("export"))
+    promise("conflict" not in second.stdout + second.stderr, "the second tenant's first import gets conflict")
+    assert c.get("globex:bo", "archive/1")
+
+
+def at_floor_5() -> Cluster:
+    c = Cluster(version=5)
+    c.upgrade()
+    return c
+
+
+@open_bug
+def test_at_floor_5_one_tenants_import_refuses_none_of_anothers() -> None:
+    acmes, globexes, c = Cluster(version=2), Cluster(), at_floor_5()
+    acmes.put("acme:ana", "note")
+    globexes.put("globex:bo", "note")
+    acme, globex = tenants_keys(c)
+    c.use_key(acme)
+    assert c.load(acmes.cli("export"))
+    c.use_key(globex)
+    second = c.try_cli("import", "-", stdin=globexes.cli("export"))
+    promise("conflict" not in second.stdout + second.stderr, "the second tenant's first import gets conflict")
+    assert c.get("globex:bo", "note")
+
+
+@open_bug
+def test_at_floor_5_an_import_revives_no_thread_that_was_extended_here() -> None:
+    source, target = Cluster(), at_floor_5()
+    say(source, "123", SOON)
+    assert target.load(source.cli("export"))
+    deadline = target.touch("ana", "chats/trip/3", SOON)
+    source.touch("ana", "chats/trip/3", DAY)
+    outlast(deadline)
+    assert not target.keys("ana")
+    target.load(source.cli("export"))
+    back = target.keys("ana")
+    promise(not back, f"of the thread that had ended, {back} are back")
+
+
+@open_bug
+def test_at_floor_5_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -> None:
+    source, target = Cluster(), at_floor_5()
+    target.cli("backup", tmp_path / "backups")
+    source.put("ana", "secret")
+    older = source.cli("export")
+    deadline = source.touch("ana", "secret", SOON)
+    assert target.load(source.cli("export"))
+    assert target.get("ana", "secret")
+    outlast(deadline)
+    assert not target.get("ana", "secret")
+    target.stop()
+
+    target = restored(tmp_path / "backups")
+    target.load(older)
+    promise(not target.get("ana", "secret"), "the memory that was seen expired is back")

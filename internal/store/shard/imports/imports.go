@@ -61,7 +61,7 @@ type Import struct {
 // Begin comes before any of the request's operations.
 func Begin(e Evidence, req *wire.Request, entry Entry) (*Import, *memory.Error) {
 	im := &Import{Evidence: e, entry: entry, req: req, epoch: e.owner.Epoch(), closed: map[memory.Hash]bool{}, formers: map[string]bool{}}
-	im.marks = slices.DeleteFunc(slices.Concat(e.rules.Marks.All(), e.rules.WantedMarks), im.isAnothers)
+	im.marks = slices.Concat(e.rules.Marks.All(), e.rules.WantedMarks)
 	im.whole = e.rules.StoreFence() >= memory.WholeVersion
 	im.here = wire.ClusterHash(e.rules.Hasher)
 	im.records = wire.RecordHasher(im.here.String())

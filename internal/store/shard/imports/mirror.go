@@ -51,7 +51,7 @@ func (im *Import) checkMarks(c *candidate) *memory.Error {
 	}
 	series, firstNamed := line.Series(), line.IsFirstNamed(derived)
 	for _, mark := range im.marks {
-		namesAgree := mark.Series == series && series != memory.Hash{} || mark.FirstNamed && firstNamed
+		namesAgree := mark.Series == series && series != memory.Hash{} || firstNamed && (mark.FirstNamed || im.isAnothers(mark))
 		if !namesAgree && born <= mark.Until && line.MayHaveBeenIn(mark.Cluster, c.names[0], derived) {
 			return errOtherSeries(mark)
 		}
@@ -59,13 +59,13 @@ func (im *Import) checkMarks(c *candidate) *memory.Error {
 	return nil
 }
 
-// isAnothers reports whether a mark is another tenant's, and so does not count. Against a key for all
-// owners it still does if it names its source, which may have renamed an owner out of that tenant.
+// isAnothers reports whether a mark is another tenant's, and names no source. Only a first-named
+// line may pass it, since any other's owner may have been renamed out of that tenant.
 func (im *Import) isAnothers(mark wire.Mark) bool {
 	reaches := func(owner string) bool {
 		return wire.OwnersLike(im.rules.Hasher, owner, mark.Owners.Bytes) == mark.Owners
 	}
-	return (im.entry.Owners != wire.Owners{} || mark.Cluster == memory.AnyCluster) &&
+	return mark.Cluster == memory.AnyCluster &&
 		!reaches(im.req.Owner) && !slices.ContainsFunc(im.names().OtherNames(im.req.Owner), reaches)
 }
 
