@@ -26,7 +26,7 @@ No logged entry applies differently, and there is no store version 6 yet.
 Three stored or sent things changed, and `84f2faaa` ignores each: two keys that count a store's ingests, the object `abandoned` at a target, and the deadlines in a ranked reply.
 [What the fixes cost](cost-of-fixes.md#after-store-version-5) has the timings.
 
-### Open
+### Open at its end
 
 - **Losses and revivals that wait for version 6:** imports of threads (O1, O3 to O8, D8, D15, K15, K16), restores (K19, D7), runs (K5, K9, and L7 across processes), K1, K7, and threads that are already merged.
   Puts into some threads are refused after a re-key; [the plan](threads-in-version-6.md) ends that.
@@ -75,7 +75,7 @@ Leads that are left: `--quorum-reads`, missing evidence in a rollback, a rejoin 
 | The simulator's operator, and a new cause in the checker | The new refusals of policies and re-keys | Slightly looser: the cause for a re-key ignores lifetimes. |
 | `idempotency_test.go`, `tenants_test.go` | A miss erases once; a key is made later | As strict |
 | Two new rows of `check_caps_test.go`, turned round | The drill sells a tenant into a prefix that has a key. | Weaker. That case is now an open bug, with its test. |
-| Five tests of the saver, after its second fixes; the case `together` in `floor_test.go`; the status in the test of the last backup | A marker, one more request and a day's wait; the wait for the last replica is back; a due backup is not listed as complete | **None yet** |
+| Five tests of the saver, after its second fixes; the case `together` in `floor_test.go`; the status in the test of the last backup | A marker, one more request and a day's wait; the wait for the last replica is back; a due backup is not listed as complete | In part 2. The status was wrongly eased, and the case `together` was needed. Both are back. |
 
 ### Bad runs
 
@@ -88,3 +88,77 @@ Leads that are left: `--quorum-reads`, missing evidence in a rollback, a rejoin 
 - One run of R1's script ended in a panic of its own code, and its log was lost.
 - The record of requests after the fixes: seed 401 rolled from `84f2faaa` with backups, and had no violation in 69,739 calls. Seed 402, on full disks, had the stopped node above in 73,088.
 - The first timing of the saver was given too little time, and measured nothing.
+
+## Part 2 of 4
+
+Store version 6 exists, version 5's logs are frozen, and the window is floors 5 and 6. `testdata/store-6.zip` is from its first commit, and must be written again once its forms are final.
+
+### Fixed
+
+A star marks what needs floor 6.
+
+| Group | Bugs | Attacked by |
+|---|---|---|
+| The window | K1; K7, K45, K56, K67 and K75 went with floor 4 | The tester of the upgrade. K56 and K75 were not run. |
+| Threads | Puts after re-keys\*, merged threads\*, B4\*, B6, D6\*, D10\*, D14\* | The tester of the threads' fixes |
+| Restores | K19\*, D7\* | The same |
+| Imports | O1, O3 to O8, D8, D15, K15, all\*. Floor 5 refuses most of them. | The tester of the imports' fixes |
+| The target | K2, K3, K11, K12's backup\*, K22, K63, D11\*, N4\*, U11, 1,000 due backups\* | The tester of the target's fixes |
+| Runs | K5, K6 for threads and pools, K9 for 10 minutes\*, L7\*, D9, K26, zero embeddings, callback handlers, and three new ones of the saver | The tester of the runs' fixes |
+| Lists and commands | S4, B3\*, D16, cursors\*, the false `not_repeatable`\*, five of the six untrue sentences, commands that took another cluster | The tester of the lists' fixes |
+| Stalls | S3, S5, F1, H4, H5, N6, N7\*, D13, K40, the large guard, slow entries on the loop, an owner's queue at the gate | The tester of the stalls' fixes |
+| Full disks | A node that sat out and filled its disk, a burst's 45 s, repairs onto a full node | The same |
+
+Fixed in part: C4 (only `below_floor`), K34, K71. [What the fixes cost](cost-of-fixes.md#store-version-6) has the timings.
+The fixes added to the HTTP API: `erased_within_seconds` with `last_erase`, `embed`, and `confirms_earlier_pages`. The Python connectors wrap `Thread.start` and `ThreadPoolExecutor.submit`.
+
+### Open at its end
+
+- **Losses:** K12's expiry; threads that the release split; a restore of an older backup after a restore; K19 for shortenings below floor 6; a prune beside the released saver.
+- **Revivals:** K6 through a program's own worker or a future's callback; K9 after 10 minutes; L7, K9, O5 and O8 at floor 5; a delete just before a run's own; a policy from a backup of version 1 or 2; over 128 import marks.
+  K16, and K2 if all running nodes see the clone, have arguments that no fix exists.
+- **Caused by this part's fixes:** that policy; the marks; lists that wait for the target during an upgrade from floor 4; a worker thread that refuses a returning user for 10 minutes.
+- **Not tried:** K37, K41, K43, K47 to K51, K53, K55, K57 to K62, K69, K70, K73, K74, K32's prefix, `.ci/overload`, `.ci/spiral`, K78 to K86, the documents' contradictions, and three of the unreleased fixes for starved nodes.
+  Nor were four new ones of backups: a wild clock with S3, whose fix could not be checked; a killed leader's part; `verify` beside a re-key; the alert without a first backup.
+- **No tester has attacked** the testers' own fixes, nor the wait of `lethe backup`.
+- Issue 50's five runs of each script, and `lethe drill --faults all`, were not made. Over 20 entries of the README's last list have no test.
+- **Sentences that promise less than before,** by a reviewer: a copy that its source has renewed may return; a read-only original of a lone node; a restore that names its backup accepts clocks that are behind; backups outlive their retention after a stop;
+  the audit trail lacks calls that are refused before the log; a run may save elsewhere what it read before its own delete of a thread.
+
+### Testers
+
+| Part | What held | Finds |
+|---|---|---|
+| The core | 737,000 calls, with `--quorum-reads`, reordered links and kills at installs | 3 of full disks, all from part 1's fixes or missed by them. Fixed. |
+| Clients and connectors | 8,896 turns of the saver and 40,904 calls of TypeScript and MCP, under 64 faults | 5, with two revivals that part 1 had caused. Fixed. |
+| A record against the promises, and the operator's tools | 630,958 calls in 8 runs, with no loss. It judged 110 of the 246 promises, many in part. | 7. K40 and two others are fixed. |
+| The threads' and restores' fixes | 24,000 seeded chains of restores, and five real ones | 4, of which the fixes had caused 3. One is fixed in part, the others whole. |
+| The target's fixes | 55 kills and pauses, with the release mixed in | 6, all caused by the fixes, with two revivals. Fixed. |
+| The runs' fixes | LangMem, the pools, an owner with 34,000 erases | 7. Four are fixed, and one in part. |
+| The upgrade | 120 random histories on versions 1 to 4; 991 policies | 3, all caused by the fixes. One is fixed. |
+| The imports' fixes, for 13 minutes | 14 of 15 scenes | K34's fix had caused a revival. That is fixed, and K34 is open again in part. |
+| The lists' fixes, for 10 minutes | Listings, cursors across the raise, the fence | 1, which the release has too. Open. |
+
+### Tests that were replaced or changed
+
+| Test | Why | Review by another |
+|---|---|---|
+| Those of serving at floor 4, and eight of `doubts_test.go` | The window moved. | Rightly deleted or replaced |
+| The checks of a call that comes too soon | The same | Wrongly deleted, and back |
+| The oracle of policies; the upgrade drill's guarded writes | Policies are restated. | **Eased:** it excuses misses by a policy in doubt, and the drill sends no guards. |
+| Tests of a put-back item, resent puts and mixed embeddings | They demanded K5, K9 and K26. | Rightly replaced |
+| Four of imports | They demanded K15, or a skip. | Rightly replaced. One is narrower. A change to the model's oracle was not judged. |
+| The mending of merged threads | It had lost floor 5. | Put back |
+| `laggingTarget`, `rig.rebuild`, the audit trail's dates, the page of namespaces, two exit codes | New forms | As strict, or rightly replaced |
+| A run's workers; a run that has yet to read its thread | `Queue.get` is not wrapped; a run may start a thread over. | Rightly replaced. The dropped case is an open bug. |
+| The planted conversion, and the test of the last backup, both from part 1 | | Wrongly eased, and mended |
+| `TestEveryNodesGatewayServesEveryOwnerAndNamesItsLeader` | Its load gathered the leaders (K92). | Rightly replaced |
+| `TestJoinedReadsThatRunOutOfTimeNameTheCause`, 3 s for 500 ms | On a busy machine it got "the caller stopped waiting", with no failed try to name. | **Mildly eased.** It should wait for a failed try instead. |
+
+### Bad runs
+
+- Work stood still three times, once for 36 minutes. So the first full CI began late, and the last three testers had under 20 minutes.
+- Main was red four times, for 4 to 19 minutes, and its lint for an hour.
+- The first CI had one lint error, and one planted bug that no longer built.
+- A roll from the release failed 247 calls (seed 506), and one recovery took 48 s. Both ran at a load of 100 to 150, and neither repeated.
+- Twelve copies of a client's test on one core printed nothing for ten minutes. That was not traced.

@@ -79,3 +79,16 @@ Cold data, derived puts and re-keys were not timed. A tester saw batches of 100 
 | `PostgresSaver` in the same run | 5.66, 5.73, 5.96 | 5.65, 5.67, 6.30 |
 
 That is 24% more at the median. 500 turns were not timed again; the release had 0.69 of PostgreSQL's wait there, and 0.035 of its bytes.
+
+## Store version 6
+
+The same two commands, alternately.
+
+| Each run, in order | `84f2faaa` | `74f1f385` |
+|---|---|---|
+| Turns per CPU-second | 1,357, 1,291, 1,196 | 1,320, 1,061, 1,348 |
+| List p99, ms | 3.59, 3.74, 4.45 | 3.87, 4.52, 3.46 |
+| Puts per CPU-second | 3,074, 2,836, 2,830 | 3,036, 2,937, 2,866 |
+
+No answer was wrong, and the medians differ by less than the runs of one commit. But these loads meet little of what version 6 adds.
+None of that was timed: one more key for each row of a thread, a round trip and reads of the target for each erase, the pass over all rows at the raise, and the saver's further get.

@@ -131,8 +131,8 @@ var linearizableBugs = []bug{
 		name: "refused-batch-half-applied", promise: check.Linearizable,
 		mistake: "A batch that is refused keeps the writes that came before the refusal.",
 		edits: []edit{{"store/shard/write.go",
-			`st.batch.Reset()`,
-			`o.Save()`}},
+			"if response.Err != nil {\n\t\tst.undo(windows)",
+			"if response.Err != nil {\n\t\to.Save()"}},
 	},
 	{
 		name: "write-skips-other-name", promise: check.Linearizable,
