@@ -138,6 +138,11 @@ The fixes added to the HTTP API: `erased_within_seconds` with `last_erase`, `emb
 | The upgrade | 120 random histories on versions 1 to 4; 991 policies | 3, all caused by the fixes. One is fixed. |
 | The imports' fixes, for 13 minutes | 14 of 15 scenes | K34's fix had caused a revival. That is fixed, and K34 is open again in part. |
 | The lists' fixes, for 10 minutes | Listings, cursors across the raise, the fence | 1, which the release has too. Open. |
+| The stalls' and disks' fixes, for 18 minutes | 200 re-keys of four kinds; 9 revocations. It could not make an entry slow. | At floor 5 a refused batch can name the wrong operation. Open. |
+
+That tester also recorded 441,685 calls at `862d3874`, with seed 601 twice (a roll from the release, with backups) and 602 (full disks), and saw no loss or revival.
+The unchanged checker fails those runs: it does not know K5's refusal, or that a wiped disk must be declared destroyed. With both taught, only the wrong operation was left.
+Its lead: a node reports new keys before it has synced them, so a power loss may undo what K40's fix counts.
 
 ### Tests that were replaced or changed
 
