@@ -103,13 +103,13 @@ A star marks what needs floor 6.
 | Threads | Puts after re-keys\*, merged threads\*, B4\*, B6, D6\*, D10\*, D14\* | The tester of the threads' fixes |
 | Restores | K19\*, D7\* | The same |
 | Imports | O1, O3 to O8, D8, D15, K15, all\*. Floor 5 refuses most of them. | The tester of the imports' fixes |
-| The target | K2, K3, K11, K12's backup\*, K22, K63, D11\*, N4\*, U11, 1,000 due backups\* | The tester of the target's fixes |
+| The target | K2, K3, K11, K12's backup\*, K63, D11\*, N4\*, U11, 1,000 due backups\* | The tester of the target's fixes |
 | Runs | K5, K6 for threads and pools, K9 for 10 minutes\*, L7\*, D9, K26, zero embeddings, callback handlers, and three new ones of the saver | The tester of the runs' fixes |
 | Lists and commands | S4, B3\*, D16, cursors\*, the false `not_repeatable`\*, five of the six untrue sentences, commands that took another cluster | The tester of the lists' fixes |
 | Stalls | S3, S5, F1, H4, H5, N6, N7\*, D13, K40, the large guard, slow entries on the loop, an owner's queue at the gate | The tester of the stalls' fixes |
 | Full disks | A node that sat out and filled its disk, a burst's 45 s, repairs onto a full node | The same |
 
-Fixed in part: C4 (only `below_floor`), K34, K71. [What the fixes cost](cost-of-fixes.md#store-version-6) has the timings.
+K22's fix was undone, since it hung on a real store. Fixed in part: C4 (only `below_floor`), K34, K71. [What the fixes cost](cost-of-fixes.md#store-version-6) has the timings.
 The fixes added to the HTTP API: `erased_within_seconds` with `last_erase`, `embed`, and `confirms_earlier_pages`. The Python connectors wrap `Thread.start` and `ThreadPoolExecutor.submit`.
 
 ### Open at its end
@@ -164,6 +164,6 @@ Its lead: a node reports new keys before it has synced them, so a power loss may
 
 - Work stood still three times, once for 36 minutes. So the first full CI began late, and the last three testers had under 20 minutes.
 - Main was red four times, for 4 to 19 minutes, and its lint for an hour.
-- The first CI had one lint error, and one planted bug that no longer built.
+- The first CI had one lint error, and one planted bug that no longer built. Its last steps were run apart, and `.ci/s3` failed on K22's fix, which had met only a mock.
 - A roll from the release failed 247 calls (seed 506), and one recovery took 48 s. Both ran at a load of 100 to 150, and neither repeated.
 - Twelve copies of a client's test on one core printed nothing for ten minutes. That was not traced.

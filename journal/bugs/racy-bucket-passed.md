@@ -6,6 +6,7 @@
 
 **Cause.** The check sent one write at a time.
 
-**Fix.** It also runs 16 races of 8 writes, once in the life of a process, and refuses a store with two winners. No number of races proves a store sound. It was run against a mock, not against SeaweedFS 4.16.
+**Open.** A check with 16 races of 8 writes of 64 KiB passed against a mock, and was taken out again. On a sound SeaweedFS 4.18 its first race had not ended after 15 s, even with two writers, and `lethe backup` never returned.
+That was not traced. The tests' own races, with small objects, do end there.
 
 **Test.** `TestAStoreThatLetsRacingWritesThroughIsRefused`.

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -23,7 +22,6 @@ type s3 struct {
 	client         minio.Core
 	once           *minio.Client // sends no request twice
 	bucket, prefix string
-	raced          atomic.Bool // it has passed checkRaces
 }
 
 const (

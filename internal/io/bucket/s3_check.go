@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -9,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 
@@ -20,10 +18,7 @@ func (s *s3) Check() error {
 	if err := s.checkVersioning(); err != nil {
 		return err
 	}
-	if err := s.checkConditions(); err != nil {
-		return err
-	}
-	return s.checkRaces()
+	return s.checkConditions()
 }
 
 // isVersion reports whether a delete would leave an object with this version id behind.
@@ -88,44 +83,4 @@ func (s *s3) checkConditions() error {
 		err = cmp.Or(err, refuses(outdated.Get("ETag")), s.Delete(name), refuses(current.Get("ETag")))
 	}
 	return errors.Join(err, s.Delete(name))
-}
-
-// A store that tests a condition and then writes, in two steps, fails only some races. Large objects widen that gap.
-const races, racers, racerBytes = 16, 8, 64 << 10
-
-// checkRaces costs many writes, so one pass lasts for the life of the process.
-func (s *s3) checkRaces() (err error) {
-	for i := 0; i < races/2 && err == nil && !s.raced.Load(); i++ {
-		name := "probe-" + rand.Text()
-		var created http.Header
-		if err = s.race(name, ""); err == nil {
-			_, created, err = s.get(name)
-		}
-		if err == nil {
-			err = s.race(name, created.Get("ETag"))
-		}
-		err = errors.Join(err, s.Delete(name))
-	}
-	s.raced.Store(err == nil)
-	return err
-}
-
-// race sends writes with one condition at once.
-func (s *s3) race(name, etag string) error {
-	var winners atomic.Int32
-	err := each(make([]string, racers), func(int, string) error {
-		word := []byte(rand.Text())
-		switch _, err := s.putIf(name, etag, bytes.Repeat(word, racerBytes/len(word))); {
-		case err == nil:
-			winners.Add(1)
-		case !errors.Is(err, backup.ErrChanged):
-			return fmt.Errorf("a conditional write to the bucket failed: %w", err)
-		}
-		return nil
-	})
-	if winners.Load() > 1 {
-		return errors.New("the store lets racing writes with one condition through, so it could lose a restore's claim or keep a deleted backup; " +
-			"use one whose conditional writes are atomic, such as SeaweedFS from 4.18")
-	}
-	return err
 }
