@@ -296,7 +296,7 @@ func TestTwoClocksDelayNoRefusalForTheFloor(t *testing.T) {
 	}
 }
 
-func TestTwoNodesOfFourWaitForAThirdClock(t *testing.T) {
+func TestAShardsMajorityServesThoughNoThirdClockIsUp(t *testing.T) {
 	c := newCurrentCluster(t, 4, func(cfg *node.Config) { cfg.Shards = 8 })
 	c.wait(5 * time.Second)
 	shards := ask[wire.NodeReply](c.members[0], wire.NodeFrame, wire.NodeCall{Map: true}).Map.Shards
@@ -307,6 +307,7 @@ func TestTwoNodesOfFourWaitForAThirdClock(t *testing.T) {
 	c.members[3].kill()
 	c.do(put("k", time.Hour))
 
+	var refusals []*memory.Error
 	c.members[0].restart()
 	c.members[1].restart()
 	c.wait(20 * time.Second)
@@ -315,10 +316,9 @@ func TestTwoNodesOfFourWaitForAThirdClock(t *testing.T) {
 		if err := codec.Decode(m.exchange(c.request(get("k"))), &resp); err != nil {
 			t.Fatal(err)
 		}
-		if resp.Err == nil || resp.Err.Code != memory.Unavailable || !strings.Contains(resp.Err.Message, "agrees on the time") {
-			t.Errorf("node %d answers %v", m.id, resp.Err)
-		}
+		refusals = append(refusals, resp.Err)
 	}
-	c.members[2].start()
-	c.expect("k", 1)
+	if !slices.Contains(refusals, nil) {
+		t.Errorf("neither node serves: %v", refusals)
+	}
 }

@@ -34,6 +34,9 @@ const (
 	// So many clocks need not be a majority of the silent ones too. Most of a
 	// node's peers may lie in the one zone that is down.
 	enoughClocks = 3
+	// Two that agree do as well, since only one may be wild. But two on one host are
+	// often wrong together, so a node that has just started gives the others time to outvote them.
+	waitForOthers = 10 * time.Second
 
 	// Elapsed clocks drift by at most one part in this.
 	driftRatio = 1000
@@ -55,6 +58,7 @@ type Agreement struct {
 	last      sample                 // the latest agreement that was believed
 	settled   memory.Time            // its origin, as far as that has lasted
 	step      *step                  // or nil
+	twoDoFrom time.Duration          // zero unless two clocks agree and it waits for others
 
 	origin  atomic.Int64 // zero while there is no present
 	until   atomic.Int64 // when it is no longer fresh
@@ -99,7 +103,7 @@ func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Ti
 			delete(a.samples, id)
 		}
 	}
-	origin := agree(origins, max(len(origins)/2+1, min(len(clocks)/2+1, enoughClocks)), a.last.origin)
+	origin := a.vote(origins, len(clocks), now)
 	refusal := errNoMajority
 	if origin != 0 {
 		refusal = a.checkStep(origin, len(clocks), now)
@@ -116,6 +120,25 @@ func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Ti
 	a.origin.Store(int64(a.last.origin))
 	a.until.Store(int64(now + freshFor))
 	a.refusal.Store(nil)
+}
+
+// vote returns the origin on which enough of those that were heard agree, or zero.
+func (a *Agreement) vote(origins []memory.Time, clocks int, now time.Duration) memory.Time {
+	among := func(enough int) memory.Time {
+		return agree(origins, max(len(origins)/2+1, min(clocks/2+1, enough)), a.last.origin)
+	}
+	origin := among(2)
+	switch {
+	case origin == 0 || among(enoughClocks) != 0:
+		a.twoDoFrom = 0
+	case a.last.origin == 0:
+		if a.twoDoFrom = cmp.Or(a.twoDoFrom, now+waitForOthers); now < a.twoDoFrom {
+			return 0
+		}
+	case a.last.apart(origin, maxStep, now): // two keep the time, but do not overturn it
+		return 0
+	}
+	return origin
 }
 
 // bounds returns an origin that surely is not behind every sound clock, and one that

@@ -82,6 +82,42 @@ func TestThreeClocksDoWhileMostPeersAreSilent(t *testing.T) {
 	}
 }
 
+func TestTwoClocksOfFiveDoOnlyIfNoOthersAnswer(t *testing.T) {
+	type spell struct {
+		seconds int
+		clocks  errors
+		agreed  bool // throughout, and on the true time
+	}
+	alone, two := errors{1: 0}, errors{1: 0, 2: 0}
+	for name, spells := range map[string][]spell{
+		"after a start":                 {{10, two, false}, {60, two, true}},
+		"the wait begins with a second": {{60, alone, false}, {10, two, false}, {1, two, true}},
+		"beside a wild one":             {{10, errors{1: year, 2: 0, 3: 0}, false}, {60, errors{1: year, 2: 0, 3: 0}, true}},
+		"the others fall silent":        {{1, errors{1: 0, 2: 0, 3: 0}, true}, {3600, two, true}},
+		"wrong together, and outvoted":  {{9, errors{1: year, 2: year}, false}, {1, errors{1: year, 2: year, 3: 0, 4: 0, 5: 0}, true}},
+		"two against two":               {{60, errors{1: year, 2: year, 3: 0, 4: 0}, false}},
+		"they step together":            {{10, two, false}, {1, two, true}, {60, errors{1: year, 2: year}, false}},
+		"outvoted, and then cut off": {{1, errors{1: time.Minute, 2: time.Minute, 3: 0, 4: 0, 5: 0}, true},
+			{600, errors{1: time.Minute, 2: time.Minute}, true}, {3600, errors{1: time.Minute, 2: time.Minute}, false}},
+		"they differ": {{60, errors{1: 0, 2: year}, false}},
+	} {
+		a, now := new(clock.Agreement), time.Minute
+		for i, s := range spells {
+			for range s.seconds {
+				now += time.Second
+				for id, off := range s.clocks {
+					a.Observe(id, epoch.Add(now+off), now, now)
+				}
+				a.Update(1, []wire.NodeID{2, 3, 4, 5}, epoch.Add(now+s.clocks[1]), now, now)
+				if present := a.Present(now); (present != 0) != s.agreed || s.agreed && present.Sub(epoch.Add(now)).Abs() > clock.MaxSpread {
+					t.Errorf("%s: in spell %d, at %v, the present is %v", name, i, now, present)
+					break
+				}
+			}
+		}
+	}
+}
+
 func TestSlowRoundTripIsNoSample(t *testing.T) {
 	a := new(clock.Agreement)
 	a.Observe(2, epoch, 0, time.Second)

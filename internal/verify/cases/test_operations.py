@@ -170,7 +170,6 @@ def test_a_lone_node_serves_again_if_its_copy_never_started() -> None:
     assert c.serves()
 
 
-@open_bug
 def test_two_nodes_of_four_serve_their_shards_after_a_restart() -> None:
     c = Cluster(nodes=4, shards=8)
     owners = [f"user{n}" for n in range(40)]
