@@ -79,6 +79,7 @@ type GetRequest struct {
 	RefreshTTL bool
 	// ErasedWithin asks for the LastErase, if that was at most so long ago. It needs store floor 6, and no batch takes it.
 	ErasedWithin time.Duration
+	ErasedBefore uint64 // unless 0, the LastErase is one with a lower epoch
 }
 
 // A LastErase is the latest erase of a name's key, of a namespace that holds it, or of its owner.

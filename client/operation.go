@@ -41,7 +41,7 @@ var _ = []Operation{GetRequest{}, ListRequest{}, SearchRequest{}, PutRequest{}, 
 
 func (r GetRequest) fill(op *wire.Op) (string, *Error) {
 	op.Kind, op.Namespace, op.Key = wire.Get, memory.NewNamespace(r.Namespace...), r.Key
-	op.WithEmbeddings, op.Renew, op.ErasedWithin = r.WithEmbedding, r.RefreshTTL, r.ErasedWithin
+	op.WithEmbeddings, op.Renew, op.ErasedWithin, op.ErasedBefore = r.WithEmbedding, r.RefreshTTL, r.ErasedWithin, r.ErasedBefore
 	return r.Owner, nil
 }
 

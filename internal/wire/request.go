@@ -255,6 +255,7 @@ type Op struct {
 	ErasedAt       memory.Time
 	// ErasedWithin asks a Get for the last erase that covered its name, if that was at most so long ago.
 	ErasedWithin time.Duration
+	ErasedBefore uint64 // unless 0, the erases that made this epoch and later ones do not count for that
 
 	// Only narrows a scanning read to these revisions, from a Result's Ranked.
 	Only []uint64
@@ -297,6 +298,7 @@ func (op *Op) Code(c *codec.Coder) {
 		dates := op.ErasedWithin > 0
 		if codec.Bools(c, &op.WithEmbeddings, &op.Renew, &dates); dates {
 			codec.Int(c, &op.ErasedWithin)
+			codec.Uint(c, &op.ErasedBefore)
 			c.Require(op.ErasedWithin > 0)
 		}
 	case List, ListOwners:

@@ -6,8 +6,13 @@
 
 **Cause.** After its own delete, a run disregarded every earlier one.
 
-**Fix.** From store floor 6, a run that has read the thread first asks for its last erase. If that came after the read, or the get fails, the delete begins no new visit.
+**Fix.** From store floor 6, a run that has read the thread asks after its delete for the last erase with a lower epoch than its own. If that came after the read, or the get fails, the delete begins no new visit.
+It need not ask if no epoch lies between the two.
 
-**Open.** A delete between that get and the run's own. The erase's reply would have to tell of the one before it. To doubt whenever the owner's epoch has moved would fail runs that delete scratch threads side by side.
+**What failed.** At first the run asked before its delete, and so missed one that came between the two requests.
 
-**Tests.** `test_a_runs_own_delete_does_not_hide_anothers`. `test_a_runs_own_delete_does_not_hide_one_just_before_it` is expected to fail.
+**Not taken.** An erase's reply could tell of the one before it, but that reply is logged and remembered. To doubt whenever the owner's epoch has moved would fail runs that delete scratch threads side by side.
+
+**Open** below store floor 6, where no read tells of an erase.
+
+**Tests.** `test_a_runs_own_delete_does_not_hide_anothers`, `test_a_runs_own_delete_does_not_hide_one_just_before_it`, `TestAGetTellsOfTheEraseBeforeAnother`. `test_at_floor_5_a_runs_own_delete_does_not_hide_anothers` is expected to fail.

@@ -57,10 +57,13 @@ func (l *Lifetime) check() *memory.Error {
 }
 
 func (g *Get) check() *memory.Error {
-	if g.ErasedWithin == nil {
-		return nil
+	switch {
+	case g.ErasedWithin != nil:
+		return checkSeconds("erased_within_seconds", *g.ErasedWithin)
+	case g.ErasedBefore != 0:
+		return invalid("erased_before_epoch needs erased_within_seconds")
 	}
-	return checkSeconds("erased_within_seconds", *g.ErasedWithin)
+	return nil
 }
 
 func (p *Put) check() *memory.Error {

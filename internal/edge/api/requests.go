@@ -94,6 +94,7 @@ type Get struct {
 	WithEmbeddings bool     `json:"with_embeddings,omitzero"`
 	RefreshTTL     bool     `json:"refresh_ttl,omitzero"`
 	ErasedWithin   *float64 `json:"erased_within_seconds,omitzero"`
+	ErasedBefore   uint64   `json:"erased_before_epoch,omitzero"`
 }
 
 // A Selection is the memories that a List or Search looks at.

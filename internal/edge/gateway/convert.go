@@ -63,7 +63,7 @@ func lifetime(l api.Lifetime) client.Lifetime {
 func (c *call) getRequest(g *api.Get) client.GetRequest {
 	return client.GetRequest{
 		Owner: g.Owner, Namespace: g.Namespace, Key: g.Key, WithEmbedding: g.WithEmbeddings, RefreshTTL: g.RefreshTTL,
-		ErasedWithin: time.Duration(orZero(g.ErasedWithin) * float64(time.Second)),
+		ErasedWithin: time.Duration(orZero(g.ErasedWithin) * float64(time.Second)), ErasedBefore: g.ErasedBefore,
 	}
 }
 

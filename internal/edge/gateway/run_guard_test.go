@@ -53,6 +53,21 @@ func TestAGetTellsHowLongAgoItsNamespaceWasErased(t *testing.T) {
 	c.refused(400, memory.InvalidRequest, api.PathBatch, `{"owner": "ana", "operations": [{"get": {"key": "k", "erased_within_seconds": 1}}, {"get": {"key": "k"}}]}`)
 }
 
+func TestAGetTellsOfTheEraseBeforeAnother(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
+	for _, label := range []string{"chat", "other", "chat"} {
+		c.ok(api.PathErase, `{"owner": "ana", "scope": "namespace", "namespace": ["`+label+`"]}`)
+	}
+	const get = `{"owner": "ana", "namespace": ["chat"], "key": "k", "erased_before_epoch": `
+	for before, want := range map[string]int64{"1": 0, "2": 1, "3": 1, "4": 3, "99": 3} {
+		if got := c.ok(api.PathGet, get+before+`, "erased_within_seconds": 600}`).Get("last_erase.epoch").Int(); got != want {
+			t.Errorf("the last erase before epoch %s is %d, want %d", before, got, want)
+		}
+	}
+	c.refused(400, memory.InvalidRequest, api.PathGet, get+`1}`)
+}
+
 func TestEveryReadTellsHowLongAgoItsOwnerWasErased(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})

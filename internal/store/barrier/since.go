@@ -22,12 +22,17 @@ func (o *Owner) ErasedAt() memory.Time {
 
 // LastErase returns the epoch and the time of the last erase that may have covered a name, from a time on, or zeros.
 // It looks at no more than MaxLooks erases, and the one before those may have covered anything.
-func (o *Owner) LastErase(name memory.Name, from memory.Time) (uint64, memory.Time) {
-	unseen := o.Epoch() - min(o.Epoch(), erase.MaxLooks)
-	recent := o.RecentErases(unseen, from)
-	last := unseen + uint64(sort.Search(int(o.Epoch()-unseen), func(i int) bool { return !o.Erased(recent, name, Lineage{}, unseen+uint64(i)) }))
+// Unless before is zero, only lower epochs count.
+func (o *Owner) LastErase(name memory.Name, from memory.Time, before uint64) (uint64, memory.Time) {
+	then := erase.State{Epoch: o.Epoch()}
+	if before != 0 {
+		then.Epoch = min(then.Epoch, before-1)
+	}
+	unseen := then.Epoch - min(then.Epoch, erase.MaxLooks)
+	recent := then.Recent(o.reader, o.place, unseen, from)
+	last := unseen + uint64(sort.Search(int(then.Epoch-unseen), func(i int) bool { return !o.Erased(recent, name, Lineage{}, unseen+uint64(i)) }))
 	if recent.Missing != 0 {
-		last = o.Epoch()
+		last = then.Epoch
 	}
 	if at := erase.TimeOf(o.reader, o.place, last, o.Now); at >= from {
 		return last, at

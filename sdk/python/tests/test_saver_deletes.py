@@ -13,7 +13,7 @@ from langgraph.graph import START
 from test_saver import any_durability, chat, on, saver_on, say, texts
 from test_saver_rules import before, delete_unnoticed
 
-from lethe import StaleEpochError
+from lethe import Lethe, StaleEpochError
 from lethe.langgraph import LetheStore
 
 
@@ -202,11 +202,18 @@ def test_a_runs_own_delete_does_not_hide_anothers(saver, endpoint, owner, trip):
     assert kept(saver, owner) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an erase does not tell of the one before it")
 def test_a_runs_own_delete_does_not_hide_one_just_before_it(proxy, endpoint, owner, trip):
     with saver_on(proxy.url) as saver:
         with contextlib.suppress(StaleEpochError):
             start_over(
                 saver, trip, lambda: before(proxy, b'"scope"', lambda: delete_unnoticed(endpoint, owner, "trip"))
             )
+        assert kept(saver, owner) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="below store floor 6 no read tells of an erase")
+def test_at_floor_5_a_runs_own_delete_does_not_hide_anothers(endpoint_at_floor_5, owner, trip):
+    with saver_on(Lethe(endpoint_at_floor_5, version=2)) as saver:
+        with contextlib.suppress(StaleEpochError):
+            start_over(saver, trip, lambda: delete_unnoticed(endpoint_at_floor_5, owner, "trip"))
         assert kept(saver, owner) == []

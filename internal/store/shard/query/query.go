@@ -185,7 +185,7 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 			r.add(op, result, &hit{Live: live, name: name})
 		}
 		if op.ErasedWithin > 0 {
-			result.Epoch, result.ExpiresAt = r.owner.LastErase(name, max(r.present, r.owner.Now).Add(-op.ErasedWithin))
+			result.Epoch, result.ExpiresAt = r.owner.LastErase(name, max(r.present, r.owner.Now).Add(-op.ErasedWithin), op.ErasedBefore)
 		}
 	case wire.Locate:
 		if live, ok := r.visible(r.owner.Row(op.Row.Revision)); ok {

@@ -4,7 +4,7 @@ from ... import _decoding
 from ..._client import Lethe
 from ..._clock import Validity, elapsed
 from ..._errors import InvalidRequestError, LetheError, NeedsFloorError
-from ..._results import Found, Page
+from ..._results import Erased, Found, Page
 from ..._session import Options, Plan
 from .._runs import LOOKS, Run
 from .._templates import Labels
@@ -12,6 +12,7 @@ from .._visits import Visit
 
 _CLOCKS_DIFFER = 2.0  # seconds, at most
 _ON_THE_WAY = 10.0  # seconds that a look may take
+_WITH_RETRIES = 600.0  # seconds, well over the longest timeout
 
 
 def epoch_to_guard_from(
@@ -22,35 +23,40 @@ def epoch_to_guard_from(
     if first.epoch <= surely_before:
         return first.epoch
     for _ in range(LOOKS):
-        within = elapsed() - run.start.elapsed + _ON_THE_WAY
+        within = _age(run) + _ON_THE_WAY
         last = yield from _last_erase(client, owner, thread, within + _CLOCKS_DIFFER)
-        age = elapsed() - run.start.elapsed
+        age = _age(run)
         if (last.epoch <= surely_before or last.seconds_ago > age) if last else within > age:
             return first.epoch
     return surely_before
 
 
-def deleted_since_read(client: Lethe, run: Run, owner: str, thread: Labels, visit: Visit) -> Plan[bool]:
-    """In doubt it was. No error of this look may hold up a delete."""
-    notes = run.through(client).owners.get(owner)
-    if not notes or not (read := notes.threads.get(visit)):
+def deleted_since_read(client: Lethe, run: Run, owner: str, thread: Labels, visit: Visit, own: Erased) -> Plan[bool]:
+    """Whether another delete came between the run's read and its own. If the look fails, one did."""
+    notes = run.by_id.get(own.owner_id)
+    if not notes or not (read := notes.threads.get(visit)) or own.epoch <= read.epoch + 1:
         return False
-    within = elapsed() - run.start.elapsed + _ON_THE_WAY + _CLOCKS_DIFFER
     try:
-        last = yield from _last_erase(client, owner, thread, within)
+        last = yield from _last_erase(client, owner, thread, _age(run) + _WITH_RETRIES, erased_before_epoch=own.epoch)
     except LetheError:
         return True
     return last is not None and last.epoch > read.epoch
 
 
-def _last_erase(client: Lethe, owner: str, thread: Labels, within: float) -> Plan[_decoding.LastErase | None]:
+def _age(run: Run) -> float:
+    return elapsed() - run.start.elapsed
+
+
+def _last_erase(
+    client: Lethe, owner: str, thread: Labels, within: float, **more: int
+) -> Plan[_decoding.LastErase | None]:
     """Below store floor 6 no read tells."""
 
     def decode(reply: bytes, _: Validity) -> _decoding.LastErase | None:
         _decoding.given((answer := _decoding.answer(reply)).memory)
         return answer.last_erase
 
-    body = {"owner": owner, "namespace": [*thread], "key": "-", "erased_within_seconds": within}
+    body = {"owner": owner, "namespace": [*thread], "key": "-", "erased_within_seconds": within, **more}
     try:
         return (yield from client._call("/v1/memories/get", body, decode, Options()))
     except (NeedsFloorError, InvalidRequestError) as error:

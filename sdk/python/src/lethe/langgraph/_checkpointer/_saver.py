@@ -280,10 +280,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
 
     def _delete(self, thread: Thread) -> Plan[None]:
         run, visit = None if thread.visit in thread.within else run_if_any(None), thread.visit
-        # A run may start over with what it has read, unless another's delete came first.
-        stale = run and (yield from deleted_since_read(self.client, run, thread.owner, thread.namespace, visit))
         erased = yield from _calls.erase_namespace(self.client, thread.owner, thread.namespace)
         note_delete(erased, thread.namespace)
+        # A run may start over with what it has read, unless another's delete came first.
+        stale = run and (yield from deleted_since_read(self.client, run, thread.owner, thread.namespace, visit, erased))
         if run and (not stale or run.own_deletes.ended(visit, erased.owner_id)):
             run.own_deletes.note(thread.id, current_input(), erased)
 
