@@ -381,7 +381,6 @@ def test_a_young_worker_that_a_run_has_started_saves_for_a_user_who_comes_back(s
     workers[0].result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pool calls it outside the job")
 def test_a_jobs_callback_is_held_to_its_run(store, home, owner):
     erased = threading.Event()
     with ThreadPoolExecutor() as pool:
@@ -389,6 +388,22 @@ def test_a_jobs_callback_is_held_to_its_run(store, home, owner):
         store.client.erase_owner(owner)
         erased.set()
     assert keys(store, home) == []
+
+
+def test_a_callbacks_graph_is_held_to_its_run_but_not_the_next_callers(store, home, owner):
+    erased, next_job = threading.Event(), queue.Queue()
+
+    def done(_):
+        next_job.put(pool.submit(chain(lambda: store.put(home, "next", {})).invoke, {}))
+        with contextlib.suppress(StaleEpochError):
+            chain(lambda: store.put(home, "late", {})).invoke({})
+
+    with ThreadPoolExecutor(1) as pool:
+        chain(lambda: pool.submit(erased.wait, 60).add_done_callback(fn=done)).invoke({})
+        store.client.erase_owner(owner)
+        erased.set()
+        next_job.get(timeout=60).result()
+    assert keys(store, home) == ["next"]
 
 
 @pytest.mark.parametrize("store", ["endpoint", "endpoint_at_floor_5"], indirect=True)

@@ -13,7 +13,7 @@ import functools
 import inspect
 import threading
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from typing import Any, cast
 
@@ -255,6 +255,7 @@ _wrap(AsyncCallbackManager, _noting_the_start, "on_chain_start")
 _wrap(CallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
 _wrap(AsyncCallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
 _wrap(ThreadPoolExecutor, functools.partial(_errands.submitting, _enclosing_run), "submit")
+_wrap(Future, functools.partial(_errands.calling_back, _enclosing_run), "add_done_callback")
 _wrap(threading.Thread, functools.partial(_errands.starting, _enclosing_run), "start")
 _wrap(Runnable, _starting_together, "batch", "abatch", "batch_as_completed", "abatch_as_completed")
 _wrap(RunnableSequence, _as_one_run, "batch", "abatch")

@@ -1,7 +1,8 @@
-"""Carries a run into the threads that it starts, and into the jobs that it gives to a pool of threads.
+"""Carries a run into the threads that it starts, the jobs that it gives to a pool of threads, and futures' callbacks.
 
-A job belongs to its run for good. A thread may be a worker that happened to start during a run, and goes on to serve
-others. So once the run has ended, it leaves after a while.
+A job or a callback belongs to its run for good. A thread may be a worker that happened to start during a run, and goes
+on to serve others. So once the run has ended, it leaves after a while. So does what a callback hands on, since that of
+a scheduler starts the next caller's job.
 """
 
 import concurrent.futures
@@ -25,8 +26,9 @@ _submitting: ContextVar[bool] = ContextVar("lethe_submitting", default=False)  #
 def _handed_on(run: Run | None, until: float | None) -> Errand | None:
     if run:
         return Errand(run, threads_around(), until)
-    mine = current_errand()
-    return mine._replace(until=mine.until or until) if mine else None
+    if not (mine := current_errand()):
+        return None
+    return Errand(mine.run, mine.around, mine.until or (elapsed() + _THREAD_SECONDS if mine.is_callback else until))
 
 
 def _with_value(variable: ContextVar[Any], value: object, call: Method, /, *args: Any, **kwargs: Any) -> Any:
@@ -44,6 +46,16 @@ def submitting(own_run: Callable[[], Run | None], submit: Method) -> Method:
             return submit(pool, job, *args, **kwargs)
         job = functools.partial(_with_value, errand, handed, job)
         return _with_value(_submitting, True, submit, pool, job, *args, **kwargs)
+
+    return wrapper
+
+
+def calling_back(own_run: Callable[[], Run | None], add_done_callback: Method) -> Method:
+    @functools.wraps(add_done_callback)
+    def wrapper(future: object, fn: Method) -> Any:
+        if handed := _handed_on(own_run(), None):
+            fn = functools.partial(_with_value, errand, handed._replace(is_callback=True), fn)
+        return add_done_callback(future, fn)
 
     return wrapper
 

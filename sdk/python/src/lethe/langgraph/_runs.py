@@ -56,6 +56,7 @@ class Errand(NamedTuple):
     run: "Run"
     around: tuple[Visit, ...]  # as threads_around gave them
     until: float | None  # by the elapsed clock, for a whole thread; a pool's job has an end of its own
+    is_callback: bool = False
 
     def is_part_of_run(self) -> bool:
         return self.until is None or self.run.outermost is not None
