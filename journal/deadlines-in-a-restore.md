@@ -15,7 +15,8 @@ A deadline that has passed is final, and the backup's own is never exceeded. Eve
 **What the first draft missed.** Below floor 6 a record leaves its thread without a note, so an extension may lift no shortening of a thread from then. A restored cluster has the backup's threads and sources again,
 so a second restore of that backup begins anew at that point. And a note's deadline is a date, which "until erased" is not: the first extension stopped the shard in a test.
 
-**What is open.** A cluster that was restored from a later backup caps each record by that one, and leaves no note of it. A record may have expired there in spite of an extension.
-So a restore of an older backup ignores extensions, and can still drop a live memory. Two ways were weighed and not built: reading the later backup beside the older, and having a restore note each deadline that it lowers.
+**Through another restore.** A cluster that was restored from a later backup caps each record by that one, and leaves no note of it. At first a restore of an older backup therefore ignored extensions,
+and [dropped live memories](bugs/older-backup-after-a-restore-drops-memories.md). But the notes up to the later backup already say what that one holds, and its manifest says where they end (`backup/bases.go`).
+Two other ways were weighed and not built: reading the later backup beside the older, which may be damaged, and having a restore note each deadline that it lowers.
 
 **Cost.** A shortened row takes 8 more bytes. Until the older backups have gone, each of its extensions leaves a note. A note of new ancestors has a hash for each, and for each of their namespaces. Nothing was timed.

@@ -44,9 +44,12 @@ type span struct {
 	own     ending
 	ties    []tie
 	sources erasure // of one that it was given since
+	gained  []int   // the notes of those
+	bases   []spanAtBase
 }
 
-// An erasure is an erase, and its place among the notes, since those of a batch have one time. The zero erasure is none.
+// An erasure is an erase, and its place among the notes, since those of a batch have one time. That is
+// counted from their end, and so is negative. The zero erasure is none.
 type erasure struct {
 	ending
 	note int
@@ -79,7 +82,7 @@ func (s *span) ending() ending {
 
 // live takes a span through a chapter, in which the record had the names of these scopes.
 func (h *history) live(s *span, c *chapter, scopes []memory.Hash) {
-	var own []int
+	own := slices.Clone(c.deadlines[memory.Hash{}]) // those of bases
 	for _, scope := range scopes {
 		own = append(own, c.deadlines[scope]...)
 	}
@@ -90,22 +93,29 @@ func (h *history) live(s *span, c *chapter, scopes []memory.Hash) {
 			s.ties[i] = h.follow(c, stretch{s.ties[i], from, next})
 		}
 		if from = next; next < len(h.notes) {
-			s.take(&h.notes[next], next)
+			s.take(&h.notes[next], next-len(h.notes))
 		}
 	}
 	s.thread = h.follow(c, stretch{s.thread, 0, len(h.notes)})
+	for _, base := range s.bases {
+		for i := range base.ties {
+			base.ties[i] = h.follow(c, stretch{base.ties[i], len(h.notes) + base.note, len(h.notes)})
+		}
+	}
 }
 
 // take applies a note on the record itself.
 func (s *span) take(note *Note, number int) {
 	noted := note.ending()
 	switch erased := (erasure{noted, number + note.toErase}); {
+	case note.baseOf != 0:
+		s.passBase(note.baseOf, number)
 	case s.ending().passedBy(note.Time):
 	case s.sources.at != 0 && s.sources.note < number:
 	case note.Anew:
-		s.sources = erased
+		s.sources, s.gained = erased, []int{number}
 	case note.Derived:
-		s.sources = s.sources.orEarlier(erased)
+		s.sources, s.gained = s.sources.orEarlier(erased), append(s.gained, number)
 	case note.Until != 0 && note.Joins():
 		s.own, s.ties = ending{}, []tie{{lifetime: note.Lifetime, ends: noted}}
 	case note.Until != 0:
@@ -166,48 +176,54 @@ func (s *span) give(record *barrier.Carried) {
 	}
 }
 
-// endWithSources gives each note of new ancestors the time of the next erase that may have covered one
-// of them, as its Deadline. It leaves out the notes that bear on no record, and works in place.
-func endWithSources(notes []Note) []Note {
-	first := len(notes)
-	var nextErase erasure
-	nextOf, restores := map[memory.Hash]erasure{}, 0
+// nextErases are the first erases, from some note to the end of its cluster, that may have taken derived records.
+type nextErases struct {
+	any      erasure
+	bySource map[memory.Hash]erasure
+}
+
+// of returns the first that may have covered one of a note's new ancestors.
+func (next nextErases) of(note *Note) (erased erasure) {
+	if len(note.Sources) == 0 && !note.Anew { // from below store floor 6
+		return next.any
+	}
+	for _, source := range note.Sources {
+		erased = erased.orEarlier(next.bySource[source])
+	}
+	return erased
+}
+
+// endWithSources gives each note of new ancestors the time of its cluster's next erase that may have covered one of them,
+// as its Deadline. It leaves out the notes that bear on no record, and works in place. It also returns the first erases after each restore.
+func endWithSources(notes []Note) ([]Note, map[int]nextErases) {
+	first, erases := len(notes), map[int]nextErases{}
+	lastHeir := 0 // of the restores whose bases reflect the note; later ones have lost its ancestors
 	for _, note := range slices.Backward(notes) {
-		if note.restores != restores { // which lost the new ancestors
-			nextErase, restores = erasure{}, note.restores
-			clear(nextOf)
-		}
-		switch {
+		switch next, number := erases[note.restores], first-1-len(notes); {
 		case note.Rekeyed:
 			continue
+		case note.baseOf != 0:
+			lastHeir = max(lastHeir, note.baseOf)
 		case !note.Derived:
 		case note.Epoch != 0:
-			nextErase = erasure{ending{at: note.Time}, first}
-			for _, source := range note.Sources {
-				nextOf[source] = nextErase
+			if next.any = (erasure{ending{at: note.Time}, number}); next.bySource == nil {
+				next.bySource = map[memory.Hash]erasure{}
 			}
+			for _, source := range note.Sources {
+				next.bySource[source] = next.any
+			}
+			erases[note.restores] = next
 		default:
-			var erased erasure
-			if len(note.Sources) == 0 && !note.Anew { // from below store floor 6
-				erased = nextErase
+			erased := next.of(&note)
+			for heir := note.restores + 1; heir <= lastHeir; heir++ {
+				note.erasedByHeir = note.erasedByHeir || erases[heir].of(&note).at != 0
 			}
-			for _, source := range note.Sources {
-				erased = erased.orEarlier(nextOf[source])
-			}
-			if note.Deadline, note.toErase = erased.at, erased.note-first; note.Deadline == 0 && !note.Anew {
+			if note.Deadline, note.toErase = erased.at, erased.note-number; note.Deadline == 0 && !note.Anew && !note.erasedByHeir {
 				continue
 			}
 		}
 		first--
 		notes[first] = note
 	}
-	return notes[first:]
-}
-
-// onlyShortening is for a backup whose cluster has been restored from a later one. That gave each record
-// at most its deadline there, so it may have expired in spite of a note that extends it.
-func onlyShortening(notes []Note) {
-	for i := range notes {
-		notes[i].Until, notes[i].Anew = 0, false
-	}
+	return notes[first:], erases
 }

@@ -200,10 +200,10 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	notes := l.part.notes.take(owner.place)
 	l.words, notes = takeWords(notes)
 	l.lost = lostCopies(notes)
-	if l.owner, err = newHistory(owner.place, owner.epoch, l.part.eras, notes); err != nil {
+	if l.owner, err = newHistory(owner.place, owner.epoch, l.part.eras, l.source.markBases(owner.place, notes)); err != nil {
 		return err
 	}
-	if l.source.otherBases {
+	if !l.source.knowsBases() {
 		onlyShortening(l.owner.notes)
 	}
 	l.load.Next = Checkpoint{Place: owner.place, Tally: l.tally}
@@ -248,7 +248,7 @@ func (l *Loader) queueShortened(notes []Note) {
 				continue
 			}
 		}
-		if ends := note.Deadline != 0 || note.Joins() && note.Scope != note.Lifetime && cut[note.Lifetime]; !ends || l.shortened[note.Scope] {
+		if ends := note.Deadline != 0 || note.erasedByHeir || note.Joins() && note.Scope != note.Lifetime && cut[note.Lifetime]; !ends || l.shortened[note.Scope] {
 			continue
 		}
 		if first {

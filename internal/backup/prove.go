@@ -73,6 +73,8 @@ type history struct {
 	chapters []chapter
 	notes    []Note // by time, and so the erases by epoch
 	epoch    uint64 // after them
+
+	firstErases map[int]nextErases // after each restore
 }
 
 var errMovedOn = errors.New("the target has evidence that is newer than this restore, so its cluster is still running; restore again, into a new cluster")
@@ -80,7 +82,8 @@ var errMovedOn = errors.New("the target has evidence that is newer than this res
 // newHistory takes the eras and the owner's notes, both by time. The last era is
 // the restore's own, and the owner was at the given epoch before the notes. It uses those up.
 func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*history, error) {
-	h, final := &history{place: place, notes: endWithSources(notes)}, eras[len(eras)-1]
+	h, final := &history{place: place}, eras[len(eras)-1]
+	h.notes, h.firstErases = endWithSources(notes)
 	for _, e := range eras {
 		if !e.Range.Contains(place) {
 			continue
@@ -124,8 +127,8 @@ func (h *history) prove(record *barrier.Carried, tally *wire.Tally) (alive bool)
 	reached, deadlines := stage(h.chapters[0].Renames), h.spanOf(record)
 	for i := range h.chapters {
 		c := &h.chapters[i]
-		if i > 0 && c.restores > h.chapters[i-1].restores { // that cluster began with the record as it is now
-			deadlines = h.spanOf(record)
+		if i > 0 && c.restores > h.chapters[i-1].restores {
+			deadlines = h.restart(deadlines, record, c.restores)
 		}
 		fits := true
 		for ; reached < stage(c.Renames); reached++ {

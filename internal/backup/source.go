@@ -107,7 +107,7 @@ type source struct {
 	successors []uint64    // the streams of the clusters that were restored from this one
 	later      []*journals // theirs
 	laterNotes sheaf       // as far as they fit, since every part needs them
-	otherBases bool        // some successor was restored from another backup
+	bases      []*manifest // see readBases
 }
 
 // openSource takes the stream of the restore that has claimed the target, or zero.
@@ -136,12 +136,8 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling wire.Ceiling
 			"restore that older one, or one that the restored cluster took", limit, backup)
 	}
 	s.successors = l.Streams[at+1:]
-	for _, stream := range s.successors {
-		base, err := getOrZero[memory.Time](b, baseName(stream))
-		if err != nil {
-			return nil, err
-		}
-		s.otherBases = s.otherBases || base != backup
+	if s.bases, err = s.readBases(backup); err != nil {
+		return nil, err
 	}
 	successors := slices.Concat(s.successors, []uint64{claim})
 	for i, stream := range l.Streams[at:] {
@@ -155,7 +151,7 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling wire.Ceiling
 			s.own = s.last
 			continue
 		}
-		if !s.otherBases {
+		if s.knowsBases() {
 			s.last.restores = i
 		}
 		if err := s.last.all(s.laterNotes.add); err != nil {

@@ -73,9 +73,11 @@ func TestAnExtensionRevivesNothingThatExpiredAfterAnEarlierRestore(t *testing.T)
 // restoredFrom returns a cluster that has taken the target over.
 func (k *kept) restoredFrom(base memory.Time) *kept {
 	k.ship()
-	n := must(k.load(k.task(wire.Task{Kind: wire.PlanTask, Stream: 3, Backup: base}).Plan, wire.Everywhere, math.MaxInt))
-	n.task(wire.Task{Kind: wire.OwnTask, Stream: 3, After: 1, Base: base})
-	n.orderBackup(func(o *wire.BackupOrder) { o.Stream.ID = 3 })
+	before := k.orders.Backup.Stream.ID
+	n := must(k.load(k.task(wire.Task{Kind: wire.PlanTask, Stream: before + 2, Backup: base}).Plan, wire.Everywhere, math.MaxInt))
+	n.task(wire.Task{Kind: wire.OwnTask, Stream: before + 2, After: before, Base: base})
+	n.orders.Migration = k.orders.Migration
+	n.orderBackup(func(o *wire.BackupOrder) { o.Stream.ID = before + 2 })
 	return n
 }
 
@@ -93,9 +95,6 @@ func TestASecondRestoreOfABackupGoesOnFromWhatTheFirstGave(t *testing.T) {
 }
 
 func TestARestoreOfAnOlderBackupThanTheLastRestoresKeepsWhatWasExtended(t *testing.T) {
-	if openbug.Reproduces(t, "was live throughout") {
-		return
-	}
 	k := newKept(t)
 	k.ok("ana", put("a", "1", forever))
 	older := k.backUp()
@@ -107,6 +106,44 @@ func TestARestoreOfAnOlderBackupThanTheLastRestoresKeepsWhatWasExtended(t *testi
 	if again := must(n.restore(older, wire.Everywhere, math.MaxInt)); len(records(again.ok("ana", on(wire.Get, "a")))) == 0 {
 		t.Error("the record was live throughout, and is missing")
 	}
+}
+
+func TestARestoreOfAnOlderBackupKnowsThatAnEarlierOnePartedARecordFromItsThread(t *testing.T) {
+	if openbug.Reproduces(t, "was live throughout") {
+		return
+	}
+	k := newKept(t)
+	k.ok("ana", say("t/1/a", ttl(time.Hour)))
+	older := k.backUp()
+	k.ok("ana", say("t/1/b", forever))
+	newer := k.backUp()
+	k.ok("ana", put("t/1/a", "1", ttl(2*time.Hour)))
+	n := k.restoredFrom(newer)
+	n.ok("ana", say("t/1/b", ttl(time.Minute)))
+	n.wait(2 * time.Minute)
+	n.holds("ana", "t/1/a")
+	n.ship()
+	if again := must(n.restore(older, wire.Everywhere, math.MaxInt)); len(records(again.ok("ana", on(wire.Get, "t/1/a")))) == 0 {
+		t.Error("the record was live throughout, and is missing")
+	}
+}
+
+func TestARestoreOfAnOlderBackupLeavesOutWhatEndedByTheNewer(t *testing.T) {
+	k := newKept(t)
+	k.ok("ana", put("capped", "1", forever), put("t/1/joins", "1", forever), put("derived", "1", forever), put("source", "1", forever))
+	older := k.backUp()
+	k.ok("ana", touchFor("capped", ttl(time.Minute)), say("t/1/joins", forever), putFrom("derived", forever, "source"))
+	newer := k.backUp()
+	k.ok("ana", touchFor("capped", forever), put("t/1/joins", "1", forever), putFrom("derived", forever))
+	n := k.restoredFrom(newer)
+	n.ok("ana", on(wire.EraseKey, "source"))
+	n.ship()
+	must(n.restore(older, wire.Everywhere, math.MaxInt)).holds("ana", "t/1/joins", "capped")
+	n.ok("ana", say("t/1/b", ttl(time.Minute)))
+	n.wait(time.Hour)
+	n.holds("ana")
+	n.ship()
+	must(n.restore(older, wire.Everywhere, math.MaxInt)).holds("ana")
 }
 
 func TestOnlyWhatWasShortenedSinceAKeptBackupNotesItsExtensions(t *testing.T) {
@@ -125,57 +162,123 @@ func TestOnlyWhatWasShortenedSinceAKeptBackupNotesItsExtensions(t *testing.T) {
 	}
 }
 
+// A randomLife shortens, extends, threads, derives, erases and re-keys one owner's records.
+type randomLife struct {
+	*kept
+	rng    *rand.Rand
+	rekeys int
+	// cascades has each erase take a derived record. Otherwise a restore may leave out only a later value, for a source that it had lost.
+	cascades bool
+}
+
+func (l *randomLife) top() string {
+	if l.rekeys == 0 {
+		return "t"
+	}
+	return fmt.Sprint("t", l.rekeys)
+}
+
+func (l *randomLife) anyPath() string {
+	return fmt.Sprint(l.top(), "/", l.rng.IntN(2), "/", l.rng.IntN(3))
+}
+
+func (l *randomLife) write(kinds int) {
+	lifetimes := []memory.Lifetime{forever, forever, ttl(90 * time.Second), ttl(330 * time.Second), ttl(time.Hour)}
+	path, lifetime, source := l.anyPath(), lifetimes[l.rng.IntN(len(lifetimes))], fmt.Sprint(l.top(), "/sources/", l.rng.IntN(3))
+	if l.cascades {
+		l.ok("ana", put(source+"/k", "1", forever), putFrom("derived/"+source, forever, source+"/k"))
+	}
+	l.send(l.request("ana", [][]wire.Op{
+		{say(path, lifetime)}, {say(path, lifetime)}, {put(path, "1", lifetime)}, {touchFor(path, lifetime)},
+		{put(source+"/k", "1", forever), putFrom(path, lifetime, source+"/k")},
+		{[]wire.Op{eraseNamespace(source), on(wire.EraseKey, source+"/k")}[l.rng.IntN(2)]},
+	}[l.rng.IntN(kinds)]...))
+}
+
+func newRandomLife(t *testing.T, seed uint64) *randomLife {
+	l := &randomLife{kept: newKept(t), rng: rand.New(rand.NewPCG(seed, 2))}
+	for range 10 {
+		l.write(3)
+	}
+	return l
+}
+
+func (l *randomLife) goOn(steps int) {
+	for range steps {
+		switch draw := l.rng.IntN(20); {
+		case draw == 0:
+			from := l.top()
+			l.rekeys++
+			l.rekey(from + ">" + l.top())
+		case draw < 4:
+			l.wait(time.Minute)
+		case draw < 7:
+			if path := l.anyPath(); len(records(l.ok("ana", on(wire.Get, path)))) > 0 {
+				(&site{bench: l.bench, owner: "ana"}).renew(path)
+			}
+		default:
+			l.write(6)
+		}
+	}
+}
+
+func deadlinesByCreation(k *kept) map[memory.Time]memory.Time {
+	all := map[memory.Time]memory.Time{}
+	for _, r := range records(k.ok("ana", list("", wire.MaxLimit))) {
+		all[r.CreatedAt] = r.ExpiresAt
+	}
+	return all
+}
+
+// restoresWhatLives is given the latest deadline that each record of the backup may have.
+func (l *randomLife) restoresWhatLives(backup memory.Time, limits map[memory.Time]memory.Time) {
+	live := deadlinesByCreation(l.kept)
+	l.ship()
+	restored := deadlinesByCreation(must(l.restore(backup, wire.Everywhere, math.MaxInt)))
+	for created, deadline := range limits {
+		if deadline = min(deadline, live[created]); deadline <= l.now {
+			deadline = 0
+		}
+		if restored[created] != deadline {
+			l.Errorf("the record of %s is restored until %s, want %s", created, restored[created], deadline)
+		}
+	}
+}
+
 // A record that has lived since the backup is restored with its present deadline, or the backup's if that is sooner. No other is.
 func TestARestoreHasJustTheRecordsThatLivedThroughout(t *testing.T) {
-	lifetimes := []memory.Lifetime{forever, forever, ttl(90 * time.Second), ttl(330 * time.Second), ttl(time.Hour)}
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			k, rng, top := newKept(t), rand.New(rand.NewPCG(seed, 2)), "t"
-			anyPath := func() string { return fmt.Sprint(top, "/", rng.IntN(2), "/", rng.IntN(3)) }
-			write := func(kinds int) {
-				path, lifetime, source := anyPath(), lifetimes[rng.IntN(len(lifetimes))], fmt.Sprint(top, "/sources/", rng.IntN(3))
-				k.send(k.request("ana", [][]wire.Op{
-					{say(path, lifetime)}, {say(path, lifetime)}, {put(path, "1", lifetime)}, {touchFor(path, lifetime)},
-					{put(source+"/k", "1", forever), putFrom(path, lifetime, source+"/k")},
-					{[]wire.Op{eraseNamespace(source), on(wire.EraseKey, source+"/k")}[rng.IntN(2)]},
-				}[rng.IntN(kinds)]...))
-			}
-			deadlines := func(b *bench) map[memory.Time]memory.Time { // by the time of creation
-				all := map[memory.Time]memory.Time{}
-				for _, r := range records(b.ok("ana", list("", wire.MaxLimit))) {
-					all[r.CreatedAt] = r.ExpiresAt
+			l := newRandomLife(t, seed)
+			backup, backedUp := l.backUp(), deadlinesByCreation(l.kept)
+			l.goOn(30)
+			l.restoresWhatLives(backup, backedUp)
+		})
+	}
+}
+
+// So it is through restores of other backups, each of which limits the deadline as the backup does.
+func TestARestoreHasJustTheRecordsThatLivedThroughOtherRestores(t *testing.T) {
+	for seed := range uint64(150) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			l := newRandomLife(t, seed)
+			l.cascades = true
+			backups, limits := []memory.Time{l.backUp()}, deadlinesByCreation(l.kept)
+			for range 1 + seed%3 {
+				for range 2 {
+					l.goOn(4)
+					backups = append(backups, l.backUp())
 				}
-				return all
-			}
-			for range 10 {
-				write(3)
-			}
-			k.backUp()
-			backedUp := deadlines(k.bench)
-			for step := range 30 {
-				switch draw := rng.IntN(20); {
-				case draw == 0:
-					k.rekey(fmt.Sprint(top, ">t", step))
-					top = fmt.Sprint("t", step)
-				case draw < 4:
-					k.wait(time.Minute)
-				case draw < 7:
-					if path := anyPath(); len(records(k.ok("ana", on(wire.Get, path)))) > 0 {
-						(&site{bench: k.bench, owner: "ana"}).renew(path)
-					}
-				default:
-					write(6)
+				l.goOn(6)
+				backups = backups[:1+l.rng.IntN(len(backups))]
+				l.kept = l.restoredFrom(backups[len(backups)-1])
+				began := deadlinesByCreation(l.kept)
+				for created := range limits {
+					limits[created] = min(limits[created], began[created])
 				}
 			}
-			live, restored := deadlines(k.bench), deadlines(k.restored().bench)
-			for created, deadline := range backedUp {
-				if deadline = min(deadline, live[created]); deadline <= k.now {
-					deadline = 0
-				}
-				if restored[created] != deadline {
-					t.Errorf("the record of %s is restored until %s, want %s", created, restored[created], deadline)
-				}
-			}
+			l.goOn(8)
+			l.restoresWhatLives(backups[0], limits)
 		})
 	}
 }

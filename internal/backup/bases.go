@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+)
+
+// A cluster that was restored from a later backup, its base, began with the deadlines, threads and sources
+// of that one, and its notes go on from those. So a history marks where each base was taken, and at
+// that restore a record goes back to how it was there.
+
+// readBases returns the manifest of each successor's base, or nil where that is the backup itself.
+// It returns none at all if any is unknown.
+func (s *source) readBases(backup memory.Time) ([]*manifest, error) {
+	bases := make([]*manifest, len(s.successors))
+	for i, stream := range s.successors {
+		base, err := getOne[memory.Time](s.bucket, baseName(stream))
+		if err == nil && base != backup {
+			bases[i], err = getOne[*manifest](s.bucket, backupPrefix(base)+manifestName)
+		}
+		if unusable(err) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return bases, nil
+}
+
+func (s *source) knowsBases() bool { return len(s.bases) == len(s.successors) }
+
+// markBases adds a note for each base to those of an owner, after the last that it reflects.
+func (s *source) markBases(place memory.Hash, notes []Note) []Note {
+	for i, base := range s.bases {
+		if base == nil || len(notes) == 0 {
+			continue
+		}
+		for _, part := range base.Parts {
+			if !part.Range.Contains(place) {
+				continue
+			}
+			mark := Note{Time: part.Time, restores: slices.Index(s.successors, base.Stream) + 1, baseOf: i + 1}
+			mark.bringUnder(slices.Concat([]*journals{s.own}, s.later)[mark.restores].ceiling)
+			next := sort.Search(len(notes), func(n int) bool {
+				return cmp.Or(cmp.Compare(notes[n].Time, mark.Time), cmp.Compare(notes[n].excess, mark.excess)) > 0
+			})
+			notes = slices.Insert(slices.Clip(notes), next, mark)
+		}
+	}
+	return notes
+}
+
+// A spanAtBase is a span as the base of a restore holds it.
+type spanAtBase struct {
+	restore, note int
+	ends, thread  ending
+	ties          []tie // which go on following their notes
+	gained        []int
+}
+
+func (s *span) passBase(restore, note int) {
+	s.bases = append(s.bases, spanAtBase{restore, note, s.ending(), s.thread.ending(), slices.Clone(s.ties), slices.Clone(s.gained)})
+}
+
+// restart returns the span with which a restored cluster began. Its record ended no later than in the base.
+func (h *history) restart(s span, record *barrier.Carried, restore int) span {
+	at := slices.IndexFunc(s.bases, func(b spanAtBase) bool { return b.restore == restore })
+	if at < 0 { // the base has the record as the backup does
+		next := h.spanOf(record)
+		next.bases = s.bases
+		return next
+	}
+	base, lowest := s.bases[at], ending{at: s.backedUp.ExpiresAt}
+	for _, b := range s.bases {
+		lowest = lowest.orSooner(b.ends)
+	}
+	s.own, s.thread.ends = s.own.orSooner(base.ends), s.thread.ends.orSooner(base.thread)
+	s.give(record)
+
+	next := h.spanOf(record)
+	next.bases, next.gained = s.bases, base.gained
+	next.ties = slices.DeleteFunc(slices.Clone(base.ties), func(t tie) bool { // as give has decided there
+		return lowest.orSooner(t.ending()).at != min(lowest.at, record.ExpiresAt)
+	})
+	for _, number := range base.gained { // the base's row has gone with any erase of these since
+		note := &h.notes[len(h.notes)+number]
+		next.sources = next.sources.orEarlier(erasure{note.ending(), number + note.toErase})
+		for heir := note.restores + 1; heir <= restore; heir++ {
+			next.sources = next.sources.orEarlier(h.firstErases[heir].of(note))
+		}
+	}
+	next.give(record)
+	return next
+}
+
+// onlyShortening is for a backup whose cluster has been restored from an unknown one. That gave each record
+// at most its deadline there, so it may have expired in spite of a note that extends it.
+func onlyShortening(notes []Note) {
+	for i := range notes {
+		notes[i].Until, notes[i].Anew = 0, false
+	}
+}

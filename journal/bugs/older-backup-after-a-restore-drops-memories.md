@@ -1,0 +1,15 @@
+# After a restore, an even older backup lost live memories
+
+**Found by** the developer of [deadlines in a restore](../deadlines-in-a-restore.md).
+
+**How it showed.** A memory was shortened and extended again between two backups. The newer was restored, and later the older, which left the memory out.
+
+**Cause.** The second restore did not know what the first had given each record, and so ignored every extension.
+
+**Fix.** It marks the time of the first restore's backup among the notes. At that restore a record goes back to the deadline, the thread and the sources that it had at the mark. No stored form has changed.
+
+**Still open.** A restore parts a record from its thread if they end apart. An older backup cannot always tell, since it lacks the extensions that left no note. It then keeps the record in the thread, which can only end it sooner.
+That befell 5 of 5,000 random histories, and none kept a record too long. Parting every record that has left would be exact, but would free its old value from its thread.
+
+**Tests.** `TestARestoreOfAnOlderBackupThanTheLastRestoresKeepsWhatWasExtended`, `TestARestoreOfAnOlderBackupLeavesOutWhatEndedByTheNewer`, and the first 150 of those histories in `TestARestoreHasJustTheRecordsThatLivedThroughOtherRestores`.
+`TestARestoreOfAnOlderBackupKnowsThatAnEarlierOnePartedARecordFromItsThread` is expected to fail.
