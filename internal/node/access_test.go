@@ -104,6 +104,15 @@ func TestAKeyIsNotRevokedWhileMostNodesHaveMissedThat(t *testing.T) {
 	}
 	for _, m := range away[2:] {
 		m.start()
+		m.stalls = func() bool { return true }
+	}
+	c.wait(2 * time.Second)
+	if state := stateAfter(wire.GetKey, former, &admin); state != wire.KeyWaiting {
+		t.Fatalf("four of them would forget it in a power loss, and the state is %s", state)
+	}
+	for _, m := range away[2:] {
+		m.crash()
+		m.start()
 	}
 	c.until("it is revoked without the last two", func() bool { return stateAfter(wire.GetKey, former, &admin) == wire.KeyRevoked })
 }

@@ -32,6 +32,7 @@ type checkIn struct {
 	briefedAt time.Duration
 	heardAt   time.Duration // the last briefing that was the leader's own
 	sentAt    time.Duration
+	keys      uint64 // the revision of the API keys that a power loss would leave it
 
 	reported   wire.NodeReport // without log indexes and counts, which always change
 	reportedTo wire.NodeID
@@ -115,7 +116,7 @@ func (n *Node) takePassedCheckIn(passed *wire.PassedCheckIn, now time.Duration) 
 func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 	in := &wire.CheckIn{}
 	if view := n.view.Load(); view != nil {
-		in.View, in.Map, in.Keys = view.Version, view.Map.Version, view.Orders.Keys
+		in.View, in.Map, in.Keys = view.Version, view.Map.Version, n.checkIn.keys
 	}
 	report := wire.NodeReport{
 		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Disk: n.cfg.Disk, Lost: n.identity.Lost, LostBy: n.identity.LostBy,

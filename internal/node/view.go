@@ -85,6 +85,9 @@ func (n *Node) useView(view *wire.View) error {
 		return err
 	}
 	n.keyring.Store(n.keyring.Load().With(view.Keys))
+	if keys := view.Orders.Keys; keys != n.checkIn.keys {
+		n.syncer.AfterSync(true, func() { n.checkIn.keys = keys })
+	}
 	n.view.Store(view)
 	n.cluster.Store(view.Map.Cluster())
 	for _, member := range view.Map.Members {

@@ -7,5 +7,6 @@
 **Cause.** A revocation waited for each shard's majority, and a loss needs a majority of the nodes. The two need not meet.
 
 **Fix.** The state is `revoked` only once those that have not checked in with the new keys are no majority.
+At first a node checked in with them before it had synced them, which a tester of that fix saw by reading. It now waits for the sync.
 
 **Test.** `TestAKeyIsNotRevokedWhileMostNodesHaveMissedThat`
