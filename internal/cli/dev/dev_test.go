@@ -125,9 +125,14 @@ func TestSameDirBringsDataBack(t *testing.T) {
 	refused(t, command(t, dir, "--listen", "0.0.0.0:0"), "only on loopback")
 
 	squatter, err := net.Listen("tcp", before[0].Address)
+	for _, node := range before[1:3] {
+		if errors.Is(err, syscall.EADDRINUSE) { // the ports are free for other tests' clusters now
+			squatter, err = net.Listen("tcp", node.Address)
+		}
+	}
 	must(t, err)
 	defer squatter.Close()
-	refused(t, command(t, dir, "--listen", before[0].Address), "choose another --listen")
+	refused(t, command(t, dir, "--listen", squatter.Addr().String()), "choose another --listen")
 
 	second := startDev(t, dir)
 	after := processes(t, dir)

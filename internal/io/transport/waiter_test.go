@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -256,6 +257,10 @@ func mailASlowReader(t *testing.T, pool *Pool, listener net.Listener) {
 	}
 	want = nil
 	c := settled(pool, address)
+	// On a busy machine the reader may begin so late that the kernel would take it for dead.
+	if err := c.socket.raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, deadAfterOption, 0) }); err != nil {
+		t.Fatal(err)
+	}
 	if send([]byte("x")); c.writing {
 		t.Error("the frame was left for another goroutine to write")
 	}
