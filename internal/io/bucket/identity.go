@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -47,7 +48,7 @@ func (d *directory) Identity() (wire.TargetIdentity, error) {
 func (s *s3) Identity() (wire.TargetIdentity, error) {
 	_, header, err := s.get(identityName)
 	if err == nil && header == nil {
-		if _, err = s.putIf(identityName, "", []byte(identityText)); err == nil || errors.Is(err, backup.ErrChanged) {
+		if _, err = s.putIf(context.Background(), identityName, "", []byte(identityText)); err == nil || errors.Is(err, backup.ErrChanged) {
 			_, header, err = s.get(identityName)
 		}
 	}

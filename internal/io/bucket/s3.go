@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -22,6 +23,7 @@ type s3 struct {
 	client         minio.Core
 	once           *minio.Client // sends no request twice
 	bucket, prefix string
+	raced          atomic.Bool // it has passed checkRaces
 }
 
 const (
@@ -53,12 +55,12 @@ func openS3(location string) (*s3, error) {
 }
 
 func (s *s3) Put(name string, data []byte) error {
-	_, err := s.put(s.client.Client, name, data, minio.PutObjectOptions{})
+	_, err := s.put(context.Background(), s.client.Client, name, data, minio.PutObjectOptions{})
 	return err
 }
 
-func (s *s3) put(client *minio.Client, name string, data []byte, opts minio.PutObjectOptions) (minio.UploadInfo, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+func (s *s3) put(ctx context.Context, client *minio.Client, name string, data []byte, opts minio.PutObjectOptions) (minio.UploadInfo, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	opts.DisableMultipart, opts.SendContentMd5 = true, true
 	written, err := client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), opts)
@@ -80,7 +82,7 @@ func (s *s3) Swap(name string, old, data []byte) error {
 	if !bytes.Equal(found, old) {
 		return backup.ErrChanged
 	}
-	written, err := s.putIf(name, header.Get("ETag"), data)
+	written, err := s.putIf(context.Background(), name, header.Get("ETag"), data)
 	// Versioning may be switched on at any time. The first write that shows it is a
 	// placeholder's, so no row follows.
 	if err == nil && isVersion(written.VersionID) && backup.HoldsRows(name) {
@@ -90,7 +92,7 @@ func (s *s3) Swap(name string, old, data []byte) error {
 }
 
 // putIf writes if the object has the ETag, as the store spells it, or is missing and the ETag is empty.
-func (s *s3) putIf(name, etag string, data []byte) (minio.UploadInfo, error) {
+func (s *s3) putIf(ctx context.Context, name, etag string, data []byte) (minio.UploadInfo, error) {
 	var opts minio.PutObjectOptions
 	if etag == "" {
 		opts.SetMatchETagExcept("*")
@@ -99,7 +101,7 @@ func (s *s3) putIf(name, etag string, data []byte) (minio.UploadInfo, error) {
 		opts.SetMatchETag(etag)
 		opts.Header()["If-Match"][0] = etag
 	}
-	written, err := s.put(s.once, name, data, opts)
+	written, err := s.put(ctx, s.once, name, data, opts)
 	if refusal := minio.ToErrorResponse(err); refusal.StatusCode == http.StatusPreconditionFailed ||
 		refusal.Code == "ConditionalRequestConflict" || refusal.Code == minio.NoSuchKey {
 		err = backup.ErrChanged

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -18,7 +20,10 @@ func (s *s3) Check() error {
 	if err := s.checkVersioning(); err != nil {
 		return err
 	}
-	return s.checkConditions()
+	if err := s.checkConditions(); err != nil {
+		return err
+	}
+	return s.checkRaces()
 }
 
 // isVersion reports whether a delete would leave an object with this version id behind.
@@ -54,9 +59,9 @@ func (s *s3) checkVersioning() error {
 
 // checkConditions tries each write that must fail, since some stores ignore the headers, and one that must pass.
 func (s *s3) checkConditions() error {
-	name := "probe-" + rand.Text()
+	ctx, name := context.Background(), "probe-"+rand.Text()
 	refuses := func(etag string) error {
-		switch _, err := s.putIf(name, etag, []byte("refused")); {
+		switch _, err := s.putIf(ctx, name, etag, []byte("refused")); {
 		case errors.Is(err, backup.ErrChanged):
 			return nil
 		case err != nil:
@@ -64,7 +69,7 @@ func (s *s3) checkConditions() error {
 		}
 		return errors.New("the store ignores If-Match or If-None-Match on a write, so it could not turn away a late one; use one that has conditional writes")
 	}
-	if _, err := s.putIf(name, "", []byte("taken")); err != nil {
+	if _, err := s.putIf(ctx, name, "", []byte("taken")); err != nil {
 		return fmt.Errorf("a conditional write to the bucket failed: %w", err)
 	}
 	if err := refuses(""); err != nil {
@@ -72,7 +77,7 @@ func (s *s3) checkConditions() error {
 	}
 	_, outdated, err := s.get(name)
 	if err == nil {
-		_, err = s.putIf(name, outdated.Get("ETag"), []byte("replaced"))
+		_, err = s.putIf(ctx, name, outdated.Get("ETag"), []byte("replaced"))
 	}
 	if errors.Is(err, backup.ErrChanged) {
 		err = errors.New("the store refuses a write whose If-Match is the ETag that it has just given; use one that has conditional writes, and no proxy that changes ETags")
@@ -83,4 +88,65 @@ func (s *s3) checkConditions() error {
 		err = cmp.Or(err, refuses(outdated.Get("ETag")), s.Delete(name), refuses(current.Get("ETag")))
 	}
 	return errors.Join(err, s.Delete(name))
+}
+
+var errRacy = errors.New("the store lets racing writes with one condition through, so it could lose a restore's claim or keep a deleted backup; " +
+	"use one whose conditional writes are atomic, such as SeaweedFS from 4.18")
+
+// checkRaces refuses a store only if both writers of a race have won. One that has ended in
+// another failure shows nothing, and is left to the next check.
+func (s *s3) checkRaces() error {
+	if s.raced.Load() {
+		return nil
+	}
+	name := "probe-" + rand.Text()
+	var created http.Header
+	err := s.race(name, "")
+	if err == nil {
+		_, created, err = s.get(name)
+	}
+	if err == nil {
+		err = s.race(name, created.Get("ETag"))
+	}
+	if s.raced.Store(err == nil); !errors.Is(err, errRacy) {
+		err = nil
+	}
+	return errors.Join(err, s.Delete(name))
+}
+
+const (
+	headStart   = 250 * time.Millisecond // for the store to test the first writer's condition
+	overtakeFor = 3 * time.Second        // a sound store may hold the second writer until the first has ended
+)
+
+// race holds back the body of one write while another with the same condition overtakes it. Writes that
+// come at once would show less, and SeaweedFS has those sleep for seconds on the object's lock.
+func (s *s3) race(name, etag string) error {
+	began, overtaken := make(chan struct{}), make(chan struct{})
+	begin := sync.OnceFunc(func() { close(began) })
+	var second error
+	go func() {
+		defer close(overtaken)
+		<-began
+		time.Sleep(headStart)
+		_, second = s.putIf(context.Background(), name, etag, []byte(rand.Text()))
+	}()
+	_, first := s.putIf(beforeBody(func() {
+		begin()
+		select {
+		case <-overtaken:
+		case <-time.After(overtakeFor):
+		}
+	}), name, etag, []byte(rand.Text()))
+	begin()
+	<-overtaken
+	switch {
+	case first == nil && second == nil:
+		return errRacy
+	case errors.Is(first, backup.ErrChanged):
+		return second
+	case errors.Is(second, backup.ErrChanged):
+		return first
+	}
+	return errors.Join(first, second)
 }

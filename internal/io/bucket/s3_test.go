@@ -16,7 +16,6 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/io/bucket/buckettest"
 	"github.com/lanternway/lethe/internal/verify/longtest"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func serve(t *testing.T, handler http.HandlerFunc) backup.Bucket {
@@ -79,13 +78,16 @@ func literalStore(t *testing.T, gives, expects string) backup.Bucket {
 	return racyStore(t, gives, expects, "None")
 }
 
-// A racyStore is one that lets others in between the test of a header and the write.
+// A racyStore is one that tests a header before it reads the body, and lets others in meanwhile.
 func racyStore(t *testing.T, gives, expects, header string) backup.Bucket {
 	filled := time.Unix(storesFilled.Add(1), 0).UTC()
 	var mu sync.Mutex
 	objects := map[string][]byte{}
 	return serve(t, func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
+		var body []byte
+		if r.Header.Get(header) == "" {
+			body, _ = io.ReadAll(r.Body)
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		object, exists := objects[r.URL.Path]
@@ -107,7 +109,7 @@ func racyStore(t *testing.T, gives, expects, header string) backup.Bucket {
 		default:
 			if r.Header.Get(header) != "" {
 				mu.Unlock()
-				time.Sleep(50 * time.Millisecond)
+				body, _ = io.ReadAll(r.Body)
 				mu.Lock()
 			}
 			_, rest, _ := bytes.Cut(body, []byte("\r\n")) // it comes as one signed chunk
@@ -134,9 +136,6 @@ func TestAStoreThatMatchesNoETagIsRefused(t *testing.T) {
 }
 
 func TestAStoreThatLetsRacingWritesThroughIsRefused(t *testing.T) {
-	if openbug.Reproduces(t, "the check gives <nil>") {
-		return
-	}
 	for _, header := range []string{"If-None-Match", "If-Match"} {
 		if err := racyStore(t, `"%x"`, `"%x"`, header).Check(); err == nil || !strings.Contains(err.Error(), "racing writes") {
 			t.Errorf("with a gap after %s, the check gives %v", header, err)

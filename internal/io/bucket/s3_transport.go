@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 )
 
 // A storeOnly is a transport that passes on only the store's own answers. A proxy that
@@ -20,7 +21,11 @@ type storeOnly struct{ http.RoundTripper }
 func (t storeOnly) RoundTrip(req *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithTimeout(req.Context(), callTimeout)
 	defer cancel()
-	resp, err := t.RoundTripper.RoundTrip(req.WithContext(ctx))
+	req = req.WithContext(ctx)
+	if wait, ok := ctx.Value(heldBody{}).(func()); ok && req.Method == http.MethodPut {
+		req.Body = waitingBody{req.Body, sync.OnceFunc(wait)}
+	}
+	resp, err := t.RoundTripper.RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
@@ -34,6 +39,23 @@ func (t storeOnly) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	resp.Body = io.NopCloser(bytes.NewReader(body))
 	return resp, nil
+}
+
+// beforeBody returns the context of a write that sends its headers, and its body only once wait has returned.
+func beforeBody(wait func()) context.Context {
+	return context.WithValue(context.Background(), heldBody{}, wait)
+}
+
+type heldBody struct{}
+
+type waitingBody struct {
+	io.ReadCloser
+	wait func()
+}
+
+func (b waitingBody) Read(p []byte) (int, error) {
+	b.wait()
+	return b.ReadCloser.Read(p)
 }
 
 func isStores(req *http.Request, resp *http.Response, body []byte) bool {
