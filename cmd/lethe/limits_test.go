@@ -162,7 +162,7 @@ func servesBesideStalledClients(t *testing.T, cluster *dev.Cluster, memoryMB int
 	const gets = 20
 	read := wire.Request{
 		Lease:   wire.Token{ID: 1, Versions: memory.Versions{App: 1, Store: memory.StoreVersion}, LastTick: 1 << 40},
-		Cluster: clusterOf(t, node), Shard: state.Shards[0].ID, Owner: "noisy",
+		Cluster: mapOf(t, node).Cluster(), Shard: state.Shards[0].ID, Owner: "noisy",
 	}
 	for range gets {
 		read.Ops = append(read.Ops, wire.Op{Kind: wire.Get, Key: "k"})
@@ -211,7 +211,7 @@ func servesBesideStalledClients(t *testing.T, cluster *dev.Cluster, memoryMB int
 	}
 }
 
-func clusterOf(t *testing.T, address string) uint64 {
+func mapOf(t *testing.T, address string) *wire.Map {
 	pool, done := transport.NewPool(), make(chan []byte, 1)
 	defer pool.Close()
 	pool.Call(address, wire.JSONFrame(wire.NodeFrame, wire.NodeCall{Map: true}), func(reply []byte, _ error) { done <- reply })
@@ -219,5 +219,5 @@ func clusterOf(t *testing.T, address string) uint64 {
 	if err := json.Unmarshal(<-done, &account); err != nil {
 		t.Fatal(err)
 	}
-	return account.Map.Cluster()
+	return account.Map
 }

@@ -15,10 +15,14 @@ type sender struct {
 	refusal *memory.Error // set if it is nobody
 }
 
-func (n *Node) identify(standing access.Standing, credential *wire.Credential) sender {
+func (n *Node) identify(standing access.Standing, credential *wire.Credential, exchange wire.Exchange) sender {
 	caller, refusal := n.keyring.Load().Identify(standing, credential)
 	if refusal != nil && n.view.Load() == nil {
 		refusal = errStarting
+	}
+	// Without TLS anybody passes for a gateway.
+	if refusal == nil && (standing != access.Plain || caller.Actor() != wire.Actor{}) {
+		exchange.Vouch()
 	}
 	return sender{caller, refusal}
 }

@@ -45,7 +45,7 @@ func TestOnlyANodeMayMail(t *testing.T) {
 	frame := codec.Append([]byte{byte(wire.PeerFrame)}, &wire.Mail{From: 2, To: 1})
 	for standing, taken := range map[access.Standing]int{access.Stranger: 0, access.Gateway: 0, access.OutOfDate: 0, access.Node: 1} {
 		c.queue = nil
-		if c.members[0].node.HandleAs(standing, frame, nil); len(c.queue) != taken {
+		if c.members[0].node.HandleAs(standing, frame, wire.ReplyFunc(nil)); len(c.queue) != taken {
 			t.Errorf("standing %d: the node took %d letters", standing, len(c.queue))
 		}
 	}

@@ -237,6 +237,7 @@ func (s *shardGroup) enterLog(w *write.Write, req *request) (entered bool) {
 		bytes += w.Uncarried
 	}
 	work := admit.Work{Class: class, Tenant: req.claim.Tenant, Owner: w.Place, Cost: gates.Cost(class, len(w.Ops), bytes)}
+	work.Reserve = work.Cost - gates.Cost(class, len(w.Ops), bytes-s.state.Rewritten(req.wire()))
 	req.gate = gate
 	if req.ticket, entered = gate.TryEnter(work); !entered {
 		work.Deadline = max(req.giveUpAt(), 1)

@@ -186,7 +186,7 @@ func (m *member) Send(to wire.NodeID, address string, frame []byte) {
 		disk := peer.disk
 		m.after(m.mailDelay+peer.mailDelay, func() {
 			if peer.disk == disk {
-				peer.Go(func() { peer.node.HandleAs(peer.standing, frame, nil) })
+				peer.Go(func() { peer.node.HandleAs(peer.standing, frame, wire.ReplyFunc(nil)) })
 			}
 		})
 	}

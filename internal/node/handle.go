@@ -39,9 +39,10 @@ func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Ex
 	}
 	switch kind, timeout, body := wire.Open(frame); kind {
 	case wire.DataFrame:
-		n.handleRequest(n.identify(standing, credential), timeout, body, exchange)
+		n.handleRequest(n.identify(standing, credential, exchange), timeout, body, exchange)
 	case wire.PeerFrame:
 		if mail := new(wire.Mail); standing.MayMail() && codec.Decode(body, mail) == nil {
+			exchange.Vouch()
 			n.postMail(len(body), func(now time.Duration) {
 				if standing == access.Undated {
 					n.receiveUndated(mail, now)
@@ -51,15 +52,18 @@ func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Ex
 			})
 		}
 	case wire.FetchFrame:
+		if standing.MayMail() {
+			exchange.Vouch()
+		}
 		n.handleFetch(standing, body, exchange.Later())
 	case wire.MapFrame:
-		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerMap)
+		handleJSON(n, n.identify(standing, credential, exchange), body, exchange.Later(), n.answerMap)
 	case wire.ControlFrame:
-		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), func(from sender, call *wire.Call, now time.Duration, reply func(any)) {
+		handleJSON(n, n.identify(standing, credential, exchange), body, exchange.Later(), func(from sender, call *wire.Call, now time.Duration, reply func(any)) {
 			n.answerCall(from, call, wire.Passed{Standing: uint8(standing), Frame: whole}, now, reply)
 		})
 	case wire.NodeFrame:
-		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerNodeCall)
+		handleJSON(n, n.identify(standing, credential, exchange), body, exchange.Later(), n.answerNodeCall)
 	default:
 		exchange.Later()(jsonRefusal(memory.Errorf(memory.InvalidRequest, "unknown kind of frame %d", frame[0])))
 	}

@@ -123,7 +123,7 @@ func TestAPassedCallRunsOnceAndMayBeInDoubt(t *testing.T) {
 	c.sees = func(frame []byte) {
 		var mail wire.Mail
 		if codec.Decode(frame[1:], &mail) == nil && slices.ContainsFunc(mail.Letters, func(l wire.Letter) bool { return l.Topic == wire.PassedCallTopic }) {
-			again = func() { leader.node.HandleAs(access.Node, frame, nil) }
+			again = func() { leader.node.HandleAs(access.Node, frame, wire.ReplyFunc(nil)) }
 		}
 	}
 	if reply := follower.passOn(nil, grantOf(1)); !failsWith(reply, memory.OutcomeUnknown) {

@@ -16,6 +16,8 @@ type Exchange interface {
 	StepAside() bool
 	// Waited is about how long the frame was in its socket, or zero if that is not known.
 	Waited() time.Duration
+	// Vouch says that the sender has a key, or belongs to the cluster. Other connections give way to such.
+	Vouch()
 }
 
 // A ReplyFunc is an Exchange whose sender has a goroutine to itself.
@@ -32,3 +34,6 @@ func (ReplyFunc) StepAside() bool { return true }
 
 // Waited implements Exchange.
 func (ReplyFunc) Waited() time.Duration { return 0 }
+
+// Vouch implements Exchange.
+func (ReplyFunc) Vouch() {}

@@ -120,6 +120,35 @@ func TestABacklogThatShrinksIsNotShed(t *testing.T) {
 	}
 }
 
+// A collection of garbage is such a hiccup.
+func TestHiccupsAtHalfLoadDoNotKeepAFloodsSheddingAlive(t *testing.T) {
+	s := newShop(Config{Limit: 40})
+	var flood, ebb, after tally
+	halfLoad := func(all *tally) func(int) {
+		return func(step int) {
+			s.stalled = step%500 >= 420
+			s.reads(5, all)(step)
+		}
+	}
+	s.run(3*time.Second, s.reads(20, &flood))
+	s.run(time.Second, halfLoad(&ebb))
+	s.run(5*time.Second, halfLoad(&after))
+	if flood.refused == 0 || after.refused > 0 {
+		t.Errorf("%d calls of the flood were refused, and %d over a second after it", flood.refused, after.refused)
+	}
+}
+
+func TestManyNoisyOwnersLeaveAQuietOneAPlaceInTheQueue(t *testing.T) {
+	s := newShop(Config{Limit: 1, MaxWaiting: 1000})
+	var noisy, quiet tally
+	for i := range 2000 {
+		s.offer(Work{Class: Write, Owner: ownerNumber(1 + i%30)}, time.Hour, &noisy)
+	}
+	if s.offer(Work{Class: Write}, time.Hour, &quiet); noisy.refused == 0 || quiet.refused > 0 {
+		t.Errorf("the noisy owners have %+v, and the quiet one %+v", noisy, quiet)
+	}
+}
+
 func TestAFloodIsShedAndNobodyElse(t *testing.T) {
 	s := newShop(Config{Limit: 40})
 	var flood, quiet tally
@@ -361,7 +390,7 @@ func TestTheLimitFollowsTheQueueBehindTheGate(t *testing.T) {
 }
 
 func randomWork(random *rand.Rand, now time.Duration) Work {
-	w := Work{Class(random.IntN(4)), wire.KeyID(fmt.Sprint(random.IntN(2))), ownerNumber(random.IntN(5)), 1 + random.Int64N(1<<random.IntN(6)), 0, false, nil, random.Int64N(2) * 20}
+	w := Work{Class(random.IntN(4)), wire.KeyID(fmt.Sprint(random.IntN(2))), ownerNumber(random.IntN(5)), 1 + random.Int64N(1<<random.IntN(6)), 0, false, nil, random.Int64N(2) * 20, 0}
 	if random.IntN(2) == 0 {
 		w.Deadline = now + time.Duration(random.IntN(900))*time.Millisecond
 	}

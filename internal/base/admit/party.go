@@ -131,9 +131,9 @@ func (g *Gate) review(p *party) {
 			if !p.ranked() {
 				parent.readyWeight += p.weight
 				p.beginTurn()
-				p.jumpStandingQueue(w.work.Cost)
+				p.jumpStandingQueue(w.work.asked())
 			}
-			key := p.lastTurn + (p.held+w.work.Cost)*grains/p.weight
+			key := p.lastTurn + (p.held+w.work.asked())*grains/p.weight
 			if p.stale {
 				key += behindAll
 			}

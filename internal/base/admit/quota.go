@@ -50,7 +50,7 @@ func (c *Claim) holders() [4]holder {
 	}
 }
 
-// NewQuota returns one in which an owner may hold one part in ownerPart of what is free.
+// NewQuota returns one in which a lone owner may hold one part in ownerPart of what is free.
 func NewQuota(limit, ownerPart int64) *Quota {
 	return &Quota{limit: limit, ownerPart: ownerPart, parties: map[holder]int64{}}
 }
@@ -71,8 +71,12 @@ func (q *Quota) Take(c *Claim) *Refusal {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	free, holders := q.limit-q.held.Load(), c.holders()
-	// Each may hold more than those within it, so that none of them uses it up.
-	most := [len(holders)]int64{free / q.ownerPart, free, 2 * free, q.limit}
+	// Each may hold a part of what its siblings leave of their parent's share, so that no crowd of them uses that up.
+	ofSiblings := func(i int) int64 { return q.parties[holders[i+1]] - q.parties[holders[i]] }
+	ofShard := 2 * free
+	ofTenant := (ofShard - ofSiblings(1)) / 2
+	ofOwner := (ofTenant - ofSiblings(0)) / q.ownerPart
+	most := [len(holders)]int64{ofOwner, ofTenant, ofShard, q.limit}
 	if c.Class == Bulk { // which would otherwise take the last room in one piece
 		most[len(most)-1] = 8 * (free - c.Cost)
 	}

@@ -61,6 +61,21 @@ func TestAGreedyPartyLeavesRoomForTheOthers(t *testing.T) {
 	}
 }
 
+func TestManyNoisyOwnersOfAShardLeaveRoomForAQuietOne(t *testing.T) {
+	for _, crowd := range []struct{ keys, owners int }{{1, 10}, {1, 200}, {5, 200}} {
+		q := admit.NewQuota(2048, 8)
+		for i := range 4096 {
+			owner := i % crowd.owners
+			q.Take(&admit.Claim{Class: admit.Write, Tenant: wire.KeyID(fmt.Sprint(owner % crowd.keys)), Owner: fmt.Sprint(owner), Cost: 1})
+		}
+		for range 2 {
+			if refusal := q.Take(&admit.Claim{Class: admit.Write, Tenant: "0", Owner: "quiet", Cost: 1}); refusal != nil {
+				t.Fatalf("beside %+v it gets %+v", crowd, refusal)
+			}
+		}
+	}
+}
+
 func TestAQuotaTakesOneClaimOfAnySize(t *testing.T) {
 	q := admit.NewQuota(100, 8)
 	if q.Take(&admit.Claim{Class: admit.Bulk, Cost: 1000}) != nil || q.Take(&admit.Claim{Class: admit.Bulk, Shard: 1, Cost: 50}) == nil {

@@ -10,10 +10,12 @@ import (
 // What a burst or a stall leaves behind shrinks by itself, and may wait until its deadlines. A
 // tenant's queue stands if it is older than a burst, and does not shrink although it is served.
 // Waiting then helps nobody, so its calls get a short wait until none has been shed for a while.
+// Any hiccup sheds some then, so that also ends once the gate has shown that it has time to spare.
 const (
 	burstWait    = 400 * time.Millisecond
 	standingWait = 50 * time.Millisecond
 	standsFor    = time.Second
+	spareTime    = 400 * time.Millisecond
 
 	// A trend is judged over two spans, with no stall in them.
 	trendSpan = 250 * time.Millisecond
@@ -34,7 +36,8 @@ type trend struct {
 
 	stands, pastGrace     bool
 	standsSince, standsTo time.Duration
-	room                  int // for as many as are served in half of a standingWait
+	spare                 time.Duration // with an empty queue, since it last had none for a whole span
+	room                  int           // for as many as are served in half of a standingWait
 }
 
 // note takes in that one has entered, and left so many in the queue.
@@ -43,6 +46,8 @@ func (t *trend) note(length int, now time.Duration) {
 	stalled := gap > max(stallGap, 4*t.earlierGap)
 	if t.served = now; t.length > 0 {
 		t.gap = max(t.gap, gap)
+	} else if t.spare += gap; t.spare >= spareTime {
+		t.standsTo = 0
 	}
 	switch t.turns++; {
 	case t.length == 0 || length == 0 || stalled:
@@ -50,7 +55,7 @@ func (t *trend) note(length int, now time.Duration) {
 	case now-t.began < trendSpan:
 		return
 	default:
-		t.room = 1 + int(time.Duration(t.turns)*standingWait/2/(now-t.began))
+		t.room, t.spare = 1+int(time.Duration(t.turns)*standingWait/2/(now-t.began)), 0
 		if t.grown++; length < t.length-t.turns/leastShrinkage {
 			t.grown = 0
 		}
@@ -144,8 +149,8 @@ func (g *Gate) refuseSurplus(w *Work) *Refusal {
 // queueIsFull lets each have a part of what is still free, so however many are greedy,
 // some is left for one that has nothing in the queue.
 func (g *Gate) queueIsFull(owner *party) bool {
-	free := g.config.MaxWaiting - g.root.waiting
-	return owner.waiting >= free || owner.parent.waiting >= 8*free
+	ofTenant := 8 * (g.config.MaxWaiting - g.root.waiting)
+	return 8*owner.waiting >= ofTenant-(owner.parent.waiting-owner.waiting)
 }
 
 func (g *Gate) refuse(w *Waiter, now time.Duration) {

@@ -20,6 +20,7 @@ func TestASieveShortensAFloodedSocketAtTheFloodsCost(t *testing.T) {
 	}{
 		"twice capacity":     {every: 50 * us, quietTenant: "quiet", owners: 1000, least: 45, most: 60},
 		"from one owner":     {every: 50 * us, quietTenant: "noisy", owners: 1, least: 45, most: 60},
+		"from seven owners":  {every: 50 * us, quietTenant: "noisy", owners: 7, least: 45, most: 60},
 		"a pause at a third": {every: 300 * us, pause: 500 * time.Millisecond, quietTenant: "quiet", owners: 1000},
 	} {
 		var sieve admit.Sieve

@@ -46,7 +46,11 @@ type Work struct {
 	Stalls *Stalls
 	// Window, if set, is the most that its owner may hold with it. The gate is then idle only below that.
 	Window int64
+	// Reserve is the part of Cost that it holds only in case, and so need not wait longer for.
+	Reserve int64
 }
+
+func (w *Work) asked() int64 { return w.Cost - w.Reserve }
 
 func (w *Work) fitsWindow(held int64) bool { return w.Window == 0 || held <= w.Window }
 

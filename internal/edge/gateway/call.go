@@ -98,6 +98,9 @@ func (c *call) awaitBulk(ctx context.Context, gate *admit.Gate, ticket *admit.Ti
 
 // leave gives back what the call holds while the gateway works on it.
 func (c *call) leave() {
+	if c.forRequest.Cost() > 0 {
+		c.gates.forShards.Add(-1)
+	}
 	c.forCPU.Leave()
 	c.forRequest.Leave()
 	c.forEmbeddings.Leave()
@@ -114,7 +117,7 @@ func door[Body, Reply any](
 	handle func(*call, context.Context, *Body) (Reply, error),
 ) handler {
 	return func(g *gateway, w http.ResponseWriter, r *http.Request) error {
-		caller, cluster, err := g.identify(r)
+		caller, cluster, err := g.identify(w, r)
 		if err != nil {
 			return err
 		}
@@ -167,9 +170,13 @@ func (g *gateway) admit(w http.ResponseWriter, r *http.Request, c *call, buffer 
 		c.demand.impatient, c.demand.stalls = true, &g.gates.cpu.stalls
 	}
 	c.demand.glance(kind)
+	if err := g.awaitShard(r.Context(), w, c); err != nil {
+		return err
+	}
 	if err := c.enter(r.Context()); err != nil {
 		return err
 	}
+	g.gates.forShards.Add(1)
 	if c.exchange != nil {
 		c.exchange.Admitted()
 	}

@@ -60,7 +60,7 @@ func TestANoisyOwnerIsRefusedAloneAtEveryDoor(t *testing.T) {
 }
 
 func TestAKeyHasOneShareOfTheRequestsHoweverItIsSpelled(t *testing.T) {
-	g := &gateway{gates: newGates(1 << 30), connected: make(chan struct{}), client: new(client.Client)}
+	g := &gateway{isSilent: func(string) bool { return false }, gates: newGates(1 << 30), connected: make(chan struct{}), client: new(client.Client)}
 	go g.gates.cpu.run(t.Context())
 	key := wire.Credential(bytes.Repeat([]byte{0xab}, len(wire.Credential{})))
 	g.doorman.ring.Store(new(access.Keyring).With(&wire.Keys{Revision: 1, Live: []wire.Key{{ID: key.ID(), Digest: key.Digest(), KeySpec: wire.KeySpec{Rate: 1 << 20}}}}))
@@ -82,7 +82,7 @@ func TestAKeyHasOneShareOfTheRequestsHoweverItIsSpelled(t *testing.T) {
 		}
 		r := httptest.NewRequestWithContext(gone, http.MethodPost, api.PathGet, strings.NewReader(fmt.Sprintf(`{"owner": "eve:%d"}`, n)))
 		r.Header.Set("X-Api-Key", string(text))
-		caller, _, err := g.identify(r)
+		caller, _, err := g.identify(nil, r)
 		c := &call{gates: g.gates, caller: caller, arrived: host.Elapsed()}
 		if err == nil && g.admit(httptest.NewRecorder(), r, c, new(bytes.Buffer), new(api.Get)) == nil {
 			taken++

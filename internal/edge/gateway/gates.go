@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
@@ -23,6 +24,8 @@ type gates struct {
 	// These count bytes.
 	requests, replies, embeddings *admit.Gate
 	leanBytes                     int64
+
+	forShards atomic.Int64 // calls that are among the requests, or wait for a silent shard before those
 }
 
 func newGates(memoryBytes int64) *gates {

@@ -41,6 +41,7 @@ func newInner(t *testing.T) inner {
 		connected: make(chan struct{}), client: devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1}), client.Options{}),
 	}, t}
 	g.doorman.ring.Store(new(access.Keyring))
+	g.isSilent = g.client.Silent
 	close(g.connected)
 	go g.gates.cpu.run(t.Context())
 	g.serves(api.PathBatch, batchOf("many", 1000, shortPut))

@@ -66,7 +66,9 @@ type gateway struct {
 	dates   httpserver.Dates // of the cluster
 
 	connected chan struct{}
-	client    *client.Client // set before connected is closed
+	// These are set before that is closed.
+	client   *client.Client
+	isSilent func(owner string) bool
 }
 
 // Serve answers on the listener until ctx ends. Then it finishes the requests
@@ -113,7 +115,7 @@ func (g *gateway) connect(ctx context.Context) error {
 		c, err := client.Dial(ctx, client.Options{Nodes: g.Nodes, Cluster: g.Cluster, TLS: g.TLS, Version: g.Version, Process: g.Process})
 		switch {
 		case err == nil:
-			if g.client = c; g.Inside != nil {
+			if g.client, g.isSilent = c, c.Silent; g.Inside != nil {
 				c.Take(&g.Inside.Shortcut)
 			}
 			close(g.connected)

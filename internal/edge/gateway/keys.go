@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func keyIn(authorization, apiKey string) string {
 }
 
 // identify returns who is calling, and the cluster as that caller may use it.
-func (g *gateway) identify(r *http.Request) (access.Caller, *client.Client, error) {
+func (g *gateway) identify(w http.ResponseWriter, r *http.Request) (access.Caller, *client.Client, error) {
 	cluster, err := g.cluster(r.Context())
 	if err != nil {
 		return access.Caller{}, nil, err
@@ -81,6 +82,9 @@ func (g *gateway) identify(r *http.Request) (access.Caller, *client.Client, erro
 	}
 	if refusal != nil {
 		return caller, nil, refusal
+	}
+	if x, connected := w.(*httpserver.Exchange); connected {
+		x.Vouch()
 	}
 	return caller, cluster.WithKey(key), nil
 }

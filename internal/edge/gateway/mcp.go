@@ -39,7 +39,7 @@ func init() { routes[pathMCP] = route{http.MethodPost: (*gateway).serveMCP} }
 // serveMCP keeps no session, so that any gateway can take any request, and no
 // events, which would be replies kept for replay.
 func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
-	caller, _, err := g.identify(r)
+	caller, _, err := g.identify(w, r)
 	if err != nil {
 		return err
 	}

@@ -195,7 +195,7 @@ func (g *gateway) describe(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (g *gateway) nodes(w http.ResponseWriter, r *http.Request) error {
-	_, c, err := g.identify(r)
+	_, c, err := g.identify(w, r)
 	if err == nil {
 		err = c.Ping(r.Context()) // so that a node judges the key
 	}

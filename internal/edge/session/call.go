@@ -189,6 +189,7 @@ func (c *Call) attempt() {
 		c.next = c.now + patience
 		return
 	}
+	c.noteMissed(g)
 	address, ok := g.first(func(address string) bool {
 		return !slices.Contains(c.tried, address) && !c.mustScout(address) &&
 			!slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == address && c.now < f.resendAt })

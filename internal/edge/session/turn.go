@@ -170,7 +170,29 @@ var errShardStopped = memory.Errorf(memory.Unavailable,
 // A pulse is what calls have found of one shard.
 type pulse struct {
 	served, stopped lately
+	missed          lately // by a call that had waited out its patience
 	asking
+}
+
+// waitsInVain reports whether the call has gone unserved for so long, other than because it takes its time.
+func (c *Call) waitsInVain(since time.Duration) bool {
+	return c.attempts > 0 && c.spent >= since && (c.demand.kind != lengthy || len(c.flights) == 0)
+}
+
+func (c *Call) noteMissed(g *group) {
+	if c.demand.kind != ungated && g.pulse != nil && c.waitsInVain(patience) {
+		g.pulse.missed.note(c.now)
+	}
+}
+
+// Silent reports whether calls wait in vain for an owner's shard, which serves none.
+func (s *Session) Silent(owner string) bool {
+	r := s.routes.Load()
+	if r == nil || len(r.shards) == 0 {
+		return false
+	}
+	p, now := r.shardOf(r.placeOf(owner)).pulse, s.host.Elapsed()
+	return p.missed.Load() > p.served.Load() && p.missed.ago(now) <= longestGap && p.served.ago(now) >= patience
 }
 
 // mayWaitFor ends the call unless it reports true.
@@ -179,7 +201,7 @@ func (c *Call) mayWaitFor(g *group) bool {
 	if c.demand.kind == ungated || p == nil || p.served.ago(c.now) < stoppedAfter {
 		return true
 	}
-	if c.attempts > 0 && c.spent >= stoppedAfter && (c.demand.kind != lengthy || len(c.flights) == 0) {
+	if c.waitsInVain(stoppedAfter) {
 		p.stopped.note(c.now)
 	}
 	if c.stranded.Cost() > 0 || p.stopped.Load() == 0 || p.stopped.ago(c.now) > longestGap {

@@ -19,6 +19,7 @@ type Exchange struct {
 	forStart, forBody *ration.Share
 	reply             reply
 	stopping          <-chan struct{} // the server is
+	vouched           bool
 
 	// For the watch.
 	cancel   context.CancelFunc
@@ -40,6 +41,24 @@ func newExchange(serving context.Context, v *visitor, r *http.Request, cancel co
 
 // CutOff ends the connection at once.
 func (x *Exchange) CutOff() { x.cutOff() }
+
+// Vouch says that the caller has shown a key, so that its connection is no stranger's.
+func (x *Exchange) Vouch() {
+	x.vouched = true
+	x.connection.SetKnown(true)
+}
+
+// KeepsOthersOut reports whether the request, as one of so many that wait, holds what will soon be used up.
+func (x *Exchange) KeepsOthersOut(waiting int64) bool {
+	s := x.server
+	switch {
+	case waiting > s.mostConnections*3/4:
+		return true
+	case x.forBody != nil:
+		return s.bodies.NearlyFull()
+	}
+	return x.forStart != nil && s.parts.NearlyFull()
+}
 
 // Admitted says that the handler now accounts for a body of up to ration.SmallBytes.
 func (x *Exchange) Admitted() { x.forStart.Release() }

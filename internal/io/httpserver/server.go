@@ -52,6 +52,7 @@ type Server struct {
 	https               *tls.Config
 	logger              *slog.Logger
 	lobbySize           int
+	mostConnections     int64
 	connections, bodies *ration.Room
 	heads, parts        *ration.Room // heavy heads, and the starts of bodies that are arriving
 	watch               watch
@@ -69,7 +70,7 @@ func New(handler http.Handler, memoryBytes int64, https *tls.Config, logger *slo
 	connections := ration.Connections(memoryBytes, connectionBytes)
 	ration.PrepareFor(connections)
 	return &Server{
-		handler: handler, https: https, logger: logger,
+		handler: handler, https: https, logger: logger, mostConnections: connections,
 		lobbySize:   int(min(connections/8, 2048)), // of the descriptors that ration keeps back
 		connections: ration.NewRoom(connections),
 		heads:       ration.NewRoom(memoryBytes / 16), parts: ration.NewRoom(memoryBytes / 16),
@@ -111,7 +112,7 @@ func (s *Server) Serve(ctx context.Context, listener *arrival.Listener, pace fun
 
 // welcome returns nil, and closes the socket, if there is no room for it.
 func (s *Server) welcome(socket *socket) *visitor {
-	place := s.connections.Take(1, 0, socket.cutOff)
+	place := s.connections.TakeForStranger(socket.cutOff)
 	if place == nil {
 		socket.cutOff()
 		return nil

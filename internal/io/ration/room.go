@@ -3,6 +3,7 @@
 package ration
 
 import (
+	"container/list"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -30,9 +31,10 @@ const (
 type Room struct {
 	size int64
 
-	mu     sync.Mutex
-	free   int64
-	shares map[*Share]struct{}
+	mu        sync.Mutex
+	free      int64
+	shares    map[*Share]struct{}
+	strangers list.List // of *Share, in the order in which they became so
 }
 
 // NewRoom returns an empty Room.
@@ -45,6 +47,9 @@ type Share struct {
 	evict func()
 	// On host.Elapsed, while the server waits for the client; otherwise zero.
 	since, until atomic.Int64
+
+	strangerSince  atomic.Int64 // likewise; zero unless it is among the strangers
+	amongStrangers *list.Element
 }
 
 // Take returns a share, or nil if there is no room within patience. More than
@@ -63,12 +68,15 @@ func (r *Room) take(size int64, now time.Duration, evict func()) *Share {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for r.free < size {
-		slowest := r.slowest(now - Grace)
-		if slowest == nil {
+		out := r.unwelcome(now)
+		if out == nil {
+			out = r.slowest(now - Grace)
+		}
+		if out == nil {
 			return nil
 		}
-		r.remove(slowest)
-		slowest.evict()
+		r.remove(out)
+		out.evict()
 	}
 	s := &Share{room: r, size: size, evict: evict}
 	r.free, r.shares[s] = r.free-size, struct{}{}
@@ -95,7 +103,15 @@ func (r *Room) remove(s *Share) {
 	if _, held := r.shares[s]; held {
 		delete(r.shares, s)
 		r.free += s.size
+		s.leaveStrangers()
 	}
+}
+
+// NearlyFull reports whether under a quarter is free.
+func (r *Room) NearlyFull() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.free < r.size/4
 }
 
 // Patrol calls Expire on the rooms every second until ctx ends.

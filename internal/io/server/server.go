@@ -192,13 +192,21 @@ func (m *machine) describing(handle transport.Receiver) transport.Receiver {
 			return
 		}
 		reply := sender.Later()
-		handle(frame, wire.ReplyFunc(func(answer []byte) {
+		handle(frame, amended{sender, func(answer []byte) {
 			var account wire.NodeReply
 			if json.Unmarshal(answer, &account) == nil && account.Node != 0 {
 				account.CPUSeconds, account.Wall = host.CPUSeconds(), m.Wall()
 				answer = wire.JSON(account)
 			}
 			reply(answer)
-		}))
+		}})
 	}
 }
+
+// amended is an Exchange whose later reply takes another way.
+type amended struct {
+	wire.Exchange
+	reply func([]byte)
+}
+
+func (a amended) Later() func([]byte) { return a.reply }

@@ -47,8 +47,9 @@ type answerer struct {
 	turn   turn
 
 	// The frame that is being handled.
-	call  uint64
-	frame []byte
+	call    uint64
+	frame   []byte
+	vouched bool
 }
 
 // An outcome is how a turn has left its connection.
@@ -133,8 +134,9 @@ func (a *answerer) take(call uint64, size int) error {
 		a.turn.begin()
 	}
 	a.out.cork()
-	a.call, a.frame = call, frame
+	a.call, a.frame, a.vouched = call, frame, false
 	a.handle(frame, a)
+	a.connection.SetKnown(a.vouched)
 	a.frame = nil
 	return nil
 }
@@ -197,6 +199,9 @@ func (a *answerer) Later() func([]byte) {
 		a.reply(call, true, request, len(frame), copying(frame))
 	}
 }
+
+// Vouch implements wire.Exchange.
+func (a *answerer) Vouch() { a.vouched = true }
 
 // StepAside implements wire.Exchange.
 func (a *answerer) StepAside() bool {

@@ -116,7 +116,7 @@ func (s *Server) serve(ctx context.Context, socket *inbound) {
 // open returns nil, and closes the socket, if there is no room for it or TLS fails.
 func (s *Server) open(ctx context.Context, socket *inbound) *answerer {
 	a := &answerer{socket: socket, out: replyQueue{socket: socket}, cutOff: socket.cutOff, rations: s.rations, turn: turn{turns: s.turns}}
-	if a.connection = s.rations.connections.Take(1, 0, a.cutOff); a.connection == nil {
+	if a.connection = s.rations.connections.TakeForStranger(a.cutOff); a.connection == nil {
 		socket.close()
 		return nil
 	}

@@ -2,16 +2,13 @@ package transport
 
 import (
 	"bytes"
-	"fmt"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A Shortcut leads to a server in this process. A call that takes it is handled on its
-// caller's goroutine, so one that is answered at once wakes no thread.
+// A Shortcut leads to a server in this process. A call that takes it needs no socket. It is handled
+// on a goroutine of its own, so that its caller can ask another server while this one hangs.
 type Shortcut struct {
 	Address string // at which the server also listens
 	Handle  Receiver
@@ -21,13 +18,7 @@ type Shortcut struct {
 func (p *Pool) Take(s *Shortcut) { p.shortcut.Store(s) }
 
 func (s *Shortcut) call(frame []byte, done func([]byte, error)) {
-	defer func() {
-		if failure := recover(); failure != nil { // the caller might recover, and leave the server with half a change
-			fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", failure, debug.Stack())
-			os.Exit(2)
-		}
-	}()
-	s.Handle(bytes.Clone(frame), nearCaller(done))
+	go s.Handle(bytes.Clone(frame), nearCaller(done))
 }
 
 // A nearCaller is the wire.Exchange of a call by a Shortcut.
@@ -39,7 +30,9 @@ func (done nearCaller) Later() func([]byte) { return done.reply }
 
 func (done nearCaller) reply(frame []byte) { done(bytes.Clone(frame), nil) }
 
-// StepAside keeps the caller from a disk that may hang, so that it is free to ask another replica.
+// StepAside leaves the disk to the server's lanes, since nothing else bounds how many such calls there are.
 func (nearCaller) StepAside() bool { return false }
 
 func (nearCaller) Waited() time.Duration { return 0 }
+
+func (nearCaller) Vouch() {}

@@ -33,4 +33,10 @@ var nodeGateBugs = []bug{
 		edits:   []edit{{"node/gates/log.go", `l.Small.Observe(queued)`, `if l.Small.Observe(queued); l.Small.Crowded() { l.Bulk.SetLimit(0) }`}},
 		sign:    sign{"a class starved", "has starved beside a flood"},
 	},
+	{
+		name: "redirected-call-keeps-its-place", promise: check.Available,
+		mistake: "A call that is sent on to another leader keeps its room in the node's memory for good.",
+		edits:   []edit{{"node/request.go", `req.shard.node.admission.memory.Release(&req.claim)`, `if resp.Err != errNotLeader { req.shard.node.admission.memory.Release(&req.claim) }`}},
+		sign:    sign{"an idle holder", "something idle is in the gate"},
+	},
 }

@@ -14,8 +14,9 @@ const floodQueued Case = "floods that queued at a node's gates"
 
 const (
 	flooders     = 64
+	noisyOwners  = 7
 	floodAnswers = 6 * flooders
-	// A class that waits at a gate through this many of the flood's answers has starved, unless its cost explains that.
+	// A class that waits at a gate through this many of the flood's answers has starved.
 	starvesAfter = 2 * flooders
 )
 
@@ -27,13 +28,6 @@ var floodCalls = [admit.Classes][]wire.Op{
 	admit.Bulk:    slices.Repeat([]wire.Op{{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}, IfRevision: new(uint64(1))}}, 500),
 }
 
-// erasesBeforeTouches is the most answers that a flood of erases gets while one batch of touches earns its turn at the log.
-// Weights of 4 and 8 credit the batch with a third of their cost. Each flooder may also have passed the gate already.
-func (w *world) erasesBeforeTouches() int {
-	const eraseKiB, touchKiB = 1, 9
-	return 3*len(floodCalls[admit.Write])*touchKiB/(len(floodCalls[admit.Control])*eraseKiB) + flooders
-}
-
 // flood sends one shard more writes of one class than its leader lets in, and checks that
 // a lone caller of each class is served meanwhile. It goes past the sessions' own gates.
 func (w *world) flood() {
@@ -41,7 +35,7 @@ func (w *world) flood() {
 	shards := w.operator.Map()
 	shard := shards.ShardOf(shards.Hasher.Owner("flooder0"))
 	var owners []string
-	for i := 0; len(owners) < int(admit.Classes)+3; i++ {
+	for i := 0; len(owners) < int(admit.Classes)+noisyOwners; i++ {
 		if owner := fmt.Sprint("flooder", i); shards.ShardOf(shards.Hasher.Owner(owner)).ID == shard.ID {
 			owners = append(owners, owner)
 		}
@@ -52,7 +46,7 @@ func (w *world) flood() {
 		return
 	}
 
-	answers, wanted, callers, end := 0, floodAnswers, 0, w.now+5*time.Second
+	answers, callers, end := 0, 0, w.now+5*time.Second
 	var call func(class admit.Class, lone bool)
 	call = func(class admit.Class, lone bool) {
 		req := wire.Request{Shard: shard.ID, Owner: pick(w.dice, owners[admit.Classes:]...), Ops: floodCalls[class], NotAfter: dated.Now.Add(w.now - began + wire.DefaultNotAfter)}
@@ -68,7 +62,7 @@ func (w *world) flood() {
 			if served && !lone {
 				answers++
 			}
-			if served && answers < wanted && w.now < end {
+			if served && answers < floodAnswers && w.now < end {
 				w.after(nil, time.Millisecond, func() { call(class, lone) })
 			}
 		})
@@ -80,15 +74,11 @@ func (w *world) flood() {
 	for class := range admit.Classes {
 		call(class, true)
 	}
-	earnsItsTurn := func(gate string, class admit.Class, passedOver int) bool {
-		wanted = max(wanted, answers+starvesAfter) // lest the flood's end serve one that starves
-		return gate == "log" && class == admit.Write && flooding == admit.Control && passedOver <= w.erasesBeforeTouches()
-	}
-	w.watchGates(leader, func() (int, bool) { return answers, callers > 0 && w.now < end+wire.DefaultNotAfter }, earnsItsTurn)
+	w.watchGates(leader, func() (int, bool) { return answers, callers > 0 && w.now < end+wire.DefaultNotAfter })
 }
 
 // watchGates fails the run if a class waits at one of a node's gates, and gets no turn while a flood is served.
-func (w *world) watchGates(m *machine, flood func() (answers int, goesOn bool), excused func(gate string, class admit.Class, passedOver int) bool) {
+func (w *world) watchGates(m *machine, flood func() (answers int, goesOn bool)) {
 	type line struct {
 		gate  string
 		class int
@@ -101,7 +91,7 @@ func (w *world) watchGates(m *machine, flood func() (answers int, goesOn bool), 
 				l := line{name, class, stats.Waited}
 				if since, waited := waitsSince[l]; stats.Waiting > 0 && !waited {
 					waitsSince[l] = answers
-				} else if waited && answers-since > starvesAfter && !excused(name, admit.Class(class), answers-since) {
+				} else if waited && answers-since > starvesAfter {
 					w.fail("%v work has starved beside a flood, at the gate %s", admit.Class(class), name)
 				}
 			}

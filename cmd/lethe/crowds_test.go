@@ -1,0 +1,117 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/ration"
+	"github.com/lanternway/lethe/internal/io/transport"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// moreThanFit is more connections than a small node or gateway takes, and more calls than any gateway.
+const moreThanFit = 4500
+
+var newcomers = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// keepBusy has many clients send the same bytes several times a second, until the test ends.
+func keepBusy(t *testing.T, address string, data []byte) {
+	for range moreThanFit {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		go func() {
+			for ; err == nil; time.Sleep(400 * time.Millisecond) {
+				_, err = conn.Write(data)
+			}
+		}()
+	}
+}
+
+func TestCallersWithoutAKeyKeepOutNoneWhoHasOne(t *testing.T) {
+	cluster := startSmall(t)
+	key, _, err := devtest.Dial(t, cluster, client.Options{}).CreateKey(devtest.Context(t), client.KeySpec{Name: "root", Roles: wire.Roles})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Run("gateway", func(t *testing.T) {
+		keepBusy(t, strings.TrimPrefix(cluster.Endpoint(), "http://"), []byte("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+		for range 5 { // the first may pass those that have yet to be accepted
+			if reply := request(t, newcomers, http.MethodPost, cluster.Endpoint()+api.PathList, `{"owner": "ada"}`, "X-Api-Key: "+key); !gjson.Get(reply, "memories").Exists() {
+				t.Fatal(reply)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	t.Run("node", func(t *testing.T) {
+		keepBusy(t, cluster.Nodes[0].Address, framed(1, 0, []byte{byte(wire.DataFrame)}))
+		call := append(wire.AppendKey(nil, new(wire.ParseCredential(key))), wire.JSONFrame(wire.NodeFrame, wire.NodeCall{})...)
+		for range 20 {
+			newcomer, done := transport.NewPool(), make(chan error, 1)
+			t.Cleanup(newcomer.Close)
+			newcomer.Call(cluster.Nodes[0].Address, call, func(_ []byte, err error) { done <- err })
+			if err := <-done; err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+func TestARushOfCallsToDeadShardsKeepsOutNoneToAHealthyOne(t *testing.T) {
+	for name, memoryMB := range map[string]int{"places run out": 1024, "connections run out": smallMachineMB} {
+		t.Run(name, func(t *testing.T) {
+			cluster := devtest.Start(t, dev.Config{Nodes: 5, Gateways: 1, GatewayArgs: []string{fmt.Sprint("--memory-mb=", memoryMB)}})
+			dead, healthy := killAMajority(t, cluster)
+			serves := func(headers ...string) error {
+				if reply := request(t, newcomers, http.MethodPost, cluster.Endpoint()+api.PathList, healthy, headers...); !gjson.Get(reply, "memories").Exists() {
+					return errors.New(reply)
+				}
+				return nil
+			}
+			devtest.Eventually(t, func() error { return serves() })
+			for i := range moreThanFit {
+				body := dead[i%len(dead)]
+				if stall(t, strings.TrimPrefix(cluster.Endpoint(), "http://"), 1, posted(api.PathList, len(body), body)); i == 100 {
+					time.Sleep(time.Second / 2) // as a steady 4,000 a second would leave the gateway, to notice the silence
+				}
+			}
+			time.Sleep(ration.Patience) // after which those that were refused have to give up their connections
+			if err := serves(api.HeaderTimeout + ": 1500"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// killAMajority of one shard returns lists for its owners, and one for an owner whose shard lives.
+func killAMajority(t *testing.T, cluster *dev.Cluster) (dead []string, healthy string) {
+	shards := mapOf(t, cluster.Nodes[0].Address)
+	victim := shards.Shards[0]
+	killed := victim.Replicas[:2]
+	for _, id := range killed {
+		cluster.Nodes[id-1].Kill()
+	}
+	for i := range 5000 {
+		owner := fmt.Sprint("owner", i)
+		if shard, body := shards.ShardOf(shards.Hasher.Owner(owner)), `{"owner": "`+owner+`"}`; shard.ID == victim.ID {
+			dead = append(dead, body)
+		} else if !slices.Contains(shard.Replicas, killed[0]) || !slices.Contains(shard.Replicas, killed[1]) {
+			healthy = body
+		}
+	}
+	return dead, healthy
+}

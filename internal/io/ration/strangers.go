@@ -1,0 +1,53 @@
+package ration
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/io/host"
+)
+
+// A connection is a stranger's until a request on it shows a key, and again after one that shows none.
+// Strangers are the first to be put out of a full Room, however busy they keep their connections.
+
+// Strangers who have over one part in strangersPart get no Grace, or they could keep the Room by connecting anew.
+const strangersPart = 8
+
+// TakeForStranger is Take for one new connection.
+func (r *Room) TakeForStranger(evict func()) *Share {
+	s := r.Take(1, 0, evict)
+	s.SetKnown(false)
+	return s
+}
+
+// SetKnown notes whether the client has shown who it is. It takes no lock unless that is news.
+func (s *Share) SetKnown(known bool) {
+	if s == nil || known == (s.strangerSince.Load() == 0) {
+		return
+	}
+	r := s.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.leaveStrangers()
+	if _, held := r.shares[s]; held && !known {
+		s.amongStrangers = r.strangers.PushBack(s)
+		s.strangerSince.Store(int64(max(host.Elapsed(), 1)))
+	}
+}
+
+func (s *Share) leaveStrangers() {
+	if s.strangerSince.Swap(0) != 0 {
+		s.room.strangers.Remove(s.amongStrangers)
+	}
+}
+
+// unwelcome returns the oldest stranger's share, if it may be put out.
+func (r *Room) unwelcome(now time.Duration) *Share {
+	if r.strangers.Len() == 0 {
+		return nil
+	}
+	oldest := r.strangers.Front().Value.(*Share)
+	if int64(r.strangers.Len()) > r.size/strangersPart || now-time.Duration(oldest.strangerSince.Load()) > Grace {
+		return oldest
+	}
+	return nil
+}

@@ -1,0 +1,10 @@
+# Shedding went on at half load, long after a flood
+
+**Found by** a developer, in `.ci/overload`. Its parts `gateway` and `inside` had 57 of 2,309 and 7 of 738 turns refused, two seconds after the flood.
+
+**Cause.** A queue that stands refuses whatever would wait 25 ms, and each refusal made it stand for another second. At half load a gateway on one core
+has such a hiccup more often than that, so the state fed itself.
+
+**Fix.** It also ends once the queue has been empty for 400 ms in all. A span of 250 ms in which it never empties starts that count anew, so a flood keeps it.
+
+**Test.** `TestHiccupsAtHalfLoadDoNotKeepAFloodsSheddingAlive`. Without the fix 2,829 calls are refused there.
