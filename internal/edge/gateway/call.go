@@ -143,7 +143,9 @@ func door[Body, Reply any](
 		if len(needs.Ops) > 1 {
 			_ = g.doorman.spend(caller, len(needs.Ops)-1, c.arrived) // the next call is refused for it
 		}
-		c.expect(recordsOf(body))
+		if records := recordsOf(body); !c.expectWorst(body, records) {
+			c.expect(records)
+		}
 		ctx, cancel := c.exchange.EndWithin(c.dated(r.Context(), body), c.timeLeft())
 		defer cancel()
 		c.client, c.owner = cluster.As(c.version, c.process), needs.Owner
@@ -250,9 +252,7 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 			w.WriteHeader(http.StatusNoContent)
 			return nil
 		}
-		buffer.Reset()
-		encoded := api.Append(buffer.AvailableBuffer(), reply)
-		*buffer = *bytes.NewBuffer(encoded) // it may have outgrown the old one
+		c.desk.encode(buffer, reply)
 		if c.validity != nil {
 			if !g.makeRoom(w, &c.room, buffer.Len(), 0) {
 				return c.failure(errNoRoomForReply)

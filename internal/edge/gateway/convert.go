@@ -99,6 +99,7 @@ func (d *desk) operationReply(r client.OperationResult) any {
 	case r.Err != nil:
 		return api.Failure{Error: refusalOf(r.Err)}
 	case r.Get != nil:
+		d.expect(r.Get.Memory)
 		return found(r.Get)
 	case r.List != nil:
 		return d.page(r.List)
@@ -127,6 +128,7 @@ func found(r *client.GetResult) *api.Found {
 func (d *desk) page(r *client.ListResult) *api.Page {
 	reply := &api.Page{Memories: d.roomFor(len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era, Layout: r.Layout}
 	for i := range r.Memories {
+		d.expect(&r.Memories[i])
 		reply.Memories[i] = memoryOf(&r.Memories[i])
 	}
 	return reply
@@ -135,6 +137,7 @@ func (d *desk) page(r *client.ListResult) *api.Page {
 func (d *desk) hits(r *client.SearchResult) *api.Hits {
 	reply := &api.Hits{Memories: d.roomFor(len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era}
 	for i := range r.Memories {
+		d.expect(&r.Memories[i])
 		reply.Memories[i] = memoryOf(&r.Memories[i])
 		reply.Memories[i].Score = &r.Memories[i].Score
 	}

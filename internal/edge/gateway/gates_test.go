@@ -84,6 +84,7 @@ func TestOnlySmallRepliesNeedNoTurn(t *testing.T) {
 	large := [][2]string{
 		{api.PathList, `{"owner": "many", "limit": 1000}`},
 		{api.PathBatch, batchOf("many", 1000, `{"get": {"namespace": ["memories", "{owner}"], "key": "k%d"}}`)},
+		{api.PathBatch, `{"owner": "many", "operations": [{"list": {"limit": 1000}}, ` + fmt.Sprintf(shortPut, 0) + `]}`},
 		{api.PathSearch, `{"owner": "many", "query": "fact", "limit": 500}`},
 		{"/store/items/search", `{"namespace_prefix": ["memories", "many"], "limit": 1000}`},
 	}
@@ -96,7 +97,7 @@ func TestOnlySmallRepliesNeedNoTurn(t *testing.T) {
 
 	g.serves(api.PathList, `{"owner": "few", "limit": 1000}`)
 	g.serves(api.PathList, `{"owner": "many", "limit": 20}`)
-	g.serves(api.PathBatch, `{"owner": "many", "operations": [{"list": {"limit": 1000}}, `+fmt.Sprintf(shortPut, 0)+`]}`)
+	g.serves(api.PathBatch, `{"owner": "few", "operations": [{"list": {"limit": 1000}}, `+fmt.Sprintf(shortPut, 0)+`]}`)
 	for _, read := range large {
 		t.Run(read[0], func(t *testing.T) {
 			t.Parallel()

@@ -131,6 +131,9 @@ func (c *call) batchEmbedded(ctx context.Context, body *api.Batch) (*api.Results
 	if reads && writes {
 		c.validFor = cmp.Or(c.validFor, httpBatchValidity)
 	}
+	if err := c.tryReads(ctx, body); err != nil {
+		return nil, err
+	}
 	operations := make([]client.Operation, len(body.Operations))
 	for i, op := range body.Operations {
 		operations[i] = c.operation(body.Owner, op)

@@ -32,9 +32,10 @@ var errNoRoomForReply = memory.Errorf(memory.Overloaded, "this gateway has too m
 
 // A replyRoom is what a call holds for its reply.
 type replyRoom struct {
-	cost   int64 // of the first of replySizes, with its copies
-	ticket admit.Ticket
-	lean   bool // it has no ticket yet, and makes do with a reply as small as most are
+	cost    int64 // of the first of replySizes, with its copies
+	ticket  admit.Ticket
+	unsized bool // it also writes, so a node would send a reply of any size
+	lean    bool // it has no ticket yet, and makes do with a reply as small as most are
 
 	step  int // in replySizes
 	bytes int
@@ -116,8 +117,7 @@ func cutOff(w http.ResponseWriter) {
 	}
 }
 
-// recordsOf returns how many memories a request may return, or zero unless it only reads
-// them. The reply to one that also writes cannot be limited.
+// recordsOf returns how many memories a request may return.
 func recordsOf(body any) int {
 	upTo := func(limit *int) int { return cmp.Or(orZero(limit), usualLimit) }
 	switch body := body.(type) {
@@ -134,7 +134,6 @@ func recordsOf(body any) int {
 		for _, op := range body.Operations {
 			switch {
 			case op.Writes():
-				return 0
 			case op.List != nil:
 				records += upTo(op.List.Limit)
 			case op.Search != nil:

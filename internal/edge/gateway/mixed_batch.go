@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+// A batch that reads and writes cannot be made again with more room, since its writes may change what it
+// has read. So it has room for the largest reply that it could get, or else tries its reads alone first.
+
+// expectWorst reports whether the request is such a batch, and has got that much room.
+func (c *call) expectWorst(body any, records int) (entered bool) {
+	batch, ok := body.(*api.Batch)
+	if !ok || records == 0 || !slices.ContainsFunc(batch.Operations, api.Operation.Writes) {
+		return false
+	}
+	c.room.ticket, entered = c.gates.replies.EnterIdle(admit.Read, 2*min(int64(records)*memory.MaxValueBytes, maxPageBytes))
+	c.room.unsized = !entered
+	return entered
+}
+
+// tryReads fails with client.ErrReplyTooLarge until the call has room for what they return. Whatever is wrong with them is left to the batch.
+func (c *call) tryReads(ctx context.Context, body *api.Batch) error {
+	if !c.room.unsized || c.wrote || c.room.step+1 == len(replySizes) {
+		return nil
+	}
+	var reads []client.Operation
+	for _, op := range body.Operations {
+		switch read := c.operation(body.Owner, op).(type) {
+		case client.GetRequest:
+			read.RefreshTTL = false
+			reads = append(reads, read)
+		case client.ListRequest:
+			read.RefreshTTL = false
+			reads = append(reads, read)
+		case client.SearchRequest:
+			read.RefreshTTL = false
+			reads = append(reads, read)
+		}
+	}
+	_, err := c.client.Batch(ctx, body.Owner, reads, client.MaxReplyBytes(c.maxReplyBytes()))
+	if errors.Is(err, client.ErrReplyTooLarge) || errors.Is(err, memory.Overloaded) || errors.Is(err, memory.Unavailable) && ctx.Err() != nil {
+		return err
+	}
+	return nil
+}
