@@ -23,10 +23,19 @@ func (g *group) Prepare(entries []*raftpb.Entry) bool {
 	return g.node.err == nil && (!isShard || s.applier.Prepare(entries))
 }
 
-// Settle implements replica.Env. It also comes before a snapshot that goes with the loop's state.
+// Settle implements replica.Env.
 func (g *group) Settle() {
 	if s, isShard := g.machine.(*shardGroup); isShard {
 		s.applier.Settle()
+	}
+}
+
+// HoldStill calls look while the store agrees with the loop's state, as a snapshot needs.
+func (g *group) HoldStill(look func()) {
+	if s, isShard := g.machine.(*shardGroup); isShard {
+		s.applier.HoldStill(look)
+	} else {
+		look()
 	}
 }
 

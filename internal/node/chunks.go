@@ -45,10 +45,9 @@ func (g *group) sendChunks(m *raftpb.Message, now time.Duration) {
 		return
 	}
 	g.keepLogFor(to, m.GetSnapshot().GetMetadata().GetIndex(), now)
-	// More may have been applied since Raft asked.
-	g.Settle()
-	m.Snapshot, _ = g.replica.Log().Snapshot()
-	out := &outgoing{to: to, message: m, state: g.machine.snapshot(), takenAt: now}
+	out := &outgoing{to: to, message: m, takenAt: now}
+	g.HoldStill(func() { out.state = g.machine.snapshot() })
+	m.Snapshot, _ = g.replica.Log().Snapshot() // more may have been applied since Raft asked
 	out.left, out.chunk.Transfer = g.machine.spans(out.state), g.node.random.Uint64()
 	label := g.label()
 	out.chunk.Index, out.chunk.Range, out.chunk.Split = label.At.Index, label.Range, label.Split

@@ -162,16 +162,19 @@ func (t *transfers) Offer(id wire.GroupID, number uint64) *wire.Offer {
 }
 
 // Open implements transfer.Offers.
-func (t *transfers) Open(id wire.GroupID, number uint64) (*packed.Departure, wire.Label) {
+func (t *transfers) Open(id wire.GroupID, number uint64) (state *packed.Departure, label wire.Label) {
 	g, o := t.node.group(id), t.unopened(id, number)
-	g.Settle()
-	label, logged := g.label(), memory.Time(0)
-	if s, ok := g.machine.(*shardGroup); ok {
-		logged = s.state.Time()
-	}
+	g.HoldStill(func() {
+		var logged memory.Time
+		if s, ok := g.machine.(*shardGroup); ok {
+			logged = s.state.Time()
+		}
+		label = g.label()
+		state = t.node.store.Depart(label.Range, logged, g.machine.spans)
+	})
 	o.opened = true
 	g.keepLogForCopy(o.to, label.At.Index, t.Elapsed())
-	return t.node.store.Depart(label.Range, logged, g.machine.spans), label
+	return state, label
 }
 
 // noteCopying takes a member's report, at the leader or at one that may become it.

@@ -65,7 +65,8 @@ func (g *group) postpones(label wire.Label, message []byte, now time.Duration) b
 	if m := (&raftpb.Message{}); message != nil && proto.Unmarshal(message, m) == nil && g.replica.MustApply(label.Split, m, now) {
 		return true
 	}
-	return g.node.claimed(label.Range, g.id)
+	// The entries that Raft has handed over come first, and the loop would have to apply them itself.
+	return message != nil && g.machine.(*shardGroup).applier.AtWork() || g.node.claimed(label.Range, g.id)
 }
 
 // wouldReplay picks the append that would start an empty replica on a range that

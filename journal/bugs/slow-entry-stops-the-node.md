@@ -6,6 +6,13 @@
 
 **Fix.** A job counts the starts and ends of its reads. The loop overtakes it only if one read, or its start, has taken a second.
 Deleting the overtaking was the first idea. But a leader with hung reads would then lead for 5 s more, and the check of a re-key calls jobs off four times a second, so a slow entry would never apply.
-For that reason a slow entry whose job is called off still runs on the loop.
 
-**Tests.** `TestTheLoopLeavesASlowEntryToItsJob`, `TestAnEntryAppliesThoughEachOfItsJobsIsCalledOff`
+**Three ways back to the loop,** which that fix had left:
+
+| Way | Now |
+|---|---|
+| A backup, a re-key's check or an outgoing snapshot called the job off, to get a view that agrees with the loop's state. | They only hold its commit back while they take that view. |
+| The second counted from the entry's first wait, such as for write-back. | It counts from the job's start. An entry that has waited a second for write-back takes the usual way, alone. |
+| An incoming snapshot had the loop apply all that Raft had handed over. | It waits for the shard's jobs. Raft hands over 256 KiB at a time, and offers the snapshot again. |
+
+**Tests.** `TestTheLoopLeavesASlowEntryToItsJob`, `TestASlowEntryStaysOffTheLoopThoughASnapshotLeaves` and `...Arrives`, `TestAnEntryWhoseJobWasCalledOffGetsAnother`, `TestAnEntryThatHasWaitedForWriteBackGetsAJob`

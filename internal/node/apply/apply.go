@@ -77,7 +77,7 @@ type Shard struct {
 	hasPlace bool // among the pool's running jobs
 	slow     bool // its last job was
 
-	waiting uint64 // the index of the last entry that had to
+	waiting uint64 // the index of the last entry that had to wait for write-back
 	since   time.Duration
 }
 
@@ -89,36 +89,32 @@ func (p *Pool) NewShard(id wire.GroupID, m Machine) *Shard {
 // Prepare takes the committed entries. If the first ones are a run, it applies them, now or in a job.
 // It reports true if the caller is to apply the first entry now, with Evaluate.
 func (s *Shard) Prepare(entries []*raftpb.Entry) (ready bool) {
-	running := s.job
-	ready, waits, forPlace := s.prepare(entries)
+	ready, forPlace := s.prepare(entries)
 	s.queue(forPlace)
 	if s.job == nil || s.job.over {
 		s.leave()
-	}
-	if !waits {
 		return ready
 	}
 	now := s.pool.Loop.Now()
-	if first := entries[0].GetIndex(); s.waiting != first || s.inLine {
-		s.waiting, s.since = first, now
-	}
-	works := running != nil && now-running.pulse.lastAt(now) <= patience
-	return now-s.since > patience && !works && !s.Settle()
+	return now-s.job.pulse.lastAt(now) > patience && !s.Settle()
 }
 
-func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits, forPlace bool) {
+func (s *Shard) prepare(entries []*raftpb.Entry) (ready, forPlace bool) {
 	if j := s.job; j != nil {
 		s.scoutBehind(j, entries)
-		return j.over, !j.over, false
+		return j.over, false
 	}
 	kind, _ := wire.PeekEntry(entries[0].GetData())
 	background := kind == wire.SweepEntry || kind == wire.MigrateEntry
 	writes := kind == wire.WriteEntry || kind == wire.RenewEntry
 	switch {
 	case !writes && !background: // it reads no rows
-		return true, false, false
+		return true, false
 	case writes && s.machine.Crowded():
-		return false, true, false
+		if s.crowdedFor(entries[0]) <= patience {
+			return false, false
+		}
+		entries = entries[:1]
 	}
 
 	members, alone := s.gather(entries)
@@ -128,17 +124,26 @@ func (s *Shard) prepare(entries []*raftpb.Entry) (ready, waits, forPlace bool) {
 	switch long := weight >= p.LongRun; {
 	case long || busy || background:
 		if !s.enter() {
-			return false, true, true
+			return false, true
 		}
 		s.start(&job{alone: alone, long: long}, members)
 	case s.tryInMemory(members, alone):
 		p.spent += weight
-		return alone, false, false
+		return alone, false
 	default:
 		s.start(&job{alone: alone, scouted: members[0].GetIndex()}, members)
 		s.scoutBehind(s.job, entries)
 	}
-	return false, true, false
+	return false, false
+}
+
+// crowdedFor returns how long an entry has waited for write-back.
+func (s *Shard) crowdedFor(raw *raftpb.Entry) time.Duration {
+	now := s.pool.Loop.Now()
+	if s.waiting != raw.GetIndex() {
+		s.waiting, s.since = raw.GetIndex(), now
+	}
+	return now - s.since
 }
 
 // gather returns the run that the entries begin with, or else only the first.
@@ -243,6 +248,20 @@ func (s *Shard) leave() {
 		p.line, s.hasPlace = slices.Delete(p.line, 0, 1), false
 		next.inLine, next.hasPlace = false, true
 		next.machine.Wake()
+	}
+}
+
+// AtWork reports whether the shard has a job, or waits for a place to have one.
+func (s *Shard) AtWork() bool { return s.job != nil || s.inLine }
+
+// HoldStill calls look while the store holds just the entries that the machine has heard of.
+// A job goes on meanwhile, short of its commit: a slow one might never end if it had to begin anew.
+func (s *Shard) HoldStill(look func()) {
+	if s.job == nil {
+		look()
+	} else if !s.job.beforeCommit(look) {
+		s.Settle()
+		look()
 	}
 }
 

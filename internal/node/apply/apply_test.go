@@ -72,6 +72,7 @@ type follower struct {
 	last, watched uint64
 	revisions     []uint64 // of the puts that it has heard of
 	commits       int
+	crowded       bool
 	expiresWith   *memory.Namespace // of its puts
 }
 
@@ -92,7 +93,7 @@ func (f *follower) neighbour() *follower {
 func (f *follower) State() *shard.State             { return f.state }
 func (*follower) Leads() bool                       { return false }
 func (f *follower) Watched(_, proposal uint64) bool { return proposal == f.watched }
-func (*follower) Crowded() bool                     { return false }
+func (f *follower) Crowded() bool                   { return f.crowded }
 func (f *follower) Wake()                           { f.loop.Post(func(time.Duration) { f.advance() }) }
 
 func (f *follower) Stop(err error) {
@@ -289,12 +290,58 @@ func TestTheLoopLeavesASlowEntryToItsJob(t *testing.T) {
 	f.expect("at the end", longRun, 2)
 }
 
-func TestAnEntryAppliesThoughEachOfItsJobsIsCalledOff(t *testing.T) {
+func TestAnEntryWhoseJobWasCalledOffGetsAnother(t *testing.T) {
+	f := newFollower(t)
+	f.warm("ada")
+	f.commit("ada", longRun)
+	f.loop.Pass(2 * time.Second)
+	f.Settle()
+	f.advance()
+	f.expect("on the loop", 0, 0)
+	f.finish()
+	f.expect("at the end", longRun, 1)
+}
+
+func TestAnEntryThatHasWaitedForWriteBackGetsAJob(t *testing.T) {
+	f := newFollower(t)
+	f.crowded = true
+	f.commit("ada", 2)
+	f.finish()
+	f.loop.Pass(2 * time.Second)
+	f.advance()
+	f.expect("on the loop", 0, 0)
+	f.finish()
+	f.expect("at the end", 1, 1)
+}
+
+func TestAShardThatHoldsStillKeepsItsJob(t *testing.T) {
+	f := newFollower(t)
+	f.commit("ada", longRun)
+	f.HoldStill(func() { f.expect("before the job", 0, 0) })
+	f.loop.work()
+	f.HoldStill(func() { f.expect("with the job's end still in the post", longRun, 1) })
+}
+
+func TestNoJobCommitsWhileItsShardHoldsStill(t *testing.T) {
+	f := newFollower(t)
+	f.commit("ada", longRun)
+	var running sync.WaitGroup
+	f.HoldStill(func() {
+		running.Go(f.loop.work)
+		time.Sleep(20 * time.Millisecond)
+		f.expect("meanwhile", 0, 0)
+	})
+	running.Wait()
+	f.finish()
+	f.expect("at the end", longRun, 1)
+}
+
+func TestAnEntryAppliesThoughItsShardHoldsStillAgainAndAgain(t *testing.T) {
 	f := newFollower(t)
 	f.warm("ada")
 	f.commit("ada", longRun)
 	for range 5 {
-		f.Settle()
+		f.HoldStill(func() {})
 		f.loop.Pass(250 * time.Millisecond)
 	}
 	f.advance()

@@ -48,6 +48,7 @@ func (s *Shard) start(j *job, members []*raftpb.Entry) {
 	if s.job = j; j.long {
 		p.long++
 	}
+	j.pulse.feltAt = p.Loop.Now()
 	mayBeCold := s.slow && j.scouted == 0 && len(entries) > 1
 	p.Loop.Go(func() {
 		began := p.Loop.Now()
@@ -95,6 +96,16 @@ func (s *Shard) takeJob() (j *job) {
 		s.pool.long--
 	}
 	return j
+}
+
+// beforeCommit calls f, unless it is too late for that.
+func (j *job) beforeCommit(f func()) (called bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if !j.committed {
+		f()
+	}
+	return !j.committed
 }
 
 // cancel reports whether it comes too late.

@@ -36,8 +36,7 @@ func (r *Replica) startCopying(now time.Duration) {
 	job := &copyJob{of: r}
 	job.term, _ = r.shard.Tenure()
 	if !restoring {
-		r.shard.Settle()
-		job.snapshot = k.cfg.Store.SnapshotOfRange(r.shard.State().Range())
+		job.snapshot = r.snapshot()
 	}
 	job.Job = r.shard.State().NewJob(job.snapshot, k.cfg.Random.Uint64())
 	r.copying, k.copying = true, k.copying+1

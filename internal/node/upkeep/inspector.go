@@ -27,9 +27,14 @@ type inspector struct {
 	endAt    time.Duration
 }
 
+// snapshot returns the rows that go with what the shard's State returns next.
+func (r *Replica) snapshot() (rows packed.Snapshot) {
+	r.shard.HoldStill(func() { rows = r.keeper.cfg.Store.SnapshotOfRange(r.shard.State().Range()) })
+	return rows
+}
+
 func (r *Replica) inspect(rate int, now time.Duration) {
-	r.shard.Settle()
-	snapshot := r.keeper.cfg.Store.SnapshotOfRange(r.shard.State().Range())
+	snapshot := r.snapshot()
 	r.keeper.mover.inspecting = true
 	(&inspector{r.shard.State().Inspect(snapshot, r.keeper.mover.ahead[r.id]), r, snapshot, rate, now + inspectionLasts}).step(now)
 }

@@ -114,8 +114,8 @@ type Shard interface {
 	State() *shard.State
 	// Tenure returns the term in which the replica leads, or zero, and when it last began to.
 	Tenure() (term uint64, since time.Duration)
-	// Settle comes before a snapshot of the store, so that it agrees with State.
-	Settle()
+	// HoldStill calls look while a snapshot of the store would agree with State.
+	HoldStill(look func())
 	// Claim returns the places that the replica holds or is about to.
 	Claim() (wire.Range, bool)
 	// Log proposes an entry, unless it is nil or cannot be committed now. Done gets nil
