@@ -51,7 +51,6 @@ On half a core the node applied very roughly 20,000 records a second. In its pro
 Of 600 other owners' puts, 114 were refused. Small batches beside a laggard made that 102, and batches that grow by a quarter at a time 60. Then the test passed by luck:
 at other speeds of the followers it still refused up to 48. One batch can crowd a follower's tails for over a second before anyone knows. So the leader now lets a queue stand for 3 s while its re-key slows down, and the test tries five speeds.
 
-## Left open
+## Beside a cut
 
-A repair whose only spare is cut from one of the two holders still waits. The newcomer needs answers from a majority, and an answer counts only because its sender then ignores the newcomer's earlier
-incarnations. A third node cannot pass that on. A purge's confirmation has no such need, and now goes round the cut.
+A purge's confirmation now goes round a cut. We thought that a newcomer's answers could not, which [was wrong](bugs/repair-whose-only-spare-is-cut-from-a-holder.md).

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/verify/longtest"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -122,9 +121,6 @@ func TestADrainEndsThoughTheNodeIsCutFromAShardsLeader(t *testing.T) {
 }
 
 func TestARepairEndsThoughTheOnlySpareIsCutFromAHolder(t *testing.T) {
-	if openbug.Reproduces(t, "stays on [2 3 4], moving to [2 3 1]") {
-		return
-	}
 	const spare, cut, dead = 1, 3, 4
 	c := newCutCluster(t, 4, spare, cut)
 	c.members[dead-1].kill()

@@ -161,7 +161,9 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 			g.replica.Step(m, now)
 		}
 	case wire.AskTopic:
-		decoded(letter, func(ask *wire.Ask) { g.replica.Answer(from, ask) })
+		decoded(letter, func(ask *wire.Ask) { g.replica.Answer(from, ask, now) })
+	case wire.ConfirmationTopic:
+		decoded(letter, g.replica.Confirmed)
 	case wire.AnswerTopic:
 		decoded(letter, func(answer *wire.Answer) { g.node.stop(g.replica.Answered(from, answer, now)) })
 	case wire.RosterTopic:

@@ -78,6 +78,7 @@ const (
 	SightAskTopic                       // Sighting
 	SightingTopic                       // Sighting
 	ShippedTopic                        // Sighting
+	ConfirmationTopic                   // Confirmation
 )
 
 // A Letter is one message in a Mail.
@@ -216,6 +217,15 @@ func (a *Answer) Code(c *codec.Coder) {
 	a.Match.Code(c)
 	a.Roster.Code(c)
 	codec.Bool(c, &a.Steady)
+}
+
+// A Confirmation is a leader's word to a newcomer that most voters have been in its term since it was asked in that round.
+type Confirmation struct{ Round, Term uint64 }
+
+// Code is the binary form.
+func (f *Confirmation) Code(c *codec.Coder) {
+	codec.Uint(c, &f.Round)
+	codec.Uint(c, &f.Term)
 }
 
 // A Chunk is one part of a group's state on its way to a replica that is too far

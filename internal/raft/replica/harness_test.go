@@ -204,7 +204,9 @@ func (m *member) Send(to wire.NodeID, _ wire.Topic, body codec.Codable) {
 	m.send(to, func(peer *member) {
 		switch body := body.(type) {
 		case *wire.Ask:
-			peer.Answer(m.Self, body)
+			peer.Answer(m.Self, body, m.group.now)
+		case *wire.Confirmation:
+			peer.Confirmed(body)
 		case *wire.Straw:
 			peer.TakeStraw(m.Self, body, m.group.now)
 		case *wire.Roster:

@@ -63,6 +63,7 @@ type follower struct {
 	wellSince     time.Duration // it has been able to lead since then; never if it is not
 	winsUntil     time.Duration // by a straw poll
 	strainedUntil time.Duration // by its own word
+	question      *question
 	preload       *preload
 	feed
 }
@@ -172,13 +173,18 @@ func (l Leadership) At() time.Duration {
 func (r *Replica) publish() {
 	until := longAgo
 	if l := r.leader; l != nil && l.caughtUp {
-		until = l.majority(func(f *follower) time.Duration { return f.confirmedAt })
+		until = l.confirmedAt()
 		if !l.gaveUpLease && !r.QuorumReads {
 			until = max(until, l.majority(func(f *follower) time.Duration { return f.promisedAt })+leaseFor)
 		}
 	}
 	r.servesUntil.Store(int64(until))
 	r.turnSignpost()
+}
+
+// confirmedAt returns a time up to which no later leader had been elected.
+func (l *leadership) confirmedAt() time.Duration {
+	return l.majority(func(f *follower) time.Duration { return f.confirmedAt })
 }
 
 // majority returns the latest time that a majority has reached. The leader

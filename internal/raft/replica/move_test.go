@@ -70,6 +70,36 @@ func TestDeadVoterDoesNotHoldUpItsReplacement(t *testing.T) {
 	g.wantConverged()
 }
 
+func TestANewcomerThatReachesOnlyTheLeaderReplacesADeadVoter(t *testing.T) {
+	g := newGroup(t)
+	g.members[3].paused = true
+	g.sever(2, 4)
+	g.order(1, 2, 4)
+	g.finish()
+	g.wantConverged()
+}
+
+// Node 4 votes under a later leader, forgets, and reaches only the one that has it for a learner.
+func TestADeposedLeaderConfirmsNoNewcomer(t *testing.T) {
+	g := newGroup(t)
+	g.order(1, 2, 4)
+	g.members[4].paused = true
+	g.until("node 4 is a learner", func() bool { return g.members[1].Joining(4) })
+	g.isolate(1)
+	g.members[4].paused = false
+	g.until("node 4 votes", func() bool { return g.members[4].Votes(4) })
+	g.heal()
+	for _, id := range []wire.NodeID{2, 3} {
+		g.sever(1, id)
+		g.sever(4, id)
+	}
+	g.start(4, memkv.New(), false)
+	g.run(3 * time.Second)
+	if _, waitsFor := g.members[4].Rejoining(); !g.members[4].Joining(4) || len(waitsFor) != 2 || g.members[4].Term() > 0 {
+		t.Fatalf("in term %d with the roster %v, node 4 waits for %v", g.members[4].Term(), g.members[4].Roster, waitsFor)
+	}
+}
+
 // The newcomer's word that it has the whole log is lost, and no write follows.
 func TestMoveOfAnIdleGroupOutlastsALostAcknowledgement(t *testing.T) {
 	g := newGroup(t)

@@ -26,12 +26,13 @@ import (
 // The learner is asked too, since it may have been a voter one roster ago or be
 // one in the next. A newcomer need not wait for all; see neverVoted.
 type rejoin struct {
-	round   uint64
-	answers map[wire.NodeID]wire.Answer // of this round
-	askAt   time.Duration
-	best    wire.LogPosition // valid from step 2
-	stuck   bool             // in step 2, there is no leader and the round does not close
-	held    bool             // see Config.Held
+	round     uint64
+	answers   map[wire.NodeID]wire.Answer // of this round
+	confirmed wire.Confirmation           // the latest
+	askAt     time.Duration
+	best      wire.LogPosition // valid from step 2
+	stuck     bool             // in step 2, there is no leader and the round does not close
+	held      bool             // see Config.Held
 }
 
 // askAgainAfter is the pause between rounds in step 2.
@@ -80,7 +81,11 @@ func (r *Replica) tickRejoin(now time.Duration) error {
 		// The round may be waiting for a dead voter, and the leader may say more now.
 		j.round, j.answers, j.askAt = j.round+1, nil, now
 	}
-	for _, id := range r.unanswered() {
+	asked := r.unanswered()
+	if len(asked) > 0 && r.Joining(r.Self) {
+		asked = r.Peers() // the leader confirms only a question that it has had before
+	}
+	for _, id := range asked {
 		r.env.Send(id, wire.AskTopic, &wire.Ask{Round: r.rejoin.round})
 	}
 	return r.closeRound(now)
@@ -88,13 +93,39 @@ func (r *Replica) tickRejoin(now time.Duration) error {
 
 // Answer tells a returning replica where this replica stands, even if it is
 // returning too.
-func (r *Replica) Answer(to wire.NodeID, ask *wire.Ask) {
+func (r *Replica) Answer(to wire.NodeID, ask *wire.Ask, now time.Duration) {
 	answer := &wire.Answer{Round: ask.Round, Term: r.Term(), Last: r.log.Last(), Roster: r.Roster, Steady: r.mayChange()}
 	if r.leader != nil {
 		answer.Match = r.log.Position(r.progress(to).Match)
 		r.releasePromise(to)
+		r.confirm(to, ask.Round, now)
 	}
 	r.env.Send(to, wire.AnswerTopic, answer)
+}
+
+// A question is when a leader first heard of a newcomer's round.
+type question struct {
+	round uint64
+	at    time.Duration
+}
+
+// confirm speaks for the voters that a newcomer may not reach. It goes by their
+// answers to later heartbeats, and not by the lease, so it rests on no clock.
+func (r *Replica) confirm(to wire.NodeID, round uint64, now time.Duration) {
+	switch l, f := r.leader, r.leader.follower(to); {
+	case f == nil || !r.Joining(to):
+	case f.question == nil || f.question.round != round:
+		f.question = &question{round, now}
+	case l.confirmedAt() > f.question.at:
+		r.env.Send(to, wire.ConfirmationTopic, &wire.Confirmation{Round: round, Term: l.term})
+	}
+}
+
+// Confirmed takes a leader's word. Its answer follows.
+func (r *Replica) Confirmed(said *wire.Confirmation) {
+	if r.rejoin != nil {
+		r.rejoin.confirmed = *said
+	}
 }
 
 // Answered takes a peer's answer.
@@ -115,12 +146,13 @@ func (r *Replica) Answered(from wire.NodeID, answer *wire.Answer, now time.Durat
 
 // neverVoted reports whether the answers show that this replica has not been a
 // voter since it joined: a leader has logged no such roster, and a majority know of
-// no later leader. It then has no vote to forget, and the dead voter whose place
-// it takes cannot hold it up.
+// no later leader, by their word or that leader's. It then has no vote to forget, and the
+// dead voter whose place it takes cannot hold it up.
 func (r *Replica) neverVoted() bool {
 	return r.Joining(r.Self) && slices.ContainsFunc(r.Voters, func(id wire.NodeID) bool {
 		answer := r.rejoin.answers[id]
-		return answer.Steady && answer.Roster.Version == r.Version && r.answeredByMajority(answer.Term)
+		confirmed := r.rejoin.confirmed == wire.Confirmation{Round: r.rejoin.round, Term: answer.Term}
+		return answer.Steady && answer.Roster.Version == r.Version && (confirmed || r.answeredByMajority(answer.Term))
 	})
 }
 

@@ -20,6 +20,14 @@ var moveBugs = []bug{
 		test: test{"raft/replica", "TestForgetfulNewcomerWaitsIfItMayHaveVoted"},
 	},
 	{
+		name: "deposed-leader-confirms-a-newcomer", promise: check.Saved,
+		mistake: "A leader speaks for the voters that a newcomer cannot reach, without having heard from them.",
+		edits: []edit{{"raft/replica/rejoin.go",
+			`case l.confirmedAt() > f.question.at:`,
+			`default:`}},
+		test: test{"raft/replica", "TestADeposedLeaderConfirmsNoNewcomer"},
+	},
+	{
 		name: "two-rosters-behind", promise: check.Saved,
 		mistake: "A replica learns of a roster only by applying it, so it may campaign with one that is two steps old.",
 		edits: []edit{{"raft/replica/roster.go",
