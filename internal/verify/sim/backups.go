@@ -76,10 +76,11 @@ func (w *world) setTarget() {
 	call := wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{
 		Target: wire.Target{Location: targetLocation, EverySeconds: every, RetentionSeconds: every * pick[int64](w.dice, 3, 100)},
 	}}
+	due := max(w.calmAt, w.now) + recoverWithin // after a slow upgrade, the first try follows the storm
 	for {
 		if b := w.askBackups(call); b != nil && b.State == wire.TargetActive {
 			return
-		} else if b != nil && w.now > w.calmAt+recoverWithin {
+		} else if b != nil && w.now > due {
 			w.fail("the target cannot be set: %s", wire.JSON(b))
 		}
 		w.sleep(w.between(0, pollEvery))
