@@ -31,7 +31,7 @@ func (c *MCPCmd) Run(ctx context.Context) error {
 		tools := &toolbox.Toolbox{
 			Owner: c.Owner, DefaultLifetime: c.DefaultTTL.Lifetime, ForgetAll: c.ForgetAll,
 			Store: func(ctx context.Context, path string, body any, prepare func([]byte) error) error {
-				shown, err := out.Show(ctx, remote.Request{Path: path, Body: body}, prepare)
+				shown, err := out.Show(ctx, remote.NewRequest(path, body), prepare)
 				toolbox.Rely(ctx, shown.Check)
 				return err
 			},

@@ -88,7 +88,7 @@ func stdoutIsTerminal() bool {
 func ask[Reply any](ctx context.Context, c console, path string, body any, words func(io.Writer, *Reply)) (*Reply, error) {
 	var reply *Reply
 	var out []byte
-	shown, err := c.Show(ctx, remote.Request{Path: path, Body: body}, func(data []byte) error {
+	shown, err := c.Show(ctx, remote.NewRequest(path, body), func(data []byte) error {
 		reply = new(Reply)
 		if err := json.Unmarshal(data, reply); err != nil {
 			return err

@@ -58,6 +58,9 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 		if json.Unmarshal(body, &failure) == nil && failure.Error != nil && failure.Error.Code != "" &&
 			(response.StatusCode < http.StatusInternalServerError || Passing(failure.Error)) { // any other is a proxy's
 			failure.Error.RetryAfter = retryAfter(response.Header, body)
+			if req.hiddenCopy != nil && mayHideACopy(failure.Error, response.Header) {
+				*req.hiddenCopy = true
+			}
 			return reply{}, failure.Error
 		}
 		if bytes.HasPrefix(body, []byte("Client sent an HTTP request to an HTTPS server")) {
@@ -85,6 +88,9 @@ func (g *Gateway) newRequest(ctx context.Context, req Request, version memory.Ve
 		// net/http would resend it unasked, and a refused second connection would
 		// pass for a write that was never sent.
 		request.GetBody = nil
+	}
+	if req.writes() {
+		request.Header.Set("Connection", api.DirectConnection)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(api.HeaderTimeout, strconv.FormatInt(max(timeLeft(ctx, callTimeout).Milliseconds(), 1), 10))

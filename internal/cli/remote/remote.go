@@ -63,6 +63,8 @@ func New(opts Options) (*Gateway, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = bundle.ToGateways()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
+	transport.Protocols, transport.TLSNextProto, transport.ForceAttemptHTTP2 = new(http.Protocols), nil, false
+	transport.Protocols.SetHTTP1(true) // HTTP/2 would refuse api.DirectConnection
 	return &Gateway{Options: opts, http: &http.Client{Transport: transport, Timeout: callTimeout}}, nil
 }
 
@@ -77,7 +79,8 @@ type Request struct {
 	Validity       time.Duration // 0: the gateway's default
 	InDoubt        bool          // it repeats a write that may have been applied
 
-	notAfter string
+	notAfter   string
+	hiddenCopy *bool // of a write: set once a refusal mayHideACopy
 }
 
 // Call posts a body and decodes the reply. A refusal is a *memory.Error.
@@ -105,8 +108,15 @@ func (g *Gateway) Show(ctx context.Context, req Request, prepare func(reply []by
 	if err := g.stamp(ctx, &req); err != nil {
 		return Shown{}, err
 	}
+	hiddenCopy := false
+	if req.writes() {
+		req.hiddenCopy = &hiddenCopy
+	}
 	for range maxLapses {
 		reply, err := g.exchangeInBudget(ctx, req)
+		if hiddenCopy {
+			err = afterHiddenCopy(err)
+		}
 		if errors.Is(err, errWithdrawn) {
 			req.Validity = wire.MaxValidity
 			continue

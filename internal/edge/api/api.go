@@ -50,7 +50,12 @@ const (
 	HeaderDate           = "Lethe-Date"
 	HeaderTimeout        = "Lethe-Timeout-Ms"
 	HeaderRoute          = "Lethe-Route"
+	HeaderDirect         = "Lethe-Direct"
 )
+
+// DirectConnection in a request's Connection header has its refusal carry HeaderDirect. No proxy passes that
+// header on as it is. So the sender then knows that none has sent another copy, which might have applied.
+const DirectConnection = "keep-alive, lethe-direct"
 
 // MaxBodyBytes limits a request's body, and so a line of an import.
 const MaxBodyBytes = wire.MaxRequestBytes

@@ -113,6 +113,9 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if status == 0 {
 			status = api.HTTPStatus(refusal.Code)
 		}
+		if r.Header.Get("Connection") == api.DirectConnection {
+			w.Header().Set(api.HeaderDirect, "true")
+		}
 		g.date(w)
 		writeRefusal(w, status, refusal)
 		outcome = string(refusal.Code)

@@ -20,7 +20,7 @@ PUT, GET, ERASE = Options(writes=True), Options(reads=True), Options(writes=True
 
 def refusal(scope, ms=20):
     error = {"code": "overloaded", "message": "no", "scope": scope, "retry_after_ms": ms}
-    return Reply(429, {"Retry-After": "1"}, json.dumps({"error": error}).encode())
+    return Reply(429, {"Retry-After": "1", "Lethe-Direct": "true"}, json.dumps({"error": error}).encode())
 
 
 class World:

@@ -17,6 +17,7 @@ from conftest import free_ports
 
 from lethe import (
     AsyncLethe,
+    BelowFloorError,
     EraseKey,
     Get,
     Lethe,
@@ -35,8 +36,8 @@ def lose(forward):
     forward()
 
 
-def refuse(status, code):
-    return lambda _: (status, {}, json.dumps({"error": {"code": code, "message": "no"}}).encode())
+def refuse(status, code, headers=None):
+    return lambda _: (status, headers or {}, json.dumps({"error": {"code": code, "message": "no"}}).encode())
 
 
 @pytest.mark.parametrize("valid_for", [None, 0.75])
@@ -173,7 +174,7 @@ def test_a_renewal_with_no_time_to_read_again_is_unavailable(connect, proxy, own
 
 
 def test_a_write_that_was_never_taken_says_so(connect, proxy, owner):
-    proxy.faults = [refuse(429, "overloaded")] * 100
+    proxy.faults = [refuse(429, "overloaded", {"Lethe-Direct": "true"})] * 100
     with pytest.raises(OverloadedError):
         connect(proxy.url, timeout=0.2).put(owner, [], "k", 1, ttl=60)
     assert 1 < len(proxy.seen) < 10
@@ -334,8 +335,22 @@ def test_a_build_without_the_name_of_the_boot_clock_can_import():
     subprocess.run([sys.executable, "-c", program], check=True)
 
 
-@pytest.mark.xfail(strict=True, reason="a refusal cannot speak for a copy that a proxy has sent before")
 def test_a_write_that_a_proxy_repeats_is_not_said_to_have_failed(proxy, owner):
     proxy.faults = [lambda forward: (forward(), refuse(409, "below_floor")(forward))[1]]
     with Lethe(proxy.url) as lethe, contextlib.suppress(OutcomeUnknownError):
         lethe.put(owner, [], "k", 1, ttl=60)
+
+
+@pytest.mark.parametrize("refusal", [(429, "overloaded"), (503, "unavailable"), (401, "unauthenticated")])
+def test_a_refusal_through_a_proxy_leaves_only_a_write_in_doubt(connect, proxy, owner, refusal):
+    proxy.faults = [refuse(*refusal)] * 100
+    with pytest.raises(OutcomeUnknownError) as write:
+        connect(proxy.url, timeout=0.2).put(owner, [], "k", 1, ttl=60)
+    with pytest.raises(LetheError) as read:
+        connect(proxy.url, timeout=0.2).get(owner, [], "k")
+    assert {write.value.__cause__.code, read.value.code} <= {refusal[1], "unavailable"}
+
+
+def test_a_refusal_without_a_proxy_keeps_its_code(connect, endpoint_at_floor_5, owner):
+    with pytest.raises(BelowFloorError):
+        connect(endpoint_at_floor_5, version=1).put(owner, [], "k", 1, ttl=60)

@@ -19,6 +19,7 @@ const HEEDED = [
   "lethe-valid-for-ms",
   "lethe-route",
   "lethe-date",
+  "lethe-direct",
   "retry-after",
 ];
 

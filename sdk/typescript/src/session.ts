@@ -37,6 +37,8 @@ const FAULTS = new Map<string, Failure["fault"]>([
 ]);
 // The cluster remembers these under the write's id, so they speak for every attempt at it.
 const SETTLED = new Set(["revision_mismatch", "stale_epoch", "not_found", "expiry_required"]);
+// A proxy may have sent an earlier copy, which need not have got these.
+const OF_ONE_COPY = new Set([...FAULTS.keys(), "unauthenticated"]);
 const SHARED_SCOPES = new Set<unknown>(["tenant", "rate", "server"]); // any other refusal holds back only its own owner's calls
 const BY_CODE = new Map(Object.values(errors).map((kind) => [new kind().code, kind]));
 
@@ -70,6 +72,8 @@ interface Failure {
   error: Error;
   /** Whether the attempt may have applied all the same. */
   unsure: boolean;
+  /** Whether a proxy's earlier copy may have. That changes only the call's error, and not how it retries. */
+  hidesCopy?: boolean;
   /** After a passing one any gateway may do better, after the gateway's only another, and after the request's none. */
   fault: "passing" | "gateway" | "request";
 }
@@ -136,6 +140,7 @@ export class Session {
     let deadline = allowed;
     let origin = this.#clock.origin;
     let inDoubt = false;
+    let hiddenCopy = false;
     let failures = 0;
     let lapses = 0;
     const ruledOut = new Set<number>(); // the gateways that cannot serve this call
@@ -147,9 +152,14 @@ export class Session {
       const current = leader ?? this.#nextGateway(this.#current, ruledOut);
       const gateway = this.#gateways[current]!;
       const parties: [string, string] = [`${kind} of ${owner}`, `${kind} at ${current}`];
-      const wait =
-        counted && this.#budget.take(parties, performance.now(), deadline - began.ms, call.overtaken && !failures);
-      if (wait) await sleep(wait, undefined, { signal }).catch(() => signal?.throwIfAborted());
+      let wait;
+      try {
+        wait =
+          counted && this.#budget.take(parties, performance.now(), deadline - began.ms, call.overtaken && !failures);
+        if (wait) await sleep(wait, undefined, { signal }).catch(() => signal?.throwIfAborted());
+      } catch (cause) {
+        throw hiddenCopy ? unknownAfter(cause as Error) : cause;
+      }
       // Calls that begin together get the very same timeout, and so may travel together.
       const first = !(failures || lapses || wait);
       const sent = first ? began : new Stopwatch();
@@ -182,8 +192,9 @@ export class Session {
         [headers["idempotency-key"], outcome.fault] = [randomUUID(), "passing"];
         outcome.error = new errors.UnavailableError("a renewal's reply was lost, and no time is left to read again");
       }
-      const { error, unsure, fault } = outcome;
+      const { error, unsure, hidesCopy = false, fault } = outcome;
       inDoubt ||= unsure && writes;
+      hiddenCopy ||= hidesCopy && writes;
       // If our clock is wrong, the not-after time may be all that was refused.
       const skewed = writes && !inDoubt && Math.abs(this.#clock.origin - origin) > CLOCK_SLACK_MS;
       if (skewed) [origin, headers["lethe-not-after"]] = [this.#clock.origin, this.#notAfter(deadline - began.ms)];
@@ -197,18 +208,20 @@ export class Session {
       }
       if (!signal?.aborted) {
         if (fault === "gateway") ruledOut.add(current);
-        if ((fault === "request" && !skewed) || ruledOut.size === this.#gateways.length) throw final(error, inDoubt);
+        if ((fault === "request" && !skewed) || ruledOut.size === this.#gateways.length)
+          throw final(error, inDoubt || hiddenCopy);
         if (fault !== "request") {
           // Any other refusal would only come by a longer way.
           if (!refused || scope === "server") this.#leaders.failed(current, sent.ms);
           const alikeEverywhere = scope !== undefined && scope !== "server";
           if (current === this.#current && !alikeEverywhere) this.#current = this.#nextGateway(current + 1, ruledOut);
         }
-        if (began.ms + rest >= deadline) throw final(error, inDoubt);
+        if (began.ms + rest >= deadline) throw final(error, inDoubt || hiddenCopy);
         await sleep(rest, undefined, { signal }).catch(() => {});
       }
       // The reason may be any error, even the cluster's word on another write.
-      if (signal?.aborted) throw inDoubt ? unknownAfter(signal.reason as Error) : (signal.reason as Error);
+      if (signal?.aborted)
+        throw inDoubt || hiddenCopy ? unknownAfter(signal.reason as Error) : (signal.reason as Error);
     }
   }
 
@@ -272,8 +285,10 @@ function judge(reply: Reply | NoReply, gateway: Gateway): Failure {
   if (error instanceof errors.OverloadedError) Object.assign(error, adviceIn(reply));
   if (error && isWrongPath(error)) return { error, unsure: false, fault: "gateway" };
   // A code that is unknown here may be a proxy's.
-  if (error && BY_CODE.has(error.code))
-    return { error, unsure: error.code === "outcome_unknown", fault: FAULTS.get(error.code) ?? "request" };
+  if (error && BY_CODE.has(error.code)) {
+    const hidesCopy = OF_ONE_COPY.has(error.code) && !reply.headers["lethe-direct"];
+    return { error, unsure: error.code === "outcome_unknown", hidesCopy, fault: FAULTS.get(error.code) ?? "request" };
+  }
   const { status } = reply;
   const fault = status >= 500 || status === 408 || status === 429 ? "passing" : "gateway";
   return { error: error ?? foreign(gateway, `HTTP ${status}`), unsure: status >= 500, fault };

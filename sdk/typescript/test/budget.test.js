@@ -11,7 +11,7 @@ const served = {
 };
 const refusal = (scope, ms = 1) => ({
   status: 429,
-  headers: { "retry-after": "1" },
+  headers: { "retry-after": "1", "lethe-direct": "true" },
   body: JSON.stringify({ error: { code: "overloaded", message: "no", scope, retry_after_ms: ms } }),
 });
 const name = (owner) => ({ owner, namespace: [], key: "k" });
@@ -100,4 +100,13 @@ test("under a key's rate only its own time ends a call, however many have overta
   budget.refused("all", "rate", 0);
   for (let i = 0; i < 1000; i++) budget.take(["all"], 0, 2000, true);
   assert.throws(() => budget.take(["all"], 0, 1000), OverloadedError);
+});
+
+test("a write that the budget holds back after a proxy's refusal is in doubt", async (t) => {
+  answerWith(t, () => ({ ...refusal("owner"), headers: {} }));
+  const { mock } = t.mock.method(Budget.prototype, "take", () => 0);
+  mock.mockImplementationOnce(() => {
+    throw new OverloadedError("held back");
+  }, 1);
+  await assert.rejects(save(new Lethe(), "ana"), { code: "outcome_unknown" });
 });

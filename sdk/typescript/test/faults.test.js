@@ -134,7 +134,11 @@ test("a write that is aborted after its send is in doubt", async (t) => {
 });
 
 test("a write that was never taken says so", async (t) => {
-  const { url, seen } = await proxy(t, endpoint, Array(100).fill(refuse(429, "overloaded")));
+  const { url, seen } = await proxy(
+    t,
+    endpoint,
+    Array(100).fill(refuse(429, "overloaded", { "lethe-direct": "true" })),
+  );
   await assert.rejects(save(new Lethe({ endpoint: url, timeoutMs: 500 }), newOwner()), OverloadedError);
   assert.ok(seen.length > 1 && seen.length < 10);
   const closed = `http://127.0.0.1:${await freePorts()}`;
@@ -270,4 +274,17 @@ test("neither a proxy's 408 nor a key's rate ends a call, and the rate sends non
   const [first, second] = [await proxy(t, endpoint, [atRate]), await proxy(t, endpoint)];
   await save(new Lethe({ endpoint: [first.url, second.url] }), newOwner());
   assert.equal(second.seen.length, 0);
+});
+
+test("a write that a proxy repeats is not said to have failed", async (t) => {
+  for (const [status, code] of Object.entries({
+    429: "overloaded",
+    503: "unavailable",
+    403: "below_floor",
+    401: "unauthenticated",
+  })) {
+    const refusal = refuse(Number(status), code);
+    const { url } = await proxy(t, endpoint, [(forward) => forward().then(refusal), ...Array(100).fill(refusal)]);
+    await assert.rejects(save(new Lethe({ endpoint: url, timeoutMs: 300 }), newOwner()), OutcomeUnknownError);
+  }
 });

@@ -77,7 +77,9 @@ export async function proxy(t, target, faults = []) {
   return { url: `http://127.0.0.1:${server.address().port}`, seen };
 }
 
-export const refuse = (status, code) => () => [status, {}, JSON.stringify({ error: { code, message: "no" } })];
+export const refuse =
+  (status, code, headers = {}) =>
+  () => [status, headers, JSON.stringify({ error: { code, message: "no" } })];
 
 /** Marks the test of a bug that is not fixed yet. It asserts the right behaviour, and must fail with that message. */
 export function openBug(name, failure, body) {

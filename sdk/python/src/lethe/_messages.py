@@ -10,9 +10,10 @@ from msgspec import Struct
 
 VALID_FOR = "Lethe-Valid-For-Ms"
 ROUTE = "Lethe-Route"
+DIRECT = "Lethe-Direct"
 
 _FRAMING = ("Content-Length", "Transfer-Encoding")
-_WANTED = {name.lower().encode(): name for name in (VALID_FOR, ROUTE, "Lethe-Date", "Retry-After", *_FRAMING)}
+_WANTED = {name.lower().encode(): name for name in (VALID_FOR, ROUTE, DIRECT, "Lethe-Date", "Retry-After", *_FRAMING)}
 
 
 class QuickRead(Struct):

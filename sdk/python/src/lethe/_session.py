@@ -35,7 +35,7 @@ from ._errors import (
 )
 from ._json import Json, encode
 from ._leaders import Leaders
-from ._messages import ROUTE, VALID_FOR, NoReply, QuickRead, Reply, Request
+from ._messages import DIRECT, ROUTE, VALID_FOR, NoReply, QuickRead, Reply, Request
 from ._together import is_crowded_out
 
 T = TypeVar("T")
@@ -65,6 +65,8 @@ _FAULTS = {
 }
 # The cluster remembers these under the write's id, so they speak for every attempt at it.
 _SETTLED = {"revision_mismatch", "stale_epoch", "not_found", "expiry_required"}
+# A proxy may have sent an earlier copy, which need not have got these.
+_OF_ONE_COPY = {*_FAULTS, "unauthenticated"}
 _SHARED_SCOPES = ("tenant", "rate", "server")  # any other refusal holds back only its own owner's calls
 
 
@@ -149,6 +151,7 @@ class Session:
         began = sent = elapsed()
         deadline = began + allowed
         in_doubt, extended, failures, lapses = False, False, 0, 0
+        hidden_copy = False  # a doubt that changes only the call's error, and not how it retries
         ruled_out: set[int] = set()  # the gateways that cannot serve this call
         # The budget counts first attempts, and those that follow a refusal for overload.
         counted = not options.erases
@@ -161,7 +164,13 @@ class Session:
                 sent, quick = elapsed(), None
             first = False
             pays = counted and self._budget.in_use
-            if pays and (wait := self._budget.take(parties, sent, deadline - sent, overtaken=overtaken.get())):
+            try:
+                wait = pays and self._budget.take(parties, sent, deadline - sent, overtaken=overtaken.get())
+            except OverloadedError as held_back:
+                if hidden_copy:
+                    raise _final(held_back, True) from held_back
+                raise
+            if wait:
                 yield wait
                 sent = elapsed()
             # Calls that begin together get the very same timeout, and so may travel together.
@@ -203,6 +212,7 @@ class Session:
             else:
                 error, unsure, fault = _judge(reply, url)
                 in_doubt = in_doubt or (unsure and options.writes)
+                hidden_copy |= options.writes and _may_hide_a_copy(reply, error)
 
             if options.writes and not in_doubt and abs(self._clock.origin - origin) > _CLOCK_SLACK:
                 # Our clock is wrong, and the not-after time may be all that was refused.
@@ -215,7 +225,7 @@ class Session:
             if fault is _Fault.GATEWAY:
                 ruled_out.add(endpoint)
             if fault is _Fault.REQUEST or len(ruled_out) == len(self._endpoints):
-                raise _final(error, in_doubt)
+                raise _final(error, in_doubt or hidden_copy)
             scope, retry_after = _advice(reply) if refused else (None, None)
             if not refused or scope == "server":  # any other refusal would only come by a longer way
                 self._leaders.failed(endpoint, elapsed() - sent)
@@ -228,7 +238,7 @@ class Session:
                 if scope != "server" or failures + 1 >= len(self._endpoints):  # or else the next gateway may have room
                     rest = max(rest, (retry_after or 0) * random.uniform(1, 1.5))
             if elapsed() + rest >= deadline:
-                raise _final(error, in_doubt)
+                raise _final(error, in_doubt or hidden_copy)
             failures += 1
             yield rest
             endpoint = self._next_gateway(self._current, ruled_out)
@@ -252,6 +262,7 @@ class Session:
             headers["Idempotency-Key"] = secrets.token_hex(16) if key is None else _check_header("idempotency_key", key)
         if options.writes:
             headers["Lethe-Not-After"] = self._not_after(self._timeout)
+            headers["Connection"] = "keep-alive, lethe-direct"  # if no proxy changes it, a refusal has DIRECT
         return headers
 
     def _not_after(self, seconds: float) -> str:
@@ -287,6 +298,13 @@ def _judge(reply: Reply | NoReply, endpoint: str) -> tuple[LetheError, bool, _Fa
             return error, error.code == "outcome_unknown", _FAULTS.get(error.code, _Fault.REQUEST)
     passing = reply.status >= 500 or reply.status in (408, 429)
     return error, reply.status >= 500, _Fault.PASSING if passing else _Fault.GATEWAY
+
+
+def _may_hide_a_copy(reply: Reply | NoReply, error: LetheError) -> bool:
+    if isinstance(reply, NoReply) or DIRECT in reply.headers:
+        return False
+    proxys_own = isinstance(error, UnavailableError) and reply.status < 500  # so it has sent none
+    return error.code in _OF_ONE_COPY and not proxys_own
 
 
 def _is_wrong_path(error: LetheError) -> bool:
