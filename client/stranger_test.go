@@ -75,6 +75,18 @@ func TestAClientTakesNoStrangerThatAloneAnswers(t *testing.T) {
 	}
 }
 
+func TestAClientTakesNoStrangerThatHasAllButASilentAddress(t *testing.T) {
+	t.Parallel()
+	own, other := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), devtest.Start(t, dev.Config{Shards: 1})
+	own.Nodes[0].Kill()
+	if c, err := client.Dial(devtest.Context(t), client.Options{Nodes: append(other.Addresses(), own.Addresses()...), Timeout: 3 * time.Second}); err == nil {
+		_ = c.Close()
+		t.Error("the client has taken the other cluster")
+	} else if !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("it gets %v", err)
+	}
+}
+
 func TestAClientTakesTheClusterThatItIsToldOf(t *testing.T) {
 	t.Parallel()
 	own, other := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), devtest.Start(t, dev.Config{Shards: 1})

@@ -13,8 +13,8 @@ import (
 )
 
 // Addresses get reused, so without TLS the node that answers may be a stranger's. A client therefore
-// takes the cluster that it was told of, or else one that answers at, or lists, over half of its addresses.
-// If two clusters answer it takes neither, since the stranger may as well be the one with more.
+// takes the cluster that it was told of, or else one that answers at, or lists, each of its addresses.
+// Most of them would not do, since the stranger may as well be the one with more.
 
 // strangerPatience is how long the addresses have to answer for themselves, before a cluster's list speaks for them.
 const strangerPatience = 500 * time.Millisecond
@@ -85,7 +85,7 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 // choice returns nil unless a cluster qualifies.
 func (v *canvass) choice() *Client {
 	for _, c := range v.answers {
-		if c.ClusterID() == v.Cluster || v.Cluster == "" && !v.patient && !v.contested() && len(v.addressesOf(c)) > len(v.Nodes)/2 {
+		if c.ClusterID() == v.Cluster || v.Cluster == "" && !v.patient && len(v.addressesOf(c)) == len(v.Nodes) {
 			return c
 		}
 	}
@@ -158,6 +158,6 @@ func (v *canvass) failure() error {
 		return memory.Errorf(ErrInvalidRequest, "the addresses %v belong to several clusters: %v. "+
 			"List only present members, or give your cluster's id in --cluster or Options.Cluster", v.Nodes, found)
 	}
-	return memory.Errorf(code, "no one cluster has over half of the addresses %v; found %v. "+
+	return memory.Errorf(code, "no one cluster has all of the addresses %v; found %v. "+
 		"List only present members, or give your cluster's id in --cluster or Options.Cluster", v.Nodes, found)
 }

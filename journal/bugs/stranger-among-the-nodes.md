@@ -14,7 +14,6 @@
 
 **Cost.** At a start, one more connection and request for each address, and 500 ms if half of them are silent.
 
-**Still open.** A stranger that alone answers is believed. The client then has just what it would have if that were its cluster and the other addresses were stale, and must start in that case.
-`TestAClientTakesNoStrangerThatAloneAnswers` is expected to fail. It is addresses that count, so a list that names a stranger twice and its own cluster once is the stranger's.
+**Since then** a cluster must have [all of the addresses](gateway-took-the-cluster-with-more-addresses.md).
 
 **Tests.** `TestAClientTakesNoStrangerAmongItsNodesForItsCluster` and `TestAClientTakesNoStrangerThatListsAllItsNodes`.
