@@ -9,6 +9,7 @@
 **Fix.** From store floor 6 it is 10 minutes, as long as an idempotency key counts.
 
 **No fix is exact,** since a second try has the bytes of a new call. Any bound lets a later try through, and without one an erased value could never be saved again.
+Take a put, an erase, and the same put at any later time. The program may have called it again, or the first reply may have been lost beyond a proxy while the client was paused. The gateway sees the same in both, and nothing that it answers reaches a client whose reply is lost. `TestAResentPutRevivesNothingHoweverLateItIs` is therefore expected to fail.
 Refusing a like put after any other write, too, would protect newer values, but refuse every program that sets a value back.
 
 **Cost.** A deliberate put of the erased value needs an `Idempotency-Key` for 10 minutes.

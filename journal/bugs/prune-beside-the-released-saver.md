@@ -9,10 +9,13 @@ After any prune, that saver's `delete_for_runs` raised `zlib.error` for all owne
 LangGraph saves a fork under the latest's parent without the run's config, and only a run could follow a pruned parent.
 
 **Fix.** A prune leaves a thread for a day after the released saver's last checkpoint there. An emptied head keeps its run's id in a form that the released saver opens. A fork may follow a pruned parent.
+The released saver's delete of a thread's only run left today's marks, and the thread raised `NotFoundError`. One that has nothing but marks now reads as new, since all its content has been erased.
 
 **Other ways.** Without the limit of a day, no thread from before the upgrade could ever be pruned. A head that the released saver takes for lost would make its deletes skip pruned runs with no error.
 
 **Still open.** A prune cannot see a released saver's run that has saved nothing, or nothing for a day. That saver's `list` cannot skip a head, and an empty checkpoint in its place would be a wrong answer.
-Its delete of a thread's only run leaves today's mark, which cannot be told from a thread that has lost its heads.
+The released saver's only check is that its parent's name is live, and a restore repeats whatever ends a name.
 
-**Test.** The last five tests of `sdk/python/tests/test_saver_of_release_5.py`, of which three are expected to fail, and `test_the_latest_checkpoint_is_forked_after_a_prune` in `sdk/python/tests/test_saver_rules.py`.
+**Tried.** A prune that leaves the channels' values keeps that thread. But `delete_for_runs` then left a run's text behind, and a prune freed no state. To empty the values at a prune a day later would not mend that: emptied heads can expire first, and then nothing leads to them.
+
+**Test.** The five tests from `test_a_prune_beside_its_run_keeps_the_thread` on in `sdk/python/tests/test_saver_of_release_5.py`, of which two are expected to fail, and `test_the_latest_checkpoint_is_forked_after_a_prune` in `sdk/python/tests/test_saver_rules.py`.

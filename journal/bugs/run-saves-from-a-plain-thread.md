@@ -13,6 +13,11 @@ After that, a thread may be saving that run's summary, or be a worker that the f
 Copying the whole context would change what callback handlers get.
 
 **Cost.** Two wrapped methods of the standard library. A thread keeps its run's notes in memory while it lives. A worker that a run has started is [held](worker-is-held-to-its-first-run.md) to that run for 10 minutes; one that loops inside a pool's job, for good.
-Work that a run puts in a queue of the program's own is still unguarded, as in another process.
+
+**Open.** Work that a run puts in a queue of the program's own is still unguarded, as in another process. `test_a_run_saves_nothing_for_an_erased_owner_through_an_older_worker` is expected to fail.
+We tried to hold a put outside any run to the open runs that have read its owner. That refused the user who comes back in `test_no_summary_outlives_its_user_while_a_gateway_and_a_node_die`.
+
+**No rule in the store can fix it.** Let a run read an owner, who is then erased, and let a worker put a text. In one program that is the run's summary, and in another the user's new words.
+The store gets the same calls from the same threads in both, and must refuse the first and save the second. Only whatever carries the text between them knows, and a program may use a list, a pipe or a broker.
 
 **Tests.** `test_a_run_saves_nothing_for_an_erased_owner_from_a_plain_thread`, and from `test_a_plain_thread_is_held_to_its_run` on in `test_runs.py`.

@@ -8,10 +8,10 @@
 
 **Fix.** A read of several requests looks at its head last. `get_state(subgraphs=True)` looks at the root's after each subgraph. A head names the writes of its parent that a `DeltaChannel` is rebuilt from.
 
-**Other ways.** A changed version without a write would show a loss in older threads too. But it misses one of two parallel writes, and a wrong guess would make a sound thread unreadable.
+**Older threads.** Heads that an older saver stored name no writes. There a `DeltaChannel` that has a new version and no write shows the loss. A first form of this rule refused sound threads whose channel had been an `UntrackedValue` or an `EphemeralValue`. So only the channels count that the checkpoint itself names as `DeltaChannel`s. 58 random histories of the released saver, with forks, updates and interrupts, all open.
 
 **Cost.** One more request for each read, but for that of a latest checkpoint which this process has saved.
 
-**Open.** Heads that an older saver stored name no writes, so an erase of just one of those still goes unnoticed.
+**Open.** In those, the erase of one of two parallel writes still goes unnoticed. What is left is what a task that wrote nothing can leave, and the erase's evidence is a hash of a random key. `test_its_delta_channel_that_has_lost_one_of_two_parallel_writes_says_so` is expected to fail.
 
-**Test.** `test_a_read_beside_a_delete_gives_no_part`, `test_a_state_comes_with_its_subgraph_or_not_at_all` and `test_a_delta_channel_that_has_lost_a_write_says_so` in `sdk/python/tests/test_saver_rules.py`.
+**Test.** `test_a_read_beside_a_delete_gives_no_part`, `test_a_state_comes_with_its_subgraph_or_not_at_all` and `test_a_delta_channel_that_has_lost_a_write_says_so` in `sdk/python/tests/test_saver_rules.py`, and `test_its_delta_channel_that_has_lost_a_write_says_so`.

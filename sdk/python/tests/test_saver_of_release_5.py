@@ -12,6 +12,7 @@ from typing import Annotated, TypedDict
 import pytest
 from conftest import dev
 from langchain_core.messages import RemoveMessage
+from langgraph.channels import UntrackedValue
 from langgraph.channels.delta import DeltaChannel
 from langgraph.graph import START, StateGraph
 from langgraph.graph.message import REMOVE_ALL_MESSAGES
@@ -179,6 +180,26 @@ def delete_runs(saver, *runs):
     saver.delete_for_runs(runs)
 
 
+def with_writers(saver, count):
+    builder = chat(channel="delta")
+    for i in range(1, count):
+        builder.add_node(f"beside {i}", answer).add_edge(START, f"beside {i}")
+    return builder.compile(checkpointer=saver)
+
+
+def write_deltas(saver, writers):
+    graph, trip = with_writers(saver, int(writers)), on("ana/trip")
+    earlier = StateGraph(TypedDict("State", {"messages": Annotated[list, UntrackedValue]})).add_node("n0", lambda _: {})
+    earlier.add_edge(START, "n0").compile(checkpointer=saver).invoke(say("unsaved"), trip)  # a version without a write
+    for durability in "exit", "async", "exit":
+        graph.invoke(say(durability), trip, durability=durability)
+    graph.update_state(trip, say("noted"), as_node="n0")
+    graph.update_state(trip, None, as_node="__copy__")
+    graph.invoke(say("more"), trip, durability="sync")
+    graph.invoke(None, graph.get_state(trip).parent_config)
+    graph.invoke(say("last"), trip, durability="sync")
+
+
 def list_checkpoints(saver):
     list(saver.list(on("ana/trip")))
 
@@ -221,12 +242,31 @@ def test_it_lists_a_pruned_thread(both):
     assert succeeds(start(list_checkpoints))
 
 
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="it leaves the mark of a thread that has checkpoints")
 def test_a_thread_starts_anew_once_it_has_deleted_the_only_run(both):
     saver, start = both
     chat().compile(checkpointer=saver).invoke(say("hi"), by("only"))
     assert succeeds(start(delete_runs, "only"))
     assert saver.get_tuple(on("ana/trip")) is None
+
+
+def lose_a_delta(saver, start, writers):
+    assert succeeds(start(write_deltas, str(writers)))
+    graph = with_writers(saver, writers)
+    latest, *_ = graph.get_state_history(on("ana/trip"))
+    assert "last" in texts(latest.values)
+    last = saver.client.list("ana", ["checkpoints", "{owner}/trip", "writes"], order="-key", limit=1).memories[0]
+    saver.client.erase_key("ana", last.namespace, last.key)
+    with pytest.raises(NotFoundError, match="only a part"):
+        graph.get_state(on("ana/trip"))
+
+
+def test_its_delta_channel_that_has_lost_a_write_says_so(both):
+    lose_a_delta(*both, writers=1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its heads do not name their parents' writes")
+def test_its_delta_channel_that_has_lost_one_of_two_parallel_writes_says_so(both):
+    lose_a_delta(*both, writers=2)
 
 
 if __name__ == "__main__":

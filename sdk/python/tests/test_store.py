@@ -530,3 +530,11 @@ def test_a_long_listing_of_namespaces_is_served_beside_erases(store, proxy, owne
     proxy.faults += [lambda forward: (erase if b"cursor" in proxy.seen[-1][1] else slowly)(forward)] * 100
     with LetheStore(proxy.url, owner="{owner}") as slow:
         assert len(slow.list_namespaces(prefix=(owner,), limit=9999)) == 1001
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cluster does not know the templates")
+def test_a_change_of_templates_hides_no_item_in_silence(open_store, owner):
+    namespace = "memories", f"coach {owner}", owner
+    open_store(owner="memories/{owner}").put(namespace, "k", {})
+    with contextlib.suppress(InvalidRequestError):
+        assert open_store(owner="memories/{any}/{owner}").get(namespace, "k")

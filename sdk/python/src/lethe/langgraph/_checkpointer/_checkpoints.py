@@ -83,7 +83,11 @@ def check_new(thread: Thread) -> Plan[None]:
     reads += [List(thread.at("heads"), limit=1), Get(thread.at("marks"), SAVED)]
     roots, values, transcripts, heads, mark = yield from _calls.batch(thread.client, thread.owner, reads)
     later = [each for each in values if int(each.key.partition(".")[0]) and not emptied(each)]
-    if (mark.memory and not heads.memories) or (not roots.memories and (later or transcripts.memories)):
+    headless = False
+    if mark.memory and not heads.memories:  # an older saver's delete of all runs leaves just the two marks
+        rest: Page = yield from thread.read(List(thread.namespace, limit=3))
+        headless = not all(map(thread.is_mark, rest))
+    if headless or (not roots.memories and (later or transcripts.memories)):
         raise NotFoundError(
             f"thread {thread.id} has records but no checkpoint: a copy into it has not ended, or an erase, a policy or"
             " a restore has covered only a part of it; delete the thread to start anew"

@@ -98,20 +98,35 @@ def deltas(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[dict[s
         return histories
     found = yield from thread.gather([_writes.read(thread, ns, [ancestor.key for ancestor, _ in ancestors])])
     writes = _writes.by_checkpoint(thread, found.values())
-    for child in head, *(ancestor for ancestor, _ in ancestors[:-1]):
+    children = [head, *(ancestor for ancestor, _ in ancestors[:-1])]
+    for child in children:
         if any(
             (thread.at("writes", ns), f"{child.value['parent']}/{key}") not in found
             for key in child.value.get(NEEDS, ())
         ):
             raise GoneError
-    for ancestor, names in reversed(ancestors):
+    for (ancestor, names), child in zip(reversed(ancestors), reversed(children), strict=True):
         if seeded := names & _filled(ancestor):
             seeds = yield from _checkpoints.as_parent(thread, ancestor)
             for name in seeded:
                 histories[name]["seed"] = seeds.transcripts.get(name) or seeds.values[name].load(thread.codec)
-        for write in (yield from _writes.load(thread, writes.get((ns, ancestor.key), []), names)):
+        own = yield from _writes.load(thread, writes.get((ns, ancestor.key), []), names)
+        for write in own:
             histories[write[1]]["writes"].append(write)
+        unwritten = names - _filled(child) - {write[1] for write in own}
+        if unwritten and RUN not in child.value and (yield from _changes_a_delta(thread, ancestor, child, unwritten)):
+            raise GoneError
     return histories
+
+
+def _changes_a_delta(thread: Thread, parent: Memory, head: Memory, channels: set[str]) -> Plan[bool]:
+    """An older saver's head names no writes, but a DeltaChannel gets a new version only by one."""
+    before, _, _ = yield from _checkpoints.open_head(thread, parent)
+    after, metadata, _ = yield from _checkpoints.open_head(thread, head)
+    return any(
+        before["channel_versions"].get(name) != after["channel_versions"].get(name)
+        for name in channels.intersection(_checkpoints.deltas_of(metadata))  # the others were of another kind then
+    )
 
 
 def replayed(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[list[tuple[Memory, set[str]]]]:
