@@ -9,10 +9,10 @@
 **Fix.** From store floor 6, a run that has read the thread asks after its delete for the last erase with a lower epoch than its own. If that came after the read, or the get fails, the delete begins no new visit.
 It need not ask if no epoch lies between the two.
 
-**What failed.** At first the run asked before its delete, and so missed one that came between the two requests.
+**What failed.** At first the run asked before its delete, and so missed one that came between the two requests. It also judged every delete by the run's first visit, so its second delete of a thread hid any other's.
 
 **Not taken.** An erase's reply could tell of the one before it, but that reply is logged and remembered. To doubt whenever the owner's epoch has moved would fail runs that delete scratch threads side by side.
 
 **Open** below store floor 6, where no read tells of an erase.
 
-**Tests.** `test_a_runs_own_delete_does_not_hide_anothers`, `test_a_runs_own_delete_does_not_hide_one_just_before_it`, `TestAGetTellsOfTheEraseBeforeAnother`. `test_at_floor_5_a_runs_own_delete_does_not_hide_anothers` is expected to fail.
+**Tests.** `test_a_runs_own_delete_does_not_hide_anothers`, `test_a_runs_own_delete_does_not_hide_one_just_before_it`, `test_a_runs_second_delete_does_not_hide_anothers`, `test_two_deletes_of_one_run_may_overlap`, `TestAGetTellsOfTheEraseBeforeAnother`. `test_at_floor_5_a_runs_own_delete_does_not_hide_anothers` is expected to fail.

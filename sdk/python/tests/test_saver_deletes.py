@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import threading
 import time
 import uuid
@@ -217,3 +218,28 @@ def test_at_floor_5_a_runs_own_delete_does_not_hide_anothers(endpoint_at_floor_5
         with contextlib.suppress(StaleEpochError):
             start_over(saver, trip, lambda: delete_unnoticed(endpoint_at_floor_5, owner, "trip"))
         assert kept(saver, owner) == []
+
+
+def test_two_deletes_of_one_run_may_overlap(proxy, endpoint, owner, trip):
+    def meanwhile():
+        delete_unnoticed(endpoint, owner, "other")
+        context = contextvars.copy_context()
+        before(proxy, b"erased_before_epoch", lambda: context.run(saver.delete_thread, trip))
+
+    with saver_on(proxy.url) as saver:
+        start_over(saver, trip, meanwhile)
+        assert saver.get_tuple(on(trip))
+
+
+@pytest.mark.parametrize("reads_again", [False, True])
+def test_a_runs_second_delete_does_not_hide_anothers(saver, endpoint, owner, trip, reads_again):
+    def meanwhile(deleted):
+        saver.delete_thread(trip)
+        if reads_again:
+            chat().compile(checkpointer=saver).invoke(say("between"), on(trip))
+        delete_unnoticed(endpoint, owner, deleted)
+
+    start_over(saver, trip, lambda: meanwhile("other"))
+    with pytest.raises(StaleEpochError):
+        start_over(saver, trip, lambda: meanwhile("trip"))
+    assert kept(saver, owner) == []

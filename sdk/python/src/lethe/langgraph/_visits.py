@@ -18,6 +18,11 @@ class OwnDeletes:
 
     def __init__(self) -> None:
         self._made: dict[tuple[str, str], list[Erased]] = {}
+        self._firsts: dict[tuple[Visit, str], int] = {}
+
+    def first_in(self, visit: Visit, erased: Erased) -> int:
+        """Gives the epoch of the first delete in a visit, since a second may come before that one is noted."""
+        return min(erased.epoch, self._firsts.setdefault((visit, erased.owner_id), erased.epoch))
 
     def note(self, thread_id: str, input: str, erased: Erased) -> None:
         self._made.setdefault((thread_id, input), []).append(erased)

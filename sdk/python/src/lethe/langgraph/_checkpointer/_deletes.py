@@ -33,14 +33,18 @@ def epoch_to_guard_from(
 
 def deleted_since_read(client: Lethe, run: Run, owner: str, thread: Labels, visit: Visit, own: Erased) -> Plan[bool]:
     """Whether another delete came between the run's read and its own. If the look fails, one did."""
-    notes = run.by_id.get(own.owner_id)
-    if not notes or not (read := notes.threads.get(visit)) or own.epoch <= read.epoch + 1:
+    notes, until = run.by_id.get(own.owner_id), run.own_deletes.first_in(visit, own)
+    reads = notes.threads.copy() if notes else {}
+    if not any((each.thread_id, each.input) == (visit.thread_id, visit.input) for each in reads):
+        return False
+    since = reads[visit].epoch if visit in reads else run.own_deletes.epoch_before(visit, own.owner_id)
+    if until <= since + 1:
         return False
     try:
-        last = yield from _last_erase(client, owner, thread, _age(run) + _WITH_RETRIES, erased_before_epoch=own.epoch)
+        last = yield from _last_erase(client, owner, thread, _age(run) + _WITH_RETRIES, erased_before_epoch=until)
     except LetheError:
         return True
-    return last is not None and last.epoch > read.epoch
+    return last is not None and last.epoch > since
 
 
 def _age(run: Run) -> float:

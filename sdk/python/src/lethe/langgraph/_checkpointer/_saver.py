@@ -279,7 +279,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 yield from _upkeep.keep_latest(thread)
 
     def _delete(self, thread: Thread) -> Plan[None]:
-        run, visit = None if thread.visit in thread.within else run_if_any(None), thread.visit
+        run = None if thread.visit in thread.within else run_if_any(None)
+        visit = visit_to(thread.id, run, ())
         erased = yield from _calls.erase_namespace(self.client, thread.owner, thread.namespace)
         note_delete(erased, thread.namespace)
         # A run may start over with what it has read, unless another's delete came first.
