@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A target that was put back, or a clone of it, keeps its identity. But it lacks the marks of what has
@@ -113,4 +115,20 @@ func (w *Watch) checkUnclaimed(b Bucket) error {
 		return err
 	}
 	return l.owned(w.Stream.ID)
+}
+
+// Probe returns nil if a node can read and write at the target of a stream, or of its restore.
+func Probe(b Bucket, stream uint64, node wire.NodeID) error {
+	l, err := readLineage(b)
+	if err == nil && l.last() != stream && !slices.Contains(l.Claims, stream) {
+		err = errNotOurs
+	}
+	name := fmt.Sprint("probe-", node)
+	if err == nil {
+		err = putJSON(b, name, true)
+	}
+	if err != nil {
+		return err
+	}
+	return b.Delete(name)
 }

@@ -61,6 +61,9 @@ func (n *Node) checkInIfDue(now time.Duration) {
 	if n.speaksPlain(to) {
 		report.Slow, report.Behind = n.health.slowPart(now), n.shardsBehind(now)
 		report.Recovering = now < n.health.backBy
+		if report.Slow == "" && n.reach.cutOff {
+			report.Slow = wire.BackupTarget
+		}
 	}
 	bare := report
 	bare.Leads = slices.Clone(report.Leads)

@@ -134,6 +134,7 @@ type Node struct {
 	eraseAges eraseAges
 	vetting   vetting
 	lookout   evidence.Lookout
+	reach     targetReach
 
 	writes        write.Server
 	identity      identity
@@ -232,6 +233,7 @@ func (n *Node) Tick() {
 		}
 		n.judgeHealth(now)
 		n.giveWayIfFull(now)
+		n.giveWayIfCutFromTarget(now)
 		n.gatherLeaders(now)
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
 		n.keepTime(now)

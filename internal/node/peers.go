@@ -140,6 +140,8 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		if s := (*n.shards.Load())[letter.Group]; s != nil {
 			decoded(letter, func(said *wire.Sighting) { s.evidence.Told(from, said, now) })
 		}
+	case wire.ProbeAskTopic, wire.ProbedTopic:
+		decoded(letter, func(said *wire.Sighting) { n.takeProbeWord(letter.Topic, said, now) })
 	case wire.ShippedTopic:
 		decoded(letter, func(said *wire.Sighting) { n.lookAsOutsider(letter.Group, said) })
 	case wire.BarredTopic:

@@ -31,6 +31,7 @@ func (n *Node) atTarget(location string, known wire.TargetIdentity, work func(ba
 }
 
 func (n *Node) visitTarget(location string, known wire.TargetIdentity, work func(backup.Bucket) error, done func(err error, now time.Duration)) {
+	n.reach.beginVisit()
 	n.host.Go(func() {
 		b, err := n.cfg.OpenTarget(location)
 		if err == nil {
@@ -39,7 +40,10 @@ func (n *Node) visitTarget(location string, known wire.TargetIdentity, work func
 		if err == nil {
 			err = work(b)
 		}
-		n.loop.Post(func(now time.Duration) { done(err, now) })
+		n.loop.Post(func(now time.Duration) {
+			n.reach.endVisit(err, now)
+			done(err, now)
+		})
 	})
 }
 

@@ -79,6 +79,8 @@ const (
 	SightingTopic                       // Sighting
 	ShippedTopic                        // Sighting
 	ConfirmationTopic                   // Confirmation
+	ProbeAskTopic                       // Sighting
+	ProbedTopic                         // Sighting
 )
 
 // A Letter is one message in a Mail.

@@ -69,6 +69,8 @@ const (
 	Disk      Resource = "disk"
 	Processor Resource = "processor"
 	Network   Resource = "network"
+	// BackupTarget is that of a node which cannot use it, though a peer can.
+	BackupTarget Resource = "backup target"
 )
 
 // ShardStatus is one shard.

@@ -1,10 +1,15 @@
 # With an S3 target, one wild clock stops its shards' erases
 
-**Open.** It has no test yet.
-
 **Found by** a tester of the operator's tools. One node of three ran 20 minutes ahead, and the store refused its requests. No erase of its shards was confirmed, no backup completed, and the status said `go`.
 
 **Cause.** Requests are signed with the machine's clock, and a leader that alone cannot use the target never gives way.
 
 **Tried.** Signing each request anew with the agreed time was written, but no run against a real store ended, so it was left out.
 So was a `wait` in the status that went by the words of the shards' reports.
+
+**Fix.** After a failure at the target, a node writes a probe there each second, and asks its neighbours to do so. If theirs succeed for 3 s and its own do not, it leads nothing.
+Its own failure alone would not do: in an outage of the target, no node would then take over a shard.
+
+**Cost.** While the target fails, each node tries a few more calls a second. Nodes of store version 5 answer no probe. Setting a target, and the check of a restore, still fail if they fall to such a node, and say why.
+
+**Tests.** `TestANodeThatAloneCannotUseTheTargetStopsNothing` and `TestNoLeaderGivesWayIfNoNodeCanUseTheTarget`.

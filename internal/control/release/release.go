@@ -127,10 +127,12 @@ func (j *judge) nodes() {
 
 func (j *judge) health() {
 	var slow []string
-	var behind []wire.NodeID
+	var behind, cutOff []wire.NodeID
 	shards := map[wire.GroupID]bool{}
 	for _, node := range j.Nodes {
-		if node.Slow != "" && !node.DiskStalled && node.Groups > 0 {
+		if node.Slow == wire.BackupTarget {
+			cutOff = append(cutOff, node.ID)
+		} else if node.Slow != "" && !node.DiskStalled && node.Groups > 0 {
 			slow = append(slow, fmt.Sprintf("%s of node %d", node.Slow, node.ID))
 		}
 		if len(node.Behind) > 0 {
@@ -143,6 +145,10 @@ func (j *judge) health() {
 	if len(slow) > 0 {
 		j.find(wire.Wait, about(slow, "The %s is much slower than its peers'.", "%d nodes are much slower than their peers: the %s."),
 			"Such a node gives up its shards. Stop no other until it has recovered, or has been drained.")
+	}
+	if len(cutOff) > 0 {
+		j.find(wire.Wait, about(cutOff, "Node %s cannot use the backup target, though others can.", "%d nodes cannot use the backup target, though others can: %s."),
+			"Such a node gives up its shards, and its log says why. Check its mount, or its credentials and clock. Stop no other until then.")
 	}
 	if len(behind) > 0 {
 		j.find(wire.Wait, about(behind, "Node %s is behind", "%d nodes are behind (%s)")+", so "+count(len(shards), "shard has", "shards have")+" a replica that is not current.",

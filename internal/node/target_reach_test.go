@@ -1,0 +1,55 @@
+package node_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/backup/membucket"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+type readOnlyTarget struct{ directory }
+
+var errReadOnly = errors.New("read-only file system")
+
+func (readOnlyTarget) Put(string, []byte) error          { return errReadOnly }
+func (readOnlyTarget) Swap(string, []byte, []byte) error { return errReadOnly }
+
+func TestANodeThatAloneCannotUseTheTargetStopsNothing(t *testing.T) {
+	c, target, mounts := newClusterWithMounts(t, 3)
+	verdict := func() string { return string(wire.JSON(c.call(wire.Call{Verb: wire.GetStatus}).Status.Release)) }
+	for _, fault := range []backup.Bucket{readOnlyTarget{target}, membucket.Bucket{}} {
+		for _, m := range c.members { // so that both the shard's leader and the control group's have their turn
+			mounts[m.id] = fault
+			c.confirms(eraseKey("first"))
+			c.call(wire.Call{Verb: wire.TakeBackup})
+			c.wait(15 * time.Second)
+			if kept := c.backups(); !c.confirms(eraseKey("second")) || !kept[len(kept)-1].Complete {
+				t.Fatalf("with a %T at node %d, erases or backups wait: %s", fault, m.id, c.problem())
+			}
+			if _, lost := fault.(membucket.Bucket); lost && !strings.Contains(verdict(), "cannot use the backup target") {
+				t.Errorf("the status says %s", verdict())
+			}
+			clear(mounts)
+			if c.wait(10 * time.Second); strings.Contains(verdict(), "backup target") {
+				t.Errorf("afterwards it says %s", verdict())
+			}
+		}
+	}
+}
+
+func TestNoLeaderGivesWayIfNoNodeCanUseTheTarget(t *testing.T) {
+	c, target, _ := newClusterWithMounts(t, 3)
+	leader := c.leader()
+	for _, c.bucket = range []backup.Bucket{readOnlyTarget{target}, target} {
+		c.confirms(eraseKey("drink"))
+		for range 100 {
+			if c.wait(200 * time.Millisecond); c.leader() != leader {
+				t.Fatal("the shard has changed its leader")
+			}
+		}
+	}
+}
