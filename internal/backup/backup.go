@@ -91,6 +91,7 @@ const (
 	manifestName   = "manifest"
 	wantedName     = "wanted"
 	indexName      = "index"
+	partFormat     = "%d-%d/" // its shard and time
 	timeLayout     = "20060102T150405.000000Z"
 )
 
@@ -101,7 +102,7 @@ func backupPrefix(backup memory.Time) string {
 }
 
 func partPrefix(p wire.Part) string {
-	return fmt.Sprintf("%s%d-%d/", backupPrefix(p.Backup), p.Shard, p.Time)
+	return backupPrefix(p.Backup) + fmt.Sprintf(partFormat, p.Shard, p.Time)
 }
 
 func chunkName(p wire.Part, i int) string { return fmt.Sprintf("%s%06d", partPrefix(p), i) }

@@ -19,3 +19,5 @@ func PutEmptyPart(b Bucket, part wire.Part) error {
 func PutWantedPart(b Bucket, part wire.Part) error {
 	return errors.Join(putJSON(b, partPrefix(part)+wantedName, true), putJSON(b, partPrefix(part)+indexName, index{Wanted: true}))
 }
+
+func FirstChunkOf(part wire.Part) string { return chunkName(part, 0) }

@@ -35,6 +35,8 @@ type Loader struct {
 	Version2 bool
 	// Version5 adds the evidence of shortened threads that imports read below store floor 6.
 	Version5 bool
+	// Trial is for a verification or a rehearsal, beside which the target's cluster may go on.
+	Trial bool
 	// MaxNotes bounds the evidence that it holds at once.
 	MaxNotes int
 
@@ -197,10 +199,13 @@ func (l *Loader) nextItem(p *partReader) error {
 }
 
 func (l *Loader) beginOwner(owner item) (err error) {
-	notes := l.part.notes.take(owner.place)
+	eras, notes := l.part.eras, l.part.notes.take(owner.place)
+	if l.Trial {
+		eras, notes = withinPlan(owner.place, eras, notes)
+	}
 	l.words, notes = takeWords(notes)
 	l.lost = lostCopies(notes)
-	if l.owner, err = newHistory(owner.place, owner.epoch, l.part.eras, l.source.markBases(owner.place, notes)); err != nil {
+	if l.owner, err = newHistory(owner.place, owner.epoch, eras, l.source.markBases(owner.place, notes)); err != nil {
 		return err
 	}
 	if !l.source.knowsBases() {

@@ -148,7 +148,8 @@ func Verify(b Bucket, plan *wire.RestorePlan, at memory.Time, progress func(wire
 	}
 	judged := *plan
 	judged.Time = max(plan.Time, at)
-	for loader := NewLoader(&judged, wire.Everywhere, Checkpoint{}); ; {
+	loader := NewLoader(&judged, wire.Everywhere, Checkpoint{})
+	for loader.Trial = true; ; {
 		load, err := loader.Step(b)
 		if err != nil || load.Next.Done {
 			return load.Next.Tally, err

@@ -79,6 +79,16 @@ type history struct {
 
 var errMovedOn = errors.New("the target has evidence that is newer than this restore, so its cluster is still running; restore again, into a new cluster")
 
+// withinPlan ends an owner's evidence before the first change of names that is newer than the last era, the plan's.
+func withinPlan(place memory.Hash, eras []*era, notes []Note) ([]*era, []Note) {
+	final := eras[len(eras)-1]
+	at := slices.IndexFunc(eras, func(e *era) bool { return e.Range.Contains(place) && stage(e.Renames) > stage(final.Renames) })
+	if at < 0 {
+		return eras, notes
+	}
+	return append(eras[:at:at], final), slices.DeleteFunc(notes, func(note Note) bool { return eras[at].precedes(&note) })
+}
+
 // newHistory takes the eras and the owner's notes, both by time. The last era is
 // the restore's own, and the owner was at the given epoch before the notes. It uses those up.
 func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*history, error) {

@@ -1,6 +1,9 @@
 package backup
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -81,8 +84,28 @@ func (w *Writer) Step(b Bucket) (done bool, err error) {
 // Began reports whether the target may hold anything of the part.
 func (w *Writer) Began() bool { return w.began }
 
-// Discard deletes a part that has failed, and whose name no other try can use any more.
-func (w *Writer) Discard(b Bucket) error { return deleteFolder(b, partPrefix(w.Part)) }
+// Discard deletes a part that has failed, and whose name no other try can use any more. It may have failed for
+// the room that a former leader's part takes. That counts no more if its shard has begun a later one before it was finished.
+func (w *Writer) Discard(b Bucket) error {
+	names, listErr := b.List(backupPrefix(w.Part.Backup))
+	var tries []wire.Part
+	latest := map[wire.GroupID]memory.Time{w.Part.Shard: w.Part.Time}
+	for _, name := range names {
+		part := wire.Part{Backup: w.Part.Backup}
+		if _, err := fmt.Sscanf(name, backupPrefix(part.Backup)+partFormat, &part.Shard, &part.Time); err == nil {
+			tries, latest[part.Shard] = append(tries, part), max(latest[part.Shard], part.Time)
+		}
+	}
+	err := deleteFolder(b, partPrefix(w.Part))
+	for _, part := range tries {
+		if err == nil && part.Time < latest[part.Shard] {
+			if _, err = getOne[index](b, partPrefix(part)+indexName); unusable(err) {
+				err = deleteFolder(b, partPrefix(part))
+			}
+		}
+	}
+	return errors.Join(err, listErr)
+}
 
 func (w *Writer) fill() (done bool) {
 	for o := range w.view.Owners(w.at.Place) {

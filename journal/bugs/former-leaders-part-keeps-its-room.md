@@ -4,6 +4,6 @@
 
 **Cause.** Only the job that failed deletes its own part.
 
-**Open.** No fix was tried. A new try could delete its shard's earlier parts, once none of them can be logged any more.
+**Fix.** A job that fails also deletes every unfinished part of that backup whose shard has begun a later one. A part is logged only after its index, and by a leader that still leads, so such a part can never count.
 
-**Test.** `test_a_backup_completes_through_a_restart_on_a_target_with_room_for_two`.
+**Tests.** `TestAFailedPartTakesUnfinishedEarlierOnesWithIt` and `test_a_backup_completes_through_a_restart_on_a_target_with_room_for_two`.

@@ -4,6 +4,6 @@
 
 **Cause.** A verification or a rehearsal reads the evidence again for each part, with no cut, and meets an era that is newer than its plan.
 
-**Open.** No fix was tried. The plan could carry how far it has read.
+**Fix.** Both now end each owner's evidence at the first change of names that is newer than the plan. A real restore has its cut, and is as before.
 
-**Test.** `test_a_sound_backup_verifies_beside_the_start_of_a_rekey`.
+**Tests.** `TestABackupVerifiesAndIsRehearsedBesideARekey` and `test_a_sound_backup_verifies_beside_the_start_of_a_rekey`.

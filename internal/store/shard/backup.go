@@ -193,6 +193,7 @@ func (s *State) NewJob(r packed.Reader, nonce uint64) *Job {
 	if w.Plan != nil {
 		job.Location = w.Plan.Target.Location
 		job.loader = backup.NewLoader(w.Plan, s.rules.Range, backup.Checkpoint{Place: w.From, Tally: w.Tally})
+		job.loader.Trial = w.Plan.Claim == 0 && !j.On()
 		job.loader.Version2 = s.StoreFence() < memory.StrictVersion
 		job.loader.Version5 = s.StoreFence() < memory.WholeVersion
 		return job
@@ -244,7 +245,7 @@ func (s *State) Outlived(job *Job) bool {
 	return job.wrote() && s.Wants(job) && s.time > job.writer.Part.Time
 }
 
-// Discard deletes those objects.
+// Discard deletes those objects, and what other tries have left.
 func (job *Job) Discard(b backup.Bucket) error { return job.writer.Discard(b) }
 
 // Journal returns the shard's journal, which is off unless there is a target.

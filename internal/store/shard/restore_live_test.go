@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
@@ -309,4 +310,20 @@ func TestARestoreGoesByTheOrderOfABatchThatErasesASource(t *testing.T) {
 		k.ok("ana", c.batch...)
 		k.restored().holds("ana", c.want...)
 	}
+}
+
+func TestABackupVerifiesAndIsRehearsedBesideARekey(t *testing.T) {
+	k := newKept(t)
+	k.putAll("a/kept", "a/early", "a/late")
+	k.backUp()
+	k.ok("ana", on(wire.EraseKey, "a/early"))
+	k.ship()
+	plan := k.task(wire.Task{Kind: wire.PlanTask, Rehearsal: true}).Plan
+	k.rekey("a>b")
+	k.ok("ana", on(wire.EraseKey, "b/late"))
+	k.ship()
+	if tally, err := backup.Verify(k.target, plan, k.now, func(wire.Tally) {}); tally != (wire.Tally{Restored: 2, Erased: 1}) || err != nil {
+		t.Fatalf("the verification gives %+v, %v", tally, err)
+	}
+	must(k.load(plan, wire.Everywhere, math.MaxInt)).holds("ana", "a/late", "a/kept")
 }

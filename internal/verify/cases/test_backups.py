@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Cluster, end, record, sh, within
-from verdict import open_race, promise
+from verdict import promise
 
 
 def fill(cluster: Cluster, megabytes: int) -> None:
@@ -23,7 +23,6 @@ def used(target: Path) -> int:
     return (disk.f_blocks - disk.f_bfree) * disk.f_frsize
 
 
-@open_race("the kill must come before the part is finished")
 def test_a_backup_completes_through_a_restart_on_a_target_with_room_for_two() -> None:
     target = Path("target").absolute()
     sh(f"mkdir {target} && mount -t tmpfs none {target}")
@@ -45,7 +44,6 @@ def test_a_backup_completes_through_a_restart_on_a_target_with_room_for_two() ->
     promise(done, "the backup does not complete, since the former leader's part keeps its room")
 
 
-@open_race("the re-key must start between the plan and the last part")
 def test_a_sound_backup_verifies_beside_the_start_of_a_rekey() -> None:
     cluster = Cluster()
     for i in range(300):
