@@ -7,7 +7,8 @@ Without a policy it was, and also once the target was back. Version 5 served it 
 
 **Cause.** A shard takes a restated policy for a changed one, and shows nothing as gone by it until the target has the evidence.
 
-**Fix.** Open, and none was tried. A restated policy has the lifetime that it had, so a shard that could tell a restatement from a change would seldom need to wait.
-It must still wait where the new form caps a name that the old one missed, such as a doubled prefix.
+**Fix.** A revision that only restates the one before says so, and a shard now waits for that earlier one alone. That covers the policies of versions 3 and 4 that keep their reach.
 
-**Test.** `test_an_upgrade_while_the_target_is_away_serves_lists_under_a_policy` is expected to fail.
+**Still open.** Any other restatement is logged as a change, and may be one: a policy of version 1 or 2 gains the namespaces in which a label spells the owner. A restore without the evidence could bring back what that has ended.
+
+**Tests.** `test_an_upgrade_while_the_target_is_away_serves_lists_under_a_policy`. `test_an_upgrade_from_version_2_while_the_target_is_away_serves_lists_under_a_policy` is expected to fail.

@@ -103,9 +103,16 @@ def test_a_restored_policy_of_version_2_caps_what_has_left_its_namespace_since()
     promise(c.put("ana", "facts/after")["expires_at"], "the policy has let go of memories that it was meant for")
 
 
-@open_bug
 def test_an_upgrade_while_the_target_is_away_serves_lists_under_a_policy() -> None:
-    c = Cluster(version=4)
+    upgrade_without_the_target(Cluster(version=4))
+
+
+@open_bug
+def test_an_upgrade_from_version_2_while_the_target_is_away_serves_lists_under_a_policy() -> None:
+    upgrade_without_the_target(Cluster(version=2))
+
+
+def upgrade_without_the_target(c: Cluster) -> None:
     cap(c, "notes")
     c.cli("backup", "take", target := Path("backups").absolute())
     c.stop()
