@@ -64,7 +64,10 @@ func settleHome(cfg Config, last home) (left bool, err error) {
 	}
 	here := home{cmp.Or(last.Name, rand.Text()), dir, store}
 	if last.Name != "" && last.Store != here.Store {
-		if err := lookBack(cfg, last, here); err != nil {
+		if err := lookBack(cfg, last, here); errors.Is(err, errUnmarked) {
+			return false, fmt.Errorf("%w\nIf the original were started, it would lack this copy's writes and erases. Make %s writable, or delete it. "+
+				"If you can do neither, delete %s, and see to it that the original never starts", err, last.Store, filepath.Join(store, homeName))
+		} else if err != nil {
 			return false, fmt.Errorf("cannot tell whether the store has gone on in %s, where it last ran: %w\n"+
 				"Start the node again. If that disk has failed for good, delete %s first", last.Store, err, filepath.Join(store, homeName))
 		}
@@ -97,6 +100,8 @@ func lookBack(cfg Config, last, here home) error {
 	return succeed(cfg, last, here)
 }
 
+var errUnmarked = errors.New("the store is a copy, and cannot mark its original as left")
+
 // succeed marks the original as left, or else the copy.
 func succeed(cfg Config, original, copied home) error {
 	mayRun, err := isSameFile(StoreDir(original.Dir), original.Store) // or else no node can be running on it there
@@ -124,6 +129,9 @@ func succeed(cfg Config, original, copied home) error {
 	}
 	if !takesNoWrites(unmarked) {
 		return unmarked // no later start would try again, once this one has recorded its home
+	}
+	if len(cfg.Node.Founders) <= 1 { // it may have no peer to stop the original
+		return fmt.Errorf("%w: %w", errUnmarked, unmarked)
 	}
 	cfg.Node.Logger.Warn("the store is a copy, and its original cannot be marked as left; delete it", "original", original.Store, "error", unmarked)
 	return nil

@@ -11,6 +11,8 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from harness import BIN, ENV, Cluster, end, ports, record, sh, spawn, until, within
 from mocks import Request, serve
 from verdict import open_bug, promise
@@ -229,6 +231,22 @@ def test_backups_go_on_once_a_full_target_has_room_again(tmp_path: Path) -> None
         return any(each["complete"] and each["time"] != first for each in c.admin("backups/get")["backups"])
 
     promise(within(150, has_a_new_backup), "the target is large enough for two backups, and none completes")
+
+
+@pytest.mark.parametrize("way_out", ["writable", "vouched"])
+def test_a_lone_nodes_copy_serves_only_once_it_can_mark_its_original(way_out: str) -> None:
+    c = Cluster()
+    c.put("ana", "note")
+    end(c.nodes[1])
+    place = c.folder(1)
+    sh(f"cp -a {place} copy && mount --bind -o ro {place} {place}")
+    command = [c.binary, "node", "--id=1", f"--peers=1={c.seeds}", "--dir=copy", f"--witness-dir={c.witnesses}"]
+    copy = spawn("copy", command)
+    until(lambda: copy.poll() is not None or c.serves())
+    promise("cannot mark its original" in Path("copy.log").read_text(), "the copy serves beside an unmarked original")
+    sh(f"umount {place}" if way_out == "writable" else "rm copy/store/home")
+    spawn("copy", command)
+    assert c.get("ana", "note")
 
 
 def test_a_lone_node_serves_no_original_that_it_has_left_on_a_full_disk() -> None:
