@@ -34,6 +34,8 @@ type RestoreOptions struct {
 	Backup time.Time // zero: the newest that is complete
 	// Rehearsal leaves the target to the cluster that uses it, which may be running.
 	Rehearsal bool
+	// ClocksWereAhead vouches that this cluster's clocks are right, though the evidence is dated later.
+	ClocksWereAhead bool
 }
 
 // Lineage returns the ClusterID or, in a restored cluster, that of the first one
@@ -72,7 +74,7 @@ func (c *Client) StopBackups(ctx context.Context, targetLost bool) (*Backups, er
 // Restore starts to restore a backup into this cluster, which must be new; a
 // repeat reports on it. The cluster serves nothing until it is whole.
 func (c *Client) Restore(ctx context.Context, location string, options RestoreOptions) (*Backups, error) {
-	call := wire.BackupCall{Target: BackupTarget{Location: location}, Rehearsal: options.Rehearsal}
+	call := wire.BackupCall{Target: BackupTarget{Location: location}, Rehearsal: options.Rehearsal, UndoLeap: options.ClocksWereAhead}
 	if !options.Backup.IsZero() {
 		call.Time = instant(options.Backup)
 	}

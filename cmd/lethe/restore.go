@@ -20,6 +20,9 @@ type RestoreCmd struct {
 	// Tries a backup while its cluster runs; the gain was not measured. It is off because a copy that takes no claim on the target
 	// (journal/backup-fencing.md) keeps what is erased later. Turn it on for a trial, and delete the copy afterwards.
 	Rehearsal bool `help:"Only read the target, and leave it to its cluster. Later erases there do not reach this copy."`
+	// Saves the memories that a start with wrong clocks has ended. It is off because clocks that are behind look the same, and would
+	// bring back what has expired (journal/leaps-of-the-clocks.md). Turn it on only after checking this cluster's clocks.
+	ClocksWereAhead bool `help:"The lost cluster started with its clocks ahead, and this one's are right. If they are behind, expired memories come back."`
 	RemoteFlags
 }
 
@@ -32,7 +35,7 @@ func (RestoreCmd) Help() string {
 // Run returns once the cluster serves, or the restore is refused.
 func (c *RestoreCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
-		body := api.Restore{Location: string(c.Target), Backup: c.Backup, Rehearsal: c.Rehearsal}
+		body := api.Restore{Location: string(c.Target), Backup: c.Backup, Rehearsal: c.Rehearsal, ClocksWereAhead: c.ClocksWereAhead}
 		status, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsRestore, &body)
 		if err == nil && c.Rehearsal && status.Restore.State == wire.Restored {
 			return fmt.Errorf("nothing was tried: this cluster holds the finished rehearsal of %s; rehearse on a new one", status.Restore.StartedAt)

@@ -12,7 +12,7 @@ import (
 // ceilingName holds the Ceiling of a stream's restore, for later ones that read the same evidence.
 func ceilingName(successor uint64) string { return streamPrefix(successor) + "ceiling" }
 
-// UndoLeap is for the plan of a backup that the operator has named. If the evidence lies ahead of the present
+// UndoLeap takes the operator's word, since a true stop and clocks that are behind look the same. If the evidence lies ahead of the present
 // by no more than its cluster's clocks have leapt since that backup, those were wrong. All of it then holds as of the present.
 func UndoLeap(b Bucket, plan *wire.RestorePlan, present memory.Time) error {
 	latest := present.Add(wire.ClockSlack)
@@ -64,7 +64,7 @@ func errEvidenceAhead(plan *wire.RestorePlan, kept []wire.Backup, present memory
 	err := fmt.Errorf("the evidence goes up to %s, and the nodes' clocks say %s; set them right", plan.Time, present)
 	for _, earlier := range slices.Backward(kept) {
 		if earlier.Complete && earlier.Time < present {
-			return fmt.Errorf("%w. If it is the lost cluster that started with its clocks ahead, name a backup from before that: --backup %s", err, earlier.Time)
+			return fmt.Errorf("%w. If it is the lost cluster that started with its clocks ahead, say so, and name a backup from before that: --backup %s --clocks-were-ahead", err, earlier.Time)
 		}
 	}
 	return err

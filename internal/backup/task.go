@@ -143,7 +143,7 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	if errors.Is(err, ErrChanged) {
 		plan, kept, err = newPlan(b, e.Backup, claim, last)
 	}
-	if err == nil && e.Backup != 0 && e.Floor >= memory.WholeVersion {
+	if err == nil && e.UndoLeap {
 		err = UndoLeap(b, plan, present)
 	}
 	if err != nil {

@@ -24,6 +24,7 @@ type restore struct {
 	wire.RestoreStatus
 	Stream uint64 `json:"stream"`
 
+	UndoLeap bool   `json:"undo_leap,omitzero"`
 	Claiming bool   `json:"claiming,omitzero"` // from here on the target may hold its claim
 	Refusing string `json:"refusing,omitzero"` // the refusal, until the claim is given back
 }
@@ -49,6 +50,7 @@ func (m *Machine) startRestore(call *wire.BackupCall) *memory.Error {
 	b.Problem, b.Restore = "", &restore{Stream: m.newStream(), RestoreStatus: wire.RestoreStatus{
 		State: wire.RestoreClosing, Location: call.Location, Backup: call.Time, Rehearsal: call.Rehearsal, StartedAt: m.time,
 	}}
+	b.Restore.UndoLeap = call.UndoLeap && m.mendsBackups()
 	b.order(func(o *wire.BackupOrder) { o.Closed = true })
 	return nil
 }
@@ -105,7 +107,7 @@ func (m *Machine) restoreTask() *wire.Task {
 	switch b, r := &m.backups, m.backups.Restore; {
 	case r.State == wire.RestoreChecking:
 		e := &wire.Task{Kind: wire.PlanTask, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup, Rehearsal: r.Rehearsal}
-		switch e.Floor = m.floors.Store.Version; {
+		switch e.Floor, e.UndoLeap = m.floors.Store.Version, r.UndoLeap; {
 		case r.Rehearsal:
 		case e.Floor < memory.StrictVersion:
 			e.Obstacle = errCannotClaim

@@ -53,7 +53,7 @@ func TestAWriteBehindALeapIsToldOfTheClocks(t *testing.T) {
 
 func (c *cluster) restoreFrom(target backup.Bucket, at memory.Time) (status *wire.RestoreStatus) {
 	c.bucket = target
-	c.call(wire.Call{Verb: wire.RestoreBackup, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}, Time: at}})
+	c.call(wire.Call{Verb: wire.RestoreBackup, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}, Time: at, UndoLeap: at != 0}})
 	c.until("the restore has ended", func() bool {
 		status = c.call(wire.Call{Verb: wire.GetBackups}).Backups.Restore
 		return !status.Running()
@@ -125,8 +125,22 @@ func TestAStopBeforeTheBackupExcusesNoClockThatIsBehind(t *testing.T) {
 	lost.do(eraseKey("other"))
 
 	at := lost.backups()[1].Time
-	restore := &wire.Task{Kind: wire.PlanTask, Stream: 7, Backup: at, Floor: memory.WholeVersion}
+	restore := &wire.Task{Kind: wire.PlanTask, Stream: 7, Backup: at, Floor: memory.WholeVersion, UndoLeap: true}
 	if _, err := backup.Run(target, restore, at.Add(10*time.Second), 1); err == nil || !strings.Contains(err.Error(), "set them right") {
 		t.Errorf("the restore gets %v", err)
+	}
+}
+
+func TestNamingABackupExcusesNoClockThatIsBehind(t *testing.T) {
+	lost, target := newClusterWithDirectory(t)
+	at := lost.backups()[0].Time
+	lost.stopFor(2 * time.Hour)
+	lost.expect("drink", 0)
+	lost.do(eraseKey("other"))
+	lost.wait(5 * time.Second)
+
+	restore := &wire.Task{Kind: wire.PlanTask, Stream: 7, Backup: at, Floor: memory.WholeVersion}
+	if _, err := backup.Run(target, restore, at.Add(30*time.Minute), 1); err == nil || !strings.Contains(err.Error(), "set them right") {
+		t.Errorf("a restore for which the drink has yet to expire gets %v", err)
 	}
 }

@@ -34,5 +34,5 @@ func (s *shardGroup) isAheadOf(req *request) bool {
 func errLogAhead(logged, present memory.Time) *memory.Error {
 	return memory.Errorf(memory.Unavailable, "the nodes' clocks say %s, but the shard has run with clocks that said %s, and takes no write before then. "+
 		"If the clocks are behind now, set them right. If they were ahead, stop this cluster, and restore a backup from before that into a new one: "+
-		"`lethe backup list TARGET`, then `lethe restore TARGET --backup TIME`. Without a backup, export what is left and import it there", present, logged)
+		"`lethe backup list TARGET`, then `lethe restore TARGET --backup TIME --clocks-were-ahead`. Without a backup, export what is left and import it there", present, logged)
 }

@@ -15,7 +15,7 @@ const (
 	TakeBackup    Verb = "backups/take"    // joins the one under way, if there is one
 	AdoptTarget   Verb = "backups/adopt"   // takes the directory that is now at the location; needs store floor 5
 	StopBackups   Verb = "backups/stop"    // Backup.TargetLost
-	RestoreBackup Verb = "backups/restore" // Backup.Location, Backup.Time, Backup.Rehearsal
+	RestoreBackup Verb = "backups/restore" // Backup.Location, Backup.Time, Backup.Rehearsal, Backup.UndoLeap
 )
 
 // Unconfirmed answers a write that has applied, and whose evidence has yet to
@@ -28,6 +28,7 @@ type BackupCall struct {
 	TargetLost bool        `json:"target_lost,omitempty"`
 	Time       memory.Time `json:"backup,omitzero"` // zero: the newest
 	Rehearsal  bool        `json:"rehearsal,omitempty"`
+	UndoLeap   bool        `json:"clocks_were_ahead,omitempty"`
 }
 
 // A Target is where backups go, how often and for how long. A period of zero
@@ -195,6 +196,7 @@ type Task struct {
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim
+	UndoLeap  bool  `json:"-"` // Plan: the operator says that the lost cluster's clocks were ahead
 	Unused    bool  `json:"-"` // Vacate: no shard was ever told of the target
 	Obstacle  error `json:"-"` // Plan and Vacate: why it must not succeed
 }

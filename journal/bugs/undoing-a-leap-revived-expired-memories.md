@@ -12,6 +12,6 @@ Also, a cluster was stopped for an hour and took a backup afterwards. A node who
 **Cost.** A leap includes the time for which the cluster was truly stopped, and up to 15 s more. Such a deadline comes earlier by that much.
 
 **What remains.** A true stop after the backup, and a restore with clocks that are behind by less than that stop, give the same target and the same clock readings as a false leap and right clocks.
-Nothing but the operator's naming of the backup tells them apart.
+Nothing but [the operator's word](named-backup-excuses-slow-clocks.md) tells them apart.
 
 **Tests.** `TestWhatWasShortenedAndRanOutAfterALeapStaysOut` and `TestAStopBeforeTheBackupExcusesNoClockThatIsBehind`.

@@ -33,6 +33,8 @@ type Restore struct {
 	Location  string     `json:"location"`
 	Backup    *time.Time `json:"backup,omitzero"`
 	Rehearsal bool       `json:"rehearsal,omitzero"`
+
+	ClocksWereAhead bool `json:"clocks_were_ahead,omitzero"`
 }
 
 func (t *SetTarget) check() *memory.Error { return memory.CheckText("location", t.Location) }

@@ -150,7 +150,7 @@ def test_a_restore_undoes_a_start_with_a_clock_far_ahead(tmp_path: Path) -> None
 
     c = Cluster()
     assert f"--backup {before}" in c.try_cli("restore", target).stderr
-    c.cli("restore", target, "--backup", before)
+    c.cli("restore", target, "--backup", before, "--clocks-were-ahead")
     promise(c.get("ana", "turn") and not c.get("bo", "turn"), "the restore lacks the memory, or the erase")
     c.put("ana", "new")
     c.cli("backup")
