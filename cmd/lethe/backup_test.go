@@ -161,3 +161,18 @@ func TestARehearsalThatTriesNothingSaysWhy(t *testing.T) {
 	term.expect(0, rehearse)
 	term.expect(1, rehearse, "nothing was tried")
 }
+
+func TestARestoredClusterPassesNothingOldOffAsNew(t *testing.T) {
+	t.Parallel()
+	term, target := newTerminal(t), t.TempDir()
+	term.expect(0, "lethe migrate start tidy --version 2 --from '{\"namespace\":[\"a\"]}' --to '{\"namespace\":[\"b\"]}' --wait && lethe backup "+target)
+	for _, p := range term.cluster.Nodes {
+		p.Kill()
+	}
+	term.cluster = devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, Gateways: 1, Lease: 2 * time.Second})
+	restore := "lethe restore " + target
+	term.expect(0, restore)
+	term.expect(0, "lethe migrate list", "before the restore", "no counts")
+	term.expect(0, restore, "Nothing was restored anew")
+	term.expect(1, "lethe backup && lethe backup && "+restore, "has been in use")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -37,8 +38,8 @@ func (c *RestoreCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
 		body := api.Restore{Location: string(c.Target), Backup: c.Backup, Rehearsal: c.Rehearsal, ClocksWereAhead: c.ClocksWereAhead}
 		status, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsRestore, &body)
-		if err == nil && c.Rehearsal && status.Restore.State == wire.Restored {
-			return fmt.Errorf("nothing was tried: this cluster holds the finished rehearsal of %s; rehearse on a new one", status.Restore.StartedAt)
+		if err == nil && status.Restore.State == wire.Restored {
+			return c.repeated(out, status)
 		}
 		if err == nil {
 			ended := func(b *wire.Backups) bool { return !b.Restore.Running() }
@@ -51,5 +52,24 @@ func (c *RestoreCmd) Run(ctx context.Context) error {
 			return memory.Errorf(memory.Conflict, "nothing was restored: %s", *status.Restore.Refusal)
 		}
 		return out.print(status, func(w io.Writer) { show.Restore(w, &wire.Backups{Restore: status.Restore}) })
+	})
+}
+
+// followsWithin is for how long after its end a restore may still be followed, as by a command that is tried again.
+const followsWithin = 10 * time.Minute
+
+// repeated is for a restore that had finished before this command.
+func (c *RestoreCmd) repeated(out console, status *wire.Backups) error {
+	r := status.Restore
+	if c.Rehearsal {
+		return fmt.Errorf("nothing was tried: this cluster holds the finished rehearsal of %s; rehearse on a new one", r.StartedAt)
+	}
+	since := slices.DeleteFunc(slices.Clone(status.Kept), func(b wire.Backup) bool { return b.Time < r.StartedAt }) // the first began at its end
+	if len(since) != 1 || time.Since(since[0].Time.UTC()) > followsWithin {
+		return memory.Errorf(memory.Conflict, "nothing was restored: this cluster has been in use since its restore of %s; restore into a new one", r.StartedAt)
+	}
+	return out.print(status, func(w io.Writer) {
+		fmt.Fprintf(w, "Nothing was restored anew. The restore of %s had finished, with this result:\n", r.StartedAt)
+		show.Restore(w, &wire.Backups{Restore: r})
 	})
 }

@@ -30,6 +30,8 @@ type backups struct {
 
 	Kept  []wire.Backup `json:"kept"`
 	Prune memory.Time   `json:"prune"` // the backups up to this one are being deleted
+	// FirstTry is kept from store floor 6, until a backup is complete.
+	FirstTry memory.Time `json:"first_try,omitzero"`
 
 	Problem string `json:"problem"` // of the last task
 	Silence string `json:"silence"` // of the last pulse
@@ -153,6 +155,9 @@ func (m *Machine) takeBackup() {
 		at = max(at, b.Kept[len(b.Kept)-1].Time+1)
 	}
 	b.Kept = append(b.Kept, wire.Backup{Time: max(at, b.Prune+1)})
+	if m.mendsBackups() && b.lastComplete() == 0 {
+		b.FirstTry = cmp.Or(b.FirstTry, b.Kept[0].Time)
+	}
 	b.order(func(o *wire.BackupOrder) { o.Take = b.Kept[len(b.Kept)-1].Time })
 }
 
@@ -328,7 +333,7 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 	default:
 		last := &b.Kept[len(b.Kept)-1]
 		*last = wire.BackupOf(last.Time, m.parts())
-		last.Complete = true
+		last.Complete, b.FirstTry = true, 0
 		b.proved(r.Kept)
 		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
 	}
@@ -336,7 +341,7 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 
 func (m *Machine) backupsStatus() *wire.Backups {
 	b := &m.backups
-	status := &wire.Backups{State: cmp.Or(b.State, wire.NoTarget), Kept: append([]wire.Backup{}, b.Kept...), WaitingFor: []string{}, Adopting: b.Adopting}
+	status := &wire.Backups{State: cmp.Or(b.State, wire.NoTarget), Kept: append([]wire.Backup{}, b.Kept...), WaitingFor: []string{}, Adopting: b.Adopting, FirstTry: b.FirstTry}
 	if b.State != "" {
 		status.Target = new(b.Target)
 	}

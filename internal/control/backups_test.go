@@ -38,3 +38,20 @@ func TestReceiptsGiveTheDateOfABackupThatALeapHasSpared(t *testing.T) {
 	c.ticks(1)
 	want(t, "the date", c.View().Orders.Backup.Kept.Until(erased, c.time), c.time.Add(wire.DefaultRetention))
 }
+
+func TestTheFirstTryIsRememberedUntilABackupIsComplete(t *testing.T) {
+	c := withBackups(t, memory.WholeVersion, wire.Call{Verb: wire.SetTarget, Backup: atTarget})
+	c.endTask(wire.OwnTask, wire.TaskResult{})
+	c.endTask(wire.AdoptTask, wire.TaskResult{})
+	first := c.backups().Kept[0].Time
+	for range 2 {
+		c.time = c.time.Add(2 * wire.DefaultRetention)
+		c.ticks(2)
+		c.endTask(wire.PruneTask, wire.TaskResult{})
+	}
+	want(t, "that it has been deleted", c.backups().Kept[0].Time > first, true)
+	want(t, "the first try", c.backups().FirstTry, first)
+	c.obeyBackups()
+	c.endTask(wire.SealTask, wire.TaskResult{})
+	want(t, "after a complete one", c.backups().FirstTry, 0)
+}

@@ -20,6 +20,7 @@ import (
 type migration struct {
 	Order     wire.MigrationOrder `json:"order"`
 	StartedAt memory.Time         `json:"started_at"`
+	Inherited bool                `json:"inherited,omitzero"` // by a restore, from store floor 6
 	// Active is set once every shard answers to both names.
 	Active bool `json:"active"`
 	// Goal is the state that it heads for, or empty until one is decided.

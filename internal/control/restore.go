@@ -187,7 +187,7 @@ func (m *Machine) inherit(plan *wire.RestorePlan) {
 
 	var ownerRenames []wire.Rename
 	for i, rename := range plan.Renames {
-		g := &migration{Order: plan.Order(i), StartedAt: m.time, Active: true, Finished: rename.State != wire.BothNames}
+		g := &migration{Order: plan.Order(i), StartedAt: m.time, Inherited: m.mendsBackups(), Active: true, Finished: rename.State != wire.BothNames}
 		g.Goal = map[wire.RenameState]wire.MigrationState{wire.NewNames: wire.Committed, wire.OldNames: wire.RolledBack}[rename.State]
 		m.migrations = append(m.migrations, g)
 		m.saveMigration(g)

@@ -244,7 +244,8 @@ type Backups struct {
 	Kept       []Backup       `json:"backups"` // oldest first; only the last can be under way
 	Restore    *RestoreStatus `json:"restore"` // the latest
 	WaitingFor []string       `json:"waiting_for"`
-	Adopting   bool           `json:"adopting,omitzero"` // an AdoptTarget has yet to reach the target
+	Adopting   bool           `json:"adopting,omitzero"`  // an AdoptTarget has yet to reach the target
+	FirstTry   memory.Time    `json:"first_try,omitzero"` // while no backup has ever been complete
 }
 
 // TargetState says whether a cluster has a backup target.

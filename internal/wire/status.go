@@ -196,6 +196,8 @@ type MigrationStatus struct {
 	Paused        bool           `json:"paused"`
 	RowsPerSecond int            `json:"rows_per_second"`
 	StartedAt     memory.Time    `json:"started_at"`
+	// Inherited says that a restore has brought it. StartedAt is then the restore's time, and nothing earlier is counted.
+	Inherited bool `json:"inherited,omitzero"`
 	Counts
 	WaitingFor []string        `json:"waiting_for"` // in words: leases, the floor, shards
 	Refusal    *string         `json:"refusal"`     // why it, or its last rollback, was refused

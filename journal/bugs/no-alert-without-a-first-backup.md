@@ -4,4 +4,6 @@
 
 **Cause.** The age counts from the oldest listed try, which is deleted at its retention.
 
-**Open.** No fix was tried, and there is no test yet. The control group could remember the first try.
+**Fix.** From store floor 6 the control group remembers the first try until a backup is complete, and the age counts from that.
+
+**Test.** `TestTheFirstTryIsRememberedUntilABackupIsComplete`.

@@ -4,6 +4,6 @@
 
 **Cause.** A repeat follows the first restore. A time that names no backup was only a missing manifest.
 
-**Fix.** The command fails if its rehearsal had finished before. The refusal of a time says to give it as listed. A real restore's repeat still succeeds, since nothing tells it from a retry.
+**Fix.** The command fails if its rehearsal had finished before. The refusal of a time says to give it as listed. A real restore's repeat [may be a retry](restored-cluster-shows-old-as-new.md).
 
 **Test.** `TestARehearsalThatTriesNothingSaysWhy`.

@@ -18,6 +18,9 @@ func rowsOf(m *wire.MigrationStatus) (done, total uint64) {
 }
 
 func progress(m *wire.MigrationStatus) string {
+	if m.Inherited && m.Counts == (wire.Counts{}) {
+		return "no counts since the restore"
+	}
 	done, total := rowsOf(m)
 	switch m.State {
 	case wire.Preparing, wire.Counted, wire.Refused:
@@ -124,7 +127,11 @@ func Migrations(w io.Writer, migrations []wire.MigrationStatus) {
 	}
 	var rows [][]any
 	for _, m := range migrations {
-		rows = append(rows, []any{m.Name, m.Version, migrationState(&m), m.StartedAt.UTC().Format(time.RFC3339), progress(&m)})
+		started := m.StartedAt.UTC().Format(time.RFC3339)
+		if m.Inherited {
+			started = "before the restore"
+		}
+		rows = append(rows, []any{m.Name, m.Version, migrationState(&m), started, progress(&m)})
 	}
 	table(w, "MIGRATION\tVERSION\tSTATE\tSTARTED\tPROGRESS", rows)
 }

@@ -79,6 +79,7 @@ export interface Migration extends Counts {
   pass: { phase: string; done: number; rows_per_second: number; seconds_left: number } | null;
   paused: boolean;
   started_at: string;
+  inherited?: boolean;
   waiting_for: string[];
   refusal: string | null;
   report: Report | null;

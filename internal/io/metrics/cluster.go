@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -67,13 +68,13 @@ func (s scrape) backups(backups *wire.Backups, present memory.Time) {
 	if backups.State != wire.TargetActive || len(backups.Kept) == 0 {
 		return
 	}
-	latest := backups.Kept[0]
+	latest := cmp.Or(backups.FirstTry, backups.Kept[0].Time)
 	for _, backup := range backups.Kept {
 		if backup.Complete {
-			latest = backup
+			latest = backup.Time
 		}
 	}
-	s.set(backupAge, present.Sub(latest.Time).Seconds())
+	s.set(backupAge, present.Sub(latest).Seconds())
 	s.set(backupInterval, backups.Target.Every().Seconds())
 }
 

@@ -93,7 +93,7 @@ function migrations({ migrations, policies }) {
   const latest = migrations.at(-1);
   const earlier = migrations.slice(0, -1).reverse();
   /** @param {Migration} m */
-  const past = (m) => [m.name, `v${m.version}`, migrationState(m), when(m.started_at)];
+  const past = (m) => [m.name, `v${m.version}`, migrationState(m), m.inherited ? "restored" : when(m.started_at)];
   const section = card(
     "Migrations",
     migrations.length > 1 && `${migrations.length} so far`,
