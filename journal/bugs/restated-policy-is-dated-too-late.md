@@ -13,4 +13,6 @@ A gap in the trail or a restore casts doubt only on what came before it.
 **Test.** `TestTheAuditTrailTellsWhichRekeysAPolicyOfVersion2Follows`.
 
 **Still open.** A backup of those versions has no trail, so its policy still lets go, and is marked as in doubt. Following every re-key would end memories that had left before the policy was set.
-No other source of the order was looked for. `test_a_restored_policy_of_version_2_caps_what_has_left_its_namespace_since` is expected to fail.
+No rule can be right for both orders. Version 2 was given the policy before the re-key, and again after it, and then backed up. Every object of the two targets was decoded, and they differ only in times and random numbers.
+Letting go stays the choice, since a new policy mends that and nothing mends a loss.
+`test_a_restored_policy_of_version_2_caps_what_has_left_its_namespace_since` is expected to fail.

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -45,8 +44,8 @@ func (s Shard) HasShippedRules() bool { return s.Rules != nil && s.Journal.Held 
 
 // mayCapAnew reports whether an era's policies may cover records that they do not at the target.
 func (s Shard) mayCapAnew(era *backup.Era) bool {
-	held, changedIn := s.Journal.Held, cmp.Or(era.Policies.Restates, era.Policies.Revision)
-	return s.owesNames() || held != nil && changedIn > held.Policies
+	held := s.Journal.Held
+	return s.owesNames() || held != nil && era.Policies.Revision > held.Policies && !s.Rules.PoliciesAreAsIn(held.Policies)
 }
 
 // owesNames reports whether a re-key has taken a step since the target last had the rules.
