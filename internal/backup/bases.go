@@ -43,7 +43,7 @@ func (s *source) markBases(place memory.Hash, notes []Note) []Note {
 			if !part.Range.Contains(place) {
 				continue
 			}
-			mark := Note{Time: part.Time, restores: slices.Index(s.successors, base.Stream) + 1, baseOf: i + 1}
+			mark := Note{Time: part.Time, restores: slices.Index(s.successors, base.Stream) + 1, baseOf: int16(i + 1)}
 			mark.bringUnder(slices.Concat([]*journals{s.own}, s.later)[mark.restores].ceiling)
 			next := sort.Search(len(notes), func(n int) bool {
 				return cmp.Or(cmp.Compare(notes[n].Time, mark.Time), cmp.Compare(notes[n].excess, mark.excess)) > 0
@@ -88,7 +88,7 @@ func (h *history) restart(s span, record *barrier.Carried, restore int) span {
 	})
 	for _, number := range base.gained { // the base's row has gone with any erase of these since
 		note := &h.notes[len(h.notes)+number]
-		next.sources = next.sources.orEarlier(erasure{note.ending(), number + note.toErase})
+		next.sources = next.sources.orEarlier(erasure{note.ending(), number + int(note.toErase)})
 		for heir := note.restores + 1; heir <= restore; heir++ {
 			next.sources = next.sources.orEarlier(h.firstErases[heir].of(note))
 		}

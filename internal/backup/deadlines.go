@@ -107,9 +107,9 @@ func (h *history) live(s *span, c *chapter, scopes []memory.Hash) {
 // take applies a note on the record itself.
 func (s *span) take(note *Note, number int) {
 	noted := note.ending()
-	switch erased := (erasure{noted, number + note.toErase}); {
+	switch erased := (erasure{noted, number + int(note.toErase)}); {
 	case note.baseOf != 0:
-		s.passBase(note.baseOf, number)
+		s.passBase(int(note.baseOf), number)
 	case s.ending().passedBy(note.Time):
 	case s.sources.at != 0 && s.sources.note < number:
 	case note.Anew:
@@ -203,7 +203,7 @@ func endWithSources(notes []Note) ([]Note, map[int]nextErases) {
 		case note.Rekeyed:
 			continue
 		case note.baseOf != 0:
-			lastHeir = max(lastHeir, note.baseOf)
+			lastHeir = max(lastHeir, int(note.baseOf))
 		case !note.Derived:
 		case note.Epoch != 0:
 			if next.any = (erasure{ending{at: note.Time}, number}); next.bySource == nil {
@@ -218,7 +218,7 @@ func endWithSources(notes []Note) ([]Note, map[int]nextErases) {
 			for heir := note.restores + 1; heir <= lastHeir; heir++ {
 				note.erasedByHeir = note.erasedByHeir || erases[heir].of(&note).at != 0
 			}
-			if note.Deadline, note.toErase = erased.at, erased.note-number; note.Deadline == 0 && !note.Anew && !note.erasedByHeir {
+			if note.Deadline, note.toErase = erased.at, int32(erased.note-number); note.Deadline == 0 && !note.Anew && !note.erasedByHeir {
 				continue
 			}
 		}

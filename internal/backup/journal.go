@@ -51,10 +51,11 @@ type Note struct {
 
 	excess   time.Duration // of its time over a ceiling, which keeps the order of the notes there
 	restores int           // as its journals count them
-	toErase  int           // the notes from here to the erase that endWithSources has found
-	baseOf   int           // only in a mark of markBases: the restore that began from here
 
-	erasedByHeir bool // a cluster that was restored with these new ancestors may have erased one
+	// These share one word, since a restore holds many notes.
+	toErase      int32 // the notes from here to the erase that endWithSources has found
+	baseOf       int16 // only in a mark of markBases: the restore that began from here
+	erasedByHeir bool  // a cluster that was restored with these new ancestors may have erased one
 }
 
 // Joins reports whether the note only says that a record has come to share a lifetime.

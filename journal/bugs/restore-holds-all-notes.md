@@ -10,4 +10,6 @@
 
 **Option not taken.** Sorting them on disk would read once, but the core has no files, and each would be one more place for a purge to reach.
 
+Another way was designed and not built: read a crowded owner's erases again for each chunk of rows, and keep only the scopes that those rows ask for. That is a second proof beside the first, and would leave that owner's deadlines and cascades unbounded.
+
 **Tests.** `TestARestoreTakesALongJournalInParts`, `TestARestoreLoadsTheSameHoweverFewNotesItHolds` and `TestASheafKeepsWithinItsLimit`. The simulator restores with 8 notes at a time.
