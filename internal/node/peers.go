@@ -132,18 +132,8 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(r *wire.RelayedPurge) { n.keeper.TakeRelayedPurge(from, letter.Group, r, now) })
 	case wire.PurgeClaimTopic:
 		decoded(letter, func(claim *wire.PurgeClaim) { n.keeper.PurgeClaimed(from, letter.Group, claim, now) })
-	case wire.SightAskTopic:
-		if s := (*n.shards.Load())[letter.Group]; s != nil {
-			decoded(letter, func(ask *wire.Sighting) { s.evidence.Asked(from, ask) })
-		}
-	case wire.SightingTopic:
-		if s := (*n.shards.Load())[letter.Group]; s != nil {
-			decoded(letter, func(said *wire.Sighting) { s.evidence.Told(from, said, now) })
-		}
-	case wire.ProbeAskTopic, wire.ProbedTopic:
-		decoded(letter, func(said *wire.Sighting) { n.takeProbeWord(letter.Topic, said, now) })
-	case wire.ShippedTopic:
-		decoded(letter, func(said *wire.Sighting) { n.lookAsOutsider(letter.Group, said) })
+	case wire.SightAskTopic, wire.SightingTopic, wire.ShippedTopic, wire.ProbeAskTopic, wire.ProbedTopic:
+		n.openSighting(from, letter, now)
 	case wire.BarredTopic:
 		n.stop(ErrDeclaredLost)
 	default:

@@ -63,3 +63,22 @@ func (n *Node) lookAsOutsider(shard wire.GroupID, said *wire.Sighting) {
 		}
 	})
 }
+
+// openSighting takes a letter about the target.
+func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Duration) {
+	switch letter.Topic {
+	case wire.SightAskTopic:
+		if s := (*n.shards.Load())[letter.Group]; s != nil {
+			decoded(letter, func(ask *wire.Sighting) { s.evidence.Asked(from, ask) })
+		}
+	case wire.SightingTopic:
+		if s := (*n.shards.Load())[letter.Group]; s != nil {
+			decoded(letter, func(said *wire.Sighting) { s.evidence.Told(from, said, now) })
+		}
+	case wire.ProbeAskTopic, wire.ProbedTopic:
+		decoded(letter, func(said *wire.Sighting) { n.takeProbeWord(letter.Topic, said, now) })
+	case wire.ShippedTopic:
+		decoded(letter, func(said *wire.Sighting) { n.lookAsOutsider(letter.Group, said) })
+	default:
+	}
+}
