@@ -94,9 +94,8 @@ func run(args []string) (exitCode int) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	command.BindTo(ctx, (*context.Context)(nil))
 
-	err = command.Run()
+	err = runSelected(ctx, command)
 	switch {
 	case err == nil:
 		return 0
@@ -111,6 +110,14 @@ func run(args []string) (exitCode int) {
 		return coder.ExitCode()
 	}
 	return exitFailed
+}
+
+// runSelected lets go of the parser first. A small node would mark its many objects in every collection.
+func runSelected(ctx context.Context, parsed *kong.Context) error {
+	if command, ok := reflect.TypeAssert[interface{ Run(context.Context) error }](parsed.Selected().Target.Addr()); ok {
+		return command.Run(ctx)
+	}
+	return parsed.Run()
 }
 
 // helpCommand returns the way to get help on the command that failed to parse.
