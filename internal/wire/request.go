@@ -223,12 +223,12 @@ type Op struct {
 	Embedding  memory.Vector // the record's in Put, the query in Search
 	IfRevision *uint64       // 0: the record must not exist
 	IfEpoch    *uint64       // refused if the owner's epoch is higher
-	Unindexed  bool
-	// MayBeResent refuses a Put if one with the same name and value came before a recent erase.
-	MayBeResent bool
 	// An erase of any of these erases what a Put has saved. Sources must be live,
 	// and bring their own ancestors. Ancestors, from an export, are taken as they are.
 	Sources, Ancestors []memory.Source
+	Unindexed          bool
+	// MayBeResent refuses a Put if one with the same name and value came before a recent erase.
+	MayBeResent bool
 	// For a Put that saves what its sender made of an earlier read.
 	KeepSources    bool         // it keeps the ancestors of the record that it replaces
 	IfOwnerEpoch   *uint64      // refused if the whole owner was erased after this epoch
