@@ -14,6 +14,9 @@ import (
 // renewRead answers a read once the records of its reply are renewed. It reads
 // again if one of them has expired first.
 func (s *shardGroup) renewRead(req *request, resp *wire.Response) {
+	if !s.node.hold(req) || !s.node.reads.Keep(&req.Request, resp, func() { s.onLoop(req, func(time.Duration) { s.serveLater(req) }) }) {
+		return
+	}
 	renewal := shard.NewRenewal(req.wire(), resp).RememberedBy(s.reads.State(), req.Present)
 	s.onLoop(req, func(now time.Duration) {
 		s.renew(req, renewal, now, func(refusal *wire.Response) {

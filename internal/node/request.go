@@ -163,6 +163,7 @@ func (req *request) answer(resp *wire.Response) {
 	} else {
 		resp.Send(req.reply)
 		req.ticket.Leave()
+		req.Room.Leave()
 		req.shard.node.admission.memory.Release(&req.claim)
 	}
 }

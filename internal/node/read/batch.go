@@ -33,6 +33,14 @@ func (s *Server) complete(req *Request, state *shard.State, snapshot packed.Snap
 			}
 		}
 		resp, corrupt := state.Complete(most, from, spend, indexes, &req.Request, outcome)
+		again := func() {
+			if most > usualReplyBytes {
+				// It waits however long the line is, since a refusal would lose its reads.
+				s.runIn(s.bulky, req, func(p *pace) { run(most, p) })
+			} else {
+				s.offLoop(req, func(p *pace) { run(most, p) })
+			}
+		}
 		switch {
 		case p != nil && p.refusal != nil:
 			answer(wire.Refusal(memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but %s", p.refusal.Message)), nil)
@@ -40,9 +48,9 @@ func (s *Server) complete(req *Request, state *shard.State, snapshot packed.Snap
 			req.length = huge
 			s.offLoop(req, func(p *pace) { run(most, p) })
 		case corrupt == nil && resp.Err == shard.ErrBulky:
-			// It waits however long the line is, since a refusal would lose its reads.
-			s.runIn(s.bulky, req, func(p *pace) { run(wire.MaxRecordsBytes, p) })
-		default:
+			most = wire.MaxRecordsBytes
+			again()
+		case corrupt != nil || !logged || s.Keep(req, resp, again):
 			answer(resp, corrupt)
 		}
 	}

@@ -1,6 +1,9 @@
 package read
 
-import "github.com/lanternway/lethe/internal/wire"
+import (
+	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/wire"
+)
 
 // A read has one of three lengths, and its length is found out by running it. A
 // short one runs where it arrives, unless it must wait for the disk. The others
@@ -35,9 +38,12 @@ func (req *Request) likelyLength() length {
 
 // offLoop runs a request's reads: long ones when it is their turn, and with a pace.
 func (s *Server) offLoop(req *Request, f func(*pace)) {
-	if req.length == short {
-		s.host.Go(func() { f(nil) })
-	} else {
+	switch {
+	case req.length != short:
 		s.runIn(s.lanes[req.length], req, f)
+	case req.Writes(): // one turn of the loop may apply hundreds
+		s.inLane(s.batches, s.work(req, s.batches), func(*admit.Ticket) { f(nil) }, nil)
+	default:
+		s.host.Go(func() { f(nil) })
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/raft/replica"
@@ -32,6 +33,7 @@ type Request struct {
 	Present  memory.Time   // the agreed time at arrival
 	Deadline time.Duration // when its caller gives up, or zero
 	Node     Node
+	Room     admit.Ticket // see Server.Keep
 
 	length length // as far as is known
 	turns  int    // in the lanes of huge reads, that it has used up

@@ -29,6 +29,8 @@ type Server struct {
 	store   *packed.Store
 	lanes   [huge + 1]*admit.Gate // by length
 	bulky   *admit.Gate
+	batches *admit.Gate // the lanes for short reads beside writes
+	waiting *admit.Gate // see Keep
 	shelf   shelf
 
 	replyRoom  int64        // for the replies that are being made, each counted once

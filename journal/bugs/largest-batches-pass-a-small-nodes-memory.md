@@ -1,0 +1,14 @@
+# The largest batches take a small node past its memory
+
+**Open.**
+
+**Found by** a reader of the documents, which called it a limit. Under a flood of batches of 7 MB, nodes of 128 MB reached 141 to 164, with about 33 of the binary's own pages.
+Nodes of 256 MB reached 253, and those of 1,024 reached 641.
+
+**Cause.** No bound is missing. Each stage must admit one request of any size, and each has a copy: the socket, the entry, the commit log, the mail, the batch and the tail. A follower takes one from each leader at once.
+That is more than the 60 MB of such a node's heap.
+
+**Tried.** A fixed threshold for `malloc` to map large blocks changed nothing, since the excess is in Go's heap. Dropping the command line's parser gave too little.
+A smaller limit on requests at small nodes would refuse batches that the release saves, and a leader does not know its followers' memory. The fix is to share the bytes between the stages.
+
+**Test.** `TestTheLargestBatchesKeepWithinASmallNodesMemory` is expected to fail.
