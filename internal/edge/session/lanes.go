@@ -86,6 +86,14 @@ func (l *lane) answered(response *wire.Response, took, now time.Duration) {
 	}
 }
 
+// takeQueueOf keeps what has waited for one leader from reaching the next all at once. That would fill
+// its link too, so that it passed the shard on before any reply had come in time.
+func (l *lane) takeQueueOf(former *lane) {
+	if limit := max(former.Limit(), l.Held(), 1); l.steered && limit < l.Limit() {
+		l.SetLimit(limit)
+	}
+}
+
 // A path is the way of short reads to a node and back. The node cannot see a queue of replies on its own
 // link, but they would lapse there and be read again, so that the link never cleared. Other lanes have none.
 type path struct{ quickest, until atomic.Int64 }

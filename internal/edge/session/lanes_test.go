@@ -366,3 +366,17 @@ func TestASilentNodeIsAStallBeforeItAnswersAgain(t *testing.T) {
 		equal(w, "it counts as a stall", list.Stalls.Lately(w.now), !servesOthers)
 	}
 }
+
+func TestAQueueTakesItsLimitToTheNextLeader(t *testing.T) {
+	w := newWorld(t)
+	w.data = func(a attempt) outcome { return serve(a, "fresh") }
+	w.expect(request(wire.Put), "")
+	w.session.laneTo("n1", write).SetLimit(2)
+	w.attempts, w.down["n1"] = nil, redirect(2)
+	w.script(silence)
+	for range 50 {
+		w.start(request(wire.Put))
+	}
+	w.runFor(100 * ms)
+	equal(w, "puts at the new leader", len(slices.DeleteFunc(w.attempts, func(a attempt) bool { return a.address != "n2" })), 2)
+}

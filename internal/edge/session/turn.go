@@ -66,7 +66,10 @@ func (c *Call) seated(address string) bool {
 // takeSeat queues the call unless it reports true.
 func (c *Call) takeSeat(address string) (taken bool) {
 	s := &c.seat
-	s.lane, s.address = c.session.laneTo(address, c.demand.kind), address
+	former := s.lane
+	if s.lane, s.address = c.session.laneTo(address, c.demand.kind), address; s.waited && former != s.lane {
+		s.lane.takeQueueOf(former)
+	}
 	cost := min(c.demand.cost, s.lane.Limit()/2) // or it would have a narrow lane to itself
 	window := c.ownerWindow()
 	if window == 0 || s.lane.Held()+cost <= window {

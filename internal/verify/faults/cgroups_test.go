@@ -86,10 +86,3 @@ func (c *cluster) shareCores(first, second int) (string, string) {
 	}
 	return strings.Join(cores[:first], ","), strings.Join(cores[first:], ",")
 }
-
-func (c *cluster) must(err error) {
-	c.Helper()
-	if err != nil {
-		c.Fatal(err)
-	}
-}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/verify/standin"
 	"github.com/lanternway/lethe/internal/wire"
@@ -149,14 +150,18 @@ func (c *change) follow(enough func() bool) {
 	}
 }
 
+func (c *cluster) awaitLeaveToStop(admin *client.Client, node *dev.Process) {
+	for ctx := devtest.Context(c.T); ; time.Sleep(100 * time.Millisecond) {
+		hazards, err := admin.StopHazards(ctx, node.ID)
+		if c.must(err); len(hazards) == 0 {
+			return
+		}
+	}
+}
+
 func (c *change) restartNodes() {
 	for _, node := range c.Nodes {
-		for ctx := devtest.Context(c.T); ; time.Sleep(100 * time.Millisecond) {
-			hazards, err := c.client.StopHazards(ctx, node.ID)
-			if c.must(err); len(hazards) == 0 {
-				break
-			}
-		}
+		c.awaitLeaveToStop(c.client, node)
 		c.must(node.Stop())
 		if c.must(node.Start()); node.ID == busyNode && *withBusyNode {
 			c.busy.set("cgroup.procs", node.Pid())

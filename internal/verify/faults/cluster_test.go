@@ -89,3 +89,10 @@ func (c *cluster) mountImage(at, folder string, mb int) {
 	c.run("mkfs.ext4", "-q", "-m0", image, fmt.Sprint(mb, "M"))
 	c.mount(at, "-o", "loop", image)
 }
+
+func (c *cluster) must(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}

@@ -245,8 +245,8 @@ func (s *spiral) leads(id wire.NodeID) int {
 }
 
 // metric returns zero for a node that does not answer in time.
-func (s *spiral) metric(id wire.NodeID, series string) int {
-	_, page := s.probe(id, "/metrics")
+func (c *cluster) metric(id wire.NodeID, series string) int {
+	_, page := c.probe(id, "/metrics")
 	_, rest, _ := strings.Cut(page, "\n"+series+" ")
 	text, _, _ := strings.Cut(rest, "\n")
 	value, _ := strconv.ParseFloat(text, 64)
