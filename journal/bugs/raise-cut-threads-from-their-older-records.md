@@ -11,11 +11,17 @@ So the pass deletes or lists each row of a thread that it meets, and no row join
 
 **Cost.** After a re-key with key patterns, the pass writes a key for each row of a thread. Nothing was timed.
 
-**Still open.** The parts of a split thread have two deadlines, and stay apart. So do the threads of `chats/{t}` once that has gone to `messages`, `{t}:{n}`. These ways were weighed, and not built:
+**Split threads.** The parts of a split thread have two deadlines, and stayed apart. So did the threads of `chats/{t}` once that has gone to `messages`, `{t}:{n}`. These ways were weighed, and not built:
 
 | Option | Why not |
 |---|---|
 | Join them under the deadline that was given last | They may be two threads that a re-key gave one name. The raise would then end or prolong one of them, without any write. |
 | Each put also moves the lifetime that the release would have given it | That can be another namespace's sound thread, which merges them again. |
 
-**Tests.** `shard.TestAPutAfterTheRaiseStillMovesItsWholeThread` and the others in its file. `TestAPutAfterTheRaiseProlongsEachPartOfASplitThread` is expected to fail.
+What was built is the second option, for lifetimes that are no thread's own (`rekey/thread_parts.go`). A put or a touch also moves one that has lost its name to the thread's,
+and one that is left under a retired name, if the key has its id. A row in another thread's lifetime is first moved by the pass into a spare one of its own thread, with its deadline.
+So the raise still changes no deadline. After a re-key with key patterns, each put into a thread costs a lookup or two more. Nothing was timed.
+
+**Still open.** A thread has one spare lifetime, so a third deadline may stay apart. And once a re-key may have merged lifetimes, the pass gives the rows with an id in their keys their own deadlines, since it cannot tell whose lifetime they have.
+
+**Tests.** `shard.TestAPutAfterTheRaiseStillMovesItsWholeThread`, `TestAPutAfterTheRaiseProlongsEachPartOfASplitThread` and the others in their file. `TestAPutAfterTheRaiseProlongsASplitThreadBesideAMergedOne` is expected to fail.

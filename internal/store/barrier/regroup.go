@@ -1,8 +1,11 @@
 package barrier
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/rekey"
 )
 
 // Store version 5 chose a put's lifetime by its key too, so a row may have one that the puts into its thread
@@ -25,6 +28,8 @@ func (o *Owner) Regroup(from uint64, began memory.Time, changed func(before, aft
 		switch home, has := live.home(); {
 		case has && o.takesIn(o.lifetime(home), row, began):
 			o.moveTo(home, &after)
+		case has && live.needsPartOf(home) && o.takesIn(o.lifetime(rekey.Apart(home)), row, began):
+			o.moveTo(rekey.Apart(home), &after)
 		case live.SharesForeign():
 			o.unshare(&after)
 		case wentByKeys: // so that takesIn finds it, should its lifetime end during the pass
@@ -42,6 +47,18 @@ func (o *Owner) Regroup(from uint64, began memory.Time, changed func(before, aft
 // home returns the origin of the lifetime that the row should have in place of its own.
 func (l Live) home() (_ memory.Namespace, has bool) {
 	return l.owner.Threads().Home(l.row.name, l.row.sharing.origin)
+}
+
+// needsPartOf reports whether the row's lifetime cannot serve as a part of its thread.
+func (l Live) needsPartOf(home memory.Namespace) bool {
+	return l.SharesForeign() || !slices.Contains(l.owner.Threads().Parts(l.row.name, home), l.row.sharing.origin)
+}
+
+// MovePart gives a live part of a thread the lifetime that a write has just given that thread.
+func (o *Owner) MovePart(part, home memory.Namespace) {
+	given, s := *o.lifetime(home), o.lifetime(part)
+	o.moveLifetime(s, given.deadline, given.renewal)
+	o.storeLifetime(s)
 }
 
 // takesIn reports whether a row can join a lifetime. That must not reach back over rows with which it has ended.

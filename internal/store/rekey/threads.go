@@ -81,6 +81,7 @@ func (l *layout) after(s step) *layout {
 	if l.carries(s.Mapping) {
 		keyless := s
 		keyless.Mapping = &Mapping{from: s.from.withoutKey(), to: s.to.withoutKey()}
+		keyless.takesSomeKeys, keyless.givesSomeKeys = !s.from.fitsKey(anyText), !s.to.fitsKey(anyText)
 		next.carriers = append(next.carriers, keyless)
 	}
 	next.rows = append(next.rows, s)
@@ -103,11 +104,12 @@ func labelsKeys(one, other pattern) bool {
 // carries reports whether a migration gives each namespace one new name of its own, and takes all of it:
 // any key, or any that an earlier one has made.
 func (l *layout) carries(m *Mapping) bool {
-	takes := func(key string) bool { return m.from.key == nil || m.from.key.match(key, new(bindings)) }
 	from, to := m.from.withoutKey(), m.to.withoutKey()
 	return m.namespaces && from.uses() == to.uses() &&
-		(takes(anyText) || slices.ContainsFunc(l.rows, func(s step) bool { return takes(s.to.example().Key) }))
+		(m.from.fitsKey(anyText) || slices.ContainsFunc(l.rows, func(s step) bool { return m.from.fitsKey(s.to.example().Key) }))
 }
+
+func (p *pattern) fitsKey(key string) bool { return p.key == nil || p.key.match(key, new(bindings)) }
 
 func (p pattern) withoutKey() pattern {
 	p.key = nil
@@ -159,7 +161,7 @@ func (t Threads) MayBeMerged() bool { return cmp.Or(t.underWay, t.settled).merge
 // That of a thread which was only split, or has lost its name, is still its own.
 func (t Threads) Foreign(record memory.Name, origin memory.Namespace) bool {
 	_, in := t.Of(record, origin)
-	return !in && (t.MayBeMerged() || !origin.Covers(t.history.Origin(record).Namespace) && !origin.Covers(record.Namespace))
+	return !in && !isApart(origin) && (t.MayBeMerged() || !origin.Covers(t.history.Origin(record).Namespace) && !origin.Covers(record.Namespace))
 }
 
 // WentByKeys reports whether store version 5 may have given a put another lifetime than that of its namespace.
@@ -168,18 +170,27 @@ func (t Threads) WentByKeys() bool {
 }
 
 // Home is for a record whose put got such a lifetime. It returns the one that the same put gets from store floor 6.
-// There is none once a re-key has brought the threads of many namespaces into one, since those would be merged.
+// There is none if a re-key has brought the threads of many namespaces into its own, since those would be merged.
 func (t Threads) Home(record memory.Name, origin memory.Namespace) (home memory.Namespace, ok bool) {
-	if _, in := t.Of(record, origin); in || !t.WentByKeys() || cmp.Or(t.underWay, t.settled).splits {
+	if _, in := t.Of(record, origin); in || !t.WentByKeys() {
 		return home, false
 	}
 	for _, with := range slices.AppendSeq([]memory.Namespace{{}}, record.Namespace.Prefixes()) {
 		home = t.Origin(record, with)
 		if _, in := t.Of(record, home); in && t.history.keyedOrigin(record, with) == origin {
-			return home, true
+			return home, !t.hasIDInKey(record, with, origin)
 		}
 	}
 	return home, false
+}
+
+// hasIDInKey reports whether a put got its lifetime by the text of its key, and not just by a pattern which that fits.
+func (t Threads) hasIDInKey(record memory.Name, with, origin memory.Namespace) bool {
+	l := cmp.Or(t.underWay, t.settled)
+	return l.splits && !slices.ContainsFunc(l.rows, func(s step) bool {
+		record.Key = s.to.example().Key
+		return t.history.keyedOrigin(record, with) == origin
+	})
 }
 
 // outcomes returns a record's names after a rollback and after a commit.
@@ -200,8 +211,13 @@ func (t Threads) outcomes(record memory.Name) (_ Side, before, after memory.Name
 func (l *layout) carriersOf(owner string) chain { return chain{l.carriers, l.rowsOf(owner).owners} }
 
 func (l *layout) originOf(owner string, thread memory.Namespace) memory.Namespace {
+	return l.originAt(len(l.carriers), owner, thread)
+}
+
+// originAt takes the name that a lifetime had at a stage of the carriers.
+func (l *layout) originAt(stage int, owner string, thread memory.Namespace) memory.Namespace {
 	carriers, n := l.carriersOf(owner), anyKeyIn(owner, thread)
-	for i := range slices.Backward(l.carriers) {
+	for i := range slices.Backward(l.carriers[:stage]) {
 		switch side, twin, _ := carriers.pair(i, n); side {
 		case Old:
 			return memory.NewNamespace(append(n.Namespace.Labels(), stageMark+strconv.Itoa(i+1))...)

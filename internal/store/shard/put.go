@@ -81,6 +81,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 		w.giveWord(op, &record)
 	}
 	if origin := record.ExpiresWith; origin != nil {
+		defer w.moveParts(op, *origin)
 		defer w.noteLifetime(op, *origin, o.SharedDeadline(*origin), former)
 	}
 	imports.Date(op, &record, w.time)

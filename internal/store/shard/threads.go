@@ -124,6 +124,21 @@ func (w *writing) noteLifetime(op *wire.Op, origin memory.Namespace, before memo
 	w.evidence().MoveLifetime(w.batch, w.time, op, scope)
 }
 
+// moveParts follows a write to a thread that store version 5 may have split. A copy gives no deadline here and now.
+func (w *writing) moveParts(op *wire.Op, origin memory.Namespace) {
+	if op.Line != nil && op.Line.Copies() {
+		return
+	}
+	o := w.owner
+	for _, part := range o.Threads().Parts(w.req.NameOf(op), origin) {
+		if before := o.SharedDeadline(part); before > w.time {
+			w.giveWord(op, &memory.Record{ExpiresWith: &part, ExpiresAt: o.SharedDeadline(origin)})
+			o.MovePart(part, origin)
+			w.noteLifetime(op, part, before, barrier.Live{})
+		}
+	}
+}
+
 func (st *step) beginRegrouping() { st.work.Regrouping, st.work.Regroup = st.time, barrier.Cursor{} }
 
 // regroup leaves evidence as a put would, or a restore would have a row follow the lifetime that it has left.

@@ -98,9 +98,6 @@ func TestTheRaiseChangesNoDeadline(t *testing.T) {
 }
 
 func TestAPutAfterTheRaiseProlongsEachPartOfASplitThread(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds") {
-		return
-	}
 	b := newBenchAt(t, memory.PlainVersion)
 	b.rekey(runbooks)
 	b.ok("ana", say("episodic/v2/1", ttl(time.Hour)))
@@ -109,6 +106,104 @@ func TestAPutAfterTheRaiseProlongsEachPartOfASplitThread(t *testing.T) {
 	b.ok("ana", say("episodic/v2/2", forever))
 	b.wait(2 * time.Hour)
 	b.holds("ana", "episodic/v2/2", "episodic/v2/note:1", "episodic/v2/1")
+}
+
+// splitThread has a record of episodic/v2 in each of two lifetimes.
+func splitThread(t *testing.T) *kept {
+	k := newKeptAt(t, memory.PlainVersion)
+	k.rekey(runbooks)
+	k.ok("ana", say("episodic/v2/1", ttl(time.Hour)))
+	k.ok("ana", say("episodic/v2/note:1", ttl(3*time.Hour)))
+	k.fenceStore(memory.WholeVersion).sweep()
+	k.backUp()
+	return k
+}
+
+func TestThePartsOfASplitThreadEndTogether(t *testing.T) {
+	for _, op := range []wire.Op{say("episodic/v2/note:2", ttl(time.Second)), touchFor("episodic/v2/note:1", ttl(time.Second))} {
+		k := splitThread(t)
+		k.ok("ana", op)
+		k.wait(time.Minute)
+		k.restored().holds("ana")
+		k.holds("ana")
+	}
+}
+
+func TestARestoreKeepsASplitThreadThatWasShortenedAndExtended(t *testing.T) {
+	k := splitThread(t)
+	k.ok("ana", say("episodic/v2/2", ttl(time.Second)))
+	k.ok("ana", say("episodic/v2/2", forever))
+	k.wait(time.Minute)
+	k.restored().holds("ana", "episodic/v2/note:1", "episodic/v2/1")
+}
+
+func TestAPutRevivesNoPartOfASplitThread(t *testing.T) {
+	k := splitThread(t)
+	k.wait(2 * time.Hour)
+	k.ok("ana", say("episodic/v2/2", forever))
+	k.holds("ana", "episodic/v2/2", "episodic/v2/note:1")
+}
+
+func TestAPartOfASplitThreadGoesByItsPresentNamespace(t *testing.T) {
+	for _, c := range []struct{ rekey, own, other string }{
+		{"episodic/v2>talks", "talks", "chats"},
+		{"episodic/v2#note:{id}>talks#{id}", "episodic/v2", "talks"},
+		{"episodic/v2#draft:{id}>talks#{id}", "episodic/v2", "talks"},
+	} {
+		k := splitThread(t)
+		k.rekey(c.rekey)
+		k.ok("ana", say(c.own+"/2", forever), say(c.other+"/3", ttl(time.Second)))
+		k.wait(4 * time.Hour)
+		k.expires(c.own+"/1", memory.UntilErased)
+	}
+}
+
+func TestAPutAfterTheRaiseProlongsTheThreadWhoseIDIsInItsKey(t *testing.T) {
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey(splitting)
+	b.ok("ana", say("messages/trip:1", ttl(time.Hour)), say("messages/other:1", ttl(time.Hour)))
+	b.fenceStore(memory.WholeVersion).sweep()
+	b.ok("ana", say("messages/trip:2", forever))
+	b.wait(2 * time.Hour)
+	b.holds("ana", "messages/trip:2", "messages/trip:1")
+}
+
+func TestAPutAfterTheRaiseProlongsAPartThatHasAnothersLifetime(t *testing.T) {
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey("notes#a:{id}>talks#a:{id}")
+	b.ok("ana", say("talks/a:1", ttl(time.Hour)))
+	b.ok("ana", say("talks/1", ttl(time.Hour)))
+	b.fenceStore(memory.WholeVersion).sweep()
+	b.ok("ana", say("talks/2", forever))
+	b.wait(2 * time.Hour)
+	b.holds("ana", "talks/2", "talks/1", "talks/a:1")
+}
+
+const splitting = "chats/{t}#{n}>messages#{t}:{n}"
+
+func TestAPutAfterTheRaiseProlongsAThreadWhoseIDHasBeenInItsKeys(t *testing.T) {
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey(splitting)
+	b.rekey(merging)
+	b.ok("ana", say("talks/trip/1", ttl(time.Hour)), say("talks/other/1", ttl(time.Hour)))
+	b.fenceStore(memory.WholeVersion).sweep()
+	b.ok("ana", say("talks/trip/2", forever))
+	b.wait(2 * time.Hour)
+	b.holds("ana", "talks/trip/2", "talks/trip/1")
+}
+
+func TestAPutAfterTheRaiseProlongsASplitThreadBesideAMergedOne(t *testing.T) {
+	if openbug.Reproduces(t, "ana holds") {
+		return
+	}
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey(splitting)
+	b.rekey("turns#{t}:{n}>talks/{t}#{n}")
+	b.ok("ana", say("messages/trip:1", ttl(time.Hour)))
+	b.fenceStore(memory.WholeVersion).sweep()
+	b.ok("ana", say("messages/trip:2", forever))
+	b.wait(2 * time.Hour)
+	b.holds("ana", "messages/trip:2", "messages/trip:1")
 }
 
 func TestARestoreKnowsThatTheRaiseHasPartedARecord(t *testing.T) {

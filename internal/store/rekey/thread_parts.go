@@ -1,0 +1,78 @@
+package rekey
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// Store version 5 may have left some records of a thread in other lifetimes, with other deadlines. Nothing says
+// which of those is meant until the thread is written again. So each such part stays apart, and moves with every write.
+
+// apartMark is the last label of an origin that Apart has made. It is not UTF-8, so no namespace has it.
+const apartMark = "\xfd"
+
+// maxDisplacements bounds the walk of Parts.
+const maxDisplacements = 256
+
+// Apart returns the origin of the part for a thread's records that had another thread's lifetime.
+func Apart(home memory.Namespace) memory.Namespace {
+	return memory.NewNamespace(append(home.Labels(), apartMark)...)
+}
+
+func isApart(origin memory.Namespace) bool { return slices.Contains(origin.Labels(), apartMark) }
+
+// Parts returns the origins of the other lifetimes that a record's thread may have. None of them is any thread's own.
+func (t Threads) Parts(record memory.Name, origin memory.Namespace) []memory.Namespace {
+	if !t.whole || !t.WentByKeys() {
+		return nil
+	}
+	thread, in := t.Of(record, origin)
+	if !in {
+		return nil
+	}
+	l := t.settled
+	if side, _, _ := t.outcomes(record); side == New {
+		l = t.underWay
+	}
+	parts := append(l.displaced(record.Owner, thread), Apart(origin))
+	if l.splits {
+		if keyed := l.keyedOrigin(record, thread); l.dissolved(record.Owner, keyed, thread) {
+			parts = append(parts, keyed)
+		}
+	}
+	return parts
+}
+
+// displaced returns the lifetimes that lost their name to one which a re-key carried in beside their records.
+func (l *layout) displaced(owner string, thread memory.Namespace) (origins []memory.Namespace) {
+	carriers, names, met := l.carriersOf(owner), []memory.Name{anyKeyIn(owner, thread)}, 0
+	var earlier []memory.Name // where the thread's records may have been before the step
+	for i, carrier := range slices.Backward(l.carriers) {
+		for _, n := range names {
+			side, twin, ok := carriers.pair(i, n)
+			if side == New && ok && !carrier.takesSomeKeys {
+				earlier = append(earlier, twin)
+			}
+			switch {
+			case side == Neither, side == Old && carrier.takesSomeKeys:
+				earlier = append(earlier, n)
+			case side == New && carrier.givesSomeKeys && met < maxDisplacements:
+				earlier, met = append(earlier, n), met+1
+				origin := l.originAt(i, owner, n.Namespace)
+				if _, stage := beginning(origin); stage == 0 { // store version 5 began no other
+					origins = append(origins, origin)
+				}
+			}
+		}
+		names, earlier = earlier, names[:0]
+	}
+	return origins
+}
+
+// dissolved reports whether all records of a lifetime have gone into a thread, and left it behind under a retired name.
+func (l *layout) dissolved(owner string, origin, thread memory.Namespace) bool {
+	left, named := l.carriersOf(owner).follow(anyKeyIn(owner, origin), 0, len(l.carriers))
+	now, live := l.Current(owner, anyKeyIn(owner, origin).Source())
+	return named && !l.rowsOf(owner).live(left, len(l.rows)) && live && now.Namespace == thread
+}
