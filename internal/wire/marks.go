@@ -16,6 +16,17 @@ type Mark struct {
 	Until      memory.Time `json:"until"`
 	// Owners are those of the confined key that brought it, from store floor 6.
 	Owners Owners `json:"owners,omitzero"`
+	// LostSource says that it has Owners, and no longer names a source that may have renamed them out of another tenant.
+	LostSource bool `json:"lost_source,omitzero"`
+}
+
+// SparesOthers reports whether the first-named lines of other Owners pass it, though it names no source.
+func (m Mark) SparesOthers() bool {
+	return m.Owners != Owners{} && m.Cluster == memory.AnyCluster && !m.LostSource
+}
+
+func (m Mark) withoutSource() Mark {
+	return Mark{Until: m.Until, Owners: m.Owners, LostSource: m.Owners != Owners{} && !m.FirstNamed && !m.SparesOthers()}
 }
 
 // Owners stands for those whose names begin alike, without holding a name. The zero Owners are all.
@@ -36,7 +47,8 @@ func OwnersLike(hasher memory.Hasher, owner string, bytes int) Owners {
 // covers reports whether the mark keeps out every line that another does.
 func (m Mark) covers(other Mark) bool {
 	return m.Until >= other.Until && (!m.FirstNamed || other.FirstNamed) && (m.Owners == Owners{} || m.Owners == other.Owners) &&
-		(m.Series == memory.Hash{} || m.Series == other.Series) && (m.Cluster == memory.AnyCluster || m.Cluster == other.Cluster)
+		(m.Series == memory.Hash{} || m.Series == other.Series) && (m.Cluster == memory.AnyCluster || m.Cluster == other.Cluster) &&
+		(!m.SparesOthers() || other.SparesOthers() || other.FirstNamed)
 }
 
 // Marks are never changed in place. The one that was raised last comes last.
@@ -70,7 +82,7 @@ func (ms Marks) With(more ...Mark) Marks {
 			})
 		}
 		if len(ms) > MaxMarks {
-			ms = ms.widened(ms.olderOfBusiest(), func(m Mark) Mark { return Mark{Until: m.Until, Owners: m.Owners} })
+			ms = ms.widened(ms.olderOfBusiest(), Mark.withoutSource)
 		}
 		if len(ms) > MaxMarks {
 			ms = ms.widened(ms[:len(ms)/2], func(m Mark) Mark { return Mark{Until: m.Until} })

@@ -1,11 +1,13 @@
 package shard_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -62,5 +64,61 @@ func TestAFloodOfOneTenantsMarksWidensNoOthers(t *testing.T) {
 	}
 	if left := slices.DeleteFunc(marks, func(m wire.Mark) bool { return m.Owners == acme }); !slices.Equal(left, others) {
 		t.Errorf("the others' marks are %v", left)
+	}
+}
+
+// floodMarks has acme import a re-keyed line from each of more sources than there may be marks.
+func (s *site) floodMarks() {
+	for id := range byte(wire.MaxMarks + 1) {
+		from := newSite(s.TB, 10+id, newest)
+		from.ok("ana", put(fmt.Sprint("flood/", id), "1", forever))
+		from.renameOwner("acme:flood")
+		line := from.file()[0]
+		line.Line.SameNames = true
+		pass(time.Second, from, s)
+		if got := s.offerByKey("acme:", "acme:flood", line); got != "saved" {
+			s.Fatalf("a line of the flood got %s", got)
+		}
+	}
+}
+
+func TestATenantsMarkWithoutItsSourceKeepsOutAnOwnersFirstName(t *testing.T) {
+	for _, flood := range []bool{true, false} {
+		from, to, other := newSite(t, 1, newest), newSite(t, 2, newest), newSite(t, 3, newest)
+		from.owner = "globex:ana"
+		from.ok("globex:ana", put("a/1", "1", forever))
+		older := from.file()[0]
+		from.renameOwner("acme:ana")
+		newer := from.file()[0]
+		pass(time.Second, from, to, other)
+		if !flood { // a later line of store version 2, whose mark names no source
+			other.owner = "acme:bo"
+			other.ok("acme:bo", put("a/1", "1", forever))
+			line := other.file()[0]
+			line.Line = &wire.Line{Record: line.Line.Record, Revision: line.Line.Revision}
+			to.offerByKey("acme:", "acme:bo", line)
+		}
+		newer.Line.SameNames = !flood
+		to.offerByKey("acme:", "acme:ana", newer)
+		to.holds("acme:ana", "a/1")
+		if to.ok("acme:ana", wire.Op{Kind: wire.EraseOwner}); flood {
+			to.floodMarks()
+		}
+		if got := to.offerByKey("globex:", "globex:ana", older); got != "conflict" {
+			t.Errorf("flood: %v; the erased memory's older line got %s", flood, got)
+		}
+	}
+}
+
+func TestAFloodOfOneTenantsSourcesRefusesNoLineOfAnother(t *testing.T) {
+	if openbug.Reproduces(t, "got conflict") {
+		return
+	}
+	from, to := newSite(t, 1, newest), newSite(t, 2, newest)
+	from.owner = "globex:bo"
+	from.ok("globex:bo", put("a/1", "1", forever))
+	to.floodMarks()
+	if got := to.offerByKey("globex:", "globex:bo", from.file()[0]); got != "saved" {
+		t.Errorf("the first line of its source got %s", got)
 	}
 }

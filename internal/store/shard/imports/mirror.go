@@ -59,13 +59,13 @@ func (im *Import) checkMarks(c *candidate) *memory.Error {
 	return nil
 }
 
-// isAnothers reports whether a mark is another tenant's, and names no source. Only a first-named
+// isAnothers reports whether a mark is another tenant's, and never had a source. Only a first-named
 // line may pass it, since any other's owner may have been renamed out of that tenant.
 func (im *Import) isAnothers(mark wire.Mark) bool {
 	reaches := func(owner string) bool {
 		return wire.OwnersLike(im.rules.Hasher, owner, mark.Owners.Bytes) == mark.Owners
 	}
-	return mark.Cluster == memory.AnyCluster &&
+	return mark.SparesOthers() &&
 		!reaches(im.req.Owner) && !slices.ContainsFunc(im.names().OtherNames(im.req.Owner), reaches)
 }
 
@@ -129,6 +129,7 @@ func (im *Import) needMarks(line *wire.Line, c *candidate) {
 	until := max(cmp.Or(line.ExportedAt, im.entry.Time.Add(ClockError)), line.UpdatedAt, writtenAt(line))
 	for _, cluster := range line.Path(c.Derives()) {
 		mark := wire.Mark{Series: line.Series(), Cluster: cluster, FirstNamed: line.IsFirstNamed(c.Derives()), Until: until, Owners: im.entry.Owners}
+		mark.LostSource = mark.SparesOthers() && len(line.Clusters) > 0 // its exporter has left that out
 		if !im.rules.Marks.Settled.Cover(mark) {
 			mark.Until += markStep - until%markStep
 			im.unsettled = im.unsettled.With(mark)
