@@ -19,6 +19,7 @@ func (s *shardGroup) renewRead(req *request, resp *wire.Response) {
 	}
 	renewal := shard.NewRenewal(req.wire(), resp).RememberedBy(s.reads.State(), req.Present)
 	s.onLoop(req, func(now time.Duration) {
+		s.largeReads.Join(renewal)
 		s.renew(req, renewal, now, func(refusal *wire.Response) {
 			switch {
 			case refusal != nil:

@@ -164,6 +164,26 @@ func TestARepeatEndsTheRenewalThatItsFirstAttemptBegan(t *testing.T) {
 	}
 }
 
+func TestTwoCopiesOfALargeReadRenewEachRecordOnce(t *testing.T) {
+	const records = 300 // which take two entries
+	for _, c := range []*cluster{newClusterAt(t, memory.PlainVersion), newCluster(t, 1)} {
+		for i := range records {
+			c.do(in("turns", put(fmt.Sprint(i), time.Hour)))
+		}
+		list := in("turns", wire.Op{Kind: wire.List, Limit: records})
+		read, leader := c.keyed(1, c.owner, list), c.awaitLead()
+		read.Ops[0].Renew = true
+		replies := []*wire.Response{leader.submit(read.Frame()), leader.submit(read.Frame())}
+		c.wait(500 * time.Millisecond)
+		stored := c.sendWith(new(wire.Credential), c.keyed(2, c.owner, list))
+		for _, reply := range replies {
+			if shown, is := c.deadlineOf(reply), c.deadlineOf(&stored); shown != is {
+				t.Errorf("a copy shows the deadline %d, and it is %d", shown, is)
+			}
+		}
+	}
+}
+
 func (c *cluster) deadlineOf(resp *wire.Response) memory.Time {
 	c.Helper()
 	var record memory.Record

@@ -35,7 +35,8 @@ type shardGroup struct {
 	advancingTime  bool
 	needTime       []func(advanced bool) // reads that wait for the next TimeEntry
 
-	evidence *evidence.Shipper
+	evidence   *evidence.Shipper
+	largeReads shard.LargeReads
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {

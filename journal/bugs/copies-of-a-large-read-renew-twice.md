@@ -7,6 +7,7 @@ With one copy, or 256 records, none of 20 did. A stall between the copies' entri
 
 **Cause.** A log entry renews 256 records, and the shard remembers a read only from its last entry (`finishRead`). Until then each copy's entries renew anew.
 
-**Still open.** No fix was tried. The shard could remember the read's time from its first entry, and leave alone each lifetime that has begun since. That changes an entry's effect, so it needs a store version's fence.
+**Fix.** The leader remembers for a minute when it first met such a read (`shard.LargeReads`). Each entry of each copy has that time as `Once`, and so leaves alone every lifetime that has begun since.
+The release applies that field alike, so this holds at floor 5 too. To remember the first entry in the log would have needed floor 6.
 
-**Test.** `test_copies_of_a_large_renewing_list_leave_the_deadlines_that_they_show` is expected to fail.
+**Tests.** `test_copies_of_a_large_renewing_list_leave_the_deadlines_that_they_show`, `node.TestTwoCopiesOfALargeReadRenewEachRecordOnce`.

@@ -23,8 +23,8 @@ type renewBatch struct {
 	NotAfter  memory.Time     `json:"not_after"`
 	Place     memory.Hash     `json:"place"`
 	Revisions []uint64        `json:"revisions"`
-	// Once is when a batch's writes applied, from store floor 4. A lifetime that has begun since
-	// is left alone, so that a further copy of the batch changes nothing.
+	// Once is when a batch's writes applied, from store floor 4, or when a large read arrived. A lifetime
+	// that has begun since is left alone, so that a further copy of the call changes nothing.
 	Once memory.Time `json:"once,omitzero"`
 	// After the Last entry of any attempt at that Batch, a further one renews no record at all.
 	Batch memory.Hash `json:"batch,omitzero"`
@@ -138,6 +138,7 @@ type Renewal struct {
 	refused  map[uint64]*memory.Error
 
 	since      memory.Time // of a read that has an id
+	once       memory.Time // from LargeReads
 	plain      bool        // the shard is at store floor 5
 	final      bool        // no fetch of a ranking will follow
 	unfinished bool        // the shard is to remember it, and its last entry has yet to apply
@@ -216,7 +217,7 @@ func (r *Renewal) Next() *wire.Entry {
 		return nil
 	}
 	batch := renewBatch{Versions: r.req.Lease.Versions, NotAfter: r.req.NotAfter, Place: r.resp.Place, Revisions: r.waiting[:min(len(r.waiting), renewRows)]}
-	if r.req.Writes() && r.resp.Now != 0 {
+	if batch.Once = r.once; r.req.Writes() && r.resp.Now != 0 {
 		batch.Once = r.resp.Now
 	}
 	if batch.Since = r.since; batch.Once != 0 || batch.Since != 0 {

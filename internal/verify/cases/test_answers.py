@@ -135,7 +135,6 @@ def test_the_repeat_of_an_applied_write_is_not_refused_as_below_the_floor() -> N
         assert c.attempt("/v1/memories/put", put, headers={"Idempotency-Key": key}).code == code
 
 
-@open_race("the entries of two copies must alternate in the log")
 def test_copies_of_a_large_renewing_list_leave_the_deadlines_that_they_show() -> None:
     c, everything = Cluster(shards=1), {"owner": "ana", "limit": 1000}
     c.put_all("ana", (record(f"note{n}", ttl=DAY) for n in range(1000)))
