@@ -37,6 +37,15 @@ func (e *Times) NamesOf(name memory.Name) []memory.Name {
 	return names
 }
 
+// NamesOfRead is NamesOf for what a run has read, from store version 6 on. It counts the work that is
+// really done: a walk through the re-keys, and a comparison of each name with the others.
+func (e *Times) NamesOfRead(name memory.Name) []memory.Name {
+	past := e.names.Past()
+	names := past.Names(name)
+	e.looks += 1 + (len(past)+len(names))/8 + len(names)*len(names)/1024
+	return names
+}
+
 // OfRecord returns when a record with these names was last covered by any erase, or zero.
 func (e *Times) OfRecord(names []memory.Name) memory.Time {
 	last := e.AboveRecord(names)

@@ -78,8 +78,12 @@ func (h *History) VouchesForKey(n memory.Name) (others []memory.Name, ok bool) {
 	if then, _, _ := rows.lastHolder(n, late); givenLate && status != Gone && then != n && then.Source() != h.Origin(reached) {
 		return nil, false
 	}
+	origins := map[memory.Name]memory.Source{reached: h.Origin(reached)} // a record that went there and back is a holder each time
 	for i, held := range rows.holders(n) {
-		switch other := status == Gone || h.Origin(held.current) != h.Origin(reached); {
+		if _, known := origins[held.current]; !known {
+			origins[held.current] = h.Origin(held.current)
+		}
+		switch other := status == Gone || origins[held.current] != origins[reached]; {
 		case status != Gone && (i == 0 && (other || held.lostAt >= 0) || i > 0 && other && givenLate):
 			return nil, false // it reaches another than the last to have had the name
 		case other:

@@ -47,6 +47,8 @@ type step struct {
 	scratch scratch
 	trial   bool // it is not the entry's turn
 	aim     *wire.Aim
+
+	heedsKeyErases bool // a guard does for plain items even below store floor 6, as only a leader's screen may
 }
 
 func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {

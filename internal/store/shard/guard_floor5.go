@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -27,10 +28,23 @@ func (st *step) checkErasedItems(place memory.Hash, req *wire.Request) *memory.E
 	g.heedsKeyErases = true
 	for i := range req.Ops {
 		if _, err := g.admit(&req.Ops[i]); err == errItemErased {
-			return wire.InOp(err, i, len(req.Ops))
+			return cmp.Or(st.failureBefore(i, place, req), wire.InOp(err, i, len(req.Ops)))
 		} else if err != nil {
 			break
 		}
+	}
+	return nil
+}
+
+// failureBefore tries a request that fails at an operation, for the refusal of an earlier one. It changes the batch.
+func (st *step) failureBefore(op int, place memory.Hash, req *wire.Request) *memory.Error {
+	if op == 0 {
+		return nil
+	}
+	st.batch.Reset()
+	st.trial = true
+	if outcome, err := st.writeScreened(place, req); err == nil && outcome.Response.Settled {
+		return outcome.Response.Err
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -383,6 +385,49 @@ func TestAtFloor5ARunPutsBackNoErasedItem(t *testing.T) {
 		r.deletes("facts/a")
 		wantRefused(false, copyOf("facts/a"))
 	}
+}
+
+func TestABatchWithAnErasedItemNamesItsFirstFailure(t *testing.T) {
+	for _, floor := range []memory.Version{memory.PlainVersion, memory.WholeVersion} {
+		r := runOn(newBenchAt(t, floor))
+		r.resaves("facts/a")
+		r.searches()
+		r.erase("facts/a")
+		for checked, want := range map[string]memory.Code{"absent": memory.NotFound, "draft": memory.StaleEpoch} {
+			ops := []wire.Op{copyOf("draft"), on(wire.CheckKey, checked), copyOf("facts/a")}
+			if err := r.sendScreened(r.guarded(ops)); err == nil || err.Code != want {
+				t.Errorf("at floor %d the batch gets %v, want %s", floor, err, want)
+			}
+		}
+		r.holds("ana")
+	}
+}
+
+// runAfterChain has read 100 records, whose paths have their numbers, and has missed an erase of another.
+func runAfterChain(t *testing.T, path string) *graphRun {
+	b := newBench(t)
+	for i := range 125 {
+		b.rekey(fmt.Sprintf("v%d>v%d", i, i+1))
+	}
+	b.each(100, func(i int) wire.Op { return put(fmt.Sprintf(path, i), "1", forever) })
+	r := runOn(b)
+	r.read(list("v125", wire.MaxLimit))
+	r.erase("other/1")
+	return r
+}
+
+func TestAGuardOfAHundredNamespacesHoldsAfterAChainOfRekeys(t *testing.T) {
+	if openbug.Reproduces(t, "too_large") {
+		return
+	}
+	runAfterChain(t, "v125/%d/k").saves(copyOf("summary"))
+}
+
+func TestAGuardOfAHundredReadsHoldsAfterAChainOfRekeys(t *testing.T) {
+	r := runAfterChain(t, "v125/%d")
+	r.saves(copyOf("summary"))
+	r.ok("ana", eraseNamespace("v0"))
+	r.isRefused("a namespace that the run has read", copyOf("summary"))
 }
 
 func TestAGetTellsTheLastEraseOfItsName(t *testing.T) {

@@ -155,6 +155,19 @@ func TestAKeyThatCameBackToItsOwnRecordIsInNoDoubt(t *testing.T) {
 	}
 }
 
+func TestTheWorkOfAnEraseGrowsEvenlyWithRekeysThereAndBack(t *testing.T) {
+	work := func(trips int) float64 {
+		b := newBench(t)
+		for range trips {
+			b.rekey("notes>archive archive>notes")
+		}
+		return testing.AllocsPerRun(3, func() { b.ok("ana", on(wire.EraseKey, "notes/1")) })
+	}
+	if few, many := work(10), work(40); many > 5*few {
+		t.Errorf("an erase takes %v allocations after 20 re-keys, and %v after 80", few, many)
+	}
+}
+
 func TestANamespaceThatCameBackWithOtherRecordsIsInDoubt(t *testing.T) {
 	b := newBenchAt(t, memory.MendedVersion)
 	b.keep("trial:ana", "notes/1", "other/1")

@@ -43,7 +43,14 @@ func (w *writing) namespaceErasedSince(basis wire.Basis) bool {
 		return false
 	}
 	missedFrom := erase.TimeOf(w.batch, w.owner.Place(), basis.Epoch+1, 0)
-	return w.erases.AboveRecord(w.erases.NamesOf(basis.Of(w.req.Owner))) >= missedFrom
+	return w.erases.AboveRecord(w.namesOf(basis)) >= missedFrom
+}
+
+func (w *writing) namesOf(basis wire.Basis) []memory.Name {
+	if w.owner.Whole {
+		return w.erases.NamesOfRead(basis.Of(w.req.Owner))
+	}
+	return w.erases.NamesOf(basis.Of(w.req.Owner))
 }
 
 func (w *writing) checkBases(op *wire.Op) *memory.Error {
