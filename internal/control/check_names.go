@@ -79,10 +79,9 @@ func (m *Machine) admitPolicy(call wire.Call) (*wire.Call, *memory.Error) {
 	p, ps := call.Policy, &m.policies
 	ns, waits := p.Namespace, p.Version > m.floors.App.Version
 	old, active := ps.Ordered.BindingOf(ns), slices.ContainsFunc(ps.Ordered.Active, in(ns))
-	switch label := ns.Wildcard(); {
-	case label != "" && old == nil && !active && !call.Naming.Confirm:
-		return nil, invalid("a policy takes %q as plain text, and not as a pattern, so this one would cap nothing else; "+
-			"set it on the parent namespace or on each one, or give --confirm if that really is the label", label)
+	switch misspelled := checkSpelling(ns); {
+	case misspelled != nil && old == nil && !active && !call.Naming.Confirm:
+		return nil, misspelled
 	case old != nil && call.Naming == (wire.Naming{Confirm: true}) && (!active || !waits):
 		call.Binding = new(old.Confirmed())
 		return &call, nil
@@ -98,6 +97,23 @@ func (m *Machine) admitPolicy(call wire.Call) (*wire.Call, *memory.Error) {
 		return &call, nil
 	}
 	return &call, m.decide(&call)
+}
+
+// checkSpelling refuses a policy's namespace that seems meant for other memories than it covers.
+func checkSpelling(ns memory.Namespace) *memory.Error {
+	id, parts := ns.ConversationID(), ns
+	if id != nil {
+		parts = memory.NewNamespace(id...)
+	}
+	switch label := parts.Wildcard(); {
+	case label != "":
+		return invalid("a policy takes %q as plain text, and not as a pattern, so this one would cap nothing else; "+
+			"set it on the parent namespace or on each one, or give --confirm if that really is the label", label)
+	case len(id) > 1 && (ns != memory.Conversation(id) || !slices.Contains(id, memory.OwnerLabel)):
+		return invalid(`%s, so this policy may cap no thread; give the labels as in ["%s", "%s/trip"], which caps that thread of every owner, or give --confirm if they are stored as given`,
+			memory.ConversationAdvice, memory.Conversations, memory.OwnerLabel)
+	}
+	return nil
 }
 
 // decide applies the rule for namespaces to a policy that has no meaning yet.

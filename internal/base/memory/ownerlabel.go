@@ -1,6 +1,9 @@
 package memory
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // OwnerLabel stands for the owner's name in the namespaces that LangGraph's store
 // saves to: ana's memories/ana/notes is stored as memories/{owner}/notes. So one
@@ -16,3 +19,21 @@ func (ns Namespace) WithOwnerLabel(at int) Namespace {
 
 // HasOwnerLabel reports whether the namespace is given as LangGraph's store saves it.
 func (ns Namespace) HasOwnerLabel() bool { return slices.Contains(ns.Labels(), OwnerLabel) }
+
+// Conversations is the first label of what LangGraph's saver keeps. The second is a thread's whole id.
+const Conversations = "checkpoints"
+
+// ConversationAdvice is for the refusal of a name that spells such an id otherwise.
+const ConversationAdvice = "LangGraph's saver keeps a thread's whole id as one label, in which a template's owner is the text " + OwnerLabel
+
+// ConversationID returns the parts, between slashes, of the id that a namespace spells in one label or in several. It is nil outside Conversations.
+func (ns Namespace) ConversationID() []string {
+	labels := ns.Labels()
+	if len(labels) < 2 || labels[0] != Conversations {
+		return nil
+	}
+	return strings.Split(strings.Join(labels[1:], "/"), "/")
+}
+
+// Conversation returns the namespace in which the saver keeps the thread with these parts of an id.
+func Conversation(id []string) Namespace { return NewNamespace(Conversations, strings.Join(id, "/")) }

@@ -94,7 +94,7 @@ type checker struct {
 
 func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
 	var problem string
-	side, _, paired := c.twins.Pair(c.mapping, live.Name())
+	side, twin, paired := c.twins.Pair(c.mapping, live.Name())
 	switch c.found.Rows++; side {
 	case rekey.New:
 		problem = "its name fits the new layout already"
@@ -110,7 +110,7 @@ func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
 		problem = cmp.Or(Takes(c.mapping, o.Names, live.Name()), Takes(c.mapping, o.Names, live.Ancestors()...))
 	}
 	if problem == "" && c.threads != nil {
-		problem = cmp.Or(c.breaksThread(o, live), Hides(c.mapping, live.Name()))
+		problem = cmp.Or(c.breaksThread(o, live), Hides(c.mapping, live.Name()), misspells(c.mapping, side, live.Name(), twin))
 		c.found.OffTheLog = c.found.OffTheLog || problem != ""
 	}
 	if problem == "" {

@@ -44,28 +44,24 @@ func (s prover) doubtOwnerLabel(req *wire.Request, op *wire.Op) (doubts []doubt)
 	return doubts
 }
 
-// conversations is the first label of what LangGraph's saver keeps. The second is a thread's whole id.
-const conversations = "checkpoints"
-
 // conversationsMeant returns the other namespaces that the saver may have for the id which an erase spells.
 func conversationsMeant(req *wire.Request, op *wire.Op) []memory.Namespace {
-	labels := op.Namespace.Labels()
-	if op.Kind == wire.EraseKey || len(labels) < 2 || labels[0] != conversations {
+	parts := op.Namespace.ConversationID()
+	if op.Kind == wire.EraseKey || parts == nil {
 		return nil
 	}
-	id := strings.Join(labels[1:], "/")
-	meant, parts := []memory.Namespace{memory.NewNamespace(conversations, id)}, strings.Split(id, "/")
+	meant := []memory.Namespace{memory.Conversation(parts)}
 	for at, part := range parts {
 		if part == req.Owner && !slices.Contains(parts, memory.OwnerLabel) {
 			stored := slices.Concat(parts[:at], []string{memory.OwnerLabel}, parts[at+1:])
-			meant = append(meant, memory.NewNamespace(conversations, strings.Join(stored, "/")))
+			meant = append(meant, memory.Conversation(stored))
 		}
 	}
 	return slices.DeleteFunc(meant, func(ns memory.Namespace) bool { return ns == op.Namespace })
 }
 
-var errConversation = memory.Errorf(memory.InvalidRequest, "LangGraph's saver keeps a thread's whole id as one label, in which a template's owner is the text %s; "+
-	`nothing was erased. Give the labels as in ["%s", "%[1]s/trip"], or call the saver's delete_thread`, memory.OwnerLabel, conversations)
+var errConversation = memory.Errorf(memory.InvalidRequest,
+	`%s; nothing was erased. Give the labels as in ["%s", "%s/trip"], or call the saver's delete_thread`, memory.ConversationAdvice, memory.Conversations, memory.OwnerLabel)
 
 // doubtConversation refuses an erase that covers nothing, and spells the id of a conversation.
 func (s prover) doubtConversation(req *wire.Request, op *wire.Op) (doubts []doubt) {
