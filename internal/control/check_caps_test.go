@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -125,7 +124,8 @@ func TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach(t *testing.T) {
 	}{
 		{wire.KeySpec{Owner: "ana"}, "bea", "ana", true},
 		{wire.KeySpec{Owner: "acme:ana"}, "{id}", "acme:{id}", true},
-		{wire.KeySpec{OwnerPrefix: "acme:"}, "globex:{id}", "acme:{id}", false},
+		{wire.KeySpec{OwnerPrefix: "acme:"}, "globex:{id}", "acme:{id}", true},
+		{wire.KeySpec{OwnerPrefix: "acme:"}, "globex:{id}", "acme:bought:{id}", false},
 		{wire.KeySpec{OwnerPrefix: "acme:eu:"}, "globex:{id}", "acme:{id}", true},
 		{wire.KeySpec{OwnerPrefix: "acme:"}, "bea", "acme:bea", false},
 		{wire.KeySpec{OwnerPrefix: "acme:"}, "{id}", "{id}:main", true},
@@ -172,22 +172,44 @@ func TestAnOwnersRenameCanBeUndoneBesideTheirKey(t *testing.T) {
 }
 
 func TestAFormerTenantsKeyGainsNoOwnersWhoGetItsPrefix(t *testing.T) {
-	if openbug.Reproduces(t, "got <nil>, want conflict") {
-		return
-	}
 	c := foundAt(t, memory.StoreVersion)
 	c.createKey(wire.KeySpec{OwnerPrefix: "acme:"}) // which has no owners
 	c.refusedByLeader(renaming("rename", "globex:{id}", "acme:{id}"), memory.Conflict, "is confined to names")
 }
 
 func TestATenantsRenameCanBeUndoneBesideAKeyForAPartOfIt(t *testing.T) {
-	if openbug.Reproduces(t, "is confined to names") {
-		return
-	}
 	c := foundAt(t, memory.StoreVersion)
 	c.createKey(wire.KeySpec{OwnerPrefix: "acme:eu:"})
 	there := renaming("there", "acme:{id}", "globex:{id}")
 	there.Migration.Version = 1
 	c.migrate(c.admitted(there), wire.CommitMigration)
 	c.admitted(renaming("back", "globex:{id}", "acme:{id}"))
+}
+
+func TestOnlyItsOwnTenantComesBackToAKeysPrefix(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	c.createKey(wire.KeySpec{OwnerPrefix: "acme:"})
+	there := renaming("there", "acme:{id}", "globex:{id}")
+	there.Migration.Version = 1
+	c.migrate(c.admitted(there), wire.CommitMigration)
+	c.refusedByLeader(renaming("another", "initech:{id}", "acme:{id}"), memory.Conflict, "")
+	c.admitted(renaming("back", "globex:{id}", "acme:{id}"))
+}
+
+func TestAPolicyThatMayMisspellAConversationIsRefused(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	on := func(labels ...string) wire.Call {
+		call := capOn("any", 60)
+		call.Policy.Namespace = memory.NewNamespace(labels...)
+		return call
+	}
+	for _, call := range []wire.Call{on("checkpoints", "ana/trip"), on("checkpoints", "ana", "trip"), on("checkpoints", "{owner}", "trip")} {
+		c.refusedByLeader(call, memory.InvalidRequest, "whole id as one label")
+		call.Naming.Confirm = true
+		c.ok(c.admitted(call))
+	}
+	c.refusedByLeader(on("checkpoints", "{owner}/*"), memory.InvalidRequest, "plain text")
+	for _, call := range []wire.Call{on("checkpoints"), on("checkpoints", "trip"), on("checkpoints", "{owner}/trip"), on("checkpoints", "ana/trip")} {
+		c.admitted(call)
+	}
 }

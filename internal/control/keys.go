@@ -57,8 +57,12 @@ func (m *Machine) keyAt(id wire.KeyID) (int, bool) {
 func (m *Machine) checkKeysKept(mapping *rekey.Mapping) *memory.Error {
 	history := m.history()
 	for _, k := range m.keys.Live {
-		own, _ := history.ResolveOwner(k.Owner) // to whom the name may go back
-		if slices.ContainsFunc(mapping.FormerOwners(k.Owner+k.OwnerPrefix, k.Owner != ""), func(old string) bool { return old != own && !k.Reaches(old) }) {
+		isStranger := func(old string) bool {
+			given, _ := mapping.Twin(memory.Name{Owner: old, Key: "any"})
+			holder, _ := history.ResolveOwner(given.Owner) // to whom the name may go back
+			return old != holder && !k.Reaches(old)
+		}
+		if slices.ContainsFunc(mapping.FormerOwners(k.Owner+k.OwnerPrefix, k.Owner != ""), isStranger) {
 			return memory.Errorf(memory.Conflict, "key %s is confined to names that this migration gives to owners whom it may not use now; "+
 				"revoke it, and make the keys for the new names once the migration has started", k.ID)
 		}

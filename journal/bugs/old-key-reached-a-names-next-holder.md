@@ -12,6 +12,8 @@
 
 **Cost.** Keys for the new names are made after the start. An app that signs up a new user under an erased one's name must still revoke the old key: the store cannot tell that user from one who has come back.
 
-**Open.** That exception lets an erased tenant's key gain the owners who get its prefix, and the control group cannot tell that from a sale. The undoing of a re-key is still refused beside a key for a longer prefix. Both have tests that are expected to fail.
+**Narrowed.** That exception let an erased tenant's key gain the owners who got its prefix. But a re-key into a whole prefix collides with any live owner there, so it is never a sale, and is now refused too. Any owner may go back to a name that was last theirs, whichever key fits it.
 
-**Test.** `TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach`.
+**Open.** A re-key into a part of an erased tenant's prefix looks like a sale to the control group, which does not know whether that tenant has owners. Every shard would have to report that for every key, which was not built.
+
+**Tests.** `TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach`, `TestAFormerTenantsKeyGainsNoOwnersWhoGetItsPrefix`, `TestATenantsRenameCanBeUndoneBesideAKeyForAPartOfIt`. `test_an_erased_tenants_key_gains_no_owners_in_a_part_of_its_prefix` is expected to fail.

@@ -108,9 +108,10 @@ func (c *Capped) Gains(m *Mapping) (old []memory.Name) {
 }
 
 // FormerOwners returns the most general old names of the owners whom the migration calls by a text, or by a name with that prefix.
-// It returns none for a prefix that the migration spells out, since it is then meant to give that tenant more owners.
+// It returns none if the migration spells out the prefix and takes only a part of it, since it is then meant to give that tenant more owners.
+// One that takes all of it would collide with any owner there, so no tenant has that prefix.
 func (m *Mapping) FormerOwners(text string, whole bool) (old []string) {
-	if !m.owners || !whole && strings.HasPrefix(m.to.owner.prefix, text) {
+	if !m.owners || !whole && strings.HasPrefix(m.to.owner.prefix, text) && m.OwnerSide(text+anyText) != New {
 		return nil
 	}
 	named := stem{text, whole}

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import DAY, Cluster, Reply, name, outlast, record, until
 from mocks import Request, serve
-from verdict import open_bug, open_race, promise
+from verdict import open_bug, promise
 
 
 def test_a_fused_search_leaves_out_no_memory_of_an_earlier_model_in_silence() -> None:
@@ -147,3 +147,17 @@ def test_copies_of_a_large_renewing_list_leave_the_deadlines_that_they_show() ->
             answered = [reply for reply in pool.map(renew, [uuid.uuid4().hex] * 2) if reply.code == "ok"]
             stored = c.call("/v1/memories/list", everything)["memories"]
             promise(all(reply.body["memories"] == stored for reply in answered), "one call has renewed a record twice")
+
+
+@open_bug
+def test_an_erased_tenants_key_gains_no_owners_in_a_part_of_its_prefix() -> None:
+    c = Cluster()
+    c.put("acme:ana", "note")
+    c.put("globex:bo", "secret")
+    c.use_key(c.new_key("root", "admin,read,erase"))
+    acme = c.new_key("acme", "read", "--owner-prefix=acme:")
+    c.erase("acme:ana")
+    if c.start_rekey({"owner": "globex:{id}"}, {"owner": "acme:bought:{id}"}).code != "conflict":
+        c.commit_rekey()
+    c.use_key(acme)
+    promise(not c.get("acme:bought:bo", "secret"), "the erased tenant's key reads another's memory")
