@@ -40,9 +40,8 @@ func (e *Times) NamesOf(name memory.Name) []memory.Name {
 // NamesOfRead is NamesOf for what a run has read, from store version 6 on. It counts the work that is
 // really done: a walk through the re-keys, and a comparison of each name with the others.
 func (e *Times) NamesOfRead(name memory.Name) []memory.Name {
-	past := e.names.Past()
-	names := past.Names(name)
-	e.looks += 1 + (len(past)+len(names))/8 + len(names)*len(names)/1024
+	names := e.names.Past().Names(name)
+	e.looks += 1 + (len(e.names.Past())+len(names))/8 + len(names)*len(names)/1024
 	return names
 }
 

@@ -48,7 +48,7 @@ type step struct {
 	trial   bool // it is not the entry's turn
 	aim     *wire.Aim
 
-	heedsKeyErases bool // a guard does for plain items even below store floor 6, as only a leader's screen may
+	unlogged bool // the leader tries a request that it will refuse
 }
 
 func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {

@@ -35,6 +35,8 @@ type guarding struct {
 	reads   map[memory.Source][]*wire.Read // since the run's own last delete of each
 	traced  map[uint64]bool                // the revisions whose ancestors the guard names
 	deleted map[memory.Source]bool         // by the request so far
+
+	heedsKeyErases bool // of plain items too
 }
 
 const (
@@ -105,7 +107,7 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 			deletedAt[origin] = max(deletedAt[origin], deleted.Epoch)
 		}
 	}
-	g := &guarding{w, map[memory.Source][]*wire.Read{}, map[uint64]bool{}, map[memory.Source]bool{}}
+	g := &guarding{w, map[memory.Source][]*wire.Read{}, map[uint64]bool{}, map[memory.Source]bool{}, w.StoreFence() >= memory.WholeVersion || w.unlogged}
 	for i := range guard.Reads {
 		read := &guard.Reads[i]
 		if w.namespaceErasedSince(read.Basis) {
@@ -169,7 +171,7 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 	for _, read := range g.reads[origin] {
 		switch livesOn := alive && live.First() <= read.Revision; {
 		case !read.Derived:
-			if !livesOn && (g.heedsKeyErases || g.owner.Whole) && g.keyErasedSince(read.Basis) {
+			if !livesOn && g.heedsKeyErases && g.keyErasedSince(read.Basis) {
 				return nil, errItemErased
 			}
 			// It may have been given a source, and gone with that.

@@ -42,7 +42,7 @@ func (st *step) failureBefore(op int, place memory.Hash, req *wire.Request) *mem
 		return nil
 	}
 	st.batch.Reset()
-	st.trial = true
+	st.trial, st.unlogged = true, true
 	if outcome, err := st.writeScreened(place, req); err == nil && outcome.Response.Settled {
 		return outcome.Response.Err
 	}
