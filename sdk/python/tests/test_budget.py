@@ -4,6 +4,7 @@ import asyncio
 import heapq
 import itertools
 import json
+import queue
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -208,6 +209,26 @@ def test_threads_take_turns_and_are_shed_like_tasks(world, monkeypatch, gap, she
         everyone_waits.set()
     assert at_once == 64
     assert {type(error) for call in calls if (error := call.exception())} == ({OverloadedError} if sheds else set())
+
+
+def test_threads_that_get_no_turn_do_not_all_wake_together(monkeypatch):
+    pool, timing, crowds = Lethe("http://a")._pool(), set(), []
+
+    class Stuck:
+        def get_nowait(self):
+            raise queue.Empty
+
+        def get(self, timeout):
+            timing.add(threading.get_ident())
+            threading.Event().wait(min(timeout, 0.02))
+            crowds.append(len(timing))
+            timing.remove(threading.get_ident())
+            raise queue.Empty
+
+    monkeypatch.setattr(pool, "_turns", Stuck())
+    with ThreadPoolExecutor(20) as threads:
+        assert not any(threads.map(pool.take_turn, [60] * 20))
+    assert crowds == [1] * 20
 
 
 def test_a_thread_goes_ahead_while_all_turns_are_stuck(monkeypatch):

@@ -5,6 +5,7 @@ import queue
 import select
 import socket
 import ssl
+import threading
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable
@@ -91,6 +92,7 @@ class BlockingPool:
         weakref.finalize(self, _close_all, self._idle)
         self.arrivals: deque[float] = deque(maxlen=CONNECTIONS)  # of the latest calls
         self._turns: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        self._last_in_line = threading.Lock()  # held until that thread leaves it
         for _ in range(CONNECTIONS):
             self.end_turn()
 
@@ -98,11 +100,19 @@ class BlockingPool:
         """Keeps a flood of threads from opening a connection each, which costs a gateway more than their calls.
 
         A call that gets no turn goes ahead without one, since the others may all be waiting for one shard.
+        Those leave the line one by one. Hundreds that woke together would only fight for the interpreter's lock.
         """
-        try:
-            return self._turns.get(timeout=patience)
-        except queue.Empty:
-            return False
+        with contextlib.suppress(queue.Empty):
+            return self._turns.get_nowait()
+        deadline, in_line = elapsed() + patience, threading.Lock()
+        with in_line:
+            ahead, self._last_in_line = self._last_in_line, in_line
+            if ahead.acquire(timeout=10 * patience):  # it may be this very thread, under a signal's handler
+                ahead.release()
+            try:
+                return self._turns.get(timeout=max(deadline - elapsed(), 0))
+            except queue.Empty:
+                return False
 
     def end_turn(self) -> None:
         self._turns.put(True)
