@@ -32,6 +32,8 @@ type Config struct {
 	Grace time.Duration
 	// Stalls, if set, keeps the Grace for the time after one, and lifts MaxImpatient then.
 	Stalls *Stalls
+	// Brisk is for work that leaves within moments, so that an empty queue shows time to spare. Elsewhere each commit may empty a flood's.
+	Brisk bool
 
 	// MaxWaiting bounds the queue, of which an owner gets half, and a tenant eight ninths. Zero is 16,384.
 	MaxWaiting int

@@ -122,7 +122,7 @@ func TestABacklogThatShrinksIsNotShed(t *testing.T) {
 
 // A collection of garbage is such a hiccup.
 func TestHiccupsAtHalfLoadDoNotKeepAFloodsSheddingAlive(t *testing.T) {
-	s := newShop(Config{Limit: 40})
+	s := newShop(Config{Limit: 40, Brisk: true})
 	var flood, ebb, after tally
 	halfLoad := func(all *tally) func(int) {
 		return func(step int) {

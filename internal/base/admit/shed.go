@@ -10,7 +10,7 @@ import (
 // What a burst or a stall leaves behind shrinks by itself, and may wait until its deadlines. A
 // tenant's queue stands if it is older than a burst, and does not shrink although it is served.
 // Waiting then helps nobody, so its calls get a short wait until none has been shed for a while.
-// Any hiccup sheds some then, so that also ends once the gate has shown that it has time to spare.
+// Any hiccup sheds some then, so that also ends once a Brisk gate has shown that it has time to spare.
 const (
 	burstWait    = 400 * time.Millisecond
 	standingWait = 50 * time.Millisecond
@@ -46,8 +46,8 @@ func (t *trend) note(length int, now time.Duration) {
 	stalled := gap > max(stallGap, 4*t.earlierGap)
 	if t.served = now; t.length > 0 {
 		t.gap = max(t.gap, gap)
-	} else if t.spare += gap; t.spare >= spareTime {
-		t.standsTo = 0
+	} else {
+		t.spare += gap
 	}
 	switch t.turns++; {
 	case t.length == 0 || length == 0 || stalled:
@@ -66,7 +66,9 @@ func (t *trend) note(length int, now time.Duration) {
 // shed follows each turn of a tenant.
 func (g *Gate) shed(tenant *party, now time.Duration) {
 	t := &tenant.trend
-	t.note(tenant.waiting, now)
+	if t.note(tenant.waiting, now); g.config.Brisk && t.spare >= spareTime {
+		t.standsTo = 0
+	}
 	if t.stands = now < t.standsTo; t.grown >= 2 && now-tenant.oldest().since > burstWait {
 		if !t.stands {
 			t.stands, t.standsSince = true, now

@@ -51,7 +51,7 @@ func newRounds() *rounds {
 func newCPUGate(cores int, stalls *admit.Stalls) *admit.Gate {
 	return admit.NewGate(admit.Config{
 		Now: host.Elapsed, Limit: roundCost * int64(cores), TenantShare: 1.0 / 2, BulkShare: 1.0 / 8,
-		Grace: grace, Stalls: stalls, MaxImpatient: maxImpatient * cores,
+		Grace: grace, Stalls: stalls, Brisk: true, MaxImpatient: maxImpatient * cores,
 	})
 }
 
