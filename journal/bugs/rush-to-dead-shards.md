@@ -6,7 +6,7 @@
 **Cause.** A call keeps its place at the gate `requests`, and its connection, for as long as its shard is silent.
 
 **Fix.** Once that gate is half full, calls to a shard that has been silent for 250 ms wait before it. They are refused only when waiting calls have three quarters of the
-connections, or of the room for their bodies.
+connections, or of the room for their bodies. Four calls a second still pass, or one stuck call could keep a sound shard silent.
 
 **Not chosen.** To refuse sooner than 4 s whatever the room would fail calls that a failover serves.
 

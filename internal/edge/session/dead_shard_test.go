@@ -37,6 +37,23 @@ func TestCallsToADeadShardDoNotFillAGateway(t *testing.T) {
 	}
 }
 
+// A shard may fail one call for that call's own reasons. If all others were held back, none would ever show that it serves.
+func TestASilentShardStillGetsACallNowAndThen(t *testing.T) {
+	w, r := newWorld(t), request(wire.Get)
+	w.script(refusal(memory.Unavailable))
+	w.start(r)
+	w.runFor(time.Second)
+	passed := 0
+	for range 100 {
+		if w.runFor(10 * ms); !w.session.Silent(r.Owner) {
+			passed++
+		}
+	}
+	if passed != 4 {
+		t.Errorf("%d calls passed in a second", passed)
+	}
+}
+
 func TestAShardThatComesBackIsRefusedNoLonger(t *testing.T) {
 	w := newWorld(t)
 	w.script(refusal(memory.Unavailable))

@@ -174,6 +174,7 @@ var errShardStopped = memory.Errorf(memory.Unavailable,
 type pulse struct {
 	served, stopped lately
 	missed          lately // by a call that had waited out its patience
+	probed          lately
 	asking
 }
 
@@ -188,14 +189,20 @@ func (c *Call) noteMissed(g *group) {
 	}
 }
 
-// Silent reports whether calls wait in vain for an owner's shard, which serves none.
+// Silent reports whether calls wait in vain for an owner's shard, which serves none. Those may wait for reasons
+// of their own, so now and then it reports false, to let another call find out.
 func (s *Session) Silent(owner string) bool {
 	r := s.routes.Load()
 	if r == nil || len(r.shards) == 0 {
 		return false
 	}
 	p, now := r.shardOf(r.placeOf(owner)).pulse, s.host.Elapsed()
-	return p.missed.Load() > p.served.Load() && p.missed.ago(now) <= longestGap && p.served.ago(now) >= patience
+	silent := p.missed.Load() > p.served.Load() && p.missed.ago(now) <= longestGap && p.served.ago(now) >= patience
+	if silent && p.probed.ago(now) >= patience {
+		p.probed.note(now)
+		return false
+	}
+	return silent
 }
 
 // mayWaitFor ends the call unless it reports true.
