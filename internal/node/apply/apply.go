@@ -172,7 +172,7 @@ func weigh(entries []*raftpb.Entry) (weight int) {
 // tryInMemory evaluates entries on the loop, unless they need the disk.
 func (s *Shard) tryInMemory(members []*raftpb.Entry, alone bool) bool {
 	r, draft := &s.short, s.pool.Store.DraftInMemory()
-	r.evaluate(s.pool, s.machine.State(), draft, members, draft.Sound)
+	r.evaluateDraft(s.pool, s.machine.State(), draft, members, draft.Sound)
 	if !draft.Sound() {
 		r.abandon()
 		return false

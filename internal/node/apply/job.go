@@ -59,9 +59,11 @@ func (s *Shard) start(j *job, members []*raftpb.Entry) {
 			s.scout(j, state, entries[1:])
 		}
 		j.pulse.beat()
-		j.evaluate(p, state, j.view(p.Store.Batch(), &j.pulse), entries, func() bool { return !j.cancelled.Load() && p.Loop.Now()-began < longestJob })
+		j.evaluateDraft(p, state, j.view(p.Store.Batch(), &j.pulse), entries, func() bool { return !j.cancelled.Load() && p.Loop.Now()-began < longestJob })
 		j.pulse.beat()
-		j.results[0].Took = p.Loop.Now() - began
+		if len(j.results) > 0 {
+			j.results[0].Took = p.Loop.Now() - began
+		}
 
 		// Whatever a read of these writes leads to on the loop comes after their results.
 		end := func() { p.Loop.Post(func(time.Duration) { s.end(j) }) }

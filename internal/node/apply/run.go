@@ -62,6 +62,11 @@ func (r *run) evaluate(p *Pool, state *shard.State, b packed.Batch, entries []*r
 	r.next = applying.End()
 }
 
+// evaluateDraft leaves a run that must be abandoned if the draft is unsound.
+func (r *run) evaluateDraft(p *Pool, state *shard.State, draft packed.Draft, entries []*raftpb.Entry, goesOn func() bool) {
+	speculate(draft, func() { r.evaluate(p, state, draft, entries, goesOn) })
+}
+
 func (p *Pool) decode(raw *raftpb.Entry, e *wire.Entry) error {
 	*e = wire.Entry{}
 	c := codec.Decoder(raw.GetData())

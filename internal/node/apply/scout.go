@@ -60,10 +60,10 @@ func (p *Pool) warm(j *job, state *shard.State, raw *raftpb.Entry) bool {
 	return draft.Discard() == nil && sound
 }
 
-func (p *Pool) try(state *shard.State, b packed.Batch, raw *raftpb.Entry) {
+func (p *Pool) try(state *shard.State, b packed.Draft, raw *raftpb.Entry) {
 	var e wire.Entry
 	if raw.GetType() == raftpb.EntryNormal && p.decode(raw, &e) == nil && e.Kind == wire.WriteEntry && len(e.Body) <= maxScoutedSize && !copiesValues(state, &e) {
-		state.Try(b, &e)
+		speculate(b, func() { state.Try(b, &e) })
 	}
 }
 

@@ -19,7 +19,26 @@ type view struct {
 	pulse    *pulse
 }
 
-func (j *job) view(b packed.Batch, p *pulse) packed.Batch { return &view{b, &j.cancelled, p} }
+func (j *job) view(b packed.Batch, p *pulse) packed.Draft { return &view{b, &j.cancelled, p} }
+
+// Sound implements packed.Draft.
+func (v *view) Sound() bool {
+	draft, isDraft := v.Batch.(packed.Draft)
+	return (!isDraft || draft.Sound()) && !v.outdated.Load()
+}
+
+// speculate runs an evaluation whose reads may contradict each other. One that has found a row may
+// rely on finding it again, and panic. Over unsound reads that is as worthless as any other result.
+func speculate(reads packed.Draft, evaluate func()) {
+	returned := false
+	defer func() {
+		if !returned && !reads.Sound() {
+			_ = recover()
+		}
+	}()
+	evaluate()
+	returned = true
+}
 
 // current is called as a read begins, and as it ends or yields.
 func (v *view) current() bool {
