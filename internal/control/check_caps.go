@@ -16,6 +16,7 @@ import (
 type capping struct {
 	wire.Policy
 	*rekey.Capped
+	from memory.Version // the app's floor from which it counts
 }
 
 // cappings returns the active and the waiting policies, with both names of a migration that may yet commit.
@@ -27,7 +28,7 @@ func (m *Machine) cappings() (all []capping) {
 	history := compiled(renames)
 	for _, p := range slices.Concat(m.policies.Ordered.Active, m.policies.Waiting) {
 		b := cmp.Or(m.policies.Ordered.BindingOf(p.Namespace), &wire.Binding{Namespace: p.Namespace})
-		all = append(all, capping{p, history.Capped(*b)})
+		all = append(all, capping{p, history.Capped(*b), max(p.Version, m.floors.App.Version)})
 	}
 	return all
 }
@@ -36,19 +37,50 @@ func (m *Machine) cappings() (all []capping) {
 // memories at its start, or take the cap off those names.
 func (m *Machine) checkCapsKept(mapping *rekey.Mapping) *memory.Error {
 	all := m.cappings()
-	for _, gaining := range all {
-		for _, old := range gaining.Gains(mapping) {
-			asTight := func(c capping) bool {
-				return c.MaxTTLSeconds <= gaining.MaxTTLSeconds && c.Version <= max(gaining.Version, m.floors.App.Version) && c.Has(old)
-			}
-			if !slices.ContainsFunc(all, asTight) {
+	var versions []memory.Version
+	for _, c := range all {
+		if !slices.Contains(versions, c.from) {
+			versions = append(versions, c.from)
+		}
+	}
+	for _, move := range movesIntoPolicies(all, mapping) {
+		for _, version := range versions {
+			before, after := tightest(all, move.Old, version), tightest(all, move.New, version)
+			if after != nil && (before == nil || after.MaxTTLSeconds < before.MaxTTLSeconds) {
 				return memory.Errorf(memory.Conflict, "the policy on %s caps this migration's new names at %v, and not its old ones; "+
 					"choose other names, or set that cap on the old names first if it is meant for their memories, "+
-					"or delete the policy and set it again where it belongs", gaining.Namespace, lifetime(gaining.Policy))
+					"or delete the policy and set it again where it belongs", after.Namespace, lifetime(after.Policy))
 			}
 		}
 	}
 	return nil
+}
+
+// movesIntoPolicies tries the areas of all policies, since the one that caps the old names may have a hole.
+func movesIntoPolicies(all []capping, mapping *rekey.Mapping) (moves []rekey.Move) {
+	var gaining []capping
+	for _, c := range all {
+		own := c.Moves(mapping)
+		if moves = append(moves, own...); slices.ContainsFunc(own, c.Gains) {
+			gaining = append(gaining, c)
+		}
+	}
+	return slices.DeleteFunc(moves, func(move rekey.Move) bool {
+		return !slices.ContainsFunc(gaining, func(c capping) bool { return c.Gains(move) })
+	})
+}
+
+// tightest returns the policy that caps a name once the app's floor is at a version, or nil.
+func tightest(all []capping, name memory.Name, version memory.Version) (found *capping) {
+	for i, c := range all {
+		replaces := func(next capping) bool {
+			return next.Namespace == c.Namespace && c.from < next.from && next.from <= version
+		}
+		if c.from <= version && (found == nil || c.MaxTTLSeconds < found.MaxTTLSeconds) && c.Has(name) && !slices.ContainsFunc(all, replaces) {
+			found = &all[i]
+		}
+	}
+	return found
 }
 
 // checkDelete refuses to call a namespace's policy deleted if it has none, and another has followed its memories there.

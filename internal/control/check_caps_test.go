@@ -88,6 +88,35 @@ func TestNoRekeyBringsMemoriesUnderATighterCap(t *testing.T) {
 	}
 }
 
+func TestNoRekeyCapsWhatItsOldNamesPolicyLeavesOut(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	for _, path := range []string{"turns", "pins", "logs"} {
+		c.ok(c.admitted(capOn(path, 60)))
+	}
+	c.migrate(c.admitted(moving("turns", "chat", 1)), wire.CommitMigration)
+	c.migrate(c.admitted(moving("pins", "chat/pins", 1)), wire.CommitMigration)
+	c.admitted(moving("chat", "logs/chat", 1))
+	c.ok(c.admitted(deleteOn("pins")))
+	c.settle()
+	c.refusedByLeader(moving("chat", "logs/chat", 1), memory.Conflict, `policy on ["logs"]`)
+}
+
+func TestNoRekeyUndoesALooseningThatWaitsForItsVersion(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	loosen := func(path string) {
+		call := capOn(path, 3600)
+		call.Policy.Version = 2
+		c.ok(c.admitted(call))
+	}
+	c.ok(c.admitted(capOn("notes", 60)))
+	c.ok(c.admitted(capOn("logs", 60)))
+	c.settle()
+	loosen("notes")
+	c.refusedByLeader(moving("notes", "logs/notes", 2), memory.Conflict, `policy on ["logs"]`)
+	loosen("logs")
+	c.admitted(moving("notes", "logs/notes", 2))
+}
+
 func TestMemoriesMayMoveWithinAPolicyOutOfItAndBack(t *testing.T) {
 	c := foundAt(t, memory.StoreVersion)
 	c.ok(c.admitted(capOn("turns", 60)))

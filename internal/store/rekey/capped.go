@@ -91,20 +91,26 @@ func (c *Capped) HasFollowedInto(ns memory.Namespace) bool {
 	})
 }
 
-// Gains returns old names of a migration that the policy does not cover, though it covers their new ones.
-func (c *Capped) Gains(m *Mapping) (old []memory.Name) {
+// A Move is a name before and after a migration.
+type Move struct{ Old, New memory.Name }
+
+// Gains reports whether the policy covers only the new name.
+func (c *Capped) Gains(m Move) bool { return c.Has(m.New) && !c.Has(m.Old) }
+
+// Moves returns the most general ones into and out of each of the policy's areas.
+func (c *Capped) Moves(m *Mapping) (moves []Move) {
 	for _, a := range c.areas {
 		for _, n := range []memory.Name{m.to.exampleIn(a), m.from.exampleIn(a)} {
 			side, twin, ok := m.pair(n)
 			if side == New {
 				n, twin = twin, n
 			}
-			if ok && c.Has(twin) && !c.Has(n) && !slices.Contains(old, n) {
-				old = append(old, n)
+			if ok {
+				moves = append(moves, Move{n, twin})
 			}
 		}
 	}
-	return old
+	return moves
 }
 
 // FormerOwners returns the most general old names of the owners whom the migration calls by a text, or by a name with that prefix.
