@@ -49,11 +49,7 @@ func (w *Write) order(now time.Duration) Verdict {
 		e.Aim = s.log.State().Aim(h.proof)
 		return Next
 	}
-	if e.Body = shard.RefusedBody(w.wire(), h.proof.Refusal); e.Body == nil {
-		return RefuseIfLeading(h.proof.Refusal)
-	}
-	w.refusal, e.Look = h.proof.Refusal, wire.Look{}
-	return Verdict{action: logRefusal}
+	return w.refuseForGood(h.proof.Refusal)
 }
 
 // waitForOwner gives back any room that the write has got at its gate, or one owner's queue would keep all others out.

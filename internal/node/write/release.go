@@ -1,7 +1,6 @@
 package write
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -29,8 +28,10 @@ func (w *Write) conclude(outcome *shard.Outcome) {
 		outcome.Response = &wire.Response{Err: errRetiredMeanwhile, Place: outcome.Response.Place}
 	}
 	resp := outcome.Response
-	if meant := shard.StandsFor(resp.Err); meant != resp.Err {
-		resp.Err = cmp.Or(w.refusal, meant)
+	if meant := shard.StandsFor(resp.Err); meant != nil && w.refusal != nil && meant.Code == w.refusal.Code {
+		resp.Err = w.refusal
+	} else if meant != resp.Err {
+		resp.Err = meant
 	}
 	w.note = s.evidence.NoteFor(w.wire(), outcome)
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -20,11 +21,25 @@ func (w *Write) screen(time.Duration) Verdict {
 		return Wait
 	}
 	if _, waits := w.shard.logged.ids[w.id()]; !waits {
-		if outcome, err := w.judge(); err == nil && outcome.Response == nil {
+		switch outcome, err := w.judge(); {
+		case err != nil:
+		case outcome.Response == nil:
 			return w.awaitItemsErase()
+		case outcome.Forgotten && w.stoodIn:
+			return w.refuseForGood(outcome.Response.Err)
 		}
 	}
 	return Verdict{action: logStandIn}
+}
+
+// refuseForGood has the log remember a refusal that only the leader can give.
+func (w *Write) refuseForGood(refusal *memory.Error) Verdict {
+	e := &w.entry
+	if e.Body = shard.RefusedBody(w.wire(), refusal); e.Body == nil {
+		return RefuseIfLeading(refusal)
+	}
+	w.refusal, e.Look = refusal, wire.Look{}
+	return Verdict{action: logRefusal}
 }
 
 // awaitItemsErase keeps a guarded put from passing the screen while an erase that would fail it waits in the log.
@@ -66,10 +81,11 @@ func (p standIn) Applied(applied *shard.Outcome) {
 	switch outcome, err := w.judge(); {
 	case err != nil:
 		w.conclude(nil)
-	case outcome.Response != nil:
+	case outcome.Response != nil && !outcome.Forgotten:
 		w.Before()
 		w.conclude(&outcome)
 	default:
+		w.stoodIn = true
 		w.endReadErase()
 		s.Loop.At(0, func(now time.Duration) {
 			delete(s.answering, w.id())

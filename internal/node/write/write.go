@@ -131,6 +131,7 @@ type Write struct {
 	unshowable *memory.Error // why they cannot be answered
 
 	refusal   *memory.Error // if that is all that its entry holds
+	stoodIn   bool          // so what was logged before it has applied
 	term      uint64        // in which it was logged
 	readErase bool
 	followers []func() // wait until its entry is over

@@ -31,6 +31,8 @@ type Outcome struct {
 	Trim uint64
 	// Child is the state of the shard that a SplitEntry has made.
 	Child *State
+	// Forgotten says that Screen has refused a request by a rule that the log does not apply, and so would not remember.
+	Forgotten bool
 
 	repeat bool // the request had been applied before
 }

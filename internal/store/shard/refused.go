@@ -1,44 +1,46 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Only the leader knows that a Proof has refused an erase. Unless the log remembers it, a repeat or a late
-// copy could pass once the owner's records have changed. So a put with an impossible lifetime is logged under
-// the erase's id. Every store version refuses and remembers that, and no checked request has one.
-// Below store floor 4 the same served a request that was too much work.
-var impossibleLifetimes = map[memory.Code]memory.Lifetime{
-	memory.Conflict:       {TTL: -1},
-	memory.InvalidRequest: {TTL: 1, Deadline: 1},
-	memory.NeedsFloor:     {Deadline: memory.LastTime + 1},
+// Only the leader knows that a Proof or a Screen has refused a request. Unless the log remembers it, a repeat or a
+// late copy could pass once the state has changed. So an impossible put is logged under the request's id.
+// Every store version refuses and remembers that, and no checked request has such a lifetime.
+var impossiblePuts = map[memory.Code]wire.Op{
+	memory.Conflict:       {Lifetime: memory.Lifetime{TTL: -1}},
+	memory.InvalidRequest: {Lifetime: memory.Lifetime{TTL: 1, Deadline: 1}},
+	memory.NeedsFloor:     {Lifetime: memory.Lifetime{Deadline: memory.LastTime + 1}},
 	memory.TooLarge:       {},
+	// This one follows an erase, so the first condition fails. The second would in any case.
+	memory.StaleEpoch: {Lifetime: memory.Lifetime{TTL: time.Microsecond}, IfEpoch: new(uint64), IfOwnerID: new(memory.Hash)},
 }
 
 // RefusedBody returns the body of a WriteEntry that has the log remember a refusal of a request.
 // It is nil for a refusal whose repeat is judged anew.
 func RefusedBody(req *wire.Request, refusal *memory.Error) []byte {
-	lifetime, settles := impossibleLifetimes[refusal.Code]
-	if !settles || !req.Erases() {
+	put, settles := impossiblePuts[refusal.Code]
+	if !settles {
 		return nil
 	}
+	put.Kind = wire.Put
 	refused := *req
-	refused.Ops, refused.Guard = []wire.Op{{Kind: wire.Put, Lifetime: lifetime}}, nil
+	refused.Ops, refused.Guard = []wire.Op{put}, nil
 	return codec.Append(nil, &refused)
 }
 
 // StandsFor returns the refusal that the outcome of a RefusedBody stands for, and any other as it is.
 func StandsFor(logged *memory.Error) *memory.Error {
-	for code, lifetime := range impossibleLifetimes {
-		switch {
-		case logged == nil || *logged != *lifetime.Check():
-		case code == memory.TooLarge:
-			return memory.Errorf(code, "the first attempt was refused, since it was too much work; send the batch in parts, and its scans apart from its writes, under new keys")
-		default:
-			return memory.Errorf(code, "the first attempt was refused, since the erase's name could have meant other records; nothing was erased. "+
-				"Under a new key it is judged anew")
+	if logged == nil {
+		return nil
+	}
+	for code, put := range impossiblePuts {
+		if impossible := put.Lifetime.Check(); impossible != nil && *logged == *impossible {
+			return memory.Errorf(code, "the first attempt was refused, and has changed nothing; send it under a new idempotency key to have it judged anew, and to learn the cause")
 		}
 	}
 	return logged

@@ -28,6 +28,7 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 		} else if refusal := st.checkErasedItems(place, req); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
 		}
+		outcome.Forgotten = outcome.Response != nil
 	}
 	return outcome, err
 }
