@@ -10,6 +10,6 @@
 
 **Cost.** Such an erase searches the owner's rows before it is logged.
 
-**Open.** A policy or a re-key by such a name still covers no thread.
+[Policies and re-keys](misspelled-rekey-or-policy-covers-nothing.md) had the same fault.
 
 **Test.** `test_an_erase_that_spells_a_thread_otherwise_is_refused` in `sdk/python/tests/test_saver_rules.py`.

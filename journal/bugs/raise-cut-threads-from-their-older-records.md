@@ -22,6 +22,7 @@ What was built is the second option, for lifetimes that are no thread's own (`re
 and one that is left under a retired name, if the key has its id. A row in another thread's lifetime is first moved by the pass into a spare one of its own thread, with its deadline.
 So the raise still changes no deadline. After a re-key with key patterns, each put into a thread costs a lookup or two more. Nothing was timed.
 
-**Still open.** A thread has one spare lifetime, so a third deadline may stay apart. And once a re-key may have merged lifetimes, the pass gives the rows with an id in their keys their own deadlines, since it cannot tell whose lifetime they have.
+**Still open.** A thread has one spare lifetime, so a second part that needs it stays apart. Each further spare would cost every put a lookup. As in the release, a put moves no records with another id in their keys.
+In 1,500 random histories of three re-keys, 9,582 puts after the raise missed a record 32 times where no id was in the keys. Those were not traced.
 
-**Tests.** `shard.TestAPutAfterTheRaiseStillMovesItsWholeThread`, `TestAPutAfterTheRaiseProlongsEachPartOfASplitThread` and the others in their file. `TestAPutAfterTheRaiseProlongsASplitThreadBesideAMergedOne` is expected to fail.
+**Tests.** `shard.TestAPutAfterTheRaiseStillMovesItsWholeThread`, `TestAPutAfterTheRaiseProlongsEachPartOfASplitThread` and the others in their file. `TestAPutAfterTheRaiseProlongsPartsInTwoOtherThreadsLifetimes` is expected to fail.

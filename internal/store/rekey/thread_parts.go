@@ -44,6 +44,23 @@ func (t Threads) Parts(record memory.Name, origin memory.Namespace) []memory.Nam
 	return parts
 }
 
+// isInUnmergedPart reports whether a record is in a part of its thread, and has come through no re-key that merges lifetimes.
+func (t Threads) isInUnmergedPart(record memory.Name, origin memory.Namespace) bool {
+	if _, home, ok := t.namedBy(record, origin); !ok || !slices.Contains(t.Parts(record, home), origin) {
+		return false
+	}
+	rows := t.history.rowsOf(record.Owner)
+	for i, s := range slices.Backward(rows.steps) {
+		side, twin, _ := rows.pair(i, record)
+		if side != Neither && labelsKeys(s.from, s.to) {
+			return false
+		} else if side == New {
+			record = twin
+		}
+	}
+	return true
+}
+
 // displaced returns the lifetimes that lost their name to one which a re-key carried in beside their records.
 func (l *layout) displaced(owner string, thread memory.Namespace) (origins []memory.Namespace) {
 	carriers, names, met := l.carriersOf(owner), []memory.Name{anyKeyIn(owner, thread)}, 0

@@ -161,7 +161,8 @@ func (t Threads) MayBeMerged() bool { return cmp.Or(t.underWay, t.settled).merge
 // That of a thread which was only split, or has lost its name, is still its own.
 func (t Threads) Foreign(record memory.Name, origin memory.Namespace) bool {
 	_, in := t.Of(record, origin)
-	return !in && !isApart(origin) && (t.MayBeMerged() || !origin.Covers(t.history.Origin(record).Namespace) && !origin.Covers(record.Namespace))
+	return !in && !isApart(origin) && (t.MayBeMerged() && !t.isInUnmergedPart(record, origin) ||
+		!origin.Covers(t.history.Origin(record).Namespace) && !origin.Covers(record.Namespace))
 }
 
 // WentByKeys reports whether store version 5 may have given a put another lifetime than that of its namespace.
@@ -172,16 +173,22 @@ func (t Threads) WentByKeys() bool {
 // Home is for a record whose put got such a lifetime. It returns the one that the same put gets from store floor 6.
 // There is none if a re-key has brought the threads of many namespaces into its own, since those would be merged.
 func (t Threads) Home(record memory.Name, origin memory.Namespace) (home memory.Namespace, ok bool) {
+	with, home, ok := t.namedBy(record, origin)
+	return home, ok && !t.hasIDInKey(record, with, origin)
+}
+
+// namedBy returns the expires_with of such a put, and the origin that it has from store floor 6.
+func (t Threads) namedBy(record memory.Name, origin memory.Namespace) (with, home memory.Namespace, ok bool) {
 	if _, in := t.Of(record, origin); in || !t.WentByKeys() {
-		return home, false
+		return with, home, false
 	}
-	for _, with := range slices.AppendSeq([]memory.Namespace{{}}, record.Namespace.Prefixes()) {
+	for _, with = range slices.AppendSeq([]memory.Namespace{{}}, record.Namespace.Prefixes()) {
 		home = t.Origin(record, with)
 		if _, in := t.Of(record, home); in && t.history.keyedOrigin(record, with) == origin {
-			return home, !t.hasIDInKey(record, with, origin)
+			return with, home, true
 		}
 	}
-	return home, false
+	return with, home, false
 }
 
 // hasIDInKey reports whether a put got its lifetime by the text of its key, and not just by a pattern which that fits.

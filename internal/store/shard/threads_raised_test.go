@@ -192,10 +192,44 @@ func TestAPutAfterTheRaiseProlongsAThreadWhoseIDHasBeenInItsKeys(t *testing.T) {
 	b.holds("ana", "talks/trip/2", "talks/trip/1")
 }
 
-func TestAPutAfterTheRaiseProlongsASplitThreadBesideAMergedOne(t *testing.T) {
+func TestAPutAfterTheRaiseProlongsPartsInTwoOtherThreadsLifetimes(t *testing.T) {
 	if openbug.Reproduces(t, "ana holds") {
 		return
 	}
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey("notes#a:{id}>talks#a:{id} drafts#b:{id}>talks#b:{id}")
+	for _, key := range []string{"a:1", "b:1", "1"} {
+		b.ok("ana", say("talks/"+key, ttl(time.Hour)))
+	}
+	b.fenceStore(memory.WholeVersion).sweep()
+	b.ok("ana", say("talks/2", forever))
+	b.wait(2 * time.Hour)
+	b.holds("ana", "talks/2", "talks/1", "talks/b:1", "talks/a:1")
+}
+
+func TestARestoreKeepsThePartThatThePassHasSetApart(t *testing.T) {
+	for _, backUpFirst := range []bool{true, false} {
+		k := newKeptAt(t, memory.PlainVersion)
+		k.rekey("notes#a:{id}>talks#a:{id}")
+		k.ok("ana", say("talks/a:1", ttl(time.Hour)))
+		k.ok("ana", say("talks/1", ttl(time.Hour)))
+		k.backUp()
+		if k.fenceStore(memory.WholeVersion).sweep(); !backUpFirst {
+			k.backUp()
+		}
+		b := k.restored()
+		b.sweep()
+		b.ok("ana", say("talks/2", forever))
+		b.wait(2 * time.Hour)
+		b.holds("ana", "talks/2", "talks/1", "talks/a:1")
+		k.ok("ana", say("talks/2", ttl(time.Second)))
+		k.wait(time.Minute)
+		k.restored().holds("ana")
+		k.storesNothing()
+	}
+}
+
+func TestAPutAfterTheRaiseProlongsASplitThreadBesideAMergedOne(t *testing.T) {
 	b := newBenchAt(t, memory.PlainVersion)
 	b.rekey(splitting)
 	b.rekey("turns#{t}:{n}>talks/{t}#{n}")
