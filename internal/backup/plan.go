@@ -46,6 +46,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.last.stream, Claim: claim, Places: s.Places}
 	plan.Marked = true
 	logged, beforePulse := revisions{}, uint64(0)
+	fewest := fewestCommits{}
 	for _, part := range s.Parts {
 		idx, err := s.index(part)
 		if err != nil {
@@ -71,6 +72,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 			plan.Marks = plan.Marks.With(note.Marks...)
 			if plan.Time = max(plan.Time, note.Time); note.Era != nil {
 				takeFurthest(&plan.Rules, note.Era.Rules)
+				fewest.add(note.Era.Rules)
 				if logged[note.Era.Policies.Revision] = note.Era.Policies.Active; note.Time.Add(wire.ClockSlack) < last.Time {
 					beforePulse = max(beforePulse, note.Era.Policies.Revision)
 				}
@@ -87,6 +89,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	if last.Time != 0 {
 		last.addTo(plan, logged)
 	}
+	plan.LaterCommits = fewest.since(plan.Rules)
 	if claim != 0 && s.last.cut == nil {
 		err = b.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))
 	}

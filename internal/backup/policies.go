@@ -37,3 +37,28 @@ func addTerms(plan *wire.RestorePlan, part wire.Part, rules wire.Rules, notes []
 func withFirstEra(part wire.Part, rules wire.Rules, notes []Note) []Note {
 	return slices.Concat([]Note{{Time: part.Time, Era: &Era{Range: part.Range, Rules: rules}}}, notes)
 }
+
+// fewestCommits has, for each revision of the policies, how many re-keys had been committed when a shard first had it.
+// Nothing else at the target dates a policy of store version 1 or 2.
+type fewestCommits map[uint64]int
+
+func commitsOf(rules wire.Rules) (count int) {
+	for _, rename := range rules.Renames {
+		if rename.State == wire.NewNames {
+			count++
+		}
+	}
+	return count
+}
+
+func (f fewestCommits) add(rules wire.Rules) {
+	if count, known := f[rules.Policies.Revision]; !known || commitsOf(rules) < count {
+		f[rules.Policies.Revision] = commitsOf(rules)
+	}
+}
+
+// since counts the commits that are known to have followed the policies.
+func (f fewestCommits) since(rules wire.Rules) int {
+	f.add(rules)
+	return commitsOf(rules) - f[rules.Policies.Revision]
+}

@@ -101,6 +101,9 @@ func (m *Machine) commitsBefore(ns memory.Namespace) (count int) {
 			count++
 		}
 	}
+	if r := m.backups.Restore; r != nil {
+		count -= r.LaterCommits
+	}
 	return count
 }
 

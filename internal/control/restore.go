@@ -24,6 +24,8 @@ type restore struct {
 	wire.RestoreStatus
 	Stream uint64 `json:"stream"`
 
+	LaterCommits int `json:"later_commits,omitzero"` // as in its plan
+
 	UndoLeap bool   `json:"undo_leap,omitzero"`
 	Claiming bool   `json:"claiming,omitzero"` // from here on the target may hold its claim
 	Refusing string `json:"refusing,omitzero"` // the refusal, until the claim is given back
@@ -153,7 +155,7 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 		b.refuseRestore(fmt.Sprintf("the backup's cluster had a store floor of %d; upgrade every node first", plan.Fences.Store))
 	default:
 		r, plan := b.Restore, m.SealPlan(plan)
-		r.State, r.Backup, r.Rows = wire.RestoreLoading, plan.Backup, plan.Rows
+		r.State, r.Backup, r.Rows, r.LaterCommits = wire.RestoreLoading, plan.Backup, plan.Rows, plan.LaterCommits
 		m.inherit(plan)
 		b.order(func(o *wire.BackupOrder) { o.Restore = plan })
 		if !r.Rehearsal {

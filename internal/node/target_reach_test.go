@@ -8,6 +8,8 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/backup/membucket"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -50,6 +52,24 @@ func TestNoLeaderGivesWayIfNoNodeCanUseTheTarget(t *testing.T) {
 			if c.wait(200 * time.Millisecond); c.leader() != leader {
 				t.Fatal("the shard has changed its leader")
 			}
+		}
+	}
+}
+
+func TestATargetIsSetThoughOneNodeCannotUseIt(t *testing.T) {
+	if openbug.Reproduces(t, "cannot be the backup target") {
+		return
+	}
+	for id := range wire.NodeID(3) {
+		c := newCurrentCluster(t, 3, func(cfg *node.Config) {
+			if cfg.ID == id+1 {
+				cfg.OpenTarget = func(string) (backup.Bucket, error) { return nil, errReadOnly }
+			}
+		})
+		c.bucket = membucket.Bucket{}
+		c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}}})
+		if c.wait(time.Minute); len(c.backups()) == 0 {
+			t.Errorf("beside node %d: %s", id+1, c.problem())
 		}
 	}
 }

@@ -118,6 +118,8 @@ type RestorePlan struct {
 	Rules
 	Waiting []Policy `json:"waiting,omitempty"` // set as of the last pulse, and logged by no shard
 	Marked  bool     `json:"marked,omitzero"`   // the Marks cover every import, as the backup is from store floor 5 or later
+	// LaterCommits counts the last re-keys, which the evidence shows to have been committed under just these policies. It needs store floor 6.
+	LaterCommits int `json:"later_commits,omitzero"`
 }
 
 // Allows reports whether the lost cluster's floor had reached a policy.

@@ -16,3 +16,5 @@ A gap in the trail or a restore casts doubt only on what came before it.
 No rule can be right for both orders. Version 2 was given the policy before the re-key, and again after it, and then backed up. Every object of the two targets was decoded, and they differ only in times and random numbers.
 Letting go stays the choice, since a new policy mends that and nothing mends a loss.
 `test_a_restored_policy_of_version_2_caps_what_has_left_its_namespace_since` is expected to fail.
+
+Where the evidence does show the order, as for a re-key after the backup, the restore now passes it on (`test_a_restored_policy_of_version_2_follows_a_rekey_that_came_after_its_backup`). It does not consult older backups.

@@ -13,3 +13,4 @@ Its own failure alone would not do: in an outage of the target, no node would th
 **Cost.** While the target fails, each node tries a few more calls a second. Nodes of store version 5 answer no probe. Setting a target, and the check of a restore, still fail if they fall to such a node, and say why.
 
 **Tests.** `TestANodeThatAloneCannotUseTheTargetStopsNothing` and `TestNoLeaderGivesWayIfNoNodeCanUseTheTarget`.
+`TestATargetIsSetThoughOneNodeCannotUseIt` is expected to fail: peers learn of a target only once it is set, so none can probe it.

@@ -97,13 +97,13 @@ func lookBack(cfg Config, last, here home) error {
 	if same, err := isSameFile(last.Store, here.Store); same || err != nil {
 		return err
 	}
-	return succeed(cfg, last, here)
+	return succeed(last, here)
 }
 
 var errUnmarked = errors.New("the store is a copy, and cannot mark its original as left")
 
 // succeed marks the original as left, or else the copy.
-func succeed(cfg Config, original, copied home) error {
+func succeed(original, copied home) error {
 	mayRun, err := isSameFile(StoreDir(original.Dir), original.Store) // or else no node can be running on it there
 	if err != nil {
 		return err
@@ -127,14 +127,10 @@ func succeed(cfg Config, original, copied home) error {
 	if unmarked == nil {
 		unmarked = markLeft(original.Store, copied.Store)
 	}
-	if !takesNoWrites(unmarked) {
-		return unmarked // no later start would try again, once this one has recorded its home
-	}
-	if len(cfg.Node.Founders) <= 1 { // it may have no peer to stop the original
+	if takesNoWrites(unmarked) {
 		return fmt.Errorf("%w: %w", errUnmarked, unmarked)
 	}
-	cfg.Node.Logger.Warn("the store is a copy, and its original cannot be marked as left; delete it", "original", original.Store, "error", unmarked)
-	return nil
+	return unmarked // no later start would try again, once this one has recorded its home
 }
 
 // markLeft makes do with a link on a full disk, since that needs no block. Such a mark names no successor.

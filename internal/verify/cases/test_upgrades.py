@@ -103,6 +103,18 @@ def test_a_restored_policy_of_version_2_caps_what_has_left_its_namespace_since()
     promise(c.put("ana", "facts/after")["expires_at"], "the policy has let go of memories that it was meant for")
 
 
+def test_a_restored_policy_of_version_2_follows_a_rekey_that_came_after_its_backup() -> None:
+    c = Cluster(version=2)
+    c.rekey({"namespace": ["chat", "old"]}, {"namespace": ["old"]})
+    cap(c, "chat")
+    c.cli("backup", "take", target := Path("backups").absolute())
+    c.rekey({"namespace": ["chat", "facts"]}, {"namespace": ["facts"]})
+    c.stop()
+    await_restatement(c := restored(target, c.app_version))
+    promise(c.put("ana", "facts/after")["expires_at"], "the policy has let go of memories that it was meant for")
+    promise(not c.put("ana", "old/after")["expires_at"], "it caps what had left before it was set")
+
+
 def test_an_upgrade_while_the_target_is_away_serves_lists_under_a_policy() -> None:
     upgrade_without_the_target(Cluster(version=4))
 
