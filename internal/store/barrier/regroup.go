@@ -49,6 +49,30 @@ func (l Live) home() (_ memory.Namespace, has bool) {
 	return l.owner.Threads().Home(l.row.name, l.row.sharing.origin)
 }
 
+// TouchedWith returns the lifetime that a touch gives the record, or nil for its own. Like a put, it mends the record.
+func (l Live) TouchedWith() *memory.Namespace {
+	if l.owner.Whole && l.row.sharing != nil {
+		if home, has := l.home(); has {
+			return &home
+		}
+	}
+	return l.Moves()
+}
+
+// RenewParts follows a Renew that has moved a lifetime. The parts of that thread which had the same deadline go along, and are returned.
+func (l Live) RenewParts() []memory.Namespace {
+	o, home := l.owner, *l.TouchedWith()
+	parts := o.Threads().Parts(l.row.name, home)
+	if len(parts) == 0 {
+		return nil
+	}
+	parts = slices.DeleteFunc(append(parts, home), func(part memory.Namespace) bool { return l.Shares(&part) || o.SharedDeadline(part) != l.row.deadline })
+	for _, part := range parts {
+		o.MovePart(part, l.row.sharing.origin)
+	}
+	return parts
+}
+
 // needsPartOf reports whether the row's lifetime cannot serve as a part of its thread.
 func (l Live) needsPartOf(home memory.Namespace) bool {
 	return l.SharesForeign() || !slices.Contains(l.owner.Threads().Parts(l.row.name, home), l.row.sharing.origin)
@@ -62,7 +86,7 @@ func (o *Owner) MovePart(part, home memory.Namespace) {
 }
 
 // takesIn reports whether a row can join a lifetime. That must not reach back over rows with which it has ended.
-// The pass has deleted those, or listed them.
+// The pass has deleted or listed those that it met, and any newer one was listed when it was put.
 func (o *Owner) takesIn(s *sharedLifetime, row *Row, began memory.Time) bool {
 	lastEnded := Newest
 	if s.deadline > o.Now {
@@ -85,6 +109,9 @@ func (o *Owner) moveTo(origin memory.Namespace, row *Row) {
 		o.scheduleLifetime(s, 0)
 		s.first = min(s.first, row.revision)
 		o.scheduleLifetime(s, dueAt(s.renewal.At, s.deadline))
+	}
+	if len(o.lifetime(origin).pauses) > 0 {
+		row.movedAt = o.Now // it has just been judged alive, and was in none of them
 	}
 	row.sharing = &sharing{origin: origin, lead: row.sharing.lead}
 	o.join(row)

@@ -87,7 +87,7 @@ func (l Live) SharesForeign() bool {
 	return l.row.sharing != nil && l.owner.Threads().Foreign(l.row.name, l.row.sharing.origin)
 }
 
-// Moves returns the lifetime that a touch or a renewal of the record moves, or nil if that is the record's alone.
+// Moves returns the lifetime that a renewal of the record moves, or nil if that is the record's alone.
 func (l Live) Moves() *memory.Namespace {
 	if l.owner.Whole && l.SharesForeign() {
 		return nil
@@ -174,7 +174,7 @@ func (o *Owner) join(row *Row) {
 		o.keepForCascades(s)
 		*s = sharedLifetime{scope: s.scope, first: row.revision, listed: o.Whole}
 	}
-	if s.listed {
+	if o.Whole { // even if its older rows are not listed, for takesIn
 		o.batch.Set(layout.Descendant(o.place, s.scope, row.revision), nil)
 	}
 	if row.refreshedAt() >= s.renewal.At {

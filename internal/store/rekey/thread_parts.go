@@ -1,6 +1,7 @@
 package rekey
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -59,6 +60,26 @@ func (t Threads) isInUnmergedPart(record memory.Name, origin memory.Namespace) b
 		}
 	}
 	return true
+}
+
+// Borrowed returns the origins of the lifetimes that store version 5 may have given a thread's records, and that are
+// neither its own nor among its Parts. They may be other threads'.
+func (t Threads) Borrowed(record memory.Name, origin memory.Namespace) (borrowed []memory.Namespace) {
+	parts := t.Parts(record, origin)
+	if len(parts) == 0 {
+		return nil
+	}
+	thread, _ := t.Of(record, origin)
+	keys := []string{record.Key, anyText}
+	for _, s := range cmp.Or(t.underWay, t.settled).rows {
+		keys = append(keys, s.to.example().Key)
+	}
+	for _, record.Key = range keys {
+		if keyed := t.history.keyedOrigin(record, thread); keyed != origin && !slices.Contains(parts, keyed) {
+			borrowed = append(borrowed, keyed)
+		}
+	}
+	return borrowed
 }
 
 // displaced returns the lifetimes that lost their name to one which a re-key carried in beside their records.

@@ -174,7 +174,7 @@ func (t Threads) WentByKeys() bool {
 // There is none if a re-key has brought the threads of many namespaces into its own, since those would be merged.
 func (t Threads) Home(record memory.Name, origin memory.Namespace) (home memory.Namespace, ok bool) {
 	with, home, ok := t.namedBy(record, origin)
-	return home, ok && !t.hasIDInKey(record, with, origin)
+	return home, ok && (isApart(origin) || !t.hasIDInKey(record, with, origin))
 }
 
 // namedBy returns the expires_with of such a put, and the origin that it has from store floor 6.
@@ -184,7 +184,7 @@ func (t Threads) namedBy(record memory.Name, origin memory.Namespace) (with, hom
 	}
 	for _, with = range slices.AppendSeq([]memory.Namespace{{}}, record.Namespace.Prefixes()) {
 		home = t.Origin(record, with)
-		if _, in := t.Of(record, home); in && t.history.keyedOrigin(record, with) == origin {
+		if _, in := t.Of(record, home); in && (origin == Apart(home) || origin == t.history.keyedOrigin(record, with)) {
 			return with, home, true
 		}
 	}

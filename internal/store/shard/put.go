@@ -50,7 +50,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			revision, record.CreatedAt = old.Revision, old.CreatedAt
 			if op.Kind == wire.Touch {
 				w.takeOver(live, &record)
-				record.ExpiresWith = live.Moves()
+				record.ExpiresWith = live.TouchedWith()
 				lineage = live.Lineage()
 				if err := w.spend(len(lineage.Ancestors)); err != nil {
 					return err

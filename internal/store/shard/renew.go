@@ -122,6 +122,9 @@ func (b *renewBatch) renew(live barrier.Live, finished bool, notes *journal.Note
 	expiresAt := live.Renew()
 	if origin := live.Moves(); origin != nil {
 		notes.Extension(*origin, live.OwnDeadline())
+		for _, part := range live.RenewParts() {
+			notes.Extension(part, live.OwnDeadline())
+		}
 	} else {
 		notes.Outcome(live, nil, live.RenewedDeadline())
 	}

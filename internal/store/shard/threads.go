@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -130,6 +131,7 @@ func (w *writing) moveParts(op *wire.Op, origin memory.Namespace) {
 		return
 	}
 	o := w.owner
+	w.missesRows = w.missesRows || w.awaitsRegrouping(w.req.NameOf(op), origin)
 	for _, part := range o.Threads().Parts(w.req.NameOf(op), origin) {
 		if before := o.SharedDeadline(part); before > w.time {
 			w.giveWord(op, &memory.Record{ExpiresWith: &part, ExpiresAt: o.SharedDeadline(origin)})
@@ -137,6 +139,15 @@ func (w *writing) moveParts(op *wire.Op, origin memory.Namespace) {
 			w.noteLifetime(op, part, before, barrier.Live{})
 		}
 	}
+}
+
+var errRegrouping = memory.Errorf(memory.Unavailable, "the shard is still mending the threads that a re-key has merged, after the raise of the store floor or a restore; try again shortly")
+
+// awaitsRegrouping reports whether a thread may still have rows in a lifetime that its writes must not move.
+func (w *writing) awaitsRegrouping(record memory.Name, origin memory.Namespace) bool {
+	o := w.owner
+	return w.work.Regrouping != 0 && o.Place().Compare(w.work.Regroup.Place) >= 0 &&
+		slices.ContainsFunc(o.Threads().Borrowed(record, origin), func(other memory.Namespace) bool { return o.SharedDeadline(other) > w.time })
 }
 
 func (st *step) beginRegrouping() { st.work.Regrouping, st.work.Regroup = st.time, barrier.Cursor{} }

@@ -67,6 +67,10 @@ func (st *step) writeScreened(place memory.Hash, req *wire.Request) (Outcome, er
 		st.undo(windows)
 		return w.awaitMarks()
 	}
+	if response.Err == nil && w.missesRows {
+		st.undo(windows)
+		return Outcome{Response: wire.Refusal(errRegrouping), Rows: rows}, v.Err()
+	}
 	if response.Err != nil {
 		st.undo(windows)
 		st.remember(req, response)
@@ -115,6 +119,8 @@ type writing struct {
 	epoch  uint64 // the owner's, before the request
 	notes  journal.Notes
 	traced int // sources and ancestors so far
+
+	missesRows bool // of a thread that it writes to, so it is undone, and not remembered
 
 	erases    *erase.Times    // nil unless it needs them
 	importing *imports.Import // nil unless it has lines
