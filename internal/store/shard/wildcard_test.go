@@ -53,3 +53,13 @@ func TestAPatternTellsACallerWhoMayNotReadNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOwnerInAConversationsIDIsNoWildcard(t *testing.T) {
+	b := newBench(t)
+	thread := func(id string) memory.Namespace { return memory.NewNamespace(memory.Conversations, id) }
+	b.ok("ana", wire.Op{Kind: wire.Put, Namespace: thread("{owner}/work/trip"), Key: "1", Value: []byte("1"), Lifetime: forever})
+	b.leadsTo("", "", "ana", wire.Op{Kind: wire.EraseNamespace, Namespace: thread("{owner}/trip")})
+	for _, id := range []string{"{owner}/*", "{owner}/{id}/trip", "*"} {
+		b.leadsTo(memory.InvalidRequest, "pattern", "ana", wire.Op{Kind: wire.EraseNamespace, Namespace: thread(id)})
+	}
+}

@@ -128,7 +128,11 @@ func asPattern(req *wire.Request, op *wire.Op) func(memory.Name) bool {
 
 // wildcardIn returns the first label or key of an erase that looks like a pattern, or nothing.
 func wildcardIn(op *wire.Op) string {
-	if label := op.Namespace.Wildcard(); label != "" || !memory.HasWildcard(op.Key) {
+	parts := op.Namespace
+	if id := parts.ConversationID(); id != nil { // in which the saver itself has memory.OwnerLabel for a part
+		parts = memory.NewNamespace(id...)
+	}
+	if label := parts.Wildcard(); label != "" || !memory.HasWildcard(op.Key) {
 		return label
 	}
 	return op.Key
