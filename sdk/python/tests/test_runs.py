@@ -1349,3 +1349,18 @@ def test_no_summary_outlives_its_user_while_a_gateway_and_a_node_die(own_cluster
             worker.result()
         assert keys(store, ("ana",)) == []
     assert set(refusals) == {True}, "some runs are refused, and only beside an erase of the owner"
+
+
+@pytest.mark.parametrize("field", ["absent", "kind"])
+def test_a_merge_lets_no_gateway_embed_what_is_outside_the_index(proxy, owner, field):
+    index = {"dims": 1, "embed": lambda texts: [[int("Memory" not in text)] for text in texts], "fields": [field]}
+    with LetheStore(proxy.url, owner="memories/{owner}", ttl={"default_ttl": 5}, index=index) as store:
+        store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+        for key in "b", "fact":
+            value = {"kind": "Memory", "content": {"content": key}}
+            store.client.put(owner, STORED, key, value, ttl=60, embedding=[1], derived_from=[(["chat"], "1")])
+        model = Merger(home=(home := ("memories", owner)), meanwhile=[proxy.seen.clear])
+        manager = create_memory_store_manager(model, namespace=home, store=store, enable_deletes=True)
+        manager.invoke({"messages": [{"role": "user", "content": "b fact"}]})
+    puts = [body for _, body in proxy.seen if b'"merged"' in body]
+    assert [(b'"index":false' if field == "absent" else b'"embed":false') in body for body in puts] == [True, True]

@@ -41,6 +41,8 @@ class Memory(msgspec.Struct):
     """The namespace whose lifetime it shares. Set by a get, and beside embeddings."""
     for_export: dict[str, Any] | None = None
     """What a copy needs, such as its own deadline under a policy, as the HTTP API gives it. Set beside embeddings."""
+    index: bool = True
+    """False if searches by query leave it out."""
 
     def __repr__(self) -> str:
         shown = (f"{name}={getattr(self, name)!r}" for name in self.__struct_fields__ if "embedding" not in name)

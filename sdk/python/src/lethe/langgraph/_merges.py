@@ -28,9 +28,11 @@ class _Copy(Put):
     """A put that names its ancestors. Unlike sources, they need not be live."""
 
     ancestors: tuple[Name, ...] = ()
+    embed: bool = True  # whether a gateway may send all its text to an endpoint
 
     def body(self) -> Json:
-        return Put.body(self) | {"ancestors": [as_json(name) for name in self.ancestors]}
+        body = Put.body(self) | {"ancestors": [as_json(name) for name in self.ancestors]}
+        return body if self.embed or self.embedding or not self.index else body | {"embed": False}
 
 
 def _lifetime(memory: Memory) -> dict[str, Any]:
@@ -41,7 +43,7 @@ def _lifetime(memory: Memory) -> dict[str, Any]:
     return {"keep_until_erased": True}
 
 
-def _copy(memory: Memory, epoch: int) -> _Copy:
+def _copy(memory: Memory, epoch: int, *, embed: bool) -> _Copy:
     return _Copy(
         memory.namespace,
         memory.key,
@@ -49,12 +51,16 @@ def _copy(memory: Memory, epoch: int) -> _Copy:
         **_lifetime(memory),
         embedding=memory.embedding,
         more_embeddings=memory.more_embeddings or (),
+        index=memory.index,
+        embed=embed,
         ancestors=memory.ancestors,
         if_epoch=epoch,
     )
 
 
-def _delete_around(client: Lethe, guard: Guard, owner: str, merged: list[Name], deleted: list[Name]) -> Plan[None]:
+def _delete_around(
+    client: Lethe, guard: Guard, owner: str, merged: list[Name], deleted: list[Name], *, embed: bool
+) -> Plan[None]:
     """Deletes items, and in the same batch saves anew the merged ones that are derived, as they were just before."""
     gets = [Get(*name, with_embeddings=True) for name in merged]
     deletes = [EraseKey(*name) for name in deleted]
@@ -62,7 +68,7 @@ def _delete_around(client: Lethe, guard: Guard, owner: str, merged: list[Name], 
         found: list[Found] = (yield from _calls.batch(client, owner, gets)) if gets else []
         derived = [(each.memory, each.epoch) for each in found if each.memory and each.memory.derived]
         ops: list[Operation] = [Touch(m.namespace, m.key, **_lifetime(m), if_revision=m.revision) for m, _ in derived]
-        ops += [*deletes, *(_copy(*each) for each in derived)]
+        ops += [*deletes, *(_copy(*each, embed=embed) for each in derived)]
         try:
             results = yield from _calls.batch(client, owner, ops)
             break
@@ -110,10 +116,10 @@ class _Merge:
     def finish(self, run: Run) -> Plan[None]:
         if self._deleted and self._error:
             raise self._error
-        client = self._store.client
+        client, embed = self._store.client, self._store.embeddings is None
         merged = self._by_owner([name for name in self._merged if name not in self._deleted])
         for owner, deleted in self._by_owner(self._deleted).items():
-            yield from _delete_around(client, run.through(client), owner, merged.get(owner, []), deleted)
+            yield from _delete_around(client, run.through(client), owner, merged.get(owner, []), deleted, embed=embed)
 
     def _by_owner(self, names: list[Name]) -> dict[str, list[Name]]:
         stored: dict[str, list[Name]] = {}
