@@ -8,6 +8,7 @@ import { createRequire } from "node:module";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { awaitAllCallbacks, consumeCallback } from "@langchain/core/callbacks/promises";
 import { setContextVariable } from "@langchain/core/context";
 import { BaseRetriever } from "@langchain/core/retrievers";
 import { Runnable, RunnableBranch, RunnableLambda, RunnableMap } from "@langchain/core/runnables";
@@ -125,6 +126,30 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
       await user.holds("summary");
     });
   }
+
+  test(`floor ${floor}: nor can a run's callback handlers, in the background or not`, async () => {
+    const calls = [
+      (graph, config) => graph.invoke({}, config),
+      async (graph, config) => {
+        for await (const chunk of await graph.stream({}, config)) assert.ok(chunk);
+      },
+    ];
+    for (const awaitHandlers of [false, true]) {
+      for (const call of calls) {
+        const { read, erase, save, holds } = await newUser();
+        const handleChainEnd = (_, __, parent) => parent ?? save(store).catch(() => {});
+        for (const [node, ...want] of [[erase], [read, "summary"]]) {
+          let release;
+          const ahead = new Promise((resolve) => (release = resolve));
+          await consumeCallback(() => ahead, false); // the queue is busy with another's
+          await call(chain([node, read], { store }), { callbacks: [{ handleChainEnd, awaitHandlers }] });
+          release();
+          await awaitAllCallbacks();
+          await holds(...want);
+        }
+      }
+    }
+  });
 
   test(`floor ${floor}: nor can a graph without a store of its own, or the functional API`, async () => {
     const { read, erase, save, holds } = await newUser();

@@ -2,6 +2,7 @@
 
 /* eslint-disable @typescript-eslint/no-require-imports */
 require("./current.js").follow({
+  ...require("@langchain/core/callbacks/manager"),
   ...require("@langchain/core/retrievers"),
   ...require("@langchain/core/runnables"),
   ...require("@langchain/core/tools"),

@@ -6,6 +6,7 @@
 
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createRequire } from "node:module";
+import * as managers from "@langchain/core/callbacks/manager";
 import * as retrievers from "@langchain/core/retrievers";
 import * as runnables from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
@@ -66,9 +67,35 @@ function eachChunkInRun(call: () => unknown): AsyncGenerator {
   return chunks;
 }
 
+/** Gives a stand-in for a handler, whose methods enter the run. The handler is not its target, as it may be frozen. */
+function heardIn(run: Run, handler: object): object {
+  return new Proxy(Object.create(handler) as object, {
+    get(_, name) {
+      const value: unknown = Reflect.get(handler, name);
+      if (typeof value !== "function" || name === "constructor") return value;
+      return (...args: unknown[]) => runs.run(run, () => (value as Method).apply(handler, args));
+    },
+  });
+}
+
+/**
+ * LangChain calls the handlers of all runs from one queue, in whichever context that has. So a start binds them to its
+ * run, and the manager that it returns keeps them so for the later events.
+ */
+function bindHandlers(methods: Record<string, Method>): void {
+  for (const name of Object.getOwnPropertyNames(methods).filter((name) => name.startsWith("handle"))) {
+    const method = methods[name]!;
+    methods[name] = function (...args) {
+      const [run, manager] = [currentRun(), this as managers.CallbackManager];
+      const value = manager.handlers.map((handler) => heardIn(run, handler));
+      return method.apply(Object.create(manager, { handlers: { value } }), args);
+    };
+  }
+}
+
 const followed = new WeakSet<object>();
 
-type Build = typeof retrievers & typeof runnables & typeof tools;
+type Build = typeof managers & typeof retrievers & typeof runnables & typeof tools;
 
 /** Wraps the classes of one build of LangChain, once. */
 export function follow(build: Build): void {
@@ -81,17 +108,20 @@ export function follow(build: Build): void {
     if (Object.hasOwn(prototype, "transform")) wrap(prototype, "transform", eachChunkInRun);
   }
   wrap(build.Runnable.prototype, "_callWithConfig", inRun); // which a program's own runnables use
+  bindHandlers(build.CallbackManager.prototype as unknown as Record<string, Method>);
   wrap(build.Runnable.prototype, "batch", startingTogether);
   // Any other batch makes one call for each input, and so one run.
   for (const kind of [build.RunnableSequence, build.RunnableWithFallbacks, build.RunnableRetry])
     wrap(kind.prototype, "batch", inRun);
 }
 
-follow({ ...retrievers, ...runnables, ...tools });
+follow({ ...managers, ...retrievers, ...runnables, ...tools });
 try {
   // The CommonJS build has classes of its own. Bundlers do not follow this require; they follow that of commonjs.cts.
   const load = createRequire(import.meta.url);
-  const parts = ["retrievers", "runnables", "tools"].map((part) => load(`@langchain/core/${part}`) as object);
+  const parts = ["callbacks/manager", "retrievers", "runnables", "tools"].map(
+    (part) => load(`@langchain/core/${part}`) as object,
+  );
   follow(Object.assign({}, ...parts) as Build);
 } catch {
   // A bundle cannot load that build.
