@@ -6,10 +6,12 @@ import contextvars
 import threading
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import dev
 from langchain_core.runnables import RunnableLambda
+from langchain_core.tools import StructuredTool
 from langgraph.graph import START
 from test_saver import any_durability, chat, on, saver_on, say, texts
 from test_saver_rules import before, delete_unnoticed
@@ -243,3 +245,50 @@ def test_a_runs_second_delete_does_not_hide_anothers(saver, endpoint, owner, tri
     with pytest.raises(StaleEpochError):
         start_over(saver, trip, lambda: meanwhile("trip"))
     assert kept(saver, owner) == []
+
+
+@pytest.mark.parametrize("call", ["invoke", "ainvoke"])
+@pytest.mark.parametrize("more", [{}, {"callbacks": []}])
+def test_a_helper_in_a_tool_ends_with_its_callers_thread(saver, endpoint, owner, trip, remember, call, more):
+    def ask(text: str):
+        return texts(chat(remember).compile(checkpointer=saver).invoke(say(text), on(f"{owner}/helper")))
+
+    def delegate(_):
+        delete_unnoticed(endpoint, owner, "trip")
+        tool = StructuredTool.from_function(ask, description="Asks the helper.")
+        result = getattr(tool, call)("secret", {"configurable": {"tone": "brief"}} | more)
+        (asyncio.run if call == "ainvoke" else list)(result)
+
+    with pytest.raises(StaleEpochError):
+        chat(delegate).compile(checkpointer=saver).invoke(say("secret"), on(trip), durability="sync")
+    assert kept(saver, owner) == []
+
+
+def test_a_run_is_deleted_by_the_id_of_a_call_around_its_graph(tmp_path):
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, saver_on(cluster.endpoints[0], scan_owners=1) as saver:
+        graph = chat(chat().compile()).compile(checkpointer=saver)
+
+        def helper(state):
+            graph.invoke(state, on("ana/helper"))
+
+        def pooled(state):
+            with ThreadPoolExecutor() as pool:
+                pool.submit(helper, state).result()
+
+        calls = {
+            "a retry": graph.with_retry().invoke,
+            "a pipe": (graph | texts).invoke,
+            "a stream": lambda *args: list((graph | str).stream(*args)),
+            "asyncio": lambda *args: asyncio.run((graph | texts).ainvoke(*args)),
+            "a helper": chat(helper).compile(checkpointer=saver).invoke,
+            "a pool": chat(pooled).compile(checkpointer=saver).invoke,
+            "an update": lambda input, config: graph.update_state(config, input),
+            "a batch": lambda input, config: (graph | texts).batch(
+                [input] * 2, [config, on("ana/other") | {"run_id": uuid.uuid4()}]
+            ),
+        }
+        for name, call in calls.items():
+            call(say("secret"), on("ana/trip") | {"run_id": (id := uuid.uuid4())})
+            saver.delete_for_runs([id])
+            assert kept(saver, "ana") == [], name
+        assert graph.get_state(on("ana/other")).values

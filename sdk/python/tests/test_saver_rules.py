@@ -32,6 +32,7 @@ from test_saver import CHANNELS, answer, any_channel, any_durability, chat, on, 
 
 from lethe import ConflictError, InvalidRequestError, Lethe, NotFoundError, StaleEpochError
 from lethe.langgraph import LetheStore
+from lethe.langgraph._checkpointer import _thread
 
 
 @pytest.fixture
@@ -634,3 +635,125 @@ def test_the_latest_checkpoint_is_forked_after_a_prune(saver, owner, trip):
     values = graph.invoke(say("long " * 100), trip)
     saver.prune([f"{owner}/trip"])
     assert graph.get_state(graph.update_state(trip, None, as_node="__copy__")).values == values
+
+
+def test_a_retry_on_a_slow_clock_keeps_a_subgraphs_turn(saver, trip, monkeypatch):
+    class Outer(TypedDict):
+        said: str
+        known: list
+
+    class Inner(Outer):
+        notes: Annotated[list, operator.add]
+
+    def think(_):
+        if down:  # only the subgraph's checkpoints are ahead of the clock that retries
+            ahead.setattr(time, "time_ns", lambda: now() + 10**9)
+
+    def note(state):
+        if down:
+            raise ConnectionError
+        return {"notes": [state["said"]], "known": [*state["notes"], state["said"]]}
+
+    agent = StateGraph(Inner).add_sequence([think, note]).add_edge(START, "think").compile(checkpointer=True)
+    graph = StateGraph(Outer).add_node("agent", agent).add_edge(START, "agent").compile(checkpointer=saver)
+    now, down = time.time_ns, True
+    with monkeypatch.context() as ahead, pytest.raises(ConnectionError):
+        graph.invoke({"said": "a"}, trip)
+    ids._last_v6_timestamp, down = None, False
+    graph.invoke(None, graph.get_state(trip).config)
+    assert graph.invoke({"said": "b"}, trip)["known"] == ["a", "b"]
+
+
+def history(graph, thread, awaited, **options):
+    async def collect():
+        return [each async for each in graph.aget_state_history(thread, **options)]
+
+    return asyncio.run(collect()) if awaited else list(graph.get_state_history(thread, **options))
+
+
+@pytest.mark.parametrize("awaited", [False, True])
+def test_a_history_beside_a_delete_gives_no_part(saver, slow, proxy, owner, trip, awaited):
+    chat().compile(checkpointer=saver).invoke(say("secret"), trip)
+    second = saver.get_tuple(trip).parent_config["configurable"]["checkpoint_id"]
+    before(proxy, second.encode(), lambda: saver.delete_thread(f"{owner}/trip"))
+    assert history(chat().compile(checkpointer=slow), trip, awaited) == []
+
+
+@pytest.mark.parametrize("awaited", [False, True])
+def test_a_history_beside_a_prune_is_not_empty(saver, slow, proxy, owner, trip, awaited):
+    graph = chat().compile(checkpointer=saver)
+    graph.invoke(say("one"), trip)
+    before(proxy, b'"writes"', lambda: (graph.invoke(say("two"), trip), saver.prune([f"{owner}/trip"])))
+    (state,) = history(chat().compile(checkpointer=slow), trip, awaited, limit=1)
+    assert texts(state.values)[::2] == ["one", "two"]
+
+
+@pytest.mark.parametrize("channel", ["plain", "transcript"])
+def test_a_copy_has_nothing_of_a_checkpoint_that_it_has_missed(saver, slow, proxy, owner, trip, channel):
+    graph = chat(channel=channel).compile(checkpointer=saver)
+    graph.invoke(say("hi"), trip)
+    before(proxy, rb'trip"\],"limit":1000', lambda: graph.invoke(say("secret " * 50), trip, durability="exit"))
+    slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
+    assert holds(saver.client, owner, "secret")
+    saver.delete_thread(f"{owner}/trip")
+    assert not holds(saver.client, owner, "secret")
+    assert texts(graph.invoke(say("more"), on(f"{owner}/copy")))[::2] == ["hi", "more"]
+
+
+def test_a_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path):
+    one, channels = ("--nodes=1", "--shards=1"), ("plain", "transcript")
+
+    def turn(text, run, name):
+        graphs = {each: chat(channel=each).compile(checkpointer=saver) for each in channels}
+        return [texts(graphs[each].invoke(say(text), by(run, f"{name}/{each}")))[::2] for each in channels]
+
+    with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=3) as saver:
+        for name in "ana", "bea", "cy":
+            turn(secret := "secret " * 50, name, name)
+        turn("kept", "later", "cy")
+        lethe(old, "backup", tmp_path / "backups")
+        for name in "ana", "bea":
+            turn("more", "later", name)
+        saver.delete_for_runs(["ana", "bea", "cy"])
+    with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0], scan_owners=3) as saver:
+        lethe(new, "restore", tmp_path / "backups")
+        while (saver.client.get("ana", ["any"], "key").owner_erased_ago or 1) < 0.1:
+            time.sleep(0.05)  # until a new run surely begins after the restore
+        saver.delete_for_runs(["ana", "cy"])
+        assert not holds(saver.client, "ana", "secret")
+        assert turn("anew", "last", "ana") == turn("anew", "last", "bea") == [["anew"]] * 2
+        assert turn("on", "last", "cy") == [[secret, "kept", "on"]] * 2
+
+
+def test_a_thread_that_loses_its_heads_after_a_delete_of_runs_does_not_pass_for_a_new_one(scanning):
+    graph = chat().compile(checkpointer=scanning)
+    for run in "first", "second":
+        graph.invoke(say("hi"), by(run))
+    scanning.delete_for_runs(["first"])
+    scanning.client.erase_namespace("ana", ["checkpoints", "{owner}/trip", "heads"])
+    with pytest.raises(NotFoundError, match="no checkpoint"):
+        graph.invoke(say("more"), by("third"))
+
+
+def test_a_delete_within_a_save_of_several_requests_leaves_no_part(scanning, monkeypatch):
+    def send(thread, puts, checks):
+        if thread.is_head(puts[-1]):
+            scanning.delete_for_runs(["second"])
+        return real(thread, puts, checks)
+
+    first, real = save(scanning, by("first"), text="kept"), _thread.Thread.send
+    monkeypatch.setattr(_thread, "batches", lambda writes: ([each] for each in writes))
+    monkeypatch.setattr(_thread.Thread, "send", send)
+    with pytest.raises(StaleEpochError):
+        save(scanning, by("second") | first, text="secret " * 50)
+    assert scanning.get_tuple(on("ana/trip")).checkpoint["channel_values"] == {"text": "kept"}
+
+
+def test_a_run_goes_on_beside_the_delete_of_an_earlier_one(scanning):
+    graph = chat().compile(checkpointer=scanning)
+    for run in "first", "second":
+        graph.invoke(say(run), by(run))
+    deleting = chat(lambda _: contextvars.Context().run(scanning.delete_for_runs, ["first"]), answer)
+    deleting.compile(checkpointer=scanning).invoke(say("third"), by("third"), durability="sync")
+    assert texts(graph.get_state(on("ana/trip")).values)[::2] == ["first", "second", "third"]
+    assert scanning.client.get("ana", ["checkpoints", "{owner}/trip", "marks"], "saved").memory.expires_with

@@ -16,12 +16,14 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from typing import Any, cast
+from weakref import WeakValueDictionary
 
 from langchain_core.callbacks import (
     AsyncCallbackManager,
     AsyncCallbackManagerForChainRun,
     AsyncParentRunManager,
     BaseCallbackManager,
+    BaseRunManager,
     CallbackManager,
     CallbackManagerForChainRun,
     ParentRunManager,
@@ -33,15 +35,29 @@ from langchain_core.runnables.config import var_child_runnable_config
 from .._client import Lethe
 from . import _errands
 from ._merges import deleting_last
-from ._runs import Carrier, Guard, Run, Start, carrier_among, current_errand, handlers_of, threads_around
+from ._runs import (
+    Carrier,
+    Errand,
+    Guard,
+    Run,
+    Start,
+    carrier_among,
+    current_errand,
+    errand,
+    handlers_of,
+    run_id_around,
+    threads_around,
+)
 from ._visits import OwnDeletes, Visit
 
 _JOBS_RUN = "__lethe_run"
 _START = "_lethe_start"
 _AROUND = "_lethe_around"
+_RUN_ID = "_lethe_run_id"
 _ENDED = "_lethe_ended"
 _CARRIER = "_lethe_carrier"
 
+_managers: WeakValueDictionary[object, BaseRunManager] = WeakValueDictionary()  # by their run_id
 _wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
 _batch_start: ContextVar[list[Start] | None] = ContextVar("lethe_start", default=None)  # emptied at the batch's end
 
@@ -62,7 +78,7 @@ def _enclosing_run() -> Run | None:
 
 def current_guard(client: Lethe) -> Guard | None:
     """A call outside any run holds nothing from before it, and needs none."""
-    run = _enclosing_run() or (errand.run if (errand := current_errand()) else None)
+    run = _enclosing_run() or (mine.run if (mine := current_errand()) else None)
     return run.through(client) if run else None
 
 
@@ -73,7 +89,7 @@ def _start() -> Start:
 def run_if_any(given: object) -> Run | None:
     """Outside any runnable, a call belongs to the run of the config that it was given, or of its errand."""
     run = _enclosing_run() or (_run_of(cast(RunnableConfig, given)) if isinstance(given, dict) else None)
-    return run or (errand.run if (errand := current_errand()) and errand.is_part_of_run() else None)
+    return run or (mine.run if (mine := current_errand()) and mine.is_part_of_run() else None)
 
 
 def current_run(given: object = None, start: Start | None = None) -> Run:
@@ -115,13 +131,15 @@ def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
         # The parent's list of handlers may be that of the caller's manager, so it is neither changed nor replaced.
         if not (carrier := vars(parent).get(_CARRIER)):
             run = inherited.run if inherited else current_run(start=getattr(parent, _START, None))
-            input = str(parent.run_id) if _wrapped_run.get() else ""
-            carrier = vars(parent).setdefault(_CARRIER, Carrier(run, input, getattr(parent, _AROUND, ())))
-            if _START in vars(parent) and _ENDED not in vars(parent):
+            above = inherited or Carrier(run, str(parent.run_id) if _wrapped_run.get() else "")
+            around, run_id = vars(parent).get(_AROUND) or above.around, vars(parent).get(_RUN_ID) or above.run_id
+            carrier = vars(parent).setdefault(_CARRIER, Carrier(run, above.input, around, run_id))
+            is_chain = isinstance(parent, CallbackManagerForChainRun | AsyncCallbackManagerForChainRun)
+            if is_chain and _START in vars(parent) and _ENDED not in vars(parent):
                 carrier.run.outermost = carrier.run.outermost or parent.run_id
         if not inherited:
             child.add_handler(carrier)
-        elif carrier.around and carrier.around != inherited.around:
+        elif (carrier.around, carrier.run_id) != (inherited.around, inherited.run_id):
             child.remove_handler(inherited)
             child.add_handler(carrier)
         return child
@@ -142,19 +160,56 @@ def _noting_the_end(on_end: Callable[..., Any]) -> Callable[..., Any]:
     return functools.wraps(on_end)(awaited if inspect.iscoroutinefunction(on_end) else called)
 
 
-def _noting_the_start(on_chain_start: Callable[..., Any]) -> Callable[..., Any]:
-    def noted(start: Start, manager: object) -> object:
-        setattr(manager, _START, start)
-        setattr(manager, _AROUND, threads_around())  # which its config may lack, if that is its own
+def _noting_the_start(on_start: Callable[..., Any]) -> Callable[..., Any]:
+    def notes(callbacks: BaseCallbackManager, run_id: object) -> dict[str, object]:
+        """A config of its own lacks what is around it."""
+        run_id = run_id or run_id_around({"callbacks": callbacks})
+        return {_START: _start(), _AROUND: threads_around(), _RUN_ID: run_id}
+
+    def noted(notes: dict[str, object], manager: BaseRunManager) -> BaseRunManager:
+        vars(manager).update(notes)
+        _managers[manager.run_id] = manager
         return manager
 
     def called(*args: Any, **kwargs: Any) -> Any:
-        return noted(_start(), on_chain_start(*args, **kwargs))
+        return noted(notes(args[0], kwargs.get("run_id")), on_start(*args, **kwargs))
 
     async def awaited(*args: Any, **kwargs: Any) -> Any:
-        return noted(_start(), await on_chain_start(*args, **kwargs))
+        return noted(notes(args[0], kwargs.get("run_id")), await on_start(*args, **kwargs))
 
-    return functools.wraps(on_chain_start)(awaited if inspect.iscoroutinefunction(on_chain_start) else called)
+    return functools.wraps(on_start)(awaited if inspect.iscoroutinefunction(on_start) else called)
+
+
+@contextlib.contextmanager
+def _handling(manager: BaseCallbackManager | BaseRunManager) -> Iterator[None]:
+    if isinstance(manager, BaseCallbackManager):  # LangGraph's, for interrupts, has only the id of its chain
+        manager = _managers.get(getattr(manager, "run_id", None), manager)
+    carrier = vars(manager).get(_CARRIER) or carrier_among(manager.inheritable_handlers)
+    token = errand.set(Errand(carrier.run, carrier.around or threads_around(), None) if carrier else errand.get())
+    try:
+        yield
+    finally:
+        errand.reset(token)
+
+
+def _handled_in_its_run(on_event: Callable[..., Any]) -> Callable[..., Any]:
+    """LangChain calls handlers and listeners outside the context of the runnable that they hear from."""
+
+    def called(*args: Any, **kwargs: Any) -> Any:
+        with _handling(args[0]):
+            return on_event(*args, **kwargs)
+
+    async def awaited(*args: Any, **kwargs: Any) -> Any:
+        with _handling(args[0]):
+            return await on_event(*args, **kwargs)
+
+    return functools.wraps(on_event)(awaited if inspect.iscoroutinefunction(on_event) else called)
+
+
+def _wrap_events(kind: type[object]) -> None:
+    _wrap(kind, _handled_in_its_run, *(name for name in vars(kind) if name.startswith("on_")))
+    for each in kind.__subclasses__():
+        _wrap_events(each)
 
 
 @contextlib.contextmanager
@@ -248,10 +303,15 @@ def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
+with contextlib.suppress(ImportError):
+    import langgraph.callbacks  # noqa: F401  # so that its managers are wrapped too
+
 _wrap(ParentRunManager, _handing_down, "get_child")
 _wrap(AsyncParentRunManager, _handing_down, "get_child")
-_wrap(CallbackManager, _noting_the_start, "on_chain_start")
-_wrap(AsyncCallbackManager, _noting_the_start, "on_chain_start")
+_wrap_events(BaseCallbackManager)
+_wrap_events(BaseRunManager)
+_wrap(CallbackManager, _noting_the_start, "on_chain_start", "on_tool_start")
+_wrap(AsyncCallbackManager, _noting_the_start, "on_chain_start", "on_tool_start")
 _wrap(CallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
 _wrap(AsyncCallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
 _wrap(ThreadPoolExecutor, functools.partial(_errands.submitting, _enclosing_run), "submit")

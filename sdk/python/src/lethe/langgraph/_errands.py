@@ -13,7 +13,7 @@ from contextvars import ContextVar
 from typing import Any
 
 from .._clock import elapsed
-from ._runs import Errand, Run, current_errand, errand, threads_around
+from ._runs import Errand, Run, current_errand, errand, run_id_around, threads_around
 
 Method = Callable[..., Any]
 
@@ -44,6 +44,8 @@ def submitting(own_run: Callable[[], Run | None], submit: Method) -> Method:
     def wrapper(pool: object, job: Method, /, *args: Any, **kwargs: Any) -> Any:
         if not (handed := _handed_on(own_run(), None)) or isinstance(pool, _PICKLING_POOL):
             return submit(pool, job, *args, **kwargs)
+        if handed.until is None:
+            handed = handed._replace(run_id=run_id_around())
         job = functools.partial(_with_value, errand, handed, job)
         return _with_value(_submitting, True, submit, pool, job, *args, **kwargs)
 

@@ -37,8 +37,8 @@ class Carrier(BaseCallbackHandler):
     ignore_llm = ignore_retry = ignore_chain = ignore_agent = True
     ignore_retriever = ignore_chat_model = ignore_custom_event = True
 
-    def __init__(self, run: "Run", input: str = "", around: tuple[Visit, ...] = ()) -> None:
-        self.run, self.input, self.around = run, input, around
+    def __init__(self, run: "Run", input: str = "", around: tuple[Visit, ...] = (), run_id: object = None) -> None:
+        self.run, self.input, self.around, self.run_id = run, input, around, run_id
 
 
 def handlers_of(config: RunnableConfig) -> Iterable[BaseCallbackHandler]:
@@ -57,6 +57,7 @@ class Errand(NamedTuple):
     around: tuple[Visit, ...]  # as threads_around gave them
     until: float | None  # by the elapsed clock, for a whole thread; a pool's job has an end of its own
     is_callback: bool = False
+    run_id: object = None  # only of a pool's job, since a thread or a callback may serve other runs
 
     def is_part_of_run(self) -> bool:
         return self.until is None or self.run.outermost is not None
@@ -82,6 +83,14 @@ def threads_around() -> tuple[Visit, ...]:
         if (carrier := carrier_among(handlers_of(config))) and carrier.around:
             return carrier.around
     return mine.around if (mine := current_errand()) else ()
+
+
+def run_id_around(given: RunnableConfig | None = None) -> object:
+    """Gives the run_id in the config of the nearest enclosing call that has one."""
+    for config in given, var_child_runnable_config.get():
+        if isinstance(config, dict) and (carrier := carrier_among(handlers_of(config))) and carrier.run_id:
+            return carrier.run_id
+    return mine.run_id if (mine := current_errand()) else None
 
 
 class _Delete(NamedTuple):

@@ -75,7 +75,8 @@ def find(thread: Thread, ns: str, id: str | None, *, refresh: bool = False) -> P
 def check_new(thread: Thread) -> Plan[None]:
     """Raises if a thread without checkpoints has had some. Those of subgraphs may come before the root's first.
 
-    An older saver left no mark, and the values of a first checkpoint may come before it.
+    An older saver left no mark, and the values of a first checkpoint may come before it. Records with a
+    run's tag lack the mark only where a restore has repeated a delete of runs, perhaps of all in its backup.
     """
     reads: list[Operation] = [
         List(thread.at(kind, ""), order="-key", limit=1) for kind in ("heads", "values", "transcripts")
@@ -85,9 +86,12 @@ def check_new(thread: Thread) -> Plan[None]:
     later = [each for each in values if int(each.key.partition(".")[0]) and not emptied(each)]
     headless = False
     if mark.memory and not heads.memories:  # an older saver's delete of all runs leaves just the two marks
-        rest: Page = yield from thread.read(List(thread.namespace, limit=3))
-        headless = not all(map(thread.is_mark, rest))
-    if headless or (not roots.memories and (later or transcripts.memories)):
+        rest: Page = yield from thread.read(List(thread.namespace, limit=PAGE))
+        apart = not mark.memory.expires_with  # by a delete of runs, so it may outlive the thread, like what was emptied
+        headless = not all(thread.is_mark(each) or (apart and emptied(each)) for each in rest)
+    if headless or (
+        not roots.memories and any(mark.memory or RUN not in each.value for each in (*later, *transcripts))
+    ):
         raise NotFoundError(
             f"thread {thread.id} has records but no checkpoint: a copy into it has not ended, or an erase, a policy or"
             " a restore has covered only a part of it; delete the thread to start anew"
@@ -270,6 +274,10 @@ def _records(
     own = Parent(checkpoint["id"], parent.number + 1, dict(checkpoint["channel_versions"]))
     puts = _save_values(thread, ns, parent, own, checkpoint["channel_values"], new)
     puts += _save_transcripts(thread, ns, parent, own, checkpoint["channel_values"], new)
+    if tag := more[RUN]:
+        puts = [
+            put if put.namespace == thread.at("pieces") else replace(put, value=put.value | {RUN: tag}) for put in puts
+        ]
 
     fields: Json = {
         "parent": parent.id,

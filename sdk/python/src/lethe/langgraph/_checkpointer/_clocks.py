@@ -4,8 +4,15 @@ from langgraph.checkpoint.base.id import UUID, uuid6
 
 from ..._errors import ConflictError
 from ..._session import Plan
+from ._thread import Thread, between
 
 _PATIENCE = 3.0  # seconds
+
+
+def wait_past_all(thread: Thread) -> Plan[None]:
+    """The latest may be a subgraph's, and replays and prunes compare its ids with the root's."""
+    for head in (yield from thread.read(between(thread.at("heads"), None, None, limit=1))):
+        yield from wait_past(head.key)
 
 
 def wait_past(id: str) -> Plan[None]:

@@ -13,7 +13,7 @@ from .._runs import Name, name_of
 from . import _writes
 from ._fields import PRUNED, emptied
 from ._thread import PAGE, SAVED, TIDIED, Thread, batches, between
-from ._upkeep import TRIES
+from ._upkeep import TRIES, named
 
 
 def copy(source: Thread, target: Thread) -> Plan[None]:
@@ -45,6 +45,8 @@ def _attempt(source: Thread, target: Thread, copied: dict[Name, int]) -> Plan[No
     end = min(map(_first_revision, missed), default=math.inf)
     whole = [each for each in (found | listed).values() if not emptied(each) and _first_revision(each) < end]
     heads = sorted((each for each in whole if name_of(each) in listed), key=lambda head: head.key)
+    below = named(source, found, heads)  # the values of a missed head come before it
+    whole = [each for each in whole if name_of(each) in below or not source.is_content(each)]
     rest = [each for each in whole if not (source.is_head(each) or source.is_mark(each))]
     checks = [Check(source.at("marks"), TIDIED, if_revision=tidied), Check(target.at("marks"), TIDIED, if_revision=0)]
     if not heads:

@@ -5,7 +5,7 @@ import hashlib
 from ..._results import Json, Memory
 
 RUN = "lethe:run"
-"""In a head or writes, the tag of the run that saved it. Only older savers leave it out."""
+"""The tag of the run that saved a record. Only older savers leave it out of a head or of writes."""
 NEEDS = "lethe:needs"
 """In a head, those of its parent's writes that a DeltaChannel is rebuilt from."""
 EMPTIED = "lethe:emptied"

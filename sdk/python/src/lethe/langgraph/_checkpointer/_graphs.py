@@ -12,11 +12,12 @@ from langchain_core.runnables.config import var_child_runnable_config
 from langgraph.checkpoint.base import CheckpointMetadata
 
 from .._current import _wrap, carrying, current_run, run_if_any, visit_to
-from .._runs import THREADS, Run, threads_around, visits_in
+from .._runs import THREADS, Run, run_id_around, threads_around, visits_in
 from ._checkpoints import Head
 
 _CONTINUES = "__lethe_continues"
 _UPDATES = "__lethe_updates"
+_COLLECTS = "__lethe_collects"
 _RUN_ID = "__lethe_run_id"
 
 nested_read: ContextVar[list[Head] | None] = ContextVar("lethe_nested_read", default=None)
@@ -34,6 +35,11 @@ def continues(config: RunnableConfig) -> bool:
 
 def updates(config: RunnableConfig) -> bool:
     return _UPDATES in config["configurable"]
+
+
+def collects(config: RunnableConfig | None) -> bool:
+    """Tells whether a graph is listing a thread's history, all of which it takes before it yields any."""
+    return _configurable(config).keys() >= {_COLLECTS, "thread_id"}
 
 
 def replays(config: RunnableConfig) -> bool:
@@ -67,6 +73,12 @@ def _visiting(config: RunnableConfig, thread_id: object, run: Run | None) -> Run
     return _with(config, THREADS, tuple(dict.fromkeys(within))) if within else config
 
 
+def _with_run_id(config: RunnableConfig, place: dict[str, Any]) -> RunnableConfig:
+    """LangChain hands a config's own run_id down to nothing."""
+    id = place.get(_RUN_ID) or config.get("run_id") or run_id_around(config)
+    return _with(config, _RUN_ID, id) if id and "thread_id" in place else config
+
+
 def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
     def iterated(begin: Callable[[], Any]) -> Iterator[Any]:
         yield from begin()
@@ -86,8 +98,7 @@ def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
         place = own if "thread_id" in own else _configurable(var_child_runnable_config.get()) | own
         if place.get("checkpoint_id") or (isinstance(input, Command) and input.resume is not None):
             config = _with(config, _CONTINUES, True)
-        if config.get("run_id"):  # which LangChain does not hand down to subgraphs
-            config = _with(config, _RUN_ID, place.get(_RUN_ID, config["run_id"]))
+        config = _with_run_id(config, place)
         config = _visiting(config, place.get("thread_id"), new_run or run_if_any(config))
 
         def begin() -> Any:
@@ -102,9 +113,17 @@ def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
 def _updating_in_a_run(update: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(update)
     def wrapper(graph: object, config: RunnableConfig, *args: Any, **options: Any) -> Any:
-        config = _in_a_run(config)
+        config = _in_a_run(_with_run_id(config, _configurable(config)))
         config = _visiting(config, _configurable(config).get("thread_id"), run_if_any(config))
         return update(graph, _with(config, _UPDATES, True), *args, **options)
+
+    return wrapper
+
+
+def _collecting(get_history: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(get_history)
+    def wrapper(graph: object, config: RunnableConfig, **options: Any) -> Any:
+        return get_history(graph, _with(config or {}, _COLLECTS, True), **options)
 
     return wrapper
 
@@ -137,3 +156,4 @@ with contextlib.suppress(ImportError):
     _wrap(Pregel, _streaming_in_a_run, "stream", "astream")
     _wrap(Pregel, _updating_in_a_run, "bulk_update_state", "abulk_update_state")
     _wrap(Pregel, _as_one_read, "get_state", "aget_state")
+    _wrap(Pregel, _collecting, "get_state_history", "aget_state_history")

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Collection, Sequence
+from datetime import datetime
 from typing import Any
 
 from langgraph.checkpoint.base import CheckpointMetadata, CheckpointTuple, DeltaChannelHistory
@@ -9,10 +10,11 @@ from langgraph.checkpoint.base import CheckpointMetadata, CheckpointTuple, Delta
 from ..._operations import List
 from ..._results import Memory, Page
 from ..._session import Plan
+from .._runs import Name, name_of
 from .._templates import Labels
 from . import _checkpoints, _writes
 from ._checkpoints import Head
-from ._fields import NEEDS, RUN, emptied
+from ._fields import DELETED, NEEDS, RUN, emptied
 from ._thread import PAGE, GoneError, Thread, between, gone
 
 _FIRST_PAGE = 64
@@ -25,8 +27,12 @@ class Listing:
         self, thread: Thread, heads: Labels, start: str | None, end: str | None, filter: dict[str, Any]
     ) -> None:
         self._thread, self._heads, self._start, self._end, self._filter = thread, heads, start, end, filter
+        self.rewind()
+
+    def rewind(self) -> None:
         self._page: Page | None = None
         self._ahead: deque[Head] = deque()
+        self._passed: dict[Name, datetime] = {}  # when each head was made, from the first that it has given
 
     def peek(self) -> Plan[str | None]:
         """Gives the id of the next."""
@@ -40,9 +46,22 @@ class Listing:
     def take(self) -> Plan[CheckpointTuple | None]:
         """Gives that one, unless it has gone or the filter leaves it out."""
         head = self._ahead.popleft()
-        return _checkpoints.while_it_lives(self._thread, head, self._load(head))
+        found = yield from _checkpoints.while_it_lives(self._thread, head, self._load(head))
+        if found or self._passed:
+            self._passed[name_of(head.record)] = head.record.created_at
+        elif found is None:  # a prune may have kept only later ones
+            self.rewind()
+        return found[0] if found else None
 
-    def _load(self, head: Head) -> Plan[CheckpointTuple | None]:
+    def overtaken(self) -> Plan[bool]:
+        """Tells whether a head that it has passed has gone since, other than by a prune."""
+        if not (ids := [id for _, id in self._passed]):
+            return False
+        now = yield from self._thread.gather([between(self._heads, min(ids), max(ids))])
+        left = {name: head.created_at for name, head in now.items() if emptied(head) != DELETED}
+        return not self._passed.items() <= left.items()
+
+    def _load(self, head: Head) -> Plan[list[CheckpointTuple]]:
         """An older saver's prune may have kept a checkpoint only for its writes, without what it is rebuilt from."""
         found = yield from _checkpoints.load(self._thread, head, self._wants)
         if found and RUN not in head.record.value:
@@ -50,8 +69,8 @@ class Listing:
             try:
                 yield from replayed(self._thread, head.record, list(deltas - _filled(head.record)))
             except GoneError:
-                return None
-        return found
+                return []
+        return [found] if found else []
 
     def _wants(self, metadata: CheckpointMetadata) -> bool:
         return all(metadata.get(name) == value for name, value in self._filter.items())
@@ -66,6 +85,17 @@ def next_of(listings: Sequence[Listing]) -> Plan[CheckpointTuple | None]:
             return None
         if found := (yield from listings[ids.index(max(ids))].take()):
             return found
+
+
+def whole(listing: Listing, limit: int | None) -> Plan[list[CheckpointTuple]]:
+    """For a caller that hands on the first only once it has the last, so all must be valid then."""
+    while True:
+        found: list[CheckpointTuple] = []
+        while (limit is None or len(found) < limit) and (each := (yield from next_of([listing]))):
+            found.append(each)
+        if not (yield from listing.overtaken()):
+            return found
+        listing.rewind()
 
 
 def replay_start(thread: Thread, ns: str, before: str) -> Plan[CheckpointTuple | None]:

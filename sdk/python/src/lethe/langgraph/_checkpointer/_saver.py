@@ -90,6 +90,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
 
     def _get_tuple(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
         thread, ns, id = self._place(config)
+        if thread.run and (not ns or _graphs.updates(config)):
+            yield from _clocks.wait_past_all(thread)
         found, head = None, None
         while not found and (head := (yield from _checkpoints.find_to_load(thread, ns, id, refresh=self._refresh))):
             found = yield from _checkpoints.while_it_lives(
@@ -101,8 +103,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             if not (ns or id) or not thread.anchor():
                 thread.anchor_at(head.record)
             if thread.run:
-                latest = (yield from _checkpoints.find(thread, ns, None)) if id and _graphs.updates(config) else head
-                yield from _clocks.wait_past((latest or head).record.key)
+                yield from _clocks.wait_past(head.record.key)
             return found
         if not (ns or id):
             yield from _checkpoints.check_new(thread)
@@ -137,6 +138,9 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 yield found
             return
         listings = self.client._run(self._listings(config, filter, before))
+        if _graphs.collects(config):
+            yield from self.client._run(_history.whole(listings[0], limit))
+            return
         yield from itertools.islice(iter(lambda: self.client._run(_history.next_of(listings)), None), limit)
 
     async def alist(
@@ -152,6 +156,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 yield found
             return
         listings = await self.client._arun(self._listings(config, filter, before))
+        if _graphs.collects(config):
+            for each in await self.client._arun(_history.whole(listings[0], limit)):
+                yield each
+            return
         for _ in itertools.islice(itertools.count(), limit):
             if not (found := await self.client._arun(_history.next_of(listings))):
                 return

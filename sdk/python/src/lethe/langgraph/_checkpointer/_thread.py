@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 from ... import _calls
 from ..._client import Lethe
-from ..._errors import NotFoundError, StaleEpochError
+from ..._errors import NotFoundError, RevisionMismatchError, StaleEpochError
 from ..._operations import Check, EraseKey, Get, List, Operation, Put
 from ..._results import Found, Json, Memory, Page, Written
 from ..._session import Plan
@@ -140,9 +140,18 @@ class Thread:
 
     def save(self, puts: Sequence[Put], *checks: Check) -> Plan[int]:
         """Saves in order, and the last ones together. Gives the revision of the last."""
-        last = puts[-1]
+        last, first = puts[-1], next(put for put in puts if put.namespace != self.at("pieces"))
+        made: list[Check] = []  # until the head comes, a delete of the run takes its values for strays
         for batch in reversed(list(batches([self.saved_mark()] * self.is_head(last) + list(puts[::-1])))):
-            results = yield from self.send(batch[::-1], checks)
+            try:
+                results = yield from self.send(batch[::-1], (*made, *checks))
+            except RevisionMismatchError as error:
+                now = (yield from self.read(Get(first.namespace, first.key))).memory if made else None
+                if made and not (now and now.revision == made[0].if_revision):
+                    raise gone(last.key) from error
+                raise
+            sent = zip(batch[::-1], results, strict=True)
+            made += [Check(put.namespace, put.key, if_revision=each.revision) for put, each in sent if put is first]
         if self.is_head(last):
             self.anchor_at(last)
         revision: int = results[-1 - self.is_head(last)].revision
@@ -165,6 +174,11 @@ class Thread:
 
     def is_writes(self, record: Memory) -> bool:
         return record.namespace[:-1] == self.at("writes")
+
+    def is_content(self, record: Memory) -> bool:
+        """Tells whether it is of a kind that is read only by way of a head."""
+        kind = record.namespace[: len(self.namespace) + 1]
+        return kind in map(self.at, ("values", "transcripts", "writes", "pieces"))
 
     def is_mark(self, record: Memory) -> bool:
         return record.namespace == self.at("marks")

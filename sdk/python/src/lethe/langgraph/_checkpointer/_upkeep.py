@@ -114,17 +114,29 @@ def _erasing_runs(listing: _Listing, tags: Collection[str | None]) -> Plan[list[
         yield from _check_others(listing, heads, writes)
     pieces = [listing.found[name] for each in writes for name in thread.pieces_of(each) if name in listing.found]
     names = dict.fromkeys(map(name_of, [*_only_below(listing, heads, listing.heads), *writes, *pieces, *heads]))
+    marking: list[Put | EraseKey] = []
     if heads and all(name_of(head) in names for head in listing.live):
         names |= dict.fromkeys((thread.at("marks"), key) for key in (SAVED, TIDIED))
+    elif heads and listing.marks[SAVED]:  # a backup may have no other heads, so a restore must drop the mark
+        marking = [EraseKey(*(mark := (thread.at("marks"), SAVED))), _apart(mark, {}, None, listing.live[-1])]
     # What they share only with pruned heads is pruned too. A backup may have those whole.
-    shared = [
-        each for each in _only_below(listing, heads, listing.live) if not (emptied(each) or name_of(each) in names)
-    ]
+    below = {name_of(each): each for each in (*_only_below(listing, heads, listing.live), *_strays(listing, tags))}
+    shared = [each for name, each in below.items() if not (emptied(each) or name in names)]
     return [
+        *marking,
         *(yield from _emptying(thread, heads[::-1], DELETED)),
         *(yield from _emptying(thread, shared, PRUNED)),
         *(EraseKey(*name) for name in names),
     ]
+
+
+def _strays(listing: _Listing, tags: Collection[str | None]) -> list[Memory]:
+    """Gives the runs' records that no head leads to, as where a backup lacks those that took them over."""
+    thread, found = listing.thread, listing.found
+    own = [each for each in found.values() if thread.is_content(each) and each.value.get(RUN) in tags]
+    below = named(thread, found, listing.heads) if own else set()
+    strays = sorted((each for each in own if name_of(each) not in below), key=lambda each: each.revision)
+    return [found[name] for each in strays for name in (name_of(each), *thread.pieces_of(each)) if name in found]
 
 
 def _check_others(listing: _Listing, heads: list[Memory], writes: list[Memory]) -> Plan[None]:
@@ -196,25 +208,25 @@ def _apart(name: Name, value: Json, if_revision: int | None, like: Memory) -> Pu
 
 def _apply(listing: _Listing, ops: Sequence[Put | EraseKey]) -> Plan[None]:
     """Raises RevisionMismatchError once another call has changed the thread's checkpoints."""
-    thread, tidied = listing.thread, listing.marks[TIDIED]
+    thread, marks = listing.thread, dict(listing.marks)
     if not ops:
         return
-    like = listing.found.get((thread.at("marks"), SAVED)) or next(iter(listing.live or listing.found.values()))
+    saved = listing.found.get((thread.at("marks"), SAVED))
+    like = listing.live[-1] if listing.live else saved or next(iter(listing.found.values()))
     mark = _apart((thread.at("marks"), TIDIED), {}, None, like)
 
     def send(batch: Sequence[Put | EraseKey]) -> Plan[list[Written]]:
-        nonlocal tidied
-        checks = [
-            Check(thread.at("marks"), key, if_revision=at) for key, at in (listing.marks | {TIDIED: tidied}).items()
-        ]
+        checks = [Check(thread.at("marks"), key, if_revision=at) for key, at in marks.items()]
         # A thread from an older saver has no marks that would go with an erase.
-        if not tidied and (witness := listing.found.get(name_of(ops[0]))):
+        if not marks[TIDIED] and (witness := listing.found.get(name_of(ops[0]))):
             checks.append(Check(*name_of(witness), if_revision=witness.revision))
         # The mark goes last, unless the batch erases it.
         erased = any(isinstance(op, EraseKey) and name_of(op) == name_of(mark) for op in batch)
         sent: list[Operation] = [*checks, *batch, *[mark] * (not erased)]
         results: list[Written] = yield from _calls.batch(thread.client, thread.owner, sent)
-        tidied = 0 if erased else results[-1].revision
+        for op, result in zip(sent, results, strict=True):
+            if isinstance(op, Put | EraseKey) and op.namespace == mark.namespace:
+                marks[op.key] = result.revision if isinstance(op, Put) else 0
         return results[len(checks) :]
 
     # A read shows a policy's cap in place of a later deadline. A put with that would shorten the record, and a
@@ -230,7 +242,7 @@ def _apply(listing: _Listing, ops: Sequence[Put | EraseKey]) -> Plan[None]:
 
 
 def _prunes(op: Put | EraseKey) -> bool:
-    return isinstance(op, Put) and op.value[EMPTIED] == PRUNED
+    return isinstance(op, Put) and op.value.get(EMPTIED) == PRUNED
 
 
 def _endless(put: Put) -> Put:
@@ -240,14 +252,14 @@ def _endless(put: Put) -> Put:
 def _only_below(listing: _Listing, heads: list[Memory], among: list[Memory]) -> list[Memory]:
     """Gives what these heads lead to and no other among those does. A record comes before those that lead to it."""
     own = set(map(name_of, heads))
-    names = _named(listing, heads) - _named(listing, [head for head in among if name_of(head) not in own])
+    others = [head for head in among if name_of(head) not in own]
+    names = named(listing.thread, listing.found, heads) - named(listing.thread, listing.found, others)
     records = [listing.found[name] for name in names if name in listing.found]
     return sorted(records, key=lambda each: (each.namespace != listing.thread.at("pieces"), each.key == FORK, each.key))
 
 
-def _named(listing: _Listing, heads: Iterable[Memory]) -> set[Name]:
+def named(thread: Thread, found: dict[Name, Memory], heads: Iterable[Memory]) -> set[Name]:
     """Gives all that some heads lead to."""
-    thread, found = listing.thread, listing.found
     writes = _writes.by_checkpoint(thread, found.values())
     records: dict[Name, Memory] = {}
     pieces: set[Name] = set()
