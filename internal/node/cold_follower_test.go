@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/verify/longtest"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 // lagOfABusyFollower writes to one owner after another, while a follower's turns are long.
@@ -31,5 +32,27 @@ func TestABusyFollowerKeepsUpWithWritesToColdOwners(t *testing.T) {
 	longtest.Mark(t)
 	if warm, cold := lagOfABusyFollower(t, 1), lagOfABusyFollower(t, 1e6); cold > 2*warm+500 {
 		t.Fatalf("with cold owners it lacks %d entries, and with a warm one %d", cold, warm)
+	}
+}
+
+// Its peers cannot be stopped unless it stays level for a while.
+func TestAStarvedFollowerCatchesUpUnderLoad(t *testing.T) {
+	if openbug.Reproduces(t, "it is still behind") {
+		return
+	}
+	c := newSmallCluster(t)
+	leader, starved := c.members[0], c.members[2]
+	starved.turnEvery = 400 * time.Millisecond
+	for began, behindAt := c.now, c.now; c.now-behindAt < 15*time.Second; c.wait(node.TickEvery) {
+		for range 12 {
+			c.owner = fmt.Sprint("owner", c.requests%100)
+			leader.submit(c.request(put("k", time.Hour)))
+		}
+		if starved.shard().Behind {
+			behindAt = c.now
+		}
+		if behindAt-began > time.Minute {
+			t.Fatalf("after a minute it is still behind, by %d entries", leader.shard().Applied-starved.shard().Applied)
+		}
 	}
 }

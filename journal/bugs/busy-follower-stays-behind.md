@@ -33,4 +33,17 @@ In seed 6018 a shard needed such a follower, as another node rejoined after its 
 | Have leaders slow down for it | Not built. One slow node would slow all its shards. |
 | The same, for re-keys and conversions only | [Done](rekey-outruns-a-follower.md). Clients' writes can still keep it behind. |
 
-**Test.** `TestABusyFollowerKeepsUpWithWritesToColdOwners` is expected to fail. After 10 s its follower lacks 1,551 entries, against 64 with a cached owner.
+## On store version 6
+
+Five nodes shared two or three cores with their gateways and clients, under more calls than they could serve. A cell has each round's seconds until all voters were level once.
+
+| | 128 MB, 3,000 calls a second | 96 MB, 700 calls | Anonymous memory at most, MB |
+|---|---|---|---|
+| Before | 55 | 3; 5; 20 | 83; 76 |
+| Without the command line's parser, which each collection had marked (kept) | 3; 32 | 41; 19; 18; 51; 3; 25; 15; 25 | 85; 81 |
+| And 9 MB more for the collector | 19; 26 | 14; 36 | 90; 82 |
+
+The runs differ more than the builds. Level once is not caught up: in one round before, `can-stop` still refused after two minutes. Without the parser it took up to 43 s,
+but that counts from when puts were served again, which took up to 120 s. The collector's room may shorten that. It was not kept, since it takes a node to its `--memory-mb`.
+
+**Tests.** `TestAStarvedFollowerCatchesUpUnderLoad` is expected to fail. `TestABusyFollowerKeepsUpWithWritesToColdOwners` and `TestACommandRunsWithoutItsParser` pass.

@@ -224,14 +224,14 @@ func (c *change) judgeChange() {
 			rate, min(rows, 1)*max(written-calmWrites*seconds, 0)/max(rows, 1))
 
 		if erase > longestErase {
-			c.Errorf("%s: erases took %v at p99", a.name, erase)
+			c.Errorf("%s misses a goal of speed: erases took %v at p99", a.name, erase)
 		}
 		least := map[string]float64{"check": leastChecked, "move": leastMove, "restore": leastMove}[strings.TrimSuffix(a.name, " at max")]
 		if rate < least {
-			c.Errorf("%s: under %.0f rows a second", a.name, least)
+			c.Errorf("%s misses a goal of speed: under %.0f rows a second", a.name, least)
 		}
 		if least > 0 && most.ReadP99 > mostOverCalm*calmP99 {
-			c.Errorf("%s: read p99 is %.1f times calm", a.name, most.ReadP99/calmP99)
+			c.Errorf("%s misses a goal of speed: read p99 is %.1f times calm", a.name, most.ReadP99/calmP99)
 		}
 	}
 	c.must(table.Flush())
