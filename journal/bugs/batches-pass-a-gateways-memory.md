@@ -8,6 +8,8 @@
 | 100 lists of 1,000, and a put | 818 | 194 |
 | 1,000 gets with embeddings of 4,000 numbers | 282 | 213 and 232 |
 
+With the fix, and on two cores beside ten busy loops, four of the kinds peaked at 187 to 231 MB, in one run each.
+
 **Causes.** A read takes room and runs again if its reply is large. A batch that also writes cannot, so it took none. And a reply's buffer grew by doubling, which allocated 2.3 times its size.
 
 **Fix.** Such a batch takes room for its worst case while there is plenty. Otherwise its reads run alone first, without their renewals, and it is refused before it has written. A large reply's buffer is made at once.
