@@ -138,26 +138,6 @@ func TestHiccupsAtHalfLoadDoNotKeepAFloodsSheddingAlive(t *testing.T) {
 	}
 }
 
-// Where a gateway shares its cores with nodes, it has slow spells that leave its queue no long rest.
-func TestAFewImpatientRefusalsDoNotKeepAFloodsSheddingAlive(t *testing.T) {
-	s := newShop(Config{Limit: 40, Brisk: true})
-	var flood, ebb, after tally
-	load := func(count int, all *tally) func(int) {
-		return func(step int) {
-			takes := time.Duration(4+4*(step/300%2)) * time.Millisecond
-			for i := range count {
-				s.offer(Work{Class: Read, Owner: ownerNumber((step*count + i) % 500), Impatient: true}, takes, all)
-			}
-		}
-	}
-	s.run(3*time.Second, load(20, &flood))
-	s.run(1800*time.Millisecond, load(6, &ebb))
-	s.run(5*time.Second, load(6, &after))
-	if flood.refused == 0 || after.refused > 0 {
-		t.Errorf("%d calls of the flood were refused, and %d well after it", flood.refused, after.refused)
-	}
-}
-
 func TestManyNoisyOwnersLeaveAQuietOneAPlaceInTheQueue(t *testing.T) {
 	s := newShop(Config{Limit: 1, MaxWaiting: 1000})
 	var noisy, quiet tally

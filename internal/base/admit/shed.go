@@ -84,21 +84,10 @@ func (g *Gate) shed(tenant *party, now time.Duration) {
 			return
 		}
 		if at = at.Next(); w.owner.waiting > modest {
-			g.prolong(t, &w.work)
+			t.standsTo = now + standsFor
 			g.refuse(w, now)
 		}
 	}
-}
-
-// prolong follows a refusal. A caller that tells its timeout may be holding back many more calls. An impatient one
-// stands only for itself, so it takes one such refusal in a few turns to keep a queue standing.
-func (g *Gate) prolong(t *trend, refused *Work) {
-	const turnsPerRefusal = 3
-	earned := standsFor
-	if g.config.Brisk && refused.Impatient {
-		earned = turnsPerRefusal * standingWait / 2 / time.Duration(t.room)
-	}
-	t.standsTo = min(t.standsTo+earned, t.served+standsFor)
 }
 
 // rememberFlood outlasts a party. Shedding may empty a queue for a moment, and its flood would then have to be found out anew.
@@ -151,7 +140,7 @@ func (g *Gate) refuseSurplus(w *Work) *Refusal {
 	case waiting < tenant.modestQueue():
 		return nil
 	case now < t.standsTo && tenant.waiting >= t.room && !t.spares(w, now):
-		g.prolong(t, w)
+		t.standsTo = t.served + standsFor
 	case !w.Impatient || g.config.MaxImpatient == 0 || tenant.waiting < g.config.MaxImpatient || g.config.Stalls.Lately(now):
 		return nil
 	}

@@ -1,0 +1,17 @@
+# `.ci/overload` fails in most runs on a shared machine
+
+**Found by** a developer: five of six runs of the release failed. **It is open.** [One cause](shedding-outlives-its-flood.md) is fixed.
+After that, 2 of 11 whole runs passed, on cores of their own in a virtual machine with a load of 55 to 165. Eight of the nine that failed had the rule that was undone, below.
+
+| What fails | What is known |
+|---|---|
+| Goodput, in any part | A refusal costs a gateway about a quarter of a turn, half of it in the kernel. That leaves about 70% at twice the load, which is the bound. And the machine's speed varies: a fixed loop on a spare core, judged as the test judges goodput, scored 58 to 151%. |
+| `inside`, at half load after the flood | The queue at `cpu` can grow even there. The guess is that rounds are too small while nodes take the core for small commits. |
+| `noise` | In one traced run, the slow reads came while 1,000 connections opened, and in short clusters that may be the collector's marking. |
+| A stall, in two runs | Not traced. |
+
+| Tried | Result |
+|---|---|
+| Refusals sent together, every 10 or 40 ms | Each still took 21 µs to send, with no clear gain. |
+| Rounds three times as large | 12% more answers inside a node, in one run that alternated the two, and no clear gain in a gateway apart. Not kept, but the best lead. |
+| A plain caller's refusal prolongs shedding by only three turns | Undone. `inside` then had 160 to 497 turns refused after the flood in four of twelve runs, against at most 42 in six before. |
