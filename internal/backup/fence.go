@@ -46,12 +46,11 @@ func raiseMark[T cmp.Ordered](b Bucket, name string, upTo T) error {
 	})
 }
 
-// deletedUpTo returns, for each stream, the time up to which it or a successor has begun
-// to delete its backups.
-func deletedUpTo(b Bucket, l lineage) (map[uint64]memory.Time, error) {
+// markedUpTo returns, for each stream, the time up to which it or a successor has marked its backups.
+func markedUpTo(b Bucket, l lineage, markOf func(stream uint64) string) (map[uint64]memory.Time, error) {
 	marks, highest := map[uint64]memory.Time{}, memory.Time(0)
 	for _, stream := range slices.Backward(l.Streams) {
-		mark, err := getOrZero[memory.Time](b, deletedName(stream))
+		mark, err := getOrZero[memory.Time](b, markOf(stream))
 		if err != nil && !unusable(err) {
 			return nil, err
 		}

@@ -51,6 +51,9 @@ func TestALateSealOfABackupThatWasGivenUpDeletesNoOther(t *testing.T) {
 	if err := run(&wire.Task{Kind: wire.PruneTask, Backup: first, Last: first, Successor: written(second)}); !errors.Is(err, backup.ErrDeleted) {
 		t.Errorf("the paused leader's task gets %v", err)
 	}
+	if listed, err := backup.List(b); err != nil || len(listed) != 2 || listed[1].Complete {
+		t.Errorf("with its manifest, the target has %+v: %v", listed, err)
+	}
 	giveUpSecond()
 	if listed, err := backup.List(b); err != nil || len(listed) != 1 || listed[0].Time != first || !listed[0].Complete {
 		t.Errorf("the target has %+v: %v", listed, err)

@@ -27,7 +27,11 @@ func List(b Bucket) (backups []wire.Backup, _ error) {
 	if err != nil && !unusable(err) {
 		return nil, err
 	}
-	deleted, err := deletedUpTo(b, l)
+	deleted, err := markedUpTo(b, l, deletedName)
+	if err != nil {
+		return nil, err
+	}
+	abandoned, err := markedUpTo(b, l, abandonedName)
 	if err != nil {
 		return nil, err
 	}
@@ -38,6 +42,9 @@ func List(b Bucket) (backups []wire.Backup, _ error) {
 	times, err := backupTimes(b)
 	for _, backup := range times {
 		m, err := getOne[manifest](b, backupPrefix(backup)+manifestName)
+		if err == nil && backup <= abandoned[m.Stream] {
+			err = checkSealed(b, backup)
+		}
 		if err != nil && !unusable(err) {
 			return nil, err
 		}
