@@ -12,4 +12,4 @@ They have a leader and two live copies. It was not run on real processes.
 The majority serves only to show that no later leader had been elected when the question was put, and heartbeats show the same, as they do for a quorum read.
 So only this leader can have promoted an earlier incarnation, and it says that it has not. The others learn the newcomer's generation from its mail, ahead of the promotion.
 
-**Tests.** `TestARepairEndsThoughTheOnlySpareIsCutFromAHolder`, `TestANewcomerThatReachesOnlyTheLeaderReplacesADeadVoter`, `TestADeposedLeaderConfirmsNoNewcomer`
+**Tests.** `TestARepairEndsThoughTheOnlySpareIsCutFromAHolder`, `TestANewcomerThatReachesOnlyTheLeaderReplacesADeadVoter`, `TestADeposedLeaderConfirmsNoNewcomer`, `TestALeaderConfirmsANewcomerOnlyByLaterHeartbeats`

@@ -100,6 +100,21 @@ func TestADeposedLeaderConfirmsNoNewcomer(t *testing.T) {
 	}
 }
 
+// The leader still has its lease, and has yet to notice the cut.
+func TestALeaderConfirmsANewcomerOnlyByLaterHeartbeats(t *testing.T) {
+	g := newGroup(t)
+	g.order(1, 2, 4)
+	g.members[4].paused = true
+	g.until("node 4 is a learner", func() bool { return g.members[1].Joining(4) })
+	g.isolate(2)
+	g.isolate(3)
+	g.members[4].paused = false
+	g.run(5 * replica.BeatEvery)
+	if _, waitsFor := g.members[4].Rejoining(); !g.members[1].Ready() || len(waitsFor) != 2 {
+		t.Fatalf("node 4 waits for %v", waitsFor)
+	}
+}
+
 // The newcomer's word that it has the whole log is lost, and no write follows.
 func TestMoveOfAnIdleGroupOutlastsALostAcknowledgement(t *testing.T) {
 	g := newGroup(t)

@@ -25,7 +25,7 @@ var moveBugs = []bug{
 		edits: []edit{{"raft/replica/rejoin.go",
 			`case l.confirmedAt() > f.question.at:`,
 			`default:`}},
-		test: test{"raft/replica", "TestADeposedLeaderConfirmsNoNewcomer"},
+		test: test{"raft/replica", "TestALeaderConfirmsANewcomerOnlyByLaterHeartbeats"},
 	},
 	{
 		name: "two-rosters-behind", promise: check.Saved,
