@@ -13,8 +13,10 @@ And a batch's short reads had no lane, so all that one turn had applied ran at o
 | The gate | 320 |
 | And the 32 lanes of disk reads. Each held megabytes outside Go's heap, and no setting of `malloc` helped. | 282 |
 | The test, which has half the callers: before | 291, where it stopped |
-| With the gate, and five lanes | 240 |
+| With the gate, and five lanes | 240; 239; 299, where it stopped |
 
 **Cost.** Once the room is full, a reply is read twice, and waits. A batch's may lapse meanwhile, as in any lane, and its repeat then lacks the reads that it has changed.
 
-**Tests.** `TestRepliesThatWaitShareABoundedRoom`, `TestBatchesThatReadAndWriteKeepWithinTheMemory`
+**Still open.** The replies are bounded, but that third run shows that a small node can still pass its memory. It was not traced.
+
+**Tests.** `TestRepliesThatWaitShareABoundedRoom`. `TestBatchesThatReadAndWriteKeepWithinTheMemory` is expected to fail, and now has 128 MB, so that it does every time.

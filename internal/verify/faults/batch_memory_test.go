@@ -24,26 +24,29 @@ func puts(count, bytes int) (batch []client.Operation) {
 }
 
 func TestBatchesThatReadAndWriteKeepWithinTheMemory(t *testing.T) {
+	if openbug.Reproduces(t, "is past its --memory-mb") {
+		return
+	}
 	batch := slices.Repeat([]client.Operation{client.GetRequest{Key: "large"}}, 7)
-	floodWithBatches(t, 256, 256*11/10, 8*time.Second, append(batch, client.EraseKeyRequest{Key: "other"}))
+	floodWithBatches(t, append(batch, client.EraseKeyRequest{Key: "other"}))
 }
 
 func TestTheLargestBatchesKeepWithinASmallNodesMemory(t *testing.T) {
 	if openbug.Reproduces(t, "is past its --memory-mb") {
 		return
 	}
-	floodWithBatches(t, 128, 128, time.Minute, puts(8, 1_000_000))
+	floodWithBatches(t, puts(8, 1_000_000))
 }
 
 // floodWithBatches has many callers repeat a batch, for owners who have a value of 1 MB.
-func floodWithBatches(t *testing.T, memoryMB, mostMB int, lasts time.Duration, batch []client.Operation) {
-	const owners, callers = 64, 128
+func floodWithBatches(t *testing.T, batch []client.Operation) {
+	const memoryMB, owners, callers = 128, 64, 128
 	c := newCluster(t)
 	memories := c.start(dev.Config{Shards: 16}, fmt.Sprint("--memory-mb=", memoryMB))
 	for owner := range owners {
 		c.save(memories, fmt.Sprint("owner", owner), "large", noise(1_000_000))
 	}
-	ctx, stop := context.WithTimeout(c.Context(), lasts)
+	ctx, stop := context.WithTimeout(c.Context(), time.Minute)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer stop()
@@ -60,7 +63,7 @@ func floodWithBatches(t *testing.T, memoryMB, mostMB int, lasts time.Duration, b
 	peak := 0
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		for _, node := range c.Nodes {
-			if peak = max(peak, c.peakMB(node)); peak > mostMB {
+			if peak = max(peak, c.peakMB(node)); peak > memoryMB {
 				t.Fatalf("%s is past its --memory-mb of %d, at %d MB", node.Name, memoryMB, peak)
 			}
 		}
