@@ -48,6 +48,13 @@ func (r *Run) Accepts(order *wire.MigrationOrder) bool {
 	}
 }
 
+// Disputes reports whether only this replica's gap stands against an order. A leader that had it too would not have logged that.
+func (r *Run) Disputes(order *wire.MigrationOrder) bool {
+	whole := *r
+	whole.Gap = nil
+	return whole.Accepts(order) && !r.Accepts(order)
+}
+
 // Begin starts the step of an order that the Run accepts.
 func (r *Run) Begin(order *wire.MigrationOrder, fence memory.Version) {
 	if order.Seq != r.Seq {

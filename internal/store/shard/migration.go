@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
@@ -34,6 +36,9 @@ func (s *State) MovesRows() bool {
 
 func (st *step) beginPhase(order *wire.MigrationOrder) error {
 	run := &st.work.Migration
+	if run.Disputes(order) {
+		return fmt.Errorf("%w: it lacks the evidence of an erase that its leader has, at epoch %d of place %s", kv.ErrCorrupt, run.Gap.Epoch, run.Gap.Place)
+	}
 	if !run.Accepts(order) {
 		return nil
 	}

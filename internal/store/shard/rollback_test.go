@@ -1,12 +1,14 @@
 package shard_test
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/verify/tamper"
@@ -88,6 +90,17 @@ func TestRollbackIsRefusedWithoutEvidence(t *testing.T) {
 	}
 	b.run(notesToEpisodic, wire.Audit, wire.Restore)
 	b.holds("ada", "notes/still-open", "notes/kept")
+}
+
+func TestAFollowerThatAloneLacksEvidenceStopsAtTheRollback(t *testing.T) {
+	b, place := moved(t)
+	b.ok("ada", on(wire.EraseKey, "notes/old/doomed"))
+	must(tamper.RemoveEvidence(b.store.engine, place, 1))
+	b.run(notesToEpisodic, wire.Audit)
+	logged := wire.JSONEntry(wire.MigrationEntry, nextOrder(b.orders.Migration, notesToEpisodic, wire.Restore))
+	if _, err := b.try(b.tick(), logged); !errors.Is(err, kv.ErrCorrupt) {
+		t.Errorf("the leader's entry gets %v", err)
+	}
 }
 
 func TestPlantedQuarantineIsLeftOut(t *testing.T) {
