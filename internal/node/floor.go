@@ -67,12 +67,6 @@ func (n *Node) reviewFloor(now time.Duration) {
 	// Leaders should hear of it well before the floor.
 	nearsFloor := free < sp.keptBack-sp.keptBack/(2*keptPerFloor)
 	below, sitOut := sp.atFloor(), 0
-	// Of replicas that are all full, the fullest sits out. A peer that is behind stands in for nobody: it may have no room to catch up.
-	noRoomier := func(id wire.NodeID) bool {
-		said, tight := sp.tight[id]
-		return id == n.cfg.ID || tight && said.Bytes == 0 && said.Leeway <= sp.leeway() ||
-			n.peer(id).health.said.Waits[wire.LagSign] >= replica.NearTime
-	}
 	sp.needed = false
 	for _, g := range n.groups {
 		if g.id == wire.ControlGroup {
@@ -82,9 +76,11 @@ func (n *Node) reviewFloor(now time.Duration) {
 			g.sitsOut, g.spared, g.tookPartAt = false, false, now
 			continue
 		}
-		heard, roomier := g.countVoters(noRoomier, now)
-		g.spared = g.isMajority(roomier)
-		sp.needed = sp.needed || !g.spared && g.isMajority(heard)
+		g.spared = true
+		for _, voters := range append(g.votersOfUnborn(), g.replica.Voters) {
+			spared, needed := n.standingAmong(voters, now)
+			g.spared, sp.needed = g.spared && spared, sp.needed || needed
+		}
 		if g.sitsOut = below && g.spared || free < sp.floor()/floorPerLast && g.replica.Overdue(now) >= replica.NearTime; g.sitsOut {
 			sitOut++
 		} else {
@@ -95,6 +91,18 @@ func (n *Node) reviewFloor(now time.Duration) {
 		n.cfg.Logger.Warn("the disk is so full that the node takes no more of some shards' writes, or it has room again", "shards", sitOut)
 	}
 	sp.sitsOut = sitOut
+}
+
+// standingAmong reports whether a shard's voters can do without this node or, if not, whether they can do with it.
+// Of replicas that are all full, the fullest sits out. A peer that is behind stands in for nobody: it may have no room to catch up.
+func (n *Node) standingAmong(voters []wire.NodeID, now time.Duration) (spared, needed bool) {
+	heard, roomier := n.countHeard(voters, func(id wire.NodeID) bool {
+		said, tight := n.space.tight[id]
+		return id == n.cfg.ID || tight && said.Bytes == 0 && said.Leeway <= n.space.leeway() ||
+			n.peer(id).health.said.Waits[wire.LagSign] >= replica.NearTime
+	}, now)
+	spared = roomier > len(voters)/2
+	return spared, !spared && heard > len(voters)/2
 }
 
 // giveWayIfFull follows judgeHealth.

@@ -237,3 +237,42 @@ func TestNoNodeSitsOutForAPeerThatCannotCatchUp(t *testing.T) {
 	c.do(eraseKey("k"))
 	c.expect("k", 0)
 }
+
+// sitOutSplit has the third node miss one, by more than the parent's log keeps.
+func (c *cluster) sitOutSplit() (full *member) {
+	c.do(put("k", time.Hour))
+	c.setFree(belowFloor, c.members[2])
+	c.split()
+	c.outrunParent()
+	return c.members[2]
+}
+
+func TestAFullNodeTakesAChildThatNeedsIt(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.setFree(nearlyFull, c.sitOutSplit())
+	c.members[0].kill()
+	c.do(eraseKey("k"))
+	c.expect("k", 0)
+}
+
+func TestNoNodeSitsOutOfAParentWhoseChildNeedsIt(t *testing.T) {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.LogEntries, cfg.PurgeWithin = 1000, 24*time.Hour })
+	c.do(put("k", time.Hour))
+	full := c.members[2]
+	c.setFree(belowFloor/3, full)
+	c.split()
+	c.join()
+	c.join()
+	c.members[1].drain()
+	c.wait(10 * time.Second)
+	shards := c.knownMap()
+	own := slices.DeleteFunc(slices.Clone(shards.Group(child).Replicas), shards.Group(parent).Holds)
+	if len(own) == 0 || !shards.Group(child).Holds(full.id) || full.shard().Applied > 0 {
+		t.Fatalf("the shards are %+v, and the full node has %+v", shards.Shards, full.shard())
+	}
+	c.members[own[0]-1].kill()
+	c.setFree(belowFloor/2, full) // still under any floor that a purge gives it
+	c.expect("k", 1)
+	c.do(eraseKey("k"))
+	c.expect("k", 0)
+}

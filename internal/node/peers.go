@@ -57,6 +57,7 @@ func (n *Node) meetPeers() {
 		if members = append(members, g.replica.Peers()...); g.replica.Votes(n.cfg.ID) {
 			voters = append(voters, g.replica.Voters...)
 		}
+		members = append(members, slices.Concat(g.votersOfUnborn()...)...) // it must notice if they need it
 	}
 	if view := n.view.Load(); view != nil && len(voters) == 0 {
 		members, voters = append(members, view.Map.Control...), slices.Clone(view.Map.Control) // it still tells clients the time

@@ -87,6 +87,23 @@ func (n *Node) awaitsBirth(info *wire.Shard) bool {
 	return info.Parent != 0 && n.claimed(wire.Range{First: info.Range.First, Last: info.Range.First}, info.ID)
 }
 
+// votersOfUnborn returns those of each shard in which this node can vote only once the replica has passed a split.
+func (g *group) votersOfUnborn() (voters [][]wire.NodeID) {
+	if g.id == wire.ControlGroup || g.listed == nil {
+		return nil
+	}
+	claim, claims := g.machine.(*shardGroup).Claim()
+	if !claims || claim == g.listed.Range {
+		return nil
+	}
+	for _, other := range g.node.view.Load().Map.Shards {
+		if other.ID != g.id && claim.Overlaps(other.Range) && slices.Contains(other.Replicas, g.node.cfg.ID) {
+			voters = append(voters, other.Replicas)
+		}
+	}
+	return voters
+}
+
 // followRanges opens the replicas that waited for another to give up their places.
 func (n *Node) followRanges() {
 	if view := n.view.Load(); view != nil && n.err == nil {

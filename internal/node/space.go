@@ -204,8 +204,12 @@ func (g *group) votersLackRoomFor(bytes int, part uint64, now time.Duration) boo
 
 // countVoters returns how many have been heard lately, and how many of those have room.
 func (g *group) countVoters(lacks func(wire.NodeID) bool, now time.Duration) (heard, well int) {
-	for _, id := range g.replica.Voters {
-		if g.node.hears(id, now) {
+	return g.node.countHeard(g.replica.Voters, lacks, now)
+}
+
+func (n *Node) countHeard(nodes []wire.NodeID, lacks func(wire.NodeID) bool, now time.Duration) (heard, well int) {
+	for _, id := range nodes {
+		if n.hears(id, now) {
 			if heard++; !lacks(id) {
 				well++
 			}
