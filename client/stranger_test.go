@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 // alwaysRefuses is for addresses of two clusters. On a starved machine some may seem silent, so the starts in a row may take another round.
@@ -77,6 +80,9 @@ func TestAClientTakesNoStrangerThatAloneAnswers(t *testing.T) {
 
 func TestAClientTakesNoStrangerThatHasAllButASilentAddress(t *testing.T) {
 	t.Parallel()
+	if openbug.Reproduces(t, "the client has taken the other cluster") {
+		return
+	}
 	own, other := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), devtest.Start(t, dev.Config{Shards: 1})
 	own.Nodes[0].Kill()
 	if c, err := client.Dial(devtest.Context(t), client.Options{Nodes: append(other.Addresses(), own.Addresses()...), Timeout: 3 * time.Second}); err == nil {
@@ -84,6 +90,57 @@ func TestAClientTakesNoStrangerThatHasAllButASilentAddress(t *testing.T) {
 		t.Error("the client has taken the other cluster")
 	} else if !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("it gets %v", err)
+	}
+}
+
+func TestAClientStartsWithOneAddressThatIsNoMembers(t *testing.T) {
+	t.Parallel()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	nodes := devtest.Start(t, dev.Config{Shards: 1}).Addresses()
+	nodes[2] = silent.Addr().String()
+	for _, timeout := range []time.Duration{2 * time.Second, 0} { // the default outlasts the context
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		c, err := client.Dial(ctx, client.Options{Nodes: nodes, Timeout: timeout})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		if err := c.Ping(ctx); err != nil {
+			t.Errorf("the dial has left no time for a call: %v", err)
+		}
+	}
+}
+
+func TestAClientWaitsForItsOwnClusterBesideAStrangerWithMoreAddresses(t *testing.T) {
+	t.Parallel()
+	own, other := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), devtest.Start(t, dev.Config{Shards: 1})
+	options := client.Options{Nodes: append(other.Addresses(), own.Addresses()...), Timeout: time.Minute}
+	own.Nodes[0].Kill()
+	impatient, giveUp := context.WithCancel(t.Context())
+	ends := make(chan error, 2)
+	for _, ctx := range []context.Context{impatient, t.Context()} {
+		go func() {
+			c, err := client.Dial(ctx, options)
+			if err == nil {
+				_ = c.Close()
+			}
+			ends <- err
+		}()
+	}
+	time.AfterFunc(2*time.Second, giveUp)
+	if <-ends == nil {
+		t.Fatal("the client has taken the other cluster")
+	}
+	if err := own.Nodes[0].Start(); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-ends; !errors.Is(err, client.ErrInvalidRequest) {
+		t.Errorf("once both clusters answer, it gets %v", err)
 	}
 }
 

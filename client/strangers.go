@@ -14,7 +14,8 @@ import (
 
 // Addresses get reused, so without TLS the node that answers may be a stranger's. A client therefore
 // takes the cluster that it was told of, or else one that answers at, or lists, each of its addresses.
-// Most of them would not do, since the stranger may as well be the one with more.
+// The stranger may be the one with more, so over half do only once the rest have had all their time to answer.
+// Those may be of nodes that have moved, or have yet to join.
 
 // strangerPatience is how long the addresses have to answer for themselves, before a cluster's list speaks for them.
 const strangerPatience = 500 * time.Millisecond
@@ -27,6 +28,7 @@ type canvass struct {
 	answers map[string]*Client // by address
 	patient bool
 	ips     map[string][]string // by address, each with its port
+	overdue bool                // the addresses have had all their time
 	silent  bool                // some address has not answered in time
 }
 
@@ -49,6 +51,10 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 	}
 	var found *Client
 	awaited, patience := len(v.Nodes), time.After(strangerPatience)
+	var halfTime <-chan time.Time // the caller needs the other half, for what it has dialled for
+	if deadline, ok := ctx.Deadline(); ok {
+		halfTime = time.After(time.Until(deadline) / 2)
+	}
 	for found == nil && awaited > 0 && !v.contested() {
 		select {
 		case a := <-answers:
@@ -58,8 +64,11 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 			}
 		case <-patience:
 			v.patient = false
+		case <-halfTime:
+			v.overdue = true
 		}
 		v.patient = v.patient && awaited > 0
+		v.overdue = v.overdue || awaited == 0 && ctx.Err() == nil
 		if found = v.choice(); found == nil && !v.patient && !v.contested() && len(v.answers) < len(v.Nodes) {
 			v.lookUp(ctx)
 			found = v.choice()
@@ -84,8 +93,12 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 
 // choice returns nil unless a cluster qualifies.
 func (v *canvass) choice() *Client {
+	needed := len(v.Nodes)
+	if v.overdue {
+		needed = needed/2 + 1
+	}
 	for _, c := range v.answers {
-		if c.ClusterID() == v.Cluster || v.Cluster == "" && !v.patient && len(v.addressesOf(c)) == len(v.Nodes) {
+		if c.ClusterID() == v.Cluster || v.Cluster == "" && !v.patient && !v.contested() && len(v.addressesOf(c)) >= needed {
 			return c
 		}
 	}
@@ -158,6 +171,6 @@ func (v *canvass) failure() error {
 		return memory.Errorf(ErrInvalidRequest, "the addresses %v belong to several clusters: %v. "+
 			"List only present members, or give your cluster's id in --cluster or Options.Cluster", v.Nodes, found)
 	}
-	return memory.Errorf(code, "no one cluster has all of the addresses %v; found %v. "+
+	return memory.Errorf(code, "no one cluster has over half of the addresses %v; found %v. "+
 		"List only present members, or give your cluster's id in --cluster or Options.Cluster", v.Nodes, found)
 }

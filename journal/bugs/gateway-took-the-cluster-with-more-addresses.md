@@ -7,9 +7,10 @@
 **Cause.** A client took the first cluster to answer at over half of its addresses, even beside another's answer.
 
 **Fix.** Without a cluster's id it waits for all addresses, for up to half a second. If two clusters answer, it refuses and names `--cluster`.
-That still took a stranger with most addresses while the own cluster was silent. So now a cluster must answer at each address, or list it as a member's, which a removed node's stays.
-A stranger that has had a member at every address of the list is all that the list describes, and only the id or TLS can tell.
+That still took a stranger with most addresses while the own cluster was slow. So now only a cluster with all addresses is taken that soon. One with over half is taken once the rest have had their whole dial, or half of the caller's time.
 
-**Cost.** Without TLS or the id, one reused address stops a start until it is taken off the list. So does the former address of a node that has moved, or that of one which has yet to join: the client sees the same as beside its own silent cluster. One silent address slows a start by half a second.
+**Cost.** Without TLS or the id, one reused address stops a start until it is taken off the list. A silent member slows a start by half a second, and any other silent address by up to 10 s.
 
-**Tests.** `TestAClientTakesNoStrangerThatHasAllButASilentAddress` and `TestAClientTakesNoStrangerAmongItsNodesForItsCluster`. The second used to demand the cluster with more addresses, which a client cannot tell from this case.
+**Still open.** A stranger at most addresses is taken if the own cluster is down throughout. We tried demanding all addresses, and undid it: the address of a node that had moved, or had yet to join, stopped every start. The client sees the same in both cases, so only the id or TLS can tell.
+
+**Tests.** `TestAClientWaitsForItsOwnClusterBesideAStrangerWithMoreAddresses`, `TestAClientStartsWithOneAddressThatIsNoMembers` and `TestAClientTakesNoStrangerAmongItsNodesForItsCluster`. The last used to demand the cluster with more addresses, which a client cannot tell from this case. `TestAClientTakesNoStrangerThatHasAllButASilentAddress` is expected to fail.

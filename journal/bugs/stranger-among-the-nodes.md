@@ -14,6 +14,6 @@
 
 **Cost.** At a start, one more connection and request for each address, and 500 ms if half of them are silent.
 
-**Since then** a cluster must have [all of the addresses](gateway-took-the-cluster-with-more-addresses.md).
+**Since then** a cluster must have over half of the addresses, and [the rest get time to answer](gateway-took-the-cluster-with-more-addresses.md).
 
 **Tests.** `TestAClientTakesNoStrangerAmongItsNodesForItsCluster` and `TestAClientTakesNoStrangerThatListsAllItsNodes`.
