@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
@@ -43,9 +44,15 @@ func TestBatchesThatReadAndWrite(t *testing.T) {
 		u.put("job", "1")
 		u.put("state", "2")
 		scan := client.ListRequest{Filter: json.RawMessage(`{"n":-1}`), Limit: 1}
+		// A node ends a read after a minute, so a starved machine gets only as many as take it 15 s.
+		const sample = 20
+		began := time.Now()
+		must(u.Batch(u.ctx, u.owner, slices.Repeat([]client.Operation{scan}, sample)))(t)
+		scans := min(996, int(sample*15*time.Second/time.Since(began)))
+		t.Log(scans, "scans")
 		results := must(u.Batch(u.ctx, u.owner, append(
 			[]client.Operation{u.getRequest("job"), u.getRequest("state"), client.EraseKeyRequest{Key: "job"}, u.putRequest("state", "3")},
-			slices.Repeat([]client.Operation{scan}, 996)...)))(t).Results
+			slices.Repeat([]client.Operation{scan}, scans)...)))(t).Results
 		for _, result := range results {
 			must(0, result.Err)(t)
 		}

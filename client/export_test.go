@@ -11,7 +11,8 @@ import (
 )
 
 // ReadTogether leads a party, under ctx, once all the reads have joined it. They get its reply after meanwhile has run.
-func (c *Client) ReadTogether(ctx context.Context, owner string, meanwhile func(), reads ...func()) {
+// It returns the leader's error if ctx has ended the request.
+func (c *Client) ReadTogether(ctx context.Context, owner string, meanwhile func(), reads ...func()) error {
 	j := &c.link.joiner
 	place := &j.places[maphash.String(ownerSeed, owner)%uint64(len(j.places))]
 	j.shy.Store(0)
@@ -30,4 +31,5 @@ func (c *Client) ReadTogether(ctx context.Context, owner string, meanwhile func(
 	meanwhile()
 	close(p.done)
 	readers.Wait()
+	return p.ended
 }

@@ -38,12 +38,18 @@ func TestJoinedReadsThatRunOutOfTimeNameTheCause(t *testing.T) {
 	u := newUser(t, cluster, client.Options{})
 	u.put("k", "1")
 	cluster.Nodes[0].Kill()
-	ctx, cancel := context.WithTimeout(u.ctx, 3*time.Second) // there is no cause before a try has failed
-	defer cancel()
-	u.ReadTogether(ctx, u.owner, func() {}, func() {
-		if _, err := u.Get(ctx, u.getRequest("k")); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), cluster.Addresses()[0]) {
+	namesTheNode := func(err error) bool { return strings.Contains(fmt.Sprint(err), cluster.Addresses()[0]) }
+	devtest.Eventually(t, func() error {
+		ctx, cancel := context.WithTimeout(u.ctx, 500*time.Millisecond)
+		defer cancel()
+		var err error
+		if leaders := u.ReadTogether(ctx, u.owner, func() {}, func() { _, err = u.Get(ctx, u.getRequest("k")) }); !namesTheNode(leaders) {
+			return fmt.Errorf("no try has failed in time: %w", leaders)
+		}
+		if !errors.Is(err, context.DeadlineExceeded) || !namesTheNode(err) {
 			t.Errorf("got %v", err)
 		}
+		return nil
 	})
 }
 

@@ -26,6 +26,9 @@ func TestDocs(t *testing.T) {
 			const separator = "\x1e"
 			script := "set -eo pipefail; exec 2>&1\n"
 			for _, step := range steps {
+				if step.command == "lethe status" {
+					step.command = statusBetweenElections
+				}
 				script += "printf '" + separator + "'\n" + strings.ReplaceAll(step.command, "http://127.0.0.1:7400", term.cluster.Endpoint()) + "\n"
 			}
 			result := term.exec("", "bash", "-c", script)
@@ -41,6 +44,14 @@ func TestDocs(t *testing.T) {
 		})
 	}
 }
+
+// A new cluster spreads its leaders, and the status rightly shows such an election.
+const statusBetweenElections = `for _ in {1..100}; do
+  code=0; shown=$(lethe status) || code=$?
+  [[ $shown == *"An election takes"* ]] || break
+  sleep 0.1
+done
+echo "$shown"; (exit $code)`
 
 type consoleStep struct {
 	command string

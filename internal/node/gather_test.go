@@ -45,7 +45,7 @@ func TestTurnsShareSyncsAndWaitForOneRoundAtMost(t *testing.T) {
 	for _, m := range c.members {
 		m.syncTakes = 800 * time.Microsecond
 	}
-	puts, longest, syncs := c.offerPuts(430*time.Millisecond, func(int) int {
+	puts, longest, syncs := c.offerPuts(500*time.Millisecond, func(int) int {
 		if calls++; calls%5 == 1 {
 			c.owner = fmt.Sprint("owner ", calls)
 			leader.submit(c.request(get("k")))

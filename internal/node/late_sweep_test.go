@@ -102,12 +102,12 @@ func TestALateSweepRefusesNoPutAndEnds(t *testing.T) {
 	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = 2*time.Second, time.Hour })
 	m := c.members[0]
 	c.do(put("k", time.Hour))
-	c.putIndexed(150_000, 10*time.Second)
+	c.putIndexed(300_000, 10*time.Second)
 	c.wait(9 * time.Second)
 	c.syncTakes = 2500 * time.Millisecond
 	var answers []*wire.Response
 	var worst time.Duration
-	for end := c.now + 80*time.Second; c.now < end; c.wait(4 * node.TickEvery) {
+	for end := c.now + 160*time.Second; c.now < end; c.wait(4 * node.TickEvery) {
 		answers, worst = append(answers, m.submit(c.request(put("k", time.Hour)))), max(worst, m.vitals().SweepLag)
 	}
 	if lag := m.vitals().SweepLag; worst < 20*time.Second || lag > 11*time.Second {

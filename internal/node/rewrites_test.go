@@ -215,7 +215,7 @@ func TestABurstOfTouchesCannotOutrunTheNewsOfAFullDisk(t *testing.T) {
 	leader := c.awaitLead()
 	c.setFree(free, c.members...)
 	var answers []*wire.Response
-	for range free / each / 4 {
+	for range free / each {
 		answers = append(answers, leader.submit(c.request(touch("k"))))
 	}
 	c.wait(200 * time.Millisecond)

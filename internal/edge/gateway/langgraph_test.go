@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -102,9 +103,16 @@ func testItems(t *testing.T, c *caller) {
 	for i := range 7 {
 		c.done(http.MethodPut, fmt.Sprintf(`{"namespace": ["large"], "key": "%d", "value": {"x": %q}, "ttl": 1}`, i, strings.Repeat("x", 1_000_000)))
 	}
-	if keys := c.ok(api.PathItemSearch, `{"namespace_prefix": ["large"], "offset": 1}`).Get("items.#.key").Raw; keys != `["5","4","3","2","1","0"]` {
-		t.Errorf("the large items are %s", keys)
-	}
+	devtest.Eventually(t, func() error {
+		page := c.do(http.MethodPost, api.PathItemSearch, `{"namespace_prefix": ["large"], "offset": 1}`)
+		if page.status == http.StatusServiceUnavailable { // on a starved machine, so large a reply lapses on its way
+			return errors.New(page.Raw)
+		}
+		if keys := page.Get("items.#.key").Raw; page.status != http.StatusOK || keys != `["5","4","3","2","1","0"]` {
+			t.Errorf("the large items are %s, with status %d", keys, page.status)
+		}
+		return nil
+	})
 }
 
 func TestARetriedPutDoesNotUndoAnErase(t *testing.T) {

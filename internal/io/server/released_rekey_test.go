@@ -50,6 +50,9 @@ func TestAReKeyThatTheReleaseBeganEndsEitherWay(t *testing.T) {
 			}
 			devtest.Eventually(t, func() error { // it is refused until the nodes have checked in
 				_, err := upgraded.run("", "floor", "raise", "--fleet=store", fmt.Sprint(memory.StoreVersion), "--wait")
+				if err != nil && !strings.Contains(err.Error(), "would have no majority at store version") {
+					t.Fatal(err)
+				}
 				return err
 			})
 			await(func(s *client.MigrationStatus) bool { return s.State == client.Moving && s.Moved < s.ToMove })

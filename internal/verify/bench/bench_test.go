@@ -289,7 +289,7 @@ func TestSlicesCountNothingThatHappensBetweenThem(t *testing.T) {
 			store.cpu.Add(1e6)
 		}
 		r, err := b.Measure(t.Context())
-		if err != nil || r.Err() != nil || r.CPU.Servers["server"] != 4*1000 || r.Seconds < 0.5 || r.Seconds > 1 {
+		if err != nil || r.Err() != nil || r.CPU.Servers["server"] != 4*1000 || r.Seconds < 0.5 || r.Seconds > 0.66 { // each slice waits some 30 ms for its last turns
 			t.Errorf("%v: %+v", err, r)
 		}
 	})

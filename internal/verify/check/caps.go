@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// causeInAnotherPolicy allows a conflict for a re-key into a policy's names from outside, and for
+// causeInAnotherPolicy allows a conflict for a re-key into a policy's names from ones with a looser cap, and for
 // the delete or a longer lifetime of a namespace to which another policy has followed its records.
 func (j *judge) causeInAnotherPolicy(step *Step) Case {
 	if step.Reply.Err.Code != memory.Conflict {
@@ -25,7 +25,8 @@ func (j *judge) causeInAnotherPolicy(step *Step) Case {
 		if spec, own := step.Call.Migration, step.Call.Policy; step.Call.Verb == wire.StartMigration {
 			oldNames, newNames := newPattern(spec.From, spec.From), newPattern(spec.To, spec.From)
 			from, to := oldNames.probe().Namespace, newNames.probe().Namespace
-			atStake = from != to && !p.Namespace.Covers(from) && (areNear(p.Namespace, to) || hasFollowedTo(to))
+			atStake = from != to && !p.Namespace.Covers(from) && (areNear(p.Namespace, to) || hasFollowedTo(to)) &&
+				!j.isCappedThroughout(step, from, p)
 		} else {
 			looser := step.Call.Verb == wire.DeletePolicy || own.MaxTTLSeconds > p.MaxTTLSeconds
 			atStake = looser && own.Namespace != p.Namespace && hasFollowedTo(own.Namespace)
@@ -35,6 +36,16 @@ func (j *judge) causeInAnotherPolicy(step *Step) Case {
 		}
 	}
 	return ""
+}
+
+// isCappedThroughout reports whether a namespace surely had a cap as tight as a policy's during a step, with no looser one waiting to replace it.
+func (j *judge) isCappedThroughout(step *Step, ns memory.Namespace, as *wire.Policy) bool {
+	return slices.ContainsFunc(j.policies, func(p *policy) bool {
+		loosens := func(other *wire.Policy) bool {
+			return other.Namespace == p.Namespace && other.MaxTTLSeconds > as.MaxTTLSeconds
+		}
+		return p.Namespace.Covers(ns) && p.began.latest < step.Start && step.End < p.ended.earliest && !slices.ContainsFunc(j.policiesDuring(step), loosens)
+	})
 }
 
 // policiesDuring returns those that may have been set before a step ended, and were not deleted before it began.

@@ -118,6 +118,11 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 	}
 	beside := func(open string, steps []check.Step) []check.Step { return append(told(open)[:1], steps...) }
 	waiting, active := setting("a", 5, wire.PolicyWaiting), setting("a", 1, wire.PolicyActive)
+	looser := func(step check.Step) check.Step {
+		step.Call.Policy.MaxTTLSeconds++
+		return step
+	}
+	asTight := setting("b", 1, wire.PolicyActive)
 	deletion := func(ns string) wire.Call {
 		return wire.Call{Verb: wire.DeletePolicy, Policy: &wire.Policy{Namespace: path(ns)}}
 	}
@@ -144,6 +149,10 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 
 		{"", rekey("b", "a/b", active), check.CapAtStake},
 		{"a>c", rekey("b", "c/b", active), check.CapAtStake},
+		{"", rekey("b", "a/b", active, asTight), ""},
+		{"", rekey("b", "a/b", active, looser(setting("b", 1, wire.PolicyActive))), check.CapAtStake},
+		{"", rekey("b", "a/b", active, setting("b", 5, wire.PolicyWaiting)), check.CapAtStake},
+		{"", rekey("b", "a/b", active, asTight, looser(setting("b", 5, wire.PolicyWaiting))), check.CapAtStake},
 		{"", rekey("b", "c/b", active), ""},
 		{"", rekey("a/b", "a/c", active), ""},
 		{"", rekey("b", "a/b", active, deleted), ""},

@@ -83,7 +83,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	job.Workload.Input = job.Input
 	w := &worker{out: json.NewEncoder(out)}
 	w.clock, w.route, w.process = job.Clock, route, workload.New(job.Workload).Process(job.Name, job.Version)
-	w.process.Derives, w.process.Renews = true, true
+	w.process.Derives, w.process.Renews, w.process.Guards = true, true, true
 	w.record = func(serial int, call check.Call) { w.tell(news{Serial: serial, Call: &call}) }
 
 	employed, dismiss := context.WithCancel(ctx)

@@ -78,19 +78,19 @@ func TestALeaderWhoseDiskHangsGivesWay(t *testing.T) {
 }
 
 func TestReadsGoOnWhileTwoDisksHang(t *testing.T) {
-	readWhileTwoDisksHang(t, time.Second, "[45]", "[45]", "[45]")
+	readWhileTwoDisksHang(t, time.Second, "[45]", "[45]", "[45]") // more load would gather the leaders in 2 s
 }
 
 func TestReadsGoOnWhileTwoDisksHangUnderGatheredLeaders(t *testing.T) {
 	readWhileTwoDisksHang(t, 50*time.Millisecond, "1[23]", "[01]", "[01]")
 }
 
-// readWhileTwoDisksHang first waits until each node leads as many groups as its pattern says.
-func readWhileTwoDisksHang(t *testing.T, usersPause time.Duration, leads ...string) {
+// readWhileTwoDisksHang first waits until each node leads as many groups as its pattern says. Then the full load begins.
+func readWhileTwoDisksHang(t *testing.T, firstPause time.Duration, leads ...string) {
 	c := newCluster(t)
 	hangs := []func() func(){c.hangingDisk(1), c.hangingDisk(2)}
 	cl := c.start(dev.Config{Shards: 12, Lease: time.Minute}) // no lease can be renewed meanwhile
-	us := startUsers(t, cl, 60, usersPause)
+	us := startUsers(t, cl, 60, firstPause)
 	us.awaitServed()
 	devtest.Eventually(t, func() error { // a handover that is under way needs two disks
 		for i, node := range c.Nodes {
@@ -100,6 +100,8 @@ func readWhileTwoDisksHang(t *testing.T, usersPause time.Duration, leads ...stri
 		}
 		return nil
 	})
+	us.pause.Store(int64(50 * time.Millisecond))
+	time.Sleep(firstPause)
 
 	var resumes []func()
 	for _, hang := range hangs {

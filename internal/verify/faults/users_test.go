@@ -24,8 +24,9 @@ const keysPerUser = 20
 // Users put, get and erase, one call at a time for each owner, and check every answer.
 type users struct {
 	*testing.T
-	all  []*user
-	stop func()
+	all   []*user
+	stop  func()
+	pause atomic.Int64 // before each call
 }
 
 type user struct {
@@ -42,11 +43,12 @@ func startUsers(t *testing.T, cl *client.Client, count int, pause time.Duration)
 	var running sync.WaitGroup
 	us := &users{T: t, stop: func() { cancel(); running.Wait() }}
 	t.Cleanup(us.stop)
+	us.pause.Store(int64(pause))
 	for i := range count {
 		u, dice := &user{Client: cl, name: fmt.Sprint("user", i)}, rand.New(rand.NewPCG(uint64(i), 0))
 		us.all = append(us.all, u)
 		running.Go(func() {
-			for host.Sleep(ctx, pause) == nil {
+			for host.Sleep(ctx, time.Duration(us.pause.Load())) == nil {
 				switch key, kind := dice.IntN(keysPerUser), dice.IntN(100); {
 				case kind < 45:
 					u.write(ctx, key, fmt.Sprint(dice.Uint32()))
