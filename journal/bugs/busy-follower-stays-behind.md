@@ -1,6 +1,8 @@
 # A busy follower stays behind for as long as the load lasts
 
-**Open.** No data is lost and no answer is wrong, but `can-stop` refuses to stop its peers meanwhile.
+**Since then.** Store version 5 [lets a busy follower catch up](../laggards.md), and the test passes. It does not cover a starved node that needs snapshots.
+
+No data is lost and no answer is wrong, but `can-stop` refuses to stop its peers meanwhile.
 
 **How it showed.** A tester of the core saw a node catch up only after 75 s and 82 s, where the promise check allows 60 s (`hung+backup`, seed 1019; `upgrade3+tls+doors`, seed 1016).
 In a repeat of each, the first held. The second took 65 s in one round, and in another had not caught up after 185 s. Five nodes and their clients shared three cores of a machine with a load of about 80.
@@ -46,4 +48,4 @@ Five nodes shared two or three cores with their gateways and clients, under more
 The runs differ more than the builds. Level once is not caught up: in one round before, `can-stop` still refused after two minutes. Without the parser it took up to 43 s,
 but that counts from when puts were served again, which took up to 120 s. The collector's room may shorten that. It was not kept, since it takes a node to its `--memory-mb`.
 
-**Tests.** `TestAStarvedFollowerCatchesUpUnderLoad` is expected to fail. `TestABusyFollowerKeepsUpWithWritesToColdOwners` and `TestACommandRunsWithoutItsParser` pass.
+**Tests.** `TestAStarvedFollowerCatchesUpUnderLoad` showed it. `TestABusyFollowerKeepsUpWithWritesToColdOwners` and `TestACommandRunsWithoutItsParser` pass.

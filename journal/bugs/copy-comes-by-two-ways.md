@@ -1,5 +1,7 @@
 # A copy that has gone comes back through a third cluster
 
+**Since then.** From store version 5, [the mirror rule](../mirror-rule.md) refuses the lines that were left, as `TestACopyThatWentStaysOutThoughItComesByTwoWays` shows.
+
 **How it showed.** C imports a memory from A at store floor 3. A touches and re-keys it, and B imports that and erases it. C's later export brought it back to B under the old name, on real processes too.
 So did A's, if it was C that had touched and re-keyed it.
 
@@ -22,7 +24,7 @@ Both refused moves with no re-key in them, on real processes:
 
 No evidence can tell every such line from a revival. In `TestAThirdClustersOlderWriteLooksLikeAnotherMemory` the lines and the shards are the same, and so are the exporters, but one line is another memory and must be saved.
 
-`TestAnErasedCopyStaysOutOfAThirdClustersFileThoughItsSourceTouchedAndReKeyedIt` and `TestACopyThatWentStaysOutThoughItComesByTwoWays` are expected to fail.
+`TestAnErasedCopyStaysOutOfAThirdClustersFileThoughItsSourceTouchedAndReKeyedIt` and `TestACopyThatWentStaysOutThoughItComesByTwoWays` showed it.
 
 ## Two cases that it never covered
 
@@ -33,4 +35,4 @@ No evidence can tell every such line from a revival. In `TestAThirdClustersOlder
 
 Either attempt stops an ordinary move with no re-key in it, and its way on, to remove `origin`, gives up more protection than it gains.
 
-`TestAnErasedCopyStaysOutThoughAThirdClusterExportsItsOlderWriteLater` and `TestACopyThatCameThroughAThirdClusterAtFloor3StaysOutOfItsSourcesFile` are expected to fail.
+`TestAnErasedCopyStaysOutThoughAThirdClusterExportsItsOlderWriteLater` and `TestACopyThatCameThroughAThirdClusterAtFloor3StaysOutOfItsSourcesFile` showed it.

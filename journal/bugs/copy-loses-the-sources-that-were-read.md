@@ -1,5 +1,7 @@
 # A run's copy lost the sources that its item had when it was read
 
+**Since then.** Store version 5 replaced this bookkeeping with [the guard in the shard](../run-guard.md). A copy has the sources that were read, or is refused: `test_a_copy_has_the_sources_that_were_read_or_is_refused`.
+
 **How it showed.** A tester of the run guard found it on real processes, in both SDKs. A run read an item that was derived from one turn. An extractor overwrote it from the next, and the first turn was erased. The run's copy was saved, with the erased text.
 An item that was changed, and then expired and was saved anew just before the put, went the same way. And since a put over an item that had been made plain was refused, LangMem lost what it had merged into one.
 
@@ -19,10 +21,10 @@ Six runs changed one item for 5 s beside an extractor. With the old SDK 42 to 66
 
 **Cost.** A copy is refused after any erase if its item has lost a source that has expired or been rewritten.
 
-**Open.** [A source is known only by its name](source-known-only-by-its-name.md).
+**Left at first.** [A source is known only by its name](source-known-only-by-its-name.md).
 
 The put names the ancestors as they were read, so it gets `name_retired` if a re-key of theirs has been committed or rolled back since. A tester of the run guard found that this fix brought it; undoing the fix would bring erased text back.
-Naming only the lost ancestors would miss one that is lost just before the put. Taking the new name from the refusal was not tried. `test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired` is expected to fail.
-For an item that a run knows only from a search, the bug is open: [getting the hits' sources failed](search-gets-the-sources-of-its-hits.md).
+Naming only the lost ancestors would miss one that is lost just before the put. Taking the new name from the refusal was not tried. `test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired` showed it.
+For an item that a run knows only from a search, the bug stayed: [getting the hits' sources failed](search-gets-the-sources-of-its-hits.md).
 
 **Tests.** `test_a_copy_has_the_sources_that_were_read_and_the_present` and those after it in `test_runs.py`, `test_a_copy_goes_with_its_source_though_the_item_was_given_other_sources`, and their twins in `runs.test.js`.

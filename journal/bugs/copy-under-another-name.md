@@ -1,5 +1,7 @@
 # A run put an erased derived item back under its other name
 
+**Since then.** Store version 5 replaced this bookkeeping with [the guard in the shard](../run-guard.md), which knows both names: `test_a_run_knows_a_derived_item_under_its_other_name`. [Its refusals](../../docs/langgraph-store.md#derived-items) are stated.
+
 **How it showed.** A tester of the clients found it on real processes. A run read a derived item by its old name during a re-key. The item went with its erased source, and the run saved its copy under the new name.
 
 **Cause.** The SDKs find what a put is a copy of by its name, so this put had no `if_sources_epoch`. They know nothing of re-keys.
@@ -18,12 +20,12 @@ Until the shard told the run, it lowered the put's `if_sources_epoch` to that of
 
 **Cost.** The first put under the other name takes one more request, for each 100 items of a batch. In a cluster that has re-keyed, the shard resolves the basis of each of a run's batches, and at floor 3 tries the batch first. This was not timed. The SDKs read the refusal's words.
 
-**Open.** A run that read a plain item, and again after another saved it anew, is refused if the new one is derived or an erase since took any derived item.
+**Left at first.** A run that read a plain item, and again after another saved it anew, is refused if the new one is derived or an erase since took any derived item.
 We let the second read replace the first, and a tester showed erased text coming back: the first may have been given a source, and gone with it. Neither the run nor the shard can tell that afterwards.
-`test_a_run_saves_a_plain_item_that_it_has_read_again_since_it_was_saved_anew` is expected to fail.
+`test_a_run_saves_a_plain_item_that_it_has_read_again_since_it_was_saved_anew` showed it.
 
 A run that reads a derived item, deletes it under its other name and puts it under the first is refused, as a tester of the run guard found. The shard is asked only about names that were read, so the run takes its own delete for another's.
-Putting deleted names into the basis would make them count for erases of their namespaces; no fix was tried. `test_a_run_starts_a_derived_item_afresh_that_it_deleted_under_its_other_name` is expected to fail.
+Putting deleted names into the basis would make them count for erases of their namespaces; no fix was tried. `test_a_run_starts_a_derived_item_afresh_that_it_deleted_under_its_other_name` showed it.
 
 **Limit.** [Floor 2](guard-at-floor-2.md) has no `based_on`, and older gateways do not say which items are derived.
 

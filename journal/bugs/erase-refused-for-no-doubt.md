@@ -10,13 +10,13 @@
 
 **Tests.** `TestANamespaceThatCameBackToItsOwnRecordsIsInNoDoubt`, `TestANamespaceThatCameBackWithOtherRecordsIsInDoubt`, and the oracle.
 
-## An owner's size at floor 3 (open)
+## An owner's size at floor 3 (gone with that floor)
 
 Version 3 refuses the erase of an empty namespace that a rollback has left while it applies the entry, if 1,024 rows do not settle it. Its replicas may be in the group, so that cannot change below floor 4.
 No other entry has the same effect. One at the withdrawn release's version aims at another era, and a namespace's erase cannot share an entry with a put that would fill it.
 The leader now gives the true cause, where the log claimed that records lived on (`TestAnEraseThatFloor3CannotApplyIsToldWhichFloorCan`). It first did so as `needs_floor`, and that was wrong:
 gateways and Go clients take that code on a batch for floor 2, and send the batch again without `if_sources_epoch`. So it is `conflict`, as in version 3.
-`TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSizeAtFloor3` is expected to fail.
+`TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSizeAtFloor3` showed it.
 
 ## An owner's name that version 2 may have shared (open)
 

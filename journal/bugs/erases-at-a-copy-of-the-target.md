@@ -24,3 +24,5 @@ Until one of two copies is written to, nothing in them can say which a restore w
 **Fix.** A copy has [another identity](../copies.md). A clone has not, so a shipment also counts only once most of the shard's voters have found its mark. [The design](../target-is-checked.md) has the options and the cost.
 
 **Tests.** `TestNoEraseIsConfirmedAtAStaleCopyOfTheTarget`, `TestNoEraseIsConfirmedAtAClone`, `TestATargetThatOneReplicaIsLeftWithCannotBeRestored` and `test_no_erase_is_confirmed_at_a_clone_of_the_target`.
+
+**Open** if all running nodes see the same clone, since each then finds the mark. `TestNoEraseIsUndoneThoughAllRunningNodesSeeOneClone` is expected to fail.

@@ -1,5 +1,7 @@
 # An expired node certificate counted at a node that had no time yet
 
+**Since then.** Store version 5 fixed the rest: a starting node trusts its clock if its own certificate fits it. The test passes. That caused [another bug](clock-between-two-certificates.md).
+
 **How it showed.** In review of [the fix for a wrong clock](wrong-clock-with-tls.md), and then in tests. Until a node had an agreed time, it answered the check-ins of a peer
 whose certificate had expired at any time, took its map, and stopped at its word. That peer could also answer for most of the clocks, and so make its certificate valid again.
 The released binary refused it everything.
@@ -16,7 +18,7 @@ The released binary refused it everything.
 **Cost.** A removed node whose clock is outside the certificate's dates is ignored, but runs until it is stopped.
 
 **What cannot be closed.** A certificate that expired after the node's last entry. Two peers with it who say that it is earlier look the same whether they lie or the node's
-clock is ahead, and in the second case the node must believe them. Nodes that lie are outside the fault model. `TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired` is expected to fail.
+clock is ahead, and in the second case the node must believe them. Nodes that lie are outside the fault model. `TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired` showed it.
 
 **Options that failed.**
 

@@ -1,5 +1,7 @@
 # A directory that was left during a rollback was still believed
 
+**Since then.** Store version 5 fixed the rest: every directory from below floor 4 waits for all its peers, once. The test passes.
+
 **How it showed.** On real processes, and in the node tests' cluster. Node 3 was rolled back to a binary without generations, caught up on an empty directory, and helped
 to confirm writes. Upgraded again on its former directory, it had the generation that its peers knew, and elected a leader without those writes.
 
@@ -26,7 +28,7 @@ Take two histories under a released binary, in both of which node 2 is down whil
 In one, nothing is written. In the other, node 3 moves to an empty machine and keeps its address, node 2 answers its rejoin and stops, and node 3 confirms a write with node 1, and moves back.
 A released binary stores nothing of a peer's directory, so the disks, witnesses and flags of nodes 2 and 3 are the same in both. Now those two are upgraded while node 1 is down.
 In the first history they must serve, since an upgrade may not need every node. In the second they must not. Nothing that they can read tells which it is.
-Only the check of a ticket protects such a node. `TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite` is expected to fail.
+Only the check of a ticket protects such a node. `TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite` showed it.
 
 **An attempt that was undone.** Every store without a generation rejoined at its upgrade, whatever its witness said: three lines in `openSyncer`. That test then passed.
 But two upgraded nodes of three served nothing while the third was down, so `TestStoresFromBeforeGenerationsServeAtOnce` and three more tests failed.

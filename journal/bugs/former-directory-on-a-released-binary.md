@@ -1,5 +1,7 @@
 # A former directory or machine that started on a released binary was believed
 
+**Since then.** What was left has gone, since [version 3 no longer serves beside this one](../window-of-versions.md). The test passes.
+
 **How it showed.** A tester of membership found it on real processes. Node 3 was upgraded somewhere else, and confirmed a put and an erase while node 2 was down.
 It then started where it had been, on the released binary, and elected a leader with node 2. The put was lost, and the erased record returned. Both peers ran the new binary throughout.
 
@@ -10,7 +12,7 @@ Each start draws its count at random, so that is the original's.
 
 **Cost.** A return to the original waits once for every peer, even if the copy confirmed nothing. A lone node is exempt.
 
-**What is left.** `TestAFormerMachineOnAnOlderBinaryLosesNoWrite` is expected to fail.
+**Left at first.** `TestAFormerMachineOnAnOlderBinaryLosesNoWrite` showed it.
 
 *Another machine that takes the address.* No fix keeps rollbacks. Take two histories, in both of which node 2 has met an upgraded node 3 and then stops, and node 3 confirms a write with node 1 or nothing is written.
 In one, nothing is written, and node 3 is rolled back on its present directory. In the other, the write is confirmed, and node 3 starts on its former machine. Node 1 is down in both.

@@ -1,4 +1,6 @@
-# Many former owners swell an owner's reads with embeddings (open)
+# Many former owners swell an owner's reads with embeddings
+
+**Since then.** Store version 5 fixed it: [the mirror rule](../mirror-rule.md) needs no list of former owners. The test passes.
 
 **Showed.** A tester of copies imported one edited line with 1,000 `former_owners` of 255 bytes, for an owner with 300 tiny memories. With embeddings, a search with limit 100
 and a batch of 300 gets then got `too_large`, a page held 17 memories, and the export grew from 0.4 MB to 78 MB. No answer is wrong.
@@ -9,4 +11,4 @@ and a batch of 300 gets then got `too_large`, a page held 17 memories, and the e
 So it must go once in an HTTP reply, or only to a reader that exports. That changes the API, and each program that builds lines.
 Leaving the trail out of searches would not help batches, and a line made from such a result would lack its former owners.
 
-**Test.** `shard.TestManyFormerOwnersDoNotSwellReadsWithEmbeddings` is expected to fail.
+**Test.** `shard.TestManyFormerOwnersDoNotSwellReadsWithEmbeddings` showed it.

@@ -8,8 +8,10 @@ address back, and node 2 never returned. Nothing was served, and `declare-lost 2
 **Fix.** That mail is dropped only until the process on the detour has been silent for 5 s, counted from the receiver's start at the earliest.
 The bound is short since going back is documented, and running a former machine is a mistake. With 10 s, the tester's `declare-lost`, 6 s after the start, still needed its repeat.
 
-**Cost.** Such a founder waits up to 5 s, and a `declare-lost` in that time must be repeated. A former machine can again displace a node that pauses for longer, which is a known issue.
+**Cost.** Such a founder waits up to 5 s, and a `declare-lost` in that time must be repeated. A former machine could again displace a node that paused for longer.
 
 **Option not taken.** Do not count a neighbour as absent once this node has voted for its loss. That leaves the cut.
 
-**Test.** `TestAFounderIsHeardBackAtItsListedAddressWhileAPeerIsGone` in `internal/node`.
+**Since then.** Store version 5 ended that: silence no longer counts, and the founder serves once the missing peer is declared lost.
+
+**Tests.** `TestAFounderBackAtItsListedAddressServesOnceAMissingPeerIsDeclaredLost` and `TestAFormerMachineDisplacesNoFounderThatPausesLong` in `internal/node`.

@@ -1,5 +1,7 @@
 # At store floor 2 the guard misses an erase of a namespace, and an item's other name
 
+**Since then.** These have gone, since [floors below 5 are no longer served](../window-of-versions.md).
+
 **How it showed.** The checker of the promises found it on three nodes that version 2 had founded, with the Python store. The TypeScript one has the same logic.
 
 | In one run | Result |
@@ -12,7 +14,7 @@ A tester of the guard added that if the item is only made plain, its copy under 
 
 **Cause.** A shard at floor 2 tells only that something was erased. The run takes an older memory among the newest 100 for proof that it may go on, which rules out only an erase of the owner.
 
-**Open.** Raising the floor ends them all. We built a fix for each of the table's wrong saves in Python. Both passed their tests, and both refused saves that work today, which LangMem's `invoke` would drop silently.
+**Left at first.** Raising the floor ends them all. We built a fix for each of the table's wrong saves in Python. Both passed their tests, and both refused saves that work today, which LangMem's `invoke` would drop silently.
 
 | Attempt | What it refused |
 |---|---|
@@ -21,4 +23,4 @@ A tester of the guard added that if the item is only made plain, its copy under 
 
 The store does not know the floor, so their reads would also follow each `StaleEpochError` at later floors. Paging on would mend the false refusal, but could list the whole owner; it was not tried.
 
-**Tests.** `test_below_floor_3_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read` and the three after it in `test_runs.py` are expected to fail.
+**Tests.** `test_below_floor_3_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read` and the three after it in `test_runs.py` showed it.

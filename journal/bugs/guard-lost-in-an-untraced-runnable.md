@@ -21,5 +21,5 @@ The last two took only the import of the store. That is worse than the bug, so t
 A second attempt gave each function a wrapper of its own kind, reached a mixin's method through `super`, and ended the run with its call. It mended all three, and passed the marked Python test.
 But a runnable whose one call serves many messages, as a chat's `transform` does, was then one run. Once its user had been erased, a later message's graph was refused, though it read afresh. That works today, and the store cannot tell it from the bug, so this was not kept.
 
-**Tests.** `test_a_runnable_of_a_programs_own_class_is_a_run` and its twin in `runs.test.js` are expected to fail. `test_a_lambda_makes_a_runnable_of_a_programs_own_class_a_run` shows the way round.
+**Tests.** `test_a_runnable_of_a_programs_own_class_is_a_run` is expected to fail. `test_a_lambda_makes_a_runnable_of_a_programs_own_class_a_run` shows the way round.
 The three tests with `a_programs_own_runnable` in their names fail with the wrapping.

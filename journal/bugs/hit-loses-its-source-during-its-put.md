@@ -1,5 +1,7 @@
 # A hit's copy was saved without a source that the item lost during the put
 
+**Since then.** Store version 5 replaced this check with [the guard in the shard](../run-guard.md). A hit that has lost a source now gets [a stated refusal](../../docs/langgraph-store.md#derived-items), and the next run can put it.
+
 **How it showed.** A tester of the last changes found it on real processes, in both SDKs. A run found a derived item by a search, and another client changed it. Between the put's check and its second attempt the item was made plain, or saved anew.
 The copy was saved with no source, and outlived its erase: 3 of 3 times if a proxy timed it, and 26 of 60 without.
 
@@ -14,7 +16,7 @@ With both conditions in turn none was, but 5 of 259 if all put the same hit. Hen
 **Cost.** In that worst case, 32 runs on one hit for 4 s, 108 to 155 puts were saved where 246 to 349 had been, and the slowest took 4 s. None was refused (three runs each, in turn).
 Eight runs on 40 hits saved 176 to 207, where they had saved 193 to 201. A put still gives up if an erase or a change, in turn, overtakes each of its attempts.
 
-**Open.** The run keeps the check's ancestors, as it does a get's. A tester of the guard found two false refusals of a hit's second put that follow: if the name of one is retired, and if the item has lost one and the put's batch deletes anything first.
-No fix was tried: a run that forgot them could save a later copy without them. `test_a_run_puts_a_hit_twice_beside_a_delete_though_it_is_given_other_sources` and `test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired` are expected to fail.
+**Left at first.** The run keeps the check's ancestors, as it does a get's. A tester of the guard found two false refusals of a hit's second put that follow: if the name of one is retired, and if the item has lost one and the put's batch deletes anything first.
+No fix was tried: a run that forgot them could save a later copy without them. `test_a_run_puts_a_hit_twice_beside_a_delete_though_it_is_given_other_sources` and `test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired` showed it.
 
 **Tests.** `test_a_copy_goes_with_its_source_though_its_item_loses_it_at_the_last_moment`, `test_a_changed_item_is_saved_though_others_write_before_each_attempt`, and their twins in `runs.test.js`.

@@ -14,5 +14,5 @@ and [a large owner](older-file-from-before-a-re-key.md). The last row was found 
 | After one line from a second cluster and one expired copy, 50 of 50 rewrites at a source of version 3 were refused for good. | Lines count in the order of their export again. | `TestASourceOfVersion3IsFollowedThoughAThirdClusterHasAddedAMemory` |
 | A large owner's later file, imported twice, got `conflict` for lines that an erase covers. | The leader's search takes a known name only where the line must replace a live copy. | `TestALargeOwnerTakesALaterFileTwiceThoughItsRewritesWereSkipped` |
 
-**Cost.** The revivals that those parts kept out are open again; each takes a re-key at the source, and the three pages above have their tests.
+**Cost.** The revivals that those parts kept out came back, until [the mirror rule](../mirror-rule.md) of store version 5. Each took a re-key at the source.
 One field of notes and two keys of evidence are gone, none of them released. A long backlog of notes, as from a move of re-keyed owners during an outage, is [a bug of its own](long-backlog-of-notes.md).

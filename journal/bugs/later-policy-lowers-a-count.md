@@ -1,5 +1,7 @@
 # A later policy lowered a receipt's count of derived memories
 
+**Since then.** What was left has gone, since [floors below 5 are no longer served](../window-of-versions.md).
+
 **How it showed.** Erase the source of 5,000 memories, and at once set a policy of 1 s on their namespace. They all went, but `derived_erased` stayed at 64.
 
 **Found by.** The check of the promises, on real processes.
@@ -13,7 +15,7 @@ The model of derived rows runs at store version 2, and excuses such counts. In a
 
 **Cost.** One time for each policy in a shard's rules.
 
-**Still open below floor 4.** The rules and the count are replicated, and must equal those of older replicas. A time that only new nodes kept would be missing from snapshots, and from the answer of an older leader.
-`TestALaterPolicyLowersNoCountOfDerivedRecordsAtFloor3` is expected to fail.
+**Left at first below floor 4.** The rules and the count are replicated, and must equal those of older replicas. A time that only new nodes kept would be missing from snapshots, and from the answer of an older leader.
+`TestALaterPolicyLowersNoCountOfDerivedRecordsAtFloor3` showed it.
 
 **Test.** `TestALaterPolicyLowersNoCountOfDerivedRecords`.

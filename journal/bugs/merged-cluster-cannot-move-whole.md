@@ -1,4 +1,6 @@
-# A cluster that has merged renamed owners cannot be moved whole (open)
+# A cluster that has merged renamed owners cannot be moved whole
+
+**Since then.** Store version 5 fixed it: [the mirror rule](../mirror-rule.md) needs no list of former owners. The test passes.
 
 **Showed.** A tester of copies re-keyed `{id}` to `acme:{id}` in A, imported that into M, and imported M's unedited export into an empty cluster, at store floor 4.
 One owner got `conflict` if M also had an `ana` of its own, or a `beta:ana` from a second source. Which one is a race. Nothing comes back, and the import exits with 1.
@@ -18,4 +20,4 @@ If the notice comes first, the name is closed to M's own `ana` for good.
 and an import without `former_owners` (three runs each, and a later export on top). The second has a price: after an erase of `acme:ana` in the new cluster, A's file from before the rename
 brought her memory in as `ana`'s. Once the name is closed, removing `former_owners` no longer helps, and removing `origin` does.
 
-**Tests.** `shard.TestAClusterThatMergedRenamedOwnersMovesWhole` has each case in both orders, and is expected to fail. `TestAClusterThatMergedRenamedOwnersMovesWithoutFormerOwners` keeps the second way working.
+**Tests.** `shard.TestAClusterThatMergedRenamedOwnersMovesWhole` has each case in both orders, and showed it. `TestAClusterThatMergedRenamedOwnersMovesWithoutFormerOwners` keeps the second way working.

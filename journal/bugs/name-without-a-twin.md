@@ -1,5 +1,7 @@
 # A name without a twin misled erases and policies
 
+**Since then.** Store version 5 fixed the rest by [the plain rule for names](../plain-names.md), which refuses a name in doubt. The tests pass.
+
 **Found by** a tester of names, with a search of random histories. Version 3 does the same.
 
 **How it showed.** Commit `app/v2` to `old`, roll back `chat` to `chat/v2`, and commit `chat/{k}` to `app/m:{k}`. `app/v2/v2` was then live, but an erase of `app/v2` destroyed `old`, and missed what was derived from `app/v2/v2`.
@@ -25,13 +27,13 @@ and `chat` to `talk` after `facts` was taken out of both. After `chat/facts` to 
 To count an undoing as leading in: that refused a policy after an ordinary undoing.
 A search of the owner's derived rows stopped the erase that missed one, but not the one that took too much.
 
-**Still open.** That policy for selected owners: `TestAPolicyCapsNoOtherNamespaceOfSelectedOwnersWhoHaveANameWithoutATwin` is expected to fail. A policy that was already accepted keeps its meaning.
+**Left at first.** That policy for selected owners: `TestAPolicyCapsNoOtherNamespaceOfSelectedOwnersWhoHaveANameWithoutATwin` showed it. A policy that was already accepted keeps its meaning.
 
-**Open for all owners.** A tester of the fix committed `a` to `a/v`, `a/{k}` to `a/v/m:{k}`, and `a/v/v/m:{k}` to `b/{k}`. The key `m:` keeps `a` live, but an erase of `a` or a policy on it ends what is in `b`.
+**Left at first for all owners.** A tester of the fix committed `a` to `a/v`, `a/{k}` to `a/v/m:{k}`, and `a/v/v/m:{k}` to `b/{k}`. The key `m:` keeps `a` live, but an erase of `a` or a policy on it ends what is in `b`.
 The name was left by a step before the retiring one. To doubt every namespace that an earlier step had new names in made `TestNoEraseOrPolicyOverlooksANameThatAnEarlierRekeyLeftWithoutATwin` pass,
-and refused the erases and policies of the docs' own histories. To doubt only after steps with a key's pattern still refused `notes` after an ordinary re-key of keys. So that test is expected to fail.
+and refused the erases and policies of the docs' own histories. To doubt only after steps with a key's pattern still refused `notes` after an ordinary re-key of keys. So that test went on failing.
 
-**Also open.** After a rollback of `a` to `a/v`, an erase takes `a/v` for retired, though `a/v/v` is live. It then reaches memories that have left. `TestAnEraseTakesNoOtherNamespaceThoughARollbackLeftNamesWithoutATwin` is expected to fail.
+**Also left.** After a rollback of `a` to `a/v`, an erase takes `a/v` for retired, though `a/v/v` is live. It then reaches memories that have left. `TestAnEraseTakesNoOtherNamespaceThoughARollbackLeftNamesWithoutATwin` showed it.
 To refuse every such erase was not tried: the release that was rolled back needs it, and `TestUsualHistoriesAreProvable` demands it.
 
 **Tests.** `TestNoRekeyLeadsIntoARetiredNamespaceThoughItsSourceSeemsRetired`, `TestAnEraseOfANamespaceThatIsLiveByANameWithoutATwinTakesNoOther`, `TestAnEraseMissesNothingThatWasDerivedFromANameWithoutATwin`,

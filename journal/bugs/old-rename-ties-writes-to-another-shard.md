@@ -1,6 +1,8 @@
 # Long after a rename of owners, keyed writes needed a second shard
 
-**Found by** a tester of the core, on real processes. **This bug is open, and no fix has been tried.**
+**Since then.** Store version 5 fixed it: the map dates the last rename of owners. The test passes.
+
+**Found by** a tester of the core, on real processes.
 
 **How it showed.** Owners had been renamed, and two nodes of five were down. Of 39 owners whose shards had a majority, 14 got `unavailable` for puts and erases with an idempotency key.
 The Python and TypeScript clients put one on every write. No answer was wrong.
@@ -10,4 +12,4 @@ A new session hears of every rename with its first map, however old.
 
 **A lead.** Have the map say when a rename ended. That changes what the control group stores. Just after a rename the question is needed, so a new session cannot simply skip it.
 
-**Test.** `TestAnOldRenameTiesNoWriteToAnotherShard` is expected to fail.
+**Test.** `TestAnOldRenameTiesNoWriteToAnotherShard` showed it.

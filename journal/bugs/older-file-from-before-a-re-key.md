@@ -1,5 +1,7 @@
 # A copy that had gone came back from an older file
 
+**Since then.** From store version 5, [the mirror rule](../mirror-rule.md) refuses the lines that were left, as `TestAValueThatItsSourceEditedAndReKeyedStaysOutOfAnOlderFile` shows.
+
 **How it showed.** A tester of clusters found it on real processes. A source at store floor 3 exports, touches a memory, re-keys it and exports again.
 Import the second file, erase the copy or let it expire, and import the first. The memory was back under its old name.
 
@@ -37,14 +39,14 @@ A sibling, found by reasoning, held for owners of any size: the copy had a pedig
 
 **Cost.** Such a batch reads all the owner's evidence; at floor 3, so do the changed lines of a later file.
 
-**Still open** for any other line under a known name. The attempt took each that was later than all that is here. But the search does not look at erases, so a file that was imported twice [got `conflict`](import-guards-refuse-ordinary-use.md) for lines that it should skip as `erased`.
-`TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseEarlierCopyHasGone` is expected to fail.
+**Left at first** for any other line under a known name. The attempt took each that was later than all that is here. But the search does not look at erases, so a file that was imported twice [got `conflict`](import-guards-refuse-ordinary-use.md) for lines that it should skip as `erased`.
+`TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseEarlierCopyHasGone` showed it.
 
 **Tests.** `TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport`, `TestALargeOwnerTakesALaterFileTwiceThoughCopiesHaveGone` and `TestACopyWithAPedigreeStaysOutOfAnOlderFileWithoutOneWhoseNameHasHadAnImport`.
 
 [A restore](restore-loses-a-re-keyed-copy.md) and [a third cluster](copy-comes-by-two-ways.md) have entries of their own.
 
-## Still open, with no fix: two files of version 2
+## Left at first, with no fix: two files of version 2
 
 A source exports `notes/1`, and its copy is erased here. In one history the source touches it and re-keys it to `archive/1`. In the other it puts a new `archive/1`.
 `TestATouchAndAReKeyOfVersion2LookLikeANewMemory` shows the same bytes in both lines and both shards, and the docs promise that a later export brings the second.
@@ -52,9 +54,9 @@ A source exports `notes/1`, and its copy is erased here. In one history the sour
 The attempt was to let such a line fit every copy of version 2 that has gone. It kept the erased memory out, and refused the twin. That is worse: after one erase or expiry, it would refuse the rest of the owner's first move and each new memory of every later file.
 The only way on would be to remove `origin`, which makes a line of version 2 a plain put that no erase keeps out. A hash of the value would tell most twins apart, but would outlast the erase, and a re-key of fields changes it.
 
-`TestAnErasedCopyOfVersion2StaysOutThoughItIsTouchedAndReKeyed` is expected to fail.
+`TestAnErasedCopyOfVersion2StaysOutThoughItIsTouchedAndReKeyed` showed it.
 
-## Still open: an edit between the files
+## Left at first: an edit between the files
 
 The model found it at seed 2652 of `TestASourceThatReKeysAloneRevivesNothing`. The source re-keys a memory and edits it in bulk at floor 3. Its older file then brings the replaced value in beside the live copy, under the old name.
 `endedContentOf` takes a live copy for a replacement only if its `updated_at` is later, and an edit keeps that time.
@@ -64,4 +66,4 @@ No rule can decide it. In the twin history, one batch has put two memories, and 
 
 The attempt also counted a copy with the same times, a higher revision and a later export. It kept the value out, on real processes too, and passed the model's 400 histories.
 But so are all memories of one batch on later pages. Of a file of 3,000 untouched memories whose last third was imported first, 600 got `conflict`; without it all arrive. `TestABatchOfVersion3IsImportedInParts` keeps that so.
-`TestAValueThatItsSourceEditedAndReKeyedAtFloor3StaysOutOfAnOlderFile` is expected to fail.
+`TestAValueThatItsSourceEditedAndReKeyedAtFloor3StaysOutOfAnOlderFile` showed it.

@@ -1,6 +1,8 @@
 # One batch of touches took small nodes far past their memory
 
-**Found by** a tester of the promises, on real processes. **This bug is open, and no fix has been tried.**
+**Since then.** Store version 5 fixed it: [a touch leaves large values where they lie](../touches.md). The test passes.
+
+**Found by** a tester of the promises, on real processes.
 
 **How it showed.** One request of 2 KB touched 30 values of 1 MB. All three nodes went to about 170 MiB with `--memory-mb 64`, and to about 180 with 128. With 256 they kept within it.
 
@@ -8,4 +10,4 @@
 
 **Leads.** A leader could refuse what is too much for its own memory, but a batch within the limits would then fail. Nodes could refuse a `--memory-mb` below 256, but small ones that work today would not start.
 
-**Test.** `TestOneBatchOfTouchesFitsTheSmallestNode` in `.ci/faults` is expected to fail.
+**Test.** `TestOneBatchOfTouchesFitsTheSmallestNode` in `.ci/faults` showed it.

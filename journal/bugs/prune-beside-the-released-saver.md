@@ -18,4 +18,4 @@ The released saver's only check is that its parent's name is live, and a restore
 
 **Tried.** A prune that leaves the channels' values keeps that thread. But `delete_for_runs` then left a run's text behind, and a prune freed no state. To empty the values at a prune a day later would not mend that: emptied heads can expire first, and then nothing leads to them.
 
-**Test.** The five tests from `test_a_prune_beside_its_run_keeps_the_thread` on in `sdk/python/tests/test_saver_of_release_5.py`, of which two are expected to fail, and `test_the_latest_checkpoint_is_forked_after_a_prune` in `sdk/python/tests/test_saver_rules.py`.
+**Test.** The five tests from `test_a_prune_beside_its_run_keeps_the_thread` on in `sdk/python/tests/test_saver_of_release_5.py`, of which `test_a_prune_beside_its_run_that_has_saved_nothing_keeps_the_thread` and `test_it_lists_a_pruned_thread` are expected to fail, and `test_the_latest_checkpoint_is_forked_after_a_prune` in `sdk/python/tests/test_saver_rules.py`.

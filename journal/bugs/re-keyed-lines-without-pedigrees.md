@@ -1,5 +1,7 @@
 # A re-key at the source brought back erased copies that had no pedigree
 
+**Since then.** Floor 3 is no longer served, and `TestAReplacedValueOfVersion2StaysOutAfterItsExpiredReplacement` passes. What floor 3 had skipped is [a bug of its own](replaced-value-after-floor-3.md).
+
 **How it showed.** Import a file from a cluster at store floor 3, erase the copy, re-key the source, and import its next export. The memory was back.
 So was what the source had made of it. It also happened if the source rose to floor 4 in between, since the first copy had left no evidence of a pedigree, or if a restore had lost that evidence.
 And at floor 3, an older file brought in a value after its replacement had been skipped as expired.
@@ -24,7 +26,7 @@ Floor 3 refuses an expired line that has replaced a write, so no import succeeds
 has the same bytes as one that never was, and there the older line must come in. `TestAtFloor3AnExpiredReplacementLeavesNoTrace` shows the same bytes as after another memory's expired line. To refuse both is to refuse a first move into an empty cluster at floor 3. A trace would have to be an entry that version 3 applies alike, and that has only two which leave one. An erase takes what was derived from the name, and fails other writers' `if_epoch`.
 The other is a saved line. That was tried on a shard in process, with a deadline one microsecond after its entry. The older line then stayed out, but two things broke.
 A read by a clock that was 1 s behind, as a next leader's may be, showed the expired value. And version 3's evidence cannot say that a line came too late, so a later export of a memory that its source had renewed was refused, at floor 4 too.
-`TestAReplacedValueOfVersion2StaysOutAfterItsExpiredReplacementAtFloor3` and `TestAReplacedValueStaysOutAfterItsExpiredReplacementWasRefusedAtFloor3` are expected to fail.
+`TestAReplacedValueOfVersion2StaysOutAfterItsExpiredReplacementAtFloor3` and `TestAReplacedValueStaysOutAfterItsExpiredReplacementWasRefusedAtFloor3` showed it.
 
 **Cost.** A batch with new names and no pedigrees reads the owner's evidence: up to 32,768 keys, or 256 if those show that there are far more. A touched line is also refused, rarely, because another record's copy has gone that was written within its span;
 the model met that in none of its first 1,000 histories, and in at least one of 3,000. At floor 3, an import fails if a memory that was ever rewritten has expired since the export.

@@ -13,3 +13,5 @@ A founder that starts with `--peers` on an empty directory makes no join, and th
 The first fix also stalled `lethe drill`, whose faults delete directories: its purge waited for a receipt in vain. A tester of the fix found that. The drill now gives the operator's word.
 
 **Test.** `test_a_receipt_does_not_say_purged_while_a_replaced_disk_has_the_bytes`, `test_a_receipt_waits_for_the_former_disk_of_a_founder` and `test_no_receipt_waits_for_a_store_that_was_discarded`.
+
+**Open** for a founder whose former disk last ran below floor 6. `test_a_receipt_waits_for_a_founders_disk_from_before_floor_6` is expected to fail.

@@ -1,6 +1,8 @@
 # The removal of a node that is cut from a shard's leader does not end
 
-**Open**, but for one case, which was a regression.
+**Since then.** Store version 5 fixed the rest: a drain goes round a cut link. The test passes.
+
+**Left at first**, but for one case, which was a regression.
 
 **How it showed.** A tester of membership cut one link of node X, of five nodes, and ran `lethe node remove X`. All replicas moved, and then the command
 said "still in 0 groups, and has 2 more to purge" until the link returned. The text of the status does not name the cut. Store version 3's binary stalls too.
@@ -20,4 +22,4 @@ after the two share no group, when they may no longer report it. Or let a follow
 `purgeClaimed` credits a claim to its sender, so an older leader would clear the wrong node. Neither was tried, for lack of time to test it.
 
 **Tests.** In `internal/node`, `TestAShardThatACutNodeLeavesGetsALeaderThatReachesIt` shows the fix. On real processes that removal ended in 15 s, under load.
-`TestADrainEndsThoughTheNodeIsCutFromAShardsLeader` is expected to fail.
+`TestADrainEndsThoughTheNodeIsCutFromAShardsLeader` showed it.

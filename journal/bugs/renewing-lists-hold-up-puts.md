@@ -1,6 +1,8 @@
 # One owner's renewing lists hold up other owners' puts
 
-**Found by** a tester of the clients. **This bug is open.** No data is lost and no answer is wrong. Version 3 has it too.
+**Since then.** Store version 5 fixed it: calls wait at [fair gates in the gateway and the session](../admission.md). The test passes.
+
+**Found by** a tester of the clients. No data is lost and no answer is wrong. Version 3 has it too.
 
 **How it showed.** Three nodes, a gateway and the load shared two cores. 700 callers repeated a list of one owner's 100 memories of 1 KB, with `refresh_ttl`. Eight other owners' puts then took 4 to 10 s, and a few ended as `overloaded`.
 The lists were hardly served, with spans of 5 s without any. With 200 callers the puts took up to 8 s, and with 32, or without `refresh_ttl`, 0.3 s.
@@ -18,4 +20,4 @@ And they stay: unlike a plain read, one whose reply lapses is repeated also past
 
 By reading, the second fails because an owner's share is at least 64 calls, while the limit for all can fall to one. A fix must retune the gauge, which guards every flood.
 
-**Test.** `TestOneOwnersRenewingListsHaveNoOtherOwnersPutRefused` is expected to fail: 91 of its 100 quiet puts are refused.
+**Test.** `TestOneOwnersRenewingListsHaveNoOtherOwnersPutRefused` showed it: 91 of its 100 quiet puts are refused.

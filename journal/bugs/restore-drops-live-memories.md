@@ -8,3 +8,5 @@ A tester of the others' leads put a message again without `expires_with`, and en
 **Fix.** From store floor 6, [notes also tell](../deadlines-in-a-restore.md) of extensions after a shortening, of leaving a thread, and which sources a put gains and an erase covers.
 
 **Tests.** `shard.TestARestoreKeepsWhatWasLiveThroughout`, and `TestARestoreHasJustTheRecordsThatLivedThroughout`, of whose 150 seeds 120 failed before.
+
+**Open below floor 6,** where no such notes are written. `test_a_restore_keeps_what_was_shortened_and_extended_at_floor_5` is expected to fail.

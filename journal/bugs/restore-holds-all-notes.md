@@ -13,3 +13,5 @@
 Another way was designed and not built: read a crowded owner's erases again for each chunk of rows, and keep only the scopes that those rows ask for. That is a second proof beside the first, and would leave that owner's deadlines and cascades unbounded.
 
 **Tests.** `TestARestoreTakesALongJournalInParts`, `TestARestoreLoadsTheSameHoweverFewNotesItHolds` and `TestASheafKeepsWithinItsLimit`. The simulator restores with 8 notes at a time.
+
+**Open** for one owner's erases. `TestASheafKeepsWithinItsLimitForOneOwner` is expected to fail.

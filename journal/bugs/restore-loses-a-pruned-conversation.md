@@ -15,6 +15,6 @@ So each emptied record gets the deadline that it had, as its own.
 **Cost.** A pruned thread of 50 turns has 402 records and 209 KB, where it had 11 and 22 KB, and 358 KB unpruned. That counts 192 bytes for each record. Each prune lists them all.
 The emptied records go at the deadline that the thread had at the prune, even if the thread is shortened later.
 
-**Open.** What an older saver's prune has erased stays erased in a restore.
+What an older saver's prune has erased stays erased in a restore, as after any confirmed erase.
 
 **Test.** `test_a_restore_repeats_deletes_but_no_prune`, `test_a_prune_does_not_prolong_a_thread` and `test_a_thread_without_its_heads_does_not_pass_for_a_new_one` in `sdk/python/tests/test_saver_rules.py`.

@@ -1,5 +1,7 @@
 # After a restore, a copy that had gone came back under its other name
 
+**Since then.** From store version 5, [the mirror rule](../mirror-rule.md) refuses the lines that were left, as `TestACopyThatWentStaysOutUnderItsOtherNameThoughARestoreLostItsImport` shows.
+
 **How it showed.** Back up, import a re-keyed memory, erase it, restore, and import a file from before the re-key. It was back, on real processes too. So was a copy that had been given an earlier deadline, in either order of the files.
 
 **Found by.** Work on the fixes for imports, by reasoning.
@@ -20,9 +22,9 @@
 
 **Tests.** `restore_import_test.go`.
 
-## Still open
+## Left at first
 
-These were fixed, and the fixes undone, since they [refused imports without any re-key](import-guards-refuse-ordinary-use.md). Their tests are expected to fail.
+These were fixed, and the fixes undone, since they [refused imports without any re-key](import-guards-refuse-ordinary-use.md). Their tests showed them.
 
 | Case | The attempt | What it refused | Test |
 |---|---|---|---|
@@ -44,9 +46,9 @@ Before the fix 5 of 6 were saved, and since then none, in 3 of 3 runs. All 6 are
 
 **Tests.** `TestAnErasedCopyStaysOutThoughARestoreLostItsImportAfterASharedReKey` and `TestALostImportCanBeRunAgainOnceTheSourcesLaterReKeyIsMadeHereToo`.
 
-**Still open.** Any later re-key here passes for the source's. By reasoning, so does one that gave the lost copy a part of its name, such as a parent namespace.
+**Left at first.** Any later re-key here passes for the source's. By reasoning, so does one that gave the lost copy a part of its name, such as a parent namespace.
 The attempt was to let no re-key pass. It kept the copy out. But where both clusters had made the same re-key, one unrelated erase then refused the lost import for good, as `TestALostImportCanBeRunAgainThoughBothClustersHadReKeyed` showed.
-A pedigree says that there was a re-key, but not which. `TestAnErasedCopyStaysOutThoughARestoreLostItsImportBetweenTwoReKeys` is expected to fail.
+A pedigree says that there was a re-key, but not which. `TestAnErasedCopyStaysOutThoughARestoreLostItsImportBetweenTwoReKeys` showed it.
 
 ## After a second restore
 
@@ -58,7 +60,7 @@ A pedigree says that there was a re-key, but not which. `TestAnErasedCopyStaysOu
 
 **Test.** `TestAnErasedCopyStaysOutThoughASecondRestoreLosesAnotherImport`.
 
-## Still open: a policy
+## Left at first: a policy
 
 A policy ends a copy without any note. A policy on `notes` hides the lost copy in one history. In the other the lost line was `archive/1` all along, and must come in again. The target has the same notes in both.
 Two fixes were built for lines with pedigrees, and neither was kept.
@@ -70,4 +72,4 @@ Two fixes were built for lines with pedigrees, and neither was kept.
 
 By reasoning, the second also makes a restore hold a note for each line in memory. It would be sound only if imports waited for the target, since a policy that is already in force ends a copy with no later note.
 
-`TestAReKeyedCopyStaysHiddenThoughARestoreLostItsImport` and `TestACopyWithAPedigreeStaysHiddenThoughARestoreLostItsImport` are expected to fail.
+`TestAReKeyedCopyStaysHiddenThoughARestoreLostItsImport` and `TestACopyWithAPedigreeStaysHiddenThoughARestoreLostItsImport` showed it.

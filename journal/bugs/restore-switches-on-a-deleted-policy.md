@@ -1,5 +1,7 @@
 # A restore switched on a policy that had been deleted
 
+**Since then.** What was left has gone, since [floors below 5 are no longer served](../window-of-versions.md).
+
 **How it showed.** A policy waited for its floor. The control group's leader lost its mount of the target. The policy was deleted, the floor raised, and the cluster lost.
 After the restore the policy was active, and 0 of 20 memories were left. If the target had been away for every node, the policy came back waiting, and the next raise ended them.
 
@@ -25,7 +27,7 @@ With 1,000 waiting policies, 51 deletes took 30 and 35 s beside a restart, again
 
 **Tests.** `TestARestoreBringsBackNoWaitingPolicyFromAStalePulse`, `TestTheDeletionOfAWaitingPolicyWaitsForTheTarget`, `TestTheReplacementOfAWaitingPolicySaysThatTheTargetLacksIt` and `TestAWaitingPolicySaysThatTheTargetLacksTheDeletionBeforeIt`.
 
-## Still open below floor 4
+## Left at first below floor 4
 
 What a deletion does to the state, and what shards store, is frozen in store versions 2 and 3. No fix was built for them. Delete a waiting policy there only while `lethe backup status` shows no problem.
-`TestTheDeletionOfAWaitingPolicyWaitsForTheTargetAtFloor3` is expected to fail.
+`TestTheDeletionOfAWaitingPolicyWaitsForTheTargetAtFloor3` showed it.

@@ -1,5 +1,7 @@
 # A retired namespace was listed as empty
 
+**Since then.** Store version 5 fixed the list by [the plain rule for names](../plain-names.md). The erase still gets `conflict`, which is now that rule: `TestARetiredNamespaceIsInDoubtOnceItsParentCameBack`.
+
 **Found by** a tester of names. Version 3 does the same.
 
 **How it showed.** The tester committed `b/b` to `x`, then `b` to `z`, and `z` back to `b`. A list of `b/b` then succeeded with no memories, while they lived in `x` and a put there got `name_retired`.
@@ -14,10 +16,10 @@
 After a rollback of `{k}` to `m:{k}`, the key `m:m:k` is live, since it has no twin, but the proof takes all of `m:` for retired. A second attempt hid from the proof each rollback whose patterns overlap.
 The model then found the key `m:`, which has no twin either (`-rapid.seed=9579982003521291604`). Erases and policies use that proof, and [this gap misled them](name-without-a-twin.md).
 
-**Still open** if the parent's re-key changed keys too. `TestANamespaceStaysRetiredForListsThoughItsParentComesBackWithItsKeys` is expected to fail.
+**Left at first** if the parent's re-key changed keys too. `TestANamespaceStaysRetiredForListsThoughItsParentComesBackWithItsKeys` showed it.
 
-**Also open.** An erase of `b/b` gets `conflict` there, though the name has had one meaning; one of `x` works. The undoing claims every name in `b`, so `b/b` reaches no record any more, and the log refuses a name
+**Also left.** An erase of `b/b` gets `conflict` there, though the name has had one meaning; one of `x` works. The undoing claims every name in `b`, so `b/b` reaches no record any more, and the log refuses a name
 that has a holder whom it does not reach. A leader's check cannot overrule the log. Letting a re-key claim only the names that it fills would change `resolve`, on which aliases, evidence, imports and restores
-rest, and they would need both rules, each for its own part of a history. That has not been tried. `TestARetiredNamespaceCanBeErasedThoughItsParentCameBack` is expected to fail.
+rest, and they would need both rules, each for its own part of a history. That has not been tried. `TestARetiredNamespaceCanBeErasedThoughItsParentCameBack` showed it.
 
 **Tests.** `TestANamespaceStaysRetiredForListsThoughItsParentComesBack` and `TestANameThatARollbackLeftBringsANamespaceBack`.

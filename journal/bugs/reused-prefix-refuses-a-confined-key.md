@@ -11,4 +11,4 @@ Imports get `forbidden`, and so do writes at store floor 3. At floors 2 and 4, w
 
 **Beside it.** If an owner is erased and a re-key gives their name to another, a key for that name reaches the new holder. The runbook's advice for a collision led there, and now says to revoke the key.
 
-**Test.** `TestAConfinedKeyWritesForANewOwnerUnderAReusedPrefixAtFloor3` is expected to fail.
+**Test.** `TestAConfinedKeyWritesForANewOwnerUnderAReusedPrefixSoonAfterAnUpgrade` is expected to fail. The lasting refusal of writes has gone with floor 3.

@@ -1,5 +1,7 @@
 # Work that rewrites rows filled nearly full disks, and outgrew a node's memory
 
+**Since then.** From store floor 5 [a touch leaves large values where they lie](../touches.md), and a node cancels a snapshot that keeps touches from their room: `TestASmallTouchPassesWhileABackupHoldsTheGarbage`.
+
 **How it showed.** Once puts were refused, touches of large values, renewing reads, a rollback or a new policy each filled the disks to the end within seconds.
 Up to all three nodes stopped, and most could not start again. On roomy disks, ten seconds of batched touches took nodes to 3.4 times `--memory-mb`, and left other owners unserved for 100 s.
 
@@ -35,4 +37,4 @@ A tester of that saw a follower with a backlog of large touches fill its disk an
 Such a follower now acknowledges without applying, also down to the last eighth (`TestErasesGoOnThoughANeededFollowerHasNoRoomForItsTouches`). A commit needs only the log, and
 its leader already refuses puts and touches, so little but erases is added. Below that eighth it still withholds, since a node that exits stops all its shards. This was not run on real disks.
 
-**Open.** Touches and large renewals still wait for such a snapshot: 42 s in one run. `TestASmallTouchPassesWhileGarbageCannotBeFreed` is expected to fail.
+**Left at first.** Touches and large renewals still wait for such a snapshot: 42 s in one run. `TestASmallTouchPassesWhileGarbageCannotBeFreed` showed it.

@@ -1,5 +1,7 @@
 # A run's copy of a search's hit loses the sources that it had
 
+**Since then.** From store version 5, [the guard in the shard](../run-guard.md) refuses the put of a hit that has lost a source, and LangMem then deletes nothing: `test_langmem_deletes_nothing_for_a_merge_into_an_item_that_is_made_plain`.
+
 **How it showed.** It is what is left of [a bug](copy-loses-the-sources-that-were-read.md) that a tester of the run guard found. A run finds a derived item by a search, another client gives it other sources, and the run's copy gets only those.
 If the item is made plain, the put is refused, and LangMem's merge into it is not saved.
 
@@ -25,5 +27,5 @@ Last, we let a node's pages show each hit's ancestors. The marked Python tests t
 
 Showing them only for hits that have few would narrow the bug, and change every client's pages. That was not tried.
 
-**Tests.** `test_a_copy_of_a_hit_goes_with_its_source_though_the_item_was_given_others` and `test_langmem_keeps_its_merge_into_an_item_that_is_made_plain` are expected to fail.
+**Tests.** `test_a_copy_of_a_hit_goes_with_its_source_though_the_item_was_given_others` and `test_langmem_keeps_its_merge_into_an_item_that_is_made_plain` showed it.
 `test_a_run_saves_a_hit_that_another_has_changed` and `test_a_search_of_derived_items_in_a_run_is_one_request` pass. All but LangMem's have twins in `runs.test.js`.

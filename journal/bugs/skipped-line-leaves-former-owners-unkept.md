@@ -7,7 +7,7 @@ whose line named `ana` and was skipped as `unchanged`. B erased `ana`, imported 
 
 **Fix.** So has a line that is `unchanged` or `changed`, if the owner has had an import; a backup looks for the names only then. Nothing else was tried.
 A line that is `erased` brings none, or it would undo the owner's erase of them. Nor does one that is `expired`, a verdict that can hide an erase.
-If all of an owner's lines are such, M stays as it was before that file, which is the known issue of [renames below floor 4](source-renames-the-owner.md).
+If all of an owner's lines are such, M stays as it was before that file, as with [renames below floor 4](source-renames-the-owner.md). Store version 5 replaced all this with [the mirror rule](../mirror-rule.md).
 
 **Cost.** A request that saves nothing may read the owner's names, and write them once. This was not timed.
 

@@ -1,6 +1,8 @@
 # A slow sweep had a shard refuse all puts for over 30 s
 
-**Found by** the promise check, seed 3006 with TLS, on saturated nodes of 96 MB with `--purge-within 40s`. **This bug is open.**
+**Since then.** Store version 5 fixed it. [A late sweep takes more of the log](../node-gates.md), and refuses no put: `TestALateSweepRefusesNoPutAndEnds`.
+
+**Found by** the promise check, seed 3006 with TLS, on saturated nodes of 96 MB with `--purge-within 40s`.
 
 **How it showed.** After the faults had healed, a shard refused puts for 46 s and more: it "takes no puts until it has deleted its expired and erased records". No answer was wrong.
 In seed 4024 quiet owners were refused so beside a noisy one, whose records lasted 10 s.
@@ -13,4 +15,4 @@ And under a short `--purge-within` the refusal no longer came in time to guard t
 
 **A lead.** Refuse only the puts that add to the sweep. A leader does not know before it logs a put whether that replaces a row.
 
-**Test.** `TestASlowSweepRefusesLastingPutsOnlyBriefly` is expected to fail.
+**Test.** `TestASlowSweepRefusesLastingPutsOnlyBriefly` showed it.

@@ -1,5 +1,7 @@
 # An erased copy came back once its source had renamed the owner
 
+**Since then.** From store version 5, [the mirror rule](../mirror-rule.md) refuses the lines that were left, as `TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwner` shows.
+
 **How it showed.** Import `ana`, erase her, rename her to `acme:ana` at the source, and import its next export. The memory was back under the new name.
 So it was the other way round: import `acme:ana`, erase her, and import a file from before the rename.
 
@@ -20,12 +22,12 @@ One entry does both, so two imports cannot pass each other. The closure is noted
 **Cost.** One more write for each batch and unknown former name, and the first waits for the backup target. Each such line is longer by those names. A confined key needs them too.
 A cluster below floor 4 refuses such lines until it has the same re-key.
 
-**Still open, with no fix.** A file from below floor 4 has no former names. Let owners move one by one: B imports A's `ana`, with her record `profile`, and erases her.
+**Left at first, with no fix.** A file from below floor 4 has no former names. Let owners move one by one: B imports A's `ana`, with her record `profile`, and erases her.
 In one history A touches that record, and renames `ana` to `x`. In the other, A has another owner `x`, whose own `profile` is older than ana's last put, and is put anew.
 B keeps no value of ana's, and `TestARenamedOwnerOfVersion3LooksLikeAnother` shows the same bytes in both lines and both shards. It must stay out in the first and come in in the second.
 A refusal would be sound, but the second is an ordinary move with no re-key in it: one erase would stop every later owner who has such a record. B would also have to search all its shards for each new owner.
 A new binary at floor 3 could list the names, but version 3 refuses a line with a field that it does not know, and both must read each other's files there.
-`TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwnerAtFloor3` is expected to fail.
+`TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwnerAtFloor3` showed it.
 
 **Tests.** `import_notice_test.go`, and `TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwners` on real nodes.
 

@@ -1,5 +1,7 @@
 # A spare copy of a call renewed again after the call was answered
 
+**Since then.** Store version 5 fixed the rest: [a renewing read has an id](../renewal-ids.md). Both tests pass. Over plain HTTP that takes an `Idempotency-Key`.
+
 **Found by** the promise check (seeds 3003 and 3101) and a tester of the core. `0a752e6` has it too.
 
 **How it showed.** A batch with a renewing read timed out in a paused gateway, and another gateway answered its repeat. The first then woke, and its copy renewed the records again,
@@ -16,10 +18,10 @@ and a read that would show a record unrenewed gets `not_repeatable`.
 
 **Cost.** Eight bytes in such a batch's outcome, and a second remembered id if it renews anything. A true repeat looks like a spare copy, so it too loses a read whose page has gained an older record.
 
-**Still open** if the first attempt found nothing to renew. An entry only to remember that was tried. It doubled the entries and the time of a batch whose get misses, and on simulated full disks
-a batch of such a get and an erase got `outcome_unknown`. `TestASpareCopyOfABatchRenewsNothingThoughItsPageWasEmpty` is expected to fail. Below floor 4, what a renewal does and what is remembered are frozen.
+**Left at first** if the first attempt found nothing to renew. An entry only to remember that was tried. It doubled the entries and the time of a batch whose get misses, and on simulated full disks
+a batch of such a get and an erase got `outcome_unknown`. `TestASpareCopyOfABatchRenewsNothingThoughItsPageWasEmpty` showed it. Below floor 4, what a renewal does and what is remembered are frozen.
 
-**Still open** for a call that only reads. `TestASpareCopyOfAReadRenewsNothing` is expected to fail. The copy's not-after time bounds the harm, and nothing that has expired comes back.
+**Left at first** for a call that only reads. `TestASpareCopyOfAReadRenewsNothing` showed it. The copy's not-after time bounds the harm, and nothing that has expired comes back.
 
 One attempt had every copy carry the time at which its call reached the gateway, and leave alone a lifetime that had begun since. On real processes, none of four copies from a paused gateway then renewed again.
 But a gateway knows only when it last saw its socket empty, so ordinary calls stopped renewing. Each of three reads 0.4 s after a put left the deadline as it was, and so did one of three that came 6 s after a put, at the end of a pause.

@@ -1,5 +1,7 @@
 # Tiny touches, or a backup on full disks, kept renewing reads out until their records expired
 
+**Since then.** Store version 5 fixed the rest. A node cancels a snapshot that keeps touches from their room: `TestASmallTouchPassesWhileABackupHoldsTheGarbage`.
+
 **How it showed.** A tester of [the bounds on rewrites](rewrites-escape-every-bound.md) found two ways, neither with a fault.
 
 | Load | Cause | Fix |
@@ -18,8 +20,8 @@ Batches of large touches at ten times the load took nodes of 256 MB to 316, and 
 
 **Cost.** A busy leader reads up to 1 MiB of a batch's records twice. Renewals can take more of what a full disk keeps back.
 
-**Still open.** On full disks, all touches, and renewals that weigh over 96 KiB, wait for a snapshot's end, so a record that only they keep alive can expire.
-`TestASmallTouchPassesWhileGarbageCannotBeFreed` is expected to fail. Two attempts let touches of up to 96 KiB trickle. Each made that test pass, and broke something else on the node tests' simulated disks:
+**Left at first.** On full disks, all touches, and renewals that weigh over 96 KiB, wait for a snapshot's end, so a record that only they keep alive can expire.
+`TestASmallTouchPassesWhileGarbageCannotBeFreed` showed it. Two attempts let touches of up to 96 KiB trickle. Each made that test pass, and broke something else on the node tests' simulated disks:
 
 | Attempt | What happened |
 |---|---|

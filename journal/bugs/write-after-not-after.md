@@ -1,5 +1,7 @@
 # A write appeared after its not-after time, and after a read had missed it
 
+**Since then.** What was left has gone, since [version 3 no longer serves beside this one](../window-of-versions.md).
+
 **Found by** the promise check, at `0a752e6`.
 
 **How it showed.** With both followers paused, a get 0.3 s after a put's `Lethe-Not-After` found nothing, and a later one found the put. Under faults, puts appeared over 20 s after they were sent.
@@ -18,8 +20,8 @@ Logging the time before each read would also do, but a read must cost no Raft me
 
 **Cost.** One atomic load for each read. A write whose time falls within 1.2 s of a change of leader is refused.
 
-**Still open under a released leader.** A tester's check saw this twice more in upgrades from version 3, each time as an older node regained touch. That is its cause 2, by inference.
-Its cause 1 shows on real processes though the client and both followers are upgraded: `TestAReadSettlesAWriteUnderALeaderOfVersion3` in `.ci/faults` is expected to fail.
+**Left at first under a released leader.** A tester's check saw this twice more in upgrades from version 3, each time as an older node regained touch. That is its cause 2, by inference.
+Its cause 1 shows on real processes though the client and both followers are upgraded: `TestAReadSettlesAWriteUnderALeaderOfVersion3` in `.ci/faults` showed it.
 No change to the new binary can mend it. Every upgrade passes through a state in which old nodes are a majority and old gateways serve, and there the write and both reads need no new process.
 
 **Tests.** `node/notafter_test.go`, `replica.TestALeaderThatRegainsTouchFirstAppliesWhatItHasLogged`.

@@ -591,6 +591,14 @@ def test_whoever_takes_its_chunks_is_outside_a_runnables_run(store, home, owner)
     assert keys(store, home) == ["back"]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a class starts no LangChain run")
+@pytest.mark.parametrize("method", CALLS.values(), ids=CALLS)
+def test_a_runnable_of_a_programs_own_class_is_a_run(store, home, owner, method):
+    steps = lambda: store.search(home), lambda: store.client.erase_owner(owner), lambda: store.put(home, "summary", {})
+    with pytest.raises(StaleEpochError):
+        method(Untraced(*map(chain, steps)))
+
+
 @pytest.mark.parametrize("method", CALLS.values(), ids=CALLS)
 def test_a_lambda_makes_a_runnable_of_a_programs_own_class_a_run(store, home, owner, method):
     def call(*nodes):
