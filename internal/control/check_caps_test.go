@@ -191,12 +191,17 @@ func (c *cluster) createKey(spec wire.KeySpec) {
 	}
 }
 
-func TestAnOwnersRenameCanBeUndoneBesideTheirKey(t *testing.T) {
+func renamedBesideAKey(t *testing.T, key wire.KeySpec, from, to string) *cluster {
 	c := foundAt(t, memory.StoreVersion)
-	c.createKey(wire.KeySpec{Owner: "ana"})
-	there := renaming("there", "ana", "carla")
+	c.createKey(key)
+	there := renaming("there", from, to)
 	there.Migration.Version = 1
 	c.migrate(c.admitted(there), wire.CommitMigration)
+	return c
+}
+
+func TestAnOwnersRenameCanBeUndoneBesideTheirKey(t *testing.T) {
+	c := renamedBesideAKey(t, wire.KeySpec{Owner: "ana"}, "ana", "carla")
 	c.admitted(renaming("back", "carla", "ana"))
 }
 
@@ -207,20 +212,12 @@ func TestAFormerTenantsKeyGainsNoOwnersWhoGetItsPrefix(t *testing.T) {
 }
 
 func TestATenantsRenameCanBeUndoneBesideAKeyForAPartOfIt(t *testing.T) {
-	c := foundAt(t, memory.StoreVersion)
-	c.createKey(wire.KeySpec{OwnerPrefix: "acme:eu:"})
-	there := renaming("there", "acme:{id}", "globex:{id}")
-	there.Migration.Version = 1
-	c.migrate(c.admitted(there), wire.CommitMigration)
+	c := renamedBesideAKey(t, wire.KeySpec{OwnerPrefix: "acme:eu:"}, "acme:{id}", "globex:{id}")
 	c.admitted(renaming("back", "globex:{id}", "acme:{id}"))
 }
 
 func TestOnlyItsOwnTenantComesBackToAKeysPrefix(t *testing.T) {
-	c := foundAt(t, memory.StoreVersion)
-	c.createKey(wire.KeySpec{OwnerPrefix: "acme:"})
-	there := renaming("there", "acme:{id}", "globex:{id}")
-	there.Migration.Version = 1
-	c.migrate(c.admitted(there), wire.CommitMigration)
+	c := renamedBesideAKey(t, wire.KeySpec{OwnerPrefix: "acme:"}, "acme:{id}", "globex:{id}")
 	c.refusedByLeader(renaming("another", "initech:{id}", "acme:{id}"), memory.Conflict, "")
 	c.admitted(renaming("back", "globex:{id}", "acme:{id}"))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/backup/membucket"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -86,12 +87,18 @@ func (c *cluster) keepBackupsFor10s() {
 	c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups", EverySeconds: 5, RetentionSeconds: 10}}})
 }
 
+// failFurtherBackups returns the time of the only one, whose retention soon ends.
+func (c *cluster) failFurtherBackups(target *smallTarget, failing backup.Bucket) memory.Time {
+	only := c.backups()[0].Time
+	target.room += 1000
+	c.bucket = failing
+	c.keepBackupsFor10s()
+	return only
+}
+
 func TestTheLastBackupOutlastsItsRetentionUntilAnotherIsComplete(t *testing.T) {
 	c, target := newClusterWithBackup(t)
-	last := c.backups()[0].Time
-	target.room += 1000
-	c.bucket = chunklessTarget{target}
-	c.keepBackupsFor10s()
+	last := c.failFurtherBackups(target, chunklessTarget{target})
 	c.wait(40 * time.Second)
 	if listed := c.backups()[0]; listed.Time != last || listed.Complete || !strings.Contains(c.problem(), "passed its retention") {
 		t.Fatalf("the status lists %+v, with the problem %q", listed, c.problem())
@@ -113,10 +120,7 @@ func TestTheLastBackupOutlastsItsRetentionUntilAnotherIsComplete(t *testing.T) {
 
 func TestABackupThatAPruneHasSealedIsSparedToo(t *testing.T) {
 	c, target := newClusterWithBackup(t)
-	first := c.backups()[0].Time
-	target.room += 1000
-	c.bucket = chunklessTarget{target}
-	c.keepBackupsFor10s()
+	first := c.failFurtherBackups(target, chunklessTarget{target})
 	c.wait(15 * time.Second)
 	c.bucket = &onceSealingTarget{chunklessTarget: chunklessTarget{target}}
 	c.until("the first backup is deleted", func() bool { return c.backups()[0].Time != first })
@@ -138,10 +142,7 @@ func (m manifestlessTarget) Swap(name string, old, data []byte) error {
 
 func TestBackupsThatWereGivenUpDoNotPileUpBehindTheSparedOne(t *testing.T) {
 	c, target := newClusterWithBackup(t)
-	last := c.backups()[0].Time
-	target.room += 1000
-	c.bucket = manifestlessTarget{target}
-	c.keepBackupsFor10s()
+	last := c.failFurtherBackups(target, manifestlessTarget{target})
 	for range 3 {
 		c.wait(30 * time.Second)
 		if listed, err := backup.List(target); err != nil || len(listed) > 3 || listed[0].Time != last || !listed[0].Complete {

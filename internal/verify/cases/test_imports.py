@@ -168,8 +168,8 @@ def test_a_file_whose_thread_has_ended_ends_the_whole_copy() -> None:
     promise(not left, f"the thread's latest lines have ended, and {left} is served")
 
 
-def test_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -> None:
-    source, target = Cluster(), Cluster()
+def offer_an_older_file_after_a_restore(target: Cluster, tmp_path: Path) -> None:
+    source = Cluster()
     target.cli("backup", tmp_path / "backups")
     source.put("ana", "secret")
     older = source.cli("export")
@@ -183,6 +183,10 @@ def test_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -
     target = restored(tmp_path / "backups")
     target.load(older)
     promise(not target.get("ana", "secret"), "the memory that was seen expired is back")
+
+
+def test_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -> None:
+    offer_an_older_file_after_a_restore(Cluster(), tmp_path)
 
 
 def test_a_first_import_brings_nothing_that_was_saved_before_an_erase_here() -> None:
@@ -300,17 +304,4 @@ def test_at_floor_5_an_import_revives_no_thread_that_was_extended_here() -> None
 
 @open_bug
 def test_at_floor_5_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -> None:
-    source, target = Cluster(), at_floor_5()
-    target.cli("backup", tmp_path / "backups")
-    source.put("ana", "secret")
-    older = source.cli("export")
-    deadline = source.touch("ana", "secret", SOON)
-    assert target.load(source.cli("export"))
-    assert target.get("ana", "secret")
-    outlast(deadline)
-    assert not target.get("ana", "secret")
-    target.stop()
-
-    target = restored(tmp_path / "backups")
-    target.load(older)
-    promise(not target.get("ana", "secret"), "the memory that was seen expired is back")
+    offer_an_older_file_after_a_restore(at_floor_5(), tmp_path)

@@ -109,6 +109,14 @@ def own_cluster(tmp_path):
 
 
 @pytest.fixture
+def saver(endpoint):
+    from test_saver import saver_on  # which imports this file, and LangGraph
+
+    with saver_on(endpoint) as saver:
+        yield saver
+
+
+@pytest.fixture
 def owner():
     return uuid.uuid4().hex
 

@@ -85,12 +85,6 @@ def saver_on(endpoint, **options):
 
 
 @pytest.fixture
-def saver(endpoint):
-    with saver_on(endpoint) as saver:
-        yield saver
-
-
-@pytest.fixture
 def trip(owner):
     return on(f"{owner}/trip")
 

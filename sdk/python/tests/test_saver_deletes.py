@@ -21,12 +21,6 @@ from lethe.langgraph import LetheStore
 
 
 @pytest.fixture
-def saver(endpoint):
-    with saver_on(endpoint) as saver:
-        yield saver
-
-
-@pytest.fixture
 def trip(owner):
     return f"{owner}/trip"
 

@@ -16,12 +16,6 @@ from lethe import StaleEpochError
 from lethe.langgraph._checkpointer import _copy
 
 
-@pytest.fixture
-def saver(endpoint):
-    with saver_on(endpoint) as saver:
-        yield saver
-
-
 def expire(client, owner):
     thread = ["checkpoints", "{owner}/trip"]
     client.put(owner, thread, "last", 0, ttl=0.001, expires_with=thread)

@@ -36,12 +36,6 @@ from lethe.langgraph._checkpointer import _thread
 
 
 @pytest.fixture
-def saver(endpoint):
-    with saver_on(endpoint) as saver:
-        yield saver
-
-
-@pytest.fixture
 def slow(proxy):
     with saver_on(proxy.url) as saver:
         yield saver
