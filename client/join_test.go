@@ -80,7 +80,7 @@ func TestAJoinedGetIsServedThoughAnotherWaitsForTheBackupTarget(t *testing.T) {
 	})
 
 	u.finds("live", "1")()
-	u.ReadTogether(u.ctx, u.owner, func() {}, func() { // its leader gets a missing record, and so must wait
+	_ = u.ReadTogether(u.ctx, u.owner, func() {}, func() { // its leader gets a missing record, and so must wait
 		if _, err := u.Get(u.ctx, u.getRequest("live")); err != nil {
 			t.Errorf("the get of a live record fails: %v", err)
 		}
@@ -109,12 +109,12 @@ func eachGetsItsOwn(_ *testing.T, u user) {
 	u.put("a/1", "1")
 	u.put("a/2", "2")
 	u.put("b/3", "3")
-	u.ReadTogether(u.ctx, u.owner, func() {}, u.finds("a/1", "1"), u.finds("a/2", "2"), u.finds("a/3", ""), u.lists("a", 2), u.lists("b", 1))
+	_ = u.ReadTogether(u.ctx, u.owner, func() {}, u.finds("a/1", "1"), u.finds("a/2", "2"), u.finds("a/3", ""), u.lists("a", 2), u.lists("b", 1))
 }
 
 func oneBadReadFailsAlone(t *testing.T, u user) {
 	u.put("k", "1")
-	u.ReadTogether(u.ctx, u.owner, func() {}, u.finds("k", "1"), func() {
+	_ = u.ReadTogether(u.ctx, u.owner, func() {}, u.finds("k", "1"), func() {
 		if err := errOf(u.Get(u.ctx, u.getRequest(""))); client.CodeOf(err) != client.ErrInvalidRequest || strings.Contains(err.Error(), "operation") {
 			t.Errorf("a get without a key: %v", err)
 		}
@@ -125,20 +125,20 @@ func largePagesStayWhole(_ *testing.T, u user) {
 	for i := range 10 {
 		u.put(fmt.Sprint("a/", i), `"`+strings.Repeat("x", 200<<10)+`"`)
 	}
-	u.ReadTogether(u.ctx, u.owner, func() {}, slices.Repeat([]func(){u.lists("a", 10)}, 4)...)
+	_ = u.ReadTogether(u.ctx, u.owner, func() {}, slices.Repeat([]func(){u.lists("a", 10)}, 4)...)
 }
 
 func theLeaderGivesUp(_ *testing.T, u user) {
 	u.put("k", "1")
 	ended, end := context.WithCancel(u.ctx)
 	end()
-	u.ReadTogether(ended, u.owner, func() {}, u.finds("k", "1"))
+	_ = u.ReadTogether(ended, u.owner, func() {}, u.finds("k", "1"))
 }
 
 func aLapsedReplyIsReadAgain(t *testing.T, u user) {
 	u.put("k", "1")
 	erase := func() { must(u.EraseKey(u.ctx, client.EraseKeyRequest{Owner: u.owner, Key: "k"}))(t) }
-	u.ReadTogether(u.ctx, u.owner, erase, u.finds("k", ""))
+	_ = u.ReadTogether(u.ctx, u.owner, erase, u.finds("k", ""))
 }
 
 func eachSeesItsOwnWrite(t *testing.T, u user) {
