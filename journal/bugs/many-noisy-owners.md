@@ -9,3 +9,6 @@ A gate's queue had the same rule. And a flooded socket shed all of a key's calls
 A socket's shedding spares owners who send under half of the average.
 
 **Tests.** `TestManyNoisyOwnersOfAShardLeaveRoomForAQuietOne`, `TestManyNoisyOwnersLeaveAQuietOneAPlaceInTheQueue`, and `TestASieveShortensAFloodedSocketAtTheFloodsCost`. The simulator's flood has seven owners again.
+
+**Open for large batches,** as one of 10,000 harsh seeds showed. Each owner's last request may pass its share, and seven such use up their key's. Letting an owner who holds nothing go beyond that
+would take the room from other keys, so it was not built. `TestNoisyOwnersLargeBatchesLeaveRoomForAQuietOne` is expected to fail.

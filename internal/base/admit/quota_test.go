@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -99,5 +100,18 @@ func TestAnIdleQuotaAllocatesNothing(t *testing.T) {
 		}
 	}); allocations > 0 {
 		t.Errorf("%v allocations", allocations)
+	}
+}
+
+func TestNoisyOwnersLargeBatchesLeaveRoomForAQuietOne(t *testing.T) {
+	if openbug.Reproduces(t, "the quiet owner is refused") {
+		return
+	}
+	q := admit.NewQuota(6<<20, 8)
+	for i := range 64 {
+		q.Take(&admit.Claim{Class: admit.Bulk, Owner: fmt.Sprint(i % 7), Cost: 512 << 10})
+	}
+	if refusal := q.Take(&admit.Claim{Class: admit.Bulk, Owner: "quiet", Cost: 1 << 10}); refusal != nil {
+		t.Errorf("the quiet owner is refused: %+v", refusal)
 	}
 }
