@@ -110,7 +110,7 @@ func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
 		problem = cmp.Or(Takes(c.mapping, o.Names, live.Name()), Takes(c.mapping, o.Names, live.Ancestors()...))
 	}
 	if problem == "" && c.threads != nil {
-		problem = cmp.Or(c.breaksThread(o, live), Hides(c.mapping, live.Name()), misspells(c.mapping, side, live.Name(), twin))
+		problem = cmp.Or(c.breaksThread(o, live), Hides(c.mapping, live.Name()), misspells(c.mapping, o.Names, side, live.Name(), twin))
 		c.found.OffTheLog = c.found.OffTheLog || problem != ""
 	}
 	if problem == "" {

@@ -9,7 +9,7 @@ import (
 
 func TestARekeyThatSpellsLangGraphsNamesOtherwiseIsRefused(t *testing.T) {
 	type labels = []string
-	item, conversation := labels{"memories", "{owner}", "notes"}, labels{"checkpoints", "{owner}/trip"}
+	item, conversation := labels{"memories", "{owner}", "notes"}, labels{"checkpoints", "{owner}/trip", "marks"}
 	for _, c := range []struct {
 		stored, from, to labels
 		refused          bool
@@ -27,6 +27,12 @@ func TestARekeyThatSpellsLangGraphsNamesOtherwiseIsRefused(t *testing.T) {
 		{conversation, labels{"checkpoints", "{{owner}}/trip"}, labels{"checkpoints", "{{owner}}/tour"}, false},
 		{conversation, labels{"{kind}", "{user}", "trip"}, labels{"{kind}", "{user}", "tour"}, false},
 		{labels{"checkpoints", "trip/2"}, labels{"checkpoints", "trip"}, labels{"checkpoints", "tour"}, false},
+		{conversation[:2], labels{"checkpoints", "ana/trip"}, labels{"checkpoints", "ana/tour"}, true},
+		{conversation, labels{"checkpoints", "ana/{id}"}, labels{"archive", "ana/{id}"}, true},
+		{conversation, labels{"checkpoints", "a{id}"}, labels{"archive", "{id}"}, false},
+		{item, labels{"memories", "a{id}"}, labels{"archive", "{id}"}, false},
+		{labels{"checkpoints", "trip", "marks"}, labels{"checkpoints", "{app}/{id}"}, labels{"archive", "{app}/{id}"}, false},
+		{labels{"checkpoints", "model", "run-1"}, labels{"checkpoints", "{job}-{n}"}, labels{"jobs", "{job}", "{n}"}, false},
 	} {
 		for _, floor := range []memory.Version{memory.PlainVersion, memory.WholeVersion} {
 			b, op := newBenchAt(t, floor), put("1", "1", forever)
@@ -38,4 +44,11 @@ func TestARekeyThatSpellsLangGraphsNamesOtherwiseIsRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARekeyToLangGraphsSpellingCanBeUndone(t *testing.T) {
+	b := newBench(t)
+	b.ok("ana", put("memories/ana/1", "1", forever))
+	b.rekey("memories/ana>memories/{{owner}} memories/{{owner}}>memories/ana")
+	b.holds("ana", "memories/ana/1")
 }
