@@ -11,10 +11,10 @@ import (
 )
 
 // refusalUnderOneKey sends a write under the same idempotency key each time.
-func (c *cluster) refusalUnderOneKey(guard *wire.Guard, op wire.Op) *memory.Error {
+func (c *cluster) refusalUnderOneKey(guard *wire.Guard, ops ...wire.Op) *memory.Error {
 	req := wire.Request{
 		Lease:   wire.Token{ID: 1, LastTick: math.MaxUint64, Versions: memory.Versions{App: 1, Store: memory.StoreVersion}},
-		Cluster: c.id, Shard: c.target, ID: memory.Hash{0xff}, Fingerprint: 1, Owner: c.owner, Ops: []wire.Op{op}, Guard: guard, NotAfter: dawn.Add(c.now + time.Minute),
+		Cluster: c.id, Shard: c.target, ID: memory.Hash{0xff}, Fingerprint: 1, Owner: c.owner, Ops: ops, Guard: guard, NotAfter: dawn.Add(c.now + time.Minute),
 	}
 	return c.awaitLead().refusalOf(req.Frame())
 }
@@ -36,7 +36,8 @@ func TestAPutThatTheLeaderRefusedForItsThreadStaysRefused(t *testing.T) {
 	c.do(op)
 }
 
-func TestAPutThatTheLeaderRefusedForItsGuardStaysRefused(t *testing.T) {
+// guardOfErasedItem is at store floor 5. It also returns the put that would bring the item back.
+func guardOfErasedItem(t *testing.T) (*cluster, *wire.Guard, wire.Op) {
 	c := newClusterAt(t, memory.PlainVersion, memory.PlainVersion, memory.PlainVersion)
 	for _, m := range c.members {
 		m.binary = memory.StoreVersion
@@ -45,10 +46,27 @@ func TestAPutThatTheLeaderRefusedForItsGuardStaysRefused(t *testing.T) {
 	op := put("k", time.Hour)
 	guard := &wire.Guard{OwnerID: c.hasher.Owner(c.owner), Reads: []wire.Read{{Basis: wire.Basis{Source: memory.Source{Key: "k"}}, Revision: c.do(op).Revision}}}
 	c.do(wire.Op{Kind: wire.EraseKey, Key: "k"})
+	return c, guard, op
+}
+
+func TestAPutThatTheLeaderRefusedForItsGuardStaysRefused(t *testing.T) {
+	c, guard, op := guardOfErasedItem(t)
 	for _, guard := range []*wire.Guard{guard, nil} {
 		if err := c.refusalUnderOneKey(guard, op); err == nil || err.Code != memory.StaleEpoch {
 			t.Errorf("with the guard %v, the put gets %v", guard, err)
 		}
+	}
+	c.expect("k", 0)
+}
+
+func TestABatchThatFailsBeforeItsErasedItemStaysRefused(t *testing.T) {
+	c, guard, op := guardOfErasedItem(t)
+	check := wire.Op{Kind: wire.CheckKey, Key: "draft"}
+	for _, guard := range []*wire.Guard{guard, nil} {
+		if err := c.refusalUnderOneKey(guard, check, op); err == nil || err.Code != memory.NotFound {
+			t.Errorf("with the guard %v, the batch gets %v", guard, err)
+		}
+		c.do(put("draft", time.Hour))
 	}
 	c.expect("k", 0)
 }

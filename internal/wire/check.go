@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -52,6 +53,12 @@ func InOp(err *memory.Error, index, count int) *memory.Error {
 		return err
 	}
 	return memory.Errorf(err.Code, "operation %d: %s", index+1, err.Message)
+}
+
+// FailAlike reports whether an error has the code of another, and names no other operation.
+func FailAlike(err, other *memory.Error) bool {
+	op, _, _ := strings.Cut(err.Message, ":")
+	return err.Code == other.Code && (!strings.HasPrefix(op, "operation ") || strings.HasPrefix(other.Message, op+":"))
 }
 
 func (op *Op) check(owner string) *memory.Error {

@@ -6,6 +6,7 @@
 
 **Cause.** At floor 5 only the leader refuses that put, and it looked at nothing but the guard.
 
-**Fix.** Before it refuses any operation but the first, the leader tries the batch, and gives the failure that this meets. That costs its loop one evaluation of such a batch each time that it judges it.
+**Fix.** The leader logs the batch with a condition in that put which must fail. Every store version then finds the first failure itself.
+A trial on the leader came first, but [its refusals were forgotten](trials-refusal-was-forgotten.md).
 
 **Test.** `TestABatchWithAnErasedItemNamesItsFirstFailure`.

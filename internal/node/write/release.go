@@ -28,7 +28,7 @@ func (w *Write) conclude(outcome *shard.Outcome) {
 		outcome.Response = &wire.Response{Err: errRetiredMeanwhile, Place: outcome.Response.Place}
 	}
 	resp := outcome.Response
-	if meant := shard.StandsFor(resp.Err); meant != nil && w.refusal != nil && meant.Code == w.refusal.Code {
+	if meant := shard.StandsFor(resp.Err); meant != nil && w.refusal != nil && wire.FailAlike(meant, w.refusal) {
 		resp.Err = w.refusal
 	} else if meant != resp.Err {
 		resp.Err = meant

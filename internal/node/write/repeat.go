@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -25,6 +26,9 @@ func (w *Write) screen(time.Duration) Verdict {
 		case err != nil:
 		case outcome.Response == nil:
 			return w.awaitItemsErase()
+		case outcome.Doomed != nil && w.stoodIn:
+			w.refusal, w.entry.Body = outcome.Response.Err, codec.Append(nil, outcome.Doomed)
+			return Next
 		case outcome.Forgotten && w.stoodIn:
 			return w.refuseForGood(outcome.Response.Err)
 		}

@@ -130,7 +130,7 @@ type Write struct {
 	previewed  bool          // its reads, while the present was unsure
 	unshowable *memory.Error // why they cannot be answered
 
-	refusal   *memory.Error // if that is all that its entry holds
+	refusal   *memory.Error // that its entry stands for
 	stoodIn   bool          // so what was logged before it has applied
 	term      uint64        // in which it was logged
 	readErase bool

@@ -107,7 +107,7 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 			deletedAt[origin] = max(deletedAt[origin], deleted.Epoch)
 		}
 	}
-	g := &guarding{w, map[memory.Source][]*wire.Read{}, map[uint64]bool{}, map[memory.Source]bool{}, w.StoreFence() >= memory.WholeVersion || w.unlogged}
+	g := &guarding{w, map[memory.Source][]*wire.Read{}, map[uint64]bool{}, map[memory.Source]bool{}, w.StoreFence() >= memory.WholeVersion}
 	for i := range guard.Reads {
 		read := &guard.Reads[i]
 		if w.namespaceErasedSince(read.Basis) {

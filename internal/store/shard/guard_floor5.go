@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -9,44 +8,42 @@ import (
 )
 
 // checkErasedItems is the leader's refusal of a put that store version 5 would let undo an erase by key.
-func (st *step) checkErasedItems(place memory.Hash, req *wire.Request) *memory.Error {
+func (st *step) checkErasedItems(place memory.Hash, req *wire.Request) (_ *memory.Error, doomed *wire.Request) {
 	if st.StoreFence() != memory.PlainVersion || req.Guard == nil {
-		return nil
+		return nil, nil
 	}
 	w := &writing{step: st, owner: st.edit().Owner(place), req: req}
 	if w.epoch = w.owner.Epoch(); !w.guardMissesErases() {
-		return nil
+		return nil, nil
 	}
 	defer st.batch.Reset() // of the erases that it has indexed
 	if w.indexErases() != nil {
-		return nil // the log refuses it too, as it does if the guard cannot begin
+		return nil, nil // the log refuses it too, as it does if the guard cannot begin
 	}
 	g, _ := w.beginGuard()
 	if g == nil {
-		return nil
+		return nil, nil
 	}
 	g.heedsKeyErases = true
 	for i := range req.Ops {
 		if _, err := g.admit(&req.Ops[i]); err == errItemErased {
-			return cmp.Or(st.failureBefore(i, place, req), wire.InOp(err, i, len(req.Ops)))
+			return wire.InOp(err, i, len(req.Ops)), doomedAt(i, req)
 		} else if err != nil {
 			break
 		}
 	}
-	return nil
+	return nil, nil
 }
 
-// failureBefore tries a request that fails at an operation, for the refusal of an earlier one. It changes the batch.
-func (st *step) failureBefore(op int, place memory.Hash, req *wire.Request) *memory.Error {
-	if op == 0 {
+// doomedAt returns nil for an import, whose line may be skipped before any condition counts.
+func doomedAt(i int, req *wire.Request) *wire.Request {
+	if req.Imports() {
 		return nil
 	}
-	st.batch.Reset()
-	st.trial, st.unlogged = true, true
-	if outcome, err := st.writeScreened(place, req); err == nil && outcome.Response.Settled {
-		return outcome.Response.Err
-	}
-	return nil
+	doomed := *req
+	doomed.Ops = slices.Clone(req.Ops)
+	doomed.Ops[i] = staleForSure(req.Ops[i])
+	return &doomed
 }
 
 // ErasesToAwait tells the requests of the same owner that must apply before checkErasedItems can

@@ -16,8 +16,13 @@ var impossiblePuts = map[memory.Code]wire.Op{
 	memory.InvalidRequest: {Lifetime: memory.Lifetime{TTL: 1, Deadline: 1}},
 	memory.NeedsFloor:     {Lifetime: memory.Lifetime{Deadline: memory.LastTime + 1}},
 	memory.TooLarge:       {},
-	// This one follows an erase, so the first condition fails. The second would in any case.
-	memory.StaleEpoch: {Lifetime: memory.Lifetime{TTL: time.Microsecond}, IfEpoch: new(uint64), IfOwnerID: new(memory.Hash)},
+	memory.StaleEpoch:     staleForSure(wire.Op{Lifetime: memory.Lifetime{TTL: time.Microsecond}}),
+}
+
+// staleForSure is for a put that follows an erase, so the first condition fails. The second would in any case.
+func staleForSure(put wire.Op) wire.Op {
+	put.IfEpoch, put.IfOwnerID = new(uint64), new(memory.Hash)
+	return put
 }
 
 // RefusedBody returns the body of a WriteEntry that has the log remember a refusal of a request.

@@ -25,8 +25,8 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 			outcome.Response = wire.Refusal(refusal)
 		} else if refusal := st.checkLines(place, req); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
-		} else if refusal := st.checkErasedItems(place, req); refusal != nil {
-			outcome.Response = wire.Refusal(refusal)
+		} else if refusal, doomed := st.checkErasedItems(place, req); refusal != nil {
+			outcome.Response, outcome.Doomed = wire.Refusal(refusal), doomed
 		}
 		outcome.Forgotten = outcome.Response != nil
 	}

@@ -25,10 +25,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if refusal := st.checkAim(); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}
-	return st.writeScreened(place, req)
-}
 
-func (st *step) writeScreened(place memory.Hash, req *wire.Request) (Outcome, error) {
 	st.startMeter(req)
 	windows := st.work.Windows
 	st.checkEffect(place, req)
