@@ -78,7 +78,8 @@ func (ms Marks) With(more ...Mark) Marks {
 	for _, m := range more {
 		if ms = ms.with(m); len(ms) > MaxMarks {
 			ms = ms.widened(ms.olderOfBusiest(), func(m Mark) Mark {
-				return Mark{Cluster: m.Cluster, FirstNamed: m.FirstNamed, Until: m.Until, Owners: m.Owners}
+				m.Series = memory.Hash{}
+				return m
 			})
 		}
 		if len(ms) > MaxMarks {

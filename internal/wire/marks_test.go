@@ -25,3 +25,15 @@ func TestMarksStayBoundedAndForgetNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkThatHasLostItsSourceOutlastsAFloodOfSeries(t *testing.T) {
+	acme := OwnersLike(memory.Hasher{}, "acme:ana", len("acme:"))
+	first := Mark{Series: memory.Hash{1}, Cluster: memory.Hash{1}, Until: 1, Owners: acme}
+	marks := Marks{first}
+	for i := range 3 * MaxMarks {
+		source := memory.Hash{2, byte(min(i, MaxMarks))}
+		if marks = marks.With(Mark{Series: memory.Hash{2, byte(i), byte(i >> 8)}, Cluster: source, Until: memory.Time(2 + i), Owners: acme}); !marks.Cover(first) {
+			t.Fatalf("after %d more, the first mark is not covered", i+1)
+		}
+	}
+}
