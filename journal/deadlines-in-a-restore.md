@@ -18,5 +18,6 @@ so a second restore of that backup begins anew at that point. And a note's deadl
 **Through another restore.** A cluster that was restored from a later backup caps each record by that one, and leaves no note of it. At first a restore of an older backup therefore ignored extensions,
 and [dropped live memories](bugs/older-backup-after-a-restore-drops-memories.md). But the notes up to the later backup already say what that one holds, and its manifest says where they end (`backup/bases.go`).
 Two other ways were weighed and not built: reading the later backup beside the older, which may be damaged, and having a restore note each deadline that it lowers.
+Only one thing [cannot be worked out](bugs/older-backup-revived-a-record-that-changed-threads.md): which records that restore took out of their threads. So it notes those.
 
 **Cost.** A shortened row takes 8 more bytes. Until the older backups have gone, each of its extensions leaves a note. A note of new ancestors has a hash for each, and for each of their namespaces. Nothing was timed.

@@ -56,17 +56,18 @@ func (s *source) markBases(place memory.Hash, notes []Note) []Note {
 
 // A spanAtBase is a span as the base of a restore holds it.
 type spanAtBase struct {
-	restore, note int
-	ends, thread  ending
-	ties          []tie // which go on following their notes
-	gained        []int
+	restore      int
+	ends, thread ending
+	ties         []tie
+	gained       []int
 }
 
-func (s *span) passBase(restore, note int) {
-	s.bases = append(s.bases, spanAtBase{restore, note, s.ending(), s.thread.ending(), slices.Clone(s.ties), slices.Clone(s.gained)})
+func (s *span) passBase(restore int) {
+	s.bases = append(s.bases, spanAtBase{restore, s.ending(), s.thread.ending(), slices.Clone(s.ties), slices.Clone(s.gained)})
 }
 
 // restart returns the span with which a restored cluster began. Its record ended no later than in the base.
+// It is in any thread that it may have had there, until a note of that restore has parted them.
 func (h *history) restart(s span, record *barrier.Carried, restore int) span {
 	at := slices.IndexFunc(s.bases, func(b spanAtBase) bool { return b.restore == restore })
 	if at < 0 { // the base has the record as the backup does
@@ -74,18 +75,15 @@ func (h *history) restart(s span, record *barrier.Carried, restore int) span {
 		next.bases = s.bases
 		return next
 	}
-	base, lowest := s.bases[at], ending{at: s.backedUp.ExpiresAt}
-	for _, b := range s.bases {
-		lowest = lowest.orSooner(b.ends)
-	}
+	base := s.bases[at]
 	s.own, s.thread.ends = s.own.orSooner(base.ends), s.thread.ends.orSooner(base.thread)
 	s.give(record)
 
 	next := h.spanOf(record)
-	next.bases, next.gained = s.bases, base.gained
-	next.ties = slices.DeleteFunc(slices.Clone(base.ties), func(t tie) bool { // as give has decided there
-		return lowest.orSooner(t.ending()).at != min(lowest.at, record.ExpiresAt)
-	})
+	next.bases, next.gained, next.ties = s.bases, base.gained, nil
+	for _, t := range base.ties {
+		next.ties = append(next.ties, tie{lifetime: t.lifetime})
+	}
 	for _, number := range base.gained { // the base's row has gone with any erase of these since
 		note := &h.notes[len(h.notes)+number]
 		next.sources = next.sources.orEarlier(erasure{note.ending(), number + int(note.toErase)})

@@ -97,11 +97,6 @@ func (h *history) live(s *span, c *chapter, scopes []memory.Hash) {
 		}
 	}
 	s.thread = h.follow(c, stretch{s.thread, 0, len(h.notes)})
-	for _, base := range s.bases {
-		for i := range base.ties {
-			base.ties[i] = h.follow(c, stretch{base.ties[i], len(h.notes) + base.note, len(h.notes)})
-		}
-	}
 }
 
 // take applies a note on the record itself.
@@ -109,7 +104,7 @@ func (s *span) take(note *Note, number int) {
 	noted := note.ending()
 	switch erased := (erasure{noted, number + int(note.toErase)}); {
 	case note.baseOf != 0:
-		s.passBase(int(note.baseOf), number)
+		s.passBase(int(note.baseOf))
 	case s.ending().passedBy(note.Time):
 	case s.sources.at != 0 && s.sources.note < number:
 	case note.Anew:

@@ -12,8 +12,11 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// loadBytes keeps a Load from holding up a node's loop for long.
-const loadBytes = 256 << 10
+// These keep a Load from holding up a node's loop for long.
+const (
+	loadBytes = 256 << 10
+	loadNotes = maxShipment
+)
 
 // A Checkpoint is where a shard's restore goes on: every owner below the place
 // is whole, and the tally is theirs.
@@ -27,13 +30,16 @@ type Checkpoint struct {
 type Load struct {
 	Items []byte
 	Next  Checkpoint
+	// Parted are notes, as yet without a time, of the records that it has taken out of their threads.
+	// A restore of an older backup could not work that out, since it lacks this one's deadlines.
+	Parted []Note
 }
 
 // A Loader reads a range of places from a backup, whatever shards they were in.
 type Loader struct {
 	// Version2 keeps out what a replica of that store version could not read: renewals, and the evidence of imports.
 	Version2 bool
-	// Version5 adds the evidence of shortened threads that imports read below store floor 6.
+	// Version5 adds the evidence of shortened threads that imports read below store floor 6, and leaves out Parted.
 	Version5 bool
 	// Trial is for a verification or a rehearsal, beside which the target's cluster may go on.
 	Trial bool
@@ -83,7 +89,7 @@ func (l *Loader) Step(b Bucket) (_ Load, err error) {
 		}
 		l.parts = l.source.Parts
 	}
-	for l.load.Items = nil; err == nil && len(l.load.Items) < loadBytes && !l.load.Next.Done; {
+	for l.load.Items, l.load.Parted = nil, nil; err == nil && len(l.load.Items) < loadBytes && len(l.load.Parted) < loadNotes && !l.load.Next.Done; {
 		err = l.advance()
 	}
 	return l.load, err
@@ -188,14 +194,26 @@ func (l *Loader) nextItem(p *partReader) error {
 		}
 	case it.isEvidence():
 		l.add(it)
-	case l.owner.prove(&it.record, &l.tally):
-		if l.Version2 {
-			it.record.Renewal = barrier.Renewal{}
-		}
-		it.kind = itemOf(it.record).kind // it may have got a renewal's lifetime
-		l.add(it)
+	default:
+		l.addIfAlive(it)
 	}
 	return nil
+}
+
+func (l *Loader) addIfAlive(it item) {
+	record, hadThread := &it.record, it.record.ExpiresWith != nil
+	if !l.owner.prove(record, &l.tally) {
+		return
+	}
+	if hadThread && record.ExpiresWith == nil && !l.Version5 {
+		scope := erase.Scope(l.plan.Places, it.place, record.Namespace, record.Key)
+		l.load.Parted = append(l.load.Parted, Note{Place: it.place, Scope: scope, Until: int64(record.ExpiresAt)})
+	}
+	if l.Version2 {
+		record.Renewal = barrier.Renewal{}
+	}
+	it.kind = itemOf(*record).kind // it may have got a renewal's lifetime
+	l.add(it)
 }
 
 func (l *Loader) beginOwner(owner item) (err error) {

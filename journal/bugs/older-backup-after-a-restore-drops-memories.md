@@ -8,8 +8,8 @@
 
 **Fix.** It marks the time of the first restore's backup among the notes. At that restore a record goes back to the deadline, the thread and the sources that it had at the mark. No stored form has changed.
 
-**Still open.** A restore parts a record from its thread if they end apart. An older backup cannot always tell, since it lacks the extensions that left no note. It then keeps the record in the thread, which can only end it sooner.
-That befell 5 of 5,000 random histories, and none kept a record too long. Parting every record that has left would be exact, but would free its old value from its thread.
+That left 5 of 5,000 random histories wrong. A restore parts a record from its thread if they end apart, and an older backup cannot always tell, since it lacks the extensions that left no note.
+The record then ended with the thread. So a restore now [notes each parting](older-backup-revived-a-record-that-changed-threads.md).
 
 **Tests.** `TestARestoreOfAnOlderBackupThanTheLastRestoresKeepsWhatWasExtended`, `TestARestoreOfAnOlderBackupLeavesOutWhatEndedByTheNewer`, and the first 150 of those histories in `TestARestoreHasJustTheRecordsThatLivedThroughOtherRestores`.
-`TestARestoreOfAnOlderBackupKnowsThatAnEarlierOnePartedARecordFromItsThread` is expected to fail.
+`TestARestoreOfAnOlderBackupKnowsThatAnEarlierOnePartedARecordFromItsThread` has the parting.

@@ -58,6 +58,7 @@ type backupChange struct {
 	Part    *wire.Part         `json:"part,omitzero"`
 	After   uint64             `json:"after,omitzero"` // the last note that Part reflects
 	Loaded  *backup.Checkpoint `json:"loaded,omitzero"`
+	Parted  []backup.Note      `json:"parted,omitempty"` // beside Loaded, from store floor 6
 	Problem string             `json:"problem,omitzero"`
 
 	items []byte // of Loaded; they follow the JSON
@@ -89,12 +90,21 @@ func (st *step) applyBackup(body []byte) error {
 		w.Part, w.Problem, st.work.Journal.Part = *change.Part, "", change.After
 	case change.Loaded != nil && w.Plan != nil:
 		w.From, w.Tally, w.Loaded, w.Problem = change.Loaded.Place, change.Loaded.Tally, change.Loaded.Done, ""
+		st.noteParted(change.Parted)
 		v := st.edit()
 		return errors.Join(backup.Store(st.batch, v, c.Buffer()), v.Err())
 	default:
 		w.Problem = change.Problem
 	}
 	return nil
+}
+
+func (st *step) noteParted(notes []backup.Note) {
+	for _, note := range notes {
+		if note.Time = st.time; st.work.Journal.On() {
+			st.work.Journal.Append(st.batch, note)
+		}
+	}
 }
 
 func (st *step) orderBackup(order *wire.BackupOrder) error {
@@ -215,7 +225,7 @@ func (job *Job) Step(b backup.Bucket) (_ *wire.Entry, done bool, _ error) {
 	change := job.stamp
 	if job.loader != nil {
 		load, err := job.loader.Step(b)
-		change.Loaded, change.items = &load.Next, load.Items
+		change.Loaded, change.Parted, change.items = &load.Next, load.Parted, load.Items
 		return change.entry(), load.Next.Done, err
 	}
 	done, err := job.writer.Step(b)

@@ -117,7 +117,7 @@ func (k *kept) load(plan *wire.RestorePlan, places wire.Range, steps int) (*kept
 	fresh.reload()
 	fresh.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: places, Fences: memory.Versions{App: 1, Store: 1}}))
 	n := &kept{&bench{replica: fresh, now: k.now, version: k.version, storeVersion: k.storeVersion, ids: k.ids}, k.target}
-	n.orderBackup(func(o *wire.BackupOrder) { o.Closed, o.Restore = true, plan })
+	n.orderBackup(func(o *wire.BackupOrder) { o.Closed, o.Restore, o.Stream.ID = true, plan, plan.Claim })
 	n.refused(memory.Unavailable, n.request("ana", list("", 1)))
 	if err := n.work(steps); err != nil {
 		return nil, err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -78,7 +77,6 @@ func (k *kept) restoredFrom(base memory.Time) *kept {
 	n := must(k.load(k.task(wire.Task{Kind: wire.PlanTask, Stream: before + 2, Backup: base}).Plan, wire.Everywhere, math.MaxInt))
 	n.task(wire.Task{Kind: wire.OwnTask, Stream: before + 2, After: before, Base: base})
 	n.orders.Migration = k.orders.Migration
-	n.orderBackup(func(o *wire.BackupOrder) { o.Stream.ID = before + 2 })
 	return n
 }
 
@@ -110,9 +108,6 @@ func TestARestoreOfAnOlderBackupThanTheLastRestoresKeepsWhatWasExtended(t *testi
 }
 
 func TestARestoreOfAnOlderBackupKnowsThatAnEarlierOnePartedARecordFromItsThread(t *testing.T) {
-	if openbug.Reproduces(t, "was live throughout") {
-		return
-	}
 	k := newKept(t)
 	k.ok("ana", say("t/1/a", ttl(time.Hour)))
 	older := k.backUp()
@@ -127,6 +122,23 @@ func TestARestoreOfAnOlderBackupKnowsThatAnEarlierOnePartedARecordFromItsThread(
 	if again := must(n.restore(older, wire.Everywhere, math.MaxInt)); len(records(again.ok("ana", on(wire.Get, "t/1/a")))) == 0 {
 		t.Error("the record was live throughout, and is missing")
 	}
+}
+
+func TestARestoreOfAnOlderBackupRevivesNoRecordThatChangedThreadsAtFloor5(t *testing.T) {
+	k := newKeptAt(t, memory.PlainVersion)
+	inOuterThread := put("t/1/a", "1", forever)
+	inOuterThread.ExpiresWith = new(ns("t"))
+	k.ok("ana", inOuterThread, say("t/b", forever))
+	older := k.backUp()
+	k.ok("ana", say("t/1/a", forever))
+	newer := k.backUp()
+	k.ok("ana", say("t/b", ttl(time.Hour)))
+	n := k.restoredFrom(newer)
+	n.ok("ana", say("t/1/c", ttl(time.Minute)))
+	n.wait(2 * time.Minute)
+	n.holds("ana", "t/b")
+	n.ship()
+	must(n.restore(older, wire.Everywhere, math.MaxInt)).holds("ana", "t/b")
 }
 
 func TestARestoreOfAnOlderBackupLeavesOutWhatEndedByTheNewer(t *testing.T) {
