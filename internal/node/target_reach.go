@@ -70,10 +70,12 @@ func (n *Node) probeTarget(order *wire.BackupOrder, succeeded func(now time.Dura
 		return
 	}
 	r.probing = true
+	began := n.loop.Now()
 	n.atTarget(order.Stream.Location, order.Identity, func(b backup.Bucket) error {
 		return backup.Probe(b, order.Stream.ID, n.cfg.ID)
 	}, func(err error, now time.Duration) {
-		if r.probing, r.failure = false, err; err == nil {
+		stillSlow := r.cutOff && now-began >= evidence.SlowVisit // or it would take its shards back after each probe
+		if r.probing, r.failure = false, err; err == nil && !stillSlow {
 			r.Clear()
 			succeeded(now)
 		}

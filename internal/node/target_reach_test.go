@@ -73,3 +73,36 @@ func TestATargetIsSetThoughOneNodeCannotUseIt(t *testing.T) {
 		}
 	}
 }
+
+// A slowMountHost delays its node's work at the target, which is all that an idle node does off the loop.
+type slowMountHost struct {
+	*member
+	delay time.Duration
+}
+
+func (h *slowMountHost) Go(f func()) { h.after(h.delay, func() { h.member.Go(f) }) }
+
+func TestANodeTakesNoShardBackWhileItsMountIsSlow(t *testing.T) {
+	configs := map[wire.NodeID]node.Config{}
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { configs[cfg.ID] = *cfg })
+	c.backUpToDirectory()
+	c.wait(30 * time.Second)
+	host := &slowMountHost{member: c.leader()}
+	host.kill()
+	restarted, err := node.Open(configs[host.id], host, host.disk, host.member)
+	host.node = restarted
+	host.stop(err)
+	leads := func() bool { return c.leader() == host.member }
+	c.until("it leads again", leads)
+
+	host.delay = 20 * time.Second
+	c.confirms(eraseKey("drink"))
+	c.until("it gives way", func() bool { return !leads() })
+	for range 300 {
+		if c.wait(200 * time.Millisecond); leads() {
+			t.Fatal("it has taken the shard back")
+		}
+	}
+	host.delay = 0
+	c.until("it takes the shard back", leads)
+}
