@@ -12,6 +12,9 @@ meet at a lock on the object, and each loser sleeps for a second or more before 
 **Fix.** The race is staged. One write sends its headers, a second overtakes it, and then the first sends its body. So they do not meet at the lock. Only two winners refuse a store, and the first writer waits for 3 s at most.
 SeaweedFS 4.09 was refused in 20 checks of 20, and 4.18 in none. Version 4.16 was not to be had.
 
-**Cost.** 0.6 s, once in the life of a process. The race misses a store whose only gap comes after it has read the body.
+That missed a store whose gap comes after it has read the body, and the test's store had been changed to match, as the fix's tester found. So up to eight rounds follow in which two writers send their bodies at once.
+No round starts after a second. The test has both stores.
+
+**Cost.** Once in the life of a process, 2.6 to 4.8 s on SeaweedFS 4.18, which passed 23 checks of 23. The two checks right after that store's start took 16 and 24 s. No race can prove that a store has no gap at all.
 
 **Test.** `TestAStoreThatLetsRacingWritesThroughIsRefused`.

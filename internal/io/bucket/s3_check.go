@@ -99,48 +99,79 @@ func (s *s3) checkRaces() error {
 	if s.raced.Load() {
 		return nil
 	}
-	name := "probe-" + rand.Text()
-	var created http.Header
-	err := s.race(name, "")
-	if err == nil {
-		_, created, err = s.get(name)
+	err := s.raceBothConditions(overtaking)
+	for round, began := 0, time.Now(); err == nil && round < roundsAbreast && time.Since(began) < abreastFor; round++ {
+		err = s.raceBothConditions(abreast)
 	}
-	if err == nil {
-		err = s.race(name, created.Get("ETag"))
+	if s.raced.Store(err == nil); errors.Is(err, errRacy) {
+		return err
 	}
-	if s.raced.Store(err == nil); !errors.Is(err, errRacy) {
-		err = nil
-	}
-	return errors.Join(err, s.Delete(name))
+	return nil
 }
 
 const (
-	headStart   = 250 * time.Millisecond // for the store to test the first writer's condition
-	overtakeFor = 3 * time.Second        // a sound store may hold the second writer until the first has ended
+	headStart = 250 * time.Millisecond // for the store to test the first writer's condition
+	holdFor   = 3 * time.Second        // a sound store may hold the second writer until the first has ended
+	// Writers that come abreast may miss a short gap, so they try again. But SeaweedFS has each loser sleep for a second.
+	roundsAbreast = 8
+	abreastFor    = time.Second
 )
 
-// race holds back the body of one write while another with the same condition overtakes it. Writes that
-// come at once would show less, and SeaweedFS has those sleep for seconds on the object's lock.
-func (s *s3) race(name, etag string) error {
+// A racer sends the headers of a write, and its body once wait has returned.
+type racer func(wait func())
+
+// overtaking shows a store that tests the condition before it reads the body.
+func overtaking(first, second racer) {
 	began, overtaken := make(chan struct{}), make(chan struct{})
 	begin := sync.OnceFunc(func() { close(began) })
-	var second error
 	go func() {
 		defer close(overtaken)
 		<-began
 		time.Sleep(headStart)
-		_, second = s.putIf(context.Background(), name, etag, []byte(rand.Text()))
+		second(func() {})
 	}()
-	_, first := s.putIf(beforeBody(func() {
-		begin()
-		select {
-		case <-overtaken:
-		case <-time.After(overtakeFor):
-		}
-	}), name, etag, []byte(rand.Text()))
+	first(func() { begin(); holdUntil(overtaken) })
 	begin()
 	<-overtaken
-	switch {
+}
+
+// abreast shows one whose gap comes after the body, as behind a proxy that buffers requests.
+func abreast(first, second racer) {
+	var ended sync.WaitGroup
+	ready := []chan struct{}{make(chan struct{}), make(chan struct{})}
+	for i, write := range []racer{first, second} {
+		ended.Go(func() { write(sync.OnceFunc(func() { close(ready[i]); holdUntil(ready[1-i]) })) })
+	}
+	ended.Wait()
+}
+
+func holdUntil(done <-chan struct{}) {
+	select {
+	case <-done:
+	case <-time.After(holdFor):
+	}
+}
+
+func (s *s3) raceBothConditions(stage func(first, second racer)) error {
+	name := "probe-" + rand.Text()
+	var created http.Header
+	err := s.race(name, "", stage)
+	if err == nil {
+		_, created, err = s.get(name)
+	}
+	if err == nil {
+		err = s.race(name, created.Get("ETag"), stage)
+	}
+	return errors.Join(err, s.Delete(name))
+}
+
+// race sends two writes with the same condition.
+func (s *s3) race(name, etag string, stage func(first, second racer)) error {
+	writer := func(result *error) racer {
+		return func(wait func()) { _, *result = s.putIf(beforeBody(wait), name, etag, []byte(rand.Text())) }
+	}
+	var first, second error
+	switch stage(writer(&first), writer(&second)); {
 	case first == nil && second == nil:
 		return errRacy
 	case errors.Is(first, backup.ErrChanged):

@@ -75,17 +75,17 @@ var storesFilled atomic.Int64
 
 // A literalStore compares If-Match byte for byte. It spells an ETag in one form, and expects it in another.
 func literalStore(t *testing.T, gives, expects string) backup.Bucket {
-	return racyStore(t, gives, expects, "None")
+	return racyStore(t, gives, expects, "None", false)
 }
 
-// A racyStore is one that tests a header before it reads the body, and lets others in meanwhile.
-func racyStore(t *testing.T, gives, expects, header string) backup.Bucket {
+// A racyStore is one that lets others in between the test of a header and the write. If it streams, it reads the body then.
+func racyStore(t *testing.T, gives, expects, header string, streams bool) backup.Bucket {
 	filled := time.Unix(storesFilled.Add(1), 0).UTC()
 	var mu sync.Mutex
 	objects := map[string][]byte{}
 	return serve(t, func(w http.ResponseWriter, r *http.Request) {
 		var body []byte
-		if r.Header.Get(header) == "" {
+		if !streams || r.Header.Get(header) == "" {
 			body, _ = io.ReadAll(r.Body)
 		}
 		mu.Lock()
@@ -109,7 +109,11 @@ func racyStore(t *testing.T, gives, expects, header string) backup.Bucket {
 		default:
 			if r.Header.Get(header) != "" {
 				mu.Unlock()
-				body, _ = io.ReadAll(r.Body)
+				if streams {
+					body, _ = io.ReadAll(r.Body)
+				} else {
+					time.Sleep(50 * time.Millisecond)
+				}
 				mu.Lock()
 			}
 			_, rest, _ := bytes.Cut(body, []byte("\r\n")) // it comes as one signed chunk
@@ -137,8 +141,10 @@ func TestAStoreThatMatchesNoETagIsRefused(t *testing.T) {
 
 func TestAStoreThatLetsRacingWritesThroughIsRefused(t *testing.T) {
 	for _, header := range []string{"If-None-Match", "If-Match"} {
-		if err := racyStore(t, `"%x"`, `"%x"`, header).Check(); err == nil || !strings.Contains(err.Error(), "racing writes") {
-			t.Errorf("with a gap after %s, the check gives %v", header, err)
+		for _, streams := range []bool{false, true} {
+			if err := racyStore(t, `"%x"`, `"%x"`, header, streams).Check(); err == nil || !strings.Contains(err.Error(), "racing writes") {
+				t.Errorf("with a gap after %s (streams: %v), the check gives %v", header, streams, err)
+			}
 		}
 	}
 }
