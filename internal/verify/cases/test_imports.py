@@ -140,11 +140,10 @@ def test_a_repeated_import_from_a_clock_ahead_undoes_no_later_touch() -> None:
     promise(not target.keys(owner), "the thread is served after its confirmed deadline")
 
 
-def test_an_import_revives_no_thread_whose_deadline_was_set_here() -> None:
-    source, target = Cluster(), Cluster()
+def offer_a_thread_after_its_deadline_here(target: Cluster) -> None:
+    source = Cluster()
     say(source, "123", SOON)
-    first = source.cli("export")
-    assert target.load(first)
+    assert target.load(source.cli("export"))
     deadline = target.touch("ana", "chats/trip/3", SOON)
     source.touch("ana", "chats/trip/3", DAY)
     outlast(deadline)
@@ -152,6 +151,10 @@ def test_an_import_revives_no_thread_whose_deadline_was_set_here() -> None:
     target.load(source.cli("export"))
     back = target.keys("ana")
     promise(not back, f"of the thread that had ended, {back} are back")
+
+
+def test_an_import_revives_no_thread_whose_deadline_was_set_here() -> None:
+    offer_a_thread_after_its_deadline_here(Cluster())
 
 
 def test_a_file_whose_thread_has_ended_ends_the_whole_copy() -> None:
@@ -290,16 +293,7 @@ def test_at_floor_5_one_tenants_import_refuses_none_of_anothers() -> None:
 
 @open_bug
 def test_at_floor_5_an_import_revives_no_thread_that_was_extended_here() -> None:
-    source, target = Cluster(), at_floor_5()
-    say(source, "123", SOON)
-    assert target.load(source.cli("export"))
-    deadline = target.touch("ana", "chats/trip/3", SOON)
-    source.touch("ana", "chats/trip/3", DAY)
-    outlast(deadline)
-    assert not target.keys("ana")
-    target.load(source.cli("export"))
-    back = target.keys("ana")
-    promise(not back, f"of the thread that had ended, {back} are back")
+    offer_a_thread_after_its_deadline_here(at_floor_5())
 
 
 @open_bug
