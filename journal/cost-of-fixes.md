@@ -92,3 +92,22 @@ The same two commands, alternately.
 
 No answer was wrong, and the medians differ by less than the runs of one commit. But these loads meet little of what version 6 adds.
 None of that was timed: one more key for each row of a thread, a round trip and reads of the target for each erase, the pass over all rows at the raise, and the saver's further get.
+
+## With the fixes of outages
+
+The same commands, alternately.
+
+| Each run, in order | `84f2faaa` | `3d65e054` |
+|---|---|---|
+| Turns per CPU-second | 1,100, 1,382, 1,449 | 1,281, 1,147, 1,241 |
+| List p99, ms | 4.23, 3.32, 3.12 | 3.96, 3.95, 4.40 |
+| Puts per CPU-second | 2,853, 3,040, 3,077 | 2,866, 2,828, 2,947 |
+
+No answer was wrong. The medians are 10% and 6% lower. Both lie within the release's own runs, so three runs cannot say whether that is a cost.
+
+| Each run, in order | `84f2faaa` | `f8b7e3b8` |
+|---|---|---|
+| `LetheSaver`'s median wait for a step, ms | 4.34, 4.35, 4.60 | 6.34, 6.49, 5.50 |
+| `PostgresSaver` in the same run | 5.20, 5.13, 5.07 | 5.19, 5.09, 4.86 |
+
+That is 46% more at the median, so the saver that was faster than PostgreSQL's is now slower. A gateway inside a node starts a goroutine for each call, which was not timed.
