@@ -45,9 +45,23 @@ func (l Live) RenewedDeadline() memory.Time {
 // Renew begins the record's lifetime again, and returns the deadline that policies
 // leave it. Its revision stays, and so does its place in every list.
 func (l Live) Renew() (expiresAt memory.Time) {
-	o, row := l.owner, *l.row
-	row.renewal = Renewal{o.Now, l.TTL()}
-	row.deadline = l.RenewedDeadline()
+	row := *l.row
+	row.deadline, row.renewal = l.RenewedDeadline(), Renewal{l.owner.Now, l.TTL()}
+	return l.storeRenewed(row)
+}
+
+// RenewAs is Renew for a copy, which takes the lifetime that its source has given it or its thread.
+func (l Live) RenewAs(record *memory.Record) (expiresAt memory.Time) {
+	row := *l.row
+	row.deadline, row.pedigree = record.ExpiresAt, encodePedigree(record.Pedigree)
+	row.renewal = Renewal{max(record.RenewedAt, row.refreshedAt()), record.TTL}
+	row.renewal.TTL = Live{row: &row}.TTL()
+	l.owner.takeRevision() // by which readers tell that a shortening has followed them
+	return l.storeRenewed(row)
+}
+
+func (l Live) storeRenewed(row Row) (expiresAt memory.Time) {
+	o := l.owner
 	if l.Moves() != nil {
 		o.renewShared(&row)
 	} else if row.sharing != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/shard/imports"
 	"github.com/lanternway/lethe/internal/wire"
@@ -14,11 +15,24 @@ import (
 func (w *writing) beginImport() (refusal *memory.Error) {
 	if w.req.Imports() {
 		w.importing, refusal = imports.Begin(w.evidence(), w.req, imports.Entry{
-			Batch: w.batch, Time: w.time, Terms: w.work.Copying.terms(), Erases: w.erases, Notes: &w.notes, Put: w.put,
+			Batch: w.batch, Time: w.time, Terms: w.work.Copying.terms(), Erases: w.erases, Notes: &w.notes, Put: w.put, Renew: w.renewCopy,
 			Owners: wire.OwnersLike(w.rules.Hasher, w.req.Owner, w.look.Confined),
 		})
 	}
 	return refusal
+}
+
+// renewCopy leaves the evidence that a renewal would, or a put of another record to the thread.
+func (w *writing) renewCopy(op *wire.Op, live barrier.Live) (expiresAt memory.Time) {
+	record := memory.Record{ExpiresAt: op.Lifetime.Deadline}
+	imports.Date(op, &record, w.time)
+	w.evidence().Descend(w.batch, w.time, op, live, &memory.Record{ExpiresWith: live.Moves()})
+	if origin := live.Moves(); origin != nil {
+		defer w.noteLifetime(op, *origin, live.OwnDeadline(), barrier.Live{})
+	} else {
+		w.notes.Outcome(live, nil, record.ExpiresAt)
+	}
+	return live.RenewAs(&record)
 }
 
 // checkLines is the leader's refusal of lines that the log would judge wrongly at store floor 5.

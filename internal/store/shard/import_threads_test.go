@@ -210,3 +210,28 @@ func TestAnOlderFileRevivesNoCopyWhoseImportARestoreLost(t *testing.T) {
 	}
 	to.takes(later, "expired", "saved")
 }
+
+func TestALineThatOnlyMovesADeadlineKeepsTheOrderOfLists(t *testing.T) {
+	alone := []wire.Op{put("t/1/a", "1", ttl(time.Hour)), put("t/1/b", "1", ttl(time.Hour))}
+	for name, c := range map[string]struct {
+		first []wire.Op
+		then  func(*site)
+	}{
+		"a put to the thread": {twoMessages, func(s *site) { s.ok("ana", say("t/1/c", ttl(time.Hour))) }},
+		"a shortening":        {twoMessages, func(s *site) { s.ok("ana", say("t/1/c", ttl(10*time.Minute))) }},
+		"a thread's renewal":  {twoMessages, func(s *site) { s.renew("t/1/a") }},
+		"a record's renewal":  {alone, func(s *site) { s.renew("t/1/a") }},
+	} {
+		from, to := newSite(t, 1, memory.WholeVersion), newSite(t, 2, memory.WholeVersion)
+		from.ok("ana", c.first...)
+		to.takes(from.file(), "saved", "saved")
+		pass(time.Minute, from, to)
+		c.then(from)
+		for _, line := range from.file() {
+			to.offer(line)
+		}
+		if !slices.EqualFunc(from.all(), to.all(), func(a, b memory.Record) bool { return a.Name == b.Name && a.ExpiresAt == b.ExpiresAt }) {
+			t.Errorf("after %s the copy has another order, or other deadlines", name)
+		}
+	}
+}

@@ -31,6 +31,7 @@ type Entry struct {
 	Erases *erase.Times
 	Notes  *journal.Notes
 	Put    func(*wire.Op, *wire.Result) *memory.Error // applies a Put or a Touch
+	Renew  func(*wire.Op, barrier.Live) memory.Time   // applies a Touch that keeps the revision
 }
 
 // An Import is the lines of one request.
@@ -196,6 +197,7 @@ type candidate struct {
 	// From store version 6 on.
 	thread *thread
 	moves  erase.Word // its own, if that is the latest of its thread
+	renews bool       // it moves the deadline of a record that its source has not touched
 }
 
 // candidateOf copies a line, so that judging may change it. The next call overwrites the copy.

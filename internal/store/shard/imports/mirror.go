@@ -92,6 +92,8 @@ func (im *Import) take(line *wire.Line, c *candidate, result *wire.Result) *memo
 		if im.end(c) == erase.TooLate {
 			fate = erase.TooLate
 		}
+	} else if c.renews {
+		result.Revision, result.ExpiresAt = c.live.Revision(), im.entry.Renew(&c.Op, c.live)
 	} else if err := im.entry.Put(&c.Op, result); err != nil {
 		return err
 	}

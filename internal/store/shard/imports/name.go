@@ -181,6 +181,7 @@ func (im *Import) judgeNewDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 		line.UpdatedAt == updatedAt && line.RenewedAt > renewedAt && (longer || moves && live.ExpiresWith() != nil), // a renewal, or another's put
 		next && current && moves: // an edit of the deadline, or a touch in store version 2
 		im.makeTouch(c)
+		c.renews = im.whole && line.UpdatedAt == updatedAt && line.RenewedAt > renewedAt && longer
 		return wire.LineSaved, nil
 	case moves && im.gaveLiveDeadline(c):
 		return "", errForeignEdit

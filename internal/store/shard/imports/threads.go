@@ -69,6 +69,7 @@ func (im *Import) judgeLiveInThread(c *candidate) (wire.Verdict, *memory.Error) 
 		return "", errForeignEdit
 	case moves, c.Line.UpdatedAt > updatedAt:
 		im.makeTouch(c)
+		c.renews = c.Line.UpdatedAt <= updatedAt
 		c.Line.UpdatedAt = max(c.Line.UpdatedAt, held.UpdatedAt)
 		return wire.LineSaved, nil
 	}
