@@ -48,6 +48,11 @@ func (n *Node) loadIdentity() (view *wire.View, err error) {
 	case n.identity.ID != n.cfg.ID:
 		return nil, fmt.Errorf("the directory belongs to node %d, not to node %d", n.identity.ID, n.cfg.ID)
 	}
+	for _, given := range n.cfg.Founders {
+		if view != nil && view.Map.Version != 0 && view.Map.Member(given.ID) == nil { // a map forgets no member
+			return nil, fmt.Errorf("the directory belongs to a cluster that never had a node %d; give this node's --dir, and in --peers only the cluster's founders", given.ID)
+		}
+	}
 	n.openOffice()
 	return view, n.saveIdentity()
 }

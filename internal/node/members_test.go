@@ -3,11 +3,13 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -83,4 +85,19 @@ func TestNodeThatVotesNowhereDoesNotTrustItsOwnClock(t *testing.T) {
 		}
 		return reply.Err == nil
 	})
+}
+
+func TestANodeRefusesTheDirectoryOfAClusterWithOtherFounders(t *testing.T) {
+	c := newCurrentCluster(t, 1, nil)
+	c.do(put("k", time.Hour))
+	m := c.members[0]
+	var cfg node.Config
+	m.kill()
+	m.configure = func(given *node.Config) { cfg = *given }
+	m.start()
+	m.kill()
+	cfg.Founders = append(slices.Clone(cfg.Founders), wire.Member{ID: 2, Address: "two"}, wire.Member{ID: 3, Address: "three"})
+	if _, err := node.Open(cfg, m, m.disk, m); err == nil || !strings.Contains(err.Error(), "--peers") {
+		t.Errorf("the start ends with %v", err)
+	}
 }

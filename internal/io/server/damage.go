@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,6 +32,9 @@ func storeFiles(dir string) ([]fs.DirEntry, error) {
 // makeStoreDir keeps other users of the machine out, whatever the mode of the node's directory.
 func makeStoreDir(cfg Config) error {
 	dir := StoreDir(cfg.Dir)
+	if err := refuseStrangers(cfg.Dir); err != nil {
+		return err
+	}
 	if err := host.MakeDir(dir); err != nil {
 		return err
 	}
@@ -42,6 +46,32 @@ func makeStoreDir(cfg Config) error {
 	}
 	// A new store has lost nothing, and the witness is of an earlier one.
 	return witness.Forget(cfg.WitnessDir, cfg.Dir, cfg.Node.Address, cfg.Node.ID)
+}
+
+// refuseStrangers keeps a new store out of a folder with files that it would take for its own, and delete.
+// A store's first file is its home, so a first start that was cut short passes.
+func refuseStrangers(dir string) error {
+	files, unlisted := storeFiles(dir)
+	last, err := readHome(StoreDir(dir))
+	if err = cmp.Or(unlessAbsent(unlisted), err); err != nil || last.Name != "" {
+		return err
+	}
+	var refusal error
+	for _, file := range files {
+		switch possible, certain := recognize(file.Name()); {
+		case certain:
+			return nil
+		case possible && file.Name() != homeName+".new":
+			refusal = fmt.Errorf("%s holds no store, but files that one would overwrite, such as %s; give the node's --dir, or empty that folder", StoreDir(dir), file.Name())
+		}
+	}
+	return refusal
+}
+
+// recognize is disk.Recognize for all files in a store's folder.
+func recognize(name string) (possible, certain bool) {
+	possible, certain = disk.Recognize(name)
+	return possible || slices.Contains([]string{homeName, leftName, behindName}, strings.TrimSuffix(name, ".new")), certain
 }
 
 // damageFile says why the store must not be used again. Without it a supervisor

@@ -70,8 +70,8 @@ func discardable(dir string) (paths []string, damaged bool, err error) {
 	ours, stranger := isDamageRecord(cause), ""
 	for _, file := range files {
 		path := filepath.Join(StoreDir(dir), file.Name())
-		possible, certain := disk.Recognize(file.Name())
-		if !possible && !slices.Contains([]string{homeName, leftName, behindName}, strings.TrimSuffix(file.Name(), ".new")) {
+		possible, certain := recognize(file.Name())
+		if !possible {
 			stranger = path
 		}
 		paths, ours = append(paths, path), ours || certain

@@ -3,6 +3,7 @@ package server_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/io/server"
@@ -77,4 +78,21 @@ func TestDiscardRefusesALinkThatLeadsNowhere(t *testing.T) {
 	}
 	d.must(os.Remove(server.StoreDir(dir)))
 	d.must(server.Discard(dir, false))
+}
+
+func TestAStartLeavesAStrangersFilesAlone(t *testing.T) {
+	d, dir := diary{T: t}, t.TempDir()
+	names := []string{"000001.log", "000007.sst", "home", "notes.txt"}
+	d.must(os.Mkdir(server.StoreDir(dir), 0o750))
+	for _, name := range names {
+		d.must(os.WriteFile(filepath.Join(server.StoreDir(dir), name), []byte("mine"), 0o600))
+	}
+	if err := server.Run(t.Context(), server.Config{Dir: dir, WitnessDir: t.TempDir(), Listen: "127.0.0.1:0"}); err == nil || !strings.Contains(err.Error(), "--dir") {
+		t.Errorf("the start ends with %v", err)
+	}
+	for _, name := range names {
+		if text, err := os.ReadFile(filepath.Join(server.StoreDir(dir), name)); string(text) != "mine" {
+			t.Errorf("%s holds %q: %v", name, text, err)
+		}
+	}
 }
