@@ -39,6 +39,9 @@ func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire
 		if err = seal(b, e, nonce); err == nil && e.ProveEarlier {
 			result.Kept, err = restorableBefore(b, e.Backup)
 		}
+		if err == nil {
+			result.Gone = goneAmong(b, e.Complete)
+		}
 		return result, err
 	case wire.AdoptTask:
 		result.Identity, err = adopt(b, e)
@@ -63,6 +66,21 @@ func checkHas(b Bucket, backup memory.Time) error {
 		return fmt.Errorf("backup %s %w: %w", backup, ErrMissing, ErrBehind)
 	}
 	return err
+}
+
+// goneAmong returns none if it cannot tell. That must hold up no backup, and the next one looks again.
+func goneAmong(b Bucket, backups []memory.Time) (gone []memory.Time) {
+	var names []string
+	for _, backup := range backups {
+		names = append(names, backupPrefix(backup)+manifestName)
+	}
+	found, err := b.Get(names...)
+	for i, backup := range backups {
+		if err == nil && found[i] == nil {
+			gone = append(gone, backup)
+		}
+	}
+	return gone
 }
 
 func own(b Bucket, e *wire.Task, present memory.Time) error {

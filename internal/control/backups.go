@@ -248,10 +248,16 @@ func (m *Machine) sealTask() *wire.Task {
 	if b.Order.Take == 0 || !floor.Everywhere(m.shards, b.hasPart) {
 		return nil
 	}
-	return &wire.Task{
+	e := &wire.Task{
 		Kind: wire.SealTask, Target: b.Target, Stream: b.Stream, Identity: b.Order.Identity,
 		Backup: b.Order.Take, Parts: m.parts(), Places: m.cluster.Placer(), ProveEarlier: b.Unproven,
 	}
+	for _, kept := range b.Kept {
+		if kept.Complete && m.mendsBackups() {
+			e.Complete = append(e.Complete, kept.Time)
+		}
+	}
+	return e
 }
 
 // lastIfDue returns the last complete backup if its retention has ended, or else zero.
@@ -335,6 +341,9 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 		*last = wire.BackupOf(last.Time, m.parts())
 		last.Complete, b.FirstTry = true, 0
 		b.proved(r.Kept)
+		for i, kept := range b.Kept {
+			b.Kept[i].Complete = kept.Complete && !slices.Contains(r.Gone, kept.Time)
+		}
 		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
 	}
 }

@@ -195,6 +195,7 @@ type Task struct {
 	Discard      []memory.Time `json:"-"` // Own: backups of earlier streams
 	Ceiling      Ceiling       `json:"-"` // Own: the plan's
 	ProveEarlier bool          `json:"-"` // Seal: the result lists the earlier backups that can be restored
+	Complete     []memory.Time `json:"-"` // Seal: the earlier backups that the cluster takes for complete
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim
@@ -226,10 +227,11 @@ const (
 
 // A TaskResult is how a task went.
 type TaskResult struct {
-	Task    Task         `json:"errand"`
-	Problem string       `json:"problem,omitempty"`
-	Plan    *RestorePlan `json:"plan,omitempty"`
-	Kept    []Backup     `json:"kept,omitempty"` // with a Plan: the backups at the target; see also ProveEarlier
+	Task    Task          `json:"errand"`
+	Problem string        `json:"problem,omitempty"`
+	Plan    *RestorePlan  `json:"plan,omitempty"`
+	Kept    []Backup      `json:"kept,omitempty"` // with a Plan: the backups at the target; see also ProveEarlier
+	Gone    []memory.Time `json:"gone,omitempty"` // those of a Seal's Complete that the target lacks; from store floor 6
 
 	Identity TargetIdentity `json:"identity,omitzero"` // of an Adopt
 	Heard    Hearing        `json:"-"`                 // of a Listen

@@ -1,7 +1,9 @@
 """Backups beside restarts and re-keys."""
 
 import base64
+import json
 import os
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -57,3 +59,12 @@ def test_a_sound_backup_verifies_beside_the_start_of_a_rekey() -> None:
         failures = [each.result().stderr for each in verifies if each.result().returncode]
     cluster.cli("backup", "verify", "./target")
     promise(not failures, f"a sound backup fails: {failures}")
+
+
+def test_a_backup_that_was_deleted_by_hand_is_not_listed_as_complete() -> None:
+    c, target = Cluster(), Path("target").absolute()
+    c.cli("backup", target)
+    c.cli("backup")
+    shutil.rmtree(max((target / "backups").iterdir()))
+    listed = json.loads(c.cli("backup", "--json"))["backups"]
+    promise([each["complete"] for each in listed] == [True, False, True], f"the status has {listed}")
