@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -115,4 +116,42 @@ func TestAKeyIsNotRevokedWhileMostNodesHaveMissedThat(t *testing.T) {
 		m.start()
 	}
 	c.until("it is revoked without the last two", func() bool { return stateAfter(wire.GetKey, former, &admin) == wire.KeyRevoked })
+}
+
+func TestAConfinedKeyDoesNotGetTheKeyOfTheHashes(t *testing.T) {
+	if openbug.Reproduces(t, "it can work out any owner's shard") {
+		return
+	}
+	c := newCurrentCluster(t, 3, nil)
+	placer := ask[wire.MapReply](c.awaitLead(), wire.MapFrame, wire.MapRequest{}).Delta.Placer()
+	_, confined := c.confine("acme:")
+	var reply wire.MapReply
+	if err := json.Unmarshal(c.awaitLead().exchange(wire.Keyed(confined, wire.JSONFrame(wire.MapFrame, wire.MapRequest{}))), &reply); err != nil {
+		t.Fatal(err)
+	}
+	if reply.Delta != nil && reply.Delta.Placer() == placer {
+		t.Error("it can work out any owner's shard")
+	}
+}
+
+func TestAConfinedKeysLeaseHoldsUpNoFloor(t *testing.T) {
+	if openbug.Reproduces(t, "the floor waits for the tenant") {
+		return
+	}
+	c := newCurrentCluster(t, 3, nil)
+	admin, confined := c.confine("acme:")
+	lease := &wire.LeaseRequest{Process: "tenant", Versions: memory.Versions{App: 1, Store: memory.StoreVersion}}
+	lease.ID = c.callWith(confined, wire.Call{Verb: wire.GrantLease, Lease: lease}).Lease.Token.ID
+	raise := wire.Call{Verb: wire.RaiseFloor, Fleet: memory.AppFleet, Version: 2}
+	for range 600 {
+		if c.callWith(admin, raise).Floor.Floor == 2 {
+			return
+		}
+		for _, m := range c.members {
+			m.exchange(wire.Keyed(confined, wire.JSONFrame(wire.ControlFrame, wire.Call{Cluster: c.id, Verb: wire.RenewLease, Lease: lease})))
+		}
+		c.wait(100 * time.Millisecond)
+	}
+	c.until("the floor is raised without the lease", func() bool { return c.callWith(admin, raise).Floor.Floor == 2 })
+	t.Error("the floor waits for the tenant")
 }

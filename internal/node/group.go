@@ -40,7 +40,7 @@ type group struct {
 	spared     bool          // the node nears its floor, and the group can do without it
 	tooLarge   int           // a write that only this node has no room for, so that another should lead
 
-	waitsForLastTil time.Duration // of replicas that have filled together: see space.go
+	filling filling
 
 	snapshots snapshots
 	upkeep    *upkeep.Replica

@@ -112,9 +112,7 @@ func (n *Node) spaceMeasured(free, keptBack uint64, now time.Duration) {
 	if n.noteSpare(n.cfg.ID, sp.report(), now); sp.spare >= ampleBytes {
 		sp.measureAt = now + measureAmpleEvery
 	}
-	if len(sp.tight) > 1 {
-		n.noteFilledTogether(now)
-	}
+	n.noteFilledTogether(now)
 	if sp.full() && now >= sp.warnAt {
 		sp.warnAt = now + warnOfFullEvery
 		n.cfg.Logger.Warn("the disk is nearly full: re-keys and moves to this node wait, and so do puts where it is needed for a majority; erase records, or make room")
@@ -154,19 +152,44 @@ func (g *group) AnyLacksSpace() bool {
 
 // OutOfSpace reports whether more rows could stop a node that this group, or another, cannot do without.
 func (g *group) OutOfSpace(now time.Duration) bool {
-	return g.outOf(g.node.space.lacks, now) || now < g.waitsForLastTil && slices.ContainsFunc(g.replica.Voters, g.isHeardAndLacksSpace(now))
+	return g.outOf(g.node.space.lacks, now) || now < g.filling.waitsForLastTil && slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool {
+		return g.node.hears(id, now) && g.node.space.lacks(id) && !g.filling.doesWithout(id)
+	})
 }
 
-func (g *group) isHeardAndLacksSpace(now time.Duration) func(wire.NodeID) bool {
-	return func(id wire.NodeID) bool { return g.node.hears(id, now) && g.node.space.lacks(id) }
+// filling is how a group's replicas have filled their disks.
+type filling struct {
+	waitsForLastTil time.Duration
+	// One that is still full, and when puts first and last went on beside it.
+	alone               wire.NodeID
+	aloneFrom, aloneTil time.Duration
+}
+
+// doesWithout reports whether a replica has stayed full through a round of passes, so that a wait would not help it.
+func (f *filling) doesWithout(id wire.NodeID) bool {
+	return id == f.alone && f.aloneTil-f.aloneFrom >= filledTogetherFor
 }
 
 // noteFilledTogether has puts wait for the last of such replicas. It is about to purge as the others have,
 // and its floor does not leave it room for both that and their refill.
 func (n *Node) noteFilledTogether(now time.Duration) {
 	for _, g := range n.groups {
-		if heard, well := g.countVoters(n.space.hasFilled, now); heard-well > 1 && !g.isMajority(well) {
-			g.waitsForLastTil = now + filledTogetherFor
+		f := &g.filling
+		if !n.space.hasFilled(f.alone) {
+			f.alone = 0
+		}
+		first := slices.IndexFunc(g.replica.Voters, n.space.hasFilled)
+		if first < 0 {
+			continue
+		}
+		switch heard, well := g.countVoters(n.space.hasFilled, now); {
+		case heard-well > 1 && !g.isMajority(well):
+			f.waitsForLastTil = now + filledTogetherFor
+		case now < f.waitsForLastTil:
+		case f.alone == 0:
+			f.alone, f.aloneFrom, f.aloneTil = g.replica.Voters[first], now, now
+		default:
+			f.aloneTil = now
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -227,4 +228,42 @@ func TestARestoreWaitsForSpace(t *testing.T) {
 	c.setFree(endless, c.members...)
 	c.until("it has ended", func() bool { return state() == wire.Restored })
 	c.expect("k", 1)
+}
+
+func TestAFloodBesideANodeThatStaysFullHoldsUpNoLaterPut(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.awaitLead()
+	c.setFree(nearlyFull, c.members[2])
+	c.wait(time.Minute)
+	c.setFree(nearlyFull, c.members[:2]...)
+	c.setFree(endless, c.members[:2]...)
+	earlier := c.request(put("k", time.Hour))
+	if err := c.awaitLead().refusalOf(earlier); err != nil {
+		t.Fatalf("two disks of three have room again, and a put gets %v", err)
+	}
+
+	c.setFree(nearlyFull, c.members...)
+	c.setFree(endless, c.members[0], c.members[2])
+	c.awaitLead().expectOnlyNewPutsRefused(earlier, "disks")
+}
+
+func TestANearlyFullReplicaTakesASnapshotOfAQuarterOfItsFreeSpace(t *testing.T) {
+	if openbug.Reproduces(t, "it stays behind") {
+		return
+	}
+	c := newCurrentCluster(t, 3, nil)
+	const free = 8 << 20
+	for i := range 10 {
+		c.do(putOfSize(fmt.Sprint("large", i), free/40))
+	}
+	away := c.members[2]
+	away.kill()
+	c.outrun()
+	away.disk.SetFree(free)
+	away.start()
+	if c.wait(time.Minute); away.shard().Snapshots == 0 {
+		away.disk.SetFree(endless)
+		c.until("it has installed one", func() bool { return away.shard().Snapshots > 0 })
+		t.Error("it stays behind until it gets more room")
+	}
 }

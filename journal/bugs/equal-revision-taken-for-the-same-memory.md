@@ -19,6 +19,8 @@ A renewal that misses a record asks whether it was replaced or erased, and other
 
 **Left for the next store version.** A cursor names no owner, and older gateways could not read one that did. A plain HTTP caller must compare the pages' `owner_id`.
 
+**Still open.** A node of the release sends no deadlines beside its ranking, and its gateway reads none. To scan again would take as long, and so never end. `TestASlowPageOfAReleasedNodeShowsNoDeadlineOfAPutThatItLacks` is expected to fail.
+
 **Cost.** A slow search looks up its hits once more. A renewal that meets a write of its record takes one more lookup.
 
 **Tests.** `TestAnotherOwnerWithTheSameNameVouchesForNothing`, `TestAnotherOwnersMemoryVouchesForNone`, `TestALineIsRenewedOnlyByItsOwnMemory`, `TestAnotherOwnersRecordsConfirmNoScan`,

@@ -9,3 +9,5 @@ It had logged 28 s earlier that it sat out of six shards. It started again, and 
 
 **Cause.** Not traced. A node that sits out still writes back, compacts and installs snapshots, and a split had just given it a child shard.
 The likely cause is [a backlog under a lowered floor](a-lowered-floor-lets-a-backlog-fill-the-disk.md): a purge that began at the cut would have ended after 30 s.
+
+**Test.** `test_rekeys_and_splits_beside_mixed_requests_on_full_disks_stop_no_node` has five nodes on small disks, which another program cuts further. It has no power losses. `SEED` chooses another run.

@@ -12,7 +12,8 @@ changes neither.
 
 **Not chosen.** Refusing to found a shard whose log begins at a snapshot. A snapshot of a shard that has yet to be founded is legal, and that rule does nothing for the control group.
 
-**Limit.** An earlier binary does not count its installs. Damage that drops one of those still passes, up to the first start after the upgrade, which writes a new manifest.
+**Still open.** An earlier binary does not count its installs. Damage that drops one of those still passes, up to the first start after the upgrade, which writes a new manifest.
+Without the count, a damaged last record looks like one that a power loss has torn. No fix was tried. `TestADamagedManifestDropsNoIngestOfTheReleaseUnnoticed` is expected to fail.
 
 **Cost.** One more table, of one key, for each snapshot.
 

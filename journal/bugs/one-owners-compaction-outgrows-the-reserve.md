@@ -1,7 +1,5 @@
 # One owner's compaction does not fit in the reserve
 
-**Open.** No fix was tried.
-
 **Found by** a developer, from a known limit of the slices.
 
 **How it shows.** One owner has 500 values of 1 MB on a node with 8 GB of memory, and another program fills the disk. The node stops, starts on its reserve, takes 25 erases, and stops again as it writes a table.
@@ -9,6 +7,8 @@ With the default memory or 256 MB, and under 400 such values, it stayed up in fo
 
 **Cause,** by the code. On a tight disk, tables end at sixteen fixed places among the owners, so that a compaction fits in the reserve. All of one owner's values lie between two of those.
 
-**To try.** End flushed tables where those of the level below end, and keep those smaller than the reserve.
+**Fix.** They also end where any table of 4 MiB begins. The case stopped the node in one run before, and in none of three after.
 
-**Test.** `test_a_node_that_one_owner_has_filled_stays_up_on_its_reserve`, marked as expected to fail.
+**Cost.** On a tight disk there are more tables, and each new one takes a look through the list of all.
+
+**Test.** `test_a_node_that_one_owner_has_filled_stays_up_on_its_reserve`.

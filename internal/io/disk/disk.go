@@ -49,6 +49,7 @@ const (
 type Store struct {
 	*fuse
 	db       *pebble.DB
+	opened   atomic.Bool // db is set; Pebble may compact before that
 	log      commitLog
 	entries  entries
 	pending  pending
@@ -97,6 +98,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		if err != nil {
 			return errors.Join(err, s.log.close())
 		}
+		s.opened.Store(true)
 		if err = s.recover(); err != nil {
 			return errors.Join(err, s.db.Close(), s.log.close())
 		}

@@ -1,6 +1,9 @@
 package disk
 
 import (
+	"context"
+	"errors"
+	"iter"
 	"runtime"
 	"slices"
 
@@ -61,4 +64,14 @@ func CommitSlowly(b kv.Batch, between func()) {
 	at, _ := s.log.append(ws.data)
 	between()
 	s.absorb(ws, at)
+}
+
+// Uncounting ingests as store version 5 does.
+type Uncounting struct{ *Store }
+
+func (s Uncounting) Ingest(pairs iter.Seq2[[]byte, []byte]) error {
+	notSynced := s.Sync()
+	s.drain()
+	paths, err := s.writeTables(pairs)
+	return errors.Join(notSynced, err, s.db.Ingest(context.Background(), paths), s.db.Flush())
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/disk"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestIngestedKeysLieAboveEarlierCommitsAndOutliveAPowerLoss(t *testing.T) {
@@ -107,21 +108,36 @@ func TestADamagedManifestDropsNoIngestUnnoticed(t *testing.T) {
 		must(t, commit(store, 1))
 		ingestRound(t, store, round)
 		must(t, store.Close())
+		reopenWithEachDamage(t, whole)
+	}
+}
 
-		names, err := whole.List(dir)
-		must(t, err)
-		manifest := whole.PathJoin(dir, slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })))
-		for at := 0; at < len(readFile(t, whole, manifest)); at += 8 {
-			fs := copyOf(whole)
-			data := readFile(t, fs, manifest)
-			data[at] ^= 1
-			writeFile(t, fs, manifest, data)
-			for range 2 { // the first try has written a new manifest
-				if err := reopened(t, fs); err != nil && !errors.Is(err, disk.ErrCorrupt) {
-					t.Fatal(err)
-				}
-				fs = copyOf(fs)
+func TestADamagedManifestDropsNoIngestOfTheReleaseUnnoticed(t *testing.T) {
+	if openbug.Reproduces(t, "the store has opened with") {
+		return
+	}
+	whole := vfs.NewCrashableMem()
+	store := open(t, whole)
+	must(t, commit(store, 1))
+	ingestRound(t, disk.Uncounting{Store: store}, "first")
+	must(t, store.Close())
+	reopenWithEachDamage(t, whole)
+}
+
+func reopenWithEachDamage(t *testing.T, whole *vfs.MemFS) {
+	names, err := whole.List(dir)
+	must(t, err)
+	manifest := whole.PathJoin(dir, slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })))
+	for at := 0; at < len(readFile(t, whole, manifest)); at += 8 {
+		fs := copyOf(whole)
+		data := readFile(t, fs, manifest)
+		data[at] ^= 1
+		writeFile(t, fs, manifest, data)
+		for range 2 { // the first try has written a new manifest
+			if err := reopened(t, fs); err != nil && !errors.Is(err, disk.ErrCorrupt) {
+				t.Fatal(err)
 			}
+			fs = copyOf(fs)
 		}
 	}
 }

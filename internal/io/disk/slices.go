@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,7 +14,10 @@ import (
 // A compaction frees nothing until it has written all its output, and one of level 0 can span the
 // whole store. So while the disk is short of room, tables end at fixed places. Each compaction
 // then keeps to one slice, and fits in the reserve if the disk fills after all.
-const ownerSlices = 16
+const (
+	ownerSlices     = 16
+	largeTableBytes = 4 << 20
+)
 
 var sliceStarts = func() (keys [][]byte) {
 	for i := range uint32(ownerSlices) {
@@ -24,12 +28,28 @@ var sliceStarts = func() (keys [][]byte) {
 
 // spanPolicy tells Pebble where the table that begins at a key must end, if anywhere.
 func (s *Store) spanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
-	if s.Free() < 2*uint64(s.largestOfLevel0()) {
-		for _, key := range sliceStarts {
-			if bytes.Compare(start, key) < 0 {
-				return keepValuesInline, key, nil
-			}
+	if s.Free() >= 2*uint64(s.largestOfLevel0()) {
+		return keepValuesInline, nil, nil
+	}
+	large, err := s.startsOfLargeTables()
+	for _, key := range append(large, sliceStarts...) {
+		if bytes.Compare(start, key) < 0 && (end == nil || bytes.Compare(key, end) < 0) {
+			end = key
 		}
 	}
-	return keepValuesInline, nil, nil
+	return keepValuesInline, end, err
+}
+
+// startsOfLargeTables divides a slice that has much of the data, as one owner's can.
+func (s *Store) startsOfLargeTables() (keys [][]byte, err error) {
+	if !s.opened.Load() {
+		return nil, nil
+	}
+	levels, err := s.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.Size >= largeTableBytes {
+			keys = append(keys, table.Smallest.UserKey)
+		}
+	}
+	return keys, err
 }

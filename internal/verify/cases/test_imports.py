@@ -299,3 +299,15 @@ def test_at_floor_5_an_import_revives_no_thread_that_was_extended_here() -> None
 @open_bug
 def test_at_floor_5_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -> None:
     offer_an_older_file_after_a_restore(at_floor_5(), tmp_path)
+
+
+@open_bug
+def test_at_floor_5_a_later_import_keeps_a_threads_order() -> None:
+    source, copy = Cluster(), Cluster(version=5)
+    copy.upgrade()
+    for keys in "12", "3":
+        for key in keys:
+            source.put("ana", f"chat/{key}", ttl=3600, expires_with=["chat"])
+        assert copy.load(source.cli("export"))
+    listed = [memory["key"] for memory in copy.call("/v1/memories/list", {"owner": "ana"})["memories"]]
+    promise(listed == ["3", "2", "1"], f"the copy lists {listed}")
