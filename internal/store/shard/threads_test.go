@@ -166,7 +166,7 @@ func TestAnImportedThreadFollowsItsSourceUnlessItWasShortenedHere(t *testing.T) 
 	to.takes(from.file(), "saved", "unchanged", "saved")
 	to.takes(first, "unchanged", "unchanged")
 	pass(50*time.Minute, from, to)
-	to.holds("ana", "t/1/c", "t/1/a", "t/1/b")
+	to.holds("ana", "t/1/c", "t/1/b", "t/1/a")
 
 	to.ok("ana", say("t/1/here", ttl(time.Second)))
 	pass(time.Minute, from, to)
