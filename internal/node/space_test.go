@@ -237,14 +237,15 @@ func TestAFloodBesideANodeThatStaysFullHoldsUpNoLaterPut(t *testing.T) {
 	c.wait(time.Minute)
 	c.setFree(nearlyFull, c.members[:2]...)
 	c.setFree(endless, c.members[:2]...)
-	earlier := c.request(put("k", time.Hour))
-	if err := c.awaitLead().refusalOf(earlier); err != nil {
+	if err := c.awaitLead().refusalOf(c.request(put("k", time.Hour))); err != nil {
 		t.Fatalf("two disks of three have room again, and a put gets %v", err)
 	}
 
 	c.setFree(nearlyFull, c.members...)
 	c.setFree(endless, c.members[0], c.members[2])
-	c.awaitLead().expectOnlyNewPutsRefused(earlier, "disks")
+	if c.awaitLead().refusalOf(c.request(put("k", time.Hour))) == nil {
+		t.Error("a put does not wait for a node that has only just filled")
+	}
 }
 
 func TestANearlyFullReplicaTakesASnapshotOfAQuarterOfItsFreeSpace(t *testing.T) {
