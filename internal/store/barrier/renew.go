@@ -45,8 +45,9 @@ func (l Live) RenewedDeadline() memory.Time {
 // Renew begins the record's lifetime again, and returns the deadline that policies
 // leave it. Its revision stays, and so does its place in every list.
 func (l Live) Renew() (expiresAt memory.Time) {
-	row := *l.row
-	row.deadline, row.renewal = l.RenewedDeadline(), Renewal{l.owner.Now, l.TTL()}
+	o, row := l.owner, *l.row
+	row.renewal = Renewal{o.Now, l.TTL()}
+	row.deadline = l.RenewedDeadline()
 	return l.storeRenewed(row)
 }
 
