@@ -41,22 +41,26 @@ func TestBatchesThatReadAndWrite(t *testing.T) {
 			}
 			must(u.Batch(u.ctx, u.owner, puts))(t)
 		}
-		u.put("job", "1")
-		u.put("state", "2")
 		scan := client.ListRequest{Filter: json.RawMessage(`{"n":-1}`), Limit: 1}
-		// A node ends a read after a minute, so a starved machine gets only as many as take it 15 s.
-		const sample = 20
-		began := time.Now()
-		must(u.Batch(u.ctx, u.owner, slices.Repeat([]client.Operation{scan}, sample)))(t)
-		scans := min(996, int(sample*15*time.Second/time.Since(began)))
-		t.Log(scans, "scans")
-		results := must(u.Batch(u.ctx, u.owner, append(
-			[]client.Operation{u.getRequest("job"), u.getRequest("state"), client.EraseKeyRequest{Key: "job"}, u.putRequest("state", "3")},
-			slices.Repeat([]client.Operation{scan}, scans)...)))(t).Results
-		for _, result := range results {
-			must(0, result.Err)(t)
+		// A node ends a read after a minute, so a starved machine may stop at a batch that has taken it over 10 s.
+		const most = 996
+		for scans := 20; ; {
+			u.put("job", "1")
+			u.put("state", "2")
+			began := time.Now()
+			results := must(u.Batch(u.ctx, u.owner, append(
+				[]client.Operation{u.getRequest("job"), u.getRequest("state"), client.EraseKeyRequest{Key: "job"}, u.putRequest("state", "3")},
+				slices.Repeat([]client.Operation{scan}, scans)...)))(t).Results
+			took := time.Since(began)
+			for _, result := range results {
+				must(0, result.Err)(t)
+			}
+			same(t, string(results[0].Get.Memory.Value)+string(results[1].Get.Memory.Value), "12")
+			if scans == most || took > 10*time.Second {
+				return
+			}
+			scans = min(most, int(time.Duration(scans)*15*time.Second/took))
 		}
-		same(t, string(results[0].Get.Memory.Value)+string(results[1].Get.Memory.Value), "12")
 	})
 }
 

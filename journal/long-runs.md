@@ -110,6 +110,6 @@ such reads, before and after, so they seem to come from few seeds. The test now 
 | `TestBatchReturnsWhatItErases` | Its reply lapsed, which the docs allow. A test without a scheduler now holds the bound. |
 | `TestStalledClientsAreInNobodysWay` | [A slow read gave up at its first refusal](bugs/slow-read-refused-at-once.md) |
 | `TestEveryRoute` | [An oversized value was left in doubt](bugs/oversized-value-left-in-doubt.md) |
-| `TestEveryRoute`, again | A page of 6 MB got no answer in 10 s. Most likely each reply lapsed, so the test now reads again after `unavailable`. |
-| `TestBatchesThatReadAndWrite/slow_reads` | Its scans took over a minute, and a repeat lost their results. The test now times a few, and sends at most 15 s of them. |
+| `TestEveryRoute`, again | A page of 6 MB got no answer in 10 s. Most likely each reply lapsed, so the test now reads again after an `unavailable` that took long enough for that. |
+| `TestBatchesThatReadAndWrite/slow_reads` | Its scans took over a minute, and a repeat lost their results. The test now sends ever more, until all are sent or a batch has taken over 10 s. |
 | `TestDocs`, the runbook | The status rightly showed an election. The test now waits for its end. |

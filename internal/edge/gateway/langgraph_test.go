@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
@@ -104,8 +105,9 @@ func testItems(t *testing.T, c *caller) {
 		c.done(http.MethodPut, fmt.Sprintf(`{"namespace": ["large"], "key": "%d", "value": {"x": %q}, "ttl": 1}`, i, strings.Repeat("x", 1_000_000)))
 	}
 	devtest.Eventually(t, func() error {
+		began := time.Now()
 		page := c.do(http.MethodPost, api.PathItemSearch, `{"namespace_prefix": ["large"], "offset": 1}`)
-		if page.status == http.StatusServiceUnavailable { // on a starved machine, so large a reply lapses on its way
+		if page.status == http.StatusServiceUnavailable && time.Since(began) > client.MaxValidity { // on a starved machine, so large a reply lapses on its way
 			return errors.New(page.Raw)
 		}
 		if keys := page.Get("items.#.key").Raw; page.status != http.StatusOK || keys != `["5","4","3","2","1","0"]` {
