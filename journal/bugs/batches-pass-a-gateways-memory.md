@@ -18,4 +18,7 @@ With the fix, and on two cores beside ten busy loops, four of the kinds peaked a
 
 **Cost.** A second trip, and those reads' rate, where many such batches are under way.
 
+**Still open.** A memory can grow between those reads and the batch, and the node then sends it whatever its size. A gateway with room for 8 KiB took replies of 100 KB; its peak was not measured.
+No fix was tried. A limit on the batch's own reply would lose its reads after its writes had applied. `TestABatchTakesNoReplyWithoutRoomThoughItsMemoryGrows` is expected to fail.
+
 **Tests.** `TestALargeReplyIsAllocatedOnce`. `TestOnlySmallRepliesNeedNoTurn` had required that such a batch be served without room, and now requires its refusal.

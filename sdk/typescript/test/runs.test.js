@@ -1,6 +1,6 @@
 // What counts as a run, and a few whole graphs beside erases. The guard's own stories are among the shard's tests.
 
-import { dev, devOfRelease5, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
+import { dev, devOfRelease5, keys, newOwner, openBug, proxy } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
@@ -734,6 +734,15 @@ test("a sequence of the CommonJS build is one run", async () => {
   await assert.rejects(async () => {
     for await (const chunk of await streams.stream({})) assert.ok(chunk);
   }, StaleEpochError);
+});
+
+openBug("an untraced runnable is a run", /Missing expected rejection/, async () => {
+  const lethe = new Lethe({ endpoint: clusters[6].endpoint, version: 2 });
+  const [store, owner] = [storeOn(lethe), newOwner()];
+  const home = ["memories", owner];
+  const steps = [() => store.search(home), () => lethe.eraseOwner({ owner }), () => store.put(home, "summary", {})];
+  const graphs = steps.map((step) => chain([step], { store }));
+  await assert.rejects(new Untraced(...graphs).invoke({}), StaleEpochError);
 });
 
 test("the store loads where nothing can be required, as in an ES bundle", async () => {
