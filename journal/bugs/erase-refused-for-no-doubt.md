@@ -22,7 +22,8 @@ gateways and Go clients take that code on a batch for floor 2, and send the batc
 
 After `{id}` to `r2:{id}`, and a rollback of `r2:{id}` to `r3:{id}`, the name `r3:ana` was ana's, and may before have been that of the owner who is now `r2:r3:ana`. Version 2 does not check that.
 That owner's place is on any shard, so ana's shard and the control group hold the same whether or not the owner exists. One answer must do for both, and only `conflict` is safe
-(`TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2`). A fix needs the leader to ask another shard, which has not been tried. No operation spans shards today,
+(`TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2`). We had the proof look at the name's other places, and drop the doubt if all lay in its own shard and had never had a write. Both tests passed, but only because they have one shard.
+With more, most such places lie elsewhere, and the answer would tell a confined key whether another owner exists. So it was not kept. A fix needs the leader to ask another shard, which was not built. No operation spans shards today,
 and one owner's erase would then wait for another's shard. The refusal outlasts a raise of the floor. It also comes with a restore or an upgrade for
 re-keys that were made at floor 3, since version 3 has no place to say that it checked them. [Those from floor 4 on](owners-name-doubted-after-a-restore.md) are trusted.
 `TestAWithdrawnOwnersNameThatNobodyElseHadIsInNoDoubtAtFloor2` is expected to fail. At `ddff128`, simulator seed 8603914 has this very history, and fails with nine refused erases.
