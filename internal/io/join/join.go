@@ -149,7 +149,7 @@ func (s *Membership) listed(cfg Config) bool {
 // announce learns who the members are, and tells the control group of this node
 // if it has to be told.
 func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, limit+time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 2*limit) // a silent address may take the whole dial
 	defer cancel()
 	cfg.Cluster.Timeout = limit
 	c, err := s.findCluster(ctx, cfg)
