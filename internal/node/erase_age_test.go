@@ -56,3 +56,29 @@ func TestNoClockOrLeaderMovesAnOwnersErase(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredErasesLieBeforeWorkThatBeginsAfterTheRestore(t *testing.T) {
+	for _, erase := range []wire.Op{eraseKey("k"), {Kind: wire.EraseOwner}} {
+		lost := newCluster(t, 1)
+		lost.do(put("k", time.Hour))
+		target := lost.backUpToDirectory()
+		lost.wait(10 * time.Second)
+		lost.do(erase)
+
+		c := newCluster(t, 1)
+		c.wait(lost.now - c.now)
+		began := c.now
+		c.restoreFrom(target, 0)
+		ended := c.now
+		c.setClocks(-2 * clock.MaxError)
+		c.wait(100 * time.Millisecond)
+		if age := c.eraseAge(); age < c.now-ended || age > c.now-began {
+			t.Errorf("a read says %v, but the restore was %v to %v ago", age, c.now-ended, c.now-began)
+		}
+		sent := c.now
+		c.do(wire.Op{Kind: wire.EraseOwner})
+		if age := c.eraseAge(); age > c.now-sent {
+			t.Errorf("a read says %v, but the later erase was at most %v ago", age, c.now-sent)
+		}
+	}
+}

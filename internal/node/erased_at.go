@@ -48,17 +48,39 @@ func (a *eraseAges) atLeast(e ownerErase, present memory.Time, now time.Duration
 	}
 	age := max(present.Sub(e.stamped)-clock.MaxSpread, 0)
 	if noted {
-		age = max(age, now-at-(now-at)/driftRatio)
+		age = max(age, lessDrift(now-at))
 	}
 	return age
 }
+
+// A restoreSeen says when a replica learned of a restore. Erases with an earlier stamp are the lost cluster's, and came before that.
+type restoreSeen struct {
+	stamped memory.Time
+	at      time.Duration
+}
+
+func (s *shardGroup) noteRestore() {
+	if !s.state.Founded() {
+		return
+	}
+	if seen, stamped := s.restoreSeen.Load(), memory.Time(s.state.Rules().RevisionBase); stamped != 0 && (seen == nil || seen.stamped != stamped) {
+		s.restoreSeen.Store(&restoreSeen{stamped, s.node.host.Elapsed()})
+	}
+}
+
+func lessDrift(d time.Duration) time.Duration { return d - d/driftRatio }
 
 // dateErases puts each erase that a response tells of as late as it can have been.
 func (req *request) dateErases(resp *wire.Response) {
 	date := func(stamp *memory.Time) {
 		if *stamp != 0 {
 			n := req.shard.node
-			*stamp = resp.Now.Add(-n.eraseAges.atLeast(ownerErase{resp.Place, *stamp}, resp.Now, n.host.Elapsed()))
+			now := n.host.Elapsed()
+			age := n.eraseAges.atLeast(ownerErase{resp.Place, *stamp}, resp.Now, now)
+			if seen := req.shard.restoreSeen.Load(); seen != nil && *stamp < seen.stamped {
+				age = max(age, lessDrift(now-seen.at))
+			}
+			*stamp = resp.Now.Add(-age)
 		}
 	}
 	if date(&resp.OwnerErasedAt); len(resp.Results) == 1 && req.Ops[0].ErasedWithin > 0 {

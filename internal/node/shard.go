@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -37,6 +38,8 @@ type shardGroup struct {
 
 	evidence   *evidence.Shipper
 	largeReads shard.LargeReads
+
+	restoreSeen atomic.Pointer[restoreSeen]
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
@@ -83,6 +86,7 @@ func (s *shardGroup) adopt(next *shard.State, commit func() error) error {
 func (s *shardGroup) adopted(next *shard.State) {
 	s.state = next
 	s.evidence.Adopted(next)
+	s.noteRestore()
 }
 
 func (s *shardGroup) snapshot() kv.Snapshot {

@@ -15,7 +15,7 @@ func (o *Owner) ErasedSince(epoch uint64) bool {
 // ErasedAt returns when the whole owner was last erased, at the latest, or zero.
 func (o *Owner) ErasedAt() memory.Time {
 	if o.state.MinEpoch == 0 && o.state.Epoch > 0 {
-		return memory.Time(o.RevisionBase) // of the restore, if there was one
+		return memory.Time(max(o.RevisionBase, 1) - 1) // just before the restore, if there was one
 	}
 	return erase.TimeOf(o.reader, o.place, o.state.MinEpoch, o.Now)
 }
