@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from langchain_core.language_models import FakeListChatModel
-from langchain_core.runnables import RunnableLambda
+from langchain_core.runnables import RunnableLambda, RunnablePassthrough
 from langgraph.callbacks import GraphCallbackHandler
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.types import interrupt
@@ -44,3 +44,45 @@ def test_a_handler_cannot_save_to_an_owner_erased_during_its_run(other, owner, e
 
     assert outcomes(lambda: other.erase_owner(owner)) == {"refused"}
     assert outcomes(lambda: None) == {"saved"}
+
+
+@pytest.mark.parametrize("call", ["invoke", "ainvoke", "stream", "astream"])
+def test_nor_can_the_function_of_an_outermost_passthrough(other, owner, call):
+    store = LetheStore(other, owner="{owner}", ttl={"default_ttl": 5})
+
+    def save(text, config):
+        if "erase" in config["tags"]:
+            other.erase_owner(owner)
+        store.put((owner,), text, {})
+
+    async def asave(text, config):
+        save(text, config)
+
+    async def run(*tags):
+        result = getattr(RunnablePassthrough(save, asave), call)("summary", {"tags": [*tags]})
+        if call == "astream":
+            return [chunk async for chunk in result]
+        return list(result) if call == "stream" else [await result if call == "ainvoke" else result]
+
+    with pytest.raises(StaleEpochError):
+        asyncio.run(run("erase"))
+    assert asyncio.run(run()) == ["summary"]
+
+
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="it looks like a task that saves its run's summary")
+def test_a_task_that_a_listener_has_started_saves_for_a_user_who_comes_back(other, owner):
+    store, waiting, workers = LetheStore(other, owner="{owner}", ttl={"default_ttl": 5}), asyncio.Queue(), []
+
+    async def work():
+        await store.aput((owner,), await waiting.get(), {})
+
+    async def start(_):
+        workers.append(asyncio.create_task(work()))
+
+    async def main():
+        await RunnableLambda(str).with_alisteners(on_end=start).ainvoke("hi")
+        other.erase_owner(owner)
+        waiting.put_nowait("new")
+        await workers[0]
+
+    asyncio.run(main())

@@ -286,3 +286,18 @@ def test_a_run_is_deleted_by_the_id_of_a_call_around_its_graph(tmp_path):
             saver.delete_for_runs([id])
             assert kept(saver, "ana") == [], name
         assert graph.get_state(on("ana/other")).values
+
+
+@pytest.mark.parametrize("piped", [False, True])
+def test_the_id_that_a_stream_of_events_makes_up_hides_no_given_one(tmp_path, piped):
+    async def events(graph, config):
+        async for _ in (graph | texts if piped else graph).astream_events(say("secret"), config):
+            pass
+
+    async def helper(_):
+        await events(chat().compile(checkpointer=saver), on("ana/helper"))
+
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, saver_on(cluster.endpoints[0], scan_owners=1) as saver:
+        asyncio.run(events(chat(helper).compile(checkpointer=saver), on("ana/trip") | {"run_id": (id := uuid.uuid4())}))
+        saver.delete_for_runs([id])
+        assert kept(saver, "ana") == []

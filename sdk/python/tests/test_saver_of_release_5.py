@@ -18,7 +18,17 @@ from langgraph.graph import START, StateGraph
 from langgraph.graph.message import REMOVE_ALL_MESSAGES
 from langgraph.types import Command, interrupt
 from test_saver import CHANNELS, answer, any_channel, chat, on, save, saver_on, say, texts
-from test_saver_rules import by, extend, goes_on_in_memory, holds, with_expert, with_files
+from test_saver_rules import (
+    by,
+    extend,
+    go_on_and_delete_the_first_run,
+    goes_on_in_memory,
+    holds,
+    restored,
+    tell_a_secret,
+    with_expert,
+    with_files,
+)
 
 from lethe import ConflictError, NotFoundError, StaleEpochError
 
@@ -267,6 +277,15 @@ def test_its_delta_channel_that_has_lost_a_write_says_so(both):
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its heads do not name their parents' writes")
 def test_its_delta_channel_that_has_lost_one_of_two_parallel_writes_says_so(both):
     lose_a_delta(*both, writers=2)
+
+
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="it looks just like a thread that has lost its heads")
+def test_its_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path, release):
+    def first_run(_, url):
+        subprocess.run([sys.executable, __file__, url, tell_a_secret.__name__], env=release, check=True)
+
+    with restored(tmp_path, first_run, go_on_and_delete_the_first_run) as saver:
+        assert saver.get_tuple(on("ana/trip")) is None
 
 
 if __name__ == "__main__":

@@ -711,12 +711,68 @@ def test_a_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path):
         saver.delete_for_runs(["ana", "bea", "cy"])
     with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0], scan_owners=3) as saver:
         lethe(new, "restore", tmp_path / "backups")
-        while (saver.client.get("ana", ["any"], "key").owner_erased_ago or 1) < 0.1:
-            time.sleep(0.05)  # until a new run surely begins after the restore
         saver.delete_for_runs(["ana", "cy"])
         assert not holds(saver.client, "ana", "secret")
         assert turn("anew", "last", "ana") == turn("anew", "last", "bea") == [["anew"]] * 2
         assert turn("on", "last", "cy") == [[secret, "kept", "on"]] * 2
+
+
+@contextlib.contextmanager
+def restored(tmp_path, before_backup, after_backup):
+    """Each takes a saver and its endpoint. It gives a saver on the restored cluster."""
+    one = "--nodes=1", "--shards=1"
+    with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=3) as saver:
+        before_backup(saver, old.endpoints[0])
+        lethe(old, "backup", tmp_path / "backups")
+        after_backup(saver, old.endpoints[0])
+    with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0], scan_owners=3) as saver:
+        lethe(new, "restore", tmp_path / "backups")
+        yield saver
+
+
+def tell_a_secret(saver, _=None):
+    chat().compile(checkpointer=saver).invoke(say("secret " * 50), by("first"))
+
+
+def go_on_and_delete_the_first_run(saver, _=None):
+    chat().compile(checkpointer=saver).invoke(say("more"), by("second"))
+    saver.delete_for_runs(["first"])
+
+
+def test_only_a_run_from_before_an_erase_is_refused_right_after_a_restore(tmp_path):
+    def erase(saver, _):
+        graph.checkpointer = saver
+        early.append(graph.stream(say("secret"), on("bea/trip")))  # which begins its run
+        go_on_and_delete_the_first_run(saver)
+        saver.client.erase_owner("bea")
+
+    graph, early = chat().compile(), []
+    with restored(tmp_path, tell_a_secret, erase) as graph.checkpointer:
+        for name in "ana", "bea":
+            graph.invoke(say("back"), on(f"{name}/trip"))
+        with pytest.raises(StaleEpochError):
+            list(early[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the delete spared what a later run had taken over")
+def test_a_restore_keeps_no_text_that_only_a_deleted_run_has(tmp_path):
+    with restored(tmp_path, tell_a_secret, go_on_and_delete_the_first_run) as saver:
+        assert not holds(saver.client, "ana", "secret")
+
+
+@pytest.mark.parametrize("kind", ["checkpoint", "writes"])
+def test_a_delete_of_runs_reaches_a_large_save_that_broke_off(scanning, monkeypatch, kind):
+    def send(thread, puts, checks):
+        return sends.pop()(thread, puts, checks)  # only the first gets through
+
+    config, file = by("second") | save(scanning, by("first"), text="kept"), os.urandom(8 << 20)
+    sends = [_thread.Thread.send]
+    monkeypatch.setattr(_thread.Thread, "send", send)
+    with pytest.raises(IndexError):
+        scanning.put_writes(config, [("file", file)], "task") if kind == "writes" else save(scanning, config, file=file)
+    scanning.delete_for_runs(["second"])
+    assert {each.value["text"][:9] for each in scanning.client.all("ana") if each.namespace[-1] == "pieces"} == {""}
+    assert scanning.get_tuple(on("ana/trip")).checkpoint["channel_values"] == {"text": "kept"}
 
 
 def test_a_thread_that_loses_its_heads_after_a_delete_of_runs_does_not_pass_for_a_new_one(scanning):

@@ -8,6 +8,7 @@ import { createRequire } from "node:module";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { CallbackManager } from "@langchain/core/callbacks/manager";
 import { awaitAllCallbacks, consumeCallback } from "@langchain/core/callbacks/promises";
 import { setContextVariable } from "@langchain/core/context";
 import { BaseRetriever } from "@langchain/core/retrievers";
@@ -769,4 +770,20 @@ test("an ES program's bundle gets no CommonJS build, which may not resolve", asy
 
 test("a CommonJS program gets the same store", () => {
   assert.equal(createRequire(import.meta.url)("@lanternway/lethe/langgraph").LetheStore, LetheStore);
+});
+
+test("a handler that is added or changed after a start hears of the end", async () => {
+  const [manager, heard] = [new CallbackManager(), []];
+  const started = await manager.handleChainStart({ id: ["chain"] }, {});
+  const handler = {
+    awaitHandlers: true,
+    ignoreChain: true,
+    handleChainEnd() {
+      heard.push(this === handler);
+    },
+  };
+  manager.addHandler(handler);
+  for (const each of started.handlers) each.ignoreChain = false;
+  await started.handleChainEnd({});
+  assert.deepEqual(heard, [true]);
 });

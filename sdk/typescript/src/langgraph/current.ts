@@ -75,6 +75,7 @@ function heardIn(run: Run, handler: object): object {
       if (typeof value !== "function" || name === "constructor") return value;
       return (...args: unknown[]) => runs.run(run, () => (value as Method).apply(handler, args));
     },
+    set: (_, name, value) => Reflect.set(handler, name, value),
   });
 }
 
@@ -87,7 +88,13 @@ function bindHandlers(methods: Record<string, Method>): void {
     const method = methods[name]!;
     methods[name] = function (...args) {
       const [run, manager] = [currentRun(), this as managers.CallbackManager];
-      const value = manager.handlers.map((handler) => heardIn(run, handler));
+      // A copy of the list would lack the handlers that are added later.
+      const value = new Proxy(manager.handlers, {
+        get(handlers, at) {
+          const found: unknown = Reflect.get(handlers, at);
+          return found && typeof found === "object" ? heardIn(run, found) : found;
+        },
+      });
       return method.apply(Object.create(manager, { handlers: { value } }), args);
     };
   }

@@ -9,14 +9,16 @@ A run may wait before it has any part, for its checkpoint or for its turn in a b
 """
 
 import contextlib
+import copy
 import functools
 import inspect
 import threading
+import uuid
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from typing import Any, cast
-from weakref import WeakValueDictionary
+from weakref import WeakSet, WeakValueDictionary
 
 from langchain_core.callbacks import (
     AsyncCallbackManager,
@@ -29,8 +31,9 @@ from langchain_core.callbacks import (
     ParentRunManager,
 )
 from langchain_core.retrievers import BaseRetriever
-from langchain_core.runnables import Runnable, RunnableConfig, RunnableSequence
+from langchain_core.runnables import Runnable, RunnableConfig, RunnablePassthrough, RunnableSequence
 from langchain_core.runnables.config import var_child_runnable_config
+from langchain_core.tracers import event_stream
 
 from .._client import Lethe
 from . import _errands
@@ -58,6 +61,7 @@ _ENDED = "_lethe_ended"
 _CARRIER = "_lethe_carrier"
 
 _managers: WeakValueDictionary[object, BaseRunManager] = WeakValueDictionary()  # by their run_id
+_made_up_ids: WeakSet[object] = WeakSet()
 _wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
 _batch_start: ContextVar[list[Start] | None] = ContextVar("lethe_start", default=None)  # emptied at the batch's end
 
@@ -112,6 +116,11 @@ def visit_to(thread_id: str, run: Run | None, within: Iterable[Visit], given: Ru
     return (run.own_deletes if run else OwnDeletes()).latest_visit(thread_id, current_input(given))
 
 
+def if_given(run_id: object) -> object:
+    """One that a stream of events has made up must not hide that of a call around it."""
+    return None if run_id in _made_up_ids else run_id
+
+
 def carrying(config: RunnableConfig, run: Run) -> RunnableConfig:
     """Gives a copy, since the caller may use its own again."""
     callbacks = config.get("callbacks")
@@ -163,7 +172,7 @@ def _noting_the_end(on_end: Callable[..., Any]) -> Callable[..., Any]:
 def _noting_the_start(on_start: Callable[..., Any]) -> Callable[..., Any]:
     def notes(callbacks: BaseCallbackManager, run_id: object) -> dict[str, object]:
         """A config of its own lacks what is around it."""
-        run_id = run_id or run_id_around({"callbacks": callbacks})
+        run_id = if_given(run_id) or run_id_around({"callbacks": callbacks})
         return {_START: _start(), _AROUND: threads_around(), _RUN_ID: run_id}
 
     def noted(notes: dict[str, object], manager: BaseRunManager) -> BaseRunManager:
@@ -288,6 +297,37 @@ def _as_one_run(method: Callable[..., Any]) -> Callable[..., Any]:
     return functools.wraps(method)(awaited if inspect.iscoroutinefunction(method) else called)
 
 
+def _making_up_an_id(astream_events: Callable[..., Any]) -> Callable[..., Any]:
+    """Does so before LangChain would, to know it from a caller's."""
+
+    @functools.wraps(astream_events)
+    def wrapper(runnable: object, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
+        if "run_id" not in (config or {}) and run_id_around(config):
+            _made_up_ids.add(id := getattr(event_stream, "uuid7", uuid.uuid4)())
+            config = {**(config or {}), "run_id": id}
+        return astream_events(runnable, input, config, **options)
+
+    return wrapper
+
+
+def _passing_through_in_a_run(method: Callable[..., Any]) -> Callable[..., Any]:
+    """A passthrough calls its function before its chain starts, or after that has ended."""
+
+    def called(runnable: Any, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
+        if (runnable.func or runnable.afunc) and not _enclosing_run():
+            run_id = if_given((config or {}).get("run_id")) or run_id_around(config)
+            mine, runnable = Errand(current_run(config), threads_around(), None, run_id=run_id), copy.copy(runnable)
+            runnable.func, runnable.afunc = (
+                each and _errands.bound(mine, each) for each in (runnable.func, runnable.afunc)
+            )
+        return method(runnable, input, config, **options)
+
+    async def awaited(*args: Any, **kwargs: Any) -> Any:
+        return await called(*args, **kwargs)
+
+    return functools.wraps(method)(awaited if inspect.iscoroutinefunction(method) else called)
+
+
 def _wrap(kind: type, wrapper: Callable[[Callable[..., Any]], Callable[..., Any]], *names: str) -> None:
     for name in names:
         setattr(kind, name, wrapper(getattr(kind, name)))
@@ -318,6 +358,8 @@ _wrap(ThreadPoolExecutor, functools.partial(_errands.submitting, _enclosing_run)
 _wrap(Future, functools.partial(_errands.calling_back, _enclosing_run), "add_done_callback")
 _wrap(threading.Thread, functools.partial(_errands.starting, _enclosing_run), "start")
 _wrap(Runnable, _starting_together, "batch", "abatch", "batch_as_completed", "abatch_as_completed")
+_wrap(Runnable, _making_up_an_id, "astream_events")
+_wrap(RunnablePassthrough, _passing_through_in_a_run, "invoke", "ainvoke", "transform", "atransform")
 _wrap(RunnableSequence, _as_one_run, "batch", "abatch")
 _wrap(BaseRetriever, _as_one_run, "invoke", "ainvoke")
 

@@ -7,8 +7,9 @@ a scheduler starts the next caller's job.
 
 import concurrent.futures
 import functools
+import inspect
 import threading
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from typing import Any
 
@@ -37,6 +38,22 @@ def _with_value(variable: ContextVar[Any], value: object, call: Method, /, *args
         return call(*args, **kwargs)
     finally:
         variable.reset(token)
+
+
+def bound(mine: Errand, call: Method) -> Method:
+    async def awaited(result: Awaitable[Any]) -> Any:
+        token = errand.set(mine)
+        try:
+            return await result
+        finally:
+            errand.reset(token)
+
+    @functools.wraps(call)
+    def called(*args: Any, **kwargs: Any) -> Any:
+        result = _with_value(errand, mine, call, *args, **kwargs)
+        return awaited(result) if inspect.iscoroutine(result) else result
+
+    return called
 
 
 def submitting(own_run: Callable[[], Run | None], submit: Method) -> Method:

@@ -28,7 +28,7 @@ from ..._session import Plan
 from .._runs import Name
 from . import _guesses, _transcripts, _values, _writes
 from ._chain import Parent, chain_of
-from ._fields import NEEDS, PRUNED, RUN, emptied
+from ._fields import NEEDS, PRUNED, RUN, emptied, tagged
 from ._thread import PAGE, SAVED, GoneError, Thread, gone
 from ._values import Value
 
@@ -274,10 +274,6 @@ def _records(
     own = Parent(checkpoint["id"], parent.number + 1, dict(checkpoint["channel_versions"]))
     puts = _save_values(thread, ns, parent, own, checkpoint["channel_values"], new)
     puts += _save_transcripts(thread, ns, parent, own, checkpoint["channel_values"], new)
-    if tag := more[RUN]:
-        puts = [
-            put if put.namespace == thread.at("pieces") else replace(put, value=put.value | {RUN: tag}) for put in puts
-        ]
 
     fields: Json = {
         "parent": parent.id,
@@ -291,7 +287,7 @@ def _records(
         fields["transcripts"] = own.transcripts
     puts += thread.record((thread.at("heads", ns), checkpoint["id"]), fields | more, content)
     puts.sort(key=lambda put: put.namespace != thread.at("pieces"))  # so that appends share the head's batch
-    return own, puts
+    return own, tagged(puts, more[RUN])
 
 
 def _save_values(thread: Thread, ns: str, parent: Parent, own: Parent, values: Json, new: ChannelVersions) -> list[Put]:

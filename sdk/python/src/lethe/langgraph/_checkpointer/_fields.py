@@ -1,7 +1,9 @@
 """The fields of a thread's records."""
 
 import hashlib
+from dataclasses import replace
 
+from ..._operations import Put
 from ..._results import Json, Memory
 
 RUN = "lethe:run"
@@ -49,3 +51,8 @@ def emptied(record: Memory) -> str | None:
 def run_tag(run_id: object) -> str | None:
     """Outlasts a prune, so that a later delete of the run reaches the backups. The id itself may be encrypted."""
     return None if run_id is None else hashlib.sha256(str(run_id).encode()).hexdigest()[:24]
+
+
+def tagged(puts: list[Put], tag: str | None) -> list[Put]:
+    """Lets a delete of the run find those that no head leads to, as after a save that broke off."""
+    return [replace(put, value=put.value | {RUN: tag}) for put in puts] if tag else puts

@@ -11,7 +11,7 @@ from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import var_child_runnable_config
 from langgraph.checkpoint.base import CheckpointMetadata
 
-from .._current import _wrap, carrying, current_run, run_if_any, visit_to
+from .._current import _wrap, carrying, current_run, if_given, run_if_any, visit_to
 from .._runs import THREADS, Run, run_id_around, threads_around, visits_in
 from ._checkpoints import Head
 
@@ -75,7 +75,7 @@ def _visiting(config: RunnableConfig, thread_id: object, run: Run | None) -> Run
 
 def _with_run_id(config: RunnableConfig, place: dict[str, Any]) -> RunnableConfig:
     """LangChain hands a config's own run_id down to nothing."""
-    id = place.get(_RUN_ID) or config.get("run_id") or run_id_around(config)
+    id = place.get(_RUN_ID) or if_given(config.get("run_id")) or run_id_around(config)
     return _with(config, _RUN_ID, id) if id and "thread_id" in place else config
 
 

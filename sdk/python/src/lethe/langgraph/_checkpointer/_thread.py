@@ -140,8 +140,8 @@ class Thread:
 
     def save(self, puts: Sequence[Put], *checks: Check) -> Plan[int]:
         """Saves in order, and the last ones together. Gives the revision of the last."""
-        last, first = puts[-1], next(put for put in puts if put.namespace != self.at("pieces"))
-        made: list[Check] = []  # until the head comes, a delete of the run takes its values for strays
+        first, last = puts[0], puts[-1]
+        made: list[Check] = []  # until the last comes, a delete of the run takes the others for strays
         for batch in reversed(list(batches([self.saved_mark()] * self.is_head(last) + list(puts[::-1])))):
             try:
                 results = yield from self.send(batch[::-1], (*made, *checks))
@@ -150,8 +150,7 @@ class Thread:
                 if made and not (now and now.revision == made[0].if_revision):
                     raise gone(last.key) from error
                 raise
-            sent = zip(batch[::-1], results, strict=True)
-            made += [Check(put.namespace, put.key, if_revision=each.revision) for put, each in sent if put is first]
+            made = made or [Check(first.namespace, first.key, if_revision=results[0].revision)]
         if self.is_head(last):
             self.anchor_at(last)
         revision: int = results[-1 - self.is_head(last)].revision

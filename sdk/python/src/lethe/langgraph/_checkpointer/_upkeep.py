@@ -135,8 +135,7 @@ def _strays(listing: _Listing, tags: Collection[str | None]) -> list[Memory]:
     thread, found = listing.thread, listing.found
     own = [each for each in found.values() if thread.is_content(each) and each.value.get(RUN) in tags]
     below = named(thread, found, listing.heads) if own else set()
-    strays = sorted((each for each in own if name_of(each) not in below), key=lambda each: each.revision)
-    return [found[name] for each in strays for name in (name_of(each), *thread.pieces_of(each)) if name in found]
+    return sorted((each for each in own if name_of(each) not in below), key=lambda each: each.revision)
 
 
 def _check_others(listing: _Listing, heads: list[Memory], writes: list[Memory]) -> Plan[None]:

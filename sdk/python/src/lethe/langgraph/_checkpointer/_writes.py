@@ -9,7 +9,7 @@ from langgraph.checkpoint.base import WRITES_IDX_MAP, PendingWrite, writes_sort_
 from ..._operations import List, Put
 from ..._results import Json, Memory
 from ..._session import Plan
-from ._fields import RUN
+from ._fields import RUN, tagged
 from ._thread import Thread, between
 
 
@@ -18,7 +18,8 @@ def record(
 ) -> list[Put]:
     """The task is its id and its path."""
     dumped = [(WRITES_IDX_MAP.get(to, i), to, *thread.codec.dump(value)) for i, (to, value) in enumerate(writes)]
-    return thread.record((thread.at("writes", ns), f"{id}/{secrets.token_hex(8)}"), {RUN: run}, [*task, dumped])
+    puts = thread.record((thread.at("writes", ns), f"{id}/{secrets.token_hex(8)}"), {RUN: run}, [*task, dumped])
+    return tagged(puts, run)
 
 
 def read(thread: Thread, ns: str, ids: Collection[str]) -> List:
