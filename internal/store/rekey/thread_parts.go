@@ -13,7 +13,7 @@ import (
 // apartMark is the last label of an origin that Apart has made. It is not UTF-8, so no namespace has it.
 const apartMark = "\xfd"
 
-// maxDisplacements bounds the walk of Parts.
+// maxDisplacements bounds each walk through the re-keys.
 const maxDisplacements = 256
 
 // Apart returns the origin of the part for a thread's records that had another thread's lifetime.
@@ -70,16 +70,43 @@ func (t Threads) Borrowed(record memory.Name, origin memory.Namespace) (borrowed
 		return nil
 	}
 	thread, _ := t.Of(record, origin)
-	keys := []string{record.Key, anyText}
-	for _, s := range cmp.Or(t.underWay, t.settled).rows {
-		keys = append(keys, s.to.example().Key)
+	borrowed = append(cmp.Or(t.underWay, t.settled).across(record.Owner, thread, New), t.history.keyedOrigin(record, thread))
+	return slices.DeleteFunc(borrowed, func(keyed memory.Namespace) bool { return keyed == origin || slices.Contains(parts, keyed) })
+}
+
+// Lent reports whether store version 5 may have given a lifetime to the records of several threads.
+func (t Threads) Lent(owner string, origin memory.Namespace) bool {
+	return t.WentByKeys() && len(cmp.Or(t.underWay, t.settled).across(owner, origin, Old)) > 1
+}
+
+// across returns where any keys of a namespace may be at the other end of all re-keys, if it is given at this one.
+func (l *layout) across(owner string, ns memory.Namespace, end Side) (places []memory.Namespace) {
+	rows, steps, names := l.rowsOf(owner), slices.All(l.rows), []memory.Name{anyKeyIn(owner, ns)}
+	if end == New {
+		steps = slices.Backward(l.rows)
 	}
-	for _, record.Key = range keys {
-		if keyed := t.history.keyedOrigin(record, thread); keyed != origin && !slices.Contains(parts, keyed) {
-			borrowed = append(borrowed, keyed)
+	for i, s := range steps {
+		near := &s.from
+		if end == New {
+			near = &s.to
+		}
+		for j, n := range names {
+			if side, twin, ok := rows.pair(i, n); side == end && ok {
+				names[j] = twin
+			} else if near.key != nil && len(names) < maxDisplacements {
+				n.Key = near.example().Key
+				if side, twin, ok := rows.pair(i, n); side == end && ok && twin.Namespace != n.Namespace {
+					names = append(names, twin)
+				}
+			}
 		}
 	}
-	return borrowed
+	for _, n := range names {
+		if !slices.Contains(places, n.Namespace) {
+			places = append(places, n.Namespace)
+		}
+	}
+	return places
 }
 
 // displaced returns the lifetimes that lost their name to one which a re-key carried in beside their records.

@@ -241,15 +241,7 @@ func (b *bench) send(req *wire.Request) *wire.Response {
 	if resp.Err != nil && resp.Err.Code == memory.Unavailable && req.Imports() && b.settleMarks() {
 		return b.send(req)
 	}
-	if awaitsRegrouping(resp) {
-		b.sweep()
-		resp, _ = b.do(b.tick(), req, nil)
-	}
 	return resp
-}
-
-func awaitsRegrouping(resp *wire.Response) bool {
-	return resp.Err != nil && resp.Err.Code == memory.Unavailable && strings.Contains(resp.Err.Message, "mending")
 }
 
 // ok runs operations that must succeed, and returns the last one's Result.

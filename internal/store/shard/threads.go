@@ -113,6 +113,7 @@ func (w *writing) noteLifetime(op *wire.Op, origin memory.Namespace, before memo
 			before = former.OwnDeadline() // the lifetime went with it, if it was the only row
 		}
 	}
+	w.unmended = w.unmended || before > w.time && w.awaitsRegrouping() && o.Threads().Lent(w.req.Owner, origin)
 	w.notes.Extension(origin, before)
 	shortens, copies := deadline < before, op.Line != nil && op.Line.Copies()
 	if !shortens && !copies {
@@ -131,7 +132,8 @@ func (w *writing) moveParts(op *wire.Op, origin memory.Namespace) {
 		return
 	}
 	o := w.owner
-	w.missesRows = w.missesRows || w.awaitsRegrouping(w.req.NameOf(op), origin)
+	w.unmended = w.unmended || w.awaitsRegrouping() &&
+		slices.ContainsFunc(o.Threads().Borrowed(w.req.NameOf(op), origin), func(other memory.Namespace) bool { return o.SharedDeadline(other) > w.time })
 	for _, part := range o.Threads().Parts(w.req.NameOf(op), origin) {
 		if before := o.SharedDeadline(part); before > w.time {
 			w.giveWord(op, &memory.Record{ExpiresWith: &part, ExpiresAt: o.SharedDeadline(origin)})
@@ -143,11 +145,9 @@ func (w *writing) moveParts(op *wire.Op, origin memory.Namespace) {
 
 var errRegrouping = memory.Errorf(memory.Unavailable, "the shard is still mending the threads that a re-key has merged, after the raise of the store floor or a restore; try again shortly")
 
-// awaitsRegrouping reports whether a thread may still have rows in a lifetime that its writes must not move.
-func (w *writing) awaitsRegrouping(record memory.Name, origin memory.Namespace) bool {
-	o := w.owner
-	return w.work.Regrouping != 0 && o.Place().Compare(w.work.Regroup.Place) >= 0 &&
-		slices.ContainsFunc(o.Threads().Borrowed(record, origin), func(other memory.Namespace) bool { return o.SharedDeadline(other) > w.time })
+// awaitsRegrouping reports whether the owner may still have rows of one thread in the lifetime of another.
+func (w *writing) awaitsRegrouping() bool {
+	return w.work.Regrouping != 0 && w.owner.Place().Compare(w.work.Regroup.Place) >= 0
 }
 
 func (st *step) beginRegrouping() { st.work.Regrouping, st.work.Regroup = st.time, barrier.Cursor{} }

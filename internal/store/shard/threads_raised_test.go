@@ -39,7 +39,7 @@ func TestAPutAfterTheRaiseStillMovesItsWholeThread(t *testing.T) {
 
 func TestAPutAheadOfTheRaisesPassProlongsItsWholeThread(t *testing.T) {
 	b := mergedThreads(t).fenceStore(memory.WholeVersion)
-	b.ok("ana", say("threads/diary/2", forever), say("threads/diary/3", ttl(3*time.Hour)))
+	b.okOnceMended(say("threads/diary/2", forever), say("threads/diary/3", ttl(3*time.Hour)))
 	b.sweep()
 	b.wait(2 * time.Hour)
 	b.holds("ana", "threads/diary/3", "threads/diary/2", "threads/diary/1")
@@ -250,8 +250,8 @@ func TestARestoreKnowsThatTheRaiseHasPartedARecord(t *testing.T) {
 		k.rekey(merging)
 		k.ok("ana", say("talks/diary/1", forever))
 		k.backUp()
-		k.fenceStore(memory.WholeVersion).ok("ana", say("messages/draft", c.before))
-		k.sweep()
+		k.ok("ana", say("messages/draft", c.before))
+		k.fenceStore(memory.WholeVersion).sweep()
 		k.ok("ana", say("messages/draft", c.after))
 		k.wait(time.Hour)
 		k.restored().holds("ana", c.want...)

@@ -5,11 +5,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -39,17 +41,100 @@ func TestTheRaisesPassEndsNoRecordByAPauseOfAnother(t *testing.T) {
 	b.holds("ana", "episodic/v2/note:2", "episodic/v2/drafts/1", "episodic/v2/note:1")
 }
 
+func awaitsRegrouping(err *memory.Error) bool {
+	return err != nil && err.Code == memory.Unavailable && strings.Contains(err.Message, "mending")
+}
+
+// patiently runs the pass only if the write waits for it.
+func (b *bench) patiently(ops ...wire.Op) *memory.Error {
+	req := b.request("ana", ops...)
+	if err := b.send(req).Err; !awaitsRegrouping(err) {
+		return err
+	}
+	b.sweep()
+	return b.send(req).Err
+}
+
+func (b *bench) okOnceMended(ops ...wire.Op) {
+	b.Helper()
+	if err := b.patiently(ops...); err != nil {
+		b.Fatal(err)
+	}
+}
+
 func TestOnlyWritesThatCouldMissRecordsWaitForTheRaisesPass(t *testing.T) {
 	b := mergedThreads(t).fenceStore(memory.WholeVersion)
 	waits := b.request("ana", say("threads/diary/2", forever))
 	for _, req := range []*wire.Request{waits, b.request("ana", say("chats/trip/1", ttl(time.Hour))), b.request("bo", say("threads/diary/1", forever))} {
-		if resp, _ := b.do(b.tick(), req, nil); awaitsRegrouping(resp) != (req == waits) {
+		if resp, _ := b.do(b.tick(), req, nil); awaitsRegrouping(resp.Err) != (req == waits) {
 			t.Errorf("%s gets %v", req.NameOf(&req.Ops[0]), resp.Err)
 		}
 	}
+	b.sweep()
 	b.send(waits)
 	b.wait(2 * time.Hour)
 	b.holds("ana", "threads/diary/2", "threads/diary/1")
+}
+
+// lentLifetime has a record of talks in the lifetime of notes.
+func lentLifetime(t *testing.T) *bench {
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey("notes#a:{id}>talks#a:{id}")
+	b.ok("ana", say("talks/a:1", forever))
+	return b
+}
+
+func TestAPutAheadOfTheRaisesPassEndsNoRecordOfAnotherThread(t *testing.T) {
+	b := lentLifetime(t).fenceStore(memory.WholeVersion)
+	b.okOnceMended(say("notes/1", ttl(time.Second)))
+	b.wait(time.Minute)
+	b.holds("ana", "talks/a:1")
+}
+
+func TestAPutAtFloor5EndsNoRecordOfAnotherThread(t *testing.T) {
+	if openbug.Reproduces(t, "ana holds") {
+		return
+	}
+	b := lentLifetime(t)
+	t.Log(b.screened("ana", say("notes/1", ttl(time.Second))))
+	b.wait(time.Minute)
+	b.holds("ana", "talks/a:1")
+}
+
+func TestAPutAheadOfTheRaisesPassReachesAKeyThatTwoRekeysHaveMade(t *testing.T) {
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey("a#x:{k}>b#x:{k} b#{k}>c#n:{k}")
+	b.ok("ana", say("c/n:x:1", ttl(time.Hour)))
+	b.fenceStore(memory.WholeVersion).okOnceMended(say("c/n:2", forever))
+	b.wait(2 * time.Hour)
+	b.holds("ana", "c/n:2", "c/n:x:1")
+}
+
+func TestARestoreKeepsAThreadWholeThatWasMendedAndExtendedSince(t *testing.T) {
+	restoreMendedThread(t, 90*time.Minute)
+}
+
+func TestARestoreKeepsAThreadWholeThatWasMendedAndShortenedSince(t *testing.T) {
+	if openbug.Reproduces(t, "ana holds") {
+		return
+	}
+	restoreMendedThread(t, time.Minute)
+}
+
+func restoreMendedThread(t *testing.T, touchedFor time.Duration) {
+	for _, rekey := range []string{"notes#{id}>talks#note:{id}", merging} {
+		k := newKeptAt(t, memory.PlainVersion)
+		k.rekey(rekey)
+		k.ok("ana", say("talks/trip/1", ttl(time.Hour)), say("talks/trip/2", ttl(time.Hour)))
+		k.backUp()
+		k.fenceStore(memory.WholeVersion).sweep()
+		k.ok("ana", touchFor("talks/trip/1", ttl(touchedFor)))
+		b := k.restored()
+		b.sweep()
+		b.ok("ana", say("talks/trip/3", forever))
+		b.wait(2 * time.Hour)
+		b.holds("ana", "talks/trip/3", "talks/trip/2", "talks/trip/1")
+	}
 }
 
 // A mending follows an owner's records, by their values, while the pass after the raise goes through them.
@@ -184,6 +269,7 @@ func TestNoOrderOfWritesAndTheRaisesPassRevivesOrLosesARecord(t *testing.T) {
 		{[]string{"a#{k}>c#n:{k}", "c>b"}, true},
 		{[]string{"a#n:{k}>b#n:{k}"}, false},
 		{[]string{"a#{t}:{k}>b/{t}#{k}"}, false},
+		{[]string{"b/y#m:{k}>b/x#n:{k}"}, false},
 		{[]string{"a#{k}>b#n:{k}", "c#{t}:{k}>e/{t}#{k}"}, false},
 	} {
 		for seed := range uint64(40) {

@@ -132,9 +132,10 @@ func TestATouchEndsNoThreadThatWasMergedWithItsOwn(t *testing.T) {
 	if err := b.screened("ana", touch); err == nil || err.Code != memory.Conflict {
 		t.Errorf("at floor 5 the touch gets %v", err)
 	}
-	if err := b.fenceStore(memory.WholeVersion).screened("ana", touch); err != nil {
-		t.Fatal(err)
+	if err := b.fenceStore(memory.WholeVersion).screened("ana", touch); !awaitsRegrouping(err) {
+		t.Errorf("ahead of the pass the touch gets %v", err)
 	}
+	b.okOnceMended(touch)
 	b.wait(time.Minute)
 	b.holds("ana", "threads/diary/1")
 	b.wait(time.Hour)
@@ -233,7 +234,7 @@ func (k *talk) put(op wire.Op) (err *memory.Error) {
 	if k.state.StoreFence() < memory.WholeVersion {
 		err = k.screened("ana", op)
 	} else {
-		err = k.send(k.request("ana", op)).Err // the log needs no leader's help
+		err = k.patiently(op) // the log needs no leader's help
 	}
 	if err != nil {
 		return err

@@ -64,7 +64,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 		st.undo(windows)
 		return w.awaitMarks()
 	}
-	if response.Err == nil && w.missesRows {
+	if response.Err == nil && w.unmended {
 		st.undo(windows)
 		return Outcome{Response: wire.Refusal(errRegrouping), Rows: rows}, v.Err()
 	}
@@ -117,7 +117,7 @@ type writing struct {
 	notes  journal.Notes
 	traced int // sources and ancestors so far
 
-	missesRows bool // of a thread that it writes to, so it is undone, and not remembered
+	unmended bool // it may miss rows of its thread, or move another's, so it is undone, and not remembered
 
 	erases    *erase.Times    // nil unless it needs them
 	importing *imports.Import // nil unless it has lines
