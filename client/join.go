@@ -145,15 +145,22 @@ func (j *joiner) lead(place *meetingPlace, p *party) {
 	}
 	joint.decodeAll, joint.request.MaxReplyBytes, joint.request.Joined = keepReply, partyBytes, true
 	var err error
-	switch p.reply, err = joint.do(&p.ctx, nil); {
-	case err == nil:
-	case p.ctx.Err() != nil: // the others may have more time
-		p.ended = err
-	case errors.Is(err, ErrUnavailable), errors.Is(err, ErrOverloaded):
-		p.err = err
-	default:
+	if p.reply, err = joint.do(&p.ctx, nil); err != nil && !p.share(err) {
 		j.shy.Store(shyReads)
 	}
+}
+
+// share passes on an error, unless it may be due to the joining or to another's read. That holds also if time has run out.
+func (p *party) share(err error) bool {
+	switch {
+	case !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded):
+		return false
+	case p.ctx.Err() != nil: // the others may have more time
+		p.ended = err
+	default:
+		p.err = err
+	}
+	return true
 }
 
 // keepReply copies what the session will use again.

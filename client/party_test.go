@@ -57,3 +57,14 @@ func TestOnlyLikeReadsJoin(t *testing.T) {
 		t.Error("a like one has not")
 	}
 }
+
+func TestARefusalOfAPartyReachesNoReadWhoseTimeHasRunOut(t *testing.T) {
+	ctx, end := context.WithCancel(t.Context())
+	p, _ := new(meetingPlace).join(ctx, new(Client), listOf("ana", 1))
+	end()
+	p.share(session.ErrGoAlone)
+	close(p.done)
+	if replied, err := p.await(ctx); replied || err != nil {
+		t.Errorf("it does not go alone, and gets %v", err)
+	}
+}
