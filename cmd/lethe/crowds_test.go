@@ -18,6 +18,7 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/io/transport"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -42,12 +43,36 @@ func keepBusy(t *testing.T, address string, data []byte) {
 	}
 }
 
-func TestCallersWithoutAKeyKeepOutNoneWhoHasOne(t *testing.T) {
-	cluster := startSmall(t)
-	key, _, err := devtest.Dial(t, cluster, client.Options{}).CreateKey(devtest.Context(t), client.KeySpec{Name: "root", Roles: wire.Roles})
+func keyWithAllRoles(t *testing.T, cluster *dev.Cluster, name, madeWith string) string {
+	key, _, err := devtest.Dial(t, cluster, client.Options{APIKey: madeWith}).CreateKey(devtest.Context(t), client.KeySpec{Name: name, Roles: wire.Roles})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return key
+}
+
+func TestOneKeysConnectionsKeepOutNoOtherKey(t *testing.T) {
+	if openbug.Reproduces(t, "the other key is kept out") {
+		return
+	}
+	cluster := startSmall(t)
+	quiet := keyWithAllRoles(t, cluster, "quiet", "")
+	noisy := keyWithAllRoles(t, cluster, "noisy", quiet)
+	keepBusy(t, strings.TrimPrefix(cluster.Endpoint(), "http://"), []byte("GET /v1/nodes HTTP/1.1\r\nHost: localhost\r\nX-Api-Key: "+noisy+"\r\n\r\n"))
+	for range 100 {
+		// Each stays, or the next would take the place that it leaves.
+		newcomer := &http.Client{Transport: new(http.Transport)}
+		t.Cleanup(newcomer.CloseIdleConnections)
+		if reply := request(t, newcomer, http.MethodPost, cluster.Endpoint()+api.PathList, `{"owner": "ada"}`, "X-Api-Key: "+quiet); !gjson.Get(reply, "memories").Exists() {
+			t.Fatalf("the other key is kept out: %s", reply)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestCallersWithoutAKeyKeepOutNoneWhoHasOne(t *testing.T) {
+	cluster := startSmall(t)
+	key := keyWithAllRoles(t, cluster, "root", "")
 	t.Run("gateway", func(t *testing.T) {
 		keepBusy(t, strings.TrimPrefix(cluster.Endpoint(), "http://"), []byte("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
 		for range 5 { // the first may pass those that have yet to be accepted

@@ -11,5 +11,7 @@
 That left 5 of 5,000 random histories wrong. A restore parts a record from its thread if they end apart, and an older backup cannot always tell, since it lacks the extensions that left no note.
 The record then ended with the thread. So a restore now [notes each parting](older-backup-revived-a-record-that-changed-threads.md).
 
+**Still open** if the newer backup's manifest cannot be read any more, since that says where the mark goes. No fix was tried; a restore could keep a copy of it. `TestARestoreOfAnOlderBackupKeepsWhatWasExtendedThoughTheNewerIsDamaged` is expected to fail.
+
 **Tests.** `TestARestoreOfAnOlderBackupThanTheLastRestoresKeepsWhatWasExtended`, `TestARestoreOfAnOlderBackupLeavesOutWhatEndedByTheNewer`, and the first 150 of those histories in `TestARestoreHasJustTheRecordsThatLivedThroughOtherRestores`.
 `TestARestoreOfAnOlderBackupKnowsThatAnEarlierOnePartedARecordFromItsThread` has the parting.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -94,7 +95,23 @@ func TestASecondRestoreOfABackupGoesOnFromWhatTheFirstGave(t *testing.T) {
 }
 
 func TestARestoreOfAnOlderBackupThanTheLastRestoresKeepsWhatWasExtended(t *testing.T) {
+	newKept(t).restoreNewerThenOlder(func() {})
+}
+
+func TestARestoreOfAnOlderBackupKeepsWhatWasExtendedThoughTheNewerIsDamaged(t *testing.T) {
+	if openbug.Reproduces(t, "live throughout, and is missing") {
+		return
+	}
 	k := newKept(t)
+	k.restoreNewerThenOlder(func() {
+		manifest := must(k.target.List(backup.BackupsPrefix))[1] + "manifest"
+		whole := must(k.target.Get(manifest))[0]
+		must(0, k.target.Put(manifest, whole[:len(whole)-1]))
+	})
+}
+
+// restoreNewerThenOlder shortens and extends a record between two backups.
+func (k *kept) restoreNewerThenOlder(betweenRestores func()) {
 	k.ok("ana", put("a", "1", forever))
 	older := k.backUp()
 	k.ok("ana", touchFor("a", ttl(time.Minute)), touchFor("a", forever))
@@ -102,8 +119,9 @@ func TestARestoreOfAnOlderBackupThanTheLastRestoresKeepsWhatWasExtended(t *testi
 	n.wait(time.Hour)
 	n.holds("ana", "a")
 	n.ship()
+	betweenRestores()
 	if again := must(n.restore(older, wire.Everywhere, math.MaxInt)); len(records(again.ok("ana", on(wire.Get, "a")))) == 0 {
-		t.Error("the record was live throughout, and is missing")
+		k.Error("the record was live throughout, and is missing")
 	}
 }
 
