@@ -235,6 +235,7 @@ export class Session {
     if (validForMs !== undefined) headers[VALID_FOR] = wholeMs(validForMs);
     if (writes || renews) headers["idempotency-key"] = checkHeader("idempotencyKey", idempotencyKey ?? randomUUID());
     if (writes) headers["lethe-not-after"] = this.#notAfter(this.#timeoutMs);
+    if (writes) headers.connection = "keep-alive, lethe-direct"; // if no proxy changes it, a refusal says so
     return headers;
   }
 

@@ -288,3 +288,9 @@ test("a write that a proxy repeats is not said to have failed", async (t) => {
     await assert.rejects(save(new Lethe({ endpoint: url, timeoutMs: 300 }), newOwner()), OutcomeUnknownError);
   }
 });
+
+test("a write asks whether it has reached the gateway directly", async (t) => {
+  const { url, seen } = await proxy(t, endpoint);
+  await save(new Lethe(url), newOwner());
+  assert.equal(seen.at(-1).headers.connection, "keep-alive, lethe-direct");
+});
