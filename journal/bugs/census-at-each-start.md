@@ -19,11 +19,11 @@ To share one answer among a node's shards would only divide that time, and was n
 
 That is mended for a namespace that is still in use. The answer there is only that it has some tenant, and a census that follows no retired name back finds a subset of the tenants in linear time.
 
-It is also mended for plain nestings. Whatever was at a step's new names ends there, so the census starts each inner question at the last step whose new names include it. After 22 re-keys that took 1 ms in place of 691.
-But a name without a twin outlasts such a step, and that rule changed the answer in 2 of 44,200 random histories. So it skips only to a nesting below a label that no earlier re-key has given, where it meets no such name.
-That changed no tenant in 75,000 histories. After a re-key with a key or a variable label, and where nestings use a label again, a retired namespace still takes the whole census.
+To show that a retired namespace has none still takes the whole census.
 
-**Tests.** `TestAPolicyOfVersion3TakesNoCensusAtAStart`, `TestAPolicyOfVersion3TakesNoCensusAtAStartAtFloor3`, `TestANodeKeepsACensusThatItHadToTakeAtAStart`, `TestAStoredCensusCapsWhatItDid`,
-`TestTheCensusOfPlainNestingsGrowsSlowly`, `TestACensusFindsTheSameThoughItSkipsSteps`.
+**Tried, for plain nestings.** Whatever was at a step's new names ends there, so the census can start each inner question at the last step whose new names include it. After 22 re-keys that took 1 ms in place of 691.
+But a name without a twin outlasts such a step, and that rule changed the answer in 2 of 44,200 random histories. So it skips only to a nesting below a label that no earlier re-key has given, where it meets no such name.
+That changed no tenant in 75,000 histories. After a re-key with a key or a variable label, and where nestings use a label again, it gained nothing.
+It was undone: that is a subtle case in frozen code, and the bug stayed open. `81ae7323` has it..** `TestAPolicyOfVersion3TakesNoCensusAtAStart`, `TestAPolicyOfVersion3TakesNoCensusAtAStartAtFloor3`, `TestANodeKeepsACensusThatItHadToTakeAtAStart`, `TestAStoredCensusCapsWhatItDid`.
 
 **Found by.** Work on the fixes for names.

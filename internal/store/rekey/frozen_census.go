@@ -18,8 +18,6 @@ type census struct {
 	work    *int // left to spend; once it is negative, no answer counts
 	// A partial census follows no retired name back. It is quick, and each tenant that it finds is one.
 	partial bool
-	// Nothing that was at the new names of these steps outlasts them, so it need not be found.
-	nestings []int
 }
 
 type arrivalAt struct {
@@ -32,19 +30,14 @@ type arrivalAt struct {
 const noRelease = ^memory.Version(0)
 
 func newCensus(c chain) census {
-	return census{chain: c, brought: map[arrivalAt][]memory.Name{}, work: new(math.MaxInt)}
+	return census{c, map[arrivalAt][]memory.Name{}, new(math.MaxInt), false}
 }
 
 // tenants returns the most general names that are in use in or below a namespace.
 // If there is none, it returns the step that retired the last, and that name.
 func (c census) tenants(anyKey memory.Name, caller memory.Version) (tenants []memory.Name, step int, last memory.Name) {
-	return c.tenantsFrom(0, anyKey, caller)
-}
-
-func (c census) tenantsFrom(first int, anyKey memory.Name, caller memory.Version) (tenants []memory.Name, step int, last memory.Name) {
 	ns, tenants := anyKey.Namespace, []memory.Name{anyKey}
-	for i := first; i < len(c.steps); i++ {
-		s := c.steps[i]
+	for i, s := range c.steps {
 		if *c.work -= 1 + len(tenants); *c.work < 0 {
 			return nil, 0, last
 		}
@@ -102,7 +95,7 @@ func (c census) arrivals(i int, ns memory.Namespace, general memory.Name) (names
 	before.steps = c.steps[:i]
 	around := memory.Name{Owner: source.Owner, Namespace: knownPart(source.Namespace), Key: anyText}
 	for _, from := range []memory.Name{source, around} {
-		tenants, _, _ := before.tenantsFrom(before.lastNestingAt(from), from, noRelease)
+		tenants, _, _ := before.tenants(from, noRelease)
 		for _, n := range tenants {
 			if side, twin, ok := c.pair(i, n); side == Old && ok && ns.Covers(twin.Namespace) && !slices.Contains(names, twin) {
 				names = append(names, twin)
@@ -110,40 +103,6 @@ func (c census) arrivals(i int, ns memory.Namespace, general memory.Name) (names
 		}
 	}
 	return names
-}
-
-// lastNestingAt returns the last of the nestings whose new names include a whole namespace, or else the first step.
-func (c census) lastNestingAt(anyKey memory.Name) int {
-	for _, i := range slices.Backward(c.nestings) {
-		if i >= len(c.steps) {
-			continue
-		}
-		if side, _, _ := c.pair(i, anyKey); side == New {
-			return i
-		}
-	}
-	return 0
-}
-
-// freshNestings returns the commits that nest a whole namespace below a label which no earlier one has given.
-// Only a name that repeats that label lacks a twin, and so could outlast such a step. A census meets
-// none, since the labels that it finds below a namespace are all from earlier steps.
-func freshNestings(commits []step) (nestings []int) {
-	given := map[string]bool{}
-	for i, s := range commits {
-		from, to := s.from.labels, s.to.labels
-		if s.to.key != nil || slices.ContainsFunc(slices.Concat(from, to), func(t template) bool { return len(t.holes) > 0 }) {
-			break // from here on, a name may have any label
-		}
-		nests := len(to) > len(from) && slices.EqualFunc(from, to[:len(from)], sameTemplate)
-		if nests && s.to.owner == nil && !given[to[len(to)-1].prefix] {
-			nestings = append(nestings, i)
-		}
-		for _, label := range to {
-			given[label.prefix] = true
-		}
-	}
-	return nestings
 }
 
 // A Version4Meaning is what an erase of a namespace is aimed at: the records that a read

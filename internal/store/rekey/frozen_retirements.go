@@ -160,9 +160,6 @@ func (h *History) RetirementsByCensus(ns memory.Namespace, commits int) Retireme
 func countRetirements(steps []step, ns memory.Namespace, work *int) (retirements []int) {
 	c, retiredBy := newCensus(chain{steps: steps}), map[string]int{}
 	c.work = cmp.Or(work, c.work)
-	if work == nil { // what is counted decides whether a policy is in doubt, so that must not shrink
-		c.nestings = freshNestings(steps)
-	}
 	quick := newCensus(c.chain)
 	quick.partial = true
 	for i, s := range steps {

@@ -24,15 +24,10 @@ func nestings(count int) string {
 	return story
 }
 
-// costlyHistory begins with a re-key of keys, after which a census can skip no step.
+// costlyHistory commits such re-keys and then retires n. It counts the allocations of its census.
 func (b *bench) costlyHistory() (commits int, census float64) {
-	return b.censusAfter("x#{k}>x#m:{k} " + nestings(12))
-}
-
-// censusAfter commits some re-keys and then retires n. It counts the allocations of its census.
-func (b *bench) censusAfter(story string) (commits int, census float64) {
 	var renames []wire.Rename
-	for _, m := range b.rekey(story + " n>m") {
+	for _, m := range b.rekey(nestings(12) + " n>m") {
 		renames = append(renames, wire.Rename{Migration: m, State: wire.NewNames})
 	}
 	h := must(rekey.NewHistory(renames))
@@ -92,14 +87,6 @@ func TestAPolicyOfVersion3OnALiveNamespaceTakesNoCensusAtTheFirstStart(t *testin
 	b.forgetCensuses()
 	if added := testing.AllocsPerRun(1, b.reload) - without; added > census/2 {
 		t.Errorf("the policy adds %v allocations to the first start, and a census of half as many re-keys takes %v", added, census)
-	}
-}
-
-func TestTheCensusOfPlainNestingsGrowsSlowly(t *testing.T) {
-	_, few := newBenchAt(t, memory.StrictVersion).censusAfter(nestings(6))
-	_, many := newBenchAt(t, memory.StrictVersion).censusAfter(nestings(15))
-	if many > 10*few {
-		t.Errorf("the census takes %v allocations after 6 nestings, and %v after 15", few, many)
 	}
 }
 
