@@ -39,3 +39,38 @@ func TestRepliesThatWaitShareABoundedRoom(t *testing.T) {
 		}
 	}
 }
+
+// besideBatchesAtADeadTarget fails unless a quiet owner's call is answered while the target still holds those up.
+func besideBatchesAtADeadTarget(t *testing.T, theirRead wire.Op, quiet ...wire.Op) {
+	const owners = 16
+	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.CacheBytes = 24 << 20 })
+	target := c.setTarget()
+	for i := range owners + 1 {
+		c.owner = fmt.Sprint("owner", i)
+		c.do(putOfSize("large", 1000<<10))
+	}
+	c.wait(2 * time.Second)
+	target.down = true
+	var batches []*wire.Response
+	for i := range owners {
+		c.owner = fmt.Sprint("owner", i)
+		batches = append(batches, c.members[0].submit(c.request(theirRead, eraseKey("large"))))
+	}
+	c.wait(500 * time.Millisecond)
+	c.owner = fmt.Sprint("owner", owners)
+	resp := c.members[0].submit(c.request(quiet...))
+	if c.wait(time.Second); resp.Results == nil || resp.Results[0].Records.Len() != 1 {
+		t.Errorf("after a second the quiet owner has no record, and the error %v", resp.Err)
+	}
+	c.until("each batch is told of the target", func() bool {
+		return !slices.ContainsFunc(batches, func(r *wire.Response) bool { return r.Err == nil || r.Err.Code != wire.Unconfirmed })
+	})
+}
+
+func TestBatchesAtADeadTargetHoldUpNoRenewal(t *testing.T) {
+	besideBatchesAtADeadTarget(t, renewing("large"), renewing("large"))
+}
+
+func TestBatchesAtADeadTargetHoldUpNoOtherBatch(t *testing.T) {
+	besideBatchesAtADeadTarget(t, get("large"), get("large"), put("large", 2*time.Hour))
+}

@@ -13,24 +13,28 @@ import (
 // smallReplyBytes are within what any request is charged for its stay in the node.
 const smallReplyBytes = 2 << 10
 
-func (s *Server) newWaitingRoom() *admit.Gate {
+func (s *Server) newWaitingRoom(bytes int64) *admit.Gate {
 	return admit.NewGate(admit.Config{
-		Now: s.host.ElapsedUnderLock, Limit: max(s.replyRoom, 2*usualReplyBytes), OwnerShare: 0.5, TenantShare: 0.75, MaxWaiting: math.MaxInt32,
+		Now: s.host.ElapsedUnderLock, Limit: max(bytes, 2*usualReplyBytes), OwnerShare: 0.5, TenantShare: 0.75, MaxWaiting: math.MaxInt32,
 	})
 }
 
 // Keep takes room for a reply until its request is answered. If there is none, the caller must drop the
 // reply. Once there is, readAgain is called, on any goroutine and perhaps before Keep returns.
 func (s *Server) Keep(req *Request, resp *wire.Response, readAgain func()) (kept bool) {
-	bytes := min(int64(resp.RecordBytes()), s.waiting.Limit()/2) // so that the largest leaves room for small ones
-	if bytes <= max(smallReplyBytes, 2*req.Room.Cost()) {        // a second reading may find a little more
+	gate := s.renewing // apart, since its records could expire behind batches, which wait far longer
+	if req.Writes() {
+		gate = s.waiting
+	}
+	bytes := min(int64(resp.RecordBytes()), gate.Limit()/2) // so that the largest leaves room for small ones
+	if bytes <= max(smallReplyBytes, 2*req.Room.Cost()) {   // a second reading may find a little more
 		return true
 	}
 	req.Room.Leave()
 	w := forWrite(req.Owner)
 	w.Tenant, w.Cost = req.Permit.KeyID(), bytes
-	if req.Room, kept = s.waiting.TryEnter(w); !kept {
-		s.waiting.Wait(w, func(room admit.Ticket, _ *admit.Refusal) {
+	if req.Room, kept = gate.TryEnter(w); !kept {
+		gate.Wait(w, func(room admit.Ticket, _ *admit.Refusal) {
 			req.Room = room
 			readAgain()
 		})

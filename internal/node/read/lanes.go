@@ -22,14 +22,14 @@ func (s *Server) openLanes(cores int, cacheBytes int64) {
 	cores, s.batches = min(cores, replies), s.newLanes(min(replies, diskLanes))
 	s.lanes = [...]*admit.Gate{short: s.newLanes(diskLanes), long: s.newLanes(cores - 1 - cores/4), huge: s.newLanes(cores / 4)}
 	s.bulky = s.newLanes(int(cacheBytes / bulkyLaneBytes))
-	s.waiting = s.newWaitingRoom()
+	s.waiting, s.renewing = s.newWaitingRoom(s.replyRoom), s.newWaitingRoom(s.replyRoom/2)
 }
 
 // Gates yields the state of each, by its name.
 func (s *Server) Gates(yield func(string, admit.Stats) bool) {
 	_ = yield("disk_reads", s.lanes[short].Stats()) && yield("long_reads", s.lanes[long].Stats()) &&
 		yield("costly_reads", s.lanes[huge].Stats()) && yield("large_replies", s.bulky.Stats()) &&
-		yield("batch_reads", s.batches.Stats()) && yield("waiting_replies", s.waiting.Stats())
+		yield("batch_reads", s.batches.Stats()) && yield("waiting_replies", s.waiting.Stats()) && yield("renewing_replies", s.renewing.Stats())
 }
 
 // Tick refuses the reads that have waited until their deadline, and drops the indexes that have not been used lately.

@@ -30,8 +30,9 @@ type Server struct {
 	lanes   [huge + 1]*admit.Gate // by length
 	bulky   *admit.Gate
 	batches *admit.Gate // the lanes for short reads beside writes
-	waiting *admit.Gate // see Keep
 	shelf   shelf
+
+	waiting, renewing *admit.Gate // see Keep
 
 	replyRoom  int64        // for the replies that are being made, each counted once
 	shortReads atomic.Int64 // under way in the store

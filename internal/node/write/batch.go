@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -126,10 +127,26 @@ func (w *Write) Before() {
 func (w *Write) complete(confirmAt time.Duration, outcome shard.Outcome) {
 	s := w.shard
 	validity := w.Validity + max(confirmAt, s.Loop.Now()) - w.Arrived
-	if s.evidence.Lacks(w.note) {
+	lacksEvidence := s.evidence.Lacks(w.note)
+	if lacksEvidence {
 		validity = max(validity, evidenceValidity)
 	}
 	outcome.Response.Validity = s.rows.Horizon.Grant(s.log.State().Place(w.Owner), w.Arrived, validity).Validity()
+	if !lacksEvidence || outcome.Response.Err != nil || w.Renews() { // a renewal must not wait for the target
+		w.runReads(confirmAt, outcome)
+		return
+	}
+	// A reply that waited for the target would keep others out of their room, perhaps only to be dropped.
+	s.evidence.Await(w.note, func(unconfirmed *memory.Error) {
+		if w.note = (evidence.Note{}); unconfirmed != nil {
+			outcome.Response = wire.Refusal(unconfirmed)
+		}
+		w.runReads(confirmAt, outcome)
+	})
+}
+
+func (w *Write) runReads(confirmAt time.Duration, outcome shard.Outcome) {
+	s := w.shard
 	s.Reads.Complete(w.Request, w.state, w.snapshot, &outcome, func(resp *wire.Response, corrupt error) {
 		if corrupt != nil {
 			w.fail(corrupt)
