@@ -39,9 +39,17 @@ func (r *Keyring) With(keys *wire.Keys) *Keyring {
 // burst is how far a key may run ahead of its rate.
 const burst = time.Second
 
+// TimeFor returns how long the caller's rate takes to pay for so many operations.
+func (c Caller) TimeFor(operations int) time.Duration {
+	if c.key == nil {
+		return 0
+	}
+	return time.Duration(operations) * time.Second / time.Duration(c.key.Rate)
+}
+
 // Spend counts operations against the caller's rate, or refuses them.
 func (c Caller) Spend(operations int, now time.Duration) *memory.Error {
-	if k := c.key; k != nil && charge(&k.paidUntil, time.Duration(operations)*time.Second/time.Duration(k.Rate), now) > 0 {
+	if k := c.key; k != nil && charge(&k.paidUntil, c.TimeFor(operations), now) > 0 {
 		refusal := memory.Errorf(wire.RateLimited, "key %s is past its %d operations a second on this node; slow down, or use a key with a higher rate", k.ID, k.Rate)
 		refusal.Scope = memory.KeyRate
 		return refusal
@@ -55,7 +63,7 @@ func (c Caller) SpendOver(nodes, operations int, now time.Duration) *memory.Erro
 	if k == nil {
 		return nil
 	}
-	excess := charge(&k.relayedUntil, time.Duration(operations)*time.Second/time.Duration(k.Rate)/time.Duration(nodes), now)
+	excess := charge(&k.relayedUntil, c.TimeFor(operations)/time.Duration(nodes), now)
 	if excess == 0 {
 		return nil
 	}

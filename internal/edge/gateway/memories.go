@@ -138,7 +138,7 @@ func (c *call) batchEmbedded(ctx context.Context, body *api.Batch) (*api.Results
 	for i, op := range body.Operations {
 		operations[i] = c.operation(body.Owner, op)
 	}
-	batch, err := c.client.Batch(ctx, body.Owner, operations, append(c.options(), client.Guarded(guardOf(body.Guard)))...)
+	batch, err := c.sendBatch(ctx, body.Owner, operations, append(c.options(), client.Guarded(guardOf(body.Guard)))...)
 	if batch.Results != nil {
 		err = nil // a read that has failed says so in its own result
 	}

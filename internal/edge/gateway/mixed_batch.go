@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/admit"
@@ -21,7 +22,7 @@ func (c *call) expectWorst(body any, records int) (entered bool) {
 		return false
 	}
 	c.room.ticket, entered = c.gates.replies.EnterIdle(admit.Read, 2*min(int64(records)*memory.MaxValueBytes, maxPageBytes))
-	c.room.unsized = !entered
+	c.room.worst, c.room.unsized = entered, !entered
 	return entered
 }
 
@@ -44,9 +45,25 @@ func (c *call) tryReads(ctx context.Context, body *api.Batch) error {
 			reads = append(reads, read)
 		}
 	}
-	_, err := c.client.Batch(ctx, body.Owner, reads, client.MaxReplyBytes(c.maxReplyBytes()))
+	_, err := c.sendBatch(ctx, body.Owner, reads, client.MaxReplyBytes(c.maxReplyBytes()))
+	c.room.tried = len(reads)
 	if errors.Is(err, client.ErrReplyTooLarge) || errors.Is(err, memory.Overloaded) || errors.Is(err, memory.Unavailable) && ctx.Err() != nil {
 		return err
 	}
 	return nil
+}
+
+// sendBatch waits if a trial has used up the key's rate. Otherwise each repeat would be refused after its own trial.
+func (c *call) sendBatch(ctx context.Context, owner string, operations []client.Operation, options ...client.CallOption) (client.BatchResult, error) {
+	batch, err := c.client.Batch(ctx, owner, operations, options...)
+	owed := c.caller.TimeFor(c.room.tried)
+	if owed == 0 || !errors.Is(err, memory.Overloaded) || refusalOf(err).Scope != memory.KeyRate || owed >= c.timeLeft() {
+		return batch, err
+	}
+	select {
+	case <-ctx.Done():
+		return batch, err
+	case <-time.After(owed):
+		return c.client.Batch(ctx, owner, operations, options...)
+	}
 }

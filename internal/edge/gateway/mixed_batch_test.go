@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 )
@@ -43,4 +45,29 @@ func TestABatchTakesNoReplyWithoutRoomThoughItsMemoryGrows(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestABatchIsNotRefusedForTheRateThatItsTrialHasUsed(t *testing.T) {
+	t.Parallel()
+	g, ctx := newInner(t), devtest.Context(t)
+	key, _, err := g.client.CreateKey(ctx, client.KeySpec{Name: "app", Roles: []client.Role{client.AdminRole, client.ReadRole, client.WriteRole}, Rate: 400})
+	if err != nil {
+		t.Fatal(err)
+	}
+	body := `{"owner": "few", "operations": [` + strings.Repeat(`{"get": {"key": "none"}}, `, 800) + fmt.Sprintf(shortPut, 0) + `]}`
+	r := httptest.NewRequestWithContext(ctx, http.MethodPost, api.PathBatch, strings.NewReader(body))
+	r.Header.Set("X-Api-Key", key)
+	if err := routes[api.PathBatch][http.MethodPost](g.gateway, httptest.NewRecorder(), r); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABatchThatHasWrittenKeepsItsReadsThoughLargeRepliesHaveNoRoom(t *testing.T) {
+	t.Parallel()
+	g := newInner(t)
+	swap := fmt.Sprintf(`{"owner": "few", "operations": [{"get": {"key": "k"}}, {"put": {"key": "k", "value": %q, "ttl_seconds": 3600}}]}`, strings.Repeat("x", 70<<10))
+	g.serves(api.PathBatch, swap)
+	g.replies.Take(smallGatewayBytes, 0, func() {})
+	g.serves(api.PathBatch, swap)
+	g.take(g.gates.replies, g.gates.replies.Limit())
 }

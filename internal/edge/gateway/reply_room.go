@@ -35,6 +35,8 @@ type replyRoom struct {
 	cost    int64 // of the first of replySizes, with its copies
 	ticket  admit.Ticket
 	unsized bool // it also writes, so a node would send a reply of any size
+	worst   bool // it also writes, and its ticket is for the largest reply
+	tried   int  // reads in its latest trial
 	lean    bool // it has no ticket yet, and makes do with a reply as small as most are
 
 	step  int // in replySizes
@@ -44,9 +46,12 @@ type replyRoom struct {
 	evicted atomic.Bool // its bytes have been given to another
 }
 
-// awaitClient comes before the reply is sent. A slow reader holds nothing that it cannot be put out of.
+// awaitClient comes before the reply is sent. A slow reader holds nothing that it cannot be put out of,
+// except for a ticket that stands in for its share. Those come only from an idle gate.
 func (room *replyRoom) awaitClient() {
-	room.ticket.Leave()
+	if room.share != nil || room.bytes == 0 {
+		room.ticket.Leave()
+	}
 	room.share.Await(httpserver.TransferLimit)
 }
 
@@ -108,7 +113,7 @@ func (g *gateway) makeRoom(w http.ResponseWriter, room *replyRoom, size int, pat
 		room.evicted.Store(true)
 		cutOff(w)
 	})
-	return room.share != nil
+	return room.share != nil || room.worst && room.ticket.Cost() >= int64(size) // a refusal would lose the reads
 }
 
 func cutOff(w http.ResponseWriter) {
