@@ -80,7 +80,7 @@ var callingBugs = []bug{
 	{
 		name: "batch-lapses-at-the-target", promise: check.Available,
 		mistake: "A batch's validity does not allow for the backup target, so an erase during that wait costs it its reads.",
-		edits:   []edit{{"node/write/batch.go", `if s.evidence.Lacks(w.note) {`, `if false {`}},
+		edits:   []edit{{"node/write/batch.go", `if lacksEvidence {`, `if false {`}},
 		test:    test{"node", "TestABatchStaysValidWhileItWaitsForTheTarget"},
 	},
 }
