@@ -68,15 +68,19 @@ func checkHas(b Bucket, backup memory.Time) error {
 	return err
 }
 
-// goneAmong returns none if it cannot tell. That must hold up no backup, and the next one looks again.
-func goneAmong(b Bucket, backups []memory.Time) (gone []memory.Time) {
+// goneAmong returns nil if it cannot tell. That must hold up no backup, and the next one looks again.
+func goneAmong(b Bucket, backups []memory.Time) []memory.Time {
 	var names []string
 	for _, backup := range backups {
 		names = append(names, backupPrefix(backup)+manifestName)
 	}
 	found, err := b.Get(names...)
+	if err != nil || len(backups) == 0 {
+		return nil
+	}
+	gone := []memory.Time{}
 	for i, backup := range backups {
-		if err == nil && found[i] == nil {
+		if found[i] == nil {
 			gone = append(gone, backup)
 		}
 	}

@@ -32,6 +32,8 @@ type backups struct {
 	Prune memory.Time   `json:"prune"` // the backups up to this one are being deleted
 	// FirstTry is kept from store floor 6, until a backup is complete.
 	FirstTry memory.Time `json:"first_try,omitzero"`
+	// Gone are the complete ones that the target lacked at the last look, from store floor 6. They may come back.
+	Gone []memory.Time `json:"gone,omitempty"`
 
 	Problem string `json:"problem"` // of the last task
 	Silence string `json:"silence"` // of the last pulse
@@ -341,8 +343,8 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 		*last = wire.BackupOf(last.Time, m.parts())
 		last.Complete, b.FirstTry = true, 0
 		b.proved(r.Kept)
-		for i, kept := range b.Kept {
-			b.Kept[i].Complete = kept.Complete && !slices.Contains(r.Gone, kept.Time)
+		if r.Gone != nil {
+			b.Gone = r.Gone
 		}
 		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
 	}
@@ -359,8 +361,8 @@ func (m *Machine) backupsStatus() *wire.Backups {
 		status.WaitingFor = m.waitForShards(b.hasPart, "write its part of the backup")
 	}
 	for i := range status.Kept {
-		if kept := &status.Kept[i]; kept.Time <= b.Prune || b.State == wire.TargetStopping {
-			kept.Complete = false // it may be deleted at any moment
+		if kept := &status.Kept[i]; kept.Time <= b.Prune || b.State == wire.TargetStopping || slices.Contains(b.Gone, kept.Time) {
+			kept.Complete = false // it has been deleted, or may be at any moment
 		}
 	}
 	if b.Restore != nil {

@@ -231,7 +231,7 @@ type TaskResult struct {
 	Problem string        `json:"problem,omitempty"`
 	Plan    *RestorePlan  `json:"plan,omitempty"`
 	Kept    []Backup      `json:"kept,omitempty"` // with a Plan: the backups at the target; see also ProveEarlier
-	Gone    []memory.Time `json:"gone,omitempty"` // those of a Seal's Complete that the target lacks; from store floor 6
+	Gone    []memory.Time `json:"gone,omitzero"`  // those of a Seal's Complete that the target lacks, or nil if unknown; from store floor 6
 
 	Identity TargetIdentity `json:"identity,omitzero"` // of an Adopt
 	Heard    Hearing        `json:"-"`                 // of a Listen

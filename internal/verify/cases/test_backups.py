@@ -68,3 +68,15 @@ def test_a_backup_that_was_deleted_by_hand_is_not_listed_as_complete() -> None:
     shutil.rmtree(max((target / "backups").iterdir()))
     listed = json.loads(c.cli("backup", "--json"))["backups"]
     promise([each["complete"] for each in listed] == [True, False, True], f"the status has {listed}")
+
+
+def test_a_backup_that_was_put_back_is_listed_as_complete_again() -> None:
+    c, target = Cluster(), Path("target").absolute()
+    c.cli("backup", target)
+    c.cli("backup")
+    first = min((target / "backups").iterdir())
+    away = first.rename("away")
+    c.cli("backup")
+    away.rename(first)
+    listed = json.loads(c.cli("backup", "--json"))["backups"]
+    promise([each["complete"] for each in listed] == [True] * 4, f"the status has {listed}")
