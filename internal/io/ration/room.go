@@ -34,7 +34,8 @@ type Room struct {
 	mu        sync.Mutex
 	free      int64
 	shares    map[*Share]struct{}
-	strangers list.List // of *Share, in the order in which they became so
+	strangers list.List     // of *Share, in the order in which they became so
+	turnAt    time.Duration // of the latest handshake in a full Room
 }
 
 // NewRoom returns an empty Room.

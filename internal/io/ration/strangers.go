@@ -3,6 +3,7 @@ package ration
 import (
 	"time"
 
+	"github.com/lanternway/lethe/internal/io/brake"
 	"github.com/lanternway/lethe/internal/io/host"
 )
 
@@ -17,6 +18,20 @@ func (r *Room) TakeForStranger(evict func()) *Share {
 	s := r.Take(1, 0, evict)
 	s.SetKnown(false)
 	return s
+}
+
+// AwaitHandshake has a full Room change hands at most once in a Grace. Otherwise the TLS buffers
+// of those that are put out would pile up faster than they are freed.
+func (s *Share) AwaitHandshake() {
+	r, now, wait := s.room, host.Elapsed(), time.Duration(0)
+	r.mu.Lock()
+	if r.free < r.size/strangersPart && int64(r.strangers.Len()) > r.size/strangersPart {
+		wait = min(max(r.turnAt+Grace/time.Duration(r.size)-now, 0), Grace)
+		r.turnAt = now + wait
+	}
+	r.mu.Unlock()
+	time.Sleep(wait)
+	brake.Wait()
 }
 
 // SetKnown notes whether the client has shown who it is. It takes no lock unless that is news.

@@ -125,6 +125,7 @@ func (s *Server) open(ctx context.Context, socket *inbound) *answerer {
 	var state *tls.ConnectionState
 	var stream io.Reader = socket
 	if s.tls != nil {
+		a.connection.AwaitHandshake()
 		socket.handshake.During(func() { socket.tls = acceptTLS(ctx, socket, s.tls) })
 		if socket.tls == nil {
 			a.connection.Release()
