@@ -121,7 +121,7 @@ The fixes added to the HTTP API: `erased_within_seconds` with `last_erase`, `emb
 - **Not tried:** K37, K41, K43, K47 to K51, K53, K55, K57 to K62, K69, K70, K73, K74, K32's prefix, `.ci/overload`, `.ci/spiral`, K78 to K86, the documents' contradictions, and three of the unreleased fixes for starved nodes.
   Nor were four new ones of backups: a wild clock with S3, whose fix could not be checked; a killed leader's part; `verify` beside a re-key; the alert without a first backup.
 - **No tester has attacked** the testers' own fixes, nor the wait of `lethe backup`.
-- Issue 50's five runs of each script, and `lethe drill --faults all`, were not made. Over 20 entries of the README's last list have no test.
+- Issue 50's five runs of each script were not made. One short `lethe drill --faults all` held. Over 20 entries of the README's last list have no test.
 - **Sentences that promise less than before,** by a reviewer: a copy that its source has renewed may return; a read-only original of a lone node; a restore that names its backup accepts clocks that are behind; backups outlive their retention after a stop;
   the audit trail lacks calls that are refused before the log; a run may save elsewhere what it read before its own delete of a thread.
 
@@ -164,6 +164,93 @@ Its lead: a node reports new keys before it has synced them, so a power loss may
 
 - Work stood still three times, once for 36 minutes. So the first full CI began late, and the last three testers had under 20 minutes.
 - Main was red four times, for 4 to 19 minutes, and its lint for an hour.
-- The first CI had one lint error, and one planted bug that no longer built. Its last steps were run apart, and `.ci/s3` failed on K22's fix, which had met only a mock.
+- The first CI had one lint error, and one planted bug that no longer built. Its last steps were run apart, and `.ci/s3` failed on K22's fix, which had met only a mock. That step was red on main for over an hour.
 - A roll from the release failed 247 calls (seed 506), and one recovery took 48 s. Both ran at a load of 100 to 150, and neither repeated.
 - Twelve copies of a client's test on one core printed nothing for ten minutes. That was not traced.
+
+## Part 3 of 4
+
+### Fixed
+
+A star marks what needs floor 6. `testdata/store-6.zip` must still be written again, since floor 6 has gained forms.
+
+| Group | Bugs | Attacked by |
+|---|---|---|
+| Backups | K22, an older backup after a restore\*, K11's read-only original, a named backup's slow clocks, a leader that alone lacks the target, `verify` beside a re-key, a killed leader's part, the first alert\*, a repeated restore | The tester of the backups' fixes |
+| Shards and names | Threads that one re-key split\*, 128 import marks\*, copies of a large renewal, a batch's first failure, misspelled re-keys and policies, K32 for a whole prefix, erases and guards after many re-keys | The tester of the names' fixes |
+| New in the core | An import that made nodes panic, refusals that were forgotten, two re-keys past K18's check; K50, and the keys' sync | The same |
+| The raise's pass | One revival and two losses\*; a full node that sat out a split; a follower without evidence | The tester of the threads' fixes |
+| Clients and runs | C4, a run's own delete\*, futures' callbacks, ten new ones of the saver and the guard | The tester of the clients' fixes |
+| Outages | K37, K47, K48, K59, K62, K53 at gateways, a slow entry beside backups | The tester of the outages' fixes |
+| Operators and disks | An import's order\*, a mistyped `--dir`, a backup that was deleted by hand\*, the 45 s, one owner's reserve | The tester of the operator's fixes |
+
+Fixed in part: K41 (63 calls a second on links for 500, now 354 to 386), K57 (not for large batches), K53 at nodes, a policy from an old backup, lists during an upgrade, a stranger at most addresses.
+Not reproduced, and so struck without a fix: K43 (0 of 110,530 calls failed), K49 (two runs, on smaller nodes than showed it) and K58 (`.ci/spiral` passed four of four).
+The fixes added the flag `--clocks-were-ahead`, the header `Lethe-Direct` and the field `erased_before_epoch`. [The saver is 46% slower](cost-of-fixes.md#with-the-fixes-of-outages) than in the release.
+
+### Open at its end
+
+The README lists all of it. Four entries there have no test.
+
+- **Losses with a fix left to try:** threads that several re-keys split (32 of 9,582 random puts missed a record, not traced); the export of a split thread; a restore from before the raise of a thread that was then shortened; an older backup behind a damaged manifest; a damaged manifest after the release's snapshot.
+- **With an argument that no fix exists, or a failed attempt:** K12's expiry, K16, K2 for all nodes, K6 through a worker or an untraced `Runnable`, K9 after 10 minutes, a prune beside the released saver, K51, K50 with TLS, changed owner templates.
+  K60, K70, K73 and K74 were each built, and not kept. K61, K69 and K71 were only reasoned about.
+- **Outages:** K55, for which two of the unreleased fixes are still untried; K53 at small nodes; `.ci/overload`.
+- **Caused by this part's fixes:** an asyncio task that a listener starts is held to its run for good; one tenant's flood of marks refuses others' imports again; large reads beside batches that wait for the target; a start takes 10 s with one stale address; an old version's first start that was killed is refused.
+- **Sentences that promise less than before,** by a reviewer: "did not apply" speaks for a proxy's last copy over plain HTTP; service needs two clocks that agree; a rollback goes on if evidence is lost after its check; full disks may call off a long read;
+  LangGraph's routes cut a query; a slow follower holds up bulk work. The last five end contradictions of the manual by its weaker side. Nothing measured K46 again.
+- Leads: TypeScript's handlers are proxies; a flapping mount moves shards at each flap; a user called `shared` blocks a re-key of `memories/shared`; saved conversations block a re-key of owners that renames a field.
+
+### Testers
+
+| Part | What held | Finds |
+|---|---|---|
+| The core's fences and topology | 8 fault runs with 38,507 writes and 90 rollbacks; 138 random histories | 8, of which the round's fixes had caused 6. Seven are fixed, and one was a sentence. |
+| Clients and connectors | 119,986 reads under 174 faults; 71 histories equal to `PostgresSaver`'s | 10. Fixed, one in part. |
+| A record against the promises, and the operator's tools | 1,145,556 calls in 19 runs; variants of nine kinds of file. Of the promises 128 held, 8 broke, and 110 were not judged. | 4, two from the round's fixes. Fixed. |
+| The backups' fixes | Cut, flapping and hung mounts; 30,000 simulated chains | 4, with a revival that a fix had caused. Fixed. |
+| The names' fixes | 1,200 refusals beside the release, with equal digests | 4. Three were the fixes' own, and are fixed. |
+| The threads' fixes | Merged threads waited up to 3.6 s at a million rows. Seeds 775 and 801 recorded 123,675 calls, with no loss or revival. | 5, none from those fixes. Three are fixed. |
+| The clients' fixes | Real nginx; imports, restores and the released saver | 7 fixed, of which the fixes had caused 3. One more that they caused is open. |
+| The outages' fixes | 34,932 puts through 15 rounds of faults; 30,000 silent connections | 3, all from the fixes, one a loss. Fixed. |
+| The operator's fixes | Six scenes of imports; directories of versions 1 to 5 | 2, both from the fixes. One is fixed. |
+| The testers' own fixes, for 11 minutes | 41 runs around a restore; 20 large saves beside deletes. It only read nine of the commits. | None |
+
+Nobody has attacked `f4ca34f0`, `102abba7`, `dbe48477`, `1a71ce1b` or the pace of handshakes.
+
+### Long runs
+
+| Run | Commit | Result |
+|---|---|---|
+| Issue 50's 22 scripts, five times | `3d65e054` | All held. |
+| All 136 scripts, once | `3d65e054` | 134 held, and K16 showed. H4's could not fill its nodes on crowded cores, and held when run again. |
+| 10,000 plain seeds from 11,000,000 | `3049465b` | Three failed the simulator's own limit for setting a target. Two were traced: it had run out before the first try. |
+| 10,000 harsh seeds from 1,005,000,000 | `9b90516c` | Two failed: a late seal, which is fixed, and K57's rest. |
+| 3,000 harsh seeds from 1,006,000,000 | `1a71ce1b` | One failed with the words of K57's rest. A seed of CI can meet that after any change. |
+| `lethe drill --faults all --duration 20m --nodes 5` | `c8f42588` | 730,867 calls, and every promise held. |
+
+### Tests that were replaced or changed
+
+| Test | Review by another |
+|---|---|
+| K77 | The test of an untraced `Runnable` is back, as an open bug. K1's went with floor 4. |
+| K78 | The first demands service again. The second stays, since no safe way exists. |
+| K79's burst, K80, K84, K86's rounds and raise; the oracle's policies in doubt; joined reads; the checker's caps | As strict as they were. The drills now send guards, though empty ones. |
+| K85 | 300,000 rows again, in twice the time. As strict. |
+| K81; K86's slices, at 0.66 s | The old bounds were wrong. K81's new ones are 1 to 7%, where it had 0.2%. |
+| K82; K83, and K79's full followers | The first was wrong, and the others' subject has gone. |
+| K92's three | Changed without a reproduction. A second reader found two eased, and tightened them. |
+| Two that [failed on a busy machine](bugs/two-tests-on-a-busy-machine.md); the simulator's limit for a target | Right |
+| The racy bucket's mock; `bench.send` | **Eased** to suit their fixes, and put back. The first hid a bug. |
+| Mocks that gained `Lethe-Direct` | Right, but they hid that TypeScript never asked for it. |
+| `TestOnlySmallRepliesNeedNoTurn`, a job that is called off, a row of the keys' table, the tests of leaps | Rightly replaced, or as strict |
+| An imported thread's order; `kept.load`; `sendScreened`; K92's two tightened ones | Rightly replaced, or as strict |
+| Four tests of threads that now wait for the raise's pass, or put before it | Not reviewed |
+
+### Bad runs
+
+- The load was mostly 100 to 200, and once 700. One `.ci/upgrade` had an `outcome_unknown` in a planned restart (seed 72009), one recovery took 57 s (seed 718), and seed 775 stalled twice. None repeated, and none was traced.
+- `.ci/overload` passed 2 of 14 runs beside that work.
+- Main was red for some minutes when an operation grew, and a seed of the simulator's flood failed for a while.
+- The first full CI, at `3d65e054`, failed one test: K37's fix took a node past its memory.
+- One test's node got a SIGKILL at its start, from no known sender.
