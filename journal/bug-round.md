@@ -253,4 +253,5 @@ Nobody has attacked `f4ca34f0`, `102abba7`, `dbe48477`, `1a71ce1b` or the pace o
 - `.ci/overload` passed 2 of 14 runs beside that work.
 - Main was red for some minutes when an operation grew, and a seed of the simulator's flood failed for a while.
 - The first full CI, at `3d65e054`, failed one test: K37's fix took a node past its memory.
+- The second let a planted bug survive: K86's test of rounds had ended between two ticks for its sake. It now runs both lengths.
 - One test's node got a SIGKILL at its start, from no known sender.

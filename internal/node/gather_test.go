@@ -40,12 +40,17 @@ func TestLeadersGatherOnOneNodeAndSpreadOnceItIsBusy(t *testing.T) {
 }
 
 func TestTurnsShareSyncsAndWaitForOneRoundAtMost(t *testing.T) {
+	t.Run("ending on a tick", func(t *testing.T) { testRounds(t, 500*time.Millisecond) })
+	t.Run("ending between two", func(t *testing.T) { testRounds(t, 430*time.Millisecond) })
+}
+
+func testRounds(t *testing.T, length time.Duration) {
 	c := newRoomyCluster(t)
 	leader, calls := c.awaitLead(), 0
 	for _, m := range c.members {
 		m.syncTakes = 800 * time.Microsecond
 	}
-	puts, longest, syncs := c.offerPuts(500*time.Millisecond, func(int) int {
+	puts, longest, syncs := c.offerPuts(length, func(int) int {
 		if calls++; calls%5 == 1 {
 			c.owner = fmt.Sprint("owner ", calls)
 			leader.submit(c.request(get("k")))
