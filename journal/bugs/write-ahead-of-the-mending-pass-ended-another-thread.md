@@ -10,6 +10,11 @@ A write that would move such a lifetime waits too.
 
 **Cost.** After such a re-key, the threads of its source wait as those of its destination do, also after a restore.
 
-**Open.** At floor 5 the put still ends the other thread's record, as on the release. A lifetime from then does not list its rows, so the leader could only refuse every put into the source's threads until the raise, sound ones too.
+**At floor 5** the put ended the other thread's record as on the release, and a touch of that record ended the lender. A lifetime from then does not list its rows, and to refuse every put into the source's threads would stop sound ones.
+So the leader reads the owner's rows since a lifetime that may be lent began, and refuses the write if one of another thread lives there (`barrier/lent.go`).
+Without a bound a put took 37 ms in place of 3 behind 100,000 rows (medians of 21, on a busy machine), on the node's loop. So it reads 10,000 for each request, and beyond those refuses only a shortening. That put then took 6.8 ms in place of 1.7.
 
-**Tests.** `shard.TestAPutAheadOfTheRaisesPassEndsNoRecordOfAnotherThread` and `TestAPutAheadOfTheRaisesPassReachesAKeyThatTwoRekeysHaveMade`. `TestAPutAtFloor5EndsNoRecordOfAnotherThread` is expected to fail.
+**Open.** At floor 5 such an extension, and any renewal, still prolongs the other thread. To refuse those would stop reads and sound conversations.
+
+**Tests.** `shard.TestAPutAheadOfTheRaisesPassEndsNoRecordOfAnotherThread` and `TestAPutAheadOfTheRaisesPassReachesAKeyThatTwoRekeysHaveMade`. For floor 5, `TestAPutAtFloor5EndsNoRecordOfAnotherThread` and the two after it.
+`TestARenewalAtFloor5ProlongsNoRecordOfAnotherThread` is expected to fail.

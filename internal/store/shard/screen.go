@@ -21,7 +21,7 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 	}
 	place, outcome, err := st.screen(req)
 	if err == nil && outcome.Response == nil {
-		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkTouches(place, req), st.checkOwnerParts(req)); refusal != nil {
+		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkMerged(place, req), st.checkOwnerParts(req)); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
 		} else if refusal := st.checkLines(place, req); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)

@@ -41,6 +41,8 @@ var (
 		"raise the floor and end the re-key, or leave out expires_with")
 	errMergedBelowFloor = memory.Errorf(memory.Conflict, "a re-key may have merged this record's thread with others, which a touch below store floor 6 would move too; "+
 		"raise the floor, or put the record again without expires_with")
+	errLentBelowFloor = memory.Errorf(memory.Conflict, "a re-key of some keys may have left records of another thread in this one's lifetime, which a write below store floor 6 would move too; "+
+		"raise the floor, or put the re-keyed records again without expires_with")
 )
 
 // checkThreads refuses a put that would not be stored in the thread that it names.
@@ -85,18 +87,45 @@ func (w *writing) checkWhole() *memory.Error {
 	return cmp.Or(w.checkThreads(w.req), w.checkOwnerParts(w.req))
 }
 
-// checkTouches is the leader's refusal of one that store version 5 could apply to other threads too.
-func (st *step) checkTouches(place memory.Hash, req *wire.Request) *memory.Error {
+// checkMerged is the leader's refusal of a put or a touch that store version 5 could apply to other threads too.
+func (st *step) checkMerged(place memory.Hash, req *wire.Request) *memory.Error {
 	rules := st.rules.Barrier()
-	if rules.Whole || !rules.Threads().MayBeMerged() {
+	if rules.Whole || !rules.Threads().WentByKeys() || !slices.ContainsFunc(req.Ops, mayMoveThread) {
 		return nil
 	}
+	o, sound := barrier.Read(st.batch, rules, st.time, 0).Owner(place), map[[2]memory.Namespace]bool{}
 	for i := range req.Ops {
-		if op := &req.Ops[i]; op.Kind == wire.Touch {
-			if live, alive := barrier.Read(st.batch, rules, st.time, 0).Owner(place).Alive(req.NameOf(op)); alive && live.SharesForeign() {
-				return wire.InOp(errMergedBelowFloor, i, len(req.Ops))
+		if op := &req.Ops[i]; mayMoveThread(*op) && st.rules.CheckName(req.NameOf(op)) == nil {
+			if refusal := checkMerged(o, req.NameOf(op), op, sound); refusal != nil {
+				return wire.InOp(refusal, i, len(req.Ops))
 			}
 		}
+	}
+	return nil
+}
+
+func mayMoveThread(op wire.Op) bool { return op.Kind == wire.Touch || op.ExpiresWith != nil }
+
+// checkMerged remembers which lifetimes are sound for which namespaces. One that is in doubt may be extended, which ends nothing.
+func checkMerged(o *barrier.Owner, name memory.Name, op *wire.Op, sound map[[2]memory.Namespace]bool) *memory.Error {
+	var origin *memory.Namespace
+	if op.Kind != wire.Touch {
+		origin = new(o.Threads().Origin(name, *op.ExpiresWith))
+	} else if live, alive := o.Alive(name); alive {
+		if origin = live.ExpiresWith(); o.Threads().MayBeMerged() && live.SharesForeign() {
+			return errMergedBelowFloor
+		}
+	}
+	if origin == nil || !o.Threads().Lent(name.Owner, *origin) {
+		return nil
+	}
+	pair, before, after := [2]memory.Namespace{*origin, name.Namespace}, o.SharedDeadline(*origin), op.Lifetime.DeadlineAt(o.Now)
+	if before <= o.Now || after == before || sound[pair] {
+		return nil
+	}
+	merged, known := o.HasOtherThread(name, *origin)
+	if sound[pair] = known; merged || !known && after < before {
+		return errLentBelowFloor
 	}
 	return nil
 }

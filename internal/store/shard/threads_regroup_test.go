@@ -92,13 +92,67 @@ func TestAPutAheadOfTheRaisesPassEndsNoRecordOfAnotherThread(t *testing.T) {
 }
 
 func TestAPutAtFloor5EndsNoRecordOfAnotherThread(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds") {
-		return
-	}
 	b := lentLifetime(t)
 	t.Log(b.screened("ana", say("notes/1", ttl(time.Second))))
 	b.wait(time.Minute)
 	b.holds("ana", "talks/a:1")
+}
+
+func TestAtFloor5OnlyAWriteThatWouldMoveAnotherThreadIsRefused(t *testing.T) {
+	for rekey, borrower := range map[string]string{
+		"notes#a:{id}>talks#a:{id}":             "talks/a:1",
+		"notes#a:{id}>talks#a:{id} talks>chats": "chats/a:1",
+		"notes#{t}:{n}>talks/{t}#{n}":           "talks/trip/1",
+	} {
+		for _, wayOut := range []wire.Op{put(borrower, "1", forever), on(wire.EraseKey, borrower), eraseNamespace(borrower[:5])} {
+			b, hour := newBenchAt(t, memory.PlainVersion), ttl(time.Hour)
+			accepts := func(owner string, ops ...wire.Op) {
+				t.Helper()
+				if err := b.screened(owner, ops...); err != nil {
+					t.Errorf("after %s: %v", rekey, err)
+				}
+			}
+			b.rekey(rekey)
+			b.ok("ana", say(borrower, forever))
+			accepts("ana", say("notes/1", forever), say("notes/trip/1", hour), put("notes/2", "1", hour))
+			for range 2 {
+				accepts("bo", say("notes/1", hour), touchFor("notes/1", hour))
+			}
+			for _, op := range []wire.Op{say("notes/3", hour), touchFor("notes/1", hour), touchFor(borrower, hour)} {
+				if err := b.screened("ana", op); err == nil || err.Code != memory.Conflict {
+					t.Errorf("after %s, a write of %s %s gets %v", rekey, op.Namespace, op.Key, err)
+				}
+			}
+			accepts("ana", wayOut)
+			accepts("ana", say("notes/3", hour), touchFor("notes/1", hour))
+		}
+	}
+}
+
+func TestAtFloor5AThreadBehindManyRowsIsExtendedButNotShortened(t *testing.T) {
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey("notes#a:{id}>talks#a:{id}")
+	b.ok("ana", say("notes/1", ttl(time.Hour)))
+	b.fill("ana", "other", 10_001, forever)
+	if err := b.screened("ana", say("notes/2", ttl(time.Hour))); err != nil {
+		t.Errorf("the extension gets %v", err)
+	}
+	if err := b.screened("ana", say("notes/2", ttl(time.Second))); err == nil || err.Code != memory.Conflict {
+		t.Errorf("the shortening gets %v", err)
+	}
+}
+
+func TestARenewalAtFloor5ProlongsNoRecordOfAnotherThread(t *testing.T) {
+	if openbug.Reproduces(t, "ana holds") {
+		return
+	}
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey("notes#a:{id}>talks#a:{id}")
+	b.ok("ana", say("talks/a:1", ttl(time.Hour)), say("notes/1", ttl(time.Hour)))
+	b.wait(50 * time.Minute)
+	b.renewing(on(wire.Get, "notes/1"))
+	b.wait(50 * time.Minute)
+	b.holds("ana", "notes/1")
 }
 
 func TestAPutAheadOfTheRaisesPassReachesAKeyThatTwoRekeysHaveMade(t *testing.T) {
