@@ -82,10 +82,10 @@ func TestReadsGoOnWhileTwoDisksHang(t *testing.T) {
 }
 
 func TestReadsGoOnWhileTwoDisksHangUnderGatheredLeaders(t *testing.T) {
-	readWhileTwoDisksHang(t, 50*time.Millisecond, "1[23]", "[01]", "[01]")
+	readWhileTwoDisksHang(t, 30*time.Millisecond, "1[23]", "[01]", "[01]") // enough load, even if few owners fall to node 1
 }
 
-// readWhileTwoDisksHang first waits until each node leads as many groups as its pattern says. Then the full load begins.
+// readWhileTwoDisksHang first waits until each node leads as many groups as its pattern says. Then the usual load begins.
 func readWhileTwoDisksHang(t *testing.T, firstPause time.Duration, leads ...string) {
 	c := newCluster(t)
 	hangs := []func() func(){c.hangingDisk(1), c.hangingDisk(2)}
@@ -93,6 +93,7 @@ func readWhileTwoDisksHang(t *testing.T, firstPause time.Duration, leads ...stri
 	us := startUsers(t, cl, 60, firstPause)
 	us.awaitServed()
 	devtest.Eventually(t, func() error { // a handover that is under way needs two disks
+		time.Sleep(500 * time.Millisecond) // fifty scrapes a second would keep node 1 too busy to invite leaders
 		for i, node := range c.Nodes {
 			if _, metrics := c.probe(node.ID, "/metrics"); !regexp.MustCompile(`state="leading"} ` + leads[i] + `\n`).MatchString(metrics) {
 				return fmt.Errorf("%s does not lead %s groups", node.Name, leads[i])
