@@ -1,12 +1,15 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/verify/openbug"
@@ -92,6 +96,56 @@ func TestCallersWithoutAKeyKeepOutNoneWhoHasOne(t *testing.T) {
 			if err := <-done; err != nil {
 				t.Fatal(err)
 			}
+		}
+	})
+}
+
+// keepComing has more silent clients than fit with TLS connect anew whenever they are put out. It returns once each has been.
+func keepComing(t *testing.T, address string) {
+	var callers, neverPutOut sync.WaitGroup
+	t.Cleanup(callers.Wait)
+	for range 3 * smallMachineMB << 20 / ration.TLSConnectionBytes / 2 {
+		neverPutOut.Add(1)
+		putOut := sync.OnceFunc(neverPutOut.Done)
+		callers.Go(func() {
+			for ctx := t.Context(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				if conn, err := new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
+					forget := context.AfterFunc(ctx, func() { conn.Close() })
+					_, _ = io.Copy(io.Discard, conn)
+					forget()
+					conn.Close()
+				}
+				putOut()
+			}
+		})
+	}
+	neverPutOut.Wait()
+}
+
+func TestCallersWithoutAKeyWhoKeepComingKeepNobodyFromAHandshake(t *testing.T) {
+	budget := []string{fmt.Sprint("--memory-mb=", smallMachineMB)}
+	cluster := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, Gateways: 1, Secure: true, GatewayArgs: budget, NodeArgs: func(wire.NodeID) []string { return budget }})
+	key, noKey := cluster.NewKey(devtest.Context(t))
+	trust, noTrust := certs.Load(cluster.Certs("ca.crt"))
+	if err := errors.Join(noKey, noTrust); err != nil {
+		t.Fatal(err)
+	}
+	t.Run("gateway", func(t *testing.T) {
+		keepComing(t, cluster.Gateways[0].Address)
+		newcomer := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: trust.ToGateways()}}
+		for range 3 {
+			devtest.Eventually(t, func() error { // on a busy machine, a handshake may outlast its second
+				if reply := request(t, newcomer, http.MethodPost, cluster.Endpoint()+api.PathList, `{"owner": "ada"}`, "X-Api-Key: "+key); !gjson.Get(reply, "memories").Exists() {
+					return errors.New(reply)
+				}
+				return nil
+			})
+		}
+	})
+	t.Run("node", func(t *testing.T) {
+		keepComing(t, cluster.Nodes[0].Address)
+		for range 3 {
+			devtest.Dial(t, cluster, client.Options{APIKey: key, TLS: cluster.Certs("ca.crt")})
 		}
 	})
 }

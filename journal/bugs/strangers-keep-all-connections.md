@@ -15,4 +15,4 @@ get no second of grace, since they could otherwise keep it by connecting anew. M
 
 **That fix took a node with TLS past its memory,** as CI showed: `TestHalfSentFramesTakeNoNodePastItsMemory` had 133 to 140 MB of 128, where it had 100. Strangers replaced each other faster than their buffers were freed.
 Waiting for those that were put out to end left 115 to 143. Handshakes in a room that strangers have filled are now paced, to one for each place a second, which leaves 102 to 113.
-By reading, strangers who connect faster than that can keep new callers out again. No tester has tried it.
+Strangers who connected faster than that [kept new callers out again](paced-handshakes-keep-everybody-out.md), so the pace is now that of accepting.

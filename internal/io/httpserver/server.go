@@ -92,6 +92,9 @@ func (s *Server) Serve(ctx context.Context, listener *arrival.Listener, pace fun
 
 	var open sync.WaitGroup
 	for entrance := (&lobby{Listener: listener, size: s.lobbySize, pace: pace}); ; {
+		if s.https != nil {
+			s.connections.AwaitTurn()
+		}
 		socket, err := entrance.next()
 		if errors.Is(err, net.ErrClosed) {
 			break

@@ -103,7 +103,6 @@ func (v *visitor) answer(serving context.Context, r *http.Request) bool {
 
 func (v *visitor) shakeHands() bool {
 	var err error
-	v.connection.AwaitHandshake()
 	secured := tls.Server(v.socket, v.server.https)
 	v.socket.handshake.During(func() { err = secured.Handshake() })
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {

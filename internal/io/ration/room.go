@@ -35,7 +35,7 @@ type Room struct {
 	free      int64
 	shares    map[*Share]struct{}
 	strangers list.List     // of *Share, in the order in which they became so
-	turnAt    time.Duration // of the latest handshake in a full Room
+	turnAt    time.Duration // of the latest newcomer to a full Room
 }
 
 // NewRoom returns an empty Room.

@@ -20,15 +20,17 @@ func (r *Room) TakeForStranger(evict func()) *Share {
 	return s
 }
 
-// AwaitHandshake has a full Room change hands at most once in a Grace. Otherwise the TLS buffers
-// of those that are put out would pile up faster than they are freed.
-func (s *Share) AwaitHandshake() {
-	r, now, wait := s.room, host.Elapsed(), time.Duration(0)
+// AwaitTurn comes before a server with TLS accepts a connection. It has a Room that strangers have filled change
+// hands about once in a Grace, or their buffers would pile up faster than they are freed. Newcomers
+// wait outside, since one that waited with a share would be put out before its turn.
+func (r *Room) AwaitTurn() {
+	const overslept = 10 * time.Millisecond // which later turns make up for
+	now := host.Elapsed()
 	r.mu.Lock()
-	if r.free < r.size/strangersPart && int64(r.strangers.Len()) > r.size/strangersPart {
-		wait = min(max(r.turnAt+Grace/time.Duration(r.size)-now, 0), Grace)
-		r.turnAt = now + wait
+	if r.free == 0 && int64(r.strangers.Len()) > r.size/strangersPart {
+		r.turnAt = max(r.turnAt, now-overslept) + Grace/time.Duration(r.size)
 	}
+	wait := r.turnAt - now
 	r.mu.Unlock()
 	time.Sleep(wait)
 	brake.Wait()

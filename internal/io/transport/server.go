@@ -75,21 +75,34 @@ func (s *Server) Close() {
 
 func (s *Server) accept(ctx context.Context) {
 	for ctx.Err() == nil {
+		if s.tls != nil {
+			s.rations.connections.AwaitTurn()
+		}
 		switch socket, err := s.listener.Accept(); {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
 			time.Sleep(acceptPause)
 		default:
-			s.running.Go(func() { s.serve(ctx, newInbound(socket)) })
+			s.welcome(ctx, newInbound(socket))
 		}
 	}
 }
 
+// welcome closes the socket if there is no room for it.
+func (s *Server) welcome(ctx context.Context, socket *inbound) {
+	place := s.rations.connections.TakeForStranger(socket.cutOff)
+	if place == nil {
+		socket.close()
+		return
+	}
+	s.running.Go(func() { s.serve(ctx, socket, place) })
+}
+
 // serve is a connection's goroutine. It ends at the first frame, if the loop can take
 // the connection over.
-func (s *Server) serve(ctx context.Context, socket *inbound) {
-	a := s.open(ctx, socket)
+func (s *Server) serve(ctx context.Context, socket *inbound, place *ration.Share) {
+	a := s.open(ctx, socket, place)
 	if a == nil {
 		return
 	}
@@ -113,19 +126,14 @@ func (s *Server) serve(ctx context.Context, socket *inbound) {
 	a.close()
 }
 
-// open returns nil, and closes the socket, if there is no room for it or TLS fails.
-func (s *Server) open(ctx context.Context, socket *inbound) *answerer {
-	a := &answerer{socket: socket, out: replyQueue{socket: socket}, cutOff: socket.cutOff, rations: s.rations, turn: turn{turns: s.turns}}
-	if a.connection = s.rations.connections.TakeForStranger(a.cutOff); a.connection == nil {
-		socket.close()
-		return nil
-	}
+// open returns nil, and closes the socket, if TLS fails.
+func (s *Server) open(ctx context.Context, socket *inbound, place *ration.Share) *answerer {
+	a := &answerer{socket: socket, connection: place, out: replyQueue{socket: socket}, cutOff: socket.cutOff, rations: s.rations, turn: turn{turns: s.turns}}
 	a.connection.Await(greetingLimit)
 
 	var state *tls.ConnectionState
 	var stream io.Reader = socket
 	if s.tls != nil {
-		a.connection.AwaitHandshake()
 		socket.handshake.During(func() { socket.tls = acceptTLS(ctx, socket, s.tls) })
 		if socket.tls == nil {
 			a.connection.Release()
