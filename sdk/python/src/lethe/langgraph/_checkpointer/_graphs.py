@@ -8,7 +8,7 @@ from contextvars import ContextVar
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
-from langchain_core.runnables.config import var_child_runnable_config
+from langchain_core.runnables.config import CONFIG_KEYS, var_child_runnable_config
 from langgraph.checkpoint.base import CheckpointMetadata
 
 from .._current import _wrap, carrying, current_run, if_given, run_if_any, visit_to
@@ -61,6 +61,12 @@ def _configurable(config: RunnableConfig | None) -> dict[str, Any]:
     return dict((config or {}).get("configurable") or {})
 
 
+def _place(config: RunnableConfig | None) -> dict[str, Any]:
+    """LangGraph takes a config's unknown keys, such as a thread_id at its top, as configurable too."""
+    flat = {name: value for name, value in (config or {}).items() if name not in CONFIG_KEYS and value is not None}
+    return _configurable(config) | flat
+
+
 def _in_a_run(config: RunnableConfig) -> RunnableConfig:
     return config if run_if_any(config) else carrying(config, current_run())
 
@@ -94,7 +100,7 @@ def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
     def wrapper(graph: Any, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
         config = config or {}
         new_run = None if run_if_any(config) else current_run()
-        own = _configurable(graph.config) | _configurable(config)
+        own = _place(graph.config) | _place(config)
         place = own if "thread_id" in own else _configurable(var_child_runnable_config.get()) | own
         if place.get("checkpoint_id") or (isinstance(input, Command) and input.resume is not None):
             config = _with(config, _CONTINUES, True)
@@ -113,8 +119,8 @@ def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
 def _updating_in_a_run(update: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(update)
     def wrapper(graph: object, config: RunnableConfig, *args: Any, **options: Any) -> Any:
-        config = _in_a_run(_with_run_id(config, _configurable(config)))
-        config = _visiting(config, _configurable(config).get("thread_id"), run_if_any(config))
+        config = _in_a_run(_with_run_id(config, _place(config)))
+        config = _visiting(config, _place(config).get("thread_id"), run_if_any(config))
         return update(graph, _with(config, _UPDATES, True), *args, **options)
 
     return wrapper
