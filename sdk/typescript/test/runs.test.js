@@ -26,6 +26,7 @@ import {
 } from "@langchain/langgraph";
 import { Lethe, StaleEpochError } from "@lanternway/lethe";
 import { LetheStore } from "@lanternway/lethe/langgraph";
+import * as langchain from "langchain";
 import { traceable } from "langsmith/traceable";
 
 /** Gives a graph that runs the nodes in turn. A function's result is dropped. */
@@ -736,6 +737,40 @@ test("a sequence of the CommonJS build is one run", async () => {
     for await (const chunk of await streams.stream({})) assert.ok(chunk);
   }, StaleEpochError);
 });
+
+const agentCalls = {
+  invoke: (agent, ...args) => agent.invoke(...args),
+  async stream(agent, ...args) {
+    for await (const chunk of await agent.stream(...args)) void chunk;
+  },
+  streamEvents: async (agent, input, config) => (await agent.streamEvents(input, { ...config, version: "v3" })).output,
+};
+const agentBuilds = { ES: langchain, CommonJS: createRequire(import.meta.url)("langchain") };
+for (const [build, { createAgent, createMiddleware, FakeToolCallingModel }] of Object.entries(agentBuilds))
+  for (const [name, call] of Object.entries(agentCalls))
+    test(`an agent's run begins at its ${name}, before it reads its checkpoint, in the ${build} build`, async () => {
+      const lethe = new Lethe({ endpoint: clusters[6].endpoint, version: 2 });
+      const [store, owner, refusals] = [storeOn(lethe), newOwner(), []];
+      let erase;
+      class ErasingSaver extends MemorySaver {
+        async getTuple(config) {
+          await (erase ??= lethe.eraseOwner({ owner }).then(() => sleep(300)));
+          return super.getTuple(config);
+        }
+      }
+      const beforeModel = ({ messages }) =>
+        store.put(["memories", owner], messages.at(-1).content, {}).catch((error) => void refusals.push(error.code));
+      const agent = createAgent({
+        model: new FakeToolCallingModel(),
+        middleware: [createMiddleware({ name: "remember", beforeModel })],
+        checkpointer: new ErasingSaver(),
+      });
+
+      for (const said of ["before", "after"])
+        await call(agent, { messages: said }, { configurable: { thread_id: said } });
+      const saved = (await store.search(["memories", owner])).map((item) => item.key);
+      assert.deepEqual([saved, refusals], [["after"], ["stale_epoch"]]);
+    });
 
 openBug("an untraced runnable is a run", /Missing expected rejection/, async () => {
   const lethe = new Lethe({ endpoint: clusters[6].endpoint, version: 2 });

@@ -6,6 +6,7 @@
 
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createRequire } from "node:module";
+import { fileURLToPath } from "node:url";
 import * as managers from "@langchain/core/callbacks/manager";
 import * as retrievers from "@langchain/core/retrievers";
 import * as runnables from "@langchain/core/runnables";
@@ -132,4 +133,18 @@ try {
   follow(Object.assign({}, ...parts) as Build);
 } catch {
   // A bundle cannot load that build.
+}
+
+/** An agent is no runnable, and with middleware it reads its checkpoint before it calls its graph. */
+function followAgents({ createAgent }: { createAgent: (options: object) => object }): void {
+  const agents = Object.getPrototypeOf(createAgent({ model: "unused", tools: [] })) as object; // its class is not exported
+  for (const name of ["invoke", "stream", "streamEvents"]) wrap(agents, name, inRun);
+}
+
+for (const build of [() => "langchain", () => fileURLToPath(import.meta.resolve("langchain"))]) {
+  try {
+    followAgents(createRequire(import.meta.url)(build()) as Parameters<typeof followAgents>[0]);
+  } catch {
+    // It is not installed, or this is a bundle.
+  }
 }
