@@ -10,9 +10,16 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { CallbackManager } from "@langchain/core/callbacks/manager";
 import { awaitAllCallbacks, consumeCallback } from "@langchain/core/callbacks/promises";
+import { InMemoryChatMessageHistory } from "@langchain/core/chat_history";
 import { setContextVariable } from "@langchain/core/context";
 import { BaseRetriever } from "@langchain/core/retrievers";
-import { Runnable, RunnableBranch, RunnableLambda, RunnableMap } from "@langchain/core/runnables";
+import {
+  Runnable,
+  RunnableBranch,
+  RunnableLambda,
+  RunnableMap,
+  RunnableWithMessageHistory,
+} from "@langchain/core/runnables";
 import { tool } from "@langchain/core/tools";
 import {
   Annotation,
@@ -771,6 +778,36 @@ for (const [build, { createAgent, createMiddleware, FakeToolCallingModel }] of O
       const saved = (await store.search(["memories", owner])).map((item) => item.key);
       assert.deepEqual([saved, refusals], [["after"], ["stale_epoch"]]);
     });
+
+const historyCalls = {
+  ...agentCalls,
+  batch: (runnable, input, config) => runnable.batch([input], config),
+  async streamEvents(runnable, input, config) {
+    for await (const event of runnable.streamEvents(input, { ...config, version: "v2" })) void event;
+  },
+};
+for (const [name, call] of Object.entries(historyCalls))
+  test(`a run begins at its ${name}, before its message history is fetched`, async () => {
+    const lethe = new Lethe({ endpoint: clusters[6].endpoint, version: 2 });
+    const [store, owner, refusals] = [storeOn(lethe), newOwner(), []];
+    let erase;
+    const runnable = new RunnableWithMessageHistory({
+      runnable: RunnableLambda.from(async ({ said }) => {
+        await store.put(["memories", owner], said, {}).catch((error) => refusals.push(error.code));
+        return "Noted.";
+      }),
+      inputMessagesKey: "said",
+      historyMessagesKey: "history",
+      async getMessageHistory() {
+        await (erase ??= lethe.eraseOwner({ owner }));
+        return new InMemoryChatMessageHistory();
+      },
+    });
+
+    for (const said of ["before", "after"]) await call(runnable, { said }, { configurable: { sessionId: said } });
+    const saved = (await store.search(["memories", owner])).map((item) => item.key);
+    assert.deepEqual([saved, refusals], [["after"], ["stale_epoch"]]);
+  });
 
 openBug("an untraced runnable is a run", /Missing expected rejection/, async () => {
   const lethe = new Lethe({ endpoint: clusters[6].endpoint, version: 2 });

@@ -118,8 +118,16 @@ export function follow(build: Build): void {
   wrap(build.Runnable.prototype, "_callWithConfig", inRun); // which a program's own runnables use
   bindHandlers(build.CallbackManager.prototype as unknown as Record<string, Method>);
   wrap(build.Runnable.prototype, "batch", startingTogether);
+  // A binding may wait for its config, which holds its message history, before it calls what it binds.
+  wrap(build.RunnableBinding.prototype, "batch", startingTogether);
+  for (const name of ["stream", "streamEvents"]) wrap(build.RunnableBinding.prototype, name, inRun);
   // Any other batch makes one call for each input, and so one run.
-  for (const kind of [build.RunnableSequence, build.RunnableWithFallbacks, build.RunnableRetry])
+  for (const kind of [
+    build.RunnableSequence,
+    build.RunnableWithFallbacks,
+    build.RunnableRetry,
+    build.RunnableWithMessageHistory,
+  ])
     wrap(kind.prototype, "batch", inRun);
 }
 

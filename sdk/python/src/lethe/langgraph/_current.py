@@ -33,6 +33,7 @@ from langchain_core.callbacks import (
 from langchain_core.retrievers import BaseRetriever
 from langchain_core.runnables import Runnable, RunnableConfig, RunnablePassthrough, RunnableSequence
 from langchain_core.runnables.config import var_child_runnable_config
+from langchain_core.runnables.history import RunnableWithMessageHistory
 from langchain_core.tracers import event_stream
 
 from .._client import Lethe
@@ -297,6 +298,18 @@ def _as_one_run(method: Callable[..., Any]) -> Callable[..., Any]:
     return functools.wraps(method)(awaited if inspect.iscoroutinefunction(method) else called)
 
 
+def _merging_in_a_run(merge_configs: Callable[..., Any]) -> Callable[..., Any]:
+    """A message history is fetched as the config is merged, which is before any chain starts."""
+
+    @functools.wraps(merge_configs)
+    def wrapper(binding: object, *configs: RunnableConfig | None) -> Any:
+        with _in_run((binding, None, *configs), {}):
+            run, config = current_run(), merge_configs(binding, *configs)
+        return config if run_if_any(config) else carrying(config, run)
+
+    return wrapper
+
+
 def _making_up_an_id(astream_events: Callable[..., Any]) -> Callable[..., Any]:
     """Does so before LangChain would, to know it from a caller's."""
 
@@ -361,6 +374,9 @@ _wrap(Runnable, _starting_together, "batch", "abatch", "batch_as_completed", "ab
 _wrap(Runnable, _making_up_an_id, "astream_events")
 _wrap(RunnablePassthrough, _passing_through_in_a_run, "invoke", "ainvoke", "transform", "atransform")
 _wrap(RunnableSequence, _as_one_run, "batch", "abatch")
+_wrap(RunnableWithMessageHistory, _merging_in_a_run, "_merge_configs")
+_wrap(RunnableWithMessageHistory, _as_one_run, "batch", "abatch")  # which are those of a sequence
+_wrap(RunnableWithMessageHistory, _starting_together, "batch_as_completed", "abatch_as_completed")
 _wrap(BaseRetriever, _as_one_run, "invoke", "ainvoke")
 
 with contextlib.suppress(ImportError):
