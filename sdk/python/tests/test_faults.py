@@ -354,3 +354,10 @@ def test_a_refusal_through_a_proxy_leaves_only_a_write_in_doubt(connect, proxy, 
 def test_a_refusal_without_a_proxy_keeps_its_code(connect, endpoint_at_floor_5, owner):
     with pytest.raises(BelowFloorError):
         connect(endpoint_at_floor_5, version=1).put(owner, [], "k", 1, ttl=60)
+
+
+def test_a_last_attempt_gets_only_the_time_that_is_left(connect, proxy, owner):
+    proxy.faults = [lambda _: time.sleep(1.2)]
+    with contextlib.suppress(UnavailableError):
+        connect(proxy.url, timeout=2).list(owner)
+    assert all(int(headers["Lethe-Timeout-Ms"]) <= 800 for headers, _ in proxy.seen[1:2])

@@ -24,6 +24,7 @@ const VALID_FOR = "lethe-valid-for-ms";
 const CALLS_AT_ONCE = 64;
 const OVERTAKEN_AFTER_MS = 150;
 const MAX_BODY = 8 << 20;
+const LEAST_ATTEMPT_MS = 100; // a shorter one would mostly turn a refused write into one in doubt
 const MAX_LAPSES = 8;
 const SCAN_FACTOR = 6; // how many times longer than others a read that scans may take
 const MAX_TIMEOUT_MS = 300_000; // well inside the ten minutes for which the cluster remembers a write's id
@@ -136,6 +137,7 @@ export class Session {
     const allowed = this.#timeoutMs * (scans && !writes ? SCAN_FACTOR : 1);
     // A silent gateway must leave time to ask another.
     const patience = this.#gateways.length === 1 ? allowed : allowed / 3;
+    const least = Math.min(LEAST_ATTEMPT_MS, allowed / 10);
     const began = new Stopwatch();
     let deadline = allowed;
     let origin = this.#clock.origin;
@@ -155,7 +157,8 @@ export class Session {
       let wait;
       try {
         wait =
-          counted && this.#budget.take(parties, performance.now(), deadline - began.ms, call.overtaken && !failures);
+          counted &&
+          this.#budget.take(parties, performance.now(), deadline - began.ms - least, call.overtaken && !failures);
         if (wait) await sleep(wait, undefined, { signal }).catch(() => signal?.throwIfAborted());
       } catch (cause) {
         throw hiddenCopy ? unknownAfter(cause as Error) : cause;
@@ -163,7 +166,7 @@ export class Session {
       // Calls that begin together get the very same timeout, and so may travel together.
       const first = !(failures || lapses || wait);
       const sent = first ? began : new Stopwatch();
-      const timeout = first ? patience : Math.min(patience, Math.max(deadline - began.ms, 1000));
+      const timeout = first ? patience : Math.min(patience, Math.max(deadline - began.ms, least));
       headers["lethe-timeout-ms"] = String(Math.ceil(timeout));
       const share = first && quick && (await this.#together.join(gateway, quick, headers, timeout, signal));
       const reply = share || (await gateway.post(call.path, headers, call.data, timeout - sent.ms, signal));
@@ -216,7 +219,7 @@ export class Session {
           const alikeEverywhere = scope !== undefined && scope !== "server";
           if (current === this.#current && !alikeEverywhere) this.#current = this.#nextGateway(current + 1, ruledOut);
         }
-        if (began.ms + rest >= deadline) throw final(error, inDoubt || hiddenCopy);
+        if (began.ms + rest + least >= deadline) throw final(error, inDoubt || hiddenCopy);
         await sleep(rest, undefined, { signal }).catch(() => {});
       }
       // The reason may be any error, even the cluster's word on another write.

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Lethe, OutcomeUnknownError, OverloadedError, UnavailableError } from "@lanternway/lethe";
 import { dev, freePorts, keys, newOwner, proxy, refuse } from "./harness.js";
 
@@ -293,4 +294,12 @@ test("a write asks whether it has reached the gateway directly", async (t) => {
   const { url, seen } = await proxy(t, endpoint);
   await save(new Lethe(url), newOwner());
   assert.equal(seen.at(-1).headers.connection, "keep-alive, lethe-direct");
+});
+
+test("a last attempt gets only the time that is left", async (t) => {
+  const { url, seen } = await proxy(t, endpoint, [() => sleep(1210)]);
+  await new Lethe({ endpoint: url, timeoutMs: 2000 })
+    .list({ owner: newOwner() })
+    .catch((error) => assert.ok(error instanceof UnavailableError));
+  for (const { headers } of seen.slice(1, 2)) assert.ok(Number(headers["lethe-timeout-ms"]) <= 800);
 });

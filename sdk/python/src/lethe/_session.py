@@ -42,6 +42,7 @@ T = TypeVar("T")
 
 _MAX_LAPSES = 8
 _SCAN_FACTOR = 6  # how many times longer than others a read that scans may take
+_LEAST_ATTEMPT = 0.1  # seconds; a shorter one would mostly turn a refused write into one in doubt
 _MAX_TIMEOUT = 300  # well inside the ten minutes for which the cluster remembers a write's id
 _CLOCK_SLACK = 2  # seconds; a Date header is cut to whole ones
 
@@ -148,6 +149,7 @@ class Session:
         allowed = self._timeout * (_SCAN_FACTOR if options.scans and not options.writes else 1)
         # A silent gateway must leave time to ask another.
         patience = allowed / 3 if (several := len(self._endpoints) > 1) else allowed
+        least = min(_LEAST_ATTEMPT, allowed / 10)
         began = sent = elapsed()
         deadline = began + allowed
         in_doubt, extended, failures, lapses = False, False, 0, 0
@@ -165,7 +167,7 @@ class Session:
             first = False
             pays = counted and self._budget.in_use
             try:
-                wait = pays and self._budget.take(parties, sent, deadline - sent, overtaken=overtaken.get())
+                wait = pays and self._budget.take(parties, sent, deadline - sent - least, overtaken=overtaken.get())
             except OverloadedError as held_back:
                 if hidden_copy:
                     raise _final(held_back, True) from held_back
@@ -174,7 +176,7 @@ class Session:
                 yield wait
                 sent = elapsed()
             # Calls that begin together get the very same timeout, and so may travel together.
-            timeout = patience if sent == began else max(min(patience, deadline - sent), min(patience, 1))
+            timeout = patience if sent == began else min(patience, max(deadline - sent, least))
             url, headers["Lethe-Timeout-Ms"] = self._endpoints[endpoint], str(math.ceil(timeout * 1000))
             reply = yield Request(url + path, headers, data, timeout, lapses > 1, quick)
             if isinstance(reply, Reply):
@@ -237,7 +239,7 @@ class Session:
                 self._budget.refused(parties[scope in _SHARED_SCOPES], scope, elapsed())
                 if scope != "server" or failures + 1 >= len(self._endpoints):  # or else the next gateway may have room
                     rest = max(rest, (retry_after or 0) * random.uniform(1, 1.5))
-            if elapsed() + rest >= deadline:
+            if elapsed() + rest + least >= deadline:
                 raise _final(error, in_doubt or hidden_copy)
             failures += 1
             yield rest
