@@ -49,9 +49,13 @@ func (c Caller) TimeFor(operations int) time.Duration {
 
 // Spend counts operations against the caller's rate, or refuses them.
 func (c Caller) Spend(operations int, now time.Duration) *memory.Error {
-	if k := c.key; k != nil && charge(&k.paidUntil, c.TimeFor(operations), now) > 0 {
+	k := c.key
+	if k == nil {
+		return nil
+	}
+	if excess := charge(&k.paidUntil, c.TimeFor(operations), now); excess > 0 {
 		refusal := memory.Errorf(wire.RateLimited, "key %s is past its %d operations a second on this node; slow down, or use a key with a higher rate", k.ID, k.Rate)
-		refusal.Scope = memory.KeyRate
+		refusal.Scope, refusal.RetryAfter = memory.KeyRate, excess+time.Millisecond
 		return refusal
 	}
 	return nil
