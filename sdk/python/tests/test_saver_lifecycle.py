@@ -139,3 +139,28 @@ def test_a_copy_that_a_prune_overtakes_has_only_whole_checkpoints(saver, proxy, 
     with saver_on(proxy.url) as slow:
         slow.copy_thread(f"{owner}/trip", f"{owner}/copy")
     assert [each.checkpoint["channel_values"] for each in saver.list(on(f"{owner}/copy"))] == [{"file": file}]
+
+
+@pytest.mark.parametrize("lives", [True, False])
+def test_a_kept_checkpoint_is_forked_after_its_pruned_parent_has_expired(saver, other, owner, monkeypatch, lives):
+    def expire_head(config):
+        (head,) = (each for each in other.all(owner) if each.key == config["configurable"]["checkpoint_id"])
+        other.put(owner, head.namespace, head.key, head.value, ttl=0.001)
+        while other.get(owner, head.namespace, head.key).memory:
+            time.sleep(0.001)
+
+    graph = chat(answer).compile(checkpointer=saver)
+    said = texts(graph.invoke(say("hi"), trip := on(f"{owner}/trip")))
+    saver.prune([f"{owner}/trip"])
+    latest = graph.get_state(trip)
+    expire_head(latest.parent_config)
+
+    if lives:
+        fork = graph.update_state(latest.config, None, "__copy__")
+        assert texts(graph.invoke(say("more"), fork))[: len(said) + 1] == [*said, "more"]
+    else:
+        put = saver.put
+        monkeypatch.setattr(saver, "put", lambda *args: (expire_head(latest.config), put(*args)))
+        with pytest.raises(StaleEpochError):
+            graph.update_state(latest.config, None, "__copy__")
+        assert not list(saver.list(trip))

@@ -4,6 +4,7 @@ A head has its "parent", its "number" of ancestors and an entry for each of its 
 checkpoint without its values, the metadata, and the values that are inline.
 """
 
+import contextlib
 import re
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
@@ -21,7 +22,7 @@ from langgraph.checkpoint.serde.types import _TranscriptRef, _TranscriptWrite
 
 from ... import _calls
 from ..._clock import Validity
-from ..._errors import NotFoundError, RevisionMismatchError
+from ..._errors import NotFoundError, RevisionMismatchError, StaleEpochError
 from ..._operations import Check, Get, List, Operation, Put
 from ..._results import Found, Json, Memory, Page
 from ..._session import Plan
@@ -217,6 +218,17 @@ def _parent(thread: Thread, ns: str, id: str, *, may_be_pruned: bool) -> Plan[Pa
             return parent
 
 
+def _original(thread: Thread, ns: str, after: str, fork: Checkpoint, step: int | None) -> Plan[Memory]:
+    """Gives the live head that a fork copies, which has its parent and values, and is one step behind it."""
+    for head in (yield from thread.gather([List(thread.at("heads", ns), limit=PAGE)])).values():
+        if not emptied(head) and head.value["parent"] == after:
+            with contextlib.suppress(GoneError):
+                checkpoint, metadata, _ = yield from open_head(thread, head)
+                if checkpoint["channel_versions"] == fork["channel_versions"] and metadata.get("step", -1) + 1 == step:
+                    return head
+    raise gone(after)
+
+
 def save(
     thread: Thread,
     ns: str,
@@ -236,20 +248,30 @@ def save(
     needed = [Check(thread.at("writes", ns), key) for key in needs[:_CHECKED_WRITES]]
     # A run has read its parent while that was whole, and a prune since need not fail it.
     stands_alone = not (rebuilt or any(isinstance(each, _TranscriptRef | _TranscriptWrite) for each in values.values()))
-    has_read = bool(thread.run) or metadata.get("source") == "fork"  # LangGraph saves a fork without its run's config
+    is_fork = metadata.get("source") == "fork"
+    has_read = bool(thread.run) or is_fork  # LangGraph saves a fork without its run's config
     parent = chain.last if after else Parent()
+    witness = after  # the head that must still be at parent.revision
     while True:
         if after and not (parent and parent.id == after):
-            parent = yield from _parent(thread, ns, after, may_be_pruned=has_read and stands_alone)
+            try:
+                parent = yield from _parent(thread, ns, after, may_be_pruned=has_read and stands_alone)
+                witness = after
+            except StaleEpochError:
+                if not (is_fork and stands_alone):
+                    raise
+                # A copy is saved under its original's parent, which expires by itself once it is pruned.
+                head = yield from _original(thread, ns, after, checkpoint, metadata.get("step"))
+                parent, witness = Parent(after, head.value["number"] - 1, revision=head.revision), head.key
         assert parent
         own, puts = _records(thread, ns, parent, checkpoint, metadata, new, fields)
-        checks = [Check(thread.at("heads", ns), after, if_revision=parent.revision)] if after else []
+        checks = [Check(thread.at("heads", ns), witness, if_revision=parent.revision)] if witness else []
         try:
             chain.last = replace(own, revision=(yield from thread.save(puts, *needed, *checks)))
             break
         except RevisionMismatchError as error:
-            if after and not (
-                (now := (yield from thread.read(Get(checks[0].namespace, after))).memory)
+            if witness and not (
+                (now := (yield from thread.read(Get(checks[0].namespace, witness))).memory)
                 and now.revision == parent.revision
             ):
                 parent = None
