@@ -10,5 +10,14 @@ A socket's shedding spares owners who send under half of the average.
 
 **Tests.** `TestManyNoisyOwnersOfAShardLeaveRoomForAQuietOne`, `TestManyNoisyOwnersLeaveAQuietOneAPlaceInTheQueue`, and `TestASieveShortensAFloodedSocketAtTheFloodsCost`. The simulator's flood has seven owners again.
 
-**Open for large batches,** as one of 10,000 harsh seeds showed. Each owner's last request may pass its share, and seven such use up their key's. Letting an owner who holds nothing go beyond that
-would take the room from other keys, so it was not built. `TestNoisyOwnersLargeBatchesLeaveRoomForAQuietOne` is expected to fail.
+**Large batches still did it,** as 2 of 13,000 harsh seeds showed. Each owner's last request could pass its share, and seven such used up their key's.
+
+- Beside other owners, only an owner's first request may now pass its share.
+- First requests can be large enough by themselves. So each shard has a reserve of an eighth of what is free, for bulk calls of owners who hold nothing. The shares in that shard are reckoned without it, so other keys lose nothing.
+
+**Not chosen.** Letting every such owner pass the key's share takes the room from other keys. Keeping a part of that share free refuses a quiet batch as large as the noisy ones sooner than before.
+
+**Cost.** On a busy node each of several owners has up to one request fewer in hand. A shard may hold a ninth more of what it left free.
+Once one batch of each owner fills the share, a further owner's that is too large for the reserve is refused like theirs. It is then no quieter than they are.
+
+**Tests.** `TestNoisyOwnersLargeBatchesLeaveRoomForAQuietOne`, `TestNoOrderOfAFewOwnersBatchesUsesUpTheirKeysShare` and `TestTheReserveIsBoundedAndTakesNothingFromOtherKeys`.

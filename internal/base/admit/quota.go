@@ -30,7 +30,8 @@ type Claim struct {
 	Owner  string
 	Cost   int64
 
-	named bool // it counts for its parties
+	named   bool // it counts for its parties
+	reserve bool // it counts for its shard's reserve, in place of the shares of its tenant and its shard
 }
 
 type holder struct {
@@ -49,6 +50,8 @@ func (c *Claim) holders() [4]holder {
 		{memory.NodeShare, c.Class, 0, "", ""},
 	}
 }
+
+func (c *Claim) shardsReserve() holder { return holder{class: c.Class, shard: c.Shard} }
 
 // NewQuota returns one in which a lone owner may hold one part in ownerPart of what is free.
 func NewQuota(limit, ownerPart int64) *Quota {
@@ -70,28 +73,34 @@ func (q *Quota) TakeIdle(c *Claim) bool {
 func (q *Quota) Take(c *Claim) *Refusal {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	free, holders := q.limit-q.held.Load(), c.holders()
+	free, holders, reserved := q.limit-q.held.Load(), c.holders(), q.parties[c.shardsReserve()]
 	// Each may hold a part of what its siblings leave of their parent's share, so that no crowd of them uses that up.
 	ofSiblings := func(i int) int64 { return q.parties[holders[i+1]] - q.parties[holders[i]] }
-	ofShard := 2 * free
+	ofShard := 2 * (free + reserved)
 	ofTenant := (ofShard - ofSiblings(1)) / 2
 	ofOwner := (ofTenant - ofSiblings(0)) / q.ownerPart
+	if ofSiblings(0) > 0 { // if each one's last claim passed its share, a few would use up their tenant's
+		ofOwner -= c.Cost - 1
+	}
 	most := [len(holders)]int64{ofOwner, ofTenant, ofShard, q.limit}
 	if c.Class == Bulk { // which would otherwise take the last room in one piece
 		most[len(most)-1] = 8 * (free - c.Cost)
 	}
+	// Large first claims can still use up a share. So there is a reserve, of which each leaves as much as it takes.
+	fitsReserve := c.Class == Bulk && q.parties[holders[0]] == 0 && reserved+2*c.Cost <= free/8
+	c.reserve = false
 	for i, h := range holders {
 		if held := q.parties[h]; held > 0 && held >= most[i] || h.scope == memory.NodeShare && free <= 0 {
-			return &Refusal{Scope: h.scope, RetryAfter: leastRetryAfter}
+			if c.reserve = fitsReserve && h.scope != memory.NodeShare; !c.reserve {
+				return &Refusal{Scope: h.scope, RetryAfter: leastRetryAfter}
+			}
 		}
 	}
 	if c.Class == Bulk {
 		c.Cost = min(c.Cost, (free+1)/2)
 	}
-	for _, h := range holders {
-		q.parties[h] += c.Cost
-	}
 	c.named = true
+	q.charge(c, c.Cost)
 	q.held.Add(c.Cost)
 	return nil
 }
@@ -103,8 +112,17 @@ func (q *Quota) Release(c *Claim) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, h := range c.holders() {
-		if q.parties[h] -= c.Cost; q.parties[h] == 0 {
+	q.charge(c, -c.Cost)
+}
+
+func (q *Quota) charge(c *Claim, cost int64) {
+	all := c.holders()
+	holders := all[:]
+	if c.reserve {
+		holders = []holder{all[0], c.shardsReserve(), all[len(all)-1]}
+	}
+	for _, h := range holders {
+		if q.parties[h] += cost; q.parties[h] == 0 {
 			delete(q.parties, h)
 		}
 	}

@@ -2,11 +2,11 @@ package admit_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -104,14 +104,55 @@ func TestAnIdleQuotaAllocatesNothing(t *testing.T) {
 }
 
 func TestNoisyOwnersLargeBatchesLeaveRoomForAQuietOne(t *testing.T) {
-	if openbug.Reproduces(t, "the quiet owner is refused") {
-		return
-	}
 	q := admit.NewQuota(6<<20, 8)
 	for i := range 64 {
 		q.Take(&admit.Claim{Class: admit.Bulk, Owner: fmt.Sprint(i % 7), Cost: 512 << 10})
 	}
 	if refusal := q.Take(&admit.Claim{Class: admit.Bulk, Owner: "quiet", Cost: 1 << 10}); refusal != nil {
 		t.Errorf("the quiet owner is refused: %+v", refusal)
+	}
+}
+
+func TestNoOrderOfAFewOwnersBatchesUsesUpTheirKeysShare(t *testing.T) {
+	for seed := range uint64(2000) {
+		q, dice := admit.NewQuota(6<<20, 8), rand.New(rand.NewPCG(seed, 0))
+		takes := func(owner string) bool {
+			claim := &admit.Claim{Class: admit.Bulk, Owner: owner, Cost: 256 << 10}
+			return q.TakeIdle(claim) || q.Take(claim) == nil
+		}
+		for range 64 {
+			takes(fmt.Sprint(dice.IntN(7)))
+		}
+		if !takes("quiet") {
+			t.Fatalf("in order %d the quiet owner is refused", seed)
+		}
+	}
+}
+
+func TestTheReserveIsBoundedAndTakesNothingFromOtherKeys(t *testing.T) {
+	const limit, small = 24 << 20, 8 << 10
+	q := admit.NewQuota(limit, 8)
+	var claims []*admit.Claim
+	crowd := func(class admit.Class, key wire.KeyID) (took int64) {
+		for ; ; took += small {
+			claim := &admit.Claim{Class: class, Tenant: key, Owner: fmt.Sprint(took), Cost: small}
+			if q.Take(claim) != nil {
+				return took
+			}
+			claims = append(claims, claim)
+		}
+	}
+	for _, class := range []admit.Class{admit.Write, admit.Bulk, admit.Bulk} {
+		reserve := crowd(class, "noisy") - limit/2
+		if (reserve > 0) != (class == admit.Bulk) || reserve > limit/16 {
+			t.Errorf("%v work of one key takes %d bytes beyond its share", class, reserve)
+		}
+		if took := crowd(class, "other"); took != limit/8 {
+			t.Errorf("%v work of another key gets %d bytes", class, took)
+		}
+		for _, claim := range claims {
+			q.Release(claim)
+		}
+		claims = nil
 	}
 }
