@@ -7,6 +7,7 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from conftest import dev
@@ -301,3 +302,37 @@ def test_the_id_that_a_stream_of_events_makes_up_hides_no_given_one(tmp_path, pi
         asyncio.run(events(chat(helper).compile(checkpointer=saver), on("ana/trip") | {"run_id": (id := uuid.uuid4())}))
         saver.delete_for_runs([id])
         assert kept(saver, "ana") == []
+
+
+def delete_twice_at_once(proxy, saver, trip, between, *, first_ends_first):
+    """The first delete's reply waits until the second has been applied, or has ended."""
+    applied, erased, go = threading.Event(), threading.Event(), [threading.Event(), threading.Event()]
+
+    def holding(done, until):
+        return lambda forward: (forward(), done.set(), until.wait(30))[0]
+
+    proxy.faults += [holding(applied, go[0]), holding(erased, go[1])]
+    with ThreadPoolExecutor(2) as pool:
+        calls = [pool.submit(saver.delete_thread, trip)]
+        assert applied.wait(30)
+        between()
+        calls.append(pool.submit(saver.delete_thread, trip))
+        assert erased.wait(30)
+        for i in (0, 1) if first_ends_first else (1, 0):
+            go[i].set()
+            calls[i].result()
+
+
+@pytest.mark.parametrize("first_ends_first", [False, True])
+@pytest.mark.parametrize("deleted", ["other", "trip"])
+def test_overlapping_deletes_fail_a_run_only_with_anothers_between(
+    proxy, endpoint, owner, trip, deleted, first_ends_first
+):
+    def meanwhile():
+        between = partial(delete_unnoticed, endpoint, owner, deleted)
+        delete_twice_at_once(proxy, saver, trip, between, first_ends_first=first_ends_first)
+
+    with saver_on(proxy.url) as saver:
+        with pytest.raises(StaleEpochError) if deleted == "trip" else contextlib.nullcontext():
+            start_over(saver, trip, meanwhile)
+        assert bool(kept(saver, owner)) == (deleted == "other")

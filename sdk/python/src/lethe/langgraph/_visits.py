@@ -1,5 +1,6 @@
 """A thread's delete ends every visit to it that had begun. A run that has itself deleted it may begin another."""
 
+import threading
 from typing import NamedTuple
 
 from .._results import Erased
@@ -18,14 +19,19 @@ class OwnDeletes:
 
     def __init__(self) -> None:
         self._made: dict[tuple[str, str], list[Erased]] = {}
-        self._firsts: dict[tuple[Visit, str], int] = {}
+        self._waiting: dict[tuple[str, str, str, int], Erased] = {}  # by the epoch of the delete before
+        self._lock = threading.Lock()
 
-    def first_in(self, visit: Visit, erased: Erased) -> int:
-        """Gives the epoch of the first delete in a visit, since a second may come before that one is noted."""
-        return min(erased.epoch, self._firsts.setdefault((visit, erased.owner_id), erased.epoch))
-
-    def note(self, thread_id: str, input: str, erased: Erased) -> None:
-        self._made.setdefault((thread_id, input), []).append(erased)
+    def note(self, thread_id: str, input: str, erased: Erased, after: int | None) -> None:
+        """A delete that came after another counts only once that does. Their replies may come in any order."""
+        with self._lock:
+            made, owner_id = self._made.setdefault((thread_id, input), []), erased.owner_id
+            if after and not any((each.owner_id, each.epoch) == (owner_id, after) for each in made):
+                self._waiting[thread_id, input, owner_id, after] = erased
+                return
+            made.append(erased)
+            while later := self._waiting.pop((thread_id, input, owner_id, made[-1].epoch), None):
+                made.append(later)
 
     def latest_visit(self, thread_id: str, input: str) -> Visit:
         return Visit(thread_id, input, len(self._made.get((thread_id, input), ())))

@@ -3,7 +3,7 @@
 from ... import _decoding
 from ..._client import Lethe
 from ..._clock import Validity, elapsed
-from ..._errors import InvalidRequestError, LetheError, NeedsFloorError
+from ..._errors import InvalidRequestError, NeedsFloorError
 from ..._results import Erased, Found, Page
 from ..._session import Options, Plan
 from .._runs import LOOKS, Run
@@ -31,20 +31,19 @@ def epoch_to_guard_from(
     return surely_before
 
 
-def deleted_since_read(client: Lethe, run: Run, owner: str, thread: Labels, visit: Visit, own: Erased) -> Plan[bool]:
-    """Whether another delete came between the run's read and its own. If the look fails, one did."""
-    notes, until = run.by_id.get(own.owner_id), run.own_deletes.first_in(visit, own)
+def delete_since_read(
+    client: Lethe, run: Run, owner: str, thread: Labels, visit: Visit, own: Erased
+) -> Plan[int | None]:
+    """Gives the epoch of the last delete between the run's read and its own."""
+    notes = run.by_id.get(own.owner_id)
     reads = notes.threads.copy() if notes else {}
     if not any((each.thread_id, each.input) == (visit.thread_id, visit.input) for each in reads):
-        return False
+        return None
     since = reads[visit].epoch if visit in reads else run.own_deletes.epoch_before(visit, own.owner_id)
-    if until <= since + 1:
-        return False
-    try:
-        last = yield from _last_erase(client, owner, thread, _age(run) + _WITH_RETRIES, erased_before_epoch=until)
-    except LetheError:
-        return True
-    return last is not None and last.epoch > since
+    if own.epoch <= since + 1:
+        return None
+    last = yield from _last_erase(client, owner, thread, _age(run) + _WITH_RETRIES, erased_before_epoch=own.epoch)
+    return last.epoch if last and last.epoch > since else None
 
 
 def _age(run: Run) -> float:

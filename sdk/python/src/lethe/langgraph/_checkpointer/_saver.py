@@ -1,6 +1,7 @@
 """The saver: its settings, and each of LangGraph's calls as a plan."""
 
 import builtins
+import contextlib
 import itertools
 import math
 import secrets
@@ -25,7 +26,14 @@ from langgraph.store.base import TTLConfig
 
 from ... import _calls
 from ..._client import Lethe
-from ..._errors import ConflictError, ExpiryRequiredError, InvalidRequestError, NotFoundError, StaleEpochError
+from ..._errors import (
+    ConflictError,
+    ExpiryRequiredError,
+    InvalidRequestError,
+    LetheError,
+    NotFoundError,
+    StaleEpochError,
+)
 from ..._operations import Check, Get
 from ..._session import Plan
 from .._current import current_input, current_run, run_if_any, visit_to
@@ -37,7 +45,7 @@ from .._visits import Visit
 from . import _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
 from ._chain import chain_of
 from ._codec import Codec
-from ._deletes import deleted_since_read
+from ._deletes import delete_since_read
 from ._fields import DELETED, emptied, run_tag
 from ._thread import PAGE, ROOT, Thread, gone
 
@@ -291,10 +299,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         visit = visit_to(thread.id, run, ())
         erased = yield from _calls.erase_namespace(self.client, thread.owner, thread.namespace)
         note_delete(erased, thread.namespace)
-        # A run may start over with what it has read, unless another's delete came first.
-        stale = run and (yield from deleted_since_read(self.client, run, thread.owner, thread.namespace, visit, erased))
-        if run and (not stale or run.own_deletes.ended(visit, erased.owner_id)):
-            run.own_deletes.note(thread.id, current_input(), erased)
+        if run:  # it may start over with what it has read, unless another's delete came first or the look fails
+            with contextlib.suppress(LetheError):
+                after = yield from delete_since_read(self.client, run, thread.owner, thread.namespace, visit, erased)
+                run.own_deletes.note(thread.id, current_input(), erased, after)
 
     def delete_for_runs(self, run_ids: Sequence[str]) -> None:
         self.client._run(self._delete_for_runs(run_ids))
