@@ -9,6 +9,7 @@
 **Fix.** A read of several requests looks at its head last. `get_state(subgraphs=True)` looks at the root's after each subgraph. A head names the writes of its parent that a `DeltaChannel` is rebuilt from.
 
 **Older threads.** Heads that an older saver stored name no writes. There a `DeltaChannel` that has a new version and no write shows the loss. A first form of this rule refused sound threads whose channel had been an `UntrackedValue` or an `EphemeralValue`. So only the channels count that the checkpoint itself names as `DeltaChannel`s. 58 random histories of the released saver, with forks, updates and interrupts, all open.
+Of a tester's 480 richer ones, one did not. An `update_state` as a node that has finished in an interrupted step gets that task's id, so LangGraph's savers drop it as a repeat, though the version moves. A repeat's record now counts as a write: `test_its_update_as_a_finished_task_is_no_lost_write`.
 
 **Cost.** One more request for each read, but for that of a latest checkpoint which this process has saved.
 

@@ -210,6 +210,21 @@ def write_deltas(saver, writers):
     graph.invoke(say("last"), trip, durability="sync")
 
 
+def with_a_question(saver):
+    class State(TypedDict):
+        title: str
+        notes: Annotated[list, DeltaChannel(extend)]
+
+    builder = StateGraph(State).add_node("name", lambda _: {"title": "trip"}).add_node("ask", lambda _: interrupt("?"))
+    return builder.add_edge(START, "name").add_edge(START, "ask").compile(checkpointer=saver)
+
+
+def update_as_a_finished_task(saver):
+    """LangGraph gives the update that task's id, so it passes for a repeated write."""
+    with_a_question(saver).invoke({"notes": ["kept"]}, on("ana/trip"))
+    with_a_question(saver).update_state(on("ana/trip"), {"notes": ["more"]}, as_node="name")
+
+
 def list_checkpoints(saver):
     list(saver.list(on("ana/trip")))
 
@@ -268,6 +283,12 @@ def lose_a_delta(saver, start, writers):
     saver.client.erase_key("ana", last.namespace, last.key)
     with pytest.raises(NotFoundError, match="only a part"):
         graph.get_state(on("ana/trip"))
+
+
+def test_its_update_as_a_finished_task_is_no_lost_write(both):
+    saver, start = both
+    assert succeeds(start(update_as_a_finished_task))
+    assert with_a_question(saver).get_state(on("ana/trip")).values["notes"][0] == "kept"
 
 
 def test_its_delta_channel_that_has_lost_a_write_says_so(both):

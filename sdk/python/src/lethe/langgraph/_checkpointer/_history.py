@@ -140,10 +140,10 @@ def deltas(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[dict[s
             seeds = yield from _checkpoints.as_parent(thread, ancestor)
             for name in seeded:
                 histories[name]["seed"] = seeds.transcripts.get(name) or seeds.values[name].load(thread.codec)
-        own = yield from _writes.load(thread, writes.get((ns, ancestor.key), []), names)
-        for write in own:
+        written: dict[str, set[str]] = {}  # also by repeats, since LangGraph may give an update a finished task's id
+        for write in (yield from _writes.load(thread, writes.get((ns, ancestor.key), []), names, written)):
             histories[write[1]]["writes"].append(write)
-        unwritten = names - _filled(child) - {write[1] for write in own}
+        unwritten = names.difference(_filled(child), *written.values())
         if unwritten and RUN not in child.value and (yield from _changes_a_delta(thread, ancestor, child, unwritten)):
             raise GoneError
     return histories
