@@ -8,4 +8,6 @@
 
 **Fix.** It looks at the parts of a conversation's id, as the check of policies does.
 
-**Tests.** `TestTheOwnerInAConversationsIDIsNoWildcard`.
+**What failed.** A tester of that fix erased `{owner}/trip` where a saver without a template had stored `ana/trip`. It got a receipt, and the conversation stayed. The check of a conversation's spelling now looks both ways.
+
+**Tests.** `TestTheOwnerInAConversationsIDIsNoWildcard`, `TestAnEraseByTheOwnerLabelMissesNoConversationThatHasTheName`.

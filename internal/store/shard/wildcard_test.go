@@ -63,3 +63,12 @@ func TestTheOwnerInAConversationsIDIsNoWildcard(t *testing.T) {
 		b.leadsTo(memory.InvalidRequest, "pattern", "ana", wire.Op{Kind: wire.EraseNamespace, Namespace: thread(id)})
 	}
 }
+
+func TestAnEraseByTheOwnerLabelMissesNoConversationThatHasTheName(t *testing.T) {
+	b := newBench(t)
+	thread := func(id string) memory.Namespace { return memory.NewNamespace(memory.Conversations, id) }
+	b.ok("ana", wire.Op{Kind: wire.Put, Namespace: thread("ana/trip"), Key: "1", Value: []byte("1"), Lifetime: forever})
+	b.leadsTo("", "", "ana", wire.Op{Kind: wire.EraseNamespace, Namespace: thread("{owner}/work")})
+	b.leadsTo(memory.InvalidRequest, "owner's name", "ana", wire.Op{Kind: wire.EraseNamespace, Namespace: thread("{owner}/trip")})
+	b.leadsTo("", "", "ana", wire.Op{Kind: wire.EraseNamespace, Namespace: thread("ana/trip")})
+}

@@ -52,16 +52,22 @@ func conversationsMeant(req *wire.Request, op *wire.Op) []memory.Namespace {
 	}
 	meant := []memory.Namespace{memory.Conversation(parts)}
 	for at, part := range parts {
-		if part == req.Owner && !slices.Contains(parts, memory.OwnerLabel) {
-			stored := slices.Concat(parts[:at], []string{memory.OwnerLabel}, parts[at+1:])
-			meant = append(meant, memory.Conversation(stored))
+		with := func(other string) memory.Namespace {
+			return memory.Conversation(slices.Concat(parts[:at], []string{other}, parts[at+1:]))
+		}
+		switch {
+		case part == memory.OwnerLabel: // a saver without a template keeps the name
+			meant = append(meant, with(req.Owner))
+		case part == req.Owner && !slices.Contains(parts, memory.OwnerLabel):
+			meant = append(meant, with(memory.OwnerLabel))
 		}
 	}
 	return slices.DeleteFunc(meant, func(ns memory.Namespace) bool { return ns == op.Namespace })
 }
 
 var errConversation = memory.Errorf(memory.InvalidRequest,
-	`%s; nothing was erased. Give the labels as in ["%s", "%s/trip"], or call the saver's delete_thread`, memory.ConversationAdvice, memory.Conversations, memory.OwnerLabel)
+	`%s; nothing was erased. Give the labels as in ["%s", "%s/trip"], with the owner's name if the saver has no template, or call its delete_thread`,
+	memory.ConversationAdvice, memory.Conversations, memory.OwnerLabel)
 
 // doubtConversation refuses an erase that covers nothing, and spells the id of a conversation.
 func (s prover) doubtConversation(req *wire.Request, op *wire.Op) (doubts []doubt) {
