@@ -5,7 +5,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/rekey"
 )
 
 // Store version 5 chose a put's lifetime by its key too, so a row may have one that the puts into its thread
@@ -25,11 +24,10 @@ func (o *Owner) Regroup(from uint64, began memory.Time, changed func(before, aft
 			return
 		}
 		after := *row
-		switch home, has := live.home(); {
-		case has && o.takesIn(o.lifetime(home), row, began):
-			o.moveTo(home, &after)
-		case has && live.needsPartOf(home) && o.takesIn(o.lifetime(rekey.Apart(home)), row, began):
-			o.moveTo(rekey.Apart(home), &after)
+		homes := live.homes()
+		switch at := slices.IndexFunc(homes, func(home memory.Namespace) bool { return o.takesIn(o.lifetime(home), row, began) }); {
+		case at >= 0:
+			o.moveTo(homes[at], &after)
 		case live.SharesForeign():
 			o.unshare(&after)
 		case wentByKeys: // so that takesIn finds it, should its lifetime end during the pass
@@ -73,9 +71,21 @@ func (l Live) RenewParts() []memory.Namespace {
 	return parts
 }
 
-// needsPartOf reports whether the row's lifetime cannot serve as a part of its thread.
-func (l Live) needsPartOf(home memory.Namespace) bool {
-	return l.SharesForeign() || !slices.Contains(l.owner.Threads().Parts(l.row.name, home), l.row.sharing.origin)
+// homes returns the lifetimes that the row had better have, the best first. It needs no spare if its own can serve as a part.
+func (l Live) homes() []memory.Namespace {
+	threads := l.owner.Threads()
+	switch home, has := l.home(); {
+	case !has:
+		return nil
+	case l.isInPartOf(home):
+		return []memory.Namespace{home}
+	default:
+		return append([]memory.Namespace{home}, threads.Spares(home)...)
+	}
+}
+
+func (l Live) isInPartOf(home memory.Namespace) bool {
+	return !l.SharesForeign() && slices.Contains(l.owner.Threads().Parts(l.row.name, home), l.row.sharing.origin)
 }
 
 // MovePart gives a live part of a thread the lifetime that a write has just given that thread.

@@ -3,6 +3,7 @@ package rekey
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 )
@@ -10,18 +11,30 @@ import (
 // Store version 5 may have left some records of a thread in other lifetimes, with other deadlines. Nothing says
 // which of those is meant until the thread is written again. So each such part stays apart, and moves with every write.
 
-// apartMark is the last label of an origin that Apart has made. It is not UTF-8, so no namespace has it.
-const apartMark = "\xfd"
+// spareMark makes up the last label of an origin that Spares has made. It is not UTF-8, so no namespace has it.
+const spareMark = "\xfd"
 
 // maxDisplacements bounds each walk through the re-keys.
 const maxDisplacements = 256
 
-// Apart returns the origin of the part for a thread's records that had another thread's lifetime.
-func Apart(home memory.Namespace) memory.Namespace {
-	return memory.NewNamespace(append(home.Labels(), apartMark)...)
+// maxSpares bounds those of a thread, since each costs its writes a lookup.
+const maxSpares = 8
+
+// Spares returns the origins of the parts for a thread's records that had other threads' lifetimes. Each re-key with a key
+// pattern may have lent it one. Those that were rolled back count too, so that no spare is ever taken away.
+func (t Threads) Spares(home memory.Namespace) (spares []memory.Namespace) {
+	for _, s := range t.history.all {
+		if s.from.key != nil && len(spares) < maxSpares {
+			spares = append(spares, memory.NewNamespace(append(home.Labels(), strings.Repeat(spareMark, len(spares)+1))...))
+		}
+	}
+	return spares
 }
 
-func isApart(origin memory.Namespace) bool { return slices.Contains(origin.Labels(), apartMark) }
+// IsSpare reports whether an origin is one of some thread's Spares.
+func IsSpare(origin memory.Namespace) bool {
+	return slices.ContainsFunc(origin.Labels(), func(label string) bool { return strings.HasPrefix(label, spareMark) })
+}
 
 // Parts returns the origins of the other lifetimes that a record's thread may have. None of them is any thread's own.
 func (t Threads) Parts(record memory.Name, origin memory.Namespace) []memory.Namespace {
@@ -36,7 +49,7 @@ func (t Threads) Parts(record memory.Name, origin memory.Namespace) []memory.Nam
 	if side, _, _ := t.outcomes(record); side == New {
 		l = t.underWay
 	}
-	parts := append(l.displaced(record.Owner, thread), Apart(origin))
+	parts := append(l.displaced(record.Owner, thread), t.Spares(origin)...)
 	if l.splits {
 		if keyed := l.keyedOrigin(record, thread); l.dissolved(record.Owner, keyed, thread) {
 			parts = append(parts, keyed)

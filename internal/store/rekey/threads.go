@@ -161,7 +161,7 @@ func (t Threads) MayBeMerged() bool { return cmp.Or(t.underWay, t.settled).merge
 // That of a thread which was only split, or has lost its name, is still its own.
 func (t Threads) Foreign(record memory.Name, origin memory.Namespace) bool {
 	_, in := t.Of(record, origin)
-	return !in && !isApart(origin) && (t.MayBeMerged() && !t.isInUnmergedPart(record, origin) ||
+	return !in && !IsSpare(origin) && (t.MayBeMerged() && !t.isInUnmergedPart(record, origin) ||
 		!origin.Covers(t.history.Origin(record).Namespace) && !origin.Covers(record.Namespace))
 }
 
@@ -174,7 +174,7 @@ func (t Threads) WentByKeys() bool {
 // There is none if a re-key has brought the threads of many namespaces into its own, since those would be merged.
 func (t Threads) Home(record memory.Name, origin memory.Namespace) (home memory.Namespace, ok bool) {
 	with, home, ok := t.namedBy(record, origin)
-	return home, ok && (isApart(origin) || !t.hasIDInKey(record, with, origin))
+	return home, ok && (IsSpare(origin) || !t.hasIDInKey(record, with, origin))
 }
 
 // namedBy returns the expires_with of such a put, and the origin that it has from store floor 6.
@@ -184,7 +184,7 @@ func (t Threads) namedBy(record memory.Name, origin memory.Namespace) (with, hom
 	}
 	for _, with = range slices.AppendSeq([]memory.Namespace{{}}, record.Namespace.Prefixes()) {
 		home = t.Origin(record, with)
-		if _, in := t.Of(record, home); in && (origin == Apart(home) || origin == t.history.keyedOrigin(record, with)) {
+		if _, in := t.Of(record, home); in && (slices.Contains(t.Spares(home), origin) || origin == t.history.keyedOrigin(record, with)) {
 			return with, home, true
 		}
 	}

@@ -193,9 +193,6 @@ func TestAPutAfterTheRaiseProlongsAThreadWhoseIDHasBeenInItsKeys(t *testing.T) {
 }
 
 func TestAPutAfterTheRaiseProlongsPartsInTwoOtherThreadsLifetimes(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds") {
-		return
-	}
 	b := newBenchAt(t, memory.PlainVersion)
 	b.rekey("notes#a:{id}>talks#a:{id} drafts#b:{id}>talks#b:{id}")
 	for _, key := range []string{"a:1", "b:1", "1"} {
@@ -205,6 +202,20 @@ func TestAPutAfterTheRaiseProlongsPartsInTwoOtherThreadsLifetimes(t *testing.T) 
 	b.ok("ana", say("talks/2", forever))
 	b.wait(2 * time.Hour)
 	b.holds("ana", "talks/2", "talks/1", "talks/b:1", "talks/a:1")
+}
+
+// The release stored the same row as for a put with talks alone.
+func TestAPutAfterTheRaiseProlongsARecordWhoseLifetimeFitsTwoThreads(t *testing.T) {
+	if openbug.Reproduces(t, "ana holds") {
+		return
+	}
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey("messages#n:{id}>talks#n:{id} " + merging)
+	b.ok("ana", say("talks/trip/n:1", ttl(time.Hour)))
+	b.fenceStore(memory.WholeVersion).sweep()
+	b.ok("ana", say("talks/trip/n:2", forever))
+	b.wait(2 * time.Hour)
+	b.holds("ana", "talks/trip/n:2", "talks/trip/n:1")
 }
 
 func TestARestoreKeepsThePartThatThePassHasSetApart(t *testing.T) {
