@@ -92,11 +92,11 @@ func (h *history) live(s *span, c *chapter, scopes []memory.Hash) {
 		for i := range s.ties {
 			s.ties[i] = h.follow(c, stretch{s.ties[i], from, next})
 		}
+		s.thread = h.follow(c, stretch{s.thread, from, next})
 		if from = next; next < len(h.notes) {
 			s.take(&h.notes[next], next-len(h.notes))
 		}
 	}
-	s.thread = h.follow(c, stretch{s.thread, 0, len(h.notes)})
 }
 
 // take applies a note on the record itself.

@@ -30,7 +30,7 @@ type Checkpoint struct {
 type Load struct {
 	Items []byte
 	Next  Checkpoint
-	// Parted are notes, as yet without a time, of the records that it has taken out of their threads.
+	// Parted are notes, as yet without a time, of the records that it has taken out of the lifetimes of their backup.
 	// A restore of an older backup could not work that out, since it lacks this one's deadlines.
 	Parted []Note
 }
@@ -201,13 +201,14 @@ func (l *Loader) nextItem(p *partReader) error {
 }
 
 func (l *Loader) addIfAlive(it item) {
-	record, hadThread := &it.record, it.record.ExpiresWith != nil
-	if !l.owner.prove(record, &l.tally) {
+	record, thread, deadlines := &it.record, it.record.ExpiresWith, l.owner.spanOf(&it.record)
+	if !l.owner.prove(record, &deadlines, &l.tally) {
 		return
 	}
-	if hadThread && record.ExpiresWith == nil && !l.Version5 {
-		scope := erase.Scope(l.plan.Places, it.place, record.Namespace, record.Key)
-		l.load.Parted = append(l.load.Parted, Note{Place: it.place, Scope: scope, Until: int64(record.ExpiresAt)})
+	if thread != nil && !l.Version5 {
+		if l.owner.placeInThread(record, *thread, &deadlines); record.ExpiresWith == nil || *record.ExpiresWith != *thread {
+			l.load.Parted = append(l.load.Parted, l.owner.noteOfParting(record))
+		}
 	}
 	if l.Version2 {
 		record.Renewal = barrier.Renewal{}

@@ -75,6 +75,7 @@ type history struct {
 	epoch    uint64 // after them
 
 	firstErases map[int]nextErases // after each restore
+	spares      spares
 }
 
 var errMovedOn = errors.New("the target has evidence that is newer than this restore, so its cluster is still running; restore again, into a new cluster")
@@ -92,7 +93,7 @@ func withinPlan(place memory.Hash, eras []*era, notes []Note) ([]*era, []Note) {
 // newHistory takes the eras and the owner's notes, both by time. The last era is
 // the restore's own, and the owner was at the given epoch before the notes. It uses those up.
 func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*history, error) {
-	h, final := &history{place: place}, eras[len(eras)-1]
+	h, final := &history{place: place, spares: spares{}}, eras[len(eras)-1]
 	h.notes, h.firstErases = endWithSources(notes)
 	for _, e := range eras {
 		if !e.Range.Contains(place) {
@@ -132,20 +133,20 @@ func (c *chapter) file(scope memory.Hash, note int) {
 }
 
 // prove reports whether a record is still alive, and if so gives it the name, the
-// layout and the deadline that it has by now.
-func (h *history) prove(record *barrier.Carried, tally *wire.Tally) (alive bool) {
-	reached, deadlines := stage(h.chapters[0].Renames), h.spanOf(record)
+// layout and the deadline that it has by now. It takes the record's span along.
+func (h *history) prove(record *barrier.Carried, deadlines *span, tally *wire.Tally) (alive bool) {
+	reached := stage(h.chapters[0].Renames)
 	for i := range h.chapters {
 		c := &h.chapters[i]
 		if i > 0 && c.restores > h.chapters[i-1].restores {
-			deadlines = h.restart(deadlines, record, c.restores)
+			*deadlines = h.restart(*deadlines, record, c.restores)
 		}
 		fits := true
 		for ; reached < stage(c.Renames); reached++ {
 			fits = fits && c.advance(record, reached)
 		}
 		if fits && c.deadlines != nil {
-			h.live(&deadlines, c, h.scopesOf(record, c))
+			h.live(deadlines, c, h.scopesOf(record, c))
 			deadlines.give(record)
 		}
 		switch {

@@ -1,4 +1,4 @@
-# Open: an export cuts the older part of a split thread from the rest
+# An export cut the older part of a split thread from the rest
 
 **Found by** a tester of [the fix for split threads](raise-cut-threads-from-their-older-records.md).
 
@@ -7,7 +7,9 @@ A backup and a restore keep both.
 
 **Cause.** A record in such a part shows no `expires_with` (`expiresWithAs`), so its copy gets a lifetime of its own. That was so before the fix too.
 
-**Weighed, and not built.** To show the thread for every part would give parts with different deadlines one deadline in the copy, which can end a record early.
-It could be shown once the deadlines agree. But an import into the same cluster would then meet a row whose lifetime is not that of its line, and the rules for that were not worked out.
+**Fix.** A part shows its thread while it has that one's deadline and last renewal (`CopiedWith`), as after any put or touch. Such a line is `unchanged` in its own cluster, which compares no lifetimes.
 
-**Test.** `TestACopyOfASplitThreadIsOneThread` is expected to fail.
+**Open.** A part with another deadline, or whose thread has no other record left, still shows none. A copy has only one deadline for a thread, which would end a part early or prolong it.
+To show a lone part is unsafe too: the pass may bring records with another deadline into its thread between two pages.
+
+**Tests.** `shard.TestACopyOfASplitThreadIsOneThread` and the two after it. `TestACopyOfASplitThreadWithTwoDeadlinesIsOneThread` is expected to fail.

@@ -57,6 +57,20 @@ func (l Live) TouchedWith() *memory.Namespace {
 	return l.Moves()
 }
 
+// CopiedWith returns the lifetime that a copy of the record is to have. That is its thread's once a write has given the two one deadline.
+func (l Live) CopiedWith() *memory.Namespace {
+	if o := l.owner; o.Whole && l.row.sharing != nil && o.Threads().WentByKeys() {
+		if home, has := l.home(); has && l.isInPartOf(home) && o.lifetime(home).isThatOf(l.row) {
+			return &home
+		}
+	}
+	return l.ExpiresWith()
+}
+
+func (s *sharedLifetime) isThatOf(row *Row) bool {
+	return s.deadline == row.deadline && s.renewal.At == row.refreshedAt()
+}
+
 // RenewParts follows a Renew that has moved a lifetime. The parts of that thread which had the same deadline go along, and are returned.
 func (l Live) RenewParts() []memory.Namespace {
 	o, home := l.owner, *l.TouchedWith()
@@ -100,9 +114,8 @@ func (o *Owner) MovePart(part, home memory.Namespace) {
 func (o *Owner) takesIn(s *sharedLifetime, row *Row, began memory.Time) bool {
 	lastEnded := Newest
 	if s.deadline > o.Now {
-		same := s.deadline == row.deadline && s.renewal.At == row.refreshedAt()
 		prolonged := s.deadline >= row.deadline && s.renewal.At > max(began, row.refreshedAt())
-		if lastEnded = s.first - 1; !same && !prolonged {
+		if lastEnded = s.first - 1; !s.isThatOf(row) && !prolonged {
 			return false
 		}
 	}

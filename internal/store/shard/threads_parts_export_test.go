@@ -8,19 +8,56 @@ import (
 	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
+func siteWithSplitThread(t *testing.T) *site {
+	s := newSite(t, 1, memory.PlainVersion)
+	s.bench.rekey(runbooks)
+	s.ok("ana", say("episodic/v2/1", ttl(time.Hour)), say("episodic/v2/note:1", ttl(2*time.Hour)))
+	s.upgrade()
+	s.sweep()
+	return s
+}
+
 func TestACopyOfASplitThreadIsOneThread(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds") {
-		return
-	}
-	from, to := newSite(t, 1, memory.PlainVersion), newSite(t, 2, newest)
-	from.bench.rekey(runbooks)
-	from.ok("ana", say("episodic/v2/1", ttl(time.Hour)), say("episodic/v2/note:1", ttl(2*time.Hour)))
-	from.upgrade()
-	from.sweep()
+	from, to := siteWithSplitThread(t), newSite(t, 2, newest)
 	from.ok("ana", say("episodic/v2/2", ttl(time.Hour)))
 	pass(time.Second, from, to)
 	to.takes(from.file(), "saved", "saved", "saved")
 	to.ok("ana", say("episodic/v2/3", forever))
 	to.wait(2 * time.Hour)
 	to.holds("ana", "episodic/v2/3", "episodic/v2/2", "episodic/v2/note:1", "episodic/v2/1")
+}
+
+func TestASplitThreadsOwnFileChangesAndRevivesNothing(t *testing.T) {
+	from, to := siteWithSplitThread(t), newSite(t, 2, newest)
+	from.ok("ana", say("episodic/v2/2", forever))
+	pass(time.Minute, from, to)
+	file := from.file()
+	from.takes(file, "unchanged", "unchanged", "unchanged")
+	to.takes(file, "saved", "saved", "saved")
+	from.takes(to.file(), "unchanged", "unchanged", "unchanged")
+	from.ok("ana", touchFor("episodic/v2/2", ttl(time.Second)))
+	pass(time.Minute, from, to)
+	from.takes(file, "changed", "changed", "changed")
+	from.takes(to.file(), "changed", "changed", "changed")
+	from.holds("ana")
+}
+
+func TestACopyOfASplitThreadKeepsEachPartsDeadline(t *testing.T) {
+	from, to := siteWithSplitThread(t), newSite(t, 2, newest)
+	pass(time.Second, from, to)
+	to.takes(from.file(), "saved", "saved")
+	to.wait(90 * time.Minute)
+	to.holds("ana", "episodic/v2/note:1")
+}
+
+func TestACopyOfASplitThreadWithTwoDeadlinesIsOneThread(t *testing.T) {
+	if openbug.Reproduces(t, "ana holds") {
+		return
+	}
+	from, to := siteWithSplitThread(t), newSite(t, 2, newest)
+	pass(time.Second, from, to)
+	to.takes(from.file(), "saved", "saved")
+	to.ok("ana", say("episodic/v2/2", forever))
+	to.wait(2 * time.Hour)
+	to.holds("ana", "episodic/v2/2", "episodic/v2/note:1", "episodic/v2/1")
 }

@@ -269,6 +269,19 @@ func TestARestoreKnowsThatTheRaiseHasPartedARecord(t *testing.T) {
 	}
 }
 
+// No write waits for the pass after an edited import, so that can come between a shortening and an extension.
+func TestARestoreRevivesNoRecordThatThePassPartedFromAShortenedThread(t *testing.T) {
+	k, line := newKeptAt(t, memory.PlainVersion), sayIn("chats/trip", "scratch/trip/1", forever)
+	line.Line = new(wire.Line)
+	k.ok("ana", line)
+	k.backUp()
+	k.fenceStore(memory.WholeVersion).ok("ana", say("chats/trip/1", ttl(time.Minute)))
+	k.sweep()
+	k.ok("ana", say("chats/trip/2", forever))
+	k.wait(time.Hour)
+	k.restored().holds("ana")
+}
+
 func TestAThreadThatBeginsAnewEndsNoRestoredRecordThatLeftItAtFloor5(t *testing.T) {
 	k := newKeptAt(t, memory.PlainVersion)
 	k.ok("ana", say("trip/pinned", forever), put("trip/draft", "1", forever))

@@ -169,9 +169,6 @@ func TestARestoreKeepsAThreadWholeThatWasMendedAndExtendedSince(t *testing.T) {
 }
 
 func TestARestoreKeepsAThreadWholeThatWasMendedAndShortenedSince(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds") {
-		return
-	}
 	restoreMendedThread(t, time.Minute)
 }
 
@@ -197,7 +194,8 @@ type mending struct {
 	thread map[string]memory.Namespace // that each was put with
 	shown  map[string]memory.Record
 
-	renewed bool // the pass may then give a record the later deadline of its thread
+	renewed  bool // the pass may then give a record the later deadline of its thread
+	restores bool // so it overwrites nothing and sets no policy, which a restore would undo
 }
 
 func (m *mending) anyLifetime() memory.Lifetime {
@@ -208,6 +206,9 @@ func (m *mending) anyPut() wire.Op {
 	thread := m.pick("b/x", "b/x", "b/y")
 	op := sayIn(thread, thread+m.pick("/", "/d/")+m.pick("", "n:")+m.pick("1", "2", "3", "4"), m.anyLifetime())
 	op.Value = fmt.Append(nil, len(m.thread))
+	if m.restores {
+		op.Key += string(op.Value)
+	}
 	m.thread[string(op.Value)] = *op.ExpiresWith
 	return op
 }
@@ -282,7 +283,7 @@ func (m *mending) step(renews bool) {
 	case draw < 7:
 		op.Kind = wire.EraseKey
 		m.write(op, thread)
-	case draw < 8:
+	case draw < 8 && !m.restores:
 		m.changePolicies()
 		m.check("policies", "", func(was memory.Record) (_, _ memory.Time) {
 			if was.Namespace == m.thread[string(was.Value)] {

@@ -214,7 +214,7 @@ func compareByKey(order *wire.KeyOrder, a, b memory.Source) int {
 // expiresWithAs names the namespace whose lifetime a record shares, in the layout that the record is shown in.
 // It names none that a put of the record would not join, since a copy would then be in another thread.
 func (r *reading) expiresWithAs(h *hit) *memory.Namespace {
-	if origin := h.ExpiresWith(); origin != nil {
+	if origin := h.CopiedWith(); origin != nil {
 		if thread, in := r.view.Threads().Of(h.name, *origin); in {
 			return new(thread)
 		}
