@@ -16,6 +16,7 @@
 //	evidence/STREAM/cut                  where its restore ended the journals before it
 //	evidence/STREAM/ceiling              the time that its restore gave to evidence from wrong clocks
 //	evidence/STREAM/base                 the backup that it was restored from
+//	evidence/STREAM/base-parts           when each part of that was taken
 //	evidence/STREAM/deleted              the time up to which it deletes backups
 //	backups/TIME/SHARD-TIME/NUMBER       a chunk of a shard's snapshot
 //	backups/TIME/SHARD-TIME/wanted       goes first if the backup is given up on a full target

@@ -2,36 +2,72 @@ package backup
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A cluster that was restored from a later backup, its base, began with the deadlines, threads and sources
 // of that one, and its notes go on from those. So a history marks where each base was taken, and at
 // that restore a record goes back to how it was there.
 
+// basePartsName is a copy of what that takes of the base's manifest, since older backups may outlast it.
+func basePartsName(stream uint64) string { return baseName(stream) + "-parts" }
+
+// copyBaseParts goes with every pulse, since store version 5 restored without it.
+func copyBaseParts(b Bucket, stream uint64, base memory.Time) error {
+	if _, err := get(b, basePartsName(stream)); !unusable(err) {
+		return err
+	}
+	m, err := getOne[manifest](b, backupPrefix(base)+manifestName)
+	if err != nil {
+		return err
+	}
+	return putJSON(b, basePartsName(stream), manifest{Stream: m.Stream, Parts: m.Parts})
+}
+
 // readBases returns the manifest of each successor's base, or nil where that is the backup itself.
-// It returns none at all if any is unknown.
 func (s *source) readBases(backup memory.Time) ([]*manifest, error) {
 	bases := make([]*manifest, len(s.successors))
 	for i, stream := range s.successors {
 		base, err := getOne[memory.Time](s.bucket, baseName(stream))
-		if err == nil && base != backup {
-			bases[i], err = getOne[*manifest](s.bucket, backupPrefix(base)+manifestName)
+		if errors.Is(err, ErrMissing) {
+			return nil, errors.Join(errNoBase, err)
 		}
-		if unusable(err) {
-			return nil, nil
-		} else if err != nil {
+		if err == nil && base != backup {
+			if bases[i], err = getOne[*manifest](s.bucket, basePartsName(stream)); unusable(err) {
+				bases[i], err = getOne[*manifest](s.bucket, backupPrefix(base)+manifestName)
+			}
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return bases, nil
 }
 
-func (s *source) knowsBases() bool { return len(s.bases) == len(s.successors) }
+func (s *source) knowsBases() bool { return s.lostBase == nil }
+
+// checkExtensions refuses a restore that would come to onlyShortening, until the operator agrees by an object of any content.
+func (s *source) checkExtensions(plan *wire.RestorePlan) error {
+	// Below that floor no extension has a note, and for errNoBase checkBases has asked.
+	if s.knowsBases() || plan.Fences.Store < memory.WholeVersion || errors.Is(s.lostBase, errNoBase) {
+		return nil
+	}
+	word := streamPrefix(s.last.stream) + "without-extensions"
+	names, err := s.bucket.List(streamPrefix(s.last.stream))
+	if err != nil || slices.Contains(names, word) {
+		return err
+	}
+	return fmt.Errorf("%w, so nothing shows with which deadlines an earlier restore began. A restore of backup %s would ignore each extension that followed a shortening, "+
+		"and may leave out live memories. Repair that object, restore a backup that the restored cluster took, or accept this: create an empty file %s at the target",
+		s.lostBase, plan.Backup, word)
+}
 
 // markBases adds a note for each base to those of an owner, after the last that it reflects.
 func (s *source) markBases(place memory.Hash, notes []Note) []Note {

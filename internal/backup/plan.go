@@ -89,6 +89,9 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	if last.Time != 0 {
 		last.addTo(plan, logged)
 	}
+	if err := s.checkExtensions(plan); err != nil {
+		return nil, nil, err
+	}
 	plan.LaterCommits = fewest.since(plan.Rules)
 	if claim != 0 && s.last.cut == nil {
 		err = b.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,6 +35,11 @@ type pulse struct {
 func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 	if err := recordBase(b, e.Stream, e.Base); err != nil {
 		return err
+	}
+	if e.Base != 0 {
+		if err := copyBaseParts(b, e.Stream, e.Base); errors.Is(err, ErrSilent) { // a base that is gone or unreadable stops no pulse
+			return err
+		}
 	}
 	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps})
 }

@@ -99,7 +99,8 @@ func (s *source) checkBases(backup memory.Time) error {
 		word := baseName(stream) + "-from-" + backup.UTC().Format(timeLayout)
 		if !slices.Contains(names, baseName(stream)) && !slices.Contains(names, word) {
 			return fmt.Errorf("%w. If that was older than backup %s, "+
-				"records that have expired there would come back. Restore one that the restored cluster took or, if it was restored from this one or a later one, "+
+				"records that have expired there would come back. In any case a record that was shortened and extended again may be left out. "+
+				"Restore one that the restored cluster took or, if it was restored from this one or a later one, "+
 				"create an empty file %s at the target", errNoBase, backup, word)
 		}
 	}
@@ -115,6 +116,7 @@ type source struct {
 	later      []*journals // theirs
 	laterNotes sheaf       // as far as they fit, since every part needs them
 	bases      []*manifest // see readBases
+	lostBase   error       // why it has none of them
 }
 
 // openSource takes the stream of the restore that has claimed the target, or zero.
@@ -143,7 +145,9 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling wire.Ceiling
 			"restore that older one, or one that the restored cluster took", limit, backup)
 	}
 	s.successors = l.Streams[at+1:]
-	if s.bases, err = s.readBases(backup); err != nil {
+	if s.bases, err = s.readBases(backup); unusable(err) {
+		s.lostBase = err
+	} else if err != nil {
 		return nil, err
 	}
 	successors := slices.Concat(s.successors, []uint64{claim})

@@ -41,7 +41,9 @@ func (k *kept) useTarget(stream, after uint64) {
 	}
 	own := wire.Task{Kind: wire.OwnTask, Stream: stream, After: after}
 	if after != 0 {
-		own.Base = k.now // it has passed over no backup
+		// It has passed over no backup. Since none has that time, a later restore needs the operator's word.
+		own.Base = k.now
+		must(0, k.target.Put(fmt.Sprintf("evidence/%016x/without-extensions", own.Stream), []byte{}))
 	}
 	k.task(own)
 	k.orderBackup(func(o *wire.BackupOrder) { o.Stream.ID = stream })

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -95,31 +95,67 @@ func TestASecondRestoreOfABackupGoesOnFromWhatTheFirstGave(t *testing.T) {
 }
 
 func TestARestoreOfAnOlderBackupThanTheLastRestoresKeepsWhatWasExtended(t *testing.T) {
-	newKept(t).restoreNewerThenOlder(func() {})
+	newKept(t).restoreNewerThenOlder(func(_, _ memory.Time) {})
+}
+
+// copyOfBase is what the first restore keeps of its backup's manifest.
+const copyOfBase = "evidence/0000000000000003/base-parts"
+
+func (k *kept) damageNewerManifest() {
+	manifest := must(k.target.List(backup.BackupsPrefix))[1] + "manifest"
+	whole := must(k.target.Get(manifest))[0]
+	must(0, k.target.Put(manifest, whole[:len(whole)-1]))
 }
 
 func TestARestoreOfAnOlderBackupKeepsWhatWasExtendedThoughTheNewerIsDamaged(t *testing.T) {
-	if openbug.Reproduces(t, "live throughout, and is missing") {
-		return
-	}
 	k := newKept(t)
-	k.restoreNewerThenOlder(func() {
-		manifest := must(k.target.List(backup.BackupsPrefix))[1] + "manifest"
-		whole := must(k.target.Get(manifest))[0]
-		must(0, k.target.Put(manifest, whole[:len(whole)-1]))
+	k.restoreNewerThenOlder(func(_, _ memory.Time) { k.damageNewerManifest() })
+}
+
+func TestAPulseCopiesTheManifestThatTheReleaseHasRestored(t *testing.T) {
+	k := newKept(t)
+	k.restoreNewerThenOlder(func(_, newer memory.Time) {
+		must(0, k.target.Delete(copyOfBase))
+		k.task(wire.Task{Kind: wire.PulseTask, Stream: 3, Base: newer})
+		k.damageNewerManifest()
 	})
 }
 
+func TestARestoreThatMustIgnoreExtensionsWaitsForTheOperatorsWord(t *testing.T) {
+	for _, floor := range []memory.Version{memory.PlainVersion, memory.WholeVersion} {
+		k := newKeptAt(t, floor)
+		k.ok("ana", put("a", "1", forever))
+		older := k.backUp()
+		newer := k.backUp()
+		n := k.restoredFrom(newer)
+		n.ship()
+		k.damageNewerManifest()
+		must(0, k.target.Delete(copyOfBase))
+		n.task(wire.Task{Kind: wire.PulseTask, Stream: 3, Base: newer})
+
+		if floor == memory.WholeVersion { // below it no extension has a note
+			_, _, err := backup.NewPlan(k.target, older)
+			word := regexp.MustCompile(`manifest is damaged.* empty file (\S+)`).FindStringSubmatch(fmt.Sprint(err))
+			if word == nil {
+				t.Fatalf("the plan ends with %v", err)
+			}
+			must(0, k.target.Put(word[1], []byte{}))
+		}
+		must(n.restore(older, wire.Everywhere, math.MaxInt)).holds("ana", "a")
+	}
+}
+
 // restoreNewerThenOlder shortens and extends a record between two backups.
-func (k *kept) restoreNewerThenOlder(betweenRestores func()) {
+func (k *kept) restoreNewerThenOlder(betweenRestores func(older, newer memory.Time)) {
 	k.ok("ana", put("a", "1", forever))
 	older := k.backUp()
 	k.ok("ana", touchFor("a", ttl(time.Minute)), touchFor("a", forever))
-	n := k.restoredFrom(k.backUp())
+	newer := k.backUp()
+	n := k.restoredFrom(newer)
 	n.wait(time.Hour)
 	n.holds("ana", "a")
 	n.ship()
-	betweenRestores()
+	betweenRestores(older, newer)
 	if again := must(n.restore(older, wire.Everywhere, math.MaxInt)); len(records(again.ok("ana", on(wire.Get, "a")))) == 0 {
 		k.Error("the record was live throughout, and is missing")
 	}
