@@ -18,3 +18,6 @@ Without the count, a damaged last record looks like one that a power loss has to
 **Cost.** One more table, of one key, for each snapshot.
 
 **Tests.** `TestADamagedManifestDropsNoIngestUnnoticed`, `TestAPowerLossAtAnyStepOfAnIngestIsNoDamage`.
+
+**Designed for the open part, and not built.** Pebble 2.1 syncs each record of its manifest before it begins the next, so a sound record after a bad one proves damage. That leaves the last record, and
+would refuse a store that a replay makes whole. A check by meaning may do better: a start that replays the end of an install that had keys must find that group's state in the tables.
