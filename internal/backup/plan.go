@@ -36,7 +36,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	if err != nil {
 		return nil, nil, err
 	}
-	if slices.ContainsFunc(kept, func(k wire.Backup) bool { return k.Time == backup && !k.Complete }) {
+	if isBeingDeleted(kept, backup) {
 		return nil, nil, fmt.Errorf("backup %s is being deleted", backup)
 	}
 	if err := s.checkBases(backup); err != nil {
@@ -97,6 +97,10 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 		err = b.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))
 	}
 	return plan, kept, err
+}
+
+func isBeingDeleted(kept []wire.Backup, backup memory.Time) bool {
+	return slices.ContainsFunc(kept, func(k wire.Backup) bool { return k.Time == backup && !k.Complete })
 }
 
 // restorableBefore returns the earlier backups that have all their chunks and evidence.
