@@ -50,3 +50,12 @@ func TestProgressShowsTheRateOrElseTheWait(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStatusNamesAllDisksThatADeclarationVouchesFor(t *testing.T) {
+	for lost, want := range map[bool]string{false: "Destroy it,", true: "Destroy both,"} {
+		var out strings.Builder
+		if Status(&out, &wire.Status{Nodes: []wire.NodeStatus{{ID: 3, Lost: lost, FormerDisk: true}}}); !strings.Contains(out.String(), want) {
+			t.Errorf("the status lacks %q:\n%s", want, &out)
+		}
+	}
+}
