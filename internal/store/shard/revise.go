@@ -47,10 +47,16 @@ func (w *writing) namespaceErasedSince(basis wire.Basis) bool {
 }
 
 func (w *writing) namesOf(basis wire.Basis) []memory.Name {
-	if w.owner.Whole {
-		return w.erases.NamesOfRead(basis.Of(w.req.Owner))
+	read := basis.Of(w.req.Owner)
+	if !w.owner.Whole {
+		return w.erases.NamesOf(read)
 	}
-	return w.erases.NamesOf(basis.Of(w.req.Owner))
+	names := w.erases.NamesOfRead(read)
+	// No walk leads on from a name that was rolled back, or that the record had under another name of its owner.
+	if present, _ := w.names().Resolve(read); present != read {
+		names = append(names, w.erases.NamesOfRead(present)...)
+	}
+	return names
 }
 
 func (w *writing) checkBases(op *wire.Op) *memory.Error {

@@ -78,6 +78,16 @@ def test_no_receipt_waits_for_a_store_that_was_discarded() -> None:
     promise(within(120, lambda: c.receipt(receipt)["state"] == "purged"), "the receipt waits")
 
 
+@open_bug
+def test_no_receipt_waits_for_a_discarded_store_of_a_founder_that_moves() -> None:
+    c = cluster_with_the_secret_on_a_stopped_node()
+    c.cli("node", "discard", "--force", "--dir", c.folder(3))
+    former = c.node_status(3)["address"]
+    c.join(3, "--id=3")
+    until(lambda: c.node_status(3)["address"] != former)
+    promise(not c.node_status(3).get("former_disk"), "receipts wait for the deleted store")
+
+
 def test_a_drain_does_not_say_that_a_stopped_node_holds_nothing() -> None:
     c = cluster_with_the_secret_on_a_stopped_node()
     c.join(4)
