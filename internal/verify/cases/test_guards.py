@@ -63,7 +63,7 @@ def test_a_guard_follows_a_rekey_of_some_owners_who_are_then_renamed() -> None:
     check_that_only_its_own_erase_stops_it(c, "globex:ana", guard)
 
 
-@open_race
+@open_race("the puts must be in the log together")
 def test_at_floor_5_guards_that_come_together_hold_after_many_erases() -> None:
     c = at_floor_5()
     for i in range(9):

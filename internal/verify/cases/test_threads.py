@@ -6,7 +6,7 @@ from harness import DAY, Cluster, until
 from verdict import open_race, promise
 
 
-@open_race
+@open_race("the pass must come before the rollback")
 def test_a_thread_outlasts_a_raise_beside_a_rekey_that_is_rolled_back() -> None:
     c = Cluster(version=5)
     for key in "a:1", "b:1":
