@@ -255,3 +255,73 @@ Nobody has attacked `f4ca34f0`, `102abba7`, `dbe48477`, `1a71ce1b` or the pace o
 - The first full CI, at `3d65e054`, failed one test: K37's fix took a node past its memory.
 - The second let a planted bug survive: K86's test of rounds had ended between two ticks for its sake. It now runs both lengths.
 - One test's node got a SIGKILL at its start, from no known sender.
+
+## Part 4 of 4
+
+Work stood still for well over half of this part, once for over 40 minutes. So several finds have had no attempt, and some of the last checks were not made.
+
+### Fixed
+
+A star marks what needs floor 6. `testdata/store-6.zip` is written again.
+
+| Group | Bugs | Attacked by |
+|---|---|---|
+| Threads | The export of a split thread\*, a restore of a mended one\*, a newer and then an older restore\* | The tester of the last server fixes |
+| | Parts in several lifetimes\*; a put at floor 5 that ended another thread's record | Only read |
+| Restores | An older backup behind a damaged manifest | The tester of the last server fixes |
+| Guards | A name that was rolled back\* | The same |
+| Runs | A flat config, a JavaScript agent, a message history, a run's overlapping deletes | See the last row of the testers |
+| Clients | A false `NotFoundError` in the release's thread, a fork after a prune, a timeout that was overrun, `retry_after_ms` | The same |
+| Outages | K57's rest for all but large batches; callers without a key at TLS handshakes | Nobody |
+| Operators | The status named one of a lost node's disks | Nobody |
+
+An erase by `{owner}` of a conversation under the owner's own name is fixed only in part. The [flaky test](bugs/a-test-kept-its-leaders-from-gathering.md) of part 3 was its own cause.
+
+### Open at the round's end
+
+The README lists all of it. Seven entries there have no test.
+
+- **New, with no attempt:** a raise beside an open re-key, which is a loss; two revivals by guards at floor 5; that erase by `{owner}`; a moved founder's receipts. The round's fixes caused the first, the erase and the receipts.
+- **Losses with a fix left to try:** threads after nested re-keys (41 of 1,500 random histories); the export of parts with two deadlines; a damaged manifest after the release's snapshot.
+- **Tried in this part, and not kept:**
+
+  | Bug | Attempt | Why not |
+  |---|---|---|
+  | A deleted run's text after a restore | Derive values from a marker of their run | A thread that the released saver had continued became unreadable. |
+  | A listener's task is held for good | A time limit, as threads have | A late summary came back after an erase. |
+  | The release's restored thread whose runs were deleted | Take its mark's erase as the sign | The deleted text stayed, in silence. |
+  | Large reads beside waiting batches | A room of their own | Its test did not end in 70 s, with or without it. That may be a stall. |
+
+- Part 3's other open bugs are as they were.
+- **Leads that may be losses or revivals, and were not examined:** in 6 of 440 histories a write moved the deadline of a record that seemed to lie outside its thread, one at floor 6;
+  an import may miss erases of an ancestor whose name was rolled back, or at floor 5 after 4,096 erases; after a run's own delete, another's later one does not stop its puts to the store;
+  after a restore beside racing exports, older files changed 110 records.
+
+### Testers
+
+| Part | What held | Finds |
+|---|---|---|
+| The core | 277,967 lists, 157 re-keys and 221 faults, with equal digests; 428 of 440 histories | 3. One is fixed from floor 6. |
+| Clients and connectors | 160,194 calls under 32 faults; the docs' examples. Of 53 promises 41 held, 8 broke and 4 were not judged. | 7. Fixed, two in part. |
+| A record against the promises, and the operator's tools | 396,031 calls in 8 runs, with no loss or revival. It judged 125 of 246 promises. | 2, of receipts. One is fixed. |
+| Part 3's last server fixes | Seven commits on real processes. Six more had only unit tests or a reading. | 1, from the pace of handshakes. Fixed. |
+| Part 3's last fix of threads | 360,000 rows across the raise, with kills and a restore | None |
+| Part 3's last fixes of clients | Six of nine commits | 3, all from those fixes, one a revival. Fixed, one in part. |
+| The last server fixes | 120 histories through three restores; 11 sequences of re-keys | 1: the erase by `{owner}`. Open. |
+| The last fixes of clients | It had not reported. |  |
+
+The record ran again on `fb02e9e6`, after which only tests and documents changed. Seed 950 rolled from the release with backups, and had no violation. Its checker was taught three documented changes.
+
+### Tests that were replaced or changed
+
+| Test | Review by another |
+|---|---|
+| Part 3's four of threads | Three are as strict. `TestARestoreKnowsThatTheRaiseHasPartedARecord` was **eased**, and a new test has what it lost. |
+| Part 3's of rounds and of prunes; the quota's | Stricter |
+| The two hung disks; `useTarget` | As strict |
+
+### Bad runs, and checks that were not made
+
+- The full CI passed at `a6ebb2f8`. At `fb02e9e6` it stopped at a type error in two new cases, with no time left for a whole run.
+- `.ci/overload` passed twice on an idle machine, and failed a third run beside other work.
+- Not made on the final code: the timing against `84f2faaa`, new seeds of the simulator, the long drill, the known bugs' scripts, and a whole reading of the manual. Part 3 has the latest runs.

@@ -2,6 +2,7 @@
 
 **Found by** a developer: five of six runs of the release failed. **It is open.** [One cause](shedding-outlives-its-flood.md) is fixed.
 After that, 2 of 11 whole runs passed, on cores of their own in a virtual machine with a load of 55 to 165. Eight of the nine that failed had the rule that was undone, below.
+On an otherwise idle machine, two of two runs passed at `c02138cf`. A third, beside a load of 40 on other cores, failed `noise` with a read p99 of 63 ms against 50.
 
 | What fails | What is known |
 |---|---|
