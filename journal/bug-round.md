@@ -270,8 +270,8 @@ A star marks what needs floor 6. `testdata/store-6.zip` is written again.
 | | Parts in several lifetimes\*; a put at floor 5 that ended another thread's record | Only read |
 | Restores | An older backup behind a damaged manifest | The tester of the last server fixes |
 | Guards | A name that was rolled back\* | The same |
-| Runs | A flat config, a JavaScript agent, a message history, a run's overlapping deletes | See the last row of the testers |
-| Clients | A false `NotFoundError` in the release's thread, a fork after a prune, a timeout that was overrun, `retry_after_ms` | The same |
+| Runs | A flat config, a JavaScript agent, a message history, a run's overlapping deletes | Only read |
+| Clients | A false `NotFoundError` in the release's thread, a fork after a prune, a timeout that was overrun, `retry_after_ms` | Only read |
 | Outages | K57's rest for all but large batches; callers without a key at TLS handshakes | Nobody |
 | Operators | The status named one of a lost node's disks | Nobody |
 
@@ -308,7 +308,7 @@ The README lists all of it. Seven entries there have no test.
 | Part 3's last fix of threads | 360,000 rows across the raise, with kills and a restore | None |
 | Part 3's last fixes of clients | Six of nine commits | 3, all from those fixes, one a revival. Fixed, one in part. |
 | The last server fixes | 120 histories through three restores; 11 sequences of re-keys | 1: the erase by `{owner}`. Open. |
-| The last fixes of clients | It had not reported. |  |
+| The last fixes of clients | It only read them, and ran nothing. | |
 
 The record ran again on `fb02e9e6`, after which only tests and documents changed. Seed 950 rolled from the release with backups, and had no violation. Its checker was taught three documented changes.
 
