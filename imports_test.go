@@ -1,4 +1,4 @@
-// Package lethe_test holds the repository to docs/architecture.md.
+// Package lethe_test holds the repository to docs/internals/architecture.md.
 package lethe_test
 
 import (
@@ -24,7 +24,7 @@ type entry struct {
 
 // documented reads the table of packages.
 func documented(t *testing.T) map[string]entry {
-	page, err := os.ReadFile("docs/architecture.md")
+	page, err := os.ReadFile("docs/internals/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}

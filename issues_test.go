@@ -39,7 +39,7 @@ func markedTests(t *testing.T) (names []string) {
 }
 
 func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
-	_, page, _ := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
+	page := prose(t, "docs/known-issues.md")
 	var listed []string
 	for _, lastCell := range regexp.MustCompile("(?m)\\| `([^|]+)` \\|$").FindAllStringSubmatch(page, -1) {
 		listed = append(listed, strings.Split(lastCell[1], "`, `")...)
@@ -47,12 +47,12 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	marked := markedTests(t)
 	for _, name := range marked {
 		if !slices.Contains(listed, name) {
-			t.Errorf("no row of the README's known issues ends with `%s`", name)
+			t.Errorf("no row of the known issues ends with `%s`", name)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(marked, name) {
-			t.Errorf("the README names %s, which is not marked as expected to fail", name)
+			t.Errorf("the known issues name %s, which is not marked as expected to fail", name)
 		}
 	}
 }

@@ -34,7 +34,9 @@ func anchors(page string) (all []string) {
 }
 
 func TestTheManualLeadsSomewhere(t *testing.T) {
-	manual, _ := filepath.Glob("docs/*.md")
+	top, _ := filepath.Glob("docs/*.md")
+	inFolders, _ := filepath.Glob("docs/*/*.md")
+	manual := slices.Concat(top, inFolders)
 	journal, _ := filepath.Glob("journal/*.md")
 	bugs, _ := filepath.Glob("journal/bugs/*.md")
 	readme := prose(t, "README.md")

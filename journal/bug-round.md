@@ -61,7 +61,7 @@ Its last notes named those, `.ci/overload`, and links short of bytes; the README
 | The fixes of those finds | 20 of their scripts, once each | 4. Two are fixed. Open: K32 for a prefix that a re-key spells out, with the undoing beside a longer one; and a list of 1,000 due backups. |
 
 Leads that are left: `--quorum-reads`, missing evidence in a rollback, a rejoin during an install, reordered links, K40, upgrades with TLS or S3, drains and splits beside a node that sits out,
-`LetheStore`'s merged search and its renewals, the pipe and the shared namespace in `docs/moving.md`, `LETHE_PEERS` against a command's own endpoint variable, and `--cluster ""`.
+`LetheStore`'s merged search and its renewals, the pipe and the shared namespace in `docs/guide/moving.md`, `LETHE_PEERS` against a command's own endpoint variable, and `--cluster ""`.
 
 ### Tests that were replaced or changed
 

@@ -59,7 +59,7 @@ From the same clusters as the standard turn, in thousands of calls at peak:
 ### Search by embedding†
 
 `compare --systems lethe,postgres --case search --owners 100 --duration 2s`. Each search returns the exact best 10
-of one of 24 owners, and is checked against scores worked out beforehand. [Search](../docs/search.md#speed) has the figures for text.
+of one of 24 owners, and is checked against scores worked out beforehand. [Search](../docs/guide/search.md#speed) has the figures for text.
 
 | Vectors × dimensions | Lethe, per CPU-s | pgvector, per CPU-s | Ratio | Lethe, thousands a second | pgvector | Ratio |
 |---|---|---|---|---|---|---|

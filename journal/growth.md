@@ -2,7 +2,7 @@
 
 **Problem.** Several jobs did work in proportion to something else that their owner or shard had. The figures are from three nodes and a load
 process on six cores of a virtual machine (AMD EPYC), one run each. Other work kept it busy, so CPU time is the surer figure. "Before" is `7ae9cf6`.
-"Keys" is `c304322`, with the fixes on the old layout, and "packed" is `ccb6cb7` or just before, with [rows stored by owner](../docs/storage.md).
+"Keys" is `c304322`, with the fixes on the old layout, and "packed" is `ccb6cb7` or just before, with [rows stored by owner](../docs/internals/storage.md).
 
 | Case | Before | Keys | Packed |
 |---|---|---|---|

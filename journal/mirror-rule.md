@@ -18,7 +18,7 @@ These were first run in a model of three clusters, with an oracle that knows eve
 | A mark for each owner | A source can rename the owner. It revived in 6% of histories. |
 | A mark for the whole cluster, for each series and source | No revival in 1.4 million histories, but for three in which the source itself held one memory under two names. |
 
-The last is [the rule](../docs/imports.md#the-mirror-rule). Version 4's code stays, frozen, for the entries that it logged.
+The last is [the rule](../docs/reference/imports.md#the-mirror-rule). Version 4's code stays, frozen, for the entries that it logged.
 
 ## Who raises a mark
 

@@ -1,7 +1,7 @@
 # Storing owners, not rows
 
 **Problem.** A cold turn took 7 to 13 reads of the disk, and a put wrote about nine keys on every replica and looked up three. A cache of heads
-in memory (`86f2966`) made hot reads quick, and did nothing for either. [How rows are stored](../docs/rows.md) has the result.
+in memory (`86f2966`) made hot reads quick, and did nothing for either. [How rows are stored](../docs/internals/rows.md) has the result.
 
 ## The study
 

@@ -81,7 +81,7 @@ erase or a policy on `chat` destroyed `facts`. A reused name made a receipt say 
 a policy from its records. A confined key erased another tenant. The model that agreed with the rule on 9,000 chains had
 been given the same rule.
 
-`docs/names.md` has the new one. These were the choices.
+`docs/reference/names.md` has the new one. These were the choices.
 
 | Question | Weighed | Chosen, and why |
 |---|---|---|

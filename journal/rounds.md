@@ -43,7 +43,7 @@ holds three shards, and each pays for its own Raft step and apply.
 ## Who may wait
 
 A node cannot see whether a caller waits for each write: a gateway's lease and connection are those of all its callers. It can see an owner's
-calls. So only a write that ends a turn may wait; [the rules](../docs/architecture.md#rounds) have the one kind of loop that this mistakes for turns.
+calls. So only a write that ends a turn may wait; [the rules](../docs/internals/architecture.md#rounds) have the one kind of loop that this mistakes for turns.
 
 A serial caller beside 1,000 turns a second, medians in ms of three runs of 2 s:
 

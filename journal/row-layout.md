@@ -2,7 +2,7 @@
 
 **Problem.** Six of a turn's ten calls are "the newest 20 in a namespace", for owners of 100 to a million
 rows. Names may not appear in keys, and a re-key must not change the newest-first order. The layout
-that resulted is in `docs/storage.md`. Version 3 [replaced it](packed.md).
+that resulted is in `docs/internals/storage.md`. Version 3 [replaced it](packed.md).
 
 | Option | Verdict |
 |---|---|
@@ -60,4 +60,4 @@ None of the layouts that would get part of this was built.
 | The last few request ids inside the erase state | Every read decodes that state. |
 
 The lookup of a name that is not there cost 12 µs, more than those three keys, and was removed without a change of layout: see
-[Disk and memory](../docs/disk.md#lookups).
+[Disk and memory](../docs/internals/disk.md#lookups).

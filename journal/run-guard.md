@@ -93,7 +93,7 @@ between a touch of each merged item that is derived, which proves it unchanged, 
 | Wrap the methods of each subclass of `Runnable` | It broke generator functions and the order of mixins, and made all the jobs of a worker one run. The tests of those three remain. |
 | Look for such a method on the call stack | Not built. It misses threads, `gather` and all of TypeScript, and still takes a loop over many users for one run. |
 
-Either way the store would guess whether two calls are one piece of work, and a wrong guess refuses a returning user for ever. So this is [a stated limit](../docs/promises.md#what-the-store-cannot-know).
+Either way the store would guess whether two calls are one piece of work, and a wrong guess refuses a returning user for ever. So this is [a stated limit](../docs/reference/promises.md#what-the-store-cannot-know).
 
 ## What it gained
 

@@ -103,4 +103,4 @@ The table at the top has three stretches of 30 s, from `--processes 10000 --rate
 In the restart the control leader used 0.66 cores, and the slowest process had its answer 2.4 s after its start.
 
 The control leader has a connection from every process and node, so **give the control group's nodes the [memory and
-descriptors](../docs/limits.md#connections-and-memory) for that many**. Short of them, it turns processes away, and their leases lapse.
+descriptors](../docs/reference/limits.md#connections-and-memory) for that many**. Short of them, it turns processes away, and their leases lapse.

@@ -1,7 +1,7 @@
 # The search index
 
 A search scanned its selection. With a put before each, text took 3.9 ms over 3,000 memories and 98 over 100,000, where PostgreSQL's GIN took 1.25 and 15.5.
-Fused took 7.5 and 309 ms, against 4.3 and 68. A listing of the namespaces of 300,000 rows took 490 ms. [The manual](../docs/search.md#speed) has today's figures.
+Fused took 7.5 and 309 ms, against 4.3 and 68. A listing of the namespaces of 300,000 rows took 490 ms. [The manual](../docs/guide/search.md#speed) has today's figures.
 
 ## Who keeps it right
 

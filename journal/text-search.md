@@ -51,7 +51,7 @@ A scan has none of these problems, and these made it quick enough:
   would keep words after their record. A test against a plain count found that folding Cherokee twice changes it again.
 - A score needs the whole selection's counts, so the first version scanned a huge owner twice, in 2.1, 3.9 and 3.8 s for a
   million rows. Now weak matches are dropped on the way, under a ceiling that shows at the end whether a second scan is
-  needed. `docs/search.md` has today's figures. The machine was overloaded for both, so they do not give a ratio.
+  needed. `docs/guide/search.md` has today's figures. The machine was overloaded for both, so they do not give a ratio.
 
 A batch that searched and wrote used to rehearse its search as its entry was applied, to refuse a reply that would be too
 large. With text that would have tied the log's meaning to a binary's Unicode tables, so no search is ranked there now.

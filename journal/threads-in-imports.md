@@ -8,7 +8,7 @@ each moved the deadline, and each left other evidence or none. Lines were then s
 ## The rule
 
 Every move is a dated word. The evidence keeps the last, whether it was given here, and the thread's ends. A line with a later word moves the whole thread, and
-any other takes the thread's deadline. Only an end keeps lines out. [The manual](../docs/imports.md#threads) has the verdicts.
+any other takes the thread's deadline. Only an end keeps lines out. [The manual](../docs/reference/imports.md#threads) has the verdicts.
 
 | Option | Why not |
 |---|---|

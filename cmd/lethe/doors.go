@@ -38,7 +38,7 @@ type doorFlags struct {
 	// Off for the reason given at MCPCmd.ForgetAll, which also says what it gains and when to turn it on.
 	MCPForgetAll bool `group:"LangGraph and MCP" help:"On /mcp, also offer the tool that erases all of an owner's memories."`
 
-	// Fuses searches, which raised recall from 0.654 to 0.703 (docs/search.md, journal/text-search.md). It is off because memories
+	// Fuses searches, which raised recall from 0.654 to 0.703 (docs/guide/search.md, journal/text-search.md). It is off because memories
 	// then go to a service that no erase reaches, and puts fail when it does. Turn it on with an embedder that keeps nothing.
 	EmbedURL   string `group:"Embedding" and:"embed" placeholder:"URL" help:"Send the text of puts and searches that have no embedding to this OpenAI-compatible API, such as http://127.0.0.1:11434/v1. Its key is read from LETHE_EMBED_API_KEY."`
 	EmbedModel string `group:"Embedding" and:"embed" placeholder:"NAME" help:"The model to ask it for."`

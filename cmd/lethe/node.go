@@ -64,7 +64,7 @@ type NodeRunCmd struct {
 	DigestEvery time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
 	WitnessDir  string        `placeholder:"DIR" help:"Where the sync counter is kept, outside --dir (default: /dev/shm, or the temporary directory)."`
 	// Gives alerts and probes; that gain was not measured. It is off because the port takes no key, and counting takes 1.1 to 1.2%
-	// of the CPU (docs/monitoring.md). Turn it on in production, on a private network. See journal/bugs/metrics-port-takes-descriptors.md.
+	// of the CPU (docs/operate/monitoring.md). Turn it on in production, on a private network. See journal/bugs/metrics-port-takes-descriptors.md.
 	MetricsListen string `placeholder:"HOST:PORT" help:"Serve Prometheus metrics there, at /metrics, with the probes /healthz and /readyz; with --tls, over HTTPS."`
 	// Shows where CPU and memory go, as in journal/speed.md; that gain was not measured. It is off because the port takes no key,
 	// and a profile slows the node. Turn it on while you look into one node's speed.

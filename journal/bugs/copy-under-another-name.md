@@ -1,6 +1,6 @@
 # A run put an erased derived item back under its other name
 
-**Since then.** Store version 5 replaced this bookkeeping with [the guard in the shard](../run-guard.md), which knows both names: `test_a_run_knows_a_derived_item_under_its_other_name`. [Its refusals](../../docs/langgraph-store.md#derived-items) are stated.
+**Since then.** Store version 5 replaced this bookkeeping with [the guard in the shard](../run-guard.md), which knows both names: `test_a_run_knows_a_derived_item_under_its_other_name`. [Its refusals](../../docs/guide/langgraph-store.md#derived-items) are stated.
 
 **How it showed.** A tester of the clients found it on real processes. A run read a derived item by its old name during a re-key. The item went with its erased source, and the run saved its copy under the new name.
 

@@ -4,7 +4,7 @@
 
 **A put waited for the target,** in 2 of 40 runs. The test erased an owner, cut the target off, and expected a put of that owner to pass.
 Leaders are spread 3 s after a cluster starts, which fell just after the erase. A leader logs what it has shipped at its next tick, so the new one could not know,
-and [held the put](../../docs/backup.md) until the target was back. That is safe, and a crash does the same.
+and [held the put](../../docs/operate/backup.md) until the target was back. That is safe, and a crash does the same.
 Logging the shipment before the erase's answer has since ended it, at one more commit before each such answer.
 The test now puts to an owner that it has not erased. `TestADeadlineWaitsForNoEvidenceThatHasArrived` holds the old case without the race.
 A second reader found that this dropped the case that had failed. `TestADeadlineWaitsForNoEvidenceThatTheLastLeaderHasJustSent` now holds it.

@@ -8,7 +8,7 @@ At 550 ms an export to a fast pipe wrote 43 lines in 40 s. [The fix for slow pip
 **Fix.** The list is checked in one request. The export renews early in the last third of the validity that it had on arrival.
 Afterwards the list was whole at 80 and 150 ms, and the export took 4.3 s (4.1 s before the fix for slow pipes; one run each).
 
-**Beside it.** Output also stops short if a memory was only rewritten and the owner has had any erase, since nothing then shows that the earlier value was not erased. The message claimed an erase or expiry. It and `docs/cli.md` now give this cause too.
+**Beside it.** Output also stops short if a memory was only rewritten and the owner has had any erase, since nothing then shows that the earlier value was not erased. The message claimed an erase or expiry. It and `docs/reference/cli.md` now give this cause too.
 
 **Cost.** A check is one reply as large as the list's. From far away, a long line has less time to be finished before its memory must be got again.
 

@@ -1,6 +1,6 @@
 # A hit's copy was saved without a source that the item lost during the put
 
-**Since then.** Store version 5 replaced this check with [the guard in the shard](../run-guard.md). A hit that has lost a source now gets [a stated refusal](../../docs/langgraph-store.md#derived-items), and the next run can put it.
+**Since then.** Store version 5 replaced this check with [the guard in the shard](../run-guard.md). A hit that has lost a source now gets [a stated refusal](../../docs/guide/langgraph-store.md#derived-items), and the next run can put it.
 
 **How it showed.** A tester of the last changes found it on real processes, in both SDKs. A run found a derived item by a search, and another client changed it. Between the put's check and its second attempt the item was made plain, or saved anew.
 The copy was saved with no source, and outlived its erase: 3 of 3 times if a proxy timed it, and 26 of 60 without.

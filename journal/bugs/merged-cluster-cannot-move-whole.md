@@ -16,7 +16,7 @@ If the notice comes first, the name is closed to M's own `ana` for good.
 | Let a line say in which clusters each former name was the owner's, and check and close it only for those. | It changes the line, the owner's kept names and their backup item. |
 | Leave `Clusters[0]` out of the notices of names that the exporter only keeps, and has not given by a re-key. | It helps for one move only. |
 
-**Meanwhile.** `docs/cli.md` names two ways, and the refusal names the second. Both moved each of the three cases whole, on real processes: a backup and restore (one run each),
+**Meanwhile.** `docs/reference/cli.md` names two ways, and the refusal names the second. Both moved each of the three cases whole, on real processes: a backup and restore (one run each),
 and an import without `former_owners` (three runs each, and a later export on top). The second has a price: after an erase of `acme:ana` in the new cluster, A's file from before the rename
 brought her memory in as `ana`'s. Once the name is closed, removing `former_owners` no longer helps, and removing `origin` does.
 

@@ -1,6 +1,6 @@
 # A policy was proved only for typical owners
 
-**Since then.** Such a policy is still refused, as [the docs say](../../docs/names.md#policies). From store version 5 `--current-names` sets it: `TestANamespaceThatIsInDoubtForSomeOwnersTakesAPolicyByCurrentNames`.
+**Since then.** Such a policy is still refused, as [the docs say](../../docs/reference/names.md#policies). From store version 5 `--current-names` sets it: `TestANamespaceThatIsInDoubtForSomeOwnersTakesAPolicyByCurrentNames`.
 
 **How it showed.** After `acme:{o}`'s `a` went to `a/b` and on to `b`, and `{o}-eu`'s `b/b` to `a`, a policy on `a/b` was accepted and left the moved records of `acme:ana-eu` uncapped.
 And a policy on a namespace in use got `conflict` for a doubt that concerned no record which could still live.

@@ -7,7 +7,7 @@
 acknowledged however far behind it was. A leader logged puts however long its queue was. "Caught up" was a count of 5,000 entries, whatever their size.
 A node held 16,384 requests and 16 MiB of them whatever its memory, and did not count their decoded operations.
 
-**Fix.** One `replica.Budget` for a node; `docs/limits.md` has its parts. No message has changed: to Raft, each bound only loses or delays one.
+**Fix.** One `replica.Budget` for a node; `docs/reference/limits.md` has its parts. No message has changed: to Raft, each bound only loses or delays one.
 
 - A follower with a backlog withholds its acknowledgements. So a slow majority shows as a queue in the leader's own log, and the leader refuses puts by the age of that queue.
 - Raft gets no stored entry to send until its group's turn in the peer's window. It probes with empty appends.

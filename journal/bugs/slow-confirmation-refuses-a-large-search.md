@@ -4,7 +4,7 @@
 
 **How it shows.** A LangGraph search with a `limit` over 1,000 gets `unavailable`.
 
-**Cause.** Its first pages have lapsed by its end, so [one more read confirms them](../../docs/paging.md#many-pages-at-once). That reply lapses too if it takes over 750 ms.
+**Cause.** Its first pages have lapsed by its end, so [one more read confirms them](../../docs/guide/paging.md#many-pages-at-once). That reply lapses too if it takes over 750 ms.
 
 **Not fixed.** To hand on the pages without it could show a memory whose erase has been acknowledged.
 

@@ -160,7 +160,7 @@ func checkNames(t *testing.T, scraped string) {
 		}
 		return string(text)
 	}
-	manual := read("docs/monitoring.md")
+	manual := read("docs/operate/monitoring.md")
 	for _, name := range regexp.MustCompile(`\blethe_\w+`).FindAllString(manual+read("deploy/monitoring/alerts.yml")+read("deploy/monitoring/dashboard.json"), -1) {
 		if !strings.Contains(scraped, "# TYPE "+strings.TrimSuffix(name, "_bucket")+" ") {
 			t.Errorf("no process exports %s", name)
@@ -168,7 +168,7 @@ func checkNames(t *testing.T, scraped string) {
 	}
 	for _, match := range regexp.MustCompile(`# TYPE (lethe_\w+)`).FindAllStringSubmatch(scraped, -1) {
 		if !strings.Contains(manual, "`"+match[1]+"`") {
-			t.Errorf("docs/monitoring.md lacks %s", match[1])
+			t.Errorf("docs/operate/monitoring.md lacks %s", match[1])
 		}
 	}
 }

@@ -1,4 +1,4 @@
-"""Runs the recipes in docs/moving.md, as they are printed there."""
+"""Runs the recipes in docs/guide/moving.md, as they are printed there."""
 
 import os
 import re
@@ -15,7 +15,7 @@ from lethe.langgraph import LetheStore
 
 
 def recipe(language):
-    page = (Path(__file__).parents[3] / "docs/moving.md").read_text()
+    page = (Path(__file__).parents[3] / "docs/guide/moving.md").read_text()
     [code] = re.findall(rf"^```{language}\n(.*?)^```", page, re.M | re.S)
     return code
 

@@ -1,6 +1,6 @@
 // Package layout is the one place that knows the bytes of a stored key. Others
 // ask it for keys and spans, and hand it the keys of a scan to be taken apart.
-// docs/storage.md has the same table in prose.
+// docs/internals/storage.md has the same table in prose.
 //
 // Numbers are big-endian, so keys sort as their parts compare. No key holds a
 // name or content. Snapshots and state hashes carry keys as they are, so a

@@ -31,7 +31,7 @@ export interface StoreOptions {
   };
   /** Embeds items and queries. Without it a query is a text search. */
   index?: IndexOptions;
-  // Raised recall to 0.703, from 0.421 by embedding alone (docs/search.md, journal/text-search.md). It is off because callers
+  // Raised recall to 0.703, from 0.421 by embedding alone (docs/guide/search.md, journal/text-search.md). It is off because callers
   // of a LangGraph store expect cosines. Turn it on unless they compare scores with a threshold.
   /** With an index, ranks by text and embedding together. Scores are then not cosines. */
   fuse?: boolean;

@@ -111,7 +111,7 @@ class LetheStore(Connected, BaseStore):
         self.index_config = index
         self.embeddings = ensure_embeddings(index.get("embed")) if index else None
         self._templates = Templates(owner)
-        # Fusing raised recall to 0.703, from 0.421 by embedding alone (docs/search.md, journal/text-search.md). It is
+        # Fusing raised recall to 0.703, from 0.421 by embedding alone (docs/guide/search.md, journal/text-search.md). It is
         # off because callers of a LangGraph store expect cosines. Turn it on unless they compare scores with a
         # threshold.
         self._fuse = fuse
