@@ -4,7 +4,7 @@ package memory
 type Version uint32
 
 // StoreVersion is this binary's version of the wire, the log entries and the disk.
-const StoreVersion = WholeVersion
+const StoreVersion = CertainVersion
 
 // The store versions after the first, by what they brought. Each stays unused in
 // a shard until its log has that fence.
@@ -14,6 +14,25 @@ const (
 	MendedVersion  Version = 4 // the fixes to version 3 that change what an entry does
 	PlainVersion   Version = 5 // plain rules for imports, names and runs, which the leader decides and logs
 	WholeVersion   Version = 6 // the fixes to version 5 that change what an entry does, most of them to keep threads whole
+	CertainVersion Version = 7 // what the store cannot prove, it refuses; its rules are listed below
+)
+
+// The rules of version 7. Code that depends on one names the rule, and not the version.
+const (
+	// LoggedRefusals has the log remember a leader's refusal in an entry of its own.
+	LoggedRefusals = CertainVersion
+
+	// ProvenThreads refuses the writes of a record whose thread a conversion could not prove.
+	ProvenThreads = CertainVersion
+
+	// ClosedOwners has an owner's erase close the owner until somebody reopens them.
+	ClosedOwners = CertainVersion
+
+	// OwnDeletes has a run's own delete excuse only itself.
+	OwnDeletes = CertainVersion
+
+	// WholeConversations refuses the erase of a part of a conversation, unless it asks for a part.
+	WholeConversations = CertainVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.
