@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/edge/gateway"
 	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/host"
 )
 
@@ -78,7 +79,7 @@ func (f *servingFlags) options(secure listenFlags, address string) (options gate
 		return options, err
 	}
 	if options.HTTPS = bundle.AsGateway(); f.HTTPSCert != "" {
-		public, err := tls.LoadX509KeyPair(f.HTTPSCert, f.HTTPSKey)
+		public, err := certs.LoadKeyPair(f.HTTPSCert, f.HTTPSKey)
 		if err != nil {
 			return options, fmt.Errorf("--https-cert: %w", err)
 		}

@@ -61,7 +61,7 @@ func LoadUndated(path string) (*Bundle, error) {
 	info, err := os.Stat(path)
 	if err == nil && info.IsDir() {
 		b.certificate = make([]tls.Certificate, 1)
-		b.certificate[0], err = tls.LoadX509KeyPair(filepath.Join(path, certificateFile), filepath.Join(path, keyFile))
+		b.certificate[0], err = LoadKeyPair(filepath.Join(path, certificateFile), filepath.Join(path, keyFile))
 		path = filepath.Join(path, authorityFile)
 	}
 	if err == nil {
@@ -79,7 +79,7 @@ func LoadUndated(path string) (*Bundle, error) {
 }
 
 func (b *Bundle) readAuthority(path string) (err error) {
-	if b.authority, err = os.ReadFile(path); err != nil {
+	if b.authority, err = readPEM(path); err != nil {
 		return err
 	}
 	for block, rest := pem.Decode(b.authority); block != nil; block, rest = pem.Decode(rest) {

@@ -64,7 +64,7 @@ func Make(dir string, hosts []string) (expiry time.Time, err error) {
 
 // hostsOf returns none if there is no certificate to read.
 func hostsOf(path string) (hosts []string) {
-	text, _ := os.ReadFile(path)
+	text, _ := readPEM(path)
 	block, _ := pem.Decode(text)
 	if block == nil {
 		return nil
@@ -93,7 +93,7 @@ func loadOrMakeAuthority(dir string, now time.Time) (*tls.Certificate, error) {
 			return nil, err
 		}
 	}
-	authority, err := tls.LoadX509KeyPair(certificate, key)
+	authority, err := LoadKeyPair(certificate, key)
 	if err != nil {
 		return nil, fmt.Errorf("the authority in %s: %w; for a new cluster, give an empty directory", dir, err)
 	}
