@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -90,6 +91,26 @@ func TestABoundIsServedDuringAReKeyUnlessItsLayoutIsInDoubt(t *testing.T) {
 	for start, want := range map[string]int{"milk": 3, "tea": 1, "t": 1} {
 		if got := records(b.ok("ana", byKey("", 9, wire.KeyOrder{Start: start}))); len(got) != want {
 			t.Errorf("from %s it lists %v", start, got)
+		}
+	}
+}
+
+func TestAWalkByKeyDoesNotGoOnUnderItsNamespacesOtherName(t *testing.T) {
+	for to, migration := range map[string]wire.Migration{"talks": moving("notes", "talks"), "notes/v2": moving("notes", "notes/v2"), "episodic": notesToEpisodic} {
+		b := newBench(t)
+		b.keep("ana", "notes/1", "notes/2", "notes/3")
+		b.run(migration, wire.Check, wire.Move)
+		for first, other := range map[string]string{"notes": to, to: "notes"} {
+			cursor := b.ok("ana", byKey(first, 2, wire.KeyOrder{})).Cursor
+			same, changed := byKey(first, 9, wire.KeyOrder{}), byKey(other, 9, wire.KeyOrder{})
+			same.Cursor, changed.Cursor = cursor, cursor
+			if rest := records(b.ok("ana", same)); len(rest) != 1 || !strings.HasSuffix(rest[0].Key, "3") {
+				t.Errorf("the walk of %s goes on with %v", first, rest)
+			}
+			b.refused(memory.Conflict, b.request("ana", changed))
+			if resp := b.send(b.request("ana", changed, put("prefs/tea", "1", forever))); resp.Err == nil && resp.Results[0].Err == nil {
+				t.Errorf("beside a write, the walk of %s goes on under %s", first, other)
+			}
 		}
 	}
 }

@@ -45,6 +45,7 @@ const keyCursorKind = "key"
 
 var (
 	errOtherKeys   = memory.Errorf(memory.Conflict, "a re-key may have changed the order of these keys since the previous page; start again")
+	errOtherList   = memory.Errorf(memory.Conflict, "the cursor is of a list of another namespace, or of this one under its other name; go on under the name of the first page, or start again")
 	errOtherBounds = memory.Errorf(memory.Conflict, "a re-key of these keys is open, and start or end is not in the layout that this version is shown; give keys as a list without bounds shows them")
 )
 
@@ -90,11 +91,24 @@ func (s *selection) beginKeyPage() (keyCursor, *memory.Error) {
 	case codec.Decode(cursor, &at) != nil:
 		return now, errBadCursor
 	case at.era == now.era && at.newNames == now.newNames:
-		return at, nil
+		return at, s.checkShown(at.last)
 	case at.last.Key == "": // the first page, scanned again
 		return now, nil
 	}
 	return now, errOtherKeys
+}
+
+// checkShown refuses a cursor whose last name this list would not show. During a re-key it may be
+// the same record's other name, which has another place in the order.
+func (s *selection) checkShown(last memory.Source) *memory.Error {
+	if last.Key == "" {
+		return nil
+	}
+	name := memory.Name{Owner: s.req.Owner, Namespace: last.Namespace, Key: last.Key}
+	if shown, fits := s.shownAs(name, s.fits); !fits || shown != name {
+		return errOtherList
+	}
+	return nil
 }
 
 // wantedByKey counts the hits up to the end of the page, and one that shows whether another follows.
