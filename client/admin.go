@@ -76,6 +76,9 @@ const Unthrottled = wire.Unthrottled
 type MigrationOptions struct {
 	DryRun        bool // only count what would move and what collides
 	RowsPerSecond int  // per node; the cluster's default if zero
+
+	// HandTo has the prefixes of owners whose confined keys are meant to gain the renamed owners.
+	HandTo []string
 }
 
 // A Pace changes how a migration runs. A nil field stays as it is.
@@ -145,7 +148,7 @@ func (c *Client) Proofs(ctx context.Context) ([]DrainProof, error) {
 
 // StartMigration starts a migration; a repeat reports on it, and gets ErrConflict once its rollback has begun.
 func (c *Client) StartMigration(ctx context.Context, m Migration, options MigrationOptions) (*MigrationStatus, error) {
-	call := wire.Call{Verb: wire.StartMigration, Migration: &m, DryRun: options.DryRun}
+	call := wire.Call{Verb: wire.StartMigration, Migration: &m, DryRun: options.DryRun, HandTo: options.HandTo}
 	if options.RowsPerSecond != 0 {
 		call.RowsPerSecond = &options.RowsPerSecond
 	}

@@ -45,6 +45,7 @@ type MigrateStartCmd struct {
 	To      decodedFlag[wire.Pattern] `required:"" placeholder:"JSON" help:"The new names, with the same variables."`
 	Field   map[string]string         `placeholder:"OLD=NEW" mapsep:"none" help:"Rename a field in the values of those rows. May be repeated."`
 	Rate    *rateFlag                 `placeholder:"N" help:"Rows a second per node, or max."`
+	HandTo  []string                  `placeholder:"PREFIX" sep:"none" help:"Let the keys that are confined to this prefix of owners gain the renamed owners. May be repeated."`
 	DryRun  bool                      `help:"Change nothing; count what would move and what collides."`
 	Wait    bool                      `help:"Return once every row has moved, and show progress meanwhile."`
 }
@@ -54,7 +55,7 @@ type MigrateStartCmd struct {
 func (c *MigrateStartCmd) Run(ctx context.Context) error {
 	start := &api.StartMigration{
 		Migration: wire.Migration{Name: c.Name, Version: c.Version, From: c.From.value, To: c.To.value, Fields: c.Field},
-		DryRun:    c.DryRun, RowsPerSecond: (*int)(c.Rate),
+		DryRun:    c.DryRun, RowsPerSecond: (*int)(c.Rate), HandTo: c.HandTo,
 	}
 	return c.drive(ctx, api.PathMigrationStart, start, func(m *wire.MigrationStatus) bool {
 		return m.State == wire.Preparing || c.Wait && m.State == wire.Moving

@@ -154,9 +154,7 @@ func TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach(t *testing.T) {
 		{wire.KeySpec{Owner: "ana"}, "bea", "ana", true},
 		{wire.KeySpec{Owner: "acme:ana"}, "{id}", "acme:{id}", true},
 		{wire.KeySpec{OwnerPrefix: "acme:"}, "globex:{id}", "acme:{id}", true},
-		{wire.KeySpec{OwnerPrefix: "acme:"}, "globex:{id}", "acme:bought:{id}", false},
 		{wire.KeySpec{OwnerPrefix: "acme:eu:"}, "globex:{id}", "acme:{id}", true},
-		{wire.KeySpec{OwnerPrefix: "acme:"}, "bea", "acme:bea", false},
 		{wire.KeySpec{OwnerPrefix: "acme:"}, "{id}", "{id}:main", true},
 		{wire.KeySpec{OwnerPrefix: "acme:"}, "{tenant}/{id}", "{tenant}::{id}", true},
 		{wire.KeySpec{OwnerPrefix: "acme:"}, "{id}", "{id}-main", false},
@@ -168,10 +166,28 @@ func TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach(t *testing.T) {
 	} {
 		c := foundAt(t, memory.StoreVersion)
 		c.createKey(test.key)
-		if start := renaming("rename", test.from, test.to); test.refused {
-			c.refusedByLeader(start, memory.Conflict, "is confined to names")
-		} else {
+		start := renaming("rename", test.from, test.to)
+		if !test.refused {
 			c.admitted(start)
+			continue
+		}
+		c.refusedByLeader(start, memory.Conflict, "is confined to names")
+		start.HandTo = []string{test.key.OwnerPrefix}
+		c.refusedByLeader(start, memory.Conflict, "is confined to names")
+	}
+}
+
+func TestARekeyHandsOwnersToATenantOnlyOnTheOperatorsWord(t *testing.T) {
+	for from, to := range map[string]string{"globex:{id}": "acme:bought:{id}", "bea": "acme:bea"} {
+		c := foundAt(t, memory.StoreVersion)
+		c.createKey(wire.KeySpec{OwnerPrefix: "acme:"})
+		start := renaming("sale", from, to)
+		c.refusedByLeader(start, memory.Conflict, "--hand-to")
+		start.HandTo = []string{"globex:"}
+		c.refusedByLeader(start, memory.Conflict, "--hand-to")
+		start.HandTo = []string{"globex:", "acme:"}
+		if logged := c.admitted(start); logged.HandTo != nil {
+			t.Errorf("the log gets %q", logged.HandTo)
 		}
 	}
 }

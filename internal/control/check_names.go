@@ -57,7 +57,7 @@ func (m *Machine) checkStart(call *wire.Call) *memory.Error {
 	if earlier, revives := m.history().Revives(mapping); revives {
 		return errReuse(earlier)
 	}
-	return cmp.Or(m.checkCapsKept(plain), m.checkKeysKept(plain))
+	return cmp.Or(m.checkCapsKept(plain), m.checkKeysKept(plain, call.HandTo))
 }
 
 // admitPolicy returns the call with what its namespace means, where the log can be told.

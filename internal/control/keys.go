@@ -53,8 +53,9 @@ func (m *Machine) keyAt(id wire.KeyID) (int, bool) {
 	return slices.BinarySearchFunc(m.keys.Live, id, func(k wire.Key, id wire.KeyID) int { return cmp.Compare(k.ID, id) })
 }
 
-// checkKeysKept refuses a re-key that would bring an owner within reach of a confined key.
-func (m *Machine) checkKeysKept(mapping *rekey.Mapping) *memory.Error {
+// checkKeysKept refuses a re-key that would bring an owner within reach of a confined key. Only the operator knows
+// whether a prefix's keys are those of a tenant that is to gain owners, or of one that has left.
+func (m *Machine) checkKeysKept(mapping *rekey.Mapping, handTo []string) *memory.Error {
 	history := m.history()
 	for _, k := range m.keys.Live {
 		isStranger := func(old string) bool {
@@ -62,7 +63,14 @@ func (m *Machine) checkKeysKept(mapping *rekey.Mapping) *memory.Error {
 			holder, _ := history.ResolveOwner(given.Owner) // to whom the name may go back
 			return old != holder && !k.Reaches(old)
 		}
-		if slices.ContainsFunc(mapping.FormerOwners(k.Owner+k.OwnerPrefix, k.Owner != ""), isStranger) {
+		gains := slices.ContainsFunc(mapping.FormerOwners(k.Owner+k.OwnerPrefix, k.Owner != ""), isStranger)
+		mayBeMeant := k.OwnerPrefix != "" && mapping.AddsTo(k.OwnerPrefix)
+		switch {
+		case !gains, mayBeMeant && slices.Contains(handTo, k.OwnerPrefix):
+		case mayBeMeant:
+			return memory.Errorf(memory.Conflict, "this migration hands owners to key %s (%q), which is confined to the prefix %q; "+
+				"if that tenant is to have them, give that prefix in --hand-to (hand_to), and otherwise revoke the key", k.ID, k.Name, k.OwnerPrefix)
+		default:
 			return memory.Errorf(memory.Conflict, "key %s is confined to names that this migration gives to owners whom it may not use now; "+
 				"revoke it, and make the keys for the new names once the migration has started", k.ID)
 		}

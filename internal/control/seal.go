@@ -31,7 +31,8 @@ func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
 		return call, err
 	}
 	logged := *call
-	if logged.Migration = nil; call.Verb != wire.StartMigration {
+	logged.Migration, logged.HandTo = nil, nil
+	if call.Verb != wire.StartMigration {
 		return &logged, nil
 	}
 	spec := *call.Migration

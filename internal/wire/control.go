@@ -130,6 +130,9 @@ type Call struct {
 	ID       uint64      `json:"id,omitempty"`
 	NotAfter memory.Time `json:"not_after,omitempty"`
 
+	// HandTo has the prefixes of owners whose confined keys may gain owners by a migration. It is never logged.
+	HandTo []string `json:"hand_to,omitempty"`
+
 	// PassOn asks a node that does not lead to pass the call on to the one that does. It is never logged.
 	PassOn bool `json:"pass_on,omitempty"`
 }

@@ -14,6 +14,6 @@
 
 **Narrowed.** That exception let an erased tenant's key gain the owners who got its prefix. But a re-key into a whole prefix collides with any live owner there, so it is never a sale, and is now refused too. Any owner may go back to a name that was last theirs, whichever key fits it.
 
-**Open.** A re-key into a part of an erased tenant's prefix looks like a sale to the control group, which does not know whether that tenant has owners. Every shard would have to report that for every key, which was not built.
+**Asked.** A re-key into a part of an erased tenant's prefix looks like a sale to the control group, which does not know whether that tenant has owners. Every shard could report that for every key, but a tenant that has left need not have been erased, and one that buys may have no owners yet. Only the operator knows, so the re-key is refused until `--hand-to` names the prefix. The leader checks that and does not log it, so it works at either floor.
 
-**Tests.** `TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach`, `TestAFormerTenantsKeyGainsNoOwnersWhoGetItsPrefix`, `TestATenantsRenameCanBeUndoneBesideAKeyForAPartOfIt`. `test_an_erased_tenants_key_gains_no_owners_in_a_part_of_its_prefix` is expected to fail.
+**Tests.** `TestNoRekeyBringsAnOwnerWithinAConfinedKeysReach`, `TestAFormerTenantsKeyGainsNoOwnersWhoGetItsPrefix`, `TestATenantsRenameCanBeUndoneBesideAKeyForAPartOfIt`. `test_an_erased_tenants_key_gains_no_owners_in_a_part_of_its_prefix`.

@@ -29,8 +29,9 @@ type Proofs struct {
 // StartMigration starts a migration, or reports on it.
 type StartMigration struct {
 	wire.Migration
-	DryRun        bool `json:"dry_run,omitzero"`
-	RowsPerSecond *int `json:"rows_per_second,omitzero"`
+	DryRun        bool     `json:"dry_run,omitzero"`
+	RowsPerSecond *int     `json:"rows_per_second,omitzero"`
+	HandTo        []string `json:"hand_to,omitzero"`
 }
 
 // Migration names a migration, to read or commit it.

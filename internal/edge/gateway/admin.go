@@ -28,7 +28,7 @@ func (c *call) proofs(ctx context.Context, _ *struct{}) (any, error) {
 }
 
 func (c *call) startMigration(ctx context.Context, body *api.StartMigration) (any, error) {
-	return c.client.StartMigration(ctx, body.Migration, client.MigrationOptions{DryRun: body.DryRun, RowsPerSecond: orZero(body.RowsPerSecond)})
+	return c.client.StartMigration(ctx, body.Migration, client.MigrationOptions{DryRun: body.DryRun, RowsPerSecond: orZero(body.RowsPerSecond), HandTo: body.HandTo})
 }
 
 func (c *call) migration(ctx context.Context, body *api.Migration) (any, error) {

@@ -113,11 +113,15 @@ func (c *Capped) Moves(m *Mapping) (moves []Move) {
 	return moves
 }
 
+// AddsTo reports whether the migration spells out a prefix of owners and takes only a part of it, as one does that gives a
+// tenant more owners. One that takes all of it would collide with any owner there, so no tenant has that prefix.
+func (m *Mapping) AddsTo(prefix string) bool {
+	return m.owners && strings.HasPrefix(m.to.owner.prefix, prefix) && m.OwnerSide(prefix+anyText) != New
+}
+
 // FormerOwners returns the most general old names of the owners whom the migration calls by a text, or by a name with that prefix.
-// It returns none if the migration spells out the prefix and takes only a part of it, since it is then meant to give that tenant more owners.
-// One that takes all of it would collide with any owner there, so no tenant has that prefix.
 func (m *Mapping) FormerOwners(text string, whole bool) (old []string) {
-	if !m.owners || !whole && strings.HasPrefix(m.to.owner.prefix, text) && m.OwnerSide(text+anyText) != New {
+	if !m.owners {
 		return nil
 	}
 	named := stem{text, whole}

@@ -149,7 +149,6 @@ def test_copies_of_a_large_renewing_list_leave_the_deadlines_that_they_show() ->
             promise(all(reply.body["memories"] == stored for reply in answered), "one call has renewed a record twice")
 
 
-@open_bug
 def test_an_erased_tenants_key_gains_no_owners_in_a_part_of_its_prefix() -> None:
     c = Cluster()
     c.put("acme:ana", "note")

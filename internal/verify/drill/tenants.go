@@ -91,7 +91,7 @@ func (t *tenants) rename(name string, version memory.Version, from, to string, e
 			})
 		}
 		if err := until(wire.Moved, func() (*client.MigrationStatus, error) {
-			return t.root.StartMigration(ctx, spec, client.MigrationOptions{})
+			return t.root.StartMigration(ctx, spec, client.MigrationOptions{HandTo: []string{"globex:"}})
 		}); err != nil {
 			return err
 		}
