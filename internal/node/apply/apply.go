@@ -106,7 +106,7 @@ func (s *Shard) prepare(entries []*raftpb.Entry) (ready, forPlace bool) {
 	}
 	kind, _ := wire.PeekEntry(entries[0].GetData())
 	background := kind == wire.SweepEntry || kind == wire.MigrateEntry
-	writes := kind == wire.WriteEntry || kind == wire.RenewEntry
+	writes := kind == wire.WriteEntry || kind == wire.RenewEntry || kind == wire.RefusalEntry
 	switch {
 	case !writes && !background: // it reads no rows
 		return true, false
@@ -151,7 +151,7 @@ func (s *Shard) gather(entries []*raftpb.Entry) (members []*raftpb.Entry, alone 
 	entries = entries[:min(len(entries), runRows)]
 	for i, raw := range entries {
 		kind, proposal := wire.PeekEntry(raw.GetData())
-		joins := kind == wire.WriteEntry || kind == wire.RenewEntry || kind == wire.TimeEntry
+		joins := kind == wire.WriteEntry || kind == wire.RenewEntry || kind == wire.RefusalEntry || kind == wire.TimeEntry
 		if raw.GetType() != raftpb.EntryNormal || !joins || s.machine.Watched(raw.GetTerm(), proposal) {
 			return entries[:max(i, 1)], i == 0
 		}

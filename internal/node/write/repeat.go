@@ -38,11 +38,10 @@ func (w *Write) screen(time.Duration) Verdict {
 
 // refuseForGood has the log remember a refusal that only the leader can give.
 func (w *Write) refuseForGood(refusal *memory.Error) Verdict {
-	e := &w.entry
-	if e.Body = shard.RefusedBody(w.wire(), refusal); e.Body == nil {
+	if !w.shard.log.State().LogRefusal(&w.entry, w.wire(), refusal) {
 		return RefuseIfLeading(refusal)
 	}
-	w.refusal, e.Look = refusal, wire.Look{}
+	w.refusal = refusal
 	return Verdict{action: logRefusal}
 }
 

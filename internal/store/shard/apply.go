@@ -12,7 +12,7 @@ import (
 
 // An Outcome is what the proposer of an entry needs to know.
 type Outcome struct {
-	// Response answers a WriteEntry, with the Results of its reads left empty, or a RenewEntry.
+	// Response answers a WriteEntry, with the Results of its reads left empty, a RefusalEntry or a RenewEntry.
 	Response *wire.Response
 	// Hid says that the request, or the one that it repeats, erased something.
 	// Its answer must wait out the owner's reply horizon.
@@ -56,9 +56,12 @@ type step struct {
 
 func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 	switch e.Kind {
-	case wire.WriteEntry:
+	case wire.WriteEntry, wire.RefusalEntry:
 		if refusal := st.rules.AdmitKeys(e.Keys); refusal != nil {
 			return Outcome{Response: wire.Refusal(refusal)}, nil
+		}
+		if e.Kind == wire.RefusalEntry {
+			return st.rememberRefusal(e.Body)
 		}
 		return st.write(e.Body)
 	case wire.RenewEntry:

@@ -90,7 +90,8 @@ func (st *step) editInPassing() *barrier.View {
 
 // marksItsChanges reports whether entries of a kind tell the shard's changes which owners they have changed.
 func marksItsChanges(kind wire.EntryKind) bool {
-	return kind == wire.WriteEntry || kind == wire.RenewEntry || kind == wire.TimeEntry || kind == wire.SweepEntry || kind == wire.MigrateEntry
+	return kind == wire.WriteEntry || kind == wire.RenewEntry || kind == wire.TimeEntry || kind == wire.SweepEntry || kind == wire.MigrateEntry ||
+		kind == wire.RefusalEntry
 }
 
 // checkEffect finds out which parts still stand, and notes what the request may change.

@@ -46,7 +46,7 @@ func (r *replica) aim(present memory.Time, req *wire.Request, e *wire.Entry) *me
 	}
 	p, _ := r.proof(present, req)
 	if p != nil && p.Refusal != nil {
-		e.Body, e.Look = shard.RefusedBody(req, p.Refusal), wire.Look{}
+		r.state.LogRefusal(e, req, p.Refusal)
 		return p.Refusal
 	}
 	e.Aim = r.state.Aim(p)

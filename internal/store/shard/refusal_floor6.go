@@ -8,8 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Only the leader knows that a Proof or a Screen has refused a request. Unless the log remembers it, a repeat or a
-// late copy could pass once the state has changed. So an impossible put is logged under the request's id.
+// Store version 6 has no RefusalEntry. At its floor a leader logs an impossible put under the request's id instead.
 // Every store version refuses and remembers that, and no checked request has such a lifetime.
 var impossiblePuts = map[memory.Code]wire.Op{
 	memory.Conflict:       {Lifetime: memory.Lifetime{TTL: -1}},
@@ -25,9 +24,9 @@ func staleForSure(put wire.Op) wire.Op {
 	return put
 }
 
-// RefusedBody returns the body of a WriteEntry that has the log remember a refusal of a request.
+// impossibleRequest returns the body of a WriteEntry that has the log remember a refusal of a request.
 // It is nil for a refusal whose repeat is judged anew.
-func RefusedBody(req *wire.Request, refusal *memory.Error) []byte {
+func impossibleRequest(req *wire.Request, refusal *memory.Error) []byte {
 	put, settles := impossiblePuts[refusal.Code]
 	if !settles {
 		return nil
@@ -38,15 +37,12 @@ func RefusedBody(req *wire.Request, refusal *memory.Error) []byte {
 	return codec.Append(nil, &refused)
 }
 
-// StandsFor returns the refusal that the outcome of a RefusedBody stands for, and any other as it is.
-func StandsFor(logged *memory.Error) *memory.Error {
-	if logged == nil {
-		return nil
-	}
+// codeOfImpossiblePut returns the code that the outcome of an impossibleRequest stands for.
+func codeOfImpossiblePut(logged *memory.Error) (_ memory.Code, ok bool) {
 	for code, put := range impossiblePuts {
 		if impossible := put.Lifetime.Check(); impossible != nil && *logged == *impossible {
-			return memory.Errorf(code, "the first attempt was refused, and has changed nothing; send it under a new idempotency key to have it judged anew, and to learn the cause")
+			return code, true
 		}
 	}
-	return logged
+	return "", false
 }

@@ -1,0 +1,30 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var refusalBugs = []bug{
+	{
+		name: "leaders-refusal-not-remembered", promise: check.Linearizable,
+		mistake: "A refusal's entry settles the call, and stores nothing for its repeat.",
+		edits:   []edit{{"store/shard/refusal.go", `st.remember(req, response)`, ``}},
+		test:    test{"store/shard", "TestTheLogRemembersAnyRefusalWithoutItsNames"},
+	},
+	{
+		name: "refusal-replaces-an-outcome", promise: check.Saved,
+		mistake: "A refusal's entry overwrites the outcome of an attempt that has applied.",
+		edits:   []edit{{"store/shard/refusal.go", `err != nil || earlier != nil`, `err != nil && earlier != nil`}},
+		test:    test{"store/shard", "TestARefusalThatIsOvertakenInTheLogSettlesNothing"},
+	},
+	{
+		name: "key-cursor-takes-the-other-name", promise: check.Linearizable,
+		mistake: "A walk by key goes on from a name in the layout that it is not shown in.",
+		edits:   []edit{{"store/shard/query/keyorder.go", `!fits || shown != name`, `!fits && shown != name`}},
+		test:    test{"store/shard", "TestAWalkByKeyDoesNotGoOnUnderItsNamespacesOtherName"},
+	},
+	{
+		name: "rekey-hands-owners-over-unasked", promise: check.Fenced,
+		mistake: "A re-key into a part of a prefix is taken for a sale to whoever has a key for it.",
+		edits:   []edit{{"control/keys.go", `mayBeMeant && slices.Contains(handTo, k.OwnerPrefix)`, `mayBeMeant && len(handTo) >= 0`}},
+		test:    test{"control", "TestARekeyHandsOwnersToATenantOnlyOnTheOperatorsWord"},
+	},
+}
