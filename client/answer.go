@@ -155,6 +155,7 @@ func expiryOf(deadline memory.Time) Expiry {
 }
 
 func (m *Memory) unpack(embeddings memory.Vector) {
+	m.EmbeddingModel = embeddings.Model()
 	for part := range embeddings.Parts() {
 		if floats := part.AppendTo(make([]float32, 0, part.Dimensions())); m.Embedding == nil {
 			m.Embedding = floats

@@ -23,6 +23,7 @@ type Memory struct {
 	Unindexed      bool        // left out of search
 	Embedding      []float32   // only if the read asked for it
 	MoreEmbeddings [][]float32 // likewise
+	EmbeddingModel string      // likewise, if the put named it
 	Score          float64     // only in search results
 	Ancestors      []Source    // all that it is derived from; in a get, and beside embeddings
 	Derived        bool        // it has ancestors, which the read does not show
@@ -134,6 +135,7 @@ type ListResult struct {
 type SearchRequest struct {
 	Owner          string
 	Embedding      []float32
+	EmbeddingModel string // if set, the search is refused if it selects a record whose put named another
 	Query          string // text, looked for in the strings and numbers of values
 	Namespace      []string
 	Filter         json.RawMessage
@@ -202,7 +204,8 @@ type PutRequest struct {
 	Embedding []float32
 	// MoreEmbeddings have the dimensions of Embedding. A search scores the record by the best of all.
 	MoreEmbeddings [][]float32
-	Unindexed      bool // leaves the record out of search
+	EmbeddingModel string // the name of their model, which is kept from store floor 7
+	Unindexed      bool   // leaves the record out of search
 
 	// ExpiresWith, unless nil, is the Namespace or its first labels. All records that are put with the same
 	// one share a lifetime, and each put, touch or renewal of one gives them all its own.

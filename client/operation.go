@@ -58,19 +58,19 @@ func (r ListRequest) fill(op *wire.Op) (_ string, err *Error) {
 
 func (r SearchRequest) fill(op *wire.Op) (string, *Error) {
 	op.Kind, op.Namespace, op.Filter = wire.Search, memory.NewNamespace(r.Namespace...), r.Filter
-	op.Embedding, op.Query = memory.VectorOf(r.Embedding), r.Query
+	op.Embedding, op.Query = memory.VectorOf(r.Embedding).Of(r.EmbeddingModel), r.Query
 	op.Limit, op.Offset = cmp.Or(r.Limit, 10), r.Offset
 	op.WithEmbeddings, op.Renew = r.WithEmbeddings, r.RefreshTTL
-	return r.Owner, nil
+	return r.Owner, memory.CheckModel(r.EmbeddingModel)
 }
 
 func (r PutRequest) fill(op *wire.Op) (string, *Error) {
 	owner, err := TouchRequest{r.Owner, r.Namespace, r.Key, r.Lifetime, r.IfRevision, r.IfEpoch}.fill(op)
-	op.Kind, op.Value, op.Embedding, op.Unindexed = wire.Put, r.Value, memory.VectorsOf(r.Embedding, r.MoreEmbeddings), r.Unindexed
+	op.Kind, op.Value, op.Embedding, op.Unindexed = wire.Put, r.Value, memory.VectorsOf(r.Embedding, r.MoreEmbeddings).Of(r.EmbeddingModel), r.Unindexed
 	op.MayBeResent, op.Sources, op.Ancestors = r.MayBeResent, packSources(r.DerivedFrom), packSources(r.Ancestors)
 	op.KeepSources, op.IfOwnerEpoch, op.IfSourcesEpoch = r.KeepSources, r.IfOwnerEpoch, r.IfSourcesEpoch
 	op.IfOwnerID, op.BasedOn, op.ExpiresWith = r.IfOwnerID, packBases(r.BasedOn), packOptional(r.ExpiresWith)
-	return owner, cmp.Or(err, memory.CheckSourceCounts(len(op.Sources), len(op.Ancestors)), wire.CheckBasisCount(len(op.BasedOn)))
+	return owner, cmp.Or(err, memory.CheckModel(r.EmbeddingModel), memory.CheckSourceCounts(len(op.Sources), len(op.Ancestors)), wire.CheckBasisCount(len(op.BasedOn)))
 }
 
 func (r TouchRequest) fill(op *wire.Op) (_ string, err *Error) {

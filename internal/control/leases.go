@@ -62,7 +62,11 @@ func (m *Machine) renew(l *lease.Lease, req *wire.LeaseRequest) wire.Reply {
 }
 
 func (m *Machine) granted(l *lease.Lease) wire.Reply {
-	return wire.Reply{Lease: &wire.Grant{Token: l.Token, Ticks: m.leases.Period}}
+	grant := &wire.Grant{Token: l.Token, Ticks: m.leases.Period}
+	if m.StoreFloor() >= memory.NamedModels {
+		grant.StoreFloor = m.StoreFloor()
+	}
+	return wire.Reply{Lease: grant}
 }
 
 func (m *Machine) evicts(v memory.Versions) bool {

@@ -126,5 +126,5 @@ func (op *Op) checkQuery() *memory.Error {
 	case !utf8.ValidString(op.Query):
 		return memory.Errorf(memory.InvalidRequest, "query is not valid UTF-8")
 	}
-	return op.Embedding.Check()
+	return op.Embedding.Floats().Check()
 }

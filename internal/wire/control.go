@@ -152,6 +152,8 @@ type LeaseRequest struct {
 type Grant struct {
 	Token Token `json:"token"`
 	Ticks Tick  `json:"ticks"`
+	// StoreFloor tells a client which forms it may send. It is zero below store floor 7.
+	StoreFloor memory.Version `json:"store_floor,omitzero"`
 }
 
 // A Reply answers a Call. After NotLeader, Unavailable or OutcomeUnknown the

@@ -59,6 +59,11 @@ func (r *Request) Erases() bool {
 	return r.has(func(op *Op) bool { return op.Kind.Erases() })
 }
 
+// NamesModels reports whether an embedding has the name of its model.
+func (r *Request) NamesModels() bool {
+	return r.has(func(op *Op) bool { return op.Embedding.NamesModel() })
+}
+
 // RenewWithin keeps an attempt that was long delayed from renewing anything. By
 // then its reply has lapsed, whatever the clocks' error.
 const RenewWithin = 2 * time.Second
@@ -97,6 +102,9 @@ func (r *Request) Imports() bool {
 
 // Needs returns the first store version that can read the request.
 func (r *Request) Needs() memory.Version {
+	if r.NamesModels() {
+		return memory.NamedModels
+	}
 	for i := range r.Ops {
 		if r.Ops[i].ErasedWithin > 0 {
 			return memory.WholeVersion

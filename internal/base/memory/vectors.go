@@ -25,10 +25,11 @@ func VectorsOf(first []float32, more [][]float32) Vector {
 }
 
 // Parts yields the embeddings in a Vector that has passed CheckParts.
-func (v Vector) Parts() iter.Seq[Vector] { return v.PartsOf(v.firstDimensions()) }
+func (v Vector) Parts() iter.Seq[Vector] { return v.PartsOf(v.Floats().firstDimensions()) }
 
 // PartsOf is Parts if they have these dimensions, and otherwise yields nothing.
 func (v Vector) PartsOf(dimensions int) iter.Seq[Vector] {
+	v = v.Floats()
 	return func(yield func(Vector) bool) {
 		size := 4 * dimensions
 		if len(v) == 0 || (len(v)+4)%(size+4) != 0 || len(v) > size && !bytes.HasPrefix(v[size:], between) {
@@ -49,6 +50,7 @@ func (v Vector) firstDimensions() (count int) {
 
 // CheckParts is Check for a record's embeddings.
 func (v Vector) CheckParts() *Error {
+	v = v.Floats()
 	size := 4 * v.firstDimensions()
 	switch {
 	case size == len(v) || len(v)%4 != 0:

@@ -22,6 +22,9 @@ const (
 	// LoggedRefusals has the log remember a leader's refusal in an entry of its own.
 	LoggedRefusals = CertainVersion
 
+	// NamedModels keeps the name of its model with an embedding.
+	NamedModels = CertainVersion
+
 	// ProvenThreads refuses the writes of a record whose thread a conversion could not prove.
 	ProvenThreads = CertainVersion
 

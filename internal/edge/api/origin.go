@@ -65,7 +65,7 @@ type ForExport struct {
 // LineOf returns the line of a memory that was listed with its embeddings, in the cluster that Nodes names.
 func LineOf(cluster string, m *Memory) *Put {
 	line := &Put{
-		Name: m.Name, Value: m.Value, Index: m.Index, Embedding: m.Embedding, MoreEmbeddings: m.MoreEmbeddings, Ancestors: m.Ancestors,
+		Name: m.Name, Value: m.Value, Index: m.Index, Embedding: m.Embedding, MoreEmbeddings: m.MoreEmbeddings, EmbeddingModel: m.EmbeddingModel, Ancestors: m.Ancestors,
 		ExpiresWith: m.ExpiresWith, Provenance: Provenance{Origin: &Origin{Record: recordID(cluster, m.Name), Revision: m.Revision}},
 	}
 	own := m.ForExport

@@ -19,6 +19,7 @@ type Memory struct {
 	Score          *float64        `json:"score,omitzero"`     // in a search
 	Embedding      []float32       `json:"embedding,omitzero"` // if asked for
 	MoreEmbeddings [][]float32     `json:"more_embeddings,omitzero"`
+	EmbeddingModel string          `json:"embedding_model,omitzero"`
 	Ancestors      []Source        `json:"ancestors,omitzero"`      // likewise, or in a get
 	ExpiresWith    []string        `json:"expires_with,omitzero"`   // likewise
 	Derived        bool            `json:"derived,omitzero"`        // it has ancestors, which are not shown

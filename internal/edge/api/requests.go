@@ -69,6 +69,7 @@ type Put struct {
 	Ancestors      []Source    `json:"ancestors,omitzero"`
 	Embedding      []float32   `json:"embedding,omitzero"`
 	MoreEmbeddings [][]float32 `json:"more_embeddings,omitzero"`
+	EmbeddingModel string      `json:"embedding_model,omitzero"`
 	Embed          *bool       `json:"embed,omitzero"` // false: the gateway computes none
 }
 
@@ -120,9 +121,10 @@ type List struct {
 // A Search reads memories, best first.
 type Search struct {
 	Selection
-	Query     string    `json:"query,omitzero"`
-	Embedding []float32 `json:"embedding,omitzero"`
-	Offset    int       `json:"offset,omitzero"`
+	Query          string    `json:"query,omitzero"`
+	Embedding      []float32 `json:"embedding,omitzero"`
+	EmbeddingModel string    `json:"embedding_model,omitzero"`
+	Offset         int       `json:"offset,omitzero"`
 }
 
 // Scope is how much an Erase covers.

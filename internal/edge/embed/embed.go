@@ -57,6 +57,9 @@ func (e *Endpoint) Bytes(count int) int64 {
 	return int64(count) * 4 * cmp.Or(e.dimensions.Load(), usualDimensions)
 }
 
+// Model returns the name of the model that it asks for.
+func (e *Endpoint) Model() string { return e.model }
+
 // Embed returns an embedding of the beginning of each text, or nil where the model has none. Its error is a refusal.
 func (e *Endpoint) Embed(ctx context.Context, texts []string) ([][]float32, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

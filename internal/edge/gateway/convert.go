@@ -35,7 +35,7 @@ func (c *call) putRequest(owner string, p *api.Put) client.PutRequest {
 	}
 	return client.PutRequest{
 		Owner: owner, Namespace: p.Namespace, Key: p.Key,
-		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, MoreEmbeddings: p.MoreEmbeddings, Unindexed: p.Unindexed(),
+		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, MoreEmbeddings: p.MoreEmbeddings, EmbeddingModel: p.EmbeddingModel, Unindexed: p.Unindexed(),
 		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch, MayBeResent: c.mayBeResent, ExpiresWith: p.ExpiresWith,
 		KeepSources: p.KeepSources, IfOwnerEpoch: p.IfOwnerEpoch, IfSourcesEpoch: p.IfSourcesEpoch, IfOwnerID: p.IfOwnerID, BasedOn: basedOn,
 		DerivedFrom: sources[client.Source](p.DerivedFrom), Ancestors: sources[client.Source](p.Ancestors),
@@ -77,7 +77,7 @@ func (c *call) listRequest(l *api.List) client.ListRequest {
 func (c *call) searchRequest(s *api.Search) client.SearchRequest {
 	return client.SearchRequest{
 		Owner: s.Owner, Namespace: s.Namespace, Filter: s.Filter, Limit: orZero(s.Limit), WithEmbeddings: s.WithEmbeddings,
-		Query: s.Query, Embedding: s.Embedding, Offset: s.Offset, RefreshTTL: s.RefreshTTL,
+		Query: s.Query, Embedding: s.Embedding, EmbeddingModel: s.EmbeddingModel, Offset: s.Offset, RefreshTTL: s.RefreshTTL,
 	}
 }
 
@@ -151,7 +151,7 @@ func memoryOf(m *client.Memory) api.Memory {
 		Ancestors: sources[api.Source](m.Ancestors), Derived: m.Derived, FirstRevision: m.FirstRevision, ForExport: forExport(m.ForExport), ExpiresWith: m.ExpiresWith,
 	}
 	if len(m.Embedding) > 0 {
-		reply.Embedding, reply.MoreEmbeddings = m.Embedding, m.MoreEmbeddings
+		reply.Embedding, reply.MoreEmbeddings, reply.EmbeddingModel = m.Embedding, m.MoreEmbeddings, m.EmbeddingModel
 	}
 	if m.Unindexed {
 		reply.Index = new(false)

@@ -53,26 +53,32 @@ func embedded[Result any](ctx context.Context, c *call, send func() (Result, err
 		return none, cmp.Or(doubt, work.err)
 	}
 	for i, target := range targets {
-		*target = work.embeddings[i]
+		*target.embedding, *target.model = work.embeddings[i], c.doors.Embedder.Model()
 	}
 	return send()
 }
 
-func (c *call) toEmbed(operations []api.Operation) (texts []string, targets []*[]float32) {
+// An embeddingTarget is where an operation takes a computed embedding.
+type embeddingTarget struct {
+	embedding *[]float32
+	model     *string
+}
+
+func (c *call) toEmbed(operations []api.Operation) (texts []string, targets []embeddingTarget) {
 	if c.doors.Embedder == nil {
 		return nil, nil
 	}
-	want := func(embedding *[]float32, text string) {
+	want := func(target embeddingTarget, text string) {
 		if strings.TrimSpace(text) != "" {
-			texts, targets = append(texts, text), append(targets, embedding)
+			texts, targets = append(texts, text), append(targets, target)
 		}
 	}
 	for _, op := range operations {
 		switch {
 		case op.Put != nil && op.Put.Embedding == nil && len(op.Put.MoreEmbeddings) == 0 && !op.Put.Unindexed() && (op.Put.Embed == nil || *op.Put.Embed):
-			want(&op.Put.Embedding, strings.Join(appendStrings(nil, gjson.ParseBytes(op.Put.Value)), "\n"))
+			want(embeddingTarget{&op.Put.Embedding, &op.Put.EmbeddingModel}, strings.Join(appendStrings(nil, gjson.ParseBytes(op.Put.Value)), "\n"))
 		case op.Search != nil && op.Search.Embedding == nil:
-			want(&op.Search.Embedding, op.Search.Query)
+			want(embeddingTarget{&op.Search.Embedding, &op.Search.EmbeddingModel}, op.Search.Query)
 		}
 	}
 	return texts, targets

@@ -142,3 +142,15 @@ func TestARepeatGetsItsFirstResultThoughTheEmbedderIsDown(t *testing.T) {
 	state.Store(0)
 	c.ok(api.PathPut, calls[0][2], "Idempotency-Key: new") // the refusal has not taken the key
 }
+
+func TestTheGatewayNamesItsModel(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: Doors{Embedder: petModel(t)}})
+	c.ok(api.PathPut, `{"owner": "ana", "key": "dog", "value": "a dog", "ttl_seconds": 600}`)
+	c.ok(api.PathList, `{"owner": "ana", "with_embeddings": true}`).has(t, "memories.0.embedding_model", `"pets"`)
+	c.ok(api.PathSearch, `{"owner": "ana", "embedding": [1, 0, 0], "embedding_model": "pets"}`).has(t, "memories.#.key", `["dog"]`)
+	c.refused(400, memory.InvalidRequest, api.PathSearch, `{"owner": "ana", "embedding": [1, 0, 0], "embedding_model": "cars"}`)
+
+	c.ok(api.PathPut, `{"owner": "ana", "key": "car", "value": "a car", "embedding": [1, 0, 0], "embedding_model": "cars", "ttl_seconds": 600}`)
+	c.refused(400, memory.InvalidRequest, api.PathSearch, `{"owner": "ana", "query": "any pets?"}`)
+}

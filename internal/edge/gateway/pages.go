@@ -88,7 +88,7 @@ func (c *call) nextPage(ctx context.Context, read *api.Search, cursor string, pa
 	if err != nil {
 		return nil, err
 	}
-	read.Embedding = search.Embedding // computed anew, it could rank otherwise
+	read.Embedding, read.EmbeddingModel = search.Embedding, search.EmbeddingModel // computed anew, it could rank otherwise
 	page := &api.Page{Memories: hits.Memories, OwnerID: hits.OwnerID, Era: hits.Era}
 	if len(page.Memories) == count {
 		page.Cursor = new("")

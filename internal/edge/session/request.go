@@ -166,6 +166,9 @@ func (j *dataJob) route(c *Call) *group {
 		}
 	}
 	if c.attempts == 0 {
+		if j.attempt.NamesModels() && c.session.StoreFloor() < memory.NamedModels {
+			j.dropModels()
+		}
 		j.attempt.Validity = j.firstValidity(c)
 		if c.writes {
 			j.identify(c, routes.Hasher)
@@ -177,6 +180,15 @@ func (j *dataJob) route(c *Call) *group {
 		return c.job.route(c)
 	}
 	return shard
+}
+
+// dropModels leaves the caller's operations as they are.
+func (j *dataJob) dropModels() {
+	j.Ops = slices.Clone(j.Ops)
+	for i := range j.Ops {
+		j.Ops[i].Embedding = j.Ops[i].Embedding.Floats()
+	}
+	j.attempt.Ops = j.Ops
 }
 
 func (j *dataJob) place(routes *routes) memory.Hash {
@@ -210,6 +222,7 @@ func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 	j.attempt.ID = IDOfKey(hasher, j.IdempotencyKey)
 	ops := append(make([]byte, 0, j.attempt.Size()), "ops:"...)
 	for _, op := range j.Ops {
+		op.Embedding = op.Embedding.Floats() // a first attempt at store floor 6 had no model
 		if j.ComputedEmbeddings {
 			op.Embedding = nil
 		}

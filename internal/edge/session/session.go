@@ -94,7 +94,8 @@ type Session struct {
 	ownCalls []*ownCall // changed only by Tick
 	onClosed func()
 
-	storeFloor memory.Version // zero until it has been asked for
+	storeFloor   memory.Version // zero until it has been asked for
+	grantedFloor atomic.Uint32  // the highest store floor that a lease has come with
 }
 
 // New returns a Session that has sent nothing yet.

@@ -24,6 +24,10 @@ type block struct {
 	parts  []part
 	codes  []int8
 	lowest uint32 // of its records
+
+	// Parts of an unknown model share the block, since callers who name it and who do not may take turns.
+	model string
+	named []bool // for each part
 }
 
 // A part is one of a record's embeddings, at length one.
@@ -36,10 +40,10 @@ type part struct {
 
 const maxBlockBytes = 512 << 10
 
-func (b *block) bytes() int { return 112 + 16*len(b.axis) + 16*cap(b.parts) + cap(b.codes) }
+func (b *block) bytes() int { return 152 + 16*len(b.axis) + 17*cap(b.parts) + cap(b.codes) }
 
 func newBlock(axis []float64, parts int) *block {
-	return &block{axis: axis, parts: make([]part, 0, parts), codes: make([]int8, 0, parts*len(axis)), lowest: math.MaxUint32}
+	return &block{axis: axis, parts: make([]part, 0, parts), named: make([]bool, 0, parts), codes: make([]int8, 0, parts*len(axis)), lowest: math.MaxUint32}
 }
 
 func (e *embeddings) push(b *block) { e.blocks, e.bytes = append(e.blocks, b), e.bytes+b.bytes() }
@@ -52,9 +56,9 @@ func (e *embeddings) own() {
 }
 
 // next returns a block with room for an embedding. Each is about a quarter of all before it.
-func (e *embeddings) next(dimensions int) *block {
+func (e *embeddings) next(dimensions int, model []byte) *block {
 	var sum []float64
-	if len(e.blocks) > 0 && len(e.blocks[len(e.blocks)-1].axis) == dimensions {
+	if len(e.blocks) > 0 && e.blocks[len(e.blocks)-1].takes(dimensions, model) {
 		last := e.blocks[len(e.blocks)-1]
 		if sum = last.sum; len(last.parts) < cap(last.parts) {
 			return last
@@ -77,7 +81,16 @@ func (e *embeddings) next(dimensions int) *block {
 	return b
 }
 
-func (b *block) add(record uint32, v memory.Vector, rest []float64) {
+func (b *block) takes(dimensions int, model []byte) bool {
+	sameModel := len(model) == 0 || b.model == "" || b.model == string(model)
+	return len(b.axis) == dimensions && sameModel
+}
+
+func (b *block) add(record uint32, v memory.Vector, model []byte, rest []float64) {
+	if b.model == "" {
+		b.model = string(model)
+	}
+	b.named = append(b.named, len(model) > 0)
 	dot, squares := search.Products(b.axis, v)
 	scale := 1 / math.Sqrt(squares)
 	along, largest := dot*scale, 0.0
@@ -127,10 +140,11 @@ func (e *embeddings) compacted(old *catalog, numbers []uint32) embeddings {
 			continue
 		}
 		to := newBlock(b.axis, live)
-		to.sum, to.lowest = b.sum, numbers[b.lowest]
+		to.sum, to.lowest, to.model = b.sum, numbers[b.lowest], b.model
 		for i, p := range b.parts {
 			if old.lives(int(p.record)) {
 				p.record = numbers[p.record]
+				to.named = append(to.named, b.named[i])
 				to.parts, to.codes = append(to.parts, p), append(to.codes, b.codes[i*len(b.axis):][:len(b.axis)]...)
 			}
 		}
@@ -152,9 +166,10 @@ func (u *update) extendEmbeddings(to int) bool {
 			continue
 		}
 		before := e.bytes
+		_, model := embedding.Split()
 		for v := range embedding.Parts() {
 			rest = slices.Grow(rest[:0], v.Dimensions())[:v.Dimensions()]
-			e.next(v.Dimensions()).add(uint32(record), v, rest)
+			e.next(v.Dimensions(), model).add(uint32(record), v, model, rest)
 		}
 		if e.bytes > before && !u.claim(lacks, e.bytes-u.embeddings.bytes) {
 			return false
@@ -174,15 +189,15 @@ func (r *ranker) boundCosines(query memory.Vector) {
 	for i := range r.bounds {
 		r.bounds[i] = unranked
 	}
-	p := newProbe(query)
+	p := newProbe(query.Floats())
 	for _, b := range r.embeddings.blocks {
 		if !r.source.Allows(len(b.codes) / 16) {
 			return
 		}
-		if len(b.axis) == query.Dimensions() {
+		if len(b.axis) == p.query.Dimensions() {
 			r.boundBlock(b, p)
 		} else if slices.ContainsFunc(b.parts, func(p part) bool { return r.lives(int(p.record)) }) {
-			r.Misfit = len(b.axis)
+			r.Misfit = search.Misfit{Dimensions: len(b.axis)}
 		}
 	}
 	if from := r.embeddings.covers; from < r.len() {
@@ -220,8 +235,13 @@ func (r *ranker) boundBlock(b *block, q *probe) {
 	const rounding = 1e-6 // far more than these floats lose
 	along, _ := search.Products(b.axis, q.query)
 	along *= q.scale
+	otherModel := r.nearest.IsOtherModel(b.model)
 	for i, p := range b.parts {
 		if !r.lives(int(p.record)) {
+			continue
+		}
+		if otherModel && b.named[i] {
+			r.Misfit = search.Misfit{Model: b.model}
 			continue
 		}
 		estimate := along*float64(p.along) + float64(dotCodes(q.codes, b.codes[i*len(q.codes):]))*q.unit*float64(p.unit)

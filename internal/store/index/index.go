@@ -226,7 +226,7 @@ func (u *update) compact() {
 type Ranking struct {
 	Best   []search.Hit
 	Scale  search.Scale
-	Misfit int // the dimensions of a record whose embedding could not be compared, or zero
+	Misfit search.Misfit
 }
 
 // Search ranks the records by a query, an embedding or both. It returns nil if a scan takes less memory.

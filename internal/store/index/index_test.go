@@ -219,3 +219,30 @@ func BenchmarkIndex(b *testing.B) {
 		}
 	}
 }
+
+func TestAnIndexKnowsEachRecordsModel(t *testing.T) {
+	along := memory.VectorOf([]float32{1, 0})
+	l := &log{window: 40}
+	save := func(count int, models ...string) {
+		for i := range count {
+			l.records = append(l.records, record{embedding: along.Of(models[i%len(models)])})
+		}
+	}
+	x := new(Index)
+	misfit := func(model string) string {
+		var view *View
+		for range 4 {
+			view = x.Open(l, Wants{Embeddings: true}, anyRoom)
+		}
+		return view.Search("", along.Of(model), 1).Misfit.Model
+	}
+	save(2, "small")
+	save(38, "", "large")
+	if ofLarge, ofSmall, ofNone := misfit("large"), misfit("small"), misfit(""); ofLarge != "small" || ofSmall != "large" || ofNone != "" {
+		t.Errorf("the misfits are %q, %q and %q", ofLarge, ofSmall, ofNone)
+	}
+	save(40, "")
+	if got := misfit("small"); got != "" {
+		t.Errorf("after all named ones were replaced, the misfit is %q", got)
+	}
+}

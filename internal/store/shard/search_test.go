@@ -99,3 +99,41 @@ func TestSearchAmongEmbeddingsOfAnotherSizeIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchAmongEmbeddingsOfAnotherModelIsRefused(t *testing.T) {
+	b := newBenchAt(t, memory.NamedModels)
+	save := func(path, model string) {
+		op := put(path, `"tea"`, forever)
+		op.Embedding = memory.VectorsOf([]float32{1, 0}, [][]float32{{0, 1}}).Of(model)
+		b.ok("ana", op)
+	}
+	by := func(namespace, model string) wire.Op {
+		return wire.Op{Kind: wire.Search, Namespace: ns(namespace), Embedding: memory.VectorOf([]float32{0, 1}).Of(model), Limit: 500}
+	}
+	for i := range 100 { // enough for an index
+		save(fmt.Sprint("old/", i), "")
+		save(fmt.Sprint("new/", i), "large")
+	}
+	save("new/odd", "small")
+	for range 4 {
+		for _, model := range []string{"large", "small"} {
+			if err := b.refused(memory.InvalidRequest, b.request("ana", by("", model))).Err; !strings.Contains(err.Message, `"large"`) || !strings.Contains(err.Message, `"small"`) {
+				t.Fatalf("the refusal is %v", err)
+			}
+		}
+		if all, old := records(b.ok("ana", by("", ""))), records(b.ok("ana", by("old", "small"))); len(all) != 201 || len(old) != 100 || all[0].Score != 1 {
+			t.Fatalf("without a name it finds %d, and among those without %d", len(all), len(old))
+		}
+	}
+	save("new/odd", "large")
+	if found := records(b.ok("ana", by("", "large"))); len(found) != 201 {
+		t.Errorf("once all are of one model, it finds %d", len(found))
+	}
+}
+
+func TestAModelsNameNeedsItsFloor(t *testing.T) {
+	b := newBenchAt(t, memory.NamedModels-1)
+	op := put("k", "1", forever)
+	op.Embedding = memory.VectorOf([]float32{1}).Of("small")
+	b.refused(memory.NeedsFloor, b.request("ana", op))
+}

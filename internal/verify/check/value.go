@@ -99,6 +99,7 @@ func passes(filter, value string) bool {
 
 // similarity is the cosine of two vectors, or NaN if they cannot be compared.
 func similarity(a, b memory.Vector) float64 {
+	a, b = a.Floats(), b.Floats()
 	if len(a) != len(b) {
 		return math.NaN()
 	}

@@ -123,7 +123,7 @@ func operationOf(owner string, op wire.Op) client.Operation {
 			Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Cursor: string(op.Cursor), RefreshTTL: op.Renew, Order: order, Start: start, End: end,
 		}
 	case wire.Search:
-		return client.SearchRequest{Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Embedding: op.Embedding.AppendTo(nil), RefreshTTL: op.Renew}
+		return client.SearchRequest{Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Embedding: op.Embedding.Floats().AppendTo(nil), EmbeddingModel: op.Embedding.Model(), RefreshTTL: op.Renew}
 	case wire.Put:
 		var sources []client.Source
 		for _, s := range op.Sources {
@@ -131,7 +131,7 @@ func operationOf(owner string, op wire.Op) client.Operation {
 		}
 		return client.PutRequest{
 			Owner: owner, Namespace: labels, Key: op.Key, Lifetime: lifetime, IfRevision: op.IfRevision, IfEpoch: op.IfEpoch,
-			Value: op.Value, Embedding: op.Embedding.AppendTo(nil), Unindexed: op.Unindexed, DerivedFrom: sources,
+			Value: op.Value, Embedding: op.Embedding.Floats().AppendTo(nil), EmbeddingModel: op.Embedding.Model(), Unindexed: op.Unindexed, DerivedFrom: sources,
 			KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch,
 		}
 	case wire.Touch:

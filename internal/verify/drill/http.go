@@ -68,12 +68,12 @@ func bodyOf(owner string, op wire.Op) (path string, body any, batched api.Operat
 		}
 		return api.PathList, list, api.Operation{List: list}
 	case wire.Search:
-		search := &api.Search{Selection: selection, Embedding: op.Embedding.AppendTo(nil)}
+		search := &api.Search{Selection: selection, Embedding: op.Embedding.Floats().AppendTo(nil), EmbeddingModel: op.Embedding.Model()}
 		return api.PathSearch, search, api.Operation{Search: search}
 	case wire.Put:
 		put := &api.Put{
 			Name: name, Lifetime: lifetimeOf(op.Lifetime), Conditions: conditions,
-			Value: op.Value, Embedding: op.Embedding.AppendTo(nil), Index: new(!op.Unindexed),
+			Value: op.Value, Embedding: op.Embedding.Floats().AppendTo(nil), EmbeddingModel: op.Embedding.Model(), Index: new(!op.Unindexed),
 			KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch,
 		}
 		for _, s := range op.Sources {

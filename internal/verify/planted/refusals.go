@@ -22,6 +22,18 @@ var refusalBugs = []bug{
 		test:    test{"store/shard", "TestAWalkByKeyDoesNotGoOnUnderItsNamespacesOtherName"},
 	},
 	{
+		name: "models-are-compared", promise: check.Linearizable,
+		mistake: "A scan ranks embeddings of another model.",
+		edits:   []edit{{"store/search/nearest.go", `if n.IsOtherModel(string(model)) {`, `if false {`}},
+		test:    test{"store/shard", "TestSearchAmongEmbeddingsOfAnotherModelIsRefused"},
+	},
+	{
+		name: "index-forgets-models", promise: check.Linearizable,
+		mistake: "An index notices another model only among the few embeddings that it fetches.",
+		edits:   []edit{{"store/index/embeddings.go", `r.Misfit = search.Misfit{Model: b.model}`, ``}},
+		test:    test{"store/index", "TestAnIndexKnowsEachRecordsModel"},
+	},
+	{
 		name: "rekey-hands-owners-over-unasked", promise: check.Fenced,
 		mistake: "A re-key into a part of a prefix is taken for a sale to whoever has a key for it.",
 		edits:   []edit{{"control/keys.go", `mayBeMeant && slices.Contains(handTo, k.OwnerPrefix)`, `mayBeMeant && len(handTo) >= 0`}},

@@ -24,7 +24,7 @@ var selectionBugs = []bug{
 	{
 		name: "index-hides-another-dimension", promise: check.Linearizable,
 		mistake: "A search that goes by an index leaves out the memories of another model, and does not say so.",
-		edits:   []edit{{"store/index/embeddings.go", `r.Misfit = len(b.axis)`, ``}},
+		edits:   []edit{{"store/index/embeddings.go", `r.Misfit = search.Misfit{Dimensions: len(b.axis)}`, ``}},
 		test:    test{"node", "TestIndexesHideNoEmbeddingOfAnotherSize"},
 	},
 }

@@ -244,5 +244,8 @@ func (p *Process) embedding(record Record) memory.Vector {
 	for i := range floats {
 		floats[i] = p.rng.Float32() - 0.5
 	}
+	if floats[0] > 0 { // the session must drop the name below store floor 7
+		return memory.VectorOf(floats[:]).Of("the workload's")
+	}
 	return memory.VectorOf(floats[:])
 }

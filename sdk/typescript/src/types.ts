@@ -64,6 +64,8 @@ export type Put = Touch & {
   embedding?: Embedding;
   /** Of the same dimensions. A search scores the memory by the best of all. */
   moreEmbeddings?: readonly Embedding[];
+  /** The name of their model, which is kept from store floor 7. */
+  embeddingModel?: string;
   /** False leaves the memory out of searches. */
   index?: boolean;
   /** Other memories of this owner, whose erase covers this one too. */
@@ -136,6 +138,8 @@ export interface List extends Selection {
 export interface Search extends Selection {
   query?: string;
   embedding?: Embedding;
+  /** If set, the search is refused if it selects a memory whose put named another. */
+  embeddingModel?: string;
 }
 
 export interface ListNamespaces {
@@ -173,6 +177,7 @@ export interface Memory<V = unknown> {
   /** Set if asked for. */
   embedding?: number[];
   moreEmbeddings?: number[][];
+  embeddingModel?: string;
   /** All that it is derived from. Set by a get, and beside embeddings. */
   ancestors?: Name[];
   /** The namespace whose lifetime it shares. Set likewise. */

@@ -102,6 +102,7 @@ function memory<V>(body: Json): Memory<V> {
   if (body.score !== undefined) result.score = body.score as number;
   if (body.embedding !== undefined) result.embedding = body.embedding as number[];
   if (body.more_embeddings !== undefined) result.moreEmbeddings = body.more_embeddings as number[][];
+  if (body.embedding_model !== undefined) result.embeddingModel = body.embedding_model as string;
   if (body.ancestors !== undefined) result.ancestors = body.ancestors as Name[];
   if (body.expires_with !== undefined) result.expiresWith = body.expires_with as string[];
   if (body.derived || body.ancestors) result.derived = true;

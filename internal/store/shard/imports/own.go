@@ -79,6 +79,6 @@ func (im *Import) judgeEdit(c *candidate, live barrier.Live) wire.Verdict {
 }
 
 func (im *Import) hasSameBytes(c *candidate, live barrier.Live) bool {
-	return c.Unindexed == live.Header().Unindexed && bytes.Equal(c.Embedding, live.Embedding()) &&
+	return c.Unindexed == live.Header().Unindexed && bytes.Equal(c.Embedding.Floats(), live.Embedding().Floats()) &&
 		bytes.Equal(memory.OnOneLine(c.Value), memory.OnOneLine(im.owner.ValueAs(live, c.names[0])))
 }

@@ -21,8 +21,8 @@ type selection struct {
 	filter *search.Filter
 	walk   walk
 	leads  []hit // that a ranking has fetched one by one
-	misfit int   // the dimensions of a record that a ranking by embedding could not compare
-	ended  bool  // the caller of hits wants no more
+	misfit search.Misfit
+	ended  bool // the caller of hits wants no more
 	page   page
 }
 

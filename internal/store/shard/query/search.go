@@ -20,7 +20,7 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 	}
 	best, scale := s.rankAgain()
 	slow := s.tooSlow()
-	if s.misfit != 0 && s.op.Only == nil {
+	if s.misfit != (search.Misfit{}) && s.op.Only == nil {
 		return s.errMisfit()
 	}
 	for _, found := range best[min(s.op.Offset, len(best)):] {
@@ -41,8 +41,12 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 // errMisfit refuses a search that would leave records out because their embeddings
 // and its own come from different models.
 func (s *selection) errMisfit() *memory.Error {
-	return memory.Errorf(memory.InvalidRequest, "the embedding has %d dimensions, but a memory in this search has %d, and would be left out; "+
-		"save them all with one model, or narrow the search by namespace or filter", s.op.Embedding.Dimensions(), s.misfit)
+	const advice = "and would be left out; save them all with one model, or narrow the search by namespace or filter"
+	floats, model := s.op.Embedding.Split()
+	if s.misfit.Model != "" {
+		return memory.Errorf(memory.InvalidRequest, "the embedding is of the model %q, but a memory in this search has one of %q, %s", model, s.misfit.Model, advice)
+	}
+	return memory.Errorf(memory.InvalidRequest, "the embedding has %d dimensions, but a memory in this search has %d, %s", floats.Dimensions(), s.misfit.Dimensions, advice)
 }
 
 // maxLeads bounds the rows that are kept to spare a second fetch. The best come early.

@@ -107,11 +107,13 @@ class Search(_Selection):
 
     query: str | None = None
     embedding: Collection[float] | None = None
+    embedding_model: str | None = None
 
     verb: ClassVar = "search"
 
     def body(self) -> Json:
-        return self.selection() | {"query": self.query, "embedding": _vector(self.embedding)}
+        body = self.selection() | {"query": self.query, "embedding": _vector(self.embedding)}
+        return body | _if_set(embedding_model=self.embedding_model)
 
 
 @dataclass(frozen=True, slots=True)
@@ -162,6 +164,7 @@ class Put(_Write):
     expires_with: Namespace | None = None
     embedding: Collection[float] | None = None
     more_embeddings: Sequence[Collection[float]] = ()
+    embedding_model: str | None = None
     index: bool = True
     derived_from: Sequence[Source] = ()
     keep_sources: bool = False
@@ -178,6 +181,8 @@ class Put(_Write):
             body["expires_with"] = _labels(self.expires_with)
         if self.embedding is not None:
             body["embedding"] = _vector(self.embedding)
+        if self.embedding_model:
+            body["embedding_model"] = self.embedding_model
         if len(self.more_embeddings):
             body["more_embeddings"] = [_vector(each) for each in self.more_embeddings]
         if self.derived_from:

@@ -31,6 +31,8 @@ class Memory(msgspec.Struct):
     """Set if asked for."""
     more_embeddings: list[list[float]] | None = None
     """Likewise, if it has several."""
+    embedding_model: str | None = None
+    """Likewise, if its put named one."""
     ancestors: tuple[tuple[tuple[str, ...], str], ...] = ()
     """The namespace and key of all that it is derived from. Set by a get, and beside embeddings."""
     derived: bool = False

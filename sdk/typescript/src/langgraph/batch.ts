@@ -19,6 +19,7 @@ const CHANGED = "a read had to run after them, and they may have changed what it
 export interface Settings {
   client: Lethe;
   templates: Templates;
+  embeddingModel?: string;
   fuse: boolean;
   scanOwners: number;
   refreshTtl?: true;
@@ -214,7 +215,8 @@ export class Batch {
     return (start === end ? [] : scopes).flatMap(({ owner, namespace }) => {
       const limit = Math.min(end - offset, MAX_LIMIT);
       const list = { namespace, filter: op.filter, offset, limit, refreshTtl };
-      const search = { ...list, embedding, query: embedding && !this.settings.fuse ? undefined : query };
+      const { embeddingModel, fuse } = this.settings;
+      const search = { ...list, embedding, embeddingModel, query: embedding && !fuse ? undefined : query };
       return [...(query ? [{ owner, op: { search } }] : []), ...(wantsNewest ? [{ owner, op: { list } }] : [])];
     });
   }

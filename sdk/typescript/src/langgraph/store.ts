@@ -31,6 +31,8 @@ export interface StoreOptions {
   };
   /** Embeds items and queries. Without it a query is a text search. */
   index?: IndexOptions;
+  /** The name of the index's model. A search is refused if it selects an item of another. */
+  embeddingModel?: string;
   // Raised recall to 0.703, from 0.421 by embedding alone (docs/guide/search.md, journal/text-search.md). It is off because callers
   // of a LangGraph store expect cosines. Turn it on unless they compare scores with a threshold.
   /** With an index, ranks by text and embedding together. Scores are then not cosines. */
@@ -60,7 +62,7 @@ export class LetheStore extends BaseStore {
   readonly #defaultTtl?: number;
   readonly #index?: { embedder: Embedder; fields?: string | string[] };
 
-  constructor({ client, owner, ttl, index, fuse = false, scanOwners = 0, ...others }: StoreOptions) {
+  constructor({ client, owner, ttl, index, embeddingModel, fuse = false, scanOwners = 0, ...others }: StoreOptions) {
     super();
     refuseOthers("LetheStore", others);
     refuseOthers("ttl", ttl, TTL_OPTIONS);
@@ -68,6 +70,7 @@ export class LetheStore extends BaseStore {
     this.#settings = {
       client: this.client,
       templates: new Templates(owner),
+      embeddingModel,
       fuse,
       scanOwners,
       refreshTtl: ttl?.refreshOnRead || undefined,
@@ -147,7 +150,8 @@ export class LetheStore extends BaseStore {
     const index = this.#index ? texts.length > 0 : indexesAll(op.index, op.value);
     // A gateway would send all the text of an item without an embedding to its endpoint.
     const isPrivate = texts.length > 0 && !embedding && leftOut(this.#paths(op), op.value) !== undefined;
-    const content = { value: op.value, embedding, moreEmbeddings, index, ...(isPrivate && { embed: false }) };
+    const embeddings = { embedding, moreEmbeddings, embeddingModel: this.#settings.embeddingModel };
+    const content = { value: op.value, ...embeddings, index, ...(isPrivate && { embed: false }) };
     // An item has no place for its sources, so whoever changes one cannot name them again.
     return {
       owner,

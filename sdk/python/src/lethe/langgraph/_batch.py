@@ -41,6 +41,7 @@ class Batch:
     session: Session
     templates: Templates
     vectors: dict[str, list[float]]  # by query
+    embedding_model: str | None
     fuse: bool
     scan_owners: int
     guard: Guard | None
@@ -165,7 +166,8 @@ class Batch:
             reads = [newest]
         elif (vector := self.vectors.get(op.query)) is not None:
             # All zeros are similar to nothing, which leaves the text.
-            reads = [partial(best, embedding=vector, query=op.query if self.fuse else None) if any(vector) else best]
+            by_embedding = partial(best, embedding=vector, embedding_model=self.embedding_model)
+            reads = [partial(by_embedding, query=op.query if self.fuse else None) if any(vector) else best]
         else:
             # Other stores ignore a query when they have no index, and graphs count on getting items back.
             reads = [best, newest]

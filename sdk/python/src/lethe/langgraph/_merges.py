@@ -51,6 +51,7 @@ def _copy(memory: Memory, epoch: int, *, embed: bool) -> _Copy:
         **_lifetime(memory),
         embedding=memory.embedding,
         more_embeddings=memory.more_embeddings or (),
+        embedding_model=memory.embedding_model,
         index=memory.index,
         embed=embed,
         ancestors=memory.ancestors,

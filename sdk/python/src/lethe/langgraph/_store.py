@@ -70,6 +70,11 @@ class Connected:
         await self.client._aclose()
 
 
+def _model_of(index: IndexConfig | None) -> str | None:
+    embed = index.get("embed") if index else None
+    return embed.split(":", 1)[-1] if isinstance(embed, str) else None
+
+
 class LetheStore(Connected, BaseStore):
     """A LangGraph store whose items expire and are erased for good. It serves blocking and asyncio graphs alike."""
 
@@ -84,6 +89,7 @@ class LetheStore(Connected, BaseStore):
         ttl: TTLConfig | None = None,
         ttl_none: Literal["default", "until_erased"] | None = None,
         index: IndexConfig | None = None,
+        embedding_model: str | None = None,
         fuse: bool = False,
         scan_owners: int = 0,
     ) -> None:
@@ -96,6 +102,8 @@ class LetheStore(Connected, BaseStore):
                 refresh_on_read is false unless set.
             ttl_none: What a ttl of None means beside a finite default_ttl. Without it such a put is refused.
             index: Embeds items and queries. Without it a query is a text search.
+            embedding_model: The name of the index's model. A search is refused if it selects an item of another.
+                If embed is a text, such as "openai:text-embedding-3-small", the default is what follows the provider.
             fuse: With an index, ranks by text and embedding together. Scores are then not cosines.
             scan_owners: Lets a prefix that names no owner read every owner, if the cluster has at most this many.
         """
@@ -110,9 +118,10 @@ class LetheStore(Connected, BaseStore):
         self.ttl_config = {"refresh_on_read": False, **(ttl or {})}
         self.index_config = index
         self.embeddings = ensure_embeddings(index.get("embed")) if index else None
+        self._embedding_model = embedding_model or _model_of(index)
         self._templates = Templates(owner)
-        # Fusing raised recall to 0.703, from 0.421 by embedding alone (docs/guide/search.md, journal/text-search.md). It is
-        # off because callers of a LangGraph store expect cosines. Turn it on unless they compare scores with a
+        # Fusing raised recall to 0.703, from 0.421 by embedding alone (docs/guide/search.md, journal/text-search.md).
+        # It is off because callers of a LangGraph store expect cosines. Turn it on unless they compare scores with a
         # threshold.
         self._fuse = fuse
         # Scanning lets code that searches across users run unchanged; the gain was not measured. It is off because it
@@ -184,7 +193,9 @@ class LetheStore(Connected, BaseStore):
                 if op.value is None:
                     deleted.add(name)
         guard = current_guard(self.client)
-        batch = Batch(self.client, self._templates, queries, self._fuse, self._scan_owners, guard)
+        batch = Batch(
+            self.client, self._templates, queries, self._embedding_model, self._fuse, self._scan_owners, guard
+        )
         return batch.plan(ops, writes)
 
     def _write(self, op: PutOp, documents: Vectors, *, afresh: bool) -> Step:
@@ -214,6 +225,7 @@ class LetheStore(Connected, BaseStore):
             keep_until_erased=minutes == math.inf,
             embedding=vectors[0] if vectors else None,
             more_embeddings=vectors[1:],
+            embedding_model=self._embedding_model,
             index=bool(texts) if self.index_config else indexes_all(op.index, op.value),
             keep_sources=not afresh,  # an Item has no place for them, so whoever changes one cannot name them again
         )
