@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/session"
@@ -220,6 +221,12 @@ func (c *Client) Members() []Member { return append([]Member{}, c.link.session.M
 // Node asks the node at an address how it is. It needs no other node.
 func (c *Client) Node(ctx context.Context, address string) (*NodeState, error) {
 	return c.link.askNode(ctx, address, wire.NodeCall{}, c.key)
+}
+
+// AcceptTime gives a node the operator's word for the present, which it asks for after a long stop of the whole cluster.
+// It needs no control group. The state shows whether the node has a time now.
+func (o Options) AcceptTime(ctx context.Context, address string, present time.Time) (*NodeState, error) {
+	return o.askNode(ctx, address, wire.NodeCall{AcceptTime: memory.TimeOf(present)})
 }
 
 // Node is Client.Node without a Client, for a cluster that Dial cannot reach.

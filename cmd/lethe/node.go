@@ -32,6 +32,7 @@ type NodeCmd struct {
 	Remove           NodeRemoveCmd       `cmd:"" help:"Drain a node, running or not, and then bar it for ever."`
 	DeclareLost      DeclareLostCmd      `cmd:"" help:"Tell the surviving nodes that one will never return."`
 	DeclareDestroyed DeclareDestroyedCmd `cmd:"" help:"Vouch that a lost, removed or replaced node's disk is gone, so that receipts stop waiting for it."`
+	AcceptTime       AcceptTimeCmd       `cmd:"" help:"Vouch for the time, after the whole cluster was stopped for over an hour."`
 	Discard          NodeDiscardCmd      `cmd:"" help:"Delete a stopped node's damaged store, so that it rebuilds from its peers."`
 }
 
@@ -63,6 +64,9 @@ type NodeRunCmd struct {
 	LogEntries  uint32        `placeholder:"N" help:"The most log entries that a group keeps for replicas that lag (default: as many as are cheaper than a snapshot)."`
 	DigestEvery time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
 	WitnessDir  string        `placeholder:"DIR" help:"Where the sync counter is kept, outside --dir (default: /dev/shm, or the temporary directory)."`
+	// Spares one command after a long stop of the whole cluster. It is off because one start with the clocks ahead then
+	// expires memories for good (journal/leaps-of-the-clocks.md). Turn it on where the data does not matter, as `lethe dev` does.
+	TrustClocks bool `help:"Take the clocks' time at a start, however long the cluster seems to have been stopped."`
 	// Gives alerts and probes; that gain was not measured. It is off because the port takes no key, and counting takes 1.1 to 1.2%
 	// of the CPU (docs/operate/monitoring.md). Turn it on in production, on a private network. See journal/bugs/metrics-port-takes-descriptors.md.
 	MetricsListen string `placeholder:"HOST:PORT" help:"Serve Prometheus metrics there, at /metrics, with the probes /healthz and /readyz; with --tls, over HTTPS."`
@@ -165,6 +169,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 			StoreVersion: memory.StoreVersion,
 			ShardBytes:   uint64(r.ShardMB) << 20,
 			QuorumReads:  r.QuorumReads,
+			TrustClocks:  r.TrustClocks,
 			LogEntries:   int(r.LogEntries),
 			DigestEvery:  r.DigestEvery,
 			PurgeWithin:  r.Purge.PurgeWithin,

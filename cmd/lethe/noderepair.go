@@ -63,6 +63,7 @@ type peersFlags struct {
 
 func (s *NodeStatusCmd) compareWays()  { s.Cluster.mustAgree = true }
 func (d *DeclareLostCmd) compareWays() { d.Cluster.mustAgree = true }
+func (a *AcceptTimeCmd) compareWays()  { a.Cluster.mustAgree = true }
 
 var errUnconfirmed = errors.New("the environment names both nodes and a gateway, which does not confirm that they are of one cluster")
 

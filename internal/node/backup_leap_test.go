@@ -14,6 +14,7 @@ import (
 // leapAhead starts a lone node with its clock a month ahead, and returns the backup from before.
 func (c *cluster) leapAhead() memory.Time {
 	before := c.backups()[0].Time
+	c.configure = trustClocks
 	c.setClocks(month)
 	c.members[0].restart()
 	c.until("a later backup is complete", func() bool {
@@ -114,6 +115,7 @@ func (c *cluster) stopFor(d time.Duration) {
 	c.members[0].kill()
 	c.now += d
 	c.members[0].start()
+	c.acceptTime()
 }
 
 func TestAStopBeforeTheBackupExcusesNoClockThatIsBehind(t *testing.T) {

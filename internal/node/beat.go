@@ -83,6 +83,7 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 	if last := n.clock.LastTime(now); last != 0 {
 		n.send(from, wire.LastTimeTopic, 0, &wire.LastTime{SentAt: beat.SentAt, Time: last})
 	}
+	n.tellReached(from, beat, now)
 	if n.stalled {
 		n.send(from, wire.StalledTopic, 0, &wire.Stalled{})
 	}

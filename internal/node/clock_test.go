@@ -122,6 +122,9 @@ func TestRestartingEachNodeAcceptsAStep(t *testing.T) {
 		c.members[0].expectStep()
 		m.restart()
 	}
+	c.wait(5 * time.Second)
+	c.mustAskForTheTime()
+	c.acceptTime()
 	c.expect("k", 0)
 	c.expect("lasting", 1)
 }

@@ -161,6 +161,12 @@ func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duratio
 		reply(wire.NodeReply{Err: refusal})
 		return
 	}
+	if call.AcceptTime != 0 {
+		if refusal := n.acceptTime(call.AcceptTime, now); refusal != nil {
+			reply(wire.NodeReply{Err: refusal})
+			return
+		}
+	}
 	n.listenFor(call, now, now, func(now time.Duration) { n.tellState(from, call, now, reply) })
 }
 

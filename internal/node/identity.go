@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/base/clock"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/control/placement"
@@ -28,6 +29,8 @@ type identity struct {
 	Met      map[wire.NodeID]peers.Meeting `json:"met,omitempty"`      // see package peers
 	// Unvetted is the lease time from which a lone node has run without comparing its store with the backup target.
 	Unvetted *wire.Tick `json:"unvetted,omitempty"`
+	// Bookmark is the present that it last stored. A binary before store version 7 drops it.
+	Bookmark clock.Bookmark `json:"bookmark,omitzero"`
 }
 
 // loadIdentity also returns the last view that the node saved, if any.

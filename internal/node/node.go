@@ -54,6 +54,10 @@ type Config struct {
 	ClusterID string   // of the cluster that it joined
 	// Disk changes whenever the node starts on a new store, unless it has deleted the last one itself. Zero is unknown.
 	Disk uint64
+	// Boot names this run of the machine, throughout which the Host's elapsed clock goes on. Empty is unknown.
+	Boot string
+	// TrustClocks takes the first agreed time however late it is. See clock.MaxGap.
+	TrustClocks bool
 
 	Shards       int           // at founding
 	LeasePeriod  time.Duration // at founding
@@ -133,6 +137,7 @@ type Node struct {
 	held      bool // see window.go
 	eraseAges eraseAges
 	vetting   vetting
+	firstTime firstTime
 	lookout   evidence.Lookout
 	reach     targetReach
 
@@ -222,6 +227,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	if err != nil {
 		return nil, err
 	}
+	n.recallTime()
 	return n, nil
 }
 
@@ -237,6 +243,8 @@ func (n *Node) Tick() {
 		n.gatherLeaders(now)
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
 		n.keepTime(now)
+		n.bookmarkTime(now)
+		n.askTargetForTime(now)
 		n.vet(now)
 		for _, g := range n.groups {
 			g.tick(now)

@@ -103,6 +103,8 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(back *wire.BeatBack) { n.beatAnswered(from, back, now) })
 	case wire.LastTimeTopic:
 		decoded(letter, func(r *wire.LastTime) { n.clock.ObserveLastTime(from, r.Time, r.SentAt, now) })
+	case wire.ReachedTopic:
+		decoded(letter, func(r *wire.LastTime) { n.clock.NoteReached(r.Time, now) })
 	case wire.StalledTopic:
 		n.peer(from).stalledAt = now
 	case wire.LaggingTopic:

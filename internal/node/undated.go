@@ -26,7 +26,7 @@ func (n *Node) LoggedTime() (latest memory.Time) {
 
 // undatedTopics serve to find the time and the members, and to rejoin.
 var undatedTopics = []wire.Topic{
-	wire.BeatTopic, wire.BeatBackTopic, wire.LastTimeTopic, wire.AddressTopic,
+	wire.BeatTopic, wire.BeatBackTopic, wire.LastTimeTopic, wire.ReachedTopic, wire.AddressTopic,
 	wire.GenerationTopic, wire.AskTopic, wire.AnswerTopic,
 }
 

@@ -181,6 +181,8 @@ type NodeCall struct {
 	DeclareLost NodeID    `json:"declare_lost,omitempty"`
 	Loss        *LossCall `json:"loss,omitempty"`
 	Map         bool      `json:"map,omitempty"` // asks for the map too
+	// AcceptTime is the operator's word for the present, after a long stop.
+	AcceptTime memory.Time `json:"accept_time,omitzero"`
 }
 
 // A NodeReply is a node's own account of itself.

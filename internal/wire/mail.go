@@ -81,6 +81,7 @@ const (
 	ConfirmationTopic                   // Confirmation
 	ProbeAskTopic                       // Sighting
 	ProbedTopic                         // Sighting
+	ReachedTopic                        // LastTime, of a node that has yet to agree on one
 )
 
 // A Letter is one message in a Mail.

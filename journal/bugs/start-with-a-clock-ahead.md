@@ -10,5 +10,4 @@
 
 **Test.** Those in `internal/node/backup_leap_test.go`, `TestEvidenceFromWrongClocksKeepsItsOrderUnderACeiling` and `test_a_restore_undoes_a_start_with_a_clock_far_ahead`.
 
-**Open: the memories still expire.** After a reboot, a start with all clocks 30 days ahead has the same disks, clocks and target as a start after a true stop of 30 days. That one needs no operator, and must hide what has expired.
-To hide them and keep their bytes would not do either: what was once shown as expired may never be shown again. So the way back is a restore, which is the operator's word. `test_a_start_with_a_clock_far_ahead_ends_no_memory` is expected to fail.
+**The memories still expired,** until version 7 [asked for the time](../first-time-after-a-stop.md). See `test_a_start_with_a_clock_far_ahead_ends_no_memory`.

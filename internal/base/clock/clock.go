@@ -58,7 +58,8 @@ type Agreement struct {
 	last      sample                 // the latest agreement that was believed
 	settled   memory.Time            // its origin, as far as that has lasted
 	step      *step                  // or nil
-	twoDoFrom time.Duration          // zero unless two clocks agree and it waits for others
+	start     start
+	twoDoFrom time.Duration // zero unless two clocks agree and it waits for others
 
 	origin  atomic.Int64 // zero while there is no present
 	until   atomic.Int64 // when it is no longer fresh

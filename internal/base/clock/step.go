@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Clocks that go wrong together, as those of one machine or one time server do,
@@ -38,7 +37,10 @@ func (a *Agreement) checkStep(origin memory.Time, clocks int, now time.Duration)
 	}
 	if a.last.origin == 0 {
 		a.settled = origin
-		return a.contradiction(origin, now)
+		if refusal := a.contradiction(origin, now); refusal != nil {
+			return refusal
+		}
+		return a.start.checkGap(origin, now)
 	}
 	// Small steps add up, unless they too have lasted for as long as they are large.
 	lasted := now - a.last.takenAt
@@ -87,18 +89,7 @@ func (a *Agreement) LastTime(now time.Duration) memory.Time {
 	return a.last.origin.Add(now)
 }
 
-// ObserveLastTime notes what a peer's LastTime returned between sentAt and now.
-func (a *Agreement) ObserveLastTime(peer wire.NodeID, last memory.Time, sentAt, now time.Duration) {
-	if a.last.origin != 0 || now-sentAt > maxRoundTrip {
-		return
-	}
-	if a.peersLast == nil {
-		a.peersLast = map[wire.NodeID]sample{}
-	}
-	a.peersLast[peer] = sample{last.Add(-now), now}
-}
-
-// Step describes the step that keeps the node from having a present, if one does.
+// Step describes the step or the gap that keeps the node from having a present, if one does.
 func (a *Agreement) Step() string {
 	if refusal := a.Refusal(); refusal != errNoMajority {
 		return refusal.Message

@@ -28,6 +28,9 @@ const (
 	// ProvenThreads refuses the writes of a record whose thread a conversion could not prove.
 	ProvenThreads = CertainVersion
 
+	// CheckedStarts has nodes that start tell each other which time they know to have been reached.
+	CheckedStarts = CertainVersion
+
 	// ClosedOwners has an owner's erase close the owner until somebody reopens them.
 	ClosedOwners = CertainVersion
 

@@ -89,6 +89,8 @@ func (p *Process) Start(extra ...string) error {
 	defer log.Close()
 	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
 	cmd.Args, cmd.Env = append(cmd.Args, extra...), slices.DeleteFunc(os.Environ(), isFlag)
+	// A development cluster is often stopped for days. An older binary would refuse this as a flag.
+	cmd.Env = append(cmd.Env, "LETHE_NODE_TRUST_CLOCKS=true")
 	if p.Role == Node {
 		cmd.Args = Overridden(cmd.Args)
 	}

@@ -110,6 +110,7 @@ func serve(ctx context.Context, cfg Config) (failure error) {
 	if err != nil {
 		return fmt.Errorf("cannot keep the sync counter: %w; remove that file, or choose a --witness-dir", err)
 	}
+	cfg.Node.Boot = witness.Boot()
 	shares := divide(cfg.MemoryBytes)
 	cfg.Node.OpenTarget = new(bucket.Cache).Open
 	cfg.Node.VoidedCount = counter.Voided

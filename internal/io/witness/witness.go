@@ -147,6 +147,15 @@ func Forget(folder, dataDir, address string, id wire.NodeID) error {
 	return errors.Join(os.RemoveAll(path), os.RemoveAll(latestPath(folder, address, id)))
 }
 
+// Boot names this run of the machine. It is empty if the system does not say.
+func Boot() string {
+	boot, err := bootID()
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%x", xxhash.Sum64(boot))
+}
+
 // Open maps the file at path for the rest of the process's life. It makes the
 // file if there is none.
 func Open(path string) (*Witness, error) {

@@ -4,6 +4,7 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from harness import DAY, SOON, Cluster, end, name, outlast, restored, sh, spawn, until, within
@@ -127,7 +128,7 @@ def test_a_start_with_a_clock_far_ahead_leaves_a_backup_with_the_memories(tmp_pa
 
     assert some_backup_has_it()
     c.stop()
-    c.spawn = spawn_ahead(30 * DAY)
+    c.spawn, c.node_flags = spawn_ahead(30 * DAY), ("--trust-clocks",)
     c.start_node(1)
     within(90, lambda: not within(2, some_backup_has_it))  # a check may fail beside the node's writes
     end(c.nodes[1])
@@ -141,7 +142,7 @@ def test_a_restore_undoes_a_start_with_a_clock_far_ahead(tmp_path: Path) -> None
     c.cli("backup", target)
     before = c.admin("backups/get")["backups"][0]["time"]
     c.stop()
-    c.spawn = spawn_ahead(30 * DAY)
+    c.spawn, c.node_flags = spawn_ahead(30 * DAY), ("--trust-clocks",)
     c.start()
     c.erase("bo")
     until(lambda: [each["complete"] for each in c.admin("backups/get")["backups"]] == [True, True])
@@ -229,11 +230,35 @@ def test_each_complete_backup_of_an_adopted_copy_can_be_restored(tmp_path: Path)
     promise(within(10, lambda: not unusable()), "the status calls backups complete that cannot be restored")
 
 
-@open_bug
+def start_a_month_ahead(c: Cluster) -> str:
+    """Returns the flag that names the node, once that asks for the time."""
+    c.stop()
+    c.spawn = spawn_ahead(30 * DAY)
+    c.start(wait=False)
+    peers = f"--peers=1={c.addresses[1]}"
+    asks = within(30, lambda: "lethe node accept-time" in c.try_cli("node", "status", peers).stdout)
+    promise(asks and not c.serves(), "the node has taken the time")
+    return peers
+
+
 def test_a_start_with_a_clock_far_ahead_ends_no_memory() -> None:
     c = Cluster()
     c.put("ana", "turn", ttl=20 * DAY)
+    peers = start_a_month_ahead(c)
+    refused = c.try_cli("node", "accept-time", datetime.now(UTC).isoformat(), peers)
+    assert refused.returncode == 1 and "set them right" in refused.stdout
     c.stop()
-    c.spawn = spawn_ahead(30 * DAY)
+    c.spawn = spawn
     c.start()
     promise(c.get("ana", "turn"), "a memory with 20 days left has expired")
+    c.put("ana", "new")
+
+
+def test_a_cluster_serves_after_a_long_stop_once_its_time_is_accepted() -> None:
+    c = Cluster()
+    c.put("ana", "turn", ttl=20 * DAY)
+    c.put("ana", "fact", ttl=40 * DAY)
+    peers = start_a_month_ahead(c)
+    c.cli("node", "accept-time", (datetime.now(UTC) + timedelta(days=30)).isoformat(), peers)
+    until(c.serves)
+    promise(c.keys("ana") == ["fact"], "the memories do not go by the accepted time")

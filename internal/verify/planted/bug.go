@@ -43,7 +43,7 @@ var (
 type test struct{ pkg, name string }
 
 var bugs = slices.Concat(
-	savedBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
+	savedBugs, startBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, refusalBugs, pagingBugs, langGraphBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
