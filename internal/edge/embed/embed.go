@@ -27,6 +27,8 @@ const (
 	loadTimeout   = 2 * time.Minute
 
 	usualDimensions = 1536 // until the model has answered
+
+	plainText = "hello" // which every sound model embeds
 )
 
 // An Endpoint is safe for concurrent use.
@@ -82,7 +84,7 @@ func (e *Endpoint) Embed(ctx context.Context, texts []string) ([][]float32, erro
 }
 
 // fill halves what the endpoint finds too much: first the batch, and then the one text.
-// Endpoints do not tell their limits, and those count in tokens.
+// Endpoints do not tell their limits, and those count in tokens. Halving also finds a text that the model cannot embed.
 func (e *Endpoint) fill(ctx context.Context, embeddings [][]float32, texts []string, textBytes int) error {
 	input := make([]string, len(texts))
 	for i, text := range texts {
@@ -90,8 +92,9 @@ func (e *Endpoint) fill(ctx context.Context, embeddings [][]float32, texts []str
 	}
 	got, err := e.askInTurn(ctx, input)
 	refusal, mayTakeLess := errors.AsType[tooMuch](err)
+	noNumber := errors.Is(err, errNoNumber)
 	switch half := len(texts) / 2; {
-	case !mayTakeLess:
+	case !mayTakeLess && !noNumber:
 		copy(embeddings, got)
 		return err
 	case half > 0:
@@ -99,6 +102,9 @@ func (e *Endpoint) fill(ctx context.Context, embeddings [][]float32, texts []str
 			return err
 		}
 		return e.fill(ctx, embeddings[half:], texts[half:], textBytes)
+	case noNumber: // the text goes without an embedding, unless the model fails on others too
+		_, err := e.askInTurn(ctx, []string{plainText})
+		return err
 	case len(input[0]) > minTextBytes:
 		return e.fill(ctx, embeddings, texts, len(input[0])/2)
 	}

@@ -80,6 +80,24 @@ func TestWhatIsTooMuchIsHalved(t *testing.T) {
 	}
 }
 
+func TestOneTextThatTheModelCannotEmbedIsNoOutage(t *testing.T) {
+	broken := false
+	m := &model{refuses: func(w http.ResponseWriter, _ *http.Request, texts []string) bool {
+		fails := broken || slices.Contains(texts, "importance of sleep")
+		if fails {
+			http.Error(w, `{"error": {"message": "failed to encode response: json: unsupported value: NaN"}}`, http.StatusInternalServerError)
+		}
+		return fails
+	}}
+	texts := []string{"aaa", "importance of sleep", "a"}
+	embeds(t, m.endpoint(), texts, []float32{3}, nil, []float32{1})
+
+	broken = true
+	if got, err := m.endpoint().Embed(t.Context(), texts); memory.CodeOf(err) != memory.Unavailable {
+		t.Errorf("a model that embeds nothing gave %v and %v", got, err)
+	}
+}
+
 func TestALastingRefusalIsNoOutage(t *testing.T) {
 	for status, want := range map[int]struct {
 		code  memory.Code

@@ -47,6 +47,11 @@ func (t tooMuch) Error() string { return string(t) }
 // ofLength tells a 500 for a text past the model's context, as llama.cpp and Ollama give, from an outage.
 var ofLength = regexp.MustCompile(`(?i)too (large|long)|context (length|size)`)
 
+// ofNoNumber tells a 500 for a text whose embedding is not a number, which Ollama cannot write as JSON.
+var ofNoNumber = regexp.MustCompile(`\bNaN\b|unsupported value: [+-]?Inf`)
+
+var errNoNumber = errors.New("its model gives no numbers")
+
 // refusal does not pass the body on, which may quote the key.
 func (e *Endpoint) refusal(response *http.Response) error {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10))
@@ -57,6 +62,8 @@ func (e *Endpoint) refusal(response *http.Response) error {
 	case status == http.StatusBadRequest, status == http.StatusRequestEntityTooLarge, status == http.StatusUnprocessableEntity,
 		status == http.StatusInternalServerError && ofLength.Match(body):
 		return tooMuch(response.Status)
+	case status == http.StatusInternalServerError && ofNoNumber.Match(body):
+		return errNoNumber
 	case status >= http.StatusInternalServerError, status == http.StatusTooManyRequests, status == http.StatusRequestTimeout, status == http.StatusConflict:
 		if e.rest.begin(response.Header.Get("Retry-After")) {
 			return errResting
