@@ -17,7 +17,6 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 // alwaysRefuses is for addresses of two clusters. On a starved machine some may seem silent, so the starts in a row may take another round.
@@ -80,38 +79,40 @@ func TestAClientTakesNoStrangerThatAloneAnswers(t *testing.T) {
 
 func TestAClientTakesNoStrangerThatHasAllButASilentAddress(t *testing.T) {
 	t.Parallel()
-	if openbug.Reproduces(t, "the client has taken the other cluster") {
-		return
-	}
 	own, other := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), devtest.Start(t, dev.Config{Shards: 1})
 	own.Nodes[0].Kill()
 	if c, err := client.Dial(devtest.Context(t), client.Options{Nodes: append(other.Addresses(), own.Addresses()...), Timeout: 3 * time.Second}); err == nil {
 		_ = c.Close()
 		t.Error("the client has taken the other cluster")
-	} else if !errors.Is(err, client.ErrUnavailable) {
+	} else if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "--cluster") {
 		t.Errorf("it gets %v", err)
 	}
 }
 
-func TestAClientStartsWithOneAddressThatIsNoMembers(t *testing.T) {
+func TestAClientNeedsItsClustersIDBesideAnAddressThatIsNoMembers(t *testing.T) {
 	t.Parallel()
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer silent.Close()
-	nodes := devtest.Start(t, dev.Config{Shards: 1}).Addresses()
+	own := devtest.Start(t, dev.Config{Shards: 1})
+	id, nodes := devtest.Dial(t, own, client.Options{}).ClusterID(), own.Addresses()
 	nodes[2] = silent.Addr().String()
 	for _, timeout := range []time.Duration{2 * time.Second, 0} { // the default outlasts the context
 		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 		defer cancel()
-		c, err := client.Dial(ctx, client.Options{Nodes: nodes, Timeout: timeout})
+		c, err := client.Dial(ctx, client.Options{Nodes: nodes, Timeout: timeout, Cluster: id})
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer c.Close()
 		if err := c.Ping(ctx); err != nil {
 			t.Errorf("the dial has left no time for a call: %v", err)
+		}
+		_, err = client.Dial(ctx, client.Options{Nodes: nodes, Timeout: timeout})
+		if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), id) {
+			t.Errorf("without the id it gets %v", err)
 		}
 	}
 }

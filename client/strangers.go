@@ -14,8 +14,7 @@ import (
 
 // Addresses get reused, so without TLS the node that answers may be a stranger's. A client therefore
 // takes the cluster that it was told of, or else one that answers at, or lists, each of its addresses.
-// The stranger may be the one with more, so over half do only once the rest have had all their time to answer.
-// Those may be of nodes that have moved, or have yet to join.
+// Most of them are not enough: a silent one may be all that is left of the client's own cluster.
 
 // strangerPatience is how long the addresses have to answer for themselves, before a cluster's list speaks for them.
 const strangerPatience = 500 * time.Millisecond
@@ -28,7 +27,6 @@ type canvass struct {
 	answers map[string]*Client // by address
 	patient bool
 	ips     map[string][]string // by address, each with its port
-	overdue bool                // the addresses have had all their time
 	silent  bool                // some address has not answered in time
 }
 
@@ -51,10 +49,6 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 	}
 	var found *Client
 	awaited, patience := len(v.Nodes), time.After(strangerPatience)
-	var halfTime <-chan time.Time // the caller needs the other half, for what it has dialled for
-	if deadline, ok := ctx.Deadline(); ok {
-		halfTime = time.After(time.Until(deadline) / 2)
-	}
 	for found == nil && awaited > 0 && !v.contested() {
 		select {
 		case a := <-answers:
@@ -64,16 +58,14 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 			}
 		case <-patience:
 			v.patient = false
-		case <-halfTime:
-			v.overdue = true
 		}
 		v.patient = v.patient && awaited > 0
-		v.overdue = v.overdue || awaited == 0 && ctx.Err() == nil
 		if found = v.choice(); found == nil && !v.patient && !v.contested() && len(v.answers) < len(v.Nodes) {
 			v.lookUp(ctx)
 			found = v.choice()
 		}
 	}
+	v.silent = v.silent || ctx.Err() != nil
 	for cancel(); awaited > 0; awaited-- {
 		if late := <-answers; late.client != nil {
 			late.client.link.close()
@@ -93,12 +85,8 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 
 // choice returns nil unless a cluster qualifies.
 func (v *canvass) choice() *Client {
-	needed := len(v.Nodes)
-	if v.overdue {
-		needed = needed/2 + 1
-	}
 	for _, c := range v.answers {
-		if c.ClusterID() == v.Cluster || v.Cluster == "" && !v.patient && !v.contested() && len(v.addressesOf(c)) >= needed {
+		if c.ClusterID() == v.Cluster || v.Cluster == "" && !v.patient && !v.contested() && len(v.addressesOf(c)) == len(v.Nodes) {
 			return c
 		}
 	}
@@ -171,6 +159,6 @@ func (v *canvass) failure() error {
 		return memory.Errorf(ErrInvalidRequest, "the addresses %v belong to several clusters: %v. "+
 			"List only present members, or give your cluster's id in --cluster or Options.Cluster", v.Nodes, found)
 	}
-	return memory.Errorf(code, "no one cluster has over half of the addresses %v; found %v. "+
+	return memory.Errorf(code, "no one cluster has all of the addresses %v, so a silent one may be another's; found %v. "+
 		"List only present members, or give your cluster's id in --cluster or Options.Cluster", v.Nodes, found)
 }

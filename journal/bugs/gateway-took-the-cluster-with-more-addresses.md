@@ -11,6 +11,8 @@ That still took a stranger with most addresses while the own cluster was slow. S
 
 **Cost.** Without TLS or the id, one reused address stops a start until it is taken off the list. A silent member slows a start by half a second, and any other silent address by up to 10 s.
 
-**Still open.** A stranger at most addresses is taken if the own cluster is down throughout. We tried demanding all addresses, and undid it: the address of a node that had moved, or had yet to join, stopped every start. The client sees the same in both cases, so only the id or TLS can tell.
+**Version 7 demands all addresses.** A stranger at most of them was still taken if the own cluster was down throughout. We had tried this rule before, and undid it, since the address of a node that had moved, or had yet to join, stops every start.
+But the client sees the same in both cases, and one of them erases in the wrong cluster. The refusal shows the id to give. A joining node passes over its own address.
+If a stranger answers at or lists every address, the client sees exactly what its own cluster would show, and only the id or TLS can tell.
 
-**Tests.** `TestAClientWaitsForItsOwnClusterBesideAStrangerWithMoreAddresses`, `TestAClientStartsWithOneAddressThatIsNoMembers` and `TestAClientTakesNoStrangerAmongItsNodesForItsCluster`. The last used to demand the cluster with more addresses, which a client cannot tell from this case. `TestAClientTakesNoStrangerThatHasAllButASilentAddress` is expected to fail.
+**Tests.** `TestAClientWaitsForItsOwnClusterBesideAStrangerWithMoreAddresses`, `TestAClientNeedsItsClustersIDBesideAnAddressThatIsNoMembers` and `TestAClientTakesNoStrangerAmongItsNodesForItsCluster`. The last used to demand the cluster with more addresses, which a client cannot tell from this case. `TestAClientTakesNoStrangerThatHasAllButASilentAddress` has the silent case.

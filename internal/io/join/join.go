@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/client"
@@ -183,6 +184,11 @@ func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Durati
 // findCluster lets a member, which knows its cluster, pass over the addresses that strangers have taken.
 func (s *Membership) findCluster(ctx context.Context, cfg Config) (*client.Client, error) {
 	cfg.Cluster.Cluster = cmp.Or(s.Cluster, cfg.Cluster.Cluster)
+	// Its own address is silent, and is known to be no other cluster's.
+	isOwn := func(address string) bool { return address == cfg.Address || address == cfg.Listen }
+	if others := slices.DeleteFunc(slices.Clone(cfg.Cluster.Nodes), isOwn); len(others) > 0 {
+		cfg.Cluster.Nodes = others
+	}
 	c, err := client.Dial(ctx, cfg.Cluster)
 	if errors.Is(err, client.ErrUnauthenticated) && s.Cluster != "" {
 		cfg.Cluster.APIKey = "" // revoked since; a member needs one only to move
