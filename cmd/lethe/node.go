@@ -175,6 +175,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 			PurgeWithin:  r.Purge.PurgeWithin,
 			Logger:       logger.With("node", self.ID),
 		},
+		GivenID:     r.ID != 0,
 		Dir:         r.Dir,
 		Listen:      cmp.Or(r.Listen, self.Address),
 		TLS:         bundle,

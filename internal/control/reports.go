@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -30,7 +31,7 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 		news.LostBy = report.LostBy
 	}
 	if report.Disk != member.Disk && m.floors.Store.Version >= memory.WholeVersion {
-		news.Disk = report.Disk
+		news.Disk, news.NewDisk = m.diskNews(member, report)
 	}
 	for _, shard := range report.Leads {
 		// A replica of version 2 would not store this.
@@ -53,6 +54,18 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 		return nil
 	}
 	return news
+}
+
+// diskNews returns the name to list for a member's disk, if any, and whether it follows one that was never listed.
+// Disks are listed from store floor 6. So in a cluster that began earlier, a first name that is of a new disk replaces another.
+// Floor 6 cannot log that. It lists no name, and the node then confirms no purge.
+func (m *Machine) diskNews(member *wire.Member, report *wire.NodeReport) (name uint64, replaces bool) {
+	wasRaised := slices.ContainsFunc(m.proofs, func(p wire.DrainProof) bool { return p.Fleet == memory.StoreFleet })
+	replaces = report.NewDisk && member.Disk == 0 && !member.FormerDisk && wasRaised
+	if replaces && m.floors.Store.Version < memory.UnlistedDisks {
+		return 0, false
+	}
+	return report.Disk, replaces
 }
 
 func (m *Machine) moved(r *wire.NodeReport) bool {
@@ -79,7 +92,7 @@ func (m *Machine) hear(report *wire.NodeReport) {
 	}
 	if news.Disk != 0 {
 		m.changeMember(news.Node, func(member *wire.Member) {
-			member.Disk, member.FormerDisk = news.Disk, member.FormerDisk || member.Disk != 0
+			member.Disk, member.FormerDisk = news.Disk, member.FormerDisk || member.Disk != 0 || news.NewDisk
 		})
 	}
 	for _, id := range news.Lost {

@@ -122,7 +122,7 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 		in.View, in.Map, in.Keys = view.Version, view.Map.Version, n.checkIn.keys
 	}
 	report := wire.NodeReport{
-		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Disk: n.cfg.Disk, Lost: n.identity.Lost, LostBy: n.identity.LostBy,
+		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Disk: n.cfg.Disk, NewDisk: n.cfg.NewDisk, Lost: n.identity.Lost, LostBy: n.identity.LostBy,
 		Moved: n.movesEnded(), Troubles: wire.Troubles{ClockStep: n.clock.Step(), DiskStalled: n.stalled, DiskFull: n.space.full(), Unreached: n.unreached(now)},
 	}
 	for _, g := range n.groups {

@@ -2,10 +2,12 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/durable"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
@@ -59,6 +61,21 @@ func (n *Node) checkWitness() error {
 		return ErrBehindWitness
 	}
 	n.cfg.Logger.Warn("the store is behind its witness, so it is damaged or an old copy; catching up from the peers")
+	return nil
+}
+
+var errUncountedSnapshot = fmt.Errorf("%w: the store's manifest had a bad record, and below store floor %d nothing shows whether that has dropped a snapshot",
+	kv.ErrCorrupt, memory.CountedSnapshots)
+
+// checkManifest refuses a store that may have lost a snapshot without a trace. A node that never had a peer has installed none.
+func (n *Node) checkManifest(view *wire.View) error {
+	if !n.cfg.BadManifest || view == nil {
+		return nil
+	}
+	uncounted := view.Orders.Fences.Store < memory.CountedSnapshots
+	if uncounted && len(view.Map.Members) > 1 {
+		return errUncountedSnapshot
+	}
 	return nil
 }
 

@@ -54,6 +54,10 @@ type Config struct {
 	ClusterID string   // of the cluster that it joined
 	// Disk changes whenever the node starts on a new store, unless it has deleted the last one itself. Zero is unknown.
 	Disk uint64
+	// NewDisk says that the store began empty under an id that may have had another.
+	NewDisk bool
+	// BadManifest says that the store has dropped the end of its list of tables, after a power loss or damage.
+	BadManifest bool
 	// Boot names this run of the machine, throughout which the Host's elapsed clock goes on. Empty is unknown.
 	Boot string
 	// TrustClocks takes the first agreed time however late it is. See clock.MaxGap.
@@ -205,6 +209,9 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
 
 	view, err := n.loadIdentity()
+	if err == nil {
+		err = n.checkManifest(view)
+	}
 	if err == nil {
 		n.relay = controller.Relay{Self: n.cfg.ID, Incarnation: n.mail.Incarnation(), Loop: n.loop, Send: n.send}
 		err = n.openSyncer(witness, view)

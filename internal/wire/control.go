@@ -29,10 +29,11 @@ type NodeReport struct {
 	Node         NodeID           `json:"node"`
 	Address      string           `json:"address"`
 	StoreVersion memory.Version   `json:"store_version"`
-	Disk         uint64           `json:"disk,omitempty"`    // names the disk of its store; logged from store floor 6
-	Lost         []NodeID         `json:"lost,omitempty"`    // nodes that were declared lost here
-	LostBy       map[NodeID]Actor `json:"lost_by,omitempty"` // who declared them; logged from store floor 6
-	Leads        []ShardReport    `json:"leads,omitempty"`   // the shards that it leads
+	Disk         uint64           `json:"disk,omitempty"`     // names the disk of its store; logged from store floor 6
+	NewDisk      bool             `json:"new_disk,omitempty"` // that disk began empty; logged from store floor 7
+	Lost         []NodeID         `json:"lost,omitempty"`     // nodes that were declared lost here
+	LostBy       map[NodeID]Actor `json:"lost_by,omitempty"`  // who declared them; logged from store floor 6
+	Leads        []ShardReport    `json:"leads,omitempty"`    // the shards that it leads
 	Moved        []MoveEnd        `json:"moved,omitempty"`
 	Troubles                      // for the status; they are never logged
 	Unbriefed    bool             `json:"unbriefed,omitempty"` // the leader's answers do not reach it; nor is this

@@ -12,12 +12,11 @@ changes neither.
 
 **Not chosen.** Refusing to found a shard whose log begins at a snapshot. A snapshot of a shard that has yet to be founded is legal, and that rule does nothing for the control group.
 
-**Still open.** An earlier binary does not count its installs. Damage that drops one of those still passes, up to the first start after the upgrade, which writes a new manifest.
-Without the count, a damaged last record looks like one that a power loss has torn. No fix was tried. `TestADamagedManifestDropsNoIngestOfTheReleaseUnnoticed` is expected to fail.
+**Earlier binaries** do not count their installs, and without the count a damaged last record looks like one that a power loss has torn. So from version 7 a start reads the manifest before Pebble replaces it,
+and a node below store floor 6 refuses a store with any bad record. A node that never had a peer has installed nothing, and is spared: it could not rebuild. The finding waits in a file until the node has judged it.
+After that start the uncounted tables are in the first record of a new manifest, which no power loss tears, so a bad first record is always refused.
+A manifest that was cut exactly between two records has no bad one, and still passes below floor 6.
 
 **Cost.** One more table, of one key, for each snapshot.
 
-**Tests.** `TestADamagedManifestDropsNoIngestUnnoticed`, `TestAPowerLossAtAnyStepOfAnIngestIsNoDamage`.
-
-**Designed for the open part, and not built.** Pebble 2.1 syncs each record of its manifest before it begins the next, so a sound record after a bad one proves damage. That leaves the last record, and
-would refuse a store that a replay makes whole. A check by meaning may do better: a start that replays the end of an install that had keys must find that group's state in the tables.
+**Tests.** `TestADamagedManifestDropsNoIngestUnnoticed`, `TestAPowerLossAtAnyStepOfAnIngestIsNoDamage`, `TestADamagedManifestDropsNoIngestOfTheReleaseUnnoticed`, `test_a_store_from_before_floor_6_with_a_bad_manifest_is_refused`.

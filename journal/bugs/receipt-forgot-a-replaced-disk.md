@@ -14,4 +14,6 @@ The first fix also stalled `lethe drill`, whose faults delete directories: its p
 
 **Test.** `test_a_receipt_does_not_say_purged_while_a_replaced_disk_has_the_bytes`, `test_a_receipt_waits_for_the_former_disk_of_a_founder` and `test_no_receipt_waits_for_a_store_that_was_discarded`.
 
-**Open** for a founder whose former disk last ran below floor 6. `test_a_receipt_waits_for_a_founders_disk_from_before_floor_6` is expected to fail.
+**A disk from below floor 6** has no name in the map. From version 7 a node says whether its disk began empty under a given id. If that is the member's first name, in a cluster whose store floor has ever been raised, there was a disk before it.
+A cluster that has never been raised began with names, so its founders are not asked. Floor 6 has no form for this, so there the name is not listed and the node confirms no purge until the raise.
+A disk that an earlier binary has replaced left no trace. See `test_a_receipt_waits_for_a_founders_disk_from_before_floor_6`.

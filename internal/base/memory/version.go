@@ -17,6 +17,9 @@ const (
 	CertainVersion Version = 7 // what the store cannot prove, it refuses; its rules are listed below
 )
 
+// CountedSnapshots is the floor from which every binary counts the snapshots that it installs, and so notices a lost one.
+const CountedSnapshots = WholeVersion
+
 // The rules of version 7. Code that depends on one names the rule, and not the version.
 const (
 	// LoggedRefusals has the log remember a leader's refusal in an entry of its own.
@@ -30,6 +33,9 @@ const (
 
 	// CheckedStarts has nodes that start tell each other which time they know to have been reached.
 	CheckedStarts = CertainVersion
+
+	// UnlistedDisks has receipts wait for a former disk that last ran before disks were listed.
+	UnlistedDisks = CertainVersion
 
 	// ClosedOwners has an owner's erase close the owner until somebody reopens them.
 	ClosedOwners = CertainVersion

@@ -93,6 +93,9 @@ func Open(dir string, opts Options) (*Store, error) {
 			err = s.removeIngested()
 		}
 		if err == nil {
+			err = checkManifestBegins(s.log.fs, dir)
+		}
+		if err == nil {
 			s.db, err = pebble.Open(dir, o)
 		}
 		if err != nil {

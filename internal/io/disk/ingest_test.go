@@ -17,7 +17,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/disk"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestIngestedKeysLieAboveEarlierCommitsAndOutliveAPowerLoss(t *testing.T) {
@@ -108,37 +107,49 @@ func TestADamagedManifestDropsNoIngestUnnoticed(t *testing.T) {
 		must(t, commit(store, 1))
 		ingestRound(t, store, round)
 		must(t, store.Close())
-		reopenWithEachDamage(t, whole)
+		withEachDamage(t, whole, func(fs *vfs.MemFS) { reopenTwice(t, fs) })
 	}
 }
 
+// The store cannot tell what such damage has dropped, so its node must hear of it before the store is opened.
 func TestADamagedManifestDropsNoIngestOfTheReleaseUnnoticed(t *testing.T) {
-	if openbug.Reproduces(t, "the store has opened with") {
-		return
-	}
 	whole := vfs.NewCrashableMem()
 	store := open(t, whole)
 	must(t, commit(store, 1))
 	ingestRound(t, disk.Uncounting{Store: store}, "first")
 	must(t, store.Close())
-	reopenWithEachDamage(t, whole)
+	if bad, err := disk.ManifestEndsBadly(dir, small(whole)); bad || err != nil {
+		t.Fatalf("a sound manifest gets %v, %v", bad, err)
+	}
+	withEachDamage(t, whole, func(fs *vfs.MemFS) {
+		if bad, err := disk.ManifestEndsBadly(dir, small(fs)); !bad {
+			t.Fatalf("the damage is not noticed: %v", err)
+		}
+	})
+
+	must(t, reopened(t, whole)) // from now on the store itself must notice
+	withEachDamage(t, whole, func(fs *vfs.MemFS) { reopenTwice(t, fs) })
 }
 
-func reopenWithEachDamage(t *testing.T, whole *vfs.MemFS) {
+func withEachDamage(t *testing.T, whole *vfs.MemFS, check func(damaged *vfs.MemFS)) {
 	names, err := whole.List(dir)
 	must(t, err)
 	manifest := whole.PathJoin(dir, slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })))
-	for at := 0; at < len(readFile(t, whole, manifest)); at += 8 {
+	for at := range readFile(t, whole, manifest) {
 		fs := copyOf(whole)
 		data := readFile(t, fs, manifest)
 		data[at] ^= 1
 		writeFile(t, fs, manifest, data)
-		for range 2 { // the first try has written a new manifest
-			if err := reopened(t, fs); err != nil && !errors.Is(err, disk.ErrCorrupt) {
-				t.Fatal(err)
-			}
-			fs = copyOf(fs)
+		check(fs)
+	}
+}
+
+func reopenTwice(t *testing.T, fs *vfs.MemFS) {
+	for range 2 { // the first try has written a new manifest
+		if err := reopened(t, fs); err != nil && !errors.Is(err, disk.ErrCorrupt) {
+			t.Fatal(err)
 		}
+		fs = copyOf(fs)
 	}
 }
 

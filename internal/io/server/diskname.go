@@ -1,9 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"encoding/json"
+	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/wire"
@@ -14,6 +17,8 @@ import (
 type diskName struct {
 	ID    uint64 `json:"id"`
 	Store string `json:"store"` // the name in its home; empty after a discard
+	// New says that the disk began empty under an id that may have had another. It is for a cluster that has listed no name.
+	New bool `json:"new,omitempty"`
 }
 
 func diskNameFile(dir string) string { return filepath.Join(dir, "disk.json") }
@@ -27,31 +32,43 @@ func readDiskName(dir string) (name diskName, _ error) {
 	return name, err
 }
 
-// nameDisk returns zero on a disk that is too full for a name, since the node must start to free it.
-func nameDisk(dir string) (uint64, error) {
-	store, err := readHome(StoreDir(dir))
+// nameDisk returns no name on a disk that is too full for one, since the node must start to free it.
+func nameDisk(cfg Config) (diskName, error) {
+	store, err := readHome(StoreDir(cfg.Dir))
 	if err != nil {
-		return 0, err
+		return diskName{}, err
 	}
-	name, err := readDiskName(dir)
+	name, err := readDiskName(cfg.Dir)
 	if err != nil || name.Store == store.Name {
-		return name.ID, err
+		return name, err
 	}
 	if name.ID == 0 || name.Store != "" {
-		name.ID = rand.Uint64()>>11 | 1 // any reader of JSON keeps 53 bits
+		files, err := storeFiles(cfg.Dir)
+		if err != nil {
+			return diskName{}, err
+		}
+		name = diskName{ID: newDiskID(), New: cfg.GivenID && !slices.ContainsFunc(files, holdsData)}
 	}
 	name.Store = store.Name
-	if err = host.ReplaceFile(diskNameFile(dir), wire.JSON(name)); takesNoWrites(err) {
-		return 0, nil
+	if err = host.ReplaceFile(diskNameFile(cfg.Dir), wire.JSON(name)); takesNoWrites(err) {
+		return diskName{}, nil
 	}
-	return name.ID, err
+	return name, err
+}
+
+func newDiskID() uint64 { return rand.Uint64()>>11 | 1 } // any reader of JSON keeps 53 bits
+
+func holdsData(file fs.DirEntry) bool {
+	_, certain := recognize(file.Name())
+	return certain
 }
 
 // passOnDiskName follows the deletion of a store's files.
 func passOnDiskName(dir string) error {
 	name, err := readDiskName(dir)
-	if err != nil || name.Store == "" {
+	if err != nil {
 		return err
 	}
-	return host.ReplaceFile(diskNameFile(dir), wire.JSON(diskName{ID: name.ID}))
+	name.ID, name.Store = cmp.Or(name.ID, newDiskID()), "" // an older binary's store had no name
+	return host.ReplaceFile(diskNameFile(dir), wire.JSON(name))
 }

@@ -33,6 +33,7 @@ const handOverLimit = 5 * time.Second
 // Config is a node and where it lives.
 type Config struct {
 	Node        node.Config
+	GivenID     bool // by the operator, so it may have run on another disk
 	Dir         string
 	Listen      string
 	TLS         *certs.Bundle // nil for none
@@ -103,7 +104,12 @@ func serve(ctx context.Context, cfg Config) (failure error) {
 	if cfg.Node.Left, err = settleHome(cfg, lastHome); err != nil {
 		return err
 	}
-	if cfg.Node.Disk, err = nameDisk(cfg.Dir); err != nil {
+	name, err := nameDisk(cfg)
+	if err != nil {
+		return err
+	}
+	cfg.Node.Disk, cfg.Node.NewDisk = name.ID, name.New
+	if cfg.Node.BadManifest, err = noteBadManifest(cfg.Dir); err != nil {
 		return err
 	}
 	counter, err := witness.Take(cfg.WitnessDir, cfg.Dir, cfg.Node.Address, cfg.Node.ID)
@@ -142,7 +148,7 @@ func serve(ctx context.Context, cfg Config) (failure error) {
 	go func() {
 		n, err := node.Open(cfg.Node, m, store, counter)
 		if err == nil {
-			err = forgetLeft(cfg.Dir)
+			err = errors.Join(forgetLeft(cfg.Dir), forgetBadManifest(cfg.Dir))
 		}
 		if err != nil {
 			stopped <- err

@@ -81,7 +81,11 @@ func (k *Keeper) AnswerPurgeAsk(id wire.GroupID, ask *wire.PurgeAsk, answer func
 // hasFormerDisk also holds before the control group, or the leader that asks, has heard of the new one.
 func (k *Keeper) hasFormerDisk() bool {
 	self := k.node.Map().Member(k.cfg.ID)
-	return k.cfg.Disk != 0 && (self == nil || self.FormerDisk || self.Disk != 0 && self.Disk != k.cfg.Disk)
+	if k.cfg.Disk == 0 || self == nil {
+		return k.cfg.Disk != 0
+	}
+	mayHaveHadAnother := self.Disk != 0 || k.cfg.NewDisk
+	return self.FormerDisk || mayHaveHadAnother && self.Disk != k.cfg.Disk
 }
 
 // purgeClaim says that a shard is absent only if none of its rows can have come

@@ -34,6 +34,7 @@ type Config struct {
 	LogEntries, Cores                      int
 	CacheBytes                             int64
 	Disk, ShardBytes                       uint64
+	NewDisk                                bool // as in node.Config
 
 	Loop   sched.Loop
 	Clock  Clock

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BIN, ENV, Cluster, end, ports, record, sh, spawn, until, within
+from harness import BIN, ENV, Cluster, binary, end, ports, record, sh, spawn, until, within
 from mocks import Request, serve
 from verdict import open_bug, promise
 
@@ -59,7 +59,6 @@ def test_a_receipt_waits_for_the_former_disk_of_a_founder() -> None:
     until(lambda: c.receipt(receipt)["state"] == "purged")
 
 
-@open_bug
 def test_a_receipt_waits_for_a_founders_disk_from_before_floor_6() -> None:
     c = cluster_with_the_secret_on_a_stopped_node(version=5)
     receipt = c.erase("ana")
@@ -68,6 +67,36 @@ def test_a_receipt_waits_for_a_founders_disk_from_before_floor_6() -> None:
     purged = within(120, lambda: c.receipt(receipt)["state"] == "purged")
     assert holds_secret(Path("former"))
     promise(not purged, "the receipt says purged, and the former disk has the text")
+    assert [node["id"] for node in c.admin("status")["nodes"] if node.get("former_disk")] == [3]
+    c.cli("node", "declare-destroyed", 3)
+    until(lambda: c.receipt(receipt)["state"] == "purged")
+
+
+def test_a_store_from_before_floor_6_with_a_bad_manifest_is_refused() -> None:
+    c = cluster_with_the_secret_on_a_stopped_node(version=5)
+    receipt = c.erase("ana")
+    manifest = max(c.folder(3).glob("store/MANIFEST-*"))
+    sound = manifest.read_bytes()
+    manifest.write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
+    c.stop()
+    c.binary = binary()
+    c.start(wait=False)
+    promise(within(20, c.nodes[3].poll), "the node runs on a store that may have lost a snapshot")
+    assert "lethe node discard" in Path(f"{c.folder(3).name}.log").read_text()
+    c.cli("node", "discard", "--dir", c.folder(3))
+    c.start_node(3)
+    until(c.serves)
+    promise(within(120, lambda: c.receipt(receipt)["state"] == "purged"), "the receipt waits for a discarded store")
+
+
+def test_a_lone_store_from_before_floor_6_opens_with_a_torn_manifest() -> None:
+    c = Cluster(version=5)
+    c.put("ana", "note")
+    c.stop()
+    with max(c.folder(1).glob("store/MANIFEST-*")).open("ab") as manifest:
+        manifest.write(b"torn")
+    c.upgrade()
+    promise(c.get("ana", "note"), "the memory is missing")
 
 
 def test_no_receipt_waits_for_a_store_that_was_discarded() -> None:

@@ -16,4 +16,22 @@ var startBugs = []bug{
 		edits:   []edit{{"base/clock/start.go", `boot == b.Boot && `, ``}},
 		test:    test{"node", "TestTheBootClockBearsOutALongStop"},
 	},
+	{
+		name: "bad-manifest-record-passes", promise: check.Saved,
+		mistake: "A bad record passes for the end of a manifest that no count of snapshots guards.",
+		edits:   []edit{{"io/disk/manifest.go", `return sound, true, nil`, `return sound, false, nil`}},
+		test:    test{"io/disk", "TestADamagedManifestDropsNoIngestOfTheReleaseUnnoticed"},
+	},
+	{
+		name: "most-addresses-make-a-cluster", promise: check.Gone,
+		mistake: "A client takes a stranger that has all of its addresses but a silent one.",
+		edits:   []edit{{"../client/strangers.go", `len(v.addressesOf(c)) == len(v.Nodes)`, `len(v.addressesOf(c)) > len(v.Nodes)/2`}},
+		test:    test{"../client", "TestAClientTakesNoStrangerThatHasAllButASilentAddress"},
+	},
+	{
+		name: "unlisted-disk-is-forgotten", promise: check.Gone,
+		mistake: "A founder's new disk speaks for one that last ran before disks were listed.",
+		edits:   []edit{{"control/reports.go", ` || news.NewDisk`, ``}},
+		test:    test{"control", "TestANewDiskInARaisedClusterFollowsAnUnlistedOne"},
+	},
 }
