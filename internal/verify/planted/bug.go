@@ -85,6 +85,10 @@ func (b *bug) overlay(root, dir string) (flag string, err error) {
 	if err != nil {
 		return "", err
 	}
+	return writeOverlay(files, dir)
+}
+
+func writeOverlay(files map[string]string, dir string) (flag string, err error) {
 	replace := map[string]string{}
 	for path, text := range files {
 		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), "-", filepath.Base(path)))

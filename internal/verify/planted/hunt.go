@@ -21,9 +21,17 @@ const hangsAfter = 45 * time.Minute
 
 // hunt says what catches a bug. It fails if nothing does, if the bug does not
 // build, or if its catcher also fails without it.
-func hunt(ctx context.Context, root string, shared cache, b *bug, seeds Seeds) (catcher string, err error) {
+func hunt(ctx context.Context, root string, shared cache, all *combined, b *bug, seeds Seeds) (catcher string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, hangsAfter)
 	defer cancel()
+	if all.serves(ctx, b) {
+		return all.hunt(ctx, b, seeds)
+	}
+	return huntAlone(ctx, root, shared, b, seeds)
+}
+
+// huntAlone gives the bug a build of its own.
+func huntAlone(ctx context.Context, root string, shared cache, b *bug, seeds Seeds) (catcher string, err error) {
 	dir, err := os.MkdirTemp("", "lethe-planted-")
 	if err != nil {
 		return "", err
@@ -43,15 +51,24 @@ func hunt(ctx context.Context, root string, shared cache, b *bug, seeds Seeds) (
 		return "", err
 	}
 	if b.test.name != "" {
-		return "test " + b.test.pkg + "." + b.test.name, b.test.catches(ctx, root, own, overlay)
+		return b.test.verdict(own.output(ctx, root, append(withOverlay(overlay), b.test.command()...)...))
 	}
-
-	// The mutant is this very program, with the bug in the store that it simulates.
 	mutant := filepath.Join(dir, "mutant")
-	if _, err := own.output(ctx, root, "go", "build", overlay, "-buildvcs=false", "-ldflags=-s -w", "-o", mutant, "./internal/verify/planted"); err != nil {
+	if err := buildSimulator(ctx, root, own, overlay, mutant); err != nil {
 		return "", fmt.Errorf("it does not build: %w", err)
 	}
-	out, err := output(ctx, root, mutant, "search", b.name, fmt.Sprint("--from=", seeds.From), fmt.Sprint("--count=", seeds.Count))
+	return search(ctx, root, mutant, b, seeds)
+}
+
+// buildSimulator builds a mutant: this very program, with the overlay in the store that it simulates.
+func buildSimulator(ctx context.Context, root string, c cache, overlay, mutant string) error {
+	_, err := c.output(ctx, root, "go", "build", overlay, "-buildvcs=false", "-ldflags=-s -w", "-o", mutant, "./internal/verify/planted")
+	return err
+}
+
+// search has a mutant look for a seed that shows the bug, and runs that seed without the bug.
+func search(ctx context.Context, root, mutant string, b *bug, seeds Seeds) (catcher string, err error) {
+	out, err := output(ctx, root, "env", chosenBug+"="+b.name, mutant, "search", b.name, fmt.Sprint("--from=", seeds.From), fmt.Sprint("--count=", seeds.Count))
 	if err != nil {
 		return "", err
 	}
@@ -82,18 +99,23 @@ func (t test) passes(ctx context.Context, root string, shared cache) error {
 	return nil
 }
 
-func (t test) catches(ctx context.Context, root string, own cache, overlay string) error {
+// withOverlay starts the command of a test that may meet a bug.
+func withOverlay(overlay string) []string {
 	// In the environment, the bug also reaches the binaries that the test builds.
 	flags := "GOFLAGS=" + os.Getenv("GOFLAGS") + " " + overlay
 	// Property tests would spend half a minute shrinking the failure, leave a file with it, and replay it from then on.
-	out, err := own.output(ctx, root, append([]string{"env", flags, "RAPID_SHRINKTIME=0s", "RAPID_NOFAILFILE=true"}, t.command()...)...)
+	return []string{"env", flags, "RAPID_SHRINKTIME=0s", "RAPID_NOFAILFILE=true"}
+}
+
+// verdict judges the test's run with a bug.
+func (t test) verdict(out []byte, err error) (catcher string, missed error) {
 	switch {
 	case err == nil:
-		return fmt.Errorf("it survived %s", t.name)
+		return "", fmt.Errorf("it survived %s", t.name)
 	case !bytes.Contains(out, []byte("--- FAIL: "+t.name)):
-		return fmt.Errorf("%s did not run: %w\n%s", t.name, err, out)
+		return "", fmt.Errorf("%s did not run: %w\n%s", t.name, err, out)
 	}
-	return nil
+	return "test " + t.pkg + "." + t.name, nil
 }
 
 // output returns what a command prints, and its complaints as the error.
@@ -103,7 +125,7 @@ func output(ctx context.Context, dir, name string, args ...string) ([]byte, erro
 	cmd.Dir, cmd.Stderr = dir, &complaints
 	out, err := cmd.Output()
 	if err != nil {
-		err = fmt.Errorf("%.1000s (%w)", bytes.TrimSpace(complaints.Bytes()), err)
+		err = fmt.Errorf("%.4000s (%w)", bytes.TrimSpace(complaints.Bytes()), err)
 	}
 	return out, err
 }

@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -43,7 +45,7 @@ type runCmd struct {
 	Seeds
 }
 
-// fewBugs may build in the user's own cache, which spares them a build of everything.
+// fewBugs are built one by one in the user's own cache, which spares them a build of everything.
 const fewBugs = 10
 
 func (c *runCmd) Run(ctx context.Context) error {
@@ -63,28 +65,35 @@ func (c *runCmd) Run(ctx context.Context) error {
 		chosen = append(chosen, &bugs[i])
 	}
 	var shared cache
+	var all *combined
+	began := time.Now()
 	if len(chosen) > fewBugs {
 		dir, err := os.MkdirTemp("", "lethe-planted-cache-")
 		if err != nil {
 			return err
 		}
 		defer os.RemoveAll(dir)
-		if shared, err = newCache(ctx, root, dir); err != nil {
+		if shared, err = newCache(ctx, root, filepath.Join(dir, "cache")); err != nil {
 			return err
 		}
+		if all, err = newCombined(ctx, root, dir, shared, chosen); err != nil {
+			return err
+		}
+		fmt.Printf("%d of %d bugs share one build, which took %v\n", len(all.bugs), len(chosen), time.Since(began).Round(time.Second))
 	}
 
-	// Most bugs show within a few seeds, and cost little more than their build.
+	// The simulator's bugs have no test, and go first: a few of them need many seeds.
+	// Tests of several packages then follow each other, so that few hunts wait for one build.
+	slices.SortStableFunc(chosen, func(a, b *bug) int { return cmp.Compare(a.test.name, b.test.name) })
 	var hunts errgroup.Group
 	var missed atomic.Int64
-	hunts.SetLimit(max(runtime.GOMAXPROCS(0)/2, 2))
+	hunts.SetLimit(max(runtime.GOMAXPROCS(0), 2))
 	const row = "%-32s %-7s %-6v %s\n"
 	fmt.Printf(row, "BUG", "BREAKS", "TOOK", "CAUGHT BY")
-	began := time.Now()
 	for _, b := range chosen {
 		hunts.Go(func() error {
 			began := time.Now()
-			catcher, err := hunt(ctx, root, shared, b, c.Seeds)
+			catcher, err := hunt(ctx, root, shared, all, b, c.Seeds)
 			if err != nil {
 				missed.Add(1)
 				catcher = "NOTHING: " + err.Error()
