@@ -5,6 +5,11 @@ import "github.com/lanternway/lethe/internal/verify/check"
 // What a process assumes at its start, where it should have asked.
 var startBugs = []bug{
 	{
+		name: "first-time-is-not-checked", promise: check.Saved,
+		mistake: "Nodes that start with all clocks far ahead take that time.",
+		edits:   []edit{{"base/clock/start.go", `borneOut || s.trusting`, `borneOut || true`}},
+	},
+	{
 		name: "empty-node-bears-out-the-time", promise: check.Saved,
 		mistake: "A node with an empty disk takes clocks that are far ahead, and its peers then take them from it.",
 		edits:   []edit{{"node/beat.go", `n.tellReached(from, beat, now)`, ``}},
