@@ -36,6 +36,16 @@ type RestoreOptions struct {
 	Rehearsal bool
 	// ClocksWereAhead vouches that this cluster's clocks are right, though the evidence is dated later.
 	ClocksWereAhead bool
+
+	// The rest answer what a refusal has asked, and need store floor 7.
+
+	// LostAt is when the target's cluster was lost. A target that has had no write for 15 minutes needs it.
+	LostAt time.Time
+	// AcceptEarlyEnds is how many changes since a backup from below store floor 6 may end a live memory.
+	AcceptEarlyEnds uint64
+	// PolicyFollows names the policies of store version 1 or 2 that cap what re-keys have moved out
+	// of their namespaces, and PolicyStays those that do not.
+	PolicyFollows, PolicyStays [][]string
 }
 
 // Lineage returns the ClusterID or, in a restored cluster, that of the first one
@@ -81,7 +91,52 @@ func (c *Client) Restore(ctx context.Context, location string, options RestoreOp
 	if call.Time > memory.LastTime {
 		return nil, memory.Errorf(ErrInvalidRequest, "the backup's time is after the year 9999")
 	}
+	answers, err := options.answers()
+	if err != nil {
+		return nil, err
+	}
+	if !answers.IsZero() {
+		call.Answers = &answers
+		if err := c.checkTakesAnswers(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return c.backups(ctx, wire.RestoreBackup, call)
+}
+
+func (o *RestoreOptions) answers() (answers wire.RestoreAnswers, err error) {
+	answers.EarlyEnds = o.AcceptEarlyEnds
+	if !o.LostAt.IsZero() {
+		answers.LostAt = instant(o.LostAt)
+	}
+	if answers.LostAt > memory.LastTime {
+		return answers, memory.Errorf(ErrInvalidRequest, "the time of the loss is after the year 9999")
+	}
+	if answers.Follows, err = namespaces(o.PolicyFollows); err != nil {
+		return answers, err
+	}
+	answers.Stays, err = namespaces(o.PolicyStays)
+	return answers, err
+}
+
+func namespaces(lists [][]string) (all []memory.Namespace, _ error) {
+	for _, labels := range lists {
+		ns := memory.NewNamespace(labels...)
+		if err := ns.Check(); err != nil {
+			return nil, err
+		}
+		all = append(all, ns)
+	}
+	return all, nil
+}
+
+// checkTakesAnswers is for a leader of store version 6, which would drop them in silence.
+func (c *Client) checkTakesAnswers(ctx context.Context) error {
+	status, err := c.Status(ctx)
+	if err == nil && status.Floors.Store < memory.RestoresAsk {
+		return wire.ErrAnswersNeedFloor
+	}
+	return err
 }
 
 func (c *Client) backups(ctx context.Context, verb wire.Verb, call wire.BackupCall) (*Backups, error) {

@@ -39,6 +39,9 @@ type Line struct {
 	// SameNames is your word that whatever of this export has been in this cluster had the same name here,
 	// and came at store floor 3 or later.
 	SameNames bool
+	// MayRevive lets in content from before this cluster left store floor 5, though an import
+	// of that time may have had it, and it may have expired here. It needs store floor 7.
+	MayRevive bool
 	// After, in the first line of an Import, is the IdempotencyKey of an earlier one for the same owner, which may still
 	// be under way. This one gets ErrConflict unless that one applies first.
 	After string
@@ -110,6 +113,7 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 		ops[i].Line = &wire.Line{
 			Record: line.Origin.Record, Revision: line.Origin.Revision, Trail: line.Origin.Trail, Renewal: line.Renewal, Former: former, FormerPlaces: len(places),
 			CreatedAt: instant(line.CreatedAt), UpdatedAt: instant(line.UpdatedAt), RenewedAt: instant(line.RenewedAt), ExportedAt: instant(line.ExportedAt),
+			MayRevive: line.MayRevive,
 		}
 	}
 	if len(lines) > 0 && lines[0].After != "" {

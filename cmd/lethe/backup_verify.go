@@ -84,12 +84,20 @@ func (c *BackupVerifyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("the backup cannot be restored: %w", err)
 		}
+		questions, err := backup.Questions(b, plan, &wire.Task{}, memory.TimeOf(time.Now()))
+		if err != nil {
+			return fmt.Errorf("the backup cannot be restored: %w", err)
+		}
 		return out.print(&struct {
 			Backup        memory.Time `json:"backup"`
 			EvidenceUntil memory.Time `json:"evidence_until"`
 			wire.Tally
-		}{plan.Backup, plan.Time, tally}, func(w io.Writer) {
+			Questions []string `json:"questions,omitempty"`
+		}{plan.Backup, plan.Time, tally, questions}, func(w io.Writer) {
 			fmt.Fprintf(w, "Backup %s is whole, and its evidence has no gap up to %s.\nA restore now: %s\n", plan.Backup, plan.Time, show.Tally(tally))
+			for _, question := range questions {
+				fmt.Fprintf(w, "It would ask: %s.\n", show.Safe(question))
+			}
 		})
 	})
 }

@@ -17,6 +17,7 @@ type ImportCmd struct {
 	File      string `arg:"" help:"JSON Lines of put bodies, or - for standard input."`
 	Name      string `name:"file" placeholder:"NAME" help:"Names an export from below store floor 5, so that its parts or edited copies count as one file. The default is a hash of its bytes."`
 	SameNames bool   `help:"Give your word that whatever of this export has been in this cluster had the same name here, and came at store floor 3 or later."`
+	MayRevive bool   `help:"Let in memories from before this cluster left store floor 5. One that an import of that time had, and that has expired here, can come back."`
 	RemoteFlags
 }
 
@@ -30,7 +31,7 @@ func (c *ImportCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
 		var ticker show.Ticker
 		importer := transfer.Importer{
-			Gateway: out.Gateway, File: c.Name, SameNames: c.SameNames,
+			Gateway: out.Gateway, File: c.Name, SameNames: c.SameNames, MayRevive: c.MayRevive,
 			Refused: func(line int, why *memory.Error) {
 				fmt.Fprintf(os.Stderr, "line %d: %s\n", line, show.Safe(why.Error()))
 			},

@@ -24,6 +24,11 @@ type RestoreCmd struct {
 	// Saves the memories that a start with wrong clocks has ended. It is off because clocks that are behind look the same, and would
 	// bring back what has expired (journal/leaps-of-the-clocks.md). Turn it on only after checking this cluster's clocks.
 	ClocksWereAhead bool `help:"The lost cluster started with its clocks ahead, and this one's are right. If they are behind, expired memories come back."`
+
+	LostAt          *time.Time   `placeholder:"TIME" help:"When the cluster was lost. It is needed if the target has had no write for 15 minutes, and must agree with the last one."`
+	AcceptEarlyEnds uint64       `placeholder:"COUNT" help:"Accept that so many changes since a backup from below store floor 6 may end a live memory."`
+	PolicyFollows   []labelsFlag `placeholder:"NAMESPACE" sep:"none" help:"This policy of store version 1 or 2 caps what re-keys have moved out of its namespace. Can be repeated."`
+	PolicyStays     []labelsFlag `placeholder:"NAMESPACE" sep:"none" help:"This policy of store version 1 or 2 does not. Can be repeated."`
 	RemoteFlags
 }
 
@@ -36,7 +41,10 @@ func (RestoreCmd) Help() string {
 // Run returns once the cluster serves, or the restore is refused.
 func (c *RestoreCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
-		body := api.Restore{Location: string(c.Target), Backup: c.Backup, Rehearsal: c.Rehearsal, ClocksWereAhead: c.ClocksWereAhead}
+		body := api.Restore{
+			Location: string(c.Target), Backup: c.Backup, Rehearsal: c.Rehearsal, ClocksWereAhead: c.ClocksWereAhead,
+			LostAt: c.LostAt, AcceptEarlyEnds: c.AcceptEarlyEnds, PolicyFollows: labelsOf(c.PolicyFollows), PolicyStays: labelsOf(c.PolicyStays),
+		}
 		status, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsRestore, &body)
 		if err == nil && status.Restore.State == wire.Restored {
 			return c.repeated(out, status)
@@ -53,6 +61,13 @@ func (c *RestoreCmd) Run(ctx context.Context) error {
 		}
 		return out.print(status, func(w io.Writer) { show.Restore(w, &wire.Backups{Restore: status.Restore}) })
 	})
+}
+
+func labelsOf(flags []labelsFlag) (lists [][]string) {
+	for _, flag := range flags {
+		lists = append(lists, flag.labels)
+	}
+	return lists
 }
 
 // followsWithin is for how long after its end a restore may still be followed, as by a command that is tried again.

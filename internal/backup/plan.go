@@ -142,6 +142,7 @@ func newest(b Bucket, kept []wire.Backup) (memory.Time, error) {
 // forward, so one that any shard has logged was given.
 func takeFurthest(rules *wire.Rules, shard wire.Rules) {
 	rules.Fences = memory.Versions{App: max(rules.Fences.App, shard.Fences.App), Store: max(rules.Fences.Store, shard.Fences.Store)}
+	rules.UntracedUntil = max(rules.UntracedUntil, shard.UntracedUntil)
 	if shard.Policies.Revision > rules.Policies.Revision {
 		rules.Policies = shard.Policies
 	}

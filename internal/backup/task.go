@@ -184,7 +184,13 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	if e.Floor < memory.WholeVersion {
 		plan.LaterCommits = 0
 	}
+	if err := checkAnswered(b, plan, e, present); err != nil {
+		return nil, nil, err
+	}
 	plan.Time, plan.Target.Location = max(plan.Time+1, present), e.Target.Location
+	if err := dateUntraced(b, plan, e.Floor); err != nil {
+		return nil, nil, err
+	}
 	return plan, kept, nil
 }
 

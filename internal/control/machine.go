@@ -219,6 +219,8 @@ func (m *Machine) draftView() *wire.View {
 		Policies: m.policies.Ordered,
 		Backup:   m.backups.Order,
 		Marks:    m.marks,
+
+		LeftFloor5: m.leftFloor5(),
 	}}
 	if m.keys.Revision > 0 {
 		view.Keys = new(m.keys)

@@ -70,6 +70,9 @@ func (m *Machine) restate(cmd *wire.Command) {
 	for _, ns := range old {
 		confirmed := slices.Contains(ps.Kept, ns)
 		b, same := history.Restate(rekey.OldPolicy{Namespace: ns, Binding: ps.Ordered.BindingOf(ns), Commits: m.commitsBefore(ns), Confirmed: confirmed})
+		if m.isAnswered(ns) {
+			b = b.Confirmed()
+		}
 		if ns.Wildcard() != "" && !confirmed { // it may have been meant as a pattern
 			b = b.Doubted()
 		}
@@ -94,6 +97,9 @@ func (m *Machine) restate(cmd *wire.Command) {
 func (m *Machine) commitsBefore(ns memory.Namespace) (count int) {
 	if b := m.policies.Ordered.BindingOf(ns); b != nil {
 		return b.Commits
+	}
+	if slices.Contains(m.answers().Follows, ns) {
+		return 0
 	}
 	followedFrom := cmp.Or(m.firstStartUnder(ns), memory.LastTime)
 	for _, g := range m.migrations {

@@ -26,6 +26,8 @@ type restore struct {
 
 	LaterCommits int `json:"later_commits,omitzero"` // as in its plan
 
+	Answers *wire.RestoreAnswers `json:"answers,omitempty"`
+
 	UndoLeap bool   `json:"undo_leap,omitzero"`
 	Claiming bool   `json:"claiming,omitzero"` // from here on the target may hold its claim
 	Refusing string `json:"refusing,omitzero"` // the refusal, until the claim is given back
@@ -53,6 +55,7 @@ func (m *Machine) startRestore(call *wire.BackupCall) *memory.Error {
 		State: wire.RestoreClosing, Location: call.Location, Backup: call.Time, Rehearsal: call.Rehearsal, StartedAt: m.time,
 	}}
 	b.Restore.UndoLeap = call.UndoLeap && m.mendsBackups()
+	b.Restore.Answers = call.Answers
 	b.order(func(o *wire.BackupOrder) { o.Closed = true })
 	return nil
 }
@@ -109,6 +112,7 @@ func (m *Machine) restoreTask() *wire.Task {
 	switch b, r := &m.backups, m.backups.Restore; {
 	case r.State == wire.RestoreChecking:
 		e := &wire.Task{Kind: wire.PlanTask, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup, Rehearsal: r.Rehearsal}
+		e.Answers = m.answers()
 		switch e.Floor, e.UndoLeap = m.floors.Store.Version, r.UndoLeap; {
 		case r.Rehearsal:
 		case e.Floor < memory.StrictVersion:

@@ -24,6 +24,9 @@ func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
 	if call.Verb == wire.SetPolicy || call.Binding != nil || call.Naming != (wire.Naming{}) {
 		return m.admitPolicy(*call)
 	}
+	if err := m.checkAnswers(call.Backup); err != nil {
+		return nil, err
+	}
 	if call.Verb == wire.AdoptTarget {
 		return call, m.checkAdoption()
 	}

@@ -15,7 +15,7 @@ const (
 	TakeBackup    Verb = "backups/take"    // joins the one under way, if there is one
 	AdoptTarget   Verb = "backups/adopt"   // takes the directory that is now at the location; needs store floor 5
 	StopBackups   Verb = "backups/stop"    // Backup.TargetLost
-	RestoreBackup Verb = "backups/restore" // Backup.Location, Backup.Time, Backup.Rehearsal, Backup.UndoLeap
+	RestoreBackup Verb = "backups/restore" // Backup.Location, Backup.Time, Backup.Rehearsal, Backup.UndoLeap, Backup.Answers
 )
 
 // Unconfirmed answers a write that has applied, and whose evidence has yet to
@@ -29,6 +29,8 @@ type BackupCall struct {
 	Time       memory.Time `json:"backup,omitzero"` // zero: the newest
 	Rehearsal  bool        `json:"rehearsal,omitempty"`
 	UndoLeap   bool        `json:"clocks_were_ahead,omitempty"`
+
+	Answers *RestoreAnswers `json:"answers,omitempty"`
 }
 
 // A Target is where backups go, how often and for how long. A period of zero
@@ -102,6 +104,9 @@ type Rules struct {
 	Renames  []Rename        `json:"renames,omitempty"`
 	Terms    PolicyTerms     `json:"policy_terms,omitempty"` // only in a plan, and in a backup of a restored cluster
 	Marks    Marks           `json:"marks,omitempty"`        // only in a plan and in a backup
+
+	// UntracedUntil is the time up to which imports may have left too little evidence. It is zero below store floor 7.
+	UntracedUntil memory.Time `json:"untraced_until,omitzero"`
 }
 
 // A RestorePlan is a backup whose evidence is complete, and the rules that its
@@ -196,6 +201,8 @@ type Task struct {
 	Ceiling      Ceiling       `json:"-"` // Own: the plan's
 	ProveEarlier bool          `json:"-"` // Seal: the result lists the earlier backups that can be restored
 	Complete     []memory.Time `json:"-"` // Seal: the earlier backups that the cluster takes for complete
+
+	Answers RestoreAnswers `json:"-"` // Plan
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim

@@ -16,7 +16,7 @@ const (
 	WriteEntry     EntryKind = 1 + iota // Request
 	TimeEntry                           // none: it only advances the logged time
 	FoundEntry                          // Founding, as JSON
-	FenceEntry                          // memory.Versions, as JSON
+	FenceEntry                          // FenceOrder, as JSON
 	PolicyEntry                         // Policies, as JSON
 	MigrationEntry                      // MigrationOrder, as JSON: begins a step
 	MigrateEntry                        // one batch of a step; package shard owns the body

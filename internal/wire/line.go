@@ -28,6 +28,9 @@ type Line struct {
 	File      memory.Hash
 	SameNames bool
 
+	// MayRevive is the operator's word that content may come in, though an import below store floor 6 may have had it. It needs store floor 7.
+	MayRevive bool
+
 	// After is the id of a request that must have applied before this line's. Only a first line's counts. It needs store floor 5.
 	After memory.Hash
 
@@ -47,7 +50,7 @@ func (l *Line) isPlain() bool {
 
 // isFiled reports whether the line says anything of the import that brings it.
 func (l *Line) isFiled() bool {
-	return l.File != memory.Hash{} || l.SameNames || l.After != memory.Hash{}
+	return l.File != memory.Hash{} || l.SameNames || l.MayRevive || l.After != memory.Hash{}
 }
 
 // After returns that of the request's first line, or zero.
@@ -56,6 +59,15 @@ func (r *Request) After() (id memory.Hash) {
 		id = line.After
 	}
 	return id
+}
+
+func (r *Request) mayRevive() bool {
+	for i := range r.Ops {
+		if line := r.Ops[i].Line; line != nil && line.MayRevive {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Line) isMended() bool { return l.Pedigree != nil || len(l.FormerOwners) > 0 || l.IsNotice() }
@@ -79,7 +91,7 @@ func (l *Line) Code(c *codec.Coder) {
 	if filed {
 		codec.Fixed(c, l.File[:])
 		follows := l.After != memory.Hash{}
-		if codec.Bools(c, &l.SameNames, &follows); follows {
+		if codec.Bools(c, &l.SameNames, &follows, &l.MayRevive); follows {
 			codec.Fixed(c, l.After[:])
 		}
 		c.Require(l.isFiled() && follows == (l.After != memory.Hash{}))

@@ -62,6 +62,14 @@ func (ms Marks) Cover(m Mark) bool {
 	return slices.ContainsFunc(ms, func(have Mark) bool { return have.covers(m) })
 }
 
+// Latest returns the time up to which any of them goes, or zero.
+func (ms Marks) Latest() (until memory.Time) {
+	for _, m := range ms {
+		until = max(until, m.Until)
+	}
+	return until
+}
+
 // Beyond returns the marks that some others do not cover.
 func (ms Marks) Beyond(others Marks) (news Marks) {
 	for _, m := range ms {

@@ -16,6 +16,15 @@ type Orders struct {
 	Migration *MigrationOrder `json:"migration,omitempty"` // the latest, finished or not
 	Backup    BackupOrder     `json:"backup,omitzero"`
 	Marks     MarksOrder      `json:"marks,omitzero"`
+
+	LeftFloor5 memory.Time `json:"left_floor_5,omitzero"` // as in a FenceOrder
+}
+
+// A FenceOrder is the body of a FenceEntry.
+type FenceOrder struct {
+	memory.Versions
+	// LeftFloor5 is when the store floor rose to 6, if it did. It is zero in a fence below store version 7.
+	LeftFloor5 memory.Time `json:"left_floor_5,omitzero"`
 }
 
 // Policies is the whole set of lifetime policies in force.

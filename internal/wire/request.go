@@ -105,6 +105,9 @@ func (r *Request) Needs() memory.Version {
 	if r.NamesModels() {
 		return memory.NamedModels
 	}
+	if r.mayRevive() {
+		return memory.ImportsAsk
+	}
 	for i := range r.Ops {
 		if r.Ops[i].ErasedWithin > 0 {
 			return memory.WholeVersion

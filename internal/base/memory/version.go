@@ -45,6 +45,12 @@ const (
 
 	// WholeConversations refuses the erase of a part of a conversation, unless it asks for a part.
 	WholeConversations = CertainVersion
+
+	// RestoresAsk refuses a restore until the operator has said what its target cannot show.
+	RestoresAsk = CertainVersion
+
+	// ImportsAsk refuses a line that an import below store floor 6 may have had, until the operator accepts it.
+	ImportsAsk = CertainVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

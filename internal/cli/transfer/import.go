@@ -47,6 +47,7 @@ type Importer struct {
 	// File names an export from below store floor 5. If it is empty, the first line that needs it sets it.
 	File      string
 	SameNames bool // as in client.Line
+	MayRevive bool // as in client.Line
 	// Neither callback runs beside another call of either.
 	Refused  func(line int, why *memory.Error)
 	Progress func(Imported)

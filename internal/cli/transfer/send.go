@@ -51,7 +51,7 @@ func (im *Importer) launch(ctx context.Context, lines []*input, after string) *b
 }
 
 func (im *Importer) send(ctx context.Context, b *batch) ([]api.Judged, error) {
-	body := &api.RawImport{Owner: b.lines[0].owner, Lines: make([]json.RawMessage, len(b.lines)), After: b.after}
+	body := &api.RawImport{Owner: b.lines[0].owner, Lines: make([]json.RawMessage, len(b.lines)), After: b.after, MayRevive: im.MayRevive}
 	for i, line := range b.lines {
 		var err *memory.Error
 		if body.Lines[i], err = line.ToSend(); err != nil {

@@ -35,6 +35,12 @@ type Restore struct {
 	Rehearsal bool       `json:"rehearsal,omitzero"`
 
 	ClocksWereAhead bool `json:"clocks_were_ahead,omitzero"`
+
+	// As in client.RestoreOptions.
+	LostAt          *time.Time `json:"lost_at,omitzero"`
+	AcceptEarlyEnds uint64     `json:"accept_early_ends,omitzero"`
+	PolicyFollows   [][]string `json:"policy_follows,omitzero"`
+	PolicyStays     [][]string `json:"policy_stays,omitzero"`
 }
 
 func (t *SetTarget) check() *memory.Error { return memory.CheckText("location", t.Location) }

@@ -89,6 +89,7 @@ type Import struct {
 	// As in client.Line.
 	File      string `json:"file,omitzero"`
 	SameNames bool   `json:"same_names,omitzero"`
+	MayRevive bool   `json:"may_revive,omitzero"`
 	After     string `json:"after,omitzero"`
 }
 
@@ -98,6 +99,7 @@ type RawImport struct {
 	Lines     []json.RawMessage `json:"lines"`
 	File      string            `json:"file,omitzero"`
 	SameNames bool              `json:"same_names,omitzero"`
+	MayRevive bool              `json:"may_revive,omitzero"`
 	After     string            `json:"after,omitzero"`
 }
 

@@ -26,5 +26,8 @@ func (c *call) stopBackups(ctx context.Context, body *api.StopBackups) (any, err
 }
 
 func (c *call) restore(ctx context.Context, body *api.Restore) (any, error) {
-	return c.client.Restore(ctx, body.Location, client.RestoreOptions{Backup: orZero(body.Backup), Rehearsal: body.Rehearsal, ClocksWereAhead: body.ClocksWereAhead})
+	return c.client.Restore(ctx, body.Location, client.RestoreOptions{
+		Backup: orZero(body.Backup), Rehearsal: body.Rehearsal, ClocksWereAhead: body.ClocksWereAhead,
+		LostAt: orZero(body.LostAt), AcceptEarlyEnds: body.AcceptEarlyEnds, PolicyFollows: body.PolicyFollows, PolicyStays: body.PolicyStays,
+	})
 }

@@ -32,7 +32,7 @@ func (c *call) sendEmbeddedLines(ctx context.Context, body *api.Import) ([]clien
 	lines := make([]client.Line, len(puts))
 	for i, p := range puts {
 		lines[i] = client.Line{
-			PutRequest: c.putRequest(owner, &p), Renewal: p.Renewal(), File: body.File, SameNames: body.SameNames,
+			PutRequest: c.putRequest(owner, &p), Renewal: p.Renewal(), File: body.File, SameNames: body.SameNames, MayRevive: body.MayRevive,
 			CreatedAt: orZero(p.CreatedAt), UpdatedAt: orZero(p.UpdatedAt), RenewedAt: orZero(p.RenewedAt), ExportedAt: orZero(p.ExportedAt),
 		}
 		if p.Origin != nil {

@@ -70,7 +70,7 @@ func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 	case wire.FoundEntry:
 		err = order(e, !st.Founded(), st.found)
 	case wire.FenceEntry:
-		err = order(e, st.Founded(), st.fence)
+		err = order(e, st.Founded(), st.applyFence)
 	case wire.KeysEntry:
 		err = order(e, st.Founded(), st.fenceKeys)
 	case wire.PolicyEntry:

@@ -147,6 +147,7 @@ func (st *step) beginRestore(plan *wire.RestorePlan) error {
 	err := st.amend(func(r *rules.Rules) {
 		r.Hasher, r.RevisionBase, r.Renames = plan.Places, uint64(st.time), plan.Renames
 		r.PolicyRevision, r.Policies = plan.Policies.Revision, barrier.PoliciesOf(plan.Policies)
+		r.UntracedUntil = plan.UntracedUntil
 		if len(plan.Renames) > 0 {
 			order := plan.Order(len(plan.Renames) - 1)
 			r.Migration, r.Vetted = &order.Migration, order.Vetted

@@ -19,7 +19,7 @@ func (s *State) NextOrder(orders *wire.Orders) *wire.Entry {
 	case orders.Backup.Step > s.work.Copying.Step: // first, since a restore brings the other rules with it
 		return (&backupChange{Order: &orders.Backup}).entry()
 	case orders.Fences.App > s.rules.Fences.App.Version, orders.Fences.Store > s.rules.Fences.Store.Version:
-		return wire.JSONEntry(wire.FenceEntry, orders.Fences)
+		return wire.JSONEntry(wire.FenceEntry, wire.FenceOrder{Versions: orders.Fences, LeftFloor5: orders.LeftFloor5})
 	case orders.Policies.Revision > s.rules.PolicyRevision:
 		return wire.JSONEntry(wire.PolicyEntry, orders.Policies)
 	case orders.Migration != nil && s.work.Migration.Accepts(orders.Migration):

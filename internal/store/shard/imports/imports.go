@@ -141,7 +141,11 @@ func (im *Import) judge(line *wire.Line, c *candidate) (wire.Verdict, *memory.Er
 	if c.thread != nil {
 		verdict, refusal = im.judgeInThread(c, word, verdict, refusal)
 	}
-	return im.judgeLifetime(c, verdict, refusal)
+	verdict, refusal = im.judgeLifetime(c, verdict, refusal)
+	if verdict == wire.LineSaved && refusal == nil {
+		refusal = im.checkTraced(c)
+	}
+	return verdict, refusal
 }
 
 // judgeLifetime amends the verdict on a copy that has expired. That still ends what it replaces.

@@ -34,6 +34,7 @@ type Rules struct {
 	StrictSince    memory.Time                 `json:"strict_since,omitzero"` // when it was upgraded to store version 3
 	Marks          wire.MarksOrder             `json:"marks,omitzero"`
 	WantedMarks    wire.Marks                  `json:"wanted_marks,omitempty"`
+	UntracedUntil  memory.Time                 `json:"untraced_until,omitzero"` // as in wire.Rules
 
 	// These are no earlier than the last change of owners' names. The first is set from store
 	// version 4 on. Until then each replica goes by what it has seen since its start.
@@ -106,7 +107,7 @@ func (r *Rules) Ordered() wire.Rules {
 	policies.Waiting = r.Waiting
 	return wire.Rules{
 		Fences:   memory.Versions{App: r.Fences.App.Version, Store: r.Fences.Store.Version},
-		Policies: policies, Renames: r.Renames,
+		Policies: policies, Renames: r.Renames, UntracedUntil: r.UntracedUntil,
 	}
 }
 
