@@ -294,9 +294,9 @@ class Cluster:
         self.commit_rekey()
 
 
-def restored(target: Path, app_version: int = 1) -> Cluster:
+def restored(target: Path, app_version: int = 1, *answers: str) -> Cluster:
     cluster = Cluster()
     cluster.app_version = app_version
-    cluster.cli("restore", target)
+    cluster.cli("restore", target, *answers)
     until(cluster.serves)
     return cluster

@@ -140,21 +140,20 @@ def test_a_repeated_import_from_a_clock_ahead_undoes_no_later_touch() -> None:
     promise(not target.keys(owner), "the thread is served after its confirmed deadline")
 
 
-def offer_a_thread_after_its_deadline_here(target: Cluster) -> None:
-    source = Cluster()
+def end_an_imported_thread(target: Cluster, source: Cluster) -> None:
     say(source, "123", SOON)
     assert target.load(source.cli("export"))
     deadline = target.touch("ana", "chats/trip/3", SOON)
     source.touch("ana", "chats/trip/3", DAY)
     outlast(deadline)
     assert not target.keys("ana")
-    target.load(source.cli("export"))
-    back = target.keys("ana")
-    promise(not back, f"of the thread that had ended, {back} are back")
 
 
 def test_an_import_revives_no_thread_whose_deadline_was_set_here() -> None:
-    offer_a_thread_after_its_deadline_here(Cluster())
+    end_an_imported_thread(target := Cluster(), source := Cluster())
+    target.load(source.cli("export"))
+    back = target.keys("ana")
+    promise(not back, f"of the thread that had ended, {back} are back")
 
 
 def test_a_file_whose_thread_has_ended_ends_the_whole_copy() -> None:
@@ -171,8 +170,8 @@ def test_a_file_whose_thread_has_ended_ends_the_whole_copy() -> None:
     promise(not left, f"the thread's latest lines have ended, and {left} is served")
 
 
-def offer_an_older_file_after_a_restore(target: Cluster, tmp_path: Path) -> None:
-    source = Cluster()
+def lose_an_expired_copy(target: Cluster, source: Cluster, tmp_path: Path) -> str:
+    """Gives an older file, in which it has no deadline."""
     target.cli("backup", tmp_path / "backups")
     source.put("ana", "secret")
     older = source.cli("export")
@@ -182,14 +181,14 @@ def offer_an_older_file_after_a_restore(target: Cluster, tmp_path: Path) -> None
     outlast(deadline)
     assert not target.get("ana", "secret")
     target.stop()
-
-    target = restored(tmp_path / "backups")
-    target.load(older)
-    promise(not target.get("ana", "secret"), "the memory that was seen expired is back")
+    return older
 
 
 def test_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -> None:
-    offer_an_older_file_after_a_restore(Cluster(), tmp_path)
+    older = lose_an_expired_copy(Cluster(), Cluster(), tmp_path)
+    target = restored(tmp_path / "backups")
+    target.load(older)
+    promise(not target.get("ana", "secret"), "the memory that was seen expired is back")
 
 
 def test_a_first_import_brings_nothing_that_was_saved_before_an_erase_here() -> None:
@@ -202,7 +201,12 @@ def test_a_first_import_brings_nothing_that_was_saved_before_an_erase_here() -> 
     promise(not target.get("ana", "secret"), "the erased owner's earlier memory is served")
 
 
-@open_bug
+def wants_the_operators_word(target: Cluster, lines: str) -> None:
+    refusal = target.try_cli("import", "-", stdin=lines)
+    promise(not target.keys("ana"), "what had ended is served")
+    promise(refusal.returncode and "--may-revive" in refusal.stderr, "the import does not say how to go on")
+
+
 def test_a_replaced_value_stays_out_after_floor_3_skipped_its_expired_replacement() -> None:
     source, target = Cluster(version=3), Cluster(version=3)
     source.put("ana", "home", "replaced")
@@ -213,11 +217,11 @@ def test_a_replaced_value_stays_out_after_floor_3_skipped_its_expired_replacemen
     assert tuesday
     outlast(deadline)
     assert target.load(tuesday)
-    for floor, version in (4, 4), (5, None):
-        target.upgrade(version)
-        target.raise_store_floor(floor)
-    target.load(monday)
-    promise(not target.get("ana", "home"), "the value that had been replaced is served")
+    target.upgrade()
+    target.raise_store_floor(7)
+    wants_the_operators_word(target, monday)
+    target.cli("import", "-", "--may-revive", stdin=monday)
+    assert target.get("ana", "home")
 
 
 def test_one_tenants_import_refuses_none_of_anothers() -> None:
@@ -291,14 +295,20 @@ def test_at_floor_5_one_tenants_import_refuses_none_of_anothers() -> None:
     assert c.get("globex:bo", "note")
 
 
-@open_bug
-def test_at_floor_5_an_import_revives_no_thread_that_was_extended_here() -> None:
-    offer_a_thread_after_its_deadline_here(at_floor_5())
+@pytest.mark.parametrize("by_way_of_6", [False, True])
+def test_an_import_revives_no_thread_that_was_extended_at_floor_5(by_way_of_6: bool) -> None:
+    end_an_imported_thread(target := Cluster(version=5), source := Cluster(version=5))
+    if by_way_of_6:
+        target.upgrade(6)
+        target.raise_store_floor(6)
+    target.upgrade()
+    target.raise_store_floor(7)
+    wants_the_operators_word(target, source.cli("export"))
 
 
-@open_bug
-def test_at_floor_5_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -> None:
-    offer_an_older_file_after_a_restore(at_floor_5(), tmp_path)
+def test_an_older_file_revives_no_copy_that_expired_at_floor_5_after_a_restore(tmp_path: Path) -> None:
+    older = lose_an_expired_copy(Cluster(version=5), Cluster(version=5), tmp_path)
+    wants_the_operators_word(restored(tmp_path / "backups"), older)
 
 
 @open_bug

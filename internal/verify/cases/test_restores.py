@@ -159,17 +159,25 @@ def test_a_restore_undoes_a_start_with_a_clock_far_ahead(tmp_path: Path) -> None
 
 
 def test_a_restore_keeps_a_memory_that_was_shortened_and_extended_again(tmp_path: Path) -> None:
-    restore_a_memory_that_was_extended_again(Cluster(), tmp_path)
+    lose_a_memory_that_was_extended_again(Cluster(), tmp_path)
+    promise(restored(tmp_path / "target").get("ana", "note"), "the memory was live throughout, and is missing")
 
 
-@open_bug
-def test_a_restore_keeps_what_was_shortened_and_extended_at_floor_5(tmp_path: Path) -> None:
-    c = Cluster(version=5)
-    c.upgrade()
-    restore_a_memory_that_was_extended_again(c, tmp_path)
+def test_a_restore_asks_about_what_was_shortened_and_extended_at_floor_5(tmp_path: Path) -> None:
+    lose_a_memory_that_was_extended_again(Cluster(version=5), tmp_path)
+    c, target = Cluster(), tmp_path / "target"
+    assert "--accept-early-ends 1" in c.cli("backup", "verify", target)
+    refusal = c.try_cli("restore", target)
+    promise(refusal.returncode and "--accept-early-ends 1" in refusal.stderr, "a live memory is left out unasked")
+    now = datetime.now(UTC)
+    late = c.try_cli("restore", target, "--accept-early-ends=1", f"--lost-at={(now + timedelta(hours=1)).isoformat()}")
+    promise(late.returncode and "its last write" in late.stderr, "a time of loss passes that the target contradicts")
+    c.cli("restore", target, "--accept-early-ends=1", f"--lost-at={now.isoformat()}")
+    assert c.keys("ana") == ["other"]
 
 
-def restore_a_memory_that_was_extended_again(c: Cluster, tmp_path: Path) -> None:
+def lose_a_memory_that_was_extended_again(c: Cluster, tmp_path: Path) -> None:
+    c.put("ana", "other")
     c.put("ana", "note")
     c.cli("backup", tmp_path / "target")
     deadline = c.touch("ana", "note", SOON)
@@ -177,7 +185,6 @@ def restore_a_memory_that_was_extended_again(c: Cluster, tmp_path: Path) -> None
     outlast(deadline)
     assert c.get("ana", "note")
     c.stop()
-    promise(restored(tmp_path / "target").get("ana", "note"), "the memory was live throughout, and is missing")
 
 
 def test_a_restore_keeps_a_memory_whose_new_source_nobody_erased(tmp_path: Path) -> None:

@@ -93,14 +93,21 @@ def test_after_version_4_a_rekey_adds_a_prefix_in_a_namespace_with_a_policy() ->
     promise(c.start_rekey(*TO_EPISODIC).code == "ok", "a re-key that version 4 accepted is refused")
 
 
-@open_bug
-def test_a_restored_policy_of_version_2_caps_what_has_left_its_namespace_since() -> None:
+@pytest.mark.parametrize("answer", ["follows", "stays"])
+def test_a_restore_asks_whether_a_policy_of_version_2_caps_what_has_left_its_namespace(answer: str) -> None:
     c = Cluster(version=2)
     cap(c, "chat")
     c.rekey({"namespace": ["chat", "facts"]}, {"namespace": ["facts"]})
     assert c.put("ana", "facts/before")["expires_at"]
-    await_restatement(c := from_its_backup(c))
-    promise(c.put("ana", "facts/after")["expires_at"], "the policy has let go of memories that it was meant for")
+    c.cli("backup", "take", target := Path("backups").absolute())
+    c.stop()
+    refusal = Cluster().try_cli("restore", target)
+    promise(refusal.returncode and """--policy-follows '["chat"]'""" in refusal.stderr, "the restore has guessed")
+    await_restatement(c := restored(target, c.app_version, f'--policy-{answer}=["chat"]'))
+    capped = c.put("ana", "facts/after")["expires_at"]
+    promise(bool(capped) == (answer == "follows"), "the policy does not reach as far as the operator has said")
+    assert c.put("ana", "chat/after")["expires_at"]
+    assert not any(policy.get("in_doubt") for policy in c.admin("status")["policies"])
 
 
 def test_a_restored_policy_of_version_2_follows_a_rekey_that_came_after_its_backup() -> None:
@@ -110,7 +117,7 @@ def test_a_restored_policy_of_version_2_follows_a_rekey_that_came_after_its_back
     c.cli("backup", "take", target := Path("backups").absolute())
     c.rekey({"namespace": ["chat", "facts"]}, {"namespace": ["facts"]})
     c.stop()
-    await_restatement(c := restored(target, c.app_version))
+    await_restatement(c := restored(target, c.app_version, "--policy-stays=chat"))
     promise(c.put("ana", "facts/after")["expires_at"], "the policy has let go of memories that it was meant for")
     promise(not c.put("ana", "old/after")["expires_at"], "it caps what had left before it was set")
 

@@ -48,7 +48,7 @@ var bugs = slices.Concat(
 	selectionBugs, refusalBugs, pagingBugs, langGraphBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
-	growthBugs, windowBugs, outageBugs, roundBugs, copyBugs,
+	growthBugs, windowBugs, outageBugs, roundBugs, copyBugs, questionBugs,
 )
 
 func named(name string) (*bug, error) {
