@@ -46,4 +46,4 @@ Most voters agree if they all see the same clone. Only a node outside the shard 
 ## Not covered
 
 The nodes that see the target may be down, or the cluster may be lost in the seconds before one of them is told. The running nodes then see just what they would at the true target, where they must confirm.
-The target is byte for byte what a cluster would have left that was lost at the cloning, which must be restored. So neither side can tell, and `TestNoEraseIsUndoneThoughAllRunningNodesSeeOneClone` is expected to fail.
+The target is byte for byte what a cluster would have left that was lost at the cloning, which must be restored. So neither side can tell, and a restore [asks the operator](asking-the-operator-about-old-data.md) (`TestNoEraseIsUndoneThoughAllRunningNodesSeeOneClone`).

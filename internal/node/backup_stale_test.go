@@ -12,7 +12,7 @@ import (
 
 // newClusterAfter returns an empty cluster whose clocks are some time past another's.
 func newClusterAfter(lost *cluster, d time.Duration) *cluster {
-	c := newCluster(lost.T, 1)
+	c := newCluster(lost.TB, 1)
 	c.stopFor(lost.now + d - c.now)
 	return c
 }
@@ -82,7 +82,9 @@ func TestALateRestoreNeedsTheTimeOfTheLoss(t *testing.T) {
 
 func TestAnIdleClustersTargetIsNotStale(t *testing.T) {
 	lost, target := newClusterWithDirectory(t)
-	lost.wait(backup.StaleAfter + time.Minute)
+	for end := lost.now + backup.StaleAfter + time.Minute; lost.now < end; {
+		lost.wait(30 * time.Second)
+	}
 	c := newClusterAfter(lost, time.Minute)
 	if refusal := c.refusalOfRestore(target, wire.BackupCall{}); refusal != "" {
 		t.Fatal(refusal)

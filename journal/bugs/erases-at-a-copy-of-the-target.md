@@ -25,4 +25,4 @@ Until one of two copies is written to, nothing in them can say which a restore w
 
 **Tests.** `TestNoEraseIsConfirmedAtAStaleCopyOfTheTarget`, `TestNoEraseIsConfirmedAtAClone`, `TestATargetThatOneReplicaIsLeftWithCannotBeRestored` and `test_no_erase_is_confirmed_at_a_clone_of_the_target`.
 
-**Open** if all running nodes see the same clone, since each then finds the mark. `TestNoEraseIsUndoneThoughAllRunningNodesSeeOneClone` is expected to fail.
+If all running nodes see the same clone, each finds the mark. A restore then [asks the operator](../asking-the-operator-about-old-data.md) (`TestNoEraseIsUndoneThoughAllRunningNodesSeeOneClone`).

@@ -8,4 +8,6 @@
 
 **Fix.** None below floor 6, where each entry must apply as in the release. So neither a leader nor version 6 has that evidence.
 
-**Test.** Expected to fail: `test_at_floor_5_an_import_revives_no_thread_that_was_extended_here`, `test_at_floor_5_an_older_file_revives_no_expired_copy_after_a_restore`.
+From store floor 7 such a line [asks the operator](../asking-the-operator-about-old-data.md).
+
+**Tests.** `test_an_import_revives_no_thread_that_was_extended_at_floor_5`, `test_an_older_file_revives_no_copy_that_expired_at_floor_5_after_a_restore`.

@@ -12,9 +12,8 @@ A gap in the trail or a restore casts doubt only on what came before it.
 
 **Test.** `TestTheAuditTrailTellsWhichRekeysAPolicyOfVersion2Follows`.
 
-**Still open.** A backup of those versions has no trail, so its policy still lets go, and is marked as in doubt. Following every re-key would end memories that had left before the policy was set.
+**After a restore.** A backup of those versions has no trail, so its policy let go, and was marked as in doubt. Following every re-key would end memories that had left before the policy was set.
 No rule can be right for both orders. Version 2 was given the policy before the re-key, and again after it, and then backed up. Every object of the two targets was decoded, and they differ only in times and random numbers.
-Letting go stays the choice, since a new policy mends that and nothing mends a loss.
-`test_a_restored_policy_of_version_2_caps_what_has_left_its_namespace_since` is expected to fail.
+So from store floor 7 the restore [asks the operator](../asking-the-operator-about-old-data.md) (`test_a_restore_asks_whether_a_policy_of_version_2_caps_what_has_left_its_namespace`).
 
 Where the evidence does show the order, as for a re-key after the backup, the restore now passes it on (`test_a_restored_policy_of_version_2_follows_a_rekey_that_came_after_its_backup`). It does not consult older backups.

@@ -9,4 +9,4 @@ A tester of the others' leads put a message again without `expires_with`, and en
 
 **Tests.** `shard.TestARestoreKeepsWhatWasLiveThroughout`, and `TestARestoreHasJustTheRecordsThatLivedThroughout`, of whose 150 seeds 120 failed before.
 
-**Open below floor 6,** where no such notes are written. `test_a_restore_keeps_what_was_shortened_and_extended_at_floor_5` is expected to fail.
+**Below floor 6** no such notes are written, so a restore [asks the operator](../asking-the-operator-about-old-data.md) (`test_a_restore_asks_about_what_was_shortened_and_extended_at_floor_5`).

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -152,8 +153,9 @@ func TestARestoreBringsBackNoName(t *testing.T) {
 	for _, floor := range []memory.Version{memory.DerivedVersion, memory.MendedVersion} {
 		t.Run(fmt.Sprint("a backup at floor ", floor), func(t *testing.T) {
 			t.Parallel()
-			target := t.TempDir()
+			target, options := t.TempDir(), client.RestoreOptions{}
 			if floor == memory.DerivedVersion {
+				options.LostAt = time.Date(2020, 6, 1, 0, 0, 0, 0, time.UTC)
 				unpack(t, "testdata/backup-2-renamed.zip", target)
 			} else {
 				lost := upgradedWithNames(t)
@@ -163,7 +165,7 @@ func TestARestoreBringsBackNoName(t *testing.T) {
 
 			d := open(t, dev.Config{NodeArgs: purgingOften})
 			devtest.Eventually(t, func() error {
-				backups, err := d.Restore(t.Context(), target, client.RestoreOptions{})
+				backups, err := d.Restore(t.Context(), target, options)
 				if err == nil && backups.Restore.State != wire.Restored {
 					return fmt.Errorf("the restore is %s", wire.JSON(backups))
 				}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,7 +73,7 @@ func TestTheThreadsThatVersion5StoredOpenWhole(t *testing.T) {
 	if *writeThreadsWith != "" {
 		writeThreads(t, *writeThreadsWith)
 	}
-	for part, command := range map[string]string{"node-1": "", "target": "restore", "export.jsonl": "import"} {
+	for part, command := range map[string]string{"node-1": "", "target": "restore --lost-at=" + storedAt.Format(time.RFC3339), "export.jsonl": "import"} {
 		t.Run(part, func(t *testing.T) {
 			t.Parallel()
 			stored, cfg := t.TempDir(), dev.Config{Gateways: 1}
@@ -81,7 +82,8 @@ func TestTheThreadsThatVersion5StoredOpenWhole(t *testing.T) {
 			}
 			d := open(t, cfg)
 			if command != "" {
-				d.ok(operator{t, devtest.Binary(t), d.cluster}.run("", command, filepath.Join(stored, part)))
+				args := slices.Insert(strings.Fields(command), 1, filepath.Join(stored, part))
+				d.ok(operator{t, devtest.Binary(t), d.cluster}.run("", args...))
 			}
 			d.holdsThreads(storedAt.Add(century / 2))
 			d.raise(memory.StoreFleet, memory.StoreVersion)

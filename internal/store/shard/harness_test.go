@@ -189,6 +189,8 @@ type bench struct {
 	storeVersion memory.Version // of its requests, if not 1
 	ids          uint64
 	orders       wire.Orders
+
+	withholdsWord bool // its lines go without --may-revive
 }
 
 // newBench is at the newest store floor.
@@ -229,7 +231,7 @@ func (b *bench) wait(d time.Duration) memory.Time {
 }
 
 func (b *bench) request(owner string, ops ...wire.Op) *wire.Request {
-	req := &wire.Request{Owner: owner, Ops: ops, NotAfter: b.now.Add(wire.DefaultNotAfter)}
+	req := &wire.Request{Owner: owner, Ops: b.withWord(ops), NotAfter: b.now.Add(wire.DefaultNotAfter)}
 	req.Lease.Versions = memory.Versions{App: b.version, Store: max(b.storeVersion, 1)}
 	b.ids++
 	binary.BigEndian.PutUint64(req.ID[:], b.ids*0x9e3779b97f4a7c15)

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,7 +68,10 @@ func TestARestoreAsksWhetherAPolicyOfVersion2Follows(t *testing.T) {
 	s := newSite(t, 1, memory.DerivedVersion)
 	k := s.withTarget()
 	k.setPolicies(wire.Policy{Namespace: chat[0], MaxTTLSeconds: 60}, wire.Policy{Namespace: other[0], MaxTTLSeconds: 60})
-	s.rekey("chat/facts", "facts", nil)
+	out := renaming("chat", "facts")
+	if out.From.Namespace = &[]string{"chat", "facts"}; !s.commitIfAccepted(out) {
+		t.Fatal("the shard refused the re-key")
+	}
 	k.backUpAs(s.hasher)
 	for _, story := range []struct {
 		answers wire.RestoreAnswers
@@ -90,9 +94,24 @@ func accepted(file []wire.Op) []wire.Op {
 	return amended(file, func(line *wire.Line) { line.MayRevive = true })
 }
 
+// withWord accepts every line that an upgraded shard would ask about, since all other rules of imports must hold in spite of that.
+func (b *bench) withWord(ops []wire.Op) []wire.Op {
+	if b.withholdsWord || !b.state.Founded() || b.state.Rules().UntracedUntil == 0 {
+		return ops
+	}
+	ops = slices.Clone(ops)
+	for i := range ops {
+		if ops[i].Line != nil {
+			ops[i] = accepted(ops[i : i+1])[0]
+		}
+	}
+	return ops
+}
+
 // asksOnlyAboutOlder checks that a source's memory comes in only on the operator's word, and a new one at once.
 func (s *site) asksOnlyAboutOlder(source *site) {
 	s.Helper()
+	s.withholdsWord = true
 	older := source.file()
 	s.takes(older, "conflict")
 	s.has()
@@ -127,6 +146,7 @@ func TestAnImportAsksAboutWhatIsOlderThanTheEndOfFloor5(t *testing.T) {
 	})
 	t.Run("began at 6", func(t *testing.T) {
 		source, s := sourceWithAMemory(t), newSite(t, 2, memory.WholeVersion)
+		s.withholdsWord = true
 		s.takes(accepted(source.file()), "needs_floor")
 		s.takes(source.file(), "saved")
 		source.ok("ana", put("more", `2`, forever))
@@ -171,7 +191,7 @@ func TestARestoredClusterAsksAboutImportsThatItCannotTrace(t *testing.T) {
 			}
 			s.raiseFloor(story.lost)
 			s.restoreInto(story.into, k)
-			if story.asks {
+			if s.withholdsWord = true; story.asks {
 				s.asksOnlyAboutOlder(source)
 			} else {
 				s.takes(source.file(), "saved")
