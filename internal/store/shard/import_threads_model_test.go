@@ -27,6 +27,8 @@ type threadMove struct {
 	skew     time.Duration // of the source
 	files    [][]wire.Op
 	story    []string
+	// fromFloor5 is a history that began there, which kept no thread's deadline right. So only revivals after the raise count.
+	fromFloor5 bool
 
 	messages map[string]*message // by value
 	shown    map[string]memory.Record
@@ -76,11 +78,40 @@ func playThreadMoves(t *testing.T) {
 	}
 }
 
+const revival = "what had gone is back"
+
+func TestNoThreadThatEndedAtFloor5ComesBackUnasked(t *testing.T) {
+	t.Parallel()
+	met := map[string]int{}
+	for seed := range uint64(60) {
+		m := &threadMove{t: t, seed: seed, dice: rand.New(rand.NewPCG(seed, 7)), met: map[string]int{}, from: newSite(t, 1, newest), fromFloor5: true}
+		m.to, m.kept = keptSite(t, memory.PlainVersion)
+		m.now, m.messages, m.written, m.offered = m.from.now.Add(time.Hour), map[string]*message{}, map[string]memory.Time{}, map[string]memory.Time{}
+		m.kept.backUp()
+		for range 80 {
+			m.step()
+		}
+		m.to.upgrade()
+		m.kept.backUp()
+		m.met = met
+		for range 40 {
+			m.to.withholdsWord = true // a restore gives it another bench
+			m.step()
+		}
+	}
+	if t.Log(met); met["must stay out"] < 10 || met["saved"] < 10 {
+		t.Error("the histories are too easy")
+	}
+}
+
 func (m *threadMove) tell(what ...any) {
 	m.story = append(m.story, fmt.Sprint(m.now.Sub(dawn), what))
 }
 
 func (m *threadMove) require(holds bool, otherwise string) {
+	if m.fromFloor5 && (otherwise != revival || m.to.state.StoreFence() < memory.ImportsAsk) {
+		return
+	}
 	if !holds {
 		m.t.Fatalf("seed %d, with the source %v ahead: %s\n%s", m.seed, m.skew, otherwise, strings.Join(m.story, "\n"))
 	}
@@ -257,7 +288,7 @@ func (m *threadMove) offer(line wire.Op) string {
 
 	if !was && (each.erased || each.ranOut.here || said <= each.ranOut.at) {
 		m.met["must stay out"]++
-		m.require(!is, "what had gone is back")
+		m.require(!is, revival)
 	}
 	switch {
 	case said < m.last.at && before != 0:

@@ -35,6 +35,12 @@ var questionBugs = []bug{
 		test:    test{"control", "TestARestoredPolicyReachesAsFarAsTheOperatorSays"},
 	},
 	{
+		name: "old-line-goes-unasked", promise: check.Gone,
+		mistake: "An import takes a line from before the end of store floor 5 without asking.",
+		edits:   []edit{{"store/shard/imports/untraced.go", `if until == 0 ||`, `if until >= 0 ||`}},
+		test:    test{"store/shard", "TestNoThreadThatEndedAtFloor5ComesBackUnasked"},
+	},
+	{
 		name: "import-forgets-floor-5", promise: check.Gone,
 		mistake: "A cluster that store version 6 raised takes older lines without asking.",
 		edits:   []edit{{"store/shard/untraced.go", `max(order.LeftFloor5, `, `max(0, `}},
