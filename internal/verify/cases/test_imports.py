@@ -321,3 +321,17 @@ def test_at_floor_5_a_later_import_keeps_a_threads_order() -> None:
         assert copy.load(source.cli("export"))
     listed = [memory["key"] for memory in copy.call("/v1/memories/list", {"owner": "ana"})["memories"]]
     promise(listed == ["3", "2", "1"], f"the copy lists {listed}")
+
+
+def test_a_cluster_that_began_at_floor_6_never_asks_about_a_line(tmp_path: Path) -> None:
+    source, c = Cluster(version=6), Cluster(version=6)
+    source.put("ana", "first")
+    assert c.load(source.cli("export"))
+    source.put("ana", "second")
+    lines = source.cli("export")
+    c.upgrade()
+    for answered in ("import", "-", "--may-revive"), ("restore", tmp_path, "--accept-early-ends=1"):
+        assert "needs_floor" in c.try_cli(*answered, stdin=lines).stderr
+    c.raise_store_floor(7)
+    promise(c.load(lines), "the import is refused")
+    assert c.keys("ana") == ["first", "second"]
