@@ -83,18 +83,20 @@ const revival = "what had gone is back"
 func TestNoThreadThatEndedAtFloor5ComesBackUnasked(t *testing.T) {
 	t.Parallel()
 	met := map[string]int{}
-	for seed := range uint64(60) {
+	for seed := range uint64(300) {
 		m := &threadMove{t: t, seed: seed, dice: rand.New(rand.NewPCG(seed, 7)), met: map[string]int{}, from: newSite(t, 1, newest), fromFloor5: true}
 		m.to, m.kept = keptSite(t, memory.PlainVersion)
 		m.now, m.messages, m.written, m.offered = m.from.now.Add(time.Hour), map[string]*message{}, map[string]memory.Time{}, map[string]memory.Time{}
 		m.kept.backUp()
-		for range 80 {
+		for range 20 {
 			m.step()
 		}
+		m.writeHere(func() bool { return m.write(m.to) })
+		m.pass(2 * time.Minute) // which ends the thread, if that write gave it one of the short lifetimes
 		m.to.upgrade()
 		m.kept.backUp()
 		m.met = met
-		for range 40 {
+		for range 20 {
 			m.to.withholdsWord = true // a restore gives it another bench
 			m.step()
 		}

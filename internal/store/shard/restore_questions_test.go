@@ -12,13 +12,13 @@ import (
 )
 
 // tryToPlan plans a restore into a new cluster of this version.
-func (k *kept) tryToPlan(answers wire.RestoreAnswers) (_ *wire.RestorePlan, refusal string) {
+func (k *kept) tryToPlan(answers wire.RestoreAnswers) (refusal string) {
 	k.ship()
-	result, err := k.tryTask(k.target, wire.Task{Kind: wire.PlanTask, Rehearsal: true, Floor: memory.StoreVersion, Answers: answers})
+	_, err := k.tryTask(k.target, wire.Task{Kind: wire.PlanTask, Rehearsal: true, Floor: memory.StoreVersion, Answers: answers})
 	if err != nil {
-		return nil, err.Error()
+		return err.Error()
 	}
-	return result.Plan, ""
+	return ""
 }
 
 func TestARestoreAsksBeforeItEndsWhatFloor5MayHaveExtended(t *testing.T) {
@@ -27,7 +27,7 @@ func TestARestoreAsksBeforeItEndsWhatFloor5MayHaveExtended(t *testing.T) {
 		k.ok("ana", put("a", `1`, forever), put("b", `2`, forever), put("c", `3`, forever))
 		k.backUp()
 		k.ok("ana", on(wire.EraseKey, "c"))
-		if _, refusal := k.tryToPlan(wire.RestoreAnswers{}); refusal != "" {
+		if refusal := k.tryToPlan(wire.RestoreAnswers{}); refusal != "" {
 			t.Fatalf("at floor %d, without a shortening: %s", floor, refusal)
 		}
 		for _, path := range []string{"a", "b"} {
@@ -35,7 +35,7 @@ func TestARestoreAsksBeforeItEndsWhatFloor5MayHaveExtended(t *testing.T) {
 			k.ok("ana", touch(path))
 		}
 		for accepted := range uint64(3) {
-			_, refusal := k.tryToPlan(wire.RestoreAnswers{EarlyEnds: accepted})
+			refusal := k.tryToPlan(wire.RestoreAnswers{EarlyEnds: accepted})
 			if asks := floor == memory.PlainVersion && accepted < 2; asks && !strings.Contains(refusal, "--accept-early-ends 2") || !asks && refusal != "" {
 				t.Errorf("at floor %d, with %d accepted, the restore gets %q", floor, accepted, refusal)
 			}
@@ -54,11 +54,11 @@ func TestARestoreAsksAboutANewSourceOfFloor5OnlyBesideAnErase(t *testing.T) {
 	k.ok("ana", from("facts/2", "turns/2"))
 	k.backUp()
 	k.ok("ana", from("profile", "turns/1"))
-	if _, refusal := k.tryToPlan(wire.RestoreAnswers{}); refusal != "" {
+	if refusal := k.tryToPlan(wire.RestoreAnswers{}); refusal != "" {
 		t.Fatal(refusal)
 	}
 	k.ok("ana", on(wire.EraseKey, "turns/2"))
-	if _, refusal := k.tryToPlan(wire.RestoreAnswers{}); !strings.Contains(refusal, "--accept-early-ends 1") {
+	if refusal := k.tryToPlan(wire.RestoreAnswers{}); !strings.Contains(refusal, "--accept-early-ends 1") {
 		t.Errorf("the restore gets %q", refusal)
 	}
 }
@@ -83,7 +83,7 @@ func TestARestoreAsksWhetherAPolicyOfVersion2Follows(t *testing.T) {
 		{wire.RestoreAnswers{Follows: chat}, ""},
 		{wire.RestoreAnswers{Stays: chat}, ""},
 	} {
-		if _, refusal := k.tryToPlan(story.answers); !strings.Contains(refusal, story.refusal) || story.refusal == "" && refusal != "" {
+		if refusal := k.tryToPlan(story.answers); !strings.Contains(refusal, story.refusal) || story.refusal == "" && refusal != "" {
 			t.Errorf("with %s the restore gets %q", wire.JSON(story.answers), refusal)
 		}
 	}
