@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness import DAY, SOON, Cluster, end, name, outlast, restored, sh, spawn, until, within
 from mocks import spawn_ahead
-from verdict import open_bug, promise
+from verdict import promise
 
 
 def copy_at_rest(c: Cluster, commands: str) -> None:
