@@ -253,7 +253,8 @@ def test_a_start_with_a_clock_far_ahead_ends_no_memory() -> None:
     c.put("ana", "turn", ttl=20 * DAY)
     peers = start_a_month_ahead(c)
     refused = c.try_cli("node", "accept-time", datetime.now(UTC).isoformat(), peers)
-    assert refused.returncode == 1 and "set them right" in refused.stdout
+    assert refused.returncode == 1
+    assert "set them right" in refused.stdout
     c.stop()
     c.spawn = spawn
     c.start()
