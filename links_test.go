@@ -39,10 +39,10 @@ func TestTheManualLeadsSomewhere(t *testing.T) {
 	manual := slices.Concat(top, inFolders)
 	journal, _ := filepath.Glob("journal/*.md")
 	bugs, _ := filepath.Glob("journal/bugs/*.md")
-	readme := prose(t, "README.md")
+	contents := prose(t, "docs/README.md")
 	for _, page := range manual {
-		if !strings.Contains(readme, "]("+page+")") {
-			t.Errorf("README.md does not list %s", page)
+		if page != "docs/README.md" && !strings.Contains(contents, "]("+strings.TrimPrefix(page, "docs/")+")") {
+			t.Errorf("docs/README.md does not list %s", page)
 		}
 		for _, path := range sourcePath.FindAllStringSubmatch(prose(t, page), -1) {
 			if _, err := os.Stat(path[1]); err != nil {
@@ -60,5 +60,12 @@ func TestTheManualLeadsSomewhere(t *testing.T) {
 				t.Errorf("%s has a broken link, %s", page, found[0][1:])
 			}
 		}
+	}
+}
+
+func TestTheReadmeStaysShort(t *testing.T) {
+	const budget = 900
+	if words := len(strings.Fields(prose(t, "README.md"))); words > budget {
+		t.Errorf("README.md has %d words outside its examples; move some to the manual, to keep within %d", words, budget)
 	}
 }

@@ -39,7 +39,7 @@ func rerun(t *testing.T, failure string) (complaint string) {
 	cmd.Env = append(os.Environ(), show+"=1")
 	switch output, err := cmd.CombinedOutput(); {
 	case err == nil:
-		return "the bug is gone: take out this test's mark, and its row in the README's known issues"
+		return "the bug is gone: take out this test's mark, and its row in docs/known-issues.md"
 	case !strings.Contains(string(output), failure):
 		return "the test fails, but not with \"" + failure + "\":\n" + string(output)
 	}

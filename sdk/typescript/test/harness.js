@@ -83,5 +83,5 @@ export const refuse =
 
 /** Marks the test of a bug that is not fixed yet. It asserts the right behaviour, and must fail with that message. */
 export function openBug(name, failure, body) {
-  test(name, (t) => assert.rejects(body(t), failure, "the bug is gone: take out this mark, and its row in the README"));
+  test(name, (t) => assert.rejects(body(t), failure, "the bug is gone: take out this mark, and its known issue"));
 }
