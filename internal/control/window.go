@@ -14,8 +14,8 @@ func (m *Machine) StoreFloor() memory.Version { return m.floors.Store.Version }
 // or nil. It waits for every member: with a majority, a rolling restart would end the way back by accident.
 // It evicts, since no older process could be served anyway.
 func (m *Machine) RaiseIntoWindow() *wire.Call {
-	f, target := &m.floors.Store, m.binary.OldestFloor()
-	if m.cluster == nil || f.Version >= target || len(m.oldNodes(m.binary)) > 0 || m.restoring() {
+	f, target := &m.floors.Store, m.binary.EntryFloor()
+	if m.cluster == nil || f.Version >= m.binary.OldestFloor() || len(m.oldNodes(m.binary)) > 0 || m.restoring() {
 		return nil
 	}
 	if f.Raise != nil { // an operator's comes first

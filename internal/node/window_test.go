@@ -13,7 +13,7 @@ import (
 
 var (
 	oldestFloor = memory.StoreVersion.OldestFloor()
-	olderFloors = []memory.Version{1, 2, 3, 4}
+	olderFloors = []memory.Version{1, 2, 3, 4, 5}
 )
 
 // newOldCluster has a record that is kept, and one that was erased.
@@ -66,7 +66,7 @@ func TestAnOldClusterRaisesItsFloorAndServes(t *testing.T) {
 			c.upgrade()
 			c.expectOldRecords()
 			c.until("the raise has ended", func() bool { return c.storeFloor().State == wire.Raised })
-			if got := c.storeFloor(); got.Floor != oldestFloor || got.Proof.From != floor {
+			if got := c.storeFloor(); got.Floor != memory.StoreVersion || got.Proof.From != floor {
 				t.Errorf("the floor is %s", wire.JSON(got))
 			}
 			c.awaitSameState()
@@ -91,7 +91,7 @@ func TestAnOldProcessThatKeepsRenewingHoldsUpNoUpgrade(t *testing.T) {
 		for _, m := range c.members {
 			ask[wire.Reply](m, wire.ControlFrame, renew)
 		}
-		return c.storeFloor().Floor == oldestFloor
+		return c.storeFloor().Floor == memory.StoreVersion
 	})
 	c.expectOldRecords()
 }
@@ -155,7 +155,7 @@ func TestALostBackupTargetHoldsUpNoUpgrade(t *testing.T) {
 		t.Fatalf("without its evidence the raise is %s", c.storeFloor().State)
 	}
 	c.call(wire.Call{Verb: wire.StopBackups, Backup: &wire.BackupCall{TargetLost: true}})
-	c.until("the floor has risen", func() bool { return c.storeFloor().Floor == oldestFloor })
+	c.until("the floor has risen", func() bool { return c.storeFloor().Floor == memory.StoreVersion })
 	c.do(eraseKey("kept"))
 }
 
@@ -175,9 +175,9 @@ func TestALostNodeHoldsUpNoUpgrade(t *testing.T) {
 }
 
 func TestANodeStopsBesideAnOlderBinaryBelowItsWindow(t *testing.T) {
-	for _, binary := range []memory.Version{4, 5} {
+	for _, binary := range []memory.Version{5, 6} {
 		for i := range 3 {
-			c := newOldCluster(t, 4)
+			c := newOldCluster(t, 5)
 			for _, m := range c.members {
 				m.restartOn(binary)
 			}
@@ -185,7 +185,7 @@ func TestANodeStopsBesideAnOlderBinaryBelowItsWindow(t *testing.T) {
 			m := c.members[i]
 			m.mayStop = true
 			m.restartOn(memory.StoreVersion)
-			if c.until("it stops", func() bool { return m.node == nil }); !strings.Contains(m.stopped.Error(), "raise the floor to 5 first") {
+			if c.until("it stops", func() bool { return m.node == nil }); !strings.Contains(m.stopped.Error(), "raise the floor to 6 first") {
 				t.Errorf("beside version %d it says: %v", binary, m.stopped)
 			}
 			m.mayStop = false
@@ -197,7 +197,7 @@ func TestANodeStopsBesideAnOlderBinaryBelowItsWindow(t *testing.T) {
 }
 
 func TestANodeThatMissedTheRaiseIntoItsWindowCatchesUp(t *testing.T) {
-	c := newOldCluster(t, 4)
+	c := newOldCluster(t, 5)
 	away := c.members[2]
 	away.kill()
 	for _, m := range c.members[:2] {

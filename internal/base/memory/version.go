@@ -56,6 +56,15 @@ const (
 // OldestFloor is the lowest store floor at which a binary of this store version serves.
 func (v Version) OldestFloor() Version { return v - 1 }
 
+// EntryFloor is where a binary of this store version raises a cluster that is below its OldestFloor.
+// From version 7 on that is its own: no older binary has logged that fence, so its conversions are free to be stricter.
+func (v Version) EntryFloor() Version {
+	if v >= CertainVersion {
+		return v
+	}
+	return v.OldestFloor()
+}
+
 // A Fleet is a set of processes that share a floor.
 type Fleet string
 

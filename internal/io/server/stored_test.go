@@ -60,12 +60,20 @@ func openArchiveAt(t *testing.T, path string, version memory.Version, cfg dev.Co
 	unpack(t, path, filepath.Join(cfg.Dir, "node-1"))
 	d := open(t, cfg)
 	devtest.Eventually(t, func() error {
-		if floor := d.storeFloor(); floor != max(version, memory.StoreVersion.OldestFloor()) {
+		if floor := d.storeFloor(); floor != floorAfterUpgrade(version) {
 			return fmt.Errorf("the store floor is %d", floor)
 		}
 		return nil
 	})
 	return d
+}
+
+// floorAfterUpgrade is the store floor that a cluster of a version reaches by itself on this build.
+func floorAfterUpgrade(version memory.Version) memory.Version {
+	if version < memory.StoreVersion.OldestFloor() {
+		return memory.StoreVersion.EntryFloor()
+	}
+	return version
 }
 
 // A diary is one owner's records in a cluster of one node.
