@@ -169,12 +169,12 @@ func TestWhatAReleasedBinaryStoredOpensWhole(t *testing.T) {
 	if output, err := exec.CommandContext(t.Context(), "cp", "-a", target+"/.", backups).CombinedOutput(); err != nil {
 		t.Fatal(err, output)
 	}
-	upgraded := operator{t, devtest.Binary(t), old.cluster}
+	upgraded, floor := operator{t, devtest.Binary(t), old.cluster}, floorAfterUpgrade(status.Floors.Store)
 	upgraded.startOn(upgraded.binary, old.cluster.Processes()...)
 	devtest.Eventually(t, func() error {
 		status, err := admin.Status(t.Context())
 		converting := func(s wire.ShardStatus) bool { return s.Converting }
-		if err == nil && (status.Floors.Store != memory.StoreVersion.OldestFloor() || slices.ContainsFunc(status.Shards, converting)) {
+		if err == nil && (status.Floors.Store != floor || slices.ContainsFunc(status.Shards, converting)) {
 			return errors.New("the floor has not risen, or rows are being converted")
 		}
 		return err
