@@ -43,6 +43,9 @@ const (
 	// OwnDeletes has a run's own delete excuse only itself.
 	OwnDeletes = CertainVersion
 
+	// ReturnedNames lets a guard follow a name that a re-key has given back to the record that had it.
+	ReturnedNames = CertainVersion
+
 	// WholeConversations refuses the erase of a part of a conversation, unless it asks for a part.
 	WholeConversations = CertainVersion
 

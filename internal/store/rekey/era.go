@@ -43,6 +43,19 @@ func (h *History) GivenSince(era Era, n memory.Name) bool {
 	return false
 }
 
+// ReachesSameAs reports whether n was a live name in an era, and now reaches the record that it reached then.
+func (h *History) ReachesSameAs(era Era, n memory.Name) bool {
+	current, status := h.Resolve(n)
+	rows, step := h.rowsOf(n.Owner), int(era/2)
+	if era.Open() {
+		if side, twin, _ := rows.pair(step, n); side == New {
+			n = twin
+		}
+	}
+	origin, wasLive := rows.origin(n, step)
+	return wasLive && status != Gone && h.Origin(current) == origin.Source()
+}
+
 // Shows reports whether a read of the namespace, in an era, would have shown the
 // record with a live name.
 func (h *History) Shows(era Era, ns memory.Namespace, live memory.Name) bool {

@@ -17,11 +17,9 @@ import (
 var (
 	errOwnerErased     = memory.Errorf(memory.StaleEpoch, "the owner was erased during the run; drop what the run holds")
 	errNamespaceErased = memory.Errorf(memory.StaleEpoch, "a namespace that the run has read was erased since; drop what the run holds")
-	errItemGone        = memory.Errorf(memory.StaleEpoch, "the item has gone since the run read it, and may have gone with a source; "+
-		"redo the work in a new run, or delete the item first to start it afresh")
-	errItemErased = memory.Errorf(memory.StaleEpoch, "the item has gone since the run read it, as another has erased it; "+
-		"redo the work in a new run, or delete the item first to start it afresh")
-	errSourceUnknown = memory.Errorf(memory.StaleEpoch, "the item has lost a source since the run read it, and the guard does not say which it had; "+
+	errItemGone        = memory.Errorf(memory.StaleEpoch, "the item has gone since the run read it, and may have gone with a source; redo the work in a new run")
+	errItemErased      = memory.Errorf(memory.StaleEpoch, "the item has gone since the run read it, as another has erased it; redo the work in a new run")
+	errSourceUnknown   = memory.Errorf(memory.StaleEpoch, "the item has lost a source since the run read it, and the guard does not say which it had; "+
 		"redo the work in a new run, which gets the item and puts it under that name")
 	errSourceErased = memory.Errorf(memory.StaleEpoch, "a source that the item had when the run read it was erased; redo the work in a new run")
 	errNameReused   = memory.Errorf(memory.StaleEpoch, "a re-key has given a name that the run has read to another item; redo the work in a new run")
@@ -32,6 +30,7 @@ var (
 // A guarding holds one request's puts to its guard. Items are known by their origins.
 type guarding struct {
 	*writing
+	own     ownDeletes
 	reads   map[memory.Source][]*wire.Read // since the run's own last delete of each
 	traced  map[uint64]bool                // the revisions whose ancestors the guard names
 	deleted map[memory.Source]bool         // by the request so far
@@ -101,13 +100,8 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 	case (len(guard.Reads)+len(guard.Deletes))*(1+len(w.names().Past())/8) > erase.MaxLooks: // each is followed through every re-key
 		return nil, errLongGuard
 	}
-	deletedAt := map[memory.Source]uint64{}
-	for _, deleted := range guard.Deletes {
-		if origin, known := w.originOf(deleted.Source); known && !w.givenSince(deleted.Era, deleted.Source) {
-			deletedAt[origin] = max(deletedAt[origin], deleted.Epoch)
-		}
-	}
-	g := &guarding{w, map[memory.Source][]*wire.Read{}, map[uint64]bool{}, map[memory.Source]bool{}, w.StoreFence() >= memory.WholeVersion}
+	g := &guarding{writing: w, own: w.ownDeletes(), reads: map[memory.Source][]*wire.Read{}, traced: map[uint64]bool{}, deleted: map[memory.Source]bool{}}
+	g.heedsKeyErases = w.StoreFence() >= memory.WholeVersion
 	for i := range guard.Reads {
 		read := &guard.Reads[i]
 		if w.namespaceErasedSince(read.Basis) {
@@ -123,9 +117,15 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 		if !known && read.Derived {
 			return nil, errSourceUnknown // any put may be its copy
 		}
-		if known && read.Epoch >= deletedAt[origin] {
+		switch {
+		case !known:
+			continue
+		case read.Epoch >= g.own.lastOf[origin]:
 			g.reads[origin] = append(g.reads[origin], read)
 			g.traced[read.Revision] = g.traced[read.Revision] || len(read.Ancestors) > 0
+		default:
+			g.own.earlier[origin] = append(g.own.earlier[origin], read)
+			g.own.traced[read.Revision] = g.own.traced[read.Revision] || len(read.Ancestors) > 0
 		}
 	}
 	return g, nil
@@ -139,7 +139,14 @@ func (w *writing) hasOneNameEach(era uint64) bool {
 
 // givenSince reports whether a name may mean another record now than in the era of a read.
 func (w *writing) givenSince(era uint64, name memory.Source) bool {
-	return era != 0 && era <= uint64(w.names().Era()) && w.names().GivenSince(rekey.Era(era-1), name.Of(w.req.Owner))
+	if era == 0 || era > uint64(w.names().Era()) {
+		return false
+	}
+	then, read := rekey.Era(era-1), name.Of(w.req.Owner)
+	if !w.names().GivenSince(then, read) {
+		return false
+	}
+	return w.StoreFence() < memory.ReturnedNames || !w.names().ReachesSameAs(then, read)
 }
 
 // originOf takes a live or a retired name.
@@ -162,7 +169,14 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 	if known && op.Kind == wire.EraseKey {
 		g.deleted[origin] = true
 	}
-	if !known || g.deleted[origin] || len(g.reads[origin]) == 0 || g.rules.CheckName(name) != nil {
+	wasRead := known && len(g.reads[origin])+len(g.own.earlier[origin]) > 0
+	if op.Kind == wire.EraseKey || !wasRead || g.rules.CheckName(name) != nil {
+		return op, nil
+	}
+	if err := g.checkDeleted(origin); err != nil {
+		return nil, err
+	}
+	if g.deleted[origin] {
 		return op, nil
 	}
 	held := *op
@@ -172,14 +186,14 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 		switch livesOn := alive && live.First() <= read.Revision; {
 		case !read.Derived:
 			if !livesOn && g.heedsKeyErases && g.keyErasedSince(read.Basis) {
-				return nil, errItemErased
+				return nil, g.advising(errItemErased)
 			}
 			// It may have been given a source, and gone with that.
 			if !livesOn && g.owner.CascadeSince(read.Epoch) && !g.keyErasedSince(read.Basis) {
-				return nil, errItemGone
+				return nil, g.advising(errItemGone)
 			}
 		case !livesOn:
-			return nil, errItemGone
+			return nil, g.advising(errItemGone)
 		case live.HasSourcesOf(read.Revision):
 		case !g.traced[read.Revision]:
 			return nil, errSourceUnknown

@@ -26,7 +26,7 @@ func (st *step) checkErasedItems(place memory.Hash, req *wire.Request) (_ *memor
 	}
 	g.heedsKeyErases = true
 	for i := range req.Ops {
-		if _, err := g.admit(&req.Ops[i]); err == errItemErased {
+		if _, err := g.admit(&req.Ops[i]); err != nil && err.Message == g.advising(errItemErased).Message {
 			return wire.InOp(err, i, len(req.Ops)), doomedAt(i, req)
 		} else if err != nil {
 			break

@@ -61,8 +61,15 @@ func (r *graphRun) guarded(ops []wire.Op) *wire.Request {
 
 func (r *graphRun) saves(ops ...wire.Op) {
 	r.Helper()
-	if err := r.send(r.guarded(ops)).Err; err != nil {
-		r.Fatal(err)
+	resp := r.send(r.guarded(ops))
+	if resp.Err != nil {
+		r.Fatal(resp.Err)
+	}
+	for i, op := range ops {
+		if op.Kind == wire.EraseKey {
+			deleted := wire.Basis{Source: memory.Source{Namespace: op.Namespace, Key: op.Key}, Epoch: resp.Results[i].Epoch}
+			r.guard.Deletes = append(r.guard.Deletes, wire.Deleted{Basis: deleted, Era: resp.Era})
+		}
 	}
 }
 
@@ -359,7 +366,7 @@ func TestARunPutsBackNoItemThatAnotherHasErased(t *testing.T) {
 		r.isRefused("another has erased", copyOf("kept/a"))
 		r.saves(copyOf("facts/b"), copyOf("summary"))
 		r.deletes("facts/a")
-		r.saves(copyOf("facts/a"))
+		r.isRefused("another has erased", copyOf("facts/a"))
 	}
 }
 

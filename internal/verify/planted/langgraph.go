@@ -95,7 +95,7 @@ var langGraphBugs = []bug{
 	{
 		name: "guard-misses-an-erase-by-key", promise: check.Gone,
 		mistake: "A run saves back an item that another has erased since it was read.",
-		edits:   []edit{{"store/shard/guard.go", `return nil, errItemErased`, `continue`}},
+		edits:   []edit{{"store/shard/guard.go", `return nil, g.advising(errItemErased)`, `continue`}},
 		test:    test{"store/shard", "TestARunPutsBackNoItemThatAnotherHasErased"},
 	},
 	{
@@ -109,6 +109,18 @@ var langGraphBugs = []bug{
 		mistake: "At store floor 5 the leader judges a run's put while the item's erase waits in the log.",
 		edits:   []edit{{"node/write/repeat.go", `return w.awaitItemsErase()`, `return Next`}},
 		test:    test{"node/write", "TestAtFloor5AGuardedPutIsJudgedByTheEraseAheadOfIt"},
+	},
+	{
+		name: "own-delete-hides-anothers", promise: check.Gone,
+		mistake: "A run's own delete of an item excuses the erases of it that came earlier.",
+		edits:   []edit{{"store/erase/others.go", `o.unread > after && `, `o.unread > after && !o.own[o.unread] && `}},
+		test:    test{"store/shard", "TestARunsOwnDeleteExcusesOnlyItself"},
+	},
+	{
+		name: "any-name-counts-as-returned", promise: check.Gone,
+		mistake: "A name that a re-key has given to another record is taken to have returned to its own.",
+		edits:   []edit{{"store/rekey/era.go", `h.Origin(current) == origin.Source()`, `current.Owner == origin.Owner`}},
+		test:    test{"store/shard", "TestARunIsRefusedOnceANameThatItReadIsAnotherRecords"},
 	},
 	{
 		name: "a-get-hides-its-names-erase", promise: check.Gone,

@@ -1,0 +1,106 @@
+package shard_test
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// ordersOf returns every sequence of one to so many steps.
+func ordersOf(steps []string, most int) (orders []string) {
+	for _, step := range steps {
+		orders = append(orders, step)
+		if most > 1 {
+			for _, rest := range ordersOf(steps, most-1) {
+				orders = append(orders, step+" "+rest)
+			}
+		}
+	}
+	return orders
+}
+
+func TestARunsOwnDeleteExcusesOnlyItself(t *testing.T) {
+	for _, order := range ordersOf([]string{"ours", "theirs", "elsewhere"}, 3) {
+		for _, partial := range []bool{false, true} {
+			t.Run(order, func(t *testing.T) {
+				r := newRun(t)
+				r.gets("facts/a")
+				theirName := "facts/a"
+				if r.guard.Partial = partial; !partial {
+					r.openRekey("facts", "kept")
+					theirName = "kept/a"
+				}
+				for step := range strings.FieldsSeq(order) {
+					switch step {
+					case "ours":
+						r.deletes("facts/a")
+					case "theirs":
+						r.erase(theirName)
+					default:
+						r.erase("facts/b")
+					}
+				}
+				for _, ops := range [][]wire.Op{{copyOf("facts/a")}, {on(wire.EraseKey, "facts/a"), copyOf("facts/a")}} {
+					if strings.Contains(order, "theirs") {
+						r.isRefused("another has erased", ops...)
+					} else {
+						r.saves(ops...)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestARunsOwnDeleteDoesNotExcuseTheEraseOfASource(t *testing.T) {
+	eachOf(t, map[string]func(*graphRun){
+		"its key":       func(r *graphRun) { r.erase("turns/1") },
+		"its namespace": func(r *graphRun) { r.ok("ana", eraseNamespace("turns")) },
+	}, func(r *graphRun, eraseSource func(), _ bool) {
+		eraseSource()
+		r.isRefused("source", on(wire.EraseKey, "facts/f"), copyOf("facts/f"))
+		r.deletes("facts/f")
+		r.isRefused("source", copyOf("facts/f"))
+		r.guard.Partial = true
+		r.refused(memory.Conflict, r.guarded([]wire.Op{copyOf("facts/f")}))
+	})
+}
+
+func TestARunStartsAnItemAfreshWhoseSourceItHasDeleted(t *testing.T) {
+	eachRead(t, func(r *graphRun, _ bool) {
+		r.deletes("turns/1")
+		r.deletes("facts/f")
+		r.erase("absent")
+		r.saves(copyOf("facts/f"))
+	})
+}
+
+func TestAGuardLooksThroughABoundedNumberOfOthersErases(t *testing.T) {
+	r := newRun(t)
+	r.gets("facts/a")
+	r.erase("facts/a")
+	r.each(erase.MaxLooks+1, func(i int) wire.Op { return on(wire.EraseKey, "old/"+strconv.Itoa(i)) })
+	r.deletes("facts/a")
+	for range 20 {
+		if err := r.send(r.guarded([]wire.Op{copyOf("facts/a")})).Err; err == nil || err.Code != memory.Unavailable {
+			break // the erases are indexed
+		}
+	}
+	r.refused(memory.TooLarge, r.guarded([]wire.Op{copyOf("facts/a")}))
+}
+
+func TestAtFloor6ARunsOwnDeleteKeepsItsMeaning(t *testing.T) {
+	r := runOn(newBenchAt(t, memory.OwnDeletes-1))
+	r.resaves("facts/a")
+	r.gets("facts/a")
+	r.erase("facts/a")
+	r.isRefused("in a new run, or delete the item first to start it afresh", copyOf("facts/a"))
+	r.deletes("facts/a")
+	r.saves(copyOf("facts/a"))
+	r.fenceStore(memory.OwnDeletes)
+	r.isRefused("another has erased", copyOf("facts/a"))
+}
