@@ -40,6 +40,7 @@ const FAULTS = new Map<string, Failure["fault"]>([
 const SETTLED = new Set(["revision_mismatch", "stale_epoch", "not_found", "expiry_required"]);
 // A proxy may have sent an earlier copy, which need not have got these.
 const OF_ONE_COPY = new Set([...FAULTS.keys(), "unauthenticated"]);
+const PROXY_GOT_NO_REPLY = new Set([502, 504]);
 const SHARED_SCOPES = new Set<unknown>(["tenant", "rate", "server"]); // any other refusal holds back only its own owner's calls
 const BY_CODE = new Map(Object.values(errors).map((kind) => [new kind().code, kind]));
 
@@ -146,6 +147,8 @@ export class Session {
     let failures = 0;
     let lapses = 0;
     const ruledOut = new Set<number>(); // the gateways that cannot serve this call
+    const silences = this.#gateways.map(() => 0); // how often each has not answered
+    let fenced: Error | undefined;
     const kind = writes ? "write" : scans ? "scan" : "read";
     // The budget counts first attempts, and those that follow a refusal for overload.
     let counted = !erases;
@@ -195,6 +198,12 @@ export class Session {
         [headers["idempotency-key"], outcome.fault] = [randomUUID(), "passing"];
         outcome.error = new errors.UnavailableError("a renewal's reply was lost, and no time is left to read again");
       }
+      if (outcome.error instanceof errors.BelowFloorError) {
+        fenced = outcome.error;
+      } else if ("cause" in reply || PROXY_GOT_NO_REPLY.has(reply.status)) {
+        silences[current]!++;
+        outcome.error = fenced ?? outcome.error;
+      }
       const { error, unsure, hidesCopy = false, fault } = outcome;
       inDoubt ||= unsure && writes;
       hiddenCopy ||= hidesCopy && writes;
@@ -211,6 +220,8 @@ export class Session {
       }
       if (!signal?.aborted) {
         if (fault === "gateway") ruledOut.add(current);
+        // A straggler should exit, and not wait for a dead gateway. One silence may be that of an idle connection.
+        if (error === fenced) silences.forEach((count, each) => count > 1 && ruledOut.add(each));
         if ((fault === "request" && !skewed) || ruledOut.size === this.#gateways.length)
           throw final(error, inDoubt || hiddenCopy);
         if (fault !== "request") {

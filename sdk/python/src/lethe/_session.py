@@ -68,6 +68,7 @@ _FAULTS = {
 _SETTLED = {"revision_mismatch", "stale_epoch", "not_found", "expiry_required"}
 # A proxy may have sent an earlier copy, which need not have got these.
 _OF_ONE_COPY = {*_FAULTS, "unauthenticated"}
+_PROXY_GOT_NO_REPLY = (502, 504)
 _SHARED_SCOPES = ("tenant", "rate", "server")  # any other refusal holds back only its own owner's calls
 
 
@@ -155,6 +156,8 @@ class Session:
         in_doubt, extended, failures, lapses = False, False, 0, 0
         hidden_copy = False  # a doubt that changes only the call's error, and not how it retries
         ruled_out: set[int] = set()  # the gateways that cannot serve this call
+        silences: tuple[int, ...] = ()  # the gateway of each attempt that got no answer
+        fenced: LetheError | None = None
         # The budget counts first attempts, and those that follow a refusal for overload.
         counted = not options.erases
         if not several or (endpoint := self._leaders.gateway_for(owner)) is None:
@@ -226,6 +229,13 @@ class Session:
                 error = UnavailableError("a renewal's reply was lost, and no time is left to read again")
             if fault is _Fault.GATEWAY:
                 ruled_out.add(endpoint)
+            if error.code == "below_floor":
+                fenced = error
+            elif isinstance(reply, NoReply) or reply.status in _PROXY_GOT_NO_REPLY:
+                silences += (endpoint,)
+                error = fenced or error
+            if error is fenced:  # a straggler should exit, and not wait for a dead gateway
+                ruled_out |= {each for each in silences if silences.count(each) > 1}  # once may be an idle connection
             if fault is _Fault.REQUEST or len(ruled_out) == len(self._endpoints):
                 raise _final(error, in_doubt or hidden_copy)
             scope, retry_after = _advice(reply) if refused else (None, None)
