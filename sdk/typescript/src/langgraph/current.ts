@@ -13,6 +13,7 @@ import * as runnables from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
 import * as tools from "@langchain/core/tools";
 import type { Lethe } from "../client.js";
+import { takeOver } from "./handover.js";
 import { type Guard, Run, Start } from "./runs.js";
 
 const runs = new AsyncLocalStorage<Run>();
@@ -23,7 +24,15 @@ const currentStart = () => batches.getStore()?.start ?? new Start();
 /** A call outside any run holds nothing from before it, and needs none. */
 export const currentGuard = (client: Lethe): Guard | undefined => runs.getStore()?.through(client);
 
-const currentRun = (): Run => runs.getStore() ?? new Run(currentStart());
+export const currentRun = (): Run => runs.getStore() ?? new Run(currentStart());
+
+/** Within a run, the guard joins that. Otherwise the work is a run of its own. */
+export function resuming<T>(guard: string, work: () => T): T {
+  const around = runs.getStore();
+  const run = around ?? new Run(new Start());
+  takeOver(run, guard, !around);
+  return runs.run(run, work);
+}
 
 /** LangChain enters with a config, or with no trace. LangSmith enters with the trace of a function, which is no run. */
 function isRunnable(trace: { extra?: object } = {}): boolean {
@@ -149,10 +158,21 @@ function followAgents({ createAgent }: { createAgent: (options: object) => objec
   for (const name of ["invoke", "stream", "streamEvents"]) wrap(agents, name, inRun);
 }
 
-for (const build of [() => "langchain", () => fileURLToPath(import.meta.resolve("langchain"))]) {
-  try {
-    followAgents(createRequire(import.meta.url)(build()) as Parameters<typeof followAgents>[0]);
-  } catch {
-    // It is not installed, or this is a bundle.
+/** These streams call their graph only once they are read. */
+function followGraphs({ Pregel }: { Pregel: { prototype: object } }): void {
+  wrap(Pregel.prototype, "streamEvents", inRun);
+  wrap(Pregel.prototype, "streamLog", eachChunkInRun);
+}
+
+function followEachBuild(name: string, followOne: (build: never) => void): void {
+  for (const build of [() => name, () => fileURLToPath(import.meta.resolve(name))]) {
+    try {
+      followOne(createRequire(import.meta.url)(build()) as never);
+    } catch {
+      // It is not installed, or this is a bundle.
+    }
   }
 }
+
+followEachBuild("langchain", followAgents);
+followEachBuild("@langchain/langgraph/pregel", followGraphs);

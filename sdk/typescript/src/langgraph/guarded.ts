@@ -32,7 +32,7 @@ export class Sender {
   async #put(guard: Guard, operations: t.Operation[], puts: t.Name[]): Promise<unknown[]> {
     const attempt = async (again: boolean) => {
       if (again) await this.#look(guard, puts[0]!);
-      return this.#batch(operations, (await this.#notes(guard, puts[0]!)).guard(puts, again));
+      return this.#batch(operations, (await this.notes(guard, puts[0]!)).guard(puts, again));
     };
     return (
       attempt(false)
@@ -43,8 +43,9 @@ export class Sender {
   }
 
   /** A run's input may be its user's data, so an erase counts from its start, whatever it has read. */
-  async #notes(guard: Guard, put: t.Name): Promise<Notes> {
-    for (let looks = 0; looks < LOOKS && !guard.owners.get(this.owner)?.unerased; looks++) await this.#look(guard, put);
+  async notes(guard: Guard, name: t.Name): Promise<Notes> {
+    for (let looks = 0; looks < LOOKS && !guard.owners.get(this.owner)?.unerased; looks++)
+      await this.#look(guard, name);
     return guard.owners.get(this.owner)!;
   }
 

@@ -29,8 +29,8 @@ export class Notes {
   unerased = false;
   /** The first of each item, in each form that it was seen in. */
   readonly reads = new Map<string, t.Seen>();
-  /** The run's last of each item, with the epoch that it made. */
-  readonly deletes = new Map<string, t.Dated>();
+  /** All of the run's, by the epoch that each made. The shard would take a missing one for another's. */
+  readonly deletes = new Map<number, t.Dated>();
 
   constructor(
     readonly ownerId: string,
@@ -44,10 +44,8 @@ export class Notes {
   /** The epoch after which an erase of the owner counts. In doubt, it is one that surely preceded the run. */
   since(): number {
     if (this.unerased) return this.epoch;
-    return Math.max(
-      0,
-      ...this.start.erases.filter(({ ownerId }) => ownerId === this.ownerId).map(({ epoch }) => epoch),
-    );
+    const before = this.start.erases.filter(({ ownerId }) => ownerId === this.ownerId).map(({ epoch }) => epoch);
+    return Math.min(this.epoch, Math.max(0, ...before));
   }
 
   /** The earliest first. */
@@ -105,9 +103,8 @@ export class Guard {
     const notes = this.owners.get(owner);
     if ("erase" in op) {
       const { namespace, key } = op.erase;
-      const [{ epoch, era }, name] = [result as t.Erased, nameOf(op.erase)];
-      if (epoch > (notes?.deletes.get(name)?.epoch ?? 0))
-        notes?.deletes.set(name, { namespace: [...namespace], key, epoch, era });
+      const { epoch, era } = result as t.Erased;
+      notes?.deletes.set(epoch, { namespace: [...namespace], key, epoch, era });
     } else if (!("put" in op || result instanceof Error)) {
       this.read(owner, result as t.Read, memoriesOf(result as t.Found | t.Page));
     }

@@ -11,8 +11,9 @@ import {
 import { Lethe } from "../client.js";
 import { ExpiryRequiredError } from "../errors.js";
 import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
-import { currentGuard } from "./current.js";
+import { currentGuard, currentRun, resuming } from "./current.js";
 import { indexesAll, leftOut, textsAt } from "./fields.js";
+import { handOver } from "./handover.js";
 import { type Embedder, embedderOf, type IndexOptions, refuseOthers, refuseUnless, TTL_OPTIONS } from "./options.js";
 import { Templates } from "./templates.js";
 
@@ -120,6 +121,19 @@ export class LetheStore extends BaseStore {
       return this.#write(op, documents, deleted.has(name));
     });
     return new Batch(settings, queries, guard).carryOut(operations, writes);
+  }
+
+  /**
+   * Gives what the run has read and deleted of an owner, as JSON, for a worker's `resume`. It has names, and no values.
+   * Outside a run, it guards against the erases of the owner from now on.
+   */
+  guardFor(owner: string): Promise<string> {
+    return handOver(this.client, currentRun(), owner);
+  }
+
+  /** Holds the work's puts to a guard from `guardFor`, as if the run that gave it made them. */
+  async resume<T>(guard: string, work: () => T | Promise<T>): Promise<T> {
+    return resuming(guard, work);
   }
 
   /** Does nothing, for code that was written for a store with tables to create. */

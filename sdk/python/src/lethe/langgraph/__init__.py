@@ -2,7 +2,9 @@
 
 from typing import TYPE_CHECKING
 
+from . import _streams  # noqa: F401  # which wraps a graph's streams
 from ._store import LetheStore
+from ._thread_ids import thread_id
 
 if TYPE_CHECKING:
     from ._checkpointer import LetheSaver
@@ -19,4 +21,4 @@ else:
         return LetheSaver
 
 
-__all__ = ["LetheSaver", "LetheStore"]
+__all__ = ["LetheSaver", "LetheStore", "thread_id"]

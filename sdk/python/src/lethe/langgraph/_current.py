@@ -38,7 +38,9 @@ from langchain_core.tracers import event_stream
 
 from .._client import Lethe
 from . import _errands
+from ._handover import take_over
 from ._merges import deleting_last
+from ._private import PrivateKey
 from ._runs import (
     Carrier,
     Errand,
@@ -54,7 +56,7 @@ from ._runs import (
 )
 from ._visits import OwnDeletes, Visit
 
-_JOBS_RUN = "__lethe_run"
+_JOBS_RUN = PrivateKey("run")
 _START = "_lethe_start"
 _AROUND = "_lethe_around"
 _RUN_ID = "_lethe_run_id"
@@ -64,6 +66,7 @@ _CARRIER = "_lethe_carrier"
 _managers: WeakValueDictionary[object, BaseRunManager] = WeakValueDictionary()  # by their run_id
 _made_up_ids: WeakSet[object] = WeakSet()
 _wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
+_resumed_run: ContextVar[Run | None] = ContextVar("lethe_resumed", default=None)
 _batch_start: ContextVar[list[Start] | None] = ContextVar("lethe_start", default=None)  # emptied at the batch's end
 
 
@@ -73,12 +76,12 @@ def _current_config() -> RunnableConfig:
 
 
 def _run_of(config: RunnableConfig) -> Run | None:
-    jobs: Run | None = (config.get("configurable") or {}).get(_JOBS_RUN)
+    jobs: Run | None = _JOBS_RUN.get(config.get("configurable"))
     return jobs or (carrier.run if (carrier := carrier_among(handlers_of(config))) else None)
 
 
 def _enclosing_run() -> Run | None:
-    return _run_of(_current_config()) or _wrapped_run.get()
+    return _run_of(_current_config()) or _wrapped_run.get() or _resumed_run.get()
 
 
 def current_guard(client: Lethe) -> Guard | None:
@@ -100,6 +103,19 @@ def run_if_any(given: object) -> Run | None:
 def current_run(given: object = None, start: Start | None = None) -> Run:
     """A call that belongs to none begins one."""
     return run_if_any(given) or Run(start or _start())
+
+
+@contextlib.contextmanager
+def resuming(guard: str) -> Iterator[None]:
+    """Within a run, the guard joins that. Otherwise the block is a run of its own."""
+    around = run_if_any(None)
+    run = around or Run()
+    take_over(run, guard, is_new=not around)
+    token = _resumed_run.set(run)
+    try:
+        yield
+    finally:
+        _resumed_run.reset(token)
 
 
 def current_input(given: RunnableConfig | None = None) -> str:
@@ -349,8 +365,8 @@ def _wrap(kind: type, wrapper: Callable[[Callable[..., Any]], Callable[..., Any]
 def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(submit)
     def wrapper(executor: Any, payload: Any, /, config: RunnableConfig | None = None, **kwargs: Any) -> Any:
-        if config := config or _current_config():  # a copy, since the caller may use its own again
-            config = {**config, "configurable": {**(config.get("configurable") or {}), _JOBS_RUN: current_run(config)}}
+        if config := config or _current_config():
+            config = _JOBS_RUN.added_to(config, current_run(config))
         return submit(executor, payload, config, **kwargs)
 
     return wrapper

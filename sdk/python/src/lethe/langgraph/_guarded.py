@@ -48,27 +48,27 @@ class Sender:
     def _put(self, guard: Guard, ops: list[Operation], puts: list[Put]) -> Plan[list[Any]]:
         try:
             try:
-                notes = yield from self._notes(guard, puts[0])
+                notes = yield from self.notes(guard, puts[0])
                 return (yield from self._attempt(guard, notes, ops, puts, again=False))
             except ConflictError:  # by a re-key, the name stands for another owner, or the guard must be whole
                 yield from self._look(guard, puts[0])
-                notes = yield from self._notes(guard, puts[0])
+                notes = yield from self.notes(guard, puts[0])
                 return (yield from self._attempt(guard, notes, ops, puts, again=True))
         except ForbiddenError:
             return (yield from self._put_blindly(guard, ops, puts))
 
-    def _notes(self, guard: Guard, put: Put) -> Plan[Notes]:
+    def notes(self, guard: Guard, named: Put | Get) -> Plan[Notes]:
         """A run's input may be its user's data, so an erase counts from its start, whatever it has read."""
         for _ in range(LOOKS):
             if (notes := guard.owners.get(self._owner)) and notes.unerased:
                 break
-            yield from self._look(guard, put)
+            yield from self._look(guard, named)
         return guard.owners[self._owner]
 
-    def _look(self, guard: Guard, write: Put | EraseKey) -> Plan[None]:
+    def _look(self, guard: Guard, named: Put | EraseKey | Get) -> Plan[None]:
         """Reads the owner's id and epoch. The run does not see the item."""
         guard.read(
-            self._owner, (yield from _calls.single(self._session, self._owner, Get(write.namespace, write.key))), []
+            self._owner, (yield from _calls.single(self._session, self._owner, Get(named.namespace, named.key))), []
         )
 
     def _put_blindly(self, guard: Guard, ops: list[Operation], puts: list[Put]) -> Plan[list[Any]]:

@@ -76,9 +76,11 @@ def _delete_around(
         except (NotFoundError, RevisionMismatchError, StaleEpochError):
             if tries == _MAX_TRIES:
                 raise
-    erased, copies = results[len(derived) + len(deletes) - 1], results[len(derived) + len(deletes) :]
-    for delete in deletes:
-        guard.note(owner, delete, erased)
+    first_copy = len(derived) + len(deletes)
+    erases, copies = results[len(derived) : first_copy], results[first_copy:]
+    for delete, result in zip(deletes, erases, strict=True):
+        guard.note(owner, delete, result)
+    erased = erases[-1]
     if notes := guard.owners.get(owner):
         for (memory, _), copied in zip(derived, copies, strict=True):
             notes.saved_anew(Read(name_of(memory), erased.epoch, copied.revision, True, memory.ancestors, erased.era))

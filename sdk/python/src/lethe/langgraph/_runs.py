@@ -15,6 +15,7 @@ from .._client import Lethe
 from .._clock import elapsed
 from .._operations import Check, EraseKey, Operation, Put
 from .._results import Erased, Found, Json, Memory, Namespaces, Page
+from ._private import PrivateKey
 from ._templates import Labels
 from ._visits import OwnDeletes, Visit
 
@@ -22,9 +23,10 @@ LOOKS = 8  # a slow reply leaves it open whether an erase just before the run's 
 MANY_READS = 1024  # beyond these, a put first tries with only those that matter unless a re-key has been open
 
 Name = tuple[Labels, str]
+Delete = tuple[Name, int, int]  # with the epoch and the era of its reply
 
 
-THREADS = "__lethe_threads"
+THREADS = PrivateKey("threads")
 """In a config, the visits of the graphs that it is within."""
 
 
@@ -72,7 +74,7 @@ def current_errand() -> Errand | None:
 
 
 def visits_in(configurable: Mapping[str, Any]) -> tuple[Visit, ...]:
-    return tuple(map(Visit._make, configurable.get(THREADS, ())))  # JSON may have made lists of them
+    return THREADS.get(configurable) or ()
 
 
 def threads_around() -> tuple[Visit, ...]:
@@ -146,35 +148,51 @@ class Notes:
     unerased: bool = False  # a read has shown that the owner was not erased since the run began
     reads: dict[object, Read] = field(default_factory=dict)  # the first of each item, in each form that it was seen in
     threads: dict[Visit, Read] = field(default_factory=dict)  # the first read of each
-    deletes: dict[Name, tuple[int, int]] = field(default_factory=dict)  # the epoch and era of the run's last
+    deletes: set[Delete] = field(default_factory=set)  # all of the run's, or the shard would take one for another's
     lock: threading.Lock = field(default_factory=threading.Lock)
 
     def since(self) -> int:
         """The epoch after which an erase of the owner counts. In doubt, it is one that surely preceded the run."""
         with self.lock:
-            if self.unerased:
-                return self.epoch
-        return self.start.epoch_of(self.owner_id)
+            return self.epoch if self.unerased else min(self.epoch, self.start.epoch_of(self.owner_id))
 
     def saved_anew(self, read: Read) -> None:
         """Counts the item as deleted by the run, and then read."""
         with self.lock:
-            self.deletes[read.name], self.reads[read] = (read.epoch, read.era), read
+            self.deletes.add((read.name, read.epoch, read.era))
+            self.reads[read] = read
 
     def all_reads(self, threads: Collection[Visit] = ()) -> list[Read]:
-        """The earliest first. Of visits the given ones count, or else all that the run has not itself ended."""
+        """The earliest first. Of visits the given ones count, or else all, each since the run's own last delete."""
         with self.lock:
-            visits = threads or {each for each in self.threads if not self.own_deletes.ended(each, self.owner_id)}
-            watched = [read for visit, read in self.threads.items() if visit in visits]
+            if threads:
+                watched = [read for visit, read in self.threads.items() if visit in threads]
+            else:
+                watched = [self._since_own_delete(visit, read) for visit, read in self.threads.items()]
             return sorted([*self.reads.values(), *watched], key=lambda read: (read.epoch, read.revision))
+
+    def _since_own_delete(self, visit: Visit, read: Read) -> Read:
+        """The run still holds what it read there, so another's later delete counts."""
+        own = self.own_deletes.last_after(visit, self.owner_id)
+        return read._replace(epoch=own.epoch, era=own.era) if own else read
 
     def guard(self, puts: Sequence[Put], threads: Collection[Visit], *, whole: bool) -> Json:
         names, reads = {name_of(put) for put in puts}, self.all_reads(threads)
         with self.lock:
-            deletes = list(self.deletes.items())
+            deletes = sorted(self.deletes)
         if partial := not whole and max(len(reads), len(deletes)) > MANY_READS:
             reads = list(dict.fromkeys([*_firsts(reads), *(read for read in reads if read.name in names)]))
             deletes = [delete for delete in deletes if delete[0] in names]
+        return self._as_json(reads, deletes, names) | {"partial": partial}
+
+    def whole_guard(self, threads: Collection[Visit]) -> Json:
+        """Serves for any later put."""
+        reads = self.all_reads(threads)
+        with self.lock:
+            deletes = sorted(self.deletes)
+        return self._as_json(reads, deletes, {read.name for read in reads})
+
+    def _as_json(self, reads: list[Read], deletes: list[Delete], traced: set[Name]) -> Json:
         return {
             "owner_id": self.owner_id,
             "epoch": self.since(),
@@ -182,11 +200,10 @@ class Notes:
             "reads": [
                 as_json(read.name)
                 | {"epoch": read.epoch, "era": read.era, "revision": read.revision, "derived": read.derived}
-                | ({"ancestors": [as_json(each) for each in read.ancestors]} if read.name in names else {})
+                | ({"ancestors": [as_json(each) for each in read.ancestors]} if read.name in traced else {})
                 for read in reads
             ],
-            "deletes": [as_json(name) | {"epoch": epoch, "era": era} for name, (epoch, era) in deletes],
-            "partial": partial,
+            "deletes": [as_json(name) | {"epoch": epoch, "era": era} for name, epoch, era in deletes],
         }
 
 
@@ -268,6 +285,5 @@ class Guard:
         elif isinstance(result, Page):
             self.read(owner, result, result.memories)
         elif isinstance(op, EraseKey) and (notes := self.owners.get(owner)):
-            name = name_of(op)
             with notes.lock:
-                notes.deletes[name] = max((result.epoch, result.era), notes.deletes.get(name, (0, 0)))
+                notes.deletes.add((name_of(op), result.epoch, result.era))

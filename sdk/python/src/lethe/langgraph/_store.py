@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Awaitable, Generator, Iterable, Mapping, Sequence
+from contextlib import AbstractContextManager
 from typing import Any, Literal, Self
 
 from langgraph.store.base import (
@@ -25,7 +26,8 @@ from .._operations import EraseKey, Put
 from .._results import Json
 from .._session import Plan
 from ._batch import Batch, Step
-from ._current import current_guard
+from ._current import current_guard, current_run, resuming
+from ._handover import hand_over
 from ._options import check_options, indexes_all, left_out, paths
 from ._templates import Templates
 
@@ -169,6 +171,20 @@ class LetheStore(Connected, BaseStore):
         ttl: float | NotProvided | None = NOT_PROVIDED,
     ) -> None:
         await super().aput(namespace, key, value, index, ttl=self._for_none() if ttl is None else ttl)
+
+    def guard_for(self, owner: str) -> str:
+        """Gives what the run has read and deleted of an owner, as JSON, for a worker's resume. It has names, no values.
+
+        Outside a run, it guards against the erases of the owner from now on.
+        """
+        return self.client._run(hand_over(self.client, current_run(), owner))
+
+    async def aguard_for(self, owner: str) -> str:
+        return await self.client._arun(hand_over(self.client, current_run(), owner))
+
+    def resume(self, guard: str) -> AbstractContextManager[None]:
+        """Holds the puts of a with block to a guard from guard_for, as if the run that gave it made them."""
+        return resuming(guard)
 
     def _for_none(self) -> float:
         """LangGraph's documents mean "no expiry" by it, and some of its hosts "not given". Neither is a safe guess."""

@@ -40,8 +40,10 @@ class OwnDeletes:
         """That of the delete which the visit began after."""
         return max((each.epoch for each in self._of(visit)[: visit.deletes] if each.owner_id == owner_id), default=0)
 
-    def ended(self, visit: Visit, owner_id: str) -> bool:
-        return any(each.owner_id == owner_id for each in self._of(visit)[visit.deletes :])
+    def last_after(self, visit: Visit, owner_id: str) -> Erased | None:
+        """Gives the latest of the deletes since the visit began. No delete by another lies between."""
+        later = (each for each in self._of(visit)[visit.deletes :] if each.owner_id == owner_id)
+        return max(later, key=lambda each: each.epoch, default=None)
 
     def _of(self, visit: Visit) -> list[Erased]:
         return self._made.get((visit.thread_id, visit.input), [])

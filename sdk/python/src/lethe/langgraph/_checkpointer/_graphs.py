@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import inspect
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -12,13 +12,15 @@ from langchain_core.runnables.config import CONFIG_KEYS, var_child_runnable_conf
 from langgraph.checkpoint.base import CheckpointMetadata
 
 from .._current import _wrap, carrying, current_run, if_given, run_if_any, visit_to
+from .._private import PrivateKey
 from .._runs import THREADS, Run, run_id_around, threads_around, visits_in
+from .._streams import later
 from ._checkpoints import Head
 
-_CONTINUES = "__lethe_continues"
-_UPDATES = "__lethe_updates"
-_COLLECTS = "__lethe_collects"
-_RUN_ID = "__lethe_run_id"
+_CONTINUES = PrivateKey("continues")
+_UPDATES = PrivateKey("updates")
+_COLLECTS = PrivateKey("collects")
+_RUN_ID = PrivateKey("run_id")
 
 nested_read: ContextVar[list[Head] | None] = ContextVar("lethe_nested_read", default=None)
 """Within a read of a state with its subgraphs, the head that it began from, once it has that."""
@@ -30,16 +32,17 @@ def continues(config: RunnableConfig) -> bool:
     ns, id, nested = given.get("checkpoint_ns"), given.get("checkpoint_id"), given.get("__pregel_task_id")
     if id and (updates(config) or (ns and nested and given.get("checkpoint_map", {}).get(ns) == id)):
         return True
-    return _CONTINUES in given and not ns and not nested
+    return bool(_CONTINUES.get(given)) and not ns and not nested
 
 
 def updates(config: RunnableConfig) -> bool:
-    return _UPDATES in config["configurable"]
+    return bool(_UPDATES.get(config["configurable"]))
 
 
 def collects(config: RunnableConfig | None) -> bool:
     """Tells whether a graph is listing a thread's history, all of which it takes before it yields any."""
-    return _configurable(config).keys() >= {_COLLECTS, "thread_id"}
+    given = _configurable(config)
+    return bool(_COLLECTS.get(given)) and "thread_id" in given
 
 
 def replays(config: RunnableConfig) -> bool:
@@ -49,12 +52,8 @@ def replays(config: RunnableConfig) -> bool:
 def run_id(config: RunnableConfig, metadata: CheckpointMetadata) -> object:
     """LangGraph leaves a UUID out of a checkpoint's metadata."""
     given = _configurable(config)
-    ids = metadata.get("run_id"), (config.get("metadata") or {}).get("run_id"), given.get("run_id"), given.get(_RUN_ID)
+    ids = metadata.get("run_id"), (config.get("metadata") or {}).get("run_id"), given.get("run_id"), _RUN_ID.get(given)
     return next((id for id in ids if id is not None), None)
-
-
-def _with(config: RunnableConfig, name: str, value: object) -> RunnableConfig:
-    return {**config, "configurable": _configurable(config) | {name: value}}
 
 
 def _configurable(config: RunnableConfig | None) -> dict[str, Any]:
@@ -76,26 +75,16 @@ def _visiting(config: RunnableConfig, thread_id: object, run: Run | None) -> Run
     within = [*threads_around(), *visits_in(_configurable(config))]
     if thread_id is not None:
         within.append(visit_to(str(thread_id), run, within, config))
-    return _with(config, THREADS, tuple(dict.fromkeys(within))) if within else config
+    return THREADS.added_to(config, tuple(dict.fromkeys(within))) if within else config
 
 
 def _with_run_id(config: RunnableConfig, place: dict[str, Any]) -> RunnableConfig:
     """LangChain hands a config's own run_id down to nothing."""
-    id = place.get(_RUN_ID) or if_given(config.get("run_id")) or run_id_around(config)
-    return _with(config, _RUN_ID, id) if id and "thread_id" in place else config
+    id = _RUN_ID.get(place) or if_given(config.get("run_id")) or run_id_around(config)
+    return _RUN_ID.added_to(config, id) if id and "thread_id" in place else config
 
 
 def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
-    def iterated(begin: Callable[[], Any]) -> Iterator[Any]:
-        yield from begin()
-
-    async def streamed(begin: Callable[[], Any]) -> AsyncIterator[Any]:
-        async with contextlib.aclosing(begin()) as chunks:
-            async for chunk in chunks:
-                yield chunk
-
-    later = streamed if stream.__name__ == "astream" else iterated  # another library may have wrapped it
-
     @functools.wraps(stream)
     def wrapper(graph: Any, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
         config = config or {}
@@ -103,15 +92,14 @@ def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
         own = _place(graph.config) | _place(config)
         place = own if "thread_id" in own else _configurable(var_child_runnable_config.get()) | own
         if place.get("checkpoint_id") or (isinstance(input, Command) and input.resume is not None):
-            config = _with(config, _CONTINUES, True)
+            config = _CONTINUES.added_to(config, True)
         config = _with_run_id(config, place)
         config = _visiting(config, place.get("thread_id"), new_run or run_if_any(config))
 
         def begin() -> Any:
             return stream(graph, input, carrying(config, new_run) if new_run else config, **options)
 
-        # A graph takes its caller's handlers as they are when the first chunk is asked for.
-        return later(begin) if new_run and "callbacks" in config else begin()
+        return later(stream, begin) if new_run and "callbacks" in config else begin()
 
     return wrapper
 
@@ -121,7 +109,7 @@ def _updating_in_a_run(update: Callable[..., Any]) -> Callable[..., Any]:
     def wrapper(graph: object, config: RunnableConfig, *args: Any, **options: Any) -> Any:
         config = _in_a_run(_with_run_id(config, _place(config)))
         config = _visiting(config, _place(config).get("thread_id"), run_if_any(config))
-        return update(graph, _with(config, _UPDATES, True), *args, **options)
+        return update(graph, _UPDATES.added_to(config, True), *args, **options)
 
     return wrapper
 
@@ -129,7 +117,7 @@ def _updating_in_a_run(update: Callable[..., Any]) -> Callable[..., Any]:
 def _collecting(get_history: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(get_history)
     def wrapper(graph: object, config: RunnableConfig, **options: Any) -> Any:
-        return get_history(graph, _with(config or {}, _COLLECTS, True), **options)
+        return get_history(graph, _COLLECTS.added_to(config or {}, True), **options)
 
     return wrapper
 

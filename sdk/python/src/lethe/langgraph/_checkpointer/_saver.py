@@ -34,13 +34,14 @@ from ..._errors import (
     NotFoundError,
     StaleEpochError,
 )
-from ..._operations import Check, Get
+from ..._operations import Check, Get, Put
 from ..._session import Plan
 from .._current import current_input, current_run, run_if_any, visit_to
 from .._options import check_options
 from .._runs import Run, note_delete, threads_around, visits_in
 from .._store import Connected
 from .._templates import Templates
+from .._thread_ids import ANY_MORE, check_length, escaped, unescaped
 from .._visits import Visit
 from . import _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
 from ._chain import chain_of
@@ -69,6 +70,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         Args:
             client: A client, or a gateway's URL.
             owner: Where a thread's id names its user, such as "{owner}/*", or a function from the id to the owner.
+                An id may have more labels than the template only if that ends with "/**".
             ttl: default_ttl is in minutes from a thread's last write, and math.inf means "until erased".
                 With refresh_on_read it also counts from each get_tuple.
             serde: As in any checkpointer.
@@ -81,7 +83,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 'threads need a lifetime: give ttl={"default_ttl": minutes}, or math.inf for "until erased"'
             )
         self.client = client if isinstance(client, Lethe) else Lethe(client)
-        self._owner = owner if callable(owner) else Templates(owner)
+        self._owner = owner if callable(owner) else Templates(owner.removesuffix(ANY_MORE))
+        self._template = None if callable(owner) else owner
         self._ttl = None if minutes == math.inf else minutes * 60
         # These two are off by default for the reasons that LetheStore gives.
         self._refresh, self._scan_owners = bool(ttl.get("refresh_on_read")), scan_owners
@@ -217,7 +220,9 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
     ) -> Plan[RunnableConfig]:
         metadata = get_checkpoint_metadata(config, metadata)
         tag = run_tag(_graphs.run_id(config, metadata))
-        return _checkpoints.save(*self._place(config), checkpoint, metadata, new, tag)
+        thread, ns, parent = self._place(config)
+        self._check_id(thread)
+        return _checkpoints.save(thread, ns, parent, checkpoint, metadata, new, tag)
 
     def put_writes(self, config: RunnableConfig, writes: Writes, task_id: str, task_path: str = "") -> None:
         self.client._run(self._put_writes(config, writes, (task_id, task_path)))
@@ -227,11 +232,14 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
 
     def _put_writes(self, config: RunnableConfig, writes: Writes, task: tuple[str, str]) -> Plan[None]:
         thread, ns, _ = self._place(config)
+        self._check_id(thread)
         id = config["configurable"]["checkpoint_id"]
         tag = run_tag(_graphs.run_id(config, get_checkpoint_metadata(config, {})))
         puts = _writes.record(thread, ns, id, task, writes, tag)
-        # A run's writes may come before their checkpoint, and it has its anchor instead.
-        yield from thread.save(puts, *([] if thread.run else [Check(thread.at("heads", ns), id)]))
+        if thread.run:  # its writes may come before their checkpoint, and it has its anchor instead
+            yield from thread.save(puts)
+        else:
+            yield from _save_after_checkpoint(thread, puts, Check(thread.at("heads", ns), id))
         chain_of(thread, ns).note_writes(id, {puts[-1].key: {channel for channel, _ in writes}})
 
     def get_transcript(self, *, config: RunnableConfig, ref: _TranscriptRef) -> _Transcript:
@@ -331,6 +339,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
     def _copy_thread(self, source_id: str, target_id: str) -> Plan[None]:
         run = current_run()
         source, target = self._thread(source_id, run), self._thread(target_id, run)
+        self._check_id(target)
         if source.owner != target.owner:
             raise InvalidRequestError(
                 "the copy would have another owner, and outlive an erase of the first; keep the owner"
@@ -338,6 +347,11 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         if source.namespace == target.namespace:
             raise InvalidRequestError("a thread cannot be copied onto itself; give the copy another id")
         return _copy.copy(source, replace(target, within=(source.visit, *target.within)))
+
+    def _check_id(self, thread: Thread) -> None:
+        """Only saves ask, so that a thread which was saved under such an id can still be read and deleted."""
+        if self._template:
+            check_length(thread.id, self._template)
 
     def _place(self, config: RunnableConfig) -> tuple[Thread, str, str | None]:
         """Gives the thread, the checkpoint's namespace and its id."""
@@ -354,6 +368,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 owner, labels = self._owner.stored(id.split("/"))
             except InvalidRequestError as error:
                 raise InvalidRequestError(f"the thread id {id!r}, split at each /, has no owner: {error}") from None
+            owner = unescaped(owner)
             label = "/".join(labels)  # in which "{owner}" stands for the name, so a re-key can change that
         else:
             owner = self._owner(id)
@@ -382,10 +397,20 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         return threads
 
     def _stored_thread(self, owner: str, label: str) -> Thread:
-        id = (
-            "/".join(self._owner.shown(owner, tuple(label.split("/")))) if isinstance(self._owner, Templates) else label
-        )
+        id = label
+        if isinstance(self._owner, Templates):
+            id = "/".join(self._owner.shown(escaped(owner), tuple(label.split("/"))))
         return Thread(self.client, Codec(self.serde), visit_to(id, None, ()), owner, (ROOT, label), self._ttl, None)
+
+
+def _save_after_checkpoint(thread: Thread, puts: list[Put], checkpoint: Check) -> Plan[None]:
+    try:
+        yield from thread.save(puts, checkpoint)
+    except StaleEpochError as error:
+        raise StaleEpochError(
+            f"checkpoint {checkpoint.key} has been erased, has expired or is yet to be saved;"
+            " outside a run, put a checkpoint before its writes"
+        ) from error
 
 
 def _ids(name: str, ids: Sequence[object]) -> list[str]:

@@ -1,0 +1,56 @@
+"""A "/" in a user's id never gives their conversation to another owner."""
+
+import pytest
+from conftest import dev
+from langgraph.checkpoint.base import empty_checkpoint
+from test_saver import chat, on, saver_on, say
+
+from lethe import InvalidRequestError, StaleEpochError
+from lethe.langgraph import LetheSaver, thread_id
+
+
+@pytest.mark.parametrize("user", ["{}/ana", "https://{}.example/ana"])
+def test_an_id_that_may_have_a_slash_in_its_owner_is_not_saved(saver, owner, user):
+    user, graph = user.format(owner), chat().compile(checkpointer=saver)
+    with pytest.raises(InvalidRequestError, match="thread_id"):
+        graph.invoke(say("secret"), on(f"{user}/trip"))
+    assert not graph.get_state(on(f"{user}/trip")).values
+
+
+def test_a_built_id_is_listed_and_goes_with_its_owner(tmp_path):
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, saver_on(cluster.endpoints[0], scan_owners=5) as saver:
+        graph = chat().compile(checkpointer=saver)
+        ids = {user: thread_id(user, "a/b") for user in ("acme/ana", "acme", "acme%2Fana")}
+        for id in ids.values():
+            graph.invoke(say("secret"), on(id))
+        saver.client.erase_owner("acme")
+        assert {each.config["configurable"]["thread_id"] for each in saver.list(None)} == {*ids.values()} - {
+            ids["acme"]
+        }
+        saver.client.erase_owner("acme/ana")
+        assert [user for user, id in ids.items() if graph.get_state(on(id)).values] == ["acme%2Fana"]
+
+
+def test_no_two_users_get_one_id():
+    assert thread_id("ana", "trip") == "ana/trip"
+    with pytest.raises(InvalidRequestError):
+        thread_id("acme{slash}ana", "trip")
+
+
+def test_a_template_may_allow_more_labels(saver, owner):
+    id, loose = f"{owner}/trips/1", LetheSaver(saver.client, owner="{owner}/*/**", ttl={"default_ttl": 5})
+    values = chat().compile(checkpointer=loose).invoke(say("hi"), on(id))
+    assert chat().compile(checkpointer=saver).get_state(on(id)).values == values
+    with pytest.raises(InvalidRequestError, match="more labels"):
+        saver.copy_thread(id, f"{owner}/trips/2")
+    saver.delete_thread(id)
+    assert list(saver.client.all(owner)) == []
+
+
+def test_writes_before_their_checkpoint_are_told_the_order(saver, owner):
+    checkpoint = empty_checkpoint()
+    config = {"configurable": {"thread_id": f"{owner}/trip", "checkpoint_ns": "", "checkpoint_id": checkpoint["id"]}}
+    with pytest.raises(StaleEpochError, match="put a checkpoint before its writes"):
+        saver.put_writes(config, [("log", 1)], "task")
+    saver.put_writes(saver.put(on(f"{owner}/trip"), checkpoint, {}, {}), [("log", 1)], "task")
+    assert saver.get_tuple(config).pending_writes == [("task", "log", 1)]

@@ -1,0 +1,52 @@
+// A run's guard as JSON, for a worker that no context reaches. It has the form of the HTTP API's guard.
+
+import type { Lethe } from "../client.js";
+import { InvalidRequestError } from "../errors.js";
+import type * as t from "../types.js";
+import { Sender } from "./guarded.js";
+import { Notes, type Run } from "./runs.js";
+
+interface Handed {
+  owner_id: string;
+  epoch: number;
+  era?: number;
+  reads: t.Seen[];
+  deletes: t.Dated[];
+}
+
+/** The owner's epoch dates the run's start, so the worker needs no clock. */
+export async function handOver(client: Lethe, run: Run, owner: string): Promise<string> {
+  const guard = run.through(client);
+  const notes = await new Sender(client, guard, owner).notes(guard, { namespace: [], key: "-" });
+  const handed: Handed = {
+    owner_id: notes.ownerId,
+    epoch: notes.since(),
+    era: notes.era,
+    reads: notes.allReads(),
+    deletes: [...notes.deletes.values()],
+  };
+  return JSON.stringify(handed);
+}
+
+/** Adds a guard to what the run knows. A run that is not new may have begun before the guard did. */
+export function takeOver(run: Run, text: string, isNew: boolean): void {
+  const { owner_id: ownerId, epoch, era = 0, reads, deletes } = parse(text);
+  const notes = run.byId.get(ownerId) ?? new Notes(ownerId, epoch, era, run.start);
+  run.byId.set(ownerId, notes);
+  notes.unerased ||= isNew;
+  notes.epoch = Math.min(notes.epoch, epoch);
+  notes.era = Math.min(notes.era, era);
+  for (const read of reads) notes.reads.set(JSON.stringify(read), read);
+  for (const deleted of deletes) notes.deletes.set(deleted.epoch, deleted);
+}
+
+function parse(text: string): Handed {
+  try {
+    const handed = JSON.parse(text) as Handed;
+    const hasOwner = typeof handed.owner_id === "string" && Number.isInteger(handed.epoch);
+    if (hasOwner && Array.isArray(handed.reads) && Array.isArray(handed.deletes)) return handed;
+  } catch {
+    // not JSON
+  }
+  throw new InvalidRequestError("this is no guard; give resume the text that guardFor returned");
+}
