@@ -52,7 +52,7 @@ func (r ListRequest) fill(op *wire.Op) (_ string, err *Error) {
 	if op.Order, err = r.keyOrder(); err != nil {
 		return r.Owner, err
 	}
-	op.Cursor, err = decodeCursor(r.Cursor)
+	op.Cursor, err = decodeOwnersCursor(r.Cursor)
 	return r.Owner, err
 }
 
@@ -112,6 +112,15 @@ func instant(t time.Time) memory.Time {
 var errBadCursor = memory.Errorf(ErrInvalidRequest, "cursor is not one that the previous page returned")
 
 func encodeCursor(cursor []byte) string { return base64.RawURLEncoding.EncodeToString(cursor) }
+
+// decodeOwnersCursor refuses one that names no owner, since it could lead on into another's records.
+func decodeOwnersCursor(text string) ([]byte, *Error) {
+	cursor, err := decodeCursor(text)
+	if tag, _ := wire.SplitCursor(cursor); len(cursor) > 0 && tag == nil {
+		return nil, errBadCursor
+	}
+	return cursor, err
+}
 
 func decodeCursor(text string) ([]byte, *Error) {
 	cursor, err := base64.RawURLEncoding.DecodeString(text)

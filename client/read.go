@@ -30,7 +30,7 @@ func (c *Client) Search(ctx context.Context, r SearchRequest, options ...CallOpt
 
 // Namespaces lists the namespaces that hold a live record.
 func (c *Client) Namespaces(ctx context.Context, r NamespacesRequest, options ...CallOption) (NamespacesResult, error) {
-	cursor, err := decodeCursor(r.Cursor)
+	cursor, err := decodeOwnersCursor(r.Cursor)
 	op := wire.Op{
 		Kind:     wire.ListNamespaces,
 		Prefix:   memory.NewNamespace(r.Prefix...),

@@ -36,20 +36,16 @@ func TestAPutThatTheLeaderRefusedForItsThreadStaysRefused(t *testing.T) {
 	c.do(op)
 }
 
-// guardOfErasedItem is at store floor 5. It also returns the put that would bring the item back.
+// guardOfErasedItem also returns the put that would bring the item back.
 func guardOfErasedItem(t *testing.T) (*cluster, *wire.Guard, wire.Op) {
-	c := newClusterAt(t, memory.PlainVersion, memory.PlainVersion, memory.PlainVersion)
-	for _, m := range c.members {
-		m.binary = memory.StoreVersion
-		m.restart()
-	}
+	c := newCluster(t, 3)
 	op := put("k", time.Hour)
 	guard := &wire.Guard{OwnerID: c.hasher.Owner(c.owner), Reads: []wire.Read{{Basis: wire.Basis{Source: memory.Source{Key: "k"}}, Revision: c.do(op).Revision}}}
 	c.do(wire.Op{Kind: wire.EraseKey, Key: "k"})
 	return c, guard, op
 }
 
-func TestAPutThatTheLeaderRefusedForItsGuardStaysRefused(t *testing.T) {
+func TestAPutThatWasRefusedForItsGuardStaysRefused(t *testing.T) {
 	c, guard, op := guardOfErasedItem(t)
 	for _, guard := range []*wire.Guard{guard, nil} {
 		if err := c.refusalUnderOneKey(guard, op); err == nil || err.Code != memory.StaleEpoch {

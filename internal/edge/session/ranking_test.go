@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -109,26 +108,4 @@ func TestAFetchHasNoFilterAndCountsOnlyInTheLayoutOfItsScan(t *testing.T) {
 	req := request(wire.List)
 	req.Ops[0].Filter = []byte(`{"text": "tea"}`)
 	equal(w, "the attempt that is shown", valueOf(w.expect(req, "")), "4")
-}
-
-// A node of store version 5 sends no deadlines beside its ranking.
-func TestASlowPageOfAReleasedNodeShowsNoDeadlineOfAPutThatItLacks(t *testing.T) {
-	if openbug.Reproduces(t, "the page has a later put's deadline") {
-		return
-	}
-	w, moved := newWorld(t), genesis.Add(3*time.Hour)
-	w.data = func(a attempt) outcome {
-		if len(w.attempts) == 1 {
-			return answer(a, wire.Result{Ranked: []uint64{5}})
-		}
-		var afterPut wire.Result
-		if a.Ops[0].Only == nil {
-			afterPut.Records.Add(&memory.Record{Revision: 6, ExpiresAt: moved})
-		}
-		afterPut.Records.Add(&memory.Record{Revision: 5, ExpiresAt: moved})
-		return answer(a, afterPut)
-	}
-	if page := recordsOf(w.expect(request(wire.List), "").Reply().Results[0]); len(page) == 1 && page[0].ExpiresAt == moved {
-		t.Error("the page has a later put's deadline, and not its record")
-	}
 }

@@ -14,7 +14,7 @@ func TestARenewingReadKeepsItsIDUntilThatIsRefused(t *testing.T) {
 		if call.Verb != wire.GetFloor {
 			return nil
 		}
-		return &outcome{reply: wire.Reply{Floor: &wire.FloorStatus{Floor: memory.PlainVersion}}}
+		return &outcome{reply: wire.Reply{Floor: &wire.FloorStatus{Floor: memory.StoreVersion.OldestFloor()}}}
 	}
 	w.expect(request(wire.Get), "")
 	equal(w, "a plain read's id", w.last().ID, none)

@@ -25,6 +25,7 @@ func (d diary) importCopy(path string, expiresAt, renewedAt time.Time, want clie
 	record := wire.RecordID(elsewhere.String(), memory.Name{Owner: mover, Namespace: memory.NewNamespace(put.Namespace...), Key: put.Key})
 	trail := client.Trail{Pedigree: &memory.Pedigree{Record: record, WrittenAt: memory.TimeOf(movedAt), Been: []memory.Hash{elsewhere}}}
 	line := client.Line{PutRequest: put, Origin: client.Origin{Record: record, Revision: 1, Trail: trail}, UpdatedAt: movedAt, RenewedAt: renewedAt, SameNames: true}
+	line.MayRevive = d.storeFloor() >= memory.ImportsAsk
 	if results, err := d.Import(d.Context(), mover, []client.Line{line}); err != nil || results[0].Verdict != want {
 		d.Fatalf("the line of %s got %+v, %v; want %s", path, results, err, want)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -25,9 +24,6 @@ func (w *Write) screen(time.Duration) Verdict {
 		switch outcome, err := w.judge(); {
 		case err != nil:
 		case outcome.Response == nil:
-			return w.awaitItemsErase()
-		case outcome.Doomed != nil && w.stoodIn:
-			w.refusal, w.entry.Body = outcome.Response.Err, codec.Append(nil, outcome.Doomed)
 			return Next
 		case outcome.Forgotten && w.stoodIn:
 			return w.refuseForGood(outcome.Response.Err)
@@ -43,16 +39,6 @@ func (w *Write) refuseForGood(refusal *memory.Error) Verdict {
 	}
 	w.refusal = refusal
 	return Verdict{action: logRefusal}
-}
-
-// awaitItemsErase keeps a guarded put from passing the screen while an erase that would fail it waits in the log.
-func (w *Write) awaitItemsErase() Verdict {
-	s := w.shard
-	erasesItem := s.log.State().ErasesToAwait(w.wire())
-	if erasesItem != nil && s.logged.awaitLast(func(ahead *Write) bool { return ahead.Place == w.Place && erasesItem(ahead.wire()) }, func() { s.Loop.Post(w.Run) }) {
-		return w.waitForOwner()
-	}
-	return Next
 }
 
 func isMigrationOrder(kind wire.EntryKind) bool { return kind == wire.MigrationEntry }

@@ -201,8 +201,8 @@ func TestAfterAWaitAWriteIsScreenedAgain(t *testing.T) {
 	}
 }
 
-func TestAtFloor5AGuardedPutIsJudgedByTheEraseAheadOfIt(t *testing.T) {
-	l, other := newLeaderAt(t, memory.PlainVersion), put
+func TestAGuardedPutIsJudgedByTheEraseAheadOfIt(t *testing.T) {
+	l, other := newLeader(t), put
 	other.Key = "other"
 	first := l.send(1, put)
 	l.commit()
@@ -217,9 +217,6 @@ func TestAtFloor5AGuardedPutIsJudgedByTheEraseAheadOfIt(t *testing.T) {
 	}
 	l.send(2, erase)
 	back, beside := guarded(3, put), guarded(4, other)
-	if len(l.log) != 2 {
-		t.Errorf("%d writes are logged, want the erase and the put of another item", len(l.log))
-	}
 	l.commit()
 	if l.expect(beside, nil); len(back.answers) != 1 || back.answers[0].Err == nil || back.answers[0].Err.Code != memory.StaleEpoch {
 		t.Error("the put of the erased item is not refused as stale")

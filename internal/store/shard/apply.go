@@ -33,9 +33,6 @@ type Outcome struct {
 	Child *State
 	// Forgotten says that Screen has refused a request by a rule that the log does not apply, and so would not remember.
 	Forgotten bool
-	// Doomed is then, for some refusals, the request with a condition that must fail in the refused operation.
-	// It is logged like any other, since an earlier operation may fail first.
-	Doomed *wire.Request
 
 	repeat bool // the request had been applied before
 }

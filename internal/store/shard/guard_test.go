@@ -370,9 +370,9 @@ func TestARunPutsBackNoItemThatAnotherHasErased(t *testing.T) {
 	}
 }
 
-func TestAtFloor5ARunPutsBackNoErasedItem(t *testing.T) {
+func TestAtFloor6ARunPutsBackNoErasedItem(t *testing.T) {
 	for _, erased := range []string{"facts/a", "kept/a"} {
-		r := runOn(newBenchAt(t, memory.PlainVersion))
+		r := runOn(newBenchAt(t, memory.WholeVersion))
 		wantRefused := func(want bool, ops ...wire.Op) {
 			t.Helper()
 			if err := r.sendScreened(r.guarded(ops)); (err != nil) != want || want && !strings.Contains(err.Message, "another has erased") {
@@ -395,7 +395,7 @@ func TestAtFloor5ARunPutsBackNoErasedItem(t *testing.T) {
 }
 
 func TestABatchWithAnErasedItemNamesItsFirstFailure(t *testing.T) {
-	for _, floor := range []memory.Version{memory.PlainVersion, memory.WholeVersion} {
+	for _, floor := range []memory.Version{memory.WholeVersion, memory.StoreVersion} {
 		r := runOn(newBenchAt(t, floor))
 		r.resaves("facts/a")
 		r.searches()

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -33,20 +31,6 @@ func (w *writing) renewCopy(op *wire.Op, live barrier.Live) (expiresAt memory.Ti
 		w.notes.Outcome(live, nil, record.ExpiresAt)
 	}
 	return live.RenewAs(&record)
-}
-
-// checkLines is the leader's refusal of lines that the log would judge wrongly at store floor 5.
-func (st *step) checkLines(place memory.Hash, req *wire.Request) *memory.Error {
-	if st.StoreFence() != memory.PlainVersion || !req.Imports() {
-		return nil
-	}
-	w := &writing{step: st, owner: st.edit().Owner(place), req: req}
-	w.epoch = w.owner.Epoch()
-	defer st.batch.Reset() // of the erases that it has indexed
-	if cmp.Or(w.indexErases(), w.beginImport()) != nil {
-		return nil // the log refuses it too
-	}
-	return w.importing.CheckAtFloor5()
 }
 
 func (w *writing) evidence() imports.Evidence { return imports.EvidenceOf(w.rules, w.batch, w.owner) }

@@ -128,18 +128,7 @@ func TestTheFilesThatVersion5MisjudgedComeWholeAndReviveNothing(t *testing.T) {
 	}
 }
 
-func TestAtFloor5TheLeaderRefusesTheFilesThatItWouldMisjudge(t *testing.T) {
-	for title, m := range misjudgedFiles {
-		t.Run(title, func(t *testing.T) {
-			to, file := m.playAt(t, memory.PlainVersion)
-			if err := to.screened("ana", file...); err == nil || err.Code != memory.Conflict {
-				t.Errorf("the file got %v", err)
-			}
-		})
-	}
-}
-
-func TestAtFloor5TheLeaderPassesAnOrdinaryMove(t *testing.T) {
+func TestAnOrdinaryMoveGoesOnAcrossTheRaiseFromFloor5(t *testing.T) {
 	from, to := newSite(t, 1, memory.PlainVersion), newSite(t, 2, memory.PlainVersion)
 	to.ok("ana", eraseNamespace("other"))
 	for i, op := range []wire.Op{twoMessages[0], twoMessages[1], put("a/1", "1", ttl(time.Hour)), touchFor("t/1/a", forever), say("t/1/c", ttl(time.Hour)), touch("a/1")} {
@@ -166,9 +155,7 @@ func TestAnOldExportUndoesNoEditOfAThreadsDeadline(t *testing.T) {
 	s.ok("ana", twoMessages...)
 	original := s.file()
 	line := original[0]
-	if line.Lifetime.Deadline = s.now.Add(time.Minute); s.screened("ana", line) == nil {
-		t.Fatal("the leader passed the edit at floor 5")
-	}
+	line.Lifetime.Deadline = s.now.Add(time.Minute)
 	s.upgrade()
 	s.takes([]wire.Op{line}, "saved")
 	s.takes(original, "changed", "unchanged")

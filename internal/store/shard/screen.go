@@ -23,10 +23,6 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 	if err == nil && outcome.Response == nil {
 		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkMerged(place, req), st.checkOwnerParts(req)); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
-		} else if refusal := st.checkLines(place, req); refusal != nil {
-			outcome.Response = wire.Refusal(refusal)
-		} else if refusal, doomed := st.checkErasedItems(place, req); refusal != nil {
-			outcome.Response, outcome.Doomed = wire.Refusal(refusal), doomed
 		}
 		outcome.Forgotten = outcome.Response != nil
 	}

@@ -35,11 +35,6 @@ func (b *bench) sendScreened(req *wire.Request) *memory.Error {
 	if err := batch.Discard(); err != nil {
 		b.Fatal(err)
 	}
-	if outcome.Doomed != nil {
-		if err := b.send(outcome.Doomed).Err; err == nil || !wire.FailAlike(err, outcome.Response.Err) {
-			return err
-		}
-	}
 	if outcome.Response != nil {
 		return outcome.Response.Err
 	}

@@ -257,9 +257,9 @@ class Cluster:
         assert done.returncode == 0, done.stderr
         return done.stdout
 
-    def load(self, lines: str) -> bool:
+    def load(self, lines: str, *flags: str) -> bool:
         """Imports lines, and reports whether the command succeeded."""
-        return self.try_cli("import", "-", stdin=lines).returncode == 0
+        return self.try_cli("import", "-", *flags, stdin=lines).returncode == 0
 
     def new_key(self, label: str, roles: str, *flags: str) -> str:
         return str(json.loads(self.cli("key", "create", label, "--roles", roles, *flags, "--json"))["key"])

@@ -89,8 +89,7 @@ def test_a_cursor_does_not_lead_on_into_another_owners_memories() -> None:
     walk_on_after_the_name_is_given_away(Cluster())
 
 
-@open_bug
-def test_at_floor_5_a_cursor_leads_into_no_other_owners_memories() -> None:
+def test_after_version_5_a_cursor_leads_into_no_other_owners_memories() -> None:
     c = Cluster(version=5)
     c.upgrade()
     walk_on_after_the_name_is_given_away(c)

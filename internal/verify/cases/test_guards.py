@@ -3,12 +3,12 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster, Json, name, record, until
-from verdict import open_bug, open_race, promise
+from verdict import promise
 
 NOTES, DIARY = {"namespace": ["notes"]}, {"namespace": ["diary"]}
 
 
-def at_floor_5() -> Cluster:
+def after_version_5() -> Cluster:
     c = Cluster(version=5)
     c.upgrade()
     return c
@@ -50,9 +50,8 @@ def test_a_guard_follows_a_name_that_was_rolled_back() -> None:
     read_by_a_name_that_is_rolled_back(Cluster())
 
 
-@open_bug
-def test_at_floor_5_a_guard_follows_a_name_that_was_rolled_back() -> None:
-    read_by_a_name_that_is_rolled_back(at_floor_5())
+def test_after_version_5_a_guard_follows_a_name_that_was_rolled_back() -> None:
+    read_by_a_name_that_is_rolled_back(after_version_5())
 
 
 def test_a_guard_follows_a_rekey_of_some_owners_who_are_then_renamed() -> None:
@@ -63,9 +62,8 @@ def test_a_guard_follows_a_rekey_of_some_owners_who_are_then_renamed() -> None:
     check_that_only_its_own_erase_stops_it(c, "globex:ana", guard)
 
 
-@open_race("the puts must be in the log together")
-def test_at_floor_5_guards_that_come_together_hold_after_many_erases() -> None:
-    c = at_floor_5()
+def test_after_version_5_guards_that_come_together_hold_after_many_erases() -> None:
+    c = after_version_5()
     for i in range(9):
         c.batch("ana", [{"erase": {"scope": "key", **name(f"old/{i}-{j}")}} for j in range(500)])
     guards = {f"notes/{i}": guard_of_a_read(c, "ana", f"notes/{i}") for i in range(8)}

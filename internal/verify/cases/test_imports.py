@@ -275,22 +275,21 @@ def test_one_tenants_import_refuses_none_of_anothers_rekeyed_lines() -> None:
     assert c.get("globex:bo", "archive/1")
 
 
-def at_floor_5() -> Cluster:
+def after_version_5() -> Cluster:
     c = Cluster(version=5)
     c.upgrade()
     return c
 
 
-@open_bug
-def test_at_floor_5_one_tenants_import_refuses_none_of_anothers() -> None:
-    acmes, globexes, c = Cluster(version=2), Cluster(), at_floor_5()
+def test_after_version_5_one_tenants_import_refuses_none_of_anothers() -> None:
+    acmes, globexes, c = Cluster(version=2), Cluster(), after_version_5()
     acmes.put("acme:ana", "note")
     globexes.put("globex:bo", "note")
     acme, globex = tenants_keys(c)
     c.use_key(acme)
-    assert c.load(acmes.cli("export"))
+    assert c.load(acmes.cli("export"), "--may-revive")
     c.use_key(globex)
-    second = c.try_cli("import", "-", stdin=globexes.cli("export"))
+    second = c.try_cli("import", "-", "--may-revive", stdin=globexes.cli("export"))
     promise("conflict" not in second.stdout + second.stderr, "the second tenant's first import gets conflict")
     assert c.get("globex:bo", "note")
 
@@ -311,14 +310,13 @@ def test_an_older_file_revives_no_copy_that_expired_at_floor_5_after_a_restore(t
     wants_the_operators_word(restored(tmp_path / "backups"), older)
 
 
-@open_bug
-def test_at_floor_5_a_later_import_keeps_a_threads_order() -> None:
+def test_after_version_5_a_later_import_keeps_a_threads_order() -> None:
     source, copy = Cluster(), Cluster(version=5)
     copy.upgrade()
     for keys in "12", "3":
         for key in keys:
             source.put("ana", f"chat/{key}", ttl=3600, expires_with=["chat"])
-        assert copy.load(source.cli("export"))
+        assert copy.load(source.cli("export"), "--may-revive")
     listed = [memory["key"] for memory in copy.call("/v1/memories/list", {"owner": "ana"})["memories"]]
     promise(listed == ["3", "2", "1"], f"the copy lists {listed}")
 

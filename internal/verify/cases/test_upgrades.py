@@ -39,10 +39,10 @@ def confirmed(c: Cluster) -> Cluster:
     return restarted(c)
 
 
-def back_on_version_5(c: Cluster) -> Cluster:
-    await_restatement(restarted(c))
-    c.upgrade(5)
-    return c
+def by_way_of_version_6(c: Cluster) -> Cluster:
+    c.upgrade(6)
+    await_restatement(c)
+    return restarted(c)
 
 
 def from_its_backup(c: Cluster) -> Cluster:
@@ -57,7 +57,7 @@ def await_restatement(c: Cluster) -> None:
     until(lambda: all(policy["state"] == "active" for policy in c.admin("status")["policies"]))
 
 
-@pytest.mark.parametrize("upgraded", [restarted, fencing, confirmed, back_on_version_5, from_its_backup])
+@pytest.mark.parametrize("upgraded", [restarted, fencing, confirmed, by_way_of_version_6, from_its_backup])
 def test_a_policy_of_version_4_ends_no_key_that_was_never_in_its_namespace(
     upgraded: Callable[[Cluster], Cluster],
 ) -> None:

@@ -99,18 +99,6 @@ var langGraphBugs = []bug{
 		test:    test{"store/shard", "TestARunPutsBackNoItemThatAnotherHasErased"},
 	},
 	{
-		name: "floor-5-misses-an-erase-by-key", promise: check.Gone,
-		mistake: "At store floor 5 the leader logs a run's put of an item that another has erased.",
-		edits:   []edit{{"store/shard/guard_floor5.go", `g.heedsKeyErases = true`, `g.heedsKeyErases = false`}},
-		test:    test{"store/shard", "TestAtFloor5ARunPutsBackNoErasedItem"},
-	},
-	{
-		name: "guarded-put-passes-a-logged-erase", promise: check.Gone,
-		mistake: "At store floor 5 the leader judges a run's put while the item's erase waits in the log.",
-		edits:   []edit{{"node/write/repeat.go", `return w.awaitItemsErase()`, `return Next`}},
-		test:    test{"node/write", "TestAtFloor5AGuardedPutIsJudgedByTheEraseAheadOfIt"},
-	},
-	{
 		name: "own-delete-hides-anothers", promise: check.Gone,
 		mistake: "A run's own delete of an item excuses the erases of it that came earlier.",
 		edits:   []edit{{"store/erase/others.go", `o.unread > after && `, `o.unread > after && !o.own[o.unread] && `}},

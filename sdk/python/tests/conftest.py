@@ -1,4 +1,4 @@
-"""The tests start their own `lethe dev` and `lethe-5 dev`, from the PATH, and talk to nothing else."""
+"""The tests start their own `lethe dev` and `lethe-6 dev`, from the PATH, and talk to nothing else."""
 
 import asyncio
 import contextlib
@@ -73,21 +73,21 @@ def endpoint(tmp_path_factory):
         yield cluster.endpoints[0]
 
 
-def dev_of_release_5(directory):
-    return dev(directory, "--nodes=1", "--shards=1", binary="lethe-5")
+def dev_of_release_6(directory):
+    return dev(directory, "--nodes=1", "--shards=1", binary="lethe-6")
 
 
 @pytest.fixture(scope="session")
-def endpoint_of_release_5(tmp_path_factory):
-    with dev_of_release_5(tmp_path_factory.mktemp("lethe")) as cluster:
+def endpoint_of_release_6(tmp_path_factory):
+    with dev_of_release_6(tmp_path_factory.mktemp("lethe")) as cluster:
         yield cluster.endpoints[0]
 
 
 @pytest.fixture(scope="session")
-def endpoint_at_floor_5(tmp_path_factory):
-    """Of this release, on a directory that release 4 has left. Its floors are store 5 and app 2."""
+def endpoint_at_floor_6(tmp_path_factory):
+    """Of this release, on a directory that release 6 has left. Its floors are store 6 and app 2."""
     directory = tmp_path_factory.mktemp("lethe")
-    with zipfile.ZipFile(Path(__file__).parents[3] / "internal/io/server/testdata/store-4.zip") as archive:
+    with zipfile.ZipFile(Path(__file__).parents[3] / "internal/io/server/testdata/store-6.zip") as archive:
         archive.extractall(directory / "node-1")
     with dev(directory, "--nodes=1", "--shards=1") as cluster:
         yield cluster.endpoints[0]

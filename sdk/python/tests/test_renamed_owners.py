@@ -3,7 +3,7 @@
 import contextlib
 
 import pytest
-from conftest import dev, dev_of_release_5, rename
+from conftest import dev, dev_of_release_6, rename
 from test_runs import chain, elsewhere, keys
 
 from lethe import Lethe, StaleEpochError
@@ -14,7 +14,7 @@ def open_store(endpoint):
     return LetheStore(Lethe(endpoint, version=2), owner="memories/{owner}", ttl={"default_ttl": 5})
 
 
-@pytest.fixture(scope="module", params=[dev, dev_of_release_5])
+@pytest.fixture(scope="module", params=[dev, dev_of_release_6])
 def renaming(request, tmp_path_factory):
     """The endpoint of a cluster in which old-X and new-X are one owner."""
     with request.param(tmp_path_factory.mktemp("lethe")) as cluster:

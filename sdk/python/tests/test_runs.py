@@ -21,7 +21,7 @@ from types import SimpleNamespace
 from typing import TypedDict
 
 import pytest
-from conftest import dev, dev_of_release_5, migrate, rename
+from conftest import dev, dev_of_release_6, migrate, rename
 from langchain_core.callbacks import BaseCallbackHandler, CallbackManager
 from langchain_core.language_models import BaseChatModel, FakeListLLM
 from langchain_core.messages import AIMessage
@@ -42,7 +42,7 @@ from lethe._clock import elapsed
 from lethe.langgraph import LetheStore
 
 at_both_floors = pytest.mark.parametrize(
-    "store", ["endpoint", "endpoint_at_floor_5", "endpoint_of_release_5"], indirect=True
+    "store", ["endpoint", "endpoint_at_floor_6", "endpoint_of_release_6"], indirect=True
 )
 
 
@@ -406,7 +406,7 @@ def test_a_callbacks_graph_is_held_to_its_run_but_not_the_next_callers(store, ho
     assert keys(store, home) == ["next"]
 
 
-@pytest.mark.parametrize("store", ["endpoint", "endpoint_at_floor_5"], indirect=True)
+@pytest.mark.parametrize("store", ["endpoint", "endpoint_at_floor_6"], indirect=True)
 def test_a_run_puts_back_only_an_item_that_it_has_deleted_itself(store, home):
     read, delete, put = (
         partial(store.get, home, "a"),
@@ -470,11 +470,11 @@ def test_the_next_run_of_a_thread_saves_again(store, home, owner, callbacks):
     assert keys(store, home) == ["summary"]
 
 
-def test_the_guard_follows_a_run_to_a_second_store_but_not_to_another_cluster(endpoint, endpoint_of_release_5, owner):
+def test_the_guard_follows_a_run_to_a_second_store_but_not_to_another_cluster(endpoint, endpoint_of_release_6, owner):
     home = "memories", owner
     first, second, abroad = (
         LetheStore(Lethe(url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5})
-        for url in (endpoint, endpoint, endpoint_of_release_5)
+        for url in (endpoint, endpoint, endpoint_of_release_6)
     )
 
     def node():
@@ -943,7 +943,7 @@ def test_each_hit_of_an_item_counts_though_the_run_has_got_it_before(store, home
         chain(node).invoke({})
 
 
-@pytest.mark.parametrize("cluster", [dev, dev_of_release_5])
+@pytest.mark.parametrize("cluster", [dev, dev_of_release_6])
 def test_a_run_is_held_to_what_a_name_meant_when_it_read(tmp_path, cluster):
     def node():
         store.get(("ana", "new"), "fact")
@@ -1084,7 +1084,7 @@ def test_a_search_of_derived_items_in_a_run_is_one_request(watched, proxy, owner
     assert sum("Lethe-Valid-For-Ms" not in headers for headers, _ in proxy.seen) == 1  # others follow a lapse
 
 
-@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_of_release_5"])
+@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_of_release_6"])
 def test_a_guarded_put_outlasts_a_lost_reply(proxy, owner, cluster, request):
     proxy.target = request.getfixturevalue(cluster).removeprefix("http://")
 
@@ -1101,7 +1101,7 @@ def one_node(directory):
     return dev(directory, "--nodes=1")
 
 
-@pytest.fixture(scope="module", params=[one_node, dev_of_release_5], ids=["6", "5"])
+@pytest.fixture(scope="module", params=[one_node, dev_of_release_6], ids=["7", "6"])
 def moving(request, tmp_path_factory):
     """Gives a store to which the namespaces "old" and "new" are one."""
     with request.param(tmp_path_factory.mktemp("lethe")) as cluster:

@@ -209,11 +209,10 @@ def test_a_runs_own_delete_does_not_hide_one_just_before_it(proxy, endpoint, own
         assert kept(saver, owner) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="below store floor 6 no read tells of an erase")
-def test_at_floor_5_a_runs_own_delete_does_not_hide_anothers(endpoint_at_floor_5, owner, trip):
-    with saver_on(Lethe(endpoint_at_floor_5, version=2)) as saver:
+def test_at_floor_6_a_runs_own_delete_does_not_hide_anothers(endpoint_at_floor_6, owner, trip):
+    with saver_on(Lethe(endpoint_at_floor_6, version=2)) as saver:
         with contextlib.suppress(StaleEpochError):
-            start_over(saver, trip, lambda: delete_unnoticed(endpoint_at_floor_5, owner, "trip"))
+            start_over(saver, trip, lambda: delete_unnoticed(endpoint_at_floor_6, owner, "trip"))
         assert kept(saver, owner) == []
 
 

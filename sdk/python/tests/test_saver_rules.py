@@ -402,7 +402,7 @@ def delete_while_a_run_waits(saver, owner, trip, delete):
     assert texts(graph.invoke(say("anew"), trip))[0] == "anew"
 
 
-@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_5"])
+@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_6"])
 def test_a_run_that_has_yet_to_read_its_thread_saves_nothing_after_a_delete(request, cluster, owner, trip):
     endpoint, outside_the_run = request.getfixturevalue(cluster), contextvars.Context().run
     with saver_on(Lethe(endpoint, version=2)) as saver, saver_on(Lethe(endpoint, version=2)) as other:
@@ -423,7 +423,7 @@ def delete_unnoticed(endpoint, owner, name):
     urllib.request.urlopen(request).close()
 
 
-@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_5", "endpoint_of_release_5"])
+@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_6", "endpoint_of_release_6"])
 def test_deletes_before_a_run_or_of_other_threads_do_not_fail_it(request, cluster, owner, trip):
     delete = partial(delete_unnoticed, endpoint := request.getfixturevalue(cluster), owner)
     with saver_on(Lethe(endpoint, version=2)) as saver:
@@ -433,10 +433,9 @@ def test_deletes_before_a_run_or_of_other_threads_do_not_fail_it(request, cluste
             assert texts(graph.invoke(say(turn), trip))[0] == turn
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no read tells when a namespace was erased")
-def test_at_floor_5_a_waiting_run_saves_nothing_in_a_deleted_thread(endpoint_at_floor_5, owner, trip):
-    with saver_on(Lethe(endpoint_at_floor_5, version=2)) as saver:
-        delete_while_a_run_waits(saver, owner, trip, lambda: delete_unnoticed(endpoint_at_floor_5, owner, "trip"))
+def test_at_floor_6_a_waiting_run_saves_nothing_in_a_deleted_thread(endpoint_at_floor_6, owner, trip):
+    with saver_on(Lethe(endpoint_at_floor_6, version=2)) as saver:
+        delete_while_a_run_waits(saver, owner, trip, lambda: delete_unnoticed(endpoint_at_floor_6, owner, "trip"))
 
 
 def test_a_slow_look_for_deletes_hands_on_no_lapsed_state(saver, slow, proxy, endpoint, owner, trip):

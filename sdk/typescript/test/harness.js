@@ -1,4 +1,4 @@
-// The tests start their own `lethe dev` and `lethe-5 dev`, from the PATH, and talk to nothing else.
+// The tests start their own `lethe dev` and `lethe-6 dev`, from the PATH, and talk to nothing else.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -35,7 +35,7 @@ export async function freePorts() {
 
 export const dev = (after, ...flags) => devOf("lethe", after, "--shards=3", ...flags);
 
-export const devOfRelease5 = (after) => devOf("lethe-5", after, "--nodes=1", "--shards=1");
+export const devOfRelease6 = (after) => devOf("lethe-6", after, "--nodes=1", "--shards=1");
 
 async function devOf(binary, after, ...flags) {
   const directory = await mkdtemp(join(tmpdir(), "lethe-"));

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
 import { Lethe } from "@lanternway/lethe";
-import { dev, devOfRelease5, keys, newOwner, proxy } from "./harness.js";
+import { dev, devOfRelease6, keys, newOwner, proxy } from "./harness.js";
 
 const { endpoint } = await dev(after);
 const long = { validForMs: 750 };
@@ -26,7 +26,7 @@ async function behindProxy(t, faults, { gateway = endpoint, timeoutMs } = {}) {
 }
 
 test("each gets its own result from one request, also of a gateway of release 5", async (t) => {
-  for (const gateway of [endpoint, (await devOfRelease5((stop) => t.after(stop))).endpoint]) {
+  for (const gateway of [endpoint, (await devOfRelease6((stop) => t.after(stop))).endpoint]) {
     const { owner, lethe, told, sizes } = await behindProxy(t, [], { gateway });
     const later = Promise.resolve("b").then(told);
     const [a, page, none, b] = await Promise.all([told("a"), lethe.list({ owner }, long), told("none"), later]);

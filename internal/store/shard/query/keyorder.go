@@ -82,7 +82,7 @@ func (s *selection) listByKey(result *wire.Result) *memory.Error {
 func (s *selection) beginKeyPage() (keyCursor, *memory.Error) {
 	now := keyCursor{era: s.view.Names.SettledSince(s.scope)}
 	now.newNames = now.era.Open() && s.req.Lease.Versions.App >= s.rules.Migration.Version
-	_, cursor := splitCursor(s.op.Cursor)
+	_, cursor := wire.SplitCursor(s.op.Cursor)
 	if len(cursor) == 0 {
 		return now, nil
 	}

@@ -113,7 +113,7 @@ func (n *namespaceCursor) Code(c *codec.Coder) {
 }
 
 func parseNamespaceCursor(cursor []byte) (n namespaceCursor, _ *memory.Error) {
-	tag, cursor := splitCursor(cursor)
+	tag, cursor := wire.SplitCursor(cursor)
 	if tag != nil {
 		n.before = new(pagesSoFar)
 	}

@@ -55,13 +55,13 @@ func (w *walk) cursor() []byte {
 	if w.plain {
 		return binary.BigEndian.AppendUint64(nil, w.next)
 	}
-	return codec.Append(make([]byte, 0, 32+ownerTagBytes), w)
+	return codec.Append(make([]byte, 0, 32+wire.OwnerTagBytes), w)
 }
 
 var errBadCursor = memory.Errorf(memory.InvalidRequest, "cursor is not one that this kind of list returned; start again without it")
 
 func parseWalk(cursor []byte) (w walk, _ *memory.Error) {
-	if _, cursor = splitCursor(cursor); len(cursor) == wire.PlainCursorBytes {
+	if _, cursor = wire.SplitCursor(cursor); len(cursor) == wire.PlainCursorBytes {
 		return walk{next: binary.BigEndian.Uint64(cursor), plain: true}, nil
 	}
 	if codec.Decode(cursor, &w) != nil {
