@@ -179,10 +179,15 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 	if g.deleted[origin] {
 		return op, nil
 	}
+	return g.hold(op, name, g.reads[origin])
+}
+
+// hold judges a put by the reads of its item since the run's own last delete of it.
+func (g *guarding) hold(op *wire.Op, name memory.Name, reads []*wire.Read) (*wire.Op, *memory.Error) {
 	held := *op
 	held.Ancestors = slices.Clip(op.Ancestors) // the request's own stay as they are
 	live, alive := g.owner.Alive(name)
-	for _, read := range g.reads[origin] {
+	for _, read := range reads {
 		switch livesOn := alive && live.First() <= read.Revision; {
 		case !read.Derived:
 			if !livesOn && g.heedsKeyErases && g.keyErasedSince(read.Basis) {

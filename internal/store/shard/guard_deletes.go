@@ -15,6 +15,8 @@ import (
 var errPartialDeletes = memory.Errorf(memory.Conflict, "a derived item that the run has deleted may have gone with a source, "+
 	"so the guard cannot be partial; list all that was read and deleted")
 
+var errManyErases = memory.Errorf(memory.TooLarge, "telling the run's deletes from others' erases would take more than %d looks; do the work in shorter runs", erase.MaxLooks)
+
 // ownDeletes is what a guard says of its run's deletes.
 type ownDeletes struct {
 	epochs  []uint64                       // that they made, in order
@@ -73,7 +75,7 @@ func (g *guarding) checkDeleted(origin memory.Source) *memory.Error {
 		sourceErased := read.Derived && g.sourceErasedByAnother(read, deletedAt)
 		switch {
 		case g.erases.LookedTooLong():
-			return errLongGuard
+			return errManyErases
 		case itemErased:
 			return errItemErased
 		case sourceErased && g.req.Guard.Partial: // it leaves out the run's deletes of other items

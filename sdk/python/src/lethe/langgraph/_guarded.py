@@ -50,7 +50,7 @@ class Sender:
             try:
                 notes = yield from self.notes(guard, puts[0])
                 return (yield from self._attempt(guard, notes, ops, puts, again=False))
-            except ConflictError:  # by a re-key, the name stands for another owner, or the guard must be whole
+            except ConflictError:  # the name stands for another owner after a re-key, or the guard must be whole
                 yield from self._look(guard, puts[0])
                 notes = yield from self.notes(guard, puts[0])
                 return (yield from self._attempt(guard, notes, ops, puts, again=True))
