@@ -237,7 +237,7 @@ func TestANodeThatHasMissedTheFloorTakesChunks(t *testing.T) {
 	away := c.members[2]
 	c.do(put("k", time.Hour))
 	away.kill()
-	away.binary = memory.StoreVersion
+	away.binary = memory.WholeVersion // the last that runs beside version 5
 	c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.PlainVersion})
 	c.wait(10 * time.Second)
 	c.outrunParent()

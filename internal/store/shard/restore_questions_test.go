@@ -96,7 +96,7 @@ func accepted(file []wire.Op) []wire.Op {
 
 // withWord accepts every line that an upgraded shard would ask about, since all other rules of imports must hold in spite of that.
 func (b *bench) withWord(ops []wire.Op) []wire.Op {
-	if b.withholdsWord || !b.state.Founded() || b.state.Rules().UntracedUntil == 0 {
+	if b.withholdsWord || b.replica == nil || !b.state.Founded() || b.state.Rules().UntracedUntil == 0 {
 		return ops
 	}
 	ops = slices.Clone(ops)

@@ -65,11 +65,12 @@ func TestFloorNeverFalls(t *testing.T) {
 
 func TestFenceCutsOffContentButNotAcknowledgements(t *testing.T) {
 	for _, fleet := range memory.Fleets {
-		step := check.Step{Call: raise, Reply: raised(6)}
-		step.Call.Fleet, step.Call.Version, step.Reply.Floor.Fleet = fleet, 6, fleet
-		call := check.Call{Version: 6, StoreVersion: 5, Owner: "o", End: 2000 * ms, Ops: []check.Op{{Kind: wire.EraseOwner}}, Results: []check.Result{{Epoch: 1}}}
+		const floor = memory.StoreVersion
+		step := check.Step{Call: raise, Reply: raised(floor)}
+		step.Call.Fleet, step.Call.Version, step.Reply.Floor.Fleet = fleet, floor, fleet
+		call := check.Call{Version: floor, StoreVersion: floor - 1, Owner: "o", End: 2000 * ms, Ops: []check.Op{{Kind: wire.EraseOwner}}, Results: []check.Result{{Epoch: 1}}}
 		if fleet == memory.AppFleet {
-			call.Version, call.StoreVersion = 5, 6
+			call.Version, call.StoreVersion = floor-1, floor
 		}
 		expect(t, check.History{Steps: script(step), Calls: []check.Call{call}}, check.Fenced, "")
 		call.Ops, call.Results = []check.Op{{Kind: wire.Get, Key: "k"}}, []check.Result{{}}

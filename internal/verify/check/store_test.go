@@ -306,6 +306,7 @@ func (s *store) pageByKey(all []memory.Record, op wire.Op) (page []memory.Record
 }
 
 func cosine(a, b memory.Vector) float64 {
+	a, b = a.Floats(), b.Floats()
 	var dot, squares float64
 	for i := range a.Dimensions() {
 		dot, squares = dot+float64(a.At(i)*b.At(i)), squares+float64(b.At(i)*b.At(i))
