@@ -49,3 +49,11 @@ The raise into the window now passes the [stored policies](restating-policies.md
 the import's fallbacks, the session's probing for newer fields, and the checker's excuses for `needs_floor`.
 
 Snapshots in chunks looked like the largest deletion, and had to stay. A majority below the window may need one before it can log the raise, and the old binary may still come back to that directory.
+
+## Moving it to floors 6 and 7
+
+A cluster below the window now rises to the binary's own version, and not to the one before. Version 6's fence starts a conversion of threads that guesses, and replicas of version 6 have applied it, so it can never change.
+No older binary has logged fence 7. The price is that such a cluster has no way back to version 6 either, but it had none to its own version.
+
+With floor 5 went the leader's imitations of version 6's guards and imports, the request that was logged with a condition that must fail, and the wait for an erase ahead in the log. Each imitation had left holes of its own,
+so floor 6 imitates nothing of floor 7.

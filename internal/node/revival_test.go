@@ -182,7 +182,7 @@ func TestAStaleCopyIsRefusedBehindAStaleLine(t *testing.T) {
 		c, line := withADerivedRecord(t, floor), staleCopy()
 		c.do(eraseTurn)
 		c.do(put("fact", time.Hour))
-		line.Key, line.Line = "other", &wire.Line{UpdatedAt: dawn.Add(c.now)}
+		line.Key, line.Line = "other", &wire.Line{UpdatedAt: dawn.Add(c.now), MayRevive: true}
 		if got := c.awaitLead().begin(c.request(line, staleCopy()))(); got != memory.StaleEpoch {
 			t.Errorf("at floor %d the batch with the stale copy got %q", floor, got)
 		}

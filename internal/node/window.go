@@ -43,7 +43,7 @@ func (n *Node) release(now time.Duration) error {
 }
 
 func (n *Node) errBelowWindow() *memory.Error {
-	return memory.Errorf(memory.Unavailable, "store version %d serves once the store floor is %d; the floor rises by itself "+
+	return memory.Errorf(memory.Unavailable, "store version %d serves once the store floor is at least %d; the floor rises by itself "+
 		"when every node runs this version or is declared lost, and `lethe status` or `lethe node status` names the others", n.cfg.StoreVersion, n.oldestFloor())
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/verify/workload"
@@ -94,7 +95,7 @@ func TestSoundStorePasses(t *testing.T) {
 	var total check.Report
 	for seed := range *seeds {
 		for _, f := range []flaw{sound, soundWithSources} {
-			report := check.Judge(record(seed, 2000, f, hunting), check.Options{})
+			report := check.Judge(record(seed, 2000, f, hunting), belowLastErase)
 			if report.Wrong() != nil {
 				t.Errorf("seed %d, %q: %v", seed, f, report.Violations[0])
 			}
@@ -130,7 +131,7 @@ func TestFlawedStoresFail(t *testing.T) {
 			t.Run(string(f), func(t *testing.T) {
 				t.Parallel()
 				for seed := range uint64(10) {
-					if report := check.Judge(record(seed, 2000, f, hunting), check.Options{}); report.Broken[promise] > 0 {
+					if report := check.Judge(record(seed, 2000, f, hunting), belowLastErase); report.Broken[promise] > 0 {
 						t.Logf("seed %d: %v", seed, report.Violations[0])
 						return
 					}
@@ -185,3 +186,6 @@ func BenchmarkJudge(b *testing.B) {
 		})
 	}
 }
+
+// belowLastErase begins at a floor from which the small store's raise switches a feature on.
+var belowLastErase = check.Options{StoreFloor: memory.PlainVersion}
