@@ -18,4 +18,7 @@ and restores into one story, and that is where version 6's fixes lie. So 150 ran
 failing batches, repeats, edited and partial files, policies, re-keys, rollbacks and restores. Of 2,044 logs, 953 were kept: 156 by two rounds of the greedy choice,
 up to three of each test, and 404 from the stories. They take 6 MB, or 550 KB packed.
 
+Version 6's logs are in a third, which commit `390c69e1` recorded and hashed. Its tests left logs of up to 48 KB, from 300 tests. Six of each were drawn at random, or 40 of a test that makes over 100, which gave 1,199 logs in 700 KB.
+There was no greedy choice by coverage this time, and no extra stories: version 6's own seeded tests already cross threads, imports and restores. Version 7 was named before they were recorded, but from the frozen commit, so nothing of it is in them.
+
 It does not cover the control group's log, or a shard that began as the child of a split.

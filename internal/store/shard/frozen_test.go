@@ -23,6 +23,7 @@ import (
 func TestLogsOfReleasedVersionsApplyAsTheyDid(t *testing.T) {
 	replayArchive(t, "testdata/released-logs.tar.zst") // versions 1 to 4
 	replayArchive(t, "testdata/released-logs-5.tar.zst")
+	replayArchive(t, "testdata/released-logs-6.tar.zst")
 }
 
 func replayArchive(t *testing.T, path string) {
