@@ -68,7 +68,8 @@ func buildSimulator(ctx context.Context, root string, c cache, overlay, mutant s
 
 // search has a mutant look for a seed that shows the bug, and runs that seed without the bug.
 func search(ctx context.Context, root, mutant string, b *bug, seeds Seeds) (catcher string, err error) {
-	out, err := output(ctx, root, "env", chosenBug+"="+b.name, mutant, "search", b.name, fmt.Sprint("--from=", seeds.From), fmt.Sprint("--count=", seeds.Count))
+	// A seed runs the same at any speed, so it gives way to the tests, some of which watch the clock.
+	out, err := output(ctx, root, "nice", "env", chosenBug+"="+b.name, mutant, "search", b.name, fmt.Sprint("--from=", seeds.From), fmt.Sprint("--count=", seeds.Count))
 	if err != nil {
 		return "", err
 	}
@@ -147,13 +148,24 @@ type searchCmd struct {
 	Seeds
 }
 
+// results runs the seeds. Most bugs show in the first few, where more workers would only run seeds in vain.
+func (s Seeds) results(yield func(*sim.Result) bool) {
+	few := min(s.Count, 40)
+	for result := range sim.Sweep(sim.Seeds(s.From, few), 2) {
+		if !yield(result) {
+			return
+		}
+	}
+	sim.Sweep(sim.Seeds(s.From+few, s.Count-few), min(max(runtime.GOMAXPROCS(0), 2), 8))(yield)
+}
+
 func (c *searchCmd) Run(ctx context.Context) error {
 	b, err := named(c.Name)
 	if err != nil {
 		return err
 	}
 	otherwise := ""
-	for result := range sim.Sweep(sim.Seeds(c.From, c.Count), max(runtime.GOMAXPROCS(0)/4, 2)) {
+	for result := range c.results {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()

@@ -28,8 +28,11 @@ for name in list(os.environ):
 
 def free_ports(count):
     """Gives the first of some consecutive ports, below those that outgoing connections take."""
+    # Each of pytest's workers has its own range, or two could find the same port free.
+    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    lowest = 20_000 + worker % 20 * 500
     while True:
-        first = random.randrange(20_000, 30_000)
+        first = random.randrange(lowest, lowest + 500 - count)
         with contextlib.suppress(OSError):
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()
