@@ -51,6 +51,7 @@ func TestTheLargestBatchShutsNobodyOutOfASmallNode(t *testing.T) {
 
 func TestABacklogOfTheMajorityRefusesNoneOfManySmallWrites(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c := newSmallCluster(t)
 	leader, earlier := c.members[0], make([][]byte, 100) // by owner, so that none is noisy
 	for i := range earlier {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAFollowerWorksOffItsBacklogInSmallTurns(t *testing.T) {
+	t.Parallel()
 	const backlog = 3000
 	c := newCluster(t, 3)
 	c.logEntries = 2 * backlog

@@ -47,6 +47,7 @@ func TestRenewalsWithLongNamesLeaveTheControlGroupWorking(t *testing.T) {
 // no replica may vote for a shorter log than that one.
 func TestAControlGroupThatLoggedTooLargeAnEntryRecovers(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for _, size := range []int{wire.MaxMailBytes + 1, wire.MaxFrameBytes + 1, wire.MaxFrameBytes, wire.MaxFrameBytes - 20} {
 		t.Run(strconv.Itoa(size), func(t *testing.T) { testRecoveryFromAnEntryOf(t, size) })
 	}

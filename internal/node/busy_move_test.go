@@ -13,6 +13,7 @@ import (
 // Every replica keeps up, but hundreds of entries are always under way. Repeats are entries too.
 func TestAMoveEndsWhileItsShardIsBusy(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.LogEntries, cfg.DigestEvery = 0, time.Hour })
 	c.wait(5 * time.Second)
 	leader, repeated := c.awaitLead(), c.request(put("k", time.Hour))

@@ -37,6 +37,7 @@ func TestABusyFollowerKeepsUpWithWritesToColdOwners(t *testing.T) {
 
 // Its peers cannot be stopped unless it stays level for a while.
 func TestAStarvedFollowerCatchesUpUnderLoad(t *testing.T) {
+	t.Parallel()
 	if openbug.Reproduces(t, "it is still behind") {
 		return
 	}

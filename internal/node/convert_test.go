@@ -54,6 +54,7 @@ func (m *member) keyedRows() (count int) {
 
 func TestAConversionWaitsForRoomOnEveryReplica(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for i := range 6 {
 		c := upgraded(t)
 		if c.converting() {

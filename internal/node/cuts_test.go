@@ -15,6 +15,7 @@ import (
 // Of the four nodes that could take the replica, all but one are cut from a voter that stays.
 func TestARepairGoesRoundCutLinks(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for spare := range 4 {
 		c := newCurrentCluster(t, 7, func(cfg *node.Config) { cfg.ReplaceAfter = 10 * time.Second })
 		c.wait(10 * time.Second)
@@ -43,6 +44,7 @@ func TestARepairGoesRoundCutLinks(t *testing.T) {
 // A node that is cut from the control group's leader still votes and leads, though it is to be replaced.
 func TestMovesEndBesideACutFromTheControlLeader(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for _, tt := range []struct {
 		name         string
 		replaceAfter time.Duration
@@ -116,6 +118,7 @@ func TestAShardThatACutNodeLeavesGetsALeaderThatReachesIt(t *testing.T) {
 
 func TestADrainEndsThoughTheNodeIsCutFromAShardsLeader(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	drainBesideACut(t, 3, 1)
 	drainBesideACut(t, 3, 2)
 }

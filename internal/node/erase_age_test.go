@@ -24,6 +24,7 @@ func (c *cluster) eraseAge() time.Duration {
 // If the age were too high, a run that began before the erase would save. If too low, a later one would be refused.
 func TestNoClockOrLeaderMovesAnOwnersErase(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for name, story := range map[string]struct {
 		then  func(*cluster)
 		doubt time.Duration

@@ -15,6 +15,7 @@ import (
 const belowFloor = 12 << 20 // under half of what a node keeps back
 
 func TestANodeBelowItsFloorTakesNoWritesUntilItHasRoom(t *testing.T) {
+	t.Parallel()
 	for i := range 3 {
 		for _, together := range []bool{false, true} {
 			c := newCurrentCluster(t, 3, nil)
@@ -47,6 +48,7 @@ func TestANodeBelowItsFloorTakesNoWritesUntilItHasRoom(t *testing.T) {
 
 // The free space stays as it is, as it does while what was taken has yet to reach the tables.
 func TestALoweredFloorLetsInOnlyAPartOfTheBacklog(t *testing.T) {
+	t.Parallel()
 	const each = 100_000
 	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.LogEntries = 1000 })
 	c.do(put("k", time.Hour))
@@ -75,6 +77,7 @@ func TestANodeBelowItsFloorTakesPartOnceItIsNeeded(t *testing.T) {
 
 // It has no garbage of its own, and the erase that would free it comes after it has begun to sit out.
 func TestANodeBelowItsFloorLearnsOfErasesAfterAPurge(t *testing.T) {
+	t.Parallel()
 	c := newCurrentCluster(t, 3, nil)
 	for i := range 1000 {
 		c.do(putOfSize(fmt.Sprint(i), 4000))
@@ -146,6 +149,7 @@ func (c *cluster) putSummaryOfLongNames() {
 }
 
 func TestTouchesAndRenewalsCountTheirRowsAncestors(t *testing.T) {
+	t.Parallel()
 	for _, op := range []wire.Op{touch("summary"), renewing("summary"), {Kind: wire.List, Limit: 1, Renew: true}} {
 		c := newCurrentCluster(t, 3, nil)
 		c.putSummaryOfLongNames()
@@ -226,6 +230,7 @@ func TestALeaderWithoutRoomForADerivedPutHandsOver(t *testing.T) {
 }
 
 func TestNoNodeSitsOutForAPeerThatCannotCatchUp(t *testing.T) {
+	t.Parallel()
 	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.PurgeWithin = time.Minute })
 	c.do(put("k", time.Hour))
 	c.setFree(belowFloor, c.members[2])

@@ -11,6 +11,7 @@ import (
 )
 
 func TestLeadersGatherOnOneNodeAndSpreadOnceItIsBusy(t *testing.T) {
+	t.Parallel()
 	var used time.Duration
 	c := newCurrentCluster(t, 3, func(cfg *node.Config) {
 		cfg.Shards, cfg.LogEntries, cfg.DigestEvery, cfg.CPU = 3, 0, time.Hour, func() time.Duration { return used }

@@ -48,6 +48,7 @@ func (m *member) terms() (sum uint64) {
 
 func TestASickNodeGivesUpItsShardsAndTakesThemBackSlowly(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for resource, befall := range ailments {
 		t.Run(string(resource), func(t *testing.T) {
 			c := newClusterOfShards(t)
@@ -84,6 +85,7 @@ func TestASickNodeGivesUpItsShardsAndTakesThemBackSlowly(t *testing.T) {
 
 func TestNoLeaderChangesWhereAllAreSlow(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for resource, befall := range ailments {
 		t.Run(string(resource), func(t *testing.T) {
 			c := newClusterOfShards(t)
@@ -109,6 +111,7 @@ func (c *cluster) wantNoneAiling(t *testing.T, when string) {
 
 func TestANodeThatIsFarAwayIsNotSick(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for _, oneWay := range []time.Duration{15 * time.Millisecond, 60 * time.Millisecond} {
 		c := newClusterOfShards(t)
 		far := c.members[0]
@@ -136,6 +139,7 @@ func TestANodeThatIsFarAwayIsNotSick(t *testing.T) {
 
 func TestANodeGivesUpItsShardsHoweverSlowItsLink(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for _, oneWay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond} {
 		c := newClusterOfShards(t)
 		m := c.members[0]
@@ -148,6 +152,7 @@ func TestANodeGivesUpItsShardsHoweverSlowItsLink(t *testing.T) {
 
 func TestALinkThatStaysLongerBecomesTheUsualOne(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c := newClusterOfShards(t)
 	ailments[wire.Network](c.members[0])
 	if c.wait(50 * time.Second); c.members[0].vitals().Slow != wire.Network {
@@ -205,6 +210,7 @@ func TestOneSlowSyncChangesNoLeader(t *testing.T) {
 
 func TestAShardThatSlowsAnyLeaderChangesHandsEverMoreSeldom(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c := newSmallCluster(t)
 	elections := func(d time.Duration) uint64 {
 		term := c.members[0].shard().Term

@@ -45,6 +45,7 @@ func (c *cluster) strand(follower *member) {
 
 func TestABusyFollowerKeepsUpWithARekey(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c := newClusterWithNotes(t, 5000)
 	busy := c.members[2]
 	busy.turnEvery = 200 * time.Millisecond
@@ -155,6 +156,7 @@ func TestALaggardSlowsABulkWriteOnlyWhileWaitingCanHelp(t *testing.T) {
 
 func TestShardsThatCatchUpTakeTurns(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	const shards, batches = 12, 6
 	c := newClusterOfShards(t)
 	back := c.members[2]
@@ -251,6 +253,7 @@ func refusedBesideSlowFollowers(t *testing.T, turns time.Duration, rekey bool) (
 
 func TestARekeysBacklogRefusesNoQuietOwner(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	if refused := refusedBesideSlowFollowers(t, 200*time.Millisecond, false); refused > 0 {
 		t.Fatalf("%d of 600 puts are refused without a re-key", refused)
 	}

@@ -16,6 +16,7 @@ import (
 // A writer of short-lived rows has a few batches under way at all times. To refuse some is right.
 func TestOneWriterHoldsUpNoPurge(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	const within = 15 * time.Second
 	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = within, time.Hour })
 	c.do(put("k", time.Hour))
@@ -45,6 +46,7 @@ func TestOneWriterHoldsUpNoPurge(t *testing.T) {
 // Rows that were taken long ago come due together, so no refusal could help.
 func TestAMassExpiryHoldsUpNoPurge(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	const within = 15 * time.Second
 	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = within, time.Hour })
 	c.do(put("k", time.Hour))
@@ -99,6 +101,7 @@ func (m *member) expectOnlyNewPutsRefused(earlier []byte, cause string) {
 
 func TestALateSweepRefusesNoPutAndEnds(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = 2*time.Second, time.Hour })
 	m := c.members[0]
 	c.do(put("k", time.Hour))

@@ -51,6 +51,7 @@ func drainsWithALongCopy(t *testing.T, load bool) bool {
 // A slow leader gives its shard away and gets it back every 5 minutes, which is less than the copy takes.
 func TestALongCopyEndsThoughItsLeaderIsSlow(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	if !drainsWithALongCopy(t, false) {
 		t.Fatal("the drain does not end even without load")
 	}

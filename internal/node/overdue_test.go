@@ -44,6 +44,7 @@ func (c *cluster) pauseRekey(paused bool) wire.MigrationState {
 
 func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	list := wire.Op{Kind: wire.List, Limit: 10}
 	touch := func(c *cluster) {
 		if c.confirms(in("notes", shorten)) {

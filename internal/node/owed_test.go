@@ -127,6 +127,7 @@ func TestAPutWaitsOnlyForItsOwnEvidenceInALongBacklog(t *testing.T) {
 
 func TestAReadWaitsOnlyForItsOwnersEvidenceInALongBacklog(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	list := wire.Op{Kind: wire.List, Limit: 10}
 	for name, then := range afterABacklog {
 		for _, ops := range [][]wire.Op{{list}, {list, put("other", time.Hour)}} {

@@ -86,6 +86,7 @@ func TestPutsThatArriveTogetherShareSyncs(t *testing.T) {
 
 func TestNoPutWaitsForOthers(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for _, offer := range []func(int) int{oneAtATime, func(int) int { return 2 }} {
 		if _, longest, _ := newRoomyCluster(t).offerPuts(500*time.Millisecond, offer); longest > time.Millisecond {
 			t.Errorf("a put waited for %v", longest)

@@ -64,6 +64,7 @@ func TestNoLogIsKeptForADeadNewcomer(t *testing.T) {
 
 func TestNoLogIsKeptForANewcomerThatLosesGround(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c, _, _ := startSlowCopy(t, 0)
 	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
 		return to == 4 && letter.Topic == wire.RaftTopic && len(letter.Body) > 512<<10

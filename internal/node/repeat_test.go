@@ -63,6 +63,7 @@ func TestARepeatPutsNothingBackIntoTheLog(t *testing.T) {
 
 func TestABatchThatWasTooMuchWorkStaysRefusedAtEveryFloor(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for floor := memory.StoreVersion.OldestFloor(); floor <= memory.StoreVersion; floor++ {
 		for _, reads := range [][]wire.Op{nil, {get("other"), eraseKey("other")}} {
 			c := newClusterAt(t, floor, floor, floor)

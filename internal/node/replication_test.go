@@ -123,6 +123,7 @@ func (c *cluster) timed(timeout time.Duration, ops ...wire.Op) []byte {
 // A batch that also erases is no bulk work, and so keeps the follower far behind.
 func TestOneSlowFollowerHoldsUpNoForegroundWrite(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c := newSmallCluster(t)
 	leader, slow := c.members[0], c.members[2]
 	slow.turnEvery = 100 * time.Millisecond

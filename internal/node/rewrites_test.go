@@ -173,6 +173,7 @@ func TestAPolicysReviewWaitsWhileFullDisksFreeTheirGarbage(t *testing.T) {
 // Followers that put them all off would withhold their acknowledgements in the end.
 func TestNoTrickleOfRenewalsStopsErasesOnFullDisks(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c, hosts := newSlowlyPurgingCluster(t)
 	c.do(put("k", time.Hour))
 	c.cramp(hosts...)
@@ -188,6 +189,7 @@ func TestNoTrickleOfRenewalsStopsErasesOnFullDisks(t *testing.T) {
 
 func TestAFullFollowerThatHasHadManyTouchesHoldsUpNoErase(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for victim := range 2 { // the leader, or the other follower
 		c, hosts := newSlowlyPurgingCluster(t)
 		c.do(largePut("k", time.Hour))
@@ -305,6 +307,7 @@ func TestSmallRenewalsTrickleWhileGarbageCannotBeFreed(t *testing.T) {
 }
 
 func TestLargeRenewalsWaitAtTheLogsGate(t *testing.T) {
+	t.Parallel()
 	const burst = 400 // which would write 64 MB
 	c := newCurrentCluster(t, 3, nil)
 	large := c.largeRenewal()

@@ -30,6 +30,7 @@ func newSaturatedCluster(t *testing.T) *cluster {
 // In batches of the usual size, even with no rests, the rows would need more than 12 s.
 func TestARekeyKeepsItsShareOfASaturatedCluster(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c := newSaturatedCluster(t)
 	began := c.now
 	start := wire.Call{Verb: wire.StartMigration, RowsPerSecond: new(100_000), Migration: &wire.Migration{

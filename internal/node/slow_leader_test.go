@@ -14,6 +14,7 @@ import (
 // The other two could serve this load, as in TestAFloodOfBulkWritesIsNotRefusedForOneSlowFollower.
 func TestASlowLeaderGivesWayBeforeItRefusesForLong(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	c := newSmallCluster(t)
 	c.members[0].turnEvery = 300 * time.Millisecond
 	var answers []*wire.Response

@@ -49,6 +49,7 @@ func TestTheStatusCallsNoServedShardLeaderless(t *testing.T) {
 // Whichever link is cut, one way, the status names every leader, and waits if the two share a group.
 func TestTheStatusIsTrueBesideAnyCutLink(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	const nodes = 5
 	c := newCurrentCluster(t, nodes, func(cfg *node.Config) { cfg.Shards = nodes })
 	for link := range wire.NodeID(nodes * nodes) {

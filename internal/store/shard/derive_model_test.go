@@ -14,6 +14,7 @@ import (
 
 func TestDerivedRowsMatchModel(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	matchModel(t, *seeds/2, memory.DerivedVersion, "ancestor", "derivedCount", "derivedCount counted later", "collision", "commit", "rollback", "split", "not_found")
 }
 

@@ -106,6 +106,7 @@ func (m *taintModel) runDeleted(path string, epoch uint64) {
 
 func TestNoRunBringsBackWhatWentWithASource(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	copies := map[bool]int{} // of derived items, by whether they were saved
 	for seed := range uint64(60) {
 		m := &taintModel{graphRun: runOn(newBench(t)), random: rand.New(rand.NewPCG(seed, 0)), stored: map[uint64][]*taint{}, held: map[string][]*taint{}}

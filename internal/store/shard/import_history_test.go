@@ -24,6 +24,7 @@ var (
 // alone and often, and the other party imports its files in any order.
 func TestASourceThatReKeysAloneRevivesNothing(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	met := map[string]int{}
 	for seed := *exchangeFirst; seed < *exchangeFirst+*exchangeSeeds; seed++ {
 		x := &exchange{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 2)), written: map[string]memory.Time{}, met: met, upgrades: true, oneWay: true}
@@ -45,6 +46,7 @@ func TestASourceThatReKeysAloneRevivesNothing(t *testing.T) {
 // of pedigrees or evidence. A third of the histories begin at store floor 3, and import once they are upgraded.
 func TestClustersThatExchangeFilesReviveNothingAndLoseNothing(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	met := map[string]int{}
 	for seed := *exchangeFirst; seed < *exchangeFirst+*exchangeSeeds; seed++ {
 		runExchange(t, seed, met)

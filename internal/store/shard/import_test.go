@@ -421,6 +421,7 @@ func TestALineWithoutOriginIsANewWrite(t *testing.T) {
 
 func TestAnImportIndexesManyErasesInBoundedEntries(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	const erases = 100_000
 	b := newImporter(t)
 	last, spared := b.foreign(fmt.Sprint("a/", erases-1), 1), b.foreign("a/spared", 2)

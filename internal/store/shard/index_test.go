@@ -123,6 +123,7 @@ func (s *sceptic) ask(r *replica, req *wire.Request) {
 
 func TestIndexesMatchScansThroughReleases(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	phases := map[wire.Phase]bool{}
 	for seed := range uint64(max(*seeds/5, 4)) {
 		b, s := newBenchAt(t, memory.StoreVersion-memory.Version(seed%4/3)), newSceptic(seed)
@@ -223,6 +224,7 @@ func (d dice) direction(dimensions int, spread float64) memory.Vector {
 
 func TestIndexesMatchScansThroughWrites(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for seed := range uint64(max(*seeds/3, 1)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			b, s, spread := newBench(t), newSceptic(seed), []float64{1, 0.01, 1e-7}[seed%3]
@@ -368,6 +370,7 @@ func TestWritesBetweenSearchesCostNoScan(t *testing.T) {
 
 func TestAFusedScanOfMoreThanItHoldsIsExact(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	store := storeOn(memkv.New(), packed.Options{MemoryBytes: 256 << 20})
 	store.random = nil
 	b, d := newBenchOn(t, store), dice{rand.New(rand.NewPCG(1, 1))}

@@ -15,6 +15,7 @@ import (
 // erases still pending and its policies in force.
 func TestAnUpgradedShardMatchesModel(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	seen := map[string]int{}
 	for seed := range uint64(*seeds / 2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

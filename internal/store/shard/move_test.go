@@ -114,6 +114,7 @@ func TestAValueThatAMoveSetsApartLeavesWithItsRow(t *testing.T) {
 
 func TestMovesMatchModel(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	matchModel(t, *seeds/2, memory.PlainVersion,
 		"record", "repeat", "ranked", "erase by a retired name", "doubtful erase", "collision", "dry run", "commit", "rollback",
 		"split in a pass", "left out", "mapped back", "name_retired", "stale_epoch", "revision_mismatch", "not_found")

@@ -27,6 +27,7 @@ var seeds = flag.Int("seeds", 20, "how many random histories to hold against the
 
 func TestShardMatchesModel(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	matchModel(t, *seeds, 1,
 		"record", "repeat", "ranked", "erase by a retired name", "collision", "dry run", "commit", "rollback", "second move",
 		"split", "split in a pass", "left out", "mapped back", "name_retired", "conflict", "stale_epoch", "revision_mismatch", "not_found", "unavailable")

@@ -23,6 +23,7 @@ func (b *bench) slowPage(op wire.Op) wire.Result {
 
 func TestAWalkOfRescannedPagesShowsEveryRecord(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for seed := range uint64(300) {
 		b, random := newBench(t), rand.New(rand.NewPCG(seed, 0))
 		due := map[string]bool{} // the keys that have matched throughout

@@ -73,6 +73,7 @@ func (d *dynasty) sweepOneRow() {
 }
 
 func TestNoChainOfRestoresAcrossTheRaiseProlongsARecord(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(400) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			d := &dynasty{kept: newKeptAt(t, memory.PlainVersion), rng: rand.New(rand.NewPCG(seed, 3)), top: "t", stream: 1, dropped: map[string]memory.Time{}}

@@ -326,6 +326,7 @@ func TestARestoreHasJustTheRecordsThatLivedThroughout(t *testing.T) {
 
 // So it is through restores of other backups, each of which limits the deadline as the backup does.
 func TestARestoreHasJustTheRecordsThatLivedThroughOtherRestores(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			l := newRandomLife(t, seed)

@@ -303,6 +303,7 @@ var rekeyShapes = []string{
 
 func TestNoHistoryOfReKeysSplitsOrMergesAThread(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			k := &talk{bench: newBenchAt(t, memory.PlainVersion), rng: rand.New(rand.NewPCG(seed%100, 0)), threads: map[string]int{}}

@@ -16,6 +16,7 @@ import (
 
 func TestWalksAndRenewalsMatchModel(t *testing.T) {
 	longtest.Mark(t)
+	t.Parallel()
 	matchModel(t, *seeds/2, memory.StrictVersion, "renewed", "renewed under a policy", "walk", "rewritten before its turn", "walk retired", "rollback", "split")
 }
 
