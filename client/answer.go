@@ -63,7 +63,11 @@ func (a answer) write() (WriteResult, error) {
 
 func (a answer) erase() (EraseResult, error) {
 	r := receipt{place: a.reply.Place, epoch: a.Epoch, at: a.ExpiresAt}
-	return EraseResult{r.sealed(a.hasher), a.Epoch, a.reply.Place, a.reply.Era}, nil
+	facts, _ := a.EraseFacts()
+	return EraseResult{
+		Receipt: r.sealed(a.hasher), Epoch: a.Epoch, OwnerID: a.reply.Place, Era: a.reply.Era,
+		Found: facts.Has(wire.FoundSome), Missed: facts.Has(wire.FoundNone), Closed: facts.Has(wire.LeftClosed),
+	}, nil
 }
 
 func (c *Client) batchResult(ops []wire.Op, reply session.Reply) (result BatchResult, err error) {

@@ -64,7 +64,7 @@ func (c *crowdMember) run(steps int) error {
 		var err error
 		switch key := string(rune('a' + c.IntN(len(crowdSizes)))); c.IntN(20) {
 		case 0:
-			if _, err = c.EraseOwner(c.ctx, c.owner); err == nil {
+			if _, err = c.ClearOwner(c.ctx, c.owner); err == nil {
 				clear(c.versions)
 			}
 		case 1, 2, 3, 4, 5:

@@ -273,6 +273,12 @@ type EraseResult struct {
 	Epoch   uint64
 	OwnerID OwnerID
 	Era     uint64 // as in GetResult
+
+	// Found says that a live memory was in the erase's scope, and Missed that none was. Neither is set
+	// below store floor 7, or if over 1,024 dead memories came first. A repeat says what the first call did.
+	Found, Missed bool
+	// Closed says that the owner is closed after EraseOwner or ClearOwner.
+	Closed bool
 }
 
 // An Operation is part of a batch: a GetRequest, ListRequest, SearchRequest,

@@ -194,7 +194,7 @@ func bigOwner(ctx context.Context, t *trial, l *lethe) error {
 		}
 		sleep(ctx, client.MaxValidity) // so that the erase waits for no reader
 		began := time.Now()
-		if _, err := o.EraseOwner(ctx, o.name); err != nil {
+		if _, err := o.ClearOwner(ctx, o.name); err != nil {
 			return err
 		}
 		t.note(o.name+", erase, ms", millisecondsSince(began))

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -12,6 +14,8 @@ type EraseCmd struct {
 	ScopeFlags
 	Key *string `short:"k" xor:"scope" help:"Erase this one memory."`
 	All bool    `xor:"scope" help:"Erase everything in and below --namespace or, without one, all that the owner has."`
+
+	KeepOpen bool `help:"With --all alone: only clear the owner, so that later writes are saved."`
 	RemoteFlags
 }
 
@@ -20,7 +24,32 @@ func (c *EraseCmd) Run(ctx context.Context) error {
 	if c.Key == nil && !c.All {
 		return wrongUsage("say what to erase: --key for one memory, --namespace with --all for a namespace, or --all alone for the whole owner")
 	}
-	return askOnce(ctx, &c.RemoteFlags, api.PathErase, eraseOf(c.Owner, c.Namespace.labels, c.Key), show.Erased)
+	erase := eraseOf(c.Owner, c.Namespace.labels, c.Key)
+	if c.KeepOpen {
+		if erase.Scope != api.OwnerScope {
+			return wrongUsage("--keep-open goes with --all alone; an erase of a key or a namespace closes nobody")
+		}
+		erase.Close = new(false)
+	}
+	return c.with(func(to console) error {
+		erased, err := ask(ctx, to, api.PathErase, erase, show.Erased)
+		if err == nil {
+			warnOfErase(erase, erased)
+		}
+		return err
+	})
+}
+
+// warnOfErase tells of an erase that has succeeded, but may not have done what was meant.
+// It quotes the owner, which shows a stray space or carriage return.
+func warnOfErase(erase *api.Erase, erased *api.Erased) {
+	if erased.Missed() {
+		fmt.Fprintf(os.Stderr, "Warning: the erase found no live memory of owner %+q in its scope. Unless it is a repeat, check the spelling.\n", erase.Owner)
+	}
+	closed := erased.Closed != nil && *erased.Closed
+	if erase.Closes() && !closed {
+		fmt.Fprintln(os.Stderr, "Warning: the owner was not closed. That needs store floor 7, and a name that an owner can have.")
+	}
 }
 
 // eraseOf returns the narrowest erase that has these names.

@@ -27,6 +27,7 @@ type CLI struct {
 	Search  SearchCmd  `cmd:"" group:"Memories" help:"Find memories by their words, by an embedding, or by both."`
 	Touch   TouchCmd   `cmd:"" group:"Memories" help:"Give a memory a new lifetime."`
 	Erase   EraseCmd   `cmd:"" group:"Memories" help:"Erase a memory, a namespace or an owner, for good."`
+	Reopen  ReopenCmd  `cmd:"" group:"Memories" help:"Let an owner whom an erase has closed be written again."`
 	Receipt ReceiptCmd `cmd:"" group:"Memories" help:"Show whether an erase's bytes have left the disks."`
 	Import  ImportCmd  `cmd:"" group:"Memories" help:"Save memories from JSON Lines."`
 	Export  ExportCmd  `cmd:"" group:"Memories" help:"Write memories as JSON Lines."`

@@ -41,6 +41,7 @@ const (
 	pedigreedItem                        // record, with its lineage, its renewal and its pedigree
 	sequelItem                           // scope, imported with its sequel
 	formerOwnersItem                     // sealed
+	closedItem                           // nothing more: the owner is closed
 )
 
 func (it *item) isEvidence() bool {
@@ -98,6 +99,7 @@ func (it *item) Code(c *codec.Coder) {
 		}
 	case formerOwnersItem:
 		codec.Bytes(c, &it.sealed)
+	case closedItem:
 	default:
 		c.Require(false)
 	}
@@ -131,6 +133,10 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 			b.Set(layout.Imported(it.place, it.scope), codec.Append(nil, &it.imported))
 		case formerOwnersItem:
 			b.Set(layout.FormerOwners(it.place), it.sealed)
+		case closedItem:
+			o := v.Owner(it.place)
+			o.Close()
+			o.Save()
 		case recordItem, derivedItem, renewedItem, pedigreedItem:
 			v.Adopt(it.place, &it.record)
 		}

@@ -26,6 +26,9 @@ type Note struct {
 	// Derived marks a write that gave a record more ancestors, and an erase that may
 	// have taken derived records with it.
 	Derived bool `json:"derived,omitzero"`
+	// From store floor 7, Closes marks an erase that has closed its owner. A note that Reopens says nothing else.
+	Closes  bool `json:"closes,omitzero"`
+	Reopens bool `json:"reopens,omitzero"`
 	// Rekeyed marks the import of a copy whose pedigree shows a re-key. It has no Scope, and needs store floor 4.
 	Rekeyed bool `json:"rekeyed,omitzero"`
 	// Renames, beside it, counts this cluster's re-keys if none of them gave the copy its name.

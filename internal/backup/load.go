@@ -60,6 +60,7 @@ type Loader struct {
 	queued    []item
 	shortened map[memory.Hash]bool // by scope
 	words     lostWords
+	closing   closing
 
 	tally wire.Tally
 	load  Load
@@ -188,6 +189,10 @@ func (l *Loader) nextItem(p *partReader) error {
 	case (it.kind == importedItem || it.kind == sequelItem) && l.shortened[it.scope]: // which is newer
 	case it.kind == sequelItem && l.words.notes[it.scope] != nil:
 		l.add(l.words.after(it.place, it.scope, it.imported.Words()))
+	case it.kind == closedItem:
+		if l.closing == asInBackup {
+			l.add(it)
+		}
 	case it.kind == formerOwnersItem:
 		if !l.owner.erasedWhole(l.plan.Places) {
 			l.add(it)
@@ -222,6 +227,7 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	if l.Trial {
 		eras, notes = withinPlan(owner.place, eras, notes)
 	}
+	l.closing, notes = takeClosing(notes)
 	l.words, notes = takeWords(notes)
 	l.lost = lostCopies(notes)
 	if l.owner, err = newHistory(owner.place, owner.epoch, eras, l.source.markBases(owner.place, notes)); err != nil {
@@ -233,6 +239,9 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	l.load.Next = Checkpoint{Place: owner.place, Tally: l.tally}
 	owner.epoch, l.unsent = l.owner.epoch, l.owner.notes
 	l.add(owner)
+	if l.closing == closedSince {
+		l.add(item{kind: closedItem, place: owner.place})
+	}
 	if l.Version2 {
 		return nil
 	}

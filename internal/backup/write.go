@@ -115,6 +115,9 @@ func (w *Writer) fill() (done bool) {
 			}
 			w.at.Revision = barrier.Newest
 			w.add(item{kind: ownerItem, epoch: o.Epoch(), revision: o.LastRevision()})
+			if o.Closed() {
+				w.add(item{kind: closedItem})
+			}
 			for epoch, evidence := range erase.AllEvidence(w.reader, o.Place()) {
 				w.add(item{kind: evidenceItem, epoch: epoch, evidence: evidence})
 			}

@@ -105,6 +105,9 @@ func (r *Request) Needs() memory.Version {
 	if r.NamesModels() {
 		return memory.NamedModels
 	}
+	if r.reopens() {
+		return memory.ClosedOwners
+	}
 	if r.mayRevive() {
 		return memory.ImportsAsk
 	}
@@ -210,15 +213,18 @@ const (
 	Touch // a write that changes only the lifetime; it makes a new revision
 	EraseKey
 	EraseNamespace // alone in its request
-	EraseOwner     // alone in its request
+	EraseOwner     // alone in its request; see ClosingErase
 	GetTraces      // a read of those at Row.Place, for an import of Request.Owner
 	Recall         // the Result has a Revision if Row.Place, once the owner's, remembers the request whose id is in Key, and whose Date is Row.Revision
 	CheckKey       // a write that changes nothing, and is refused unless the record is live
 	ListRevisions  // the live ones from Row.Revision up, as Runs; alone in its request
+	ReopenOwner    // a write that ends the owner's closing; alone in its request
 )
 
 // Writes reports whether the operation applies in the log.
-func (k OpKind) Writes() bool { return Put <= k && k <= EraseOwner || k == CheckKey }
+func (k OpKind) Writes() bool {
+	return Put <= k && k <= EraseOwner || k == CheckKey || k == ReopenOwner
+}
 
 // Erases reports whether the operation raises the owner's epoch.
 func (k OpKind) Erases() bool { return EraseKey <= k && k <= EraseOwner }
@@ -374,7 +380,7 @@ func (op *Op) Code(c *codec.Coder) {
 		op.codeWrite(c)
 	case CheckKey:
 		codec.Optional(c, &op.IfRevision)
-	case EraseKey, EraseNamespace, EraseOwner:
+	case EraseKey, EraseNamespace, EraseOwner, ReopenOwner:
 	default:
 		c.Require(false)
 	}

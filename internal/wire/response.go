@@ -149,7 +149,7 @@ type Result struct {
 	Ranked []uint64
 	Scores []float64 // of a Search: one for each of Ranked
 
-	Report []byte // of a GetPurge: a Purge; of a List with embeddings that is not Ranked: its layout
+	Report []byte // of a GetPurge: a Purge; of a List with embeddings that is not Ranked: its layout; of an erase: its EraseFacts
 
 	// Of a write. A Get with ErasedWithin has those of the erase that it has found, whose time is then the latest possible.
 	Revision  uint64

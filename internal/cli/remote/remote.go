@@ -147,7 +147,7 @@ func (r Request) writes() bool {
 	if batch, ok := r.Body.(*api.Batch); ok {
 		return slices.ContainsFunc(batch.Operations, api.Operation.Writes)
 	}
-	return r.Path == api.PathPut || r.Path == api.PathImport || r.Path == api.PathTouch || r.Path == api.PathErase
+	return r.Path == api.PathPut || r.Path == api.PathImport || r.Path == api.PathTouch || r.Path == api.PathErase || r.Path == api.PathReopen
 }
 
 func (r Request) erases() bool {

@@ -44,4 +44,7 @@ func Written(w io.Writer, written *api.Written) {
 // Erased confirms an erase.
 func Erased(w io.Writer, erased *api.Erased) {
 	line(w, "Erased; the owner's epoch is now %d. Receipt: %s", erased.Epoch, erased.Receipt)
+	if erased.Closed != nil && *erased.Closed {
+		line(w, "The owner is closed, and takes no writes until `lethe reopen`.")
+	}
 }

@@ -76,7 +76,7 @@ func TestAnEpochMeansNothingInAnotherCluster(t *testing.T) {
 			to.t.Errorf("ana's newest is %+v", fact)
 		}
 
-		to.must(to.EraseOwner(ctx, "ana"))
+		to.must(to.ClearOwner(ctx, "ana"))
 		to.imports(file, Imported{Erased: 2, Unchanged: 1})
 		for line, err := range api.ReadLines(strings.NewReader(file)) {
 			to.must(nil, err)
@@ -111,7 +111,7 @@ func TestWhatComesBackThroughOtherClustersRevivesNothing(t *testing.T) {
 
 	a.must(a.EraseKey(ctx, client.EraseKeyRequest{Owner: "ana", Key: "copied"}))
 	a.must(a.EraseKey(ctx, client.EraseKeyRequest{Owner: "ana", Key: "rewritten"}))
-	a.must(a.EraseOwner(ctx, "cy"))
+	a.must(a.ClearOwner(ctx, "cy"))
 	put(a, "bo", "shortened", client.Lifetime{TTL: time.Millisecond})
 	devtest.Eventually(t, func() error {
 		if keys := a.keys("bo"); len(keys) > 1 {
@@ -145,7 +145,7 @@ func TestAnErasedOwnersLinesStayOutOfTheNextHolderOfTheName(t *testing.T) {
 		foreign := strings.ReplaceAll(file, `"ana"`, `"acme:ana"`)
 		s.imports(foreign, Imported{Imported: 3})
 		own := s.export()
-		s.must(s.EraseOwner(ctx, "acme:ana"))
+		s.must(s.ClearOwner(ctx, "acme:ana"))
 		s.must(s.Put(ctx, client.PutRequest{Owner: "ana", Namespace: []string{"turns"}, Key: "1", Value: []byte(`"hers"`), Lifetime: client.Lifetime{UntilErased: true}}))
 		s.renameOwners("ana", "acme:ana")
 
@@ -230,7 +230,7 @@ func TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwners(t *testing.T) {
 	a.must(a.Put(ctx, client.PutRequest{Owner: "ana", Key: "1", Value: []byte(`1`), Lifetime: client.Lifetime{UntilErased: true}}))
 	older := a.export()
 	b.imports(older, Imported{Imported: 1})
-	b.must(b.EraseOwner(ctx, "ana"))
+	b.must(b.ClearOwner(ctx, "ana"))
 	a.renameOwners("{id}", "acme:{id}")
 	newer := a.export()
 	b.imports(newer, Imported{Refused: 1})
@@ -238,7 +238,7 @@ func TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwners(t *testing.T) {
 	b.imports(newer, Imported{Erased: 1})
 
 	fresh.imports(newer, Imported{Imported: 1})
-	fresh.must(fresh.EraseOwner(ctx, "acme:ana"))
+	fresh.must(fresh.ClearOwner(ctx, "acme:ana"))
 	fresh.imports(older, Imported{Refused: 1})
 }
 

@@ -210,7 +210,7 @@ func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 		roles = []wire.Role{wire.WriteRole, wire.EraseRole}
 	case kind == wire.GetPurge:
 		roles = []wire.Role{wire.EraseRole, wire.ReadRole, wire.AdminRole}
-	case kind.Erases():
+	case kind.Erases(), kind == wire.ReopenOwner: // a key that only writes must not undo a closing
 		roles[0] = wire.EraseRole
 	case kind.Writes(), kind == wire.GetTraces:
 		roles[0] = wire.WriteRole

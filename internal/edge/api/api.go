@@ -21,6 +21,7 @@ const (
 	PathImport     = "/v1/memories/import"
 	PathNamespaces = "/v1/namespaces/list"
 	PathOwners     = "/v1/owners/list"
+	PathReopen     = "/v1/owners/reopen"
 	PathErase      = "/v1/erase"
 	PathReceipt    = "/v1/receipts/get"
 	PathNodes      = "/v1/nodes"
@@ -77,7 +78,7 @@ func HTTPStatus(code memory.Code) int {
 	case memory.NotFound:
 		return http.StatusNotFound
 	case memory.RevisionMismatch, memory.StaleEpoch, memory.NameRetired, memory.RollbackRefused,
-		memory.RecentlyErased, memory.NeedsFloor, memory.Conflict:
+		memory.RecentlyErased, memory.OwnerClosed, memory.NeedsFloor, memory.Conflict:
 		return http.StatusConflict
 	case memory.Overloaded:
 		return http.StatusTooManyRequests

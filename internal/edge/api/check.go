@@ -98,6 +98,9 @@ func (g *GetReceipt) check() *memory.Error {
 // An erase must spell out its scope. A field too many or too few may mean that
 // it would destroy more than the caller thinks, or confirm the wrong thing.
 func (e *Erase) check() *memory.Error {
+	if e.Close != nil && e.Scope != OwnerScope {
+		return invalid(`close needs scope "owner"; only a whole owner can be closed`)
+	}
 	switch e.Scope {
 	case KeyScope:
 		if e.Namespace == nil || e.Key == nil {

@@ -76,7 +76,12 @@ type Erased struct {
 	Epoch   uint64      `json:"epoch"`
 	OwnerID memory.Hash `json:"owner_id,omitzero"`
 	Era     uint64      `json:"era,omitzero"`
+	Found   *bool       `json:"found,omitzero"`  // nil if that is not known, as in client.EraseResult
+	Closed  *bool       `json:"closed,omitzero"` // only of an owner's erase
 }
+
+// Missed reports whether the erase is known to have found no live memory.
+func (e *Erased) Missed() bool { return e.Found != nil && !*e.Found }
 
 // Results answers a Batch. Each is the reply that its operation gets alone, or the
 // Failure of a read beside writes that were applied.

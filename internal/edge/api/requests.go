@@ -143,6 +143,15 @@ type Erase struct {
 	Scope     Scope    `json:"scope,omitzero"`
 	Namespace []string `json:"namespace,omitzero"`
 	Key       *string  `json:"key,omitzero"`
+	Close     *bool    `json:"close,omitzero"` // only with OwnerScope; true unless it is given
+}
+
+// Closes reports whether the erase is to close its owner.
+func (e *Erase) Closes() bool { return e.Scope == OwnerScope && (e.Close == nil || *e.Close) }
+
+// A Reopen lets an owner whom an erase has closed be written again.
+type Reopen struct {
+	Owner string `json:"owner"`
 }
 
 // A Batch is an atomic list of operations on one owner's memories.

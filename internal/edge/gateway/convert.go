@@ -81,6 +81,14 @@ func (c *call) searchRequest(s *api.Search) client.SearchRequest {
 	}
 }
 
+func erased(r *client.EraseResult) api.Erased {
+	reply := api.Erased{Receipt: r.Receipt, Epoch: r.Epoch, OwnerID: r.OwnerID, Era: r.Era}
+	if r.Found || r.Missed {
+		reply.Found = new(r.Found)
+	}
+	return reply
+}
+
 func eraseKeyRequest(e *api.Erase) client.EraseKeyRequest {
 	return client.EraseKeyRequest{Owner: e.Owner, Namespace: e.Namespace, Key: *e.Key}
 }
@@ -108,7 +116,7 @@ func (d *desk) operationReply(r client.OperationResult) any {
 	case r.Write != nil:
 		return written(r.Write)
 	default:
-		return api.Erased(*r.Erase)
+		return erased(r.Erase)
 	}
 }
 

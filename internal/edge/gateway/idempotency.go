@@ -12,6 +12,7 @@ import (
 var takesIdempotencyKey = map[string]bool{
 	// The shard remembers the key.
 	api.PathPut: true, api.PathTouch: true, api.PathBatch: true, api.PathImport: true, api.PathErase: true, api.PathItems: true, pathMCP: true,
+	api.PathReopen: true,
 
 	// These read, and some clients put a key on every call.
 	api.PathGet: true, api.PathList: true, api.PathSearch: true, api.PathNamespaces: true, api.PathRevisions: true, api.PathOwners: true, api.PathReceipt: true,

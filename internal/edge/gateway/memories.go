@@ -103,12 +103,24 @@ func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
 	case api.NamespaceScope:
 		result, err = c.client.EraseNamespace(ctx, body.Owner, body.Namespace, c.options()...)
 	case api.OwnerScope:
-		result, err = c.client.EraseOwner(ctx, body.Owner, c.options()...)
+		erase := c.client.ClearOwner
+		if body.Closes() {
+			erase = c.client.EraseOwner
+		}
+		result, err = erase(ctx, body.Owner, c.options()...)
 	}
 	if err == nil && body.Scope != api.KeyScope {
 		time.Sleep(eraseMargin)
 	}
-	return api.Erased(result), err
+	reply := erased(&result)
+	if body.Scope == api.OwnerScope {
+		reply.Closed = &result.Closed
+	}
+	return reply, err
+}
+
+func (c *call) reopen(ctx context.Context, body *api.Reopen) (any, error) {
+	return struct{}{}, c.client.ReopenOwner(ctx, body.Owner, c.options()...)
 }
 
 // httpBatchValidity is longer than a read's. An HTTP caller whose reply lapses can only

@@ -24,6 +24,8 @@ func (g *gateway) needsOf(body any) wire.Request {
 		return needs(body.Owner, wire.Touch)
 	case *api.Erase:
 		return needs(body.Owner, wire.EraseKey)
+	case *api.Reopen:
+		return needs(body.Owner, wire.ReopenOwner)
 	case *api.ListNamespaces:
 		return needs(body.Owner, wire.ListNamespaces)
 	case *api.ListRevisions:

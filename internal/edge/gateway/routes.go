@@ -48,6 +48,7 @@ var routes = map[string]route{
 	api.PathRevisions:  post((*call).revisions),
 	api.PathOwners:     post((*call).owners),
 	api.PathErase:      post((*call).erase),
+	api.PathReopen:     post((*call).reopen),
 	api.PathReceipt:    post((*call).receipt),
 
 	api.PathOK:             {http.MethodGet: (*gateway).health},

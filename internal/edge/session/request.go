@@ -229,6 +229,9 @@ func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 		if op.Line != nil { // a first attempt at store floor 4 had no File
 			op.Line = op.Line.WithoutFile()
 		}
+		if op.Closes() { // a first attempt by store version 6 could not say so; the shard tells it from a clearing
+			op.Key = ""
+		}
 		ops = codec.Append(ops, &op)
 	}
 	digest := hasher.Text(string(ops))

@@ -197,7 +197,7 @@ func (t *Toolbox) eraseNoting(ctx context.Context, erase *api.Erase, missing boo
 }
 
 func (t *Toolbox) forgetAll(ctx context.Context, _ struct{}) (string, error) {
-	return t.erase(ctx, &api.Erase{Owner: t.Owner, Scope: api.OwnerScope})
+	return t.erase(ctx, &api.Erase{Owner: t.Owner, Scope: api.OwnerScope, Close: new(false)})
 }
 
 func (t *Toolbox) erase(ctx context.Context, erase *api.Erase) (string, error) {
@@ -208,5 +208,6 @@ func showErased(erased *api.Erased) any {
 	return struct {
 		Erased  bool   `json:"erased"`
 		Receipt string `json:"receipt"`
-	}{true, erased.Receipt}
+		Found   *bool  `json:"found,omitzero"`
+	}{true, erased.Receipt, erased.Found}
 }

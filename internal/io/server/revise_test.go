@@ -21,7 +21,7 @@ func TestRevisingPutsWorkOnADirectoryOfVersion2(t *testing.T) {
 		}
 	}
 
-	start, err := d.EraseOwner(ctx, diarist)
+	start, err := d.ClearOwner(ctx, diarist)
 	d.ok(start, err)
 	d.ok(d.Batch(ctx, diarist, []client.Operation{note("chat/1"), note("facts/a", "chat/1"), note("facts/b", "chat/1")}))
 	a, b, summary := note("facts/a"), note("facts/b"), note("facts/summary")
@@ -40,7 +40,7 @@ func TestRevisingPutsWorkOnADirectoryOfVersion2(t *testing.T) {
 	}
 	d.holds("facts/summary")
 
-	d.ok(d.EraseOwner(ctx, diarist))
+	d.ok(d.ClearOwner(ctx, diarist))
 	stale(summary)
 	d.holds()
 

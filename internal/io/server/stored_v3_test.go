@@ -123,7 +123,7 @@ func (d diary) writeVersion3() {
 
 // eraseAtVersion3 comes last, so that the directory has these erases in its commit log.
 func (d diary) eraseAtVersion3() {
-	d.ok(d.EraseOwner(d.Context(), returner))
+	d.ok(d.ClearOwner(d.Context(), returner))
 	d.ok(d.Put(d.Context(), noteOf(returner, "life/second")))
 	d.ok(d.EraseNamespace(d.Context(), talker, []string{"talk"}))
 	d.fill(hoarder, "tail", 2, untilErased)
@@ -182,6 +182,6 @@ func (d diary) readVersion3() {
 	if _, err := d.List(ctx, client.ListRequest{Owner: maiden}); !errors.Is(err, client.ErrNameRetired) {
 		d.Fatalf("a sealed and retired name got %v", err)
 	}
-	d.ok(d.EraseOwner(ctx, maiden))
+	d.ok(d.ClearOwner(ctx, maiden))
 	d.ownerHolds(married)
 }

@@ -45,6 +45,8 @@ type State struct {
 	Shortened uint64 // the last revision whose write brought a deadline forward
 
 	Ended []EndedLifetime // from store version 6 on, oldest first; stored only beside Cascades
+
+	Closed bool // nothing is saved for the owner; from store version 7 on, and only if Packed
 }
 
 // Moved counts the rows that a migration has moved, less those that have since been deleted or restored.
@@ -144,9 +146,9 @@ func (s *State) Code(c *codec.Coder) {
 		codec.Uint(c, &s.Unpacked)
 	}
 	moved, shortened, ended := s.Moved.By != 0, s.Shortened != 0, len(s.Ended) > 0 && len(s.Cascades) > 0
-	if codec.Tail(c, s.Underived || moved || shortened || ended) {
-		codec.Bools(c, &s.Underived, &moved, &shortened, &ended)
-		c.Require(s.Underived || moved || shortened || ended)
+	if codec.Tail(c, s.Underived || moved || shortened || ended || s.Closed) {
+		codec.Bools(c, &s.Underived, &moved, &shortened, &ended, &s.Closed)
+		c.Require(s.Underived || moved || shortened || ended || s.Closed)
 	}
 	if moved {
 		codec.Int(c, &s.Moved.By)

@@ -109,6 +109,9 @@ func (s *State) checkOpen(req *wire.Request) *memory.Error {
 	closed := s.closedOwner(req.Owner)
 	for i := range req.Ops {
 		op := &req.Ops[i]
+		if op.Closes() && s.StoreFence() >= memory.ClosedOwners { // its key names no record
+			continue
+		}
 		closed = closed || op.Kind.Writes() && op.Key != "" && s.rules.Mapping().Side(req.NameOf(op)) == rekey.New
 	}
 	if closed {

@@ -35,6 +35,9 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := w.checkEpochs(op); err != nil {
 		return err
 	}
+	if o.Closed() {
+		return errOwnerClosed
+	}
 
 	lineage, err := w.trace(w.keepingSources(op))
 	if err != nil {

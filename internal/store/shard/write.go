@@ -138,8 +138,13 @@ func (w *writing) run(results []wire.Result) ([]wire.Result, *memory.Error) {
 			if err := w.checkErase(op); err != nil {
 				return nil, wire.InOp(err, i, len(results))
 			}
-			w.erase(op)
+			facts := w.erase(op)
+			w.reportErase(op, facts, result)
 			result.ExpiresAt = w.time
+		case op.Kind == wire.ReopenOwner:
+			if err := w.reopen(); err != nil {
+				return nil, err
+			}
 		case op.Kind == wire.CheckKey:
 			if err := w.checkKey(op, result); err != nil {
 				return nil, wire.InOp(err, i, len(results))

@@ -27,7 +27,7 @@ func (s *Native) RollBack(ctx context.Context, name string) (*wire.MigrationStat
 // EraseAll implements Migrator.
 func (s *Native) EraseAll(ctx context.Context, owner string, namespace []string) (err error) {
 	if namespace == nil {
-		_, err = s.Client.EraseOwner(ctx, owner)
+		_, err = s.Client.ClearOwner(ctx, owner)
 	} else {
 		_, err = s.Client.EraseNamespace(ctx, owner, namespace)
 	}

@@ -72,7 +72,7 @@ func (d direct) once(ctx context.Context, call *workload.Call, options []client.
 		erased, err := d.client.EraseNamespace(ctx, call.Owner, op.Namespace.Labels(), options...)
 		return []check.Result{{Epoch: erased.Epoch}}, nil, err
 	case wire.EraseOwner:
-		erased, err := d.client.EraseOwner(ctx, call.Owner, options...)
+		erased, err := d.client.ClearOwner(ctx, call.Owner, options...)
 		return []check.Result{{Epoch: erased.Epoch}}, nil, err
 	default:
 		result, validity, err := d.alone(ctx, operationOf(call.Owner, op), options)

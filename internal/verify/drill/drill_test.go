@@ -167,7 +167,7 @@ func TestLostRecordsFailTheDrill(t *testing.T) {
 	r := start(t, "--records=200", "--duration=1s", "--nodes", cluster.Nodes[0].Address)
 	r.awaitLine(t, "re-keying")
 	vandal := devtest.Dial(t, cluster, client.Options{})
-	if _, err := vandal.EraseOwner(devtest.Context(t), "user-2"); err != nil {
+	if _, err := vandal.ClearOwner(devtest.Context(t), "user-2"); err != nil {
 		t.Fatal(err)
 	}
 	vandal.Close()

@@ -89,7 +89,7 @@ func bodyOf(owner string, op wire.Op) (path string, body any, batched api.Operat
 	case wire.EraseNamespace:
 		return api.PathErase, &api.Erase{Owner: owner, Scope: api.NamespaceScope, Namespace: name.Namespace}, api.Operation{}
 	case wire.EraseOwner:
-		return api.PathErase, &api.Erase{Owner: owner, Scope: api.OwnerScope}, api.Operation{}
+		return api.PathErase, &api.Erase{Owner: owner, Scope: api.OwnerScope, Close: new(false)}, api.Operation{}
 	default:
 		return api.PathNamespaces, &api.ListNamespaces{Owner: owner, Prefix: op.Prefix.Labels(), Limit: &op.Limit}, api.Operation{}
 	}

@@ -149,7 +149,7 @@ func (t *tenants) tryErase(ctx context.Context, prefix, name string, user int) e
 	erase := func() (err error) {
 		switch (user + t.stages) % 3 {
 		case 0:
-			_, err = key.EraseOwner(ctx, owner)
+			_, err = key.ClearOwner(ctx, owner)
 		case 1:
 			_, err = key.EraseNamespace(ctx, owner, notes)
 		default:

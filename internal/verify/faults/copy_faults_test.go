@@ -133,7 +133,7 @@ func (c *copying) plant() (owners []*erasedOwner) {
 func (c *copying) erase(owners []*erasedOwner) {
 	for _, o := range owners {
 		devtest.Eventually(c.T, func() error {
-			result, err := c.memories.EraseOwner(c.Context(), o.name)
+			result, err := c.memories.ClearOwner(c.Context(), o.name)
 			o.receipt = result.Receipt
 			return err
 		})

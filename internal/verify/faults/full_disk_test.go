@@ -60,7 +60,7 @@ func TestANodeThatHasFilledItsDiskStartsAndPurges(t *testing.T) {
 	}
 	for owner := 0; owner < saved; owner += 10 {
 		devtest.Eventually(t, func() (err error) {
-			erased, err = memories.EraseOwner(t.Context(), fmt.Sprint(owner))
+			erased, err = memories.ClearOwner(t.Context(), fmt.Sprint(owner))
 			return err
 		})
 	}

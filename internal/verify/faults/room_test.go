@@ -49,7 +49,7 @@ func TestFullDisksRefusePutsAndLetErasesMakeRoom(t *testing.T) {
 	}
 	for i := range 10 {
 		devtest.Eventually(t, func() error {
-			_, err := memories.EraseOwner(t.Context(), owner(i))
+			_, err := memories.ClearOwner(t.Context(), owner(i))
 			return err
 		})
 	}

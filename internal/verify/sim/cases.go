@@ -75,7 +75,7 @@ func (t *Tally) Add(other *Tally) {
 
 // Err names each violation, and each promise and hard case that was never met.
 func (t *Tally) Err() error {
-	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases, check.ConversationCases, check.NameCases)...)}
+	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases, check.ConversationCases, check.ClosingCases, check.NameCases)...)}
 	for _, c := range required() {
 		if t.Cases[c] == 0 {
 			all = append(all, fmt.Errorf("there was no case of: %s", c))

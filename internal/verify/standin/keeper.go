@@ -121,7 +121,7 @@ func (c *crew) erase(ctx context.Context, number, owner int, random *rand.Rand) 
 			acknowledge = l.BeginWipe(sent)
 			send = func() (client.EraseResult, error) {
 				if share == 0 {
-					return c.caller().EraseOwner(ctx, name, once)
+					return c.caller().ClearOwner(ctx, name, once)
 				}
 				result, err := c.caller().EraseNamespace(ctx, name, names.namespace, once)
 				if errors.Is(err, client.ErrConflict) && number%2 == 1 { // the rollback has given the new namespace two meanings

@@ -148,9 +148,23 @@ export class Lethe {
     return this.#call("/v1/erase", { ...request, scope: "namespace" }, wire.erased, options, ERASE);
   }
 
-  /** Erases all that an owner has. */
+  /**
+   * Erases all that an owner has, and closes the owner: writes throw OwnerClosedError until `reopenOwner`.
+   * Below store floor 7 it only clears, as the result's `closed` shows.
+   */
   eraseOwner(request: t.Owned, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "owner" }, wire.erased, options, ERASE).then(noteErase);
+  }
+
+  /** Erases all that an owner has, and neither closes nor reopens the owner. */
+  clearOwner(request: t.Owned, options?: t.CallOptions): Promise<t.Erased> {
+    const body = { ...request, scope: "owner", close: false };
+    return this.#call("/v1/erase", body, wire.erased, options, ERASE).then(noteErase);
+  }
+
+  /** Lets a closed owner be written again. Call it only once all work from before the erase has ended. */
+  reopenOwner(request: t.Owned, options?: t.CallOptions): Promise<void> {
+    return this.#call("/v1/owners/reopen", request, () => undefined, options, { writes: true });
   }
 
   /** Asks how far an erase has come. */

@@ -62,6 +62,11 @@ export class RollbackRefusedError extends LetheError {
   override readonly code = "rollback_refused";
 }
 
+/** An erase has closed the owner. Drop the write, or call `reopenOwner` if they have come back. */
+export class OwnerClosedError extends LetheError {
+  override readonly code = "owner_closed";
+}
+
 /** The write may be a retry from before an erase. */
 export class RecentlyErasedError extends LetheError {
   override readonly code = "recently_erased";

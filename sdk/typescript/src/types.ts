@@ -235,6 +235,10 @@ export interface Erased {
   epoch: number;
   ownerId?: string;
   era?: number;
+  /** Whether a live memory was in its scope. Absent if that is not known, as below store floor 7. */
+  found?: boolean;
+  /** Whether the owner is closed after `eraseOwner` or `clearOwner`. */
+  closed?: boolean;
 }
 
 export interface Receipt {

@@ -172,7 +172,9 @@ export function written(body: Json): Written {
 
 export function erased(body: Json): Erased {
   const owner = body.owner_id === undefined ? {} : { ownerId: body.owner_id as string };
-  return { receipt: required(body, "receipt"), epoch: epochOf(body), ...owner, ...eraOf(body) };
+  const found = body.found === undefined ? {} : { found: body.found as boolean };
+  const closed = body.closed === undefined ? {} : { closed: body.closed as boolean };
+  return { receipt: required(body, "receipt"), epoch: epochOf(body), ...owner, ...eraOf(body), ...found, ...closed };
 }
 
 export function receipt(body: Json): Receipt {

@@ -153,7 +153,7 @@ func Eventually(t testing.TB, check func() error) {
 func GiveName(t testing.TB, c *client.Client, to, name string) {
 	t.Helper()
 	ctx := Context(t)
-	if _, err := c.EraseOwner(ctx, name); err != nil {
+	if _, err := c.ClearOwner(ctx, name); err != nil {
 		t.Fatal(err)
 	}
 	m := client.Migration{Name: "rename", Version: 2, From: client.Pattern{Owner: &to}, To: client.Pattern{Owner: &name}}

@@ -99,6 +99,10 @@ func (im *Import) Line(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := cmp.Or(im.rules.CheckName(im.req.NameOf(op)), im.checkClock(op.Line)); err != nil {
 		return err
 	}
+	if im.owner.Closed() {
+		result.Report = []byte(wire.LineErased)
+		return nil
+	}
 	im.vacant = false
 	c := im.candidateOf(op)
 	verdict, refusal := im.judge(op.Line, c)

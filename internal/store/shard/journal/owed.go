@@ -87,7 +87,7 @@ func (o *Owed) add(number uint64, note backup.Note, s Shard) {
 			added := slices.DeleteFunc(barrier.PoliciesOf(note.Era.Policies), func(p barrier.Policy) bool { return slices.Contains(o.policies, p) })
 			o.policies, o.lastEra = append(o.policies, added...), number
 		}
-	case note.Marks != nil, note.Joins(), note.Until != 0:
+	case note.Marks != nil, note.Joins(), note.Until != 0, note.Reopens:
 	case !note.Derived && note.Lifetime == memory.Hash{}:
 		o.scopes[note.Scope] = number
 	case note.Epoch != 0 || note.Deadline != 0: // which may take any of the owner's records with it

@@ -351,10 +351,26 @@ def erase_namespace(
 
 
 def erase_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[Erased]:
-    """Erases all that an owner has."""
+    """Erases all that an owner has, and closes the owner: writes raise OwnerClosedError until `reopen_owner`.
+
+    Below store floor 7 it only clears, as the result's `closed` shows.
+    """
     body = {"owner": owner, "scope": "owner"}
     options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
     return _erases.note((yield from session._call("/v1/erase", body, _decoding.erased_scope, options)))
+
+
+def clear_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[Erased]:
+    """Erases all that an owner has, and neither closes nor reopens the owner."""
+    body = {"owner": owner, "scope": "owner", "close": False}
+    options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
+    return _erases.note((yield from session._call("/v1/erase", body, _decoding.erased_scope, options)))
+
+
+def reopen_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[None]:
+    """Lets a closed owner be written again. Call it only once all work from before the erase has ended."""
+    options = Options(writes=True, idempotency_key=idempotency_key)
+    return session._call("/v1/owners/reopen", {"owner": owner}, _decoding.reopened, options)
 
 
 def receipt(session: Session, receipt: str) -> Plan[Receipt]:

@@ -153,6 +153,8 @@ class Lethe(Runner):
     erase_key = _blocking(_calls.erase_key)
     erase_namespace = _blocking(_calls.erase_namespace)
     erase_owner = _blocking(_calls.erase_owner)
+    clear_owner = _blocking(_calls.clear_owner)
+    reopen_owner = _blocking(_calls.reopen_owner)
     receipt = _blocking(_calls.receipt)
 
     def all(
@@ -198,6 +200,8 @@ class AsyncLethe(Runner):
     erase_key = _awaitable(_calls.erase_key)
     erase_namespace = _awaitable(_calls.erase_namespace)
     erase_owner = _awaitable(_calls.erase_owner)
+    clear_owner = _awaitable(_calls.clear_owner)
+    reopen_owner = _awaitable(_calls.reopen_owner)
     receipt = _awaitable(_calls.receipt)
 
     async def all(

@@ -32,6 +32,8 @@ class Answer(msgspec.Struct):
     revision: int | UnsetType = UNSET
     expires_at: datetime | UnsetType | None = UNSET
     receipt: str | UnsetType = UNSET
+    found: bool | None = None
+    closed: bool = False
     error: dict[str, Any] | None = None
     results: "list[Answer] | UnsetType" = UNSET
 
@@ -81,7 +83,11 @@ def written(reply: Answer, _: Validity) -> Written:
 
 
 def erased(reply: Answer, _: Validity) -> Erased:
-    return Erased(given(reply.receipt), given(reply.epoch), reply.owner_id or "", reply.era)
+    return Erased(given(reply.receipt), given(reply.epoch), reply.owner_id or "", reply.era, reply.found, reply.closed)
+
+
+def reopened(body: bytes, _: Validity) -> None:
+    answer(body)  # which refuses what is no reply
 
 
 def erased_scope(body: bytes, validity: Validity) -> Erased:

@@ -78,6 +78,12 @@ class RollbackRefusedError(LetheError):
     code = "rollback_refused"
 
 
+class OwnerClosedError(LetheError):
+    """An erase has closed the owner. Drop the write, or call `reopen_owner` if they have come back."""
+
+    code = "owner_closed"
+
+
 class RecentlyErasedError(LetheError):
     """The write may be a retry from before an erase."""
 
