@@ -49,7 +49,7 @@ func Example() {
 		}
 	}
 
-	erased, err := lethe.EraseOwner(ctx, "ada")
+	erased, err := lethe.ClearOwner(ctx, "ada")
 	fmt.Println(erased.Receipt, err)
 }
 

@@ -191,7 +191,7 @@ func erase(t *testing.T, u user) {
 	same(t, u.has(), "c/3 a/b/2 a/1")
 	must(u.EraseNamespace(u.ctx, u.owner, []string{"a"}))(t)
 	same(t, u.has(), "c/3")
-	erased := must(u.EraseOwner(u.ctx, u.owner))(t)
+	erased := must(u.ClearOwner(u.ctx, u.owner))(t)
 	later := u.put("later", "1")
 	same(t, u.has(), "later")
 
@@ -243,11 +243,11 @@ func batch(t *testing.T, u user) {
 func idempotencyKey(t *testing.T, u user) {
 	key, past := client.IdempotencyKey("put"), client.NotAfter(time.Now().Add(-time.Hour))
 	first := must(u.Put(u.ctx, u.putRequest("k", "1"), key))(t)
-	erased := must(u.EraseOwner(u.ctx, u.owner, client.IdempotencyKey("erase")))(t)
+	erased := must(u.ClearOwner(u.ctx, u.owner, client.IdempotencyKey("erase")))(t)
 	u.put("later", "1")
 
 	same(t, must(u.Put(u.ctx, u.putRequest("k", "1"), key, past))(t), first)
-	same(t, must(u.EraseOwner(u.ctx, u.owner, client.IdempotencyKey("erase")))(t), erased)
+	same(t, must(u.ClearOwner(u.ctx, u.owner, client.IdempotencyKey("erase")))(t), erased)
 	refused(t, client.ErrConflict, errOf(u.Put(u.ctx, u.putRequest("k", "2"), key)))
 	refused(t, client.ErrConflict, errOf(u.Put(u.ctx, u.putRequest("k", "2"), past)))
 	same(t, u.has(), "later")

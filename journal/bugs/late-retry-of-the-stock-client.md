@@ -8,8 +8,10 @@
 
 **Fix.** From store floor 6 it is 10 minutes, as long as an idempotency key counts.
 
-**No fix is exact,** since a second try has the bytes of a new call. Any bound lets a later try through, and without one an erased value could never be saved again.
-Take a put, an erase, and the same put at any later time. The program may have called it again, or the first reply may have been lost beyond a proxy while the client was paused. The gateway sees the same in both, and nothing that it answers reaches a client whose reply is lost. `TestAResentPutRevivesNothingHoweverLateItIs` is therefore expected to fail.
+**Later.** From store floor 7 an owner's erase [closes the owner](../closed-owners.md), which ends this for that erase. For clearings and narrower erases it is a stated limit.
+
+**No fix is exact for an open owner,** since a second try has the bytes of a new call. Any bound lets a later try through, and without one an erased value could never be saved again.
+Take a put, an erase, and the same put at any later time. The program may have called it again, or the first reply may have been lost beyond a proxy while the client was paused. The gateway sees the same in both, and nothing that it answers reaches a client whose reply is lost. `TestAResentPutRevivesNothingHoweverLateItIs` shows that a closed owner refuses it.
 Refusing a like put after any other write, too, would protect newer values, but refuse every program that sets a value back.
 
 **Cost.** A deliberate put of the erased value needs an `Idempotency-Key` for 10 minutes.

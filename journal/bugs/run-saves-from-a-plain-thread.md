@@ -14,7 +14,7 @@ Copying the whole context would change what callback handlers get.
 
 **Cost.** Two wrapped methods of the standard library. A thread keeps its run's notes in memory while it lives. A worker that a run has started is [held](worker-is-held-to-its-first-run.md) to that run for 10 minutes; one that loops inside a pool's job, for good.
 
-**Open.** Work that a run puts in a queue of the program's own is still unguarded, as in another process. `test_a_run_saves_nothing_for_an_erased_owner_through_an_older_worker` is expected to fail.
+**Queues.** Work that a run puts in a queue of the program's own is unguarded, as in another process. From store floor 7 an owner's erase [closes the owner](../closed-owners.md), which ends this for that erase. For clearings and narrower erases it is a stated limit. See `test_a_run_saves_nothing_for_an_erased_owner_through_an_older_worker`.
 We tried to hold a put outside any run to the open runs that have read its owner. That refused the user who comes back in `test_no_summary_outlives_its_user_while_a_gateway_and_a_node_die`.
 
 **No rule in the store can fix it.** Let a run read an owner, who is then erased, and let a worker put a text. In one program that is the run's summary, and in another the user's new words.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -86,14 +85,12 @@ func TestAResentPutIsRefusedForTenMinutesAfterAnErase(t *testing.T) {
 }
 
 func TestAResentPutRevivesNothingHoweverLateItIs(t *testing.T) {
-	if openbug.Reproduces(t, "the erased record is back") {
-		return
-	}
-	b := newBench(t)
+	b := newClosingBench(t)
 	b.ok("ada", resendable("facts/k"))
-	b.ok("ada", wire.Op{Kind: wire.EraseOwner})
-	b.wait(11 * time.Minute)
-	if b.send(b.request("ada", resendable("facts/k"))).Err == nil {
-		t.Error("the erased record is back")
+	b.ok("ada", wire.ClosingErase())
+	for _, delay := range []time.Duration{11 * time.Minute, 1000 * time.Hour} {
+		b.wait(delay)
+		b.refused(memory.OwnerClosed, b.request("ada", resendable("facts/k")))
 	}
+	b.holds("ada")
 }

@@ -232,8 +232,10 @@ class Cluster:
             request["cursor"] = page["cursor"]
 
     def erase(self, owner: str, path: str = "") -> Any:
-        """Erases a key, or else the owner, and returns the receipt."""
-        scope = {"scope": "key", **name(path)} if path else {"scope": "owner"}
+        """Erases a key, or else clears the owner, and returns the receipt."""
+        scope: Json = {"scope": "key", **name(path)} if path else {"scope": "owner"}
+        if not path and self.binary == binary():  # the erase of a release up to 6 always clears
+            scope["close"] = False
         return self.call("/v1/erase", {"owner": owner, **scope}).get("receipt")
 
     def receipt(self, receipt: str) -> Any:

@@ -16,12 +16,12 @@ from langchain_core.outputs import ChatGeneration, ChatResult
 from langgraph.graph import START, StateGraph
 from langgraph.store.base import IndexConfig
 from langmem import create_memory_store_manager  # type: ignore[import-untyped]
-from lethe import Lethe, StaleEpochError
+from lethe import Lethe, OwnerClosedError, StaleEpochError
 from lethe.langgraph import LetheStore
 
 from harness import ENV, ROOT, SOON, Cluster, name, outlast, until
 from mocks import Request, serve
-from verdict import open_bug, promise
+from verdict import promise
 
 HOME, STORED = ("memories", "ana"), "memories/{owner}"
 
@@ -181,20 +181,29 @@ def test_no_field_outside_a_stores_index_is_sent_out_if_its_model_gives_zeros() 
     promise(b"secret" not in b"".join(sent), "the gateway's endpoint has got a field that was not to be indexed")
 
 
-@open_bug
 def test_a_run_saves_nothing_for_an_erased_owner_through_an_older_worker() -> None:
     c = Cluster()
     store, jobs = store_on(c), queue.Queue[dict[str, str]]()
     store.put(HOME, "health", {"text": "has diabetes"})
-    worker = threading.Thread(target=lambda: store.put(HOME, "summary", jobs.get()), daemon=True)
+    refusals: list[str] = []
+
+    def work() -> None:
+        try:
+            store.put(HOME, "summary", jobs.get())
+        except OwnerClosedError as refusal:
+            refusals.append(str(refusal))
+
+    worker = threading.Thread(target=work, daemon=True)
     worker.start()
 
     def sum_up() -> None:
         item = store.get(HOME, "health")
         assert item
-        c.erase("ana")
+        store.client.erase_owner("ana")
         jobs.put(item.value)
         worker.join()
 
     run_graph(store, sum_up)
     promise(not c.keys("ana"), "the erased owner's text is back")
+    promise(len(refusals) == 1, "the worker was not refused")
+    promise("reopen_owner" in refusals[0] and "clear_owner" in refusals[0], "the refusal lacks a way out")

@@ -75,7 +75,7 @@ async def main(endpoint):
                 wall, cpu = await measure(call)
                 print(f"{door:11} {size} {name:18} {wall:7.2f} ms {cpu:7.2f} ms of CPU", flush=True)
         for suffix in ("", "w", "b"):
-            lethe.erase_owner(owner + suffix)
+            lethe.clear_owner(owner + suffix)
 
 
 asyncio.run(main(sys.argv[1]))

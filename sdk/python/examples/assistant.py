@@ -15,6 +15,6 @@ with Lethe(version=1) as lethe:
     if trip:
         print("Coming up:", trip.memory.value["text"])
 
-    erased = lethe.erase_owner("ana")
+    erased = lethe.clear_owner("ana")
     print("The receipt says:", lethe.receipt(erased.receipt).state)
     print("Memories left:", len(lethe.list("ana")))

@@ -31,7 +31,7 @@ async def main() -> None:
         await has_read.wait()
         await lethe.erase_key("bo", ["turns"], "2")
         print("Saved:", await summary)
-        await lethe.erase_owner("bo")
+        await lethe.clear_owner("bo")
 
 
 asyncio.run(main())

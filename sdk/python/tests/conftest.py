@@ -19,7 +19,7 @@ from pathlib import Path
 
 import pytest
 
-from lethe import AsyncLethe, Lethe
+from lethe import AsyncLethe, InvalidRequestError, Lethe
 
 for name in list(os.environ):
     if name.startswith(("LANGSMITH_", "LANGCHAIN_", "LANGGRAPH_", "LETHE_")):  # tracing, keys and addresses
@@ -74,6 +74,16 @@ def dev(directory, *flags, binary="lethe", inside=False):
 def endpoint(tmp_path_factory):
     with dev(tmp_path_factory.mktemp("lethe")) as cluster:
         yield cluster.endpoints[0]
+
+
+def clear(client, owner):
+    """Clears an owner on either release. Release 6 knows no "close", and its erase clears."""
+    try:
+        return client.clear_owner(owner)
+    except InvalidRequestError as refusal:
+        if "close" not in str(refusal):
+            raise
+        return client.erase_owner(owner)
 
 
 def dev_of_release_6(directory):

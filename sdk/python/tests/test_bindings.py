@@ -7,7 +7,7 @@ import pytest
 from langchain_core.chat_history import InMemoryChatMessageHistory
 from langchain_core.runnables import RunnableBinding, RunnableLambda, RunnableWithMessageHistory
 
-from lethe import StaleEpochError
+from lethe import OwnerClosedError, StaleEpochError
 from lethe.langgraph import LetheStore
 
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::PendingDeprecationWarning")
@@ -48,7 +48,7 @@ def saving(store, owner):
 @pytest.mark.parametrize("scope", ["owner", "key"])
 @pytest.mark.parametrize("call", CALLS.values(), ids=CALLS)
 def test_a_run_begins_before_its_message_history_is_fetched(store, other, owner, call, scope):
-    erases = [lambda: other.erase_owner(owner) if scope == "owner" else other.erase_key(owner, ["{owner}"], "k")]
+    erases = [lambda: other.clear_owner(owner) if scope == "owner" else other.erase_key(owner, ["{owner}"], "k")]
 
     def history(_):
         if scope == "key":
@@ -67,11 +67,11 @@ def test_a_run_begins_before_its_message_history_is_fetched(store, other, owner,
     assert store.get((owner,), "k")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the factory is called before any chain starts")
-def test_a_run_begins_before_its_config_factories(store, other, owner):
+def test_a_run_saves_nothing_for_an_owner_erased_during_its_config_factories(store, other, owner):
     def factory(_):
         other.erase_owner(owner)
         return {}
 
-    RunnableBinding(bound=saving(store, owner), config_factories=[factory]).invoke("hi")
+    with pytest.raises(OwnerClosedError):
+        RunnableBinding(bound=saving(store, owner), config_factories=[factory]).invoke("hi")
     assert not store.get((owner,), "k")

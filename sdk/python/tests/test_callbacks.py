@@ -42,7 +42,7 @@ def test_a_handler_cannot_save_to_an_owner_erased_during_its_run(other, owner, e
         asyncio.run(chain.ainvoke(*args)) if awaited else chain.invoke(*args)
         return seen - {False}
 
-    assert outcomes(lambda: other.erase_owner(owner)) == {"refused"}
+    assert outcomes(lambda: other.clear_owner(owner)) == {"refused"}
     assert outcomes(lambda: None) == {"saved"}
 
 
@@ -52,7 +52,7 @@ def test_nor_can_the_function_of_an_outermost_passthrough(other, owner, call):
 
     def save(text, config):
         if "erase" in config["tags"]:
-            other.erase_owner(owner)
+            other.clear_owner(owner)
         store.put((owner,), text, {})
 
     async def asave(text, config):
@@ -81,7 +81,7 @@ def test_a_task_that_a_listener_has_started_saves_for_a_user_who_comes_back(othe
 
     async def main():
         await RunnableLambda(str).with_alisteners(on_end=start).ainvoke("hi")
-        other.erase_owner(owner)
+        other.clear_owner(owner)
         waiting.put_nowait("new")
         await workers[0]
 

@@ -142,7 +142,7 @@ def test_erases(lethe, owner):
     with pytest.raises(InvalidRequestError):
         lethe.erase_namespace(owner, [])
     assert lethe.namespaces(owner).namespaces == [("c",)]
-    erased = lethe.erase_owner(owner)
+    erased = lethe.clear_owner(owner)
     assert (lethe.receipt(erased.receipt).epoch, keys(lethe.list(owner))) == (3, [])
 
 

@@ -70,7 +70,7 @@ def test_paused_loop(lethe, other, owner):
 def test_an_erase_waits_out_the_validity(lethe, owner):
     lethe.put(owner, [], "k", 1, ttl=60)
     found = lethe.get(owner, [], "k", valid_for=2)
-    lethe.erase_owner(owner)
+    lethe.clear_owner(owner)
     assert found.validity.lapsed
 
 
@@ -130,7 +130,7 @@ def test_another_reads_reply_is_not_handed_on(connect, proxy, owner, call):
 def test_a_retry_does_not_undo_an_erase(connect, proxy, other, owner):
     def erase_and_lose(forward):
         forward()
-        other.erase_owner(owner)
+        other.clear_owner(owner)
 
     proxy.faults = [erase_and_lose]
     assert connect(proxy.url).put(owner, [], "k", 1, ttl=60).revision == 1
@@ -140,7 +140,7 @@ def test_a_retry_does_not_undo_an_erase(connect, proxy, other, owner):
 def test_a_batch_that_lapses_writes_once(connect, proxy, other, owner):
     def late(forward):
         reply = forward()
-        other.erase_owner(owner)
+        other.clear_owner(owner)
         return reply
 
     other.put(owner, [], "old", 1, ttl=60)

@@ -30,7 +30,7 @@ ERASES = {
     "the item": lambda client, owner: client.erase_key(owner, ["{owner}", "notes"], "k"),
     "its namespace": lambda client, owner: client.erase_namespace(owner, ["{owner}", "notes"]),
     "the thread": lambda client, owner: client.erase_namespace(owner, ["checkpoints", "{owner}/trip"]),
-    "the owner": lambda client, owner: client.erase_owner(owner),
+    "the owner": lambda client, owner: client.clear_owner(owner),
 }
 
 
@@ -84,7 +84,7 @@ def test_a_guard_reaches_another_process(endpoint, other, owner, guard):
 
 def test_a_guard_dates_from_the_start_of_its_run(store, other, owner):
     def late(_):
-        contextvars.Context().run(other.erase_owner, owner)
+        contextvars.Context().run(other.clear_owner, owner)
         return store.guard_for(owner)
 
     with store.resume(RunnableLambda(late).invoke(None)), pytest.raises(StaleEpochError):

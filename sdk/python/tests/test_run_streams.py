@@ -93,7 +93,7 @@ endpoint, owner = sys.argv[1:]
 store = LetheStore(endpoint, owner="{owner}", ttl={"default_ttl": 5})
 graph = StateGraph(dict).add_node("save", lambda state: store.put((owner,), "k", state)).add_edge(START, "save")
 stream = graph.compile().stream({"text": "secret"})
-store.client.erase_owner(owner)
+store.client.clear_owner(owner)
 list(stream)
 """
 

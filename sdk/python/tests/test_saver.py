@@ -157,7 +157,7 @@ def test_a_run_saves_nothing_after_an_erase(
 ):
     def think(state):
         if texts(state)[-1] == "secret":
-            other.erase_owner(owner) if scope == "owner" else saver_on(other).delete_thread(f"{owner}/trip")
+            other.clear_owner(owner) if scope == "owner" else saver_on(other).delete_thread(f"{owner}/trip")
             with pytest.raises(StaleEpochError):
                 LetheStore(other, owner="{owner}", ttl={"default_ttl": 5}).put((owner,), "fact", {"text": "secret"})
         return answer(state)
@@ -189,7 +189,7 @@ def test_an_erased_thread_cannot_be_resumed_or_put_back(saver, other, owner, tri
     assert texts(invoke(graph, Command(resume="yes"), trip)) == ["book it", "yes"]
     invoke(graph, say("and this"), trip)
     state, saved = graph.get_state(trip), saver.get_tuple(trip)
-    other.erase_owner(owner)
+    other.clear_owner(owner)
     for revive in (
         lambda: invoke(graph, Command(resume="yes"), trip),
         lambda: invoke(graph, state.values, state.config),
@@ -207,7 +207,7 @@ def test_an_erased_state_does_not_come_back_through_a_subgraph(saver, other, own
     graph = chat(chat().compile(checkpointer=True)).compile(checkpointer=saver)
     invoke(graph, say("secret"), trip)
     state = graph.get_state(trip)
-    other.erase_owner(owner)
+    other.clear_owner(owner)
     with pytest.raises(StaleEpochError):
         invoke(graph, state.values, state.config, durability=durability)
     assert list(other.all(owner)) == []
@@ -345,7 +345,7 @@ def test_a_large_state_shows_whole_or_not_at_all(saver, proxy, other, owner, tri
 
     def erase_first(forward):
         assert saver.get_tuple(trip).config == first
-        other.erase_owner(owner)
+        other.clear_owner(owner)
         return forward()
 
     with saver_on(proxy.url) as slow:
@@ -364,7 +364,7 @@ def test_a_large_state_shows_whole_or_not_at_all(saver, proxy, other, owner, tri
 def test_a_read_that_an_erase_overtakes_finds_nothing(saver, proxy, other, owner, trip, when):
     def overtake(forward):
         reply = forward() if when.startswith("while") else None
-        other.erase_owner(owner)
+        other.clear_owner(owner)
         return reply or forward()
 
     save(saver, trip, file=os.urandom(1000))
@@ -377,7 +377,7 @@ def test_a_listing_ends_at_an_erase(saver, other, owner, trip):
     save(saver, save(saver, trip, n=1), n=2)
     listing = saver.list(trip)
     assert next(listing).checkpoint["channel_values"] == {"n": 2}
-    other.erase_owner(owner)
+    other.clear_owner(owner)
     assert list(listing) == []
 
 
@@ -474,7 +474,7 @@ def test_a_run_that_began_with_one_request_saves_nothing_after_an_erase(endpoint
 
     def erasing(state):
         if texts(state)[-1] == "c" and whole_owner:
-            other.erase_owner(owner)
+            other.clear_owner(owner)
         elif texts(state)[-1] == "c":
             other.erase_namespace(owner, ["checkpoints"])
         return answer(state)

@@ -53,7 +53,7 @@ def test_an_erased_owners_snapshot_runs_no_node(saver, owner, flat):
     graph = chat(lambda _: remember(saver, owner)).compile(checkpointer=saver)
     graph.invoke(say("secret"), flat)
     old = graph.get_state(on(flat["thread_id"]))
-    saver.client.erase_owner(owner)
+    saver.client.clear_owner(owner)
     with pytest.raises(StaleEpochError):
         graph.invoke(old.values, old.config["configurable"], durability="exit")
     assert list(saver.client.all(owner)) == []

@@ -310,6 +310,6 @@ def test_a_history_with_failures_and_deletes_goes_as_in_memory(small_cluster, ow
         try:
             got = troubled_story(seed, saver, f"{owner}/t", tidying, move)
         finally:
-            saver.client.erase_owner(owner)
+            saver.client.clear_owner(owner)
     for step, wanted in zip(got, want, strict=True):
         assert step == wanted

@@ -56,7 +56,7 @@ def small_cluster(tmp_path_factory):
 def scanning(small_cluster):
     with saver_on(small_cluster, scan_owners=1) as saver:
         yield saver
-        saver.client.erase_owner("ana")
+        saver.client.clear_owner("ana")
 
 
 def before(proxy, pattern, act):
@@ -743,7 +743,7 @@ def test_only_a_run_from_before_an_erase_is_refused_right_after_a_restore(tmp_pa
         graph.checkpointer = saver
         early.append(graph.stream(say("secret"), on("bea/trip")))  # which begins its run
         go_on_and_delete_the_first_run(saver)
-        saver.client.erase_owner("bea")
+        saver.client.clear_owner("bea")
 
     graph, early = chat().compile(), []
     with restored(tmp_path, tell_a_secret, erase) as graph.checkpointer:

@@ -41,7 +41,7 @@ def test_the_async_client(endpoint, other, owner):
         async with get_client(url=endpoint, api_key=None) as client:
             await client.store.put_item([owner], "k", {"n": 1})
             assert (await client.store.get_item([owner], "k"))["value"] == {"n": 1}
-            other.erase_owner(owner)
+            other.clear_owner(owner)
             assert await client.store.get_item([owner], "k") is None
 
     asyncio.run(run())

@@ -67,7 +67,7 @@ def test_a_graph_remembers_until_its_user_is_erased(store, other, owner, node):
     say("I drink tea")
     say("My cat is Tom")
     assert say("Drinks?") == ["I drink tea"]
-    other.erase_owner(owner)
+    other.clear_owner(owner)
     assert say("Drinks?") == []
 
 
@@ -269,7 +269,7 @@ def test_no_later_page_shows_its_own_batchs_write(store, owner):
 
 def test_one_owners_item_is_not_held_past_its_erase_while_another_is_read(proxy, store, other, owner):
     def erase(forward):
-        other.erase_owner(owner)
+        other.clear_owner(owner)
         return forward()
 
     store.put((owner,), "k", {})
@@ -380,7 +380,7 @@ def test_tenants_share_an_owner_only_if_the_template_says_so(open_store, other, 
     assert [m.namespace for m in other.list(owner)] == [("shared", tenant, "{owner}") for tenant in ("beta", "acme")]
     assert store.list_namespaces(prefix=("apart", "*", owner)) == [("apart", "acme", owner), ("apart", "beta", owner)]
     assert keys(store.search(("apart", "beta"))) == ["beta"]
-    other.erase_owner(f"acme:{owner}")
+    other.clear_owner(f"acme:{owner}")
     assert store.get(("apart", "acme", owner), "acme") is None
     assert [item.namespace for item in store.search(("apart", "beta", owner))] == [("apart", "beta", owner)]
     with pytest.raises(InvalidRequestError, match="last part"):

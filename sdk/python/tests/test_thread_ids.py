@@ -23,11 +23,11 @@ def test_a_built_id_is_listed_and_goes_with_its_owner(tmp_path):
         ids = {user: thread_id(user, "a/b") for user in ("acme/ana", "acme", "acme%2Fana")}
         for id in ids.values():
             graph.invoke(say("secret"), on(id))
-        saver.client.erase_owner("acme")
+        saver.client.clear_owner("acme")
         assert {each.config["configurable"]["thread_id"] for each in saver.list(None)} == {*ids.values()} - {
             ids["acme"]
         }
-        saver.client.erase_owner("acme/ana")
+        saver.client.clear_owner("acme/ana")
         assert [user for user, id in ids.items() if graph.get_state(on(id)).values] == ["acme%2Fana"]
 
 

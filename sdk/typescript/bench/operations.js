@@ -72,5 +72,5 @@ for (const [size, { length, dimensions, records, limit }] of Object.entries(SIZE
       console.log(`${door.padEnd(11)} ${size} ${name.padEnd(18)} ${wall} ms ${cpu} ms of CPU`);
     }
   }
-  for (const suffix of ["", "w", "b"]) await lethe.eraseOwner({ owner: owner + suffix });
+  for (const suffix of ["", "w", "b"]) await lethe.clearOwner({ owner: owner + suffix });
 }

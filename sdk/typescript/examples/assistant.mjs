@@ -19,6 +19,6 @@ const [best, trip] = await lethe.batch({
 for (const memory of best.memories) console.log("Recalled:", memory.value.text);
 if (trip.memory) console.log("Coming up:", trip.memory.value.text);
 
-const { receipt } = await lethe.eraseOwner({ owner: "ana" });
+const { receipt } = await lethe.clearOwner({ owner: "ana" });
 console.log("The receipt says:", (await lethe.receipt(receipt)).state);
 console.log("Memories left:", (await lethe.list({ owner: "ana" })).memories.length);

@@ -31,4 +31,4 @@ let summary;
 await new Promise((onRead) => (summary = summarize("bo", onRead)));
 await lethe.eraseKey({ ...turns, key: "2" });
 console.log("Saved:", await summary);
-await lethe.eraseOwner({ owner: "bo" });
+await lethe.clearOwner({ owner: "bo" });

@@ -57,7 +57,7 @@ test("conditions and idempotency keys", async () => {
   assert.deepEqual(await lethe.put(request, { idempotencyKey: "once" }), first);
   await assert.rejects(lethe.put({ ...request, value: 2 }, { idempotencyKey: "once" }), exported.ConflictError);
   await assert.rejects(lethe.put(request), exported.RevisionMismatchError);
-  await lethe.eraseOwner({ owner: request.owner });
+  await lethe.clearOwner({ owner: request.owner });
   await assert.rejects(lethe.put({ ...request, ifEpoch: first.epoch }), exported.StaleEpochError);
 });
 
@@ -99,9 +99,9 @@ test("erases", async () => {
   await lethe.eraseKey({ owner, namespace: ["a"], key: "k" });
   await lethe.eraseNamespace({ owner, namespace: ["b"] });
   await assert.rejects(lethe.eraseNamespace({ owner }), exported.InvalidRequestError);
-  await assert.rejects(lethe.eraseOwner({ owner, key: "k" }), exported.InvalidRequestError);
+  await assert.rejects(lethe.clearOwner({ owner, key: "k" }), exported.InvalidRequestError);
   assert.deepEqual((await lethe.namespaces({ owner })).namespaces, [["c"]]);
-  const { receipt } = await lethe.eraseOwner({ owner });
+  const { receipt } = await lethe.clearOwner({ owner });
   assert.equal((await lethe.receipt(receipt)).epoch, 3);
   assert.deepEqual((await lethe.list({ owner })).memories, []);
 });

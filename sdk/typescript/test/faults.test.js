@@ -42,7 +42,7 @@ test("an erase waits out the validity", async () => {
   const owner = newOwner();
   await save(lethe, owner);
   const { validity } = await lethe.list({ owner }, { validForMs: 2000 });
-  await lethe.eraseOwner({ owner });
+  await lethe.clearOwner({ owner });
   assert.ok(validity.lapsed);
 });
 
@@ -56,7 +56,7 @@ test("a suspend, which only the wall clock sees, ends a validity", async (t) => 
 test("a reply without validity is not trusted, nor is another server's 200", async (t) => {
   const { url } = await proxy(t, endpoint, [async (forward) => [200, {}, (await forward())[2]], () => [200, {}, "{}"]]);
   await assert.rejects(new Lethe(url).list({ owner: newOwner() }), /Lethe-Valid-For-Ms/);
-  await assert.rejects(new Lethe(url).eraseOwner({ owner: newOwner() }), OutcomeUnknownError);
+  await assert.rejects(new Lethe(url).clearOwner({ owner: newOwner() }), OutcomeUnknownError);
 });
 
 test("another request's reply is not handed on", async (t) => {
@@ -75,14 +75,14 @@ test("another request's reply is not handed on", async (t) => {
   ])
     await assert.rejects(call, /another request's reply/);
   await assert.rejects(save(client, "ana"), OutcomeUnknownError);
-  await assert.rejects(client.eraseOwner({ owner: "ana" }), OutcomeUnknownError);
+  await assert.rejects(client.clearOwner({ owner: "ana" }), OutcomeUnknownError);
 });
 
 test("a retry does not undo an erase", async (t) => {
   const owner = newOwner();
   const eraseAndLose = async (forward) => {
     await forward();
-    await lethe.eraseOwner({ owner });
+    await lethe.clearOwner({ owner });
   };
   const { url } = await proxy(t, endpoint, [eraseAndLose]);
   assert.equal((await save(new Lethe(url), owner)).revision, 1);
@@ -94,7 +94,7 @@ test("a batch that lapses writes once", async (t) => {
   await save(lethe, owner);
   const late = async (forward) => {
     const reply = await forward();
-    await lethe.eraseOwner({ owner });
+    await lethe.clearOwner({ owner });
     return reply;
   };
   const { url } = await proxy(t, endpoint, [late]);
@@ -223,7 +223,7 @@ test("a spare copy of a read renews nothing", async (t) => {
     let heldUp;
     const { url } = await proxy(t, endpoint, [(forward) => void (heldUp = forward)]);
     const shown = (await renew(new Lethe(url))).memory.expiresAt;
-    await lethe.eraseOwner({ owner: newOwner() }); // so that some milliseconds pass
+    await lethe.clearOwner({ owner: newOwner() }); // so that some milliseconds pass
     assert.equal((await heldUp())[0], 200);
     assert.deepEqual((await lethe.get(name)).memory.expiresAt, shown);
   }

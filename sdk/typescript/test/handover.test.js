@@ -56,7 +56,7 @@ for (const [kind, begin] of Object.entries(STREAMS)) {
         outcome = await store.put([owner], "k", {}).catch((error) => error);
       }),
     );
-    erased(await other.eraseOwner({ owner }));
+    erased(await other.clearOwner({ owner }));
     for await (const chunk of await stream) void chunk;
     assert.ok(outcome instanceof StaleEpochError);
   });
@@ -67,7 +67,7 @@ test("a streamed config has nothing of its run", async () => {
   const graph = graphOf(() => store.put([owner], "k", {}), { checkpointer: new MemorySaver() });
   let config = { configurable: { thread_id: "trip" } };
   for await (const event of await graph.stream({}, { ...config, streamMode: "checkpoints" })) config = event.config;
-  await other.eraseOwner({ owner });
+  await other.clearOwner({ owner });
   await graph.invoke({}, { configurable: config.configurable });
   assert.ok(await store.get([owner], "k"));
 });
@@ -76,7 +76,7 @@ const ERASES = {
   "another item": (owner) => other.eraseKey({ owner, namespace, key: "unread" }),
   "the item": (owner) => other.eraseKey({ owner, namespace, key: "k" }),
   "its namespace": (owner) => other.eraseNamespace({ owner, namespace }),
-  "the owner": (owner) => other.eraseOwner({ owner }),
+  "the owner": (owner) => other.clearOwner({ owner }),
 };
 
 for (const [erased, erase] of Object.entries(ERASES)) {

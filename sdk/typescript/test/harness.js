@@ -37,6 +37,16 @@ export const dev = (after, ...flags) => devOf("lethe", after, "--shards=3", ...f
 
 export const devOfRelease6 = (after) => devOf("lethe-6", after, "--nodes=1", "--shards=1");
 
+/** Clears an owner on either release. Release 6 knows no "close", and its erase clears. */
+export async function clear(lethe, request) {
+  try {
+    return await lethe.clearOwner(request);
+  } catch (error) {
+    if (error.code !== "invalid_request" || !error.message.includes("close")) throw error;
+    return lethe.eraseOwner(request);
+  }
+}
+
 async function devOf(binary, after, ...flags) {
   const directory = await mkdtemp(join(tmpdir(), "lethe-"));
   const port = await freePorts();

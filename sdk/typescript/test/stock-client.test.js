@@ -41,7 +41,7 @@ test("its automatic retry, through another gateway, does not undo an erase", asy
   const owner = newOwner();
   const eraseAndLose = async (forward) => {
     assert.equal((await forward(endpoints[1]))[0], 204);
-    await lethe.eraseOwner({ owner });
+    await lethe.clearOwner({ owner });
   };
   const { url, seen } = await proxy(t, endpoint, [eraseAndLose]);
   await assert.rejects(connect(url).putItem(["memories", owner], "k", { pin: 1234 }), /recently_erased/);

@@ -30,7 +30,7 @@ test("a graph remembers until its user is erased", async () => {
   await say("I drink tea");
   await say("My cat is Tom");
   assert.deepEqual(await say("Drinks?"), ["I drink tea"]);
-  await lethe.eraseOwner({ owner });
+  await lethe.clearOwner({ owner });
   assert.deepEqual(await say("Drinks?"), []);
 });
 
@@ -199,7 +199,7 @@ test("an item is not held past its erase while more is read", async (t) => {
   const owner = newOwner();
   await store.put([owner], "k", {});
   const erase = async (forward) => {
-    await lethe.eraseOwner({ owner });
+    await lethe.clearOwner({ owner });
     return forward();
   };
   const { url } = await proxy(t, endpoint, [(forward) => forward(), erase]);
@@ -386,7 +386,7 @@ test("tenants share an owner only if the template says so", async () => {
   const apart = await tenants.listNamespaces({ prefix: ["apart", "*", owner] });
   assert.deepEqual(apart.map(String), [`apart,acme,${owner}`, `apart,beta,${owner}`]);
   assert.deepEqual(keys(await tenants.search(["apart", "beta"])), ["beta"]);
-  await lethe.eraseOwner({ owner: `acme:${owner}` });
+  await lethe.clearOwner({ owner: `acme:${owner}` });
   assert.equal(await tenants.get(["apart", "acme", owner], "acme"), null);
   assert.deepEqual((await tenants.get(["apart", "beta", owner], "beta")).namespace, ["apart", "beta", owner]);
   await assert.rejects(tenants.batch([{ namespace: ["apart", "a:b", "c"], key: "k" }]), /last part/);
