@@ -228,7 +228,7 @@ func (c *confidant) changeTheCluster() {
 	c.expect("state", "refused", api.PathMigrationGet, `{"name": "clash"}`, v2)
 	c.gets("", api.PathBackupsTake, `{}`, v2)
 	c.gets("", api.PathErase, `{"owner": "@", "scope": "namespace", "namespace": ["notes", "@"]}`, v2)
-	c.gets("", api.PathReceipt, `{"receipt": `+c.gets("", api.PathErase, `{"owner": "@", "scope": "owner"}`, v2).Get("receipt").Raw+`}`, v2)
+	c.gets("", api.PathReceipt, `{"receipt": `+c.gets("", api.PathErase, `{"owner": "@", "scope": "owner", "close": false}`, v2).Get("receipt").Raw+`}`, v2)
 }
 
 func (c *confidant) failTheCluster() {

@@ -43,7 +43,7 @@ func TestANoisyOwnerIsRefusedAloneAtEveryDoor(t *testing.T) {
 	for _, door := range [][3]string{
 		{"POST", api.PathPut, name + `, "value": 1, "ttl_seconds": 60}`}, {"POST", api.PathGet, name + `}`}, {"POST", api.PathTouch, name + `, "ttl_seconds": 60}`},
 		{"POST", api.PathList, `{"owner": "WHO"}`}, {"POST", api.PathSearch, `{"query": "a", "owner": "WHO"}`}, {"POST", api.PathNamespaces, `{"owner": "WHO"}`},
-		{"POST", api.PathBatch, `{"operations": [{"get": {"key": "k"}}], "owner": "WHO"}`}, {"POST", api.PathErase, `{"owner": "WHO", "scope": "owner"}`},
+		{"POST", api.PathBatch, `{"operations": [{"get": {"key": "k"}}], "owner": "WHO"}`}, {"POST", api.PathErase, `{"owner": "WHO", "scope": "owner", "close": false}`},
 		{"PUT", api.PathItems, item + `, "value": {}, "ttl": 1}`}, {"GET", api.PathItems + "?namespace=memories.WHO&key=k", ""}, {"DELETE", api.PathItems, item + `}`},
 		{"POST", api.PathItemSearch, `{"namespace_prefix": ["memories", "WHO"]}`}, {"POST", api.PathItemNamespaces, `{"prefix": ["memories", "WHO"]}`},
 	} {

@@ -20,7 +20,7 @@ import (
 func TestEveryRoute(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Lease: 2 * time.Second}).Addresses(), Doors: doors(t)})
-	for _, part := range []func(*testing.T, *caller){testValues, testEmbeddings, testReads, testWrites, testBatch, testImport, testErase, testHeaders, testItems, testPages, testBackups, testAdmin, testGets, testKeys} {
+	for _, part := range []func(*testing.T, *caller){testValues, testEmbeddings, testReads, testWrites, testBatch, testImport, testErase, testClosing, testHeaders, testItems, testPages, testBackups, testAdmin, testGets, testKeys} {
 		part(t, c)
 	}
 	served := slices.Sorted(maps.Keys(routes))
@@ -125,7 +125,7 @@ func testErase(t *testing.T, c *caller) {
 	c.ok(api.PathErase, `{"owner": "reads", "scope": "namespace", "namespace": ["n", "1"]}`)
 	c.refused(400, memory.InvalidRequest, api.PathErase, `{"owner": "reads", "scope": "namespace"}`)
 	c.ok(api.PathList, `{"owner": "reads"}`).has(t, "memories.#.key", `["2"]`).has(t, "epoch", "2")
-	c.ok(api.PathErase, `{"owner": "reads", "scope": "owner"}`)
+	c.ok(api.PathErase, `{"owner": "reads", "scope": "owner", "close": false}`)
 	c.refused(409, memory.StaleEpoch, api.PathPut, `{"owner": "reads", "key": "k", "value": 1, "ttl_seconds": 60, "if_epoch": 2}`)
 	c.ok(api.PathList, `{"owner": "reads"}`).has(t, "memories", `[]`)
 	c.refused(400, memory.InvalidRequest, api.PathReceipt, `{"receipt": "forged"}`)
@@ -148,12 +148,12 @@ func testHeaders(t *testing.T, c *caller) {
 	for range 2 {
 		c.ok(api.PathPut, put, "Idempotency-Key: once", notAfter(5*time.Minute)).has(t, "revision", "1")
 	}
-	c.refused(409, memory.Conflict, api.PathErase, `{"owner": "headers", "scope": "owner"}`, "Idempotency-Key: once")
+	c.refused(409, memory.Conflict, api.PathErase, `{"owner": "headers", "scope": "owner", "close": false}`, "Idempotency-Key: once")
 
 	// Whatever a caller was told it may hand on has lapsed when an erase returns.
 	sent := time.Now()
 	validFor, _ := strconv.Atoi(c.ok(api.PathGet, `{"owner": "headers", "key": "k"}`, "Lethe-Valid-For-Ms: 5000").header.Get(api.HeaderValidFor))
-	c.ok(api.PathErase, `{"owner": "headers", "scope": "owner"}`)
+	c.ok(api.PathErase, `{"owner": "headers", "scope": "owner", "close": false}`)
 	if taken := time.Since(sent); validFor < 700 || taken < time.Duration(validFor)*time.Millisecond {
 		t.Errorf("a reply was valid for %d ms, and an erase returned after %v", validFor, taken)
 	}

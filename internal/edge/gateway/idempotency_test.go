@@ -20,7 +20,8 @@ var keyedCalls = map[string][]struct {
 	"POST " + api.PathTouch:  {{`{"owner": "ana", "namespace": ["{owner}"], "key": "k", "ttl_seconds": 60}`, true}},
 	"POST " + api.PathBatch:  {{`{"owner": "ana", "operations": [{"put": {"key": "k", "value": 1, "ttl_seconds": 600}}]}`, true}},
 	"POST " + api.PathImport: {{`{"owner": "ana", "lines": [{"key": "other", "value": 1, "ttl_seconds": 600}]}`, true}},
-	"POST " + api.PathErase:  {{`{"owner": "ana", "scope": "owner"}`, true}},
+	"POST " + api.PathErase:  {{`{"owner": "ana", "scope": "owner", "close": false}`, true}},
+	"POST " + api.PathReopen: {{`{"owner": "bo"}`, true}},
 	"POST " + pathMCP: {
 		{toolCall("save_memory", `{"text": "tea"}`), true},
 		{toolCall("save_memory", `{"text": "tea", "key": "k"}`), true},
@@ -57,10 +58,12 @@ func TestEveryRouteHonoursAKeyOrRefusesIt(t *testing.T) {
 	options.DefaultLifetime.KeepUntilErased, options.MCPForgetAll = true, true
 	c := serve(t, options)
 	state := func() string {
-		return c.ok(api.PathList, `{"owner": "ana"}`).Get("[memories,epoch]").Raw + c.ok(api.PathAudit, `{}`).Raw
+		closed := c.ok(api.PathErase, `{"owner": "bo", "scope": "owner", "close": false}`).Get("closed").Raw
+		return closed + c.ok(api.PathList, `{"owner": "ana"}`).Get("[memories,epoch]").Raw + c.ok(api.PathAudit, `{}`).Raw
 	}
 	reset := func() string {
-		c.ok(api.PathErase, `{"owner": "ana", "scope": "owner"}`)
+		c.ok(api.PathErase, `{"owner": "bo", "scope": "owner"}`)
+		c.ok(api.PathErase, `{"owner": "ana", "scope": "owner", "close": false}`)
 		c.ok(api.PathPut, `{"owner": "ana", "namespace": ["{owner}"], "key": "k", "value": {}, "ttl_seconds": 600}`)
 		return state()
 	}

@@ -14,7 +14,7 @@ func testImport(t *testing.T, c *caller) {
 		has(t, "results.#.verdict", `["saved","unchanged","expired"]`)
 	c.ok(api.PathGet, `{"owner": "import", "key": "a", "with_embeddings": true}`).
 		has(t, "memory.created_at", `"2020-01-01T00:00:00Z"`).has(t, "memory.for_export.expires_at", "null")
-	c.ok(api.PathErase, `{"owner": "import", "scope": "owner"}`)
+	c.ok(api.PathErase, `{"owner": "import", "scope": "owner", "close": false}`)
 	c.ok(api.PathImport, `{"owner": "import", "lines": [`+copied+`]}`).has(t, "results", `[{"verdict":"erased"}]`)
 	c.refused(409, memory.StaleEpoch, api.PathBatch, `{"owner": "import", "operations": [{"put": `+copied+`}]}`)
 	c.refused(400, memory.InvalidRequest, api.PathBatch, `{"owner": "import", "operations": [{"put": `+copied+`}, {"get": {"key": "a"}}]}`)

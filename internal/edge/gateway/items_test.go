@@ -34,6 +34,6 @@ func TestItemsMeetSourcesLifetimesAndErases(t *testing.T) {
 	c.ok(api.PathErase, `{"owner": "ana", "scope": "namespace", "namespace": ["turns"]}`)
 	c.refused(409, memory.StaleEpoch, api.PathPut, basedOnATurn)
 	c.refused(409, memory.Conflict, api.PathPut, stored+`, "value": {}, "ttl_seconds": 60, "if_owner_id": "`+memory.Hash{1}.String()+`"}`)
-	c.ok(api.PathErase, `{"owner": "ana", "scope": "owner"}`)
+	c.ok(api.PathErase, `{"owner": "ana", "scope": "owner", "close": false}`)
 	c.refused(409, memory.StaleEpoch, api.PathPut, stored+`, "value": {}, "ttl_seconds": 60, "if_owner_epoch": 1}`)
 }

@@ -127,7 +127,7 @@ func TestARetriedPutDoesNotUndoAnErase(t *testing.T) {
 		"namespace": func() {
 			first.ok(api.PathErase, `{"owner": "namespace", "scope": "namespace", "namespace": ["{owner}"]}`)
 		},
-		"owner": func() { first.ok(api.PathErase, `{"owner": "owner", "scope": "owner"}`) },
+		"owner": func() { first.ok(api.PathErase, `{"owner": "owner", "scope": "owner", "close": false}`) },
 	} {
 		put := func(n int) string {
 			return fmt.Sprintf(`{"namespace": [%q, "n"], "key": "k", "value": {"n": %d}}`, owner, n)
@@ -179,7 +179,7 @@ func TestTenantsShareAnOwnerOnlyIfTheTemplateSaysSo(t *testing.T) {
 	}
 	c.ok(api.PathList, `{"owner": "42"}`).has(t, "memories.#.namespace", `[["shared","beta","{owner}"],["shared","acme","{owner}"]]`)
 	c.ok(api.PathItemNamespaces, `{"prefix": ["apart", "acme", "42"]}`).has(t, "namespaces", `[["apart","acme","42"]]`)
-	c.ok(api.PathErase, `{"owner": "acme:42", "scope": "owner"}`)
+	c.ok(api.PathErase, `{"owner": "acme:42", "scope": "owner", "close": false}`)
 	c.ok(api.PathItemSearch, `{"namespace_prefix": ["apart", "acme", "42"]}`).has(t, "items", `[]`)
 	c.ok(api.PathItemSearch, `{"namespace_prefix": ["apart", "beta", "42"]}`).has(t, "items.#.namespace", `[["apart","beta","42"]]`)
 	c.ok(api.PathErase, `{"owner": "beta:42", "scope": "namespace", "namespace": ["apart", "beta", "42"]}`)

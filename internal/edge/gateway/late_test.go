@@ -203,7 +203,7 @@ func TestARequestThatWaitedInAPausedGatewayIsRefused(t *testing.T) {
 			t.Errorf("the retry of %s got %s", name, retry.Raw)
 		}
 	}
-	other.ok(api.PathErase, `{"owner": "ana", "scope": "owner"}`)
+	other.ok(api.PathErase, `{"owner": "ana", "scope": "owner", "close": false}`)
 	other.await("deleted", api.PathPolicyDelete, `{"namespace": ["turns"]}`)
 	node := cluster.Nodes[0] // a running one would not believe the step
 	if err := errors.Join(node.Stop(), os.WriteFile(clockFile, []byte(pause.String()), 0o600), node.Start()); err != nil {

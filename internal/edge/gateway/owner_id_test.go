@@ -25,6 +25,6 @@ func TestEveryReadGivesOneIDForAllOfAnOwnersNames(t *testing.T) {
 			c.ok(path, owner+rest).has(t, "owner_id", id)
 		}
 		c.ok(api.PathBatch, owner+`, "operations": [{"get": {"key": "none"}}, {"put": {"key": "k", "value": 2, "ttl_seconds": 600}}]}`).has(t, "results.0.owner_id", id)
-		c.ok(api.PathErase, owner+`, "scope": "owner"}`)
+		c.ok(api.PathErase, owner+`, "scope": "owner", "close": false}`)
 	}
 }

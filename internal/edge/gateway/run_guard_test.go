@@ -72,7 +72,7 @@ func TestEveryReadTellsHowLongAgoItsOwnerWasErased(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
 	before := time.Now()
-	c.ok(api.PathErase, `{"owner": "ana", "scope": "owner"}`)
+	c.ok(api.PathErase, `{"owner": "ana", "scope": "owner", "close": false}`)
 	for path, body := range map[string]string{
 		api.PathGet: `{"owner": %q, "key": "k"}`, api.PathSearch: `{"owner": %q, "query": "tea"}`,
 		api.PathList: `{"owner": %q}`, api.PathNamespaces: `{"owner": %q}`,

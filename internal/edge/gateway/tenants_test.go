@@ -62,7 +62,7 @@ func TestAConfinedKeyDoesNotFollowARetiredNameToAnotherTenant(t *testing.T) {
 			if _, err := acme.Put(ctx, put); !errors.Is(err, memory.RevisionMismatch) {
 				return fmt.Errorf("the record is not in the way of a new one: %w", err)
 			}
-			if _, err := admin.EraseOwner(ctx, retired); err != nil {
+			if _, err := admin.ClearOwner(ctx, retired); err != nil {
 				return err
 			}
 			_, err := acme.Put(ctx, put)
