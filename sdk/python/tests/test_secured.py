@@ -136,7 +136,7 @@ def test_a_run_whose_key_cannot_read_saves_only_for_an_owner_who_was_never_erase
     ):
         run = RunnableLambda(lambda owner: store.put((owner,), "k", {}, ttl=1))
         run.invoke("bea")
-        ana.erase_owner("ana")
+        ana.clear_owner("ana")
         with pytest.raises(StaleEpochError, match="let the key read"):
             run.invoke("ana")
 
@@ -153,7 +153,7 @@ def test_a_key_that_cannot_read_is_held_to_what_its_run_has_read_with_another(se
         for key in (secured.key, secured.writer)
     )
     with reader, writer:
-        reader.client.erase_owner("ana")
+        reader.client.clear_owner("ana")
         reader.put(("ana", "health"), "k", {}, ttl=1)
         RunnableLambda(summarize).invoke("unread")
         with pytest.raises(StaleEpochError, match="namespace"):

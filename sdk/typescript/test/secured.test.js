@@ -92,7 +92,7 @@ test("a key that cannot read is held to what its run has read with another", asy
     await writer.put(["cy"], "unrelated", {});
     await writer.put(["ana"], erased, {});
   });
-  await reader.client.eraseOwner({ owner: "ana" });
+  await reader.client.clearOwner({ owner: "ana" });
   await reader.put(["ana", "health"], "k", {});
   await summarize.invoke("unread");
   await assert.rejects(summarize.invoke("health"), /namespace/);
