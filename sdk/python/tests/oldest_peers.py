@@ -13,7 +13,7 @@ store, home = LetheStore(owner="{owner}", ttl={"default_ttl": 5}), ("python",)
 
 async def summarize(_):
     item = await store.aget(home, "fact")
-    store.client.erase_owner("python")
+    store.client.clear_owner("python")
     await store.aput(home, "summary", item.value)
 
 

@@ -8,7 +8,7 @@ import { LetheStore } from "@lanternway/lethe/langgraph";
 const [store, home] = [new LetheStore({ owner: "{owner}", ttl: { defaultTtl: 5 } }), ["typescript"]];
 const summarize = RunnableLambda.from(async () => {
   const { value } = await store.get(home, "fact");
-  await store.client.eraseOwner({ owner: "typescript" });
+  await store.client.clearOwner({ owner: "typescript" });
   await store.put(home, "summary", value);
 });
 
