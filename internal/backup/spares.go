@@ -19,6 +19,10 @@ type spares map[memory.Namespace]ending
 func (h *history) placeInThread(record *barrier.Carried, backedUp memory.Namespace, last *span) {
 	rules := &h.chapters[len(h.chapters)-1].rules
 	threads := rules.Names.Threads(true)
+	if doubt := rekey.DoubtOrigin(record.Revision); h.isInDoubt(record, backedUp, last.hasOnly(rules.LifetimeScope(h.place, doubt))) {
+		record.ExpiresWith = &doubt
+		return
+	}
 	var choices []memory.Namespace
 	if record.ExpiresWith != nil {
 		if !rekey.IsSpare(backedUp) {
@@ -33,6 +37,18 @@ func (h *history) placeInThread(record *barrier.Carried, backedUp memory.Namespa
 		}
 	}
 	record.ExpiresWith = h.spares.take(choices, ending{record.ExpiresAt, max(record.UpdatedAt, record.Renewal.At)})
+}
+
+// isInDoubt reports whether the lost cluster's pass had set a record apart, or would have.
+func (h *history) isInDoubt(record *barrier.Carried, backedUp memory.Namespace, noted bool) bool {
+	first, last := &h.chapters[0], &h.chapters[len(h.chapters)-1]
+	if last.Fences.Store < memory.ProvenThreads {
+		return false
+	}
+	threads := last.rules.Names.Threads(true)
+	asVersion5LeftIt := first.Fences.Store < memory.WholeVersion && record.ExpiresWith != nil
+	judgeable := asVersion5LeftIt && threads.Rekeyed() && !threads.UnderWay()
+	return noted || judgeable && !threads.Proves(record.Name, backedUp)
 }
 
 func (s *span) hasOnly(lifetime memory.Hash) bool {

@@ -59,7 +59,8 @@ func (v *View) AdoptOwner(place memory.Hash, epoch, revision uint64) {
 // Adopt stores a record as it was. AdoptOwner comes first, and no other row may have its name.
 func (v *View) Adopt(place memory.Hash, record *Carried) {
 	o, row := v.Owner(place), record.row()
-	if live := (Live{owner: o, row: &row}); v.Whole && live.SharesForeign() {
+	leftToPass := v.Proven && v.Threads().Rekeyed()
+	if live := (Live{owner: o, row: &row}); v.Whole && !leftToPass && live.SharesForeign() {
 		if _, regrouped := live.home(); !regrouped {
 			row.sharing = nil
 		}

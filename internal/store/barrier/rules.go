@@ -22,6 +22,8 @@ type Rules struct {
 	RevisionBase uint64
 	// Strict says that entries apply by the rules of store version 3, Plain of version 5, and Whole of version 6.
 	Strict, Plain, Whole bool
+	// Proven says that a record whose thread is in doubt is set apart.
+	Proven bool
 
 	policies []compiledPolicy
 	ended    []endedPolicy

@@ -177,6 +177,9 @@ func (o *Owner) join(row *Row) {
 	if o.Whole { // even if its older rows are not listed, for takesIn
 		o.batch.Set(layout.Descendant(o.place, s.scope, row.revision), nil)
 	}
+	if rekey.IsDoubt(row.sharing.origin) {
+		o.batch.Set(layout.Descendant(o.place, o.doubtList(), row.revision), nil)
+	}
 	if row.refreshedAt() >= s.renewal.At {
 		o.moveLifetime(s, row.deadline, Renewal{row.refreshedAt(), Live{row: row}.TTL()})
 	}
@@ -190,6 +193,9 @@ func (o *Owner) leave(row *Row) {
 	s := o.lifetime(row.sharing.origin)
 	if o.Whole {
 		o.batch.Delete(layout.Descendant(o.place, s.scope, row.revision))
+	}
+	if rekey.IsDoubt(row.sharing.origin) {
+		o.batch.Delete(layout.Descendant(o.place, o.doubtList(), row.revision))
 	}
 	switch {
 	case !s.has(row):

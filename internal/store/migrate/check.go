@@ -124,6 +124,9 @@ func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
 // breaksThread passes a record that an earlier migration has taken out of its thread.
 func (c *checker) breaksThread(o *barrier.Owner, live barrier.Live) (problem string) {
 	origin := live.ExpiresWith()
+	if o.Proven { // a record in a part of its thread must stay in that thread too
+		origin = live.TouchedWith()
+	}
 	if origin == nil {
 		return ""
 	}

@@ -156,9 +156,7 @@ func (st *step) beginRestore(plan *wire.RestorePlan) error {
 		}
 	})
 	err = errors.Join(err, st.fence(&plan.Fences), st.restoreMarks(plan))
-	if restored := st.rules.Barrier(); restored.Whole && restored.Threads().WentByKeys() { // the backup may be from before the raise
-		st.beginRegrouping()
-	}
+	st.convertRestoredThreads(plan)
 	return err
 }
 

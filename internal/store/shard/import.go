@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -22,6 +24,7 @@ func (w *writing) beginImport() (refusal *memory.Error) {
 
 // renewCopy leaves the evidence that a renewal would, or a put of another record to the thread.
 func (w *writing) renewCopy(op *wire.Op, live barrier.Live) (expiresAt memory.Time) {
+	w.unproven = cmp.Or(w.unproven, w.gate.checkMove(w.step, w.owner, live))
 	record := memory.Record{ExpiresAt: op.Lifetime.Deadline}
 	imports.Date(op, &record, w.time)
 	w.evidence().Descend(w.batch, w.time, op, live, &memory.Record{ExpiresWith: live.Moves()})

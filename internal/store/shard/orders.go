@@ -43,9 +43,7 @@ func (st *step) found(founding *wire.Founding) error {
 }
 
 func (st *step) fence(versions *memory.Versions) error {
-	if st.StoreFence() == memory.PlainVersion && versions.Store >= memory.WholeVersion {
-		st.beginRegrouping()
-	}
+	st.convertThreads(st.StoreFence(), versions.Store)
 	return st.amend(func(r *rules.Rules) {
 		for _, fleet := range memory.Fleets {
 			if fence, version := r.Fences.Of(fleet), *versions.Of(fleet); version > fence.Version {

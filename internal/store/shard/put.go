@@ -39,6 +39,11 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 		return errOwnerClosed
 	}
 
+	if refusal := w.checkProven(op); refusal != nil {
+		w.unproven = refusal
+		return refusal
+	}
+
 	lineage, err := w.trace(w.keepingSources(op))
 	if err != nil {
 		return err

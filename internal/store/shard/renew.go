@@ -55,6 +55,11 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 		outcome.Response = st.refusal(batch.Place, refusal)
 		return nil
 	}
+	refusal, err := st.checkRenewable(batch)
+	if refusal != nil || err != nil {
+		outcome.Response = wire.Refusal(refusal)
+		return err
+	}
 	finished, err := st.finishRenewal(batch)
 	if err != nil {
 		return err

@@ -19,9 +19,9 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 	if refusal := st.rules.AdmitKeys(e.Keys); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}
-	place, outcome, err := st.screen(req)
+	_, outcome, err := st.screen(req)
 	if err == nil && outcome.Response == nil {
-		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkMerged(place, req), st.checkOwnerParts(req)); refusal != nil {
+		if refusal := cmp.Or(st.checkGuardSteps(req), st.checkThreads(req), st.checkOwnerParts(req)); refusal != nil {
 			outcome.Response = wire.Refusal(refusal)
 		}
 		outcome.Forgotten = outcome.Response != nil

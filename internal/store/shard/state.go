@@ -46,6 +46,7 @@ type work struct {
 	Erased     bool                 `json:"erased"`              // erased rows may be on disk
 	Regrouping memory.Time          `json:"regrouping,omitzero"` // since when rows of store version 5 are brought into their threads
 	Regroup    barrier.Cursor       `json:"regroup,omitzero"`
+	Threads    threadProof          `json:"threads,omitzero"`
 	Reviewing  bool                 `json:"reviewing"` // rows are being held against changed policies
 	Review     barrier.Cursor       `json:"review"`
 	Converting bool                 `json:"converting,omitzero"` // keyed rows are being packed

@@ -27,7 +27,7 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time, rows int) *wire.Entr
 		return nil
 	}
 	w, now := s.work, max(s.time, present)
-	if w.Erased || w.Reviewing || w.Regrouping != 0 || w.Windows.outdated(now) || w.Reads.outdated(now) || s.rules.Barrier().ExpiryDue(r, w.Expiry, now) {
+	if w.Erased || w.Reviewing || w.Regrouping != 0 || s.provesThreads() || w.Windows.outdated(now) || w.Reads.outdated(now) || s.rules.Barrier().ExpiryDue(r, w.Expiry, now) {
 		return Sweep(rows)
 	}
 	return nil
@@ -91,6 +91,10 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 		if v.Allow(batch.Rows); v.Pass(&w.Regroup, st.regroup) {
 			w.Regrouping = 0
 		}
+	}
+	if st.provesThreads() {
+		v.Allow(batch.Rows)
+		st.proveThreads(v)
 	}
 	if w.Converting && batch.Convert {
 		v.Allow(batch.Rows)

@@ -37,12 +37,6 @@ var (
 	errThreadRenamed     = memory.Errorf(memory.Conflict, "a re-key has renamed the lifetime of expires_with; give the name that it has given that namespace")
 	errThreadUnderWay    = memory.Errorf(memory.Conflict, "a re-key is under way that would take this record out of the thread of expires_with, or merge that with another; "+
 		"leave out expires_with, or wait until the re-key ends")
-	errThreadBelowFloor = memory.Errorf(memory.Conflict, "because of a re-key, this key cannot share the lifetime of expires_with below store floor 6, or while that re-key is under way; "+
-		"raise the floor and end the re-key, or leave out expires_with")
-	errMergedBelowFloor = memory.Errorf(memory.Conflict, "a re-key may have merged this record's thread with others, which a touch below store floor 6 would move too; "+
-		"raise the floor, or put the record again without expires_with")
-	errLentBelowFloor = memory.Errorf(memory.Conflict, "a re-key of some keys may have left records of another thread in this one's lifetime, which a write below store floor 6 would move too; "+
-		"raise the floor, or put the re-keyed records again without expires_with")
 )
 
 // checkThreads refuses a put that would not be stored in the thread that it names.
@@ -73,61 +67,16 @@ func (s *State) checkThread(threads rekey.Threads, name memory.Name, with memory
 		return errLineOutsideThread
 	case renamed:
 		return errThreadRenamed
-	case s.StoreFence() < memory.WholeVersion:
-		return errThreadBelowFloor
 	}
 	return errThreadUnderWay
 }
 
-// checkWhole applies the refusals that only the leader makes below store floor 6.
+// checkWhole repeats the leader's refusals, which entries from below store floor 6 do not meet.
 func (w *writing) checkWhole() *memory.Error {
 	if !w.owner.Whole {
 		return nil
 	}
 	return cmp.Or(w.checkThreads(w.req), w.checkOwnerParts(w.req))
-}
-
-// checkMerged is the leader's refusal of a put or a touch that store version 5 could apply to other threads too.
-func (st *step) checkMerged(place memory.Hash, req *wire.Request) *memory.Error {
-	rules := st.rules.Barrier()
-	if rules.Whole || !rules.Threads().WentByKeys() || !slices.ContainsFunc(req.Ops, mayMoveThread) {
-		return nil
-	}
-	o, sound := barrier.Read(st.batch, rules, st.time, 0).Owner(place), map[[2]memory.Namespace]bool{}
-	for i := range req.Ops {
-		if op := &req.Ops[i]; mayMoveThread(*op) && st.rules.CheckName(req.NameOf(op)) == nil {
-			if refusal := checkMerged(o, req.NameOf(op), op, sound); refusal != nil {
-				return wire.InOp(refusal, i, len(req.Ops))
-			}
-		}
-	}
-	return nil
-}
-
-func mayMoveThread(op wire.Op) bool { return op.Kind == wire.Touch || op.ExpiresWith != nil }
-
-// checkMerged remembers which lifetimes are sound for which namespaces. One that is in doubt may be extended, which ends nothing.
-func checkMerged(o *barrier.Owner, name memory.Name, op *wire.Op, sound map[[2]memory.Namespace]bool) *memory.Error {
-	var origin *memory.Namespace
-	if op.Kind != wire.Touch {
-		origin = new(o.Threads().Origin(name, *op.ExpiresWith))
-	} else if live, alive := o.Alive(name); alive {
-		if origin = live.ExpiresWith(); o.Threads().MayBeMerged() && live.SharesForeign() {
-			return errMergedBelowFloor
-		}
-	}
-	if origin == nil || !o.Threads().Lent(name.Owner, *origin) {
-		return nil
-	}
-	pair, before, after := [2]memory.Namespace{*origin, name.Namespace}, o.SharedDeadline(*origin), op.Lifetime.DeadlineAt(o.Now)
-	if before <= o.Now || after == before || sound[pair] {
-		return nil
-	}
-	merged, known := o.HasOtherThread(name, *origin)
-	if sound[pair] = known; merged || !known && after < before {
-		return errLentBelowFloor
-	}
-	return nil
 }
 
 // noteLifetime leaves evidence of the shared deadline that a write has resulted in, which for an

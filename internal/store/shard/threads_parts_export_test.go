@@ -1,11 +1,11 @@
 package shard_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func siteWithSplitThread(t *testing.T) *site {
@@ -42,19 +42,12 @@ func TestASplitThreadsOwnFileChangesAndRevivesNothing(t *testing.T) {
 	from.holds("ana")
 }
 
-func TestACopyOfASplitThreadKeepsEachPartsDeadline(t *testing.T) {
+func TestACopyOfASplitThreadWithTwoDeadlinesIsRefusedUntilItIsTouched(t *testing.T) {
 	from, to := siteWithSplitThread(t), newSite(t, 2, newest)
-	pass(time.Second, from, to)
-	to.takes(from.file(), "saved", "saved")
-	to.wait(90 * time.Minute)
-	to.holds("ana", "episodic/v2/note:1")
-}
-
-func TestACopyOfASplitThreadWithTwoDeadlinesIsOneThread(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds") {
-		return
+	if err := from.tryExport(); err == nil || err.Code != memory.Conflict || !strings.Contains(err.Message, "episodic") {
+		t.Fatalf("the export gets %v", err)
 	}
-	from, to := siteWithSplitThread(t), newSite(t, 2, newest)
+	from.ok("ana", touchFor("episodic/v2/note:1", ttl(time.Hour)))
 	pass(time.Second, from, to)
 	to.takes(from.file(), "saved", "saved")
 	to.ok("ana", say("episodic/v2/2", forever))

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -202,20 +201,6 @@ func TestAPutAfterTheRaiseProlongsPartsInTwoOtherThreadsLifetimes(t *testing.T) 
 	b.ok("ana", say("talks/2", forever))
 	b.wait(2 * time.Hour)
 	b.holds("ana", "talks/2", "talks/1", "talks/b:1", "talks/a:1")
-}
-
-// The release stored the same row as for a put with talks alone.
-func TestAPutAfterTheRaiseProlongsARecordWhoseLifetimeFitsTwoThreads(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds") {
-		return
-	}
-	b := newBenchAt(t, memory.PlainVersion)
-	b.rekey("messages#n:{id}>talks#n:{id} " + merging)
-	b.ok("ana", say("talks/trip/n:1", ttl(time.Hour)))
-	b.fenceStore(memory.WholeVersion).sweep()
-	b.ok("ana", say("talks/trip/n:2", forever))
-	b.wait(2 * time.Hour)
-	b.holds("ana", "talks/trip/n:2", "talks/trip/n:1")
 }
 
 func TestARestoreKeepsThePartThatThePassHasSetApart(t *testing.T) {

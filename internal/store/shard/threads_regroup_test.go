@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -89,70 +88,6 @@ func TestAPutAheadOfTheRaisesPassEndsNoRecordOfAnotherThread(t *testing.T) {
 	b.okOnceMended(say("notes/1", ttl(time.Second)))
 	b.wait(time.Minute)
 	b.holds("ana", "talks/a:1")
-}
-
-func TestAPutAtFloor5EndsNoRecordOfAnotherThread(t *testing.T) {
-	b := lentLifetime(t)
-	t.Log(b.screened("ana", say("notes/1", ttl(time.Second))))
-	b.wait(time.Minute)
-	b.holds("ana", "talks/a:1")
-}
-
-func TestAtFloor5OnlyAWriteThatWouldMoveAnotherThreadIsRefused(t *testing.T) {
-	for rekey, borrower := range map[string]string{
-		"notes#a:{id}>talks#a:{id}":             "talks/a:1",
-		"notes#a:{id}>talks#a:{id} talks>chats": "chats/a:1",
-		"notes#{t}:{n}>talks/{t}#{n}":           "talks/trip/1",
-	} {
-		for _, wayOut := range []wire.Op{put(borrower, "1", forever), on(wire.EraseKey, borrower), eraseNamespace(borrower[:5])} {
-			b, hour := newBenchAt(t, memory.PlainVersion), ttl(time.Hour)
-			accepts := func(owner string, ops ...wire.Op) {
-				t.Helper()
-				if err := b.screened(owner, ops...); err != nil {
-					t.Errorf("after %s: %v", rekey, err)
-				}
-			}
-			b.rekey(rekey)
-			b.ok("ana", say(borrower, forever))
-			accepts("ana", say("notes/1", forever), say("notes/trip/1", hour), put("notes/2", "1", hour))
-			for range 2 {
-				accepts("bo", say("notes/1", hour), touchFor("notes/1", hour))
-			}
-			for _, op := range []wire.Op{say("notes/3", hour), touchFor("notes/1", hour), touchFor(borrower, hour)} {
-				if err := b.screened("ana", op); err == nil || err.Code != memory.Conflict {
-					t.Errorf("after %s, a write of %s %s gets %v", rekey, op.Namespace, op.Key, err)
-				}
-			}
-			accepts("ana", wayOut)
-			accepts("ana", say("notes/3", hour), touchFor("notes/1", hour))
-		}
-	}
-}
-
-func TestAtFloor5AThreadBehindManyRowsIsExtendedButNotShortened(t *testing.T) {
-	b := newBenchAt(t, memory.PlainVersion)
-	b.rekey("notes#a:{id}>talks#a:{id}")
-	b.ok("ana", say("notes/1", ttl(time.Hour)))
-	b.fill("ana", "other", 10_001, forever)
-	if err := b.screened("ana", say("notes/2", ttl(time.Hour))); err != nil {
-		t.Errorf("the extension gets %v", err)
-	}
-	if err := b.screened("ana", say("notes/2", ttl(time.Second))); err == nil || err.Code != memory.Conflict {
-		t.Errorf("the shortening gets %v", err)
-	}
-}
-
-func TestARenewalAtFloor5ProlongsNoRecordOfAnotherThread(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds") {
-		return
-	}
-	b := newBenchAt(t, memory.PlainVersion)
-	b.rekey("notes#a:{id}>talks#a:{id}")
-	b.ok("ana", say("talks/a:1", ttl(time.Hour)), say("notes/1", ttl(time.Hour)))
-	b.wait(50 * time.Minute)
-	b.renewing(on(wire.Get, "notes/1"))
-	b.wait(50 * time.Minute)
-	b.holds("ana", "notes/1")
 }
 
 func TestAPutAheadOfTheRaisesPassReachesAKeyThatTwoRekeysHaveMade(t *testing.T) {
@@ -295,8 +230,11 @@ func (m *mending) step(renews bool) {
 		m.pause()
 		m.check("a pause", "", unmoved)
 	case draw < 12 && renews:
-		op.Kind = wire.Get
-		m.renewing(op)
+		if err := m.tryRenewing(op.Namespace, op.Key); awaitsRegrouping(err) {
+			return
+		} else if err != nil {
+			m.Fatal(err)
+		}
 		m.renewed = true
 		renewed := m.named()[string(some.Value)].ExpiresAt
 		m.check(fmt.Sprint("a renewal of ", some.Name), "", func(was memory.Record) (_, _ memory.Time) {
@@ -327,9 +265,9 @@ func TestNoOrderOfWritesAndTheRaisesPassRevivesOrLosesARecord(t *testing.T) {
 		{[]string{"b/y#m:{k}>b/x#n:{k}"}, false},
 		{[]string{"a#{k}>b#n:{k}", "c#{t}:{k}>e/{t}#{k}"}, false},
 	} {
-		for seed := range uint64(40) {
+		for seed := range uint64(80) {
 			t.Run(fmt.Sprint(c.rekeys, seed), func(t *testing.T) {
-				m := &mending{talk: talk{bench: newBenchAt(t, memory.PlainVersion), rng: rand.New(rand.NewPCG(seed, 6))}, thread: map[string]memory.Namespace{}}
+				m := &mending{talk: talk{bench: newBenchAt(t, memory.PlainVersion), rng: rand.New(rand.NewPCG(seed/2, 6))}, thread: map[string]memory.Namespace{}}
 				for _, rekey := range c.rekeys {
 					m.rekey(rekey)
 				}
@@ -339,7 +277,7 @@ func TestNoOrderOfWritesAndTheRaisesPassRevivesOrLosesARecord(t *testing.T) {
 					m.ok("ana", m.anyPut())
 				}
 				m.shown = m.named()
-				m.fenceStore(memory.WholeVersion)
+				m.fenceStore(memory.WholeVersion + memory.Version(seed%2))
 				for range 40 {
 					m.step(c.renews)
 				}

@@ -124,9 +124,6 @@ func TestThreadsThatWereMergedCanBeReadReKeyedAndMended(t *testing.T) {
 
 func TestATouchEndsNoThreadThatWasMergedWithItsOwn(t *testing.T) {
 	b, touch := mergedThreads(t), touchFor("threads/scratch/1", ttl(time.Second))
-	if err := b.screened("ana", touch); err == nil || err.Code != memory.Conflict {
-		t.Errorf("at floor 5 the touch gets %v", err)
-	}
 	if err := b.fenceStore(memory.WholeVersion).screened("ana", touch); !awaitsRegrouping(err) {
 		t.Errorf("ahead of the pass the touch gets %v", err)
 	}

@@ -60,6 +60,13 @@ func (st *step) write(body []byte) (Outcome, error) {
 		}
 		return Outcome{Response: refused, Rows: rows}, nil
 	}
+	if awaitsProof(w.unproven) {
+		st.undo(windows)
+		return Outcome{Response: wire.Refusal(w.unproven), Rows: rows}, v.Err()
+	}
+	if response.Err == nil && w.unproven != nil {
+		response.Results, response.Err = nil, w.unproven
+	}
 	if response.Err == nil && w.importing.Unsettled() != nil {
 		st.undo(windows)
 		return w.awaitMarks()
@@ -118,6 +125,9 @@ type writing struct {
 	traced int // sources and ancestors so far
 
 	unmended bool // it may miss rows of its thread, or move another's, so it is undone, and not remembered
+
+	gate     threadGate
+	unproven *memory.Error // the gate's refusal, which fails the whole request
 
 	erases    *erase.Times    // nil unless it needs them
 	importing *imports.Import // nil unless it has lines

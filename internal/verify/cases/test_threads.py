@@ -2,11 +2,10 @@
 
 import time
 
-from harness import DAY, Cluster, until
-from verdict import open_race, promise
+from harness import DAY, Cluster, name, until
+from verdict import promise
 
 
-@open_race("the pass must come before the rollback")
 def test_a_thread_outlasts_a_raise_beside_a_rekey_that_is_rolled_back() -> None:
     c = Cluster(version=5)
     for key in "a:1", "b:1":
@@ -15,9 +14,32 @@ def test_a_thread_outlasts_a_raise_beside_a_rekey_that_is_rolled_back() -> None:
     assert c.start_rekey(old, new).code == "ok"
     until(lambda: c.rekey_is("moved"))
     c.upgrade()
-    c.raise_store_floor(6)
+    c.raise_store_floor(7)
     time.sleep(5)  # for the raise's pass over the rows
     c.admin("migrations/rollback", name="to-2", evict=True)
     until(lambda: c.rekey_is("rolled_back"))
     last = c.put("ana", "messages/b:2", ttl=2 * DAY, expires_with=["messages"])
     promise(c.get("ana", "messages/b:1")["expires_at"] == last["expires_at"], "the older records expire alone")
+
+
+def test_a_put_ends_no_record_outside_its_thread_and_a_doubt_can_be_mended() -> None:
+    c = Cluster(version=5)
+    c.rekey({"namespace": ["chats"]}, {"namespace": ["chats", "v2"]})
+    c.rekey({"namespace": ["notes"], "key": "note:{id}"}, {"namespace": ["chats"], "key": "note:{id}"})
+    record = {"owner": "ana", **name("chats/v2/note:1"), "value": 1}
+    c.call("/v1/memories/put", {**record, "keep_until_erased": True, "expires_with": ["chats"]})
+    c.upgrade()
+    c.raise_store_floor(7)
+    c.put("ana", "notes/scratch", ttl=2, expires_with=["notes"])
+    time.sleep(5)
+    promise(c.get("ana", "chats/v2/note:1"), "a put into notes has ended a record of chats")
+
+    thread = {"ttl_seconds": DAY, "expires_with": ["chats", "v2"]}
+    another = {**record, "key": "note:2", **thread}
+    assert c.insist("/v1/memories/put", another).code == "conflict"
+    export = c.try_cli("export")
+    assert export.returncode != 0 and "note:1" in export.stderr
+    c.call("/v1/memories/put", {**record, **thread})
+    last = c.call("/v1/memories/put", another)
+    promise(c.get("ana", "chats/v2/note:1")["expires_at"] == last["expires_at"], "the mended record expires alone")
+    assert len(c.cli("export").splitlines()) == 2

@@ -92,6 +92,24 @@ var threadBugs = []bug{
 		test:    test{"store/shard", "TestTheRaisesPassRevivesNoPartOfAThreadThatEndsMeanwhile"},
 	},
 	{
+		name: "pass-guesses-a-thread", promise: check.Saved,
+		mistake: "The raise to store floor 7 takes a record for proven though its lifetime fits two threads.",
+		edits:   []edit{{"store/rekey/thread_doubts.go", `if fits != (with == thread) {`, `if !fits && with == thread {`}},
+		test:    test{"store/shard", "TestAfterTheRaiseAWriteMovesJustItsThreadOrIsRefused"},
+	},
+	{
+		name: "restore-forgets-a-doubt", promise: check.Saved,
+		mistake: "A restore takes a record for proven that was set apart after its backup.",
+		edits:   []edit{{"backup/spares.go", `return noted || judgeable && `, `return false && judgeable && `}},
+		test:    test{"store/shard", "TestARestoreKeepsTheDoubtOfARecordThatLookedProven"},
+	},
+	{
+		name: "pass-runs-beside-a-re-key", promise: check.Saved,
+		mistake: "The raise to store floor 7 judges a thread before its re-key has ended.",
+		edits:   []edit{{"store/shard/thread_proof.go", `return threads.UnderWay() || `, `return `}},
+		test:    test{"store/shard", "TestThePassWaitsForAnOpenReKey"},
+	},
+	{
 		name: "range-includes-its-end", promise: check.Linearizable,
 		mistake: "A list by key shows the key that is its end.",
 		edits:   []edit{{"wire/threads.go", `|| key < o.End`, `|| key <= o.End`}},

@@ -111,6 +111,8 @@ type reading struct {
 
 	dead      int    // rows stepped over
 	firstDead uint64 // the newest revision among them
+
+	unexportable *memory.Error // of the page being read
 }
 
 // begin readies a zero reading.
@@ -192,7 +194,11 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 			r.add(op, result, &hit{Live: live, name: live.Name()})
 		}
 	case wire.List, wire.ListNamespaces:
-		return r.scanPage(op, result)
+		r.unexportable = nil
+		if refusal := r.scanPage(op, result); refusal != nil {
+			return refusal
+		}
+		return r.unexportable
 	case wire.Search, wire.ListRevisions:
 		return r.scan(op, result)
 	case wire.ListOwners:
@@ -267,6 +273,7 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 		record.Value = r.owner.ValueIn(&r.mapped, h.Live, h.name)
 	}
 	if op.WithEmbeddings {
+		r.unexportable = cmp.Or(r.unexportable, r.checkExportable(h, expiresWith))
 		if record.Embedding = h.Embedding(); r.rules.Strict() {
 			record.ForExport = h.ForExport()
 			record.ForExport.Trail = r.trailOf(h, ancestors)

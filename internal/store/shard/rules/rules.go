@@ -72,6 +72,7 @@ func (r *Rules) compile(id wire.GroupID) error {
 	r.barrier.Strict = r.Fences.Store.Version >= memory.StrictVersion
 	r.barrier.Plain = r.Fences.Store.Version >= memory.PlainVersion
 	r.barrier.Whole = r.Fences.Store.Version >= memory.WholeVersion
+	r.barrier.Proven = r.Fences.Store.Version >= memory.ProvenThreads
 	if r.Fences.Store.Version >= memory.MendedVersion {
 		r.Censuses = r.barrier.Censuses()
 	}

@@ -1,0 +1,58 @@
+package rekey
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// Store version 5 did not store a put's expires_with, only a lifetime that it worked out from that and the key.
+// After a re-key, that lifetime may fit several threads, or none. Such a record is in doubt.
+
+// doubtMark begins the one label of the origin of a record in doubt.
+const doubtMark = spareMark + "?"
+
+// DoubtOrigin returns the origin of the lifetime that a record in doubt has to itself.
+// As an origin, the doubt goes through re-keys, splits, snapshots and backups with its row.
+func DoubtOrigin(revision uint64) memory.Namespace {
+	return memory.NewNamespace(doubtMark + strconv.FormatUint(revision, 10))
+}
+
+// IsDoubt reports whether an origin is a DoubtOrigin.
+func IsDoubt(origin memory.Namespace) bool {
+	for label := range origin.All() {
+		return strings.HasPrefix(label, doubtMark)
+	}
+	return false
+}
+
+// Rekeyed reports whether any re-key of rows has been active. Without one, no record is in doubt.
+func (t Threads) Rekeyed() bool { return t.history.renamesRows() }
+
+// UnderWay reports whether a re-key of rows is open.
+func (t Threads) UnderWay() bool { return t.underWay != nil }
+
+// Proves reports whether the lifetime that store version 5 gave a record shows which thread its put named.
+// Just one expires_with must give that lifetime, whatever the text of the key, and today's rule must lead to the same thread.
+func (t Threads) Proves(record memory.Name, origin memory.Namespace) bool {
+	thread, in := t.Of(record, origin)
+	if !in {
+		home, hasHome := t.Home(record, origin)
+		if !hasHome {
+			return false
+		}
+		thread, _ = t.Of(record, home)
+	}
+	if IsSpare(origin) { // a pass has chosen it for the record
+		return true
+	}
+	for _, with := range slices.AppendSeq([]memory.Namespace{{}}, record.Namespace.Prefixes()) {
+		fits := t.history.keyedOrigin(record, with) == origin
+		if fits != (with == thread) {
+			return false
+		}
+	}
+	return in || !t.hasIDInKey(record, thread, origin)
+}

@@ -1,0 +1,16 @@
+package query
+
+import "github.com/lanternway/lethe/internal/base/memory"
+
+// checkExportable refuses the export of a record that shares a lifetime but shows none, since its copy would expire alone.
+func (r *reading) checkExportable(h *hit, shown *memory.Namespace) *memory.Error {
+	if !r.view.Proven || shown != nil || h.ExpiresWith() == nil || !r.view.Threads().Rekeyed() {
+		return nil
+	}
+	if thread, has := h.Thread(); has {
+		return memory.Errorf(memory.Conflict, "a re-key below store floor 6 has left the thread %s in parts with different deadlines; "+
+			"touch one of its records, and export again", thread)
+	}
+	return memory.Errorf(memory.Conflict, "after a re-key below store floor 6, nothing shows which thread the record %q of %s is in; "+
+		"put it again, with the expires_with that it is to have or with none, and export again", h.name.Key, h.name.Namespace)
+}
