@@ -9,7 +9,7 @@ A backup and a restore keep both.
 
 **Fix.** A part shows its thread while it has that one's deadline and last renewal (`CopiedWith`), as after any put or touch. Such a line is `unchanged` in its own cluster, which compares no lifetimes.
 
-**Open.** A part with another deadline, or whose thread has no other record left, still shows none. A copy has only one deadline for a thread, which would end a part early or prolong it.
+**Refused from floor 7.** A part with another deadline, or whose thread has no other record left, still shows none. A copy has only one deadline for a thread, which would end a part early or prolong it.
 To show a lone part is unsafe too: the pass may bring records with another deadline into its thread between two pages.
 
-**Tests.** `shard.TestACopyOfASplitThreadIsOneThread` and the two after it. `TestACopyOfASplitThreadWithTwoDeadlinesIsOneThread` is expected to fail.
+**Tests.** `shard.TestACopyOfASplitThreadIsOneThread` and the two after it. `TestACopyOfASplitThreadWithTwoDeadlinesIsRefusedUntilItIsTouched` shows the refusal.

@@ -25,8 +25,8 @@ So the raise still changes no deadline. After a re-key with key patterns, each p
 **More parts.** With one spare, a second part that needed it stayed apart. Now a thread has one for each re-key with a key pattern, up to 8, and each costs its puts a lookup.
 To name a spare after the lifetime that it stands for would need no count, but a later re-key could then hide it.
 
-**Still open.** The release can have stored the same row for two values of `expires_with`, one within the other, and the pass takes the shorter. As in the release, a put moves no records with another id in their keys.
+**[Refused from floor 7](../proven-threads.md).** The release can have stored the same row for two values of `expires_with`, one within the other, and the pass takes the shorter. As in the release, a put moves no records with another id in their keys.
 In 1,500 random histories of up to three re-keys and 40 puts under the release, a put after the raise moved too few or too many records in 50 with one spare, and in 41 now.
 By their patterns those move a namespace into itself, or a part of a key into a label beside another re-key. One was traced.
 
-**Tests.** `shard.TestAPutAfterTheRaiseStillMovesItsWholeThread`, `TestAPutAfterTheRaiseProlongsEachPartOfASplitThread` and the others in their file. `TestAPutAfterTheRaiseProlongsARecordWhoseLifetimeFitsTwoThreads` is expected to fail.
+**Tests.** `shard.TestAPutAfterTheRaiseStillMovesItsWholeThread`, `TestAPutAfterTheRaiseProlongsEachPartOfASplitThread` and the others in their file. `TestARecordWhoseLifetimeFitsTwoThreadsIsRefusedUntilItIsPutAgain` shows the refusal.

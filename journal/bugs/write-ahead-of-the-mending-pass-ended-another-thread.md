@@ -14,7 +14,6 @@ A write that would move such a lifetime waits too.
 So the leader reads the owner's rows since a lifetime that may be lent began, and refuses the write if one of another thread lives there (`barrier/lent.go`).
 Without a bound a put took 37 ms in place of 3 behind 100,000 rows (medians of 21, on a busy machine), on the node's loop. So it reads 10,000 for each request, and beyond those refuses only a shortening. That put then took 6.8 ms in place of 1.7.
 
-**Open.** At floor 5 such an extension, and any renewal, still prolongs the other thread. To refuse those would stop reads and sound conversations.
+**Tests.** `shard.TestAPutAheadOfTheRaisesPassEndsNoRecordOfAnotherThread` and `TestAPutAheadOfTheRaisesPassReachesAKeyThatTwoRekeysHaveMade`.
 
-**Tests.** `shard.TestAPutAheadOfTheRaisesPassEndsNoRecordOfAnotherThread` and `TestAPutAheadOfTheRaisesPassReachesAKeyThatTwoRekeysHaveMade`. For floor 5, `TestAPutAtFloor5EndsNoRecordOfAnotherThread` and the two after it.
-`TestARenewalAtFloor5ProlongsNoRecordOfAnotherThread` is expected to fail.
+**Since version 7** nothing is served at floor 5, so that check is gone. [Renewals wait for the pass too](../proven-threads.md): `TestARenewalAheadOfThePassProlongsNoRecordOfAnotherThread`.

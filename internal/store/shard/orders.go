@@ -43,7 +43,9 @@ func (st *step) found(founding *wire.Founding) error {
 }
 
 func (st *step) fence(versions *memory.Versions) error {
-	st.convertThreads(st.StoreFence(), versions.Store)
+	if st.StoreFence() == memory.PlainVersion && versions.Store == memory.WholeVersion {
+		st.beginRegrouping()
+	}
 	return st.amend(func(r *rules.Rules) {
 		for _, fleet := range memory.Fleets {
 			if fence, version := r.Fences.Of(fleet), *versions.Of(fleet); version > fence.Version {

@@ -15,19 +15,14 @@ type threadProof struct {
 	Doubts  bool           `json:"doubts,omitzero"`  // some row has been set apart
 }
 
-// convertThreads begins the pass that a new store fence calls for.
-func (st *step) convertThreads(from, to memory.Version) {
-	hasThreads := from >= memory.PlainVersion
-	switch {
-	case !hasThreads || from >= memory.ProvenThreads:
-	case to >= memory.ProvenThreads:
-		raised := from == memory.PlainVersion || st.work.Regrouping != 0
-		st.work.Regrouping, st.work.Regroup = 0, barrier.Cursor{}
-		if raised || st.rules.Barrier().Threads().Rekeyed() {
-			st.work.Threads = threadProof{ThreadProof: barrier.ThreadProof{Began: st.time, Raised: raised}, Running: true}
-		}
-	case from == memory.PlainVersion && to == memory.WholeVersion:
-		st.beginRegrouping()
+// beginThreadProof follows the fence of store version 7. Its pass takes the place of version 6's, should that still run.
+func (st *step) beginThreadProof(formerFence memory.Version, order *wire.FenceOrder) {
+	raised := formerFence == memory.PlainVersion || st.work.Regrouping != 0
+	restored := st.rules.RevisionBase != 0
+	mayHaveOldRows := order.LeftFloor5 != 0 || restored
+	st.work.Regrouping, st.work.Regroup = 0, barrier.Cursor{}
+	if raised || mayHaveOldRows && st.rules.Barrier().Threads().Rekeyed() {
+		st.work.Threads = threadProof{ThreadProof: barrier.ThreadProof{Began: st.time, Raised: raised}, Running: true}
 	}
 }
 
@@ -35,6 +30,7 @@ func (st *step) convertThreads(from, to memory.Version) {
 func (st *step) convertRestoredThreads(plan *wire.RestorePlan) {
 	switch rules := st.rules.Barrier(); {
 	case rules.Proven && rules.Threads().Rekeyed():
+		st.work.Regrouping, st.work.Regroup = 0, barrier.Cursor{}
 		proof := barrier.ThreadProof{Began: st.time, Restored: plan.Fences.Store < memory.WholeVersion}
 		st.work.Threads = threadProof{ThreadProof: proof, Running: true}
 	case rules.Whole && rules.Threads().WentByKeys():

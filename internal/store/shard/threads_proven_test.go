@@ -137,6 +137,7 @@ func TestAPutEndsNoRecordOutsideItsThread(t *testing.T) {
 		b.ok("ana", sayIn("chats", "chats/v2/note:1", forever))
 		if through6 {
 			b.fenceStore(memory.WholeVersion).sweep()
+			b.orders.LeftFloor5 = b.now
 		}
 		b.fenceStore(memory.ProvenThreads).okOnceMended(say("notes/scratch", ttl(2*time.Second)))
 		b.wait(time.Minute)
@@ -181,6 +182,29 @@ func TestOnlyOwnersWithUnprovenOrManyRowsWaitForThePass(t *testing.T) {
 	}
 	b.sweep()
 	b.ok("cy", say("plain/2", forever))
+}
+
+func TestNoWriteWaitsInAClusterThatBeganAtFloor6(t *testing.T) {
+	b := newBenchAt(t, memory.WholeVersion)
+	b.rekey(runbooks)
+	b.fill("ana", "plain", barrier.MaxProofLooks+1, forever)
+	b.fenceStore(memory.ProvenThreads).ok("ana", say("episodic/v2/note:1", forever))
+}
+
+func TestThePassTakesOverFromVersion6s(t *testing.T) {
+	k := twoThreadsFit(t)
+	k.fenceStore(memory.WholeVersion).apply(k.tick(), shard.Sweep(1))
+	k.fenceStore(memory.ProvenThreads).sweep()
+	k.doubts(touchFor("talks/trip/n:1", forever))
+}
+
+func TestAReKeyThatWouldTakeAPartFromItsThreadCollides(t *testing.T) {
+	k := splitThread(t)
+	k.fenceStore(memory.ProvenThreads).sweep()
+	k.ok("ana", on(wire.EraseKey, "episodic/v2/note:1"))
+	if got := k.run(migrationOf("episodic/v2#{id}>archive/{id}#all"), wire.Check); got.Collisions != 1 {
+		t.Errorf("the check finds %+v", got)
+	}
 }
 
 // No mapping of lifetimes can take this thread along, and version 5's release began the re-key all the same.

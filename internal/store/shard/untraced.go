@@ -13,6 +13,9 @@ func (st *step) applyFence(order *wire.FenceOrder) error {
 	if err := st.fence(&order.Versions); err != nil {
 		return err
 	}
+	if before < memory.ProvenThreads && st.StoreFence() >= memory.ProvenThreads {
+		st.beginThreadProof(before, order)
+	}
 	if before >= memory.ImportsAsk || st.StoreFence() < memory.ImportsAsk {
 		return nil
 	}

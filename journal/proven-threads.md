@@ -1,0 +1,23 @@
+# A conversion proves a record's thread, or refuses its writes
+
+**Problem.** Store version 5 stored a lifetime that it worked out from a put's `expires_with` and its key, back through all re-keys. Two values of `expires_with` can give the same row, so no conversion can tell them apart.
+Version 6's pass guessed. After `chats` had gone to `chats/v2`, and `note:` keys from `notes` to `chats`, a put of 2 s into `notes` ended a record of `chats` that was kept until erased.
+
+**Rule.** A row is proven if just one `expires_with` gives its lifetime by version 5's rule, its key holds no thread's id, and today's rule leads to the same thread. Any other is set apart with its deadline. Its writes, those of the threads that cover it, and its export are refused until it is put again.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where the doubt is stored | In the name of a lifetime that the row has to itself. Snapshots, splits, backups and their notes carry that already. | A flag in the row needs a new form in each of those. |
+| How a write finds doubts | One list for each owner, of which it reads up to 1,000 rows | A list for each namespace must follow every re-key and rollback. |
+| Which rows are version 5's | Those that their lifetime does not list, since every put from floor 6 lists its row | Imports and re-keys change a row's times. |
+| An open re-key | The pass marks the owners that need a change, and runs again after the re-key. Only those owners wait. | To halt the pass would stop the threads of all large owners for as long as the re-key is open. |
+| A write ahead of the pass | Passes if a look at up to 1,000 rows finds nothing to do | Version 6 predicted from the patterns which threads must wait, and missed some twice. |
+
+**Measured.** `TestAfterTheRaiseAWriteMovesJustItsThreadOrIsRefused` makes random histories at floor 5, and then writes while the pass runs. In 300 histories, 2,811 writes passed and 162 met a doubt.
+Its first form found two wrong moves that were none: a put that mends one record leaves the others in doubt. Nothing was timed.
+
+**Limits.**
+
+- Once version 6's pass has moved a row, the row equals one that was put into that thread. So from floor 6 only the rows in no thread are found.
+- The rule doubts more than it must. After `chats` has gone to `chats/v2` at floor 5, it doubts every record of the thread `chats/v2`, also those put before the re-key.
+- An export between the raise and the pass can still show a guessed thread for a record that the pass will doubt.
