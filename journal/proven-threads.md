@@ -20,4 +20,3 @@ Its first form found two wrong moves that were none: a put that mends one record
 
 - Once version 6's pass has moved a row, the row equals one that was put into that thread. So from floor 6 only the rows in no thread are found.
 - The rule doubts more than it must. After `chats` has gone to `chats/v2` at floor 5, it doubts every record of the thread `chats/v2`, also those put before the re-key.
-- An export between the raise and the pass can still show a guessed thread for a record that the pass will doubt.

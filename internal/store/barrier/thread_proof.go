@@ -52,6 +52,12 @@ func (p ThreadProof) standingOf(l Live) standing {
 	return astray
 }
 
+// Changes reports whether the pass has yet to move a record with a shared lifetime, or to set it apart.
+func (p ThreadProof) Changes(l Live) bool {
+	stands := p.standingOf(l)
+	return stands == astray || stands == unproven
+}
+
 func (p ThreadProof) isOfVersion5(l Live) bool {
 	o := l.owner
 	if p.Restored && l.row.revision <= o.RevisionBase {
@@ -153,10 +159,7 @@ func (o *Owner) NeedsNoProof(p ThreadProof) bool {
 			continue
 		}
 		live, fate := o.Judge(row)
-		if fate != Alive {
-			continue
-		}
-		if stands := p.standingOf(live); stands == astray || stands == unproven {
+		if fate == Alive && p.Changes(live) {
 			return false
 		}
 	}

@@ -100,7 +100,7 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 }
 
 func (s *State) queried() query.Shard {
-	return query.Shard{Rules: s.rules, Time: s.time, Converting: s.work.Converting}
+	return query.Shard{Rules: s.rules, Time: s.time, Converting: s.work.Converting, Threads: s.work.Threads.ThreadProof}
 }
 
 // A reading is a read of what the shard keeps beside its records.

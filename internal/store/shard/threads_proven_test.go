@@ -100,7 +100,10 @@ func TestARestoreKeepsTheDoubtOfARecordThatLookedProven(t *testing.T) {
 	k.rekey("chats>chats/v2")
 	k.ok("ana", sayIn("chats", "chats/v2/1", forever))
 	k.backUp()
-	k.fenceStore(memory.ProvenThreads).sweep()
+	if err := k.fenceStore(memory.ProvenThreads).tryExport(); !awaitsRegrouping(err) {
+		t.Errorf("ahead of the pass an export gets %v", err)
+	}
+	k.sweep()
 	for _, b := range []*kept{k.restored(), k} {
 		b.sweep()
 		b.doubts(say("chats/v2/2", ttl(time.Second)))
@@ -199,10 +202,12 @@ func TestThePassTakesOverFromVersion6s(t *testing.T) {
 }
 
 func TestAReKeyThatWouldTakeAPartFromItsThreadCollides(t *testing.T) {
-	k := splitThread(t)
-	k.fenceStore(memory.ProvenThreads).sweep()
-	k.ok("ana", on(wire.EraseKey, "episodic/v2/note:1"))
-	if got := k.run(migrationOf("episodic/v2#{id}>archive/{id}#all"), wire.Check); got.Collisions != 1 {
+	b := newBenchAt(t, memory.PlainVersion)
+	b.rekey("notes#a:{id}>talks#a:{id}")
+	b.ok("ana", say("talks/a:1", ttl(time.Hour)))
+	b.ok("ana", say("talks/1", ttl(2*time.Hour)))
+	b.fenceStore(memory.ProvenThreads).sweep()
+	if got := b.run(migrationOf("talks#{t}:{n}>archive/{t}#{n}"), wire.Check); got.Collisions != 1 {
 		t.Errorf("the check finds %+v", got)
 	}
 }
@@ -300,7 +305,7 @@ func (c *threadTally) write() *memory.Error {
 		shares := err == nil && c.meant[value] == thread && thread.Covers(r.Namespace)
 		moved := r.ExpiresAt != old.ExpiresAt
 		if was && shares && !moved && replaced { // the mend of one record in doubt leaves the others in doubt
-			c.doubts(wire.Op{Kind: wire.Touch, Namespace: r.Namespace, Key: r.Key, Lifetime: forever}, sayIn(strings.Join(thread.Labels(), "/"), strings.Join(r.Namespace.Labels(), "/")+"/new", forever))
+			c.doubts(wire.Op{Kind: wire.Touch, Namespace: r.Namespace, Key: r.Key, Lifetime: forever})
 		} else if was && moved != shares {
 			c.Fatalf("a write of %s %s in %s gets %v; %s in %s has moved: %t", op.Namespace, op.Key, thread, err, r.Name, c.meant[value], moved)
 		}

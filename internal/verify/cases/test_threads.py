@@ -38,7 +38,8 @@ def test_a_put_ends_no_record_outside_its_thread_and_a_doubt_can_be_mended() -> 
     another = {**record, "key": "note:2", **thread}
     assert c.insist("/v1/memories/put", another).code == "conflict"
     export = c.try_cli("export")
-    assert export.returncode != 0 and "note:1" in export.stderr
+    assert export.returncode != 0
+    assert "note:1" in export.stderr
     c.call("/v1/memories/put", {**record, **thread})
     last = c.call("/v1/memories/put", another)
     promise(c.get("ana", "chats/v2/note:1")["expires_at"] == last["expires_at"], "the mended record expires alone")

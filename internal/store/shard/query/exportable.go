@@ -2,9 +2,18 @@ package query
 
 import "github.com/lanternway/lethe/internal/base/memory"
 
+var errAwaitsProof = memory.Errorf(memory.Unavailable,
+	"the shard is still mending this owner's threads from store floor 5; end any open re-key, and export again shortly")
+
 // checkExportable refuses the export of a record that shares a lifetime but shows none, since its copy would expire alone.
 func (r *reading) checkExportable(h *hit, shown *memory.Namespace) *memory.Error {
-	if !r.view.Proven || shown != nil || h.ExpiresWith() == nil || !r.view.Threads().Rekeyed() {
+	if !r.view.Proven || h.ExpiresWith() == nil || !r.view.Threads().Rekeyed() {
+		return nil
+	}
+	if r.threads.Began != 0 && r.threads.Changes(h.Live) {
+		return errAwaitsProof
+	}
+	if shown != nil {
 		return nil
 	}
 	if thread, has := h.Thread(); has {

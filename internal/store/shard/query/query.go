@@ -21,8 +21,9 @@ import (
 // A Shard is what reads need of one's state. Each reader must go with it.
 type Shard struct {
 	Rules      *rules.Rules
-	Time       memory.Time // the logged one
-	Converting bool        // it may have rows of store version 2
+	Time       memory.Time         // the logged one
+	Converting bool                // it may have rows of store version 2
+	Threads    barrier.ThreadProof // zero unless that pass has yet to end
 }
 
 // Options say how reads run. All but Most may be zero.
@@ -85,6 +86,7 @@ const deadRunRows = 64
 type reading struct {
 	rules      *rules.Rules
 	converting bool
+	threads    barrier.ThreadProof
 	report     func(*barrier.Owner, *wire.Op, *wire.Result) (*memory.Error, error)
 	reader     kv.Reader // for what is no row
 	view       *barrier.View
@@ -118,6 +120,7 @@ type reading struct {
 // begin readies a zero reading.
 func (r *reading) begin(s Shard, o *barrier.Owner, req *wire.Request, options Options) {
 	r.rules, r.converting, r.view, r.owner, r.req = s.Rules, s.Converting, o.View(), o, req
+	r.threads = s.Threads
 	r.most, r.slow, r.pace, r.rewrites, r.report = options.Most, options.Slow, options.Pace, options.Rewrites, options.Report
 	r.present, r.indexes = options.Present, options.Indexes
 }
