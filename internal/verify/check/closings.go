@@ -82,6 +82,7 @@ func (d *door) explains(k *Knock, j *judge) bool {
 
 func (d *door) explainsReopening(k *Knock, j *judge) bool {
 	if k.Err == memory.NeedsFloor {
+		j.test(Fenced, NeededFloor)
 		return !d.fenced
 	}
 	if d.closed() {

@@ -13,8 +13,7 @@ func (w *world) runClosings() {
 		c := porter{&courier{client: w.newClient("porter", w.fleet.version)}}
 		p := w.records.Process(c.name, c.versions.App)
 		if c.versions.Store >= memory.ClosedOwners {
-			mayReopen := w.oldestBinary >= memory.ClosedOwners || !w.MixedBinaries // an older node cannot read the request
-			w.transfers.Add(check.JudgeClosings(p.CloseAndReopen(w.newName("audited")+".", c, mayReopen)))
+			w.transfers.Add(check.JudgeClosings(p.CloseAndReopen(w.newName("audited")+".", c)))
 		}
 		c.Close(func() { c.dead = true })
 	}

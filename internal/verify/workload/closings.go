@@ -12,8 +12,8 @@ import (
 )
 
 // CloseAndReopen does so to a new owner, by any of its names, and tries every kind of write in between.
-// It ends before the first call whose outcome is not settled. Without mayReopen it never asks for that.
-func (p *Process) CloseAndReopen(owner string, t Talker, mayReopen bool) (knocks []check.Knock) {
+// It ends before the first call whose outcome is not settled.
+func (p *Process) CloseAndReopen(owner string, t Talker) (knocks []check.Knock) {
 	for n := range 40 {
 		if p.oneIn(4) {
 			t.Pause(time.Duration(p.rng.Int64N(int64(2 * time.Second))))
@@ -23,7 +23,7 @@ func (p *Process) CloseAndReopen(owner string, t Talker, mayReopen bool) (knocks
 		if len(names.others) > 0 && p.oneIn(2) {
 			name = names.others[len(names.others)-1].Owner
 		}
-		k := knock(t, name, p.drawKnock(n, mayReopen))
+		k := knock(t, name, p.drawKnock(n))
 		switch k.Err {
 		case memory.NameRetired:
 		case "", memory.OwnerClosed, memory.NotFound, memory.NeedsFloor:
@@ -35,7 +35,7 @@ func (p *Process) CloseAndReopen(owner string, t Talker, mayReopen bool) (knocks
 	return knocks
 }
 
-func (p *Process) drawKnock(n int, mayReopen bool) wire.Op {
+func (p *Process) drawKnock(n int) wire.Op {
 	op := wire.Op{Kind: wire.Put, Key: "k", Value: []byte(strconv.Itoa(n)), Lifetime: memory.Lifetime{TTL: day}}
 	switch draw := p.rng.IntN(20); {
 	case draw < 2:
@@ -44,7 +44,7 @@ func (p *Process) drawKnock(n int, mayReopen bool) wire.Op {
 		return wire.Op{Kind: wire.EraseOwner}
 	case draw < 5:
 		return wire.Op{Kind: wire.EraseKey, Key: op.Key}
-	case draw < 8 && mayReopen:
+	case draw < 8:
 		return wire.Op{Kind: wire.ReopenOwner}
 	case draw < 11:
 		return wire.Op{Kind: wire.Get, Key: op.Key}
