@@ -56,6 +56,7 @@ type Client struct {
 	link    *link
 	version Version // zero for the process's own
 	caller  string
+	store   Version          // of the caller's package, if that is older
 	key     *wire.Credential // nil for the process's own
 }
 
@@ -113,6 +114,17 @@ func processName() string {
 // period after the last such call. Version zero is the Client's own.
 func (c *Client) As(version Version, caller string) *Client {
 	return &Client{link: c.link, version: version, caller: caller, key: c.key}
+}
+
+// OfPackage returns a view of c for a caller whose Python or TypeScript package has a store version.
+// If that is older than this binary's, its calls hold up a raise of the store floor, and are refused after it.
+func (c *Client) OfPackage(storeVersion Version) *Client {
+	if storeVersion >= memory.StoreVersion {
+		return c
+	}
+	view := *c
+	view.store = storeVersion
+	return &view
 }
 
 // Ping returns once some node has answered with the shard map.

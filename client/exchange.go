@@ -57,6 +57,7 @@ func newExchange[T any](c *Client, owner string, ops int) *exchange[T] {
 	}
 	r := &e.request
 	e.client, r.Version, r.Caller, r.Owner, r.Ops = c, c.version, c.caller, owner, slices.Grow(r.Ops, ops)[:ops]
+	r.StoreVersion = c.store
 	return e
 }
 
@@ -97,6 +98,9 @@ func (e *exchange[T]) do(ctx context.Context, options []CallOption) (T, error) {
 	c := e.client
 	for _, option := range options {
 		option(&e.request)
+	}
+	if err := c.checkWhole(ctx, &e.request); err != nil {
+		return *new(T), err
 	}
 	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&e.request, wake).As(c.key) }); err != nil {
 		return *new(T), err // the result may hold what has lapsed

@@ -16,6 +16,7 @@ type EraseCmd struct {
 	All bool    `xor:"scope" help:"Erase everything in and below --namespace or, without one, all that the owner has."`
 
 	KeepOpen bool `help:"With --all alone: only clear the owner, so that later writes are saved."`
+	Part     bool `help:"Erase it though it is only a part of a LangGraph conversation, which may leave the rest unreadable or wrong."`
 	RemoteFlags
 }
 
@@ -25,6 +26,7 @@ func (c *EraseCmd) Run(ctx context.Context) error {
 		return wrongUsage("say what to erase: --key for one memory, --namespace with --all for a namespace, or --all alone for the whole owner")
 	}
 	erase := eraseOf(c.Owner, c.Namespace.labels, c.Key)
+	erase.Part = c.Part
 	if c.KeepOpen {
 		if erase.Scope != api.OwnerScope {
 			return wrongUsage("--keep-open goes with --all alone; an erase of a key or a namespace closes nobody")

@@ -13,9 +13,11 @@ The released saver's delete of a thread's only run left today's marks, and the t
 
 **Other ways.** Without the limit of a day, no thread from before the upgrade could ever be pruned. A head that the released saver takes for lost would make its deletes skip pruned runs with no error.
 
-**Still open.** A prune cannot see a released saver's run that has saved nothing, or nothing for a day. That saver's `list` cannot skip a head, and an empty checkpoint in its place would be a wrong answer.
+**What that left.** A prune cannot see a released saver's run that has saved nothing, or nothing for a day. That saver's `list` cannot skip a head, and an empty checkpoint in its place would be a wrong answer.
 The released saver's only check is that its parent's name is live, and a restore repeats whatever ends a name.
 
 **Tried.** A prune that leaves the channels' values keeps that thread. But `delete_for_runs` then left a run's text behind, and a prune freed no state. To empty the values at a prune a day later would not mend that: emptied heads can expire first, and then nothing leads to them.
 
-**Test.** The five tests from `test_a_prune_beside_its_run_keeps_the_thread` on in `sdk/python/tests/test_saver_of_release_5.py`, of which `test_a_prune_beside_its_run_that_has_saved_nothing_keeps_the_thread` and `test_it_lists_a_pruned_thread` are expected to fail, and `test_the_latest_checkpoint_is_forked_after_a_prune` in `sdk/python/tests/test_saver_rules.py`.
+**The end of it.** A prune now needs store floor 7, which [fences the released savers](../packages-in-the-fleet.md). The day of waiting is gone.
+
+**Test.** `test_a_prune_beside_its_run_keeps_the_thread` and `test_it_is_fenced_before_any_thread_is_pruned` in `sdk/python/tests/test_saver_of_release_5.py`, and `test_the_latest_checkpoint_is_forked_after_a_prune` in `sdk/python/tests/test_saver_rules.py`.

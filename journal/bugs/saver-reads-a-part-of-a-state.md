@@ -13,6 +13,6 @@ Of a tester's 480 richer ones, one did not. An `update_state` as a node that has
 
 **Cost.** One more request for each read, but for that of a latest checkpoint which this process has saved.
 
-**Open.** In those, the erase of one of two parallel writes still goes unnoticed. What is left is what a task that wrote nothing can leave, and the erase's evidence is a hash of a random key. `test_its_delta_channel_that_has_lost_one_of_two_parallel_writes_says_so` is expected to fail.
+**What no read can tell.** In those, the erase of one of two parallel writes goes unnoticed. What is left is what a task that wrote nothing can leave, and the erase's evidence is a hash of a random key. So from store floor 7 [that erase is refused](../packages-in-the-fleet.md): `test_its_delta_channel_cannot_lose_one_of_two_parallel_writes`.
 
 **Test.** `test_a_read_beside_a_delete_gives_no_part`, `test_a_state_comes_with_its_subgraph_or_not_at_all` and `test_a_delta_channel_that_has_lost_a_write_says_so` in `sdk/python/tests/test_saver_rules.py`, and `test_its_delta_channel_that_has_lost_a_write_says_so`.

@@ -37,3 +37,14 @@ func (ns Namespace) ConversationID() []string {
 
 // Conversation returns the namespace in which the saver keeps the thread with these parts of an id.
 func Conversation(id []string) Namespace { return NewNamespace(Conversations, strings.Join(id, "/")) }
+
+// IsConversationPart reports whether a label is one under which the saver keeps a kind of a thread's records.
+func IsConversationPart(label string) bool {
+	return slices.Contains([]string{"heads", "marks", "pieces", "transcripts", "values", "writes"}, label)
+}
+
+// InsideConversation reports whether a namespace is one that the saver keeps within a thread's.
+func (ns Namespace) InsideConversation() bool {
+	labels := ns.Labels()
+	return len(labels) > 2 && labels[0] == Conversations && IsConversationPart(labels[2])
+}

@@ -44,6 +44,7 @@ const (
 // The headers.
 const (
 	HeaderVersion        = "Lethe-Protocol-Version"
+	HeaderStoreVersion   = "Lethe-Store-Version"
 	HeaderProcess        = "Lethe-Process"
 	HeaderValidFor       = "Lethe-Valid-For-Ms"
 	HeaderIdempotencyKey = "Idempotency-Key"

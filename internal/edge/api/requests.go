@@ -143,6 +143,7 @@ type Erase struct {
 	Scope     Scope    `json:"scope,omitzero"`
 	Namespace []string `json:"namespace,omitzero"`
 	Key       *string  `json:"key,omitzero"`
+	Part      bool     `json:"part,omitzero"`  // it may take a part of a conversation
 	Close     *bool    `json:"close,omitzero"` // only with OwnerScope; true unless it is given
 }
 
@@ -159,6 +160,8 @@ type Batch struct {
 	Owner      string      `json:"owner"`
 	Operations []Operation `json:"operations"`
 	Guard      *Guard      `json:"guard,omitzero"`
+	// IfStoreFloor refuses the batch while older packages may still be served.
+	IfStoreFloor uint64 `json:"if_store_floor,omitzero"`
 }
 
 // An Operation has exactly one field set.

@@ -41,6 +41,7 @@ type call struct {
 	misses   int  // rechecks in which its reads could not be repeated
 	wrote    bool // it has applied writes as well as read
 
+	part        bool // its erases may take a part of a conversation
 	embedded    bool // it holds embeddings that its caller did not send
 	onlyRepeat  bool // it has no embeddings, and asks only for its first result
 	mayBeResent bool // its caller retries a put without an id
@@ -53,6 +54,7 @@ func (c *call) options() []client.CallOption {
 func (c *call) applyOptions(r *session.Request) {
 	r.Validity, r.IdempotencyKey, r.MaxReplyBytes = c.validFor, c.idempotencyKey, c.maxReplyBytes()
 	r.ComputedEmbeddings, r.OnlyRepeat, r.Stalls = c.embedded, c.onlyRepeat, c.demand.stalls
+	r.Part = c.part
 	client.NotAfter(c.notAfter)(r)
 }
 
@@ -148,8 +150,9 @@ func door[Body, Reply any](
 		}
 		ctx, cancel := c.exchange.EndWithin(c.dated(r.Context(), body), c.timeLeft())
 		defer cancel()
-		c.client, c.owner = cluster.As(c.version, c.process), needs.Owner
-		return g.explainFloor(r, g.respond(ctx, w, c, buffer, func() (any, error) {
+		c.client, c.owner = cluster.As(c.version, c.process).OfPackage(c.storeVersion), needs.Owner
+		c.part = saysPart(body)
+		return g.explainFloor(r, c, g.respond(ctx, w, c, buffer, func() (any, error) {
 			defer c.served()
 			return handle(c, ctx, body)
 		}))
@@ -206,7 +209,10 @@ func (c *call) dated(ctx context.Context, body any) context.Context {
 }
 
 // explainFloor tells a caller who declared no version, and so may not know that it has one, how to.
-func (g *gateway) explainFloor(r *http.Request, err error) error {
+func (g *gateway) explainFloor(r *http.Request, c *call, err error) error {
+	if explained := c.explainOldPackage(err); explained != nil {
+		return explained
+	}
 	if !errors.Is(err, memory.BelowFloor) || g.Sidecar || r.Header.Get(api.HeaderVersion) != "" {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 // headers are what a request says beside its body. Zero leaves a default.
 type headers struct {
 	version        memory.Version // at which it runs; never zero
+	storeVersion   memory.Version // of the caller's package; this binary's for any other caller
 	process        string
 	validFor       time.Duration
 	timeout        time.Duration
@@ -27,7 +28,7 @@ type headers struct {
 const maxHeaderText = 255
 
 func (g *gateway) readHeaders(r *http.Request) (headers, error) {
-	h := headers{version: 1, timeout: requestTimeout}
+	h := headers{version: 1, storeVersion: undeclaredStoreVersion(r), timeout: requestTimeout}
 	if g.Sidecar {
 		h.version = g.Version
 	}
@@ -35,11 +36,8 @@ func (g *gateway) readHeaders(r *http.Request) (headers, error) {
 
 	const wantText, wantMilliseconds = "UTF-8 of 1 to 255 bytes", "a whole number of milliseconds from 1"
 	err := cmp.Or(
-		header(r, api.HeaderVersion, "a whole number from 1, the caller's app version", func(text string) bool {
-			version, err := strconv.ParseUint(text, 10, 32)
-			h.version = memory.Version(version)
-			return err == nil && version > 0
-		}),
+		header(r, api.HeaderVersion, "a whole number from 1, the caller's app version", versionInto(&h.version)),
+		header(r, api.HeaderStoreVersion, "a whole number from 1, the store version of the caller's package", versionInto(&h.storeVersion)),
 		header(r, api.HeaderValidFor, wantMilliseconds, millisecondsInto(&h.validFor, client.MaxValidity)),
 		header(r, api.HeaderTimeout, wantMilliseconds, millisecondsInto(&h.timeout, requestTimeout)),
 		header(r, api.HeaderNotAfter, "an RFC 3339 time at most 10 minutes ahead", func(text string) (ok bool) {
@@ -65,6 +63,14 @@ func header(r *http.Request, name, want string, parse func(string) bool) error {
 		return memory.Errorf(memory.InvalidRequest, "the header %s must be %s, not %.40q", name, want, values[0])
 	}
 	return nil
+}
+
+func versionInto(field *memory.Version) func(string) bool {
+	return func(text string) bool {
+		version, err := strconv.ParseUint(text, 10, 32)
+		*field = memory.Version(version)
+		return err == nil && version > 0
+	}
 }
 
 func millisecondsInto(field *time.Duration, most time.Duration) func(string) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"math"
 	"slices"
 	"time"
 
@@ -128,6 +129,9 @@ func (c *call) reopen(ctx context.Context, body *api.Reopen) (any, error) {
 const httpBatchValidity = 125 * time.Millisecond
 
 func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], error) {
+	if err := c.client.NeedStoreFloor(ctx, client.Version(min(body.IfStoreFloor, math.MaxUint32))); err != nil {
+		return nil, err
+	}
 	if hasCopies(body) {
 		return c.batchOfCopies(ctx, body)
 	}

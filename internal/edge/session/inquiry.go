@@ -89,7 +89,7 @@ func (q *inquiry) token(c *Call) (wire.Token, bool) {
 	if q.refusal != nil {
 		return c.session.tokenOfNoLease(), c.now >= q.notBefore
 	}
-	return c.session.token(c, q.write.Version, q.write.Caller)
+	return c.session.token(c, &q.write.Request)
 }
 
 // recall returns the request that asks a place whether it remembers the job's id.

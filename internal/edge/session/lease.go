@@ -23,7 +23,7 @@ const renewalGap = wire.TickPeriod
 
 var errNoLease = memory.Errorf(memory.Unavailable, "the control group has not granted this process a lease")
 
-// A lease is the Session's standing at one app version. This process's clock
+// A lease is the Session's standing at one app and one store version. This process's clock
 // only decides when to renew: lease time stands still while the control group is
 // down, so a token is used until a node says that it has lapsed.
 type lease struct {
@@ -60,18 +60,20 @@ type caller struct {
 
 // token returns the token for an attempt. If there is none, the call has failed
 // or must wait.
-func (s *Session) token(c *Call, version memory.Version, callerName string) (token wire.Token, ok bool) {
-	if own := s.own.Load(); own != nil && version == 0 && callerName == "" {
+func (s *Session) token(c *Call, r *Request) (token wire.Token, ok bool) {
+	isOwn, callerName := r.Version == 0 && r.StoreVersion == 0, r.Caller
+	if own := s.own.Load(); own != nil && isOwn && callerName == "" {
 		return *own, true
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l := s.leaseFor(cmp.Or(version, s.config.Versions.App), c.key)
+	versions := memory.Versions{App: cmp.Or(r.Version, s.config.Versions.App), Store: cmp.Or(r.StoreVersion, s.config.Versions.Store)}
+	l := s.leaseFor(versions, c.key)
 	if l == nil {
 		c.fail(errTooManyVersions)
 		return token, false
 	}
-	l.own, l.usedAt = l.own || version == 0, max(l.usedAt, c.now)
+	l.own, l.usedAt = l.own || isOwn, max(l.usedAt, c.now)
 	if callerName != "" && l.note(callerName, c.now) {
 		// A drain should be able to name the newcomer soon.
 		l.renewAt = min(l.renewAt, l.askedAt+renewalGap)
@@ -80,7 +82,7 @@ func (s *Session) token(c *Call, version memory.Version, callerName string) (tok
 
 	switch {
 	case l.token.ID != 0 && !l.doubted:
-		if version == 0 && s.own.Load() == nil {
+		if isOwn && s.own.Load() == nil {
 			s.own.Store(new(l.token))
 		}
 		l.uses++

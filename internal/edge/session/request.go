@@ -23,6 +23,11 @@ type Request struct {
 	// is the process's own, whose lease is then kept until Close.
 	Version memory.Version
 	Caller  string
+	// StoreVersion is that of the Caller's package, if it is older than this process. Otherwise it is zero.
+	StoreVersion memory.Version
+
+	// Part lets an erase take a part of a conversation. The Go client judges that, so it is not sent.
+	Part bool
 
 	Validity       time.Duration // zero: short, unless replies have been slow
 	IdempotencyKey string
@@ -148,7 +153,7 @@ func (j *dataJob) route(c *Call) *group {
 	if routes == nil {
 		return nil
 	}
-	token, ok := c.session.token(c, j.Version, j.Caller)
+	token, ok := c.session.token(c, &j.Request)
 	if !ok {
 		return nil
 	}

@@ -10,13 +10,13 @@ import (
 
 var errTooManyVersions = memory.Errorf(memory.Overloaded, "this process is asking for leases at too many app versions at once; use fewer, or try again shortly")
 
-// leaseFor returns the lease at a version, or nil if there is no room for it. The lock is held.
-func (s *Session) leaseFor(version memory.Version, key *wire.Credential) *lease {
+// leaseFor returns the lease at these versions, or nil if there is no room for it. The lock is held.
+func (s *Session) leaseFor(versions memory.Versions, key *wire.Credential) *lease {
 	var by wire.Credential
 	if key != nil {
 		by = *key
 	}
-	if i := slices.IndexFunc(s.leases, func(l *lease) bool { return l.versions.App == version && !l.displaced }); i >= 0 {
+	if i := slices.IndexFunc(s.leases, func(l *lease) bool { return l.versions == versions && !l.displaced }); i >= 0 {
 		l := s.leases[i]
 		l.shared = l.shared || l.key != by
 		return l
@@ -24,7 +24,7 @@ func (s *Session) leaseFor(version memory.Version, key *wire.Credential) *lease 
 	if !s.makeRoom(by) {
 		return nil
 	}
-	l := &lease{versions: memory.Versions{App: version, Store: s.config.Versions.Store}, key: by}
+	l := &lease{versions: versions, key: by}
 	s.leases = append(s.leases, l)
 	return l
 }

@@ -68,6 +68,9 @@ type saveInput struct {
 }
 
 func (t *Toolbox) save(ctx context.Context, in saveInput) (string, error) {
+	if insideConversation(in.Namespace) {
+		return "", errConversation
+	}
 	if strings.TrimSpace(in.Text) == "" {
 		return "", memory.Errorf(memory.InvalidRequest, "text is empty; give what to remember")
 	}
@@ -128,7 +131,7 @@ type listInput struct {
 
 func (t *Toolbox) list(ctx context.Context, in listInput) (string, error) {
 	list := &api.List{Selection: t.selection(in.Namespace, in.Limit), Cursor: in.Cursor}
-	return ask(ctx, t, api.PathList, list, func(page *api.Page) any { return showAll(page.Memories, page.Cursor) })
+	return t.listMemories(ctx, list)
 }
 
 type nameInput struct {
@@ -139,6 +142,9 @@ type nameInput struct {
 var errNoMemory = memory.Errorf(memory.NotFound, "there is no memory with this key in this namespace; a search or a list shows those that there are")
 
 func (t *Toolbox) get(ctx context.Context, in nameInput) (string, error) {
+	if insideConversation(in.Namespace) {
+		return "", errConversation
+	}
 	missing := false
 	text, err := ask(ctx, t, api.PathGet, &api.Get{Name: api.Name{Owner: t.Owner, Namespace: in.Namespace, Key: in.Key}}, func(found *api.Found) any {
 		if missing = found.Memory == nil; missing {
@@ -155,6 +161,9 @@ func (t *Toolbox) get(ctx context.Context, in nameInput) (string, error) {
 // forget looks first. An erase succeeds whatever it is aimed at, and a model
 // that got the name wrong would tell the user that the memory is gone.
 func (t *Toolbox) forget(ctx context.Context, in nameInput) (string, error) {
+	if insideConversation(in.Namespace) {
+		return "", errConversation
+	}
 	_, looked := t.get(ctx, in)
 	erase := &api.Erase{Owner: t.Owner, Scope: api.KeyScope, Namespace: append([]string{}, in.Namespace...), Key: &in.Key}
 	missing := memory.CodeOf(looked) == memory.NotFound

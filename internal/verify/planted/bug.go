@@ -45,7 +45,7 @@ type test struct{ pkg, name string }
 var bugs = slices.Concat(
 	savedBugs, startBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
-	selectionBugs, refusalBugs, pagingBugs, langGraphBugs, closingBugs, threadBugs, effectBugs,
+	selectionBugs, refusalBugs, packageBugs, pagingBugs, langGraphBugs, closingBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
 	growthBugs, windowBugs, outageBugs, roundBugs, copyBugs, questionBugs,

@@ -383,7 +383,7 @@ def test_a_listing_ends_at_an_erase(saver, other, owner, trip):
 
 def test_a_thread_that_has_lost_a_part_says_so(saver, other, owner, trip):
     save(saver, trip, file=os.urandom(1000))
-    other.erase_namespace(owner, ["checkpoints", "{owner}/trip", "values"])
+    other.erase_namespace(owner, ["checkpoints", "{owner}/trip", "values"], part=True)
     with pytest.raises(NotFoundError, match="only a part of its thread"):
         saver.get_tuple(trip)
 

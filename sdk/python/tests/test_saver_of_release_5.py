@@ -5,7 +5,6 @@ import os
 import random
 import subprocess
 import sys
-from datetime import timedelta
 from pathlib import Path
 from typing import Annotated, TypedDict
 
@@ -30,9 +29,10 @@ from test_saver_rules import (
     with_files,
 )
 
-from lethe import ConflictError, NotFoundError, StaleEpochError
+from lethe import BelowFloorError, ConflictError, InvalidRequestError, NeedsFloorError, NotFoundError, StaleEpochError
 
 RELEASE = "84f2faaa"
+ONE_NODE = "--nodes=1", "--shards=1", "--lease=3s"
 LARGE = random.Random(1).randbytes(1 << 20)
 
 
@@ -83,32 +83,49 @@ def store(saver):
     saver.prune(["ana/expert"])
 
 
-@pytest.fixture(scope="module")
-def release(tmp_path_factory):
-    """Gives the environment of a process with the released saver."""
-    folder = tmp_path_factory.mktemp("release")
-    archive = subprocess.check_output(["git", "archive", RELEASE, "sdk/python/src"], cwd=Path(__file__).parents[3])
+def with_package_of(commit, folder):
+    """Gives the environment of a process with a released saver."""
+    archive = subprocess.check_output(["git", "archive", commit, "sdk/python/src"], cwd=Path(__file__).parents[3])
     subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
     return os.environ | {"PYTHONPATH": str(folder / "sdk/python/src")}
 
 
-@pytest.fixture(scope="module")
-def saver(tmp_path_factory, release):
-    with dev(tmp_path_factory.mktemp("lethe"), "--nodes=1", "--shards=1") as cluster:
+def found_at_floor_6(directory):
+    """Only such a cluster serves the released packages."""
+    with dev(directory, *ONE_NODE, binary="lethe-6"):
+        return directory
+
+
+def raise_floor(endpoint):
+    command = ["lethe", "floor", "raise", "--fleet=store", "7", "--evict", "--wait", f"--endpoint={endpoint}"]
+    subprocess.run(command, check=True)
+
+
+@contextlib.contextmanager
+def stored_by(release, directory):
+    """Gives today's saver, on what a released one has stored before the raise to floor 7."""
+    with dev(found_at_floor_6(directory), *ONE_NODE) as cluster:
         subprocess.run([sys.executable, __file__, cluster.endpoints[0], "store"], env=release, check=True)
+        raise_floor(cluster.endpoints[0])
         with saver_on(cluster.endpoints[0], scan_owners=1) as saver:
-            assert not any("lethe:run" in each.value for each in saver.client.all("ana"))
             yield saver
 
 
-@pytest.fixture
-def a_day_later(monkeypatch):
-    monkeypatch.setattr("lethe.langgraph._checkpointer._upkeep._OLDER_RUNS_END", timedelta())
+@pytest.fixture(scope="module")
+def release(tmp_path_factory):
+    return with_package_of(RELEASE, tmp_path_factory.mktemp("release"))
+
+
+@pytest.fixture(scope="module")
+def saver(tmp_path_factory, release):
+    with stored_by(release, tmp_path_factory.mktemp("lethe")) as saver:
+        assert not any("lethe:run" in each.value for each in saver.client.all("ana"))
+        yield saver
 
 
 @any_channel
 @pytest.mark.parametrize("copy", ["", "-copy"])
-def test_its_threads_open_whole_and_go_on(saver, a_day_later, channel, copy):
+def test_its_threads_open_whole_and_go_on(saver, channel, copy):
     graph, thread = asking(saver, channel), on(id := f"ana/{channel}{copy}")
     said = [*(f"turn {turn}" for turn in range(10)), "book it"]
     assert len(list(graph.get_state_history(thread))) == 32
@@ -132,7 +149,7 @@ def test_its_checkpoint_goes_on_in_another_saver(saver):
     goes_on_in_memory(saver, on("ana/chat"))
 
 
-def test_its_run_is_deleted_whole_or_not_at_all(saver, a_day_later):
+def test_its_run_is_deleted_whole_or_not_at_all(saver):
     saver.prune(["ana/chat"])
     assert len(list(saver.list(on("ana/chat")))) == 1
     saver.delete_for_runs(["third"])
@@ -162,14 +179,20 @@ def test_a_retry_after_its_prune_does_not_empty_a_subgraph(saver):
 
 
 @pytest.fixture
-def both(tmp_path, release):
+def at_floor_6(tmp_path):
+    with dev(found_at_floor_6(tmp_path), *ONE_NODE) as cluster:
+        yield cluster.endpoints[0]
+
+
+@pytest.fixture
+def both(at_floor_6, release):
     """Gives a saver, and a way to start a function of this file with the released one."""
 
     def start(function, *args):
-        command = [sys.executable, __file__, cluster.endpoints[0], function.__name__, *args]
+        command = [sys.executable, __file__, at_floor_6, function.__name__, *args]
         return subprocess.Popen(command, env=release, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
-    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, saver_on(cluster.endpoints[0]) as saver:
+    with saver_on(at_floor_6, scan_owners=1) as saver:
         yield saver, start
 
 
@@ -229,42 +252,67 @@ def list_checkpoints(saver):
     list(saver.list(on("ana/trip")))
 
 
-def prune_beside_its_run(saver, start, durability):
+@pytest.mark.parametrize("raised", [False, True])
+@pytest.mark.parametrize("durability", ["sync", "exit"])
+def test_a_prune_beside_its_run_keeps_the_thread(both, at_floor_6, durability, raised):
+    saver, start = both
     graph = chat().compile(checkpointer=saver)
     graph.invoke(say(first := "long " * 100), on("ana/trip"))
     with start(take_a_slow_turn, durability) as run:
         assert run.stdout.readline() == "thinking\n"
         graph.update_state(on("ana/trip"), {"messages": [RemoveMessage(REMOVE_ALL_MESSAGES)]}, as_node="n0")
-        saver.prune(["ana/trip"])
-        said = [first, "slow"] if succeeds(run) else []
-    assert texts(graph.get_state(on("ana/trip")).values)[::2] == said
+        if raised:
+            raise_floor(at_floor_6)
+            saver.prune(["ana/trip"])
+        else:
+            with pytest.raises(NeedsFloorError, match="floor 7"):
+                saver.prune(["ana/trip"])
+        assert succeeds(run) != raised
+    assert texts(graph.get_state(on("ana/trip")).values)[::2] == ([] if raised else [first, "slow"])
 
 
-def test_a_prune_beside_its_run_keeps_the_thread(both):
-    prune_beside_its_run(*both, "sync")
-
-
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="it takes an emptied parent for a whole one")
-def test_a_prune_beside_its_run_that_has_saved_nothing_keeps_the_thread(both):
-    prune_beside_its_run(*both, "exit")
-
-
-def test_it_deletes_runs_after_a_prune(both):
+def test_it_deletes_and_lists_what_todays_saver_has_left(both):
     saver, start = both
     graph = chat().compile(checkpointer=saver)
-    for run in "first", "second":
+    for run in "first", "second", "third":
         graph.invoke(say("secret " * 50), by(run))
-    saver.prune(["ana/trip"])
-    assert all(succeeds(start(delete_runs, run)) for run in ("other", "first", "second"))
+    saver.delete_for_runs(["first"])
+    assert succeeds(start(list_checkpoints))
+    assert all(succeeds(start(delete_runs, run)) for run in ("other", "second", "third"))
     assert not holds(saver.client, "ana", "secret")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot skip an emptied checkpoint")
-def test_it_lists_a_pruned_thread(both):
+def is_fenced(saver):
+    with pytest.raises(BelowFloorError, match=r"install version 0\.7"):
+        list_checkpoints(saver)
+
+
+def test_it_is_fenced_before_any_thread_is_pruned(both, at_floor_6):
     saver, start = both
     chat().compile(checkpointer=saver).invoke(say("hi"), on("ana/trip"))
-    saver.prune(["ana/trip"])
+    with pytest.raises(NeedsFloorError):
+        saver.prune(["ana/trip"])
     assert succeeds(start(list_checkpoints))
+    raise_floor(at_floor_6)
+    saver.prune(["ana/trip"])
+    assert succeeds(start(is_fenced))
+
+
+def test_a_raise_names_its_process_and_waits_for_it(both, at_floor_6):
+    def floor(*args):
+        command = ["lethe", "floor", *args, "--fleet=store", f"--endpoint={at_floor_6}"]
+        return subprocess.run(command, capture_output=True, text=True).stdout
+
+    saver, start = both
+    saver.get_tuple(on("ana/trip"))
+    with start(take_a_slow_turn, "sync") as run:
+        assert run.stdout.readline() == "thinking\n"
+        shown = floor("raise", "7")
+        assert succeeds(run)
+    assert f":{run.pid}" in shown
+    assert f":{os.getpid()}" not in shown
+    floor("raise", "7", "--wait")
+    assert succeeds(start(is_fenced))
 
 
 def test_a_thread_starts_anew_once_it_has_deleted_the_only_run(both):
@@ -274,15 +322,14 @@ def test_a_thread_starts_anew_once_it_has_deleted_the_only_run(both):
     assert saver.get_tuple(on("ana/trip")) is None
 
 
-def lose_a_delta(saver, start, writers):
+def last_delta(saver, start, writers):
+    """Gives the graph, and the record of its last write."""
     assert succeeds(start(write_deltas, str(writers)))
     graph = with_writers(saver, writers)
     latest, *_ = graph.get_state_history(on("ana/trip"))
     assert "last" in texts(latest.values)
-    last = saver.client.list("ana", ["checkpoints", "{owner}/trip", "writes"], order="-key", limit=1).memories[0]
-    saver.client.erase_key("ana", last.namespace, last.key)
-    with pytest.raises(NotFoundError, match="only a part"):
-        graph.get_state(on("ana/trip"))
+    writes = saver.client.list("ana", ["checkpoints", "{owner}/trip", "writes"], order="-key", limit=1)
+    return graph, writes.memories[0]
 
 
 def test_its_update_as_a_finished_task_is_no_lost_write(both):
@@ -292,12 +339,21 @@ def test_its_update_as_a_finished_task_is_no_lost_write(both):
 
 
 def test_its_delta_channel_that_has_lost_a_write_says_so(both):
-    lose_a_delta(*both, writers=1)
+    saver, start = both
+    graph, last = last_delta(saver, start, writers=1)
+    saver.client.erase_key("ana", last.namespace, last.key)  # which floor 6 allows
+    with pytest.raises(NotFoundError, match="only a part"):
+        graph.get_state(on("ana/trip"))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its heads do not name their parents' writes")
-def test_its_delta_channel_that_has_lost_one_of_two_parallel_writes_says_so(both):
-    lose_a_delta(*both, writers=2)
+def test_its_delta_channel_cannot_lose_one_of_two_parallel_writes(both, at_floor_6):
+    saver, start = both
+    graph, last = last_delta(saver, start, writers=2)
+    whole = graph.get_state(on("ana/trip")).values
+    raise_floor(at_floor_6)
+    with pytest.raises(InvalidRequestError, match="only a part of a conversation"):
+        saver.client.erase_key("ana", last.namespace, last.key)
+    assert texts(graph.get_state(on("ana/trip")).values) == texts(whole)
 
 
 @pytest.mark.xfail(strict=True, raises=NotFoundError, reason="it looks just like a thread that has lost its heads")
@@ -305,6 +361,7 @@ def test_its_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path, r
     def first_run(_, url):
         subprocess.run([sys.executable, __file__, url, tell_a_secret.__name__], env=release, check=True)
 
+    found_at_floor_6(tmp_path / "old")
     with restored(tmp_path, first_run, go_on_and_delete_the_first_run) as saver:
         assert saver.get_tuple(on("ana/trip")) is None
 

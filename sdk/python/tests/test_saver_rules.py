@@ -201,7 +201,7 @@ def test_a_delta_channel_that_has_lost_a_write_says_so(saver, other, owner, trip
     graph = chat(channel="delta").compile(checkpointer=saver)
     graph.invoke(say("hi"), trip)
     last = other.list(owner, ["checkpoints", "{owner}/trip", "writes"], order="-key", limit=1).memories[0]
-    other.erase_key(owner, last.namespace, last.key)
+    other.erase_key(owner, last.namespace, last.key, part=True)
     with pytest.raises(NotFoundError, match="only a part"):
         graph.get_state(trip)
 
@@ -210,7 +210,7 @@ def test_a_delta_channel_that_has_lost_a_write_says_so(saver, other, owner, trip
 def test_a_thread_without_its_heads_does_not_pass_for_a_new_one(saver, other, owner, trip, channel):
     graph = chat(channel=channel).compile(checkpointer=saver)
     graph.invoke(say("hi"), trip)
-    other.erase_namespace(owner, ["checkpoints", "{owner}/trip", "heads"])
+    other.erase_namespace(owner, ["checkpoints", "{owner}/trip", "heads"], part=True)
     with pytest.raises(NotFoundError, match="no checkpoint"):
         graph.invoke(say("more"), trip)
 
@@ -619,7 +619,9 @@ def test_a_delete_leaves_no_text_that_only_pruned_checkpoints_lead_to(scanning):
     scanning.prune(["ana/trip"])
     scanning.delete_for_runs(["second"])
     assert not holds(scanning.client, "ana", "secret")
-    scanning.client.erase_namespace("ana", ["checkpoints", "{owner}/trip", "heads"])  # as their deadline would
+    scanning.client.erase_namespace(
+        "ana", ["checkpoints", "{owner}/trip", "heads"], part=True
+    )  # as their deadline would
     assert graph.get_state(on("ana/trip")).values == {}
 
 
@@ -781,7 +783,7 @@ def test_a_thread_that_loses_its_heads_after_a_delete_of_runs_does_not_pass_for_
     for run in "first", "second":
         graph.invoke(say("hi"), by(run))
     scanning.delete_for_runs(["first"])
-    scanning.client.erase_namespace("ana", ["checkpoints", "{owner}/trip", "heads"])
+    scanning.client.erase_namespace("ana", ["checkpoints", "{owner}/trip", "heads"], part=True)
     with pytest.raises(NotFoundError, match="no checkpoint"):
         graph.invoke(say("more"), by("third"))
 

@@ -139,12 +139,12 @@ export class Lethe {
   }
 
   /** Erases one memory. Once this resolves, no reader gets it. */
-  eraseKey(request: t.Owned & t.Name, options?: t.CallOptions): Promise<t.Erased> {
+  eraseKey(request: t.Owned & t.Name & t.Part, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "key" }, wire.erased, options, ERASE);
   }
 
   /** Erases the memories in a namespace and below it. */
-  eraseNamespace(request: t.Owned & { namespace: t.Namespace }, options?: t.CallOptions): Promise<t.Erased> {
+  eraseNamespace(request: t.Owned & t.Part & { namespace: t.Namespace }, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "namespace" }, wire.erased, options, ERASE);
   }
 

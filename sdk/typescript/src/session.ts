@@ -28,6 +28,7 @@ const LEAST_ATTEMPT_MS = 100; // a shorter one would mostly turn a refused write
 const MAX_LAPSES = 8;
 const SCAN_FACTOR = 6; // how many times longer than others a read that scans may take
 const MAX_TIMEOUT_MS = 300_000; // well inside the ten minutes for which the cluster remembers a write's id
+const STORE_VERSION = 7; // a cluster with a higher store floor refuses this package
 const CLOCK_SLACK_MS = 2000; // a Date header is cut to whole seconds
 
 const FAULTS = new Map<string, Failure["fault"]>([
@@ -100,7 +101,7 @@ export class Session {
       throw new RangeError(`timeoutMs must be more than 0 and at most ${MAX_TIMEOUT_MS}`);
     }
     const program = `${basename(process.argv[1] ?? "node")}@${hostname()}`.replace(/[^!-~]/g, "?").slice(0, 200);
-    const headers: Headers = { "content-type": "application/json" };
+    const headers: Headers = { "content-type": "application/json", "lethe-store-version": String(STORE_VERSION) };
     headers["lethe-process"] = checkHeader("process", options.process ?? `${program}:${process.pid}`);
     if (options.version !== undefined)
       headers["lethe-protocol-version"] = checkHeader("version", String(options.version));

@@ -44,6 +44,11 @@ export type Lifetime =
   | { expiresAt: Date; ttlSeconds?: never; keepUntilErased?: never }
   | { keepUntilErased: true; ttlSeconds?: never; expiresAt?: never };
 
+export interface Part {
+  /** Lets an erase take a part of a LangGraph conversation, which may leave the rest unreadable or wrong. */
+  part?: boolean;
+}
+
 export interface Conditions {
   /** The memory must be as you read it. 0 means that it must not exist. */
   ifRevision?: number;
@@ -159,7 +164,7 @@ export type Operation =
   | { put: Put }
   | { touch: Touch }
   | { check: Check }
-  | { erase: Name };
+  | { erase: Name & Part };
 
 /** A live record. Its value is taken on trust to be a V. */
 export interface Memory<V = unknown> {

@@ -51,7 +51,8 @@ func (s prover) names() *barrier.Names { return s.rules.Names() }
 
 // New returns one that has yet to be made, or nil if the request needs none.
 func New(r *rules.Rules, req *wire.Request) *Proof {
-	if len(r.Renames) == 0 && !mayBeMisspelled(req) {
+	inConversation := r.StoreFence() >= memory.WholeConversations && slices.ContainsFunc(req.Ops, mayMissConversation)
+	if len(r.Renames) == 0 && !mayBeMisspelled(req) && !inConversation {
 		return nil
 	}
 	return &Proof{req: req, basis: basisOf(r), era: r.Names().Era()}
@@ -107,7 +108,7 @@ func (p *Proof) raiseDoubts(s prover) {
 			}
 			continue
 		}
-		for _, d := range slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtConversation(p.req, op), s.doubtWildcard(p, op)) {
+		for _, d := range slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtConversation(p.req, op), s.doubtSpellings(p.req, op), s.doubtWildcard(p, op)) {
 			d.op, d.unless.puts, d.against.puts = i, puts, puts
 			p.doubts = append(p.doubts, d)
 		}

@@ -66,7 +66,7 @@ func conversationsMeant(req *wire.Request, op *wire.Op) []memory.Namespace {
 }
 
 var errConversation = memory.Errorf(memory.InvalidRequest,
-	`%s; nothing was erased. Give the labels as in ["%s", "%s/trip"], with the owner's name if the saver has no template, or call its delete_thread`,
+	`%s; nothing was erased. Give the labels as in ["%s", "%s/trip"], with the owner's name as a list shows it if the saver has no template, or call its delete_thread`,
 	memory.ConversationAdvice, memory.Conversations, memory.OwnerLabel)
 
 // doubtConversation refuses an erase that covers nothing, and spells the id of a conversation.

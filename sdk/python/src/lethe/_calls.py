@@ -335,17 +335,25 @@ def owners(session: Session, *, limit: int = 100, cursor: str | None = None) -> 
 
 
 def erase_key(
-    session: Session, owner: str, namespace: Namespace, key: str, *, idempotency_key: str | None = None
+    session: Session,
+    owner: str,
+    namespace: Namespace,
+    key: str,
+    *,
+    part: bool = False,
+    idempotency_key: str | None = None,
 ) -> Plan[Erased]:
     """Erases one memory. Once this returns, no reader gets it."""
-    return single(session, owner, EraseKey(namespace, key), idempotency_key=idempotency_key)
+    return single(session, owner, EraseKey(namespace, key, part=part), idempotency_key=idempotency_key)
 
 
 def erase_namespace(
-    session: Session, owner: str, namespace: Namespace, *, idempotency_key: str | None = None
+    session: Session, owner: str, namespace: Namespace, *, part: bool = False, idempotency_key: str | None = None
 ) -> Plan[Erased]:
-    """Erases the memories in a namespace and below it."""
-    body = {"owner": owner, "scope": "namespace", "namespace": namespace}
+    """Erases the memories in a namespace and below it. One inside a conversation needs part=True."""
+    body: Json = {"owner": owner, "scope": "namespace", "namespace": namespace}
+    if part:
+        body["part"] = True
     options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
     return _erases.note((yield from session._call("/v1/erase", body, _decoding.erased_scope, options)))
 

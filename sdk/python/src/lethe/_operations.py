@@ -220,17 +220,20 @@ class Check:
 
 @dataclass(frozen=True, slots=True)
 class EraseKey:
-    """Erases one memory, and gives an Erased."""
+    """Erases one memory, and gives an Erased. One of the saver's records of a conversation needs part=True."""
 
     namespace: Namespace
     key: str
+    _: KW_ONLY
+    part: bool = False
 
     verb: ClassVar = "erase"
     writes: ClassVar = True
     decode = staticmethod(_decoding.erased)
 
     def body(self) -> Json:
-        return {"scope": "key", "namespace": _labels(self.namespace), "key": self.key}
+        body: Json = {"scope": "key", "namespace": _labels(self.namespace), "key": self.key}
+        return body | _if_set(part=self.part or None)
 
 
 Operation = Get | List | Search | Put | Touch | Check | EraseKey

@@ -40,6 +40,7 @@ from ._together import is_crowded_out
 
 T = TypeVar("T")
 
+_STORE_VERSION = 7  # a cluster with a higher store floor refuses this package
 _MAX_LAPSES = 8
 _SCAN_FACTOR = 6  # how many times longer than others a read that scans may take
 _LEAST_ATTEMPT = 0.1  # seconds; a shorter one would mostly turn a refused write into one in doubt
@@ -134,6 +135,7 @@ class Session:
             "Content-Type": "application/json",
             "Accept-Encoding": "identity",
             "User-Agent": "lethe-python",
+            "Lethe-Store-Version": str(_STORE_VERSION),
         }
         if version is not None:
             self._headers["Lethe-Protocol-Version"] = str(version)

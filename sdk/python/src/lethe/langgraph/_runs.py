@@ -1,7 +1,6 @@
 """What one run of a graph has read and deleted. It goes with each put, and the shard judges it."""
 
 import threading
-from collections import deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -93,20 +92,6 @@ def run_id_around(given: RunnableConfig | None = None) -> object:
         if isinstance(config, dict) and (carrier := carrier_among(handlers_of(config))) and carrier.run_id:
             return carrier.run_id
     return mine.run_id if (mine := current_errand()) else None
-
-
-class _Delete(NamedTuple):
-    erased: Erased
-    thread: Labels
-    elapsed: float
-
-
-_deletes: deque[_Delete] = deque(maxlen=1024)
-
-
-def note_delete(erased: Erased, thread: Labels) -> None:
-    """Below store floor 6, a run that has yet to read a thread learns only of this process's deletes."""
-    _deletes.append(_Delete(erased, thread, elapsed()))
 
 
 def name_of(named: Memory | Put | EraseKey) -> Name:
@@ -267,15 +252,8 @@ class Guard:
     def watch(self, owner: str, reply: Found | Page, thread: Labels, visit: Visit, epoch: int) -> None:
         """Counts a reply as the read of an item in a conversation at an epoch, whatever it holds."""
         self.read(owner, reply, ())
-        notes, start = self.owners[owner], self.run.start
-        missed = [
-            each.erased.epoch - 1
-            for each in (() if visit in notes.threads else _deletes.copy())
-            if each.elapsed > start.elapsed
-            and each.erased.epoch > self.run.own_deletes.epoch_before(visit, reply.owner_id)
-            and (each.erased.owner_id, each.thread) == (reply.owner_id, thread)
-        ]
-        read = Read((thread, "-"), min([epoch, *missed]), 1, False, (), reply.era)
+        notes = self.owners[owner]
+        read = Read((thread, "-"), epoch, 1, False, (), reply.era)
         with notes.lock:
             notes.threads[visit] = min(read, notes.threads.get(visit, read))
 

@@ -4,7 +4,6 @@ import contextlib
 import math
 from dataclasses import replace
 
-from ... import _calls
 from ..._errors import ConflictError, RevisionMismatchError, StaleEpochError
 from ..._operations import Check, EraseKey, List, Operation, Put
 from ..._results import Memory
@@ -12,6 +11,7 @@ from ..._session import Plan
 from .._runs import Name, name_of
 from . import _writes
 from ._fields import PRUNED, emptied
+from ._floor import send_with_parts
 from ._thread import PAGE, SAVED, TIDIED, Thread, batches, between
 from ._upkeep import TRIES, named
 
@@ -78,4 +78,4 @@ def _take_back(target: Thread, copied: dict[Name, int]) -> Plan[None]:
             ops: list[Operation] = [Check(*name_of(op), if_revision=copied[name_of(op)]) for op in batch]
             mark = target.at("marks"), SAVED
             ops.append(Check(*mark, if_revision=copied[mark]))  # no run has gone on from the copy
-            yield from _calls.batch(target.client, target.owner, [*ops, *batch])
+            yield from send_with_parts(target, [*ops, *batch])

@@ -3,7 +3,6 @@
 from ... import _decoding
 from ..._client import Lethe
 from ..._clock import Validity, elapsed
-from ..._errors import InvalidRequestError, NeedsFloorError
 from ..._results import Erased, Found, Page
 from ..._session import Options, Plan
 from .._runs import LOOKS, Run
@@ -53,16 +52,9 @@ def _age(run: Run) -> float:
 def _last_erase(
     client: Lethe, owner: str, thread: Labels, within: float, **more: int
 ) -> Plan[_decoding.LastErase | None]:
-    """Below store floor 6 no read tells."""
-
     def decode(reply: bytes, _: Validity) -> _decoding.LastErase | None:
         _decoding.given((answer := _decoding.answer(reply)).memory)
         return answer.last_erase
 
     body = {"owner": owner, "namespace": [*thread], "key": "-", "erased_within_seconds": within, **more}
-    try:
-        return (yield from client._call("/v1/memories/get", body, decode, Options()))
-    except (NeedsFloorError, InvalidRequestError) as error:
-        if isinstance(error, NeedsFloorError) or "unknown field" in str(error):  # by a gateway of store version 5
-            return None
-        raise
+    return client._call("/v1/memories/get", body, decode, Options())

@@ -38,7 +38,7 @@ from ..._operations import Check, Get, Put
 from ..._session import Plan
 from .._current import current_input, current_run, run_if_any, visit_to
 from .._options import check_options
-from .._runs import Run, note_delete, threads_around, visits_in
+from .._runs import Run, threads_around, visits_in
 from .._store import Connected
 from .._templates import Templates
 from .._thread_ids import ANY_MORE, check_length, escaped, unescaped
@@ -48,6 +48,7 @@ from ._chain import chain_of
 from ._codec import Codec
 from ._deletes import delete_since_read
 from ._fields import DELETED, emptied, run_tag
+from ._floor import check_may_prune
 from ._thread import PAGE, ROOT, Thread, gone
 
 Writes = Sequence[tuple[str, Any]]
@@ -296,7 +297,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
     def _prune(self, thread_ids: Sequence[str], strategy: str) -> Plan[None]:
         if strategy not in ("keep_latest", "delete"):
             raise ValueError(f'strategy must be "keep_latest" or "delete", not {strategy!r}')
-        for thread in [self._thread(id, None) for id in _ids("thread_ids", thread_ids)]:
+        threads = [self._thread(id, None) for id in _ids("thread_ids", thread_ids)]
+        if threads and strategy == "keep_latest":
+            yield from check_may_prune(threads[0])
+        for thread in threads:
             if strategy == "delete":
                 yield from self._delete(thread)
             else:
@@ -306,7 +310,6 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         run = None if thread.visit in thread.within else run_if_any(None)
         visit = visit_to(thread.id, run, ())
         erased = yield from _calls.erase_namespace(self.client, thread.owner, thread.namespace)
-        note_delete(erased, thread.namespace)
         if run:  # it may start over with what it has read, unless another's delete came first or the look fails
             with contextlib.suppress(LetheError):
                 after = yield from delete_since_read(self.client, run, thread.owner, thread.namespace, visit, erased)

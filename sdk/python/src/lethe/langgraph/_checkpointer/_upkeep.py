@@ -6,12 +6,11 @@ Each plans from one listing of the whole thread, and applies only while the thre
 import contextlib
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, replace
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 from langgraph.checkpoint.base import WRITES_IDX_MAP
 from langgraph.checkpoint.serde.types import RESUME
 
-from ... import _calls
 from ..._errors import ConflictError, RevisionMismatchError
 from ..._operations import Check, EraseKey, List, Operation, Put
 from ..._results import Json, Memory, Written
@@ -19,10 +18,10 @@ from ..._session import Plan
 from .._runs import Name, name_of
 from . import _checkpoints, _history, _writes
 from ._fields import DELETED, EMPTIED, FORK, NEEDS, PRUNED, RUN, emptied, run_tag
+from ._floor import send_with_parts
 from ._thread import PAGE, SAVED, TIDIED, GoneError, Thread, batches
 
 TRIES = 16
-_OLDER_RUNS_END = timedelta(days=1)  # after their last checkpoint
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,8 +61,6 @@ def _kept(listing: _Listing) -> Plan[set[Name]]:
     live = listing.live
     if (yield from _rebuilt(listing)):  # also by a release of the graph that did not save the latest
         return set(map(name_of, live))
-    if any(RUN not in head.value and datetime.now(UTC) - head.updated_at < _OLDER_RUNS_END for head in live):
-        return set(map(name_of, live))  # an older saver's run would take an emptied parent for a whole one
     latest = {head.namespace[-1]: head for head in live}
     kept = set(map(name_of, latest.values()))
     if root := latest.get(""):
@@ -222,7 +219,7 @@ def _apply(listing: _Listing, ops: Sequence[Put | EraseKey]) -> Plan[None]:
         # The mark goes last, unless the batch erases it.
         erased = any(isinstance(op, EraseKey) and name_of(op) == name_of(mark) for op in batch)
         sent: list[Operation] = [*checks, *batch, *[mark] * (not erased)]
-        results: list[Written] = yield from _calls.batch(thread.client, thread.owner, sent)
+        results: list[Written] = yield from send_with_parts(thread, sent)
         for op, result in zip(sent, results, strict=True):
             if isinstance(op, Put | EraseKey) and op.namespace == mark.namespace:
                 marks[op.key] = result.revision if isinstance(op, Put) else 0

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+func TestAnOldPackageIsKnownByItsHeaders(t *testing.T) {
+	const ours = "Lethe-Process: web-1|Lethe-Timeout-Ms: 100"
+	for headers, want := range map[string]memory.Version{
+		"User-Agent: lethe-python": 6,
+		ours:                       6,
+		ours + "|Connection: keep-alive, lethe-direct": 6,
+		ours + "|Connection: keep-alive":               memory.StoreVersion, // Node's http
+		ours + "|Accept-Encoding: identity":            memory.StoreVersion, // Python's http.client
+		ours + "|User-Agent: curl/8.5.0":               memory.StoreVersion,
+		"Lethe-Process: web-1":                         memory.StoreVersion,
+	} {
+		r := &http.Request{Header: http.Header{}}
+		for header := range strings.SplitSeq(headers, "|") {
+			name, value, _ := strings.Cut(header, ": ")
+			r.Header.Set(name, value)
+		}
+		if got := undeclaredStoreVersion(r); got != want {
+			t.Errorf("%s counts as store version %d, want %d", headers, got, want)
+		}
+	}
+}
+
+func TestTheStoreFloorFencesPackages(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
+	const list, python = `{"owner": "ana"}`, "User-Agent: lethe-python"
+	at := func(v memory.Version) string { return fmt.Sprint(api.HeaderStoreVersion, ": ", v) }
+	c.ok(api.PathList, list)
+	c.ok(api.PathList, list, python, at(memory.StoreVersion))
+	c.ok(api.PathList, list, python, at(memory.StoreVersion+1))
+	status := api.HTTPStatus(memory.BelowFloor)
+	c.refused(status, memory.BelowFloor, api.PathList, list, python)
+	c.refused(status, memory.BelowFloor, api.PathList, list, at(memory.StoreVersion-1))
+
+	const batch = `{"owner": "ana", "operations": [{"get": {"namespace": [], "key": "k"}}], "if_store_floor": %d}`
+	c.ok(api.PathBatch, fmt.Sprintf(batch, memory.StoreVersion))
+	c.refused(http.StatusConflict, memory.NeedsFloor, api.PathBatch, fmt.Sprintf(batch, memory.StoreVersion+1))
+}
+
+func TestAnEraseOfAPartOfAConversationMustSaySo(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
+	const inner = `"namespace": ["checkpoints", "{owner}/trip", "writes"]`
+	for path, forms := range map[string][]string{
+		api.PathErase: {`{"owner": "ana", "scope": "key", "key": "k", %s}`, `{"owner": "ana", "scope": "namespace", %s}`},
+		api.PathBatch: {`{"owner": "ana", "operations": [{"erase": {"key": "k", %s}}]}`},
+	} {
+		for _, form := range forms {
+			c.refused(http.StatusBadRequest, memory.InvalidRequest, path, fmt.Sprintf(form, inner))
+			c.ok(path, fmt.Sprintf(form, inner+`, "part": true`))
+			c.ok(path, fmt.Sprintf(form, `"namespace": ["checkpoints", "{owner}/trip"]`))
+			c.ok(path, fmt.Sprintf(form, `"namespace": ["checkpoints", "model", "run-1"]`))
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package proof
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A saver with a template stores memory.OwnerLabel in a thread's id. One without stores the name
+// that the owner had at that time. An erase that has another of these would miss the thread.
+
+// mayMissConversation reports whether an erase needs doubtSpellings.
+func mayMissConversation(op wire.Op) bool {
+	return op.Kind.Erases() && op.Namespace.ConversationID() != nil
+}
+
+// doubtSpellings refuses an erase in a thread that has nothing, if it would take something under another spelling of that thread's id.
+func (s prover) doubtSpellings(req *wire.Request, op *wire.Op) (doubts []doubt) {
+	if s.rules.StoreFence() < memory.WholeConversations || !mayMissConversation(*op) {
+		return nil
+	}
+	current, _ := s.names().ResolveOwner(req.Owner)
+	names := slices.Concat([]string{memory.OwnerLabel, current}, s.names().OtherNames(current))
+	labels := op.Namespace.Labels()
+	for _, end := range endsOfID(labels) {
+		given := memory.NewNamespace(labels[:end]...)
+		for _, id := range spellings(given.ConversationID(), names) {
+			stored := memory.NewNamespace(slices.Concat([]string{memory.Conversations, id}, labels[end:])...)
+			if stored == op.Namespace {
+				continue
+			}
+			against := s.searchShown(stored, s.eraOf(req, stored))
+			if op.Kind == wire.EraseKey {
+				name, _ := s.names().Resolve(memory.Name{Owner: req.Owner, Namespace: stored, Key: op.Key})
+				against = s.searchNamed(name)
+			}
+			unless := s.searchCovered(given, s.eraOf(req, given))
+			doubts = append(doubts, doubt{unless: unless, against: against, refusal: func(record) *memory.Error { return errConversation }})
+		}
+	}
+	return doubts
+}
+
+// endsOfID returns where a thread's id may end: after one label, or after all that come before the saver's own.
+func endsOfID(labels []string) []int {
+	const afterOne = 2
+	end := len(labels)
+	if at := slices.IndexFunc(labels[afterOne:], memory.IsConversationPart); at >= 0 {
+		end = afterOne + at
+	}
+	return slices.Compact([]int{afterOne, end})
+}
+
+// spellings returns an id as it is, and with each of the names in place of any one of them.
+func spellings(parts, names []string) []string {
+	ids := []string{strings.Join(parts, "/")}
+	for at, part := range parts {
+		if !slices.Contains(names, part) {
+			continue
+		}
+		for _, name := range names {
+			if name != part {
+				ids = append(ids, strings.Join(slices.Concat(parts[:at], []string{name}, parts[at+1:]), "/"))
+			}
+		}
+	}
+	return ids
+}

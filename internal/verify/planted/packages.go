@@ -1,0 +1,30 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var packageBugs = []bug{
+	{
+		name: "package-runs-at-the-gateways-version", promise: check.Fenced,
+		mistake: "A gateway serves an old package under the lease of its own store version.",
+		edits:   []edit{{"edge/session/lease.go", `cmp.Or(r.StoreVersion, s.config.Versions.Store)`, `s.config.Versions.Store`}},
+		test:    test{"edge/gateway", "TestTheStoreFloorFencesPackages"},
+	},
+	{
+		name: "batch-always-says-part", promise: check.Saved,
+		mistake: "An erase in a batch takes a part of a conversation without saying so.",
+		edits:   []edit{{"edge/gateway/packages.go", `op.Erase != nil && !op.Erase.Part &&`, `op.Erase != nil && op.Erase.Part &&`}},
+		test:    test{"edge/gateway", "TestAnEraseOfAPartOfAConversationMustSaySo"},
+	},
+	{
+		name: "spelling-forgets-former-names", promise: check.Gone,
+		mistake: "An erase misses a conversation that is stored under its owner's former name.",
+		edits:   []edit{{"store/shard/proof/conversations.go", `, s.names().OtherNames(current))`, `)`}},
+		test:    test{"store/shard", "TestNoSpellingOfAConversationErasesNothingInSilence"},
+	},
+	{
+		name: "mcp-lists-conversations", promise: check.Linearizable,
+		mistake: "A model is shown the saver's records as memories.",
+		edits:   []edit{{"edge/toolbox/conversations.go", `!insideConversation(m.Namespace)`, `true`}},
+		test:    test{"edge/toolbox", "TestAListShowsEachMemoryAndNoConversation"},
+	},
+}

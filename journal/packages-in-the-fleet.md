@@ -1,0 +1,32 @@
+# Packages are in the store fleet, and a conversation goes whole
+
+**The problem.** The store floor fenced nodes, gateways and Go clients, but no Python or TypeScript package. So the saver of version 5 could run beside a prune, and ruin the thread.
+Every release of a package was 0.1.0, so `pip install --upgrade` kept the old one. And anyone, a model too, could erase one record of a conversation. In a thread of version 5 no read can notice that.
+
+## Fencing
+
+A package sends `Lethe-Store-Version`, and the gateway takes a lease at that version, as it does for app versions. The drain, its proof and the shards' fence then work unchanged.
+
+Released packages send no version. Python's has a `User-Agent`. TypeScript's has none, so it is known by what it lacks: it sends `Lethe-Process` and `Lethe-Timeout-Ms`, and nothing that an HTTP library adds.
+A hand-written client with just those headers is taken for it, and the refusal tells it to send a `User-Agent`. A proxy that adds `Accept-Encoding` hides an old TypeScript package, which has no saver.
+To fence every caller without the header would have broken curl and LangGraph's stock clients.
+
+A prune asks for floor 7 by a field of a batch. A header would not do, since a gateway of version 6 ignores unknown headers, but refuses unknown fields.
+
+## Parts of a conversation
+
+| Where to refuse | Why, or why not |
+|---|---|
+| In the shard, by a flag of the operation | The flag cannot be sent below floor 7, and a gateway learns of the raise after the shards. In between, the saver's own erases would be refused. |
+| **In the Go client, which every gateway uses** | The name alone decides, and floor 7 fences every client without the check. Nothing new is sent or logged. |
+
+A lease brings word of the raise only at its next renewal. So a client that has not heard of floor 7 asks the control group before such an erase. If that gives no answer in a second, the erase goes ahead as at floor 6.
+
+A part is a namespace of `checkpoints`, an id, and one of the saver's six labels. To refuse everything below `checkpoints` and an id would have hit programs that keep other things there, such as `checkpoints/model/run-1`.
+
+The check of spelling needs rows, so the leader makes it. From floor 7 it tries `{owner}` and each name that the owner has had, for keys and for namespaces inside a thread.
+It refuses only if the thread as spelled has nothing, so every live record stays erasable.
+
+## MCP
+
+A list leaves out those namespaces. To join several pages would show records from a reply that may have lapsed, since only a tool's last reply is checked. So the tool reads again with a larger limit, until one page has enough memories.

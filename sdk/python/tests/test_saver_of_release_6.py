@@ -1,0 +1,59 @@
+"""Today's saver beside the packages and gateways of store version 6."""
+
+import pytest
+from langgraph.types import Command
+from test_saver import any_channel, chat, on, saver_on, say, texts
+from test_saver_of_release_5 import LARGE, asking, stored_by, with_package_of, with_two_deltas
+from test_saver_rules import by, holds
+
+from lethe import EraseKey, InvalidRequestError, NeedsFloorError
+
+RELEASE = "390c69e1"
+
+
+@pytest.fixture(scope="module")
+def upgraded(tmp_path_factory):
+    release = with_package_of(RELEASE, tmp_path_factory.mktemp("release"))
+    with stored_by(release, tmp_path_factory.mktemp("lethe")) as saver:
+        yield saver
+
+
+@any_channel
+@pytest.mark.parametrize("copy", ["", "-copy"])
+def test_its_threads_open_whole_and_go_on(upgraded, channel, copy):
+    graph, thread = asking(upgraded, channel), on(id := f"ana/{channel}{copy}")
+    assert len(list(graph.get_state_history(thread))) == 32
+    upgraded.prune([id])
+    said = texts(graph.get_state(thread).values)
+    assert said[::2] == [*(f"turn {turn}" for turn in range(10)), "book it"]
+    assert texts(graph.invoke(Command(resume="yes"), thread)) == [*said, "yes"]
+
+
+def test_its_large_and_pruned_threads_open(upgraded):
+    assert upgraded.get_tuple(on("ana/large")).checkpoint["channel_values"] == {"file": LARGE}
+    assert with_two_deltas(upgraded).get_state(on("ana/two")).values == {"notes": ["n"] * 7, "files": ["f"] * 7}
+
+
+def test_its_gateway_deletes_runs_but_does_not_prune(endpoint_of_release_6, owner):
+    with saver_on(endpoint_of_release_6, scan_owners=1000) as saver:
+        chat().compile(checkpointer=saver).invoke(say("secret"), by(owner, f"{owner}/trip"))
+        with pytest.raises(NeedsFloorError):
+            saver.prune([f"{owner}/trip"])
+        saver.delete_for_runs([owner])
+        assert not holds(saver.client, owner, "secret")
+
+
+def test_from_floor_7_an_erase_of_a_part_must_say_so(saver, lethe, owner):
+    chat().compile(checkpointer=saver).invoke(say("hi"), on(f"{owner}/trip"))
+    first, *rest = lethe.all(owner)
+    for erase in (
+        lambda: lethe.erase_key(owner, first.namespace, first.key),
+        lambda: lethe.erase_namespace(owner, first.namespace),
+        lambda: lethe.batch(owner, [EraseKey(first.namespace, first.key, part=True), EraseKey(first.namespace, "k")]),
+    ):
+        with pytest.raises(InvalidRequestError, match="only a part"):
+            erase()
+    assert len(list(lethe.all(owner))) == 1 + len(rest)
+    for each in first, *rest:
+        lethe.erase_key(owner, each.namespace, each.key, part=True)
+    assert list(lethe.all(owner)) == []
