@@ -49,4 +49,8 @@ A profile of the simulator was flat. So a search starts with two workers, takes 
 
 ## Tests that fail now and then
 
-Most [bad runs](bug-round.md) had a load of 60 to 700. Lanes and a network for each Go package remove two ways in which tests disturb each other. No such failure was traced here.
+`new-leader-skips-horizon` is close to the simulator's limit. At `390c69e1`, searches from seeds 1 and 2,400 were stopped without a catch, after 27 and 6 CPU-minutes.
+One from 3,700 caught it at 3,971. So a change that reshuffles the seeds may let it survive all 5,000. `horizon.TestASuccessorWaitsForJustWhatRemains` catches it at once.
+The cure is to have the simulator aim better at an erase just after an election.
+
+Most [bad runs](bug-round.md) had a load of 60 to 700. Lanes and a network for each Go package remove two ways in which tests disturb each other. None of those runs was traced here.
