@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import DAY, Cluster, Reply, name, outlast, record, until
 from mocks import Request, serve
-from verdict import open_bug, promise
+from verdict import promise
 
 
 def test_a_fused_search_leaves_out_no_memory_of_an_earlier_model_in_silence() -> None:
