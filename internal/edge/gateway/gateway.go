@@ -142,5 +142,7 @@ func (g *gateway) cluster(ctx context.Context) (*client.Client, error) {
 	case <-ctx.Done():
 	case <-time.After(connectTimeout):
 	}
-	return nil, memory.Errorf(memory.Unavailable, "this gateway has not reached a storage node yet; check that those in its --nodes are up")
+	// The cause may name addresses, and no caller's key can be checked yet.
+	return nil, memory.Errorf(memory.Unavailable, "this gateway has not connected to its cluster yet, and its log says why; "+
+		"check that its --nodes are up and are all members, and whether `lethe node status --peers ...` asks for the time")
 }

@@ -267,6 +267,8 @@ def test_a_cluster_serves_after_a_long_stop_once_its_time_is_accepted() -> None:
     c.put("ana", "turn", ttl=20 * DAY)
     c.put("ana", "fact", ttl=40 * DAY)
     peers = start_a_month_ahead(c)
+    refusal = c.attempt("/v1/owners/list", {}).body["error"]["message"]
+    promise("lethe node status" in refusal, "a gateway that starts with the nodes does not lead to the cause")
     c.cli("node", "accept-time", (datetime.now(UTC) + timedelta(days=30)).isoformat(), peers)
     until(c.serves)
     promise(c.keys("ana") == ["fact"], "the memories do not go by the accepted time")
