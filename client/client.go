@@ -25,7 +25,7 @@ type Version = memory.Version
 // Options say where the cluster is and who is calling. Set Nodes or Endpoint.
 type Options struct {
 	// Nodes are the host:port addresses of some storage nodes. Any one that is
-	// up leads to the rest. Without TLS or Cluster, over half must be members.
+	// up leads to the rest. Without TLS or Cluster, all must be members.
 	Nodes []string
 	// Cluster, if set, is the ClusterID of the only cluster to be taken.
 	Cluster string

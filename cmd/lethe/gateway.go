@@ -45,7 +45,7 @@ type servingFlags struct {
 
 // ClusterFlag goes with a list of nodes.
 type ClusterFlag struct {
-	Cluster string `placeholder:"ID" help:"Take only the cluster with this id, which a gateway logs as it connects. Without it or TLS, over half of the given nodes must be members."`
+	Cluster string `placeholder:"ID" help:"Take only the cluster with this id, which a gateway logs as it connects. Without it or TLS, all the given nodes must be members."`
 }
 
 // wayBy leads to the cluster by the nodes, or without any by the gateway.

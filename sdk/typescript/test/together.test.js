@@ -25,7 +25,7 @@ async function behindProxy(t, faults, { gateway = endpoint, timeoutMs } = {}) {
   return { owner, lethe, get, told, both: () => Promise.all([told("a"), told("b")]), sizes };
 }
 
-test("each gets its own result from one request, also of a gateway of release 5", async (t) => {
+test("each gets its own result from one request, also of a gateway of release 6", async (t) => {
   for (const gateway of [endpoint, (await devOfRelease6((stop) => t.after(stop))).endpoint]) {
     const { owner, lethe, told, sizes } = await behindProxy(t, [], { gateway });
     const later = Promise.resolve("b").then(told);
