@@ -10,7 +10,7 @@ Each was timed once, on six cores of a busy AMD EPYC machine and mostly beside a
 | Step | Wall | CPU | What bounds it |
 |---|---|---|---|
 | `test` | About 7 min | 33 min, without builds | The simulator's seeds took 13 of those. `node` and `shard` each ran on one core, for over 5 minutes. |
-| `planted` | Not timed alone | Not summed | Seeds, at about a CPU-second each. |
+| `planted`, with shared builds | Not timed alone | 81 min | Seeds, at about a CPU-second each. One bug took 27 of the minutes, and was stopped. |
 | `cases`, 12 at once | 5:08 | 14:11 | Waiting. All passed at two cases to a core. |
 | `faults`, 4 at once | 6:56 | 15:52 | Two tests of full disks, of 4 and 6 minutes, which started late. |
 | `sdks`, 3 workers | 4:08 | 6:17 | Python's 1,210 tests |
