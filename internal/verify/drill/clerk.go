@@ -18,6 +18,7 @@ import (
 // records and reading them back. They are recorded and judged like any others.
 type clerk struct {
 	caller
+	client  *client.Client
 	names   *workload.Releases
 	receipt atomic.Value // of its last erase by key
 }
@@ -30,7 +31,7 @@ func (d *drill) newClerk(ctx context.Context, version memory.Version) (*clerk, e
 	if err != nil {
 		return nil, err
 	}
-	c := &clerk{names: d.fleet.names()}
+	c := &clerk{client: link, names: d.fleet.names()}
 	c.clock, c.route, c.process = d.clock, direct{link, &c.receipt}, d.world.Process(name, version)
 	c.record = func(_ int, call check.Call) {
 		if call.End != check.Never {

@@ -100,21 +100,25 @@ func (d *drill) deriveSome(ctx context.Context) error {
 	})
 }
 
-// lastErase draws a call that needs store version 6.
-func (c *clerk) lastErase(owner int) draw {
-	return func(p *workload.Process) *workload.Call {
-		call := p.ReadBack(c.names, owner)
-		call.Ops = []wire.Op{{Kind: wire.Get, Key: "never put", ErasedWithin: time.Minute}}
-		return call
-	}
+// reopen is a call that needs store version 7. It changes nothing for an open owner, so the checker need not see it.
+func (c *clerk) reopen(ctx context.Context, owner int) (refusal error) {
+	name := c.process.ReadBack(c.names, owner).Owner
+	err := await(ctx, "an owner to be served", func() error {
+		refusal = c.client.ReopenOwner(ctx, name)
+		if unserved(memory.CodeOf(refusal)) {
+			return refusal
+		}
+		return nil
+	})
+	return cmp.Or(err, refusal)
 }
 
 // askTooSoon sends each shard such a call while it may still have an old replica.
 func (u *upgrade) askTooSoon(ctx context.Context) error {
-	err := u.withClerk(ctx, u.world.Owners, func(ctx context.Context, c *clerk, owner int) error {
-		switch _, _, err := c.insist(ctx, c.lastErase(owner)); {
+	err := u.eachOwnerInTurn(ctx, func(c *clerk, owner int) error {
+		switch err := c.reopen(ctx, owner); {
 		case err == nil:
-			return fmt.Errorf("a get of the last erase was served below store floor %d", memory.WholeVersion)
+			return fmt.Errorf("a reopening was served below store floor %d", memory.ClosedOwners)
 		case errors.Is(err, memory.NeedsFloor):
 			return nil
 		default:
@@ -122,20 +126,29 @@ func (u *upgrade) askTooSoon(ctx context.Context) error {
 		}
 	})
 	if err == nil {
-		u.say("A get of the last erase is refused with needs_floor, for each of %s.", count(u.world.Owners, "owner"))
+		u.say("A reopening is refused with needs_floor, for each of %s.", count(u.world.Owners, "owner"))
 	}
 	return err
 }
 
 func (u *upgrade) askInTime(ctx context.Context) error {
-	err := u.withClerk(ctx, u.world.Owners, func(ctx context.Context, c *clerk, owner int) error {
-		_, _, err := c.insist(ctx, c.lastErase(owner))
-		return err
-	})
+	err := u.eachOwnerInTurn(ctx, func(c *clerk, owner int) error { return c.reopen(ctx, owner) })
 	if err == nil {
-		u.say("Gets of the last erase are served.")
+		u.say("Reopenings are served.")
 	}
 	return err
+}
+
+// eachOwnerInTurn is for calls that use the clerk's process outside its lock.
+func (u *upgrade) eachOwnerInTurn(ctx context.Context, task func(c *clerk, owner int) error) error {
+	return u.withClerk(ctx, 1, func(_ context.Context, c *clerk, _ int) error {
+		for owner := range u.world.Owners {
+			if err := task(c, owner); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // forgetSource erases the first record of each chain, and asks for the last. The
