@@ -15,7 +15,9 @@ A thread's summary was saved likewise after the user's own delete.
 The guard lists the epoch of each delete. Every other epoch is another's. If all epochs since a read are the run's, nothing is looked up.
 Otherwise `erase.Others` reads the evidence from the newest epoch down, once for each request, and within the bound of looks.
 
-A derived item that was read is judged by its sources too. A search shows none, so the put is refused if another erased anything before the run's delete, and a derived item went.
+A derived item that was read is judged by its sources too. A search shows none, so the put is refused if another has erased anything since, unless the request finds the item whole as it deletes it.
+The first rule refused only if a derived item had gone before the run's delete. A seeded model broke that in 5 of 1,500 stories:
+the erase of a source takes nothing along once the run has deleted the item, or another has saved it without that source.
 A partial guard leaves out the deletes of other items, among them the run's own of a source. It gets `conflict` in that case, and the stores then send the whole guard.
 
 This changes how an entry applies, so it waits for store floor 7. Refusals are remembered, so at floor 6 they keep their old words too.
@@ -31,4 +33,5 @@ That needs nothing new of the shard, and holds at both floors.
 After a rollback and the same re-key again, a guard took a name for another record's. It now compares the record that the name reached then with the one that it reaches now.
 The test erases the record under each of its names on the way, since the risk is an erase that the old refusal had hidden.
 
-The seeded workload sends only guards without puts. So these rules are tested by every order of up to three deletes, in the shard and through the packages, and by two planted bugs.
+The seeded workload sends only guards without puts. So these rules are tested by every order of up to three deletes, in the shard and through the packages, by planted bugs,
+and by seeded stories of reads, deletes, erases and re-keys against a model (`guard_model_test.go`).

@@ -167,7 +167,7 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 	name := g.req.NameOf(op)
 	origin, known := g.originOf(name.Source())
 	if known && op.Kind == wire.EraseKey {
-		g.deleted[origin] = true
+		g.noteDelete(origin, name)
 	}
 	wasRead := known && len(g.reads[origin])+len(g.own.earlier[origin]) > 0
 	if op.Kind == wire.EraseKey || !wasRead || g.rules.CheckName(name) != nil {
@@ -176,7 +176,7 @@ func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
 	if err := g.checkDeleted(origin); err != nil {
 		return nil, err
 	}
-	if g.deleted[origin] {
+	if g.deleted[origin] || len(g.reads[origin]) == 0 {
 		return op, nil
 	}
 	return g.hold(op, name, g.reads[origin])

@@ -15,6 +15,9 @@ import (
 var errPartialDeletes = memory.Errorf(memory.Conflict, "a derived item that the run has deleted may have gone with a source, "+
 	"so the guard cannot be partial; list all that was read and deleted")
 
+var errSourceInDoubt = memory.Errorf(memory.StaleEpoch, "an erase since the run's search may have been of a source of the item, which a search does not show; "+
+	"redo the work in a new run, which gets the item before it deletes it")
+
 var errManyErases = memory.Errorf(memory.TooLarge, "telling the run's deletes from others' erases would take more than %d looks; do the work in shorter runs", erase.MaxLooks)
 
 // ownDeletes is what a guard says of its run's deletes.
@@ -23,11 +26,13 @@ type ownDeletes struct {
 	lastOf  map[memory.Source]uint64       // by origin
 	earlier map[memory.Source][]*wire.Read // the reads before that
 	traced  map[uint64]bool                // the revisions whose ancestors those name
+	intact  map[*wire.Read]bool            // the reads whose item had lost no source when the request deleted it
 	others  *erase.Others                  // nil unless a read has missed an erase
 }
 
 func (w *writing) ownDeletes() ownDeletes {
 	own := ownDeletes{lastOf: map[memory.Source]uint64{}, earlier: map[memory.Source][]*wire.Read{}, traced: map[uint64]bool{}}
+	own.intact = map[*wire.Read]bool{}
 	made := map[uint64]bool{}
 	for _, deleted := range w.req.Guard.Deletes {
 		made[deleted.Epoch] = true
@@ -58,30 +63,46 @@ func (g *guarding) advising(refusal *memory.Error) *memory.Error {
 	return memory.Errorf(refusal.Code, "%s, or delete the item first to start it afresh", refusal.Message)
 }
 
+// noteDelete is told of a delete in the request, just before it applies.
+func (g *guarding) noteDelete(origin memory.Source, name memory.Name) {
+	isFirstSinceARead := !g.deleted[origin] && len(g.reads[origin]) > 0
+	g.deleted[origin] = true
+	if !isFirstSinceARead || g.StoreFence() < memory.OwnDeletes || g.rules.CheckName(name) != nil {
+		return
+	}
+	live, alive := g.owner.Alive(name)
+	for _, read := range g.reads[origin] {
+		g.own.intact[read] = alive && live.First() <= read.Revision && live.HasSourcesOf(read.Revision)
+	}
+}
+
 // checkDeleted judges a put by the reads of its item that came before the run's own delete of it.
 func (g *guarding) checkDeleted(origin memory.Source) *memory.Error {
 	if g.StoreFence() < memory.OwnDeletes {
 		return nil
 	}
-	reads, deletedAt := g.own.earlier[origin], min(g.own.lastOf[origin], g.epoch)
+	reads := g.own.earlier[origin]
 	if g.deleted[origin] {
-		reads, deletedAt = slices.Concat(reads, g.reads[origin]), g.epoch
+		reads = slices.Concat(reads, g.reads[origin])
 	}
 	for _, read := range reads {
 		if g.own.madeAll(read.Epoch, g.epoch) {
 			continue
 		}
 		itemErased := g.keyErasedByAnother(read.Basis)
-		sourceErased := read.Derived && g.sourceErasedByAnother(read, deletedAt)
+		sourceErased := g.sourceErasedByAnother(read)
+		inDoubt := g.mayHaveLostASource(read)
 		switch {
 		case g.erases.LookedTooLong():
 			return errManyErases
 		case itemErased:
 			return errItemErased
-		case sourceErased && g.req.Guard.Partial: // it leaves out the run's deletes of other items
+		case (sourceErased || inDoubt) && g.req.Guard.Partial: // it leaves out the run's deletes of other items
 			return errPartialDeletes
 		case sourceErased:
 			return errSourceErased
+		case inDoubt:
+			return errSourceInDoubt
 		}
 	}
 	return nil
@@ -95,14 +116,16 @@ func (g *guarding) keyErasedByAnother(basis wire.Basis) bool {
 	return slices.ContainsFunc(g.namesOf(basis), erased)
 }
 
-// sourceErasedByAnother must guess for a search, which shows no sources. The item may then have
-// gone with one if another has erased anything before the run's delete, and a derived item went.
-func (g *guarding) sourceErasedByAnother(read *wire.Read, deletedAt uint64) bool {
-	if !g.traced[read.Revision] && !g.own.traced[read.Revision] {
-		return !g.own.madeAll(read.Epoch, deletedAt) && g.owner.CascadeSince(read.Epoch)
-	}
+func (g *guarding) sourceErasedByAnother(read *wire.Read) bool {
 	return slices.ContainsFunc(read.Ancestors, func(ancestor memory.Source) bool {
 		basis := wire.Basis{Source: ancestor, Epoch: read.Epoch}
 		return g.erases.LookedTooLong() || g.keyErasedByAnother(basis) || g.namespaceErasedSince(basis)
 	})
+}
+
+// mayHaveLostASource concerns a search, which shows no sources. The erase of one leaves no trace
+// once the item has gone or lost it, so only an item that was still whole rules that out.
+func (g *guarding) mayHaveLostASource(read *wire.Read) bool {
+	traced := g.traced[read.Revision] || g.own.traced[read.Revision]
+	return read.Derived && !traced && !g.own.intact[read]
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -71,11 +72,28 @@ func TestARunsOwnDeleteDoesNotExcuseTheEraseOfASource(t *testing.T) {
 }
 
 func TestARunStartsAnItemAfreshWhoseSourceItHasDeleted(t *testing.T) {
-	eachRead(t, func(r *graphRun, _ bool) {
+	eachRead(t, func(r *graphRun, knowsSources bool) {
 		r.deletes("turns/1")
 		r.deletes("facts/f")
-		r.erase("absent")
 		r.saves(copyOf("facts/f"))
+		if r.erase("absent"); knowsSources {
+			r.saves(copyOf("facts/f"))
+		} else {
+			r.isRefused("gets the item before it deletes it", copyOf("facts/f"))
+		}
+	})
+}
+
+func TestARunsOwnDeleteDoesNotExcuseTheEraseOfASourceThatTookNothingAlong(t *testing.T) {
+	eachOf(t, map[string]func(*graphRun){
+		"the run has deleted the item": func(r *graphRun) { r.deletes("facts/f") },
+		"the item has lost the source": func(r *graphRun) { r.resaves("facts/f") },
+	}, func(r *graphRun, detach func(), _ bool) {
+		detach()
+		r.erase("turns/1")
+		r.isRefused("source", on(wire.EraseKey, "facts/f"), copyOf("facts/f"))
+		r.deletes("facts/f")
+		r.isRefused("source", copyOf("facts/f"))
 	})
 }
 
@@ -103,4 +121,18 @@ func TestAtFloor6ARunsOwnDeleteKeepsItsMeaning(t *testing.T) {
 	r.saves(copyOf("facts/a"))
 	r.fenceStore(memory.OwnDeletes)
 	r.isRefused("another has erased", copyOf("facts/a"))
+}
+
+func TestAtFloor6ARunsOwnDeleteHidesNoEraseOfAnother(t *testing.T) {
+	if openbug.Reproduces(t, "the erased item is back") {
+		return
+	}
+	r := runOn(newBenchAt(t, memory.OwnDeletes-1))
+	r.resaves("facts/a")
+	r.gets("facts/a")
+	r.erase("facts/a")
+	r.deletes("facts/a")
+	if r.send(r.guarded([]wire.Op{copyOf("facts/a")})).Err == nil {
+		t.Fatal("the erased item is back")
+	}
 }

@@ -1,151 +1,212 @@
 package shard_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A taint is content that came from a source, wherever it has been copied since.
-type taint struct {
-	source string // its path before any re-key
-	erased bool
+// A modelItem is a record by its identity, whatever re-keys call it.
+type modelItem struct {
+	shelf   int
+	key     string
+	alive   bool
+	sources []*modelItem
+
+	held     []*modelItem // the item and its sources, as the run has read them
+	searched bool         // it has read it as a derived hit, without its sources
+	deleted  bool         // by the run, since its last read
+	tainted  bool         // another has erased something that is held
 }
 
-// A taintModel follows content by itself. It knows nothing of ancestors, nor of the guard's rule.
-type taintModel struct {
+// A guardModel knows which of a run's puts would undo another's erase. Each shelf is one namespace.
+type guardModel struct {
 	*graphRun
-	random  *rand.Rand
-	rekeyed bool
-	all     []*taint
-	stored  map[uint64][]*taint // by revision
-	held    map[string][]*taint // by the run, for each item
+	dice    *rand.Rand
+	items   []*modelItem
+	shelves []string       // their present names
+	shelfOf map[string]int // the last to have each name
+	open    *wire.Migration
+	story   []string
+
+	othersErased bool
+	nameReused   bool
 }
 
-func (m *taintModel) anyPath() string {
-	return []string{"facts/a", "facts/b", "facts/c", "turns/1", "turns/2"}[m.random.IntN(5)]
-}
-
-func (m *taintModel) anyName(path string) string {
-	if m.rekeyed && m.random.IntN(2) == 0 {
-		return strings.Replace(path, "facts", "kept", 1)
+func newGuardModel(t *testing.T, seed uint64) *guardModel {
+	m := &guardModel{graphRun: runOn(newBench(t)), dice: rand.New(rand.NewPCG(seed, 0))}
+	m.shelves = []string{"turns", "facts"}
+	m.shelfOf = map[string]int{"turns": 0, "facts": 1}
+	m.items = []*modelItem{{shelf: 0, key: "a"}, {shelf: 0, key: "b"}, {shelf: 1, key: "a"}, {shelf: 1, key: "b"}}
+	for _, item := range m.items {
+		m.anotherSaves(item)
 	}
-	return path
+	return m
 }
 
-func (m *taintModel) taintsOf(path string) (_ []*taint, alive bool) {
-	for _, record := range records(m.ok("ana", on(wire.Get, path))) {
-		return m.stored[record.Revision], true
-	}
-	return nil, false
-}
+func (m *guardModel) path(item *modelItem) string { return m.shelves[item.shelf] + "/" + item.key }
 
-func (m *taintModel) erased(prefix string) {
-	for _, each := range m.all {
-		each.erased = each.erased || strings.HasPrefix(each.source, prefix)
-	}
-}
+func (m *guardModel) tell(words ...any) { m.story = append(m.story, fmt.Sprintln(words...)) }
 
-// anotherPuts derives a record from up to two others, and perhaps from itself.
-func (m *taintModel) anotherPuts(path string) {
-	op, taints := put(m.anyName(path), `{}`, forever), []*taint(nil)
-	if op.KeepSources = m.random.IntN(2) == 0; op.KeepSources {
-		taints, _ = m.taintsOf(path)
-	}
-	for range m.random.IntN(3) {
-		from := m.anyPath()
-		if inherited, alive := m.taintsOf(from); alive {
-			m.all = append(m.all, &taint{source: from})
-			op.Sources, taints = append(op.Sources, source(m.anyName(from))), slices.Concat(taints, inherited, m.all[len(m.all)-1:])
+// anotherSaves derives an item of the second shelf from some of the first.
+func (m *guardModel) anotherSaves(item *modelItem) {
+	item.alive, item.sources = true, nil
+	var paths []string
+	for _, from := range m.items {
+		if from.shelf < item.shelf && from.alive && m.dice.IntN(2) == 0 {
+			item.sources = append(item.sources, from)
+			paths = append(paths, m.path(from))
 		}
 	}
-	m.stored[m.ok("ana", op).Revision] = slices.DeleteFunc(slices.Clone(taints), func(each *taint) bool { return each.source == path })
+	m.tell("another saves", m.path(item), "from", paths)
+	m.resaves(m.path(item), paths...)
 }
 
-func (m *taintModel) runReads(path string) {
-	taints, alive := m.taintsOf(path)
-	if !alive {
+func (m *guardModel) remove(gone *modelItem) {
+	for _, item := range m.items {
+		if item == gone || slices.Contains(item.sources, gone) {
+			item.alive, item.sources = false, nil
+		}
+	}
+}
+
+func (m *guardModel) anotherErases(gone *modelItem) {
+	m.tell("another erases", m.path(gone))
+	m.erase(m.path(gone))
+	m.remove(gone)
+	m.othersErased = true
+	for _, item := range m.items {
+		item.tainted = item.tainted || slices.Contains(item.held, gone)
+	}
+}
+
+func (m *guardModel) runDeletes(item *modelItem) {
+	m.tell("the run deletes", m.path(item))
+	m.deletes(m.path(item))
+	m.remove(item)
+	item.deleted = true
+}
+
+func (item *modelItem) noteRead() {
+	item.held = slices.Concat(item.held, item.sources, []*modelItem{item})
+	item.deleted = false
+}
+
+func (m *guardModel) runGets(item *modelItem) {
+	if !item.alive {
 		return
 	}
-	m.gets(m.anyName(path))
-	if m.held[path] = append(m.held[path], taints...); m.random.IntN(2) == 0 {
-		m.guard.Reads[len(m.guard.Reads)-1].Ancestors = nil // as in a search
-	}
+	m.tell("the run gets", m.path(item))
+	m.gets(m.path(item))
+	item.noteRead()
 }
 
-// runPuts saves all that the run holds of an item, perhaps after a delete in the same batch.
-func (m *taintModel) runPuts(path string) (saved bool) {
-	ops, deleted := []wire.Op{copyOf(m.anyName(path))}, m.anyPath()
-	if m.random.IntN(4) == 0 {
-		ops = slices.Insert(ops, 0, on(wire.EraseKey, m.anyName(deleted)))
+func (m *guardModel) runSearches(beside *modelItem) {
+	if !beside.alive {
+		return
 	}
-	resp := m.send(m.guarded(ops))
-	if resp.Err != nil {
-		if resp.Err.Code != memory.StaleEpoch {
-			m.Fatal(resp.Err)
-		}
-		return false
-	}
-	if len(ops) > 1 {
-		m.runDeleted(deleted, resp.Results[0].Epoch)
-	}
-	m.stored[resp.Results[len(ops)-1].Revision] = m.held[path]
-	return true
-}
-
-func (m *taintModel) runDeleted(path string, epoch uint64) {
-	m.guard.Deletes = append(m.guard.Deletes, wire.Deleted{Basis: wire.Basis{Source: source(m.anyName(path)), Epoch: epoch}, Era: runOn(m.bench).guard.Era})
-	m.erased(path)
-	delete(m.held, path)
-}
-
-func TestNoRunBringsBackWhatWentWithASource(t *testing.T) {
-	longtest.Mark(t)
-	t.Parallel()
-	copies := map[bool]int{} // of derived items, by whether they were saved
-	for seed := range uint64(60) {
-		m := &taintModel{graphRun: runOn(newBench(t)), random: rand.New(rand.NewPCG(seed, 0)), stored: map[uint64][]*taint{}, held: map[string][]*taint{}}
-		for step := range 200 {
-			switch path, draw := m.anyPath(), m.random.IntN(100); {
-			case draw < 35:
-				m.anotherPuts(path)
-			case draw < 60:
-				m.runReads(path)
-			case draw < 84:
-				if derived, saved := len(m.held[path]) > 0, m.runPuts(path); derived {
-					copies[saved]++
-				}
-			case draw < 88:
-				m.erase(m.anyName(path))
-				m.erased(path)
-			case draw < 90:
-				m.runDeleted(path, m.erase(m.anyName(path)))
-			case draw < 92:
-				m.ok("ana", eraseNamespace("turns"))
-				m.erased("turns/")
-			case draw < 94:
-				if _, alive := m.taintsOf(path); alive {
-					m.expire(path)
-				}
-			case draw < 95 && !m.rekeyed:
-				m.openRekey("facts", "kept")
-				m.rekeyed = true
-			default:
-				m.graphRun, m.held = runOn(m.bench), map[string][]*taint{}
-			}
-			for _, record := range records(m.ok("ana", list("", wire.MaxLimit))) {
-				if slices.ContainsFunc(m.stored[record.Revision], func(each *taint) bool { return each.erased }) {
-					t.Fatalf("seed %d, step %d: %s holds content from an erased source", seed, step, record.Key)
-				}
-			}
+	m.tell("the run searches", m.shelves[beside.shelf])
+	m.read(list(m.shelves[beside.shelf], wire.MaxLimit))
+	for _, item := range m.items {
+		if item.shelf == beside.shelf && item.alive {
+			item.noteRead()
+			item.searched = item.searched || len(item.sources) > 0
 		}
 	}
-	if t.Logf("%d copies were saved, and %d refused", copies[true], copies[false]); min(copies[true], copies[false]) < 50 {
-		t.Error("too few copies were saved, or too few refused")
+}
+
+// rekeys moves an item's shelf to a name that is free, or ends the open move in either way.
+func (m *guardModel) rekeys(item *modelItem) {
+	if m.open != nil {
+		m.endRekey()
+		return
+	}
+	names := []string{"turns", "facts", "kept", "notes"}
+	free := slices.DeleteFunc(names, func(name string) bool { return slices.Contains(m.shelves, name) })
+	to := free[m.dice.IntN(len(free))]
+	m.tell("a re-key moves", m.shelves[item.shelf], "to", to)
+	migration := renaming(m.shelves[item.shelf], to)
+	m.run(migration, wire.Check)
+	if !m.begin(migration, wire.Move) {
+		m.tell("its check refuses it")
+		m.run(migration, wire.Abandon)
+		return
+	}
+	m.finish()
+	if last, used := m.shelfOf[to]; used && last != item.shelf {
+		m.nameReused = true
+	}
+	m.open, m.shelves[item.shelf], m.shelfOf[to] = &migration, to, item.shelf
+}
+
+func (m *guardModel) endRekey() {
+	if m.dice.IntN(2) == 0 {
+		m.tell("it is committed")
+		m.run(*m.open, wire.Commit)
+	} else {
+		m.tell("it is rolled back")
+		m.run(*m.open, wire.Audit, wire.Restore)
+		from := (*m.open.From.Namespace)[0]
+		m.shelves[m.shelfOf[from]] = from
+	}
+	m.open = nil
+}
+
+// putsBack sends the guard as a store would: partial at first, and whole after a conflict.
+func (m *guardModel) putsBack(item *modelItem, ops []wire.Op) *memory.Error {
+	if m.dice.IntN(2) == 0 {
+		req, partial := m.guarded(ops), m.guard
+		partial.Partial = true
+		partial.Deletes = slices.DeleteFunc(slices.Clone(partial.Deletes), func(each wire.Deleted) bool { return each.Source != source(m.path(item)) })
+		req.Guard = &partial
+		if err := m.send(req).Err; err == nil || err.Code != memory.Conflict {
+			return err
+		}
+	}
+	return m.send(m.guarded(ops)).Err
+}
+
+// judge ends the story with the run's put of an item.
+func (m *guardModel) judge(item *modelItem) {
+	ops := []wire.Op{copyOf(m.path(item))}
+	if m.dice.IntN(3) == 0 {
+		ops = slices.Insert(ops, 0, on(wire.EraseKey, m.path(item)))
+		item.deleted = true
+	}
+	m.tell("the run puts", m.path(item), "in a batch of", len(ops))
+	err := m.putsBack(item, ops)
+	inDoubt := m.nameReused || item.searched && m.othersErased
+	switch story := strings.Join(m.story, ""); {
+	case err == nil && item.tainted:
+		m.Fatalf("the put has undone another's erase:\n%s", story)
+	case err != nil && err.Code != memory.StaleEpoch:
+		m.Fatalf("got %v:\n%s", err, story)
+	case err != nil && item.deleted && !item.tainted && !inDoubt:
+		m.Fatalf("the run cannot start the item afresh: %v:\n%s", err, story)
+	}
+}
+
+func TestAGuardedPutUndoesNoEraseOfAnotherInAnyStory(t *testing.T) {
+	for seed := range uint64(2000) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			m := newGuardModel(t, seed)
+			steps := []func(*modelItem){m.runGets, m.runSearches, m.runDeletes, m.anotherErases, m.anotherSaves, m.rekeys, m.rekeys}
+			if m.dice.IntN(2) == 0 {
+				steps = steps[:len(steps)-2]
+			}
+			item := m.items[1+m.dice.IntN(3)]
+			steps[m.dice.IntN(2)](item)
+			for range m.dice.IntN(12) {
+				target := []*modelItem{item, m.items[m.dice.IntN(len(m.items))], m.items[m.dice.IntN(2)]}[m.dice.IntN(3)]
+				steps[m.dice.IntN(len(steps))](target)
+			}
+			m.judge(item)
+		})
 	}
 }

@@ -105,6 +105,12 @@ var langGraphBugs = []bug{
 		test:    test{"store/shard", "TestARunsOwnDeleteExcusesOnlyItself"},
 	},
 	{
+		name: "own-delete-hides-a-hits-source", promise: check.Gone,
+		mistake: "A run's own delete of a search's hit excuses the erase of a source that the hit had lost.",
+		edits:   []edit{{"store/shard/guard_deletes.go", ` && live.HasSourcesOf(read.Revision)`, ``}},
+		test:    test{"store/shard", "TestARunsOwnDeleteDoesNotExcuseTheEraseOfASourceThatTookNothingAlong"},
+	},
+	{
 		name: "any-name-counts-as-returned", promise: check.Gone,
 		mistake: "A name that a re-key has given to another record is taken to have returned to its own.",
 		edits:   []edit{{"store/rekey/era.go", `h.Origin(current) == origin.Source()`, `current.Owner == origin.Owner`}},

@@ -40,6 +40,24 @@ def test_a_run_puts_an_item_back_only_if_nobody_else_has_erased_it(store, other,
     assert bool(store.get((owner,), "k")) == ("theirs" not in order)
 
 
+@pytest.mark.parametrize("order", orders("ours", "theirs"))
+def test_a_run_puts_a_hit_back_only_if_nobody_else_has_erased_its_source(store, other, owner, order):
+    turns, facts = ["{owner}", "turns"], (owner, "facts")
+    steps = {"ours": lambda: store.delete(facts, "k"), "theirs": lambda: other.erase_key(owner, turns, "1")}
+
+    def replace(_):
+        [hit] = store.search(facts)
+        for step in order.split():
+            steps[step]()
+        store.put(facts, "k", hit.value)
+
+    other.put(owner, turns, "1", {"text": "secret"}, ttl=300)
+    other.put(owner, ["{owner}", "facts"], "k", {"text": "secret"}, ttl=300, derived_from=[(turns, "1")])
+    with refused_if("theirs" in order):
+        RunnableLambda(replace).invoke(None)
+    assert bool(store.get(facts, "k")) == ("theirs" not in order)
+
+
 @pytest.mark.parametrize("order", orders("ours", "theirs", "turn"))
 def test_a_run_sums_a_thread_up_only_if_nobody_else_has_deleted_it(saver, store, other, owner, order):
     graph, trip = chat().compile(checkpointer=saver), f"{owner}/trip"
