@@ -5,10 +5,12 @@ import contextlib
 import contextvars
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from langchain_core.runnables import RunnableLambda
+from test_run_streams import STREAMS, drain
 from test_saver import chat, on, say
 
 from lethe import InvalidRequestError, StaleEpochError
@@ -108,3 +110,35 @@ def test_a_guard_has_its_runs_own_deletes(store, owner):
 def test_only_a_guard_is_resumed(store, text):
     with pytest.raises(InvalidRequestError), store.resume(text):
         pass
+
+
+def test_a_graph_that_a_workers_thread_calls_is_held_to_the_guard(store, other, owner, guard):
+    graph, outcome = chat(lambda _: store.put((owner, "notes"), "k", {})).compile(), []
+
+    def call():
+        try:
+            graph.invoke(say(""))
+        except StaleEpochError:
+            outcome.append("refused")
+
+    ERASES["the item"](other, owner)
+    with store.resume(guard):
+        for _ in range(2):
+            thread = threading.Thread(target=call)
+            thread.start()
+            thread.join()
+    assert outcome == ["refused", "refused"]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("kind", STREAMS)
+@pytest.mark.parametrize("with_saver", [False, True])
+def test_a_stream_that_is_read_after_the_block_is_held_to_the_guard(
+    saver, store, other, owner, guard, kind, with_saver
+):
+    graph = chat(lambda _: store.put((owner, "notes"), "k", {})).compile(checkpointer=saver if with_saver else None)
+    ERASES["the item"](other, owner)
+    with store.resume(guard):
+        stream = STREAMS[kind](graph, on(f"{owner}/next"))
+    with pytest.raises(StaleEpochError):
+        drain(stream)

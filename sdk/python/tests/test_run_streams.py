@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator
 
 import pytest
 from conftest import dev
+from langchain_core.runnables import RunnableLambda
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.pregel.remote import RemoteGraph
 from test_saver import chat, on, saver_on, say, texts
@@ -101,3 +102,14 @@ list(stream)
 def test_a_stream_begins_at_the_call_in_a_program_without_a_saver(endpoint, owner):
     command = [sys.executable, "-c", WITHOUT_A_SAVER, endpoint, owner]
     assert "StaleEpochError" in subprocess.run(command, capture_output=True, text=True, check=False).stderr
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("kind", STREAMS)
+def test_a_stream_that_a_run_returns_stays_in_that_run(saver, other, owner, kind):
+    graph = chat().compile(checkpointer=saver)
+    [stream] = RunnableLambda(lambda _: [STREAMS[kind](graph, on(f"{owner}/trip"))]).invoke(None)
+    other.clear_owner(owner)
+    with pytest.raises(StaleEpochError):
+        drain(stream)
+    assert list(other.all(owner)) == []

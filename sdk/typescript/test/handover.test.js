@@ -97,6 +97,19 @@ for (const [erased, erase] of Object.entries(ERASES)) {
   });
 }
 
+for (const [kind, begin] of Object.entries(STREAMS)) {
+  test(`a stream that is read after its worker has returned is held to the guard: ${kind}`, async () => {
+    const owner = newOwner();
+    const guard = await store.guardFor(owner);
+    await other.clearOwner({ owner });
+    let outcome;
+    const graph = graphOf(async () => (outcome = await store.put([owner], "k", {}).catch((error) => error)));
+    const [stream] = await store.resume(guard, () => [begin(graph)]);
+    for await (const chunk of await stream) void chunk;
+    assert.ok(outcome instanceof StaleEpochError);
+  });
+}
+
 test("a guard has its run's own deletes, and nothing else is resumed", async () => {
   const owner = newOwner();
   const put = () => store.put([owner], "k", {});

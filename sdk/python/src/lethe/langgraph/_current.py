@@ -112,9 +112,13 @@ def resuming(guard: str) -> Iterator[None]:
     run = around or Run()
     take_over(run, guard, is_new=not around)
     token = _resumed_run.set(run)
+    if not around:
+        run.outermost = token  # so the threads that the block starts are part of it
     try:
         yield
     finally:
+        if not around:
+            run.outermost = None
         _resumed_run.reset(token)
 
 

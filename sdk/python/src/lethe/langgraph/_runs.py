@@ -210,7 +210,7 @@ class Run:
         self.chains: dict[object, Any] = {}  # what the saver keeps of each graph's checkpoints
         self.anchors: dict[object, Sequence[Check]] = {}  # and of each thread
         self.own_deletes = OwnDeletes()
-        self.outermost: object = None  # the id of its outermost chain, while that is under way
+        self.outermost: object = None  # stands for its outermost chain or resume block, while that is under way
         self._guards: dict[Lethe, Guard] = {}
 
     # A config carries its run. A copy of the config stays in it, and one in another process cannot.

@@ -21,19 +21,29 @@ def later(stream: Callable[..., Any], begin: Callable[[], Any]) -> Any:
             async for chunk in chunks:
                 yield chunk
 
-    return streamed() if stream.__name__.startswith("a") else iterated()  # another library may have wrapped it
+    return streamed() if _is_async(stream) else iterated()
+
+
+def _is_async(stream: Callable[..., Any]) -> bool:
+    return stream.__name__.startswith("a")  # another library may have wrapped it
 
 
 def _beginning_at_the_call(stream: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(stream)
     def wrapper(graph: Any, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
-        config = config or {}
-        if run_if_any(config):
-            return stream(graph, input, config, **options)
-        run = current_run()
-        if options.get("version") == "v3":  # it calls the graph at once
-            return stream(graph, input, carrying(config, run), **options)
-        return later(stream, lambda: stream(graph, input, carrying(config, run), **options))
+        given = config or {}
+        run = current_run(given)
+
+        def begin() -> Any:
+            """Whoever reads the stream may be outside the run in which it was called."""
+            return stream(graph, input, given if run_if_any(given) is run else carrying(given, run), **options)
+
+        async def awaited() -> Any:
+            return await begin()
+
+        if options.get("version") != "v3":
+            return later(stream, begin)
+        return awaited() if _is_async(stream) else begin()  # this version gives an object, not a generator
 
     return wrapper
 
