@@ -1,7 +1,7 @@
 """A "/" in a user's id never gives their conversation to another owner."""
 
 import pytest
-from conftest import dev
+from conftest import dev, rename
 from langgraph.checkpoint.base import empty_checkpoint
 from test_saver import chat, on, saver_on, say
 
@@ -35,6 +35,25 @@ def test_no_two_users_get_one_id():
     assert thread_id("ana", "trip") == "ana/trip"
     with pytest.raises(InvalidRequestError):
         thread_id("acme{slash}ana", "trip")
+
+
+def save_as_version_6(saver, user):
+    """It knew no escape, so the id's first label was the owner."""
+    old = LetheSaver(saver.client, owner=lambda _: user, ttl={"default_ttl": 5})
+    return chat().compile(checkpointer=old).invoke(say("hi"), on("{owner}/trip"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the id now names the owner with a slash")
+def test_a_thread_of_an_owner_whose_name_has_the_escape_still_opens(saver, owner):
+    values = save_as_version_6(saver, user := owner + "{slash}ana")
+    assert chat().compile(checkpointer=saver).get_state(on(f"{user}/trip")).values == values
+
+
+def test_such_a_thread_opens_once_its_owner_is_renamed(tmp_path):
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, saver_on(cluster.endpoints[0]) as saver:
+        values = save_as_version_6(saver, "acme{slash}ana")
+        rename(cluster.endpoints[0], "slash", "acme{{slash}}ana", "acme/ana")
+        assert chat().compile(checkpointer=saver).get_state(on("acme{slash}ana/trip")).values == values
 
 
 def test_a_template_may_allow_more_labels(saver, owner):
