@@ -91,9 +91,7 @@ func (r *graphRun) isRefused(why string, ops ...wire.Op) {
 	}
 }
 
-func (r *graphRun) erase(path string) (epoch uint64) {
-	return r.ok("ana", on(wire.EraseKey, path)).Epoch
-}
+func (r *graphRun) erase(path string) { r.ok("ana", on(wire.EraseKey, path)) }
 
 // resaves gives a record just these sources.
 func (r *graphRun) resaves(path string, sources ...string) {
