@@ -192,6 +192,17 @@ func TestARekeyHandsOwnersToATenantOnlyOnTheOperatorsWord(t *testing.T) {
 	}
 }
 
+func TestASaleThatWasRolledBackNeedsTheOperatorsWordAgain(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	c.createKey(wire.KeySpec{OwnerPrefix: "acme:"})
+	offer, sale := renaming("offer", "globex:{id}", "acme:bought:{id}"), renaming("sale", "globex:{id}", "acme:bought:{id}")
+	offer.HandTo, offer.Migration.Version = []string{"acme:"}, 2
+	c.migrate(c.admitted(offer), wire.RollBackMigration)
+	c.refusedByLeader(sale, memory.Conflict, "--hand-to")
+	sale.HandTo = offer.HandTo
+	c.admitted(sale)
+}
+
 func TestAPolicyIsNotDeletedInVainByLangGraphsNameForItsMemories(t *testing.T) {
 	c := foundAt(t, memory.StoreVersion)
 	c.ok(c.admitted(capOn("memories/ana", 60)))

@@ -58,13 +58,14 @@ func (m *Machine) keyAt(id wire.KeyID) (int, bool) {
 func (m *Machine) checkKeysKept(mapping *rekey.Mapping, handTo []string) *memory.Error {
 	history := m.history()
 	for _, k := range m.keys.Live {
+		mayBeMeant := k.OwnerPrefix != "" && mapping.AddsTo(k.OwnerPrefix)
 		isStranger := func(old string) bool {
 			given, _ := mapping.Twin(memory.Name{Owner: old, Key: "any"})
-			holder, _ := history.ResolveOwner(given.Owner) // to whom the name may go back
-			return old != holder && !k.Reaches(old)
+			holder, _ := history.ResolveOwner(given.Owner)
+			goesBack := old == holder && !mayBeMeant // a sale asks each time, since its tenant may have left since the last
+			return !goesBack && !k.Reaches(old)
 		}
 		gains := slices.ContainsFunc(mapping.FormerOwners(k.Owner+k.OwnerPrefix, k.Owner != ""), isStranger)
-		mayBeMeant := k.OwnerPrefix != "" && mapping.AddsTo(k.OwnerPrefix)
 		switch {
 		case !gains, mayBeMeant && slices.Contains(handTo, k.OwnerPrefix):
 		case mayBeMeant:
