@@ -32,15 +32,16 @@ type CLI struct {
 	Import  ImportCmd  `cmd:"" group:"Memories" help:"Save memories from JSON Lines."`
 	Export  ExportCmd  `cmd:"" group:"Memories" help:"Write memories as JSON Lines."`
 
-	Status  StatusCmd  `cmd:"" group:"Operations" help:"Show the cluster."`
-	Floor   FloorCmd   `cmd:"" group:"Operations" help:"Shut out old versions, with proof."`
-	Migrate MigrateCmd `cmd:"" group:"Operations" help:"Re-key memories; commit or roll back."`
-	Key     KeyCmd     `cmd:"" group:"Operations" help:"Make, list and revoke API keys."`
-	Audit   AuditCmd   `cmd:"" group:"Operations" help:"List what admins have done."`
-	Certs   CertsCmd   `cmd:"" group:"Operations" help:"Make a cluster's TLS certificates."`
-	Policy  PolicyCmd  `cmd:"" group:"Operations" help:"Cap lifetimes in a namespace."`
-	Backup  BackupCmd  `cmd:"" group:"Operations" help:"Back up to a directory or S3; verify backups."`
-	Restore RestoreCmd `cmd:"" group:"Operations" help:"Restore a backup into a new cluster, without what was erased since."`
+	Status    StatusCmd    `cmd:"" group:"Operations" help:"Show the cluster."`
+	Floor     FloorCmd     `cmd:"" group:"Operations" help:"Shut out old versions, with proof."`
+	Migrate   MigrateCmd   `cmd:"" group:"Operations" help:"Re-key memories; commit or roll back."`
+	Templates TemplatesCmd `cmd:"" group:"Operations" help:"List, allow and forget LangGraph's owner templates."`
+	Key       KeyCmd       `cmd:"" group:"Operations" help:"Make, list and revoke API keys."`
+	Audit     AuditCmd     `cmd:"" group:"Operations" help:"List what admins have done."`
+	Certs     CertsCmd     `cmd:"" group:"Operations" help:"Make a cluster's TLS certificates."`
+	Policy    PolicyCmd    `cmd:"" group:"Operations" help:"Cap lifetimes in a namespace."`
+	Backup    BackupCmd    `cmd:"" group:"Operations" help:"Back up to a directory or S3; verify backups."`
+	Restore   RestoreCmd   `cmd:"" group:"Operations" help:"Restore a backup into a new cluster, without what was erased since."`
 
 	Drill      DrillCmd      `cmd:"" help:"See the main job done, and judged, on a cluster of its own."`
 	Bench      BenchCmd      `cmd:"" help:"Measure a running cluster, and check every answer."`

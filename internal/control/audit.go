@@ -91,6 +91,7 @@ const unnamed = "(not shown)"
 // argumentsOf leaves out secrets and owners' names.
 func (m *Machine) argumentsOf(call wire.Call) []byte {
 	call.Cluster, call.Verb, call.By, call.ID, call.NotAfter = 0, "", wire.Actor{}, 0, 0
+	call.Templates = nil // a label may be a name after all, and a forgotten list is to be gone
 	if k := call.Key; k != nil {
 		call.Key = &wire.Key{ID: k.ID, KeySpec: wire.KeySpec{Name: k.Name, Roles: k.Roles}}
 		if m.floors.Store.Fence() >= memory.WholeVersion {

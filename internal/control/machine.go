@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/floor"
 	"github.com/lanternway/lethe/internal/control/lease"
+	"github.com/lanternway/lethe/internal/control/templates"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -38,7 +39,8 @@ type Machine struct {
 	backups    backups
 	marks      wire.MarksOrder
 	keys       wire.Keys
-	trail      []wire.AuditEntry // oldest first
+	templates  templates.Registry // shared with replies, so never changed in place
+	trail      []wire.AuditEntry  // oldest first
 	calls      []remembered
 
 	// Of the entry being applied. Its time only ends calls that come too late; no
@@ -170,6 +172,8 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.answerBackups(call)
 	case wire.CreateKey, wire.RevokeKey, wire.GetKey, wire.ListKeys:
 		return m.answerKeys(call)
+	case wire.ListTemplates, wire.RegisterTemplates, wire.AllowTemplates, wire.ForgetTemplates:
+		return m.answerTemplates(call)
 	case wire.ListAudit:
 		return m.listAudit(call.After)
 	case wire.SetPolicy:

@@ -29,7 +29,9 @@ var ErrNoTime = memory.Errorf(memory.Unavailable, "no majority of the control gr
 
 // once answers a call from the log.
 func (m *Machine) once(call *wire.Call) wire.Reply {
-	if !call.Verb.Administers() || m.check(call) != nil {
+	// An older replica takes a verb that it does not know for an operator's, and audits it.
+	administers := call.Verb.Administers() || m.checkKnown(call.Verb) != nil
+	if !administers || m.check(call) != nil {
 		return m.answer(call)
 	}
 	if call.ID == 0 {
@@ -95,6 +97,8 @@ func (m *Machine) reportOn(call *wire.Call) wire.Reply {
 		return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: call.Policy.Namespace}, wire.PolicyDeleted)}
 	case call.Verb == wire.CreateKey || call.Verb == wire.RevokeKey:
 		return wire.Reply{Key: m.keyStatus(call.Key.ID)}
+	case call.Verb.AboutTemplates():
+		return wire.Reply{Templates: m.templates}
 	case call.Node != nil:
 		return m.onMember(call, nil)
 	case call.Verb == wire.SplitShard:

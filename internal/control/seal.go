@@ -18,6 +18,9 @@ var errSealed = invalid("an owner is a name or a template; write {{ and }} for l
 
 // Admit returns what the leader should log for a call, or why it logs nothing.
 func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
+	if err := m.checkTemplates(call); err != nil {
+		return nil, err
+	}
 	if BearsOnNames(call.Verb) && len(m.oldPolicies()) > 0 {
 		return nil, errRestating
 	}

@@ -87,7 +87,7 @@ const (
 // Reads reports whether the verb changes nothing, and so needs no log entry.
 func (v Verb) Reads() bool {
 	return v == GetStatus || v == GetNode || v == GetBackups || v == GetFloor || v == ListProofs || v == GetMigration ||
-		v == GetKey || v == ListKeys || v == ListAudit
+		v == GetKey || v == ListKeys || v == ListAudit || v == ListTemplates
 }
 
 // Administers reports whether the verb is an operator's, and may change something.
@@ -97,6 +97,9 @@ func (v Verb) Administers() bool {
 
 // Since returns the store version that brought the verb, if a binary that lacks it can still be a replica.
 func (v Verb) Since() memory.Version {
+	if v.AboutTemplates() {
+		return memory.KnownTemplates
+	}
 	if v == AdoptTarget {
 		return memory.PlainVersion
 	}
@@ -122,6 +125,7 @@ type Call struct {
 	Backup        *BackupCall    `json:"backup,omitempty"`
 	Node          *Member        `json:"node,omitempty"`
 	Key           *Key           `json:"key,omitempty"`
+	Templates     []string       `json:"templates,omitempty"` // from store floor 7
 	After         uint64         `json:"after,omitempty"`
 	By            Actor          `json:"by,omitzero"`
 	At            uint32         `json:"at,omitempty"` // the point at which a new shard is to begin
@@ -174,6 +178,7 @@ type Reply struct {
 	Key       *KeyStatus       `json:"key,omitempty"`
 	Keys      []KeyStatus      `json:"keys,omitempty"`
 	Audit     []AuditEntry     `json:"audit,omitempty"`
+	Templates [][]string       `json:"templates,omitempty"`
 }
 
 // A NodeCall is a request to one node, which works without the control group.

@@ -49,6 +49,9 @@ const (
 	// WholeConversations refuses the erase of a part of a conversation, unless it asks for a part.
 	WholeConversations = CertainVersion
 
+	// KnownTemplates has the control group keep the lists of LangGraph owner templates that are in use.
+	KnownTemplates = CertainVersion
+
 	// RestoresAsk refuses a restore until the operator has said what its target cannot show.
 	RestoresAsk = CertainVersion
 

@@ -125,11 +125,27 @@ func (c Caller) MayCall(verb wire.Verb) *memory.Error {
 			return nil
 		}
 		return c.MayWatch()
-	case wire.GetStatus, wire.GetNode, wire.GetKey, wire.GetBackups:
+	case wire.GetStatus, wire.GetNode, wire.GetKey, wire.GetBackups, wire.ListTemplates:
 		return c.MayWatch()
+	case wire.RegisterTemplates:
+		return c.MayRegisterTemplates()
 	default:
 		return c.Has(wire.AdminRole)
 	}
+}
+
+// Confined reports whether the caller's key reaches only some owners.
+func (c Caller) Confined() bool { return c.key != nil && c.key.Owner+c.key.OwnerPrefix != "" }
+
+// MayRegisterTemplates refuses a caller that cannot save for every owner, since a registered list binds all stores.
+func (c Caller) MayRegisterTemplates() *memory.Error {
+	switch {
+	case c.servant:
+		return nil
+	case c.Confined():
+		return forbidden("key %s is confined to some owners, and templates bind all", c.key.ID)
+	}
+	return c.Has(wire.WriteRole)
 }
 
 // MayRequest refuses a request on memories that is beyond the caller.

@@ -22,14 +22,15 @@ import (
 // A call is one request on its way to the cluster.
 type call struct {
 	headers
-	desk     *desk
-	exchange *httpserver.Exchange // nil for a tool's call
-	doors    *Doors
-	caller   access.Caller
-	client   *client.Client // at the caller's version
-	owner    string         // empty unless it is about one
-	arrived  time.Duration  // on host.Elapsed
-	entered  time.Duration  // a round
+	desk      *desk
+	exchange  *httpserver.Exchange // nil for a tool's call
+	doors     *Doors
+	registrar *registrar
+	caller    access.Caller
+	client    *client.Client // at the caller's version
+	owner     string         // empty unless it is about one
+	arrived   time.Duration  // on host.Elapsed
+	entered   time.Duration  // a round
 
 	gates                             *gates
 	demand                            demand
@@ -126,7 +127,7 @@ func door[Body, Reply any](
 		desk := desks.Get().(*desk)
 		defer desk.clear()
 		buffer := &desk.buffer
-		c := &call{desk: desk, doors: &g.Doors, gates: g.gates, caller: caller, arrived: host.Elapsed()}
+		c := &call{desk: desk, doors: &g.Doors, registrar: &g.registrar, gates: g.gates, caller: caller, arrived: host.Elapsed()}
 		c.exchange, _ = w.(*httpserver.Exchange)
 		defer c.leave()
 		if err := g.admit(w, r, c, buffer, (*Body)(nil)); err != nil {

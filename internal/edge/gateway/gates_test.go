@@ -42,6 +42,7 @@ func newInner(t *testing.T) inner {
 	}, t}
 	g.doorman.ring.Store(new(access.Keyring))
 	g.isSilent = g.client.Silent
+	g.registrar.cluster = g.client
 	close(g.connected)
 	go g.gates.cpu.run(t.Context())
 	g.serves(api.PathBatch, batchOf("many", 1000, shortPut))

@@ -1,5 +1,5 @@
 // Package gateway serves the HTTP interface, on top of the Go client. It keeps
-// no state but its leases, and caches nothing.
+// no state but its leases, and caches no memories.
 package gateway
 
 import (
@@ -58,12 +58,13 @@ const (
 
 type gateway struct {
 	Options
-	guard   guard
-	doorman doorman
-	metrics *metrics
-	replies *ration.Room
-	gates   *gates
-	dates   httpserver.Dates // of the cluster
+	guard     guard
+	doorman   doorman
+	registrar registrar
+	metrics   *metrics
+	replies   *ration.Room
+	gates     *gates
+	dates     httpserver.Dates // of the cluster
 
 	connected chan struct{}
 	// These are set before that is closed.
@@ -104,6 +105,7 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 		stop()
 	} else {
 		defer g.client.Close()
+		answering.Go(func() { g.registrar.follow(ctx) })
 	}
 	answering.Wait()
 	return err
@@ -118,6 +120,7 @@ func (g *gateway) connect(ctx context.Context) error {
 			if g.client, g.isSilent = c, c.Silent; g.Inside != nil {
 				c.Take(&g.Inside.Shortcut)
 			}
+			g.registrar.cluster = c
 			close(g.connected)
 			g.Logger.Info("connected to the cluster", "cluster", c.ClusterID(), "nodes", len(c.Members()))
 			return nil

@@ -20,7 +20,7 @@ import (
 func TestEveryRoute(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Lease: 2 * time.Second}).Addresses(), Doors: doors(t)})
-	for _, part := range []func(*testing.T, *caller){testValues, testEmbeddings, testReads, testWrites, testBatch, testImport, testErase, testClosing, testHeaders, testItems, testPages, testBackups, testAdmin, testGets, testKeys} {
+	for _, part := range []func(*testing.T, *caller){testValues, testEmbeddings, testReads, testWrites, testBatch, testImport, testErase, testClosing, testHeaders, testItems, testPages, testBackups, testAdmin, testGets, testTemplates, testKeys} {
 		part(t, c)
 	}
 	served := slices.Sorted(maps.Keys(routes))

@@ -18,7 +18,7 @@ var takesIdempotencyKey = map[string]bool{
 	api.PathGet: true, api.PathList: true, api.PathSearch: true, api.PathNamespaces: true, api.PathRevisions: true, api.PathOwners: true, api.PathReceipt: true,
 	api.PathItemSearch: true, api.PathItemNamespaces: true,
 	api.PathStatus: true, api.PathFloorGet: true, api.PathFloorProofs: true, api.PathMigrationGet: true, api.PathLocate: true,
-	api.PathKeyGet: true, api.PathKeyList: true, api.PathAudit: true, api.PathBackupsGet: true,
+	api.PathKeyGet: true, api.PathKeyList: true, api.PathAudit: true, api.PathBackupsGet: true, api.PathTemplatesList: true,
 }
 
 // wouldIgnoreKey reports whether a request has a key that its route cannot honour.

@@ -48,6 +48,7 @@ var keyedCalls = map[string][]struct {
 	"POST " + api.PathLocate:         {{`{}`, false}},
 	"POST " + api.PathKeyGet:         {{`{"id": "0123456789abcdef"}`, false}},
 	"POST " + api.PathKeyList:        {{`{}`, false}},
+	"POST " + api.PathTemplatesList:  {{`{}`, false}},
 	"POST " + api.PathAudit:          {{`{}`, false}},
 	"POST " + api.PathBackupsGet:     {{`{}`, false}},
 }
@@ -57,6 +58,7 @@ func TestEveryRouteHonoursAKeyOrRefusesIt(t *testing.T) {
 	options := Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: doors(t)}
 	options.DefaultLifetime.KeepUntilErased, options.MCPForgetAll = true, true
 	c := serve(t, options)
+	c.ok(api.PathItemSearch, `{"namespace_prefix": ["ana"]}`) // the first use registers the gateway's templates
 	state := func() string {
 		closed := c.ok(api.PathErase, `{"owner": "bo", "scope": "owner", "close": false}`).Get("closed").Raw
 		return closed + c.ok(api.PathList, `{"owner": "ana"}`).Get("[memories,epoch]").Raw + c.ok(api.PathAudit, `{}`).Raw

@@ -40,7 +40,7 @@ func (h home) item(m *api.Memory) api.Item {
 }
 
 func (c *call) putItem(ctx context.Context, body *api.PutItem) (noContent, error) {
-	h, err := c.doors.Templates.homeOf(body.Namespace)
+	h, err := c.homeOf(ctx, body.Namespace)
 	if err != nil {
 		return noContent{}, err
 	}
@@ -57,7 +57,7 @@ func (c *call) putItem(ctx context.Context, body *api.PutItem) (noContent, error
 }
 
 func (c *call) deleteItem(ctx context.Context, body *api.ItemName) (noContent, error) {
-	h, err := c.doors.Templates.homeOf(body.Namespace)
+	h, err := c.homeOf(ctx, body.Namespace)
 	if err != nil {
 		return noContent{}, err
 	}
@@ -80,7 +80,7 @@ func decodeItemQuery(r *http.Request, _ []byte, body *api.GetItem) error {
 }
 
 func (c *call) getItem(ctx context.Context, body *api.GetItem) (*api.Item, error) {
-	h, err := c.doors.Templates.homeOf(body.Namespace)
+	h, err := c.homeOf(ctx, body.Namespace)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func (c *call) getItem(ctx context.Context, body *api.GetItem) (*api.Item, error
 }
 
 func (c *call) searchItems(ctx context.Context, body *api.SearchItems) (*api.Items, error) {
-	h, err := c.doors.Templates.homeOfPrefix(body.Prefix, false)
+	h, err := c.homeOfPrefix(ctx, body.Prefix, false)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func (c *call) searchItems(ctx context.Context, body *api.SearchItems) (*api.Ite
 }
 
 func (c *call) itemNamespaces(ctx context.Context, body *api.ListItemNamespaces) (*api.ItemNamespaces, error) {
-	h, err := c.doors.Templates.homeOfPrefix(body.Prefix, true)
+	h, err := c.homeOfPrefix(ctx, body.Prefix, true)
 	if err != nil {
 		return nil, err
 	}

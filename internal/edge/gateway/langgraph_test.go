@@ -15,7 +15,7 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
-func templates(t *testing.T, texts ...string) Templates {
+func templatesOf(t *testing.T, texts ...string) Templates {
 	ts := make(Templates, len(texts))
 	for i, text := range texts {
 		if err := ts[i].UnmarshalText([]byte(text)); err != nil {
@@ -25,7 +25,9 @@ func templates(t *testing.T, texts ...string) Templates {
 	return ts
 }
 
-func doors(t *testing.T) Doors { return Doors{Templates: templates(t, "memories/{owner}", "{owner}")} }
+func doors(t *testing.T) Doors {
+	return Doors{Templates: templatesOf(t, "memories/{owner}", "{owner}")}
+}
 
 func (c *caller) done(method, body string, headers ...string) {
 	c.t.Helper()
@@ -148,7 +150,7 @@ func TestARetriedPutDoesNotUndoAnErase(t *testing.T) {
 }
 
 func TestPrefixesNameOneOwner(t *testing.T) {
-	ts := templates(t, "memories/{owner}", "org/{any}/{owner}/notes", "t/{tenant}/{user}/*", "{owner}")
+	ts := templatesOf(t, "memories/{owner}", "org/{any}/{owner}/notes", "t/{tenant}/{user}/*", "{owner}")
 	for prefix, want := range map[string]string{
 		"memories/ana": "ana", "memories/ana/*": "ana", "ana": "ana", "ana/*": "ana", "org/acme/ana/notes": "ana", "org/acme/ana/other": "org",
 		"memories": "", "memories/*": "", "*/ana": "", "org/acme/ana": "", "org/acme/ana/*": "",
@@ -172,7 +174,7 @@ func TestTenantsShareAnOwnerOnlyIfTheTemplateSaysSo(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{
 		Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(),
-		Doors: Doors{Templates: templates(t, "apart/{tenant}/{user}", "shared/{any}/{owner}")},
+		Doors: Doors{Templates: templatesOf(t, "apart/{tenant}/{user}", "shared/{any}/{owner}")},
 	})
 	for _, namespace := range []string{`"apart", "acme"`, `"apart", "beta"`, `"shared", "acme"`, `"shared", "beta"`} {
 		c.done(http.MethodPut, `{"namespace": [`+namespace+`, "42"], "key": "k", "value": {}, "ttl": 5}`)

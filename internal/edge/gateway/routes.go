@@ -76,6 +76,11 @@ var routes = map[string]route{
 	api.PathKeyRevoke: post((*call).revokeKey),
 	api.PathAudit:     post((*call).audit),
 
+	api.PathTemplatesCheck:  post((*call).checkTemplates),
+	api.PathTemplatesList:   post((*call).listTemplates),
+	api.PathTemplatesAllow:  post((*call).allowTemplates),
+	api.PathTemplatesForget: post((*call).forgetTemplates),
+
 	api.PathBackupsGet:     post((*call).backups),
 	api.PathBackupsSet:     post((*call).setTarget),
 	api.PathBackupsTake:    post((*call).takeBackup),

@@ -4,6 +4,18 @@ import "github.com/lanternway/lethe/internal/verify/check"
 
 var langGraphBugs = []bug{
 	{
+		name: "gateway-skips-the-check-of-its-templates", promise: check.Saved,
+		mistake: "A gateway with changed templates answers a search with nothing, although an item was saved there.",
+		edits:   []edit{{"edge/gateway/langgraph.go", `c.homeOfPrefix(ctx, body.Prefix, false)`, `c.doors.Templates.homeOfPrefix(body.Prefix, false)`}},
+		test:    test{"edge/gateway", "TestAGatewayWithOtherTemplatesIsRefused"},
+	},
+	{
+		name: "templates-compared-by-their-first-owner-label", promise: check.Saved,
+		mistake: "memories/{tenant}/{user} passes beside memories/{owner}, and misses its items.",
+		edits:   []edit{{"control/templates/templates.go", `slices.Equal(a.places, b.places)`, `a.places[0] == b.places[0]`}},
+		test:    test{"control/templates", "TestRivalsAgreeWithTryingEveryNamespace"},
+	},
+	{
 		name: "erase-misses-the-owner-label", promise: check.Gone,
 		mistake: "An erase of memories/ana gets a receipt, although ana's records lie under memories/{owner}.",
 		edits:   []edit{{"store/shard/proof/spelling.go", `label != req.Owner ||`, `label != "" ||`}},

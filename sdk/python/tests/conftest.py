@@ -70,9 +70,15 @@ def dev(directory, *flags, binary="lethe", inside=False):
             process.communicate()
 
 
+def allow_templates(endpoint, *templates):
+    subprocess.check_output(["lethe", "templates", "allow", *templates, f"--endpoint={endpoint}"])
+
+
 @pytest.fixture(scope="session")
 def endpoint(tmp_path_factory):
     with dev(tmp_path_factory.mktemp("lethe")) as cluster:
+        for templates in ["{owner}"], ["memories/{owner}"], ["memories/{owner}", "{owner}"]:  # of the tests' stores
+            allow_templates(cluster.endpoints[0], *templates)
         yield cluster.endpoints[0]
 
 
@@ -187,12 +193,16 @@ class Proxy(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Forwarder)
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.target, self.faults, self.seen = target.removeprefix("http://"), [], []
+        self.checks = 0  # of a store's templates, which meet no fault
 
 
 class Forwarder(BaseHTTPRequestHandler):
     def do_POST(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self.server.seen.append((self.headers, body))
+        if is_check := self.path == "/v1/templates/check":
+            self.server.checks += 1
+        else:
+            self.server.seen.append((self.headers, body))
 
         def forward():
             with contextlib.closing(http.client.HTTPConnection(self.server.target)) as connection:
@@ -200,7 +210,7 @@ class Forwarder(BaseHTTPRequestHandler):
                 response = connection.getresponse()
                 return response.status, dict(response.headers), response.read()
 
-        if reply := self.server.faults.pop(0)(forward) if self.server.faults else forward():
+        if reply := self.server.faults.pop(0)(forward) if self.server.faults and not is_check else forward():
             status, headers, content = reply
             self.send_response_only(status)
             for header in headers.items():

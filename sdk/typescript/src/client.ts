@@ -32,6 +32,15 @@ export class Lethe {
     return this.#call("/v1/memories/touch", request, wire.written, options, { writes: true });
   }
 
+  /**
+   * Has the cluster check a list of LangGraph owner templates, as a `LetheStore` does at its first use. It throws
+   * InvalidRequestError if a known list places some namespace otherwise, and gives false below store floor 7.
+   */
+  checkTemplates(templates: readonly string[], options: t.CallOptions = {}): Promise<boolean> {
+    const decode: wire.Decode<boolean> = (body) => body.checked === true;
+    return this.#session.call("/v1/templates/check", { templates }, decode, { newPath: true }, options);
+  }
+
   /** Reads one memory. */
   get<V = unknown>(request: t.Owned & t.Get, options?: t.CallOptions): Promise<t.Found<V>> {
     return this.#read("get", request, wire.found<V>, options);

@@ -56,6 +56,8 @@ export interface Kind {
   erases?: boolean;
   renews?: boolean;
   scans?: boolean;
+  /** A gateway that lacks the path answers for all, since it serves only below the floor. */
+  newPath?: boolean;
   /** Set if it may travel with others. */
   quick?: QuickRead;
 }
@@ -194,6 +196,7 @@ export class Session {
         continue;
       }
 
+      if (call.kind.newPath && outcome.error instanceof LetheError && isWrongPath(outcome.error)) throw outcome.error;
       if (outcome.error instanceof errors.NotRepeatableError && !writes && idempotencyKey === undefined) {
         // An earlier attempt has ended this renewal, and other records have come into its page since.
         [headers["idempotency-key"], outcome.fault] = [randomUUID(), "passing"];

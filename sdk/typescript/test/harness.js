@@ -1,7 +1,7 @@
 // The tests start their own `lethe dev` and `lethe-6 dev`, from the PATH, and talk to nothing else.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import http from "node:http";
@@ -34,6 +34,9 @@ export async function freePorts() {
 }
 
 export const dev = (after, ...flags) => devOf("lethe", after, "--shards=3", ...flags);
+
+export const allowTemplates = (endpoint, ...templates) =>
+  execFileSync("lethe", ["templates", "allow", ...templates, `--endpoint=${endpoint}`]);
 
 export const devOfRelease6 = (after) => devOf("lethe-6", after, "--nodes=1", "--shards=1");
 
@@ -70,21 +73,23 @@ async function devOf(binary, after, ...flags) {
 /** Stands before a gateway. Each fault takes one request's forward function, and gives a reply or hangs up. */
 export async function proxy(t, target, faults = []) {
   const seen = [];
+  const checks = []; // of a store's templates, which meet no fault
   const server = http.createServer(async (request, response) => {
     const { method, url, headers } = request;
     const body = await text(request);
-    seen.push({ headers, body });
+    const isCheck = url === "/v1/templates/check";
+    (isCheck ? checks : seen).push({ headers, body });
     const forward = async (gateway = target) => {
       const [reply] = await once(http.request(gateway + url, { method, headers }).end(body), "response");
       return [reply.statusCode, reply.headers, await text(reply)];
     };
-    const reply = await (faults.length > 0 ? faults.shift()(forward) : forward());
+    const reply = await (faults.length > 0 && !isCheck ? faults.shift()(forward) : forward());
     if (reply) response.writeHead(reply[0], reply[1]).end(reply[2]);
     else response.destroy();
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
-  return { url: `http://127.0.0.1:${server.address().port}`, seen };
+  return { url: `http://127.0.0.1:${server.address().port}`, seen, checks };
 }
 
 export const refuse =

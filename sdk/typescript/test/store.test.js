@@ -1,4 +1,4 @@
-import { dev, keys, newOwner, proxy, refuse } from "./harness.js"; // first, since it turns tracing off
+import { allowTemplates, dev, keys, newOwner, proxy, refuse } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import http from "node:http";
@@ -86,6 +86,7 @@ test("a prefix without an owner is refused", async () => {
 });
 
 test("a scan is bounded", async () => {
+  allowTemplates(endpoint, "scanned/{owner}");
   const scanning = open({ owner: "scanned/{owner}", scanOwners: 1000 });
   for (const user of "ba") await scanning.put(["scanned", user], user, {});
   assert.deepEqual(keys(await scanning.search(["scanned"])).sort(), ["a", "b"]);
@@ -377,6 +378,7 @@ test("a long query is searched by its beginning", async () => {
 
 test("tenants share an owner only if the template says so", async () => {
   const owner = newOwner();
+  allowTemplates(endpoint, "apart/{tenant}/{user}", "shared/{any}/{owner}");
   const tenants = open({ owner: ["apart/{tenant}/{user}", "shared/{any}/{owner}"], scanOwners: 100_000 });
   for (const root of ["apart", "shared"]) {
     for (const tenant of ["acme", "beta"]) await tenants.put([root, tenant, owner], tenant, {});

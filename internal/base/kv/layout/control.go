@@ -25,6 +25,7 @@ const (
 	ControlProofs       ControlList  = 'p' // position: wire.DrainProof
 	ControlCalls        ControlList  = 'r' // call id: its remembered outcome
 	ControlReports      ControlList  = 's' // shard id: wire.ShardReport
+	ControlTemplates    ControlValue = 't' // : the lists of owner templates
 	ControlViewVersion  ControlValue = 'v' // : the View's version
 	ControlPolicies     ControlValue = 'y' // : the policies
 )

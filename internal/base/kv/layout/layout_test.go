@@ -194,3 +194,9 @@ func TestTheKeyOfAnArrival(t *testing.T) {
 		t.Errorf("it is %s", got)
 	}
 }
+
+func TestTheKeyOfOwnerTemplates(t *testing.T) {
+	if key := layout.ControlTemplates.Key(); string(key) != "ct" {
+		t.Errorf("the key is %q", key)
+	}
+}

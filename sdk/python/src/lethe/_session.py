@@ -86,6 +86,7 @@ class Options(Struct):
     erases: bool = False
     renews: bool = False
     scans: bool = False
+    new_path: bool = False  # a gateway that lacks it answers for all, since it serves only below the floor
     valid_for: float | None = None
     idempotency_key: str | None = None
     quick: QuickRead | None = None
@@ -218,6 +219,8 @@ class Session:
                     continue
             else:
                 error, unsure, fault = _judge(reply, url)
+                if options.new_path and _is_wrong_path(error):
+                    raise error
                 in_doubt = in_doubt or (unsure and options.writes)
                 hidden_copy |= options.writes and _may_hide_a_copy(reply, error)
 

@@ -15,6 +15,7 @@ import { currentGuard, currentRun, resuming } from "./current.js";
 import { indexesAll, leftOut, textsAt } from "./fields.js";
 import { handOver } from "./handover.js";
 import { type Embedder, embedderOf, type IndexOptions, refuseOthers, refuseUnless, TTL_OPTIONS } from "./options.js";
+import { Registration } from "./registry.js";
 import { Templates } from "./templates.js";
 
 export interface StoreOptions {
@@ -60,6 +61,7 @@ type TimedPut = PutOperation & { options?: { ttl?: number | null } };
 export class LetheStore extends BaseStore {
   readonly client: Lethe;
   readonly #settings: Settings;
+  readonly #registration: Registration;
   readonly #defaultTtl?: number;
   readonly #index?: { embedder: Embedder; fields?: string | string[] };
 
@@ -76,6 +78,7 @@ export class LetheStore extends BaseStore {
       scanOwners,
       refreshTtl: ttl?.refreshOnRead || undefined,
     };
+    this.#registration = new Registration(this.client, [owner].flat());
     this.#defaultTtl = ttl?.defaultTtl;
     this.#index = index && { embedder: embedderOf(index), fields: index.fields };
   }
@@ -120,6 +123,8 @@ export class LetheStore extends BaseStore {
       if (op.value === null) deleted.add(name);
       return this.#write(op, documents, deleted.has(name));
     });
+    const check = this.#registration.pending();
+    if (check) await check;
     return new Batch(settings, queries, guard).carryOut(operations, writes);
   }
 

@@ -29,6 +29,7 @@ from ._batch import Batch, Step
 from ._current import current_guard, current_run, resuming
 from ._handover import hand_over
 from ._options import check_options, indexes_all, left_out, paths
+from ._registry import Registration
 from ._templates import Templates
 
 Vectors = dict[str, list[float]]
@@ -122,6 +123,7 @@ class LetheStore(Connected, BaseStore):
         self.embeddings = ensure_embeddings(index.get("embed")) if index else None
         self._embedding_model = embedding_model or _model_of(index)
         self._templates = Templates(owner)
+        self._registration = Registration(self.client, self._templates.texts)
         # Fusing raised recall to 0.703, from 0.421 by embedding alone (docs/guide/search.md, journal/text-search.md).
         # It is off because callers of a LangGraph store expect cosines. Turn it on unless they compare scores with a
         # threshold.
@@ -212,7 +214,7 @@ class LetheStore(Connected, BaseStore):
         batch = Batch(
             self.client, self._templates, queries, self._embedding_model, self._fuse, self._scan_owners, guard
         )
-        return batch.plan(ops, writes)
+        return self._registration.before(batch.plan(ops, writes))
 
     def _write(self, op: PutOp, documents: Vectors, *, afresh: bool) -> Step:
         owner, namespace = self._templates.stored(op.namespace)

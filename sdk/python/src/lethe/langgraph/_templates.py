@@ -53,8 +53,8 @@ class Templates:
     """Patterns such as "memories/{owner}", in which "{any}" is any one label. The first that fits wins."""
 
     def __init__(self, templates: str | Sequence[str]) -> None:
-        self._texts = [templates] if isinstance(templates, str) else list(templates)
-        self._templates = [_Template(text) for text in self._texts]
+        self.texts = (templates,) if isinstance(templates, str) else tuple(templates)
+        self._templates = [_Template(text) for text in self.texts]
         if not self._templates:
             raise ValueError('owner must be one or more templates, such as "memories/{owner}"')
 
@@ -90,7 +90,7 @@ class Templates:
 
     def no_owner(self, namespace: Sequence[str]) -> InvalidRequestError:
         return InvalidRequestError(
-            f"the namespace {tuple(namespace)} names no single owner; it must begin as {' or '.join(self._texts)} does"
+            f"the namespace {tuple(namespace)} names no single owner; it must begin as {' or '.join(self.texts)} does"
         )
 
     def _places(self, prefix: Sequence[str], wildcards: bool) -> set[_Places]:

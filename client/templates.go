@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Templates returns the lists of LangGraph owner templates that the cluster knows, oldest first.
+// Like the calls that change them, it gets ErrNeedsFloor below store floor 7.
+func (c *Client) Templates(ctx context.Context) ([][]string, error) {
+	return c.onTemplates(ctx, wire.ListTemplates, nil)
+}
+
+// RegisterTemplates adds a list, and returns all. It is refused if a known one places some namespace otherwise.
+func (c *Client) RegisterTemplates(ctx context.Context, list []string) ([][]string, error) {
+	return c.onTemplates(ctx, wire.RegisterTemplates, list)
+}
+
+// AllowTemplates adds a list whatever the others place, and returns all.
+func (c *Client) AllowTemplates(ctx context.Context, list []string) ([][]string, error) {
+	return c.onTemplates(ctx, wire.AllowTemplates, list)
+}
+
+// ForgetTemplates drops a list, and returns the others. It moves no item, and stops no store that is running.
+func (c *Client) ForgetTemplates(ctx context.Context, list []string) ([][]string, error) {
+	return c.onTemplates(ctx, wire.ForgetTemplates, list)
+}
+
+func (c *Client) onTemplates(ctx context.Context, verb wire.Verb, list []string) ([][]string, error) {
+	// An older leader would log the verb, even the one that only reads.
+	if c.link.session.StoreFloor() < memory.KnownTemplates {
+		store, err := c.Floor(ctx, memory.StoreFleet)
+		if err != nil {
+			return nil, err
+		}
+		if store.Floor < memory.KnownTemplates {
+			return nil, wire.ErrTemplatesNeedFloor
+		}
+	}
+	reply, err := c.control(ctx, wire.Call{Verb: verb, Templates: list})
+	return append([][]string{}, reply.Templates...), err
+}

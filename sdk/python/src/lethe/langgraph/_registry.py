@@ -1,0 +1,56 @@
+"""Has the cluster check a store's templates once, since other templates would miss stored items without an error."""
+
+import json
+import math
+from typing import TypeVar
+from weakref import WeakKeyDictionary
+
+from .._client import Lethe
+from .._clock import Validity, elapsed
+from .._errors import NotFoundError, OverloadedError, UnavailableError
+from .._session import Options, Plan
+
+T = TypeVar("T")
+
+_ASK_AGAIN_AFTER = 60  # seconds, while the cluster is too old to check
+
+# When each list is next to be checked. It is kept by client, since some programs make a store for each request.
+_due: WeakKeyDictionary[Lethe, dict[tuple[str, ...], float]] = WeakKeyDictionary()
+
+
+class Registration:
+    """The check of one store's templates."""
+
+    def __init__(self, client: Lethe, templates: tuple[str, ...]) -> None:
+        self._client = client
+        self._templates = templates
+        self._due = _due.setdefault(client, {})
+
+    def before(self, plan: Plan[T]) -> Plan[T]:
+        """Gives the plan, behind a check if one is due."""
+        if elapsed() < self._due.get(self._templates, -math.inf):
+            return plan
+        return self._check_before(plan)
+
+    def _check_before(self, plan: Plan[T]) -> Plan[T]:
+        has_served = self._templates in self._due
+        if has_served:  # so that only this call waits
+            self._due[self._templates] = elapsed() + _ASK_AGAIN_AFTER
+        body = {"templates": list(self._templates)}
+        try:
+            checked = yield from self._client._call("/v1/templates/check", body, _is_checked, Options(new_path=True))
+        except NotFoundError:  # a gateway of store version 6
+            checked = False
+        except (UnavailableError, OverloadedError):
+            if not has_served:
+                raise
+            checked = False
+        except Exception:
+            self._due.pop(self._templates, None)
+            raise
+        self._due[self._templates] = math.inf if checked else elapsed() + _ASK_AGAIN_AFTER
+        return (yield from plan)
+
+
+def _is_checked(reply: bytes, _: Validity) -> bool:
+    return bool(json.loads(reply)["checked"])
