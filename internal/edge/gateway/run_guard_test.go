@@ -26,7 +26,8 @@ func TestAGuardHoldsABatchToItsReads(t *testing.T) {
 	c.ok(api.PathErase, `{"owner": "ana", "scope": "key", "namespace": [], "key": "turn"}`)
 	c.refused(409, memory.StaleEpoch, api.PathBatch, guarded(read))
 	c.ok(api.PathErase, `{"owner": "ana", "scope": "key", "namespace": [], "key": "fact"}`)
-	c.ok(api.PathBatch, guarded(read+`, "deletes": [{"key": "fact", "epoch": 2}]`))
+	c.refused(409, memory.StaleEpoch, api.PathBatch, guarded(read+`, "deletes": [{"key": "fact", "epoch": 2}]`)) // another has erased its source
+	c.ok(api.PathBatch, guarded(read+`, "deletes": [{"key": "turn", "epoch": 1}, {"key": "fact", "epoch": 2}]`))
 
 	for _, bad := range []string{
 		guarded(`"reads": [{"key": "", "epoch": 0, "revision": 1}]`),
