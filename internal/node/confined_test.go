@@ -129,10 +129,17 @@ func TestAConfinedKeyReadsOnlyItsOwnersTraces(t *testing.T) {
 }
 
 // Store version 2 let a name pass from one owner to another, so its former place may be another tenant's.
-func withAReusedName(t *testing.T) *cluster {
+func withAReusedName(t *testing.T) *cluster { return withAReusedNameAt(t, memory.StoreVersion) }
+
+func withAReusedNameAt(t *testing.T, floor memory.Version) *cluster {
 	c := newClusterAt(t, 2)
 	c.rollBack(sale)
 	c.reuseName()
+	if floor < memory.StoreVersion { // or this build would raise it straight to its own
+		c.members[0].restartOn(floor)
+		c.until("the older binary serves", func() bool { return c.storeFloor().Floor == floor.EntryFloor() })
+		c.raiseFloorWith(nil, floor)
+	}
 	c.upgrade()
 	c.outwaitRepeats()
 	return c
@@ -242,7 +249,7 @@ func (c *cluster) raiseFloorWith(key *wire.Credential, floor memory.Version) {
 
 // withAKeyToGuess has acme write under idempotency key 1, at a store floor.
 func withAKeyToGuess(t *testing.T, floor memory.Version) (*cluster, *wire.Credential) {
-	c := withAReusedName(t)
+	c := withAReusedNameAt(t, floor)
 	admin, globex := c.confine("globex:")
 	c.raiseFloorWith(admin, floor)
 	if err := c.putWith(admin, 1, "acme:bo"); err != nil {

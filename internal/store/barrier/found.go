@@ -12,18 +12,21 @@ const maxRowsSought = 1024
 
 // HasLive reports whether the owner has a live record. That is not known if too many dead rows come first.
 func (o *Owner) HasLive() (has, known bool) {
-	return o.seekLive(o.Rows(Anywhere, Newest), func(*Row) bool { return true })
+	return o.seekLive(o.Rows(Anywhere, Newest), 0, func(*Row) bool { return true })
 }
 
 // HasLiveIn is HasLive for what an erase of a namespace would cover at this moment.
 func (o *Owner) HasLiveIn(ns memory.Namespace, at erase.Moment) (has, known bool) {
 	scope := o.Names.at(at).Reach(ns, true)
-	return o.seekLive(o.Rows(scope, Newest), func(row *Row) bool { return o.Names.Covers(at, ns, row.name) })
+	return o.seekLive(o.Rows(scope, Newest), o.ErasedUpTo(ns), func(row *Row) bool { return o.Names.Covers(at, ns, row.name) })
 }
 
-func (o *Owner) seekLive(rows iter.Seq[*Row], covered func(*Row) bool) (has, known bool) {
+func (o *Owner) seekLive(rows iter.Seq[*Row], erasedUpTo uint64, covered func(*Row) bool) (has, known bool) {
 	sought := 0
 	for row := range rows {
+		if row.revision <= erasedUpTo {
+			break
+		}
 		if sought == maxRowsSought {
 			return false, false
 		}
