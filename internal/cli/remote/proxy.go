@@ -31,7 +31,7 @@ func afterHiddenCopy(last error) error {
 	switch memory.CodeOf(last) {
 	case "", memory.OutcomeUnknown:
 		return last
-	case memory.RevisionMismatch, memory.StaleEpoch, memory.NotFound, memory.ExpiryRequired: // remembered under its key
+	case memory.RevisionMismatch, memory.StaleEpoch, memory.OwnerClosed, memory.NotFound, memory.ExpiryRequired: // remembered under its key
 		return last
 	default:
 		return memory.Errorf(memory.OutcomeUnknown, "the write may have been applied, if a proxy has repeated it; its last attempt ended with: %v", last)

@@ -105,6 +105,21 @@ func TestAProxysJSONLeavesAWriteInDoubt(t *testing.T) {
 	}
 }
 
+func TestAClosedOwnersRefusalHoldsForACopyThatAProxyMayHaveSent(t *testing.T) {
+	var calls atomic.Uint64
+	g, _ := fakeGateway(t, 1, func(w http.ResponseWriter, _ *http.Request) {
+		code := memory.OwnerClosed
+		if calls.Add(1) == 1 {
+			code = memory.Overloaded
+		}
+		w.WriteHeader(api.HTTPStatus(code))
+		fmt.Fprintf(w, `{"error": {"code": %q, "message": "no"}}`, string(code))
+	})
+	if err := g.Send(t.Context(), NewRequest(api.PathPut, &api.Put{}), nil); memory.CodeOf(err) != memory.OwnerClosed {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestTheVersionFollowsTheFloor(t *testing.T) {
 	var floor atomic.Uint64
 	g, _ := fakeGateway(t, 0, func(w http.ResponseWriter, r *http.Request) {

@@ -25,6 +25,7 @@ from lethe import (
     NotRepeatableError,
     OutcomeUnknownError,
     OverloadedError,
+    OwnerClosedError,
     Put,
     RevisionMismatchError,
     UnavailableError,
@@ -165,6 +166,14 @@ def test_a_write_in_doubt_stays_in_doubt(connect, proxy, owner, first):
     proxy.faults = [first, refuse(403, "below_floor")]
     with pytest.raises(OutcomeUnknownError):
         connect(proxy.url).put(owner, [], "k", 1, ttl=60)
+
+
+def test_a_closed_owners_refusal_holds_for_an_attempt_whose_reply_was_lost(connect, proxy, other, owner):
+    other.erase_owner(owner)
+    proxy.faults = [lose]
+    with pytest.raises(OwnerClosedError):
+        connect(proxy.url).put(owner, [], "k", 1, ttl=60)
+    assert len(proxy.seen) == 2
 
 
 def test_a_renewal_with_no_time_to_read_again_is_unavailable(connect, proxy, owner):

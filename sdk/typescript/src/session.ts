@@ -38,7 +38,7 @@ const FAULTS = new Map<string, Failure["fault"]>([
   ["below_floor", "gateway"], // during a drain, only those that already hold a lease serve an old version
 ]);
 // The cluster remembers these under the write's id, so they speak for every attempt at it.
-const SETTLED = new Set(["revision_mismatch", "stale_epoch", "not_found", "expiry_required"]);
+const SETTLED = new Set(["revision_mismatch", "stale_epoch", "owner_closed", "not_found", "expiry_required"]);
 // A proxy may have sent an earlier copy, which need not have got these.
 const OF_ONE_COPY = new Set([...FAULTS.keys(), "unauthenticated"]);
 const PROXY_GOT_NO_REPLY = new Set([502, 504]);

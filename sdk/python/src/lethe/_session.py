@@ -66,7 +66,7 @@ _FAULTS = {
     "below_floor": _Fault.GATEWAY,  # during a drain, only those that already hold a lease serve an old version
 }
 # The cluster remembers these under the write's id, so they speak for every attempt at it.
-_SETTLED = {"revision_mismatch", "stale_epoch", "not_found", "expiry_required"}
+_SETTLED = {"revision_mismatch", "stale_epoch", "owner_closed", "not_found", "expiry_required"}
 # A proxy may have sent an earlier copy, which need not have got these.
 _OF_ONE_COPY = {*_FAULTS, "unauthenticated"}
 _PROXY_GOT_NO_REPLY = (502, 504)
