@@ -71,6 +71,6 @@ func describeImport(w io.Writer, counts transfer.Imported) {
 	}
 	skipped(counts.Unchanged, "the memory is there already")
 	skipped(counts.Expired, "expires_at has passed, or a policy has ended the memory")
-	skipped(counts.Erased, "an erase in this cluster covers the memory, or one of its ancestors")
+	skipped(counts.Erased, "an erase in this cluster covers the memory or one of its ancestors, or has closed its owner until `lethe reopen`")
 	skipped(counts.Changed, "the memory has been rewritten in this cluster, or has gone from it")
 }

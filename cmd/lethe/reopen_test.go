@@ -14,3 +14,11 @@ func TestAnEraseClosesItsOwnerAndWarnsOfAMiss(t *testing.T) {
 	term.expect(0, `lethe erase -o bo --all`, "The owner is closed", "found no live memory")
 	term.expect(0, `lethe reopen -o bo && `+save, "The owner is open")
 }
+
+func TestAnImportSaysWhyAClosedOwnersNewLineStaysOut(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	const load = `echo '{"owner": "bo", "key": "new", "value": 1, "ttl_seconds": 600}' | lethe import -`
+	term.expect(0, `lethe erase -o bo --all && `+load, "Imported 0 memories", "has closed its owner", "lethe reopen")
+	term.expect(0, `lethe reopen -o bo && `+load, "Imported 1 memory")
+}

@@ -57,7 +57,7 @@ func (c *call) putCopy(ctx context.Context, owner string, p api.Put) (*api.Writt
 
 var skipped = map[client.Verdict]*memory.Error{
 	client.LineExpired: memory.Errorf(memory.InvalidRequest, "expires_at has passed, or a policy has ended the memory"),
-	client.LineErased:  memory.Errorf(memory.StaleEpoch, "the memory, or one of its ancestors, has been erased since this copy was made"),
+	client.LineErased:  memory.Errorf(memory.StaleEpoch, "the memory, or one of its ancestors, has been erased since this copy was made, or its owner is closed until reopen_owner"),
 	client.LineChanged: memory.Errorf(memory.RevisionMismatch, "the memory has been rewritten, or has gone, since this copy was made"),
 }
 
