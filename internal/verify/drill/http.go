@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"encoding/json"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -33,7 +34,7 @@ func (h overHTTP) send(ctx context.Context, call *workload.Call, stamp func()) (
 	}
 
 	var results []check.Result
-	err := h.gateway.Send(ctx, request, func(data []byte) error {
+	take := func(data []byte) error {
 		var reply anyReply
 		if err := json.Unmarshal(data, &reply); err != nil {
 			return err
@@ -47,8 +48,18 @@ func (h overHTTP) send(ctx context.Context, call *workload.Call, stamp func()) (
 		}
 		stamp()
 		return nil
-	})
+	}
+	err := h.gateway.Send(ctx, request, take)
+	if knowsNoClosing(err) { // so the floor is 6, where every owner's erase clears
+		request.Body = &api.Erase{Owner: call.Owner, Scope: api.OwnerScope}
+		err = h.gateway.Send(ctx, request, take)
+	}
 	return results, err
+}
+
+// knowsNoClosing tells the refusal of a gateway of store version 6, which a worker meets in a roll back.
+func knowsNoClosing(err error) bool {
+	return memory.CodeOf(err) == memory.InvalidRequest && strings.Contains(err.Error(), `unknown field "close"`)
 }
 
 // bodyOf returns an operation as a request of its own, and as part of a batch.
