@@ -138,7 +138,8 @@ func withAReusedNameAt(t *testing.T, floor memory.Version) *cluster {
 	if floor < memory.StoreVersion { // or this build would raise it straight to its own
 		c.members[0].restartOn(floor)
 		c.until("the older binary serves", func() bool { return c.storeFloor().Floor == floor.EntryFloor() })
-		c.raiseFloorWith(nil, floor)
+		raise := wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: floor}
+		c.until("the floor is raised", func() bool { return c.call(raise).Floor.Floor == floor })
 	}
 	c.upgrade()
 	c.outwaitRepeats()
