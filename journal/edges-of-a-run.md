@@ -16,6 +16,7 @@ A guard for all owners would need the start as a time, and so two clocks that ag
 `acme/ana/trip` may be a thread of `acme` or of `acme/ana`. Comparing with the owner that the run's store uses would miss every run without a store.
 So a save is refused if the id has more labels than the template, unless the template says that it may. Reads and deletes pass, so old threads can be removed.
 The escape is `{slash}`. Percent signs were rejected, since programs that already quote their ids would have found their threads under another owner.
+Any escape is some name that version 6 could store, and that owner's threads then seemed empty. So a read that finds nothing, and a delete, look under the unescaped name too, and refuse if the thread is there.
 
 ## What stays a limit
 

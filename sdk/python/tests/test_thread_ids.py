@@ -5,7 +5,7 @@ from conftest import dev, rename
 from langgraph.checkpoint.base import empty_checkpoint
 from test_saver import chat, on, saver_on, say
 
-from lethe import InvalidRequestError, StaleEpochError
+from lethe import ConflictError, InvalidRequestError, StaleEpochError
 from lethe.langgraph import LetheSaver, thread_id
 
 
@@ -43,10 +43,12 @@ def save_as_version_6(saver, user):
     return chat().compile(checkpointer=old).invoke(say("hi"), on("{owner}/trip"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the id now names the owner with a slash")
-def test_a_thread_of_an_owner_whose_name_has_the_escape_still_opens(saver, owner):
-    values = save_as_version_6(saver, user := owner + "{slash}ana")
-    assert chat().compile(checkpointer=saver).get_state(on(f"{user}/trip")).values == values
+def test_a_thread_of_an_owner_whose_name_has_the_escape_does_not_pass_for_an_empty_one(saver, owner):
+    save_as_version_6(saver, user := owner + "{slash}ana")
+    with pytest.raises(ConflictError, match="rename that owner"):
+        chat().compile(checkpointer=saver).get_state(on(f"{user}/trip"))
+    with pytest.raises(ConflictError, match="rename that owner"):
+        saver.delete_thread(f"{user}/trip")
 
 
 def test_such_a_thread_opens_once_its_owner_is_renamed(tmp_path):

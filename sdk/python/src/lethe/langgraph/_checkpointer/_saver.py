@@ -41,7 +41,7 @@ from .._options import check_options
 from .._runs import Run, threads_around, visits_in
 from .._store import Connected
 from .._templates import Templates
-from .._thread_ids import ANY_MORE, check_length, escaped, unescaped
+from .._thread_ids import ANY_MORE, check_length, check_no_namesake, escaped, unescaped
 from .._visits import Visit
 from . import _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
 from ._chain import chain_of
@@ -117,6 +117,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             if thread.run:
                 yield from _clocks.wait_past(head.record.key)
             return found
+        yield from self._check_no_namesake(thread)
         if not (ns or id):
             yield from _checkpoints.check_new(thread)
         # LangGraph would start the graph anew, with an old snapshot or the answer to a question that has gone.
@@ -298,6 +299,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         if strategy not in ("keep_latest", "delete"):
             raise ValueError(f'strategy must be "keep_latest" or "delete", not {strategy!r}')
         threads = [self._thread(id, None) for id in _ids("thread_ids", thread_ids)]
+        for thread in threads:
+            yield from self._check_no_namesake(thread)
         if threads and strategy == "keep_latest":
             yield from check_may_prune(threads[0])
         for thread in threads:
@@ -355,6 +358,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         """Only saves ask, so that a thread which was saved under such an id can still be read and deleted."""
         if self._template:
             check_length(thread.id, self._template)
+
+    def _check_no_namesake(self, thread: Thread) -> Plan[None]:
+        if self._template:
+            yield from check_no_namesake(self.client, thread.owner, thread.namespace)
 
     def _place(self, config: RunnableConfig) -> tuple[Thread, str, str | None]:
         """Gives the thread, the checkpoint's namespace and its id."""
