@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -174,11 +175,16 @@ func TestATargetShowsALoneNodeThatItsStoreIsStale(t *testing.T) {
 }
 
 // eraseAtAClone has all replicas of a shard see one clone, and the other nodes the target.
-func eraseAtAClone(t *testing.T) (*cluster, directory) {
+func eraseAtAClone(t *testing.T, othersRun bool) (*cluster, directory) {
 	c, target, mounts := newClusterWithMounts(t, 5)
 	clone := target.cloned()
 	for _, id := range c.leader().shard().Roster.Voters {
 		mounts[id] = clone
+	}
+	for _, m := range c.members {
+		if !othersRun && mounts[m.id] == nil {
+			m.kill()
+		}
 	}
 	confirmed := c.confirms(wire.Op{Kind: wire.EraseOwner})
 	c.wait(10 * time.Second)
@@ -191,10 +197,17 @@ func eraseAtAClone(t *testing.T) (*cluster, directory) {
 }
 
 func TestNoEraseIsUndoneThoughAllOfItsReplicasSeeOneClone(t *testing.T) {
-	c, target := eraseAtAClone(t)
+	c, target := eraseAtAClone(t, true)
 	if c.adopt(target); !c.confirms(eraseKey("other")) || c.restorable(target) > 0 || c.problem() != "" {
 		t.Errorf("after the adoption erases wait or are undone, and the problem is %q", c.problem())
 	}
+}
+
+func TestNoEraseIsUndoneJustAfterAllRunningNodesSawOneClone(t *testing.T) {
+	if openbug.Reproduces(t, "the restore undoes it") {
+		return
+	}
+	eraseAtAClone(t, false)
 }
 
 func TestALoneNodeRestartsAfterAnOutageOfItsTarget(t *testing.T) {
