@@ -12,6 +12,7 @@ It is refused if a known list places some namespace otherwise, until the operato
 - **Gateways judge by a copy,** which they fetch every 5 s. A known list costs no call to the control group, so a new process serves while that is down.
   A new list is logged once, and the log compares it again, since two may race.
 - **Only a key that can save for all owners registers.** Otherwise one tenant could lock the others out. A gateway registers its own list as itself.
+- **The lists travel in the target's pulse,** as waiting policies do, since no shard knows them.
 
 | Option, by reasoning | Why not |
 |---|---|
@@ -19,7 +20,7 @@ It is refused if a known list places some namespace otherwise, until the operato
 | Send the templates with each call | Every call would pay for a setting that seldom changes. |
 | Serve a new list unchecked while the control group is down | Its puts would land where the other stores do not look. Waiting costs only time. |
 | Check again on a timer | A store that still runs would register a list that the operator has just forgotten. |
-| Put the lists into backups | Not built. Every store starts anew after a restore and registers again, so the lists are missed only if the templates change in that same step. |
+| Keep the lists out of backups, since stores register again | It was built first. After a restore a changed list was taken on trust, and of two allowed apps the second would be refused. |
 
 **Limits.** No cluster recorded templates below floor 7, so the first list is taken on trust. Lists are compared, and not the namespaces in use:
 an app with `{owner}` is refused beside one with `memories/{owner}`, although no user may be called `memories`. One `allow` settles that.

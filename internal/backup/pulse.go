@@ -30,6 +30,8 @@ type pulse struct {
 	Stream uint64      `json:"stream,omitzero"`
 	Tick   wire.Tick   `json:"tick,omitzero"`
 	Leaps  []wire.Leap `json:"leaps,omitempty"`
+
+	Templates [][]string `json:"templates,omitempty"` // from store floor 7
 }
 
 func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
@@ -41,7 +43,7 @@ func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 			return err
 		}
 	}
-	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps})
+	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates})
 }
 
 // catchUp takes the waiting policies from a revision that was made after the pulse.

@@ -287,6 +287,7 @@ func (m *Machine) Pulse() *wire.Task {
 	}
 	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
 	e.Identity, e.Tick, e.Leaps = b.Order.Identity, m.Tick(), b.recentLeaps()
+	e.Templates = m.templates
 	if last := b.lastComplete(); last > b.Prune {
 		e.Newest = last
 	}

@@ -127,7 +127,7 @@ func (m *Machine) restoreTask() *wire.Task {
 		plan := b.Order.Restore
 		e := &wire.Task{
 			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0,
-			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered,
+			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered, Templates: m.templates,
 		}
 		if m.mendsBackups() {
 			e.Discard, e.Ceiling = b.datedAhead(), plan.Ceiling
@@ -161,6 +161,7 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 		r, plan := b.Restore, m.SealPlan(plan)
 		r.State, r.Backup, r.Rows, r.LaterCommits = wire.RestoreLoading, plan.Backup, plan.Rows, plan.LaterCommits
 		m.inherit(plan)
+		plan = m.inheritTemplates(plan)
 		b.order(func(o *wire.BackupOrder) { o.Restore = plan })
 		if !r.Rehearsal {
 			b.Kept, b.Order.Stream = result.Kept, wire.Stream{Location: r.Location, ID: r.Stream}

@@ -27,6 +27,19 @@ func (m *Machine) answerTemplates(call *wire.Call) wire.Reply {
 	return wire.Reply{Templates: m.templates}
 }
 
+// inheritTemplates takes on the lost cluster's lists in place of any others, since those placed the items.
+// It returns the plan without them, as no shard needs them.
+func (m *Machine) inheritTemplates(plan *wire.RestorePlan) *wire.RestorePlan {
+	if len(plan.Templates) == 0 {
+		return plan
+	}
+	m.templates = plan.Templates
+	m.save(layout.ControlTemplates.Key(), m.templates)
+	rest := *plan
+	rest.Templates = nil
+	return &rest
+}
+
 func (m *Machine) templatesAfter(verb wire.Verb, list templates.List) (templates.Registry, *memory.Error) {
 	if err := templates.Check(list); err != nil {
 		return nil, err

@@ -125,6 +125,8 @@ type RestorePlan struct {
 	Marked  bool     `json:"marked,omitzero"`   // the Marks cover every import, as the backup is from store floor 5 or later
 	// LaterCommits counts the last re-keys, which the evidence shows to have been committed under just these policies. It needs store floor 6.
 	LaterCommits int `json:"later_commits,omitzero"`
+
+	Templates [][]string `json:"templates,omitempty"` // that the lost cluster knew at its last pulse; from store floor 7
 }
 
 // Allows reports whether the lost cluster's floor had reached a policy.
@@ -202,7 +204,8 @@ type Task struct {
 	ProveEarlier bool          `json:"-"` // Seal: the result lists the earlier backups that can be restored
 	Complete     []memory.Time `json:"-"` // Seal: the earlier backups that the cluster takes for complete
 
-	Answers RestoreAnswers `json:"-"` // Plan
+	Answers   RestoreAnswers `json:"-"` // Plan
+	Templates [][]string     `json:"-"` // Own and Pulse: the lists of owner templates that the cluster knows
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim
