@@ -33,7 +33,7 @@ type registrar struct {
 	answered bool
 
 	ownPassed    atomic.Bool
-	ownUnchecked atomic.Bool  // the gateway's own list has served below the floor
+	ownUnchecked atomic.Bool  // the gateway's own list has served below the floor, and has not been refused since
 	ownRetryAt   atomic.Int64 // on host.Elapsed; until then it goes on so
 }
 
@@ -134,6 +134,8 @@ func (r *registrar) judgeOwn(ctx context.Context, own Templates) error {
 		r.ownPassed.Store(true)
 	case err == nil:
 		r.ownUnchecked.Store(true)
+	case errors.Is(err, memory.InvalidRequest): // no outage may undo a refusal
+		r.ownUnchecked.Store(false)
 	case r.ownUnchecked.Load() && errors.Is(err, memory.Unavailable): // a raise must not make it need the control group
 		r.ownRetryAt.Store(int64(host.Elapsed() + time.Minute))
 		return nil
