@@ -20,7 +20,8 @@ A prune asks for floor 7 by a field of a batch. A header would not do, since a g
 | In the shard, by a flag of the operation | The flag cannot be sent below floor 7, and a gateway learns of the raise after the shards. In between, the saver's own erases would be refused. |
 | **In the Go client, which every gateway uses** | The name alone decides, and floor 7 fences every client without the check. Nothing new is sent or logged. |
 
-A lease brings word of the raise only at its next renewal. So a client that has not heard of floor 7 asks the control group before such an erase. If that gives no answer in a second, the erase goes ahead as at floor 6.
+A lease brings word of the raise only at its next renewal. So a client that has not heard of floor 7 asks the control group before such an erase. If that gives no answer in a second, the erase gets `unavailable`.
+At first it went ahead, and a new gateway beside a node that paused for 3 s erased a head at floor 7. No other erase asks: not a whole one, not one with `part`, and not an older package's, which floor 7 fences anyway.
 
 A part is a namespace of `checkpoints`, an id, and one of the saver's six labels. To refuse everything below `checkpoints` and an id would have hit programs that keep other things there, such as `checkpoints/model/run-1`.
 

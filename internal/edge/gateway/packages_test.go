@@ -45,6 +45,8 @@ func TestTheStoreFloorFencesPackages(t *testing.T) {
 	status := api.HTTPStatus(memory.BelowFloor)
 	c.refused(status, memory.BelowFloor, api.PathList, list, python)
 	c.refused(status, memory.BelowFloor, api.PathList, list, at(memory.StoreVersion-1))
+	const part = `{"owner": "ana", "scope": "namespace", "namespace": ["checkpoints", "trip", "heads"]}`
+	c.refused(status, memory.BelowFloor, api.PathErase, part, python) // and is not told to say what it cannot
 
 	const batch = `{"owner": "ana", "operations": [{"get": {"namespace": [], "key": "k"}}], "if_store_floor": %d}`
 	c.ok(api.PathBatch, fmt.Sprintf(batch, memory.StoreVersion))
