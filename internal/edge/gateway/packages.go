@@ -25,12 +25,14 @@ func undeclaredStoreVersion(r *http.Request) memory.Version {
 }
 
 // isTypeScriptPackage looks for a package that gave no name. It always sent two optional headers
-// of ours, and none of those that HTTP libraries add by themselves.
+// of ours and a bare content type, and none of the headers that HTTP libraries add by themselves.
 func isTypeScriptPackage(h http.Header) bool {
 	hasOurs := h[api.HeaderProcess] != nil && h[api.HeaderTimeout] != nil
 	connection := h.Get("Connection")
 	ownConnection := connection == "" || strings.Contains(connection, "lethe-direct")
-	return hasOurs && ownConnection && h["User-Agent"] == nil && h["Accept"] == nil && h["Accept-Encoding"] == nil
+	ownType := h.Get("Content-Type") == "application/json"
+	ofLibrary := h["User-Agent"] != nil || h["Accept"] != nil || h["Accept-Encoding"] != nil
+	return hasOurs && ownConnection && ownType && !ofLibrary
 }
 
 // explainOldPackage returns nil unless the store floor has refused the caller's package.

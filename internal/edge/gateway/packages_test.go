@@ -13,13 +13,14 @@ import (
 )
 
 func TestAnOldPackageIsKnownByItsHeaders(t *testing.T) {
-	const ours = "Lethe-Process: web-1|Lethe-Timeout-Ms: 100"
+	const ours = "Lethe-Process: web-1|Lethe-Timeout-Ms: 100|Content-Type: application/json"
 	for headers, want := range map[string]memory.Version{
 		"User-Agent: lethe-python": 6,
 		ours:                       6,
 		ours + "|Connection: keep-alive, lethe-direct": 6,
 		ours + "|Connection: keep-alive":               memory.StoreVersion, // Node's http
 		ours + "|Accept-Encoding: identity":            memory.StoreVersion, // Python's http.client
+		ours + "; charset=utf-8":                       memory.StoreVersion, // a library that adds no header of its own
 		ours + "|User-Agent: curl/8.5.0":               memory.StoreVersion,
 		"Lethe-Process: web-1":                         memory.StoreVersion,
 	} {
