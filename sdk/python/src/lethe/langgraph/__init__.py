@@ -2,7 +2,7 @@
 
 from typing import TYPE_CHECKING
 
-from . import _streams  # noqa: F401  # which wraps a graph's streams
+from . import _bounds, _streams  # noqa: F401  # they check the versions, and then wrap a graph's streams
 from ._store import LetheStore
 from ._thread_ids import thread_id
 
