@@ -30,4 +30,7 @@ It refuses only if the thread as spelled has nothing, so every live record stays
 
 ## MCP
 
-A list leaves out those namespaces. To join several pages would show records from a reply that may have lapsed, since only a tool's last reply is checked. So the tool reads again with a larger limit, until one page has enough memories.
+A list leaves out the unindexed records of those namespaces. By the name alone, a user's memory in `checkpoints/game/values` was found by a search, but could not be read or forgotten.
+No saver has ever indexed a record, so a forget there looks first, and erases only what is indexed.
+
+To join several pages would show records from a reply that may have lapsed, since only a tool's last reply is checked. So the tool reads again with a larger limit, until one page has enough memories.

@@ -17,6 +17,20 @@ func insideConversation(namespace []string) bool {
 	return memory.NewNamespace(namespace...).InsideConversation()
 }
 
+// isInner tells the saver's records, which it never indexes, from memories that only lie in such a namespace.
+func isInner(m *api.Memory) bool {
+	unindexed := m.Index != nil && !*m.Index
+	return unindexed && insideConversation(m.Namespace)
+}
+
+// forgetBesideConversation erases nothing that it has not seen to be a memory.
+func (t *Toolbox) forgetBesideConversation(ctx context.Context, in nameInput) (string, error) {
+	if _, err := t.get(ctx, in); err != nil {
+		return "", err
+	}
+	return t.erase(ctx, &api.Erase{Owner: t.Owner, Scope: api.KeyScope, Namespace: in.Namespace, Key: &in.Key, Part: true})
+}
+
 // maxListReads bounds the work of one list. Its cursor then lets the model go on.
 const maxListReads = 32
 
@@ -32,7 +46,7 @@ func (t *Toolbox) listMemories(ctx context.Context, list *api.List) (text string
 			var memories []api.Memory
 			places, size, cursor = nil, len(page.Memories), page.Cursor
 			for at, m := range page.Memories {
-				if !insideConversation(m.Namespace) {
+				if !isInner(&m) {
 					places, memories = append(places, at), append(memories, m)
 				}
 			}

@@ -19,7 +19,7 @@ func TestAListShowsEachMemoryAndNoConversation(t *testing.T) {
 		var all []api.Memory
 		var want, got []string
 		for i := 1; i <= 25*every; i++ {
-			m := api.Memory{Name: api.Name{Namespace: heads, Key: strconv.Itoa(i)}, Value: []byte("1")}
+			m := api.Memory{Name: api.Name{Namespace: heads, Key: strconv.Itoa(i)}, Value: []byte("1"), Index: new(false)}
 			if i%every == 0 {
 				m.Namespace, want = nil, append(want, m.Key)
 			}
@@ -53,7 +53,13 @@ func TestAListShowsEachMemoryAndNoConversation(t *testing.T) {
 }
 
 func TestNoToolTouchesAConversation(t *testing.T) {
-	tools := &Toolbox{Store: func(context.Context, string, any, func([]byte) error) error { return nil }}
+	record := &api.Memory{Name: api.Name{Namespace: heads, Key: "1"}, Value: []byte("1"), Index: new(false)}
+	tools := &Toolbox{Store: func(_ context.Context, path string, _ any, prepare func([]byte) error) error {
+		if path != api.PathGet {
+			t.Errorf("a tool calls %s", path)
+		}
+		return prepare(api.Append(nil, &api.Found{Memory: record}))
+	}}
 	name := nameInput{Namespace: heads, Key: "1"}
 	_, forgot := tools.forget(t.Context(), name)
 	_, got := tools.get(t.Context(), name)

@@ -142,18 +142,19 @@ type nameInput struct {
 var errNoMemory = memory.Errorf(memory.NotFound, "there is no memory with this key in this namespace; a search or a list shows those that there are")
 
 func (t *Toolbox) get(ctx context.Context, in nameInput) (string, error) {
-	if insideConversation(in.Namespace) {
-		return "", errConversation
-	}
-	missing := false
+	var missing, inner bool
 	text, err := ask(ctx, t, api.PathGet, &api.Get{Name: api.Name{Owner: t.Owner, Namespace: in.Namespace, Key: in.Key}}, func(found *api.Found) any {
 		if missing = found.Memory == nil; missing {
 			return found
 		}
+		inner = isInner(found.Memory)
 		return show(found.Memory, maxFetchedBytes)
 	})
 	if err == nil && missing {
 		return "", errNoMemory
+	}
+	if err == nil && inner {
+		return "", errConversation
 	}
 	return text, err
 }
@@ -162,7 +163,7 @@ func (t *Toolbox) get(ctx context.Context, in nameInput) (string, error) {
 // that got the name wrong would tell the user that the memory is gone.
 func (t *Toolbox) forget(ctx context.Context, in nameInput) (string, error) {
 	if insideConversation(in.Namespace) {
-		return "", errConversation
+		return t.forgetBesideConversation(ctx, in)
 	}
 	_, looked := t.get(ctx, in)
 	erase := &api.Erase{Owner: t.Owner, Scope: api.KeyScope, Namespace: append([]string{}, in.Namespace...), Key: &in.Key}

@@ -1,6 +1,10 @@
+import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+
+from langgraph.graph import START, MessagesState, StateGraph
+from lethe.langgraph import LetheSaver
 
 from harness import Cluster, Json, end, name, spawn, until
 
@@ -25,3 +29,31 @@ def test_a_gateway_that_cannot_learn_the_floor_erases_no_part() -> None:
     assert c.insist("/v1/erase", ERASE).code == "invalid_request"
     c.call("/v1/erase", {**ERASE, "part": True})
     assert not c.get("ana", HEAD)
+
+
+def use_tool(c: Cluster, tool: str, arguments: Json) -> str:
+    message = {"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": tool, "arguments": arguments}}
+    headers = {
+        "Lethe-Owner": "ana",
+        "Content-Type": "application/json",
+        "Accept": "application/json, text/event-stream",
+    }
+    return str(c.attempt("/mcp", message, headers=headers).body["result"]["content"][0]["text"])
+
+
+def test_mcp_tells_a_memory_from_the_records_of_a_conversation() -> None:
+    c, mine = Cluster(), "checkpoints/game/values/level"
+    saver = LetheSaver(c.url, owner="{owner}/*", ttl={"default_ttl": 60})
+    builder = StateGraph(MessagesState).add_node("echo", lambda state: state).add_edge(START, "echo")
+    builder.compile(checkpointer=saver).invoke({"messages": []}, {"configurable": {"thread_id": "ana/trip"}})
+    records = list(saver.client.all("ana"))
+    assert records
+    c.put("ana", mine, {"text": "the dragon"})
+
+    assert [each["key"] for each in json.loads(use_tool(c, "list_memories", {}))["memories"]] == ["level"]
+    for each in records:
+        for tool in "get_memory", "forget_memory":
+            assert "inner records" in use_tool(c, tool, {"namespace": each.namespace, "key": each.key})
+    assert "the dragon" in use_tool(c, "get_memory", name(mine))
+    assert "receipt" in use_tool(c, "forget_memory", name(mine))
+    assert c.keys("ana") == sorted(each.key for each in records)

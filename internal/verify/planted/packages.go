@@ -24,7 +24,7 @@ var packageBugs = []bug{
 	{
 		name: "mcp-lists-conversations", promise: check.Linearizable,
 		mistake: "A model is shown the saver's records as memories.",
-		edits:   []edit{{"edge/toolbox/conversations.go", `!insideConversation(m.Namespace)`, `true`}},
+		edits:   []edit{{"edge/toolbox/conversations.go", `!isInner(&m)`, `true`}},
 		test:    test{"edge/toolbox", "TestAListShowsEachMemoryAndNoConversation"},
 	},
 }
