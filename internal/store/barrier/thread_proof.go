@@ -25,10 +25,11 @@ type ThreadProof struct {
 type standing int
 
 const (
-	inPlace  standing = iota // in its thread, or in a part that moves with it
-	astray                   // its thread is known, but does not move it
-	unproven                 // its thread is not known
-	setApart                 // it was unproven
+	inPlace   standing = iota // in its thread, or in a part that moves with it
+	astray                    // its thread is known, but does not move it
+	unproven                  // its thread is not known
+	ambiguous                 // it is in a thread however a re-key ends, but its put may have named another
+	setApart                  // it was unproven or ambiguous
 )
 
 func (p ThreadProof) standingOf(l Live) standing {
@@ -40,11 +41,13 @@ func (p ThreadProof) standingOf(l Live) standing {
 	if in && (!threads.Rekeyed() || !p.isOfVersion5(l)) {
 		return inPlace
 	}
-	if !threads.Proves(name, origin) {
-		return unproven
-	}
-	if in {
+	switch proven := threads.Proves(name, origin); {
+	case in && proven:
 		return inPlace
+	case in:
+		return ambiguous
+	case !proven:
+		return unproven
 	}
 	if home, _ := l.home(); l.isInPartOf(home) {
 		return inPlace
@@ -55,7 +58,7 @@ func (p ThreadProof) standingOf(l Live) standing {
 // Changes reports whether the pass has yet to move a record with a shared lifetime, or to set it apart.
 func (p ThreadProof) Changes(l Live) bool {
 	stands := p.standingOf(l)
-	return stands == astray || stands == unproven
+	return stands != inPlace && stands != setApart
 }
 
 func (p ThreadProof) isOfVersion5(l Live) bool {
@@ -76,8 +79,9 @@ type Findings struct {
 	Waiting bool // a row has to wait for the end of a re-key
 }
 
-// ProveThreads is the pass, from a revision down. While a re-key is open it changes no row, since the right change depends
-// on how that ends, and marks the owner instead. It tells of each row that it has changed, and returns what Visit does.
+// ProveThreads is the pass, from a revision down. While a re-key is open it changes no row whose right change depends
+// on how that ends, and marks the owner instead. An ambiguous row cannot wait, since a restore would list it.
+// It tells of each row that it has changed, and returns what Visit does.
 func (o *Owner) ProveThreads(from uint64, p ThreadProof, rekeying bool, found *Findings, changed func(before, after Live)) (next uint64) {
 	if from == Newest && o.AwaitsRekey() {
 		o.batch.Delete(o.waitingKey())
@@ -98,7 +102,8 @@ func (o *Owner) ProveThreads(from uint64, p ThreadProof, rekeying bool, found *F
 			return
 		}
 		after := *row
-		moved := !rekeying && o.rehome(live, stands, p.Began, &after)
+		mayMove := !rekeying || stands == ambiguous
+		moved := mayMove && o.rehome(live, stands, p.Began, &after)
 		found.Doubts = found.Doubts || (Live{row: &after}).InDoubt()
 		switch {
 		case moved:

@@ -48,11 +48,44 @@ func (t Threads) Proves(record memory.Name, origin memory.Namespace) bool {
 	if IsSpare(origin) { // a pass has chosen it for the record
 		return true
 	}
-	for _, with := range slices.AppendSeq([]memory.Namespace{{}}, record.Namespace.Prefixes()) {
+	for _, with := range possibleThreads(record) {
 		fits := t.history.keyedOrigin(record, with) == origin
 		if fits != (with == thread) {
 			return false
 		}
 	}
+	if t.history.onceFitted(record, origin) > 1 {
+		return false
+	}
 	return in || !t.hasIDInKey(record, thread, origin)
+}
+
+// onceFitted returns the most values of expires_with that gave a lifetime under any one former name of a record.
+// Its put may be from then, and a later re-key proves nothing about that.
+func (h *History) onceFitted(record memory.Name, origin memory.Namespace) (most int) {
+	if !h.renamesRows() {
+		return 0
+	}
+	rows := h.rowsOf(record.Owner)
+	for stage, s := range slices.Backward(rows.steps) {
+		side, twin, _ := rows.pair(stage, record)
+		if side != New || s.rolledBack() {
+			continue
+		}
+		record = twin
+		fitting := 0
+		for _, with := range possibleThreads(record) {
+			first, _ := rows.origin(memory.Name{Owner: record.Owner, Namespace: with, Key: record.Key}, stage)
+			if first.Namespace == origin {
+				fitting++
+			}
+		}
+		most = max(most, fitting)
+	}
+	return most
+}
+
+// possibleThreads returns what the put of a record can have given as expires_with.
+func possibleThreads(record memory.Name) []memory.Namespace {
+	return slices.AppendSeq([]memory.Namespace{{}}, record.Namespace.Prefixes())
 }

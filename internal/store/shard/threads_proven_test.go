@@ -110,6 +110,51 @@ func TestARestoreKeepsTheDoubtOfARecordThatLookedProven(t *testing.T) {
 	}
 }
 
+// Under its new name the record fits just one thread, but its put is from before.
+func TestALaterReKeyProvesNoThread(t *testing.T) {
+	commit, rollBack := []wire.Phase{wire.Commit}, []wire.Phase{wire.Audit, wire.Restore}
+	for name, c := range map[string]struct {
+		beforeRaise, afterRaise []wire.Phase
+		restores                bool
+		put                     string
+	}{
+		"committed at floor 5":   {beforeRaise: commit, put: "talks/2"},
+		"committed at floor 7":   {afterRaise: commit, put: "talks/2"},
+		"rolled back at floor 7": {afterRaise: rollBack, put: "chats/v2/2"},
+		"open in a backup":       {restores: true, put: "chats/v2/2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k, m := newKeptAt(t, memory.PlainVersion), migrationOf("chats/v2>talks")
+			k.rekey("chats>chats/v2")
+			k.ok("ana", sayIn("chats", "chats/v2/1", forever))
+			k.run(m, append([]wire.Phase{wire.Check, wire.Move}, c.beforeRaise...)...)
+			k.fenceStore(memory.ProvenThreads).sweep()
+			if c.afterRaise != nil {
+				k.run(m, c.afterRaise...)
+			}
+			if c.restores {
+				k.backUp()
+				k = k.restored()
+			}
+			k.sweep()
+			k.doubts(say(c.put, ttl(time.Second)))
+		})
+	}
+}
+
+func TestTheChildOfASplitKeepsItsDoubtsAndEndsThePass(t *testing.T) {
+	for _, passed := range []bool{false, true} {
+		k := twoThreadsFit(t)
+		if k.fenceStore(memory.ProvenThreads); passed {
+			k.sweep()
+		}
+		child := k.splitAt("ana")
+		child.sweep()
+		child.doubts(say("talks/trip/n:3", forever), touchFor("talks/trip/n:1", forever))
+		child.ok("ana", say("talks/trip/n:1", forever), say("talks/trip/n:2", forever), say("talks/trip/n:3", forever))
+	}
+}
+
 func TestARecordInDoubtEndsAtItsDeadlineAndLeavesNothing(t *testing.T) {
 	k := twoThreadsFit(t)
 	k.fenceStore(memory.ProvenThreads).sweep()

@@ -98,6 +98,12 @@ var threadBugs = []bug{
 		test:    test{"store/shard", "TestAfterTheRaiseAWriteMovesJustItsThreadOrIsRefused"},
 	},
 	{
+		name: "later-re-key-ends-a-doubt", promise: check.Saved,
+		mistake: "The raise to store floor 7 judges a record by its present name alone.",
+		edits:   []edit{{"store/rekey/thread_doubts.go", `most = max(most, fitting)`, `most = min(most, fitting)`}},
+		test:    test{"store/shard", "TestALaterReKeyProvesNoThread"},
+	},
+	{
 		name: "restore-forgets-a-doubt", promise: check.Saved,
 		mistake: "A restore takes a record for proven that was set apart after its backup.",
 		edits:   []edit{{"backup/spares.go", `return noted || judgeable && `, `return false && judgeable && `}},
