@@ -110,7 +110,7 @@ func (a answer) memories() ([]Memory, error) {
 		m.Owner, m.Namespace, m.Key = r.Owner, labels.of(r.Namespace, len(memories)-i), r.Key
 		m.Value, m.Revision, m.Unindexed, m.Score = r.Value, r.Revision, r.Unindexed, r.Score
 		m.CreatedAt, m.UpdatedAt, m.Expiry = r.CreatedAt.UTC(), r.UpdatedAt.UTC(), expiryOf(r.ExpiresAt)
-		m.Derived, m.FirstRevision = r.Derived, r.First
+		m.Derived, m.FirstRevision, m.ThreadInDoubt = r.Derived, r.First, r.ThreadInDoubt
 		if r.Ancestors != nil || r.ForExport != nil || r.Embedding != nil || r.ExpiresWith != nil {
 			m.Ancestors, m.ForExport, m.ExpiresWith = unpackSources(r.Ancestors), forExport(r.ForExport), unpackOptional(r.ExpiresWith)
 			m.unpack(r.Embedding)

@@ -29,6 +29,7 @@ type Memory struct {
 	Derived        bool        // it has ancestors, which the read does not show
 	FirstRevision  uint64      // in a list or a get, the one that it began with; may be zero if that is its Revision
 	ExpiresWith    []string    // the namespace whose lifetime it shares, or nil; shown like Ancestors
+	ThreadInDoubt  bool        // nothing shows which thread it is in, so it must be put again
 	ForExport      *ForExport  // beside embeddings, from store floor 3 on
 }
 

@@ -12,6 +12,7 @@ Version 6's pass guessed. After `chats` had gone to `chats/v2`, and `note:` keys
 | Which rows are version 5's | Those that their lifetime does not list, since every put from floor 6 lists its row | Imports and re-keys change a row's times. |
 | An open re-key | The pass marks the owners that need a change, and runs again after the re-key. Only those owners wait. | To halt the pass would stop the threads of all large owners for as long as the re-key is open. |
 | A record that was re-keyed again | It must have fitted one thread under each former name too. If it is in a thread however an open re-key ends, it is set apart at once. | The first rule judged only the present name, so `chats/v2` to `talks` ended a doubt, even if it was rolled back. |
+| How a user finds doubts | Every read marks them | A remembered refusal can name only a revision, and an export names one record for each try. |
 | A write ahead of the pass | Passes if a look at up to 1,000 rows finds nothing to do | Version 6 predicted from the patterns which threads must wait, and missed some twice. |
 
 **Measured.** `TestAfterTheRaiseAWriteMovesJustItsThreadOrIsRefused` makes random histories at floor 5, and then writes while the pass runs. In 300 histories, 2,811 writes passed and 162 met a doubt.

@@ -22,6 +22,7 @@ func (r *RecordReader) Next(record *memory.Record) bool {
 	}
 	r.left--
 	record.Ancestors, record.ForExport, record.ExpiresWith, record.Derived, record.First = nil, nil, nil, false, 0 // decoding sets the rest
+	record.ThreadInDoubt = false
 	if size := record.DecodePlain(r.rest); size > 0 {
 		r.rest = r.rest[size:]
 		return true

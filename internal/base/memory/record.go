@@ -24,7 +24,8 @@ type Record struct {
 	Derived   bool       // it has ancestors, which the read did not ask for
 	First     uint64     // in a list or a get, the revision that it began with; may be zero if that is its Revision
 
-	ExpiresWith *Namespace // whose lifetime it shares; shown like Ancestors, from store version 5 on
+	ExpiresWith   *Namespace // whose lifetime it shares; shown like Ancestors, from store version 5 on
+	ThreadInDoubt bool       // nothing shows which thread it is in; from store version 7 on
 
 	// TTL is what a renewal is to give a record that is being stored, if not the
 	// time from then to its deadline. Code leaves it out.
@@ -43,7 +44,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Word(c, &r.ExpiresAt)
 	derived, exported, hasOwnDeadline, rewritten := len(r.Ancestors) > 0, r.ForExport != nil, false, r.First != 0
 	shares := r.ExpiresWith != nil
-	if codec.Bools(c, &r.Unindexed, &derived, &exported, &hasOwnDeadline, &r.Derived, &rewritten, &shares); shares {
+	if codec.Bools(c, &r.Unindexed, &derived, &exported, &hasOwnDeadline, &r.Derived, &rewritten, &shares, &r.ThreadInDoubt); shares {
 		CodeNamespaceAt(c, &r.ExpiresWith)
 	}
 	if derived {

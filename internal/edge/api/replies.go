@@ -20,11 +20,12 @@ type Memory struct {
 	Embedding      []float32       `json:"embedding,omitzero"` // if asked for
 	MoreEmbeddings [][]float32     `json:"more_embeddings,omitzero"`
 	EmbeddingModel string          `json:"embedding_model,omitzero"`
-	Ancestors      []Source        `json:"ancestors,omitzero"`      // likewise, or in a get
-	ExpiresWith    []string        `json:"expires_with,omitzero"`   // likewise
-	Derived        bool            `json:"derived,omitzero"`        // it has ancestors, which are not shown
-	FirstRevision  uint64          `json:"first_revision,omitzero"` // as in client.Memory
-	ForExport      *ForExport      `json:"for_export,omitzero"`     // beside embeddings, from store floor 3 on
+	Ancestors      []Source        `json:"ancestors,omitzero"`       // likewise, or in a get
+	ExpiresWith    []string        `json:"expires_with,omitzero"`    // likewise
+	Derived        bool            `json:"derived,omitzero"`         // it has ancestors, which are not shown
+	ThreadInDoubt  bool            `json:"thread_in_doubt,omitzero"` // as in client.Memory
+	FirstRevision  uint64          `json:"first_revision,omitzero"`  // as in client.Memory
+	ForExport      *ForExport      `json:"for_export,omitzero"`      // beside embeddings, from store floor 3 on
 }
 
 // Written answers a Put, Touch or Check.

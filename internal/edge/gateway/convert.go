@@ -157,6 +157,7 @@ func memoryOf(m *client.Memory) api.Memory {
 		Name:  api.Name{Owner: m.Owner, Namespace: m.Namespace, Key: m.Key},
 		Value: m.Value, Revision: m.Revision, CreatedAt: m.CreatedAt, UpdatedAt: m.UpdatedAt, ExpiresAt: expiresAt(&m.Expiry),
 		Ancestors: sources[api.Source](m.Ancestors), Derived: m.Derived, FirstRevision: m.FirstRevision, ForExport: forExport(m.ForExport), ExpiresWith: m.ExpiresWith,
+		ThreadInDoubt: m.ThreadInDoubt,
 	}
 	if len(m.Embedding) > 0 {
 		reply.Embedding, reply.MoreEmbeddings, reply.EmbeddingModel = m.Embedding, m.MoreEmbeddings, m.EmbeddingModel

@@ -80,7 +80,7 @@ var (
 // errDoubt names no record, since it is remembered.
 func errDoubt(revision uint64) *memory.Error {
 	return memory.Errorf(memory.Conflict, "after a re-key below store floor 6, nothing shows which thread the owner's record at revision %d is in; "+
-		"put that record again, with the expires_with that it is to have or with none, or erase it", revision)
+		"put each record that a list shows with thread_in_doubt again, with the expires_with that it is to have or with none, or erase it", revision)
 }
 
 // A threadGate refuses the writes of one entry that could move too many or too few of an owner's records.

@@ -2,7 +2,9 @@
 
 import time
 
-from harness import DAY, Cluster, name, until
+from lethe import Lethe
+
+from harness import DAY, Cluster, name, record, until
 from verdict import promise
 
 
@@ -26,8 +28,8 @@ def test_a_put_ends_no_record_outside_its_thread_and_a_doubt_can_be_mended() -> 
     c = Cluster(version=5)
     c.rekey({"namespace": ["chats"]}, {"namespace": ["chats", "v2"]})
     c.rekey({"namespace": ["notes"], "key": "note:{id}"}, {"namespace": ["chats"], "key": "note:{id}"})
-    record = {"owner": "ana", **name("chats/v2/note:1"), "value": 1}
-    c.call("/v1/memories/put", {**record, "keep_until_erased": True, "expires_with": ["chats"]})
+    note = {"owner": "ana", **name("chats/v2/note:1"), "value": 1}
+    c.call("/v1/memories/put", {**note, "keep_until_erased": True, "expires_with": ["chats"]})
     c.upgrade()
     c.raise_store_floor(7)
     c.put("ana", "notes/scratch", ttl=2, expires_with=["notes"])
@@ -35,12 +37,33 @@ def test_a_put_ends_no_record_outside_its_thread_and_a_doubt_can_be_mended() -> 
     promise(c.get("ana", "chats/v2/note:1"), "a put into notes has ended a record of chats")
 
     thread = {"ttl_seconds": DAY, "expires_with": ["chats", "v2"]}
-    another = {**record, "key": "note:2", **thread}
+    another = {**note, "key": "note:2", **thread}
     assert c.insist("/v1/memories/put", another).code == "conflict"
     export = c.try_cli("export")
     assert export.returncode != 0
     assert "note:1" in export.stderr
-    c.call("/v1/memories/put", {**record, **thread})
+    c.call("/v1/memories/put", {**note, **thread})
     last = c.call("/v1/memories/put", another)
     promise(c.get("ana", "chats/v2/note:1")["expires_at"] == last["expires_at"], "the mended record expires alone")
     assert len(c.cli("export").splitlines()) == 2
+
+
+def test_a_list_finds_all_records_in_doubt_for_their_mend() -> None:
+    c, thread = Cluster(version=5), ["chats", "v2"]
+    c.rekey({"namespace": ["chats"]}, {"namespace": thread})
+    c.put_all("ana", (record(f"chats/v2/{i}", expires_with=["chats"]) for i in range(1100)))
+    c.put("ana", "chats/v2/alone")
+    c.upgrade()
+    c.raise_store_floor(7)
+    elsewhere = {"owner": "ana", **record("other/1", expires_with=["other"])}
+    assert c.insist("/v1/memories/put", elsewhere).code == "conflict"
+    assert c.get("ana", "chats/v2/0")["thread_in_doubt"]
+
+    lethe = Lethe(c.url, version=c.app_version)
+    doubts = [each for each in lethe.all("ana") if each.thread_in_doubt]
+    assert len(doubts) == 1100
+    for old in doubts:
+        lethe.put("ana", old.namespace, old.key, old.value, ttl=DAY, expires_with=thread, if_revision=old.revision)
+    assert not any(each.thread_in_doubt for each in lethe.all("ana"))
+    c.call("/v1/memories/put", elsewhere)
+    assert len(c.cli("export").splitlines()) == 1102

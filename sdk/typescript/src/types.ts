@@ -187,6 +187,8 @@ export interface Memory<V = unknown> {
   ancestors?: Name[];
   /** The namespace whose lifetime it shares. Set likewise. */
   expiresWith?: string[];
+  /** Set if nothing shows which thread it is in, after a re-key below store floor 6. Put it again. */
+  threadInDoubt?: true;
   /** Set if it has ancestors, shown or not. */
   derived?: true;
   /** Set by a list if it has been rewritten, and by a get also if it was imported or re-keyed. */

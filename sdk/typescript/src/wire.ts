@@ -106,6 +106,7 @@ function memory<V>(body: Json): Memory<V> {
   if (body.ancestors !== undefined) result.ancestors = body.ancestors as Name[];
   if (body.expires_with !== undefined) result.expiresWith = body.expires_with as string[];
   if (body.derived || body.ancestors) result.derived = true;
+  if (body.thread_in_doubt) result.threadInDoubt = true;
   if (body.first_revision !== undefined) result.firstRevision = body.first_revision as number;
   return result;
 }

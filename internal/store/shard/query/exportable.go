@@ -21,5 +21,6 @@ func (r *reading) checkExportable(h *hit, shown *memory.Namespace) *memory.Error
 			"touch one of its records, and export again", thread)
 	}
 	return memory.Errorf(memory.Conflict, "after a re-key below store floor 6, nothing shows which thread the record %q of %s is in; "+
-		"put it again, with the expires_with that it is to have or with none, and export again", h.name.Key, h.name.Namespace)
+		"put it again, with the expires_with that it is to have or with none, like all that a list shows with thread_in_doubt, and export again",
+		h.name.Key, h.name.Namespace)
 }

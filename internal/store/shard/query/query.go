@@ -269,6 +269,7 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	}
 	record := h.Header()
 	record.Name, record.Value, record.Score, record.Ancestors, record.Derived = h.name, h.value, h.score, ancestors, derived
+	record.ThreadInDoubt = h.InDoubt()
 	if record.ExpiresWith = expiresWith; withFirst {
 		record.First = h.First()
 	}

@@ -45,6 +45,8 @@ class Memory(msgspec.Struct):
     """What a copy needs, such as its own deadline under a policy, as the HTTP API gives it. Set beside embeddings."""
     index: bool = True
     """False if searches by query leave it out."""
+    thread_in_doubt: bool = False
+    """True if nothing shows which thread it is in, after a re-key below store floor 6. Put it again."""
 
     def __repr__(self) -> str:
         shown = (f"{name}={getattr(self, name)!r}" for name in self.__struct_fields__ if "embedding" not in name)
