@@ -20,5 +20,7 @@ Its first form found two wrong moves that were none: a put that mends one record
 
 **Limits.**
 
-- Once version 6's pass has moved a row, the row equals one that was put into that thread. So from floor 6 only the rows in no thread are found.
-- The rule doubts more than it must. After `chats` has gone to `chats/v2` at floor 5, it doubts every record of the thread `chats/v2`, also those put before the re-key.
+- Once version 6's pass has moved a row, only its time tells it from one that was put into that thread. The first rule ignored that, and in 35 of 2,000 histories through floor 6 a write moved the wrong records.
+  Now a row from before that raise is in doubt if version 6 would have led another `expires_with` to the same thread, and none of the 2,000 does.
+  A touch at floor 6 gives the row the time of a put, and neither a backup nor a file of floor 6 says when its cluster left floor 5. Those guesses stay unseen. To refuse them would be to refuse the same rows in clusters that never had floor 5.
+- The rule doubts more than it must. After `chats` has gone to `chats/v2` at floor 5, it doubts every record of the thread `chats/v2`, also those put before the re-key. So it does for that thread's rows of floor 5 if the re-key came at floor 6, or is open at the raise.

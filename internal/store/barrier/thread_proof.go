@@ -17,6 +17,8 @@ type ThreadProof struct {
 	Began memory.Time `json:"began,omitzero"`
 	// Raised says that rows of store version 5 may be as it left them. Its lifetimes did not list their rows.
 	Raised bool `json:"raised,omitzero"`
+	// LeftFloor5 is when the store floor rose to 6, if it did. Version 6's pass may have guessed the threads of older rows.
+	LeftFloor5 memory.Time `json:"left_floor_5,omitzero"`
 	// Restored says that all restored rows are of store version 5.
 	Restored bool `json:"restored,omitzero"`
 }
@@ -38,10 +40,12 @@ func (p ThreadProof) standingOf(l Live) standing {
 		return setApart
 	}
 	_, in := threads.Of(name, origin)
-	if in && (!threads.Rekeyed() || !p.isOfVersion5(l)) {
+	fromBelowFloor6 := p.LeftFloor5 != 0 && l.row.updatedAt <= p.LeftFloor5
+	mayBeGuessed := fromBelowFloor6 && threads.Rekeyed() && threads.MayBeGuessed(name, origin)
+	if in && !mayBeGuessed && (!threads.Rekeyed() || !p.isOfVersion5(l)) {
 		return inPlace
 	}
-	switch proven := threads.Proves(name, origin); {
+	switch proven := !mayBeGuessed && threads.Proves(name, origin); {
 	case in && proven:
 		return inPlace
 	case in:

@@ -37,13 +37,9 @@ func (t Threads) UnderWay() bool { return t.underWay != nil }
 // Proves reports whether the lifetime that store version 5 gave a record shows which thread its put named.
 // Just one expires_with must give that lifetime, whatever the text of the key, and today's rule must lead to the same thread.
 func (t Threads) Proves(record memory.Name, origin memory.Namespace) bool {
-	thread, in := t.Of(record, origin)
-	if !in {
-		home, hasHome := t.Home(record, origin)
-		if !hasHome {
-			return false
-		}
-		thread, _ = t.Of(record, home)
+	thread, has := t.guess(record, origin)
+	if !has {
+		return false
 	}
 	if IsSpare(origin) { // a pass has chosen it for the record
 		return true
@@ -57,7 +53,38 @@ func (t Threads) Proves(record memory.Name, origin memory.Namespace) bool {
 	if t.history.onceFitted(record, origin) > 1 {
 		return false
 	}
+	_, in := t.Of(record, origin)
 	return in || !t.hasIDInKey(record, thread, origin)
+}
+
+// guess returns the thread that store version 6 takes a record with this lifetime to be in.
+func (t Threads) guess(record memory.Name, origin memory.Namespace) (_ memory.Namespace, has bool) {
+	if thread, in := t.Of(record, origin); in {
+		return thread, true
+	}
+	home, has := t.Home(record, origin)
+	thread, _ := t.Of(record, home)
+	return thread, has
+}
+
+// MayBeGuessed is for a record of store version 5 that version 6's pass has met, which may have changed its lifetime.
+// It reports whether a put into another thread would have ended up in the same one.
+func (t Threads) MayBeGuessed(record memory.Name, origin memory.Namespace) bool {
+	thread, has := t.guess(record, origin)
+	if !has {
+		return false
+	}
+	for _, with := range possibleThreads(record) {
+		stored := t.history.keyedOrigin(record, with)
+		guessed, has := t.guess(record, stored)
+		if !has || guessed != thread {
+			continue
+		}
+		if with != thread || t.history.onceFitted(record, stored) > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // onceFitted returns the most values of expires_with that gave a lifetime under any one former name of a record.

@@ -22,7 +22,8 @@ func (st *step) beginThreadProof(formerFence memory.Version, order *wire.FenceOr
 	mayHaveOldRows := order.LeftFloor5 != 0 || restored
 	st.work.Regrouping, st.work.Regroup = 0, barrier.Cursor{}
 	if raised || mayHaveOldRows && st.rules.Barrier().Threads().Rekeyed() {
-		st.work.Threads = threadProof{ThreadProof: barrier.ThreadProof{Began: st.time, Raised: raised}, Running: true}
+		proof := barrier.ThreadProof{Began: st.time, Raised: raised, LeftFloor5: order.LeftFloor5}
+		st.work.Threads = threadProof{ThreadProof: proof, Running: true}
 	}
 }
 

@@ -47,6 +47,12 @@ func (b *bench) doubts(ops ...wire.Op) {
 	}
 }
 
+// stopAtFloor6 lets version 6's pass make its guesses.
+func (b *bench) stopAtFloor6() {
+	b.fenceStore(memory.WholeVersion).sweep()
+	b.orders.LeftFloor5 = b.now
+}
+
 // twoThreadsFit has rows that version 5 stored alike for puts with talks and with talks/trip.
 func twoThreadsFit(t *testing.T) *kept {
 	k := newKeptAt(t, memory.PlainVersion)
@@ -142,6 +148,20 @@ func TestALaterReKeyProvesNoThread(t *testing.T) {
 	}
 }
 
+func TestAThreadThatVersion6HasGuessedIsInDoubtUnlessItWasPutAgain(t *testing.T) {
+	k := twoThreadsFit(t)
+	k.stopAtFloor6()
+	k.ok("ana", say("talks/trip/n:1", ttl(time.Hour)))
+	k.backUp()
+	k.fenceStore(memory.ProvenThreads).sweep()
+	for _, b := range []*kept{k.restored(), k} {
+		b.sweep()
+		b.doubts(sayIn("talks", "talks/3", ttl(time.Second)), say("talks/trip/n:3", forever))
+		b.ok("ana", say("talks/trip/n:2", ttl(time.Hour)), say("talks/trip/n:3", forever))
+		b.expires("talks/trip/n:1", memory.UntilErased)
+	}
+}
+
 func TestTheChildOfASplitKeepsItsDoubtsAndEndsThePass(t *testing.T) {
 	for _, passed := range []bool{false, true} {
 		k := twoThreadsFit(t)
@@ -184,8 +204,7 @@ func TestAPutEndsNoRecordOutsideItsThread(t *testing.T) {
 		b.rekey("chats>chats/v2 notes#note:{id}>chats#note:{id}")
 		b.ok("ana", sayIn("chats", "chats/v2/note:1", forever))
 		if through6 {
-			b.fenceStore(memory.WholeVersion).sweep()
-			b.orders.LeftFloor5 = b.now
+			b.stopAtFloor6()
 		}
 		b.fenceStore(memory.ProvenThreads).okOnceMended(say("notes/scratch", ttl(2*time.Second)))
 		b.wait(time.Minute)
@@ -359,6 +378,11 @@ func (c *threadTally) write() *memory.Error {
 }
 
 func TestAfterTheRaiseAWriteMovesJustItsThreadOrIsRefused(t *testing.T) {
+	t.Run("straight", func(t *testing.T) { tallyThreads(t, func(*bench) {}) })
+	t.Run("through floor 6", func(t *testing.T) { tallyThreads(t, (*bench).stopAtFloor6) })
+}
+
+func tallyThreads(t *testing.T, beforeRaise func(*bench)) {
 	passed, doubted := 0, 0
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -369,6 +393,7 @@ func TestAfterTheRaiseAWriteMovesJustItsThreadOrIsRefused(t *testing.T) {
 				c.anyRekey()
 			}
 			c.putAtFloor5(30)
+			beforeRaise(c.bench)
 			c.fenceStore(memory.ProvenThreads)
 			for range 12 {
 				c.apply(c.tick(), shard.Sweep(1))

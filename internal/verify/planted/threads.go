@@ -104,6 +104,12 @@ var threadBugs = []bug{
 		test:    test{"store/shard", "TestALaterReKeyProvesNoThread"},
 	},
 	{
+		name: "pass-trusts-a-guess", promise: check.Saved,
+		mistake: "The raise to store floor 7 takes a thread for proven that version 6's pass has guessed.",
+		edits:   []edit{{"store/shard/thread_proof.go", `, LeftFloor5: order.LeftFloor5}`, `}`}},
+		test:    test{"store/shard", "TestAThreadThatVersion6HasGuessedIsInDoubtUnlessItWasPutAgain"},
+	},
+	{
 		name: "restore-forgets-a-doubt", promise: check.Saved,
 		mistake: "A restore takes a record for proven that was set apart after its backup.",
 		edits:   []edit{{"backup/spares.go", `return noted || judgeable && `, `return false && judgeable && `}},
