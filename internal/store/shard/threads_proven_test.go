@@ -409,3 +409,18 @@ func tallyThreads(t *testing.T, beforeRaise func(*bench)) {
 		t.Error("some writes must meet a doubt, and most must pass")
 	}
 }
+
+func TestAReKeysMoveDoesNotPassForAPut(t *testing.T) {
+	for _, through6 := range []bool{false, true} {
+		b, m := newBenchAt(t, memory.PlainVersion), migrationOf("chats/v2>talks")
+		b.rekey("chats>chats/v2")
+		b.ok("ana", sayIn("chats", "chats/v2/1", forever))
+		if through6 {
+			b.stopAtFloor6()
+		}
+		b.run(m, wire.Check)
+		b.fenceStore(memory.ProvenThreads).run(m, wire.Move, wire.Commit)
+		b.sweep()
+		b.doubts(say("talks/2", ttl(time.Second)))
+	}
+}
