@@ -37,12 +37,12 @@ def client_cases(c, owner, value, vector, limit):
 
 def store_cases(store, owner, value, _vector, limit):
     return {
-        "put": lambda i: store.put((owner + "w",), f"{i}", value),
-        "get": lambda i: store.get((owner + "w",), f"{i}"),
-        "list": lambda _: store.search((owner,), limit=limit),
-        "search, text": lambda _: store.search((owner,), query="tea 7"),
-        "namespaces": lambda _: store.list_namespaces(prefix=(owner,)),
-        "erase": lambda i: store.delete((owner + "w",), f"{i}"),
+        "put": lambda i: store.put(("memories", owner + "w"), f"{i}", value),
+        "get": lambda i: store.get(("memories", owner + "w"), f"{i}"),
+        "list": lambda _: store.search(("memories", owner), limit=limit),
+        "search, text": lambda _: store.search(("memories", owner), query="tea 7"),
+        "namespaces": lambda _: store.list_namespaces(prefix=("memories", owner)),
+        "erase": lambda i: store.delete(("memories", owner + "w"), f"{i}"),
     }
 
 
@@ -59,7 +59,7 @@ async def measure(call, runs=100):
 
 async def main(endpoint):
     lethe = Lethe(endpoint)
-    store = LetheStore(lethe, owner="{owner}", ttl={"default_ttl": 10})
+    store = LetheStore(lethe, owner="memories/{owner}", ttl={"default_ttl": 10})
     doors = [
         ("Lethe", client_cases, lethe),
         ("AsyncLethe", client_cases, AsyncLethe(endpoint)),
@@ -69,7 +69,8 @@ async def main(endpoint):
         owner, vector = uuid.uuid4().hex, [random.gauss(0, 0.05) for _ in range(dimensions)]
         for start in range(0, records, 50):
             values = {f"{i}": {"text": f"tea {i} " + "word " * 76} for i in range(start, start + 50)}
-            lethe.batch(owner, [Put(["{owner}", k[-1]], k, v, ttl=600, embedding=vector) for k, v in values.items()])
+            puts = [Put(["memories", "{owner}", k[-1]], k, v, ttl=600, embedding=vector) for k, v in values.items()]
+            lethe.batch(owner, puts)
         for door, cases, client in doors:
             for name, call in cases(client, owner, {"text": "word " * (length // 5)}, vector, limit).items():
                 wall, cpu = await measure(call)

@@ -9,7 +9,7 @@ const SIZES = {
   large: { length: 100_000, dimensions: 3072, records: 3000, limit: 1000 },
 };
 const lethe = new Lethe(process.argv[2] ?? "");
-const store = new LetheStore({ client: lethe, owner: "{owner}", ttl: { defaultTtl: 10 } });
+const store = new LetheStore({ client: lethe, owner: "memories/{owner}", ttl: { defaultTtl: 10 } });
 const ttlSeconds = 600;
 const puts = (count, fields) => Array.from({ length: count }, (_, i) => ({ put: { ttlSeconds, ...fields(i) } }));
 
@@ -32,12 +32,12 @@ function cases(owner, value, embedding, limit) {
       erase: (i) => lethe.eraseKey(name(i)),
     },
     LetheStore: {
-      put: (i) => store.put([owner + "w"], `${i}`, value),
-      get: (i) => store.get([owner + "w"], `${i}`),
-      list: () => store.search([owner], { limit }),
-      "search, text": () => store.search([owner], { query: "tea 7" }),
-      namespaces: () => store.listNamespaces({ prefix: [owner] }),
-      erase: (i) => store.delete([owner + "w"], `${i}`),
+      put: (i) => store.put(["memories", owner + "w"], `${i}`, value),
+      get: (i) => store.get(["memories", owner + "w"], `${i}`),
+      list: () => store.search(["memories", owner], { limit }),
+      "search, text": () => store.search(["memories", owner], { query: "tea 7" }),
+      namespaces: () => store.listNamespaces({ prefix: ["memories", owner] }),
+      erase: (i) => store.delete(["memories", owner + "w"], `${i}`),
     },
   };
 }
@@ -59,7 +59,7 @@ for (const [size, { length, dimensions, records, limit }] of Object.entries(SIZE
   const embedding = Array.from({ length: dimensions }, () => (Math.random() - 0.5) / 5);
   for (let start = 0; start < records; start += 50) {
     const record = (i) => ({
-      namespace: ["{owner}", `${i % 10}`],
+      namespace: ["memories", "{owner}", `${i % 10}`],
       key: `${start + i}`,
       value: { text: `tea ${start + i} ` + "word ".repeat(76) },
       embedding,
