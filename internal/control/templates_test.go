@@ -49,3 +49,16 @@ func TestBelowTheirFloorTheVerbsOfTemplatesApplyAsUnknownOnes(t *testing.T) {
 	_, err := c.Admit(new(onTemplates(wire.SplitShard, "{owner}")))
 	want(t, "a list on its way into the log", err, wire.ErrTemplatesNeedFloor)
 }
+
+func TestARestoreTakesOnTheLostClustersTemplates(t *testing.T) {
+	const lists = `[["memories/{owner}"]]`
+	c := withBackups(t, memory.KnownTemplates, wire.Call{Verb: wire.RestoreBackup, Backup: atTarget})
+	c.ok(onTemplates(wire.RegisterTemplates, "{owner}")) // by a store that came too early
+	c.endTask(wire.ListenTask, wire.TaskResult{})
+	c.endTask(wire.PlanTask, wire.TaskResult{Plan: &wire.RestorePlan{Backup: 7, Claim: 5, Templates: [][]string{{"memories/{owner}"}}}})
+	c.refused(onTemplates(wire.RegisterTemplates, "{owner}"), memory.InvalidRequest, "lethe templates allow")
+	c.obeyBackups()
+	want(t, "the lists as it takes the target over", string(wire.JSON(c.Task().Templates)), lists)
+	c.endTask(wire.OwnTask, wire.TaskResult{})
+	want(t, "the lists in its pulses", string(wire.JSON(c.Pulse().Templates)), lists)
+}

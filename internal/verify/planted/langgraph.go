@@ -10,6 +10,12 @@ var langGraphBugs = []bug{
 		test:    test{"edge/gateway", "TestAGatewayWithOtherTemplatesIsRefused"},
 	},
 	{
+		name: "restore-forgets-the-templates", promise: check.Saved,
+		mistake: "A restored cluster takes a changed list of templates on trust, and that misses its items.",
+		edits:   []edit{{"control/restore.go", `plan = m.inheritTemplates(plan)`, ``}},
+		test:    test{"control", "TestARestoreTakesOnTheLostClustersTemplates"},
+	},
+	{
 		name: "templates-compared-by-their-first-owner-label", promise: check.Saved,
 		mistake: "memories/{tenant}/{user} passes beside memories/{owner}, and misses its items.",
 		edits:   []edit{{"control/templates/templates.go", `slices.Equal(a.places, b.places)`, `a.places[0] == b.places[0]`}},
