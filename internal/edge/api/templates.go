@@ -15,7 +15,7 @@ type Templates struct {
 
 // TemplatesChecked answers a check that found nothing against the list.
 type TemplatesChecked struct {
-	Checked bool `json:"checked"` // false below store floor 7, so that the store asks again later
+	Checked bool `json:"checked"` // false if the store must ask again later, as below store floor 7
 }
 
 // KnownTemplates is the lists that the cluster knows, oldest first.

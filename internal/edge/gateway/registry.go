@@ -98,8 +98,8 @@ func (r *registrar) judge(ctx context.Context, list templates.List, as *client.C
 	}
 	rival := known.Rival(list)
 	switch {
-	case rival == nil && as == nil:
-		return true, nil
+	case rival == nil && as == nil: // an old copy may lack a rival, so the store must then ask again
+		return isFresh, nil
 	case !isFresh:
 		return false, errTemplatesUnknown
 	case rival != nil && as == nil:

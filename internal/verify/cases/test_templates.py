@@ -1,15 +1,18 @@
 """The cluster knows its LangGraph owner templates, also across a raise, an outage and a restore."""
 
+import contextlib
 import math
 import signal
 import time
 from pathlib import Path
 
+from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.base import empty_checkpoint
 from lethe import InvalidRequestError, Lethe
-from lethe.langgraph import LetheStore
+from lethe.langgraph import LetheSaver, LetheStore
 
 from harness import Cluster, restored, until
-from verdict import promise
+from verdict import open_bug, promise
 
 HOME = "memories", "coach", "ana"
 FORMER, CHANGED = "memories/{owner}", "memories/{any}/{owner}"
@@ -19,9 +22,9 @@ def store_on(c: Cluster, template: str) -> LetheStore:
     return LetheStore(Lethe(c.url, timeout=60, api_key=c.key or None), owner=template, ttl={"default_ttl": math.inf})
 
 
-def misses_in_silence(store: LetheStore) -> bool:
+def misses_in_silence(store: LetheStore, home: tuple[str, ...] = HOME) -> bool:
     try:
-        return store.get(HOME, "k") is None
+        return store.get(home, "k") is None
     except InvalidRequestError:
         return False
 
@@ -57,3 +60,46 @@ def test_a_gateway_whose_templates_were_refused_does_not_serve_them_in_an_outage
     until(c.serves)
     time.sleep(1)
     promise(code() == "invalid_request", "the refused templates are served")
+
+
+def test_a_check_that_cannot_register_is_not_final_in_an_outage() -> None:
+    c = Cluster()
+    c.use_key(c.new_key("root", "admin"))
+    c.use_key(c.new_key("reader", "read"))
+
+    def is_final() -> bool:
+        return bool(c.call("/v1/templates/check", {"templates": [CHANGED]})["checked"])
+
+    until(is_final)
+    c.nodes[1].send_signal(signal.SIGSTOP)
+    promise(not is_final(), "a list has passed for good by a copy that may lack its rival")
+
+
+@open_bug
+def test_templates_that_change_with_the_raise_hide_no_item_in_silence() -> None:
+    c = Cluster(version=6)
+    store_on(c, FORMER).put(HOME, "k", {})
+    c.upgrade()
+    c.raise_store_floor(7)
+    promise(not misses_in_silence(store_on(c, CHANGED)), "changed templates hide the item")
+
+
+@open_bug
+def test_templates_that_change_under_confined_keys_hide_no_item_in_silence() -> None:
+    c = Cluster()
+    c.use_key(c.new_key("root", "admin"))
+    c.use_key(c.new_key("acme", "read,write", "--owner-prefix=acme-"))
+    home = "memories", "acme-coach", "acme-ana"
+    store_on(c, FORMER).put(home, "k", {})
+    promise(not misses_in_silence(store_on(c, CHANGED), home), "changed templates hide the item")
+
+
+@open_bug
+def test_a_change_of_a_savers_template_hides_no_conversation_in_silence() -> None:
+    c = Cluster()
+    before, after = (LetheSaver(c.url, owner=each, ttl={"default_ttl": 5}) for each in ("{owner}/*", "{any}/{owner}"))
+    thread: RunnableConfig = {"configurable": {"thread_id": "coach/ana", "checkpoint_ns": ""}}
+    before.put(thread, empty_checkpoint(), {}, {})
+    assert before.get(thread)
+    with contextlib.suppress(InvalidRequestError):
+        promise(after.get(thread), "the conversation seems empty")

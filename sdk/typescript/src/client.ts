@@ -34,7 +34,7 @@ export class Lethe {
 
   /**
    * Has the cluster check a list of LangGraph owner templates, as a `LetheStore` does at its first use. It throws
-   * InvalidRequestError if a known list places some namespace otherwise, and gives false below store floor 7.
+   * InvalidRequestError if a known list places some namespace otherwise, and gives false if it cannot tell yet.
    */
   checkTemplates(templates: readonly string[], options: t.CallOptions = {}): Promise<boolean> {
     const decode: wire.Decode<boolean> = (body) => body.checked === true;
