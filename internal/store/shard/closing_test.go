@@ -160,6 +160,10 @@ func TestAnEraseSaysWhetherItFoundALiveRecord(t *testing.T) {
 			}
 		}
 		b.erasesWith("ana", erase, wire.FoundNone)
+
+		b.ok("ana", put("notes/a/k", `1`, forever))
+		b.ok("ana", eraseNamespace("notes/a")) // whose row waits for the sweeper
+		b.erasesWith("ana", erase, wire.FoundNone)
 	}
 }
 
