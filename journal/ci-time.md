@@ -3,6 +3,8 @@
 **Problem.** `.ci/run` took 32 minutes on 32 cores, and recorded no step's time. Its steps ran in turn and stopped at the first failure,
 so one type error, found late, cost a whole run.
 
+A whole run now takes 14:07 from an empty build cache: 2:29 for installs and linters, and then 11:38 for the planted bugs, which are the longest lane.
+
 ## What each step costs
 
 Each was timed once, on six cores of a busy AMD EPYC machine and mostly beside another step. The first four ran on the code of `390c69e1`.

@@ -25,7 +25,7 @@ No speed work was done, and no benchmark was run. The README's ratios are the me
 
 | Floor | Figure |
 |---|---|
-| CI within 20 minutes, with a goal of 12 | 13:39 on 26 cores with warm caches, in a run that failed on one planted bug. It took 32 minutes before. |
+| CI within 20 minutes, with a goal of 12 | **Met:** 14:07 at `664391d6`, in a fresh clone with an empty build cache, on 32 idle cores. It took 32 minutes before. The planted bugs take 11:38 of that. |
 | A change is checked in three minutes | `.ci/check` took 150 s on six busy cores, once. |
 | The README has about 900 words | 884, with its examples |
 | The manual has about 60,000 words | **Not begun,** but for its folders and contents. The changelog and the rooms are not begun either. |
