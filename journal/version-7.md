@@ -103,6 +103,7 @@ A reviewer who had not written the change judged each.
 - A fix of a test was landed with a panic in it, since the command went on after the failure.
 - The first draft of the check of cursors by key was gated on floor 7. Applying has not run a batch's reads since version 3, so it needs no gate.
 - The first whole run of CI failed, at `3d30c03a`: the bug `erase-finds-a-dead-record` survived, since that shortcut had left its test no dead row to judge. The test got such a row.
+- The third whole run failed, at `d4e22ca8`, on the same code as the second, which had passed. The bug `log-removed-before-flush` survived `TestPowerLossKeepsEntriesWithTheirState`. That test crashes at one write in 30, and the order of writes depends on Pebble's background flushes, which is the likely cause. Run alone, it caught the bug 96 times of 96. It is not mended, and should crash at each removal of a log file.
 - An earlier run of the Go tests alone had five failures, all where two parts of this work met.
 - Two runs of the promise check reported that the read-back did not end. The cause was its own new job, which waited for delayed repeats. Its author exempted that job, and changed no limit. Nobody else has checked that.
 - `writes-land-behind-restore` needed 1,156 seeds, and was most of CI's longest lane. The causes of the last round's flaky tests were not traced.
