@@ -75,7 +75,7 @@ These fall short of the rule that a feature is crossed before it lands:
 
 ### Tests that were replaced
 
-A reviewer who had not written the change judged each.
+A reviewer who had not written the change judged each, unless the table says otherwise.
 
 | Test | Change | Review |
 |---|---|---|
@@ -83,6 +83,7 @@ A reviewer who had not written the change judged each.
 | The known issues' tests that are now refusals | They demand the refusal, and that its way out works | As strict |
 | A restore from beside a clone | It had come to wait 20 minutes | **Weaker.** The original is back, expected to fail. |
 | A deleted run's text after a restore | From "not stored" to "not shown, and a second delete ends it" | Eased with cause: no store can know. |
+| `TestNoRunBringsBackWhatWentWithASource` | **Lost, and to be restored.** `f792848d` wrote its new model over that test's file, and nobody noticed. | Not reviewed. Taken from `390c69e1` into a copy of today's code, with its one use of `erase`'s result adapted, it passes: 99 copies saved, 173 refused. |
 | Tests that save after an owner's erase | They clear | Same meaning |
 | Workers, second graphs and late retries | They demand `owner_closed` | Narrower: a clearing is a stated limit, which the reviewer agreed to. |
 | "Delete the item first" as a way past another's erase, in the shard and the gateway | They demand the refusal | Stricter |
