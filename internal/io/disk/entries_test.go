@@ -89,7 +89,8 @@ func logFiles(t *testing.T, fs vfs.FS) []string {
 }
 
 // The power fails before changes to the disk that are drawn at random, so also in
-// the middle of a flush, a recovery or the shedding of a file.
+// the middle of a flush, a recovery or the shedding of a file. It also fails just after each
+// removal of a file of the commit log, where the disk keeps that removal and nothing else that is unsynced.
 func TestPowerLossKeepsEntriesWithTheirState(t *testing.T) {
 	type crash struct {
 		fs     *vfs.MemFS
@@ -101,9 +102,19 @@ func TestPowerLossKeepsEntriesWithTheirState(t *testing.T) {
 		synced  atomic.Int64
 	)
 	mem, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 3))
+	removals := 0
 	fs := faulty(mem, func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
+		if op.Kind == errorfs.OpRemove && strings.Contains(op.Path, "commits-") {
+			atLeast := int(synced.Load())
+			left := mem.CrashClone(vfs.CrashCloneCfg{})
+			crashes = append(crashes, crash{left, atLeast})
+			removals++
+			if err := left.Remove(op.Path); err != nil {
+				t.Error(err)
+			}
+		}
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(30) == 0 {
 			atLeast := int(synced.Load())
 			crashes = append(crashes, crash{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}), atLeast})
@@ -129,6 +140,9 @@ func TestPowerLossKeepsEntriesWithTheirState(t *testing.T) {
 	must(t, store.Close())
 	if files := logFiles(t, mem); slices.Contains(files, "commits-0000000000000000.log") {
 		t.Errorf("the first of %d files was never shed", len(files))
+	}
+	if removals == 0 {
+		t.Error("the power failed at no removal")
 	}
 	for _, c := range crashes {
 		store := open(t, c.fs)
