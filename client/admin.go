@@ -19,6 +19,8 @@ type (
 	FloorStatus = wire.FloorStatus
 	// A DrainProof shows that nothing below a floor can still act.
 	DrainProof = wire.DrainProof
+	// A PastRaise is a DrainProof in brief.
+	PastRaise = wire.PastRaise
 	// A Migration is a change of layout.
 	Migration = wire.Migration
 	// A Pattern describes the names on one side of a Migration.
@@ -141,10 +143,45 @@ func (c *Client) Floor(ctx context.Context, fleet Fleet) (*FloorStatus, error) {
 	return reply.Floor, err
 }
 
-// Proofs returns the proof of every raise so far.
+// Raises lists the raises of both floors, oldest first.
+func (c *Client) Raises(ctx context.Context) ([]PastRaise, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.ListProofs, Brief: true})
+	for i := range reply.Proofs { // from a leader of store version 6
+		reply.Raises = append(reply.Raises, reply.Proofs[i].Brief())
+	}
+	return reply.Raises, err
+}
+
+// Proof returns the proof of the raise to a version, or ErrNotFound.
+func (c *Client) Proof(ctx context.Context, fleet Fleet, version Version) (*DrainProof, error) {
+	if fleet == "" || version == 0 {
+		return nil, memory.Errorf(ErrInvalidRequest, "name a proof by both its fleet and its version")
+	}
+	reply, err := c.control(ctx, wire.Call{Verb: wire.ListProofs, Fleet: fleet, Version: version})
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.Proofs) == 0 {
+		return nil, memory.Errorf(ErrNotFound, "the %s floor has not been raised to %d; `lethe floor proofs` lists the raises", fleet, version)
+	}
+	return &reply.Proofs[0], nil
+}
+
+// Proofs returns the proof of every raise so far. A large cluster's have megabytes each.
 func (c *Client) Proofs(ctx context.Context) ([]DrainProof, error) {
-	reply, err := c.control(ctx, wire.Call{Verb: wire.ListProofs})
-	return reply.Proofs, err
+	raises, err := c.Raises(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var proofs []DrainProof
+	for _, raise := range raises {
+		proof, err := c.Proof(ctx, raise.Fleet, raise.Version)
+		if err != nil {
+			return nil, err
+		}
+		proofs = append(proofs, *proof)
+	}
+	return proofs, nil
 }
 
 // StartMigration starts a migration; a repeat reports on it, and gets ErrConflict once its rollback has begun.

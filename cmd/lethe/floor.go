@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
@@ -98,9 +97,27 @@ func (c *FloorWithdrawCmd) Run(ctx context.Context) error {
 // FloorProofsCmd is `lethe floor proofs`.
 type FloorProofsCmd struct{ RemoteFlags }
 
-// Run lists the proofs of both fleets.
+// Run lists the raises of both fleets. As JSON it gives their whole proofs, which it fetches one by one.
 func (c *FloorProofsCmd) Run(ctx context.Context) error {
-	return askOnce(ctx, &c.RemoteFlags, api.PathFloorProofs, struct{}{}, func(w io.Writer, all *api.Proofs) { show.Proofs(w, all.Proofs) })
+	return c.with(func(out console) error {
+		past, err := remote.Call[api.Raises](ctx, out.Gateway, api.PathFloorRaises, struct{}{})
+		if err != nil {
+			return err
+		}
+		var whole api.Proofs
+		for i := 0; c.JSON && i < len(past.Raises); i++ {
+			proof, err := fetchProof(ctx, out, past.Raises[i].Fleet, past.Raises[i].Version)
+			if err != nil {
+				return err
+			}
+			whole.Proofs = append(whole.Proofs, *proof)
+		}
+		return out.print(whole, func(w io.Writer) { show.Raises(w, past.Raises) })
+	})
+}
+
+func fetchProof(ctx context.Context, from console, fleet memory.Fleet, version memory.Version) (*wire.DrainProof, error) {
+	return remote.Call[wire.DrainProof](ctx, from.Gateway, api.PathFloorProof, api.Proof{Fleet: api.Fleet{Fleet: fleet}, Version: version})
 }
 
 // FloorProofCmd is `lethe floor proof`.
@@ -112,14 +129,10 @@ type FloorProofCmd struct {
 // Run prints one proof.
 func (c *FloorProofCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
-		all, err := remote.Call[api.Proofs](ctx, out.Gateway, api.PathFloorProofs, struct{}{})
+		proof, err := fetchProof(ctx, out, c.Fleet, c.Version)
 		if err != nil {
 			return err
 		}
-		i := slices.IndexFunc(all.Proofs, func(p wire.DrainProof) bool { return p.Fleet == c.Fleet && p.Version == c.Version })
-		if i < 0 {
-			return memory.Errorf(memory.NotFound, "the %s floor has not been raised to %d; `lethe floor proofs` lists the raises", c.Fleet, c.Version)
-		}
-		return out.print(&all.Proofs[i], func(w io.Writer) { show.Proof(w, &all.Proofs[i]) })
+		return out.print(proof, func(w io.Writer) { show.Proof(w, proof) })
 	})
 }

@@ -157,6 +157,13 @@ func (m *Machine) raisedStatus(f *floor.Floor, version memory.Version) *wire.Flo
 	return status
 }
 
+func (m *Machine) pastRaises() (raises []wire.PastRaise) {
+	for i := range m.proofs {
+		raises = append(raises, m.proofs[i].Brief())
+	}
+	return raises
+}
+
 // listProofs returns the proofs of a fleet and a version; either may be left out.
 func (m *Machine) listProofs(fleet memory.Fleet, version memory.Version) (reply wire.Reply) {
 	for _, proof := range m.proofs {
@@ -167,7 +174,7 @@ func (m *Machine) listProofs(fleet memory.Fleet, version memory.Version) (reply 
 	size := 0
 	for i := 0; i < len(reply.Proofs) && len(reply.Proofs) > 1; i++ {
 		if size += len(wire.JSON(reply.Proofs[i])); size > maxProofsBytes {
-			return refuse(memory.Errorf(memory.TooLarge, "the %d proofs are too long for one reply; ask for one by its fleet and version", len(reply.Proofs)))
+			return refuse(memory.Errorf(memory.TooLarge, "the %d proofs are too long for one reply; list the raises, and ask for one by its fleet and version", len(reply.Proofs)))
 		}
 	}
 	return reply

@@ -153,6 +153,9 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 	case wire.GetFloor:
 		return wire.Reply{Floor: m.floorStatus(m.floors.Of(call.Fleet))}
 	case wire.ListProofs:
+		if call.Brief {
+			return wire.Reply{Raises: m.pastRaises()}
+		}
 		return m.listProofs(call.Fleet, call.Version)
 	case wire.StartMigration:
 		return m.start(call)

@@ -55,6 +55,7 @@ func TestProofsWithLongNamesAreListedOneAtATime(t *testing.T) {
 		c.settle()
 	}
 	c.refused(wire.Call{Verb: wire.ListProofs}, memory.TooLarge, "ask for one")
+	want(t, "the raises", len(c.ok(wire.Call{Verb: wire.ListProofs, Brief: true}).Raises), raises)
 	want(t, "the leases of one", len(c.ok(wire.Call{Verb: wire.ListProofs, Fleet: app, Version: raises}).Proofs[0].Leases), leases)
 	if size := len(wire.JSON(c.View())) + len(wire.JSON(c.ok(wire.Call{Verb: wire.GetStatus}))); size > 1<<20 {
 		t.Errorf("the view and the status have grown to %d bytes", size)

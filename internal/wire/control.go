@@ -63,7 +63,7 @@ const (
 	RaiseFloor    Verb = "floor/raise"    // Fleet, Version, Evict → Floor
 	WithdrawRaise Verb = "floor/withdraw" // Fleet → Floor
 	GetFloor      Verb = "floor/get"      // Fleet → Floor
-	ListProofs    Verb = "floor/proofs"   // → Proofs
+	ListProofs    Verb = "floor/proofs"   // Fleet, Version → Proofs; Brief → Raises
 
 	StartMigration    Verb = "migrations/start"    // Migration, DryRun, RowsPerSecond → Migration
 	GetMigration      Verb = "migrations/get"      // Name → Migration
@@ -138,6 +138,9 @@ type Call struct {
 	// HandTo has the prefixes of owners whose confined keys may gain owners by a migration. It is never logged.
 	HandTo []string `json:"hand_to,omitempty"`
 
+	// Brief asks for proofs in brief. Store version 6 does not know it, and gives them whole. It is never logged.
+	Brief bool `json:"brief,omitempty"`
+
 	// PassOn asks a node that does not lead to pass the call on to the one that does. It is never logged.
 	PassOn bool `json:"pass_on,omitempty"`
 }
@@ -171,6 +174,7 @@ type Reply struct {
 	Status    *Status          `json:"status,omitempty"`
 	Floor     *FloorStatus     `json:"floor,omitempty"`
 	Proofs    []DrainProof     `json:"proofs,omitempty"`
+	Raises    []PastRaise      `json:"raises,omitempty"`
 	Migration *MigrationStatus `json:"migration,omitempty"`
 	Policy    *PolicyStatus    `json:"policy,omitempty"`
 	Node      *NodeStatus      `json:"node,omitempty"`

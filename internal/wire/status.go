@@ -145,6 +145,21 @@ type DrainProof struct {
 	Shards    []ShardFence `json:"shards"` // by range
 }
 
+// A PastRaise is a DrainProof in brief. A large cluster's proofs have megabytes each.
+type PastRaise struct {
+	Fleet     memory.Fleet   `json:"fleet"`
+	From      memory.Version `json:"from"`
+	Version   memory.Version `json:"version"`
+	RaisedAt  memory.Time    `json:"raised_at"`
+	OldLeases int            `json:"old_leases"`
+	Shards    int            `json:"shards"`
+}
+
+// Brief returns the raise that the proof is of.
+func (p *DrainProof) Brief() PastRaise {
+	return PastRaise{Fleet: p.Fleet, From: p.From, Version: p.Version, RaisedAt: p.RaisedAt, OldLeases: len(p.Leases), Shards: len(p.Shards)}
+}
+
 // Ending is how a lease ended.
 type Ending string
 

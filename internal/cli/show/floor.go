@@ -58,15 +58,15 @@ func outlook(h wire.Holder) string {
 	return "its lease lapses in " + seconds(h.LapsesIn) + " unless it renews"
 }
 
-// Proofs writes a table of drain proofs.
-func Proofs(w io.Writer, proofs []wire.DrainProof) {
-	if len(proofs) == 0 {
+// Raises writes a table of past raises.
+func Raises(w io.Writer, raises []wire.PastRaise) {
+	if len(raises) == 0 {
 		line(w, "No floor has been raised.")
 		return
 	}
 	var rows [][]any
-	for _, p := range proofs {
-		rows = append(rows, []any{p.Fleet, p.From, p.Version, p.RaisedAt.UTC().Format(time.RFC3339), len(p.Leases), len(p.Shards)})
+	for _, p := range raises {
+		rows = append(rows, []any{p.Fleet, p.From, p.Version, p.RaisedAt.UTC().Format(time.RFC3339), p.OldLeases, p.Shards})
 	}
 	table(w, "FLEET\tFROM\tTO\tRAISED\tOLD LEASES\tSHARDS", rows)
 }

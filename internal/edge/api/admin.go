@@ -26,6 +26,17 @@ type Proofs struct {
 	Proofs []wire.DrainProof `json:"proofs"`
 }
 
+// Raises is every past raise in brief, oldest first.
+type Raises struct {
+	Raises []wire.PastRaise `json:"raises"`
+}
+
+// Proof names the drain proof of one raise.
+type Proof struct {
+	Fleet
+	Version memory.Version `json:"version"`
+}
+
 // StartMigration starts a migration, or reports on it.
 type StartMigration struct {
 	wire.Migration

@@ -30,6 +30,8 @@ const (
 	PathFloorGet          = "/v1/admin/floor/get"
 	PathFloorRaise        = "/v1/admin/floor/raise"
 	PathFloorWithdraw     = "/v1/admin/floor/withdraw"
+	PathFloorRaises       = "/v1/admin/floor/raises"
+	PathFloorProof        = "/v1/admin/floor/proof"
 	PathFloorProofs       = "/v1/admin/floor/proofs"
 	PathMigrationStart    = "/v1/admin/migrations/start"
 	PathMigrationGet      = "/v1/admin/migrations/get"

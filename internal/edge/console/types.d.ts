@@ -93,6 +93,8 @@ export interface Report {
   shards: (Counts & { shard: number; range: Range; audited_at: number; restored_at: number })[];
 }
 
+export type PastRaise = Pick<Proof, "fleet" | "from" | "version" | "raised_at">;
+
 export interface Proof {
   fleet: Fleet;
   from: number;

@@ -22,6 +22,15 @@ func (c *call) withdrawRaise(ctx context.Context, body *api.Fleet) (any, error) 
 	return c.client.WithdrawRaise(ctx, body.Fleet)
 }
 
+func (c *call) raises(ctx context.Context, _ *struct{}) (any, error) {
+	raises, err := c.client.Raises(ctx)
+	return api.Raises{Raises: raises}, err
+}
+
+func (c *call) proof(ctx context.Context, body *api.Proof) (any, error) {
+	return c.client.Proof(ctx, body.Fleet.Fleet, body.Version)
+}
+
 func (c *call) proofs(ctx context.Context, _ *struct{}) (any, error) {
 	proofs, err := c.client.Proofs(ctx)
 	return api.Proofs{Proofs: proofs}, err

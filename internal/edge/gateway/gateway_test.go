@@ -184,6 +184,8 @@ func testAdmin(t *testing.T, c *caller) {
 	// The gateway gives up its lease at version 1 by itself.
 	c.await("raised", api.PathFloorGet, `{"fleet": "app"}`).has(t, "floor", "2")
 	c.ok(api.PathFloorProofs, `{}`).has(t, "proofs.#.version", "[2]")
+	c.ok(api.PathFloorRaises, `{}`).has(t, "raises.#.version", "[2]")
+	c.ok(api.PathFloorProof, `{"fleet": "app", "version": 2}`).has(t, "from", "1")
 	c.refused(403, memory.BelowFloor, api.PathGet, `{"owner": "admin", "key": "1"}`)
 	if r := c.do(http.MethodPost, api.PathList, `{"owner": "admin"}`); !strings.Contains(r.Raw, api.HeaderVersion) {
 		t.Errorf("a caller without a version is not told how to give one: %s", r.Raw)

@@ -17,7 +17,8 @@ var takesIdempotencyKey = map[string]bool{
 	// These read, and some clients put a key on every call.
 	api.PathGet: true, api.PathList: true, api.PathSearch: true, api.PathNamespaces: true, api.PathRevisions: true, api.PathOwners: true, api.PathReceipt: true,
 	api.PathItemSearch: true, api.PathItemNamespaces: true,
-	api.PathStatus: true, api.PathFloorGet: true, api.PathFloorProofs: true, api.PathMigrationGet: true, api.PathLocate: true,
+	api.PathStatus: true, api.PathFloorGet: true, api.PathMigrationGet: true, api.PathLocate: true,
+	api.PathFloorRaises: true, api.PathFloorProof: true, api.PathFloorProofs: true,
 	api.PathKeyGet: true, api.PathKeyList: true, api.PathAudit: true, api.PathBackupsGet: true, api.PathTemplatesList: true,
 }
 

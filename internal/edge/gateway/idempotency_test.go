@@ -42,6 +42,8 @@ var keyedCalls = map[string][]struct {
 	"POST " + api.PathItemNamespaces: {{`{"prefix": ["ana"]}`, false}},
 	"POST " + api.PathStatus:         {{`{}`, false}},
 	"POST " + api.PathFloorGet:       {{`{"fleet": "app"}`, false}},
+	"POST " + api.PathFloorRaises:    {{`{}`, false}},
+	"POST " + api.PathFloorProof:     {{`{"fleet": "app", "version": 2}`, false}},
 	"POST " + api.PathFloorProofs:    {{`{}`, false}},
 	"POST " + api.PathMigrationGet:   {{`{"name": "none"}`, false}},
 	"POST " + api.PathRevisions:      {{`{"owner": "ana"}`, false}},

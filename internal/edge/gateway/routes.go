@@ -60,6 +60,8 @@ var routes = map[string]route{
 	api.PathFloorGet:          post((*call).floor),
 	api.PathFloorRaise:        post((*call).raiseFloor),
 	api.PathFloorWithdraw:     post((*call).withdrawRaise),
+	api.PathFloorRaises:       post((*call).raises),
+	api.PathFloorProof:        post((*call).proof),
 	api.PathFloorProofs:       post((*call).proofs),
 	api.PathMigrationStart:    post((*call).startMigration),
 	api.PathMigrationGet:      post((*call).migration),

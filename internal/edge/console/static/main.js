@@ -17,8 +17,8 @@ let receiptAsked = "";
 const views = {
   overview: async (present) => present(overview(await admin("status"))),
   proofs: async (present) => {
-    const [floors, status] = await Promise.all([admin("floor/proofs"), admin("status")]);
-    present(proofs(floors.proofs, status.migrations));
+    const [floors, status] = await Promise.all([admin("floor/raises"), admin("status")]);
+    present(proofs(floors.raises, status.migrations));
   },
   receipts: async (present) => present(receiptAsked ? [receipt(await getReceipt(receiptAsked))] : []),
   memories: (present) => presentMemories(present, restart),

@@ -1,14 +1,15 @@
 // What the cluster can show for itself: drain proofs, rollback reports and receipts.
 
-/** @import { Migration, Proof, Receipt, Report } from "../types.js" */
+/** @import { Migration, PastRaise, Proof, Receipt, Report } from "../types.js" */
 
+import { admin } from "./api.js";
 import { places } from "./cluster.js";
 import { badge, card, count, download, el, fold, table, when } from "./dom.js";
 import { banner } from "./overview.js";
 
-/** @param {Proof[]} floors @param {Migration[]} migrations */
+/** @param {PastRaise[]} floors @param {Migration[]} migrations */
 export function proofs(floors, migrations) {
-  const raises = floors.map(drainProof).reverse();
+  const raises = floors.map(pastRaise).reverse();
   const rollbacks = migrations.flatMap((m) => (m.report ? [rollbackReport(m.report)] : [])).reverse();
   return [
     card(
@@ -24,14 +25,31 @@ export function proofs(floors, migrations) {
   ];
 }
 
-/** @param {Proof} p */
-function drainProof(p) {
-  const name = `${p.fleet}-floor-${p.version}`;
-  const summary = [
-    el("b", `The ${p.fleet} floor rose from ${p.from} to ${p.version}`),
-    el("span.note", when(p.raised_at)),
-  ];
-  return fold(name, summary, () => [
+/** A proof may have megabytes, so it is fetched once, when it is first opened. @type {Map<string, Proof>} */
+const fetched = new Map();
+
+/** @param {PastRaise} raise */
+function pastRaise({ fleet, from, version, raised_at }) {
+  const name = `${fleet}-floor-${version}`;
+  const summary = [el("b", `The ${fleet} floor rose from ${from} to ${version}`), el("span.note", when(raised_at))];
+  return fold(name, summary, () => {
+    const known = fetched.get(name + raised_at);
+    if (known) return drainProof(name, known);
+    const waiting = el("p.note", "Fetching the proof.");
+    admin("floor/proof", { fleet, version }).then(
+      (/** @type {Proof} */ proof) => {
+        fetched.set(name + raised_at, proof);
+        waiting.parentElement?.replaceWith(el("div", drainProof(name, proof)));
+      },
+      (/** @type {Error} */ error) => (waiting.textContent = error.message),
+    );
+    return waiting;
+  });
+}
+
+/** @param {string} name @param {Proof} p */
+function drainProof(name, p) {
+  return [
     el(
       "p",
       "Closed at tick ",
@@ -56,7 +74,7 @@ function drainProof(p) {
       `v${s.version}`,
       s.index,
     ]),
-  ]);
+  ];
 }
 
 /** @param {Report} r */
