@@ -5,9 +5,9 @@ import { InvalidRequestError, LetheError, NotRepeatableError, OutcomeUnknownErro
 import { BodyTooLargeError, lapseError } from "../session.js";
 import { stringify } from "../json.js";
 import type * as t from "../types.js";
-import { Sender } from "./guarded.js";
+import { Sender } from "../guard/sender.js";
 import { MAX_LIMIT } from "./ranking.js";
-import { type Guard, memoriesOf } from "./runs.js";
+import { type Guard, memoriesOf } from "../guard/notes.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
 import { type Hit, type Read, Walk } from "./walk.js";
 

@@ -14,7 +14,7 @@ import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/
 import * as tools from "@langchain/core/tools";
 import type { Lethe } from "../client.js";
 import { takeOver } from "./handover.js";
-import { type Guard, Run, Start } from "./runs.js";
+import { type Guard, Run, Start } from "../guard/notes.js";
 
 const runs = new AsyncLocalStorage<Run>();
 const batches = new AsyncLocalStorage<{ start?: Start }>();

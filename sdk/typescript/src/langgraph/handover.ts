@@ -3,8 +3,8 @@
 import type { Lethe } from "../client.js";
 import { InvalidRequestError } from "../errors.js";
 import type * as t from "../types.js";
-import { Sender } from "./guarded.js";
-import { Notes, type Run } from "./runs.js";
+import { Sender } from "../guard/sender.js";
+import { Notes, type Run } from "../guard/notes.js";
 
 interface Handed {
   owner_id: string;

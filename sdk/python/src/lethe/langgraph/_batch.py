@@ -11,13 +11,14 @@ from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, Sear
 from .. import _calls
 from .._clock import MAX_VALIDITY, Validity, elapsed
 from .._errors import InvalidRequestError, LetheError, NotRepeatableError, OutcomeUnknownError, TooLargeError
+from .._guard.notes import Guard
+from .._guard.sender import Sender
 from .._json import BodyTooLargeError
 from .._operations import Get, List, Operation, Put, Search
 from .._results import Found, Memory, Page
 from .._session import Plan, Session, lapse_error
-from ._guarded import Sender
 from ._ranking import MAX_LIMIT
-from ._runs import Guard
+from ._runs import threads_around
 from ._templates import OWNER, Labels, Scope, Templates
 from ._walk import Hit, Walk
 
@@ -153,7 +154,7 @@ class Batch:
 
     def _send_whole(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         valid_for = _BESIDE_WRITES if ops[-1].writes and not ops[0].writes else self.valid_for
-        results = yield from Sender(self.session, self.guard, owner, valid_for).send(ops)
+        results = yield from Sender(self.session, self.guard, owner, valid_for, threads_around()).send(ops)
         if written := [(op, result) for op, result in zip(ops, results, strict=True) if op.writes]:
             self._has_written = True
             self._written.setdefault(owner, []).extend(written)

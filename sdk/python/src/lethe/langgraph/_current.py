@@ -37,24 +37,13 @@ from langchain_core.runnables.history import RunnableWithMessageHistory
 from langchain_core.tracers import event_stream
 
 from .._client import Lethe
+from .._guard.notes import Guard, Run, Start
+from .._guard.visits import OwnDeletes, Visit
 from . import _errands
 from ._handover import take_over
 from ._merges import deleting_last
 from ._private import PrivateKey
-from ._runs import (
-    Carrier,
-    Errand,
-    Guard,
-    Run,
-    Start,
-    carrier_among,
-    current_errand,
-    errand,
-    handlers_of,
-    run_id_around,
-    threads_around,
-)
-from ._visits import OwnDeletes, Visit
+from ._runs import Carrier, Errand, carrier_among, current_errand, errand, handlers_of, run_id_around, threads_around
 
 _JOBS_RUN = PrivateKey("run")
 _START = "_lethe_start"

@@ -14,7 +14,8 @@ from contextvars import ContextVar
 from typing import Any
 
 from .._clock import elapsed
-from ._runs import Errand, Run, current_errand, errand, run_id_around, threads_around
+from .._guard.notes import Run
+from ._runs import Errand, current_errand, errand, run_id_around, threads_around
 
 Method = Callable[..., Any]
 

@@ -5,11 +5,12 @@ from dataclasses import replace
 
 from .._client import Lethe
 from .._errors import InvalidRequestError
+from .._guard.notes import Name, Notes, Read, Run
+from .._guard.sender import Sender
 from .._operations import Get
 from .._results import Json
 from .._session import Plan
-from ._guarded import Sender
-from ._runs import Name, Notes, Read, Run, threads_around
+from ._runs import threads_around
 
 
 def hand_over(client: Lethe, run: Run, owner: str) -> Plan[str]:

@@ -15,10 +15,10 @@ from typing import Any
 from .. import _calls
 from .._client import Lethe
 from .._errors import NotFoundError, RevisionMismatchError, StaleEpochError
+from .._guard.notes import Guard, Name, Read, Run, as_json, name_of
 from .._operations import EraseKey, Get, Operation, Put, Touch
 from .._results import Found, Json, Memory
 from .._session import Plan
-from ._runs import Guard, Name, Read, Run, as_json, name_of
 
 _MAX_TRIES = 8  # beside others' writes
 

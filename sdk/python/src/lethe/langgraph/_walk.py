@@ -8,11 +8,11 @@ from typing import NamedTuple
 
 from langgraph.store.base import SearchItem
 
-from .._clock import MAX_VALIDITY, Validity
-from .._json import parse
+from .._clock import Validity
+from .._guard.evidence import live_revisions
 from .._operations import List, Search
 from .._results import Memory, Page
-from .._session import Options, Plan, Session
+from .._session import Plan, Session
 from ._ranking import MAX_LIMIT, steady_pages
 from ._templates import Labels
 
@@ -24,12 +24,6 @@ class Hit(NamedTuple):
     item: SearchItem
     rank: tuple[bool, float]  # the best first, and after them the newest of those without a score
     top: int  # the highest revision on its page, which any later write is above
-
-
-class _Live(NamedTuple):
-    revisions: set[int]
-    names: tuple[str, int]
-    validity: Validity
 
 
 @dataclass(slots=True)
@@ -75,9 +69,7 @@ class Walk:
         if not self.hits:
             return True
         oldest = min(hit.memory.revision for hit in self.hits.values())
-        body = {"owner": self.owner, "namespace": self.read.namespace, "from": oldest}
-        options = Options(reads=True, scans=True, valid_for=MAX_VALIDITY)
-        live = yield from session._call("/v1/revisions/list", body, _live, options)
+        live = yield from live_revisions(session, self.owner, self.read.namespace, oldest)
         if self._names != {live.names}:  # a re-key has come between
             return False
         self.validities = [live.validity]
@@ -110,9 +102,3 @@ class Walk:
 
     def _name(self, memory: Memory) -> tuple[str, Labels, str]:
         return self.owner, memory.namespace, memory.key
-
-
-def _live(reply: bytes, validity: Validity) -> _Live:
-    body = parse(reply)
-    revisions = {revision for first, last in body["runs"] for revision in range(first, last + 1)}
-    return _Live(revisions, (body["owner_id"], body["era"]), validity)

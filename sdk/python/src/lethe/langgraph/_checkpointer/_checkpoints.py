@@ -23,10 +23,10 @@ from langgraph.checkpoint.serde.types import _TranscriptRef, _TranscriptWrite
 from ... import _calls
 from ..._clock import Validity
 from ..._errors import NotFoundError, RevisionMismatchError, StaleEpochError
+from ..._guard.notes import Name
 from ..._operations import Check, Get, List, Operation, Put
 from ..._results import Found, Json, Memory, Page
 from ..._session import Plan
-from .._runs import Name
 from . import _guesses, _transcripts, _values, _writes
 from ._chain import Parent, chain_of
 from ._fields import NEEDS, PRUNED, RUN, emptied, tagged

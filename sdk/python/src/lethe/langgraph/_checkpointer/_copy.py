@@ -5,10 +5,10 @@ import math
 from dataclasses import replace
 
 from ..._errors import ConflictError, RevisionMismatchError, StaleEpochError
+from ..._guard.notes import Name, name_of
 from ..._operations import Check, EraseKey, List, Operation, Put
 from ..._results import Memory
 from ..._session import Plan
-from .._runs import Name, name_of
 from . import _writes
 from ._fields import PRUNED, emptied
 from ._floor import send_with_parts

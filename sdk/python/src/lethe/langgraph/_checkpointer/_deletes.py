@@ -1,13 +1,13 @@
 """Whether a thread was deleted before a run's first read there, or before its own delete."""
 
-from ... import _decoding
 from ..._client import Lethe
-from ..._clock import Validity, elapsed
+from ..._clock import elapsed
+from ..._guard.evidence import last_erase
+from ..._guard.notes import LOOKS, Run
+from ..._guard.visits import Visit
 from ..._results import Erased, Found, Page
-from ..._session import Options, Plan
-from .._runs import LOOKS, Run
+from ..._session import Plan
 from .._templates import Labels
-from .._visits import Visit
 
 _CLOCKS_DIFFER = 2.0  # seconds, at most
 _ON_THE_WAY = 10.0  # seconds that a look may take
@@ -23,7 +23,7 @@ def epoch_to_guard_from(
         return first.epoch
     for _ in range(LOOKS):
         within = _age(run) + _ON_THE_WAY
-        last = yield from _last_erase(client, owner, thread, within + _CLOCKS_DIFFER)
+        last = yield from last_erase(client, owner, (thread, "-"), within + _CLOCKS_DIFFER)
         age = _age(run)
         if (last.epoch <= surely_before or last.seconds_ago > age) if last else within > age:
             return first.epoch
@@ -41,20 +41,9 @@ def delete_since_read(
     since = reads[visit].epoch if visit in reads else run.own_deletes.epoch_before(visit, own.owner_id)
     if own.epoch <= since + 1:
         return None
-    last = yield from _last_erase(client, owner, thread, _age(run) + _WITH_RETRIES, erased_before_epoch=own.epoch)
+    last = yield from last_erase(client, owner, (thread, "-"), _age(run) + _WITH_RETRIES, before=own.epoch)
     return last.epoch if last and last.epoch > since else None
 
 
 def _age(run: Run) -> float:
     return elapsed() - run.start.elapsed
-
-
-def _last_erase(
-    client: Lethe, owner: str, thread: Labels, within: float, **more: int
-) -> Plan[_decoding.LastErase | None]:
-    def decode(reply: bytes, _: Validity) -> _decoding.LastErase | None:
-        _decoding.given((answer := _decoding.answer(reply)).memory)
-        return answer.last_erase
-
-    body = {"owner": owner, "namespace": [*thread], "key": "-", "erased_within_seconds": within, **more}
-    return client._call("/v1/memories/get", body, decode, Options())

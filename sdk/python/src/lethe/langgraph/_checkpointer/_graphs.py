@@ -11,9 +11,10 @@ from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import CONFIG_KEYS, var_child_runnable_config
 from langgraph.checkpoint.base import CheckpointMetadata
 
+from ..._guard.notes import Run
 from .._current import _wrap, carrying, current_run, if_given, run_if_any, visit_to
 from .._private import PrivateKey
-from .._runs import THREADS, Run, run_id_around, threads_around, visits_in
+from .._runs import THREADS, run_id_around, threads_around, visits_in
 from .._streams import later
 from ._checkpoints import Head
 

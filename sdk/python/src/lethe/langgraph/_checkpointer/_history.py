@@ -7,10 +7,10 @@ from typing import Any
 
 from langgraph.checkpoint.base import CheckpointMetadata, CheckpointTuple, DeltaChannelHistory
 
+from ..._guard.notes import Name, name_of
 from ..._operations import List
 from ..._results import Memory, Page
 from ..._session import Plan
-from .._runs import Name, name_of
 from .._templates import Labels
 from . import _checkpoints, _writes
 from ._checkpoints import Head

@@ -34,15 +34,16 @@ from ..._errors import (
     NotFoundError,
     StaleEpochError,
 )
+from ..._guard.notes import Run
+from ..._guard.visits import Visit
 from ..._operations import Check, Get, Put
 from ..._session import Plan
 from .._current import current_input, current_run, run_if_any, visit_to
 from .._options import check_options
-from .._runs import Run, threads_around, visits_in
+from .._runs import threads_around, visits_in
 from .._store import Connected
 from .._templates import Templates
 from .._thread_ids import ANY_MORE, check_length, check_no_namesake, escaped, unescaped
-from .._visits import Visit
 from . import _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
 from ._chain import chain_of
 from ._codec import Codec

@@ -9,13 +9,13 @@ from typing import Any, TypeVar
 from ... import _calls
 from ..._client import Lethe
 from ..._errors import NotFoundError, RevisionMismatchError, StaleEpochError
+from ..._guard.notes import Name, Run
+from ..._guard.sender import Sender
+from ..._guard.visits import Visit
 from ..._operations import Check, EraseKey, Get, List, Operation, Put
 from ..._results import Found, Json, Memory, Page, Written
 from ..._session import Plan
-from .._guarded import Sender
-from .._runs import Name, Run
 from .._templates import Labels
-from .._visits import Visit
 from ._codec import Codec
 from ._deletes import epoch_to_guard_from
 from ._fields import as_saved, emptied

@@ -12,10 +12,10 @@ from langgraph.checkpoint.base import WRITES_IDX_MAP
 from langgraph.checkpoint.serde.types import RESUME
 
 from ..._errors import ConflictError, RevisionMismatchError
+from ..._guard.notes import Name, name_of
 from ..._operations import Check, EraseKey, List, Operation, Put
 from ..._results import Json, Memory, Written
 from ..._session import Plan
-from .._runs import Name, name_of
 from . import _checkpoints, _history, _writes
 from ._fields import DELETED, EMPTIED, FORK, NEEDS, PRUNED, RUN, emptied, run_tag
 from ._floor import send_with_parts

@@ -9,10 +9,10 @@ import secrets
 from dataclasses import dataclass, field
 from typing import Any
 
+from ..._guard.notes import Name
 from ..._operations import List, Put
 from ..._results import Json, Memory
 from ..._session import Plan
-from .._runs import Name
 from .._templates import Labels
 from ._codec import Codec, Typed
 from ._thread import GoneError, Thread, between

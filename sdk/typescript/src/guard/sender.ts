@@ -1,7 +1,7 @@
 import type { Lethe } from "../client.js";
 import { ConflictError, ForbiddenError, OutcomeUnknownError, StaleEpochError } from "../errors.js";
 import type * as t from "../types.js";
-import type { Guard, Notes } from "./runs.js";
+import type { Guard, Notes } from "./notes.js";
 
 /** A slow reply leaves it open whether an erase just before the run's start came before it. */
 const LOOKS = 8;

@@ -1,4 +1,4 @@
-// What one run of a graph has read and deleted. It goes with each put, and the shard judges it.
+// What one run has read and deleted. It goes with each put, and the shard judges it.
 
 import type { Lethe } from "../client.js";
 import { Stopwatch } from "../clock.js";

@@ -10,8 +10,8 @@ from .._errors import ConflictError, ForbiddenError, LetheError, OutcomeUnknownE
 from .._operations import EraseKey, Get, Operation, Put
 from .._results import Json
 from .._session import Plan, Session
-from ._runs import LOOKS, Guard, Notes, threads_around
-from ._visits import Visit
+from .notes import LOOKS, Guard, Notes
+from .visits import Visit
 
 
 class Sender:
@@ -25,8 +25,8 @@ class Sender:
         valid_for: float | None,
         threads: Collection[Visit] = (),
     ) -> None:
-        """A delete of one of the threads ends its puts. By default they are those of the graphs that call it."""
-        self._threads = threads or threads_around()
+        """A delete of one of the threads ends its puts. Without any, all that the run has visited count."""
+        self._threads = threads
         self._session, self._guard, self._owner, self._valid_for = session, guard, owner, valid_for
 
     def send(self, ops: list[Operation]) -> Plan[list[Any]]:

@@ -1,0 +1,41 @@
+"""Two questions about memories that were read earlier: which of them still live, and when one was last erased."""
+
+from typing import NamedTuple
+
+from .. import _decoding
+from .._clock import MAX_VALIDITY, Validity
+from .._json import Json, parse
+from .._operations import Namespace
+from .._session import Options, Plan, Session
+from .notes import Name, as_json
+
+
+class Live(NamedTuple):
+    revisions: set[int]
+    names: tuple[str, int]  # the owner's id, and the era
+    validity: Validity
+
+
+def live_revisions(session: Session, owner: str, namespace: Namespace, oldest: int) -> Plan[Live]:
+    def decode(reply: bytes, validity: Validity) -> Live:
+        body = parse(reply)
+        revisions = {revision for first, last in body["runs"] for revision in range(first, last + 1)}
+        return Live(revisions, (body["owner_id"], body["era"]), validity)
+
+    body = {"owner": owner, "namespace": namespace, "from": oldest}
+    return session._call("/v1/revisions/list", body, decode, Options(reads=True, scans=True, valid_for=MAX_VALIDITY))
+
+
+def last_erase(
+    session: Session, owner: str, name: Name, within: float, before: int | None = None
+) -> Plan[_decoding.LastErase | None]:
+    """Gives the latest erase of the key, its namespaces or its owner, within some seconds and before an epoch."""
+
+    def decode(reply: bytes, _: Validity) -> _decoding.LastErase | None:
+        _decoding.given((answer := _decoding.answer(reply)).memory)
+        return answer.last_erase
+
+    body: Json = {"owner": owner, **as_json(name), "erased_within_seconds": within}
+    if before is not None:
+        body["erased_before_epoch"] = before
+    return session._call("/v1/memories/get", body, decode, Options())
