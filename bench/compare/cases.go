@@ -10,14 +10,15 @@ import (
 
 // cases each measure something on a loaded cluster, and note their figures.
 var cases = map[string]func(context.Context, *trial) error{
-	"turn":   turn,
-	"rate":   rate,
-	"curve":  curve,
-	"puts":   peakOf(mix{puts: 1}),
-	"writes": peakOf(mix{lists: 2, gets: 1, puts: 6}),
-	"search": search,
-	"recall": recall,
-	"idle":   idle,
+	"turn":      turn,
+	"rate":      rate,
+	"curve":     curve,
+	"puts":      peakOf(mix{puts: 1}),
+	"writes":    peakOf(mix{lists: 2, gets: 1, puts: 6}),
+	"search":    search,
+	"recall":    recall,
+	"returning": returning,
+	"idle":      idle,
 
 	"change":    letheOnly(change),
 	"erase":     letheOnly(eraseWhileRead),
