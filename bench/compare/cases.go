@@ -104,7 +104,7 @@ func (t *trial) peak(ctx context.Context, m mix) (best *bench.Report, _ error) {
 }
 
 func rate(ctx context.Context, t *trial) error {
-	if t.system.kind == "null" {
+	if t.system.bound {
 		return nil
 	}
 	highest, err := t.highestRate(ctx)

@@ -23,6 +23,7 @@ type doorOptions struct {
 	Checkout  string   `default:"." type:"existingdir" help:"The repository, which has the doors' programs."`
 	SDK       []string `name:"sdk" type:"existingdir" placeholder:"DIR" help:"For each --lethe, the sdk directory whose clients make the turns (default: the checkout's)."`
 	Processes int      `default:"8" help:"The processes that make a door's turns."`
+	Strangers bool     `help:"Each measured turn is of an owner that its process has never called, and whose leader it so does not know."`
 }
 
 var doors = []string{"python", "python-batch", "python-asyncio", "langgraph", "typescript", "typescript-at-once"}
@@ -55,7 +56,12 @@ func (o *options) runDoors(ctx context.Context) (failures error) {
 	if shape.processes = o.Processes; shape.processes < 1 || shape.processes > shape.owners {
 		return fmt.Errorf("--processes must be 1 to %d, since each has owners of its own", shape.owners)
 	}
-	o.Systems = slices.DeleteFunc(o.Systems, func(name string) bool { return !strings.HasPrefix(name, "lethe") && name != "postgres" })
+	if o.Strangers && shape.processes < 2 {
+		return errors.New("--strangers needs two processes, so that each can load another's owners")
+	}
+	o.Systems = slices.DeleteFunc(o.Systems, func(name string) bool {
+		return !strings.HasPrefix(name, "lethe") && name != "postgres" && name != "roofline"
+	})
 	if at := slices.Index(o.Systems, "lethe"); at >= 0 {
 		o.Systems[at] = "lethe-http"
 	}
@@ -95,23 +101,25 @@ func (o *options) runDoors(ctx context.Context) (failures error) {
 const medianWait, totalCPU = "median wait, µs", "CPU of client and servers, µs a turn"
 
 func (r *results) printOverPostgres(doors []string, systems []system) {
-	for _, s := range systems {
-		for _, door := range doors {
-			var ratios []any
-			for _, f := range r.figures {
-				if peer := f.runs["postgres"]; s.ours && peer != nil && (f.name == door+": "+medianWait || f.name == door+": "+totalCPU) {
-					runs := slices.Clone(f.runs[s.name])
-					for i := range runs {
-						runs[i] /= peer[i]
-					}
-					ratios = append(ratios, median(runs), runs)
-				}
-			}
-			if ratios != nil {
-				fmt.Printf("%-18s %s / postgres: %s\n", door, s.name, fmt.Sprintf("wait %.2f %.2f, CPU %.2f %.2f", ratios...))
+	over := func(name, system string) (text string, ok bool) {
+		at := slices.IndexFunc(r.figures, func(f *figure) bool { return f.name == name })
+		return ratios(r.figures[at].runs[system], r.figures[at].runs["postgres"])
+	}
+	for _, door := range doors {
+		for _, s := range systems {
+			wait, ok := over(door+": "+medianWait, s.name)
+			cpu, _ := over(door+": "+totalCPU, s.name)
+			if ok && (s.ours || s.bound) {
+				fmt.Printf("%-18s %-12s / postgres: wait %s, CPU %s\n", door, s.name, wait, cpu)
 			}
 		}
 	}
+}
+
+// A destination tells a caller how to reach a system.
+type destination struct {
+	system, address string
+	variables       []string
 }
 
 func (t *trial) tryDoors(ctx context.Context, sdk string, seed uint64) error {
@@ -122,9 +130,9 @@ func (t *trial) tryDoors(ctx context.Context, sdk string, seed uint64) error {
 	if err != nil {
 		return err
 	}
-	where := []string{"lethe", to.Endpoint}
+	where := destination{"lethe", to.Endpoint, []string{"LETHE_TLS=" + to.TLS, "LETHE_API_KEY=" + to.Key}}
 	if peer, ok := t.store.(*postgres); ok {
-		where = []string{"postgres", "postgres://bench@" + to.Addresses[0] + "/postgres?sslmode=disable"}
+		where = destination{system: "postgres", address: postgresURL(to)}
 		if _, err := peer.writers.Exec(ctx, `alter table memories alter value type json using null`); err != nil {
 			return err
 		}
@@ -137,7 +145,7 @@ func (t *trial) tryDoors(ctx context.Context, sdk string, seed uint64) error {
 	return nil
 }
 
-func (t *trial) tryDoor(ctx context.Context, sdk string, where []string, seed uint64) error {
+func (t *trial) tryDoor(ctx context.Context, sdk string, where destination, seed uint64) error {
 	t.rota.yield()
 	var callers []*caller
 	for range t.shape.processes {
@@ -154,18 +162,29 @@ func (t *trial) tryDoor(ctx context.Context, sdk string, where []string, seed ui
 			return err
 		}
 	}
+	slicesOfTime, each := int(max(t.Duration/t.Slice, 1)), max(int(t.Slice.Seconds()*t.shape.rate)/len(callers), 1)
+	var strangers []*script
+	if t.Strangers {
+		var err error
+		if strangers, err = t.loadStrangers(callers, slicesOfTime*each, seed); err != nil {
+			return err
+		}
+	}
 	if err := t.settle(ctx); err != nil {
 		return err
 	}
 	if _, err := t.makeTurns(callers, languageOf(t.current).warmupTurns, math.Inf(1)); err != nil {
 		return err
 	}
+	for i, s := range strangers {
+		callers[i].script = s
+	}
 	var made []madeTurn
 	var servers, clients float64
-	for range max(t.Duration/t.Slice, 1) {
+	for range slicesOfTime {
 		t.rota.yield()
 		before := t.servers.totalCPUSeconds()
-		more, err := t.makeTurns(callers, max(int(t.Slice.Seconds()*t.shape.rate)/len(callers), 1), t.shape.rate)
+		more, err := t.makeTurns(callers, each, t.shape.rate)
 		if err != nil {
 			return err
 		}
@@ -185,6 +204,17 @@ func (t *trial) tryDoor(ctx context.Context, sdk string, where []string, seed ui
 	t.note("CPU of the client, µs a turn", clients*perTurn)
 	t.note("CPU of the servers, µs a turn", servers*perTurn)
 	return nil
+}
+
+// loadStrangers returns a script for each caller, whose owners another caller has loaded.
+func (t *trial) loadStrangers(callers []*caller, turns int, seed uint64) (scripts []*script, _ error) {
+	var loads errgroup.Group
+	for i := range callers {
+		s := newStrangers(fmt.Sprint(t.current, "-stranger-", i), turns, rand.NewPCG(^seed, uint64(i)))
+		scripts = append(scripts, s)
+		loads.Go(func() error { return callers[(i+1)%len(callers)].ask(map[string]any{"load": s.load()}, new(any)) })
+	}
+	return scripts, loads.Wait()
 }
 
 // A madeTurn is what a caller tells of one turn. Times are seconds.
@@ -223,11 +253,12 @@ type caller struct {
 	stop    func()
 }
 
-func (t *trial) startCaller(ctx context.Context, sdk string, where []string) (*caller, error) {
+func (t *trial) startCaller(ctx context.Context, sdk string, where destination) (*caller, error) {
 	l := languageOf(t.current)
 	argv := []string{"-c", t.ClientCores, l.interpreter, filepath.Join(t.Checkout, "bench/compare/doors", l.program), t.current}
-	cmd := exec.CommandContext(ctx, "taskset", append(argv, where...)...)
+	cmd := exec.CommandContext(ctx, "taskset", append(argv, where.system, where.address)...)
 	cmd.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(sdk, "python/src"), "LETHE_MODULE="+filepath.Join(sdk, "typescript/dist/index.js"))
+	cmd.Env = append(cmd.Env, where.variables...)
 	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	to, from, stop, err := startPiped(cmd)
 	return &caller{orders: json.NewEncoder(to), answers: json.NewDecoder(from), stop: stop}, err

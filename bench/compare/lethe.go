@@ -23,7 +23,6 @@ const benchVersion = 2
 type letheCluster struct {
 	gateways int  // which share the nodes' cores
 	inside   bool // each node is a gateway
-	secure   bool // TLS on every connection, and an API key on every call
 }
 
 func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error) {
@@ -33,7 +32,7 @@ func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error
 	}
 	s.profiler = loopback + ":" + ports[0]
 	cluster, err := dev.New(dev.Config{
-		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: c.gateways, GatewaysInNodes: c.inside, Secure: c.secure,
+		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: c.gateways, GatewaysInNodes: c.inside, Secure: s.secure,
 		NodeArgs: func(id wire.NodeID) []string {
 			return append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
 		},
@@ -64,7 +63,7 @@ func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error
 		endpoints = append(endpoints, p.URL())
 	}
 	to = target{Addresses: cluster.Addresses(), Endpoint: strings.Join(endpoints, ","), TLS: cluster.Certs("ca.crt")}
-	if c.secure {
+	if s.secure {
 		to.Key, err = cluster.NewKey(ctx)
 	}
 	return to, err
@@ -126,7 +125,7 @@ func dialLethe(ctx context.Context, to target, s *servers) (bench.Store, error) 
 	}
 	overHTTP := bench.HTTP{Native: l.Native}
 	for endpoint := range strings.SplitSeq(to.Endpoint, ",") {
-		gateway, err := remote.New(remote.Options{Endpoint: endpoint, Version: benchVersion, Process: "compare"})
+		gateway, err := remote.New(remote.Options{Endpoint: endpoint, Version: benchVersion, Process: "compare", APIKey: to.Key, TLS: to.TLS})
 		if err != nil {
 			return nil, err
 		}

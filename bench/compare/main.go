@@ -20,12 +20,13 @@ import (
 )
 
 type options struct {
-	Shape   []string `default:"fleet,concurrent,single,light,cold" help:"Of those, batch, busy and churn."`
-	Systems []string `default:"lethe,valkey,valkey-sharded,postgres,null" help:"Of: ${systems}."`
-	Lethe   []string `default:"lethe" sep:"none" placeholder:"'BINARY [FLAG...]'" help:"A lethe binary, with more flags for its nodes. May be repeated; ratios are of the last."`
-	Clients []string `type:"existingfile" placeholder:"BINARY" help:"For each --lethe, the compare whose Go client makes the turns (default: this one)."`
-	Case    []string `default:"turn,rate" help:"Run in this order on each cluster. Of: ${cases}."`
-	Repeats int      `placeholder:"N" help:"Runs of each system, each on a new cluster with new data (default: 3, but 1 of cold and churn)."`
+	Shape    []string `default:"fleet,concurrent,single,light,cold" help:"Of those, dense, batch, busy and churn."`
+	Systems  []string `default:"lethe,valkey,valkey-sharded,postgres,roofline" help:"Of: ${systems}."`
+	Lethe    []string `default:"lethe" sep:"none" placeholder:"'BINARY [FLAG...]'" help:"A lethe binary, with more flags for its nodes. May be repeated."`
+	Postgres []string `default:"postgres" sep:"none" placeholder:"'BINARY [FLAG...]'" help:"The same for PostgreSQL, to try other settings."`
+	Clients  []string `type:"existingfile" placeholder:"BINARY" help:"For each --lethe, the compare whose Go client makes the turns (default: this one)."`
+	Case     []string `default:"turn,rate" help:"Run in this order on each cluster. Of: ${cases}."`
+	Repeats  int      `placeholder:"N" help:"Runs of each system, each on a new cluster with new data (default: 3, but 1 of cold and churn)."`
 
 	Duration time.Duration `default:"15s" help:"The length of a measurement."`
 	Slice    time.Duration `default:"1s" help:"How long a system is measured before the next has its turn."`
@@ -33,6 +34,8 @@ type options struct {
 	Owners   int           `placeholder:"N" help:"Owners, in place of the shape's."`
 	Working  int           `placeholder:"N" help:"The turns' records that are alive at any time, in place of the shape's."`
 	MemoryMB int           `name:"memory-mb" placeholder:"N" help:"Each replica's memory, the kernel's cache included, in place of the shape's."`
+
+	Secure bool `help:"TLS on every connection, with API keys for Lethe and a password for PostgreSQL. Other peers and the roofline go without."`
 
 	RekeyRate int `placeholder:"N" help:"Rows a second per node in the change case, in place of the default pace."`
 
@@ -56,6 +59,9 @@ func main() {
 	if assignment := os.Getenv(workerVariable); assignment != "" {
 		cli.FatalIfErrorf(work(assignment))
 		return
+	}
+	if role := os.Getenv(rooflineVariable); role != "" {
+		serveRoofline(role)
 	}
 	cli.FatalIfErrorf(pin(o.JudgeCores))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -129,7 +135,7 @@ func (o *options) runShape(ctx context.Context, shape shape, chosen []system, al
 		seed, turns := rand.Uint64N(1<<48), new(rota)
 		var trials []func()
 		for _, s := range chosen {
-			if ctx.Err() != nil || s.inMemory && shape.memoryMB > 0 || s.kind == "null" && (run > 0 || shape.share > 0) {
+			if ctx.Err() != nil || s.inMemory && shape.memoryMB > 0 || s.bound && shape.share > 0 {
 				continue
 			}
 			t := &trial{options: o, shape: shape, system: s, results: all, rota: turns}
@@ -159,15 +165,18 @@ func (o *options) systems() (chosen []system, err error) {
 			return nil, fmt.Errorf("there is no system %q; choose from %s", name, names(systems))
 		}
 		s.kind, s.name = name, name
-		commands := o.Lethe
-		if name == "null" {
-			chosen, commands = append(chosen, s), nil
-		} else if !s.ours {
-			commands = s.command
+		commands := s.command
+		switch {
+		case s.bound:
+			chosen = append(chosen, s)
+		case s.ours:
+			commands = o.Lethe
+		case name == "postgres":
+			commands = o.Postgres
 		}
 		for i, command := range commands {
 			if s.command = strings.Fields(command); len(s.command) == 0 {
-				return nil, errors.New("--lethe needs a binary")
+				return nil, errors.New("--lethe and --postgres need a binary")
 			}
 			if s.clients = ""; s.ours && i < len(o.Clients) {
 				s.clients = o.Clients[i]

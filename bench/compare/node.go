@@ -11,7 +11,7 @@ import (
 // idle measures a loaded cluster to which one client is connected, and makes no call.
 // It runs before the past is loaded, since a node that drops expired records is not idle.
 func idle(ctx context.Context, t *trial) error {
-	if t.system.kind == "null" || !sleep(ctx, 10*time.Second) { // for what the load has left
+	if t.system.bound || !sleep(ctx, 10*time.Second) { // for what the load has left
 		return ctx.Err()
 	}
 	began, before := time.Now(), t.servers.totalCPUSeconds()

@@ -3,12 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
@@ -26,7 +27,8 @@ import (
 type postgres struct {
 	*servers
 	target
-	readers, writers *pgxpool.Pool
+	*readPool
+	readers, writers *pgxpool.Pool // readers are for searches
 
 	createVectors func() error // once, since only searches need pgvector
 	oneOwner      sync.Mutex
@@ -44,7 +46,10 @@ func startPostgres(ctx context.Context, s *servers) (to target, _ error) {
 	if err != nil {
 		return to, err
 	}
-	if err := launchPostgres(s, ports); err != nil {
+	if s.secure {
+		to.TLS, to.Key = filepath.Join(s.dir, "certs", "ca.crt"), rand.Text()
+	}
+	if err := launchPostgres(s, ports, to.Key); err != nil {
 		return to, err
 	}
 	to.Addresses = []string{loopback + ":" + ports[0]}
@@ -106,11 +111,19 @@ func (p *postgres) maintain(ctx context.Context, measured time.Duration) error {
 	return nil
 }
 
+func postgresURL(to target) string {
+	if to.TLS != "" {
+		return fmt.Sprintf("postgres://bench:%s@%s/postgres?sslmode=verify-full&sslrootcert=%s", to.Key, to.Addresses[0], to.TLS)
+	}
+	return fmt.Sprintf("postgres://bench@%s/postgres?sslmode=disable", to.Addresses[0])
+}
+
 func newPool(ctx context.Context, to target, s *servers, connections int, settings string) (*pgxpool.Pool, error) {
-	config, err := pgxpool.ParseConfig(fmt.Sprintf("postgres://bench@%s/postgres?sslmode=disable&pool_max_conns=%d%s", to.Addresses[0], connections, settings))
+	config, err := pgxpool.ParseConfig(fmt.Sprintf("%s&pool_max_conns=%d%s", postgresURL(to), connections, settings))
 	if err != nil {
 		return nil, err
 	}
+	config.ConnConfig.DialFunc = dialRaw
 	config.ShouldPing = func(context.Context, pgxpool.ShouldPingParams) bool { return false } // it would after a second's rest
 	pool, err := pgxpool.NewWithConfig(ctx, config)
 	if err == nil {
@@ -131,13 +144,32 @@ func dialPostgres(ctx context.Context, to target, s *servers) (_ bench.Store, er
 	if to.ShortOfMemory && to.Processes > 1 { // one alone is loading
 		writers = 1
 	}
+	if p.readPool, err = newReadPool(postgresURL(to), readers); err != nil {
+		return nil, err
+	}
 	if p.readers, err = newPool(ctx, to, s, readers, ""); err == nil {
 		p.writers, err = newPool(ctx, to, s, writers, "")
 	}
 	return p, err
 }
 
-func launchPostgres(s *servers, ports []string) error {
+// securePostgres returns the settings for TLS on every connection. As with Lethe's keys, a password is
+// checked, but only once for a connection.
+func securePostgres(s *servers, password string) (initdb, settings []string, err error) {
+	if _, err := certs.Make(filepath.Join(s.dir, "certs"), nil); err != nil {
+		return nil, nil, err
+	}
+	if err := os.WriteFile(filepath.Join(s.dir, "certs", "password"), []byte(password), 0o600); err != nil {
+		return nil, nil, err
+	}
+	if s.user != nil {
+		err = exec.Command("chown", "-R", fmt.Sprint(s.user.Uid), s.dir).Run()
+	}
+	initdb = []string{"-A", "scram-sha-256", "--pwfile", "certs/password"}
+	return initdb, []string{"ssl=on", "ssl_cert_file=../certs/gateway/tls.crt", "ssl_key_file=../certs/gateway/tls.key"}, err
+}
+
+func launchPostgres(s *servers, ports []string, password string) (err error) {
 	if os.Getuid() == 0 { // PostgreSQL does not run as root
 		const nobody = 65534
 		s.user = &syscall.Credential{Uid: nobody, Gid: nobody}
@@ -150,23 +182,30 @@ func launchPostgres(s *servers, ports []string) error {
 		commitDelay = "2000" // µs, the best of 0, 2 and 5 ms
 	}
 	name := func(i int) string { return fmt.Sprintf("postgres-%d", i+1) }
-	err := s.prepare(filepath.Join(filepath.Dir(s.command[0]), "initdb"), "-D", name(0), "-U", "bench", "-A", "trust", "--locale=C", "--no-sync", "--no-data-checksums")
+	access, security := []string{"-A", "trust"}, []string(nil)
+	if s.secure {
+		if access, security, err = securePostgres(s, password); err != nil {
+			return err
+		}
+	}
+	initdb := []string{filepath.Join(filepath.Dir(s.command[0]), "initdb"), "-D", name(0), "-U", "bench", "--locale=C", "--no-sync", "--no-data-checksums"}
+	err = s.prepare(append(initdb, access...)...)
 	for i := 1; i < replicas && err == nil; i++ {
 		err = errors.Join(s.prepare("cp", "-a", name(0), name(i)), s.prepare("touch", name(i)+"/standby.signal"))
 	}
 	for i := 0; i < replicas && err == nil; i++ {
 		argv := []string{s.command[0], "-D", name(i), "-h", loopback, "-p", ports[i], "-k", ""}
-		for _, setting := range []string{
-			"synchronous_standby_names=ANY 1 (*)", "primary_conninfo=user=bench host=" + loopback + " port=" + ports[0],
+		for _, setting := range append([]string{
+			"synchronous_standby_names=ANY 1 (*)", "primary_conninfo=user=bench host=" + loopback + " port=" + ports[0] + " password='" + password + "'",
 			fmt.Sprintf("shared_buffers=%dMB", cmp.Or(s.memoryMB/4, 4096)), "wal_retrieve_retry_interval=100ms", "max_connections=300", "hot_standby=off",
 			"max_wal_size=16GB", "min_wal_size=1GB", "wal_receiver_create_temp_slot=on", // so that log files are reused
 			fmt.Sprintf("checkpoint_timeout=%.0fs", max(s.measured.Seconds(), 30)), "autovacuum=off", // see maintain
 			"commit_delay=" + commitDelay, "commit_siblings=0", "io_method=sync",
-			"plan_cache_mode=force_generic_plan", "enable_seqscan=off", "enable_bitmapscan=off", "jit=off", "track_activities=off",
-		} {
+			"plan_cache_mode=force_generic_plan", "enable_seqscan=off", "enable_bitmapscan=off", "jit=off", "track_activities=off", "update_process_title=off",
+		}, security...) {
 			argv = append(argv, "-c", setting)
 		}
-		err = s.launch(name(i), argv...)
+		err = s.launch(name(i), append(argv, s.command[1:]...)...)
 	}
 	return err
 }
@@ -204,38 +243,4 @@ func (p *postgres) Load(ctx context.Context, records []bench.Record) ([]uint64, 
 func (p *postgres) Erase(ctx context.Context, n bench.Name) error {
 	_, err := p.writers.Exec(ctx, `delete from memories where scope = $1 and rank = $2`, scope(&n), int64(rank(n.Key)))
 	return err
-}
-
-func queryOf(r *bench.Read) (sql string, arg int64) {
-	if r.Limit > 0 {
-		return `select rank, value from memories where scope = $1 and expires_at > now() order by rank desc limit $2`, int64(r.Limit)
-	}
-	return `select rank, value from memories where scope = $1 and rank = $2 and expires_at > now()`, int64(rank(r.Key))
-}
-
-func (p *postgres) Read(ctx context.Context, r *bench.Read) error {
-	sql, arg := queryOf(r)
-	rows, _ := p.readers.Query(context.WithoutCancel(ctx), sql, scope(&r.Name), arg) // the rows have its error
-	return collect(rows, r)
-}
-
-func (p *postgres) ReadAll(ctx context.Context, reads []*bench.Read) error {
-	var batch pgx.Batch
-	for _, r := range reads {
-		sql, arg := queryOf(r)
-		batch.Queue(sql, scope(&r.Name), arg).Query(func(rows pgx.Rows) error { return collect(rows, r) })
-	}
-	return p.readers.SendBatch(context.WithoutCancel(ctx), &batch).Close()
-}
-
-// collect takes the rows raw, which is far cheaper than scanning them.
-func collect(rows pgx.Rows, into *bench.Read) error {
-	defer rows.Close()
-	for rows.Next() {
-		row := rows.RawValues()
-		kept := append(make([]byte, 0, len(row[1])+16), row[1]...)
-		kept = strconv.AppendUint(kept, binary.BigEndian.Uint64(row[0])-1, 10)
-		found(into, view(kept[len(row[1]):]), kept[:len(row[1])])
-	}
-	return rows.Err()
 }

@@ -46,35 +46,33 @@ func median(values []float64) float64 {
 	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
 }
 
-// ratio is the median, over the runs, of the last Lethe's figure divided by that of the best peer beside it.
-func (f *figure) ratio(systems []system) (ratio float64, ok bool) {
-	var ours, best, ratios []float64
+// bestPeer returns the runs of the peer with the highest median.
+func (f *figure) bestPeer(systems []system) (best []float64) {
 	for _, s := range systems {
-		switch runs := f.runs[s.name]; {
-		case len(runs) == 0 || s.kind == "null":
-		case s.ours:
-			ours = runs
-		case best == nil || median(runs) > median(best):
+		runs := f.runs[s.name]
+		if isPeer := !s.ours && !s.bound && len(runs) > 0; isPeer && (best == nil || median(runs) > median(best)) {
 			best = runs
 		}
 	}
-	if !f.scored || len(ours) == 0 || len(ours) != len(best) {
-		return 0, false
+	return best
+}
+
+// ratios divides each run of a system by the peer's run beside it. It gives their median, and then each.
+func ratios(runs, peer []float64) (text string, ok bool) {
+	if len(runs) == 0 || len(runs) != len(peer) {
+		return "", false
 	}
-	for run := range ours {
-		ratios = append(ratios, ours[run]/best[run])
+	each := slices.Clone(runs)
+	for i := range each {
+		each[i] /= peer[i]
 	}
-	return median(ratios), true
+	return fmt.Sprintf("%.2f %.2f", median(each), each), true
 }
 
 // print writes each figure's median for each system, and then every run.
 func (r *results) print(w io.Writer, systems []system) {
 	for _, f := range r.figures {
-		fmt.Fprint(w, f.name)
-		if ratio, ok := f.ratio(systems); ok {
-			fmt.Fprintf(w, " (%.2f of the best peer)", ratio)
-		}
-		fmt.Fprintln(w)
+		fmt.Fprintln(w, f.name)
 		table := tabwriter.NewWriter(w, 0, 0, 1, ' ', 0)
 		for _, s := range systems {
 			var runs []string
@@ -82,18 +80,30 @@ func (r *results) print(w io.Writer, systems []system) {
 				runs = append(runs, number(value))
 			}
 			if len(runs) > 0 {
-				fmt.Fprintf(table, "  %s\t%s\t(%s)\n", s.name, number(median(f.runs[s.name])), strings.Join(runs, " "))
+				fmt.Fprintf(table, "  %s\t%s\t(%s)", s.name, number(median(f.runs[s.name])), strings.Join(runs, " "))
+				if ratio, ok := ratios(f.runs[s.name], f.bestPeer(systems)); ok && f.scored {
+					fmt.Fprintf(table, "\t%s of the best peer", ratio)
+				}
+				fmt.Fprintln(table)
 			}
 		}
 		table.Flush()
 	}
 }
 
-// printRatio writes the ratio of the first scored figure.
+// printRatio writes each Lethe's ratio in the first scored figure, with the roofline's beside it.
 func (r *results) printRatio(w io.Writer, shape string, systems []system) {
-	if at := slices.IndexFunc(r.figures, func(f *figure) bool { return f.scored }); at >= 0 {
-		if ratio, ok := r.figures[at].ratio(systems); ok {
-			fmt.Fprintf(w, "%s: lethe / best peer: %.2f\n", shape, ratio)
+	at := slices.IndexFunc(r.figures, func(f *figure) bool { return f.scored })
+	if at < 0 {
+		return
+	}
+	f, beside := r.figures[at], ""
+	if ratio, ok := ratios(f.runs["roofline"], f.bestPeer(systems)); ok {
+		beside = "; roofline: " + ratio
+	}
+	for _, s := range systems {
+		if ratio, ok := ratios(f.runs[s.name], f.bestPeer(systems)); ok && s.ours {
+			fmt.Fprintf(w, "%s: %s / best peer: %s%s\n", shape, s.name, ratio, beside)
 		}
 	}
 }

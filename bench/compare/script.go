@@ -12,7 +12,8 @@ import (
 // A record's key is its place in its namespace.
 type script struct {
 	random *rand.Rand
-	busy   *rand.Zipf
+	draw   func() (owner int)
+	most   float64 // lasting records of an owner
 	owners []scriptedOwner
 }
 
@@ -21,8 +22,8 @@ type scriptedOwner struct {
 	texts [len(scriptedNamespaces)][]string
 }
 
-// Turns write to the first.
-var scriptedNamespaces = [...]string{"turns", "facts", "episodes", "prefs"}
+// Turns list each, and write to the first.
+var scriptedNamespaces = [...]string{"turns", "facts", "episodes", "prefs", "tasks", "summaries"}
 
 const newest = 20 // what a list shows
 
@@ -43,8 +44,20 @@ type scriptedTurn struct {
 }
 
 func newScript(prefix string, owners int, source rand.Source) *script {
-	s := &script{random: rand.New(source), owners: make([]scriptedOwner, owners)}
-	s.busy = rand.NewZipf(s.random, 1.01, 1, uint64(owners-1))
+	s := newStrangers(prefix, owners, source)
+	busy := rand.NewZipf(s.random, 1.01, 1, uint64(owners-1))
+	s.draw, s.most = func() int { return int(busy.Uint64()) }, 3000
+	return s
+}
+
+// newStrangers returns a script in which each owner has one turn. They have only what a turn can show, so that they load quickly.
+func newStrangers(prefix string, owners int, source rand.Source) *script {
+	s := &script{random: rand.New(source), owners: make([]scriptedOwner, owners), most: newest * float64(len(scriptedNamespaces)-1)}
+	drawn := 0
+	s.draw = func() int {
+		drawn++
+		return drawn - 1
+	}
 	for i := range s.owners {
 		s.owners[i].name = fmt.Sprintf("%s-%04d", prefix, i)
 	}
@@ -55,7 +68,7 @@ func newScript(prefix string, owners int, source rand.Source) *script {
 func (s *script) load() (batches [][]scriptedRecord) {
 	sizes := usual.data(0)
 	for i := range s.owners {
-		lasting := min(float64(sizes.Records)*math.Exp(sizes.Sigma*s.random.NormFloat64()), 3000)
+		lasting := min(float64(sizes.Records)*math.Exp(sizes.Sigma*s.random.NormFloat64()), s.most)
 		for namespace := range scriptedNamespaces {
 			count := int(math.Ceil(lasting / float64(len(scriptedNamespaces)-1)))
 			if namespace == 0 {
@@ -86,9 +99,8 @@ func (s *script) write(o *scriptedOwner, namespace int) scriptedRecord {
 func (s *script) turns(count int) []scriptedTurn {
 	turns := make([]scriptedTurn, count)
 	for i := range turns {
-		turn, o, digest := &turns[i], &s.owners[s.busy.Uint64()], crc32.NewIEEE()
-		for list := range standardTurn.lists {
-			namespace := list % len(scriptedNamespaces)
+		turn, o, digest := &turns[i], &s.owners[s.draw()], crc32.NewIEEE()
+		for namespace := range scriptedNamespaces {
 			turn.Lists = append(turn.Lists, scriptedNamespaces[namespace])
 			texts := o.texts[namespace]
 			for key := len(texts) - 1; key >= max(len(texts)-newest, 0); key-- {

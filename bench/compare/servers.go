@@ -29,6 +29,7 @@ type servers struct {
 	cgroup   string              // in which their groups are made
 	measured time.Duration       // the length of a measurement
 	rate     float64             // of puts, and so of expiry
+	secure   bool                // TLS on every connection, and a key or a password
 	user     *syscall.Credential // nil for this process's own
 
 	pids     map[string]int

@@ -29,6 +29,7 @@ type shape struct {
 var shapes = []shape{
 	{name: "fleet", processes: 48, reads: bench.InSequence},
 	{name: "concurrent"},
+	{name: "dense", rate: 2500},
 	{name: "single", processes: 1},
 	{name: "light", processes: 20, reads: bench.InSequence, rate: 333},
 	{name: "cold", rate: 333, owners: 16_000, uniform: 0.5, working: 300_000, memoryMB: 192, repeats: 1},
@@ -44,10 +45,11 @@ func (s *shape) lifetime() time.Duration {
 }
 
 // data has Lanternway's sizes: 100 lasting records at the median, and 3,000 at p99.
+// Each of a turn's six lists has a namespace of its own.
 func (s *shape) data(seed uint64) bench.Data {
 	return bench.Data{
 		Seed: seed, Owners: s.owners, Records: 100, Sigma: 1.462, LargeRecords: 30_000, ValueBytes: 400,
-		Namespace: []string{"turns"}, Lifetime: s.lifetime(), Lasting: []string{"facts", "episodes", "prefs"},
+		Namespace: []string{"turns"}, Lifetime: s.lifetime(), Lasting: []string{"facts", "episodes", "prefs", "tasks", "summaries"},
 		Skew: 0.99, Uniform: s.uniform,
 	}
 }

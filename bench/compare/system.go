@@ -18,6 +18,8 @@ const replicas = 3
 type system struct {
 	kind, name string // its key in systems, and what the results call it
 	ours       bool
+	bound      bool     // it makes up its answers, to show what is possible, and so is no peer
+	secure     bool     // even without --secure
 	inMemory   bool     // it cannot hold more than its memory
 	command    []string // the server's binary, and for Lethe more flags
 	clients    string   // another build of this program, if that is to make the turns
@@ -29,7 +31,7 @@ type system struct {
 // A target is how to reach a cluster that serves.
 type target struct {
 	Addresses          []string
-	Endpoint, Key, TLS string // Lethe's
+	Endpoint, Key, TLS string // for Lethe's gateways; a key or password; the authority's certificate
 	Processes          int    // that share the load
 	ShortOfMemory      bool   // the servers are
 	data               bench.Data
@@ -37,7 +39,7 @@ type target struct {
 
 var systems = map[string]system{
 	"lethe":          {ours: true, start: letheCluster{}.start, dial: dialLethe},
-	"lethe-tls":      {ours: true, start: letheCluster{secure: true}.start, dial: dialLethe},
+	"lethe-tls":      {ours: true, secure: true, start: letheCluster{}.start, dial: dialLethe},
 	"lethe-http":     {ours: true, start: letheCluster{gateways: 1}.start, dial: dialLethe},
 	"lethe-inside":   {ours: true, start: letheCluster{inside: true}.start, dial: dialLethe},
 	"valkey":         {command: []string{"valkey-server"}, inMemory: true, start: valkeyPrimaries(1).start, dial: dialValkey},
@@ -45,7 +47,9 @@ var systems = map[string]system{
 	"postgres":       {command: []string{"postgres"}, start: startPostgres, dial: dialPostgres},
 	"etcd":           {command: []string{"etcd"}, inMemory: true, start: startEtcd, dial: dialEtcd},
 	"mongodb":        {command: []string{"mongod"}, inMemory: true, start: startMongo, dial: dialMongo},
+	"roofline":       {bound: true, start: startRoofline, dial: dialRoofline},
 	"null": {
+		bound: true,
 		start: func(context.Context, *servers) (target, error) { return target{}, nil },
 		dial:  func(_ context.Context, to target, _ *servers) (bench.Store, error) { return bench.Null(to.data), nil },
 	},

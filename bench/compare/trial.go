@@ -44,7 +44,7 @@ func (t *trial) withServers(work func() error) error {
 	}
 	t.servers = &servers{
 		command: t.system.command, dir: dir, cores: t.ServerCores, memoryMB: t.shape.memoryMB, cgroup: t.Cgroup, pids: map[string]int{},
-		measured: t.Duration, rate: t.shape.rate,
+		measured: t.Duration, rate: t.shape.rate, secure: t.Secure || t.system.secure,
 	}
 	defer t.servers.close()
 	defer t.rota.yield() // the others' last slices come first
@@ -155,7 +155,7 @@ func (t *trial) reachSteadyState(ctx context.Context, to target) error {
 	if err := t.hire(to); err != nil { // last, since an idle process gives its heap back
 		return err
 	}
-	if to.ShortOfMemory { // the caches still hold the end of the load
+	if to.ShortOfMemory && !t.system.bound { // the caches still hold the end of the load
 		if _, err := t.measure(ctx, t.closedLoop(t.shape.mix, t.shape.processes, 2*warmup)); err != nil {
 			return err
 		}
@@ -165,7 +165,7 @@ func (t *trial) reachSteadyState(ctx context.Context, to target) error {
 }
 
 func (t *trial) loadPast(ctx context.Context) error {
-	if t.system.kind == "null" {
+	if t.system.bound {
 		return nil
 	}
 	done := t.stage("loaded the past")

@@ -110,7 +110,7 @@ func (t *trial) noteUsage(r *bench.Report) {
 	}
 	t.note("servers' whole cores, µs a turn", 1e6*t.used.busySeconds/r.Turns)
 	t.note("all kernel threads, µs a turn", 1e6*t.used.kernelSeconds/r.Turns)
-	if t.shape.memoryMB == 0 && t.shape.mix == standardTurn {
+	if t.system.bound || t.shape.memoryMB == 0 && t.shape.mix == standardTurn {
 		return
 	}
 	t.note("disk reads a turn", t.used.deviceReads/r.Turns)

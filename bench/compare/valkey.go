@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -69,6 +71,9 @@ func checkReplicas(ctx context.Context, address string) error {
 func connectValkey(address string) (valkey.Client, error) {
 	return valkey.NewClient(valkey.ClientOption{
 		InitAddress: []string{address}, ForceSingleClient: true, DisableCache: true,
+		DialCtxFn: func(ctx context.Context, address string, _ *net.Dialer, _ *tls.Config) (net.Conn, error) {
+			return dialRaw(ctx, "tcp", address)
+		},
 		AlwaysPipelining: true, PipelineMultiplex: -1, YieldBeforeFlush: true, // one connection, in few writes
 	})
 }

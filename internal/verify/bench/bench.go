@@ -62,8 +62,8 @@ func New(ctx context.Context, store Store, cfg Config, progress io.Writer) (*Ben
 
 // unjudged reports whether the store makes up its answers.
 func (b *Bench) unjudged() bool {
-	_, null := b.store.(*null)
-	return null
+	_, madeUp := b.store.(interface{ MakesUpAnswers() })
+	return madeUp
 }
 
 // Measure warms up and measures. Its report has the faults since the last one.

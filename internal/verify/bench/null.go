@@ -61,6 +61,9 @@ func (n *null) ReadAll(ctx context.Context, reads []*Read) error {
 	return nil
 }
 
+// MakesUpAnswers marks a store that is neither loaded nor judged.
+func (*null) MakesUpAnswers() {}
+
 func (*null) Put(context.Context, Record) (uint64, error)      { return 1, nil }
 func (*null) Load(context.Context, []Record) ([]uint64, error) { return nil, nil }
 func (*null) Erase(context.Context, Name) error                { return nil }
