@@ -39,7 +39,7 @@ type RestoreOptions struct {
 
 	// The rest answer what a refusal has asked, and need store floor 7.
 
-	// LostAt is when the target's cluster was lost. A target that has had no write for 15 minutes needs it.
+	// LostAt is when the target's cluster was lost. It must be within 5 s of the target's last write. A rehearsal needs none.
 	LostAt time.Time
 	// AcceptEarlyEnds is how many changes since a backup from below store floor 6 may end a live memory.
 	AcceptEarlyEnds uint64

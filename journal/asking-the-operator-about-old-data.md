@@ -25,8 +25,28 @@ So a cluster that is restored from such a backup asks up to its latest mark, and
 
 ## What is left
 
-**A clone from the last 15 minutes.** A cluster that was lost a moment ago must be restorable at once, and its target equals one that was cloned a moment ago.
-A shorter time would ask in nearly every real restore, and an operator's clock is no better than minutes. `--lost-at` may be given anyway, and is held to the same 15 minutes.
+**A clone from the last 6 s.** The first version asked only after 15 minutes without a write, and held the answer to 15 minutes. The reasoning was that a shorter time
+would ask in nearly every real restore, and that an operator knows the time only to minutes. Both are true, and neither excuses a guess: for those 15 minutes a refusal was possible.
+Now every restore asks, unless survivors have just written to the target, and the answer must lie within 5 s of the last write. An operator who knows less
+gets a refusal, and must say that no node saw a copy. The limit holds on both sides, or any early date would switch the check off.
+A target that is dated ahead used to be exempt. It is now asked too, for the time by its own clocks.
+
+The 5 s are 2 s between pulses, 1 s between two clocks that are each 500 ms off, and 2 s for a pulse that is slow, or late by an election.
+The clocks can also err the other way, so a cluster can have run at a clone for 6 s at most.
+
+Why some such time must remain. Take a target whose last write is at W, and an operator who says L.
+
+- In one history the cluster dies at L, and its next write was not yet due, or was on its way. The restore must go ahead.
+- In the other the target is cloned just after W, every node goes on at the clone, an erase is confirmed there, and the cluster dies at L.
+
+The target has the same bytes in both, since no node reached it after W. The operator gives the same true answer. A restore has nothing else, so it does the same in both.
+Asking "was there a clone?" in every restore adds nothing, since whoever knows of one restores from it.
+
+| What would narrow it | Why not |
+|---|---|
+| More pulses | The clocks alone leave 2 s. Each pulse is a write and some reads at a store that charges for them, also in an idle cluster. |
+| No allowance for a late pulse | It leaves 4 s, and refuses true answers after an election or a slow write. Operators would learn to copy the time from the refusal. |
+| Confirm each erase 6 s after its evidence | This alone closes it: a cluster that confirmed one at a clone has then outlived W by more than the limit. But an erase must be confirmed in 100 ms. |
 
 **A skipped line, in a cluster that was empty.** A cluster that skipped a line at floor 3, had no owner when it reached floor 5, never had another import, and is restored from a backup of floor 6, has no mark.
 That backup equals the one of a cluster that began at floor 6, which must not be asked. The value that an older file then brings has never been in the cluster, so no erase or expiry there is undone.

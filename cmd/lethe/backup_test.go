@@ -80,15 +80,13 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 	term.cluster = devtest.Start(t, dev.Config{Nodes: 1, Shards: 3, Gateways: 1, Lease: 2 * time.Second})
 	term.expect(1, "lethe backup "+target, "another cluster")
 	term.expect(1, "lethe restore "+target, "still running")
-	for _, p := range lost.Processes() {
-		p.Kill()
-	}
+	restore := "lethe restore " + target + lose(lost.Processes())
 
 	damaged, repair := damageAChunk(t, location)
 	if verified := term.expect(1, "lethe backup verify "+target); !damaged.MatchString(verified.stderr) {
 		t.Errorf("the check of a damaged backup says %s", verified.stderr)
 	}
-	restoring := term.command("bash", "-c", "exec lethe restore "+target)
+	restoring := term.command("bash", "-c", "exec "+restore)
 	if err := restoring.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -108,7 +106,7 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 		t.Fatalf("half way through the restore, 20 lists got:\n%s", lists)
 	}
 	repair()
-	term.expect(0, "lethe restore "+target, "569 memories live")
+	term.expect(0, restore, "569 memories live")
 	if after := term.expect(0, export).stdout; after != before {
 		t.Errorf("the restored cluster exports %d bytes that are not the lost one's %d", len(after), len(before))
 	}
@@ -116,6 +114,15 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 	term.expect(0, "lethe erase -o user3 --all && lethe backup", "kept for 30 days", "complete  539")
 	term.expect(0, "lethe backup stop --delete-backups")
 	term.expect(1, "lethe backup list "+target, "holds no backup")
+}
+
+// lose kills a cluster, and returns the flag that tells a restore when.
+func lose(processes []*dev.Process) string {
+	flag := " --lost-at " + time.Now().Format(time.RFC3339)
+	for _, p := range processes {
+		p.Kill()
+	}
+	return flag
 }
 
 // damageAChunk takes the first chunk of the first shard that has any. If the shard changed its leader during
@@ -166,11 +173,9 @@ func TestARestoredClusterPassesNothingOldOffAsNew(t *testing.T) {
 	t.Parallel()
 	term, target := newTerminal(t), t.TempDir()
 	term.expect(0, "lethe migrate start tidy --version 2 --from '{\"namespace\":[\"a\"]}' --to '{\"namespace\":[\"b\"]}' --wait && lethe backup "+target)
-	for _, p := range term.cluster.Nodes {
-		p.Kill()
-	}
+	restore := "lethe restore " + target + lose(term.cluster.Nodes)
 	term.cluster = devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, Gateways: 1, Lease: 2 * time.Second})
-	restore := "lethe restore " + target
+	term.expect(1, "lethe restore "+target, "--lost-at", "last write")
 	term.expect(0, restore)
 	term.expect(0, "lethe migrate list", "before the restore", "no counts")
 	term.expect(0, restore, "Nothing was restored anew")

@@ -25,7 +25,7 @@ type RestoreCmd struct {
 	// bring back what has expired (journal/leaps-of-the-clocks.md). Turn it on only after checking this cluster's clocks.
 	ClocksWereAhead bool `help:"The lost cluster started with its clocks ahead, and this one's are right. If they are behind, expired memories come back."`
 
-	LostAt          *time.Time   `placeholder:"TIME" help:"When the cluster was lost. It is needed if the target has had no write for 15 minutes, and must agree with the last one."`
+	LostAt          *time.Time   `placeholder:"TIME" help:"When the cluster was lost, such as 2027-01-09T22:40:07Z. It must be within 5 s of the target's last write. A rehearsal needs none."`
 	AcceptEarlyEnds uint64       `placeholder:"COUNT" help:"Accept that so many changes since a backup from below store floor 6 may end a live memory."`
 	PolicyFollows   []labelsFlag `placeholder:"NAMESPACE" sep:"none" help:"This policy of store version 1 or 2 caps what re-keys have moved out of its namespace. Can be repeated."`
 	PolicyStays     []labelsFlag `placeholder:"NAMESPACE" sep:"none" help:"This policy of store version 1 or 2 does not. Can be repeated."`

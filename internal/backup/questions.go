@@ -15,9 +15,9 @@ import (
 // Two histories can leave the same target, and need different restores. Only the operator
 // can know which one happened, so a restore is refused until it has been told.
 
-// StaleAfter is how long a target may have had no write before a restore asks when its cluster was lost.
-// A running cluster writes a pulse every few seconds, however idle it is.
-const StaleAfter = 15 * time.Minute
+// LossSlack is how far the loss of a cluster may lie from its last write to the target. It covers the time
+// between two pulses, 1 s between two clocks, and 2 s for a pulse that is late or slow.
+const LossSlack = PulseEvery + 3*time.Second
 
 // Questions returns what a restore has yet to be told. Each names its cause, and the flag that answers it.
 func Questions(b Bucket, plan *wire.RestorePlan, restore *wire.Task, present memory.Time) ([]string, error) {
@@ -47,20 +47,27 @@ func askAboutLoss(b Bucket, plan *wire.RestorePlan, restore *wire.Task, present 
 		return nil, err
 	}
 	written, lostAt := max(last.Time, plan.Time), restore.Answers.LostAt
-	isStale := present.Sub(written) > StaleAfter
-	switch {
-	case written > present.Add(wire.ClockSlack): // one of the clusters has wrong clocks, so the dates tell nothing
-	case lostAt == 0 && isStale && !restore.Rehearsal: // which misses later erases anyway
-		return []string{fmt.Sprintf("the target has had no write since %s. If its cluster went on at a copy of the target, a restore from here would undo "+
-			"its later erases, so restore from that copy. Otherwise say when the cluster was lost, or last reached the target: --lost-at TIME (lost_at)", written)}, nil
-	case lostAt == 0:
-	case lostAt > written.Add(StaleAfter):
-		return []string{fmt.Sprintf("the cluster was lost at %s, but its last write to this target was at %s. So it may have confirmed erases at a copy of the target; "+
-			"restore from that copy. If it reached no target after that write, give that time as --lost-at (lost_at)", lostAt, written)}, nil
-	case lostAt < written.Add(-StaleAfter):
-		return []string{fmt.Sprintf("the cluster was lost at %s, but this target was still written to at %s; check the target, and --lost-at (lost_at)", lostAt, written)}, nil
+	agrees := func(t memory.Time) bool { return t.Sub(written).Abs() <= LossSlack }
+	if agrees(present) { // some of its nodes outlive the control group, and still write here
+		return nil, nil
 	}
-	return nil, nil
+	var question string
+	switch {
+	case lostAt == 0 && restore.Rehearsal: // which misses later erases anyway
+		return nil, nil
+	case lostAt == 0:
+		question = "say when the cluster was lost, by its own clocks and to the second: --lost-at TIME (lost_at). Its last write to this target was at %[1]s. " +
+			"If it went on at a copy of the target, restore from that copy, since a restore from here would undo its later erases"
+	case agrees(lostAt):
+		return nil, nil
+	case lostAt > written:
+		question = "the cluster was lost at %[2]s, but its last write to this target was at %[1]s. If it went on at a copy of the target, restore from that copy, " +
+			"since a restore from here would undo its later erases. If you know that no node saw a copy, give the time of that write as --lost-at (lost_at)"
+	default:
+		question = "the cluster was lost at %[2]s, but its last write to this target was later, at %[1]s. Check that this is the right target, and find out when " +
+			"its last node stopped. If you know that no node saw a copy of the target, give the time of that write as --lost-at (lost_at)"
+	}
+	return []string{fmt.Sprintf(question, written, lostAt)}, nil
 }
 
 // askAboutEarlyEnds is for a backup from below store floor 6. That floor noted what may end a record,

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -174,18 +173,18 @@ func TestATargetShowsALoneNodeThatItsStoreIsStale(t *testing.T) {
 	}
 }
 
-// eraseAtAClone has all replicas of a shard see one clone, and the other nodes the target.
-func eraseAtAClone(t *testing.T, othersRun bool) (*cluster, directory) {
-	c, target, mounts := newClusterWithMounts(t, 5)
-	clone := target.cloned()
+// cloneForReplicas has all replicas of a shard see one clone, and the other nodes the target.
+func cloneForReplicas(t *testing.T) (c *cluster, target, clone directory, mounts map[wire.NodeID]backup.Bucket) {
+	c, target, mounts = newClusterWithMounts(t, 5)
+	clone = target.cloned()
 	for _, id := range c.leader().shard().Roster.Voters {
 		mounts[id] = clone
 	}
-	for _, m := range c.members {
-		if !othersRun && mounts[m.id] == nil {
-			m.kill()
-		}
-	}
+	return c, target, clone, mounts
+}
+
+func TestNoEraseIsUndoneThoughAllOfItsReplicasSeeOneClone(t *testing.T) {
+	c, target, _, mounts := cloneForReplicas(t)
 	confirmed := c.confirms(wire.Op{Kind: wire.EraseOwner})
 	c.wait(10 * time.Second)
 	if _, _, err := backup.NewPlan(target, 0); confirmed && err == nil && c.restorable(target) > 0 {
@@ -193,21 +192,35 @@ func eraseAtAClone(t *testing.T, othersRun bool) (*cluster, directory) {
 	}
 	c.expectGap(target)
 	clear(mounts)
-	return c, target
-}
-
-func TestNoEraseIsUndoneThoughAllOfItsReplicasSeeOneClone(t *testing.T) {
-	c, target := eraseAtAClone(t, true)
 	if c.adopt(target); !c.confirms(eraseKey("other")) || c.restorable(target) > 0 || c.problem() != "" {
 		t.Errorf("after the adoption erases wait or are undone, and the problem is %q", c.problem())
 	}
 }
 
 func TestNoEraseIsUndoneJustAfterAllRunningNodesSawOneClone(t *testing.T) {
-	if openbug.Reproduces(t, "the restore undoes it") {
-		return
+	lost, target, clone, mounts := cloneForReplicas(t)
+	cloned := lost.now
+	for _, m := range lost.members {
+		if mounts[m.id] == nil {
+			m.kill()
+		}
 	}
-	eraseAtAClone(t, false)
+	if !lost.confirms(wire.Op{Kind: wire.EraseOwner}) {
+		t.Fatal("no node can tell the clone from the target, and yet the erase waits")
+	}
+	lost.wait(cloned + 6100*time.Millisecond - lost.now) // the docs leave 6 s open
+	loss := dawn.Add(lost.now)
+
+	c := newClusterAfter(lost, 0)
+	for _, call := range []wire.BackupCall{{}, lostAt(loss), lostAt(loss.Add(-time.Second))} { // that clock is behind
+		if refusal := c.refusalOfRestore(target, call); !strings.Contains(refusal, "restore from that copy") {
+			t.Fatalf("a restore from the target with %s gets %q", wire.JSON(call.Answers), refusal)
+		}
+	}
+	if refusal := c.refusalOfRestore(clone, lostAt(loss)); refusal != "" {
+		t.Fatalf("a restore from the clone gets %q", refusal)
+	}
+	c.expect("drink", 0)
 }
 
 func TestALoneNodeRestartsAfterAnOutageOfItsTarget(t *testing.T) {

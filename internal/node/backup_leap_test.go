@@ -52,9 +52,11 @@ func TestAWriteBehindALeapIsToldOfTheClocks(t *testing.T) {
 	}
 }
 
-func (c *cluster) restoreFrom(target backup.Bucket, at memory.Time) (status *wire.RestoreStatus) {
+func (c *cluster) restoreFrom(target backup.Bucket, at, loss memory.Time) (status *wire.RestoreStatus) {
 	c.bucket = target
-	c.call(wire.Call{Verb: wire.RestoreBackup, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}, Time: at, UndoLeap: at != 0}})
+	call := lostAt(loss)
+	call.Location, call.Time, call.UndoLeap = "/backups", at, at != 0
+	c.call(wire.Call{Verb: wire.RestoreBackup, Backup: &call})
 	c.until("the restore has ended", func() bool {
 		status = c.call(wire.Call{Verb: wire.GetBackups}).Backups.Restore
 		return !status.Running()
@@ -76,10 +78,13 @@ func TestARestoreUndoesALeapButNotItsErases(t *testing.T) {
 
 	c := newCluster(t, 1)
 	c.wait(time.Minute)
-	if refusal := c.restoreFrom(target, 0).Refusal; refusal == nil || !strings.Contains(*refusal, "--backup "+before.String()) {
+	if refusal := c.restoreFrom(target, 0, dawn.Add(lost.now)).Refusal; refusal == nil || !strings.Contains(*refusal, "--backup "+before.String()) {
 		t.Fatalf("the restore of the newest gets %s", wire.JSON(refusal))
 	}
-	if status := c.restoreFrom(target, before); status.Tally != (wire.Tally{Restored: 1, Erased: 1}) {
+	if refusal := c.restoreFrom(target, before, 0).Refusal; refusal == nil || !strings.Contains(*refusal, "--lost-at") {
+		t.Fatalf("a restore without the time of the loss gets %s", wire.JSON(refusal))
+	}
+	if status := c.restoreFrom(target, before, dawn.Add(lost.now)); status.Tally != (wire.Tally{Restored: 1, Erased: 1}) {
 		t.Fatalf("the restore ends with %s", wire.JSON(status))
 	}
 	c.wait(5 * time.Second)
@@ -104,7 +109,7 @@ func TestWhatWasShortenedAndRanOutAfterALeapStaysOut(t *testing.T) {
 
 	c := newCluster(t, 1)
 	c.wait(time.Minute)
-	c.restoreFrom(target, before)
+	c.restoreFrom(target, before, dawn.Add(lost.now))
 	c.expect("ended", 0)
 	c.expect("shortened", 1)
 	c.stopFor(time.Hour)

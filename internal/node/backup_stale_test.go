@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +48,7 @@ func TestNoEraseIsUndoneThoughAllRunningNodesSeeOneClone(t *testing.T) {
 	loss := dawn.Add(lost.now)
 
 	c := newClusterAfter(lost, time.Minute)
-	if refusal := c.refusalOfRestore(target, wire.BackupCall{}); !strings.Contains(refusal, "no write since") || !strings.Contains(refusal, "--lost-at") {
+	if refusal := c.refusalOfRestore(target, wire.BackupCall{}); !strings.Contains(refusal, "last write") || !strings.Contains(refusal, "--lost-at") {
 		t.Fatalf("a restore from the target that was left behind gets %q", refusal)
 	}
 	if refusal := c.refusalOfRestore(target, lostAt(loss)); !strings.Contains(refusal, "restore from that copy") {
@@ -63,7 +64,7 @@ func TestALateRestoreNeedsTheTimeOfTheLoss(t *testing.T) {
 	lost, target := newClusterWithDirectory(t)
 	loss := dawn.Add(lost.now)
 	c := newClusterAfter(lost, 30*time.Minute)
-	for _, wrong := range []wire.BackupCall{{}, lostAt(loss.Add(20 * time.Minute)), lostAt(loss.Add(-20 * time.Minute))} {
+	for _, wrong := range []wire.BackupCall{{}, lostAt(loss.Add(6 * time.Second)), lostAt(loss.Add(-8 * time.Second))} {
 		if refusal := c.refusalOfRestore(target, wrong); !strings.Contains(refusal, "--lost-at") {
 			t.Fatalf("a restore with %s gets %q", wire.JSON(wrong.Answers), refusal)
 		}
@@ -74,19 +75,44 @@ func TestALateRestoreNeedsTheTimeOfTheLoss(t *testing.T) {
 	if refusal := newClusterAfter(lost, 30*time.Minute).refusalOfRestore(target, wire.BackupCall{Rehearsal: true}); refusal != "" {
 		t.Errorf("a rehearsal gets %q", refusal)
 	}
-	if refusal := c.refusalOfRestore(target, lostAt(loss.Add(5*time.Minute))); refusal != "" {
-		t.Fatalf("a time that is roughly right gets %q", refusal)
+	if refusal := c.refusalOfRestore(target, lostAt(loss)); refusal != "" {
+		t.Fatalf("the right time gets %q", refusal)
 	}
 	c.expect("drink", 1)
 }
 
-func TestAnIdleClustersTargetIsNotStale(t *testing.T) {
+func TestTheTrueTimeOfAnIdleClustersLossPassesWhateverTheClocks(t *testing.T) {
 	lost, target := newClusterWithDirectory(t)
-	for end := lost.now + backup.StaleAfter + time.Minute; lost.now < end; {
+	for range 32 {
 		lost.wait(30 * time.Second)
 	}
+	plan := lost.restorePlan()
+	for range 50 {
+		lost.wait(100 * time.Millisecond)
+		for _, off := range []time.Duration{-time.Second, time.Second} {
+			restore := &wire.Task{Answers: wire.RestoreAnswers{LostAt: dawn.Add(lost.now + off)}}
+			if asked, err := backup.Questions(target, plan, restore, dawn.Add(lost.now+time.Minute)); err != nil || len(asked) > 0 {
+				t.Fatalf("with a clock that is %v off, a restore asks %q: %v", off, asked, err)
+			}
+		}
+	}
+}
+
+func TestTheTimeThatARefusalShowsIsAWayOut(t *testing.T) {
+	lost, target := newClusterWithDirectory(t)
+	lost.bucket = unreadable{target}
+	lost.wait(time.Minute)
 	c := newClusterAfter(lost, time.Minute)
-	if refusal := c.refusalOfRestore(target, wire.BackupCall{}); refusal != "" {
+	refusal := c.refusalOfRestore(target, lostAt(dawn.Add(lost.now)))
+	shown := regexp.MustCompile(`this target was at (\S+Z)`).FindStringSubmatch(refusal)
+	if shown == nil {
+		t.Fatalf("a minute into an outage of the target, the restore gets %q", refusal)
+	}
+	written, err := time.Parse(time.RFC3339, shown[1])
+	if err != nil {
+		t.Fatal(err)
+	}
+	if refusal := c.refusalOfRestore(target, lostAt(memory.TimeOf(written))); refusal != "" {
 		t.Fatal(refusal)
 	}
 	c.expect("drink", 1)

@@ -69,7 +69,7 @@ func TestRestoredErasesLieBeforeWorkThatBeginsAfterTheRestore(t *testing.T) {
 		c := newCluster(t, 1)
 		c.wait(lost.now - c.now)
 		began := c.now
-		c.restoreFrom(target, 0)
+		c.restoreFrom(target, 0, dawn.Add(lost.now))
 		ended := c.now
 		c.setClocks(-2 * clock.MaxError)
 		c.wait(100 * time.Millisecond)

@@ -155,11 +155,12 @@ func TestARestoreBringsBackNoName(t *testing.T) {
 			t.Parallel()
 			target, options := t.TempDir(), client.RestoreOptions{}
 			if floor == memory.DerivedVersion {
-				options.LostAt = time.Date(2020, 6, 1, 0, 0, 0, 0, time.UTC)
+				options.LostAt = time.Date(2020, 6, 1, 0, 0, 16, 0, time.UTC)
 				unpack(t, "testdata/backup-2-renamed.zip", target)
 			} else {
 				lost := upgradedWithNames(t)
 				lost.backUp(target)
+				options.LostAt = time.Now()
 				lost.ok(nil, errors.Join(lost.Close(), lost.cluster.Close()))
 			}
 

@@ -73,7 +73,8 @@ func TestTheThreadsThatVersion5StoredOpenWhole(t *testing.T) {
 	if *writeThreadsWith != "" {
 		writeThreads(t, *writeThreadsWith)
 	}
-	for part, command := range map[string]string{"node-1": "", "target": "restore --accept-early-ends=2 --lost-at=" + storedAt.Format(time.RFC3339), "export.jsonl": "import"} {
+	copiedAt := storedAt.Add(3 * time.Second) // by the clocks of the cluster that wrote the archive
+	for part, command := range map[string]string{"node-1": "", "target": "restore --accept-early-ends=2 --lost-at=" + copiedAt.Format(time.RFC3339), "export.jsonl": "import"} {
 		t.Run(part, func(t *testing.T) {
 			t.Parallel()
 			stored, cfg := t.TempDir(), dev.Config{Gateways: 1}

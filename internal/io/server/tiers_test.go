@@ -162,9 +162,10 @@ func TestALargeOwnerGoesEverywhereWhole(t *testing.T) {
 		}
 		return err
 	})
+	lostAt := time.Now()
 	d.ok(nil, d.cluster.Close())
 	restored := threeNodes(t)
-	restored.ok(restored.Restore(ctx, target, client.RestoreOptions{}))
+	restored.ok(restored.Restore(ctx, target, client.RestoreOptions{LostAt: lostAt}))
 	devtest.Eventually(t, func() error {
 		backups, err := restored.Backups(ctx)
 		if err == nil && backups.State != wire.TargetActive {

@@ -11,7 +11,7 @@ import tempfile
 import time
 import uuid
 from collections.abc import Callable, Iterable, Sequence
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -26,6 +26,7 @@ DAY = 86400
 SOON = 20  # a lifetime in seconds that outlasts a few calls, also on a busy machine
 
 processes: list[Process] = []
+losses: list[datetime] = []  # when a cluster was stopped
 ports = itertools.count(20000)
 
 
@@ -163,8 +164,11 @@ class Cluster:
         return self.attempt("/v1/owners/list", {"limit": 1000}).code == "ok"
 
     def stop(self) -> None:
-        for process in self.gateway, *self.nodes.values():
-            end(process)
+        end(self.gateway)
+        for stopped, node in enumerate(self.nodes.values()):
+            if stopped == (len(self.nodes) - 1) // 2:  # the majority goes with this one
+                losses.append(datetime.now(UTC))
+            end(node)
 
     def upgrade(self, version: int | None = None) -> None:
         self.stop()
@@ -296,9 +300,14 @@ class Cluster:
         self.commit_rekey()
 
 
+def lost_at(ahead: float = 0) -> str:
+    """The flag that tells a restore when the latest cluster was stopped, by clocks that are some seconds ahead."""
+    return f"--lost-at={(losses[-1] + timedelta(seconds=ahead)).isoformat()}"
+
+
 def restored(target: Path, app_version: int = 1, *answers: str) -> Cluster:
     cluster = Cluster()
     cluster.app_version = app_version
-    cluster.cli("restore", target, *answers)
+    cluster.cli("restore", target, lost_at(), *answers)
     until(cluster.serves)
     return cluster

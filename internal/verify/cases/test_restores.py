@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-from harness import DAY, SOON, Cluster, end, name, outlast, restored, sh, spawn, until, within
+from harness import DAY, SOON, Cluster, end, lost_at, name, outlast, restored, sh, spawn, until, within
 from mocks import spawn_ahead
 from verdict import promise
 
@@ -72,7 +72,7 @@ def test_a_target_that_is_put_back_undoes_no_erase(tmp_path: Path) -> None:
     c.stop()
 
     c = Cluster()
-    if c.try_cli("restore", target).returncode:
+    if c.try_cli("restore", target, lost_at()).returncode:
         promise(not seems_well, "the status found nothing wrong, and the restore is refused")
     else:
         assert c.get("bo", "note")
@@ -151,7 +151,7 @@ def test_a_restore_undoes_a_start_with_a_clock_far_ahead(tmp_path: Path) -> None
 
     c = Cluster()
     assert f"--backup {before}" in c.try_cli("restore", target).stderr
-    c.cli("restore", target, "--backup", before, "--clocks-were-ahead")
+    c.cli("restore", target, "--backup", before, "--clocks-were-ahead", lost_at(30 * DAY))
     promise(c.get("ana", "turn") and not c.get("bo", "turn"), "the restore lacks the memory, or the erase")
     c.put("ana", "new")
     c.cli("backup")
@@ -169,10 +169,9 @@ def test_a_restore_asks_about_what_was_shortened_and_extended_at_floor_5(tmp_pat
     assert "--accept-early-ends 1" in c.cli("backup", "verify", target)
     refusal = c.try_cli("restore", target)
     promise(refusal.returncode and "--accept-early-ends 1" in refusal.stderr, "a live memory is left out unasked")
-    now = datetime.now(UTC)
-    late = c.try_cli("restore", target, "--accept-early-ends=1", f"--lost-at={(now + timedelta(hours=1)).isoformat()}")
+    late = c.try_cli("restore", target, "--accept-early-ends=1", lost_at(10))
     promise(late.returncode and "its last write" in late.stderr, "a time of loss passes that the target contradicts")
-    c.cli("restore", target, "--accept-early-ends=1", f"--lost-at={now.isoformat()}")
+    c.cli("restore", target, "--accept-early-ends=1", lost_at())
     assert c.keys("ana") == ["other"]
 
 

@@ -158,6 +158,7 @@ func (d *drill) shortenSome(ctx context.Context) error {
 func (d *drill) loseAndRestore(ctx context.Context) error {
 	defer d.ledger.beginFault(check.Crash, "all")()
 	defer d.ledger.beginFault(check.Restored, "")()
+	lostAt := time.Now()
 	if err := kill(d.cluster.Processes()...); err != nil {
 		return err
 	}
@@ -181,7 +182,7 @@ func (d *drill) loseAndRestore(ctx context.Context) error {
 	if err := d.restoreWithoutLastEvidence(ctx); err != nil {
 		return err
 	}
-	restore, err := mustRestore(ctx, d.admin, d.target(), client.RestoreOptions{})
+	restore, err := mustRestore(ctx, d.admin, d.target(), client.RestoreOptions{LostAt: lostAt})
 	if err == nil {
 		d.say("With the file back, the restore goes ahead: %s", show.Tally(restore.Tally))
 	}

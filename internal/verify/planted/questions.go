@@ -6,15 +6,15 @@ import "github.com/lanternway/lethe/internal/verify/check"
 var questionBugs = []bug{
 	{
 		name: "stale-target-is-restored", promise: check.Gone,
-		mistake: "A restore does not ask when the cluster of a long silent target was lost.",
-		edits:   []edit{{"backup/questions.go", `present.Sub(written) > StaleAfter`, `false`}},
+		mistake: "A restore does not ask when the cluster of a silent target was lost.",
+		edits:   []edit{{"backup/questions.go", `if agrees(present) {`, `if lostAt == 0 {`}},
 		test:    test{"node", "TestNoEraseIsUndoneThoughAllRunningNodesSeeOneClone"},
 	},
 	{
-		name: "any-time-of-loss-passes", promise: check.Gone,
-		mistake: "A restore takes a time of loss that is long after the target's last write.",
-		edits:   []edit{{"backup/questions.go", `lostAt > written.Add(StaleAfter)`, `false`}},
-		test:    test{"node", "TestNoEraseIsUndoneThoughAllRunningNodesSeeOneClone"},
+		name: "late-time-of-loss-passes", promise: check.Gone,
+		mistake: "A restore takes a time of loss that is a minute after the target's last write.",
+		edits:   []edit{{"backup/questions.go", `case agrees(lostAt):`, `case lostAt.Sub(written).Abs() <= time.Minute:`}},
+		test:    test{"node", "TestNoEraseIsUndoneJustAfterAllRunningNodesSawOneClone"},
 	},
 	{
 		name: "early-ends-go-unasked", promise: check.Saved,

@@ -317,6 +317,10 @@ def test_a_prune_does_not_prolong_a_thread(saver, other, owner, trip):
     assert {each.expires_at for each in other.all(owner)} == deadlines
 
 
+def lost_now():
+    return time.strftime("--lost-at=%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+
+
 def test_a_restore_repeats_deletes_but_no_prune(tmp_path):
     one = "--nodes=1", "--shards=1"
     with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=1) as saver:
@@ -330,8 +334,9 @@ def test_a_restore_repeats_deletes_but_no_prune(tmp_path):
         saver.prune(threads)
         saver.delete_for_runs(["ana/run"])
         saver.prune(["ana/deleted"], strategy="delete")
+        lost_at = lost_now()
     with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0]) as saver:
-        lethe(new, "restore", tmp_path / "backups")
+        lethe(new, "restore", tmp_path / "backups", lost_at)
         graph = chat().compile(checkpointer=saver)
         assert [texts(graph.get_state(on(each)).values)[::2] for each in threads] == [["kept", "last"], ["kept"], []]
 
@@ -606,8 +611,9 @@ def test_a_prune_under_a_policy_ends_no_part_of_a_restored_thread(tmp_path):
         saver.prune(["ana/trip", "bea/trip"])
         assert len(list(saver.list(on("ana/trip")))) == 1
         assert len({each.expires_at for each in saver.client.all("bea")}) == 1
+        lost_at = lost_now()
     with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0], ttl={"default_ttl": 60}) as saver:
-        lethe(new, "restore", tmp_path / "backups")
+        lethe(new, "restore", tmp_path / "backups", lost_at)
         chat().compile(checkpointer=saver).invoke(say("more"), on("ana/trip"))
         assert len({each.expires_at for each in saver.client.all("ana")}) == 1
 
@@ -710,8 +716,9 @@ def test_a_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path):
         for name in "ana", "bea":
             turn("more", "later", name)
         saver.delete_for_runs(["ana", "bea", "cy"])
+        lost_at = lost_now()
     with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0], scan_owners=3) as saver:
-        lethe(new, "restore", tmp_path / "backups")
+        lethe(new, "restore", tmp_path / "backups", lost_at)
         saver.delete_for_runs(["ana", "cy"])
         assert not holds(saver.client, "ana", "secret")
         assert turn("anew", "last", "ana") == turn("anew", "last", "bea") == [["anew"]] * 2
@@ -726,8 +733,9 @@ def restored(tmp_path, before_backup, after_backup):
         before_backup(saver, old.endpoints[0])
         lethe(old, "backup", tmp_path / "backups")
         after_backup(saver, old.endpoints[0])
+        lost_at = lost_now()
     with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0], scan_owners=3) as saver:
-        lethe(new, "restore", tmp_path / "backups")
+        lethe(new, "restore", tmp_path / "backups", lost_at)
         yield saver
 
 
