@@ -162,6 +162,7 @@ func TestWhatAReleasedBinaryStoredOpensWhole(t *testing.T) {
 	old.holds(export)
 
 	// The gateway's lease outlives it, and the nodes have not stopped in order.
+	lostAt := time.Now().Format(time.RFC3339)
 	for _, p := range old.cluster.Processes() {
 		p.Kill()
 	}
@@ -185,7 +186,7 @@ func TestWhatAReleasedBinaryStoredOpensWhole(t *testing.T) {
 	upgraded.holds(export)
 
 	for name, load := range map[string]func(operator){
-		"its backup": func(o operator) { o.must("", "restore "+backups) },
+		"its backup": func(o operator) { o.must("", "restore "+backups+" --lost-at "+lostAt) },
 		"its export": func(o operator) { o.must(export, "import -") },
 	} {
 		t.Run(name, func(t *testing.T) {
