@@ -11,7 +11,11 @@ It is refused if a known list places some namespace otherwise, until the operato
   On 20,000 random pairs of lists that agrees with trying every namespace.
 - **Gateways judge by a copy,** which they fetch every 5 s. A known list costs no call to the control group, so a new process serves while that is down.
   A new list is logged once, and the log compares it again, since two may race.
-- **Only a key that can save for all owners registers.** Otherwise one tenant could lock the others out. A gateway registers its own list as itself.
+- **A saver's list is a kind of its own.** Ids split at `/` are compared as namespaces are. A function stores an id as it is, so it is the rival of every template.
+- **A confined key registers for its own owners,** which the log takes from the key. At first such keys only checked, and a cluster that had no others learned nothing.
+  Two lists meet only if one's owners include the other's. So a tenant cannot refuse another tenant, nor any list that is known. It can get a *new* list for all owners refused until the
+  operator allows it, and must: that list would miss the tenant's items. A gateway registers its own list before any tenant's. Tenants have their own room, and each a 128th of it.
+- **A new list is also held against the data.** A stored namespace shows where its owner stood, by the label `{owner}` or by the owner's parts. The gateway reads the namespaces of 200 owners with the caller's key.
 - **The lists travel in the target's pulse,** as waiting policies do, since no shard knows them.
 
 | Option, by reasoning | Why not |
@@ -20,8 +24,16 @@ It is refused if a known list places some namespace otherwise, until the operato
 | Send the templates with each call | Every call would pay for a setting that seldom changes. |
 | Serve a new list unchecked while the control group is down | Its puts would land where the other stores do not look. Waiting costs only time. |
 | Check again on a timer | A store that still runs would register a list that the operator has just forgotten. |
+| After a raise, refuse every list until the operator names it | Every short-lived process of every upgraded cluster would fail at the raise, though hardly any has changed its templates. |
+| Read all owners, and not a sample | A first call would cost all the data. |
 | Keep the lists out of backups, since stores register again | It was built first. After a restore a changed list was taken on trust, and of two allowed apps the second would be refused. |
 
-**Limits.** No cluster recorded templates below floor 7, so the first list is taken on trust. Lists are compared, and not the namespaces in use:
+**Limits.** No cluster records templates below floor 7, whose log version 6 must be able to apply. The sample is whole for up to 200 owners of up to 1,000 namespaces, and a key that is confined to a prefix cannot list owners.
+So what is left is to raise the floor before a change.
+
+A change from one function to another cannot be refused. A function is the program's code, and shows itself only by its answers. A saver that asks for the thread `t` of `bo`, where `t` was saved for `ana`,
+sends what a right saver sends for bo's own new thread `t`, and finds the same. Only an index of ids across owners could tell, which would also refuse two tenants that use the same id. The docs state that limit.
+
+Lists are compared, and not the namespaces in use:
 an app with `{owner}` is refused beside one with `memories/{owner}`, although no user may be called `memories`. One `allow` settles that.
 The simulator has no LangGraph layer, so tests on real processes cover the rule, and two planted bugs check those tests.

@@ -31,7 +31,7 @@ type pulse struct {
 	Tick   wire.Tick   `json:"tick,omitzero"`
 	Leaps  []wire.Leap `json:"leaps,omitempty"`
 
-	Templates [][]string `json:"templates,omitempty"` // from store floor 7
+	Templates []wire.TemplateList `json:"templates,omitempty"` // from store floor 7
 }
 
 func putPulse(b Bucket, e *wire.Task, present memory.Time) error {

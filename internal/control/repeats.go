@@ -98,7 +98,7 @@ func (m *Machine) reportOn(call *wire.Call) wire.Reply {
 	case call.Verb == wire.CreateKey || call.Verb == wire.RevokeKey:
 		return wire.Reply{Key: m.keyStatus(call.Key.ID)}
 	case call.Verb.AboutTemplates():
-		return wire.Reply{Templates: m.templates}
+		return m.templatesReply(call.Verb)
 	case call.Node != nil:
 		return m.onMember(call, nil)
 	case call.Verb == wire.SplitShard:

@@ -17,12 +17,19 @@ func (m *Machine) checkTemplates(call *wire.Call) *memory.Error {
 
 func (m *Machine) answerTemplates(call *wire.Call) wire.Reply {
 	if call.Verb != wire.ListTemplates {
-		next, err := m.templatesAfter(call.Verb, call.Templates)
+		next, err := m.templatesAfter(call)
 		if err != nil {
 			return refuse(err)
 		}
 		m.templates = next
 		m.save(layout.ControlTemplates.Key(), next)
+	}
+	return m.templatesReply(call.Verb)
+}
+
+func (m *Machine) templatesReply(verb wire.Verb) wire.Reply {
+	if verb == wire.RegisterTemplates { // one tenant must not see another's lists
+		return wire.Reply{}
 	}
 	return wire.Reply{Templates: m.templates}
 }
@@ -40,18 +47,34 @@ func (m *Machine) inheritTemplates(plan *wire.RestorePlan) *wire.RestorePlan {
 	return &rest
 }
 
-func (m *Machine) templatesAfter(verb wire.Verb, list templates.List) (templates.Registry, *memory.Error) {
+func (m *Machine) templatesAfter(call *wire.Call) (templates.Registry, *memory.Error) {
+	var list templates.List
+	if call.Templates != nil {
+		list = *call.Templates
+	}
+	if call.Verb == wire.RegisterTemplates {
+		list.Confinement = m.confinementOf(call.By)
+	}
 	if err := templates.Check(list); err != nil {
 		return nil, err
 	}
-	if verb == wire.ForgetTemplates {
-		if !m.templates.Has(list) {
+	if call.Verb == wire.ForgetTemplates {
+		rest := m.templates.Without(list)
+		if len(rest) == len(m.templates) {
 			return nil, memory.Errorf(memory.NotFound, "the cluster knows no such list of templates; give a whole line of `lethe templates list`, in its order")
 		}
-		return m.templates.Without(list), nil
+		return rest, nil
 	}
-	if rival := m.templates.Rival(list); rival != nil && verb == wire.RegisterTemplates {
+	if rival := m.templates.Rival(list); rival != nil && call.Verb == wire.RegisterTemplates {
 		return nil, templates.Refusal(list, rival)
 	}
 	return m.templates.With(list)
+}
+
+func (m *Machine) confinementOf(by wire.Actor) wire.Confinement {
+	at, isLive := m.keyAt(by.Key)
+	if !isLive { // it needs no key, since a revoked one is not admitted
+		return wire.Confinement{}
+	}
+	return m.keys.Live[at].Confinement()
 }

@@ -9,7 +9,11 @@ import (
 )
 
 func onTemplates(verb wire.Verb, list ...string) wire.Call {
-	return wire.Call{Verb: verb, Templates: list, By: wire.Actor{Name: "an operator"}}
+	call := wire.Call{Verb: verb, By: wire.Actor{Name: "an operator"}}
+	if list != nil {
+		call.Templates = &wire.TemplateList{Templates: list}
+	}
+	return call
 }
 
 func clusterAtFloor(t *testing.T, floor memory.Version) *cluster {
@@ -30,7 +34,7 @@ func TestTheLogRefusesRivalTemplatesAlsoAfterARestart(t *testing.T) {
 	c.refused(onTemplates(wire.ForgetTemplates, "memories/{owner}"), memory.NotFound, "lethe templates list")
 	c.refused(onTemplates(wire.AllowTemplates, "memories"), memory.InvalidRequest, "no template")
 	c.Machine = load(t, c.store)
-	want(t, "the lists", string(wire.JSON(c.ok(onTemplates(wire.ListTemplates)).Templates)), `[["{owner}"]]`)
+	want(t, "the lists", string(wire.JSON(c.ok(onTemplates(wire.ListTemplates)).Templates)), `[{"templates":["{owner}"]}]`)
 	if trail := string(wire.JSON(c.ok(wire.Call{Verb: wire.ListAudit}))); strings.Contains(trail, "memories") {
 		t.Errorf("the audit trail keeps a forgotten list: %s", trail)
 	}
@@ -51,11 +55,11 @@ func TestBelowTheirFloorTheVerbsOfTemplatesApplyAsUnknownOnes(t *testing.T) {
 }
 
 func TestARestoreTakesOnTheLostClustersTemplates(t *testing.T) {
-	const lists = `[["memories/{owner}"]]`
+	const lists = `[{"templates":["memories/{owner}"]}]`
 	c := withBackups(t, memory.KnownTemplates, wire.Call{Verb: wire.RestoreBackup, Backup: atTarget})
 	c.ok(onTemplates(wire.RegisterTemplates, "{owner}")) // by a store that came too early
 	c.endTask(wire.ListenTask, wire.TaskResult{})
-	c.endTask(wire.PlanTask, wire.TaskResult{Plan: &wire.RestorePlan{Backup: 7, Claim: 5, Templates: [][]string{{"memories/{owner}"}}}})
+	c.endTask(wire.PlanTask, wire.TaskResult{Plan: &wire.RestorePlan{Backup: 7, Claim: 5, Templates: []wire.TemplateList{{Templates: []string{"memories/{owner}"}}}}})
 	c.refused(onTemplates(wire.RegisterTemplates, "{owner}"), memory.InvalidRequest, "lethe templates allow")
 	c.obeyBackups()
 	want(t, "the lists as it takes the target over", string(wire.JSON(c.Task().Templates)), lists)

@@ -126,7 +126,7 @@ type RestorePlan struct {
 	// LaterCommits counts the last re-keys, which the evidence shows to have been committed under just these policies. It needs store floor 6.
 	LaterCommits int `json:"later_commits,omitzero"`
 
-	Templates [][]string `json:"templates,omitempty"` // that the lost cluster knew at its last pulse; from store floor 7
+	Templates []TemplateList `json:"templates,omitempty"` // that the lost cluster knew at its last pulse; from store floor 7
 }
 
 // Allows reports whether the lost cluster's floor had reached a policy.
@@ -205,7 +205,7 @@ type Task struct {
 	Complete     []memory.Time `json:"-"` // Seal: the earlier backups that the cluster takes for complete
 
 	Answers   RestoreAnswers `json:"-"` // Plan
-	Templates [][]string     `json:"-"` // Own and Pulse: the lists of owner templates that the cluster knows
+	Templates []TemplateList `json:"-"` // Own and Pulse: the lists of owner templates that the cluster knows
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim

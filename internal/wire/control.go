@@ -125,7 +125,7 @@ type Call struct {
 	Backup        *BackupCall    `json:"backup,omitempty"`
 	Node          *Member        `json:"node,omitempty"`
 	Key           *Key           `json:"key,omitempty"`
-	Templates     []string       `json:"templates,omitempty"` // from store floor 7
+	Templates     *TemplateList  `json:"templates,omitempty"` // from store floor 7
 	After         uint64         `json:"after,omitempty"`
 	By            Actor          `json:"by,omitzero"`
 	At            uint32         `json:"at,omitempty"` // the point at which a new shard is to begin
@@ -182,7 +182,7 @@ type Reply struct {
 	Key       *KeyStatus       `json:"key,omitempty"`
 	Keys      []KeyStatus      `json:"keys,omitempty"`
 	Audit     []AuditEntry     `json:"audit,omitempty"`
-	Templates [][]string       `json:"templates,omitempty"`
+	Templates []TemplateList   `json:"templates,omitempty"`
 }
 
 // A NodeCall is a request to one node, which works without the control group.

@@ -1,11 +1,40 @@
 package wire
 
-import "github.com/lanternway/lethe/internal/base/memory"
+import (
+	"strings"
 
-// The verbs of LangGraph's owner templates. Each fills Reply.Templates with all the lists that the cluster knows.
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// A TemplateList is the owner templates of one store, gateway or saver. The first that fits wins.
+type TemplateList struct {
+	Templates []string `json:"templates"`
+	Saver     bool     `json:"saver,omitempty"` // they place threads by their ids, and not items by their namespaces
+	Confinement
+}
+
+// A Confinement is the owners that a key reaches. The zero one is all.
+type Confinement struct {
+	Owner       string `json:"owner,omitempty"`
+	OwnerPrefix string `json:"owner_prefix,omitempty"`
+}
+
+// Covers reports whether it has every owner of the other.
+func (c Confinement) Covers(other Confinement) bool {
+	if c.Owner != "" {
+		return c.Owner == other.Owner
+	}
+	return strings.HasPrefix(other.Owner+other.OwnerPrefix, c.OwnerPrefix)
+}
+
+// Confinement returns the owners that the key reaches.
+func (k *Key) Confinement() Confinement { return Confinement{k.Owner, k.OwnerPrefix} }
+
+// The verbs of LangGraph's owner templates. All but RegisterTemplates, which a tenant
+// may call, fill Reply.Templates with the lists that the cluster knows.
 const (
 	ListTemplates     Verb = "templates/list"
-	RegisterTemplates Verb = "templates/register" // Templates; refused if a known list places a namespace otherwise
+	RegisterTemplates Verb = "templates/register" // Templates, for the owners of the caller's key; refused if a known list places otherwise
 	AllowTemplates    Verb = "templates/allow"    // Templates; registers it all the same
 	ForgetTemplates   Verb = "templates/forget"   // Templates
 )

@@ -137,13 +137,18 @@ func (c Caller) MayCall(verb wire.Verb) *memory.Error {
 // Confined reports whether the caller's key reaches only some owners.
 func (c Caller) Confined() bool { return c.key != nil && c.key.Owner+c.key.OwnerPrefix != "" }
 
-// MayRegisterTemplates refuses a caller that cannot save for every owner, since a registered list binds all stores.
+// Confinement returns the owners that the caller reaches.
+func (c Caller) Confinement() wire.Confinement {
+	if c.key == nil {
+		return wire.Confinement{}
+	}
+	return c.key.Confinement()
+}
+
+// MayRegisterTemplates refuses a caller that cannot save, and so places nothing.
 func (c Caller) MayRegisterTemplates() *memory.Error {
-	switch {
-	case c.servant:
+	if c.servant {
 		return nil
-	case c.Confined():
-		return forbidden("key %s is confined to some owners, and templates bind all", c.key.ID)
 	}
 	return c.Has(wire.WriteRole)
 }

@@ -13,24 +13,36 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The bounds. Sizes are of the JSON. They also bound the work of a comparison.
+// The bounds of a list. The size is of the JSON. They also bound the work of a comparison.
 const (
-	maxInList     = 32
-	maxListBytes  = 4 << 10
-	maxLists      = 256
-	maxTotalBytes = 32 << 10
+	maxInList    = 32
+	maxListBytes = 4 << 10
 )
 
-// A List is the templates of one store or gateway. The first that fits a namespace wins.
-type List = []string
+// A List is the templates of one store, gateway or saver, and the owners that it is known for.
+type List = wire.TemplateList
+
+// ByFunction is the one "template" of a saver whose owners come from a function of the program's.
+// Such a saver stores an id as it is, so it misses what a template has placed.
+const ByFunction = "function"
+
+func isByFunction(list List) bool {
+	return list.Saver && slices.Equal(list.Templates, []string{ByFunction})
+}
 
 // Check refuses a list that is wrong whatever the cluster knows.
 func Check(list List) *memory.Error {
-	if len(list) == 0 || len(list) > maxInList || len(wire.JSON(list)) > maxListBytes {
+	texts := list.Templates
+	switch {
+	case len(texts) == 0 || len(texts) > maxInList || len(wire.JSON(texts)) > maxListBytes:
 		return memory.Errorf(memory.InvalidRequest,
 			"give 1 to %d templates, of up to %d bytes together; {any} lets one template stand for many", maxInList, maxListBytes)
+	case list.Owner != "" && list.OwnerPrefix != "":
+		return memory.Errorf(memory.InvalidRequest, "give an owner or a prefix of owners, but not both")
+	case isByFunction(list):
+		return nil
 	}
-	for _, text := range list {
+	for _, text := range texts {
 		if len(parse(text).places) == 0 || slices.Contains(strings.Split(text, "/"), "") {
 			return memory.Errorf(memory.InvalidRequest, "%.100q is no template; one is labels joined by slashes, such as memories/{owner}", text)
 		}
@@ -38,65 +50,16 @@ func Check(list List) *memory.Error {
 	return nil
 }
 
-// A Registry is the lists that a cluster knows, oldest first.
-type Registry [][]string
-
-// Has reports whether the list is registered, with its templates in this order.
-func (r Registry) Has(list List) bool {
-	return slices.ContainsFunc(r, func(known List) bool { return slices.Equal(known, list) })
-}
-
-// Without returns a copy that lacks the list.
-func (r Registry) Without(list List) Registry {
-	return slices.DeleteFunc(slices.Clone(r), func(known List) bool { return slices.Equal(known, list) })
-}
-
-// With returns a copy that has the list, or refuses one for which there is no room.
-func (r Registry) With(list List) (Registry, *memory.Error) {
-	if r.Has(list) {
-		return r, nil
+// areRivals reports whether the lists share an owner, and one would miss what the other has placed.
+func areRivals(a, b List) bool {
+	shareOwners := a.Covers(b.Confinement) || b.Covers(a.Confinement)
+	switch {
+	case a.Saver != b.Saver || !shareOwners:
+		return false
+	case isByFunction(a) || isByFunction(b):
+		return isByFunction(a) != isByFunction(b)
 	}
-	grown := append(slices.Clone(r), list)
-	if len(grown) > maxLists || len(wire.JSON(grown)) > maxTotalBytes {
-		return nil, memory.Errorf(memory.InvalidRequest, "the cluster has no room for more than %d lists of owner templates, or %d bytes of them; "+
-			"drop unused ones with `lethe templates forget`, and write {any} for a label that differs between stores", maxLists, maxTotalBytes)
-	}
-	return grown, nil
-}
-
-// Rival returns a registered list that places some namespace otherwise, or nil.
-// A list that is registered itself has none: the operator has allowed it, or the later one.
-func (r Registry) Rival(list List) List {
-	if r.Has(list) {
-		return nil
-	}
-	own := parseAll(list)
-	for _, known := range r {
-		if disagree(own, parseAll(known)) {
-			return known
-		}
-	}
-	return nil
-}
-
-// Refusal names the cause and the ways out. The rival is nil for a caller that may not see it.
-func Refusal(list, rival List) *memory.Error {
-	others := "others that this cluster knows"
-	if rival != nil {
-		others = quoted(rival) + ", which this cluster knows,"
-	}
-	return memory.Errorf(memory.InvalidRequest, "the owner templates %s and %s place some namespace differently, so each would miss the other's items. "+
-		"Go back to those, which `lethe templates list` shows. If their items are moved or gone, drop them with `lethe templates forget`. "+
-		"If both are to be used, run `lethe templates allow %[1]s`", quoted(list), others)
-}
-
-// quoted writes a list as a shell's arguments.
-func quoted(list List) string {
-	words := make([]string, len(list))
-	for i, text := range list {
-		words[i] = "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
-	}
-	return strings.Join(words, " ")
+	return disagree(parseAll(a.Templates), parseAll(b.Templates))
 }
 
 // open stands for a label that a template leaves open. In a namespace, it is one that no template spells out.
@@ -123,7 +86,7 @@ func parse(text string) template {
 	return t
 }
 
-func parseAll(list List) []template {
+func parseAll(list []string) []template {
 	all := make([]template, len(list))
 	for i, text := range list {
 		all[i] = parse(text)

@@ -8,6 +8,8 @@ import (
 	"testing"
 )
 
+func listOf(texts ...string) List { return List{Templates: texts} }
+
 func TestWhichListsAreRivals(t *testing.T) {
 	for _, test := range []struct {
 		known, next string
@@ -24,17 +26,17 @@ func TestWhichListsAreRivals(t *testing.T) {
 		{"memories/{owner}", "{any}/{owner}/*", false},
 		{"memories/{tenant}/{user}", "memories/{org}/{id}", false},
 	} {
-		known, next := strings.Fields(test.known), strings.Fields(test.next)
+		known, next := listOf(strings.Fields(test.known)...), listOf(strings.Fields(test.next)...)
 		there, back := Registry{known}.Rival(next) != nil, Registry{next}.Rival(known) != nil
 		if there != test.rivals || back != test.rivals {
-			t.Errorf("%s and %s are rivals: %t, and the other way round: %t", known, next, there, back)
+			t.Errorf("%s and %s are rivals: %t, and the other way round: %t", test.known, test.next, there, back)
 		}
 	}
 }
 
 func TestRivalsAgreeWithTryingEveryNamespace(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	draw := func() (list List) {
+	draw := func() (list []string) {
 		for range 1 + random.IntN(3) {
 			labels := make([]string, 1+random.IntN(3))
 			for i := range labels {
@@ -57,13 +59,13 @@ func TestRivalsAgreeWithTryingEveryNamespace(t *testing.T) {
 			x, y := placesIn(a, namespace), placesIn(b, namespace)
 			return x != nil && y != nil && !slices.Equal(x, y)
 		})
-		if got := (Registry{a}).Rival(b) != nil; got != want {
+		if got := (Registry{listOf(a...)}).Rival(listOf(b...)) != nil; got != want {
 			t.Fatalf("%s and %s are rivals: %t, want %t", a, b, got, want)
 		}
 	}
 }
 
-func placesIn(list List, namespace []string) []int {
+func placesIn(list []string, namespace []string) []int {
 	for _, text := range list {
 		labels := strings.Split(text, "/")
 		fits := len(labels) <= len(namespace)
@@ -84,15 +86,15 @@ func placesIn(list List, namespace []string) []int {
 
 func TestAllIsBounded(t *testing.T) {
 	long := strings.Repeat("x", maxListBytes/2) + "/{owner}"
-	for _, list := range []List{nil, {"memories"}, {"a//{owner}"}, {long, long}, slices.Repeat(List{"{owner}"}, maxInList+1)} {
-		if Check(list) == nil {
+	for _, list := range [][]string{nil, {"memories"}, {"a//{owner}"}, {long, long}, slices.Repeat([]string{"{owner}"}, maxInList+1)} {
+		if Check(listOf(list...)) == nil {
 			t.Errorf("%.40q passed", list)
 		}
 	}
-	for text, room := range map[string]int{"/{owner}": maxLists, long: maxTotalBytes/(maxListBytes/2) - 1} {
+	for text, room := range map[string]int{"/{owner}": roomForAll.lists, long: roomForAll.bytes/(maxListBytes/2) - 1} {
 		var known Registry
-		for i := range 2 * maxLists {
-			if grown, err := known.With(List{fmt.Sprint(i, text)}); err == nil {
+		for i := range 2 * roomForAll.lists {
+			if grown, err := known.With(listOf(fmt.Sprint(i, text))); err == nil {
 				known = grown
 			}
 		}

@@ -1,5 +1,7 @@
 package api
 
+import "github.com/lanternway/lethe/internal/wire"
+
 // The paths of LangGraph's owner templates.
 const (
 	PathTemplatesCheck  = "/v1/templates/check"
@@ -8,10 +10,8 @@ const (
 	PathTemplatesForget = "/v1/admin/templates/forget"
 )
 
-// Templates is one store's list, in its order.
-type Templates struct {
-	Templates []string `json:"templates"`
-}
+// Templates is the list of one store or saver, in its order. A check takes its owners from the caller's key.
+type Templates = wire.TemplateList
 
 // TemplatesChecked answers a check that found nothing against the list.
 type TemplatesChecked struct {
@@ -20,5 +20,5 @@ type TemplatesChecked struct {
 
 // KnownTemplates is the lists that the cluster knows, oldest first.
 type KnownTemplates struct {
-	Lists [][]string `json:"lists"`
+	Lists []Templates `json:"lists"`
 }

@@ -77,9 +77,9 @@ func (r *registrar) refresh(ctx context.Context) bool {
 	return r.answered
 }
 
-// judge refuses a list that has a rival. It registers any other as the given client, unless that is nil.
-// Below the floor nothing is checked.
-func (r *registrar) judge(ctx context.Context, list templates.List, as *client.Client) (checked bool, _ error) {
+// judge refuses a list that has a rival, or that misses something which the reader finds stored.
+// It registers any other as the given client, unless that is nil. Below the floor nothing is checked.
+func (r *registrar) judge(ctx context.Context, list templates.List, reader sampler, as *client.Client) (checked bool, _ error) {
 	if known := r.latest.Load(); known != nil && (known.belowFloor || known.Has(list)) {
 		return !known.belowFloor, nil
 	}
@@ -98,8 +98,8 @@ func (r *registrar) judge(ctx context.Context, list templates.List, as *client.C
 	}
 	rival := known.Rival(list)
 	switch {
-	case rival == nil && as == nil: // an old copy may lack a rival, so the store must then ask again
-		return isFresh, nil
+	case rival == nil && as == nil && !isFresh: // an old copy may lack a rival, so the store must ask again
+		return false, nil
 	case !isFresh:
 		return false, errTemplatesUnknown
 	case rival != nil && as == nil:
@@ -107,10 +107,13 @@ func (r *registrar) judge(ctx context.Context, list templates.List, as *client.C
 	case rival != nil:
 		return false, templates.Refusal(list, rival)
 	}
+	if err := reader.check(ctx, list); err != nil || as == nil {
+		return err == nil, err
+	}
 	if _, err := known.With(list); err != nil { // so that no log entry is spent on the refusal
 		return false, err
 	}
-	_, err := as.RegisterTemplates(ctx, list)
+	err := as.RegisterTemplates(ctx, list)
 	if errors.Is(err, memory.OutcomeUnknown) { // no item is in doubt, and a repeat is harmless
 		return false, errTemplatesUnknown
 	}
@@ -122,13 +125,13 @@ func (r *registrar) judge(ctx context.Context, list templates.List, as *client.C
 
 // judgeOwn checks the gateway's own templates, until they have passed once. They are the
 // operator's, so it registers them whoever is calling.
-func (r *registrar) judgeOwn(ctx context.Context, own Templates) error {
+func (r *registrar) judgeOwn(ctx context.Context, own Templates, reader sampler) error {
 	if r.ownPassed.Load() || host.Elapsed() < time.Duration(r.ownRetryAt.Load()) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*templatesPatience)
 	defer cancel()
-	checked, err := r.judge(ctx, own.texts(), r.cluster)
+	checked, err := r.judge(ctx, templates.List{Templates: own.texts()}, reader, r.cluster)
 	switch {
 	case checked:
 		r.ownPassed.Store(true)
@@ -143,8 +146,8 @@ func (r *registrar) judgeOwn(ctx context.Context, own Templates) error {
 	return err
 }
 
-func (ts Templates) texts() templates.List {
-	list := make(templates.List, len(ts))
+func (ts Templates) texts() []string {
+	list := make([]string, len(ts))
 	for i, t := range ts {
 		list[i] = t.String()
 	}
@@ -170,7 +173,7 @@ func (c *call) homeOfPrefix(ctx context.Context, prefix []string, wildcards bool
 }
 
 func (c *call) judgeOwn(ctx context.Context) error {
-	err := c.registrar.judgeOwn(ctx, c.doors.Templates)
+	err := c.registrar.judgeOwn(ctx, c.doors.Templates, c.sampler())
 	if err != nil && errors.Is(err, memory.InvalidRequest) && c.caller.Confined() {
 		return errOwnTemplatesRefused
 	}
@@ -181,11 +184,19 @@ var errOwnTemplatesRefused = memory.Errorf(memory.InvalidRequest,
 	"the cluster refuses this gateway's owner templates; its operator can see why by a key that is not confined, and by `lethe templates list`")
 
 func (c *call) checkTemplates(ctx context.Context, body *api.Templates) (any, error) {
+	if c.caller.Confined() && len(c.doors.Templates) > 0 {
+		_ = c.judgeOwn(ctx) // first, or one tenant's list could get the gateway's refused for all tenants
+	}
+	if known := c.registrar.latest.Load(); known != nil && known.belowFloor {
+		c.registrar.refresh(context.WithoutCancel(ctx)) // a store that starts just after the raise must be checked
+	}
+	list := *body
+	list.Confinement = c.caller.Confinement()
 	var as *client.Client
 	if c.caller.MayRegisterTemplates() == nil {
 		as = c.client
 	}
-	checked, err := c.registrar.judge(ctx, body.Templates, as)
+	checked, err := c.registrar.judge(ctx, list, c.sampler(), as)
 	return api.TemplatesChecked{Checked: checked}, err
 }
 
@@ -195,12 +206,12 @@ func (c *call) listTemplates(ctx context.Context, _ *struct{}) (any, error) {
 }
 
 func (c *call) allowTemplates(ctx context.Context, body *api.Templates) (any, error) {
-	lists, err := c.client.AllowTemplates(ctx, body.Templates)
+	lists, err := c.client.AllowTemplates(ctx, *body)
 	return api.KnownTemplates{Lists: lists}, err
 }
 
 func (c *call) forgetTemplates(ctx context.Context, body *api.Templates) (any, error) {
-	lists, err := c.client.ForgetTemplates(ctx, body.Templates)
+	lists, err := c.client.ForgetTemplates(ctx, *body)
 	if err == nil {
 		c.registrar.refresh(context.WithoutCancel(ctx))
 	}

@@ -19,7 +19,7 @@ func testTemplates(t *testing.T, c *caller) {
 	c.ok(api.PathTemplatesCheck, list)
 	c.ok(api.PathTemplatesForget, list)
 	c.refused(400, memory.InvalidRequest, api.PathTemplatesCheck, list)
-	c.ok(api.PathTemplatesList, `{}`).has(t, "lists", `[["memories/{owner}","{owner}"]]`)
+	c.ok(api.PathTemplatesList, `{}`).has(t, "lists", `[{"templates":["memories/{owner}","{owner}"]}]`)
 }
 
 func TestAGatewayWithOtherTemplatesIsRefused(t *testing.T) {
@@ -47,16 +47,18 @@ func TestAGatewayWithOtherTemplatesIsRefused(t *testing.T) {
 	after.refused(403, memory.Forbidden, api.PathTemplatesForget, `{"templates": ["memories/{owner}"]}`, app)
 	after.refused(403, memory.Forbidden, api.PathTemplatesAllow, `{"templates": ["{owner}"]}`, app)
 	before.ok(api.PathTemplatesForget, `{"templates": ["memories/{owner}"]}`, admin)
+	after.do(http.MethodPut, api.PathItems, name+`, "value": {}, "ttl": 5}`, app).isRefusal(t, 400, memory.InvalidRequest) // its item is still there
+	before.done(http.MethodDelete, name+`}`, app)
 	after.done(http.MethodPut, name+`, "value": {}, "ttl": 5}`, app)
 }
 
-func TestAKeyThatCannotSaveForAllOnlyChecksTemplates(t *testing.T) {
+func TestAKeyRegistersTemplatesOnlyForThoseItSavesFor(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, dev.Config{Nodes: 1})
 	c := serve(t, Options{Nodes: cluster.Addresses()})
 	admin := bearer(c.ok(api.PathKeyCreate, `{"name": "root", "roles": ["admin", "write"]}`).Get("key").Str)
 	c.ok(api.PathTemplatesCheck, `{"templates": ["acme/{owner}"]}`, admin)
-	for _, spec := range []string{`"roles": ["read"]`, `"roles": ["write"], "owner": "ana"`, `"roles": ["write"], "owner_prefix": "a"`} {
+	for _, spec := range []string{`"roles": ["read"]`, `"roles": ["write"], "owner": "ana"`, `"roles": ["write"], "owner_prefix": "b"`} {
 		key := bearer(c.ok(api.PathKeyCreate, `{"name": "k", `+spec+`}`, admin).Get("key").Str)
 		c.ok(api.PathTemplatesCheck, `{"templates": ["notes/{owner}"]}`, key).has(t, "checked", "true")
 		r := c.do(http.MethodPost, api.PathTemplatesCheck, `{"templates": ["{owner}"]}`, key)
@@ -65,5 +67,26 @@ func TestAKeyThatCannotSaveForAllOnlyChecksTemplates(t *testing.T) {
 		}
 		c.refused(403, memory.Forbidden, api.PathTemplatesList, `{}`, key)
 	}
-	c.ok(api.PathTemplatesList, `{}`, admin).has(t, "lists", `[["acme/{owner}"]]`)
+	c.ok(api.PathTemplatesList, `{}`, admin).has(t, "lists", `[{"templates":["acme/{owner}"]},`+
+		`{"templates":["notes/{owner}"],"owner":"ana"},{"templates":["notes/{owner}"],"owner_prefix":"b"}]`)
+}
+
+func TestATenantsTemplatesBindItAndNoOtherTenant(t *testing.T) {
+	t.Parallel()
+	nodes := devtest.Start(t, dev.Config{Nodes: 1}).Addresses()
+	c := serve(t, Options{Nodes: nodes, Doors: Doors{Templates: templatesOf(t, "notes/{owner}")}})
+	admin := bearer(c.ok(api.PathKeyCreate, `{"name": "root", "roles": ["admin"]}`).Get("key").Str)
+	acme := bearer(c.ok(api.PathKeyCreate, `{"name": "a", "roles": ["write"], "owner_prefix": "acme-"}`, admin).Get("key").Str)
+	globex := bearer(c.ok(api.PathKeyCreate, `{"name": "g", "roles": ["write"], "owner_prefix": "globex-"}`, admin).Get("key").Str)
+
+	c.refused(400, memory.InvalidRequest, api.PathTemplatesCheck, `{"templates": ["notes/{any}/{owner}"]}`, acme)
+	c.done(http.MethodPut, `{"namespace": ["notes", "globex-bo"], "key": "k", "value": {}, "ttl": 5}`, globex)
+
+	const changed = `{"templates": ["m/{any}/{owner}"]`
+	c.ok(api.PathTemplatesCheck, `{"templates": ["m/{owner}"], "owner_prefix": "globex-"}`, acme) // its key says whose it is
+	c.refused(400, memory.InvalidRequest, api.PathTemplatesCheck, changed+`}`, acme)
+	c.ok(api.PathTemplatesCheck, changed+`}`, globex)
+	c.refused(400, memory.InvalidRequest, api.PathTemplatesCheck, changed+`}`, acme)
+	c.ok(api.PathTemplatesAllow, changed+`, "owner_prefix": "acme-"}`, admin)
+	c.ok(api.PathTemplatesCheck, changed+`}`, acme)
 }

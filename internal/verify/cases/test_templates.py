@@ -1,11 +1,13 @@
 """The cluster knows its LangGraph owner templates, also across a raise, an outage and a restore."""
 
-import contextlib
 import math
+import os
 import signal
 import time
+from collections.abc import Callable
 from pathlib import Path
 
+import pytest
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import empty_checkpoint
 from lethe import InvalidRequestError, Lethe
@@ -72,19 +74,27 @@ def test_a_check_that_cannot_register_is_not_final_in_an_outage() -> None:
 
     until(is_final)
     c.nodes[1].send_signal(signal.SIGSTOP)
+    os.waitpid(c.nodes[1].pid, os.WUNTRACED)  # on a busy machine its threads run on for a moment
     promise(not is_final(), "a list has passed for good by a copy that may lack its rival")
 
 
-@open_bug
 def test_templates_that_change_with_the_raise_hide_no_item_in_silence() -> None:
     c = Cluster(version=6)
     store_on(c, FORMER).put(HOME, "k", {})
     c.upgrade()
     c.raise_store_floor(7)
     promise(not misses_in_silence(store_on(c, CHANGED)), "changed templates hide the item")
+    assert store_on(c, FORMER).get(HOME, "k")
 
 
 @open_bug
+def test_templates_that_change_before_the_raise_hide_no_item_in_silence() -> None:
+    c = Cluster(version=6)
+    store_on(c, FORMER).put(HOME, "k", {})
+    c.upgrade()
+    promise(not misses_in_silence(store_on(c, CHANGED)), "changed templates hide the item")
+
+
 def test_templates_that_change_under_confined_keys_hide_no_item_in_silence() -> None:
     c = Cluster()
     c.use_key(c.new_key("root", "admin"))
@@ -94,12 +104,23 @@ def test_templates_that_change_under_confined_keys_hide_no_item_in_silence() -> 
     promise(not misses_in_silence(store_on(c, CHANGED), home), "changed templates hide the item")
 
 
-@open_bug
-def test_a_change_of_a_savers_template_hides_no_conversation_in_silence() -> None:
-    c = Cluster()
-    before, after = (LetheSaver(c.url, owner=each, ttl={"default_ttl": 5}) for each in ("{owner}/*", "{any}/{owner}"))
+@pytest.mark.parametrize("version", [6, 7])
+@pytest.mark.parametrize("changed", ["{any}/{owner}", lambda _: "coach"])
+def test_a_change_of_a_savers_template_hides_no_conversation_in_silence(
+    changed: str | Callable[[str], str], version: int
+) -> None:
+    c = Cluster(version=6) if version == 6 else Cluster()
+
+    def saver_with(owner: str | Callable[[str], str]) -> LetheSaver:
+        return LetheSaver(c.url, owner=owner, ttl={"default_ttl": 5})
+
     thread: RunnableConfig = {"configurable": {"thread_id": "coach/ana", "checkpoint_ns": ""}}
-    before.put(thread, empty_checkpoint(), {}, {})
-    assert before.get(thread)
-    with contextlib.suppress(InvalidRequestError):
-        promise(after.get(thread), "the conversation seems empty")
+    saver_with("{owner}/*").put(thread, empty_checkpoint(), {}, {})
+    if version == 6:
+        c.upgrade()
+        c.raise_store_floor(7)
+    with pytest.raises(InvalidRequestError, match=r"lethe templates allow .* --saver"):
+        saver_with(changed).get(thread)
+    assert saver_with("{owner}/*").get(thread)
+    c.cli("templates", "allow", "--saver", changed if isinstance(changed, str) else "function")
+    assert saver_with(changed).get(thread) is None

@@ -22,6 +22,12 @@ var langGraphBugs = []bug{
 		test:    test{"control/templates", "TestRivalsAgreeWithTryingEveryNamespace"},
 	},
 	{
+		name: "a-tenants-templates-are-kept-for-all", promise: check.Saved,
+		mistake: "One tenant's list of templates gets another tenant's refused.",
+		edits:   []edit{{"control/templates.go", `list.Confinement = m.confinementOf(call.By)`, `list.Confinement = wire.Confinement{}`}},
+		test:    test{"edge/gateway", "TestATenantsTemplatesBindItAndNoOtherTenant"},
+	},
+	{
 		name: "erase-misses-the-owner-label", promise: check.Gone,
 		mistake: "An erase of memories/ana gets a receipt, although ana's records lie under memories/{owner}.",
 		edits:   []edit{{"store/shard/proof/spelling.go", `label != req.Owner ||`, `label != "" ||`}},

@@ -79,6 +79,8 @@ def endpoint(tmp_path_factory):
     with dev(tmp_path_factory.mktemp("lethe")) as cluster:
         for templates in ["{owner}"], ["memories/{owner}"], ["memories/{owner}", "{owner}"]:  # of the tests' stores
             allow_templates(cluster.endpoints[0], *templates)
+        for template in "{owner}/*", "{owner}", "function":  # and of their savers
+            allow_templates(cluster.endpoints[0], "--saver", template)
         yield cluster.endpoints[0]
 
 

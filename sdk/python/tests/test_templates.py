@@ -27,7 +27,7 @@ def test_a_change_of_templates_hides_no_item_in_silence(own_cluster):
         for _ in range(2):
             with pytest.raises(InvalidRequestError, match=r"'memories/\{owner\}'.*lethe templates allow"):
                 after.get(namespace, "k")
-        assert command(first, "list") == '"memories/{owner}"\n'
+        assert command(first, "list") == "'memories/{owner}'\n"
 
         allow_templates(first, "memories/{any}/{owner}")  # to copy the items
         after.put(namespace, "k", before.get(namespace, "k").value)

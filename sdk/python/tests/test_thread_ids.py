@@ -1,7 +1,7 @@
 """A "/" in a user's id never gives their conversation to another owner."""
 
 import pytest
-from conftest import dev, rename
+from conftest import allow_templates, dev, rename
 from langgraph.checkpoint.base import empty_checkpoint
 from test_saver import chat, on, saver_on, say
 
@@ -53,6 +53,8 @@ def test_a_thread_of_an_owner_whose_name_has_the_escape_does_not_pass_for_an_emp
 
 def test_such_a_thread_opens_once_its_owner_is_renamed(tmp_path):
     with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, saver_on(cluster.endpoints[0]) as saver:
+        for template in "{owner}/*", "function":  # the second stands in for version 6
+            allow_templates(cluster.endpoints[0], "--saver", template)
         values = save_as_version_6(saver, "acme{slash}ana")
         rename(cluster.endpoints[0], "slash", "acme{{slash}}ana", "acme/ana")
         assert chat().compile(checkpointer=saver).get_state(on("acme{slash}ana/trip")).values == values

@@ -7,7 +7,7 @@ import math
 import secrets
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, TypeVar
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
@@ -40,6 +40,7 @@ from ..._operations import Check, Get, Put
 from ..._session import Plan
 from .._current import current_input, current_run, run_if_any, visit_to
 from .._options import check_options
+from .._registry import Registration
 from .._runs import threads_around, visits_in
 from .._store import Connected
 from .._templates import Templates
@@ -52,6 +53,7 @@ from ._fields import DELETED, emptied, run_tag
 from ._floor import check_may_prune
 from ._thread import PAGE, ROOT, Thread, gone
 
+T = TypeVar("T")
 Writes = Sequence[tuple[str, Any]]
 
 
@@ -87,19 +89,27 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         self.client = client if isinstance(client, Lethe) else Lethe(client)
         self._owner = owner if callable(owner) else Templates(owner.removesuffix(ANY_MORE))
         self._template = None if callable(owner) else owner
+        placing = self._owner.texts if isinstance(self._owner, Templates) else ("function",)
+        self._registration = Registration(self.client, placing, saver=True)
         self._ttl = None if minutes == math.inf else minutes * 60
         # These two are off by default for the reasons that LetheStore gives.
         self._refresh, self._scan_owners = bool(ttl.get("refresh_on_read")), scan_owners
+
+    def _run(self, plan: Plan[T]) -> T:
+        return self.client._run(self._registration.before(plan))
+
+    async def _arun(self, plan: Plan[T]) -> T:
+        return await self.client._arun(self._registration.before(plan))
 
     def get_next_version(self, current: str | None, channel: None) -> str:
         """The random part keeps the versions of two forks apart."""
         return f"{int(str(current or 0).partition('.')[0]) + 1:0{_checkpoints.VERSION_DIGITS}}.{secrets.token_hex(4)}"
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return self.client._run(self._get_tuple(config))
+        return self._run(self._get_tuple(config))
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return await self.client._arun(self._get_tuple(config))
+        return await self._arun(self._get_tuple(config))
 
     def _get_tuple(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
         thread, ns, id = self._place(config)
@@ -148,14 +158,14 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         limit: int | None = None,
     ) -> Iterator[CheckpointTuple]:
         if start := self._replay_start(config, before, limit):
-            if found := self.client._run(start):
+            if found := self._run(start):
                 yield found
             return
-        listings = self.client._run(self._listings(config, filter, before))
+        listings = self._run(self._listings(config, filter, before))
         if _graphs.collects(config):
-            yield from self.client._run(_history.whole(listings[0], limit))
+            yield from self._run(_history.whole(listings[0], limit))
             return
-        yield from itertools.islice(iter(lambda: self.client._run(_history.next_of(listings)), None), limit)
+        yield from itertools.islice(iter(lambda: self._run(_history.next_of(listings)), None), limit)
 
     async def alist(
         self,
@@ -166,16 +176,16 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         limit: int | None = None,
     ) -> AsyncIterator[CheckpointTuple]:
         if start := self._replay_start(config, before, limit):
-            if found := await self.client._arun(start):
+            if found := await self._arun(start):
                 yield found
             return
-        listings = await self.client._arun(self._listings(config, filter, before))
+        listings = await self._arun(self._listings(config, filter, before))
         if _graphs.collects(config):
-            for each in await self.client._arun(_history.whole(listings[0], limit)):
+            for each in await self._arun(_history.whole(listings[0], limit)):
                 yield each
             return
         for _ in itertools.islice(itertools.count(), limit):
-            if not (found := await self.client._arun(_history.next_of(listings))):
+            if not (found := await self._arun(_history.next_of(listings))):
                 return
             yield found
 
@@ -207,7 +217,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        return self.client._run(self._put(config, checkpoint, metadata, new_versions))
+        return self._run(self._put(config, checkpoint, metadata, new_versions))
 
     async def aput(
         self,
@@ -216,7 +226,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        return await self.client._arun(self._put(config, checkpoint, metadata, new_versions))
+        return await self._arun(self._put(config, checkpoint, metadata, new_versions))
 
     def _put(
         self, config: RunnableConfig, checkpoint: Checkpoint, metadata: CheckpointMetadata, new: ChannelVersions
@@ -228,10 +238,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         return _checkpoints.save(thread, ns, parent, checkpoint, metadata, new, tag)
 
     def put_writes(self, config: RunnableConfig, writes: Writes, task_id: str, task_path: str = "") -> None:
-        self.client._run(self._put_writes(config, writes, (task_id, task_path)))
+        self._run(self._put_writes(config, writes, (task_id, task_path)))
 
     async def aput_writes(self, config: RunnableConfig, writes: Writes, task_id: str, task_path: str = "") -> None:
-        await self.client._arun(self._put_writes(config, writes, (task_id, task_path)))
+        await self._arun(self._put_writes(config, writes, (task_id, task_path)))
 
     def _put_writes(self, config: RunnableConfig, writes: Writes, task: tuple[str, str]) -> Plan[None]:
         thread, ns, _ = self._place(config)
@@ -246,10 +256,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         chain_of(thread, ns).note_writes(id, {puts[-1].key: {channel for channel, _ in writes}})
 
     def get_transcript(self, *, config: RunnableConfig, ref: _TranscriptRef) -> _Transcript:
-        return self.client._run(self._get_transcript(config, ref))
+        return self._run(self._get_transcript(config, ref))
 
     async def aget_transcript(self, *, config: RunnableConfig, ref: _TranscriptRef) -> _Transcript:
-        return await self.client._arun(self._get_transcript(config, ref))
+        return await self._arun(self._get_transcript(config, ref))
 
     def _get_transcript(self, config: RunnableConfig, ref: _TranscriptRef) -> Plan[_Transcript]:
         thread, ns, id = self._place(config)
@@ -266,12 +276,12 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
     def get_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
     ) -> Mapping[str, DeltaChannelHistory]:
-        return self.client._run(self._deltas(config, channels))
+        return self._run(self._deltas(config, channels))
 
     async def aget_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
     ) -> Mapping[str, DeltaChannelHistory]:
-        return await self.client._arun(self._deltas(config, channels))
+        return await self._arun(self._deltas(config, channels))
 
     def _deltas(self, config: RunnableConfig, channels: Sequence[str]) -> Plan[Mapping[str, DeltaChannelHistory]]:
         thread, ns, id = self._place(config)
@@ -291,10 +301,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         await self.aprune([thread_id], strategy="delete")
 
     def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
-        self.client._run(self._prune(thread_ids, strategy))
+        self._run(self._prune(thread_ids, strategy))
 
     async def aprune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
-        await self.client._arun(self._prune(thread_ids, strategy))
+        await self._arun(self._prune(thread_ids, strategy))
 
     def _prune(self, thread_ids: Sequence[str], strategy: str) -> Plan[None]:
         if strategy not in ("keep_latest", "delete"):
@@ -320,10 +330,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 run.own_deletes.note(thread.id, current_input(), erased, after)
 
     def delete_for_runs(self, run_ids: Sequence[str]) -> None:
-        self.client._run(self._delete_for_runs(run_ids))
+        self._run(self._delete_for_runs(run_ids))
 
     async def adelete_for_runs(self, run_ids: Sequence[str]) -> None:
-        await self.client._arun(self._delete_for_runs(run_ids))
+        await self._arun(self._delete_for_runs(run_ids))
 
     def _delete_for_runs(self, run_ids: Sequence[str]) -> Plan[None]:
         tags = {run_tag(id) for id in _ids("run_ids", run_ids)}
@@ -338,10 +348,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         raise ConflictError("these runs are still saving; delete them again once they have ended")
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
-        self.client._run(self._copy_thread(source_thread_id, target_thread_id))
+        self._run(self._copy_thread(source_thread_id, target_thread_id))
 
     async def acopy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
-        await self.client._arun(self._copy_thread(source_thread_id, target_thread_id))
+        await self._arun(self._copy_thread(source_thread_id, target_thread_id))
 
     def _copy_thread(self, source_id: str, target_id: str) -> Plan[None]:
         run = current_run()
