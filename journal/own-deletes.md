@@ -20,6 +20,10 @@ The first rule refused only if a derived item had gone before the run's delete. 
 the erase of a source takes nothing along once the run has deleted the item, or another has saved it without that source.
 A partial guard leaves out the deletes of other items, among them the run's own of a source. It gets `conflict` in that case, and the stores then send the whole guard.
 
+An item may also gain a source after the read, and go with it. That leaves no evidence under its name, and the run's delete then excused the put. This was found by reading, and then reproduced.
+So the put is refused if another's erase took any derived item between the read and the delete, unless the request itself deletes the very item that was read.
+A delete's `found` could not narrow that, since another may have saved a new item of that name meanwhile.
+
 This changes how an entry applies, so it waits for store floor 7. Refusals are remembered, so at floor 6 they keep their old words too.
 
 ## Threads

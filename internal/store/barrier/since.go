@@ -45,6 +45,16 @@ func (o *Owner) CascadeSince(epoch uint64) bool {
 	return o.state.CascadeSince(o.reader, o.place, epoch) || o.restoredSince(epoch)
 }
 
+// CascadeBetween is CascadeSince up to an epoch, for the erases that count.
+func (o *Owner) CascadeBetween(after, upTo uint64, counts func(epoch uint64) bool) bool {
+	for epoch := range o.state.CascadesBetween(o.reader, o.place, after, upTo) {
+		if counts(epoch) {
+			return true
+		}
+	}
+	return o.restoredSince(after)
+}
+
 // A restore brings back neither the minimum epoch nor the counts of derived
 // records, so any erase from before it may have been of either kind.
 func (o *Owner) restoredSince(epoch uint64) bool {

@@ -38,3 +38,9 @@ func (o *Others) read(epoch uint64) {
 	}
 	o.latest[evidence.Scope] = max(o.latest[evidence.Scope], epoch)
 }
+
+// Made reports whether another made the erase of an epoch. It counts as a look, and says yes once there were too many.
+func (o *Others) Made(epoch uint64) bool {
+	o.times.looks++
+	return !o.own[epoch] || o.times.LookedTooLong()
+}

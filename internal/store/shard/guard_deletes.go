@@ -18,6 +18,9 @@ var errPartialDeletes = memory.Errorf(memory.Conflict, "a derived item that the 
 var errSourceInDoubt = memory.Errorf(memory.StaleEpoch, "an erase since the run's search may have been of a source of the item, which a search does not show; "+
 	"redo the work in a new run, which gets the item before it deletes it")
 
+var errLaterSource = memory.Errorf(memory.StaleEpoch, "the item may have gained a source since the run read it, and gone with that before the run's delete; "+
+	"redo the work in a new run, or delete and put it in one batch")
+
 var errManyErases = memory.Errorf(memory.TooLarge, "telling the run's deletes from others' erases would take more than %d looks; do the work in shorter runs", erase.MaxLooks)
 
 // ownDeletes is what a guard says of its run's deletes.
@@ -27,12 +30,14 @@ type ownDeletes struct {
 	earlier map[memory.Source][]*wire.Read // the reads before that
 	traced  map[uint64]bool                // the revisions whose ancestors those name
 	intact  map[*wire.Read]bool            // the reads whose item had lost no source when the request deleted it
+	met     map[*wire.Read]bool            // the reads whose very item the request deleted
 	others  *erase.Others                  // nil unless a read has missed an erase
 }
 
 func (w *writing) ownDeletes() ownDeletes {
 	own := ownDeletes{lastOf: map[memory.Source]uint64{}, earlier: map[memory.Source][]*wire.Read{}, traced: map[uint64]bool{}}
 	own.intact = map[*wire.Read]bool{}
+	own.met = map[*wire.Read]bool{}
 	made := map[uint64]bool{}
 	for _, deleted := range w.req.Guard.Deletes {
 		made[deleted.Epoch] = true
@@ -72,7 +77,8 @@ func (g *guarding) noteDelete(origin memory.Source, name memory.Name) {
 	}
 	live, alive := g.owner.Alive(name)
 	for _, read := range g.reads[origin] {
-		g.own.intact[read] = alive && live.First() <= read.Revision && live.HasSourcesOf(read.Revision)
+		g.own.met[read] = alive && live.First() <= read.Revision
+		g.own.intact[read] = g.own.met[read] && live.HasSourcesOf(read.Revision)
 	}
 }
 
@@ -92,17 +98,20 @@ func (g *guarding) checkDeleted(origin memory.Source) *memory.Error {
 		itemErased := g.keyErasedByAnother(read.Basis)
 		sourceErased := g.sourceErasedByAnother(read)
 		inDoubt := g.mayHaveLostASource(read)
+		tookItem := g.mayHaveGoneBeforeItsDelete(origin, read)
 		switch {
 		case g.erases.LookedTooLong():
 			return errManyErases
 		case itemErased:
 			return errItemErased
-		case (sourceErased || inDoubt) && g.req.Guard.Partial: // it leaves out the run's deletes of other items
+		case (sourceErased || inDoubt || tookItem) && g.req.Guard.Partial: // it leaves out the run's deletes of other items
 			return errPartialDeletes
 		case sourceErased:
 			return errSourceErased
 		case inDoubt:
 			return errSourceInDoubt
+		case tookItem:
+			return errLaterSource
 		}
 	}
 	return nil
@@ -128,4 +137,17 @@ func (g *guarding) sourceErasedByAnother(read *wire.Read) bool {
 func (g *guarding) mayHaveLostASource(read *wire.Read) bool {
 	traced := g.traced[read.Revision] || g.own.traced[read.Revision]
 	return read.Derived && !traced && !g.own.intact[read]
+}
+
+// mayHaveGoneBeforeItsDelete concerns a source that the item gained after the read. An item that goes with
+// a source leaves no evidence under its own name, so any erase of another that took a derived record counts.
+func (g *guarding) mayHaveGoneBeforeItsDelete(origin memory.Source, read *wire.Read) bool {
+	if g.own.met[read] {
+		return false
+	}
+	deletedAt := g.own.lastOf[origin]
+	if deletedAt <= read.Epoch { // the request itself deletes it
+		deletedAt = g.epoch
+	}
+	return g.owner.CascadeBetween(read.Epoch, deletedAt, g.own.others.Made)
 }

@@ -97,6 +97,36 @@ func TestARunsOwnDeleteDoesNotExcuseTheEraseOfASourceThatTookNothingAlong(t *tes
 	})
 }
 
+func TestARunsOwnDeleteDoesNotExcuseTheEraseOfASourceThatCameAfterItsRead(t *testing.T) {
+	for _, path := range []string{"facts/a", "facts/f"} {
+		for _, savedAnew := range []bool{false, true} {
+			r := newRun(t)
+			r.gets(path)
+			r.resaves("turns/2")
+			r.resaves(path, "turns/1", "turns/2")
+			r.erase("turns/2")
+			if savedAnew {
+				r.resaves(path)
+			}
+			r.isRefused("gained a source", on(wire.EraseKey, path), copyOf(path))
+			r.deletes(path)
+			r.isRefused("gained a source", copyOf(path))
+			r.guard.Partial = true
+			r.refused(memory.Conflict, r.guarded([]wire.Op{copyOf(path)}))
+		}
+	}
+}
+
+func TestARunStartsAnItemAfreshThatCannotHaveGoneWithALaterSource(t *testing.T) {
+	r := newRun(t)
+	r.gets("facts/a")
+	r.gets("facts/b")
+	r.deletes("facts/a")
+	r.erase("turns/1") // which takes facts/f
+	r.saves(copyOf("facts/a"))
+	r.saves(on(wire.EraseKey, "facts/b"), copyOf("facts/b"))
+}
+
 func TestAGuardLooksThroughABoundedNumberOfOthersErases(t *testing.T) {
 	r := newRun(t)
 	r.gets("facts/a")

@@ -23,6 +23,10 @@ type modelItem struct {
 	searched bool         // it has read it as a derived hit, without its sources
 	deleted  bool         // by the run, since its last read
 	tainted  bool         // another has erased something that is held
+
+	gone    bool // since the run's first read, so a live item of its name is another record
+	exposed bool // since that read, another's erase has taken some derived item
+	doubted bool // the run's delete came after that, and nothing shows that it met the item
 }
 
 // A guardModel knows which of a run's puts would undo another's erase. Each shelf is one namespace.
@@ -72,6 +76,7 @@ func (m *guardModel) remove(gone *modelItem) {
 	for _, item := range m.items {
 		if item == gone || slices.Contains(item.sources, gone) {
 			item.alive, item.sources = false, nil
+			item.gone = item.held != nil
 		}
 	}
 }
@@ -79,6 +84,12 @@ func (m *guardModel) remove(gone *modelItem) {
 func (m *guardModel) anotherErases(gone *modelItem) {
 	m.tell("another erases", m.path(gone))
 	m.erase(m.path(gone))
+	takesDerived := slices.ContainsFunc(m.items, func(item *modelItem) bool { return slices.Contains(item.sources, gone) })
+	for _, item := range m.items {
+		takesWhatWasRead := item.held != nil && !item.gone && slices.Contains(item.sources, gone)
+		item.tainted = item.tainted || takesWhatWasRead
+		item.exposed = item.exposed || item.held != nil && takesDerived
+	}
 	m.remove(gone)
 	m.othersErased = true
 	for _, item := range m.items {
@@ -90,7 +101,7 @@ func (m *guardModel) runDeletes(item *modelItem) {
 	m.tell("the run deletes", m.path(item))
 	m.deletes(m.path(item))
 	m.remove(item)
-	item.deleted = true
+	item.deleted, item.doubted = true, item.exposed
 }
 
 func (item *modelItem) noteRead() {
@@ -178,10 +189,11 @@ func (m *guardModel) judge(item *modelItem) {
 	if m.dice.IntN(3) == 0 {
 		ops = slices.Insert(ops, 0, on(wire.EraseKey, m.path(item)))
 		item.deleted = true
+		item.doubted = item.doubted || item.exposed && item.gone
 	}
 	m.tell("the run puts", m.path(item), "in a batch of", len(ops))
 	err := m.putsBack(item, ops)
-	inDoubt := m.nameReused || item.searched && m.othersErased
+	inDoubt := m.nameReused || item.doubted || item.searched && m.othersErased
 	switch story := strings.Join(m.story, ""); {
 	case err == nil && item.tainted:
 		m.Fatalf("the put has undone another's erase:\n%s", story)

@@ -135,6 +135,12 @@ var langGraphBugs = []bug{
 		test:    test{"store/shard", "TestARunsOwnDeleteDoesNotExcuseTheEraseOfASourceThatTookNothingAlong"},
 	},
 	{
+		name: "own-delete-hides-a-later-source", promise: check.Gone,
+		mistake: "A run's own delete excuses the erase of a source that the item gained after the run's read.",
+		edits:   []edit{{"store/shard/guard_deletes.go", `if g.own.met[read] {`, `if g.own.met[read] || !read.Derived {`}},
+		test:    test{"store/shard", "TestARunsOwnDeleteDoesNotExcuseTheEraseOfASourceThatCameAfterItsRead"},
+	},
+	{
 		name: "any-name-counts-as-returned", promise: check.Gone,
 		mistake: "A name that a re-key has given to another record is taken to have returned to its own.",
 		edits:   []edit{{"store/rekey/era.go", `h.Origin(current) == origin.Source()`, `current.Owner == origin.Owner`}},

@@ -1,6 +1,8 @@
 package layout
 
 import (
+	"encoding/binary"
+
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -55,6 +57,9 @@ func AllEvidence(place memory.Hash) kv.Span { return kv.Under(owner(place).Byte(
 func CascadeCount(place memory.Hash, epoch uint64) []byte {
 	return owner(place).Byte(cascadePart).Uint64(epoch)
 }
+
+// EpochOfCascadeCount undoes CascadeCount.
+func EpochOfCascadeCount(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
 // Name leads from a name to its row.
 func Name(place, name memory.Hash) []byte { return owner(place).Byte(namePart).Bytes(name[:]) }
