@@ -18,10 +18,36 @@ So a save is refused if the id has more labels than the template, unless the tem
 The escape is `{slash}`. Percent signs were rejected, since programs that already quote their ids would have found their threads under another owner.
 Any escape is some name that version 6 could store, and that owner's threads then seemed empty. So a read that finds nothing, and a delete, look under the unescaped name too, and refuse if the thread is there.
 
+## The node cache, in Python
+
+A hit calls no node and no store. The first verdict was that only a new patch could reach it. That was wrong: a graph's streams are wrapped already, and that wrapper has the graph and the run.
+It now runs a shallow copy of the graph, whose cache is a view of the real one.
+
+| Option | Verdict |
+|---|---|
+| Refuse the puts of a run that has a cache, once the owner has had an erase | It would refuse a user who goes on, for ever. |
+| Hand the view down as `__pregel_cache` | Subgraphs would inherit it in place of their own caches. It is done only where the caller has set that key. |
+| Keep the run's guard in the entry, and give it to the run that hits | Safe, but every later run is refused until the entry expires. |
+| The same, and an entry is a miss once an owner's epoch or era has moved | Chosen. The node runs again, and nothing is refused. A hit costs one read for each owner. |
+
+The reads are in the entry, so processes may share a cache. Its key has a suffix, so an entry without reads from an older package is never hit.
+An entry has all the reads of its run, not only its node's. That costs misses, and never a refusal, unless an erase comes during the run that hits.
+
+## Greenlets
+
+Here too the first verdict was wrong. gevent has a public hook, `Greenlet.add_spawn_callback`, which runs in the spawner. Such a greenlet is now treated as a thread.
+`spawning_greenlet` was rejected: it shows what the spawner does now, which may be another run. A plain greenlet has no hook, but its parent waits for it, and shows its context as `gr_context`.
+The walk up stops at a scheduler's greenlet, since a hub's parent is the main greenlet, whatever that is running.
+
 ## What stays a limit
 
-Each of these would take one more patch of another library. Every such patch so far has had a way around it, and the explicit guard has none.
+Both need one more patch of another library. Every such patch so far has had a way around it, and the explicit guard has none. A closing stops both.
 
-- **LangGraph's node cache** is a second store. A hit calls no node and no store, so the run is never told what the cached result was made of.
-- **A greenlet** starts with an empty context. Its put looks like one from outside any run.
-- **A chain's stream** is a generator of LangChain's, in which no code runs at the call. A graph's own streams are wrapped.
+**A chain's stream, in Python.** `RunnableSequence.stream` is a generator function, like most of LangChain's streams. Its call makes a generator and runs no code, not even a profiler's hook.
+A test pins that. Take two programs. One calls the stream, a clearing comes, and it reads the stream. In the other the clearing comes before the call, and the input is new.
+All code of ours sees the same events in both. The second must be saved, so no check can refuse the first. A graph's `__ror__` could return a sequence of our own, but that is a patch, and misses `RunnableSequence(a, graph)`.
+
+**The node cache, in TypeScript.** LangGraph keeps the cache in the graph and in its loop. No config of a node has it, and `invoke` and `stream` of a graph are not wrapped there.
+The wrapped entries get only a config and the graph's `toJSON()`, which has no fields. A hit starts no runnable, so no callback fires.
+The store then sees a run in which some node puts a value. So does it in a graph without a cache, whose conditional edge passed that node by, and whose value is new.
+A wrap of `Pregel.stream` would allow Python's design.

@@ -1,15 +1,19 @@
-"""What no guard reaches yet. In each case, a run saves what was erased after it had been read."""
+"""The edges of a run: the node cache, greenlets, and a stream that is read late."""
 
-import contextlib
+import asyncio
+import sys
 
+import gevent
+import gevent.event
 import greenlet
 import pytest
 from langchain_core.runnables import RunnableLambda
 from langgraph.cache.memory import InMemoryCache
+from langgraph.func import entrypoint, task
 from langgraph.graph import START, StateGraph
 from langgraph.types import CachePolicy
 
-from lethe import StaleEpochError
+from lethe import OwnerClosedError, StaleEpochError
 from lethe.langgraph import LetheStore
 
 
@@ -24,37 +28,173 @@ def saving(store, owner):
     return StateGraph(dict).add_node("save", lambda state: store.put((owner,), "k", state))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hit calls neither the node nor the store")
-def test_a_cached_node_brings_no_erased_item_back(store, other, owner):
+ERASES = {
+    "owner": lambda client, owner: client.clear_owner(owner),
+    "namespace": lambda client, owner: client.erase_namespace(owner, ["{owner}"]),
+    "key": lambda client, owner: client.erase_key(owner, ["{owner}"], "k"),
+}
+each_erase = pytest.mark.parametrize("erase", ERASES.values(), ids=ERASES)
+
+
+def recalling(store, owner, calls, meanwhile=lambda: None):
+    """Its first node is cached, and its last saves what that gave."""
+
     def recall(_):
+        calls.append(1)
         return item.value if (item := store.get((owner,), "k")) else {}
 
     builder = saving(store, owner).add_node(recall, cache_policy=CachePolicy())
-    graph = builder.add_edge(START, "recall").add_edge("recall", "save").compile(cache=InMemoryCache())
+    builder.add_node("think", lambda state: meanwhile() or state)
+    return builder.add_edge(START, "recall").add_edge("recall", "think").add_edge("think", "save")
+
+
+def as_subgraph(graph):
+    return StateGraph(dict).add_node("inner", graph).add_edge(START, "inner").compile()
+
+
+CALLS = {
+    "invoke": lambda builder, cache: builder.compile(cache=cache).invoke({}),
+    "ainvoke": lambda builder, cache: asyncio.run(builder.compile(cache=cache).ainvoke({})),
+    "subgraph": lambda builder, cache: as_subgraph(builder.compile(cache=cache)).invoke({}),
+    "config": lambda builder, cache: builder.compile().invoke({}, {"configurable": {"__pregel_cache": cache}}),
+}
+
+
+@each_erase
+@pytest.mark.parametrize("call", CALLS.values(), ids=CALLS)
+def test_a_cached_node_brings_no_erased_item_back(store, other, owner, erase, call):
+    calls, cache = [], InMemoryCache()
+    builder = recalling(store, owner, calls)
+    call(builder, cache)
+    call(builder, cache)
+    assert (len(calls), store.get((owner,), "k").value) == (1, {"text": "secret"})
+    erase(other, owner)
+    call(builder, cache)
+    assert (len(calls), store.get((owner,), "k").value) == (2, {})
+
+
+@each_erase
+def test_a_hit_is_guarded_like_the_read_that_it_stands_for(store, other, owner, erase):
+    calls, steps = [], [lambda: erase(other, owner) and None, lambda: None]
+    graph = recalling(store, owner, calls, lambda: steps.pop()()).compile(cache=InMemoryCache())
+    graph.invoke({})
+    with pytest.raises(StaleEpochError):
+        graph.invoke({})
+    assert (len(calls), store.get((owner,), "k")) == (1, None)
+
+
+def test_a_cached_task_brings_no_erased_item_back(store, other, owner):
+    @task(cache_policy=CachePolicy())
+    def recall():
+        return item.value if (item := store.get((owner,), "k")) else {}
+
+    @entrypoint(cache=InMemoryCache())
+    def graph(_):
+        store.put((owner,), "k", recall().result())
+
     graph.invoke({})
     other.clear_owner(owner)
-    with contextlib.suppress(StaleEpochError):
-        graph.invoke({})
-    assert "secret" not in repr(store.get((owner,), "k"))
+    graph.invoke({})
+    assert store.get((owner,), "k").value == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a greenlet starts with an empty context")
-def test_a_greenlet_that_a_run_spawns_brings_no_erased_item_back(store, other, owner):
+def test_a_cached_derived_item_is_read_anew_once_it_has_lost_a_source(store, other, owner):
+    other.put(owner, ["turns"], "1", {}, ttl=300)
+    other.put(owner, ["{owner}"], "k", {"text": "old"}, ttl=300, derived_from=[(["turns"], "1")])
+    calls = []
+    graph = recalling(store, owner, calls).compile(cache=InMemoryCache())
+    graph.invoke({}, interrupt_before=["save"])
+    graph.invoke({}, interrupt_before=["save"])
+    other.put(owner, ["{owner}"], "k", {"text": "new"}, ttl=300)
+    graph.invoke({})
+    assert (len(calls), store.get((owner,), "k").value) == (2, {"text": "new"})
+
+
+def test_a_node_that_follows_no_read_stays_cached_until_its_graph_clears_the_cache(store, other, owner):
+    calls = []
+    builder = StateGraph(dict).add_node("pure", lambda _: calls.append(1) or {"n": 1}, cache_policy=CachePolicy())
+    graph = builder.add_edge(START, "pure").compile(cache=InMemoryCache())
+    graph.invoke({})
+    other.clear_owner(owner)
+    assert (graph.invoke({}), len(calls)) == ({"n": 1}, 1)
+    graph.clear_cache()
+    assert (graph.invoke({}), len(calls)) == ({"n": 1}, 2)
+
+
+SPAWNS = {
+    "plain": lambda work: greenlet.greenlet(work).switch(),
+    "plain twice": lambda work: greenlet.greenlet(lambda: greenlet.greenlet(work).switch()).switch(),
+    "gevent": lambda work: gevent.spawn(work).get(),
+    "gevent later": lambda work: gevent.spawn_later(0.001, work).get(),
+    "gevent twice": lambda work: gevent.spawn(lambda: gevent.spawn(work).get()).get(),
+}
+
+
+@each_erase
+@pytest.mark.parametrize("spawn", SPAWNS.values(), ids=SPAWNS)
+def test_a_greenlet_that_a_run_spawns_brings_no_erased_item_back(store, other, owner, erase, spawn):
     def node(_):
-        item = store.get((owner,), "k")
-        other.clear_owner(owner)
-        greenlet.greenlet(store.put).switch((owner,), "k", item.value)
+        item = spawn(lambda: store.get((owner,), "k"))
+        erase(other, owner)
+        spawn(lambda: store.put((owner,), "k", item.value))
 
-    with contextlib.suppress(StaleEpochError):
+    with pytest.raises(StaleEpochError):
         RunnableLambda(node).invoke(None)
+    assert not store.get((owner,), "k")
+    spawn(lambda: store.put((owner,), "k", {}))
+
+
+def test_a_greenlet_of_gevent_stays_guarded_after_its_run(store, other, owner):
+    saver = RunnableLambda(lambda _: gevent.spawn(store.put, (owner,), "k", store.get((owner,), "k").value))
+    spawned = saver.invoke(None)
+    other.clear_owner(owner)
+    with pytest.raises(StaleEpochError):
+        spawned.get()
+
+
+def test_a_greenlet_of_gevent_is_not_held_to_a_run_that_only_yields_to_it(store, other, owner):
+    cleared = gevent.event.Event()
+    stranger = gevent.spawn(lambda: cleared.wait() and store.put((owner,), "k", {"text": "new"}))
+
+    def node(_):
+        other.clear_owner(owner)
+        cleared.set()
+        stranger.get()
+
+    RunnableLambda(node).invoke(None)
+    assert store.get((owner,), "k").value == {"text": "new"}
+
+
+@pytest.fixture
+def chain(store, owner):
+    return RunnableLambda(lambda input: input) | saving(store, owner).add_edge(START, "save").compile()
+
+
+def test_nothing_runs_at_the_call_of_a_chains_stream(chain):
+    """That is why no guard can begin there. If LangChain changes it, the limit may go."""
+    events, before = [], sys.getprofile()
+    sys.setprofile(lambda frame, event, _: event == "call" and events.append(frame.f_code.co_name))
+    try:
+        stream = chain.stream({})
+    finally:
+        sys.setprofile(before)
+    stream.close()
+    assert events == []
+
+
+@each_erase
+def test_a_chains_stream_that_is_read_late_is_held_to_a_resumed_guard(store, other, owner, chain, erase):
+    with store.resume(store.guard_for(owner)):
+        stream = chain.stream(store.get((owner,), "k").value)
+        erase(other, owner)
+        with pytest.raises(StaleEpochError):
+            list(stream)
     assert not store.get((owner,), "k")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code runs at the call of a chain's stream")
-def test_a_chains_stream_that_is_read_late_brings_no_erased_item_back(store, other, owner):
-    chain = RunnableLambda(lambda input: input) | saving(store, owner).add_edge(START, "save").compile()
+def test_a_closing_stops_a_chains_stream_that_is_read_late(store, other, owner, chain):
     stream = chain.stream(store.get((owner,), "k").value)
-    other.clear_owner(owner)
-    with contextlib.suppress(StaleEpochError):
+    other.erase_owner(owner)
+    with pytest.raises(OwnerClosedError):
         list(stream)
     assert not store.get((owner,), "k")

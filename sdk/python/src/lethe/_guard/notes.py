@@ -1,7 +1,7 @@
 """What one run has read and deleted. It goes with each put, and the shard judges it."""
 
 import threading
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -66,6 +66,11 @@ class Notes:
         """The epoch after which an erase of the owner counts. In doubt, it is one that surely preceded the run."""
         with self.lock:
             return self.epoch if self.unerased else min(self.epoch, self.start.epoch_of(self.owner_id))
+
+    def add(self, reads: Iterable[Read]) -> None:
+        """Takes reads that another run has made."""
+        with self.lock:
+            self.reads.update({read: read for read in reads})
 
     def saved_anew(self, read: Read) -> None:
         """Counts the item as deleted by the run, and then read."""
@@ -137,7 +142,7 @@ class Run:
         self.anchors: dict[object, Sequence[Check]] = {}  # and of each thread
         self.own_deletes = OwnDeletes()
         self.outermost: object = None  # stands for its outermost chain or resume block, while that is under way
-        self._guards: dict[Session, Guard] = {}
+        self.guards: dict[Session, Guard] = {}
 
     # A config carries its run. A copy of the config stays in it, and one in another process cannot.
 
@@ -151,7 +156,7 @@ class Run:
         return owner_id in self.by_id and visit in self.by_id[owner_id].threads
 
     def through(self, client: Session) -> "Guard":
-        return self._guards.setdefault(client, Guard(self))
+        return self.guards.setdefault(client, Guard(self))
 
 
 class Guard:

@@ -32,7 +32,6 @@ from langchain_core.callbacks import (
 )
 from langchain_core.retrievers import BaseRetriever
 from langchain_core.runnables import Runnable, RunnableConfig, RunnablePassthrough, RunnableSequence
-from langchain_core.runnables.config import var_child_runnable_config
 from langchain_core.runnables.history import RunnableWithMessageHistory
 from langchain_core.tracers import event_stream
 
@@ -42,10 +41,23 @@ from .._guard.visits import OwnDeletes, Visit
 from . import _errands
 from ._handover import take_over
 from ._merges import deleting_last
-from ._private import PrivateKey
-from ._runs import Carrier, Errand, carrier_among, current_errand, errand, handlers_of, run_id_around, threads_around
+from ._runs import (
+    JOBS_RUN,
+    Carrier,
+    Errand,
+    carrier_among,
+    current_config,
+    current_errand,
+    enclosing_run,
+    errand,
+    handlers_of,
+    resumed_run,
+    run_id_around,
+    run_of,
+    threads_around,
+    wrapped_run,
+)
 
-_JOBS_RUN = PrivateKey("run")
 _START = "_lethe_start"
 _AROUND = "_lethe_around"
 _RUN_ID = "_lethe_run_id"
@@ -54,28 +66,12 @@ _CARRIER = "_lethe_carrier"
 
 _managers: WeakValueDictionary[object, BaseRunManager] = WeakValueDictionary()  # by their run_id
 _made_up_ids: WeakSet[object] = WeakSet()
-_wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
-_resumed_run: ContextVar[Run | None] = ContextVar("lethe_resumed", default=None)
 _batch_start: ContextVar[list[Start] | None] = ContextVar("lethe_start", default=None)  # emptied at the batch's end
-
-
-def _current_config() -> RunnableConfig:
-    config = var_child_runnable_config.get()
-    return config if isinstance(config, dict) else {}  # LangMem leaves a marker there after a job
-
-
-def _run_of(config: RunnableConfig) -> Run | None:
-    jobs: Run | None = _JOBS_RUN.get(config.get("configurable"))
-    return jobs or (carrier.run if (carrier := carrier_among(handlers_of(config))) else None)
-
-
-def _enclosing_run() -> Run | None:
-    return _run_of(_current_config()) or _wrapped_run.get() or _resumed_run.get()
 
 
 def current_guard(client: Lethe) -> Guard | None:
     """A call outside any run holds nothing from before it, and needs none."""
-    run = _enclosing_run() or (mine.run if (mine := current_errand()) else None)
+    run = enclosing_run() or (mine.run if (mine := current_errand()) else None)
     return run.through(client) if run else None
 
 
@@ -85,7 +81,7 @@ def _start() -> Start:
 
 def run_if_any(given: object) -> Run | None:
     """Outside any runnable, a call belongs to the run of the config that it was given, or of its errand."""
-    run = _enclosing_run() or (_run_of(cast(RunnableConfig, given)) if isinstance(given, dict) else None)
+    run = enclosing_run() or (run_of(cast(RunnableConfig, given)) if isinstance(given, dict) else None)
     return run or (mine.run if (mine := current_errand()) and mine.is_part_of_run() else None)
 
 
@@ -100,7 +96,7 @@ def resuming(guard: str) -> Iterator[None]:
     around = run_if_any(None)
     run = around or Run()
     take_over(run, guard, is_new=not around)
-    token = _resumed_run.set(run)
+    token = resumed_run.set(run)
     if not around:
         run.outermost = token  # so the threads that the block starts are part of it
     try:
@@ -108,14 +104,14 @@ def resuming(guard: str) -> Iterator[None]:
     finally:
         if not around:
             run.outermost = None
-        _resumed_run.reset(token)
+        resumed_run.reset(token)
 
 
 def current_input(given: RunnableConfig | None = None) -> str:
     """Tells the inputs of a sequence's batch apart."""
     if around := threads_around():
         return around[0].input
-    handlers = *handlers_of(_current_config()), *handlers_of(given or {})
+    handlers = *handlers_of(current_config()), *handlers_of(given or {})
     return next((each.input for each in handlers if isinstance(each, Carrier)), "")
 
 
@@ -150,7 +146,7 @@ def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
         # The parent's list of handlers may be that of the caller's manager, so it is neither changed nor replaced.
         if not (carrier := vars(parent).get(_CARRIER)):
             run = inherited.run if inherited else current_run(start=getattr(parent, _START, None))
-            above = inherited or Carrier(run, str(parent.run_id) if _wrapped_run.get() else "")
+            above = inherited or Carrier(run, str(parent.run_id) if wrapped_run.get() else "")
             around, run_id = vars(parent).get(_AROUND) or above.around, vars(parent).get(_RUN_ID) or above.run_id
             carrier = vars(parent).setdefault(_CARRIER, Carrier(run, above.input, around, run_id))
             is_chain = isinstance(parent, CallbackManagerForChainRun | AsyncCallbackManagerForChainRun)
@@ -288,11 +284,11 @@ def _starting_together(method: Callable[..., Any]) -> Callable[..., Any]:
 @contextlib.contextmanager
 def _in_run(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Iterator[None]:
     """The arguments are a runnable, its input, and perhaps a config."""
-    token = _wrapped_run.set(current_run(args[2] if len(args) > 2 else kwargs.get("config")))
+    token = wrapped_run.set(current_run(args[2] if len(args) > 2 else kwargs.get("config")))
     try:
         yield
     finally:
-        _wrapped_run.reset(token)
+        wrapped_run.reset(token)
 
 
 def _as_one_run(method: Callable[..., Any]) -> Callable[..., Any]:
@@ -336,7 +332,7 @@ def _passing_through_in_a_run(method: Callable[..., Any]) -> Callable[..., Any]:
     """A passthrough calls its function before its chain starts, or after that has ended."""
 
     def called(runnable: Any, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
-        if (runnable.func or runnable.afunc) and not _enclosing_run():
+        if (runnable.func or runnable.afunc) and not enclosing_run():
             run_id = if_given((config or {}).get("run_id")) or run_id_around(config)
             mine, runnable = Errand(current_run(config), threads_around(), None, run_id=run_id), copy.copy(runnable)
             runnable.func, runnable.afunc = (
@@ -358,8 +354,8 @@ def _wrap(kind: type, wrapper: Callable[[Callable[..., Any]], Callable[..., Any]
 def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(submit)
     def wrapper(executor: Any, payload: Any, /, config: RunnableConfig | None = None, **kwargs: Any) -> Any:
-        if config := config or _current_config():
-            config = _JOBS_RUN.added_to(config, current_run(config))
+        if config := config or current_config():
+            config = JOBS_RUN.added_to(config, current_run(config))
         return submit(executor, payload, config, **kwargs)
 
     return wrapper
@@ -376,9 +372,9 @@ _wrap(CallbackManager, _noting_the_start, "on_chain_start", "on_tool_start")
 _wrap(AsyncCallbackManager, _noting_the_start, "on_chain_start", "on_tool_start")
 _wrap(CallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
 _wrap(AsyncCallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
-_wrap(ThreadPoolExecutor, functools.partial(_errands.submitting, _enclosing_run), "submit")
-_wrap(Future, functools.partial(_errands.calling_back, _enclosing_run), "add_done_callback")
-_wrap(threading.Thread, functools.partial(_errands.starting, _enclosing_run), "start")
+_wrap(ThreadPoolExecutor, _errands.submitting, "submit")
+_wrap(Future, _errands.calling_back, "add_done_callback")
+_wrap(threading.Thread, _errands.starting, "start")
 _wrap(Runnable, _starting_together, "batch", "abatch", "batch_as_completed", "abatch_as_completed")
 _wrap(Runnable, _making_up_an_id, "astream_events")
 _wrap(RunnablePassthrough, _passing_through_in_a_run, "invoke", "ainvoke", "transform", "atransform")
@@ -395,3 +391,8 @@ with contextlib.suppress(ImportError):
     _wrap(MemoryStoreManager, functools.partial(deleting_last, current_run), "invoke", "ainvoke")
     _wrap(MemoryStoreManager, _as_one_run, "invoke", "ainvoke")
     _wrap(LocalReflectionExecutor, _giving_jobs_the_run, "submit")
+
+with contextlib.suppress(ImportError):
+    from gevent import Greenlet  # type: ignore[import-untyped]
+
+    Greenlet.add_spawn_callback(_errands.spawning)

@@ -1,8 +1,8 @@
 """Carries a run into the threads that it starts, the jobs that it gives to a pool of threads, and futures' callbacks.
 
-A job or a callback belongs to its run for good. A thread may be a worker that happened to start during a run, and goes
-on to serve others. So once the run has ended, it leaves after a while. So does what a callback hands on, since that of
-a scheduler starts the next caller's job.
+A job or a callback belongs to its run for good. A thread, or a greenlet of gevent, may be a worker that happened to
+start during a run, and goes on to serve others. So once the run has ended, it leaves after a while. So does what a
+callback hands on, since that of a scheduler starts the next caller's job.
 """
 
 import concurrent.futures
@@ -10,12 +10,11 @@ import functools
 import inspect
 import threading
 from collections.abc import Awaitable, Callable
-from contextvars import ContextVar
+from contextvars import Context, ContextVar
 from typing import Any
 
 from .._clock import elapsed
-from .._guard.notes import Run
-from ._runs import Errand, current_errand, errand, run_id_around, threads_around
+from ._runs import Errand, current_errand, enclosing_run, errand, run_id_around, threads_around
 
 Method = Callable[..., Any]
 
@@ -25,8 +24,8 @@ _PICKLING_POOL = getattr(concurrent.futures, "InterpreterPoolExecutor", ())
 _submitting: ContextVar[bool] = ContextVar("lethe_submitting", default=False)  # a pool then starts its own threads
 
 
-def _handed_on(run: Run | None, until: float | None) -> Errand | None:
-    if run:
+def _handed_on(until: float | None) -> Errand | None:
+    if run := enclosing_run():
         return Errand(run, threads_around(), until)
     if not (mine := current_errand()):
         return None
@@ -57,10 +56,10 @@ def bound(mine: Errand, call: Method) -> Method:
     return called
 
 
-def submitting(own_run: Callable[[], Run | None], submit: Method) -> Method:
+def submitting(submit: Method) -> Method:
     @functools.wraps(submit)
     def wrapper(pool: object, job: Method, /, *args: Any, **kwargs: Any) -> Any:
-        if not (handed := _handed_on(own_run(), None)) or isinstance(pool, _PICKLING_POOL):
+        if not (handed := _handed_on(None)) or isinstance(pool, _PICKLING_POOL):
             return submit(pool, job, *args, **kwargs)
         if handed.until is None:
             handed = handed._replace(run_id=run_id_around())
@@ -70,20 +69,20 @@ def submitting(own_run: Callable[[], Run | None], submit: Method) -> Method:
     return wrapper
 
 
-def calling_back(own_run: Callable[[], Run | None], add_done_callback: Method) -> Method:
+def calling_back(add_done_callback: Method) -> Method:
     @functools.wraps(add_done_callback)
     def wrapper(future: object, fn: Method) -> Any:
-        if handed := _handed_on(own_run(), None):
+        if handed := _handed_on(None):
             fn = functools.partial(_with_value, errand, handed._replace(is_callback=True), fn)
         return add_done_callback(future, fn)
 
     return wrapper
 
 
-def starting(own_run: Callable[[], Run | None], start: Method) -> Method:
+def starting(start: Method) -> Method:
     @functools.wraps(start)
     def wrapper(thread: threading.Thread) -> Any:
-        if not _submitting.get() and (handed := _handed_on(own_run(), elapsed() + _THREAD_SECONDS)):
+        if not _submitting.get() and (handed := _handed_on(elapsed() + _THREAD_SECONDS)):
             work = thread.run
 
             def run(*_: object) -> None:  # Sentry calls it as a method
@@ -94,3 +93,11 @@ def starting(own_run: Callable[[], Run | None], start: Method) -> Method:
         return start(thread)
 
     return wrapper
+
+
+def spawning(greenlet: Any) -> None:
+    """gevent calls it in the spawner, for each greenlet that is started."""
+    if not _submitting.get() and (handed := _handed_on(elapsed() + _THREAD_SECONDS)):
+        context = greenlet.gr_context.copy() if greenlet.gr_context else Context()
+        context.run(errand.set, handed)
+        greenlet.gr_context = context

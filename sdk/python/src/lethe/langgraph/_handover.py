@@ -32,8 +32,8 @@ def take_over(run: Run, text: str, *, is_new: bool) -> None:
     notes = run.by_id.setdefault(first.owner_id, replace(first, unerased=is_new))
     with notes.lock:
         notes.epoch, notes.era = min(notes.epoch, first.epoch), min(notes.era, first.era)
-        notes.reads.update({read: read for read in reads})
         notes.deletes |= deletes
+    notes.add(reads)
 
 
 def _name(given: Json) -> Name:

@@ -3,14 +3,22 @@
 from collections.abc import Iterable, Mapping
 from contextvars import ContextVar
 from typing import Any, NamedTuple
+from weakref import WeakSet
 
 from langchain_core.callbacks import BaseCallbackHandler
 from langchain_core.runnables.config import RunnableConfig, var_child_runnable_config
 
+from .._client import Lethe
 from .._clock import elapsed
 from .._guard.notes import Run
 from .._guard.visits import Visit
+from ._greenlets import waiting_contexts
 from ._private import PrivateKey
+
+store_clients: WeakSet[Lethe] = WeakSet()
+"""Those of the stores in this process."""
+
+JOBS_RUN = PrivateKey("run")
 
 THREADS = PrivateKey("threads")
 """In a config, the visits of the graphs that it is within."""
@@ -52,11 +60,44 @@ class Errand(NamedTuple):
 
 
 errand: ContextVar[Errand | None] = ContextVar("lethe_errand", default=None)
+wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
+resumed_run: ContextVar[Run | None] = ContextVar("lethe_resumed", default=None)
+
+
+def current_config() -> RunnableConfig:
+    config = var_child_runnable_config.get()
+    return config if isinstance(config, dict) else {}  # LangMem leaves a marker there after a job
+
+
+def run_of(config: RunnableConfig) -> Run | None:
+    jobs: Run | None = JOBS_RUN.get(config.get("configurable"))
+    return jobs or (carrier.run if (carrier := carrier_among(handlers_of(config))) else None)
+
+
+def enclosing_run() -> Run | None:
+    return run_of(current_config()) or wrapped_run.get() or resumed_run.get()
 
 
 def current_errand() -> Errand | None:
+    """A plain greenlet works for the run that waits for it."""
+    if mine := _own_errand():
+        return mine
+    for context in waiting_contexts():
+        if inherited := context.run(_errand_for_a_child):
+            return inherited
+    return None
+
+
+def _own_errand() -> Errand | None:
     mine = errand.get()
     return mine if mine and (mine.is_part_of_run() or elapsed() < (mine.until or 0)) else None
+
+
+def _errand_for_a_child() -> Errand | None:
+    mine = _own_errand()
+    if run := enclosing_run():
+        return Errand(run, _threads_in_config() or (mine.around if mine else ()), None)
+    return mine
 
 
 def visits_in(configurable: Mapping[str, Any]) -> tuple[Visit, ...]:
@@ -64,13 +105,17 @@ def visits_in(configurable: Mapping[str, Any]) -> tuple[Visit, ...]:
 
 
 def threads_around() -> tuple[Visit, ...]:
+    return _threads_in_config() or (mine.around if (mine := current_errand()) else ())
+
+
+def _threads_in_config() -> tuple[Visit, ...]:
     config = var_child_runnable_config.get()
     if isinstance(config, dict):
         if visits := visits_in(config.get("configurable") or {}):
             return visits
         if (carrier := carrier_among(handlers_of(config))) and carrier.around:
             return carrier.around
-    return mine.around if (mine := current_errand()) else ()
+    return ()
 
 
 def run_id_around(given: RunnableConfig | None = None) -> object:

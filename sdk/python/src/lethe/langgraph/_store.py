@@ -30,6 +30,7 @@ from ._current import current_guard, current_run, resuming
 from ._handover import hand_over
 from ._options import check_options, indexes_all, left_out, paths
 from ._registry import Registration
+from ._runs import store_clients
 from ._templates import Templates
 
 Vectors = dict[str, list[float]]
@@ -115,6 +116,7 @@ class LetheStore(Connected, BaseStore):
             raise ValueError(f'ttl_none must be "default" or "until_erased", not {ttl_none!r}')
         self._ttl_none = ttl_none
         self.client = client if isinstance(client, Lethe) else Lethe(client)
+        store_clients.add(self.client)
         # Refreshing keeps what is in use; the gain was not measured. It is off because a read is then a logged write,
         # and a memory that is read never expires (journal/paging-and-renewal.md). Turn it on to count lifetimes from
         # the last use.

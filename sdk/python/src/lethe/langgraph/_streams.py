@@ -31,8 +31,8 @@ def _is_async(stream: Callable[..., Any]) -> bool:
 def _beginning_at_the_call(stream: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(stream)
     def wrapper(graph: Any, input: object, config: RunnableConfig | None = None, **options: Any) -> Any:
-        given = config or {}
-        run = current_run(given)
+        run = current_run(config)
+        graph, given = with_guarded_cache(graph, config or {}, run)
 
         def begin() -> Any:
             """Whoever reads the stream may be outside the run in which it was called."""
@@ -50,6 +50,8 @@ def _beginning_at_the_call(stream: Callable[..., Any]) -> Callable[..., Any]:
 
 with contextlib.suppress(ImportError):
     from langgraph.pregel import Pregel
+
+    from ._node_cache import with_guarded_cache
 
     _wrap(Pregel, _beginning_at_the_call, "stream", "transform")
     _wrap(Pregel, _beginning_at_the_call, "astream", "atransform", "astream_events", "astream_log")
