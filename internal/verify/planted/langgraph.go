@@ -101,7 +101,7 @@ var langGraphBugs = []bug{
 	{
 		name: "change-revives-an-unswept-descendant", promise: check.Gone,
 		mistake: "if_sources_epoch sees only the derived records that have been deleted already.",
-		edits:   []edit{{"store/erase/since.go", `return len(s.Cascades) > 0 &&`, `return false &&`}},
+		edits:   []edit{{"store/erase/since.go", `if after < pending.Epoch &&`, `if false &&`}},
 		test:    test{"store/shard", "TestAChangeIsRefusedBeforeTheSweeperHasReachedItsRecord"},
 	},
 	{
