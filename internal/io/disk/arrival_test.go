@@ -3,7 +3,6 @@ package disk_test
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -19,6 +18,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/disk/rawfiles"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
@@ -99,11 +99,9 @@ func filesWith(t *testing.T, fs vfs.FS, text string) (found []string) {
 	names, err := fs.List(dir)
 	must(t, err)
 	for _, name := range names {
-		if file, err := fs.Open(fs.PathJoin(dir, name)); err == nil {
-			if content, _ := io.ReadAll(file); bytes.Contains(content, []byte(text)) || strings.HasPrefix(name, "ingest") {
-				found = append(found, name)
-			}
-			must(t, file.Close())
+		content, _ := rawfiles.ReadFile(fs, fs.PathJoin(dir, name)) // it may be gone
+		if bytes.Contains(content, []byte(text)) || strings.HasPrefix(name, "ingest") {
+			found = append(found, name)
 		}
 	}
 	return found

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv/legible"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/longtest"
@@ -452,15 +453,12 @@ func (t *trial) copyLogically() {
 	t.checkAll(t.store)
 }
 
-var (
-	everything = kv.Span{Start: []byte{0}, End: []byte{0xff}}
-	marker     = regexp.MustCompile(`<row \d+>`)
-)
+var marker = regexp.MustCompile(`<row \d+>`)
 
 // markersOnDisk searches all keys and logs.
 func (t *trial) markersOnDisk() map[string]bool {
 	found, snapshot := map[string]bool{}, t.disk.Snapshot()
-	for _, value := range snapshot.Scan(everything) {
+	for _, value := range legible.Pairs(snapshot) {
 		for _, m := range marker.FindAll(value, -1) {
 			found[string(m)] = true
 		}
@@ -473,6 +471,9 @@ func (t *trial) scrub() {
 	t.dead = t.markersOnDisk()
 	for _, place := range places {
 		for _, row := range t.model.rows(t.model.all(place)) {
+			if !t.dead[markerIn(row)] {
+				t.Fatalf("%s lives, and the search cannot find it", markerIn(row))
+			}
 			delete(t.dead, markerIn(row))
 		}
 	}

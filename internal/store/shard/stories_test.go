@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv/legible"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
@@ -112,7 +113,7 @@ func (b *bench) keepOwner(place memory.Hash) (putBack func()) {
 // stored returns what is really on disk, lapsed rows and the log of tails included.
 func (s *store) stored() (pairs []pair) {
 	snapshot := s.engine.Snapshot()
-	for key, value := range snapshot.Scan(layout.Everything()) {
+	for key, value := range legible.Pairs(snapshot) {
 		pairs = append(pairs, pair{string(key), string(value)})
 	}
 	must(0, snapshot.Close())

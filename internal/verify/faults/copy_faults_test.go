@@ -22,10 +22,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/io/disk/rawfiles"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -144,7 +147,7 @@ func (c *copying) erase(owners []*erasedOwner) {
 func (c *copying) filesWith(owners []*erasedOwner) (paths []string) {
 	_ = filepath.WalkDir(c.dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
-			data, _ := os.ReadFile(path) // it may be gone
+			data, _ := rawfiles.ReadFile(vfs.Default, path) // it may be gone
 			if slices.ContainsFunc(owners, func(o *erasedOwner) bool { return bytes.Contains(data, o.value) }) {
 				paths = append(paths, path)
 			}

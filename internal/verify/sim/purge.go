@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv/legible"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/wire"
@@ -75,7 +75,7 @@ func (w *world) forgeReceipt(owner string, erased *wire.Response) {
 }
 
 func (m *machine) holds(text string) bool {
-	for _, value := range m.disk.Copy().Snapshot().Scan(layout.Everything()) {
+	for _, value := range legible.Pairs(m.disk.Copy().Snapshot()) {
 		if bytes.Contains(value, []byte(text)) {
 			return true
 		}
@@ -155,7 +155,7 @@ func (w *world) searchDisks(owner string, report *wire.Purge) {
 		}
 		w.count(purgeSearched)
 		for _, disk := range []kv.Store{m.disk.Copy(), m.disk.PowerLoss(0)} {
-			for key, value := range disk.Snapshot().Scan(layout.Everything()) {
+			for key, value := range legible.Pairs(disk.Snapshot()) {
 				if bytes.Contains(value, []byte(owner)) {
 					w.fail("%s still holds %s under %q, though its purge is confirmed: %+v", m.name, owner, key, report)
 				}
