@@ -5,6 +5,8 @@ import { ConflictError, LetheError, OutcomeUnknownError } from "./errors.js";
 import { errorFor, type Kind, Session } from "./session.js";
 import { MAX_RECORDS, type QuickRead } from "./together.js";
 import type * as t from "./types.js";
+import { User } from "./user/user.js";
+import type { UserOptions } from "./user/work.js";
 import * as wire from "./wire.js";
 
 const ERASE: Kind = { writes: true, erases: true };
@@ -20,6 +22,11 @@ export class Lethe {
 
   constructor(options: t.ClientOptions | string = {}) {
     this.#session = new Session(typeof options === "string" ? { endpoint: options } : options);
+  }
+
+  /** Gives a handle that saves nothing once the owner, or anything that it has read, is erased. */
+  user(owner: string, options?: UserOptions): User {
+    return new User(this, owner, options);
   }
 
   /** Saves a value, in place of the whole memory with that name. */
@@ -140,6 +147,14 @@ export class Lethe {
     options?: t.CallOptions,
   ): Promise<t.Revisions> {
     return this.#call("/v1/revisions/list", request, wire.revisions, options, { reads: true, scans: true });
+  }
+
+  /** Gives the epoch of the latest erase of a key, of a namespace that holds it or of its owner, or null. */
+  lastErase(
+    request: t.Owned & t.Name & { erasedWithinSeconds: number; erasedBeforeEpoch?: number },
+    options?: t.CallOptions,
+  ): Promise<number | null> {
+    return this.#call("/v1/memories/get", request, wire.lastErase, options, {});
   }
 
   /** Reads one page of the owners that have a live memory. */

@@ -167,6 +167,11 @@ function required<T>(body: Json, field: string): T {
 
 const epochOf = (body: Json) => required<number>(body, "epoch");
 
+export function lastErase(body: Json): number | null {
+  required(body, "memory");
+  return body.last_erase ? epochOf(body.last_erase as Json) : null;
+}
+
 export function written(body: Json): Written {
   return { revision: required(body, "revision"), expiresAt: deadline(body.expires_at), epoch: epochOf(body) };
 }

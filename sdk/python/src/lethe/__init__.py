@@ -26,9 +26,13 @@ from ._errors import (
 )
 from ._operations import Basis, Check, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
 from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
+from ._user.handles import AsyncThread, AsyncUser, Thread, User
+from ._user.log import ThreadInfo
 
 __all__ = [
     "AsyncLethe",
+    "AsyncThread",
+    "AsyncUser",
     "Basis",
     "BelowFloorError",
     "Check",
@@ -65,10 +69,13 @@ __all__ = [
     "Search",
     "Source",
     "StaleEpochError",
+    "Thread",
+    "ThreadInfo",
     "TooLargeError",
     "Touch",
     "UnauthenticatedError",
     "UnavailableError",
+    "User",
     "Validity",
     "Written",
 ]

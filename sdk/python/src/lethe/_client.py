@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mappin
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import copy_context
 from dataclasses import replace
+from datetime import timedelta
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from . import _calls
@@ -18,6 +19,7 @@ from ._messages import NoReply, Reply, Request
 from ._operations import List, Namespace, Order
 from ._results import Memory
 from ._session import Plan, Session, overtaken
+from ._user.handles import AsyncUser, User
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -157,6 +159,10 @@ class Lethe(Runner):
     reopen_owner = _blocking(_calls.reopen_owner)
     receipt = _blocking(_calls.receipt)
 
+    def user(self, owner: str, *, ttl: float | timedelta | None = None, keep_until_erased: bool = False) -> User:
+        """Gives a handle that saves nothing once the owner, or anything that it has read, is erased."""
+        return User(self, owner, ttl=ttl, keep_until_erased=keep_until_erased)
+
     def all(
         self,
         owner: str,
@@ -203,6 +209,10 @@ class AsyncLethe(Runner):
     clear_owner = _awaitable(_calls.clear_owner)
     reopen_owner = _awaitable(_calls.reopen_owner)
     receipt = _awaitable(_calls.receipt)
+
+    def user(self, owner: str, *, ttl: float | timedelta | None = None, keep_until_erased: bool = False) -> AsyncUser:
+        """Gives a handle that saves nothing once the owner, or anything that it has read, is erased."""
+        return AsyncUser(self, owner, ttl=ttl, keep_until_erased=keep_until_erased)
 
     async def all(
         self,

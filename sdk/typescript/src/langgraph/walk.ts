@@ -1,5 +1,6 @@
 import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, type Validity } from "../clock.js";
+import { revisionsIn } from "../guard/evidence.js";
 import type * as t from "../types.js";
 import { MAX_LIMIT, steadyPages } from "./ranking.js";
 
@@ -77,8 +78,7 @@ export class Walk {
     const live = await client.revisions(request, { validForMs: MAX_VALIDITY_MS });
     if (this.#names.add(namesOf(live)).size > 1) return false; // a re-key has come between
     this.validities = [live.validity];
-    const revisions = new Set<number>();
-    for (const [first, last] of live.runs) for (let each = first; each <= last; each++) revisions.add(each);
+    const revisions = revisionsIn(live);
     const gone = new Map([...this.hits].filter(([, { memory }]) => !revisions.has(memory.revision)));
     if (gone.size > 0 && "search" in this.read) await this.begin(await this.send(this.read));
     else await this.#replace(gone);

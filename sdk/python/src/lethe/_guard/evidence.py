@@ -1,5 +1,6 @@
 """Two questions about memories that were read earlier: which of them still live, and when one was last erased."""
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 from .. import _decoding
@@ -7,13 +8,19 @@ from .._clock import MAX_VALIDITY, Validity
 from .._json import Json, parse
 from .._operations import Namespace
 from .._session import Options, Plan, Session
-from .notes import Name, as_json
+from .notes import Labels, Name, as_json
 
 
 class Live(NamedTuple):
     revisions: set[int]
     names: tuple[str, int]  # the owner's id, and the era
     validity: Validity
+
+
+def around(namespaces: Collection[Labels]) -> Labels:
+    """Gives the narrowest namespace that holds them all."""
+    first, last = min(namespaces), max(namespaces)
+    return next(first[:n] for n in range(len(first), -1, -1) if first[:n] == last[:n])
 
 
 def live_revisions(session: Session, owner: str, namespace: Namespace, oldest: int) -> Plan[Live]:

@@ -1,0 +1,1 @@
+"""The guarded handle of one user, and their threads."""

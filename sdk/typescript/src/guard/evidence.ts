@@ -1,0 +1,27 @@
+import type { Lethe } from "../client.js";
+import { MAX_VALIDITY_MS } from "../clock.js";
+import type * as t from "../types.js";
+
+export const isWithin = (namespace: t.Namespace, outer: t.Namespace) =>
+  outer.every((label, i) => label === namespace[i]);
+
+/** Asks which of some records that were read earlier still live as they were. There must be at least one. */
+export async function liveAmong(
+  client: Lethe,
+  owner: string,
+  records: readonly { namespace: t.Namespace; revision: number }[],
+): Promise<t.Revisions & { revisions: Set<number> }> {
+  let { namespace, revision: from } = records[0]!;
+  for (const record of records) {
+    while (!isWithin(record.namespace, namespace)) namespace = namespace.slice(0, -1);
+    from = Math.min(from, record.revision);
+  }
+  const live = await client.revisions({ owner, namespace, from }, { validForMs: MAX_VALIDITY_MS });
+  return { ...live, revisions: revisionsIn(live) };
+}
+
+export function revisionsIn({ runs }: t.Revisions): Set<number> {
+  const revisions = new Set<number>();
+  for (const [first, last] of runs) for (let each = first; each <= last; each++) revisions.add(each);
+  return revisions;
+}

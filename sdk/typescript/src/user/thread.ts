@@ -1,0 +1,130 @@
+// Every write of a thread replaces its head as it was read, which puts all writers in one order.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { Stopwatch } from "../clock.js";
+import { ConflictError, InvalidRequestError, RevisionMismatchError, TooLargeError } from "../errors.js";
+import type * as t from "../types.js";
+import { NO_REVISION } from "./held.js";
+import * as layout from "./layout.js";
+import { HEAD, type Message } from "./layout.js";
+import { MOST, readWhole } from "./reading.js";
+import type { UserOperation, UserPut, Work } from "./work.js";
+
+const PATIENCE_MS = 10_000;
+const LONGEST_REST_MS = 250;
+
+interface Head {
+  /** 0 if there is none. */
+  revision: number;
+  /** The position of the next message. */
+  next: number;
+}
+
+export function checkNumber(given: number): number {
+  if (given === Infinity || (Number.isInteger(given) && given >= 0)) return given;
+  throw new InvalidRequestError("a limit or an offset must be a whole number that is not negative");
+}
+
+/** A conversation of a User, under that handle's guard. Its messages are taken on trust to be Ms. */
+export class Thread<M = unknown> {
+  readonly namespace: t.Namespace;
+  readonly #work: Work;
+  readonly #listing: t.Namespace;
+  /** As it was last seen, which spares most appends a read. */
+  #head: Head | undefined;
+
+  constructor(
+    work: Work,
+    root: t.Namespace,
+    readonly id: string,
+  ) {
+    if (typeof id !== "string" || !id)
+      throw new InvalidRequestError("a thread's id must be a string that is not empty");
+    [this.#work, this.namespace, this.#listing] = [work, layout.namespaceOf(root, id), layout.listingOf(root)];
+  }
+
+  /** Gives all messages, or so many of the latest, oldest first. */
+  async messages(limit = Infinity): Promise<M[]> {
+    return (await this.#read(checkNumber(limit))).messages.map(({ content }) => content as M);
+  }
+
+  /** Saves all of these JSON values in a row, or none, and starts the thread's lifetime over. */
+  async append(...messages: M[]): Promise<void> {
+    if (messages.length === 0) return;
+    await this.#race(async () => this.#advance(this.#head ?? (await this.#read(0)).head, messages, []));
+  }
+
+  /** Erases the latest message and gives it, or undefined if there is none. */
+  pop(): Promise<M | undefined> {
+    return this.#race(async () => {
+      const { head, messages } = await this.#read(1);
+      const [last] = messages;
+      if (!last) return undefined;
+      const name = { namespace: this.namespace, key: last.key };
+      await this.#advance(head, [], [{ check: { ...name, ifRevision: last.revision } }, { erase: name }]);
+      return last.content as M;
+    });
+  }
+
+  /** Erases the thread. Of the handles that have read it, only this one can save again. */
+  clear(): Promise<t.Erased> {
+    return this.#work.inTurn(() => this.#work.eraseNamespace(this.namespace).finally(() => (this.#head = undefined)));
+  }
+
+  async #read(number: number): Promise<{ head: Head; messages: Message[] }> {
+    const { namespace } = this;
+    const { client, owner } = this.#work;
+    const name = { namespace, key: HEAD };
+    const wanted = layout.latest(namespace, Math.max(number, 1));
+    const { found, records, messages } = await readWhole(client, owner, name, wanted, (found, listed) => {
+      const records = layout.own(namespace, listed);
+      return { found, records, messages: layout.messagesIn(records).slice(0, number).reverse() };
+    });
+    const stored = found.memory as t.Memory<{ next: number }> | null;
+    const revision = stored?.revision ?? NO_REVISION;
+    this.#head = { revision, next: Math.max(stored?.value.next ?? 0, layout.positionAfter(records)) };
+    // A piece is derived only from its message, which is held too.
+    const held = records.map(({ key, revision }) => ({ namespace, key, revision }));
+    this.#work.hold(found, [...held, { ...name, revision }]);
+    return { head: this.#head, messages };
+  }
+
+  async #advance(head: Head, messages: unknown[], more: UserOperation[]): Promise<void> {
+    const { namespace } = this;
+    const next = head.next + messages.length;
+    const put = (record: Omit<UserPut, "namespace">) => ({
+      put: { namespace, expiresWith: namespace, index: false, ...record } as UserPut,
+    });
+    const operations: UserOperation[] = [put({ key: HEAD, value: { next }, ifRevision: head.revision })];
+    const unheld: UserOperation[] = [];
+    messages.forEach((message, i) => {
+      const [record, ...pieces] = layout.recordsOf(message, head.next + i);
+      operations.push(put({ ...record!, ifRevision: 0 }));
+      unheld.push(...pieces.map((piece) => put({ ...piece, derivedFrom: [{ namespace, key: record!.key }] })));
+    });
+    const entry = { namespace: this.#listing, key: this.id, value: {}, index: false };
+    unheld.push({ put: { ...entry, derivedFrom: [{ namespace, key: HEAD }] } });
+    const count = operations.length + more.length + unheld.length;
+    if (count > MOST)
+      throw new TooLargeError(`the append takes ${count} records, and may take ${MOST}; append fewer at a time`);
+    const [written] = await this.#work.batch([...operations, ...more], unheld);
+    this.#head = { revision: (written as t.Written).revision, next };
+  }
+
+  /** Tries again while others replace the head, with rests that spread the writers out. */
+  #race<T>(write: () => Promise<T>): Promise<T> {
+    return this.#work.inTurn(async () => {
+      // The first loss is most often to a write of long ago, and needs no rest.
+      for (let waited = new Stopwatch(), rest = 0; waited.ms < PATIENCE_MS; rest = 2 * rest || 20) {
+        try {
+          return await write();
+        } catch (error) {
+          if (!(error instanceof RevisionMismatchError)) throw error;
+        }
+        if (rest) await sleep(Math.random() * Math.min(rest, LONGEST_REST_MS));
+        this.#head = undefined;
+      }
+      throw new ConflictError("others kept writing to the thread, and this call changed nothing; try again");
+    });
+  }
+}
