@@ -1,9 +1,10 @@
 // The guarded handle and its threads.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { ExpiryRequiredError, InvalidRequestError, Lethe, StaleEpochError, TooLargeError } from "../dist/index.js";
+import { ExpiryRequiredError, InvalidRequestError, Lethe, StaleEpochError, TooLargeError } from "@lanternway/lethe";
 import { dev, newOwner, proxy } from "./harness.js";
 
 const { endpoint } = await dev(after);
@@ -70,6 +71,28 @@ test("threads are listed by their last write, and exported", async () => {
   const exported = [];
   for await (const { messages } of ana.export()) exported.push(messages);
   assert.deepEqual(exported, [["to a", "to a"], ["to c"], ["to b"]]);
+});
+
+test("Python and TypeScript open each other's threads", async () => {
+  const { owner, user } = newUser();
+  const messages = [{ role: "user", content: "olá" }, null, LARGE];
+  await user()
+    .thread("trip")
+    .append(...messages, "popped");
+  const program = `
+import sys, lethe
+ana = lethe.Lethe(sys.argv[1]).user(sys.argv[2], ttl=600)
+trip = ana.thread(ana.threads()[0].id)
+assert trip.pop() == "popped"
+ana.thread("copy").append(*trip.messages())
+trip.append(2**64)`;
+  execFileSync("python", ["-c", program, endpoint, owner]); // from the PATH, with the package
+  const exported = [];
+  for await (const { id, messages } of user().export()) exported.push([id, messages]);
+  assert.deepEqual(exported, [
+    ["trip", [...messages, 2n ** 64n]],
+    ["copy", messages],
+  ]);
 });
 
 test("a thread expires as a whole, and its handle goes on", async () => {

@@ -1,0 +1,28 @@
+# A handle holds its reads by one epoch
+
+## The problem
+
+Only a LangGraph run could not undo an erase. A closing stops all late writes, but a clearing or the erase of a namespace or a key leaves the owner open, and every framework saves after its model has answered.
+
+A run's guard did not do for a handle, for two reasons. It refuses a put of an erased key, but not an answer that quotes that key and is saved elsewhere. And it lists its reads in each put: a thread of n messages would send n names with each append, and end at 8,192.
+
+## The options
+
+| Option | |
+|---|---|
+| List every read, and teach the shard to refuse any put after the erase of one | Not built. It costs the square of a thread's length, and needs a new store floor. |
+| A `Check` for each read | Not built. It has the same cost, ends at 1,000, and takes an expiry for an erase. |
+| Plain `if_epoch` | One number, but a pop in one conversation would fail a turn in another. |
+| Guard only a thread's namespace, as `ca2e42d8` did | It misses the erase of a message or of a memory, and a clearing before the first read. |
+| **`if_epoch`, and look only when it fails** | Chosen |
+
+The handle notes each record that it reads or saves, and the last epoch at which none of them was erased. A put names that epoch. Erases are rare, so as a rule that is all: a turn is one read and one write, and the append of a short message has under 1,200 bytes in a thread of 900.
+
+After an erase, one list of revisions shows which records are as they were. For each of the others it asks for the last erase of that name, which tells an erase from a rewrite or an expiry. Both questions existed, so it works at store floor 6 too.
+An erase of a source leaves no such trace, so a derived record that has gone counts as erased. The run's guard still does the rest: the owner's erase since the start, and the sources of a changed copy.
+
+I first refused if any erase of a name was another's. A random test of three handles found a needless refusal: the handle had erased the record itself, and another erased the same name later. Only the first erase after a read counts.
+
+## The list of threads
+
+A filtered list of the heads would look at all messages of the latest threads. A record in a namespace of its own costs each append one more put. It is derived from the head, so an erase of the thread by any client takes it too.
