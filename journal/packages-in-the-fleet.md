@@ -34,3 +34,17 @@ A list leaves out the unindexed records of those namespaces. By the name alone, 
 No saver has ever indexed a record, so a forget there looks first, and erases only what is indexed.
 
 To join several pages would show records from a reply that may have lapsed, since only a tool's last reply is checked. So the tool reads again with a larger limit, until one page has enough memories.
+
+## Re-keys of `checkpoints`
+
+All of these checks go by the first label, so a re-key to `archive` switched them off. Such a thread is of no use there, since the saver's label is fixed, but a second re-key can bring it back with a part missing.
+
+| Option | Why, or why not |
+|---|---|
+| The checks follow the records | The Go client and MCP know no re-key of rows. Every record would need one more flag on the wire, whose byte is full, and a public field. |
+| MCP goes by shape: unindexed, and under one of the six labels right below its thread | It would hide a user's own `calls/7/transcripts`. |
+| Refuse by the patterns alone | `checkpoints/model` may hold other things, and `{kind}` fits `checkpoints` in clusters without a saver. |
+| **From floor 7, a saver's record that would leave its shape is a collision, and so is its put beside such a re-key** | One test of a name, at the two places that already keep LangGraph's items findable. |
+
+A cluster may have made such a re-key before. The way back stays open. Meanwhile the shard's leader, which knows the history, judges an erase by the former name: it refuses a part and a misspelt id.
+`part` is not sent, so a caller who means a part gives the former name, which still reaches the record. MCP lists those records, which no saver can read, as it does any others, and cannot forget one.

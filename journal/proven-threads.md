@@ -14,6 +14,7 @@ Version 6's pass guessed. After `chats` had gone to `chats/v2`, and `note:` keys
 | A record that was re-keyed again | It must have fitted one thread under each former name too. If it is in a thread however an open re-key ends, it is set apart at once. | The first rule judged only the present name, so `chats/v2` to `talks` ended a doubt, even if it was rolled back. |
 | How a user finds doubts | Every read marks them | A remembered refusal can name only a revision, and an export names one record for each try. |
 | A write ahead of the pass | Passes if a look at up to 1,000 rows finds nothing to do | Version 6 predicted from the patterns which threads must wait, and missed some twice. |
+| A backup ahead of the pass | It holds the terms of the unfinished pass, and its restore runs the pass by them. Without them a restore forgot the doubt of `chats/v2`, straight from floor 5 and through floor 6. A restore lists every row, so it judges all as version 5's, and may doubt one that was put since the raise. | To delay the backup would leave a cluster without one for as long as a re-key is open. To set rows apart in the backup would cut them from later evidence of their thread. |
 
 **Measured.** `TestAfterTheRaiseAWriteMovesJustItsThreadOrIsRefused` makes random histories at floor 5, and then writes while the pass runs. In 300 histories, 2,811 writes passed and 162 met a doubt.
 Its first form found two wrong moves that were none: a put that mends one record leaves the others in doubt. Nothing was timed.

@@ -67,6 +67,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 			}
 		}
 		addTerms(plan, part, idx.Rules, notes.general)
+		plan.Unmended = plan.Unmended.With(idx.Rules.Unmended)
 		plan.Marks, plan.Marked = plan.Marks.With(idx.Rules.Marks...), plan.Marked && idx.Rules.Fences.Store >= memory.PlainVersion
 		for _, note := range withFirstEra(part, idx.Rules, notes.general) {
 			plan.Marks = plan.Marks.With(note.Marks...)

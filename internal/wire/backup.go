@@ -107,6 +107,19 @@ type Rules struct {
 
 	// UntracedUntil is the time up to which imports may have left too little evidence. It is zero below store floor 7.
 	UntracedUntil memory.Time `json:"untraced_until,omitzero"`
+	// Unmended is only in a plan and in a backup, from store floor 7.
+	Unmended Unmended `json:"unmended,omitzero"`
+}
+
+// Unmended tells which rows of a backup had yet to have their threads proven. It is zero if the mending had ended.
+type Unmended struct {
+	Any        bool        `json:"any,omitzero"`          // any row may be as store version 5 left it
+	LeftFloor5 memory.Time `json:"left_floor_5,omitzero"` // version 6 may have guessed the threads of older rows
+}
+
+// With returns what is unmended in either.
+func (u Unmended) With(other Unmended) Unmended {
+	return Unmended{Any: u.Any || other.Any, LeftFloor5: max(u.LeftFloor5, other.LeftFloor5)}
 }
 
 // A RestorePlan is a backup whose evidence is complete, and the rules that its

@@ -19,7 +19,7 @@ type ThreadProof struct {
 	Raised bool `json:"raised,omitzero"`
 	// LeftFloor5 is when the store floor rose to 6, if it did. Version 6's pass may have guessed the threads of older rows.
 	LeftFloor5 memory.Time `json:"left_floor_5,omitzero"`
-	// Restored says that all restored rows are of store version 5.
+	// Restored says that any restored row may be of store version 5.
 	Restored bool `json:"restored,omitzero"`
 }
 

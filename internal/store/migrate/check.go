@@ -3,6 +3,7 @@ package migrate
 import (
 	"cmp"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
@@ -112,6 +113,9 @@ func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
 	if problem == "" && c.threads != nil {
 		problem = cmp.Or(c.breaksThread(o, live), Hides(c.mapping, live.Name()), misspells(c.mapping, o.Names, side, live.Name(), twin))
 		c.found.OffTheLog = c.found.OffTheLog || problem != ""
+	}
+	if problem == "" && o.StoreFence >= memory.WholeConversations {
+		problem = Unthreads(c.mapping, live.Name(), live.Unindexed())
 	}
 	if problem == "" {
 		return

@@ -14,7 +14,7 @@ func (h *History) RetiredNamespaceInVersion2(owner string, ns memory.Namespace, 
 	}
 	owner, status := h.ResolveOwner(owner)
 	rows := h.rowsOf(owner)
-	expected, until, vacated := rows.vacated(anyKeyIn(owner, ns), caller)
+	expected, until, vacated := rows.vacated(AnyKeyIn(owner, ns), caller)
 	if status == Gone || !vacated || until < len(h.rows) {
 		return ns, false
 	}

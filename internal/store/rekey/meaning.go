@@ -94,7 +94,7 @@ func (p *proof) withdrawals(ns memory.Namespace) (steps []int) {
 		if s := p.steps[i]; !s.rolledBack() && s.bringsIn(ns) {
 			break
 		}
-		name, arrives := p.newNameIn(i, anyKeyIn(p.owner, ns))
+		name, arrives := p.newNameIn(i, AnyKeyIn(p.owner, ns))
 		if _, twin, _ := p.pair(i, name); arrives && name.Namespace == ns && !ns.Covers(twin.Namespace) && p.liveAt(twin.Namespace, i) {
 			steps = append(steps, i)
 		}
@@ -102,6 +102,7 @@ func (p *proof) withdrawals(ns memory.Namespace) (steps []int) {
 	return steps
 }
 
-func anyKeyIn(owner string, ns memory.Namespace) memory.Name {
+// AnyKeyIn returns a name that stands for the keys of a namespace in general.
+func AnyKeyIn(owner string, ns memory.Namespace) memory.Name {
 	return memory.Name{Owner: owner, Namespace: ns, Key: anyText}
 }

@@ -87,14 +87,14 @@ func withImage(reach []memory.Namespace, prefix memory.Namespace, source, target
 func (h *History) RetiredNamespace(owner string, ns memory.Namespace, caller memory.Version) (current memory.Namespace, retired bool) {
 	owner, status := h.ResolveOwner(owner)
 	m := h.Meaning(owner, ns, caller)
-	if status == Gone || m.Status == Live || m.Status == InDoubt && h.rowsOf(owner).live(anyKeyIn(owner, ns), len(h.rows)) {
+	if status == Gone || m.Status == Live || m.Status == InDoubt && h.rowsOf(owner).live(AnyKeyIn(owner, ns), len(h.rows)) {
 		return ns, false
 	}
 	return h.successor(owner, ns, m), true
 }
 
 func (h *History) successor(owner string, ns memory.Namespace, m Meaning) memory.Namespace {
-	rows, key := h.rowsOf(owner), anyKeyIn(owner, ns)
+	rows, key := h.rowsOf(owner), AnyKeyIn(owner, ns)
 	if m.Withdrawn {
 		key, _ = rows.newNameIn(int(m.Era/2), key)
 	}

@@ -94,7 +94,7 @@ func (t Threads) Lent(owner string, origin memory.Namespace) bool {
 
 // across returns where any keys of a namespace may be at the other end of all re-keys, if it is given at this one.
 func (l *layout) across(owner string, ns memory.Namespace, end Side) (places []memory.Namespace) {
-	rows, steps, names := l.rowsOf(owner), slices.All(l.rows), []memory.Name{anyKeyIn(owner, ns)}
+	rows, steps, names := l.rowsOf(owner), slices.All(l.rows), []memory.Name{AnyKeyIn(owner, ns)}
 	if end == New {
 		steps = slices.Backward(l.rows)
 	}
@@ -124,7 +124,7 @@ func (l *layout) across(owner string, ns memory.Namespace, end Side) (places []m
 
 // displaced returns the lifetimes that lost their name to one which a re-key carried in beside their records.
 func (l *layout) displaced(owner string, thread memory.Namespace) (origins []memory.Namespace) {
-	carriers, names, met := l.carriersOf(owner), []memory.Name{anyKeyIn(owner, thread)}, 0
+	carriers, names, met := l.carriersOf(owner), []memory.Name{AnyKeyIn(owner, thread)}, 0
 	var earlier []memory.Name // where the thread's records may have been before the step
 	for i, carrier := range slices.Backward(l.carriers) {
 		for _, n := range names {
@@ -150,7 +150,7 @@ func (l *layout) displaced(owner string, thread memory.Namespace) (origins []mem
 
 // dissolved reports whether all records of a lifetime have gone into a thread, and left it behind under a retired name.
 func (l *layout) dissolved(owner string, origin, thread memory.Namespace) bool {
-	left, named := l.carriersOf(owner).follow(anyKeyIn(owner, origin), 0, len(l.carriers))
-	now, live := l.Current(owner, anyKeyIn(owner, origin).Source())
+	left, named := l.carriersOf(owner).follow(AnyKeyIn(owner, origin), 0, len(l.carriers))
+	now, live := l.Current(owner, AnyKeyIn(owner, origin).Source())
 	return named && !l.rowsOf(owner).live(left, len(l.rows)) && live && now.Namespace == thread
 }

@@ -223,7 +223,7 @@ func (l *layout) originOf(owner string, thread memory.Namespace) memory.Namespac
 
 // originAt takes the name that a lifetime had at a stage of the carriers.
 func (l *layout) originAt(stage int, owner string, thread memory.Namespace) memory.Namespace {
-	carriers, n := l.carriersOf(owner), anyKeyIn(owner, thread)
+	carriers, n := l.carriersOf(owner), AnyKeyIn(owner, thread)
 	for i := range slices.Backward(l.carriers[:stage]) {
 		switch side, twin, _ := carriers.pair(i, n); side {
 		case Old:
@@ -250,7 +250,7 @@ func beginning(origin memory.Namespace) (first memory.Namespace, stage int) {
 
 // follow returns the name that a lifetime has come to from a stage on, and whether that holds the record.
 func (l *layout) follow(record memory.Name, first memory.Namespace, stage int) (_ memory.Namespace, holds bool) {
-	thread, named := l.carriersOf(record.Owner).follow(anyKeyIn(record.Owner, first), stage, len(l.carriers))
+	thread, named := l.carriersOf(record.Owner).follow(AnyKeyIn(record.Owner, first), stage, len(l.carriers))
 	return thread.Namespace, named && stage <= len(l.carriers) && thread.Namespace.Covers(record.Namespace)
 }
 

@@ -210,6 +210,7 @@ func (s *State) NewJob(r packed.Reader, nonce uint64) *Job {
 	job.Location, job.after = j.Stream.Location, j.Last.Note
 	ordered := s.rules.Ordered()
 	ordered.Terms, ordered.Marks = w.terms(), s.marksForBackup()
+	ordered.Unmended = s.work.Threads.unmended()
 	job.writer = backup.NewWriter(w.Take, r, s.rules.Barrier(), ordered, s.time, &j.Journal, nonce)
 	return job
 }

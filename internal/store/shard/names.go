@@ -42,14 +42,18 @@ func (s *State) taken(live ...memory.Name) (problem string) {
 	return migrate.Takes(s.rules.Mapping(), s.names(), live...)
 }
 
-// checkOwnerParts is the leader's refusal of a put that the check of a migration would have counted for migrate.Hides.
-func (s *State) checkOwnerParts(req *wire.Request) *memory.Error {
+// checkFindable refuses a put that the check of a migration would have counted, since LangGraph would lose sight of it.
+func (s *State) checkFindable(req *wire.Request) *memory.Error {
 	if run := &s.work.Migration; !run.Closed() && !run.Open() {
 		return nil
 	}
 	for i := range req.Ops {
 		if op := &req.Ops[i]; op.Kind == wire.Put {
-			if problem := migrate.Hides(s.rules.Mapping(), req.NameOf(op)); problem != "" {
+			problem := migrate.Hides(s.rules.Mapping(), req.NameOf(op))
+			if problem == "" && s.StoreFence() >= memory.WholeConversations && s.work.Migration.Phase != wire.Restore {
+				problem = migrate.Unthreads(s.rules.Mapping(), req.NameOf(op), op.Unindexed)
+			}
+			if problem != "" {
 				return wire.InOp(s.errUnmovable(problem), i, len(req.Ops))
 			}
 		}

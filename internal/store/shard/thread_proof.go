@@ -27,12 +27,18 @@ func (st *step) beginThreadProof(formerFence memory.Version, order *wire.FenceOr
 	}
 }
 
+// unmended returns the terms of an unfinished pass, for a backup. Without them its restore would trust the rows that the pass had not met.
+func (t *threadProof) unmended() wire.Unmended {
+	return wire.Unmended{Any: t.Raised || t.Restored, LeftFloor5: t.LeftFloor5}
+}
+
 // convertRestoredThreads begins a pass, since the backup may be from before the last one ended.
 func (st *step) convertRestoredThreads(plan *wire.RestorePlan) {
 	switch rules := st.rules.Barrier(); {
 	case rules.Proven && rules.Threads().Rekeyed():
 		st.work.Regrouping, st.work.Regroup = 0, barrier.Cursor{}
-		proof := barrier.ThreadProof{Began: st.time, Restored: plan.Fences.Store < memory.WholeVersion}
+		ofVersion5 := plan.Fences.Store < memory.WholeVersion || plan.Unmended.Any
+		proof := barrier.ThreadProof{Began: st.time, Restored: ofVersion5, LeftFloor5: plan.Unmended.LeftFloor5}
 		st.work.Threads = threadProof{ThreadProof: proof, Running: true}
 	case rules.Whole && rules.Threads().WentByKeys():
 		st.beginRegrouping()

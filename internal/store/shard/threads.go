@@ -76,7 +76,7 @@ func (w *writing) checkWhole() *memory.Error {
 	if !w.owner.Whole {
 		return nil
 	}
-	return cmp.Or(w.checkThreads(w.req), w.checkOwnerParts(w.req))
+	return cmp.Or(w.checkThreads(w.req), w.checkFindable(w.req))
 }
 
 // noteLifetime leaves evidence of the shared deadline that a write has resulted in, which for an

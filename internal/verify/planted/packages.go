@@ -22,6 +22,12 @@ var packageBugs = []bug{
 		test:    test{"store/shard", "TestNoSpellingOfAConversationErasesNothingInSilence"},
 	},
 	{
+		name: "rekey-moves-a-conversation-out", promise: check.Saved,
+		mistake: "A re-key takes a conversation to where its saver does not look.",
+		edits:   []edit{{"store/migrate/check.go", `live.Name(), live.Unindexed())`, `live.Name(), false)`}},
+		test:    test{"store/shard", "TestNoRekeyTakesAConversationOutOfItsSaversSight"},
+	},
+	{
 		name: "mcp-lists-conversations", promise: check.Linearizable,
 		mistake: "A model is shown the saver's records as memories.",
 		edits:   []edit{{"edge/toolbox/conversations.go", `!isInner(&m)`, `true`}},

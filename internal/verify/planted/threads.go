@@ -116,6 +116,12 @@ var threadBugs = []bug{
 		test:    test{"store/shard", "TestARestoreKeepsTheDoubtOfARecordThatLookedProven"},
 	},
 	{
+		name: "backup-forgets-the-mending", promise: check.Saved,
+		mistake: "A restore trusts the threads of a backup that was taken before they were proven.",
+		edits:   []edit{{"backup/plan.go", `.With(idx.Rules.Unmended)`, `.With(wire.Unmended{})`}},
+		test:    test{"store/shard", "TestABackupAheadOfTheMendingKeepsItsDoubts"},
+	},
+	{
 		name: "pass-runs-beside-a-re-key", promise: check.Saved,
 		mistake: "The raise to store floor 7 judges a thread before its re-key has ended.",
 		edits:   []edit{{"store/shard/thread_proof.go", `return threads.UnderWay() || `, `return `}},

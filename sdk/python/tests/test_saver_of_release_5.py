@@ -356,6 +356,16 @@ def test_its_delta_channel_cannot_lose_one_of_two_parallel_writes(both, at_floor
     assert texts(graph.get_state(on("ana/trip")).values) == texts(whole)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="floor 6 allows the erase, and nothing counts the writes")
+def test_at_floor_6_its_delta_channel_loses_no_parallel_write_in_silence(both):
+    saver, start = both
+    graph, last = last_delta(saver, start, writers=2)
+    whole = graph.get_state(on("ana/trip")).values
+    with contextlib.suppress(InvalidRequestError, NotFoundError):
+        saver.client.erase_key("ana", last.namespace, last.key)
+        assert texts(graph.get_state(on("ana/trip")).values) == texts(whole)
+
+
 @pytest.mark.xfail(strict=True, raises=NotFoundError, reason="it looks just like a thread that has lost its heads")
 def test_its_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path, release):
     def first_run(_, url):

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -41,6 +42,42 @@ func (s prover) doubtSpellings(req *wire.Request, op *wire.Op) (doubts []doubt) 
 		}
 	}
 	return doubts
+}
+
+// doubtMovedConversation is for conversations that a re-key below store floor 7 has taken out of the saver's sight.
+// A later one may bring them back, so an erase under their new names is judged as it would be under their former ones.
+func (s prover) doubtMovedConversation(req *wire.Request, op *wire.Op) (doubts []doubt) {
+	if s.rules.StoreFence() < memory.WholeConversations || op.Kind == wire.EraseOwner || op.Namespace.InsideConversation() {
+		return nil
+	}
+	given := req.NameOf(op)
+	if op.Kind == wire.EraseNamespace {
+		given = rekey.AnyKeyIn(req.Owner, op.Namespace)
+	}
+	current, _ := s.names().Resolve(given)
+	for _, alias := range s.names().Lasting().Aliases(current) {
+		if alias.Owner != current.Owner {
+			continue
+		}
+		if alias.Namespace.InsideConversation() {
+			part := s.searchGiven(req, op)
+			part.inner = true
+			doubts = append(doubts, doubt{against: part, refusal: func(record) *memory.Error { return errMovedPart(alias.Namespace) }})
+		}
+		if op.Namespace.ConversationID() == nil {
+			former := wire.Op{Kind: op.Kind, Namespace: alias.Namespace}
+			if op.Kind == wire.EraseKey {
+				former.Key = alias.Key
+			}
+			doubts = slices.Concat(doubts, s.doubtConversation(req, &former), s.doubtSpellings(req, &former))
+		}
+	}
+	return doubts
+}
+
+func errMovedPart(former memory.Namespace) *memory.Error {
+	return memory.Errorf(memory.InvalidRequest, "this erase would take only a part of a conversation that a re-key has moved; nothing was erased. "+
+		"Erase the whole conversation. If you do mean a part, erase it by its former name, in %s, and say so with `part`", former)
 }
 
 // endsOfID returns where a thread's id may end: after one label, or after all that come before the saver's own.

@@ -108,7 +108,7 @@ func (p *Proof) raiseDoubts(s prover) {
 			}
 			continue
 		}
-		for _, d := range slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtConversation(p.req, op), s.doubtSpellings(p.req, op), s.doubtWildcard(p, op)) {
+		for _, d := range slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtConversation(p.req, op), s.doubtSpellings(p.req, op), s.doubtMovedConversation(p.req, op), s.doubtWildcard(p, op)) {
 			d.op, d.unless.puts, d.against.puts = i, puts, puts
 			p.doubts = append(p.doubts, d)
 		}
@@ -158,6 +158,7 @@ func recordOf(req *wire.Request, put *wire.Op) record {
 // A rowSearch looks for a live record that fits. The zero one finds none.
 type rowSearch struct {
 	fits  func(record) bool
+	inner bool     // only what is not indexed, like the saver's records
 	puts  []record // that come before the erase in its own request
 	among []rows
 	from  uint64 // the next revision in the first of those, or zero for its newest
@@ -170,7 +171,7 @@ func (s *rowSearch) next(o *barrier.Owner, budget *int) (found record, done bool
 	if s.fits == nil {
 		return nil, true
 	}
-	if at := slices.IndexFunc(s.puts, s.fits); at >= 0 {
+	if at := slices.IndexFunc(s.puts, s.fits); at >= 0 && !s.inner {
 		return s.puts[at], true
 	}
 	for ; len(s.among) > 0; s.among, s.from = s.among[1:], 0 {
@@ -180,7 +181,7 @@ func (s *rowSearch) next(o *barrier.Owner, budget *int) (found record, done bool
 				return nil, false
 			}
 			*budget--
-			if live, fate := o.Judge(row); fate == barrier.Alive {
+			if live, fate := o.Judge(row); fate == barrier.Alive && (live.Unindexed() || !s.inner) {
 				if names := append(record{live.Name()}, live.Ancestors()...); s.fits(names) {
 					return record{live.Name().Clone()}, true // the row's memory is used again
 				}

@@ -73,6 +73,7 @@ func (r *Rules) compile(id wire.GroupID) error {
 	r.barrier.Plain = r.Fences.Store.Version >= memory.PlainVersion
 	r.barrier.Whole = r.Fences.Store.Version >= memory.WholeVersion
 	r.barrier.Proven = r.Fences.Store.Version >= memory.ProvenThreads
+	r.barrier.StoreFence = r.Fences.Store.Version
 	if r.Fences.Store.Version >= memory.MendedVersion {
 		r.Censuses = r.barrier.Censuses()
 	}

@@ -1,0 +1,84 @@
+package shard_test
+
+import (
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// saversPut is of a conversation's head, under some first labels.
+func saversPut(thread ...string) wire.Op {
+	op := put("1", "1", forever)
+	op.Namespace, op.Unindexed = memory.NewNamespace(append(thread, "heads", "root")...), true
+	return op
+}
+
+func TestNoRekeyTakesAConversationOutOfItsSaversSight(t *testing.T) {
+	for _, c := range []struct {
+		rekey              string
+		indexed, isRefused bool
+	}{
+		{rekey: "checkpoints>archive", isRefused: true},
+		{rekey: "checkpoints/{id}>checkpoints/old/{id}", isRefused: true},
+		{rekey: "checkpoints/{id}/heads>checkpoints/{id}/tips", isRefused: true},
+		{rekey: "checkpoints/tr{id}>checkpoints/ch{id}"},
+		{rekey: "checkpoints/model>archive/model"},
+		{rekey: "checkpoints>archive", indexed: true},
+	} {
+		op, m := saversPut("checkpoints", "trip"), migrationOf(c.rekey)
+		op.Unindexed = !c.indexed
+		b := newBench(t)
+		b.ok("ana", op)
+		if got := b.run(m, wire.Check); got.Collisions > 0 != c.isRefused {
+			t.Errorf("the check of %s finds %+v", c.rekey, got)
+		}
+		b = newBench(t)
+		b.run(m, wire.Check, wire.Move)
+		if err := b.screened("ana", op); err != nil != c.isRefused {
+			t.Errorf("beside %s, a new conversation gets %v", c.rekey, err)
+		}
+	}
+}
+
+func TestAConversationThatWasMovedBelowFloor7IsErasedOnlyWhole(t *testing.T) {
+	for _, stillOpen := range []bool{false, true} {
+		b, m := newBenchAt(t, memory.WholeVersion), migrationOf("checkpoints>archive")
+		b.ok("ana", saversPut("checkpoints", "{owner}/trip"), put("checkpoints/game/values/level", "1", forever))
+		if b.run(m, wire.Check, wire.Move); !stillOpen {
+			b.run(m, wire.Commit)
+		}
+		b.fenceStore(memory.WholeConversations)
+		b.version = 2
+		namespace := func(labels ...string) wire.Op {
+			return wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace(labels...)}
+		}
+		key := func(thread ...string) wire.Op {
+			return wire.Op{Kind: wire.EraseKey, Namespace: saversPut(thread...).Namespace, Key: "1"}
+		}
+		for _, part := range []wire.Op{key("archive", "{owner}/trip"), namespace("archive", "{owner}/trip", "heads")} {
+			b.leadsTo(memory.InvalidRequest, "only a part", "ana", part)
+		}
+		for _, misspelt := range []wire.Op{key("archive", "ana/trip"), namespace("archive", "ana/trip"), namespace("archive", "ana", "trip")} {
+			b.leadsTo(memory.InvalidRequest, "whole id", "ana", misspelt)
+		}
+		b.leadsTo("", "", "ana", namespace("archive", "game", "values"))
+		b.leadsTo("", "", "ana", namespace("archive", "ana/other"))
+		b.holds("ana", "archive/{owner}/trip/heads/root/1")
+		if stillOpen {
+			b.leadsTo("", "", "ana", namespace("archive", "{owner}/trip"))
+		} else {
+			b.rekey("archive>checkpoints")
+			b.leadsTo("", "", "ana", key("checkpoints", "{owner}/trip"))
+		}
+		b.holds("ana")
+	}
+}
+
+func TestAPartOfAMovedConversationCanBeErasedByItsFormerName(t *testing.T) {
+	b, head := newBenchAt(t, memory.WholeVersion), saversPut("checkpoints", "trip")
+	b.ok("ana", head)
+	b.rekey("checkpoints>archive")
+	b.fenceStore(memory.WholeConversations).leadsTo("", "", "ana", wire.Op{Kind: wire.EraseKey, Namespace: head.Namespace, Key: head.Key})
+	b.holds("ana")
+}
