@@ -43,6 +43,12 @@ func IdempotencyKey(key string) CallOption {
 	return func(r *session.Request) { r.IdempotencyKey = key }
 }
 
+// Unhurried lets a write wait up to 8 ms for others, to share their sync. That saves the nodes
+// work, and suits a write that no user waits for. It is saved just as surely. Erases never wait.
+func Unhurried(unhurried bool) CallOption {
+	return func(r *session.Request) { r.Unhurried = unhurried }
+}
+
 // ComputedEmbeddings says that a repeat under the same IdempotencyKey may carry
 // other embeddings, as when a model makes them anew, and is still the same request.
 func ComputedEmbeddings(computed bool) CallOption {

@@ -38,6 +38,7 @@ type cluster struct {
 	members   []*member
 	id        uint64
 	validity  time.Duration // that requests ask for
+	unhurried bool
 	requests  uint64
 	hasher    memory.Hasher
 	owner     string // of the requests
@@ -349,6 +350,9 @@ func (c *cluster) request(ops ...wire.Op) []byte {
 	req := wire.Request{
 		Lease:   wire.Token{ID: 1, LastTick: math.MaxUint64, Versions: memory.Versions{App: 1, Store: memory.StoreVersion}},
 		Cluster: c.id, Shard: c.target, Owner: c.owner, Ops: ops, NotAfter: dawn.Add(c.now + time.Minute), Validity: c.validity,
+	}
+	if c.unhurried {
+		req.Head = wire.Head{Timeout: time.Minute, Unhurried: true}
 	}
 	c.requests++
 	binary.BigEndian.PutUint64(req.ID[:], c.requests)

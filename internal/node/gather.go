@@ -15,34 +15,23 @@ import (
 // schedule has a group log its proposals in this turn, or at the end of the round.
 func (g *group) schedule(p write.Proposer, now time.Duration) {
 	n := g.node
-	if g.endsTurn(p, now) && n.round.Join(n.syncer.Busy(), now) {
+	if mayWait(p, now) && n.round.Join(now) {
 		g.replica.Defer()
 		n.inRound = append(n.inRound, g)
 		return
 	}
 	g.touch()
-	n.endRound(now)
+	n.endRound()
 }
 
-func (g *group) endsTurn(p write.Proposer, now time.Duration) bool {
-	const looksBack = 16
-	n := g.node
-	w, ok := p.(*write.Write)
-	if !ok {
-		return false
-	}
-	if w.Reads() {
-		n.round.NoteRead(w.Owner)
-	}
-	overlaps := slices.ContainsFunc(g.proposals[max(len(g.proposals)-looksBack, 0):], func(earlier proposal) bool {
-		other, ok := earlier.write.(*write.Write)
-		return ok && other != w && other.Place == w.Place
-	})
-	return n.round.EndsTurn(w.Owner, overlaps, now) && !w.Erases() && now-w.Arrived < rounds.Length
+// mayWait is false for a write that has waited for something else already.
+func mayWait(p write.Proposer, now time.Duration) bool {
+	w, isWrite := p.(*write.Write)
+	return isWrite && w.Unhurried && !w.Erases() && now-w.Arrived < rounds.Length
 }
 
-func (n *Node) endRound(now time.Duration) {
-	n.round.End(now)
+func (n *Node) endRound() {
+	n.round.End()
 	for _, g := range n.inRound {
 		if n.group(g.id) == g {
 			g.replica.Resume()

@@ -40,7 +40,7 @@ func TestLeadersGatherOnOneNodeAndSpreadOnceItIsBusy(t *testing.T) {
 	}
 }
 
-func TestTurnsShareSyncsAndWaitForOneRoundAtMost(t *testing.T) {
+func TestUnhurriedPutsShareSyncsAndWaitForOneRoundAtMost(t *testing.T) {
 	t.Run("ending on a tick", func(t *testing.T) { testRounds(t, 500*time.Millisecond) })
 	t.Run("ending between two", func(t *testing.T) { testRounds(t, 430*time.Millisecond) })
 }
@@ -51,6 +51,7 @@ func testRounds(t *testing.T, length time.Duration) {
 	for _, m := range c.members {
 		m.syncTakes = 800 * time.Microsecond
 	}
+	c.unhurried = true
 	puts, longest, syncs := c.offerPuts(length, func(int) int {
 		if calls++; calls%5 == 1 {
 			c.owner = fmt.Sprint("owner ", calls)
@@ -63,28 +64,52 @@ func testRounds(t *testing.T, length time.Duration) {
 	}
 }
 
+func TestAPutLeavesAtOnceUnlessItsCallerAllowsAWait(t *testing.T) {
+	c := newRoomyCluster(t)
+	leader := c.awaitLead()
+	for _, unhurried := range []bool{false, true} {
+		c.do(wire.Op{Kind: wire.List, Limit: 20})
+		c.unhurried = unhurried
+		resp := leader.submit(c.request(put("k", time.Hour)))
+		if c.tickThoseDue(); resp.Settled == unhurried {
+			t.Errorf("unhurried: %v, answered at once: %v", unhurried, resp.Settled)
+		}
+	}
+	c.wait(time.Second)
+	erased := leader.submit(c.request(wire.Op{Kind: wire.EraseKey, Key: "k"}))
+	if c.tickThoseDue(); !erased.Settled {
+		t.Error("an erase waits")
+	}
+}
+
 func TestAWriteThatEndsARoundDoesNotWaitForTheNext(t *testing.T) {
 	c := newRoomyCluster(t)
 	leader := c.awaitLead()
-	turn := func(owner string) []byte {
-		c.owner = owner
-		c.do(put("k", time.Hour))
-		c.do(wire.Op{Kind: wire.List, Limit: 20})
-		return c.request(put("k", time.Hour))
-	}
-	first, second, third, ofSeries := turn("a"), turn("b"), turn("c"), turn("d")
-	c.wait(50 * time.Millisecond)
-	c.do(put("k", time.Hour))
-	leader.submit(first)
-	waits := leader.submit(second)
+	hurried := c.request(put("k", time.Hour))
+	c.unhurried = true
+	first, next := c.request(put("k", time.Hour)), c.request(put("k", time.Hour))
+	waits := leader.submit(first)
 	if c.tickThoseDue(); waits.Settled {
 		t.Fatal("no round has begun")
 	}
 	leader.turnAt = c.now + time.Hour // so that one turn of the loop takes both
-	urgent := leader.submit(ofSeries)
-	leader.submit(third)
+	urgent := leader.submit(hurried)
+	leader.submit(next)
 	leader.Post(func() { leader.turnAt = 0 })
 	if c.tickThoseDue(); !urgent.Settled || !waits.Settled {
 		t.Fatalf("answered: the write %v, the round that it ended %v", urgent.Settled, waits.Settled)
+	}
+}
+
+func TestAnEraseTellsHowLongItWasHeldBack(t *testing.T) {
+	c := newRoomyCluster(t)
+	leader := c.awaitLead()
+	c.wait(time.Second)
+	c.validity, c.unhurried = 300*time.Millisecond, true // which gives it a timeout
+	c.do(get("k"))
+	sentAt, erased := c.now, leader.submit(c.request(wire.Op{Kind: wire.EraseOwner}))
+	c.until("it is answered", func() bool { return erased.Settled })
+	if erased.HeldBack < 100*time.Millisecond || erased.HeldBack > c.now-sentAt {
+		t.Errorf("it took %v, and tells of %v", c.now-sentAt, erased.HeldBack)
 	}
 }

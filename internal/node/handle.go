@@ -37,9 +37,9 @@ func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Ex
 	if len(frame) == 0 {
 		return
 	}
-	switch kind, timeout, body := wire.Open(frame); kind {
+	switch kind, head, body := wire.Open(frame); kind {
 	case wire.DataFrame:
-		n.handleRequest(n.identify(standing, credential, exchange), timeout, body, exchange)
+		n.handleRequest(n.identify(standing, credential, exchange), head, body, exchange)
 	case wire.PeerFrame:
 		if mail := new(wire.Mail); standing.MayMail() && codec.Decode(body, mail) == nil {
 			exchange.Vouch()

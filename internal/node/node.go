@@ -274,7 +274,7 @@ func (n *Node) Flush() error {
 	n.run(func(now time.Duration) {
 		n.appliers.BeginTurn()
 		if now >= n.round.EndsAt() {
-			n.endRound(now)
+			n.endRound()
 		}
 		for more := true; more && n.err == nil; more = len(n.dirty) > 0 {
 			for i := 0; i < len(n.dirty) && n.err == nil; i++ {

@@ -113,7 +113,7 @@ func TestAStuckShardLogsLittleAndDropsWhatIsLate(t *testing.T) {
 
 // timed is request for a caller that waits only so long.
 func (c *cluster) timed(timeout time.Duration, ops ...wire.Op) []byte {
-	req := wire.Request{Timeout: timeout}
+	req := wire.Request{Head: wire.Head{Timeout: timeout}}
 	if err := codec.Decode(c.request(ops...)[1:], &req); err != nil {
 		c.Fatal(err)
 	}

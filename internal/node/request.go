@@ -35,12 +35,12 @@ var (
 // spareRequests were answered where they arrived, so nothing refers to them.
 var spareRequests = sync.Pool{New: func() any { return new(request) }}
 
-func (n *Node) handleRequest(from sender, timeout time.Duration, body []byte, exchange wire.Exchange) {
+func (n *Node) handleRequest(from sender, head wire.Head, body []byte, exchange wire.Exchange) {
 	req := spareRequests.Get().(*request)
 	req.body, req.exchange, req.observer = body, exchange, n.cfg.Observer
-	req.Node, req.Arrived, req.Timeout = req, n.host.Elapsed(), timeout
-	if req.queued = exchange.Waited(); timeout > 0 {
-		req.Deadline = max(req.Arrived+timeout-req.queued/2, 1) // that wait may have been half as long
+	req.Node, req.Arrived, req.Head = req, n.host.Elapsed(), head
+	if req.queued = exchange.Waited(); head.Timeout > 0 {
+		req.Deadline = max(req.Arrived+head.Timeout-req.queued/2, 1) // that wait may have been half as long
 	}
 	req.Present = n.clock.Present(req.Arrived)
 	if n.route(from, req); req.exchange != nil && cap(req.Ops) <= spareOps {
@@ -154,9 +154,6 @@ func (req *request) answer(resp *wire.Response) {
 	req.dateErases(resp)
 	if req.observe(resp.Err); resp.Err == nil || resp.Settled && req.shard != nil {
 		req.shard.upkeep.Count(func() memory.Hash { return req.shard.Shown().Place(req.Owner) })
-		if !req.Writes() {
-			req.shard.node.round.NoteRead(req.Owner)
-		}
 	}
 	if req.exchange != nil {
 		req.exchange.Respond(resp)

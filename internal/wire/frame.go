@@ -18,14 +18,15 @@ type Kind byte
 
 // The kinds of frame, and what answers them.
 const (
-	DataFrame    Kind = 1 + iota // Request, answered by Response
-	MapFrame                     // MapRequest, answered by MapReply; any node
-	ControlFrame                 // Call, answered by Reply; the control group's leader
-	NodeFrame                    // NodeCall, answered by NodeReply; that node alone
-	PeerFrame                    // Mail, not answered
-	KeyedFrame                   // a Credential, and then any other frame
-	FetchFrame                   // Fetch, answered by Block; the node that has made the Offer
-	TimedFrame                   // a timeout, and then a DataFrame's Request; from store floor 5
+	DataFrame      Kind = 1 + iota // Request, answered by Response
+	MapFrame                       // MapRequest, answered by MapReply; any node
+	ControlFrame                   // Call, answered by Reply; the control group's leader
+	NodeFrame                      // NodeCall, answered by NodeReply; that node alone
+	PeerFrame                      // Mail, not answered
+	KeyedFrame                     // a Credential, and then any other frame
+	FetchFrame                     // Fetch, answered by Block; the node that has made the Offer
+	TimedFrame                     // a timeout, and then a DataFrame's Request; from store floor 5
+	UnhurriedFrame                 // a TimedFrame whose write may wait for others; from store floor 7
 )
 
 // JSONFrame returns a frame of one of the kinds that are JSON.

@@ -13,8 +13,10 @@ const KindBytes = 2 + len(Credential{})
 // RefusalFrame returns the answer that refuses a frame, of which only the first
 // KindBytes are needed.
 func RefusalFrame(frame []byte, err *memory.Error) []byte {
-	if _, inner := Unkeyed(frame); len(inner) > 0 && (Kind(inner[0]) == DataFrame || Kind(inner[0]) == TimedFrame) {
-		return codec.Append(nil, Refusal(err))
+	if _, inner := Unkeyed(frame); len(inner) > 0 {
+		if kind, _, _ := Open(inner); kind == DataFrame {
+			return codec.Append(nil, Refusal(err))
+		}
 	}
 	return JSON(Reply{Err: err})
 }

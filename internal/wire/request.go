@@ -26,9 +26,7 @@ type Request struct {
 	Validity time.Duration // asked for; counted from this attempt's send
 	Ops      []Op
 
-	// Timeout is how long from this attempt's send its caller still waits, or zero. It may be set
-	// from store floor 5. It is in the frame, and not in the binary form.
-	Timeout time.Duration
+	Head
 
 	MaxReplyBytes int // of records, for a request that only reads; 0 for no limit of its own
 

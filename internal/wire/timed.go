@@ -7,31 +7,43 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 )
 
-// From store floor 5 a request may say how long its caller still waits. That stands before the
-// body, which may be logged. Only such a request is told how it fared at the node's gates.
+// A Head is what stands before a request's body in its frame. Only the body is logged.
+type Head struct {
+	// Timeout is how long from this attempt's send its caller still waits, or zero.
+	// Only a request that has one is told how it fared at the node's gates.
+	Timeout time.Duration
+	// Unhurried lets a write wait a moment for others, to share their sync.
+	// It may be set from memory.UnhurriedWrites, and needs a Timeout.
+	Unhurried bool
+}
 
 // maxTimeout keeps a deadline from overflowing.
 const maxTimeout = 24 * time.Hour
 
-// appendHead appends what comes before the request's body.
-func (r *Request) appendHead(buf []byte) []byte {
-	if r.Timeout <= 0 {
+func (h Head) appendHead(buf []byte) []byte {
+	if h.Timeout <= 0 {
 		return append(buf, byte(DataFrame))
 	}
-	milliseconds := (min(r.Timeout, maxTimeout) + time.Millisecond - 1) / time.Millisecond
-	return binary.AppendUvarint(append(buf, byte(TimedFrame)), uint64(milliseconds))
+	kind := TimedFrame
+	if h.Unhurried {
+		kind = UnhurriedFrame
+	}
+	milliseconds := (min(h.Timeout, maxTimeout) + time.Millisecond - 1) / time.Millisecond
+	return binary.AppendUvarint(append(buf, byte(kind)), uint64(milliseconds))
 }
 
-// Open splits a frame that is not empty, and has no key. It gives a TimedFrame as a DataFrame with a timeout.
-func Open(frame []byte) (kind Kind, timeout time.Duration, body []byte) {
-	if kind, body = Kind(frame[0]), frame[1:]; kind != TimedFrame {
-		return kind, 0, body
+// Open splits a frame that is not empty, and has no key. It gives every frame with a Request as a DataFrame.
+func Open(frame []byte) (kind Kind, head Head, body []byte) {
+	kind, body = Kind(frame[0]), frame[1:]
+	if kind != TimedFrame && kind != UnhurriedFrame {
+		return kind, head, body
 	}
 	milliseconds, size := binary.Uvarint(body)
 	if size <= 0 {
-		return DataFrame, 0, nil
+		return DataFrame, head, nil
 	}
-	return DataFrame, time.Duration(min(milliseconds, uint64(maxTimeout/time.Millisecond))) * time.Millisecond, body[size:]
+	timeout := time.Duration(min(milliseconds, uint64(maxTimeout/time.Millisecond))) * time.Millisecond
+	return DataFrame, Head{Timeout: timeout, Unhurried: kind == UnhurriedFrame}, body[size:]
 }
 
 // codeGates codes the end of a Timed response.
@@ -42,5 +54,8 @@ func (r *Response) codeGates(c *codec.Coder) {
 	if r.Err != nil {
 		codec.String(c, &r.Err.Scope)
 		codec.Int(c, &r.Err.RetryAfter)
+	} else if codec.Tail(c, r.HeldBack != 0) {
+		codec.Int(c, &r.HeldBack)
+		c.Require(r.HeldBack != 0)
 	}
 }

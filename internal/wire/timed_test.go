@@ -17,9 +17,21 @@ func TestATimeoutTravelsOutsideTheBody(t *testing.T) {
 	logged := r.Frame()[1:]
 	for sent, want := range map[time.Duration]time.Duration{0: 0, 1: time.Millisecond, time.Second: time.Second, math.MaxInt64: 24 * time.Hour} {
 		r.Timeout = sent
-		if kind, got, body := wire.Open(r.Frame()); kind != wire.DataFrame || got != want || !bytes.Equal(body, logged) {
+		if kind, got, body := wire.Open(r.Frame()); kind != wire.DataFrame || got != (wire.Head{Timeout: want}) || !bytes.Equal(body, logged) {
 			t.Errorf("%v arrived as %v, in a frame of kind %d with the body % x", sent, got, kind, body)
 		}
+	}
+}
+
+func TestAnUnhurriedWriteIsLoggedLikeAnyOther(t *testing.T) {
+	r := request(validOps()[wire.Put])
+	logged := r.Frame()[1:]
+	r.Head = wire.Head{Timeout: time.Second, Unhurried: true}
+	if kind, got, body := wire.Open(r.Frame()); kind != wire.DataFrame || got != r.Head || !bytes.Equal(body, logged) {
+		t.Errorf("%v arrived as %v, in a frame of kind %d with the body % x", r.Head, got, kind, body)
+	}
+	if err := codec.Decode(wire.RefusalFrame(r.Frame(), wire.ErrFrameTooLarge), new(wire.Response)); err != nil {
+		t.Errorf("its refusal is no response: %v", err)
 	}
 }
 

@@ -57,6 +57,12 @@ const (
 
 	// ImportsAsk refuses a line that an import below store floor 6 may have had, until the operator accepts it.
 	ImportsAsk = CertainVersion
+
+	// UnhurriedWrites lets a request's frame say that its write may wait for others.
+	UnhurriedWrites = CertainVersion
+
+	// ErasesTellTheirWait has the reply to an erase say how long it was held back.
+	ErasesTellTheirWait = CertainVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

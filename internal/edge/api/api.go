@@ -53,6 +53,7 @@ const (
 	HeaderNotAfter       = "Lethe-Not-After"
 	HeaderDate           = "Lethe-Date"
 	HeaderTimeout        = "Lethe-Timeout-Ms"
+	HeaderUnhurried      = "Lethe-Unhurried"
 	HeaderRoute          = "Lethe-Route"
 	HeaderDirect         = "Lethe-Direct"
 )

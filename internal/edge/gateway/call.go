@@ -55,7 +55,7 @@ func (c *call) options() []client.CallOption {
 func (c *call) applyOptions(r *session.Request) {
 	r.Validity, r.IdempotencyKey, r.MaxReplyBytes = c.validFor, c.idempotencyKey, c.maxReplyBytes()
 	r.ComputedEmbeddings, r.OnlyRepeat, r.Stalls = c.embedded, c.onlyRepeat, c.demand.stalls
-	r.Part = c.part
+	r.Part, r.Unhurried = c.part, c.unhurried
 	client.NotAfter(c.notAfter)(r)
 }
 

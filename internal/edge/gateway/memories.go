@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/edge/session"
 )
 
 func (c *call) put(ctx context.Context, body *api.Put) (any, error) {
@@ -98,20 +99,22 @@ func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
 
 func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
 	var result client.EraseResult
+	var heldBack time.Duration
+	options := append(c.options(), func(r *session.Request) { r.HeldBack = &heldBack })
 	switch body.Scope {
 	case api.KeyScope:
-		result, err = c.client.EraseKey(ctx, eraseKeyRequest(body), c.options()...)
+		result, err = c.client.EraseKey(ctx, eraseKeyRequest(body), options...)
 	case api.NamespaceScope:
-		result, err = c.client.EraseNamespace(ctx, body.Owner, body.Namespace, c.options()...)
+		result, err = c.client.EraseNamespace(ctx, body.Owner, body.Namespace, options...)
 	case api.OwnerScope:
 		erase := c.client.ClearOwner
 		if body.Closes() {
 			erase = c.client.EraseOwner
 		}
-		result, err = erase(ctx, body.Owner, c.options()...)
+		result, err = erase(ctx, body.Owner, options...)
 	}
 	if err == nil && body.Scope != api.KeyScope {
-		time.Sleep(eraseMargin)
+		time.Sleep(eraseMargin - heldBack)
 	}
 	reply := erased(&result)
 	if body.Scope == api.OwnerScope {

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
-// eraseMargin holds back the reply to the erase of an owner or a namespace. A run knows when that erase was only to within
+// eraseMargin is the least time from the erase of an owner or a namespace to its reply. A run knows when that erase was only to within
 // a read's round trip or a new leader's lag, and is refused in doubt. The margin spares one that begins after the reply.
 const eraseMargin = 50 * time.Millisecond
 

@@ -31,6 +31,7 @@ type Request struct {
 
 	Validity       time.Duration // zero: short, unless replies have been slow
 	IdempotencyKey string
+	Unhurried      bool        // as in wire.Head
 	NotAfter       memory.Time // zero: wire.DefaultNotAfter from the first Poll
 	// ComputedEmbeddings leaves embeddings out of what a repeat must have in common with the first.
 	ComputedEmbeddings bool
@@ -40,6 +41,9 @@ type Request struct {
 	// Decode, if set, turns a reply into the caller's own types, so that the
 	// validity is checked after that work. It runs again if the reply has lapsed.
 	Decode func(Reply) error
+
+	// HeldBack, if set, gets that of the response to an erase.
+	HeldBack *time.Duration
 
 	MaxReplyBytes int // of a request that only reads; 0 for no limit
 
@@ -250,6 +254,7 @@ func (j *dataJob) appendFrame(buf []byte, c *Call) []byte {
 	if j.attempt.Timeout = c.budget; c.timeout != 0 {
 		j.attempt.Timeout = max(min(c.budget, c.started+c.timeout-c.now), 1)
 	}
+	j.attempt.Unhurried = j.Unhurried && c.writes && c.session.StoreFloor() >= memory.UnhurriedWrites
 	return j.attempt.AppendFrame(buf, &j.coder)
 }
 
@@ -291,6 +296,9 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	}
 	if j.attempt.Reads() && j.Ops[0].Kind != wire.GetPurge { // a receipt holds nothing that can lapse
 		return j.receiveContent(c, f, response)
+	}
+	if j.HeldBack != nil {
+		*j.HeldBack = response.HeldBack
 	}
 	written := Reply{response, never}
 	if err := j.decode(written); err != nil {

@@ -38,10 +38,11 @@ type world struct {
 	data     func(a attempt) outcome
 	control  func(address string, call *wire.Call) *outcome // nil: as a healthy group would
 
-	attempts   []attempt
-	calls      []wire.Call
-	mapFetches []wire.MapRequest
-	lastLease  wire.LeaseID
+	attempts     []attempt
+	calls        []wire.Call
+	mapFetches   []wire.MapRequest
+	lastLease    wire.LeaseID
+	grantedFloor memory.Version
 }
 
 type event struct {
@@ -160,10 +161,10 @@ func (w *world) Send(address string, frame []byte, done func([]byte, error)) {
 func (w *world) handle(address string, frame []byte) outcome {
 	failure, down := w.down[address]
 	_, frame = wire.Unkeyed(frame)
-	switch kind, timeout, body := wire.Open(frame); {
+	switch kind, head, body := wire.Open(frame); {
 	case kind == wire.DataFrame:
 		a := attempt{address: address, at: w.now}
-		a.Timeout = timeout
+		a.Head = head
 		w.must(codec.Decode(body, &a.Request))
 		if w.attempts = append(w.attempts, a); !down {
 			return w.data(a)
@@ -194,7 +195,7 @@ func (w *world) healthyControl(call *wire.Call) *outcome {
 		w.lastLease++
 		token.ID = w.lastLease
 	}
-	return &outcome{reply: wire.Reply{Lease: &wire.Grant{Token: token, Ticks: wire.Tick(leasePeriod / wire.TickPeriod)}}}
+	return &outcome{reply: wire.Reply{Lease: &wire.Grant{Token: token, Ticks: wire.Tick(leasePeriod / wire.TickPeriod), StoreFloor: w.grantedFloor}}}
 }
 
 func (w *world) after(d time.Duration, do func()) {

@@ -39,7 +39,7 @@ func (w *Write) conclude(outcome *shard.Outcome) {
 	// reply that could hold them has lapsed.
 	var confirmAt time.Duration
 	if outcome.Hid {
-		confirmAt = s.rows.Horizon.ClearAt(resp.Place)
+		confirmAt, w.hidAt = s.rows.Horizon.ClearAt(resp.Place), s.Loop.Now()
 	}
 	if w.snapshot == nil {
 		w.release(confirmAt, resp)
@@ -77,6 +77,10 @@ func (w *Write) release(at time.Duration, resp *wire.Response) {
 func (w *Write) answer(resp *wire.Response) {
 	if w.term != 0 {
 		delete(w.shard.answering, w.id())
+	}
+	bothKnow := min(w.shard.log.State().StoreFence(), w.Lease.Versions.Store) >= memory.ErasesTellTheirWait
+	if w.hidAt != 0 && bothKnow {
+		resp.HeldBack = w.shard.Loop.Now() - w.hidAt
 	}
 	w.Caller.Answer(resp)
 }

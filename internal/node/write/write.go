@@ -134,7 +134,8 @@ type Write struct {
 	stoodIn   bool          // so what was logged before it has applied
 	term      uint64        // in which it was logged
 	readErase bool
-	followers []func() // wait until its entry is over
+	hidAt     time.Duration // when its erase was applied
+	followers []func()      // wait until its entry is over
 
 	// The state just before its entry, if it also reads.
 	state    *shard.State

@@ -5,16 +5,16 @@ import "github.com/lanternway/lethe/internal/verify/check"
 // These aim at rounds and gathered leaders.
 var roundBugs = []bug{
 	{
-		name: "a-series-waits-for-rounds", promise: check.Available,
-		mistake: "Each write of a loop on one owner waits for a round.",
-		edits:   []edit{{"node/rounds/round.go", `now-w.lastAt >= seriesGap`, `true`}},
-		test:    test{"node/rounds", "TestASeriesOfWritesDoesNotWaitBesideTurns"},
+		name: "every-put-waits-for-a-round", promise: check.Available,
+		mistake: "A write waits for a round though its caller has not allowed that.",
+		edits:   []edit{{"node/gather.go", ` && w.Unhurried`, ``}},
+		test:    test{"node", "TestAPutLeavesAtOnceUnlessItsCallerAllowsAWait"},
 	},
 	{
 		name: "round-sets-no-alarm", promise: check.Available,
 		mistake: "The last round waits for the next tick.",
 		edits:   []edit{{"node/node.go", `, n.round.EndsAt())`, `)`}},
-		test:    test{"node", "TestTurnsShareSyncsAndWaitForOneRoundAtMost"},
+		test:    test{"node", "TestUnhurriedPutsShareSyncsAndWaitForOneRoundAtMost"},
 	},
 	{
 		name: "a-busy-host-keeps-its-guests", promise: check.Available,

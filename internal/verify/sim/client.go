@@ -182,6 +182,7 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 	}
 	replies := 0
 	request := &session.Request{Owner: call.Owner, Ops: call.Ops, IdempotencyKey: call.ID, Validity: validity}
+	request.Unhurried = at%3 == 0
 	request.Decode = func(reply session.Reply) error {
 		if replies++; replies == 2 {
 			w.count(replyLapsed)
