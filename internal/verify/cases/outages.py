@@ -1,0 +1,205 @@
+"""Measures what callers see of a fault, through the Go client and the Python client. Every answer is checked.
+
+It is a benchmark. It fails for a wrong answer, and never for a slow one.
+"""
+
+import argparse
+import json
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import chdir, contextmanager
+from pathlib import Path
+
+from harness import Json, binary, cpu_seconds, processes
+from zones import ZONES, Network, ZonedCluster, zone
+
+DOWN_FOR = 3  # seconds
+# The node that returns takes its shards back, and its peers' links to it become ordinary again.
+REST_FOR = 6
+
+
+class Load:
+    """A process that reports as `lethe bench --json` does."""
+
+    def __init__(self, cluster: ZonedCluster, *command: object) -> None:
+        pipe = subprocess.PIPE
+        self.process = subprocess.Popen([*map(str, command)], env=cluster.env, stdout=pipe, stderr=pipe)
+        processes.append(self.process)
+
+    def await_measuring(self) -> None:
+        assert self.process.stderr
+        said = b""
+        while b"measuring" not in said:
+            line = self.process.stderr.readline()
+            assert line, said.decode()
+            said += line
+
+    def report(self) -> Json:
+        output, errors = self.process.communicate()
+        assert output, errors.decode()
+        report: Json = json.loads(output)
+        assert not report["wrong"], report
+        return report
+
+
+def go_load(cluster: ZonedCluster, seconds: float, *flags: str) -> Load:
+    data = ["--owners=500", "--records=10", "--skew=0.5"]
+    return Load(cluster, cluster.binary, "bench", "--json", f"--duration={seconds}s", "--warmup=1s", *data, *flags)
+
+
+def describe(report: Json) -> str:
+    longest = max(report["read"]["max_ms"], report["put"]["max_ms"]) / 1000
+    failed = ", ".join(f"{failure['calls']} {failure['code']}" for failure in report["failures"])
+    return f"longest {longest:.2f} s, failed: {failed or 0}"
+
+
+class Scenes:
+    """Each public method is one run of a scene."""
+
+    def __init__(self, cluster: ZonedCluster, rate: float) -> None:
+        self._cluster, self._rate = cluster, rate
+
+    @contextmanager
+    def _under_load(self, what: str, seconds: float = DOWN_FOR) -> Iterator[None]:
+        """The body begins amid both loads, which go on for about so many seconds."""
+        go = go_load(self._cluster, 2 + seconds, f"--rate={self._rate / 10}", "--concurrency=100000")
+        python = Load(self._cluster, sys.executable, Path(__file__).with_name("python_load.py"), 200, 4 + seconds)
+        go.await_measuring()  # it says so after two seconds
+        python.await_measuring()
+        time.sleep(random.random() / 4)  # anywhere between two heartbeats
+        yield
+        print(f"{what:40} Go: {describe(go.report())}; Python: {describe(python.report())}", flush=True)
+
+    def _for_a_while(self, what: str, nodes: list[int], harm: Callable[..., None], mend: Callable[..., None]) -> None:
+        with self._under_load(what):
+            harm(*nodes)
+        mend(*nodes)
+        self._cluster.settle()
+        time.sleep(REST_FOR)
+
+    def _strike_leader(self, what: str, harm: Callable[..., None], mend: Callable[..., None]) -> None:
+        leaders = self._cluster.shard_leaders()
+        random.shuffle(leaders)
+        node, shards = Counter(leaders).most_common(1)[0]
+        self._for_a_while(f"node {node}, leader of {shards} shards, {what}", [node], harm, mend)
+
+    def _signal(self, number: int) -> Callable[[int], None]:
+        return lambda node: self._cluster.nodes[node].send_signal(number)
+
+    def _closest_pair(self) -> tuple[int, int]:
+        """The two nodes that share most groups."""
+        pairs = Counter((a, b) for nodes in self._cluster.replicas().values() for a in nodes for b in nodes if a < b)
+        return pairs.most_common(1)[0][0]
+
+    def _show_status(self) -> None:
+        status = self._cluster.try_cli("status", "--json")
+        print("  status:", json.loads(status.stdout)["release"] if status.stdout else status.stderr.strip())
+
+    def calm(self) -> None:
+        with self._under_load("no fault"):
+            pass
+
+    def kill(self) -> None:
+        self._strike_leader("is killed", self._cluster.kill, self._cluster.start)
+
+    def silence(self) -> None:
+        self._strike_leader("is silent", self._cluster.network.pull_out, self._cluster.network.plug_in)
+
+    def pause(self) -> None:
+        self._strike_leader("is paused", self._signal(signal.SIGSTOP), self._signal(signal.SIGCONT))
+
+    def zone(self) -> None:
+        lost = random.choice(ZONES)
+        nodes = [node for node in self._cluster.nodes if zone(node) == lost]
+        self._for_a_while(f"zone {lost} loses power", nodes, self._cluster.power_off, self._cluster.power_on)
+
+    def reboot(self) -> None:
+        dead, rebooted = self._closest_pair()
+        with self._under_load(f"node {dead} dies, and node {rebooted} reboots", seconds=15):
+            self._cluster.power_off(dead)
+            time.sleep(DOWN_FOR)
+            self._cluster.power_off(rebooted)
+            self._cluster.power_on(rebooted)
+        self._show_status()
+        self._cluster.power_on(dead)
+        self._cluster.settle()
+
+    def blackout(self) -> None:
+        absent, *others = self._cluster.nodes
+        with self._under_load(f"all lose power, and node {absent} stays away", seconds=10):
+            self._cluster.power_off(absent, *others)
+            self._cluster.power_on(*others)
+        self._show_status()
+        self._cluster.power_on(absent)
+        self._cluster.settle()
+
+    def disks(self) -> None:
+        """No cluster recovers from this, so each run has a new one."""
+        pair = self._closest_pair()
+        with self._under_load(f"nodes {pair[0]} and {pair[1]} die with their disks", seconds=10):
+            self._cluster.power_off(*pair)
+        self._show_status()
+
+    def busy(self) -> None:
+        """No fault, but all cores are full. Each election is needless."""
+        before = self._cluster.elections()
+        report = go_load(self._cluster, 15, "--concurrency=512").report()
+        speed = f"{report['turns_per_second']:.0f} turns/s, {report['turns_per_cpu_second']:.0f} per CPU-second"
+        print(f"{self._cluster.elections() - before} elections; {speed}; read p99 {report['read']['p99_ms']:.0f} ms")
+        time.sleep(REST_FOR)
+
+    def idle(self) -> None:
+        seconds, nodes = 10, self._cluster.nodes
+
+        def usage() -> tuple[float, int, int]:
+            links = json.loads(subprocess.check_output(["ip", "-json", "-stats", "link", "show", "type", "veth"]))
+            sent = [link["stats64"]["rx"] for link in links]
+            return sum(map(cpu_seconds, nodes.values())), sum(s["packets"] for s in sent), sum(s["bytes"] for s in sent)
+
+        time.sleep(REST_FOR)
+        before = usage()
+        time.sleep(seconds)
+        cpu, packets, size = ((b - a) / seconds / len(nodes) for a, b in zip(before, usage(), strict=True))
+        print(f"each node in a second: {1000 * cpu:.1f} ms of CPU, {packets:.0f} packets, {size:.0f} bytes")
+
+
+def main() -> None:
+    names = [name for name in vars(Scenes) if not name.startswith("_")]
+    parser = argparse.ArgumentParser(prog=".ci/outages", description=__doc__)
+    parser.add_argument("scenes", nargs="+", choices=names)
+    parser.add_argument("--lethe", default=binary(), type=Path, help="the binary (default: this checkout's)")
+    parser.add_argument("--nodes", default=6, type=int)
+    parser.add_argument("--round-trip", default=0, type=float, metavar="MS", help="between zones")
+    parser.add_argument("--rate", default=1000, type=float, help="calls a second from Go; Python adds 200")
+    parser.add_argument("--runs", default=5, type=int)
+    parser.add_argument("--logs", type=Path, help="a new folder in which to keep the processes' logs")
+    args = parser.parse_args()
+    lethe, folder = str(args.lethe.absolute()), Path(tempfile.mkdtemp(prefix="outages-"))
+    try:
+        with chdir(folder):
+            network = Network(args.nodes, args.round_trip)
+            for scene in args.scenes:
+                print(f"== {scene}: {args.nodes} nodes, {args.round_trip:g} ms between zones", flush=True)
+                for runs in [1] * args.runs if scene == "disks" else [args.runs]:
+                    cluster = ZonedCluster(lethe, network, folder / f"{scene}-{time.monotonic_ns()}")
+                    for _ in range(runs):
+                        getattr(Scenes(cluster, args.rate), scene)()
+                    cluster.close()
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
+        if args.logs:
+            shutil.copytree(folder, args.logs, ignore=shutil.ignore_patterns("certs", "witness-*", "node-*[0-9]"))
+        shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()
