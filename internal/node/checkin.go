@@ -125,6 +125,9 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Disk: n.cfg.Disk, NewDisk: n.cfg.NewDisk, Lost: n.identity.Lost, LostBy: n.identity.LostBy,
 		Moved: n.movesEnded(), Troubles: wire.Troubles{ClockStep: n.clock.Step(), DiskStalled: n.stalled, DiskFull: n.space.full(), Unreached: n.unreached(now)},
 	}
+	if n.storeFence() >= memory.SparingRejoins {
+		report.Awaits = n.awaited()
+	}
 	for _, g := range n.groups {
 		if s, ok := g.machine.(*shardGroup); ok && g.replica.Leading() {
 			in.Leading = append(in.Leading, g.id)

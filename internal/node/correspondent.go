@@ -56,6 +56,13 @@ func (c correspondent) Rejoin(now time.Duration) (err error) {
 	return cmp.Or(err, c.n.forgetUnserved())
 }
 
+func (c correspondent) Discount(peer wire.NodeID, now time.Duration) {
+	for _, g := range c.n.groups {
+		g.replica.Discount(peer, now)
+		g.touch()
+	}
+}
+
 func (c correspondent) Save(key, value []byte, synced func()) error {
 	c.n.syncer.AfterSync(true, synced)
 	return c.n.save(key, value)

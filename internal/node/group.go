@@ -262,6 +262,14 @@ func (g *group) RosterChanged() {
 // Lost implements replica.Env.
 func (g *group) Lost(id wire.NodeID) bool { return g.node.isLost(id) }
 
+// Spared implements replica.Env.
+func (g *group) Spared(absentee wire.NodeID) {
+	g.node.cfg.Logger.Info("rejoins without one member's answer", "group", g.id, "absent", absentee)
+}
+
+// Fenced implements replica.Env.
+func (g *group) Fenced(version memory.Version) bool { return g.node.storeFence() >= version }
+
 // Jitter implements replica.Env.
 func (g *group) Jitter(limit time.Duration) time.Duration {
 	return time.Duration(g.node.random.Int64N(int64(limit)))

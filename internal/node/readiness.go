@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // obstacle says what keeps the node from doing its share. With none, its groups
@@ -35,4 +37,15 @@ func (n *Node) obstacle(now time.Duration) string {
 		}
 	}
 	return ""
+}
+
+// awaited returns the nodes without whose answers some replica of a shard cannot rejoin.
+func (n *Node) awaited() (silent []wire.NodeID) {
+	for _, g := range n.groups {
+		if _, waitsFor := g.replica.Rejoining(); g.id != wire.ControlGroup {
+			silent = append(silent, waitsFor...)
+		}
+	}
+	slices.Sort(silent)
+	return slices.Compact(silent)
 }

@@ -210,6 +210,8 @@ type Answer struct {
 	// Steady is from a leader whose log holds no later roster, nor any entry of
 	// an earlier term that it has yet to apply.
 	Steady bool
+	// Fenced says that the sender heeds only binaries that discount a replaced store's word. It is sent from store floor 7.
+	Fenced bool
 }
 
 // Code is the binary form.
@@ -220,6 +222,9 @@ func (a *Answer) Code(c *codec.Coder) {
 	a.Match.Code(c)
 	a.Roster.Code(c)
 	codec.Bool(c, &a.Steady)
+	if codec.Tail(c, a.Fenced) {
+		codec.Bool(c, &a.Fenced)
+	}
 }
 
 // A Confirmation is a leader's word to a newcomer that most voters have been in its term since it was asked in that round.

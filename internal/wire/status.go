@@ -52,6 +52,8 @@ type Troubles struct {
 	Slow Resource `json:"slow,omitempty"`
 	// Behind are the shards in which it votes, and has yet to catch up.
 	Behind []GroupID `json:"behind,omitempty"`
+	// Awaits are the nodes that must answer before its replicas of shards can rejoin. It is sent from store floor 7.
+	Awaits []NodeID `json:"awaits,omitempty"`
 	// Recovering is set from when it is slow or behind until it has taken its shards back.
 	Recovering bool `json:"recovering,omitempty"`
 }

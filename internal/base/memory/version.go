@@ -52,6 +52,9 @@ const (
 	// KnownTemplates has the control group keep the lists of LangGraph owner templates that are in use.
 	KnownTemplates = CertainVersion
 
+	// SparingRejoins lets one of five voters rejoin without one member's answer, and has nodes report whom they wait for.
+	SparingRejoins = CertainVersion
+
 	// RestoresAsk refuses a restore until the operator has said what its target cannot show.
 	RestoresAsk = CertainVersion
 

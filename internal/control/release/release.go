@@ -86,19 +86,6 @@ func (j *judge) clocks() {
 	}
 }
 
-func (j *judge) shards() {
-	var leaderless []wire.GroupID
-	for _, shard := range j.Shards {
-		if shard.Leader == 0 {
-			leaderless = append(leaderless, shard.ID)
-		}
-	}
-	if len(leaderless) > 0 {
-		j.find(wire.Stop, about(leaderless, "Shard %s has no leader.", "%d shards have no leader: %s."),
-			"An election takes a few seconds. If this lasts, bring back most of each shard's nodes.")
-	}
-}
-
 func (j *judge) nodes() {
 	var down, stalled, full []wire.NodeID
 	for _, node := range j.Nodes {

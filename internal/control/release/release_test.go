@@ -34,6 +34,7 @@ func TestJudge(t *testing.T) {
 			s.Migrations = append(s.Migrations, wire.MigrationStatus{Migration: wire.Migration{Name: "m", Version: version}, State: state})
 		}
 	}
+	stopped := func(s *wire.Status) { s.Shards[0].Leader, s.Shards[0].Replicas = 0, []wire.NodeID{1, 2} }
 	down := func(s *wire.Status) { s.Nodes[1].Up = false }
 
 	for name, c := range map[string]struct {
@@ -53,6 +54,8 @@ func TestJudge(t *testing.T) {
 		"node behind":       {[]change{func(s *wire.Status) { s.Nodes[1].Behind = []wire.GroupID{7, 8} }}, wire.Wait, "Node 2 is behind, so 2 shards have"},
 		"empty node down":   {[]change{down, func(s *wire.Status) { s.Nodes[1].Groups = 0 }}, wire.Go, ""},
 		"no leader":         {[]change{raise, func(s *wire.Status) { s.Shards[0].Leader = 0 }}, wire.Stop, "Shard 7 has no leader."},
+		"no majority":       {[]change{stopped, down}, wire.Stop, "Shard 7 has no leader, and waits for node 2."},
+		"rejoin":            {[]change{stopped, func(s *wire.Status) { s.Nodes[0].Awaits = []wire.NodeID{2, 9} }}, wire.Stop, "declare-lost"},
 		"preparing":         {[]change{migration(wire.Preparing, 3)}, wire.Wait, "is preparing"},
 		"moving":            {[]change{migration(wire.Moving, 3)}, wire.Go, "both names work"},
 		"paused":            {[]change{migration(wire.Moving, 3), func(s *wire.Status) { s.Migrations[0].Paused = true }}, wire.Wait, "paused"},

@@ -17,9 +17,9 @@ import (
 // generation of a higher rank, before it reads anything that was meant for the other.
 //
 // A rejoin needs every member's answer, so a store that has replaced another outranks it at
-// all of them, whatever the clocks say. A move's newcomer needs only a majority's, so some
-// member may never meet it, or be met by it. Therefore mail also passes on all that its sender
-// has learned of other nodes, and no roster arrives ahead of its members' generations.
+// all of them, whatever the clocks say. A move's newcomer needs only a majority's, and one of five
+// voters all but one's, so some member may never meet it, or be met by it. Therefore mail also passes
+// on all that its sender has learned of other nodes, and no roster arrives ahead of its members' generations.
 //
 // Binaries before store version 4 kept no generations, so below the window every start begins one.
 
@@ -55,6 +55,12 @@ func (o *Office) saveGeneration(id wire.NodeID, latest wire.Generation) error {
 	g.learn(id, latest)
 	g.unsynced++
 	return o.node.Save(layout.Generation(id), codec.Append(nil, &latest), func() { g.unsynced-- })
+}
+
+// supersede takes a peer's new generation.
+func (o *Office) supersede(id wire.NodeID, latest wire.Generation, now time.Duration) {
+	o.node.Discount(id, now)
+	o.node.Stop(o.saveGeneration(id, latest))
 }
 
 // renewLetterhead comes before each letter.
@@ -93,7 +99,7 @@ func (o *Office) checkGenerations(from wire.NodeID, letterhead wire.Letter, now 
 	}
 	for _, news := range head.News {
 		if news.Rank > g.latest[news.Node].Rank {
-			o.node.Stop(o.saveGeneration(news.Node, news.Generation))
+			o.supersede(news.Node, news.Generation, now)
 		}
 	}
 	exchange.told, exchange.heard = max(exchange.told, head.Heard), max(exchange.heard, head.Learned)
@@ -107,7 +113,7 @@ func (o *Office) checkGenerations(from wire.NodeID, letterhead wire.Letter, now 
 		o.Send(from, o.letterhead(from))
 		return false
 	case known != head.From:
-		o.node.Stop(o.saveGeneration(from, head.From))
+		o.supersede(from, head.From, now)
 	}
 	o.node.Stop(o.noteMeeting(from, head.From))
 	return true

@@ -53,6 +53,8 @@ type Node interface {
 	Serves() bool
 	// Rejoin has all replicas do so.
 	Rejoin(now time.Duration) error
+	// Discount says that a peer's store has a new generation. It comes before the mail that brought the news.
+	Discount(peer wire.NodeID, now time.Duration)
 	// Save calls synced once the value is durable.
 	Save(key, value []byte, synced func()) error
 	SaveMeetings(map[wire.NodeID]Meeting) error

@@ -37,6 +37,7 @@ func (*end) Member(id wire.NodeID) *wire.Member               { return &wire.Mem
 func (*end) Neighbours() []wire.NodeID                        { return []wire.NodeID{1, 2} }
 func (*end) IsLost(wire.NodeID) bool                          { return false }
 func (*end) ControlLeader(time.Duration) wire.NodeID          { return 0 }
+func (*end) Discount(wire.NodeID, time.Duration)              {}
 func (*end) Serves() bool                                     { return true }
 func (*end) Rejoin(time.Duration) error                       { return nil }
 func (*end) Save(_, _ []byte, _ func()) error                 { return nil }

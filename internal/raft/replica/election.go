@@ -148,7 +148,7 @@ func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 		return now >= r.election.promisedUntil
 	case raftpb.MsgVoteResp:
 		// Raft would let a candidate win that has become the learner since it asked.
-		return r.Votes(r.Self)
+		return r.Votes(r.Self) && m.GetTerm() != r.spoiltTerm
 	case raftpb.MsgTimeoutNow:
 		r.awaitElection(now)
 		return r.canLead()

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -31,6 +32,7 @@ type group struct {
 	deaf      wire.NodeID // to its peers' rosters, and to the commits in their heartbeats
 	committed map[uint64]string
 	thrifty   bool
+	fenced    bool            // at this binary's store version
 	budget    *replica.Budget // of those that start from now on
 }
 
@@ -274,6 +276,10 @@ func (m *member) RosterChanged() {}
 func (m *member) Tired() bool { return false }
 
 func (m *member) Lost(id wire.NodeID) bool { return id == m.group.lost }
+
+func (m *member) Fenced(memory.Version) bool { return m.group.fenced }
+
+func (*member) Spared(wire.NodeID) {}
 
 func (m *member) Jitter(limit time.Duration) time.Duration {
 	return time.Duration(m.group.random.Int64N(int64(limit)))

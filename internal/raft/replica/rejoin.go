@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -24,15 +25,17 @@ import (
 // disk in a group at a time is tolerated.
 //
 // The learner is asked too, since it may have been a voter one roster ago or be
-// one in the next. A newcomer need not wait for all; see neverVoted.
+// one in the next. A newcomer need not wait for all; see neverVoted. Nor need one of
+// five voters; see absentee.go.
 type rejoin struct {
-	round     uint64
-	answers   map[wire.NodeID]wire.Answer // of this round
-	confirmed wire.Confirmation           // the latest
-	askAt     time.Duration
-	best      wire.LogPosition // valid from step 2
-	stuck     bool             // in step 2, there is no leader and the round does not close
-	held      bool             // see Config.Held
+	round      uint64
+	answers    map[wire.NodeID]wire.Answer // of this round
+	answeredAt time.Duration               // when the last member first answered
+	confirmed  wire.Confirmation           // the latest
+	askAt      time.Duration
+	best       wire.LogPosition // valid from step 2
+	stuck      bool             // in step 2, there is no leader and the round does not close
+	held       bool             // see Config.Held
 }
 
 // askAgainAfter is the pause between rounds in step 2.
@@ -94,7 +97,7 @@ func (r *Replica) tickRejoin(now time.Duration) error {
 // Answer tells a returning replica where this replica stands, even if it is
 // returning too.
 func (r *Replica) Answer(to wire.NodeID, ask *wire.Ask, now time.Duration) {
-	answer := &wire.Answer{Round: ask.Round, Term: r.Term(), Last: r.log.Last(), Roster: r.Roster, Steady: r.mayChange()}
+	answer := &wire.Answer{Round: ask.Round, Term: r.Term(), Last: r.log.Last(), Roster: r.Roster, Steady: r.mayChange(), Fenced: r.env.Fenced(memory.SparingRejoins)}
 	if r.leader != nil {
 		answer.Match = r.log.Position(r.progress(to).Match)
 		r.releasePromise(to)
@@ -137,6 +140,9 @@ func (r *Replica) Answered(from wire.NodeID, answer *wire.Answer, now time.Durat
 	if j.answers == nil {
 		j.answers = map[wire.NodeID]wire.Answer{}
 	}
+	if _, again := j.answers[from]; !again {
+		j.answeredAt = now
+	}
 	j.answers[from] = *answer
 	if err := r.Adopt(answer.Roster); err != nil {
 		return err
@@ -175,7 +181,9 @@ func (r *Replica) closeRound(now time.Duration) error {
 	if j.held {
 		return nil
 	}
-	if len(r.unanswered()) > 0 {
+	silent := r.unanswered()
+	incomplete := len(silent) > 0
+	if incomplete && !r.spares(now) {
 		return nil
 	}
 	term, best := r.Term(), wire.LogPosition{}
@@ -192,6 +200,9 @@ func (r *Replica) closeRound(now time.Duration) error {
 		}
 		term = max(term, answer.Term)
 	}
+	if incomplete && !j.leaderAnswered(term) {
+		term++ // the absentee may lead, with a Match that this log does not hold
+	}
 	j.round, j.answers, j.askAt, j.stuck = j.round+1, nil, now+askAgainAfter, false
 
 	if r.raft != nil {
@@ -203,8 +214,12 @@ func (r *Replica) closeRound(now time.Duration) error {
 		}
 		return nil
 	}
-	if j.best = best; r.Joining(r.Self) {
-		r.forgetPromises(now) // of the replica that this node had before
+	j.best = best
+	if incomplete {
+		r.env.Spared(silent[0])
+	}
+	if r.Joining(r.Self) || incomplete {
+		r.forgetPromises(now) // of the replica that this node had before, which a leader that was not asked counts on
 	}
 	r.log.Header.Doubted = max(r.log.Header.Doubted, best.Index)
 	r.log.Header.Term, r.log.Header.Vote = term, uint64(r.Self)

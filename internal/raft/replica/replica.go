@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -55,6 +56,10 @@ type Env interface {
 	RosterChanged()
 	// Lost reports whether a node has been declared lost.
 	Lost(id wire.NodeID) bool
+	// Spared says that the replica rejoins without a member's answer.
+	Spared(absentee wire.NodeID)
+	// Fenced reports whether the node heeds no binary below a store version.
+	Fenced(memory.Version) bool
 	// Jitter returns a random duration below limit.
 	Jitter(limit time.Duration) time.Duration
 }
@@ -100,6 +105,7 @@ type Replica struct {
 	holding    bool // Thrift has it on its list
 
 	forgotUntil time.Duration // a promise that it no longer knows of may run until then
+	spoiltTerm  uint64        // in which it holds a vote that may have been forgotten
 	canvassing  int           // elections whose requests for votes wait for a sync
 
 	synced    uint64          // the log's end at the latest sync
@@ -216,6 +222,10 @@ func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
 	if r.raft == nil || r.installing || r.fromEarlierStint(m) || !r.admits(m, now) || !r.affords(m) {
 		return
 	}
+	r.step(m, now)
+}
+
+func (r *Replica) step(m *raftpb.Message, now time.Duration) {
 	deposed := r.leader != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > r.leader.term
 	r.probing = r.probing || m.GetType() == raftpb.MsgHeartbeatResp || m.GetReject()
 	if m.GetType() == raftpb.MsgAppResp {

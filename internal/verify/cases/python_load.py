@@ -1,4 +1,4 @@
-"""python_load.py RATE SECONDS: an open loop of puts and gets through the Python client. It reports as `lethe bench --json`.
+"""python_load.py RATE SECONDS: an open loop of puts and gets from Python. It reports as `lethe bench --json` does.
 
 Each put raises a counter of one owner, and one runs at a time for each. So a get has a range of right answers.
 """

@@ -37,8 +37,8 @@ var savedBugs = []bug{
 		name: "rejoin-asks-one-peer", promise: check.Saved,
 		mistake: "A returning replica makes do with one peer's answer.",
 		edits: []edit{{"raft/replica/rejoin.go",
-			`if len(r.unanswered()) > 0 {`,
-			`if len(r.unanswered()) > len(r.Voters)/2 {`}},
+			`incomplete := len(silent) > 0`,
+			`incomplete := len(silent) > len(r.Voters)/2`}},
 		test: test{"raft/replica", "TestForgetfulDiskElectsNobody"},
 	},
 	{

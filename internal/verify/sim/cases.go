@@ -24,6 +24,7 @@ const (
 	digestsMatched         Case = "replicas whose state hash matched a peer's"
 	writesDropped          Case = "deaths that dropped unsynced writes"
 	forgetfulCaughtUp      Case = "old or empty disks that caught up"
+	absenteeSpared         Case = "rejoins without one member's answer"
 	stoppedByDisk          Case = "nodes stopped by a failed disk"
 	stoppedAsLost          Case = "nodes stopped as lost"
 	stoppedBelowFloor      Case = "nodes stopped below the store floor"
@@ -39,7 +40,7 @@ const (
 func required() []Case {
 	cases := []Case{
 		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, largeSnapshotInstalled, installResumed, digestsMatched, writesDropped,
-		forgetfulCaughtUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
+		forgetfulCaughtUp, absenteeSpared, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
 		nodeJoined, nodeRemoved, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitBesideLaggard, splitReplayed, splitFollowed, parentProbed,
 		purgeSearched, patternsSearched, purgeHeldUp, receiptForged,
