@@ -43,3 +43,16 @@ twice the mean load sheds resting shards too, and a leader waits for that commit
 **Pacing** was tried on half of that data and load, three runs each in turns. A drain took 11.1, 13.1 and 11.1 s without it,
 and 13.9, 13.7 and 11.0 s with it. The p99 of puts meanwhile was 25, 160 and 212 ms against 318, 33 and 53 ms, but 15 to 109 ms
 with no drain at all, since other work shared the disk. So no gain is shown. It is kept because it bounds the cost, for little.
+
+## A zone that is out
+
+Five minutes without a zone had every one of its replicas rebuilt in the other two: a third of all data, onto nodes that had just taken
+over its load, and which grew by half. All of it moved back afterwards.
+
+| Option | Why not |
+|---|---|
+| Wait while every node of a zone is down | They return one by one. The first would end the wait, and be sent the whole zone. |
+| Wait for an operator | Shards would stay on two disks for as long as nobody looks. |
+| Wait a day while most are down, and `--replace-after` more once most are up | Chosen. `lethe node remove` ends it sooner. |
+
+The control group is still mended after five minutes, since it is small and may have lost two of its five voters.

@@ -28,6 +28,9 @@ func (p *plan) size(g *group) int {
 // keeps reports whether a voter, or a newcomer that is to become one, may stay.
 // Not every cut stops a move, so a newcomer gives way only to a node that has none.
 func (p *plan) keeps(g *group, n *node) bool {
+	if p.awaits(g, n) {
+		return true
+	}
 	better := func(other *node) bool { return !g.voters.has(other) && p.cutFor(g, other) == 0 }
 	if !g.fitsOn(n) && slices.ContainsFunc(p.usable, func(other *node) bool { return better(other) && g.fitsOn(other) }) {
 		return false

@@ -36,6 +36,7 @@ type Facts struct {
 	Aside        []wire.NodeID          // are not up only because the leader's answers miss them, so they may still vote and lead
 	Ailing       []wire.NodeID          // are up, but slower than their peers or behind in some shard
 	Full         []wire.NodeID          // have no room for a copy of a shard
+	AwaitedZones map[string]bool        // are out, or have just returned
 	Unsteady     bool                   // so nothing moves merely for balance
 	Loads        map[wire.GroupID]wire.ShardLoad
 	Leaders      map[wire.GroupID]wire.NodeID // where known; else the preferred one counts as leading

@@ -22,6 +22,7 @@ type Trends struct {
 	requests  map[wire.GroupID]trend
 	cluster   trend
 	awaySince map[wire.GroupID]time.Duration // from its preferred leader
+	outages   map[string]outage              // by zone
 	shards    int
 	restTo    time.Duration // after the latest split
 	steadyAt  time.Duration // the latest moment without splits or an ailing node
@@ -41,6 +42,7 @@ func (t *Trends) Steady(facts Facts, now time.Duration) Facts {
 		t.at, t.steadyAt, t.shards = now, now, len(facts.Map.Shards)
 	}
 	facts.Loads, facts.Leaders = t.average(facts, now), t.standIns(facts, now)
+	facts.AwaitedZones = t.awaitedZones(facts, now)
 	if shards := len(facts.Map.Shards); shards != t.shards {
 		t.shards, t.restTo = shards, now+min(splitRest, facts.ReplaceAfter)
 	}

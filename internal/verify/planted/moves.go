@@ -68,6 +68,12 @@ var moveBugs = []bug{
 		test: test{"raft/replica", "TestDeadVoterDoesNotHoldUpItsReplacement"},
 	},
 	{
+		name: "lost-zone-is-copied", promise: check.Available,
+		mistake: "The shards of a zone that is out are rebuilt elsewhere as soon as one node's would be.",
+		edits:   []edit{{"control/placement/mend.go", `if p.awaits(g, n) {`, `if false {`}},
+		test:    test{"control/placement", "TestTheLossOfAZoneCopiesNoShard"},
+	},
+	{
 		name: "moved-replica-keeps-rows", promise: check.Gone,
 		mistake: "A replica that has moved away loses its log and keeps its rows, which no erase reaches.",
 		edits: []edit{{"node/replicas.go",
