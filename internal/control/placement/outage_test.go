@@ -24,8 +24,8 @@ func (w *watched) pass(span time.Duration) {
 	})
 }
 
-func (w *watched) wantCopies(when string, some bool) {
-	if w.Helper(); (w.copies > 0) != some {
+func (w *watched) wantNoCopies(when string) {
+	if w.Helper(); w.copies > 0 {
 		w.Fatalf("%s, %d shards were copied", when, w.copies)
 	}
 }
@@ -33,7 +33,7 @@ func (w *watched) wantCopies(when string, some bool) {
 func TestTheLossOfAZoneCopiesNoShard(t *testing.T) {
 	w := withoutZone(t)
 	w.pass(4 * replaceAfter)
-	w.wantCopies("while the zone was out", false)
+	w.wantNoCopies("while the zone was out")
 	for _, id := range w.Control {
 		if w.silent[id] > 0 {
 			t.Errorf("the control group still has node %d", id)
@@ -42,12 +42,12 @@ func TestTheLossOfAZoneCopiesNoShard(t *testing.T) {
 
 	delete(w.silent, 3)
 	w.pass(2 * replaceAfter)
-	w.wantCopies("with one node back", false)
+	w.wantNoCopies("with one node back")
 
 	delete(w.silent, 6)
 	delete(w.silent, 9)
 	w.pass(replaceAfter - time.Second)
-	w.wantCopies("while the last was coming back", false)
+	w.wantNoCopies("while the last was coming back")
 	if w.pass(time.Minute); w.holds(12) > 0 {
 		t.Errorf("node 12 stayed away, and still holds %d shards", w.holds(12))
 	}
@@ -59,7 +59,7 @@ func TestAZoneIsRebuiltElsewhereAfterADay(t *testing.T) {
 	w.pass(time.Minute)
 	w.now += 23 * time.Hour
 	w.pass(2 * replaceAfter)
-	w.wantCopies("within a day", false)
+	w.wantNoCopies("within a day")
 	w.now += time.Hour
 	w.pass(replaceAfter)
 	w.wantZones(2)

@@ -22,8 +22,9 @@ func newGroupOfFive(t *testing.T) *group {
 	return g
 }
 
-// reach leaves a node its links to those others alone.
-func (g *group) reach(id wire.NodeID, others ...wire.NodeID) {
+// leaderReaches leaves node 1 its links to those others alone.
+func (g *group) leaderReaches(others ...wire.NodeID) {
+	const id = 1
 	g.isolate(id)
 	for _, other := range others {
 		delete(g.cut, [2]wire.NodeID{id, other})
@@ -73,7 +74,7 @@ func TestBelowItsFloorARejoinSparesNobody(t *testing.T) {
 func TestTwoOfFourAnswersEndNoRejoin(t *testing.T) {
 	for _, lost := range []wire.NodeID{0, 1} {
 		g := newGroupOfFive(t)
-		g.reach(1, 2, 3)
+		g.leaderReaches(2, 3)
 		if !g.write(1, "acknowledged") {
 			t.Fatal("the write failed")
 		}
@@ -103,12 +104,12 @@ func TestAnAbsenteeCountsNoForgottenAcknowledgement(t *testing.T) {
 	}
 	g.write(1, "on two of five")
 	g.intercept = nil
-	g.reach(1)
+	g.isolate(1)
 	g.start(2, old, false)
 	g.run(5 * replica.BeatEvery)
 	g.wantWaiting(2)
 
-	g.reach(1, 3)
+	g.leaderReaches(3)
 	g.members[1].Discount(2, g.now) // node 3's mail begins with that news
 	g.members[3].receive(late)
 	g.settle()
@@ -147,7 +148,7 @@ func TestAnAbsenteeCountsNoForgottenVote(t *testing.T) {
 func TestARejoinWithoutTheLeaderEndsItsTerm(t *testing.T) {
 	g := newGroupOfFive(t)
 	leader := g.members[1]
-	g.reach(1, 3, 4, 5)
+	g.leaderReaches(3, 4, 5)
 	g.start(2, memkv.New(), false)
 	g.run(time.Second)
 	g.members[2].receive(&raftpb.Message{
