@@ -143,5 +143,5 @@ and a run that is still in doubt sends the last that it began with. That is the 
 
 | What callers pay | Medians, on one busy machine | Could it go? |
 |---|---|---|
-| The 50 ms after an owner's erase | 55 ms, or 7 ms without | Without it, 1 of 213 runs that followed another process's erase at once was refused; with it, 0 of 203. Owners are seldom erased, so it stays. |
+| The 50 ms after an owner's erase | 55 ms, or 7 ms without | Without it, 1 of 213 runs that followed another process's erase at once was refused; with it, 0 of 203. Owners are seldom erased, so it stays. From store floor 7 it counts from the erase, so it overlaps the wait for earlier replies: the node tells how long it held its answer. The time since the call began would not do, since a slow commit would use the margin up. |
 | The get before a run's first put to an unread owner | 3.8 ms for a run with one put, and 2.0 ms for a put outside any run | A first put could go with `if_owner_epoch=0` instead. That adds a logged refusal for each returning user, and a second path, to save 2 ms beside a model's seconds. Not built. |

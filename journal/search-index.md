@@ -43,9 +43,30 @@ but the wait was mostly in waking other threads, which no profile of CPU shows.
 Embeddings are rounded after taking out the direction that they share. Otherwise one large dimension, which some models have, would use up the byte and rule out nothing.
 Only made-up embeddings have tested that.
 
+## An owner who returns
+
+The second to fifth searches each indexed a quarter, inside their callers' waits. Now a search takes in at most 512 records. One that had to scan more starts a builder,
+which takes 512 at a time in the lanes of bulk work, each step from a new snapshot and by the logged time alone. It is the same search with its ranking left out, so it has no way of its own around the barrier.
+
+`compare --case returning` gives the sum of the first five searches of 3,000 memories, in ms. These ran on five cores of a busy machine: the old code once, and the new four times.
+
+| | Before | After | PostgreSQL |
+|---|---|---|---|
+| Text, 100 ms apart | 48 | 7.6 to 9.4 | 5.4 to 6.5 |
+| Embedding | 42 | 13.5 to 15.6 | 15.3 to 18.2 |
+| Fused | 86 | 16.8 to 21.6 | 19.7 to 22.5 |
+| Text, back to back | 64 | 32 to 60 | 4.8 to 5.4 |
+| Embedding | 40 | 26 to 32 | 15.1 to 18.7 |
+| Fused | 83 | 68 to 78 | 18.9 to 23.4 |
+
+What is left with a pause is the first scan: 5 to 7 ms for text, which is as long as five of PostgreSQL's searches. Back to back, each search waits for a step and then scans the rest,
+so nothing can end before the build has, at about 20 ms for the words. Only stored postings, or a build on several cores, would change that.
+
+The price is a build for an owner who searches only once. The builder takes only free room on the shelf, so such owners displace nobody.
+
 ## Left
 
-- The first search is still a scan, and the next four take up to twice as long. A fused one then takes two to twelve times as long as in PostgreSQL, whose index is stored.
+- The first search is still a scan. A fused one takes two to five times as long as in PostgreSQL, whose index is stored.
 - After an erase, a search passes over all rows: 64 ms in place of 8 over 100,000. The evidence names no revision.
 - A search by embedding over 3,000 spends about half its time on fetching some fifteen embeddings from Pebble. Over 100,000 it waits for 38 MB of memory.
 - The scan stays, since only it takes bounded memory whatever the owner's size. It is also what the tests hold the index against.

@@ -107,3 +107,40 @@ func TestOnlyASecondSearchMakesAnIndexAndAPurgeDropsIt(t *testing.T) {
 		t.Errorf("a purge has left %d bytes", bytes())
 	}
 }
+
+func TestALargeIndexIsMadeAfterTheFirstSearchAndBesideLaterOnes(t *testing.T) {
+	const records, leastBytes = 3000, 3000 * 40
+	search := wire.Op{Kind: wire.Search, Query: "w7", Embedding: memory.VectorOf([]float32{1, 7}), Limit: 3}
+	keysOf := func(result wire.Result) (keys []string) {
+		if err := result.Records.Each(func(r memory.Record) { keys = append(keys, r.Key) }); err != nil {
+			t.Fatal(err)
+		}
+		return keys
+	}
+	for name, beside := range map[string][]wire.Op{"alone": nil, "in a batch that writes": {put("note", time.Hour)}} {
+		c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.CacheBytes = 64 << 20 })
+		m := c.members[0]
+		for first := 0; first < records; first += 500 {
+			var puts []wire.Op
+			for i := first; i < first+500; i++ {
+				op := put(fmt.Sprint(i), time.Hour)
+				op.Value, op.Embedding = fmt.Appendf(nil, `"w%d"`, i), memory.VectorOf([]float32{1, float32(i)})
+				puts = append(puts, op)
+			}
+			c.do(get("k"))
+			m.submit(c.request(puts...))
+			c.wait(time.Second)
+		}
+		first := m.submit(c.request(append([]wire.Op{search}, beside...)...))
+		c.wait(time.Second)
+		if got := keysOf(first.Results[0]); got[0] != "7" || m.node.ShelfBytes() < leastBytes {
+			t.Fatalf("%s: the first search found %v, and left %d bytes", name, got, m.node.ShelfBytes())
+		}
+		built := m.node.ShelfBytes()
+		c.do(wire.Op{Kind: wire.EraseKey, Key: "7"})
+		got := keysOf(c.do(search))
+		if c.wait(time.Second); len(got) != 3 || slices.Contains(got, "7") || m.node.ShelfBytes() > built*11/10 {
+			t.Errorf("%s: after an erase it finds %v, and has grown from %d to %d bytes", name, got, built, m.node.ShelfBytes())
+		}
+	}
+}

@@ -69,6 +69,7 @@ func (req *request) Finish(resp *wire.Response) {
 	if deadRun := resp.DeadRun; deadRun.Revision != 0 {
 		s.node.loop.Post(func(time.Duration) { s.upkeep.NoteDeadRun(deadRun) })
 	}
+	s.reads.BuildIndex(&req.Request, resp)
 	switch refusal, again := s.evidence.CheckRead(req.wire(), resp); {
 	case again:
 		s.onLoop(req, func(time.Duration) { req.Finish(resp) })

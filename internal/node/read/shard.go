@@ -52,9 +52,10 @@ func NewServer(host Host, store *packed.Store, cacheBytes int64, cores int) *Ser
 type Shard struct {
 	Horizon *horizon.Shard
 
-	server *Server
-	loads  loads
-	latest atomic.Pointer[shard.State]
+	server   *Server
+	loads    loads
+	builders builders
+	latest   atomic.Pointer[shard.State]
 
 	// mu makes a commit and its state one step, so that a read gets its rows and
 	// the shard's time and rules from one moment.
@@ -66,7 +67,10 @@ type Shard struct {
 
 // NewShard returns a Shard that needs a Commit before it serves.
 func (s *Server) NewShard() *Shard {
-	return &Shard{Horizon: s.horizon.NewShard(), server: s, loads: loads{waiting: map[memory.Hash][]func(bool){}}, readErases: map[memory.Hash]int{}}
+	return &Shard{
+		Horizon: s.horizon.NewShard(), server: s, readErases: map[memory.Hash]int{},
+		loads: loads{waiting: map[memory.Hash][]func(bool){}}, builders: builders{owners: map[string]bool{}},
+	}
 }
 
 // State returns the latest that was committed. It does not wait for a commit under way.

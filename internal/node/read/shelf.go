@@ -14,7 +14,7 @@ import (
 // the rewrites that a walk has sorted. The store's cache does without that memory. It is safe for
 // concurrent use.
 //
-// To make an index costs as much as a few scans. So only a scope's second read makes one, and it
+// To make an index costs as much as a few scans. So a scope's first read makes none, and one
 // displaces only those that nobody has used since the read before. Owners who come in turn then
 // do not drive each other out.
 type shelf struct {
@@ -58,6 +58,9 @@ func (s *shelf) open(limit int, lend func(bytes int64)) {
 	s.limit, s.lend, s.returned.L, s.books = limit, lend, &s.mu, map[scope]*book{}
 }
 
+// unnoticed is the time of a loan that is no read. It adds no book, and gives none a claim to more room or a longer life.
+const unnoticed time.Duration = -1
+
 // borrow returns nil if a scope should have no content. While another read has the book, it
 // waits for as long as it is patient.
 func (s *shelf) borrow(of scope, now time.Duration, patient func() bool) *book {
@@ -65,11 +68,16 @@ func (s *shelf) borrow(of scope, now time.Duration, patient func() bool) *book {
 	defer s.mu.Unlock()
 	for {
 		switch b := s.books[of]; {
+		case b == nil && now == unnoticed:
+			return nil
 		case b == nil:
 			if s.add(of, now); s.books[of] == nil || !of.Listing { // whose index costs no more than its scan
 				return nil
 			}
 			continue
+		case !b.out && now == unnoticed:
+			b.out = true
+			return b
 		case !b.out:
 			s.byUse.MoveToFront(b.element)
 			b.out, b.usedAt, b.beforeAt = true, max(now, b.usedAt), b.usedAt

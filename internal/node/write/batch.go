@@ -153,6 +153,7 @@ func (w *Write) runReads(confirmAt time.Duration, outcome shard.Outcome) {
 			return
 		}
 		w.EndByDeadline(resp, s.Clock)
+		s.rows.BuildIndex(w.Request, resp)
 		if w.Validity < wire.BatchValidity && showsReplaced(w.wire(), resp) {
 			w.Validity = wire.BatchValidity // answerFresh extends the reply's to this
 		}

@@ -106,9 +106,20 @@ type View struct {
 	source Source
 }
 
-// Open returns nil if the Index is of no use to this read.
+// Open returns nil if the Index is of no use to this read. A column that lacks more than StepRecords is left to Extend.
 func (x *Index) Open(source Source, wants Wants, room Room) *View {
-	u, stamp := update{View: View{source: source}, index: x, room: room, wants: wants}, source.Stamp()
+	return x.open(&update{View: View{source: source}, index: x, room: room, wants: wants})
+}
+
+// Extend takes StepRecords into the columns that are wanted, and reports whether another call would take more.
+func (x *Index) Extend(source Source, wants Wants, room Room) (more bool) {
+	u := &update{View: View{source: source}, index: x, room: room, wants: wants, builds: true}
+	x.open(u)
+	return u.hasMore
+}
+
+func (x *Index) open(u *update) *View {
+	source, stamp := u.source, u.source.Stamp()
 	known := len(x.versions)
 	for known > 0 && !x.versions[known-1].stamp.precedes(&stamp) {
 		known--
@@ -117,6 +128,7 @@ func (x *Index) Open(source Source, wants Wants, room Room) *View {
 		u.contents = x.versions[known-1]
 	}
 	if known < len(x.versions) {
+		u.hasMore = u.builds // a search has brought it past this snapshot
 		return u.aside(stamp)
 	}
 	changed, ok := u.catchUp(stamp)
@@ -157,6 +169,9 @@ type update struct {
 	room     Room
 	wants    Wants
 	replaced bool // earlier versions would hold much that this one does not
+
+	builds  bool // no caller waits for it
+	hasMore bool // a column has grown, and has yet to cover all
 }
 
 // aside brings an earlier version up to date for one read, and leaves the Index as it is.
@@ -194,19 +209,21 @@ func (u *update) insist(lacks *int, more int) bool {
 	return u.claim(lacks, more)
 }
 
-// stepRecords is how many records a column takes in at a time. A read that is cut short leaves its whole steps to the next.
-const stepRecords = 2048
+// StepRecords is how many records a column takes in at a time.
+const StepRecords = 512
 
-// extend takes in a quarter of a large catalog, which costs about as much as a scan of it all.
 func (u *update) extend() {
-	share := max(u.len()/4+1, 512)
-	inSteps := func(wanted bool, from int, step func(to int) bool) {
-		for last := min(from+share, u.len()); wanted && from < last; wanted = step(from) {
-			from = min(from+stepRecords, last)
+	step := func(wanted bool, from int, take func(to int) bool) {
+		lacking := u.len() - from
+		if !wanted || lacking == 0 || lacking > StepRecords && !u.builds {
+			return
+		}
+		if take(from+min(lacking, StepRecords)) && lacking > StepRecords {
+			u.hasMore = true
 		}
 	}
-	inSteps(u.wants.Words, u.words.covers(), u.extendWords)
-	inSteps(u.wants.Embeddings, u.embeddings.covers, u.extendEmbeddings)
+	step(u.wants.Words, u.words.covers(), u.extendWords)
+	step(u.wants.Embeddings, u.embeddings.covers, u.extendEmbeddings)
 }
 
 // compact drops the dead records, and numbers the others anew.

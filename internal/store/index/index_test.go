@@ -86,8 +86,8 @@ func anyRoom(int) bool { return true }
 // whole returns an Index that covers all of a log.
 func whole(l *log, wants Wants) *Index {
 	x := new(Index)
-	for range 4 {
-		x.Open(l, wants, anyRoom)
+	for more := true; more; {
+		more = x.Extend(l, wants, anyRoom)
 	}
 	return x
 }
@@ -156,7 +156,11 @@ func TestAnIndexKeepsToItsRoom(t *testing.T) {
 		x, before := new(Index), heapBytes()
 		for n := 10_000; n <= len(records); n += 250 {
 			l := &log{records: records[:n], window: 10_000}
-			got := x.Open(l, Wants{true, true, true}, func(bytes int) bool { return bytes <= room }).Search("w1 w50", records[0].embedding, 5).Best
+			fits := func(bytes int) bool { return bytes <= room }
+			for range 6 {
+				x.Extend(l, Wants{true, true, true}, fits)
+			}
+			got := x.Open(l, Wants{true, true, true}, fits).Search("w1 w50", records[0].embedding, 5).Best
 			if n%2000 != 0 {
 				continue
 			}

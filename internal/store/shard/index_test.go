@@ -45,10 +45,24 @@ type standpoint struct {
 	packed.Reader
 }
 
-func (at standpoint) read(req *wire.Request, present memory.Time, indexes shard.Indexes, pace search.Pace) shard.Found {
+func (at standpoint) admit(req *wire.Request) (shard.Admission, *wire.Response) {
 	anyone, _ := new(access.Keyring).Identify(access.Plain, nil)
 	permit, _ := anyone.Permit(req, 0)
-	admission, refusal := at.Admit(req, permit)
+	return at.Admit(req, permit)
+}
+
+// build takes a step on the index of a search, as a node does between reads.
+func (at standpoint) build(req *wire.Request, indexes shard.Indexes, pace search.Pace) (more bool) {
+	admission, refusal := at.admit(req)
+	if refusal != nil {
+		return false
+	}
+	found := admission.WithIndexes(indexes).WithPace(pace).Building().Read(wire.MaxRecordsBytes, at.Reader, 0, nil)
+	return found.Response != nil && found.Response.LackedIndex != nil
+}
+
+func (at standpoint) read(req *wire.Request, present memory.Time, indexes shard.Indexes, pace search.Pace) shard.Found {
+	admission, refusal := at.admit(req)
 	if refusal != nil {
 		return shard.Found{Response: refusal}
 	}
@@ -114,6 +128,9 @@ func (s *sceptic) ask(r *replica, req *wire.Request) {
 	}
 	if cut := (&cutReader{now.Reader, s.IntN(1 << s.IntN(10))}); s.oneIn(5) {
 		standpoint{now.State, cut}.read(req, 0, s.lend, cut.allows)
+	}
+	if cut := (&cutReader{now.Reader, 1 << s.IntN(16)}); s.oneIn(4) {
+		standpoint{now.State, cut}.build(req, s.lend, cut.allows)
 	}
 	s.found += s.check(r, now, req, now.Time().Add(pick(s.dice, []time.Duration{0, 0, time.Second})))
 	if s.oneIn(4) {
@@ -347,9 +364,11 @@ func TestWritesBetweenSearchesCostNoScan(t *testing.T) {
 		return bytes
 	}
 	scan := cost(nil)
-	for range 2 { // which complete the index
-		cost(l.lend)
-	}
+	b.view(func(r packed.Reader) {
+		for more := true; more; {
+			more = (standpoint{b.state, r}).build(req, l.lend, nil)
+		}
+	})
 	for name, ops := range map[string][]wire.Op{
 		"a new record":   {put("n/new", `"w1"`, forever)},
 		"an overwrite":   {put("n/0/5", `"w1"`, ttl(time.Hour))},

@@ -99,6 +99,12 @@ var readBugs = []bug{
 		test:    test{"node", "TestIndexesChangeNoSearch"},
 	},
 	{
+		name: "index-is-never-built", promise: check.Available,
+		mistake: "A search in a batch that writes starts no builder, so each one scans.",
+		edits:   []edit{{"node/write/batch.go", `s.rows.BuildIndex(w.Request, resp)`, ``}},
+		test:    test{"node", "TestALargeIndexIsMadeAfterTheFirstSearchAndBesideLaterOnes"},
+	},
+	{
 		name: "index-outlasts-a-purge", promise: check.Gone,
 		mistake: "A purge leaves the indexes alone.",
 		edits:   []edit{{"node/keeper.go", `k.n.reads.Purge()`, ``}},

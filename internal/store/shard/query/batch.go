@@ -81,7 +81,7 @@ func (s Shard) Complete(r packed.Reader, req *wire.Request, applied *wire.Respon
 			*result = wire.Result{Err: err}
 		}
 	}
-	resp.FirstDeadline, resp.Taken = v.FirstDeadline(), rd.taken(resp.Results)
+	resp.FirstDeadline, resp.Taken, resp.LackedIndex = v.FirstDeadline(), rd.taken(resp.Results), rd.lackedIndex
 	return &resp, rd.err()
 }
 

@@ -2,6 +2,7 @@ package query
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -22,19 +23,60 @@ type Subject struct {
 // Indexes calls use with a Subject's index, unless it should have none. Nobody else has that meanwhile.
 type Indexes func(of Subject, use func(*index.Index, index.Room))
 
-// indexed returns the selection's index, or nil if it is to be scanned.
-func (s *selection) indexed(wants index.Wants) (view *index.View) {
-	if s.indexes == nil || s.op.Only != nil || s.walk.found != nil {
-		return nil
-	}
-	subject := Subject{Place: s.owner.Place(), Owner: s.req.Owner, Namespace: s.scope, Listing: wants.Namespaces}
+func (s *selection) subject(listing bool) Subject {
+	subject := Subject{Place: s.owner.Place(), Owner: s.req.Owner, Namespace: s.scope, Listing: listing}
 	if s.filter != nil {
 		subject.Filter = string(s.op.Filter)
 	}
-	if (subject.Listing || s.filter != nil) && s.view.Names.Open() != nil {
+	if (listing || s.filter != nil) && s.view.Names.Open() != nil {
 		subject.NewNames = s.req.Lease.Versions.App >= s.rules.Migration.Version
 	}
+	return subject
+}
+
+// columns returns those that a search needs.
+func (s *selection) columns() index.Wants {
+	return index.Wants{Words: s.op.Query != "", Embeddings: s.op.Embedding != nil}
+}
+
+func (s *selection) mayUseIndex() bool {
+	return s.indexes != nil && s.op.Only == nil && s.walk.found == nil
+}
+
+// noteLackedIndex leaves out a filter that is new, since it may be another each time.
+func (s *selection) noteLackedIndex() {
+	if !s.mayUseIndex() {
+		return
+	}
+	op := &wire.Op{Kind: wire.Search, Namespace: s.scope.Clone(), Limit: 1}
+	if s.filterHasIndex {
+		op.Filter = slices.Clone(s.op.Filter)
+	}
+	if s.op.Query != "" {
+		op.Query = "any"
+	}
+	if s.op.Embedding != nil {
+		op.Embedding = memory.VectorOf([]float32{1})
+	}
+	s.lackedIndex = op
+}
+
+func (s *selection) extendIndex() {
+	s.indexes(s.subject(false), func(x *index.Index, room index.Room) {
+		if x.Extend(source{s}, s.columns(), room) {
+			s.lackedIndex = s.op
+		}
+	})
+}
+
+// indexed returns the selection's index, or nil if it is to be scanned.
+func (s *selection) indexed(wants index.Wants) (view *index.View) {
+	if !s.mayUseIndex() {
+		return nil
+	}
+	subject := s.subject(wants.Namespaces)
 	s.indexes(subject, func(x *index.Index, room index.Room) { view = x.Open(source{s}, wants, room) })
+	s.filterHasIndex = view != nil && s.filter != nil
 	if filter := s.filter; view == nil && filter != nil && !subject.Listing { // it may be another each time
 		s.filter = nil
 		view = s.indexed(wants)

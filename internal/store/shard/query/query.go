@@ -35,6 +35,8 @@ type Options struct {
 	Pace     search.Pace
 	Rewrites *Rewrites
 	Indexes  Indexes
+	// Builds has a search find nothing, and take a step on its index instead. While more are left, it has a LackedIndex.
+	Builds bool
 	// Report answers an operation that is about no record.
 	Report func(*barrier.Owner, *wire.Op, *wire.Result) (_ *memory.Error, corrupt error)
 }
@@ -70,6 +72,7 @@ func (s Shard) Read(r packed.Reader, req *wire.Request, place memory.Hash, optio
 		return Found{Response: wire.Refusal(refusal)}
 	}
 	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results, OwnerErasedAt: erasedAt, Era: rd.rules.Era(), FirstDeadline: v.FirstDeadline()}
+	resp.LackedIndex = rd.lackedIndex
 	if req.Ops[0].Kind == wire.Recall { // a name's former place may be another tenant's
 		resp.Epoch, resp.OwnerErasedAt = 0, 0
 	}
@@ -102,9 +105,11 @@ type reading struct {
 	twins  rekey.Twins
 	mapped []byte // the latest value that was put into its other layout
 
-	rewrites  *Rewrites // or nil
-	indexes   Indexes   // or nil
-	selection selection // of the Op in hand, if that scans
+	rewrites    *Rewrites // or nil
+	indexes     Indexes   // or nil
+	builds      bool
+	lackedIndex *wire.Op
+	selection   selection // of the Op in hand, if that scans
 
 	export *imports.Export // nil until a record needs it
 
@@ -122,7 +127,7 @@ func (r *reading) begin(s Shard, o *barrier.Owner, req *wire.Request, options Op
 	r.rules, r.converting, r.view, r.owner, r.req = s.Rules, s.Converting, o.View(), o, req
 	r.threads = s.Threads
 	r.most, r.slow, r.pace, r.rewrites, r.report = options.Most, options.Slow, options.Pace, options.Rewrites, options.Report
-	r.present, r.indexes = options.Present, options.Indexes
+	r.present, r.indexes, r.builds = options.Present, options.Indexes, options.Builds
 }
 
 // A readingMemory is what a read needs only while it runs.

@@ -24,6 +24,9 @@ type selection struct {
 	misfit search.Misfit
 	ended  bool // the caller of hits wants no more
 	page   page
+
+	valuesRead, embeddingsRead int
+	filterHasIndex             bool
 }
 
 // scanBytes is what any scan counts for, since one of embeddings may touch no stored key.

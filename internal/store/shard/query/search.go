@@ -18,7 +18,14 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 	if s.rehearsal {
 		return nil
 	}
+	if s.builds {
+		s.extendIndex()
+		return nil
+	}
 	best, scale := s.rankAgain()
+	if max(s.valuesRead, s.embeddingsRead) > index.StepRecords {
+		s.noteLackedIndex()
+	}
 	slow := s.tooSlow()
 	if s.misfit != (search.Misfit{}) && s.op.Only == nil {
 		return s.errMisfit()
@@ -68,7 +75,7 @@ func (s *selection) empty() bool {
 
 func (s *selection) rank(scale *search.Scale) []search.Hit {
 	op, keep := s.op, s.op.Offset+s.op.Limit
-	if view := s.indexed(index.Wants{Words: op.Query != "", Embeddings: op.Embedding != nil}); view != nil {
+	if view := s.indexed(s.columns()); view != nil {
 		if r := view.Search(op.Query, op.Embedding, keep); r != nil {
 			*scale, s.misfit = r.Scale, r.Misfit
 			return r.Best
@@ -143,7 +150,12 @@ func (s *selection) byEmbedding(hits iter.Seq[hit], keep int) *search.Nearest {
 }
 
 func (s *selection) embeddingsOf(hits iter.Seq[hit]) iter.Seq2[uint64, memory.Vector] {
-	return s.owner.Embeddings(func(yield func(barrier.Live) bool) { hits(func(h hit) bool { return yield(h.Live) }) })
+	return s.owner.Embeddings(func(yield func(barrier.Live) bool) {
+		hits(func(h hit) bool {
+			s.embeddingsRead++
+			return yield(h.Live)
+		})
+	})
 }
 
 func (s *selection) byText(scale *search.Scale, hits iter.Seq[hit], keep int) []search.Hit {
@@ -153,7 +165,10 @@ func (s *selection) byText(scale *search.Scale, hits iter.Seq[hit], keep int) []
 // valuesOf takes each value in its stored layout: another differs only in the names of fields.
 func (s *selection) valuesOf(hits iter.Seq[hit]) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		offer := func(revision uint64, value []byte) bool { return s.pace.Allows(len(value)) && yield(revision, value) }
+		offer := func(revision uint64, value []byte) bool {
+			s.valuesRead++
+			return s.pace.Allows(len(value)) && yield(revision, value)
+		}
 		hits(func(h hit) bool { return h.Unindexed() || offer(h.Revision(), h.Value()) })
 	}
 }
