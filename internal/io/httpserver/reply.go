@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -79,14 +80,26 @@ func (x *Exchange) WriteHeader(status int) {
 	}
 
 	r.add("HTTP/1.1 ", strconv.Itoa(status), " ", http.StatusText(status), "\r\n")
-	for name, values := range r.header {
-		for _, value := range values {
+	r.addFields()
+	r.add("\r\n")
+}
+
+// addFields keeps one order, with the length last. A client then knows a head again by its bytes, and need not parse it.
+func (r *reply) addFields() {
+	names := make([]string, 0, 16)
+	for name := range r.header {
+		if name != "Content-Length" {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range append(names, "Content-Length") {
+		for _, value := range r.header[name] {
 			if httpguts.ValidHeaderFieldValue(value) {
 				r.add(name, ": ", value, "\r\n")
 			}
 		}
 	}
-	r.add("\r\n")
 }
 
 // isLast includes a connection whose next request could be too old to date.
