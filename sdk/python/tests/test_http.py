@@ -12,7 +12,7 @@ import uvloop
 from lethe import UnavailableError
 from lethe._async_http import AsyncPool
 from lethe._http import BlockingPool
-from lethe._messages import NoReply, Request, route
+from lethe._messages import NoReply, ReplyReader, Request, route
 
 OK = b"HTTP/1.1 200 OK\r\nlethe-valid-for-ms: 50\r\n"
 WHOLE = OK + b"Content-Length: 2\r\n\r\nhi"
@@ -180,3 +180,50 @@ def test_a_loop_that_races_no_addresses_looks_up_no_address():
         return connect.call_count, look_up.call_count
 
     assert asyncio.run(send()) == (1, 0)
+
+
+def test_a_known_head_is_read_as_a_new_one_is():
+    """Each case follows a reply that begins like it, whole or cut anywhere."""
+    start = OK + b"Content-Length: "
+
+    def read(reader, parts):
+        try:
+            replies = [reply for part in parts if (reply := reader.feed(part))]
+        except ConnectionError:
+            return None
+        return replies, bool(replies) and reader.reusable
+
+    for rest in [
+        b"2\r\n\r\nno",
+        b"0\r\n\r\n",
+        b"0",
+        b"3\r\n\r\nno",
+        b"1\r\n\r\nno",
+        b"02\r\n\r\nno",
+        b"2\r\nConnection: close\r\n\r\nno",
+        b"2\r\nTransfer-Encoding: chunked\r\n\r\nno",
+        b"2\r\nLethe-Route: 1 2\r\n\r\nno",
+        b"%d\r\n\r\n%b" % (len(WHOLE), WHOLE),
+    ]:
+        data = start + rest
+        for cut in range(len(data)):
+            parts, known = [part for part in (data[:cut], data[cut:]) if part], ReplyReader()
+            assert known.feed(WHOLE).body == b"hi"
+            assert read(known, parts) == read(ReplyReader(), parts)
+
+
+def test_a_body_is_not_taken_for_a_known_reply():
+    reader = ReplyReader()
+    reader.feed(WHOLE)
+    assert reader.feed(OK + b"Content-Length: %d\r\n\r\n" % len(WHOLE)) is None
+    assert reader.feed(WHOLE).body == WHOLE
+
+
+def test_a_gateways_heads_are_seldom_parsed(other, owner, monkeypatch):
+    parsed, parse = [], ReplyReader._parse
+    monkeypatch.setattr(ReplyReader, "_parse", lambda reader, data: parsed.append(data) or parse(reader, data))
+    for _ in range(30):
+        other.get(owner, [], "k")
+    heads = [data.partition(b"\r\n\r\n")[0] for data in parsed]
+    seconds = {line for head in heads for line in head.split(b"\r\n") if line.startswith(b"Lethe-Date")}
+    assert len(heads) == len(seconds) < 30

@@ -14,7 +14,7 @@ from typing import Any, TypeVar, cast
 from weakref import WeakSet
 
 from ._http import CONNECTIONS, READ_BYTES, not_connected
-from ._messages import NoReply, Reply, ReplyReader, Request, Server, route, serialize
+from ._messages import NoReply, Reply, ReplyReader, Request, Server, Target
 from ._together import Together
 
 T = TypeVar("T")
@@ -44,7 +44,7 @@ class _Connection(asyncio.BufferedProtocol):
         if self._outcome is None:  # it would pass for the next reply
             return self.transport.abort()
         try:
-            reply = self._reader.feed(self._buffer[:nbytes])
+            reply = self._reader.feed(self._buffer[:nbytes].tobytes())
         except OSError as cause:
             return self.fail(cause)
         if reply:
@@ -119,6 +119,7 @@ class AsyncPool:
         self.together = Together(self.send)
         self._tls, self._common_headers, self._loop = tls, common_headers, asyncio.get_running_loop()
         self._idle: dict[Server, list[_Connection]] = defaultdict(list)
+        self._targets: dict[str, tuple[Target, list[_Connection]]] = {}
         self._buffer = memoryview(bytearray(READ_BYTES))  # each connection empties it at once
         self._pid = os.getpid()
         self._closer = _closer(self._idle)
@@ -126,13 +127,12 @@ class AsyncPool:
     async def send(self, request: Request) -> Reply | NoReply:
         now = self._loop.time()
         try:
-            server, head = route(request.url)
-            idle = self._idle[server]
-            connection = _reuse(idle, now) or await self._connect(server, request.timeout)
+            target, idle = self._targets.get(request.url) or self._add_target(request.url)
+            connection = _reuse(idle, now) or await self._connect(target.server, request.timeout)
         except (OSError, UnicodeError) as cause:
             return not_connected(cause)
         outcome: asyncio.Future[Reply | NoReply] = self._loop.create_future()
-        connection.begin(serialize(head + self._common_headers, request), outcome)
+        connection.begin(target.serialize(request), outcome)
         alarm = self._loop.call_at(now + request.timeout, connection.fail)
         try:
             return await outcome
@@ -144,6 +144,10 @@ class AsyncPool:
             if not connection.transport.is_closing():
                 connection.idle_since = now
                 idle.append(connection)
+
+    def _add_target(self, url: str) -> tuple[Target, list[_Connection]]:
+        target = Target(url, self._common_headers)
+        return self._targets.setdefault(url, (target, self._idle[target.server]))
 
     async def _connect(self, server: Server, patience: float) -> _Connection:
         if server.secure:

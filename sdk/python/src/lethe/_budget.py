@@ -28,7 +28,7 @@ class Budget:
     def __init__(self) -> None:
         self._accounts: dict[Hashable, _Account] = {}
         self._tidy_at = 0.0
-        self.in_use = False  # until the first refusal, calls need not ask
+        self.in_use = False  # while no refusal is remembered, calls need not ask
 
     def take(self, parties: Sequence[Hashable], now: float, patience: float, *, overtaken: bool) -> float:
         """Pays for an attempt, or gives the seconds until its place in line. An overtaken call gets neither."""
@@ -65,4 +65,5 @@ class Budget:
         if now >= self._tidy_at:
             self._tidy_at = now + _MEMORY
             self._accounts = {party: each for party, each in self._accounts.copy().items() if now < each.until}
+            self.in_use = bool(self._accounts)
         return [account for account in map(self._accounts.get, parties) if account and now < account.until]

@@ -1,23 +1,23 @@
 """Each call of the clients, as a plan. Durations are seconds."""
 
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
-from typing import Any, TypeVar
+from typing import Any
 
 from . import _decoding, _erases
 from ._clock import MAX_VALIDITY, Validity
 from ._decoding import Answer, answer
 from ._errors import ConflictError, LetheError, OutcomeUnknownError, error_for
+from ._json import encode_names
 from ._messages import QuickRead
 from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
 from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
 from ._session import Options, Plan, Session, StrayReplyError
 from ._together import MAX_RECORDS
 
-T = TypeVar("T")
-
+_LABELS = (list, tuple)
 _READS = (List, Get, Search)
 
 
@@ -56,14 +56,25 @@ def _result(owner: str, op: Operation, sent: Json, reply: Answer, validity: Vali
     return result
 
 
-def _is_scope(owner: object, namespace: object) -> bool:
-    return isinstance(owner, str) and isinstance(namespace, (list, tuple))
+# These two spare a read without options the way through an Operation, which would add a tenth to its cost.
 
 
-def _usual_read(session: Session, read: QuickRead, decode: Callable[[bytes, Validity], T]) -> Plan[T]:
-    """Spares a read without options the way through an Operation, which would add a tenth to its cost."""
-    options = Options(reads=True, quick=read)
-    return session._call("/v1/memories/" + read.verb, {"owner": read.owner, **read.body}, decode, options)
+def usual_get(session: Session, owner: str, namespace: tuple[str, ...], key: str) -> Plan[Found]:
+    def decode(data: bytes, validity: Validity) -> Found:
+        return _named(_decoding.found(answer(data), validity), (owner, namespace, key))
+
+    body = {"owner": owner, "namespace": [*namespace], "key": key}
+    options = Options(reads=True, quick=QuickRead(owner, "get", body, 1))
+    return session._send("/v1/memories/get", owner, encode_names(body, owner, key, *namespace), decode, options)
+
+
+def usual_list(session: Session, owner: str, namespace: tuple[str, ...], limit: int) -> Plan[Page]:
+    def decode(data: bytes, validity: Validity) -> Page:
+        return _within(_decoding.page(answer(data), validity), owner, namespace)
+
+    body = {"owner": owner, "namespace": [*namespace], "limit": limit}
+    options = Options(reads=True, quick=QuickRead(owner, "list", body, limit))
+    return session._send("/v1/memories/list", owner, encode_names(body, owner, *namespace), decode, options)
 
 
 def single(
@@ -74,12 +85,13 @@ def single(
 
     path = "/v1/erase" if isinstance(op, EraseKey) else "/v1/memories/" + op.verb
     body, options = op.body(), _options((op,), valid_for, idempotency_key)
+    body["owner"] = owner
     slow = options.writes or options.scans or options.renews or body.get("offset") or body.get("with_embeddings")
     if not slow and isinstance(owner, str):
         records = body.get("limit", 1)
         if isinstance(records, int) and 0 < records < MAX_RECORDS:
             options.quick = QuickRead(owner, op.verb, body, records)
-    return session._call(path, {"owner": owner, **body}, decode, options)
+    return session._call(path, body, decode, options)
 
 
 def put(
@@ -179,10 +191,8 @@ def get(
     valid_for: float | None = None,
 ) -> Plan[Found]:
     """Reads one memory. Here and in list and search, refresh_ttl starts the lifetime of what is read over."""
-    if not (with_embeddings or refresh_ttl) and valid_for is None and _is_scope(owner, namespace):
-        name = owner, tuple(namespace), key
-        read = QuickRead(owner, "get", {"namespace": [*namespace], "key": key}, 1)
-        return _usual_read(session, read, lambda data, valid: _named(_decoding.found(answer(data), valid), name))
+    if not (with_embeddings or refresh_ttl) and valid_for is None and type(owner) is str and type(namespace) in _LABELS:
+        return usual_get(session, owner, tuple(namespace), key)
     op = Get(namespace, key, with_embeddings=with_embeddings, refresh_ttl=refresh_ttl)
     return single(session, owner, op, valid_for=valid_for)
 
@@ -207,18 +217,10 @@ def list_page(
 
     In either order by key, start and end leave the memories with start <= key < end.
     """
-    if (
-        (filter, cursor, order, start, end, valid_for) == (None,) * 6
-        and not (offset or with_embeddings or refresh_ttl)
-        and type(limit) is int
-        and 0 < limit < MAX_RECORDS
-        and _is_scope(owner, namespace)
-    ):
-        scope = tuple(namespace)
-        read = QuickRead(owner, "list", {"namespace": [*namespace], "limit": limit}, limit)
-        return _usual_read(
-            session, read, lambda data, valid: _within(_decoding.page(answer(data), valid), owner, scope)
-        )
+    is_plain = filter is None and valid_for is None and cursor is order is start is end is None
+    is_small = type(limit) is int and 0 < limit < MAX_RECORDS and not (offset or with_embeddings or refresh_ttl)
+    if is_plain and is_small and type(owner) is str and type(namespace) in _LABELS:
+        return usual_list(session, owner, tuple(namespace), limit)
     op = List(
         namespace,
         filter=filter,

@@ -33,10 +33,8 @@ def _this_loop() -> tuple[int, asyncio.AbstractEventLoop]:
     return os.getpid(), asyncio.get_running_loop()
 
 
-def _advancer(plan: Plan[T], overtaken_by: float) -> Callable[[Any], Request | float]:
-    """Gives plan.send, for a call that has had its turn while many came so much later."""
-    if overtaken_by <= _OVERTAKEN_AFTER:
-        return plan.send
+def _overtaken(plan: Plan[T]) -> Callable[[Any], Request | float]:
+    """Gives plan.send, for a call that has had its turn while many came much later."""
     context = copy_context()
     context.run(overtaken.set, True)
     return lambda outcome: context.run(plan.send, outcome)
@@ -53,18 +51,22 @@ class Runner(Session):
     def _async_pools(self) -> dict[tuple[int, asyncio.AbstractEventLoop], AsyncPool]:
         return {}
 
+    @functools.cached_property
+    def _turn_patience(self) -> float:
+        return min(self._timeout / 10, _TURN_PATIENCE)
+
     def _pool(self) -> BlockingPool:
         # A forked child that used its parent's connections could be handed the parent's replies.
         pid = os.getpid()
         return self._pools.get(pid) or self._pools.setdefault(pid, BlockingPool(self._tls, self._common_headers()))
 
     def _run(self, plan: Plan[T]) -> T:
-        pool = self._pool()
+        pool = self._pools.get(os.getpid()) or self._pool()
         outcome = None
         pool.arrivals.append(arrival := elapsed())
-        has_turn = pool.take_turn(min(self._timeout / 10, _TURN_PATIENCE))
+        has_turn = pool.take_turn(self._turn_patience)
         try:
-            advance = _advancer(plan, pool.arrivals[0] - arrival)
+            advance = _overtaken(plan) if pool.arrivals[0] - arrival > _OVERTAKEN_AFTER else plan.send
             while True:
                 if isinstance(step := advance(outcome), Request):
                     outcome = pool.send(step)
@@ -82,7 +84,7 @@ class Runner(Session):
         outcome = None
         pool.arrivals.append(arrival := elapsed())
         async with pool.turn:
-            advance = _advancer(plan, pool.arrivals[0] - arrival)
+            advance = _overtaken(plan) if pool.arrivals[0] - arrival > _OVERTAKEN_AFTER else plan.send
             while True:
                 try:
                     step = advance(outcome)

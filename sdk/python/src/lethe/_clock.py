@@ -34,6 +34,7 @@ class ClusterClock:
     """Carries the gateways' time forward on elapsed, since this machine's wall clock may be set at any moment."""
 
     _origin: float | None = None
+    last_date: str | None = None  # to observe it again would tell less than a second more
 
     @property
     def origin(self) -> float:
@@ -43,6 +44,7 @@ class ClusterClock:
     def observe(self, date: str | None, sent: float) -> None:
         """Moves only as far as a reply's date, which is cut to seconds, proves it wrong. A slow reply does no harm."""
         if date and (theirs := _timestamp(date)) is not None:
+            self.last_date = date
             self._origin = min(max(self.origin, theirs - elapsed()), theirs + 1 - sent)
 
 

@@ -69,13 +69,16 @@ def given(field: T | UnsetType) -> T:
 
 
 def found(reply: Answer, validity: Validity) -> Found:
-    erased_ago = reply.owner_erased_seconds_ago
-    return Found(given(reply.memory), given(reply.epoch), validity, given(reply.owner_id), erased_ago, reply.era)
+    if reply.memory is UNSET or reply.epoch is UNSET or reply.owner_id is UNSET:
+        raise ValueError("a field is missing")
+    return Found(reply.memory, reply.epoch, validity, reply.owner_id, reply.owner_erased_seconds_ago, reply.era)
 
 
 def page(reply: Answer, validity: Validity) -> Page:
-    memories, erased_ago = given(reply.memories), reply.owner_erased_seconds_ago
-    return Page(memories, reply.cursor, given(reply.epoch), validity, given(reply.owner_id), erased_ago, reply.era)
+    if reply.memories is UNSET or reply.epoch is UNSET or reply.owner_id is UNSET:
+        raise ValueError("a field is missing")
+    erased_ago = reply.owner_erased_seconds_ago
+    return Page(reply.memories, reply.cursor, reply.epoch, validity, reply.owner_id, erased_ago, reply.era)
 
 
 def written(reply: Answer, _: Validity) -> Written:

@@ -11,7 +11,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 
 from ._clock import elapsed
-from ._messages import NoReply, Reply, ReplyReader, Request, Server, route, serialize
+from ._messages import NoReply, Reply, ReplyReader, Request, Server, Target
 
 CONNECTIONS = 64
 READ_BYTES = 120 << 10  # from 128 KiB on, each buffer might be mapped anew
@@ -89,6 +89,7 @@ class BlockingPool:
     def __init__(self, tls: ssl.SSLContext | None, common_headers: str = "") -> None:
         self._tls, self._common_headers = tls, common_headers
         self._idle: dict[Server, deque[_Connection]] = defaultdict(deque)
+        self._targets: dict[str, tuple[Target, deque[_Connection]]] = {}
         weakref.finalize(self, _close_all, self._idle)
         self.arrivals: deque[float] = deque(maxlen=CONNECTIONS)  # of the latest calls
         self._turns: queue.SimpleQueue[bool] = queue.SimpleQueue()
@@ -100,10 +101,14 @@ class BlockingPool:
         """Keeps a flood of threads from opening a connection each, which costs a gateway more than their calls.
 
         A call that gets no turn goes ahead without one, since the others may all be waiting for one shard.
-        Those leave the line one by one. Hundreds that woke together would only fight for the interpreter's lock.
         """
-        with contextlib.suppress(queue.Empty):
+        try:
             return self._turns.get_nowait()
+        except queue.Empty:
+            return self._wait_for_turn(patience)
+
+    def _wait_for_turn(self, patience: float) -> bool:
+        """Those that get none leave one by one. Hundreds that woke together would fight for the interpreter's lock."""
         deadline, in_line = elapsed() + patience, threading.Lock()
         with in_line:
             ahead, self._last_in_line = self._last_in_line, in_line
@@ -120,21 +125,24 @@ class BlockingPool:
     def send(self, request: Request) -> Reply | NoReply:
         deadline = elapsed() + request.timeout
         try:
-            server, head = route(request.url)
-            idle = self._idle[server]
-            connection = self._reuse(idle) or self._connect(server, deadline)
+            target, idle = self._targets.get(request.url) or self._add_target(request.url)
+            connection = self._reuse(idle) or self._connect(target.server, deadline)
         except (OSError, UnicodeError) as cause:
             return not_connected(cause)
         try:
-            return connection.exchange(serialize(head + self._common_headers, request), deadline)
+            return connection.exchange(target.serialize(request), deadline)
         except OSError as cause:
-            _close_all({server: idle})  # if its machine has restarted, each would cost a try
+            _close_all({target.server: idle})  # if its machine has restarted, each would cost a try
             return NoReply(cause, sent=True)
         finally:
             if connection.reusable and len(idle) < CONNECTIONS:
                 idle.append(connection)
             else:
                 connection.close()
+
+    def _add_target(self, url: str) -> tuple[Target, deque[_Connection]]:
+        target = Target(url, self._common_headers)
+        return self._targets.setdefault(url, (target, self._idle[target.server]))
 
     @staticmethod
     def _reuse(idle: deque[_Connection]) -> _Connection | None:

@@ -40,6 +40,7 @@ def _plain(value: object) -> Json:
     raise TypeError(f"it holds a {type(value).__name__}")
 
 
+_write = msgspec.json.Encoder().encode
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_plain)
 
 
@@ -47,10 +48,20 @@ def _quickly(body: Json) -> bytes | None:
     """msgspec would write NaN as null, and a set as a list. So its work counts only if it reads back the same."""
     try:
         marshal.dumps(body)  # which refuses subclasses: msgspec would overlook the order of an OrderedDict
-        data = msgspec.json.encode(body)
+        data = _write(body)
         return data if msgspec.json.decode(data) == body else None
     except Exception:
         return None
+
+
+def encode_names(body: Json, *names: Any) -> bytes:
+    """Spares a body the reading back if it has only these texts, and integers."""
+    try:
+        if len("".join(names)) < _MAX_BODY // 16 > len(names):  # the join refuses all but texts
+            return _write(body)
+    except (TypeError, ValueError):
+        pass
+    return encode(body)
 
 
 def encode(body: Json) -> bytes:

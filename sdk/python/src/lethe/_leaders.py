@@ -23,6 +23,8 @@ class Leaders:
         if (node := self._recent.get(owner) or self._earlier.get(owner)) is None:
             return None
         known = self._gateways.get(node)
+        if known is not None and not self._shunned_until[known]:
+            return known
         for gateway in self._strangers.copy() if known is None else (known,):
             if not (until := self._shunned_until[gateway]) or elapsed() >= until:
                 return gateway

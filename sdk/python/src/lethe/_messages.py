@@ -1,6 +1,5 @@
 """Requests and replies, and their form in HTTP/1.1. Both transports share them."""
 
-import functools
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 from urllib.parse import quote, urlsplit
@@ -10,10 +9,13 @@ from msgspec import Struct
 
 VALID_FOR = "Lethe-Valid-For-Ms"
 ROUTE = "Lethe-Route"
+DATE = "Lethe-Date"
 DIRECT = "Lethe-Direct"
 
 _FRAMING = ("Content-Length", "Transfer-Encoding")
-_WANTED = {name.lower().encode(): name for name in (VALID_FOR, ROUTE, DIRECT, "Lethe-Date", "Retry-After", *_FRAMING)}
+_WANTED = {name.lower().encode(): name for name in (VALID_FOR, ROUTE, DIRECT, DATE, "Retry-After", *_FRAMING)}
+_LENGTH = b"\r\nContent-Length: "
+_KNOWN_HEADS = 16
 
 
 class QuickRead(Struct):
@@ -22,6 +24,7 @@ class QuickRead(Struct):
     owner: str
     verb: str
     body: dict[str, Any]
+    """As it is sent alone, with its owner."""
     records: int
     """The most that it returns."""
 
@@ -41,7 +44,7 @@ class Request(Struct):
 class Reply(Struct):
     status: int
     headers: Mapping[str, str]
-    """Only those that a client heeds."""
+    """Only those that a client heeds. Several replies may share them."""
     body: bytes
     shared: bool = False
     """Whether it is one call's part of the reply to several."""
@@ -61,7 +64,6 @@ class Server(NamedTuple):
     secure: bool
 
 
-@functools.lru_cache(maxsize=8192)
 def route(url: str) -> tuple[Server, str]:
     """Also gives the first lines of a request."""
     parts = urlsplit(url)
@@ -71,10 +73,23 @@ def route(url: str) -> tuple[Server, str]:
     return Server(host, parts.port or (443 if secure else 80), secure), f"POST {path} HTTP/1.1\r\nHost: {authority}\r\n"
 
 
-def serialize(head: str, request: Request) -> bytes:
-    for name, value in request.headers.items():
-        head += f"{name}: {value}\r\n"
-    return f"{head}Content-Length: {len(request.body)}\r\n\r\n".encode() + request.body
+class Target:
+    """A URL, and the head of the latest request to it, which most often serves the next."""
+
+    def __init__(self, url: str, common_headers: str) -> None:
+        self.server, first_lines = route(url)
+        self._start = first_lines + common_headers
+        self._latest: tuple[dict[str, str], bytes] = {}, self._start.encode()
+
+    def serialize(self, request: Request) -> bytes:
+        headers, head = self._latest
+        if headers != request.headers:
+            text = self._start
+            for name, value in request.headers.items():
+                text += f"{name}: {value}\r\n"
+            head = text.encode()
+            self._latest = request.headers.copy(), head
+        return b"%bContent-Length: %d\r\n\r\n%b" % (head, len(request.body), request.body)
 
 
 class ReplyReader:
@@ -82,6 +97,8 @@ class ReplyReader:
 
     def __init__(self) -> None:
         self.reusable = False
+        self._is_between_replies = True
+        self._known: dict[bytes, Mapping[str, str]] = {}  # by all that comes before the length
         self._raw_headers: dict[bytes, bytes] = {}
         self._headers: dict[str, str] | None = None  # of the reply whose body is arriving
         self._body: list[bytes] = []
@@ -90,8 +107,29 @@ class ReplyReader:
         self.on_header, self.on_body = self._raw_headers.setdefault, self._body.append
         self._parser = httptools.HttpResponseParser(self)
 
-    def feed(self, data: bytes | memoryview) -> Reply | None:
-        """Empty data is the end of the connection."""
+    def feed(self, data: bytes) -> Reply | None:
+        """Empty data is the end of the connection.
+
+        A gateway's successes within one second differ only in their length, which comes last. So a whole reply that
+        begins as one that the parser has passed needs no parsing.
+        """
+        if not self._is_between_replies:
+            return self._parse(data)
+        start, _, rest = data.partition(_LENGTH)
+        length, head_end, body = rest.partition(b"\r\n\r\n")
+        if not head_end or length != b"%d" % len(body):
+            return self._parse(data)
+        if headers := self._known.get(start):
+            return Reply(200, headers, body)
+        reply = self._parse(data)
+        if reply and reply.status == 200 and self.reusable and reply.body == body and b"\r\n\r\n" not in start:
+            if len(self._known) == _KNOWN_HEADS:
+                self._known.clear()
+            self._known[start] = reply.headers
+        return reply
+
+    def _parse(self, data: bytes) -> Reply | None:
+        self._is_between_replies = False
         if data:
             try:
                 self._parser.feed_data(data)
@@ -102,6 +140,7 @@ class ReplyReader:
         else:
             raise ConnectionError("the connection was closed before the end of a reply")
         reply, self._reply = self._reply, None
+        self._is_between_replies = reply is not None and self.reusable
         return reply
 
     def on_message_begin(self) -> None:
@@ -118,5 +157,6 @@ class ReplyReader:
 
     def on_message_complete(self) -> None:
         if self._headers is not None:
+            self._headers.pop("Content-Length", None)  # replies of other lengths may come to share them
             self._reply, self._headers = Reply(self._status, self._headers, b"".join(self._body)), None
         self._body.clear()

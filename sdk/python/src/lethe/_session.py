@@ -4,19 +4,16 @@ A call is a Plan: a generator that yields each request to send or time to sleep,
 returns the result.
 """
 
-import json
 import math
 import os
 import random
-import secrets
 import socket
 import ssl
 import sys
-from collections.abc import Callable, Generator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Generator, Hashable, Sequence
 from contextvars import ContextVar
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
-from enum import Enum, auto
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -28,14 +25,13 @@ from ._clock import MAX_VALIDITY, ClusterClock, Validity, elapsed
 from ._errors import (
     InvalidRequestError,
     LetheError,
-    OutcomeUnknownError,
     OverloadedError,
     UnavailableError,
-    error_for,
 )
+from ._failures import Fault, advice, final, foreign, is_wrong_path, judge, lapse_error, may_hide_a_copy
 from ._json import Json, encode
 from ._leaders import Leaders
-from ._messages import DIRECT, ROUTE, VALID_FOR, NoReply, QuickRead, Reply, Request
+from ._messages import DATE, ROUTE, VALID_FOR, NoReply, QuickRead, Reply, Request
 from ._together import is_crowded_out
 
 T = TypeVar("T")
@@ -46,31 +42,12 @@ _SCAN_FACTOR = 6  # how many times longer than others a read that scans may take
 _LEAST_ATTEMPT = 0.1  # seconds; a shorter one would mostly turn a refused write into one in doubt
 _MAX_TIMEOUT = 300  # well inside the ten minutes for which the cluster remembers a write's id
 _CLOCK_SLACK = 2  # seconds; a Date header is cut to whole ones
+_TIMEOUT = "Lethe-Timeout-Ms"
+_PROXY_GOT_NO_REPLY = (502, 504)
+_SHARED_SCOPES = ("tenant", "rate", "server")  # any other refusal holds back only its own owner's calls
 
 overtaken = ContextVar("overtaken", default=False)
 """Whether the call that now begins has waited for its turn while newer ones kept coming."""
-
-
-class _Fault(Enum):
-    """Where the cause of a failure lies."""
-
-    PASSING = auto()  # any gateway may do better next time
-    GATEWAY = auto()  # only another one may
-    REQUEST = auto()  # none will
-
-
-_FAULTS = {
-    "overloaded": _Fault.PASSING,
-    "unavailable": _Fault.PASSING,
-    "outcome_unknown": _Fault.PASSING,
-    "below_floor": _Fault.GATEWAY,  # during a drain, only those that already hold a lease serve an old version
-}
-# The cluster remembers these under the write's id, so they speak for every attempt at it.
-_SETTLED = {"revision_mismatch", "stale_epoch", "owner_closed", "not_found", "expiry_required"}
-# A proxy may have sent an earlier copy, which need not have got these.
-_OF_ONE_COPY = {*_FAULTS, "unauthenticated"}
-_PROXY_GOT_NO_REPLY = (502, 504)
-_SHARED_SCOPES = ("tenant", "rate", "server")  # any other refusal holds back only its own owner's calls
 
 
 class StrayReplyError(Exception):
@@ -90,6 +67,31 @@ class Options(Struct):
     valid_for: float | None = None
     idempotency_key: str | None = None
     quick: QuickRead | None = None
+
+
+class _Limits:
+    """How long a kind of call may take, in seconds."""
+
+    def __init__(self, allowed: float, gateways: int) -> None:
+        self.allowed = allowed
+        self.patience = allowed / 3 if gateways > 1 else allowed  # a silent gateway must leave time to ask another
+        self.least = min(_LEAST_ATTEMPT, allowed / 10)
+        # Calls that begin together get the very same timeout, and so may travel together. Nothing changes this dict.
+        self.headers = {_TIMEOUT: _whole_ms(self.patience)}
+
+    def timeout_with(self, left: float) -> float:
+        return min(self.patience, max(left, self.least))
+
+
+class _Miss:
+    """Why an attempt has brought no result. A success that is not Lethe's answer has an error."""
+
+    def __init__(self, error: LetheError | None = None) -> None:
+        self.error = error
+
+
+_FAILED, _LAPSED, _CROWDED_OUT = _Miss(), _Miss(), _Miss()
+_FOR_GOOD = Validity(math.inf)
 
 
 class Session:
@@ -142,123 +144,87 @@ class Session:
             self._headers["Lethe-Protocol-Version"] = str(version)
         if api_key := api_key or os.environ.get("LETHE_API_KEY"):
             self._headers["Authorization"] = "Bearer " + _check_header("api_key", api_key.strip())
+        self._limits = _Limits(timeout, len(self._endpoints))
+        self._scan_limits = _Limits(timeout * _SCAN_FACTOR, len(self._endpoints))
+        self._routes = len(self._endpoints) > 1
         self._current = 0  # of the endpoints
         self._clock = ClusterClock()
         self._budget = Budget()
         self._leaders = Leaders(len(self._endpoints))
 
     def _call(self, path: str, body: Json, decode: Callable[[bytes, Validity], T], options: Options) -> Plan[T]:
-        data, origin, headers = encode(body), self._clock.origin, self._headers_for(options)
-        owner, kind = str(body.get("owner", "")), (options.writes, options.scans)
-        allowed = self._timeout * (_SCAN_FACTOR if options.scans and not options.writes else 1)
-        # A silent gateway must leave time to ask another.
-        patience = allowed / 3 if (several := len(self._endpoints) > 1) else allowed
-        least = min(_LEAST_ATTEMPT, allowed / 10)
-        began = sent = elapsed()
-        deadline = began + allowed
-        in_doubt, extended, failures, lapses = False, False, 0, 0
-        hidden_copy = False  # a doubt that changes only the call's error, and not how it retries
-        ruled_out: set[int] = set()  # the gateways that cannot serve this call
-        silences: tuple[int, ...] = ()  # the gateway of each attempt that got no answer
-        fenced: LetheError | None = None
-        # The budget counts first attempts, and those that follow a refusal for overload.
-        counted = not options.erases
-        if not several or (endpoint := self._leaders.gateway_for(owner)) is None:
+        return self._send(path, str(body.get("owner", "")), encode(body), decode, options)
+
+    def _send(
+        self, path: str, owner: str, data: bytes, decode: Callable[[bytes, Validity], T], options: Options
+    ) -> Plan[T]:
+        """Makes the first attempt. Most calls end with it, so all that a retry needs is made only after a failure."""
+        limits = self._scan_limits if options.scans and not options.writes else self._limits
+        headers, timeout, origin = limits.headers, limits.patience, 0.0
+        if options.writes or options.renews or options.valid_for is not None:
+            origin = self._clock.origin
+            headers = headers | self._headers_for(options)
+        endpoint = self._leaders.gateway_for(owner) if self._routes else None
+        if endpoint is None:
             endpoint = self._current
-        first = True
-        while True:
-            parties, quick = (("owner", owner, kind), ("gateway", endpoint, kind)), options.quick
-            if not first:
-                sent, quick = elapsed(), None
-            first = False
-            pays = counted and self._budget.in_use
-            try:
-                wait = pays and self._budget.take(parties, sent, deadline - sent - least, overtaken=overtaken.get())
-            except OverloadedError as held_back:
-                if hidden_copy:
-                    raise _final(held_back, True) from held_back
-                raise
-            if wait:
-                yield wait
-                sent = elapsed()
-            # Calls that begin together get the very same timeout, and so may travel together.
-            timeout = patience if sent == began else min(patience, max(deadline - sent, least))
-            url, headers["Lethe-Timeout-Ms"] = self._endpoints[endpoint], str(math.ceil(timeout * 1000))
-            reply = yield Request(url + path, headers, data, timeout, lapses > 1, quick)
-            if isinstance(reply, Reply):
-                self._clock.observe(reply.headers.get("Lethe-Date"), sent)  # Date may be a proxy's
-            refused = isinstance(reply, Reply) and reply.status == 429
-            if counted and not refused and self._budget.in_use:
-                self._budget.served(parties, elapsed())
-            counted = refused and not options.erases and not in_doubt
+        began = sent = elapsed()
+        pays = self._budget.in_use and not options.erases
+        if pays and (wait := self._pay(owner, endpoint, options, limits.allowed - limits.least)):
+            yield wait
+            sent = elapsed()
+            timeout = limits.timeout_with(began + limits.allowed - sent)
+            headers = headers | {_TIMEOUT: _whole_ms(timeout)}
+        reply = yield Request(self._endpoints[endpoint] + path, headers, data, timeout, False, options.quick)
+        outcome = self._accept(reply, endpoint, sent, owner, decode, options, not options.erases)
+        if not isinstance(outcome, _Miss):
+            return outcome
+        retries = _Retries(self, owner, options, limits, {**headers}, began + limits.allowed, origin, endpoint, sent)
+        while isinstance(outcome, _Miss):
+            request = yield from retries.prepare(reply, outcome, path, data)
+            reply = yield request
+            outcome = self._accept(reply, retries.endpoint, retries.sent, owner, decode, options, retries.is_counted)
+        return outcome
 
-            if isinstance(reply, Reply) and reply.status == 200:
-                in_doubt = options.writes
-                try:
-                    validity = Validity(sent + int(reply.headers[VALID_FOR]) / 1000 if options.reads else math.inf)
-                    result = decode(reply.body, validity)
-                except (KeyError, TypeError, ValueError) as cause:
-                    error, fault = _foreign(url, f"without {VALID_FOR} or the JSON expected"), _Fault.GATEWAY
-                    error.__cause__ = cause
-                except StrayReplyError:
-                    error, fault = _foreign(url, "with another request's reply"), _Fault.GATEWAY
-                else:
-                    if owner and several:
-                        self._leaders.answered(endpoint, owner, reply.headers.get(ROUTE))
-                    if quick and reply.shared and is_crowded_out(result, quick):
-                        continue
-                    # An erase is acknowledged once the validities before it have run out, so
-                    # nothing slow may come between this look at the clock and the caller.
-                    if not validity.lapsed:
-                        return result
-                    if (lapses := lapses + 1) == _MAX_LAPSES or (extended and elapsed() >= deadline):
-                        raise _final(lapse_error(), in_doubt)
-                    headers[VALID_FOR] = _milliseconds(MAX_VALIDITY if lapses > 1 else 3 * (elapsed() - sent))
-                    if not extended and (later := elapsed() + min(allowed, 1)) > deadline:
-                        deadline, extended = later, True  # the cause may be a long pause
-                    continue
-            else:
-                error, unsure, fault = _judge(reply, url)
-                if options.new_path and _is_wrong_path(error):
-                    raise error
-                in_doubt = in_doubt or (unsure and options.writes)
-                hidden_copy |= options.writes and _may_hide_a_copy(reply, error)
+    def _accept(
+        self,
+        reply: Reply | NoReply,
+        endpoint: int,
+        sent: float,
+        owner: str,
+        decode: Callable[[bytes, Validity], T],
+        options: Options,
+        is_counted: bool,
+    ) -> T | _Miss:
+        """Every result passes here, whichever attempt has brought it."""
+        if self._budget.in_use and is_counted and not _is_refused(reply):
+            self._budget.served(_parties(owner, endpoint, options), elapsed())
+        if isinstance(reply, NoReply):
+            return _FAILED
+        headers = reply.headers
+        if (date := headers.get(DATE)) != self._clock.last_date:  # Date may be a proxy's
+            self._clock.observe(date, sent)
+        if reply.status != 200:
+            return _FAILED
+        try:
+            validity = Validity(sent + int(headers[VALID_FOR]) / 1000) if options.reads else _FOR_GOOD
+            result = decode(reply.body, validity)
+        except (KeyError, TypeError, ValueError) as cause:
+            error = foreign(self._endpoints[endpoint], f"without {VALID_FOR} or the JSON expected")
+            error.__cause__ = cause
+            return _Miss(error)
+        except StrayReplyError:
+            return _Miss(foreign(self._endpoints[endpoint], "with another request's reply"))
+        if owner and self._routes:
+            self._leaders.answered(endpoint, owner, headers.get(ROUTE))
+        if reply.shared and options.quick and is_crowded_out(result, options.quick):
+            return _CROWDED_OUT
+        # An erase is acknowledged once the validities before it have run out, so
+        # nothing slow may come between this look at the clock and the caller.
+        return _LAPSED if validity.lapsed else result
 
-            if options.writes and not in_doubt and abs(self._clock.origin - origin) > _CLOCK_SLACK:
-                # Our clock is wrong, and the not-after time may be all that was refused.
-                origin, fault = self._clock.origin, _Fault.PASSING
-                headers["Lethe-Not-After"] = self._not_after(deadline - elapsed())
-            if error.code == "not_repeatable" and not options.writes and options.idempotency_key is None:
-                # An earlier attempt has ended this renewal, and other records have come into its page since.
-                headers["Idempotency-Key"], fault = secrets.token_hex(16), _Fault.PASSING
-                error = UnavailableError("a renewal's reply was lost, and no time is left to read again")
-            if fault is _Fault.GATEWAY:
-                ruled_out.add(endpoint)
-            if error.code == "below_floor":
-                fenced = error
-            elif isinstance(reply, NoReply) or reply.status in _PROXY_GOT_NO_REPLY:
-                silences += (endpoint,)
-                error = fenced or error
-            if error is fenced:  # a straggler should exit, and not wait for a dead gateway
-                ruled_out |= {each for each in silences if silences.count(each) > 1}  # once may be an idle connection
-            if fault is _Fault.REQUEST or len(ruled_out) == len(self._endpoints):
-                raise _final(error, in_doubt or hidden_copy)
-            scope, retry_after = _advice(reply) if refused else (None, None)
-            if not refused or scope == "server":  # any other refusal would only come by a longer way
-                self._leaders.failed(endpoint, elapsed() - sent)
-            moves_on = endpoint == self._current and scope in (None, "server")  # the others are alike everywhere
-            self._current = self._next_gateway(self._current + moves_on, ruled_out)
-            # The first retry is at once: most often an idle connection had been closed.
-            rest = min(0.025 * 2**failures, 1) * random.uniform(0.5, 1) if failures or refused else 0.0
-            if refused:
-                self._budget.refused(parties[scope in _SHARED_SCOPES], scope, elapsed())
-                if scope != "server" or failures + 1 >= len(self._endpoints):  # or else the next gateway may have room
-                    rest = max(rest, (retry_after or 0) * random.uniform(1, 1.5))
-            if elapsed() + rest + least >= deadline:
-                raise _final(error, in_doubt or hidden_copy)
-            failures += 1
-            yield rest
-            endpoint = self._next_gateway(self._current, ruled_out)
+    def _pay(self, owner: str, endpoint: int, options: Options, patience: float) -> float:
+        """Gives the seconds until the budget lets an attempt go."""
+        return self._budget.take(_parties(owner, endpoint, options), elapsed(), patience, overtaken=overtaken.get())
 
     def _next_gateway(self, first: int, ruled_out: set[int]) -> int:
         while first % len(self._endpoints) in ruled_out:
@@ -273,10 +239,10 @@ class Session:
     def _headers_for(self, options: Options) -> dict[str, str]:
         headers = {}
         if options.valid_for is not None:
-            headers[VALID_FOR] = _milliseconds(options.valid_for)
+            headers[VALID_FOR] = _valid_ms(options.valid_for)
         if options.writes or options.renews:
             key = options.idempotency_key
-            headers["Idempotency-Key"] = secrets.token_hex(16) if key is None else _check_header("idempotency_key", key)
+            headers["Idempotency-Key"] = _new_key() if key is None else _check_header("idempotency_key", key)
         if options.writes:
             headers["Lethe-Not-After"] = self._not_after(self._timeout)
             headers["Connection"] = "keep-alive, lethe-direct"  # if no proxy changes it, a refusal has DIRECT
@@ -287,73 +253,144 @@ class Session:
         return datetime.fromtimestamp(self._clock.origin + elapsed() + seconds + 2 * _CLOCK_SLACK, UTC).isoformat()
 
 
-def lapse_error() -> LetheError:
-    return UnavailableError(
-        f"replies took longer than they may be relied on, which is {MAX_VALIDITY} s at most;"
-        " ask for less at a time, and keep other work from blocking the event loop"
-    )
+@dataclass(slots=True)
+class _Retries:
+    """The state of a call whose first attempt has missed."""
 
+    session: Session
+    owner: str
+    options: Options
+    limits: _Limits
+    headers: dict[str, str]
+    deadline: float
+    origin: float  # the cluster's clock that the not-after time was made from
+    endpoint: int  # of the latest attempt
+    sent: float  # likewise
+    is_counted: bool = False  # the budget counts first attempts, and those that follow a refusal for overload
+    in_doubt: bool = False
+    hidden_copy: bool = False  # a doubt that changes only the call's error, and not how it retries
+    extended: bool = False
+    failures: int = 0
+    lapses: int = 0
+    ruled_out: set[int] = field(default_factory=set)  # the gateways that cannot serve this call
+    silences: list[int] = field(default_factory=list)  # the gateway of each attempt that got no answer
+    fenced: LetheError | None = None
 
-def _judge(reply: Reply | NoReply, endpoint: str) -> tuple[LetheError, bool, _Fault]:
-    """Gives an attempt's error, whether it may have applied all the same, and where the fault lies."""
-    error: LetheError
-    if isinstance(reply, NoReply):
-        error = UnavailableError(f"no answer from the gateway at {endpoint}: {str(reply.cause) or 'timed out'}")
-        error.__cause__ = reply.cause
-        return error, reply.sent, _Fault.GATEWAY if reply.hopeless else _Fault.PASSING
-    try:
-        refusal = json.loads(reply.body)["error"]
-        error = error_for(refusal["code"], refusal["message"])
-    except (KeyError, TypeError, ValueError):
-        error = _foreign(endpoint, f"HTTP {reply.status}")
-    else:
-        if isinstance(error, OverloadedError):
-            error.scope, error.retry_after = _advice(reply)
-        if _is_wrong_path(error):
-            return error, False, _Fault.GATEWAY
-        if type(error) is not LetheError:  # a code that is unknown here may be a proxy's
-            return error, error.code == "outcome_unknown", _FAULTS.get(error.code, _Fault.REQUEST)
-    passing = reply.status >= 500 or reply.status in (408, 429)
-    return error, reply.status >= 500, _Fault.PASSING if passing else _Fault.GATEWAY
+    def prepare(self, reply: Reply | NoReply, miss: _Miss, path: str, data: bytes) -> Plan[Request]:
+        """Waits until the next attempt is due, or raises the call's error."""
+        session = self.session
+        self.is_counted = _is_refused(reply) and not self.options.erases and not self.in_doubt
+        if miss is not _FAILED:
+            self.in_doubt = self.options.writes
+        if miss is _LAPSED:
+            self._ask_for_longer()
+        elif miss is not _CROWDED_OUT:
+            error, fault = (miss.error, Fault.GATEWAY) if miss.error else self._judge(reply)
+            yield self._rest_after(reply, *self._mend(error, fault))
+            self.endpoint = session._next_gateway(session._current, self.ruled_out)
+        if self.is_counted and (wait := self._pay()):
+            yield wait
+        self.sent = elapsed()
+        timeout = self.limits.timeout_with(self.deadline - self.sent)
+        self.headers[_TIMEOUT] = _whole_ms(timeout)
+        return Request(session._endpoints[self.endpoint] + path, self.headers, data, timeout, self.lapses > 1)
 
+    def _pay(self) -> float:
+        patience = self.deadline - elapsed() - self.limits.least
+        try:
+            return self.session._pay(self.owner, self.endpoint, self.options, patience)
+        except OverloadedError as held_back:
+            if self.hidden_copy:
+                raise final(held_back, True) from held_back
+            raise
 
-def _may_hide_a_copy(reply: Reply | NoReply, error: LetheError) -> bool:
-    if isinstance(reply, NoReply) or DIRECT in reply.headers:
-        return False
-    proxys_own = isinstance(error, UnavailableError) and reply.status < 500  # so it has sent none
-    return error.code in _OF_ONE_COPY and not proxys_own
+    def _ask_for_longer(self) -> None:
+        self.lapses += 1
+        if self.lapses == _MAX_LAPSES or (self.extended and elapsed() >= self.deadline):
+            raise final(lapse_error(), self.in_doubt)
+        self.headers[VALID_FOR] = _valid_ms(MAX_VALIDITY if self.lapses > 1 else 3 * (elapsed() - self.sent))
+        later = elapsed() + min(self.limits.allowed, 1)
+        if not self.extended and later > self.deadline:
+            self.deadline, self.extended = later, True  # the cause may be a long pause
 
+    def _judge(self, reply: Reply | NoReply) -> tuple[LetheError, Fault]:
+        error, unsure, fault = judge(reply, self.session._endpoints[self.endpoint])
+        if self.options.new_path and is_wrong_path(error):
+            raise error
+        if self.options.writes:
+            self.in_doubt |= unsure
+            self.hidden_copy |= may_hide_a_copy(reply, error)
+        return error, fault
 
-def _is_wrong_path(error: LetheError) -> bool:
-    """Every release of the gateway says so, under the code that also means that a memory is missing."""
-    return error.code == "not_found" and str(error).startswith("there is no such path")
+    def _mend(self, error: LetheError, fault: Fault) -> tuple[LetheError, Fault]:
+        """Changes a header that may be all that was refused."""
+        origin, options = self.session._clock.origin, self.options
+        if options.writes and not self.in_doubt and abs(origin - self.origin) > _CLOCK_SLACK:  # our clock is wrong
+            self.origin, fault = origin, Fault.PASSING
+            self.headers["Lethe-Not-After"] = self.session._not_after(self.deadline - elapsed())
+        if error.code == "not_repeatable" and not options.writes and options.idempotency_key is None:
+            # An earlier attempt has ended this renewal, and other records have come into its page since.
+            self.headers["Idempotency-Key"], fault = _new_key(), Fault.PASSING
+            error = UnavailableError("a renewal's reply was lost, and no time is left to read again")
+        return error, fault
 
-
-def _advice(reply: Reply) -> tuple[str | None, float | None]:
-    """Gives whose share is full, and the seconds to stay away for. A proxy sends only the header."""
-    with suppress(KeyError, TypeError, ValueError):
-        refusal = json.loads(reply.body)["error"]
-        return str(refusal["scope"]), refusal.get("retry_after_ms", 0) / 1000
-    with suppress(KeyError, ValueError):
-        return None, int(reply.headers["Retry-After"])
-    return None, None
-
-
-def _foreign(endpoint: str, how: str) -> LetheError:
-    return UnavailableError(f"{endpoint} answered {how}, unlike a Lethe gateway; check the URL and any proxy")
-
-
-def _final(error: LetheError, in_doubt: bool) -> LetheError:
-    """A refusal of a later attempt says nothing of an earlier one whose answer was lost."""
-    if not in_doubt or (error.code in _SETTLED and not _is_wrong_path(error)) or isinstance(error, OutcomeUnknownError):
+    def _rule_out(self, reply: Reply | NoReply, error: LetheError, fault: Fault) -> LetheError:
+        """Gives the error that the call would now end with."""
+        if fault is Fault.GATEWAY:
+            self.ruled_out.add(self.endpoint)
+        if error.code == "below_floor":
+            self.fenced = error
+        elif isinstance(reply, NoReply) or reply.status in _PROXY_GOT_NO_REPLY:
+            self.silences.append(self.endpoint)
+            error = self.fenced or error
+        if error is self.fenced:
+            # A straggler should exit, and not wait for a dead gateway. One silence may be that of an idle connection.
+            self.ruled_out |= {each for each in self.silences if self.silences.count(each) > 1}
         return error
-    unknown = OutcomeUnknownError(f"the write may have been applied; its last attempt ended with: {error}")
-    unknown.__cause__ = error
-    return unknown
+
+    def _rest_after(self, reply: Reply | NoReply, error: LetheError, fault: Fault) -> float:
+        session, refused = self.session, _is_refused(reply)
+        error = self._rule_out(reply, error, fault)
+        if fault is Fault.REQUEST or len(self.ruled_out) == len(session._endpoints):
+            raise final(error, self.in_doubt or self.hidden_copy)
+        scope, retry_after = advice(reply) if refused and isinstance(reply, Reply) else (None, None)
+        if not refused or scope == "server":  # any other refusal would only come by a longer way
+            session._leaders.failed(self.endpoint, elapsed() - self.sent)
+        moves_on = self.endpoint == session._current and scope in (None, "server")  # the others are alike everywhere
+        session._current = session._next_gateway(session._current + moves_on, self.ruled_out)
+        # The first retry is at once: most often an idle connection had been closed.
+        rest: float = min(0.025 * 2**self.failures, 1) * random.uniform(0.5, 1) if self.failures or refused else 0.0
+        self.failures += 1
+        if refused:
+            party = _parties(self.owner, self.endpoint, self.options)[scope in _SHARED_SCOPES]
+            session._budget.refused(party, scope, elapsed())
+            another_may_have_room = scope == "server" and self.failures < len(session._endpoints)
+            if not another_may_have_room:
+                rest = max(rest, (retry_after or 0) * random.uniform(1, 1.5))
+        if elapsed() + rest + self.limits.least >= self.deadline:
+            raise final(error, self.in_doubt or self.hidden_copy)
+        return rest
 
 
-def _milliseconds(validity: float) -> str:
-    return str(math.ceil(min(validity, MAX_VALIDITY) * 1000))
+def _is_refused(reply: Reply | NoReply) -> bool:
+    return isinstance(reply, Reply) and reply.status == 429
+
+
+def _parties(owner: str, endpoint: int, options: Options) -> tuple[Hashable, Hashable]:
+    kind = options.writes, options.scans
+    return ("owner", owner, kind), ("gateway", endpoint, kind)
+
+
+def _new_key() -> str:
+    return os.urandom(16).hex()
+
+
+def _whole_ms(seconds: float) -> str:
+    return str(math.ceil(seconds * 1000))
+
+
+def _valid_ms(seconds: float) -> str:
+    return _whole_ms(min(seconds, MAX_VALIDITY))
 
 
 def _trusting(path: str | os.PathLike[str]) -> ssl.SSLContext:

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
-from ._json import encode
+from ._json import Json, encode
 from ._messages import NoReply, QuickRead, Reply, Request
 from ._results import Page
 
@@ -66,13 +66,19 @@ class Together:
             if len(reads) == 1:
                 shares = [await self._send(requests[0])]
             else:
-                body = encode({"owner": reads[0].owner, "operations": [{read.verb: read.body} for read in reads]})
+                body = encode({"owner": reads[0].owner, "operations": [*map(_as_operation, reads)]})
                 outcome = await self._send(Request(url, requests[0].headers, body, requests[0].timeout))
                 shares = _share_out(outcome, len(reads)) or shares
         finally:
             for future, share in zip(waiting, shares, strict=True):
                 if not future.done():
                     future.set_result(share)
+
+
+def _as_operation(read: QuickRead) -> Json:
+    body = {**read.body}
+    del body["owner"]
+    return {read.verb: body}
 
 
 def _share_out(outcome: Reply | NoReply, count: int) -> Sequence[_Share]:

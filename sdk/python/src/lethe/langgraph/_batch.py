@@ -11,12 +11,13 @@ from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, Sear
 from .. import _calls
 from .._clock import MAX_VALIDITY, Validity, elapsed
 from .._errors import InvalidRequestError, LetheError, NotRepeatableError, OutcomeUnknownError, TooLargeError
+from .._failures import lapse_error
 from .._guard.notes import Guard
 from .._guard.sender import Sender
 from .._json import BodyTooLargeError
 from .._operations import Get, List, Operation, Put, Search
 from .._results import Found, Memory, Page
-from .._session import Plan, Session, lapse_error
+from .._session import Plan, Session
 from ._ranking import MAX_LIMIT
 from ._runs import threads_around
 from ._templates import OWNER, Labels, Scope, Templates
@@ -49,23 +50,62 @@ class Batch:
     valid_for: float | None = None
     _has_written: bool = False
     _written: dict[str, list[tuple[Operation, Any]]] = field(default_factory=dict)  # this round, by owner
-    _shown: dict[Scope, Labels] = field(default_factory=dict)  # most of a page's items share one
 
     def plan(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
+        if len(ops) == 1 and (lone := self._lone_read(ops[0])):
+            return lone
+        return self._in_rounds(ops, writes)
+
+    def _lone_read(self, op: Op) -> Plan[list[Result]] | None:
+        """Most batches are one get or one page of one owner, and need nothing sorted, split or merged."""
+        if isinstance(op, GetOp):
+            return self._lone_get(op, *self.templates.stored(op.namespace))
+        if isinstance(op, SearchOp) and not op.query and op.offset == 0 and 0 < op.limit <= MAX_LIMIT:
+            scope = self.templates.scope(op.namespace_prefix, wildcards=False)
+            return scope and self._lone_list(op, *scope)
+        return None
+
+    def _lone_get(self, op: GetOp, owner: str, namespace: Labels) -> Plan[list[Result]]:
+        began = elapsed()
+        found = yield from _calls.get(self.session, owner, namespace, op.key, refresh_ttl=op.refresh_ttl)
+        if self.guard:
+            self.guard.read(owner, found, [found.memory] if found.memory else [])
+        if not found.memory:
+            return [None]
+        item = self._gotten(found.memory)
+        if not found.validity.lapsed:
+            return [item]
+        return (yield from self._settle([op], [_Answer(item, [found.validity])], began))
+
+    def _lone_list(self, op: SearchOp, owner: str, namespace: Labels) -> Plan[list[Result]]:
+        began = elapsed()
+        page = yield from _calls.list_page(
+            self.session, owner, namespace, filter=op.filter, limit=op.limit, refresh_ttl=op.refresh_ttl
+        )
+        if self.guard:
+            self.guard.read(owner, page, page.memories)
+        if _is_whole(op, page):
+            items = self._items(page.memories)
+            if not page.validity.lapsed:
+                return [items]
+        read = List(namespace, filter=op.filter, limit=op.limit, refresh_ttl=op.refresh_ttl)
+        answer = yield from self._search(op, [((owner, read), page)])
+        return (yield from self._settle([op], [answer], began))
+
+    def _in_rounds(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
+        began = elapsed()
         try:
-            return (yield from self._rounds(ops, writes))
+            return (yield from self._settle(ops, (yield from self._round(ops, writes)), began))
         except LetheError as error:
             if not self._has_written:
                 raise
             raise OutcomeUnknownError(f"some or all of the batch's writes were applied, and then: {error}") from error
 
-    def _rounds(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
+    def _settle(self, ops: list[Op], answers: list[_Answer], began: float) -> Plan[list[Result]]:
         """Reads again until all that it returns is valid at one moment.
 
         Reads come before writes. So after those, one may only confirm what it showed.
         """
-        began = elapsed()
-        answers = yield from self._round(ops, writes)
         for attempt in range(1, _MAX_ROUNDS + 1):
             results = [answer.result for answer in answers]
             first = min((each for answer in answers for each in answer.validities), key=lambda v: v.until, default=None)
@@ -186,7 +226,7 @@ class Batch:
 
     def _search(self, op: SearchOp, firsts: list[tuple[Step, Page]]) -> Plan[_Answer]:
         if len(firsts) == 1 and _is_whole(op, page := firsts[0][1]):
-            return _Answer([*map(self._item, page.memories)], [page.validity] if page.memories else [])
+            return _Answer(self._items(page.memories), [page.validity] if page.memories else [])
         began, walks = elapsed(), []
         for (owner, read), page in firsts:
             assert isinstance(read, List | Search)
@@ -220,10 +260,20 @@ class Batch:
     def _page(self, owner: str, read: List | Search) -> Plan[Any]:
         return self._unchanged(owner, read, (yield from self._send_whole(owner, [read]))[0])
 
+    def _items(self, memories: list[Memory]) -> list[SearchItem]:
+        """They are of one owner, and most share their neighbour's namespace."""
+        items: list[SearchItem] = []
+        stored, shown = None, None
+        for memory in memories:
+            if shown is None or memory.namespace != stored:
+                stored, shown = memory.namespace, self.templates.shown(memory.owner, memory.namespace)
+            items.append(
+                SearchItem(shown, memory.key, memory.value, memory.created_at, memory.updated_at, memory.score)
+            )
+        return items
+
     def _item(self, memory: Memory) -> SearchItem:
-        if (namespace := self._shown.get(scope := (memory.owner, memory.namespace))) is None:
-            namespace = self._shown[scope] = self.templates.shown(*scope)
-        return SearchItem(namespace, memory.key, memory.value, memory.created_at, memory.updated_at, memory.score)
+        return self._items([memory])[0]
 
     def _namespaces(self, op: ListNamespacesOp) -> Plan[_Answer]:
         paths = {condition.match_type: tuple(condition.path) for condition in op.match_conditions or ()}

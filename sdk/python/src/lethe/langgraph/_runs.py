@@ -43,7 +43,10 @@ def handlers_of(config: RunnableConfig) -> Iterable[BaseCallbackHandler]:
 
 
 def carrier_among(handlers: Iterable[BaseCallbackHandler]) -> Carrier | None:
-    return next((handler for handler in handlers if isinstance(handler, Carrier)), None)
+    for handler in handlers:
+        if isinstance(handler, Carrier):
+            return handler
+    return None
 
 
 class Errand(NamedTuple):
@@ -75,7 +78,8 @@ def run_of(config: RunnableConfig) -> Run | None:
 
 
 def enclosing_run() -> Run | None:
-    return run_of(current_config()) or wrapped_run.get() or resumed_run.get()
+    config = current_config()
+    return (run_of(config) if config else None) or wrapped_run.get() or resumed_run.get()
 
 
 def current_errand() -> Errand | None:

@@ -135,7 +135,7 @@ class LetheStore(Connected, BaseStore):
         self._scan_owners = scan_owners
 
     def batch(self, ops: Iterable[Op]) -> list[Result]:
-        ops = [_within_limits(op) for op in ops]
+        ops = [*map(_within_limits, ops)]
         documents: Vectors = {}
         queries: Vectors = {}
         if self.embeddings:
@@ -145,7 +145,7 @@ class LetheStore(Connected, BaseStore):
         return self.client._run(self._plan(ops, documents, queries))
 
     async def abatch(self, ops: Iterable[Op]) -> list[Result]:
-        ops = [_within_limits(op) for op in ops]
+        ops = [*map(_within_limits, ops)]
         documents: Vectors = {}
         queries: Vectors = {}
         if self.embeddings:
@@ -203,8 +203,8 @@ class LetheStore(Connected, BaseStore):
         )
 
     def _plan(self, ops: list[Op], documents: Vectors, queries: Vectors) -> Plan[list[Result]]:
-        # Lethe refuses all zeros, which some models give for a text that they know nothing of.
-        documents = {text: vector for text, vector in documents.items() if any(vector)}
+        if documents:  # Lethe refuses all zeros, which some models give for a text that they know nothing of
+            documents = {text: vector for text, vector in documents.items() if any(vector)}
         writes, deleted = [], set()
         for op in ops:
             if isinstance(op, PutOp):

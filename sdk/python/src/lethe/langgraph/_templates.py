@@ -67,13 +67,15 @@ class Templates:
     def shown(self, owner: str, stored: Labels) -> Labels:
         """Undoes stored, also for a namespace that max_depth has cut short."""
         for template in self._templates:
-            place, *others = template.places
-            if not others and stored[place : place + 1] == (OWNER,) and template.may_fit(stored):
+            place = template.places[0]
+            if len(template.places) == 1 and stored[place : place + 1] == (OWNER,) and template.may_fit(stored):
                 return _with(stored, place, owner)
         return stored
 
     def scope(self, prefix: Sequence[str], *, wildcards: bool) -> Scope | None:
         """Gives where all that begins with prefix lies, if that is with one owner."""
+        if not wildcards and (first := self._templates[0]).fits(prefix):
+            return _owner(prefix, first.places), _stored(prefix, first.places)
         places, *others = self._places(prefix, wildcards) or [(len(prefix),)]
         if others or any(_is_open(prefix, place, wildcards) for place in places):
             return None
@@ -109,6 +111,8 @@ def _is_open(prefix: Sequence[str], place: int, wildcards: bool) -> bool:
 
 
 def _owner(labels: Sequence[str], places: _Places) -> str:
+    if len(places) == 1 and isinstance(owner := labels[places[0]], str):
+        return owner
     if any(_JOINT in labels[place] for place in places[:-1]):
         raise InvalidRequestError(
             f'in {tuple(labels)}, only the last part of the owner may have a "{_JOINT}", which joins the parts'
@@ -121,4 +125,4 @@ def _stored(labels: Sequence[str], places: _Places) -> Labels:
 
 
 def _with(labels: Sequence[str], place: int, label: str) -> Labels:
-    return tuple(label if i == place else old for i, old in enumerate(labels))
+    return (*labels[:place], label, *labels[place + 1 :]) if place < len(labels) else tuple(labels)
