@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 from .. import _erases
@@ -13,7 +14,9 @@ from .._session import Session
 from .visits import OwnDeletes, Visit
 
 LOOKS = 8  # a slow reply leaves it open whether an erase just before the run's start came before it
-MANY_READS = 1024  # beyond these, a put first tries with only those that matter unless a re-key has been open
+FEW_READS = 16  # beyond these, a put first tries with only those that matter, which works unless a re-key has been open
+MANY_READS = 1024  # likewise, if a re-key was open at the first read, or its era is not known
+_AGE = attrgetter("epoch", "revision")
 
 Labels = tuple[str, ...]
 Name = tuple[Labels, str]
@@ -85,7 +88,7 @@ class Notes:
                 watched = [read for visit, read in self.threads.items() if visit in threads]
             else:
                 watched = [self._since_own_delete(visit, read) for visit, read in self.threads.items()]
-            return sorted([*self.reads.values(), *watched], key=lambda read: (read.epoch, read.revision))
+            return sorted([*self.reads.values(), *watched], key=_AGE)
 
     def _since_own_delete(self, visit: Visit, read: Read) -> Read:
         """The run still holds what it read there, so another's later delete counts."""
@@ -96,8 +99,10 @@ class Notes:
         names, reads = {name_of(put) for put in puts}, self.all_reads(threads)
         with self.lock:
             deletes = sorted(self.deletes)
-        if partial := not whole and max(len(reads), len(deletes)) > MANY_READS:
-            reads = list(dict.fromkeys([*_firsts(reads), *(read for read in reads if read.name in names)]))
+        is_between_rekeys = self.era % 2 == 1
+        most = FEW_READS if is_between_rekeys else MANY_READS
+        if partial := not whole and max(len(reads), len(deletes)) > most:
+            reads = list(dict.fromkeys([*_firsts(reads), *[read for read in reads if read.name in names]]))
             deletes = [delete for delete in deletes if delete[0] in names]
         return self._as_json(reads, deletes, names) | {"partial": partial}
 
@@ -167,18 +172,23 @@ class Guard:
         self.owners: dict[str, Notes] = {}  # by name; a renamed owner's names share theirs
 
     def read(self, owner: str, reply: Found | Page | Namespaces, memories: Sequence[Memory]) -> None:
-        first = Notes(reply.owner_id, self.run.start, self.run.own_deletes, reply.epoch, reply.era)
-        notes = self.owners[owner] = self.run.by_id.setdefault(reply.owner_id, first)
+        if not (notes := self.run.by_id.get(reply.owner_id)):
+            first = Notes(reply.owner_id, self.run.start, self.run.own_deletes, reply.epoch, reply.era)
+            notes = self.run.by_id.setdefault(reply.owner_id, first)
+        self.owners[owner] = notes
         with notes.lock:
             notes.epoch, notes.era = min(notes.epoch, reply.epoch), min(notes.era, reply.era)
             # Only durations are compared, and a delay on the way can only make the erase seem later.
             age = elapsed() - self.run.start.elapsed
             notes.unerased |= reply.owner_erased_ago is None or reply.owner_erased_ago > age
             for memory in memories:
-                read = Read(name_of(memory), reply.epoch, memory.revision, memory.derived, memory.ancestors, reply.era)
+                name = memory.namespace, memory.key
+                read = Read(name, reply.epoch, memory.revision, memory.derived, memory.ancestors, reply.era)
                 # A hit shows no sources, so each of its revisions may have had others.
-                form = read.name, memory.created_at, read.derived and (read.ancestors or read.revision)
-                notes.reads[form] = min(read, notes.reads.get(form, read))
+                form = name, memory.created_at, memory.derived and (memory.ancestors or memory.revision)
+                known = notes.reads.setdefault(form, read)
+                if known is not read and read < known:
+                    notes.reads[form] = read
 
     def watch(self, owner: str, reply: Found | Page, thread: Labels, visit: Visit, epoch: int) -> None:
         """Counts a reply as the read of an item in a conversation at an epoch, whatever it holds."""
