@@ -21,6 +21,11 @@ interface Account {
 export class Budget {
   readonly #accounts = new Map<string, Account>(); // in the order of their ends
 
+  /** While no refusal is remembered, calls need not ask. */
+  get inUse(): boolean {
+    return this.#accounts.size > 0;
+  }
+
   /** Pays for an attempt, or gives the time until its place in line. An overtaken call gets neither. */
   take(parties: string[], now: number, patience: number, overtaken = false): number {
     for (const account of this.#open(parties, now)) {

@@ -2,19 +2,25 @@ import { Buffer } from "node:buffer";
 import { noteErase } from "./erases.js";
 import { MAX_VALIDITY_MS } from "./clock.js";
 import { ConflictError, LetheError, OutcomeUnknownError } from "./errors.js";
-import { errorFor, type Kind, Session } from "./session.js";
+import { errorFor } from "./failures.js";
+import { type Kind, Session } from "./session.js";
 import { MAX_RECORDS, type QuickRead } from "./together.js";
 import type * as t from "./types.js";
 import { User } from "./user/user.js";
 import type { UserOptions } from "./user/work.js";
 import * as wire from "./wire.js";
 
+const NO_OPTIONS: t.CallOptions = {};
+const READ_PATHS = { get: "/v1/memories/get", list: "/v1/memories/list", search: "/v1/memories/search" };
 const ERASE: Kind = { writes: true, erases: true };
 const DEFAULT_LIMIT = 20; // a gateway's, of a list
 
 /** Sorts as a list by key does: by the key's bytes, and then by each label's. */
 const placeOf = ({ key, namespace }: t.Memory) =>
   Buffer.from([key, ...namespace].map((text) => text.replaceAll("\0", "\0\x01")).join("\0\0"));
+
+/** A call never throws, but an async method would put more steps between a result's last check and its caller. */
+const rejection = (error: unknown) => Promise.reject(error as Error);
 
 /** A client. A process needs one, and it opens no connection before the first call. */
 export class Lethe {
@@ -201,29 +207,32 @@ export class Lethe {
     this.#session.close();
   }
 
-  async #call<T>(
-    path: string,
-    request: object,
-    decode: wire.Decode<T>,
-    options: t.CallOptions = {},
-    kind: Kind,
-  ): Promise<T> {
-    return await this.#session.call(path, wire.encode(request), decode, kind, options);
+  #call<T>(path: string, request: object, decode: wire.Decode<T>, options = NO_OPTIONS, kind: Kind): Promise<T> {
+    try {
+      return this.#session.call(path, wire.encode(request), decode, kind, options);
+    } catch (error) {
+      return rejection(error);
+    }
   }
 
-  async #read<T>(
+  #read<T>(
     verb: QuickRead["verb"] | "search",
     request: object,
     decode: wire.Decode<T>,
-    options: t.CallOptions = {},
+    options = NO_OPTIONS,
   ): Promise<T> {
-    const body = wire.encode(request);
+    let body;
+    try {
+      body = wire.encode(request);
+    } catch (error) {
+      return rejection(error);
+    }
     const renews = !!body.refresh_ttl;
     const scans = verb === "search" || !!(body.filter ?? body.order);
     const records = verb === "get" ? 1 : Number(body.limit ?? DEFAULT_LIMIT);
     const small = !body.offset && !body.with_embeddings && records > 0 && records < MAX_RECORDS;
     const quick = !scans && !renews && small && typeof body.owner === "string";
     const kind = { reads: true, renews, scans, quick: quick ? { verb, body, records } : undefined };
-    return await this.#session.call("/v1/memories/" + verb, body, decode, kind, options);
+    return this.#session.call(READ_PATHS[verb], body, decode, kind, options);
   }
 }

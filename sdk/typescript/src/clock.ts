@@ -6,11 +6,11 @@ export const MAX_VALIDITY_MS = 750;
 /** Counts time while the process, or its whole machine, stands still. */
 export class Stopwatch {
   // The monotonic clock stops during a suspend, and the wall clock may be set back. Each covers for the other.
-  readonly #monotonic = performance.now();
+  readonly start = performance.now();
   readonly #wall = Date.now();
 
   get ms(): number {
-    return Math.max(performance.now() - this.#monotonic, Date.now() - this.#wall);
+    return Math.max(performance.now() - this.start, Date.now() - this.#wall);
   }
 }
 
@@ -33,6 +33,7 @@ export class Validity {
 /** Carries the gateways' time forward on the monotonic clock, since this machine's wall clock may be set at any moment. */
 export class ClusterClock {
   #origin: number | undefined;
+  #lastDate: string | undefined;
 
   /** Their time when performance.now() was zero. Until one has answered, the wall clock must do. */
   get origin(): number {
@@ -41,6 +42,8 @@ export class ClusterClock {
 
   /** Moves only as far as a reply's date, which is cut to seconds, proves it wrong. So a slow reply does no harm. */
   observe(date: string | undefined, sent: Stopwatch): void {
+    if (date === this.#lastDate) return; // it would tell less than a second more
+    this.#lastDate = date;
     const least = Date.parse(date ?? "") - performance.now();
     if (!Number.isNaN(least)) this.#origin = Math.min(Math.max(this.origin, least), least + sent.ms + 1000);
   }

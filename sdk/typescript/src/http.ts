@@ -3,6 +3,7 @@
 import { Buffer } from "node:buffer";
 import net from "node:net";
 import tls from "node:tls";
+import { Alarm } from "./alarm.js";
 import { type Headers, type Reply, ReplyReader } from "./replies.js";
 
 export type { Headers, Reply };
@@ -19,17 +20,18 @@ type Dial = (onread: net.OnReadOpts) => net.Socket;
 
 const received = Buffer.allocUnsafeSlow(128 << 10); // each connection empties it at once
 
-/** While idle it keeps no process alive. While it has a request, that request's timer does. */
+/** It keeps its process alive only while it has a request. */
 class Connection {
   readonly socket: net.Socket;
   readonly #reader = new ReplyReader();
+  readonly #alarm = new Alarm(() => this.fail(new Error("timed out")));
   #connected = false;
   #unsent = "";
   #settle: ((outcome: Reply | NoReply) => void) | undefined;
 
   constructor(dial: Dial) {
-    this.socket = dial({ buffer: received, callback: (length) => this.#take(received.subarray(0, length)) });
-    this.socket.setNoDelay().setKeepAlive(true, 1000).unref();
+    this.socket = dial({ buffer: received, callback: (length) => this.#take(length) });
+    this.socket.setNoDelay().setKeepAlive(true, 1000);
     this.socket.once(this.socket instanceof tls.TLSSocket ? "secureConnect" : "connect", () => {
       this.#connected = true;
       this.socket.write(this.#unsent);
@@ -43,8 +45,10 @@ class Connection {
     });
   }
 
-  send(request: string, settle: (outcome: Reply | NoReply) => void): void {
+  send(request: string, timeoutMs: number, settle: (outcome: Reply | NoReply) => void): void {
     this.#settle = settle;
+    this.#alarm.set(timeoutMs);
+    this.socket.ref();
     if (this.#connected) this.socket.write(request);
     else this.#unsent = request;
   }
@@ -53,10 +57,15 @@ class Connection {
     this.#end({ cause, sent: this.#connected, hopeless: Boolean((this.socket as tls.TLSSocket).authorizationError) });
   }
 
-  #take(data: Buffer): true {
+  close(): void {
+    this.#alarm.close();
+    this.socket.destroy();
+  }
+
+  #take(length: number): true {
     try {
       if (!this.#settle) throw new Error("nothing was asked"); // it would pass for the next reply
-      const reply = this.#reader.feed(data);
+      const reply = this.#reader.feed(received, length);
       if (reply) this.#end(reply);
     } catch (cause) {
       this.fail(cause as Error);
@@ -67,7 +76,9 @@ class Connection {
   #end(outcome: Reply | NoReply): void {
     const settle = this.#settle;
     this.#settle = undefined;
-    if ("cause" in outcome || !this.#reader.reusable || this.socket.writableLength > 0) this.socket.destroy();
+    this.#alarm.lift();
+    if ("cause" in outcome || !this.#reader.reusable || this.socket.writableLength > 0) this.close();
+    else this.socket.unref();
     settle?.(outcome);
   }
 }
@@ -92,6 +103,7 @@ export class Gateway {
   readonly #prefix: string;
   readonly #commonHeaders: string;
   readonly #idle: Connection[] = [];
+  readonly #latestHeads = new Map<string, { headers: Readonly<Headers>; text: string }>();
 
   constructor(endpoint: string, commonHeaders: Headers, ca?: string | Uint8Array) {
     const url = URL.parse(endpoint);
@@ -106,7 +118,7 @@ export class Gateway {
 
   post(
     path: string,
-    headers: Headers,
+    headers: Readonly<Headers>,
     body: string,
     timeoutMs: number,
     signal?: AbortSignal,
@@ -115,12 +127,9 @@ export class Gateway {
       if (signal?.aborted) return resolve({ cause: new Error("aborted"), sent: false, hopeless: false });
       while (this.#idle.at(-1)?.socket.destroyed) this.#idle.pop();
       const connection = this.#idle.pop() ?? new Connection(this.#dial);
-      const giveUp = () => connection.fail(new Error(signal?.aborted ? "aborted" : "timed out"));
-      const timer = setTimeout(giveUp, Math.ceil(timeoutMs)); // Node keeps a list for each length
+      const giveUp = () => connection.fail(new Error("aborted"));
       signal?.addEventListener("abort", giveUp);
-      const head = `POST ${this.#prefix}${path} HTTP/1.1\r\n${this.#commonHeaders}${lines(headers)}`;
-      connection.send(`${head}content-length: ${Buffer.byteLength(body)}\r\n\r\n${body}`, (outcome) => {
-        clearTimeout(timer);
+      connection.send(`${this.#head(path, headers)}${Buffer.byteLength(body)}\r\n\r\n${body}`, timeoutMs, (outcome) => {
         signal?.removeEventListener("abort", giveUp);
         if (!connection.socket.destroyed) this.#idle.push(connection);
         resolve(outcome);
@@ -128,7 +137,21 @@ export class Gateway {
     });
   }
 
+  /** Up to the length. Most requests to a path have the very same headers. */
+  #head(path: string, headers: Readonly<Headers>): string {
+    const latest = this.#latestHeads.get(path);
+    if (latest?.headers === headers) return latest.text;
+    const text = [
+      `POST ${this.#prefix}${path} HTTP/1.1\r\n`,
+      this.#commonHeaders,
+      lines(headers),
+      "content-length: ",
+    ].join("");
+    this.#latestHeads.set(path, { headers, text });
+    return text;
+  }
+
   close(): void {
-    for (const { socket } of this.#idle.splice(0)) socket.destroy();
+    for (const connection of this.#idle.splice(0)) connection.close();
   }
 }

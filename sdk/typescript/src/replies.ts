@@ -6,7 +6,7 @@ export type Headers = Record<string, string>;
 
 export interface Reply {
   status: number;
-  /** Only those that a client heeds. */
+  /** Only those that a client heeds. Several replies may share them. */
   headers: Headers;
   body: string;
   /** One call's part of the body, if several have travelled together. */
@@ -26,6 +26,10 @@ const HEEDED = [
 /** The parser counts all of the piece that ends a reply towards the next head, which may have 80 KiB. */
 const PIECE_BYTES = 64 << 10;
 
+const PLAIN_SUCCESS = /^HTTP\/1\.1 200 (?!.*content-length)/is;
+const KNOWN_HEADS = 4;
+const KNOWN_HEAD_BYTES = 400;
+
 interface Head {
   headers: string[];
   statusCode: number;
@@ -41,6 +45,9 @@ export class ReplyReader {
   /** Whether the connection may take another request, after a reply. */
   reusable = false;
   readonly #parser = new HTTPParser(HTTPParser.RESPONSE);
+  #isBetweenReplies = true;
+  /** By all that comes before the length, the latest first. */
+  #known: { start: string; headers: Headers }[] = [];
   #arriving: Reply | undefined;
   #whole: Reply | undefined;
   #parts: Buffer[] = [];
@@ -51,8 +58,35 @@ export class ReplyReader {
     this.#parser[HTTPParser.kOnMessageComplete] = () => this.#complete();
   }
 
-  /** It copies what it keeps of the data. */
-  feed(data: Buffer): Reply | undefined {
+  /**
+   * It copies what it keeps of the data.
+   *
+   * A gateway's successes within one second differ only in their length, which comes last. So a whole reply that
+   * begins as one that the parser has passed needs no parsing.
+   */
+  feed(data: Buffer, length = data.length): Reply | undefined {
+    const head = this.#isBetweenReplies ? data.toString("latin1", 0, Math.min(length, KNOWN_HEAD_BYTES)) : "";
+    const bodyAt = head.indexOf("\r\n\r\n") + 4;
+    const end = `\r\nContent-Length: ${length - bodyAt}\r\n\r\n`;
+    if (bodyAt <= end.length || !head.endsWith(end, bodyAt)) return this.#parse(data.subarray(0, length));
+    const start = head.slice(0, bodyAt - end.length);
+    for (const known of this.#known)
+      if (known.start === start)
+        return { status: 200, headers: known.headers, body: data.toString("utf8", bodyAt, length) };
+    const reply = this.#parse(data.subarray(0, length));
+    if (reply?.status === 200 && this.reusable && PLAIN_SUCCESS.test(start))
+      this.#known = [{ start, headers: reply.headers }, ...this.#known.slice(0, KNOWN_HEADS - 1)];
+    return reply;
+  }
+
+  /** Gives the reply that the end of the connection completes, if there is one. */
+  end(): Reply | undefined {
+    this.#parser.finish();
+    return this.#whole;
+  }
+
+  #parse(data: Buffer): Reply | undefined {
+    this.#isBetweenReplies = false;
     const kept = this.#parts.length;
     for (let at = 0; at < data.length; at += PIECE_BYTES) {
       const outcome = this.#parser.execute(data, at, Math.min(PIECE_BYTES, data.length - at));
@@ -62,13 +96,8 @@ export class ReplyReader {
     const reply = this.#whole;
     this.#whole = undefined;
     if (reply && this.#parser.finish()) this.reusable = false; // another has begun
+    this.#isBetweenReplies = reply !== undefined && this.reusable;
     return reply;
-  }
-
-  /** Gives the reply that the end of the connection completes, if there is one. */
-  end(): Reply | undefined {
-    this.#parser.finish();
-    return this.#whole;
   }
 
   #begin({ headers: fields, statusCode: status, shouldKeepAlive }: Head): void {
@@ -79,9 +108,10 @@ export class ReplyReader {
       const at = HEEDED.indexOf(fields[i]!.toLowerCase());
       if (at >= 0) headers[HEEDED[at]!] ??= fields[i + 1]!;
     }
+    const { "content-length": length, ...shared } = headers; // replies of other lengths may come to share them
     const coding = headers["transfer-encoding"]?.toLowerCase();
-    if (coding && (coding !== "chunked" || headers["content-length"])) throw new Error("the reply has no clear end");
-    this.#arriving = { status, headers, body: "" };
+    if (coding && (coding !== "chunked" || length)) throw new Error("the reply has no clear end");
+    this.#arriving = { status, headers: shared, body: "" };
   }
 
   #complete(): void {

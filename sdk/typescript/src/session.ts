@@ -1,4 +1,4 @@
-// Retries and validity.
+// Attempts and validity.
 
 import { Buffer } from "node:buffer";
 import { randomUUID } from "node:crypto";
@@ -11,6 +11,7 @@ import { Budget } from "./budget.js";
 import { ClusterClock, MAX_VALIDITY_MS, Stopwatch, Validity } from "./clock.js";
 import * as errors from "./errors.js";
 import { Gateway, type Headers, type NoReply, type Reply } from "./http.js";
+import { adviceIn, type Failure, final, foreign, isWrongPath, judge, lapseError, unknownAfter } from "./failures.js";
 import { parse, stringify } from "./json.js";
 import { Leaders } from "./leaders.js";
 import { type QuickRead, Together } from "./together.js";
@@ -18,9 +19,10 @@ import { Turns } from "./turns.js";
 import type { CallOptions, ClientOptions } from "./types.js";
 import { type Decode, type Json, StrayReply } from "./wire.js";
 
-const { InvalidRequestError, LetheError, OutcomeUnknownError, TooLargeError, UnavailableError } = errors;
+const { InvalidRequestError, LetheError, TooLargeError } = errors;
 
 const VALID_FOR = "lethe-valid-for-ms";
+const TIMEOUT = "lethe-timeout-ms";
 const CALLS_AT_ONCE = 64;
 const OVERTAKEN_AFTER_MS = 150;
 const MAX_BODY = 8 << 20;
@@ -31,19 +33,8 @@ const MAX_TIMEOUT_MS = 300_000; // well inside the ten minutes for which the clu
 const STORE_VERSION = 7; // a cluster with a higher store floor refuses this package
 const CLOCK_SLACK_MS = 2000; // a Date header is cut to whole seconds
 
-const FAULTS = new Map<string, Failure["fault"]>([
-  ["overloaded", "passing"],
-  ["unavailable", "passing"],
-  ["outcome_unknown", "passing"],
-  ["below_floor", "gateway"], // during a drain, only those that already hold a lease serve an old version
-]);
-// The cluster remembers these under the write's id, so they speak for every attempt at it.
-const SETTLED = new Set(["revision_mismatch", "stale_epoch", "owner_closed", "not_found", "expiry_required"]);
-// A proxy may have sent an earlier copy, which need not have got these.
-const OF_ONE_COPY = new Set([...FAULTS.keys(), "unauthenticated"]);
 const PROXY_GOT_NO_REPLY = new Set([502, 504]);
 const SHARED_SCOPES = new Set<unknown>(["tenant", "rate", "server"]); // any other refusal holds back only its own owner's calls
-const BY_CODE = new Map(Object.values(errors).map((kind) => [new kind().code, kind]));
 
 /** The request as a whole is over the limit, and was not sent. */
 export class BodyTooLargeError extends TooLargeError {
@@ -62,25 +53,63 @@ export interface Kind {
   quick?: QuickRead;
 }
 
-interface Call<T> {
-  path: string;
-  body: Json;
-  data: string;
-  decode: Decode<T>;
-  kind: Kind;
-  options: CallOptions;
-  /** Whether it has waited for its turn while newer calls kept coming. */
-  overtaken: boolean;
+/** How long a kind of call may take. */
+class Limits {
+  readonly patience: number;
+  readonly least: number;
+  /** Calls that begin together get the very same timeout, and so may travel together. */
+  readonly headers: Readonly<Headers>;
+
+  constructor(
+    readonly allowed: number,
+    gateways: number,
+  ) {
+    this.patience = gateways === 1 ? allowed : allowed / 3; // a silent gateway must leave time to ask another
+    this.least = Math.min(LEAST_ATTEMPT_MS, allowed / 10);
+    this.headers = { [TIMEOUT]: String(Math.ceil(this.patience)) };
+  }
 }
 
-interface Failure {
-  error: Error;
-  /** Whether the attempt may have applied all the same. */
-  unsure: boolean;
-  /** Whether a proxy's earlier copy may have. That changes only the call's error, and not how it retries. */
-  hidesCopy?: boolean;
-  /** After a passing one any gateway may do better, after the gateway's only another, and after the request's none. */
-  fault: "passing" | "gateway" | "request";
+/** A call, with the terms of its latest attempt. */
+interface Call<T> {
+  readonly body: Json;
+  readonly owner: string;
+  readonly decode: Decode<T>;
+  readonly kind: Kind;
+  readonly options: CallOptions;
+  readonly limits: Limits;
+  readonly began: Stopwatch;
+  /** The cluster's clock that the not-after time was made from. */
+  origin: number;
+  deadline: number;
+  gateway: number;
+  sent: Stopwatch;
+  timeout: number;
+  headers: Readonly<Headers>;
+  /** The budget counts first attempts, and those that follow a refusal for overload. */
+  counted: boolean;
+}
+
+/** What a call knows of its attempts that have missed. */
+class Misses {
+  inDoubt = false;
+  hiddenCopy = false;
+  failures = 0;
+  lapses = 0;
+  fenced: Error | undefined;
+  /** The gateways that cannot serve the call. */
+  readonly ruledOut = new Set<number>();
+  /** The gateway of each attempt that got no answer. */
+  readonly silences: number[] = [];
+
+  get mayHaveApplied(): boolean {
+    return this.inDoubt || this.hiddenCopy;
+  }
+}
+
+/** Why an attempt has brought no result. Without a failure, its reply has lapsed. */
+class Miss {
+  constructor(readonly failure?: Failure) {}
 }
 
 /** A client's settings, and what it has learned of its gateways. */
@@ -89,9 +118,12 @@ export class Session {
   readonly #leaders: Leaders;
   readonly #together = new Together();
   readonly #timeoutMs: number;
+  readonly #limits: Limits;
+  readonly #scanLimits: Limits;
   readonly #turns = new Turns(CALLS_AT_ONCE);
   readonly #budget = new Budget();
-  readonly #arrivals: number[] = []; // of the newest calls
+  readonly #arrivals = new Float64Array(CALLS_AT_ONCE); // of the newest calls, in a ring
+  #calls = 0;
   readonly #clock = new ClusterClock();
   #current = 0; // of the gateways
 
@@ -112,18 +144,39 @@ export class Session {
     this.#gateways = [endpoint].flat().map((url) => new Gateway(url, headers, ca));
     if (this.#gateways.length === 0) throw new TypeError("endpoint is an empty list; give at least one gateway's URL");
     this.#leaders = new Leaders(this.#gateways.length);
+    this.#limits = new Limits(this.#timeoutMs, this.#gateways.length);
+    this.#scanLimits = new Limits(this.#timeoutMs * SCAN_FACTOR, this.#gateways.length);
   }
 
+  /** Most calls end with their first attempt, so all that a retry needs is made only after a miss. */
   async call<T>(path: string, body: Json, decode: Decode<T>, kind: Kind, options: CallOptions): Promise<T> {
     const data = serialize(body);
-    const arrival = performance.now();
-    if (this.#arrivals.push(arrival) > CALLS_AT_ONCE) this.#arrivals.shift();
-    options.signal?.throwIfAborted();
-    // A call waits here before its clocks start, or a long queue would use up each reply's validity.
-    if (!this.#turns.takeIfFree()) await this.#turns.wait(options.signal);
+    const { signal } = options;
+    let began = new Stopwatch();
+    let overtaken = false;
+    this.#arrivals[this.#calls++ % CALLS_AT_ONCE] = began.start;
+    signal?.throwIfAborted();
+    if (!this.#turns.takeIfFree()) {
+      // A call waits here before its clocks start, or a long queue would use up each reply's validity.
+      await this.#turns.wait(signal);
+      overtaken = this.#arrivals[this.#calls % CALLS_AT_ONCE]! - began.start > OVERTAKEN_AFTER_MS;
+      began = new Stopwatch();
+    }
     try {
-      const overtaken = this.#arrivals[0]! - arrival > OVERTAKEN_AFTER_MS;
-      return await this.#attempts({ path, body, data, decode, kind, options, overtaken });
+      const call = this.#begin(body, decode, kind, options, began);
+      const wait = this.#budget.inUse && this.#pay(call, overtaken);
+      if (wait) await this.#waitForBudget(call, wait);
+      const gateway = this.#gateways[call.gateway]!;
+      const share =
+        !wait && kind.quick && (await this.#together.join(gateway, kind.quick, call.headers, call.timeout, signal));
+      let reply = share || (await gateway.post(path, call.headers, data, call.timeout - call.sent.ms, signal));
+      let misses: Misses | undefined;
+      for (;;) {
+        const outcome = this.#accept(call, reply);
+        if (!(outcome instanceof Miss)) return outcome;
+        await this.#prepareRetry(call, (misses ??= new Misses()), reply, outcome);
+        reply = await this.#gateways[call.gateway]!.post(path, call.headers, data, call.timeout, signal);
+      }
     } finally {
       this.#turns.give();
     }
@@ -133,114 +186,124 @@ export class Session {
     for (const gateway of this.#gateways) gateway.close();
   }
 
-  async #attempts<T>(call: Call<T>): Promise<T> {
-    const { writes = false, scans, erases, quick } = call.kind;
-    const { signal, idempotencyKey } = call.options;
-    const headers = this.#headersFor(call.kind, call.options);
-    const owner = typeof call.body.owner === "string" ? call.body.owner : "";
-    const allowed = this.#timeoutMs * (scans && !writes ? SCAN_FACTOR : 1);
-    // A silent gateway must leave time to ask another.
-    const patience = this.#gateways.length === 1 ? allowed : allowed / 3;
-    const least = Math.min(LEAST_ATTEMPT_MS, allowed / 10);
-    const began = new Stopwatch();
-    let deadline = allowed;
-    let origin = this.#clock.origin;
-    let inDoubt = false;
-    let hiddenCopy = false;
-    let failures = 0;
-    let lapses = 0;
-    const ruledOut = new Set<number>(); // the gateways that cannot serve this call
-    const silences = this.#gateways.map(() => 0); // how often each has not answered
-    let fenced: Error | undefined;
-    const kind = writes ? "write" : scans ? "scan" : "read";
-    // The budget counts first attempts, and those that follow a refusal for overload.
-    let counted = !erases;
-    for (;;) {
-      const leader = failures ? undefined : this.#leaders.gatewayFor(owner);
-      const current = leader ?? this.#nextGateway(this.#current, ruledOut);
-      const gateway = this.#gateways[current]!;
-      const parties: [string, string] = [`${kind} of ${owner}`, `${kind} at ${current}`];
-      let wait;
-      try {
-        wait =
-          counted &&
-          this.#budget.take(parties, performance.now(), deadline - began.ms - least, call.overtaken && !failures);
-        if (wait) await sleep(wait, undefined, { signal }).catch(() => signal?.throwIfAborted());
-      } catch (cause) {
-        throw hiddenCopy ? unknownAfter(cause as Error) : cause;
-      }
-      // Calls that begin together get the very same timeout, and so may travel together.
-      const first = !(failures || lapses || wait);
-      const sent = first ? began : new Stopwatch();
-      const timeout = first ? patience : Math.min(patience, Math.max(deadline - began.ms, least));
-      headers["lethe-timeout-ms"] = String(Math.ceil(timeout));
-      const share = first && quick && (await this.#together.join(gateway, quick, headers, timeout, signal));
-      const reply = share || (await gateway.post(call.path, headers, call.data, timeout - sent.ms, signal));
-      if ("status" in reply) this.#clock.observe(reply.headers["lethe-date"], sent); // Date may be a proxy's
-      const refused = "status" in reply && reply.status === 429;
-      if (counted && !refused) this.#budget.served(parties, performance.now());
-      counted = refused && !erases && !inDoubt;
-      const outcome =
-        "status" in reply && reply.status === 200 ? accept(reply, gateway, sent, call) : judge(reply, gateway);
+  #begin<T>(body: Json, decode: Decode<T>, kind: Kind, options: CallOptions, began: Stopwatch): Call<T> {
+    const owner = typeof body.owner === "string" ? body.owner : "";
+    const limits = kind.scans && !kind.writes ? this.#scanLimits : this.#limits;
+    const isPlain = !kind.writes && !kind.renews && options.validForMs === undefined;
+    return {
+      body,
+      owner,
+      decode,
+      kind,
+      options,
+      limits,
+      began,
+      origin: kind.writes ? this.#clock.origin : 0,
+      deadline: limits.allowed,
+      gateway: this.#leaders.gatewayFor(owner) ?? this.#current,
+      sent: began,
+      timeout: limits.patience,
+      headers: isPlain ? limits.headers : this.#headersFor(kind, options, limits),
+      counted: !kind.erases,
+    };
+  }
 
-      if ("result" in outcome) {
-        if (owner && this.#gateways.length > 1) this.#leaders.answered(current, owner, outcome.route);
-        inDoubt = writes;
-        // An erase is acknowledged once the validities before it have run out, so
-        // nothing slow may come between this look at the clock and the caller.
-        if (!outcome.validity.lapsed) return outcome.result;
-        const extended = deadline > allowed; // once, as the cause may be a long pause
-        if (++lapses === MAX_LAPSES || (extended && began.ms >= deadline)) throw final(lapseError(), inDoubt);
-        headers[VALID_FOR] = wholeMs(lapses > 1 ? MAX_VALIDITY_MS : 3 * sent.ms);
-        if (!extended) deadline = Math.max(deadline, began.ms + Math.min(allowed, 1000));
-        continue;
-      }
+  /** Every result passes here, whichever attempt has brought it. */
+  #accept<T>(call: Call<T>, reply: Reply | NoReply): T | Miss {
+    const gateway = this.#gateways[call.gateway]!;
+    if (this.#budget.inUse && call.counted && !isRefused(reply))
+      this.#budget.served(partiesOf(call), performance.now());
+    if ("cause" in reply) return new Miss(judge(reply, gateway));
+    this.#clock.observe(reply.headers["lethe-date"], call.sent); // Date may be a proxy's
+    if (reply.status !== 200) return new Miss(judge(reply, gateway));
+    let validity, result;
+    try {
+      validity = new Validity(call.sent, call.kind.reads ? granted(reply) : Infinity);
+      result = call.decode(reply.parsed ?? (parse(reply.body) as Json), validity, call.body);
+    } catch (cause) {
+      const how =
+        cause instanceof StrayReply
+          ? "with another request's reply"
+          : "without Lethe-Valid-For-Ms or the JSON expected";
+      return new Miss({ error: foreign(gateway, how, cause), unsure: true, fault: "gateway" });
+    }
+    if (call.owner && this.#gateways.length > 1)
+      this.#leaders.answered(call.gateway, call.owner, reply.headers["lethe-route"]);
+    // An erase is acknowledged once the validities before it have run out, so
+    // nothing slow may come between this look at the clock and the caller.
+    return validity.lapsed ? new Miss() : result;
+  }
 
-      if (call.kind.newPath && outcome.error instanceof LetheError && isWrongPath(outcome.error)) throw outcome.error;
-      if (outcome.error instanceof errors.NotRepeatableError && !writes && idempotencyKey === undefined) {
-        // An earlier attempt has ended this renewal, and other records have come into its page since.
-        [headers["idempotency-key"], outcome.fault] = [randomUUID(), "passing"];
-        outcome.error = new errors.UnavailableError("a renewal's reply was lost, and no time is left to read again");
-      }
-      if (outcome.error instanceof errors.BelowFloorError) {
-        fenced = outcome.error;
-      } else if ("cause" in reply || PROXY_GOT_NO_REPLY.has(reply.status)) {
-        silences[current]!++;
-        outcome.error = fenced ?? outcome.error;
-      }
-      const { error, unsure, hidesCopy = false, fault } = outcome;
-      inDoubt ||= unsure && writes;
-      hiddenCopy ||= hidesCopy && writes;
-      // If our clock is wrong, the not-after time may be all that was refused.
-      const skewed = writes && !inDoubt && Math.abs(this.#clock.origin - origin) > CLOCK_SLACK_MS;
-      if (skewed) [origin, headers["lethe-not-after"]] = [this.#clock.origin, this.#notAfter(deadline - began.ms)];
-      // The first retry is at once: most often an idle connection had been closed.
-      let rest = failures++ || refused ? Math.min(25 * 2 ** (failures - 1), 1000) * (1 - Math.random() / 2) : 0;
-      const { scope, retryAfterMs = 0 } = refused ? adviceIn(reply) : {};
-      if (refused) {
-        this.#budget.refused(parties[SHARED_SCOPES.has(scope) ? 1 : 0], scope, performance.now());
-        const anotherMayHaveRoom = scope === "server" && failures < this.#gateways.length;
-        if (!anotherMayHaveRoom) rest = Math.max(rest, retryAfterMs * (1 + Math.random() / 2));
-      }
-      if (!signal?.aborted) {
-        if (fault === "gateway") ruledOut.add(current);
-        // A straggler should exit, and not wait for a dead gateway. One silence may be that of an idle connection.
-        if (error === fenced) silences.forEach((count, each) => count > 1 && ruledOut.add(each));
-        if ((fault === "request" && !skewed) || ruledOut.size === this.#gateways.length)
-          throw final(error, inDoubt || hiddenCopy);
-        if (fault !== "request") {
-          // Any other refusal would only come by a longer way.
-          if (!refused || scope === "server") this.#leaders.failed(current, sent.ms);
-          const alikeEverywhere = scope !== undefined && scope !== "server";
-          if (current === this.#current && !alikeEverywhere) this.#current = this.#nextGateway(current + 1, ruledOut);
-        }
-        if (began.ms + rest + least >= deadline) throw final(error, inDoubt || hiddenCopy);
-        await sleep(rest, undefined, { signal }).catch(() => {});
-      }
+  /** Gives the time until the budget lets an attempt go. */
+  #pay(call: Call<unknown>, overtaken: boolean): number {
+    const patience = call.deadline - call.began.ms - call.limits.least;
+    return call.counted ? this.#budget.take(partiesOf(call), performance.now(), patience, overtaken) : 0;
+  }
+
+  async #waitForBudget(call: Call<unknown>, ms: number): Promise<void> {
+    const { signal } = call.options;
+    await sleep(ms, undefined, { signal }).catch(() => signal?.throwIfAborted());
+    startAnew(call);
+  }
+
+  /** Waits until the next attempt is due, or throws the call's error. */
+  async #prepareRetry(call: Call<unknown>, misses: Misses, reply: Reply | NoReply, { failure }: Miss): Promise<void> {
+    const { signal } = call.options;
+    call.counted = isRefused(reply) && !call.kind.erases && !misses.inDoubt;
+    if (failure) {
+      const rest = this.#restAfter(call, misses, reply, failure);
+      if (!signal?.aborted) await sleep(rest, undefined, { signal }).catch(() => {});
       // The reason may be any error, even the cluster's word on another write.
       if (signal?.aborted)
-        throw inDoubt || hiddenCopy ? unknownAfter(signal.reason as Error) : (signal.reason as Error);
+        throw misses.mayHaveApplied ? unknownAfter(signal.reason as Error) : (signal.reason as Error);
+    } else {
+      askForLonger(call, misses);
     }
+    const leader = misses.failures ? undefined : this.#leaders.gatewayFor(call.owner);
+    call.gateway = leader ?? this.#nextGateway(this.#current, misses.ruledOut);
+    try {
+      const wait = this.#pay(call, false);
+      if (wait) await this.#waitForBudget(call, wait);
+      else startAnew(call);
+    } catch (cause) {
+      throw misses.hiddenCopy ? unknownAfter(cause as Error) : cause;
+    }
+  }
+
+  #restAfter(call: Call<unknown>, misses: Misses, reply: Reply | NoReply, failure: Failure): number {
+    const { error, fault } = learn(call, misses, reply, failure);
+    // If our clock is wrong, the not-after time may be all that was refused.
+    const skewed = call.kind.writes && !misses.inDoubt && Math.abs(this.#clock.origin - call.origin) > CLOCK_SLACK_MS;
+    if (skewed) {
+      call.origin = this.#clock.origin;
+      call.headers = { ...call.headers, "lethe-not-after": this.#notAfter(call.deadline - call.began.ms) };
+    }
+    const refused = isRefused(reply);
+    // The first retry is at once: most often an idle connection had been closed.
+    let rest = misses.failures || refused ? Math.min(25 * 2 ** misses.failures, 1000) * (1 - Math.random() / 2) : 0;
+    misses.failures++;
+    const { scope, retryAfterMs = 0 } = refused ? adviceIn(reply as Reply) : {};
+    if (refused) {
+      this.#budget.refused(partiesOf(call)[SHARED_SCOPES.has(scope) ? 1 : 0], scope, performance.now());
+      const anotherMayHaveRoom = scope === "server" && misses.failures < this.#gateways.length;
+      if (!anotherMayHaveRoom) rest = Math.max(rest, retryAfterMs * (1 + Math.random() / 2));
+    }
+    if (call.options.signal?.aborted) return 0;
+    const { ruledOut, silences } = misses;
+    if (fault === "gateway") ruledOut.add(call.gateway);
+    // A straggler should exit, and not wait for a dead gateway. One silence may be that of an idle connection.
+    if (error === misses.fenced) silences.forEach((each, i) => silences.indexOf(each) < i && ruledOut.add(each));
+    if ((fault === "request" && !skewed) || ruledOut.size === this.#gateways.length)
+      throw final(error, misses.mayHaveApplied);
+    if (fault !== "request") {
+      // Any other refusal would only come by a longer way.
+      if (!refused || scope === "server") this.#leaders.failed(call.gateway, call.sent.ms);
+      const alikeEverywhere = scope !== undefined && scope !== "server";
+      if (call.gateway === this.#current && !alikeEverywhere)
+        this.#current = this.#nextGateway(call.gateway + 1, ruledOut);
+    }
+    if (call.began.ms + rest + call.limits.least >= call.deadline) throw final(error, misses.mayHaveApplied);
+    return rest;
   }
 
   #nextGateway(first: number, ruledOut: Set<number>): number {
@@ -248,8 +311,8 @@ export class Session {
     return first % this.#gateways.length;
   }
 
-  #headersFor({ writes, renews }: Kind, { validForMs, idempotencyKey }: CallOptions): Headers {
-    const headers: Headers = {};
+  #headersFor({ writes, renews }: Kind, { validForMs, idempotencyKey }: CallOptions, limits: Limits): Headers {
+    const headers: Headers = { ...limits.headers };
     if (validForMs !== undefined) headers[VALID_FOR] = wholeMs(validForMs);
     if (writes || renews) headers["idempotency-key"] = checkHeader("idempotencyKey", idempotencyKey ?? randomUUID());
     if (writes) headers["lethe-not-after"] = this.#notAfter(this.#timeoutMs);
@@ -263,11 +326,11 @@ export class Session {
   }
 }
 
-export function lapseError(): Error {
-  return new UnavailableError(
-    `replies took longer than they may be relied on, which is ${MAX_VALIDITY_MS} ms at most;` +
-      " ask for less at a time, and keep other work from blocking the event loop",
-  );
+const isRefused = (reply: Reply | NoReply) => "status" in reply && reply.status === 429;
+
+function partiesOf({ kind: { writes, scans }, owner, gateway }: Call<unknown>): [string, string] {
+  const kind = writes ? "write" : scans ? "scan" : "read";
+  return [`${kind} of ${owner}`, `${kind} at ${gateway}`];
 }
 
 function granted(reply: Reply): number {
@@ -276,89 +339,44 @@ function granted(reply: Reply): number {
   return ms;
 }
 
-function accept<T>(
-  reply: Reply,
-  gateway: Gateway,
-  sent: Stopwatch,
-  { kind, decode, body }: Call<T>,
-): { result: T; validity: Validity; route?: string } | Failure {
-  try {
-    const validity = new Validity(sent, kind.reads ? granted(reply) : Infinity);
-    const result = decode(reply.parsed ?? (parse(reply.body) as Json), validity, body);
-    return { result, validity, route: reply.headers["lethe-route"] };
-  } catch (cause) {
-    const how =
-      cause instanceof StrayReply ? "with another request's reply" : "without Lethe-Valid-For-Ms or the JSON expected";
-    return { error: foreign(gateway, how, cause), unsure: true, fault: "gateway" };
+/** Starts the clock of an attempt that leaves later than its call began. */
+function startAnew(call: Call<unknown>): void {
+  call.sent = new Stopwatch();
+  call.timeout = Math.min(call.limits.patience, Math.max(call.deadline - call.began.ms, call.limits.least));
+  call.headers = { ...call.headers, [TIMEOUT]: String(Math.ceil(call.timeout)) };
+}
+
+function askForLonger(call: Call<unknown>, misses: Misses): void {
+  const { began, limits } = call;
+  const extended = call.deadline > limits.allowed; // once, as the cause may be a long pause
+  misses.inDoubt = Boolean(call.kind.writes);
+  misses.lapses++;
+  if (misses.lapses === MAX_LAPSES || (extended && began.ms >= call.deadline))
+    throw final(lapseError(), misses.inDoubt);
+  call.headers = { ...call.headers, [VALID_FOR]: wholeMs(misses.lapses > 1 ? MAX_VALIDITY_MS : 3 * call.sent.ms) };
+  if (!extended) call.deadline = Math.max(call.deadline, began.ms + Math.min(limits.allowed, 1000));
+}
+
+/** Notes what a failure tells of the call, and gives it as it counts there. */
+function learn(call: Call<unknown>, misses: Misses, reply: Reply | NoReply, failure: Failure): Failure {
+  const { writes = false, newPath } = call.kind;
+  let { error, fault } = failure;
+  if (newPath && error instanceof LetheError && isWrongPath(error)) throw error;
+  if (error instanceof errors.NotRepeatableError && !writes && call.options.idempotencyKey === undefined) {
+    // An earlier attempt has ended this renewal, and other records have come into its page since.
+    call.headers = { ...call.headers, "idempotency-key": randomUUID() };
+    error = new errors.UnavailableError("a renewal's reply was lost, and no time is left to read again");
+    fault = "passing";
   }
-}
-
-function judge(reply: Reply | NoReply, gateway: Gateway): Failure {
-  if ("cause" in reply) {
-    const { cause } = reply;
-    const why = cause.message || (cause as NodeJS.ErrnoException).code;
-    const error = new UnavailableError(`no answer from the gateway at ${gateway.url}: ${why}`, { cause });
-    return { error, unsure: reply.sent, fault: reply.hopeless ? "gateway" : "passing" };
+  if (error instanceof errors.BelowFloorError) {
+    misses.fenced = error;
+  } else if ("cause" in reply || PROXY_GOT_NO_REPLY.has(reply.status)) {
+    misses.silences.push(call.gateway);
+    error = misses.fenced ?? error;
   }
-  const error = refusalIn(reply.body);
-  if (error instanceof errors.OverloadedError) Object.assign(error, adviceIn(reply));
-  if (error && isWrongPath(error)) return { error, unsure: false, fault: "gateway" };
-  // A code that is unknown here may be a proxy's.
-  if (error && BY_CODE.has(error.code)) {
-    const hidesCopy = OF_ONE_COPY.has(error.code) && !reply.headers["lethe-direct"];
-    return { error, unsure: error.code === "outcome_unknown", hidesCopy, fault: FAULTS.get(error.code) ?? "request" };
-  }
-  const { status } = reply;
-  const fault = status >= 500 || status === 408 || status === 429 ? "passing" : "gateway";
-  return { error: error ?? foreign(gateway, `HTTP ${status}`), unsure: status >= 500, fault };
-}
-
-/** Keeps a code that is newer than this package, on a plain LetheError. */
-export function errorFor({ code, message }: { code: string; message: string }): errors.LetheError {
-  return Object.assign(new (BY_CODE.get(code) ?? LetheError)(message), { code });
-}
-
-function refusalIn(body: string): errors.LetheError | undefined {
-  try {
-    const { code, message } = (JSON.parse(body) as { error: { code: unknown; message: string } }).error;
-    if (typeof code === "string") return errorFor({ code, message });
-  } catch {
-    return undefined;
-  }
-}
-
-/** Gives whose share is full, and how long to stay away for. A proxy sends only the header. */
-function adviceIn({ body, headers }: Reply): { scope?: string; retryAfterMs?: number } {
-  try {
-    const { scope, retry_after_ms: ms } = (JSON.parse(body) as { error: Json }).error;
-    if (typeof scope === "string") return { scope, retryAfterMs: Number(ms) || 0 };
-  } catch {
-    // not a gateway's JSON
-  }
-  const seconds = Number(headers["retry-after"]);
-  return seconds >= 0 ? { retryAfterMs: 1000 * seconds } : {};
-}
-
-function foreign(gateway: Gateway, how: string, cause?: unknown): Error {
-  return new UnavailableError(`${gateway.url} answered ${how}, unlike a Lethe gateway; check the URL and any proxy`, {
-    cause,
-  });
-}
-
-/** A refusal of a later attempt says nothing of an earlier one whose answer was lost. */
-function final(cause: Error, inDoubt: boolean): Error {
-  const settled = cause instanceof LetheError && SETTLED.has(cause.code) && !isWrongPath(cause);
-  return !inDoubt || settled || cause instanceof OutcomeUnknownError ? cause : unknownAfter(cause);
-}
-
-/** Every release of the gateway says so, under the code that also means that a memory is missing. */
-const isWrongPath = ({ code, message }: errors.LetheError) =>
-  code === "not_found" && message.startsWith("there is no such path");
-
-function unknownAfter(cause: Error): Error {
-  return new OutcomeUnknownError(`the write may have been applied; its last attempt ended with ${String(cause)}`, {
-    cause,
-  });
+  misses.inDoubt ||= writes && failure.unsure;
+  misses.hiddenCopy ||= writes && Boolean(failure.hidesCopy);
+  return { ...failure, error, fault };
 }
 
 function serialize(body: Json): string {
@@ -369,7 +387,7 @@ function serialize(body: Json): string {
     throw new InvalidRequestError(`the request cannot be written as JSON: ${(cause as Error).message}`, { cause });
   }
   // A gateway would hang up on it, which leaves a write in doubt.
-  const bytes = Buffer.byteLength(data);
+  const bytes = 3 * data.length <= MAX_BODY ? 0 : Buffer.byteLength(data);
   if (bytes > MAX_BODY) {
     throw new BodyTooLargeError(`the request has ${bytes} bytes, and the limit is ${MAX_BODY}; send less at a time`);
   }

@@ -21,73 +21,94 @@ export interface QuickRead {
 /** Undefined has the call go alone. */
 type Share = Reply | NoReply | undefined;
 
-interface Party {
-  readonly reads: QuickRead[];
-  readonly settles: ((share: Share) => void)[];
-  records: number;
-  /** How many calls have not been aborted. */
-  waiting: number;
-  /** Ends the request once none waits. */
-  controller: AbortController | undefined;
+interface Rider {
+  readonly gateway: Gateway;
+  readonly read: QuickRead;
+  readonly headers: Readonly<Headers>;
+  readonly timeoutMs: number;
+  readonly signal: AbortSignal | undefined;
+  readonly settle: (share: Share) => void;
 }
 
+const ready = Promise.resolve();
+
 export class Together {
-  #gathering = new Map<string, Party>();
+  #gathered: Rider[] = [];
 
   /** A call that is aborted leaves at once, and the request goes on for the others. */
-  join(gateway: Gateway, read: QuickRead, headers: Headers, timeoutMs: number, signal?: AbortSignal): Promise<Share> {
-    const terms = `${gateway.url} ${timeoutMs} ${headers["lethe-valid-for-ms"]} ${read.body.owner as string}`;
-    let party = this.#gathering.get(terms);
-    if (!party?.waiting || party.records + read.records > MAX_RECORDS) {
-      const founded = (party = {
-        reads: [],
-        settles: [],
-        records: 0,
-        waiting: 0,
-        controller: signal && new AbortController(),
-      });
-      this.#gathering.set(terms, party);
-      // From a microtask, the next tick comes once all the promises that are ready have run.
-      void Promise.resolve().then(() => nextTick(() => void this.#leave(founded, gateway, headers, timeoutMs)));
-    }
-    party.reads.push(read);
-    party.records += read.records;
-    party.waiting++;
-    return new Promise((resolve) => {
-      const leave = () => {
-        resolve({ cause: new Error("aborted"), sent: true, hopeless: false });
-        if (--party.waiting === 0) party.controller?.abort();
-      };
-      signal?.addEventListener("abort", leave, { once: true });
-      party.settles.push((share) => {
-        signal?.removeEventListener("abort", leave);
-        resolve(share);
-      });
-    });
+  join(
+    gateway: Gateway,
+    read: QuickRead,
+    headers: Readonly<Headers>,
+    timeoutMs: number,
+    signal?: AbortSignal,
+  ): Promise<Share> {
+    if (this.#gathered.length === 0) void ready.then(this.#leaveNextTick);
+    return new Promise((settle) => this.#gathered.push({ gateway, read, headers, timeoutMs, signal, settle }));
   }
 
-  async #leave(
-    { reads, settles, controller }: Party,
-    gateway: Gateway,
-    headers: Headers,
-    timeoutMs: number,
-  ): Promise<void> {
-    // A cleared map is linked to its later tables, which would keep every reply until a full collection.
-    this.#gathering = new Map();
-    let shares: Share[] = [];
-    try {
-      if (reads.length > 1) {
-        const operations = reads.map(asOperation);
-        const batch = JSON.stringify({ owner: reads[0]!.body.owner, operations });
-        const outcome = await gateway.post("/v1/memories/batch", headers, batch, timeoutMs, controller?.signal);
-        shares = shareOut(outcome, reads);
-      }
-    } catch {
-      // Alone, each finds out what is wrong.
+  /** From a microtask, the next tick comes once all the promises that are ready have run. */
+  readonly #leaveNextTick = () => nextTick(this.#leave);
+
+  readonly #leave = () => {
+    const riders = this.#gathered;
+    this.#gathered = [];
+    if (riders.length === 1) return riders[0]!.settle(undefined);
+    for (const party of partiesOf(riders)) {
+      if (party.length === 1) party[0]!.settle(undefined);
+      else void travel(party);
     }
-    // A caller's code must follow its own check of the validity at once, and not after the code of the others.
-    settles.forEach((settle, i) => (shares[i] ? setImmediate(settle, shares[i]) : settle(undefined)));
+  };
+}
+
+function partiesOf(riders: Rider[]): Rider[][] {
+  const parties: Rider[][] = [];
+  const filling = new Map<string, { party: Rider[]; records: number }>();
+  for (const rider of riders) {
+    const { gateway, read, headers, timeoutMs, signal } = rider;
+    if (signal?.aborted) {
+      parties.push([rider]);
+      continue;
+    }
+    const terms = `${gateway.url} ${timeoutMs} ${headers["lethe-valid-for-ms"]} ${read.body.owner as string}`;
+    let open = filling.get(terms);
+    if (!open || open.records + read.records > MAX_RECORDS) {
+      open = { party: [], records: 0 };
+      filling.set(terms, open);
+      parties.push(open.party);
+    }
+    open.party.push(rider);
+    open.records += read.records;
   }
+  return parties;
+}
+
+async function travel(party: Rider[]): Promise<void> {
+  const { gateway, read, headers, timeoutMs, signal } = party[0]!;
+  const controller = signal && new AbortController(); // which ends the request once none waits
+  let waiting = party.length;
+  const settles = party.map(({ signal, settle }) => {
+    if (!signal) return settle;
+    const leave = () => {
+      settle({ cause: new Error("aborted"), sent: true, hopeless: false });
+      if (--waiting === 0) controller?.abort();
+    };
+    signal.addEventListener("abort", leave, { once: true });
+    return (share: Share) => {
+      signal.removeEventListener("abort", leave);
+      settle(share);
+    };
+  });
+  let shares: Share[] = [];
+  try {
+    const reads = party.map((rider) => rider.read);
+    const batch = JSON.stringify({ owner: read.body.owner, operations: reads.map(asOperation) });
+    shares = shareOut(await gateway.post("/v1/memories/batch", headers, batch, timeoutMs, controller?.signal), reads);
+  } catch {
+    // Alone, each finds out what is wrong.
+  }
+  // A caller's code must follow its own check of the validity at once, and not after the code of the others.
+  settles.forEach((settle, i) => (shares[i] ? setImmediate(settle, shares[i]) : settle(undefined)));
 }
 
 function asOperation({ verb, body }: QuickRead): Json {

@@ -29,8 +29,8 @@ export class Turns {
   }
 
   give(): void {
-    const [next] = this.#waiting;
-    if (!next) return void this.#free++;
+    if (this.#waiting.size === 0) return void this.#free++;
+    const next = this.#waiting.values().next().value!;
     this.#waiting.delete(next);
     next();
   }

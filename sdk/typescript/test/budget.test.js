@@ -74,6 +74,7 @@ for (const [what, replies] of Object.entries({
 })) {
   test(`the budget is not asked about ${what}`, async (t) => {
     const post = answerWith(t, () => replies.shift() ?? served);
+    t.mock.getter(Budget.prototype, "inUse", () => true); // or not even the first attempt would ask
     const take = t.mock.method(Budget.prototype, "take").mock;
     await save(new Lethe({}), "ana");
     assert.deepEqual([post.callCount(), take.callCount()], [3, 1]);

@@ -97,3 +97,47 @@ test("an endpoint may have a path", async (t) => {
   const head = `POST /my%20store/v1 HTTP/1.1\r\nhost: ${host}\r\ncommon: 1\r\nown: 2\r\ncontent-length: 4`;
   assert.equal(requests[0], `${head}\r\n\r\n"é"`);
 });
+
+test("a known head is read as a new one is, whole or cut anywhere", () => {
+  const read = (reader, parts) => {
+    try {
+      const replies = parts.flatMap((part) => (part.length > 0 && reader.feed(part)) || []);
+      return [replies, replies.length > 0 && reader.reusable];
+    } catch {
+      return null;
+    }
+  };
+  for (const rest of [
+    "2\r\n\r\nno",
+    "0\r\n\r\n",
+    "3\r\n\r\nno",
+    "1\r\n\r\nno",
+    "02\r\n\r\nno",
+    "2\r\nConnection: close\r\n\r\nno",
+    "2\r\nTransfer-Encoding: chunked\r\n\r\nno",
+    "2\r\nLethe-Route: 1 2\r\n\r\nno",
+    `${Buffer.byteLength(WHOLE)}\r\n\r\n${WHOLE}`,
+  ]) {
+    const bytes = Buffer.from(`${OK}Content-Length: ${rest}`);
+    for (let cut = 0; cut < bytes.length; cut++) {
+      const [parts, known] = [[bytes.subarray(0, cut), bytes.subarray(cut)], new ReplyReader()];
+      assert.equal(known.feed(Buffer.from(WHOLE)).headers, known.feed(Buffer.from(WHOLE)).headers);
+      assert.deepEqual(read(known, parts), read(new ReplyReader(), parts));
+    }
+  }
+});
+
+test("each request on a connection has its own timeout", { timeout: 30_000 }, async (t) => {
+  const answers = { now: (socket) => socket.write(WHOLE), late: (socket) => setTimeout(answers.now, 600, socket) };
+  const server = net.createServer((socket) =>
+    socket.on("error", () => {}).on("data", (request) => answers[String(request).split("\n").at(-1)]?.(socket)),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const gateway = new Gateway(`http://127.0.0.1:${server.address().port}`, {});
+  t.after(() => (gateway.close(), server.close()));
+  await gateway.post("/", {}, "now", 500);
+  assert.equal((await gateway.post("/", {}, "late", 200_000)).status, 200);
+  assert.equal((await gateway.post("/", {}, "never", 50)).cause.message, "timed out");
+  await gateway.post("/", {}, "now", 300);
+  assert.equal((await gateway.post("/", {}, "never", 600)).cause.message, "timed out");
+});

@@ -5,7 +5,9 @@ import { Stopwatch } from "../clock.js";
 import { confirmedErases } from "../erases.js";
 import type * as t from "../types.js";
 
-/** Beyond these, a put first tries with only those that matter unless a re-key has been open. */
+/** Beyond these, a put first tries with only those that matter, which works unless a re-key has been open. */
+const FEW_READS = 16;
+/** Likewise, if a re-key was open at the first read, or its era is not known. */
 export const MANY_READS = 1024;
 
 export const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
@@ -57,7 +59,8 @@ export class Notes {
     const names = new Set(puts.map(nameOf));
     const isPut = (name: t.Name) => names.has(nameOf(name));
     let [reads, deletes] = [this.allReads(), [...this.deletes.values()]];
-    const partial = !whole && Math.max(reads.length, deletes.length) > MANY_READS;
+    const isBetweenRekeys = this.era % 2 === 1;
+    const partial = !whole && Math.max(reads.length, deletes.length) > (isBetweenRekeys ? FEW_READS : MANY_READS);
     if (partial) [reads, deletes] = [[...new Set([...firsts(reads), ...reads.filter(isPut)])], deletes.filter(isPut)];
     reads = reads.map((read) => (isPut(read) ? read : { ...read, ancestors: undefined }));
     return { ownerId: this.ownerId, epoch: this.since(), era: this.era, reads, deletes, partial };
@@ -94,7 +97,7 @@ export class Guard {
     for (const { namespace, key, revision, createdAt, derived, ancestors } of memories) {
       const read = { namespace, key, epoch, era, revision, derived, ancestors };
       // A hit shows no sources, so each of its revisions may have had others.
-      const form = JSON.stringify([namespace, key, createdAt, derived && (ancestors ?? revision)]);
+      const form = JSON.stringify([namespace, key, createdAt.getTime(), derived && (ancestors ?? revision)]);
       if (byAge(read, notes.reads.get(form) ?? read) <= 0) notes.reads.set(form, read);
     }
   }

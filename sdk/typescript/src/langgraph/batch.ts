@@ -2,7 +2,8 @@ import type { ListNamespacesOperation, Operation, SearchItem, SearchOperation } 
 import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, Stopwatch, type Validity } from "../clock.js";
 import { InvalidRequestError, LetheError, NotRepeatableError, OutcomeUnknownError, TooLargeError } from "../errors.js";
-import { BodyTooLargeError, lapseError } from "../session.js";
+import { lapseError } from "../failures.js";
+import { BodyTooLargeError } from "../session.js";
 import { stringify } from "../json.js";
 import type * as t from "../types.js";
 import { Sender } from "../guard/sender.js";
