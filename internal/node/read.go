@@ -45,6 +45,9 @@ func (req *request) Hold() bool { return req.shard.node.hold(req) }
 // StepAside implements read.Node.
 func (req *request) StepAside() bool { return req.exchange == nil || req.exchange.StepAside() }
 
+// OnCaller implements read.Node.
+func (req *request) OnCaller() bool { return req.exchange != nil && req.exchange.OnCaller() }
+
 // Fail implements read.Node.
 func (req *request) Fail(err error) { req.shard.node.failRead(req, err, errStopped) }
 
@@ -65,6 +68,12 @@ func (req *request) AdvanceTime(then func()) {
 // Finish implements read.Node.
 func (req *request) Finish(resp *wire.Response) {
 	s := req.shard
+	if req.OnCaller() && s.Shown().Journaled().MayBeOverdue() { // the check of that may read the disk
+		if req.Hold() {
+			s.node.host.Go(func() { req.Finish(resp) })
+		}
+		return
+	}
 	req.EndByDeadline(resp, &s.node.clock)
 	if deadRun := resp.DeadRun; deadRun.Revision != 0 {
 		s.node.loop.Post(func(time.Duration) { s.upkeep.NoteDeadRun(deadRun) })

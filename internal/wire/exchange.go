@@ -14,6 +14,9 @@ type Exchange interface {
 	// StepAside comes before work that may wait for the disk, so that other senders do not.
 	// It never blocks, and reports false if too many are at such work already.
 	StepAside() bool
+	// OnCaller reports whether the handler runs on the goroutine of its caller, which can ask no other node meanwhile.
+	// It must then wait for nothing that a hung disk can hold, such as a shard's lock.
+	OnCaller() bool
 	// Waited is about how long the frame was in its socket, or zero if that is not known.
 	Waited() time.Duration
 	// Vouch says that the sender has a key, or belongs to the cluster. Other connections give way to such.
@@ -31,6 +34,9 @@ func (f ReplyFunc) Later() func(frame []byte) { return f }
 
 // StepAside implements Exchange.
 func (ReplyFunc) StepAside() bool { return true }
+
+// OnCaller implements Exchange.
+func (ReplyFunc) OnCaller() bool { return false }
 
 // Waited implements Exchange.
 func (ReplyFunc) Waited() time.Duration { return 0 }

@@ -273,3 +273,5 @@ func withheld(request []byte, why *memory.Error) []byte {
 	}
 	return wire.RefusalFrame(request, memory.Errorf(memory.OutcomeUnknown, "%s", why.Message))
 }
+
+func (*answerer) OnCaller() bool { return false }

@@ -2,8 +2,10 @@ package transport
 
 import (
 	"errors"
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -31,19 +33,25 @@ func TestAShortcutServesItsOwnAddressAndSharesNoBytes(t *testing.T) {
 	}
 }
 
-// A node's handler waits for its shard's lock, which a commit holds for as long as the disk hangs.
-func TestAServerThatHangsLeavesTheCallerOfAShortcutFree(t *testing.T) {
-	p := NewPool()
-	defer p.Close()
-	p.Take(&Shortcut{Address: "near", Handle: func([]byte, wire.Exchange) { <-t.Context().Done() }})
-	sent := make(chan struct{})
-	go func() {
+func TestAPanicBehindAShortcutEndsTheProcess(t *testing.T) {
+	const inChild = "SHORTCUT_PANICS"
+	if os.Getenv(inChild) != "" {
+		defer func() { _ = recover() }() // as a gateway does for each connection
+		p := NewPool()
+		p.Take(&Shortcut{Address: "near", Handle: brokenServer})
 		p.NewWaiter().Send("near", []byte("question"), func([]byte, error) {})
-		close(sent)
-	}()
-	select {
-	case <-sent:
-	case <-time.After(20 * time.Second):
-		t.Error("the caller hangs with the server")
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
+	child.Env = append(os.Environ(), inChild+"=1")
+	output, err := child.CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "panic: half changed") || !strings.Contains(string(output), "brokenServer") {
+		t.Errorf("the process ends with %v, and prints:\n%s", err, output)
+	}
+}
+
+func brokenServer(_ []byte, sender wire.Exchange) {
+	if sender.OnCaller() && !sender.StepAside() {
+		panic("half changed")
 	}
 }

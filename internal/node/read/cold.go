@@ -79,6 +79,9 @@ func (l *loads) end(place memory.Hash) (followers []func(served bool)) {
 	return followers
 }
 
+// behindCommit takes the place of an owner for reads that await a commit, so that they share a lane too.
+var behindCommit memory.Hash
+
 // serveCold serves a short read in a lane.
 func (s *Shard) serveCold(req *Request, leads replica.Leadership, place memory.Hash) {
 	if !req.hold() {

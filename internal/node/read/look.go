@@ -11,6 +11,20 @@ import (
 func (s *Shard) LookCached(req *wire.Request) (look wire.Look, hit bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	return s.lookCached(req)
+}
+
+// TryLookCached is LookCached, unless a commit is under way.
+func (s *Shard) TryLookCached(req *wire.Request) (look wire.Look, hit, looked bool) {
+	if !s.mu.TryRLock() {
+		return look, false, false
+	}
+	defer s.mu.RUnlock()
+	look, hit = s.lookCached(req)
+	return look, hit, true
+}
+
+func (s *Shard) lookCached(req *wire.Request) (look wire.Look, hit bool) {
 	if !s.state.WantsLook(req) {
 		return look, true
 	}

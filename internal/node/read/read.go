@@ -49,6 +49,8 @@ type Node interface {
 	Hold() bool
 	// StepAside reports whether the read may wait for the disk on this goroutine.
 	StepAside() bool
+	// OnCaller reports whether the read may not even wait for a commit on this goroutine.
+	OnCaller() bool
 	// AdvanceTime calls then once the shard's logged time has reached the request's
 	// present, or sends the request on to another leader.
 	AdvanceTime(then func())
@@ -91,7 +93,12 @@ func (req *Request) hold() bool {
 
 // serve makes one try at a read. A short one has no pace.
 func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
-	s.mu.RLock()
+	if !req.Node.OnCaller() {
+		s.mu.RLock()
+	} else if !s.mu.TryRLock() {
+		s.serveCold(req, leads, behindCommit)
+		return
+	}
 	admission, refusal := s.state.Admit(&req.Request, req.Permit)
 	if refusal != nil {
 		s.mu.RUnlock()

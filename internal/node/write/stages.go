@@ -134,14 +134,16 @@ func (w *Write) pace(now time.Duration) Verdict { return w.shard.gate.Pace(w, no
 
 // LookAhead spares the loop the write's look. It runs where the request arrives, before Run.
 func (w *Write) LookAhead() {
-	found, cached := w.shard.rows.LookCached(w.wire())
-	w.found, w.looked, w.cold = found, true, !cached
+	if found, cached, looked := w.shard.rows.TryLookCached(w.wire()); looked {
+		w.found, w.looked, w.cold = found, true, !cached
+	}
 }
 
 // look happens once, and waits if it takes the disk.
 func (w *Write) look(time.Duration) Verdict {
 	if !w.looked {
-		w.LookAhead()
+		found, cached := w.shard.rows.LookCached(w.wire())
+		w.found, w.looked, w.cold = found, true, !cached
 	}
 	if s := w.shard; w.cold {
 		if next, busy := s.looking[w.Owner]; busy {
