@@ -67,6 +67,12 @@ func (e *exchange[T]) decode(reply session.Reply) (err error) {
 			return errStrayReply
 		}
 	}
+	if packed := e.request.Packed; packed != nil {
+		if err := setAside(reply.Results, packed); err != nil {
+			return err
+		}
+		defer putBack(reply.Results, *packed)
+	}
 	if e.decodeOnly != nil {
 		e.result, err = e.decodeOnly(e.client.answerTo(reply, 0))
 	} else {

@@ -26,7 +26,7 @@ type errorBody struct {
 	RetryAfterMs int64        `json:"retry_after_ms,omitzero"`
 }
 
-// An encoder is made once for its type, so that a page of memories looks nothing up.
+// An encoder is made once for its type, so that a reply looks little up.
 type encoder func(dst []byte, v reflect.Value) []byte
 
 var encoders sync.Map // reflect.Type to encoder
@@ -46,9 +46,13 @@ func newEncoder(t reflect.Type) encoder {
 	case rawType:
 		return func(dst []byte, v reflect.Value) []byte { return append(dst, v.Bytes()...) }
 	case reflect.TypeFor[time.Time]():
-		return as(func(dst []byte, t time.Time) []byte {
-			return append(t.AppendFormat(append(dst, '"'), time.RFC3339Nano), '"')
-		})
+		return as(appendTime)
+	case reflect.TypeFor[Records]():
+		return as(func(dst []byte, r Records) []byte { return r.appendTo(dst) })
+	case reflect.TypeFor[ScoredRecords]():
+		return as(func(dst []byte, r ScoredRecords) []byte { return r.appendTo(dst) })
+	case reflect.TypeFor[OneRecord]():
+		return as(func(dst []byte, r OneRecord) []byte { return r.appendTo(dst) })
 	case reflect.TypeFor[memory.Hash]():
 		return as(func(dst []byte, h memory.Hash) []byte { return append(hex.AppendEncode(append(dst, '"'), h[:]), '"') })
 	case reflect.TypeFor[memory.Error]():
@@ -72,7 +76,7 @@ func newEncoder(t reflect.Type) encoder {
 	case kind == reflect.Bool:
 		return func(dst []byte, v reflect.Value) []byte { return strconv.AppendBool(dst, v.Bool()) }
 	case kind == reflect.Float32:
-		return func(dst []byte, v reflect.Value) []byte { return strconv.AppendFloat(dst, v.Float(), 'g', -1, 32) }
+		return func(dst []byte, v reflect.Value) []byte { return appendFloat32(dst, float32(v.Float())) }
 	case zero.CanInt():
 		return func(dst []byte, v reflect.Value) []byte { return strconv.AppendInt(dst, v.Int(), 10) }
 	case zero.CanUint():
@@ -139,6 +143,10 @@ func sliceEncoder(item encoder) encoder {
 		}
 		return append(dst, ']')
 	}
+}
+
+func appendFloat32(dst []byte, f float32) []byte {
+	return strconv.AppendFloat(dst, float64(f), 'g', -1, 32)
 }
 
 func appendString(dst []byte, text string) []byte {

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// A Memory is a live record.
+// A Memory is a live record, as a caller decodes it. A gateway writes it from Records.
 type Memory struct {
 	Name
 	Value          json.RawMessage `json:"value"`
@@ -36,8 +36,11 @@ type Written struct {
 }
 
 // Found answers a Get.
-type Found struct {
-	Memory    *Memory     `json:"memory"`
+type Found = FoundOf[*Memory]
+
+// FoundOf is Found with any form of a memory.
+type FoundOf[M any] struct {
+	Memory    M           `json:"memory"`
 	Epoch     uint64      `json:"epoch"`
 	OwnerID   memory.Hash `json:"owner_id,omitzero"`
 	ErasedAgo float64     `json:"owner_erased_seconds_ago,omitzero"`
@@ -52,8 +55,11 @@ type LastErase struct {
 }
 
 // A Page answers a List.
-type Page struct {
-	Memories  []Memory    `json:"memories"`
+type Page = PageOf[[]Memory]
+
+// PageOf is Page with any form of memories.
+type PageOf[M any] struct {
+	Memories  M           `json:"memories"`
 	Cursor    *string     `json:"cursor"` // nil at the end
 	Epoch     uint64      `json:"epoch"`
 	OwnerID   memory.Hash `json:"owner_id,omitzero"`
@@ -63,8 +69,11 @@ type Page struct {
 }
 
 // Hits answers a Search.
-type Hits struct {
-	Memories  []Memory    `json:"memories"`
+type Hits = HitsOf[[]Memory]
+
+// HitsOf is Hits with any form of memories.
+type HitsOf[M any] struct {
+	Memories  M           `json:"memories"`
 	Epoch     uint64      `json:"epoch"`
 	OwnerID   memory.Hash `json:"owner_id,omitzero"`
 	ErasedAgo float64     `json:"owner_erased_seconds_ago,omitzero"`

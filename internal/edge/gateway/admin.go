@@ -69,7 +69,7 @@ func (c *call) locate(ctx context.Context, row *client.RowRef) (any, error) {
 	if result.Memory == nil {
 		return api.Located{}, err
 	}
-	return api.Located{Name: new(memoryOf(result.Memory).Name)}, err
+	return api.Located{Name: &api.Name{Owner: result.Memory.Owner, Namespace: result.Memory.Namespace, Key: result.Memory.Key}}, err
 }
 
 func (c *call) setPolicy(ctx context.Context, body *api.SetPolicy) (any, error) {

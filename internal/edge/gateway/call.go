@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/httpserver"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A call is one request on its way to the cluster.
@@ -37,6 +38,7 @@ type call struct {
 	forCPU, forRequest, forEmbeddings admit.Ticket
 	room                              replyRoom
 
+	packed   []wire.Records   // of its latest read, by operation
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
 	rechecks []recheck
 	misses   int  // rechecks in which its reads could not be repeated
@@ -57,6 +59,20 @@ func (c *call) applyOptions(r *session.Request) {
 	r.ComputedEmbeddings, r.OnlyRepeat, r.Stalls = c.embedded, c.onlyRepeat, c.demand.stalls
 	r.Part, r.Unhurried = c.part, c.unhurried
 	client.NotAfter(c.notAfter)(r)
+}
+
+// readPacked is applyOptions for a call whose records go into its reply.
+func (c *call) readPacked(r *session.Request) {
+	c.applyOptions(r)
+	r.Packed = &c.packed
+}
+
+// records returns what a single read with readPacked has found, if it has ended well.
+func (c *call) records(err error) wire.Records {
+	if err != nil {
+		return wire.Records{}
+	}
+	return c.packed[0]
 }
 
 // enter takes the call through the gates that come before its body is decoded.

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // From request bodies to the client's requests.
@@ -100,19 +102,24 @@ func orZero[T any](optional *T) (value T) {
 	return value
 }
 
-// From the client's results to reply bodies.
+// From the client's results to reply bodies. Records stay as the node has sent them.
 
-func (d *desk) operationReply(r client.OperationResult) any {
+type (
+	foundReply = api.FoundOf[api.OneRecord]
+	pageReply  = api.PageOf[api.Records]
+	hitsReply  = api.HitsOf[api.ScoredRecords]
+)
+
+func (d *desk) operationReply(r client.OperationResult, records wire.Records) any {
 	switch {
 	case r.Err != nil:
 		return api.Failure{Error: refusalOf(r.Err)}
 	case r.Get != nil:
-		d.expect(r.Get.Memory)
-		return found(r.Get)
+		return d.found(r.Get, records)
 	case r.List != nil:
-		return d.page(r.List)
+		return d.page(r.List, records)
 	case r.Search != nil:
-		return d.hits(r.Search)
+		return d.hits(r.Search, records)
 	case r.Write != nil:
 		return written(r.Write)
 	default:
@@ -124,48 +131,32 @@ func written(r *client.WriteResult) *api.Written {
 	return &api.Written{Revision: r.Revision, ExpiresAt: expiresAt(&r.Expiry), Epoch: r.Epoch}
 }
 
-func found(r *client.GetResult) *api.Found {
-	reply := &api.Found{Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era}
-	reply.LastErase = api.LastErase{Epoch: r.LastErase.Epoch, Ago: r.LastErase.Ago.Seconds()}
-	if r.Memory != nil {
-		reply.Memory = new(memoryOf(r.Memory))
+func (d *desk) found(r *client.GetResult, records wire.Records) *foundReply {
+	d.expect(records)
+	return &foundReply{
+		Memory: api.OneRecord{Records: records}, Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era,
+		LastErase: api.LastErase{Epoch: r.LastErase.Epoch, Ago: r.LastErase.Ago.Seconds()},
 	}
-	return reply
 }
 
-func (d *desk) page(r *client.ListResult) *api.Page {
-	reply := &api.Page{Memories: d.roomFor(len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era, Layout: r.Layout}
-	for i := range r.Memories {
-		d.expect(&r.Memories[i])
-		reply.Memories[i] = memoryOf(&r.Memories[i])
+func (d *desk) page(r *client.ListResult, records wire.Records) *pageReply {
+	d.expect(records)
+	return &pageReply{
+		Memories: api.Records{Records: records}, Cursor: cursor(r.Cursor), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era,
+		Layout: r.Layout,
 	}
-	return reply
 }
 
-func (d *desk) hits(r *client.SearchResult) *api.Hits {
-	reply := &api.Hits{Memories: d.roomFor(len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era}
-	for i := range r.Memories {
-		d.expect(&r.Memories[i])
-		reply.Memories[i] = memoryOf(&r.Memories[i])
-		reply.Memories[i].Score = &r.Memories[i].Score
-	}
-	return reply
+func (d *desk) hits(r *client.SearchResult, records wire.Records) *hitsReply {
+	d.expect(records)
+	return &hitsReply{Memories: api.ScoredRecords{Records: records}, Epoch: r.Epoch, OwnerID: r.OwnerID, ErasedAgo: r.OwnerErasedAgo.Seconds(), Era: r.Era}
 }
 
-func memoryOf(m *client.Memory) api.Memory {
-	reply := api.Memory{
-		Name:  api.Name{Owner: m.Owner, Namespace: m.Namespace, Key: m.Key},
-		Value: m.Value, Revision: m.Revision, CreatedAt: m.CreatedAt, UpdatedAt: m.UpdatedAt, ExpiresAt: expiresAt(&m.Expiry),
-		Ancestors: sources[api.Source](m.Ancestors), Derived: m.Derived, FirstRevision: m.FirstRevision, ForExport: forExport(m.ForExport), ExpiresWith: m.ExpiresWith,
-		ThreadInDoubt: m.ThreadInDoubt,
-	}
-	if len(m.Embedding) > 0 {
-		reply.Embedding, reply.MoreEmbeddings, reply.EmbeddingModel = m.Embedding, m.MoreEmbeddings, m.EmbeddingModel
-	}
-	if m.Unindexed {
-		reply.Index = new(false)
-	}
-	return reply
+// unpack takes records that the client has checked.
+func unpack(records wire.Records) []memory.Record {
+	all := make([]memory.Record, 0, records.Len())
+	_ = records.Each(func(r memory.Record) { all = append(all, r) })
+	return all
 }
 
 func expiresAt(e *client.Expiry) *time.Time {

@@ -6,12 +6,18 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 func TestALargeReplyIsAllocatedOnce(t *testing.T) {
-	one := client.Memory{Value: []byte("1"), Embedding: slices.Repeat([]float32{-0.012345678}, 4000)}
+	one := memory.Record{Value: []byte("1"), Embedding: memory.VectorOf(slices.Repeat([]float32{-0.012345678}, 4000))}
+	var records wire.Records
+	for range 200 {
+		records.Add(&one)
+	}
 	d := new(desk)
-	reply := d.hits(&client.SearchResult{Memories: slices.Repeat([]client.Memory{one}, 200)})
+	reply := d.hits(new(client.SearchResult), records)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	d.encode(&d.buffer, reply)

@@ -74,10 +74,3 @@ func (c *call) batchOfCopies(ctx context.Context, body *api.Batch) (*api.Results
 	result, err := c.putCopy(ctx, body.Owner, *body.Operations[0].Put)
 	return &api.Results[any]{Results: []any{result}}, err
 }
-
-func forExport(f *client.ForExport) *api.ForExport {
-	if f == nil {
-		return nil
-	}
-	return &api.ForExport{ExpiresAt: expiresAt(&f.Own), RenewalSeconds: f.Renewal.Seconds(), RenewedAt: timeOrNull(f.RenewedAt), ReadAt: f.ReadAt, Trail: f.Trail}
-}

@@ -32,10 +32,10 @@ func (h home) name(key string) api.Name {
 	return api.Name{Owner: h.owner, Namespace: h.namespace, Key: key}
 }
 
-func (h home) item(m *api.Memory) api.Item {
+func (h home) item(m *memory.Record) api.Item {
 	return api.Item{
-		ItemName: api.ItemName{Namespace: h.outside(m.Namespace), Key: m.Key},
-		Value:    m.Value, CreatedAt: m.CreatedAt, UpdatedAt: m.UpdatedAt, Score: m.Score,
+		ItemName: api.ItemName{Namespace: h.outside(m.Namespace.Labels()), Key: m.Key},
+		Value:    m.Value, CreatedAt: m.CreatedAt.UTC(), UpdatedAt: m.UpdatedAt.UTC(),
 	}
 }
 
@@ -85,10 +85,10 @@ func (c *call) getItem(ctx context.Context, body *api.GetItem) (*api.Item, error
 		return nil, err
 	}
 	found, err := c.get(ctx, &api.Get{Name: h.name(body.Key), RefreshTTL: body.RefreshTTL})
-	if err != nil || found.Memory == nil {
+	if err != nil || found.Memory.Len() == 0 {
 		return nil, err
 	}
-	return new(h.item(found.Memory)), nil
+	return new(h.item(&unpack(found.Memory.Records)[0])), nil
 }
 
 func (c *call) searchItems(ctx context.Context, body *api.SearchItems) (*api.Items, error) {
@@ -97,10 +97,14 @@ func (c *call) searchItems(ctx context.Context, body *api.SearchItems) (*api.Ite
 		return nil, err
 	}
 	selection := api.Selection{Owner: h.owner, Namespace: h.namespace, Filter: body.Filter, Limit: cmp.Or(body.Limit, new(10)), RefreshTTL: body.RefreshTTL}
-	found, err := c.allPages(ctx, api.Search{Selection: selection, Query: api.QueryWithinLimit(body.Query), Offset: body.Offset})
+	query := api.QueryWithinLimit(body.Query)
+	found, err := c.allPages(ctx, api.Search{Selection: selection, Query: query, Offset: body.Offset})
 	reply := new(api.Items)
 	for i := range found {
 		reply.Items = append(reply.Items, h.item(&found[i]))
+		if query != "" {
+			reply.Items[i].Score = &found[i].Score
+		}
 	}
 	return reply, err
 }

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/io/httpserver"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A key pays for each operation, and a list of a thousand memories is one. So a recheck of memories
@@ -25,48 +26,43 @@ const (
 
 // A finding is what one read returned.
 type finding struct {
-	memories []client.Memory
-	ownerID  client.OwnerID
-	repeat   func(skip, limit int) client.Operation // a part of that read
+	records wire.Records
+	ownerID client.OwnerID
+	// The read, unless it was a get.
+	list   *api.List
+	search *api.Search
 }
 
-func gotten(found *client.GetResult) finding {
-	if found.Memory == nil {
-		return finding{}
+// repeat returns a part of the read.
+func (c *call) repeat(f *finding, skip, limit int) client.Operation {
+	if f.list != nil {
+		part := c.listRequest(f.list)
+		part.Owner, part.Offset, part.Limit = "", part.Offset+skip, limit
+		part.RefreshTTL, part.WithEmbeddings = false, false
+		return part
 	}
-	return finding{memories: []client.Memory{*found.Memory}, ownerID: found.OwnerID}
+	part := c.searchRequest(f.search)
+	part.Owner, part.Offset, part.Limit = "", part.Offset+skip, limit
+	part.RefreshTTL, part.WithEmbeddings = false, false
+	return part
 }
 
-func (c *call) listed(list api.List, found *client.ListResult) finding {
-	list.RefreshTTL, list.WithEmbeddings = false, false
-	return finding{found.Memories, found.OwnerID, func(skip, limit int) client.Operation {
-		part := c.listRequest(&list)
-		part.Owner, part.Offset, part.Limit = "", list.Offset+skip, limit
-		return part
-	}}
-}
-
-func (c *call) searched(search api.Search, found *client.SearchResult) finding {
-	search.RefreshTTL, search.WithEmbeddings = false, false
-	return finding{found.Memories, found.OwnerID, func(skip, limit int) client.Operation {
-		part := c.searchRequest(&search)
-		part.Owner, part.Offset, part.Limit = "", search.Offset+skip, limit
-		return part
-	}}
-}
-
-func (c *call) batchLives(operations []api.Operation, batch *client.BatchResult) recheck {
+func (c *call) batchLives(operations []api.Operation, results []client.OperationResult, packed []wire.Records) recheck {
 	var epoch uint64 // all reads of a batch have the same
-	var all []finding
-	for i, r := range batch.Results {
+	all := make([]finding, 0, len(results))
+	for i, r := range results {
+		f := finding{records: packed[i], list: operations[i].List, search: operations[i].Search}
 		switch {
 		case r.Get != nil:
-			epoch, all = r.Get.Epoch, append(all, gotten(r.Get))
+			epoch, f.ownerID = r.Get.Epoch, r.Get.OwnerID
 		case r.List != nil:
-			epoch, all = r.List.Epoch, append(all, c.listed(*operations[i].List, r.List))
+			epoch, f.ownerID = r.List.Epoch, r.List.OwnerID
 		case r.Search != nil:
-			epoch, all = r.Search.Epoch, append(all, c.searched(*operations[i].Search, r.Search))
+			epoch, f.ownerID = r.Search.Epoch, r.Search.OwnerID
+		default:
+			continue
 		}
+		all = append(all, f)
 	}
 	return c.memoriesLive(epoch, all...)
 }
@@ -75,13 +71,16 @@ func (c *call) batchLives(operations []api.Operation, batch *client.BatchResult)
 func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
 	return func(ctx context.Context) ([]client.Validity, error) {
 		var ownerID client.OwnerID // all findings that hold anything have the same
-		doubted := map[memory.Source]*client.Memory{}
+		doubted := map[memory.Source]*memory.Record{}
+		var parts []lookup
 		for _, f := range findings {
-			for i := range f.memories {
-				ownerID, doubted[sourceOf(&f.memories[i])] = f.ownerID, &f.memories[i]
+			shown := unpack(f.records)
+			for i := range shown {
+				ownerID, doubted[sourceOf(&shown[i])] = f.ownerID, &shown[i]
 			}
+			parts = append(parts, c.parts(&f, shown)...)
 		}
-		validities, err := c.repeatReads(ctx, findings, func(now *client.Memory, of client.OwnerID) {
+		validities, err := c.repeatReads(ctx, parts, func(now *memory.Record, of client.OwnerID) {
 			if name := sourceOf(now); doubted[name] != nil && sightingOf(doubted[name], ownerID).SameWrite(sightingOf(now, of)) {
 				delete(doubted, name)
 			}
@@ -91,16 +90,19 @@ func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
 		}
 		var gets []lookup
 		for _, m := range doubted {
-			gets = append(gets, lookup{client.GetRequest{Namespace: m.Namespace, Key: m.Key}, m, bytesOf(m)})
+			gets = append(gets, lookup{client.GetRequest{Namespace: m.Namespace.Labels(), Key: m.Key}, m, bytesOf(m)})
 		}
 		for _, group := range inGroups(gets) {
-			batch, err := c.lookUp(ctx, group)
+			batch, packed, err := c.lookUp(ctx, group)
 			if err != nil {
 				return nil, err
 			}
 			for i, result := range batch.Results {
-				was, now := sightingOf(group[i].first, ownerID), sightingOf(result.Get.Memory, result.Get.OwnerID)
-				if !was.Stands(now, result.Get.Epoch != epoch, memory.TimeOf(c.client.Now())) {
+				var now *memory.Sighting
+				if found := unpack(packed[i]); len(found) > 0 {
+					now = sightingOf(&found[0], result.Get.OwnerID)
+				}
+				if was := sightingOf(group[i].first, ownerID); !was.Stands(now, result.Get.Epoch != epoch, memory.TimeOf(c.client.Now())) {
 					return nil, httpserver.ErrWithdrawn
 				}
 			}
@@ -110,30 +112,19 @@ func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
 	}
 }
 
-func sightingOf(m *client.Memory, ownerID client.OwnerID) *memory.Sighting {
-	if m == nil {
-		return nil
-	}
-	s := &memory.Sighting{OwnerID: ownerID, Revision: m.Revision, FirstRevision: m.FirstRevision, CreatedAt: memory.TimeOf(m.CreatedAt), ExpiresAt: memory.UntilErased}
-	if !m.UntilErased {
-		s.ExpiresAt = memory.TimeOf(m.ExpiresAt)
-	}
-	return s
+func sightingOf(m *memory.Record, ownerID client.OwnerID) *memory.Sighting {
+	return &memory.Sighting{OwnerID: ownerID, Revision: m.Revision, FirstRevision: m.First, CreatedAt: m.CreatedAt, ExpiresAt: m.ExpiresAt}
 }
 
 // repeatReads tells what the lists and searches show now. It fails only if gets would too.
-func (c *call) repeatReads(ctx context.Context, findings []finding, shows func(*client.Memory, client.OwnerID)) (validities []client.Validity, _ error) {
+func (c *call) repeatReads(ctx context.Context, parts []lookup, shows func(*memory.Record, client.OwnerID)) (validities []client.Validity, _ error) {
 	if c.misses == maxMisses {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, repeatPatience)
 	defer cancel()
-	var parts []lookup
-	for _, f := range findings {
-		parts = append(parts, f.parts()...)
-	}
 	for _, group := range inGroups(parts) {
-		batch, err := c.lookUp(ctx, group, client.MaxReplyBytes(2*bytesIn(group))) // larger memories may have come
+		batch, packed, err := c.lookUp(ctx, group, client.MaxReplyBytes(2*bytesIn(group))) // larger memories may have come
 		if errors.Is(err, memory.Overloaded) {
 			return nil, err
 		}
@@ -141,9 +132,9 @@ func (c *call) repeatReads(ctx context.Context, findings []finding, shows func(*
 			c.misses++
 			break
 		}
-		for _, result := range batch.Results {
+		for i, result := range batch.Results {
 			list, search := orZero(result.List), orZero(result.Search)
-			for _, m := range slices.Concat(list.Memories, search.Memories) {
+			for _, m := range unpack(packed[i]) {
 				shows(&m, cmp.Or(list.OwnerID, search.OwnerID))
 			}
 		}
@@ -152,13 +143,13 @@ func (c *call) repeatReads(ctx context.Context, findings []finding, shows func(*
 	return validities, nil
 }
 
-func (f finding) parts() (parts []lookup) {
-	for from := 0; from < len(f.memories) && len(f.memories) > 1; {
+func (c *call) parts(f *finding, shown []memory.Record) (parts []lookup) {
+	for from := 0; from < len(shown) && len(shown) > 1; {
 		to, bytes := from, 0
-		for ; to < len(f.memories) && bytes < recheckBytes; to++ {
-			bytes += bytesOf(&f.memories[to])
+		for ; to < len(shown) && bytes < recheckBytes; to++ {
+			bytes += bytesOf(&shown[to])
 		}
-		parts, from = append(parts, lookup{f.repeat(from, to-from), &f.memories[from], bytes}), to
+		parts, from = append(parts, lookup{c.repeat(f, from, to-from), &shown[from], bytes}), to
 	}
 	return parts
 }
@@ -166,16 +157,19 @@ func (f finding) parts() (parts []lookup) {
 // A lookup is one operation of a recheck.
 type lookup struct {
 	operation client.Operation
-	first     *client.Memory // of those that it looks for
+	first     *memory.Record // of those that it looks for
 	bytes     int            // of them all
 }
 
-func (c *call) lookUp(ctx context.Context, group []lookup, options ...client.CallOption) (client.BatchResult, error) {
+func (c *call) lookUp(ctx context.Context, group []lookup, options ...client.CallOption) (client.BatchResult, []wire.Records, error) {
 	operations := make([]client.Operation, len(group))
 	for i := range group {
 		operations[i] = group[i].operation
 	}
-	return c.client.Batch(ctx, group[0].first.Owner, operations, append(options, client.ValidFor(client.MaxValidity))...)
+	var packed []wire.Records
+	options = append(options, client.ValidFor(client.MaxValidity), func(r *session.Request) { r.Packed = &packed })
+	batch, err := c.client.Batch(ctx, group[0].first.Owner, operations, options...)
+	return batch, packed, err
 }
 
 func inGroups(all []lookup) (groups [][]lookup) {
@@ -197,14 +191,14 @@ func bytesIn(group []lookup) (bytes int) {
 }
 
 // bytesOf is about what a memory takes in a node's reply.
-func bytesOf(m *client.Memory) int {
+func bytesOf(m *memory.Record) int {
 	bytes := 128 + len(m.Owner) + len(m.Key) + len(m.Value)
-	for _, label := range m.Namespace {
+	for label := range m.Namespace.All() {
 		bytes += 1 + len(label)
 	}
 	return bytes
 }
 
-func sourceOf(m *client.Memory) memory.Source {
-	return memory.Source{Namespace: memory.NewNamespace(m.Namespace...), Key: m.Key}
+func sourceOf(m *memory.Record) memory.Source {
+	return memory.Source{Namespace: m.Namespace, Key: m.Key}
 }

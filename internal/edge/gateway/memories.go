@@ -28,26 +28,29 @@ func (c *call) touch(ctx context.Context, body *api.Touch) (any, error) {
 	return written(&result), err
 }
 
-func (c *call) get(ctx context.Context, body *api.Get) (*api.Found, error) {
-	result, err := c.client.Get(ctx, c.getRequest(body), c.options()...)
-	c.rely(result.Validity, c.memoriesLive(result.Epoch, gotten(&result)))
-	return found(&result), err
+func (c *call) get(ctx context.Context, body *api.Get) (*foundReply, error) {
+	result, err := c.client.Get(ctx, c.getRequest(body), c.readPacked)
+	records := c.records(err)
+	c.rely(result.Validity, c.memoriesLive(result.Epoch, finding{records: records, ownerID: result.OwnerID}))
+	return c.desk.found(&result, records), err
 }
 
-func (c *call) list(ctx context.Context, body *api.List) (*api.Page, error) {
-	result, err := c.client.List(ctx, c.listRequest(body), c.options()...)
-	c.rely(result.Validity, c.memoriesLive(result.Epoch, c.listed(*body, &result)))
-	return c.desk.page(&result), err
+func (c *call) list(ctx context.Context, body *api.List) (*pageReply, error) {
+	result, err := c.client.List(ctx, c.listRequest(body), c.readPacked)
+	records := c.records(err)
+	c.rely(result.Validity, c.memoriesLive(result.Epoch, finding{records: records, ownerID: result.OwnerID, list: body}))
+	return c.desk.page(&result, records), err
 }
 
-func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) {
-	return embedded(ctx, c, func() (*api.Hits, error) { return c.searchEmbedded(ctx, body) }, api.Operation{Search: body})
+func (c *call) search(ctx context.Context, body *api.Search) (*hitsReply, error) {
+	return embedded(ctx, c, func() (*hitsReply, error) { return c.searchEmbedded(ctx, body) }, api.Operation{Search: body})
 }
 
-func (c *call) searchEmbedded(ctx context.Context, body *api.Search) (*api.Hits, error) {
-	result, err := c.client.Search(ctx, c.searchRequest(body), c.options()...)
-	c.rely(result.Validity, c.memoriesLive(result.Epoch, c.searched(*body, &result)))
-	return c.desk.hits(&result), err
+func (c *call) searchEmbedded(ctx context.Context, body *api.Search) (*hitsReply, error) {
+	result, err := c.client.Search(ctx, c.searchRequest(body), c.readPacked)
+	records := c.records(err)
+	c.rely(result.Validity, c.memoriesLive(result.Epoch, finding{records: records, ownerID: result.OwnerID, search: body}))
+	return c.desk.hits(&result, records), err
 }
 
 func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Namespaces, error) {
@@ -157,7 +160,7 @@ func (c *call) batchEmbedded(ctx context.Context, body *api.Batch) (*api.Results
 	for i, op := range body.Operations {
 		operations[i] = c.operation(body.Owner, op)
 	}
-	batch, err := c.sendBatch(ctx, body.Owner, operations, append(c.options(), client.Guarded(guardOf(body.Guard)))...)
+	batch, err := c.sendBatch(ctx, body.Owner, operations, c.readPacked, client.Guarded(guardOf(body.Guard)))
 	if batch.Results != nil {
 		err = nil // a read that has failed says so in its own result
 	}
@@ -167,11 +170,11 @@ func (c *call) batchEmbedded(ctx context.Context, body *api.Batch) (*api.Results
 	}
 	c.failUnembedded(body.Operations, batch.Results)
 	if reads {
-		c.rely(batch.Validity, c.batchLives(body.Operations, &batch))
+		c.rely(batch.Validity, c.batchLives(body.Operations, batch.Results, c.packed))
 	}
 	reply := &api.Results[any]{Results: make([]any, len(batch.Results))}
 	for i, result := range batch.Results {
-		reply.Results[i] = c.desk.operationReply(result)
+		reply.Results[i] = c.desk.operationReply(result, c.packed[i])
 	}
 	return reply, nil
 }

@@ -13,14 +13,16 @@ import (
 
 const maxPageBytes = 24 << 20
 
+type unpackedPage = api.PageOf[[]memory.Record]
+
 // A reading is one pass through the pages of a list or a search.
 type reading struct {
-	memories []api.Memory
-	pages    []*api.Page
+	memories []memory.Record
+	pages    []*unpackedPage
 }
 
 // allPages runs a search, or a list if it has no query, until its limit is met.
-func (c *call) allPages(ctx context.Context, read api.Search) (_ []api.Memory, err error) {
+func (c *call) allPages(ctx context.Context, read api.Search) (_ []memory.Record, err error) {
 	var r reading
 	if read.Query == "" {
 		r, err = c.readPages(ctx, &read, client.MaxLimit)
@@ -47,7 +49,7 @@ func (c *call) readPages(ctx context.Context, read *api.Search, count int) (r re
 			return reading{page.Memories, r.pages}, nil
 		}
 		for _, m := range page.Memories {
-			if name := (memory.Source{Namespace: memory.NewNamespace(m.Namespace...), Key: m.Key}); !met[name] {
+			if name := (memory.Source{Namespace: m.Namespace, Key: m.Key}); !met[name] {
 				r.memories, met[name], size = append(r.memories, m), read.Query == "", size+leastRecordBytes+len(m.Value)
 			}
 		}
@@ -74,13 +76,14 @@ func (c *call) awaitPages(ctx context.Context, held int) bool {
 }
 
 // nextPage goes on from a list's cursor, or past so many of a search's hits. A search's full page has an empty cursor.
-func (c *call) nextPage(ctx context.Context, read *api.Search, cursor string, passed, count int) (*api.Page, error) {
+func (c *call) nextPage(ctx context.Context, read *api.Search, cursor string, passed, count int) (*unpackedPage, error) {
 	if read.Query == "" {
 		list := &api.List{Selection: read.Selection, Cursor: cursor}
 		if list.Limit = &count; cursor == "" {
 			list.Offset = read.Offset
 		}
-		return c.list(ctx, list)
+		listed, err := c.list(ctx, list)
+		return &unpackedPage{Memories: unpack(listed.Memories.Records), Cursor: listed.Cursor, OwnerID: listed.OwnerID, Era: listed.Era}, err
 	}
 	search := *read
 	search.Offset, search.Limit = read.Offset+passed, &count
@@ -89,7 +92,7 @@ func (c *call) nextPage(ctx context.Context, read *api.Search, cursor string, pa
 		return nil, err
 	}
 	read.Embedding, read.EmbeddingModel = search.Embedding, search.EmbeddingModel // computed anew, it could rank otherwise
-	page := &api.Page{Memories: hits.Memories, OwnerID: hits.OwnerID, Era: hits.Era}
+	page := &unpackedPage{Memories: unpack(hits.Memories.Records), OwnerID: hits.OwnerID, Era: hits.Era}
 	if len(page.Memories) == count {
 		page.Cursor = new("")
 	}
@@ -97,7 +100,7 @@ func (c *call) nextPage(ctx context.Context, read *api.Search, cursor string, pa
 }
 
 // relyOnPages has one short read confirm them all. To read each again could take longer than the first is valid.
-func (c *call) relyOnPages(ctx context.Context, of api.Selection, pages []*api.Page, shown []api.Memory) error {
+func (c *call) relyOnPages(ctx context.Context, of api.Selection, pages []*unpackedPage, shown []memory.Record) error {
 	request := client.RevisionsRequest{Owner: of.Owner, Namespace: of.Namespace, From: shown[0].Revision}
 	revisions := make([]uint64, len(shown))
 	for i := range shown {
@@ -106,7 +109,7 @@ func (c *call) relyOnPages(ctx context.Context, of api.Selection, pages []*api.P
 	eachPage := c.rechecks
 	c.rechecks = []recheck{func(ctx context.Context) ([]client.Validity, error) {
 		live, err := c.client.Revisions(ctx, request, client.ValidFor(client.MaxValidity))
-		rekeyed := slices.ContainsFunc(pages, func(p *api.Page) bool { return p.OwnerID != live.OwnerID || p.Era != live.Era })
+		rekeyed := slices.ContainsFunc(pages, func(p *unpackedPage) bool { return p.OwnerID != live.OwnerID || p.Era != live.Era })
 		if err != nil || rekeyed || slices.ContainsFunc(revisions, func(revision uint64) bool { return !live.Has(revision) }) {
 			return recheckAll(ctx, eachPage)
 		}

@@ -31,7 +31,7 @@ func steadyReading(read func(first int) (reading, error)) (reading, error) {
 		}
 		ranking := make([]place, len(r.memories))
 		for j := range r.memories {
-			ranking[j] = place{r.memories[j].Revision, orZero(r.memories[j].Score)}
+			ranking[j] = place{r.memories[j].Revision, r.memories[j].Score}
 		}
 		if slices.Equal(ranking, before) {
 			return r, nil

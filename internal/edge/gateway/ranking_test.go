@@ -6,13 +6,13 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // readBeside reads a ranking of 3,500, which change may alter before each page. It also returns the last ranking.
-func readBeside(change func(request, offset int, live []api.Memory) []api.Memory) (shown, live []api.Memory, _ error) {
+func readBeside(change func(request, offset int, live []memory.Record) []memory.Record) (shown, live []memory.Record, _ error) {
 	for i := range 3500 {
-		live = append(live, api.Memory{Revision: uint64(1 + i)})
+		live = append(live, memory.Record{Revision: uint64(1 + i)})
 	}
 	requests := 0
 	r, err := steadyReading(func(size int) (r reading, _ error) {
@@ -27,11 +27,11 @@ func readBeside(change func(request, offset int, live []api.Memory) []api.Memory
 	return r.memories, live, err
 }
 
-func sameRevision(a, b api.Memory) bool { return a.Revision == b.Revision }
+func sameRevision(a, b memory.Record) bool { return a.Revision == b.Revision }
 
 func TestARankingMissesNothingWhenOthersGoBetweenItsPages(t *testing.T) {
 	for _, going := range []int{0, 1, 33, 300, 1200} {
-		shown, live, err := readBeside(func(request, _ int, live []api.Memory) []api.Memory {
+		shown, live, err := readBeside(func(request, _ int, live []memory.Record) []memory.Record {
 			if request == 2 || request == 3 {
 				return live[going:]
 			}
@@ -45,7 +45,7 @@ func TestARankingMissesNothingWhenOthersGoBetweenItsPages(t *testing.T) {
 
 func TestARankingMissesNothingThatChangesPlaces(t *testing.T) {
 	for until, want := range map[int]error{2: nil, 8: nil, 1000: errUnsteady} {
-		shown, live, err := readBeside(func(request, offset int, live []api.Memory) []api.Memory {
+		shown, live, err := readBeside(func(request, offset int, live []memory.Record) []memory.Record {
 			if offset > 0 && request <= until { // the best and the worst are rewritten as each other
 				live[0].Revision, live[len(live)-1].Revision = uint64(4000+2*request), uint64(4001+2*request)
 			}

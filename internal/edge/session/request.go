@@ -29,6 +29,9 @@ type Request struct {
 	// Part lets an erase take a part of a conversation. The Go client judges that, so it is not sent.
 	Part bool
 
+	// Packed, if set, gets each operation's records in place of the Go client's results. They are valid only if those are.
+	Packed *[]wire.Records
+
 	Validity       time.Duration // zero: short, unless replies have been slow
 	IdempotencyKey string
 	Unhurried      bool        // as in wire.Head

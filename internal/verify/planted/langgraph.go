@@ -185,7 +185,7 @@ var langGraphBugs = []bug{
 	{
 		name: "a-read-names-no-owner", promise: check.Gone,
 		mistake: "A search's reply lacks the owner's id, so a run that searched under one name can save under another after an erase.",
-		edits:   []edit{{"edge/gateway/convert.go", `len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID,`, `len(r.Memories)), Epoch: r.Epoch,`}},
+		edits:   []edit{{"edge/gateway/convert.go", `ScoredRecords{Records: records}, Epoch: r.Epoch, OwnerID: r.OwnerID,`, `ScoredRecords{Records: records}, Epoch: r.Epoch,`}},
 		test:    test{"edge/gateway", "TestEveryReadGivesOneIDForAllOfAnOwnersNames"},
 	},
 }

@@ -29,7 +29,7 @@ var readBugs = []bug{
 	{
 		name: "search-pages-are-only-counted", promise: check.Linearizable,
 		mistake: "Two readings of a search of many pages pass for the same if they are as long.",
-		edits:   []edit{{"edge/gateway/ranking.go", `place{r.memories[j].Revision, orZero(r.memories[j].Score)}`, `place{}`}},
+		edits:   []edit{{"edge/gateway/ranking.go", `place{r.memories[j].Revision, r.memories[j].Score}`, `place{}`}},
 		test:    test{"edge/gateway", "TestARankingMissesNothingThatChangesPlaces"},
 	},
 	{
