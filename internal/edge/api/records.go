@@ -8,12 +8,15 @@ import (
 )
 
 // A gateway writes each Memory straight from a node's reply, whose records must be well formed.
-// Append writes these types as a []Memory, as one with scores, and as a *Memory.
-type (
-	Records       struct{ wire.Records }
-	ScoredRecords struct{ wire.Records }
-	OneRecord     struct{ wire.Records }
-)
+
+// Records are written as a []Memory.
+type Records struct{ wire.Records }
+
+// ScoredRecords are written likewise, each with its score.
+type ScoredRecords struct{ wire.Records }
+
+// OneRecord is written as a *Memory.
+type OneRecord struct{ wire.Records }
 
 func (r Records) appendTo(dst []byte) []byte {
 	return append(appendMemories(append(dst, '['), &r.Records, false), ']')

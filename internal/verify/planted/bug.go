@@ -48,7 +48,7 @@ var bugs = slices.Concat(
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, refusalBugs, packageBugs, pagingBugs, langGraphBugs, closingBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
-	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
+	gatewayBugs, doorBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
 	growthBugs, windowBugs, outageBugs, roundBugs, copyBugs, questionBugs,
 )
 
