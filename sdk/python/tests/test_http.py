@@ -227,3 +227,23 @@ def test_a_gateways_heads_are_seldom_parsed(other, owner, monkeypatch):
     heads = [data.partition(b"\r\n\r\n")[0] for data in parsed]
     seconds = {line for head in heads for line in head.split(b"\r\n") if line.startswith(b"Lethe-Date")}
     assert len(heads) == len(seconds) < 30
+
+
+def test_each_request_on_a_connection_has_its_own_timeout(send):
+    def serve(server):
+        with contextlib.suppress(OSError):
+            while True:
+                with server.accept()[0] as connection:
+                    while request := connection.recv(4096):
+                        if not request.endswith(b"never"):
+                            threading.Event().wait(0.6 * request.endswith(b"late"))
+                            connection.sendall(WHOLE)
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        threading.Thread(target=serve, args=[server], daemon=True).start()
+        url = f"http://127.0.0.1:{server.getsockname()[1]}/"
+        send(Request(url, {}, b"now", 0.5))
+        assert send(Request(url, {}, b"late", 100_000)).status == 200
+        assert isinstance(send(Request(url, {}, b"never", 0.05)).cause, TimeoutError)
+        send(Request(url, {}, b"now", 0.3))
+        assert isinstance(send(Request(url, {}, b"never", 0.6)).cause, TimeoutError)

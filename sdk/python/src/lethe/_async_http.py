@@ -1,6 +1,7 @@
 """HTTP on asyncio."""
 
 import asyncio
+import math
 import os
 import socket
 import ssl
@@ -8,6 +9,7 @@ import sys
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import suppress
+from contextvars import Context
 from functools import partial
 from ipaddress import ip_address
 from typing import Any, TypeVar, cast
@@ -24,18 +26,40 @@ _IDLE_FOR = 15  # seconds, after which a firewall may have dropped a connection 
 
 
 class _Connection(asyncio.BufferedProtocol):
+    """It keeps one timer for many requests, since to set and cancel one for each cost as much as to read the reply."""
+
     def __init__(self, buffer: memoryview) -> None:
         self.idle_since = 0.0
         self._reader, self._buffer = ReplyReader(), buffer
         self._outcome: asyncio.Future[Reply | NoReply] | None = None
+        self._loop, self._deadline = asyncio.get_running_loop(), 0.0
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_ends = math.inf
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         _connections.add(self)
 
-    def begin(self, data: bytes, outcome: asyncio.Future[Reply | NoReply]) -> None:
-        self._outcome = outcome
+    def begin(self, data: bytes, deadline: float) -> asyncio.Future[Reply | NoReply]:
+        outcome = self._outcome = self._loop.create_future()
+        self._deadline = deadline
+        if deadline < self._timer_ends:
+            self._start_timer()
         self.transport.write(data)
+        return outcome
+
+    def _start_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer_ends = self._deadline
+        self._timer = self._loop.call_at(self._deadline, self._check_deadline, context=Context())
+
+    def _check_deadline(self) -> None:
+        is_late, self._timer_ends = self._deadline <= self._timer_ends, math.inf
+        if self._outcome and is_late:
+            self.fail()
+        elif self._outcome:
+            self._start_timer()
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return self._buffer
@@ -57,6 +81,8 @@ class _Connection(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         _connections.discard(self)
+        if self._timer:
+            self._timer.cancel()
         self._end(NoReply(exc or ConnectionError("the connection was closed"), sent=True))
 
     def fail(self, cause: Exception | None = None) -> None:
@@ -131,16 +157,13 @@ class AsyncPool:
             connection = _reuse(idle, now) or await self._connect(target.server, request.timeout)
         except (OSError, UnicodeError) as cause:
             return not_connected(cause)
-        outcome: asyncio.Future[Reply | NoReply] = self._loop.create_future()
-        connection.begin(target.serialize(request), outcome)
-        alarm = self._loop.call_at(now + request.timeout, connection.fail)
+        outcome = connection.begin(target.serialize(request), now + request.timeout)
         try:
             return await outcome
         except asyncio.CancelledError:
             connection.fail()
             raise
         finally:
-            alarm.cancel()
             if not connection.transport.is_closing():
                 connection.idle_since = now
                 idle.append(connection)

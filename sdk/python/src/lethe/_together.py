@@ -5,7 +5,6 @@ This lies below the retries. Each call gets what it would have got alone, and ju
 
 import asyncio
 from collections.abc import Awaitable, Callable, Hashable, Sequence
-from dataclasses import dataclass, field
 
 import msgspec
 from msgspec.structs import replace
@@ -27,11 +26,11 @@ class _Results(msgspec.Struct):
 _split = msgspec.json.Decoder(_Results).decode
 
 
-@dataclass(slots=True)
 class _Party:
-    waiting: dict[asyncio.Future[_Share], tuple[Request, QuickRead]] = field(default_factory=dict)
-    records: int = 0
-    task: asyncio.Task[None] = field(init=False)
+    def __init__(self, records: int) -> None:
+        self.waiting: dict[asyncio.Future[_Share], tuple[Request, QuickRead]] = {}
+        self.records = records
+        self.task: asyncio.Task[None] | None = None
 
 
 class Together:
@@ -40,34 +39,50 @@ class Together:
         self._gathering: dict[Hashable, _Party] = {}
 
     async def send(self, request: Request, read: QuickRead) -> Reply | NoReply:
-        began, url = self._loop.time(), request.url.removesuffix(read.verb) + "batch"
-        terms = url, read.owner, *request.headers.items()  # which hold the timeout and the validity
+        """The first read waits a turn for others. If none has come, it goes by itself, and needs no task."""
+        terms = request.url.removesuffix(read.verb), read.owner, *request.headers.items()  # with timeout and validity
         party = self._gathering.get(terms)
-        if party is None or not party.waiting or party.records + read.records > MAX_RECORDS:
-            party = self._gathering[terms] = _Party()
-            party.task = asyncio.Task(self._leave(party, url), loop=self._loop)  # a loop's own factory may be eager
+        if party is not None and party.records + read.records <= MAX_RECORDS:
+            party.records += read.records
+            return await self._ride(party, request, read)
+        party = self._gathering[terms] = _Party(read.records)
+        try:
+            await asyncio.sleep(0)
+        finally:  # also if this call is cancelled, the others must leave
+            if self._gathering.get(terms) is party:
+                del self._gathering[terms]
+            if party.waiting:
+                party.task = asyncio.Task(self._leave(party), loop=self._loop)  # a loop's own factory may be eager
+        if not party.waiting:
+            return await self._send(request)
+        return await self._ride(party, request, read, is_first=True)
+
+    async def _ride(
+        self, party: _Party, request: Request, read: QuickRead, *, is_first: bool = False
+    ) -> Reply | NoReply:
+        began = self._loop.time()
         share: asyncio.Future[_Share] = self._loop.create_future()
-        party.waiting[share] = request, read
-        party.records += read.records
+        if is_first:
+            party.waiting = {share: (request, read), **party.waiting}
+        else:
+            party.waiting[share] = request, read
         try:
             outcome = await share
         except asyncio.CancelledError:
             del party.waiting[share]
-            if not party.waiting:
+            if party.task and not party.waiting:
                 party.task.cancel()
             raise
         return outcome or await self._send(replace(request, timeout=began + request.timeout - self._loop.time()))
 
-    async def _leave(self, party: _Party, url: str) -> None:
-        self._gathering.clear()
+    async def _leave(self, party: _Party) -> None:
         waiting, (requests, reads) = list(party.waiting), zip(*party.waiting.values(), strict=True)
         shares: Sequence[_Share] = [None] * len(reads)
         try:
-            if len(reads) == 1:
-                shares = [await self._send(requests[0])]
-            else:
+            if len(reads) > 1:
+                first, url = requests[0], requests[0].url.removesuffix(reads[0].verb) + "batch"
                 body = encode({"owner": reads[0].owner, "operations": [*map(_as_operation, reads)]})
-                outcome = await self._send(Request(url, requests[0].headers, body, requests[0].timeout))
+                outcome = await self._send(Request(url, first.headers, body, first.timeout))
                 shares = _share_out(outcome, len(reads)) or shares
         finally:
             for future, share in zip(waiting, shares, strict=True):
