@@ -264,3 +264,13 @@ def test_a_derived_memory_goes_with_its_source(lethe, owner):
     assert lethe.receipt(erased.receipt).derived_erased == 1
     with pytest.raises(NotFoundError):
         lethe.put(owner, ["facts"], "a", 2, ttl=60, derived_from=[(["turns"], "1")])
+
+
+def test_only_a_write_that_allows_it_is_unhurried_and_stays_so_when_repeated(connect, proxy, owner):
+    lethe = connect(proxy.url)
+    proxy.faults.append(lambda _: None)
+    lethe.put(owner, [], "k", 1, ttl=60, unhurried=True)
+    lethe.put(owner, [], "k", 2, ttl=60)
+    lethe.touch(owner, [], "k", ttl=60, unhurried=True)
+    lethe.batch(owner, [Put([], "k", 3, ttl=60)], unhurried=True)
+    assert [headers["Lethe-Unhurried"] for headers, _ in proxy.seen] == ["1", "1", None, "1", "1"]

@@ -311,12 +311,17 @@ export class Session {
     return first % this.#gateways.length;
   }
 
-  #headersFor({ writes, renews }: Kind, { validForMs, idempotencyKey }: CallOptions, limits: Limits): Headers {
+  #headersFor(
+    { writes, renews }: Kind,
+    { validForMs, idempotencyKey, unhurried }: CallOptions,
+    limits: Limits,
+  ): Headers {
     const headers: Headers = { ...limits.headers };
     if (validForMs !== undefined) headers[VALID_FOR] = wholeMs(validForMs);
     if (writes || renews) headers["idempotency-key"] = checkHeader("idempotencyKey", idempotencyKey ?? randomUUID());
     if (writes) headers["lethe-not-after"] = this.#notAfter(this.#timeoutMs);
     if (writes) headers.connection = "keep-alive, lethe-direct"; // if no proxy changes it, a refusal says so
+    if (writes && unhurried) headers["lethe-unhurried"] = "1";
     return headers;
   }
 

@@ -22,6 +22,8 @@ export interface CallOptions {
   validForMs?: number;
   /** For 10 minutes, a repeat of this write returns the first result. By default each call has its own. */
   idempotencyKey?: string;
+  /** Lets a write wait up to 8 ms for others, which saves the nodes work. Give it where no user waits. */
+  unhurried?: boolean;
 }
 
 export type Namespace = readonly string[];

@@ -303,3 +303,14 @@ test("a last attempt gets only the time that is left", async (t) => {
     .catch((error) => assert.ok(error instanceof UnavailableError));
   for (const { headers } of seen.slice(1, 2)) assert.ok(Number(headers["lethe-timeout-ms"]) <= 800);
 });
+
+test("only a write that allows it is unhurried, and stays so when repeated", async (t) => {
+  const { url, seen } = await proxy(t, endpoint, [() => undefined]);
+  const [lethe, put] = [new Lethe(url), { owner: newOwner(), namespace: [], key: "k", value: 1, ttlSeconds: 60 }];
+  await lethe.put(put, { unhurried: true });
+  await lethe.put(put);
+  assert.deepEqual(
+    seen.map(({ headers }) => headers["lethe-unhurried"]),
+    ["1", "1", undefined],
+  );
+});

@@ -21,8 +21,10 @@ _LABELS = (list, tuple)
 _READS = (List, Get, Search)
 
 
-def _options(ops: Sequence[Operation], valid_for: float | None, idempotency_key: str | None) -> Options:
-    options = Options(valid_for=valid_for, idempotency_key=idempotency_key)
+def _options(
+    ops: Sequence[Operation], valid_for: float | None, idempotency_key: str | None, unhurried: bool
+) -> Options:
+    options = Options(valid_for=valid_for, idempotency_key=idempotency_key, unhurried=unhurried)
     for op in ops:
         if isinstance(op, _READS):
             options.reads = True
@@ -78,13 +80,19 @@ def usual_list(session: Session, owner: str, namespace: tuple[str, ...], limit: 
 
 
 def single(
-    session: Session, owner: str, op: Operation, *, valid_for: float | None = None, idempotency_key: str | None = None
+    session: Session,
+    owner: str,
+    op: Operation,
+    *,
+    valid_for: float | None = None,
+    idempotency_key: str | None = None,
+    unhurried: bool = False,
 ) -> Plan[Any]:
     def decode(reply: bytes, validity: Validity) -> Any:
         return _result(owner, op, body, answer(reply), validity)
 
     path = "/v1/erase" if isinstance(op, EraseKey) else "/v1/memories/" + op.verb
-    body, options = op.body(), _options((op,), valid_for, idempotency_key)
+    body, options = op.body(), _options((op,), valid_for, idempotency_key, unhurried)
     body["owner"] = owner
     slow = options.writes or options.scans or options.renews or body.get("offset") or body.get("with_embeddings")
     if not slow and isinstance(owner, str):
@@ -118,6 +126,7 @@ def put(
     if_owner_id: str | None = None,
     based_on: Sequence[Basis] = (),
     idempotency_key: str | None = None,
+    unhurried: bool = False,
 ) -> Plan[Written]:
     """Saves any JSON value, in place of the whole memory with that name.
 
@@ -129,6 +138,8 @@ def put(
 
     Memories that are put with the same expires_with, which is their namespace or its first labels, share one lifetime.
     Each such put gives them all its own.
+
+    Here and in touch and batch, unhurried lets the write wait up to 8 ms for others, which saves the nodes work.
     """
     op = Put(
         namespace,
@@ -151,7 +162,7 @@ def put(
         if_owner_id=if_owner_id,
         based_on=based_on,
     )
-    return single(session, owner, op, idempotency_key=idempotency_key)
+    return single(session, owner, op, idempotency_key=idempotency_key, unhurried=unhurried)
 
 
 def touch(
@@ -166,6 +177,7 @@ def touch(
     if_revision: int | None = None,
     if_epoch: int | None = None,
     idempotency_key: str | None = None,
+    unhurried: bool = False,
 ) -> Plan[Written]:
     """Gives a live memory a new lifetime, or raises NotFoundError."""
     op = Touch(
@@ -177,7 +189,7 @@ def touch(
         if_revision=if_revision,
         if_epoch=if_epoch,
     )
-    return single(session, owner, op, idempotency_key=idempotency_key)
+    return single(session, owner, op, idempotency_key=idempotency_key, unhurried=unhurried)
 
 
 def get(
@@ -274,6 +286,7 @@ def batch(
     guard: Mapping[str, Any] | None = None,
     valid_for: float | None = None,
     idempotency_key: str | None = None,
+    unhurried: bool = False,
 ) -> Plan[list[Any]]:
     """Runs operations atomically, and gives their results in order.
 
@@ -294,7 +307,8 @@ def batch(
     body: Json = {"owner": owner, "operations": [{op.verb: sent} for op, sent in bodies]}
     if guard:
         body["guard"] = guard
-    results = yield from session._call("/v1/memories/batch", body, decode, _options(ops, valid_for, idempotency_key))
+    options = _options(ops, valid_for, idempotency_key, unhurried)
+    results = yield from session._call("/v1/memories/batch", body, decode, options)
     if failure := next((result for result in results if isinstance(result, LetheError)), None):
         error = OutcomeUnknownError(f"the batch's writes were applied, but a read failed: {failure}")
         error.results = results

@@ -63,6 +63,7 @@ class Options(Struct):
     erases: bool = False
     renews: bool = False
     scans: bool = False
+    unhurried: bool = False
     new_path: bool = False  # a gateway that lacks it answers for all, since it serves only below the floor
     valid_for: float | None = None
     idempotency_key: str | None = None
@@ -246,6 +247,8 @@ class Session:
         if options.writes:
             headers["Lethe-Not-After"] = self._not_after(self._timeout)
             headers["Connection"] = "keep-alive, lethe-direct"  # if no proxy changes it, a refusal has DIRECT
+            if options.unhurried:
+                headers["Lethe-Unhurried"] = "1"
         return headers
 
     def _not_after(self, seconds: float) -> str:
