@@ -44,6 +44,9 @@ func letheOnly(run func(context.Context, *trial, *lethe) error) func(context.Con
 // turn measures the number that matters. If a run misses a condition, such as read p99
 // within 10 ms, Lethe scores zero. A peer keeps its figure, or the ratio would flatter Lethe.
 func turn(ctx context.Context, t *trial) error {
+	if t.shape.day {
+		return measureDay(ctx, t)
+	}
 	rate := t.shape.rate
 	if t.shape.share > 0 {
 		highest, err := t.highestRate(ctx)

@@ -60,7 +60,8 @@ func (o *options) runDoors(ctx context.Context) (failures error) {
 		return errors.New("--strangers needs two processes, so that each can load another's owners")
 	}
 	o.Systems = slices.DeleteFunc(o.Systems, func(name string) bool {
-		return !strings.HasPrefix(name, "lethe") && name != "postgres" && name != "roofline"
+		hasDoors := strings.HasPrefix(name, "lethe") && name != "lethe-unhurried"
+		return !hasDoors && name != "postgres" && name != "roofline"
 	})
 	if at := slices.Index(o.Systems, "lethe"); at >= 0 {
 		o.Systems[at] = "lethe-http"
@@ -138,6 +139,9 @@ func (t *trial) tryDoors(ctx context.Context, sdk string, seed uint64) error {
 		}
 	}
 	for _, t.current = range t.Doors {
+		if t.system.bound && t.current == "langgraph" { // its store needs more than the roofline answers
+			continue
+		}
 		if err := t.tryDoor(ctx, sdk, where, seed); err != nil {
 			return fmt.Errorf("%s: %w", t.current, err)
 		}

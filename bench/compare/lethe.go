@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/client"
@@ -21,8 +22,9 @@ const benchVersion = 2
 
 // A letheCluster is a way to run Lethe.
 type letheCluster struct {
-	gateways int  // which share the nodes' cores
-	inside   bool // each node is a gateway
+	gateways  int  // which share the nodes' cores
+	unhurried bool // the Go client lets its puts wait
+	inside    bool // each node is a gateway
 }
 
 func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error) {
@@ -31,7 +33,12 @@ func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error
 		return to, err
 	}
 	s.profiler = loopback + ":" + ports[0]
+	shards := 0 // the default
+	if s.day {
+		shards = customerReplicas
+	}
 	cluster, err := dev.New(dev.Config{
+		Shards: shards,
 		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: c.gateways, GatewaysInNodes: c.inside, Secure: s.secure,
 		NodeArgs: func(id wire.NodeID) []string {
 			return append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
@@ -62,7 +69,7 @@ func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error
 	for _, p := range cluster.ServingHTTP() {
 		endpoints = append(endpoints, p.URL())
 	}
-	to = target{Addresses: cluster.Addresses(), Endpoint: strings.Join(endpoints, ","), TLS: cluster.Certs("ca.crt")}
+	to = target{Addresses: cluster.Addresses(), Endpoint: strings.Join(endpoints, ","), TLS: cluster.Certs("ca.crt"), Unhurried: c.unhurried}
 	if s.secure {
 		to.Key, err = cluster.NewKey(ctx)
 	}
@@ -88,14 +95,16 @@ func (s *servers) restartNodes(ctx context.Context) error {
 		p.Kill()
 	}
 	for _, p := range s.nodes.Nodes {
-		if err := p.Start("--memory-mb", strconv.Itoa(s.nodeMB())); err != nil {
+		if err := p.Start(append([]string{"--memory-mb", strconv.Itoa(s.nodeMB())}, s.nodeFlags...)...); err != nil {
 			return err
 		}
 		s.pids[p.Name] = p.Pid()
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
-	return s.nodes.Ready(ctx)
+	err := s.nodes.Ready(ctx)
+	s.restarted = time.Now()
+	return err
 }
 
 // lethe is Lethe through its Go client.
@@ -103,6 +112,7 @@ type lethe struct {
 	*bench.Native
 	servers *servers
 	target
+	receipt atomic.Pointer[string] // of a day's last erase
 }
 
 func (l *lethe) CPUSeconds(ctx context.Context) map[string]float64 { return l.servers.CPUSeconds(ctx) }
@@ -120,7 +130,7 @@ func (l letheHTTP) CPUSeconds(ctx context.Context) map[string]float64 {
 func dialLethe(ctx context.Context, to target, s *servers) (bench.Store, error) {
 	l := &lethe{servers: s, target: to}
 	c, err := l.dial(ctx, benchVersion)
-	if l.Native = (&bench.Native{Client: c, Version: benchVersion}); err != nil || to.Endpoint == "" {
+	if l.Native = (&bench.Native{Client: c, Version: benchVersion, Unhurried: to.Unhurried}); err != nil || to.Endpoint == "" {
 		return l, err
 	}
 	overHTTP := bench.HTTP{Native: l.Native}

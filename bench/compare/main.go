@@ -20,13 +20,13 @@ import (
 )
 
 type options struct {
-	Shape    []string `default:"fleet,concurrent,single,light,cold" help:"Of those, dense, batch, busy and churn."`
-	Systems  []string `default:"lethe,valkey,valkey-sharded,postgres,roofline" help:"Of: ${systems}."`
+	Shape    []string `default:"day,cold,concurrent,fleet,dense" help:"Of those, single, light, batch, busy and churn."`
+	Systems  []string `default:"lethe,lethe-unhurried,valkey,postgres,roofline" help:"Of: ${systems}."`
 	Lethe    []string `default:"lethe" sep:"none" placeholder:"'BINARY [FLAG...]'" help:"A lethe binary, with more flags for its nodes. May be repeated."`
 	Postgres []string `default:"postgres" sep:"none" placeholder:"'BINARY [FLAG...]'" help:"The same for PostgreSQL, to try other settings."`
 	Clients  []string `type:"existingfile" placeholder:"BINARY" help:"For each --lethe, the compare whose Go client makes the turns (default: this one)."`
-	Case     []string `default:"turn,rate" help:"Run in this order on each cluster. Of: ${cases}."`
-	Repeats  int      `placeholder:"N" help:"Runs of each system, each on a new cluster with new data (default: 3, but 1 of cold and churn)."`
+	Case     []string `default:"turn" help:"Run in this order on each cluster. Of: ${cases}."`
+	Repeats  int      `placeholder:"N" help:"Runs of each system, each on a new cluster with new data (default: 3, but 1 of day, cold and churn)."`
 
 	Duration time.Duration `default:"15s" help:"The length of a measurement."`
 	Slice    time.Duration `default:"1s" help:"How long a system is measured before the next has its turn."`
@@ -37,7 +37,7 @@ type options struct {
 
 	Secure bool `help:"TLS on every connection, with API keys for Lethe and a password for PostgreSQL. Other peers and the roofline go without."`
 
-	RekeyRate int `placeholder:"N" help:"Rows a second per node in the change case, in place of the default pace."`
+	RekeyRate int `placeholder:"N" help:"Rows a second per node in a re-key (default: the nodes' own in the change case, and no limit in day)."`
 
 	ServerCores string `default:"0-5" help:"The cores that all servers share."`
 	ClientCores string `default:"6-11" help:"The cores that all clients share."`

@@ -141,8 +141,11 @@ func dialPostgres(ctx context.Context, to target, s *servers) (_ bench.Store, er
 		return err
 	})
 	readers, writers := max(32/to.Processes, 2), max(64/to.Processes, 2)
-	if to.ShortOfMemory && to.Processes > 1 { // one alone is loading
-		writers = 1
+	if to.ShortOfMemory {
+		readers = 1
+		if to.Processes > 1 { // one alone is loading
+			writers = 1
+		}
 	}
 	if p.readPool, err = newReadPool(postgresURL(to), readers); err != nil {
 		return nil, err
@@ -181,6 +184,9 @@ func launchPostgres(s *servers, ports []string, password string) (err error) {
 	if s.rate >= 1000 { // or there would be no other commit to wait for
 		commitDelay = "2000" // µs, the best of 0, 2 and 5 ms
 	}
+	if s.memoryMB > 0 {
+		commitDelay = "5000"
+	}
 	name := func(i int) string { return fmt.Sprintf("postgres-%d", i+1) }
 	access, security := []string{"-A", "trust"}, []string(nil)
 	if s.secure {
@@ -188,7 +194,10 @@ func launchPostgres(s *servers, ports []string, password string) (err error) {
 			return err
 		}
 	}
-	initdb := []string{filepath.Join(filepath.Dir(s.command[0]), "initdb"), "-D", name(0), "-U", "bench", "--locale=C", "--no-sync", "--no-data-checksums"}
+	initdb := []string{filepath.Join(filepath.Dir(s.command[0]), "initdb"), "-D", name(0), "-U", "bench", "--locale=C", "--no-sync"}
+	if !s.day {
+		initdb = append(initdb, "--no-data-checksums")
+	}
 	err = s.prepare(append(initdb, access...)...)
 	for i := 1; i < replicas && err == nil; i++ {
 		err = errors.Join(s.prepare("cp", "-a", name(0), name(i)), s.prepare("touch", name(i)+"/standby.signal"))
@@ -198,9 +207,9 @@ func launchPostgres(s *servers, ports []string, password string) (err error) {
 		for _, setting := range append([]string{
 			"synchronous_standby_names=ANY 1 (*)", "primary_conninfo=user=bench host=" + loopback + " port=" + ports[0] + " password='" + password + "'",
 			fmt.Sprintf("shared_buffers=%dMB", cmp.Or(s.memoryMB/4, 4096)), "wal_retrieve_retry_interval=100ms", "max_connections=300", "hot_standby=off",
-			"max_wal_size=16GB", "min_wal_size=1GB", "wal_receiver_create_temp_slot=on", // so that log files are reused
+			"max_wal_size=16GB", "min_wal_size=1GB", "wal_keep_size=256MB", "wal_receiver_create_temp_slot=on", // so that log files are reused
 			fmt.Sprintf("checkpoint_timeout=%.0fs", max(s.measured.Seconds(), 30)), "autovacuum=off", // see maintain
-			"commit_delay=" + commitDelay, "commit_siblings=0", "io_method=sync",
+			"commit_delay=" + commitDelay, "commit_siblings=0", "io_method=sync", "wal_writer_delay=1s", "bgwriter_lru_maxpages=0",
 			"plan_cache_mode=force_generic_plan", "enable_seqscan=off", "enable_bitmapscan=off", "jit=off", "track_activities=off", "update_process_title=off",
 		}, security...) {
 			argv = append(argv, "-c", setting)

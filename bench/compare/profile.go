@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 )
 
@@ -27,6 +28,28 @@ func (t *trial) profileNode(ctx context.Context, length time.Duration) (wait fun
 		if err := <-fetched; err != nil {
 			fmt.Println("      no profile:", err)
 		}
+	}
+}
+
+// profileThroughout is for a time of unknown length. It writes one file after another, which pprof can merge.
+func (t *trial) profileThroughout(ctx context.Context, name string) (stop func()) {
+	if t.Profiles == "" || t.servers.profiler == "" {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var fetcher sync.WaitGroup
+	fetcher.Go(func() {
+		url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=2", t.servers.profiler)
+		for part := 1; ctx.Err() == nil; part++ {
+			if err := download(context.WithoutCancel(ctx), url, t.profilePath(fmt.Sprint(name, "-node-", part))); err != nil {
+				fmt.Println("      no profile:", err)
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		fetcher.Wait()
 	}
 }
 

@@ -11,8 +11,9 @@ import (
 
 // results are the figures of all runs, in the order in which they were first noted.
 type results struct {
-	figures []*figure
-	curves  []line
+	figures  []*figure
+	curves   []line
+	accounts strings.Builder // of days, with tabs between cells
 }
 
 type figure struct {
@@ -89,6 +90,9 @@ func (r *results) print(w io.Writer, systems []system) {
 		}
 		table.Flush()
 	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, r.accounts.String())
+	table.Flush()
 }
 
 // printRatio writes each Lethe's ratio in the first scored figure, with the roofline's beside it.

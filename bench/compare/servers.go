@@ -29,15 +29,21 @@ type servers struct {
 	cgroup   string              // in which their groups are made
 	measured time.Duration       // the length of a measurement
 	rate     float64             // of puts, and so of expiry
+	day      bool                // they are to go through one
 	secure   bool                // TLS on every connection, and a key or a password
 	user     *syscall.Credential // nil for this process's own
 
-	pids     map[string]int
-	groups   []string
-	profiler string       // the address for profiles of one Lethe node
-	nodes    *dev.Cluster // if they are Lethe's
-	cleanups []func()
+	pids      map[string]int
+	groups    []string
+	profiler  string       // the address for profiles of one Lethe node
+	nodes     *dev.Cluster // if they are Lethe's
+	nodeFlags []string     // for their next restart
+	restarted time.Time
+	cleanups  []func()
 }
+
+// backups returns the folder for them.
+func (s *servers) backups() string { return filepath.Join(s.dir, "backups") }
 
 // pinned returns a command line that runs on the servers' cores.
 func (s *servers) pinned(argv ...string) []string {

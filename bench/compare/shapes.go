@@ -22,11 +22,14 @@ type shape struct {
 	// working is how many of the turns' records are alive at any time. It stands for
 	// a day's, and is enough for each to leave the write buffers before it expires.
 	working  int
-	memoryMB int // of each replica, the kernel's cache included; 0 is no limit
+	day      bool // it has the customer's chores, and working follows from its owners
+	notes    int  // of each owner, which a day re-keys
+	memoryMB int  // of each replica, the kernel's cache included; 0 is no limit
 }
 
 // shapes give only what differs from the usual.
 var shapes = []shape{
+	{name: "day", day: true, rate: customerRate, owners: 3000, uniform: 0.5, memoryMB: 192, repeats: 1},
 	{name: "fleet", processes: 48, reads: bench.InSequence},
 	{name: "concurrent"},
 	{name: "dense", rate: 2500},
@@ -60,5 +63,8 @@ func (o *options) adjusted(s shape) shape {
 	s.rate, s.repeats = cmp.Or(o.Rate, s.rate, usual.rate), cmp.Or(o.Repeats, s.repeats, usual.repeats)
 	s.owners, s.working = cmp.Or(o.Owners, s.owners, usual.owners), cmp.Or(o.Working, s.working, usual.working)
 	s.memoryMB = cmp.Or(o.MemoryMB, s.memoryMB)
+	if s.day {
+		s.fitDay()
+	}
 	return s
 }

@@ -32,22 +32,24 @@ type system struct {
 type target struct {
 	Addresses          []string
 	Endpoint, Key, TLS string // for Lethe's gateways; a key or password; the authority's certificate
+	Unhurried          bool   // Lethe's puts may wait, as the peers' do
 	Processes          int    // that share the load
 	ShortOfMemory      bool   // the servers are
 	data               bench.Data
 }
 
 var systems = map[string]system{
-	"lethe":          {ours: true, start: letheCluster{}.start, dial: dialLethe},
-	"lethe-tls":      {ours: true, secure: true, start: letheCluster{}.start, dial: dialLethe},
-	"lethe-http":     {ours: true, start: letheCluster{gateways: 1}.start, dial: dialLethe},
-	"lethe-inside":   {ours: true, start: letheCluster{inside: true}.start, dial: dialLethe},
-	"valkey":         {command: []string{"valkey-server"}, inMemory: true, start: valkeyPrimaries(1).start, dial: dialValkey},
-	"valkey-sharded": {command: []string{"valkey-server"}, inMemory: true, start: valkeyPrimaries(3).start, dial: dialValkey},
-	"postgres":       {command: []string{"postgres"}, start: startPostgres, dial: dialPostgres},
-	"etcd":           {command: []string{"etcd"}, inMemory: true, start: startEtcd, dial: dialEtcd},
-	"mongodb":        {command: []string{"mongod"}, inMemory: true, start: startMongo, dial: dialMongo},
-	"roofline":       {bound: true, start: startRoofline, dial: dialRoofline},
+	"lethe":           {ours: true, start: letheCluster{}.start, dial: dialLethe},
+	"lethe-unhurried": {ours: true, start: letheCluster{unhurried: true}.start, dial: dialLethe},
+	"lethe-tls":       {ours: true, secure: true, start: letheCluster{}.start, dial: dialLethe},
+	"lethe-http":      {ours: true, start: letheCluster{gateways: 1}.start, dial: dialLethe},
+	"lethe-inside":    {ours: true, start: letheCluster{inside: true}.start, dial: dialLethe},
+	"valkey":          {command: []string{"valkey-server"}, inMemory: true, start: valkeyPrimaries(1).start, dial: dialValkey},
+	"valkey-sharded":  {command: []string{"valkey-server"}, inMemory: true, start: valkeyPrimaries(3).start, dial: dialValkey},
+	"postgres":        {command: []string{"postgres"}, start: startPostgres, dial: dialPostgres},
+	"etcd":            {command: []string{"etcd"}, inMemory: true, start: startEtcd, dial: dialEtcd},
+	"mongodb":         {command: []string{"mongod"}, inMemory: true, start: startMongo, dial: dialMongo},
+	"roofline":        {bound: true, start: startRoofline, dial: dialRoofline},
 	"null": {
 		bound: true,
 		start: func(context.Context, *servers) (target, error) { return target{}, nil },

@@ -44,7 +44,7 @@ func (t *trial) withServers(work func() error) error {
 	}
 	t.servers = &servers{
 		command: t.system.command, dir: dir, cores: t.ServerCores, memoryMB: t.shape.memoryMB, cgroup: t.Cgroup, pids: map[string]int{},
-		measured: t.Duration, rate: t.shape.rate, secure: t.Secure || t.system.secure,
+		measured: t.Duration, rate: t.shape.rate, day: t.shape.day, secure: t.Secure || t.system.secure,
 	}
 	defer t.servers.close()
 	defer t.rota.yield() // the others' last slices come first
@@ -55,7 +55,7 @@ func (t *trial) withServers(work func() error) error {
 }
 
 func (t *trial) say(format string, args ...any) {
-	fmt.Printf("  %-14s %s\n", t.system.name, fmt.Sprintf(format, args...))
+	fmt.Printf("  %-15s %s\n", t.system.name, fmt.Sprintf(format, args...))
 }
 
 func (t *trial) runCase(ctx context.Context, name string) error {
@@ -104,6 +104,11 @@ func (t *trial) load(ctx context.Context, seed uint64) (to target, err error) {
 		return to, err
 	}
 	t.watchSlices(ctx)
+	if t.shape.day && !t.system.bound {
+		if err := t.beginDay(ctx); err != nil {
+			return to, err
+		}
+	}
 	if err := t.settle(ctx); err != nil || !to.ShortOfMemory {
 		return to, err
 	}
@@ -123,7 +128,7 @@ func (t *trial) watchSlices(ctx context.Context) {
 		before = t.servers.read()
 	}
 	t.bench.OnEnd = func() {
-		if t.bench.Slice > 0 {
+		if t.bench.Slice > 0 && !t.shape.day { // whose chores go on between slices
 			t.servers.awaitIdle(ctx)
 		}
 		t.used.add(before, t.servers.read())
@@ -222,7 +227,7 @@ func (t *trial) sideBySide(ctx context.Context, load bench.Load) (*bench.Report,
 // measure prints each measurement, also those that only look for a load. A wrong
 // answer is an error.
 func (t *trial) measure(ctx context.Context, load bench.Load) (*bench.Report, error) {
-	if t.bench.Load = load; t.current != "" && load.Duration >= t.Duration {
+	if t.bench.Load = load; t.current != "" && !t.shape.day && load.Duration >= t.Duration {
 		defer t.profileNode(ctx, load.Duration)()
 	}
 	t.used = usage{}

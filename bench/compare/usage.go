@@ -129,10 +129,10 @@ func (t *trial) liveBytes() float64 { return float64(t.bench.Live() * t.bench.Va
 // fileBytes passes over the files that a server deletes meanwhile. It leaves out
 // PostgreSQL's log, whose size follows from a setting made here, and from the load's speed.
 func (s *servers) fileBytes() (bytes float64) {
-	_ = filepath.Walk(s.dir, func(_ string, info fs.FileInfo, err error) error {
+	_ = filepath.Walk(s.dir, func(path string, info fs.FileInfo, err error) error {
 		switch {
 		case err != nil:
-		case info.Name() == "pg_wal":
+		case info.Name() == "pg_wal" || path == s.backups():
 			return filepath.SkipDir
 		default:
 			bytes += float64(info.Sys().(*syscall.Stat_t).Blocks * sectorBytes)

@@ -66,10 +66,20 @@ func startPiped(cmd *exec.Cmd) (to io.WriteCloser, from io.Reader, stop func(), 
 	if from, err = cmd.StdoutPipe(); err != nil {
 		return nil, nil, nil, err
 	}
+	// The program is killed when the thread that started it ends, so that thread is kept until then.
+	started, stopping, stopped := make(chan error), make(chan struct{}), make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		defer close(stopped)
+		started <- cmd.Start()
+		<-stopping
+		_ = cmd.Wait() // it has said why, if it failed
+	}()
 	return to, from, func() {
 		to.Close()
-		_ = cmd.Wait() // it has said why, if it failed
-	}, cmd.Start()
+		close(stopping)
+		<-stopped
+	}, <-started
 }
 
 func work(text string) error {

@@ -19,6 +19,8 @@ type Bench struct {
 	Config
 	// Slice, if not zero, cuts the measured time into parts of that length.
 	Slice time.Duration
+	// Enough, if set, is asked after each part, and ends the measurement early.
+	Enough func() bool
 	// OnStart and OnEnd, if set, are called at the two ends of each part, just before the servers' clocks are read.
 	OnStart, OnEnd func()
 
@@ -79,6 +81,9 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	for left, slice := b.Duration, cmp.Or(b.Slice, b.Duration); left > 0; left -= slice {
 		if err := b.measureSlice(ctx, min(left, slice), &measured, &cpu); err != nil {
 			return nil, err
+		}
+		if b.Enough != nil && b.Enough() {
+			break
 		}
 	}
 	wrong := b.faults.wrongSoFar() - wrongBefore

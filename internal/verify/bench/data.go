@@ -51,6 +51,15 @@ func (d *Data) size(owner int) float64 {
 	return float64(d.Records) * math.Exp(d.Sigma*math.Sqrt2*math.Erfinv(2*quantile-1))
 }
 
+// LastingRecords returns about how many records are loaded.
+func (d *Data) LastingRecords() int {
+	total := 0.0
+	for owner := range d.Owners {
+		total += d.size(owner)
+	}
+	return int(total)
+}
+
 func (d *data) now() ledger.Moment { return time.Since(d.origin) }
 
 // drawOwner draws a turn's owner. The standard library's Zipf needs an exponent above 1.

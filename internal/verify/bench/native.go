@@ -16,6 +16,8 @@ import (
 type Native struct {
 	Client  *client.Client
 	Version client.Version // the Client's
+	// Unhurried lets the turns' puts wait for others.
+	Unhurried bool
 
 	mapping atomic.Pointer[rekey.Mapping]
 }
@@ -30,7 +32,7 @@ func nativeRecord(m *client.Memory) Record {
 
 // Put implements Store.
 func (s *Native) Put(ctx context.Context, r Record) (uint64, error) {
-	written, err := s.Client.Put(ctx, putRequest(r, client.Lifetime{TTL: time.Until(r.ExpiresAt.UTC())}))
+	written, err := s.Client.Put(ctx, putRequest(r, client.Lifetime{TTL: time.Until(r.ExpiresAt.UTC())}), client.Unhurried(s.Unhurried))
 	return written.Revision, err
 }
 
