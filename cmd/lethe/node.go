@@ -62,7 +62,7 @@ type NodeRunCmd struct {
 	// Turn it on where a machine's clock can stand still or run far too slowly while the node goes on.
 	QuorumReads bool          `help:"Confirm every read with a quorum rather than a leader lease."`
 	LogEntries  uint32        `placeholder:"N" help:"The most log entries that a group keeps for replicas that lag (default: as many as are cheaper than a snapshot)."`
-	DigestEvery time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
+	DigestEvery time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h). A node of over 7 GB takes longer in proportion."`
 	WitnessDir  string        `placeholder:"DIR" help:"Where the sync counter is kept, outside --dir (default: /dev/shm, or the temporary directory)."`
 	// Spares one command after a long stop of the whole cluster. It is off because one start with the clocks ahead then
 	// expires memories for good (journal/leaps-of-the-clocks.md). Turn it on where the data does not matter, as `lethe dev` does.

@@ -68,7 +68,7 @@ type Config struct {
 	StoreVersion memory.Version
 	QuorumReads  bool          // confirm every read with a quorum, not a leader lease
 	LogEntries   int           // applied entries that a group keeps at most; 0 goes by what its replicas lack
-	DigestEvery  time.Duration // how often replicas compare their state; 0 is an hour
+	DigestEvery  time.Duration // how often the replicas of a small node compare their state; 0 is an hour
 	CacheBytes   int64         // for the owners' tails and caches; 0 is 128 MiB
 	PageBytes    int           // of packed rows; 0 is 16 KiB
 	ShardBytes   uint64        // above which a shard splits; 0 is 512 MiB

@@ -93,7 +93,7 @@ func (s *shardGroup) snapshot() kv.Snapshot {
 	if !s.state.Founded() {
 		return s.node.keys.Snapshot() // it has no range yet, and no rows
 	}
-	return packed.Logical(s.node.store.SnapshotOfRange(s.state.Range()), s.state.Time())
+	return packed.Logical(s.node.store.SnapshotToScrub(s.state.Range()), s.state.Time())
 }
 
 func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,4 +20,11 @@ func readCached(fd uintptr, p []byte, offset int64) int {
 		return 0
 	}
 	return int(n)
+}
+
+// uncache drops each page that has some of those bytes from the kernel's cache.
+func uncache(fd uintptr, offset, size int64) {
+	page := int64(os.Getpagesize())
+	first, end := offset/page*page, (offset+size+page-1)/page*page
+	_ = unix.Fadvise(int(fd), first, end-first, unix.FADV_DONTNEED) // only advice
 }

@@ -21,11 +21,14 @@ const (
 	// Each holds on to the tails and memtables of its moment, and all share one pace. So on a
 	// busy node more would only wait, and fill its memory, which makes it busier.
 	maxDigests = 2
+	// DigestBytes is how much of its store a node hashes in each DigestEvery, on average. In an hour that is 2 MB a second.
+	DigestBytes = 7200e6
 )
 
 // digests has the replicas of a group hash their state at one log index, and compare.
 type digests struct {
-	dueAt   time.Duration
+	since   time.Duration // the last turn, or zero before the replica has led
+	draw    float64       // from 0 to 1; it spreads the turns
 	latest  map[wire.NodeID]wire.Digest
 	matched uint64
 }
@@ -35,21 +38,38 @@ func (r *Replica) DigestsMatched() uint64 { return r.digests.matched }
 
 func (r *Replica) proposeDigestIfDue(now time.Duration) {
 	d := &r.digests
-	if now < d.dueAt {
+	if d.since == 0 {
+		r.awaitNextDigest(now)
+	}
+	if now-d.since < digestGap(r.keeper.cfg.DigestEvery, r.keeper.gauges.storeBytes, d.draw) {
 		return
 	}
 	// An idle group is hashed again only for a replica that skipped the last time, as by a snapshot.
 	unchecked := func(id wire.NodeID) bool { return d.latest[id].Index < r.group.Replica().Log().Applied() }
-	if d.dueAt != 0 && slices.ContainsFunc(r.group.Replica().Voters, unchecked) {
+	if slices.ContainsFunc(r.group.Replica().Voters, unchecked) {
 		r.group.LogDigest(now)
 	}
-	every := r.keeper.cfg.DigestEvery
-	d.dueAt = now + every/2 + time.Duration(r.keeper.cfg.Random.Int64N(int64(every)))
+	r.awaitNextDigest(now)
+}
+
+func (r *Replica) awaitNextDigest(now time.Duration) {
+	every := int64(r.keeper.cfg.DigestEvery)
+	r.digests.since, r.digests.draw = max(now, 1), float64(r.keeper.cfg.Random.Int64N(every))/float64(every)
+}
+
+// digestGap is the time between two of a group's digests. Its mean grows with the leader's store, which stands for
+// those of all replicas. The gaps spread widely, so that groups which start together do not come due together.
+func digestGap(every time.Duration, storeBytes uint64, draw float64) time.Duration {
+	mean := float64(every) * max(float64(storeBytes)/DigestBytes, 1)
+	return every/2 + time.Duration(draw*(2*mean-float64(every)))
 }
 
 // StartDigest hashes the state, which has just applied a DigestEntry, unless the node has enough of that under way.
 func (r *Replica) StartDigest(index uint64) {
 	k := r.keeper
+	if formerLeader := r.digests.since != 0 && !r.group.Replica().Ready(); formerLeader {
+		r.digests.since = k.cfg.Loop.Now()
+	}
 	if k.hashing == maxDigests {
 		return
 	}

@@ -41,6 +41,8 @@ type gauges struct {
 	at    time.Duration // of the latest
 	busy  bool
 	fresh []wire.ShardLoad // for the next check-in
+
+	storeBytes uint64 // of all its replicas, as of the latest in which it led
 }
 
 // Count takes note of a request that was served, and may ask for its owner's place. It is safe for concurrent use.
@@ -83,7 +85,8 @@ func (k *Keeper) measureIfDue(now time.Duration) {
 		for i := range loads {
 			loads[i].Bytes, loads[i].BytesCut = k.weigh(loads[i].Range)
 		}
-		k.cfg.Loop.Post(func(time.Duration) { k.gauges.busy, k.gauges.fresh = false, loads })
+		storeBytes := k.cfg.Store.Size(wire.Everywhere)
+		k.cfg.Loop.Post(func(time.Duration) { k.gauges.busy, k.gauges.fresh, k.gauges.storeBytes = false, loads, storeBytes })
 	})
 }
 

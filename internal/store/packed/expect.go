@@ -18,7 +18,7 @@ func (o *owner) lacks(at extent) bool {
 }
 
 func (o *owner) expect(at extent) {
-	if o.lacks(at) {
+	if !o.scrubs && o.lacks(at) {
 		o.store.keys.ExpectRead(at.segment, at.offset, at.size)
 	}
 }
@@ -88,7 +88,7 @@ func (s *source) expectNextOwners(place memory.Hash) {
 
 // tours reports whether a Query is a passing reader's, of any row.
 func (s *source) tours(q *Query) bool {
-	return s.passing && s.keys != nil && !q.Named && len(q.Under) == 0 && q.From-q.Above > 1
+	return s.passing && !s.scrubs && s.keys != nil && !q.Named && len(q.Under) == 0 && q.From-q.Above > 1
 }
 
 // expectWalk comes before the first page of a tour's owner, from which all are read downward.

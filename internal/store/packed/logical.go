@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Replicas pack their rows differently, so state hashes, and snapshots below store floor 5, are of
@@ -16,6 +17,26 @@ import (
 
 // Logical returns a snapshot whose scans of layout.PackedRows yield those pairs, as of a logged time.
 func Logical(s Snapshot, now memory.Time) kv.Snapshot { return logical{s, now} }
+
+// SnapshotToScrub is SnapshotOfRange for a reader in no hurry, who must not drive callers' rows out of the kernel's cache.
+func (s *Store) SnapshotToScrub(places wire.Range) Snapshot {
+	snap := s.snapshotOfRange(places)
+	snap.source.scrubs = true
+	return snap
+}
+
+func (s *source) segments() kv.Segments {
+	if s.scrubs {
+		return scrubbed{s.store.keys}
+	}
+	return s.store.keys
+}
+
+type scrubbed struct{ kv.Segments }
+
+func (s scrubbed) ReadSegment(id, offset uint32, into []byte) error {
+	return s.ScrubSegment(id, offset, into)
+}
 
 type logical struct {
 	Snapshot

@@ -17,6 +17,7 @@ type source struct {
 	// The directories' versions at the reader's moment. Without them it neither fills nor trusts those.
 	states, roots version
 	passing       bool    // it goes over many owners, and leaves the cache of values as it is
+	scrubs        bool    // and the kernel's cache too
 	cached        *Cached // if it is one's
 	tour          tour
 
@@ -107,7 +108,7 @@ func (o *owner) load(at extent) []byte {
 	if at == o.root.recent && !o.passing {
 		o.expect(o.root.head) // few queries end above it
 	}
-	value, whole, err := at.read(o.store.keys)
+	value, whole, err := at.read(o.segments())
 	if o.err = err; !o.check(whole, "a value") {
 		return nil
 	}

@@ -50,6 +50,11 @@ func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
 	return fmt.Errorf("segment %d lacks %d bytes at %d", id, len(into), offset)
 }
 
+// ScrubSegment implements kv.Segments.
+func (s *Store) ScrubSegment(id, offset uint32, into []byte) error {
+	return s.ReadSegment(id, offset, into)
+}
+
 // ExpectRead implements kv.Segments.
 func (*Store) ExpectRead(_, _, _ uint32) {}
 

@@ -1,0 +1,60 @@
+package disk_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lanternway/lethe/internal/io/disk"
+)
+
+// residentBytes returns how much of a file the kernel has in memory.
+func residentBytes(t *testing.T, file *os.File, size int) int {
+	t.Helper()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	must(t, err)
+	defer func() { must(t, unix.Munmap(mapped)) }()
+	pages := make([]byte, size/os.Getpagesize())
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), uintptr(size), uintptr(unsafe.Pointer(&pages[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	return bytes.Count(pages, []byte{1}) * os.Getpagesize()
+}
+
+func TestAScrubLeavesTheKernelsCacheAsItWas(t *testing.T) {
+	const size, hot, extent = 16 << 20, 4 << 20, 20_000
+	dir, data := t.TempDir(), make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	store, err := disk.Open(dir, disk.Options{CacheBytes: 1 << 20})
+	must(t, err)
+	defer store.Close()
+	must(t, store.AppendSegment(1, 0, data))
+	paths, err := filepath.Glob(filepath.Join(dir, "*.seg"))
+	must(t, err)
+	file, err := os.Open(paths[0])
+	must(t, err)
+	defer file.Close()
+	must(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	if residentBytes(t, file, size) > 0 {
+		t.Skip("this file system keeps its files in memory")
+	}
+	must(t, store.ReadSegment(1, 0, make([]byte, hot)))
+
+	got := make([]byte, extent)
+	for offset := 0; offset+extent <= size; offset += extent {
+		must(t, store.ScrubSegment(1, uint32(offset), got))
+		if !bytes.Equal(got, data[offset:offset+extent]) {
+			t.Fatalf("the bytes at %d are wrong", offset)
+		}
+	}
+	kept, all := residentBytes(t, file, hot), residentBytes(t, file, size)
+	t.Logf("%d of %d hot bytes are left, and %d others have come", kept, hot, all-kept)
+	if all-kept > (size-hot)/4 || kept < hot/2 {
+		t.Fail()
+	}
+}

@@ -1,0 +1,29 @@
+# Digests at a rate in bytes
+
+**Problem.** Every written shard was hashed hourly, through the kernel's cache. A node of 60 GB would read 1.4 TB a day, and one of 380 GB 9 TB.
+That is more than twice what its callers read, and it drove their rows out of memory. Those figures are extrapolated from 3 to 5 CPU-seconds a GB.
+
+## The rate
+
+| Option | Verdict |
+|---|---|
+| Each replica reads at 2 MB a second | No. A shard of 4 GiB would hold its snapshot for 36 minutes, and with it a purge. |
+| A budget on each node, and a replica skips what it cannot afford | No. The three replicas would skip different turns, and so compare nothing. |
+| **The leader stretches the period by the size of its own store** | Chosen. It needs no message. Placement keeps stores alike, so each node then hashes 7.2 GB an hour on average. |
+
+| Store | Read a day, before | After | A divergence is found after, before | After |
+|---|---|---|---|---|
+| 7 GB or less | Up to 170 GB | The same | 0.5 hours on average, and 1.5 at most | The same |
+| 60 GB | 1.4 TB | 173 GB | The same | 5.6 and 16 |
+| 380 GB | 9 TB | 173 GB | The same | 35 and 105 |
+
+These follow from the rule, and were not run. A skipped turn or a restart adds a gap. A large node among small ones hashes more than its share, since the others lead most of its shards.
+
+The first draft drew a gap when the replica first led. The store's size is not known by then, so each restart would have hashed everything within the hour.
+
+## The kernel's cache
+
+A digest now asks for each value without waiting. If the kernel lacks it, the digest reads it, and then advises the kernel to drop just those pages. It prefetches nothing.
+In `TestAScrubLeavesTheKernelsCacheAsItWas`, a pass over 16 MiB left all of the 4 MiB that had been cached, and added none.
+
+Direct reads would need a second descriptor for each segment, and `RWF_DONTCACHE` needs Linux 6.14. Pebble's keys still go through the cache, and so do backups and copies.
