@@ -134,3 +134,19 @@ test("a dead gateway hides no floor", async (t) => {
     await assert.rejects(new Lethe({ endpoint, timeoutMs: 20_000 }).list({ owner: newOwner() }), BelowFloorError);
   assert.ok(Date.now() - began < 10_000);
 });
+
+for (const key of ["k", new Date(0)]) {
+  test(`a partial guard has the read of the item that is put: ${typeof key}`, async () => {
+    const owner = newOwner();
+    const home = [owner, "notes"];
+    const put = (key) => ({ namespace: home, key, value: { text: "secret" } });
+    await store.batch([...Array.from({ length: 30 }, (_, i) => put(String(i))), put(key)]);
+    const run = inRun(async () => {
+      await store.search(home, { limit: 50 });
+      await other.eraseKey({ owner, namespace, key });
+      await store.batch([put("1")]);
+      await store.batch([put(key)]);
+    });
+    await assert.rejects(run, /another has erased it/);
+  });
+}

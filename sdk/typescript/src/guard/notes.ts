@@ -14,10 +14,14 @@ export const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace,
 
 const byAge = (a: t.Seen, b: t.Seen) => a.epoch - b.epoch || a.revision - b.revision;
 
-/** Gives the first in each namespace. */
-const firsts = (reads: t.Seen[]) => [
-  ...new Map([...reads].reverse().map((read) => [JSON.stringify(read.namespace), read])).values(),
-];
+/** Gives the first in each namespace. Most reads share the very array with others, and so need no text made of it. */
+function firsts(reads: t.Seen[]): t.Seen[] {
+  const seen = new Set<unknown>();
+  const isNew = (mark: unknown) => seen.size < seen.add(mark).size;
+  return reads.filter(({ namespace }) => isNew(namespace) && isNew(JSON.stringify(namespace)));
+}
+
+const isSame = (a: t.Namespace, b: t.Namespace) => a.length === b.length && a.every((label, i) => label === b[i]);
 
 /** The moment at which a run was called. */
 export class Start {
@@ -57,7 +61,10 @@ export class Notes {
 
   guard(puts: t.Name[], whole: boolean): t.Guard {
     const names = new Set(puts.map(nameOf));
-    const isPut = (name: t.Name) => names.has(nameOf(name));
+    // As they are sent: a key may be a Date, for example.
+    const keys = new Set([...names].map((name) => (JSON.parse(name) as unknown[])[1]));
+    const mayBePut = (key: unknown) => typeof key !== "string" || keys.has(key);
+    const isPut = (name: t.Name) => mayBePut(name.key) && names.has(nameOf(name));
     let [reads, deletes] = [this.allReads(), [...this.deletes.values()]];
     const isBetweenRekeys = this.era % 2 === 1;
     const partial = !whole && Math.max(reads.length, deletes.length) > (isBetweenRekeys ? FEW_READS : MANY_READS);
@@ -94,10 +101,18 @@ export class Guard {
     notes.era = Math.min(notes.era, era);
     // Only durations are compared, and a delay on the way can only make the erase seem later.
     notes.unerased ||= 1000 * (ownerErasedSecondsAgo ?? Infinity) > this.run.start.age.ms;
-    for (const { namespace, key, revision, createdAt, derived, ancestors } of memories) {
+    let namespace: t.Namespace = [];
+    let scope = "[]";
+    for (const memory of memories) {
+      const { key, revision, createdAt, derived, ancestors } = memory;
+      if (!isSame(namespace, memory.namespace)) {
+        namespace = [...memory.namespace];
+        scope = JSON.stringify(namespace);
+      }
       const read = { namespace, key, epoch, era, revision, derived, ancestors };
       // A hit shows no sources, so each of its revisions may have had others.
-      const form = JSON.stringify([namespace, key, createdAt.getTime(), derived && (ancestors ?? revision)]);
+      const sources = derived ? JSON.stringify(ancestors ?? revision) : "";
+      const form = `${scope}${createdAt.getTime()} ${sources} ${key}`;
       if (byAge(read, notes.reads.get(form) ?? read) <= 0) notes.reads.set(form, read);
     }
   }

@@ -1,4 +1,10 @@
-import type { ListNamespacesOperation, Operation, SearchItem, SearchOperation } from "@langchain/langgraph-checkpoint";
+import type {
+  GetOperation,
+  ListNamespacesOperation,
+  Operation,
+  SearchItem,
+  SearchOperation,
+} from "@langchain/langgraph-checkpoint";
 import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, Stopwatch, type Validity } from "../clock.js";
 import { InvalidRequestError, LetheError, NotRepeatableError, OutcomeUnknownError, TooLargeError } from "../errors.js";
@@ -60,9 +66,48 @@ export class Batch {
     private readonly guard: Guard | undefined,
   ) {}
 
-  async carryOut(operations: Operation[], writes: Step[]): Promise<unknown[]> {
+  carryOut(operations: Operation[], writes: Step[]): Promise<unknown[]> {
+    const lone = operations.length === 1 && this.#loneRead(operations[0]!);
+    return lone || this.#inRounds(operations, writes);
+  }
+
+  /** Most batches are one get or one page of one owner, and need nothing sorted, split or merged. */
+  #loneRead(op: Operation): Promise<unknown[]> | undefined {
+    if ("value" in op) return undefined;
+    if (!("namespacePrefix" in op)) return "key" in op ? this.#loneGet(op) : undefined;
+    const [start, end] = range(op, 10);
+    const isFirstPage = !op.query && start === 0 && end > 0 && end <= MAX_LIMIT;
+    const scope = isFirstPage ? this.settings.templates.scope(op.namespacePrefix, false) : undefined;
+    return scope && this.#loneList(op, scope, end);
+  }
+
+  async #loneGet(op: GetOperation): Promise<unknown[]> {
+    const { client, templates, refreshTtl } = this.settings;
+    const { owner, namespace } = templates.stored(op.namespace);
+    const began = new Stopwatch();
+    const found = await client.get({ owner, namespace, key: op.key, refreshTtl });
+    this.guard?.read(owner, found, memoriesOf(found));
+    const answer = this.#get(found);
+    return found.validity.lapsed ? this.#settle([op], [answer], began) : [answer.result];
+  }
+
+  async #loneList(op: SearchOperation, { owner, namespace }: Scope, limit: number): Promise<unknown[]> {
+    const { client, refreshTtl } = this.settings;
+    const began = new Stopwatch();
+    const page = await client.list({ owner, namespace, filter: op.filter, limit, refreshTtl });
+    this.guard?.read(owner, page, page.memories);
+    if (isWhole(page, limit)) {
+      const items = page.memories.map((memory) => this.#item(memory));
+      if (!page.validity.lapsed) return [items];
+    }
+    const step = { owner, op: { list: { namespace, filter: op.filter, offset: 0, limit, refreshTtl } } };
+    return this.#settle([op], [await this.#search(op, [step], [page])], began);
+  }
+
+  async #inRounds(operations: Operation[], writes: Step[]): Promise<unknown[]> {
+    const began = new Stopwatch();
     try {
-      return await this.#rounds(operations, writes);
+      return await this.#settle(operations, await this.#round(operations, writes), began);
     } catch (cause) {
       if (!this.#mayHaveWritten || cause instanceof OutcomeUnknownError) throw cause;
       throw new OutcomeUnknownError(
@@ -76,9 +121,7 @@ export class Batch {
    * Reads again until all that it returns is valid at one moment.
    * Reads come before writes. So after those, one may only confirm what it showed.
    */
-  async #rounds(operations: Operation[], writes: Step[]): Promise<unknown[]> {
-    let began = new Stopwatch();
-    const answers = await this.#round(operations, writes);
+  async #settle(operations: Operation[], answers: Answer[], began: Stopwatch): Promise<unknown[]> {
     for (let round = 1; ; round++) {
       const results = answers.map(({ result }) => result);
       if (![...new Set(answers.flatMap(({ validities }) => validities))].some((validity) => validity.lapsed))
@@ -223,11 +266,17 @@ export class Batch {
   }
 
   async #search(search: SearchOperation, steps: Step[], firsts: t.Page[]): Promise<Answer> {
+    const [start, end] = range(search, 10);
+    const [first] = firsts;
+    if (firsts.length === 1 && first && isWhole(first, end - start)) {
+      const result = first.memories.map((memory) => this.#item(memory));
+      return { result, validities: result.length > 0 ? [first.validity] : [] };
+    }
     const began = new Stopwatch();
     const walks = steps.map(({ owner, op }) => {
       const send = async (read: Read) =>
         this.#unchanged(owner, read, (await this.#sendWhole(owner, [read]))[0] as t.Page);
-      return new Walk(owner, op as Read, range(search, 10)[1] - (selectionOf(op).offset ?? 0), send);
+      return new Walk(owner, op as Read, end - (selectionOf(op).offset ?? 0), send);
     });
     for (const [i, walk] of walks.entries()) await walk.begin(firsts[i]!);
     const confirmed = async (): Promise<Answer> => {
@@ -364,3 +413,7 @@ function sortedAsUtf8(texts: string[]): string[] {
     .sort((a, b) => a.compare(b))
     .map(String);
 }
+
+/** Whether the first page of a search's only read is its answer. */
+const isWhole = (page: t.Page, wanted: number) =>
+  wanted <= MAX_LIMIT && (page.memories.length === wanted || page.cursor === null);

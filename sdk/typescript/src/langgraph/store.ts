@@ -57,6 +57,8 @@ const MAX_QUERY_BYTES = 64 << 10;
 
 type TimedPut = PutOperation & { options?: { ttl?: number | null } };
 
+const NO_VECTORS: Vectors = new Map();
+
 /** A LangGraph store whose items expire and are erased for good. */
 export class LetheStore extends BaseStore {
   readonly client: Lethe;
@@ -116,7 +118,9 @@ export class LetheStore extends BaseStore {
     const operations = given.map(withinLimits);
     const guard = currentGuard(this.client);
     const puts: TimedPut[] = operations.filter((op) => "value" in op);
-    const [documents, queries] = await Promise.all([this.#embedDocuments(puts), this.#embedQueries(operations)]);
+    const [documents, queries] = this.#index
+      ? await Promise.all([this.#embedDocuments(puts), this.#embedQueries(operations)])
+      : [NO_VECTORS, NO_VECTORS];
     const deleted = new Set<string>();
     const writes = puts.map((op) => {
       const name = JSON.stringify([op.namespace, op.key]);
