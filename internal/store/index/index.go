@@ -64,6 +64,7 @@ type Room func(bytes int) bool
 type Index struct {
 	// The latest is last. The others are for reads whose snapshots are a moment older.
 	versions []contents
+	keys     Keys // only an Index for lists by key has them, and it has no versions
 	// How many more bytes it takes for another try at what there was no room for.
 	lacks struct{ catalog, words, embeddings, namespaces int }
 }
@@ -88,7 +89,7 @@ func (c *contents) bytes() int {
 // Bytes is the memory that it takes.
 func (x *Index) Bytes() int {
 	if len(x.versions) == 0 {
-		return 0
+		return x.keys.bytes()
 	}
 	return x.versions[len(x.versions)-1].bytes()
 }

@@ -89,6 +89,9 @@ func (l *library) check(t testing.TB, at standpoint, req *wire.Request, present 
 	if got.Response.Err != nil {
 		return 0
 	}
+	if runs := got.Response.Results[0].Report; req.Ops[0].Kind == wire.ListRevisions && !slices.Equal(runs, want.Response.Results[0].Report) {
+		t.Fatalf("%+v gets other revisions from the index than from a scan", req.Ops)
+	}
 	return got.Response.Results[0].Records.Len()
 }
 

@@ -124,6 +124,18 @@ var growthBugs = []bug{
 		test:    test{"store/shard", "TestAWalksLastPagesCostTheSameAfterAnyNumberOfRewrites"},
 	},
 	{
+		name: "sorted-keys-outlast-a-re-key", promise: check.Linearizable,
+		mistake: "A list by key goes by the order from before a re-key, and misses records.",
+		edits:   []edit{{"store/index/keys.go", `now.Rules != k.stamp.Rules || `, `k.stamp.Rules == nil || `}},
+		test:    test{"store/shard", "TestSortedKeysServeNoOlderSnapshotAndNoOtherNames"},
+	},
+	{
+		name: "sorted-keys-serve-an-older-snapshot", promise: check.Linearizable,
+		mistake: "A list by key misses a record that was rewritten after its snapshot was taken.",
+		edits:   []edit{{"store/index/keys.go", `if !k.stamp.precedes(&now) { //`, "if now.Revision < k.stamp.Revision {\nreturn k\n} else if !k.stamp.precedes(&now) { //"}},
+		test:    test{"store/shard", "TestSortedKeysServeNoOlderSnapshotAndNoOtherNames"},
+	},
+	{
 		name: "walk-trusts-its-sorted-rewrites", promise: check.Linearizable,
 		mistake: "A walk misses a record that is rewritten again after its rewrites were sorted.",
 		edits:   []edit{{"store/shard/query/rewrites.go", `merged(stopsFrom(fresh, from),`, `merged(nil,`}},

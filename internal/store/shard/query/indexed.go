@@ -18,6 +18,7 @@ type Subject struct {
 	Filter    string
 	NewNames  bool // the caller is shown those of the open migration
 	Listing   bool // of namespaces, which unlike a search takes in unindexed records
+	ByKey     bool // the index holds the order of their keys, and nothing else
 }
 
 // Indexes calls use with a Subject's index, unless it should have none. Nobody else has that meanwhile.

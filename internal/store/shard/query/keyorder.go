@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/rekey"
-	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -117,13 +117,23 @@ func (s *selection) wantedByKey() int { return s.op.Offset + s.op.Limit + 1 }
 // findByKey returns the revisions of the wanted hits in order, from the cursor's shortlist if that is enough.
 func (s *selection) findByKey(at *keyCursor) (found []uint64, err *memory.Error) {
 	if s.narrowTo(at.shortlist, func() bool {
-		found, err = s.firstByKey(at.last, func(func() string) iter.Seq[*barrier.Row] { return s.rowsAgain(0, barrier.Newest) })
+		found, err = s.firstByKey(at.last, math.MaxInt, func(func() string) iter.Seq[*barrier.Row] { return s.rowsAgain(0, barrier.Newest) })
 		edge := s.edgeOf(found)
 		return err == nil && (at.edge.Key == "" || edge.Key != "" && compareByKey(s.op.Order, edge, at.edge) <= 0)
 	}) {
 		return found, nil
 	}
-	return s.firstByKey(at.last, func(lowest func() string) iter.Seq[*barrier.Row] { return s.owner.RowsFromKey(s.scope, lowest) })
+	rows := func(lowest func() string) iter.Seq[*barrier.Row] { return s.owner.RowsFromKey(s.scope, lowest) }
+	if s.mayUseSortedKeys() {
+		found, err = s.firstByKey(at.last, maxPassedOver, rows)
+		if err != errLongScan {
+			return found, err
+		}
+		if found, ok := s.fromSortedKeys(at.last); ok {
+			return found, nil
+		}
+	}
+	return s.firstByKey(at.last, math.MaxInt, rows)
 }
 
 // edgeOf returns the name of the last of the wanted hits, or zero if there are fewer.
@@ -148,15 +158,13 @@ func (s *selection) rescanByKey(at keyCursor, found []uint64) []byte {
 	return codec.Append(nil, &at)
 }
 
-// firstByKey returns the wanted hits after a name. The rows may leave out those below the lowest key.
-func (s *selection) firstByKey(after memory.Source, rows func(lowest func() string) iter.Seq[*barrier.Row]) ([]uint64, *memory.Error) {
+var errLongScan = memory.Errorf(memory.Overloaded, "the scan has passed over too many rows")
+
+// firstByKey returns the wanted hits after a name, or errLongScan once it has passed over more rows
+// than its patience. The rows may leave out those below the lowest key.
+func (s *selection) firstByKey(after memory.Source, patience int, rows func(lowest func() string) iter.Seq[*barrier.Row]) ([]uint64, *memory.Error) {
 	order := s.op.Order
-	first := search.NewLeast(s.wantedByKey(), search.Order[memory.Source]{
-		Compare: func(a, b memory.Source) int { return compareByKey(order, a, b) },
-		Clone:   cloneSource,
-		Bytes:   func(n memory.Source) int { return n.Namespace.Size() + len(n.Key) },
-		Of:      s.nameOf,
-	})
+	first := s.leastByKey(s.wantedByKey(), order)
 	lowest := func() string {
 		if worst, ok := first.Bound(); ok && order.Descending {
 			return worst.Key
@@ -165,9 +173,14 @@ func (s *selection) firstByKey(after memory.Source, rows func(lowest func() stri
 	}
 	erased := s.owner.ErasedUpTo(s.scope)
 	start, end := keyBound{key: order.Start}, keyBound{key: order.End}
+	scanned, offered := 0, 0
 	for row := range rows(lowest) {
 		if row.Revision() <= erased {
 			break
+		}
+		scanned++
+		if scanned-min(offered, s.wantedByKey()) > patience {
+			return nil, errLongScan
 		}
 		h, ok := s.match(row)
 		if !ok {
@@ -175,14 +188,24 @@ func (s *selection) firstByKey(after memory.Source, rows func(lowest func() stri
 		}
 		s.weigh(&start, h.name)
 		s.weigh(&end, h.name)
-		if name := h.name.Source(); order.Has(name.Key) && (after.Key == "" || compareByKey(order, name, after) > 0) {
+		if name := h.name.Source(); isOnPage(order, after, name) {
 			first.Offer(h.Revision(), name)
+			offered++
 		}
 	}
 	if start.misleads() || end.misleads() {
 		return nil, errOtherBounds
 	}
 	return first.IDs(), nil
+}
+
+// isOnPage reports whether a name is within a list's bounds, and after the last that it has shown.
+func isOnPage(order *wire.KeyOrder, after, name memory.Source) bool {
+	return order.Has(name.Key) && follows(order, after, name)
+}
+
+func follows(order *wire.KeyOrder, after, name memory.Source) bool {
+	return after.Key == "" || compareByKey(order, name, after) > 0
 }
 
 // A keyBound is a list's start or end, and what the hits say of its layout while a re-key is open.
