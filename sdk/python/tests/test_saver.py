@@ -439,7 +439,7 @@ def test_bad_calls_are_refused(saver):
             call()
 
 
-def test_the_latest_takes_one_request_until_another_process_has_saved(endpoint, owner, monkeypatch):
+def test_the_latest_takes_one_request_once_a_client_has_seen_its_thread(endpoint, owner, monkeypatch):
     saver = saver_on(endpoint)
     graph, config = chat().compile(checkpointer=saver), on(f"{owner}/chat")
     sent, send = [], BlockingPool.send
@@ -455,16 +455,41 @@ def test_the_latest_takes_one_request_until_another_process_has_saved(endpoint, 
     saver.put_writes(graph.get_state(config).config, [("note", "later")], "task")
     assert saver.get_tuple(config).pending_writes == [("task", "note", "later")]
 
-    with monkeypatch.context() as elsewhere:
-        elsewhere.setattr(_guesses, "_guesses", OrderedDict())
-        graph.invoke(say("c"), config)
-    assert read() == (["a", "b", "c"], 3)
-    for text in "de":
-        graph.invoke(say(text), config)
-    assert read() == (list("abcde"), 1)
+    said, elsewhere = ["a", "b"], chat().compile(checkpointer=saver_on(endpoint))
+    for turns in 1, 3, 9, 20:  # which take it past one leap, and past several
+        for _ in range(turns):
+            said.append(str(len(said)))
+            elsewhere.invoke(say(said[-1]), config)
+        assert read() == (said, 1)
+    monkeypatch.setattr(_guesses, "_guesses", OrderedDict())
+    assert [read(), read()] == [(said, 2), (said, 1)]
 
     saver.delete_thread(f"{owner}/chat")
     assert read() == ([], 2)
+
+
+@pytest.mark.parametrize("writes", [0, 3, 4, 5, 30])
+@pytest.mark.parametrize("turns_elsewhere", [0, 1, 90])
+def test_a_read_that_outruns_its_guess_lacks_nothing(endpoint, saver, trip, writes, turns_elsewhere):
+    other, items, config = saver_on(endpoint), [], trip
+    for each in [saver] * 20 + [other] * turns_elsewhere:
+        items = [*items, os.urandom(300)]
+        config = save(each, config, items=items)
+    for task in range(writes):
+        other.put_writes(config, [("n", task)], f"{task:02}")
+    found = saver.get_tuple(trip)
+    assert found.checkpoint["channel_values"] == {"items": items}
+    assert [value for *_, value in found.pending_writes] == [*range(writes)]
+
+
+def test_a_history_takes_one_request_for_each_checkpoint(saver, trip, monkeypatch):
+    graph = chat().compile(checkpointer=saver)
+    for turn in range(10):
+        graph.invoke(say(str(turn)), trip)
+    sent, send = [], BlockingPool.send
+    monkeypatch.setattr(BlockingPool, "send", lambda pool, request: sent.append(request) or send(pool, request))
+    assert len(list(graph.get_state_history(trip))) == 30
+    assert len(sent) < 45  # a reply that has lapsed is read again
 
 
 @any_durability

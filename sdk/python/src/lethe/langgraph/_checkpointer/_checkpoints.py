@@ -27,10 +27,11 @@ from ..._guard.notes import Name
 from ..._operations import Check, Get, List, Operation, Put
 from ..._results import Found, Json, Memory, Page
 from ..._session import Plan
-from . import _guesses, _transcripts, _values, _writes
+from .._templates import Labels
+from . import _clocks, _guesses, _transcripts, _values, _writes
 from ._chain import Parent, chain_of
 from ._fields import NEEDS, PRUNED, RUN, emptied, tagged
-from ._thread import PAGE, SAVED, GoneError, Thread, gone
+from ._thread import PAGE, READS_AT_ONCE, SAVED, GoneError, Thread, between, gone
 from ._values import Value
 
 T = TypeVar("T")
@@ -40,11 +41,11 @@ VERSION_DIGITS = 32  # as in LangGraph's own savers, since versions compare as t
 _SHORT_VERSION = re.compile(r"\d{10}\.[0-9a-f]{8}")  # of older savers
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Head:
     record: Memory
     validity: Validity
-    below: dict[Name, Memory] | None = None  # its writes and values, if they came with it
+    below: dict[Name, Memory] | None = None  # its writes and values, if they came in one reply with it
 
     @property
     def ns(self) -> str:
@@ -99,15 +100,48 @@ def check_new(thread: Thread) -> Plan[None]:
         )
 
 
-def find_to_load(thread: Thread, ns: str, id: str | None, *, refresh: bool) -> Plan[Head | None]:
-    if id or refresh or not (guess := _guesses.recall(thread, ns)):
-        return (yield from find(thread, ns, id, refresh=refresh))
-    ahead = _reads(thread, ns, guess.id, guess.channels) if guess.trusted else []
-    page, below = yield from thread.read_ahead(List(thread.at("heads", ns), order="-key", limit=1), ahead)
-    if any(map(emptied, page)):
+def find_latest(thread: Thread, ns: str, *, waits: bool) -> Plan[Head | None]:
+    """Asks for its records too, if this client has seen the thread. With waits, it does as _clocks.wait_past_all."""
+    ops = [between(thread.at("heads", ns), None, None, 1)]
+    if waits:
+        ops.append(_clocks.latest_of_all(thread))
+    ahead = []
+    if guess := _guesses.recall(thread, ns):
+        ahead = [
+            _writes.read_since(thread, ns, guess.id),
+            *_value_reads(thread, ns, guess.channels, _values.reads_since),
+        ]
+    if len(ops) + len(ahead) > READS_AT_ONCE:
+        ahead = []
+    pages, found = yield from thread.read_at_once([*ops, *ahead])
+    for latest in pages[1] if waits else ():
+        yield from _clocks.wait_past(latest.key)
+    if not pages[0].memories:
+        return None
+    head = Head(pages[0].memories[0], pages[0].validity)
+    if emptied(head.record):
         return (yield from find(thread, ns, None))
-    guess.trusted = [(each.key, each.value["channels"]) for each in page.memories] == [(guess.id, guess.channels)]
-    return Head(page.memories[0], page.validity, below if guess.trusted else None) if page.memories else None
+    id, channels = head.record.key, head.record.value["channels"]
+    _guesses.note(thread, ns, id, channels)
+    has_writes = bool(ahead) and _writes.has_all(ahead[0], pages[len(ops)], id)
+    if has_writes and all(_values.is_among(thread.at("values", ns, name), channels[name], found) for name in channels):
+        head.below = found
+    return head
+
+
+def _records_below(thread: Thread, head: Head) -> Plan[dict[Name, Memory]]:
+    """Reads the head again beside them, if one reply can hold all. That spares a second look at it."""
+    record = head.record
+    ops = [_writes.read(thread, head.ns, [record.key]), *value_reads(thread, record)]
+    if len(ops) >= READS_AT_ONCE:
+        return (yield from thread.gather(ops))
+    (again, *pages), found = yield from thread.read_at_once([Get(record.namespace, record.key), *ops])
+    if not again.memory or emptied(again.memory) or again.memory.created_at != record.created_at:
+        raise GoneError
+    if rest := [replace(op, cursor=page.cursor) for op, page in zip(ops, pages, strict=True) if page.cursor]:
+        return found | (yield from thread.gather(rest))
+    head.below, head.validity = found, again.validity
+    return found
 
 
 def while_it_lives(thread: Thread, head: Head, reading: Plan[T]) -> Plan[T | None]:
@@ -139,7 +173,7 @@ def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]
     if not wanted(metadata):
         return None
     if found is None:
-        found = yield from thread.gather(_reads(thread, ns, id, head.value["channels"]))
+        found = yield from _records_below(thread, top)
     values = yield from assemble(thread, head, inline, found)
     written: dict[str, set[str]] = {}
     records = _writes.by_checkpoint(thread, found.values()).get((ns, id), [])
@@ -174,15 +208,11 @@ def transcripts_of(head: Memory) -> dict[str, _TranscriptRef]:
 
 
 def value_reads(thread: Thread, head: Memory) -> list[List]:
-    return _value_reads(thread, head.namespace[-1], head.value["channels"])
+    return _value_reads(thread, head.namespace[-1], head.value["channels"], _values.reads)
 
 
-def _value_reads(thread: Thread, ns: str, channels: Json) -> list[List]:
-    return [op for name, entry in channels.items() for op in _values.reads(thread.at("values", ns, name), entry)]
-
-
-def _reads(thread: Thread, ns: str, id: str, channels: Json) -> list[List]:
-    return [_writes.read(thread, ns, [id]), *_value_reads(thread, ns, channels)]
+def _value_reads(thread: Thread, ns: str, channels: Json, reads: Callable[[Labels, Json], list[List]]) -> list[List]:
+    return [op for name, entry in channels.items() for op in reads(thread.at("values", ns, name), entry)]
 
 
 def assemble(thread: Thread, head: Memory, inline: Json, found: dict[Name, Memory]) -> Plan[dict[str, Value]]:

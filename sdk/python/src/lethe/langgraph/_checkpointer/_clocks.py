@@ -3,15 +3,20 @@
 from langgraph.checkpoint.base.id import UUID, uuid6
 
 from ..._errors import ConflictError
+from ..._operations import List
 from ..._session import Plan
 from ._thread import Thread, between
 
 _PATIENCE = 3.0  # seconds
 
 
+def latest_of_all(thread: Thread) -> List:
+    return between(thread.at("heads"), None, None, limit=1)
+
+
 def wait_past_all(thread: Thread) -> Plan[None]:
     """The latest may be a subgraph's, and replays and prunes compare its ids with the root's."""
-    for head in (yield from thread.read(between(thread.at("heads"), None, None, limit=1))):
+    for head in (yield from thread.read(latest_of_all(thread))):
         yield from wait_past(head.key)
 
 

@@ -7,6 +7,11 @@ from typing import Any
 import ormsgpack
 from langgraph.checkpoint.serde.base import CipherProtocol, SerializerProtocol
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
+from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
+
+from . import _messages
+
+_LOOKAHEAD = 262  # the bytes of its window that zlib does not use
 
 Typed = tuple[str, bytes]
 """An object as a serializer has written it."""
@@ -16,15 +21,39 @@ class Codec:
     """Encrypts whole records, since objects that were encrypted one by one could be neither compared nor compressed."""
 
     def __init__(self, serde: SerializerProtocol) -> None:
+        self.serde = serde
         self._cipher: CipherProtocol | None = None
         if type(serde) is EncryptedSerializer:
             self._cipher, serde = serde.cipher, serde.serde
-        self.dump, self.load = serde.dumps_typed, serde.loads_typed
+        self._inner = serde
+        self._is_stock = type(serde) is JsonPlusSerializer and not getattr(serde, "_custom_unpack_ext_hook", True)
+
+    def dump(self, value: object) -> Typed:
+        return (self._is_stock and _messages.dump(value)) or self._inner.dumps_typed(value)
+
+    def load(self, item: Typed) -> Any:
+        return (self._is_stock and _messages.load(item)) or self._inner.loads_typed(item)
+
+    def dump_all(self, values: list[Any]) -> list[Typed]:
+        quick = map(_messages.dump, values) if self._is_stock else [None] * len(values)
+        return [item or self._dump_for_good(value) for item, value in zip(quick, values, strict=True)]
+
+    def load_all(self, items: list[Typed]) -> list[Any]:
+        quick = map(_messages.load, items) if self._is_stock else [None] * len(items)
+        return [value or self._inner.loads_typed(item) for value, item in zip(quick, items, strict=True)]
+
+    def _dump_for_good(self, value: object) -> Typed:
+        """A bytearray is its own serialization, and may yet change."""
+        kind, data = self._inner.dumps_typed(value)
+        return kind, bytes(data)
 
     def pack(self, content: object) -> str:
         """Takes numbers, texts and bytes, in tuples, lists and dicts."""
-        packer = zlib.compressobj(1, memLevel=4)  # most records are small, and larger tables take long to clear
-        cipher, data = "", packer.compress(ormsgpack.packb(content)) + packer.flush()
+        data = ormsgpack.packb(content)
+        # Most records are small, and larger tables take longer to clear than those take to compress.
+        window_bits = min(max((len(data) + _LOOKAHEAD).bit_length(), 9), zlib.MAX_WBITS)
+        packer = zlib.compressobj(1, wbits=window_bits, memLevel=4)
+        cipher, data = "", packer.compress(data) + packer.flush()
         if self._cipher:
             cipher, data = self._cipher.encrypt(data)
         return f"{cipher}:{base64.b64encode(data).decode()}"

@@ -1,10 +1,11 @@
-"""Which checkpoint this process last saved in each thread. If it is still the latest, one request can read it all.
+"""Where this client last saw each thread's latest checkpoint. From there one request can read the latest whole.
 
-A guess has only the keys of records and the names of channels, under a hash. So an erase leaves nothing to forget here.
+A guess has only the keys of records and the names of channels, under a hash. So an erase leaves nothing to forget here,
+and a wrong guess costs only a second request.
 """
 
 from collections import OrderedDict
-from dataclasses import dataclass
+from typing import NamedTuple
 
 from ..._results import Json
 from ._thread import Thread
@@ -12,18 +13,16 @@ from ._thread import Thread
 _THREADS = 4096
 
 
-@dataclass(slots=True)
-class Guess:
+class Guess(NamedTuple):
     id: str
     channels: Json
-    trusted: bool  # the one before was right, as it seldom is where processes take turns
 
 
 _guesses: OrderedDict[int, Guess] = OrderedDict()
 
 
 def _key(thread: Thread, ns: str) -> int:
-    return hash((thread.owner, thread.at(ns)))
+    return hash((id(thread.client), thread.owner, thread.namespace, ns))
 
 
 def recall(thread: Thread, ns: str) -> Guess | None:
@@ -31,7 +30,7 @@ def recall(thread: Thread, ns: str) -> Guess | None:
 
 
 def note(thread: Thread, ns: str, id: str, channels: Json) -> None:
-    before = _guesses.pop(key := _key(thread, ns), None)
-    _guesses[key] = Guess(id, channels, bool(before and before.trusted))
+    _guesses.pop(key := _key(thread, ns), None)
+    _guesses[key] = Guess(id, channels)
     if len(_guesses) > _THREADS:
         _guesses.popitem(last=False)

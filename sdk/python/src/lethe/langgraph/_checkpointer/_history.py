@@ -65,6 +65,7 @@ class Listing:
         """An older saver's prune may have kept a checkpoint only for its writes, without what it is rebuilt from."""
         found = yield from _checkpoints.load(self._thread, head, self._wants)
         if found and RUN not in head.record.value:
+            head.below = None  # since more is read below it
             deltas = found.checkpoint["channel_versions"].keys() & _checkpoints.deltas_of(found.metadata)
             try:
                 yield from replayed(self._thread, head.record, list(deltas - _filled(head.record)))

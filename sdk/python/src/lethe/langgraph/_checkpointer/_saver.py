@@ -89,11 +89,17 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         self.client = client if isinstance(client, Lethe) else Lethe(client)
         self._owner = owner if callable(owner) else Templates(owner.removesuffix(ANY_MORE))
         self._template = None if callable(owner) else owner
+        self._last_codec = Codec(self.serde)
         placing = self._owner.texts if isinstance(self._owner, Templates) else ("function",)
         self._registration = Registration(self.client, placing, saver=True)
         self._ttl = None if minutes == math.inf else minutes * 60
         # These two are off by default for the reasons that LetheStore gives.
         self._refresh, self._scan_owners = bool(ttl.get("refresh_on_read")), scan_owners
+
+    def _codec(self) -> Codec:
+        if self._last_codec.serde is not self.serde:  # LangGraph gives its copies of a saver another
+            self._last_codec = Codec(self.serde)
+        return self._last_codec
 
     def _run(self, plan: Plan[T]) -> T:
         return self.client._run(self._registration.before(plan))
@@ -113,10 +119,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
 
     def _get_tuple(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
         thread, ns, id = self._place(config)
-        if thread.run and (not ns or _graphs.updates(config)):
-            yield from _clocks.wait_past_all(thread)
         found, head = None, None
-        while not found and (head := (yield from _checkpoints.find_to_load(thread, ns, id, refresh=self._refresh))):
+        while not found and (head := (yield from self._find(config, thread, ns, id))):
             found = yield from _checkpoints.while_it_lives(
                 thread, head, _checkpoints.load(thread, head, lambda _: True)
             )
@@ -137,6 +141,14 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 "the checkpoint has been erased or has expired, so there is nothing to resume; start anew"
             )
         return None
+
+    def _find(self, config: RunnableConfig, thread: Thread, ns: str, id: str | None) -> Plan[_checkpoints.Head | None]:
+        waits = bool(thread.run) and (not ns or _graphs.updates(config))
+        if not (id or self._refresh):
+            return (yield from _checkpoints.find_latest(thread, ns, waits=waits))
+        if waits:
+            yield from _clocks.wait_past_all(thread)
+        return (yield from _checkpoints.find(thread, ns, id, refresh=self._refresh))
 
     def _check_nested(
         self, thread: Thread, head: _checkpoints.Head | None, begun: builtins.list[_checkpoints.Head]
@@ -394,7 +406,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         else:
             owner = self._owner(id)
         visit = visit_to(id, run, within := (*given, *threads_around()))
-        return Thread(self.client, Codec(self.serde), visit, owner, (ROOT, label), self._ttl, run, within)
+        return Thread(self.client, self._codec(), visit, owner, (ROOT, label), self._ttl, run, within)
 
     def _all_threads(self) -> Plan[builtins.list[Thread]]:
         owners: builtins.list[str] = []
@@ -421,7 +433,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         id = label
         if isinstance(self._owner, Templates):
             id = "/".join(self._owner.shown(escaped(owner), tuple(label.split("/"))))
-        return Thread(self.client, Codec(self.serde), visit_to(id, None, ()), owner, (ROOT, label), self._ttl, None)
+        return Thread(self.client, self._codec(), visit_to(id, None, ()), owner, (ROOT, label), self._ttl, None)
 
 
 def _save_after_checkpoint(thread: Thread, puts: list[Put], checkpoint: Check) -> Plan[None]:

@@ -28,8 +28,9 @@ Write = TypeVar("Write", bound=Put | EraseKey)
 
 _PIECE_BYTES = 1_000_000
 _BATCH_BYTES = 6_000_000  # which leaves room for the guard
+_ALWAYS_FIT = 5  # records, however large
 _BATCH_OPERATIONS = 490  # which leaves room for a check of each
-_READS_AT_ONCE = 8  # each may add a whole record to a reply that is full
+READS_AT_ONCE = 8  # each may add a whole record to a reply that is full
 
 
 class GoneError(Exception):
@@ -61,13 +62,12 @@ class Thread:
     def read(self, op: Get | List) -> Plan[Any]:
         return (yield from self._watch((yield from _calls.single(self.client, self.owner, op))))
 
-    def read_ahead(self, op: List, more: Sequence[List]) -> Plan[tuple[Page, dict[Name, Memory] | None]]:
-        """Also gives all that the other reads find, if one request suffices for that."""
-        if not 0 < len(more) < _READS_AT_ONCE:
-            return (yield from self.read(op)), None
-        page, *others = yield from _calls.batch(self.client, self.owner, [op, *more])
-        found = {(each.namespace, each.key): each for other in others for each in _records(other)}
-        return (yield from self._watch(page)), None if any(other.cursor for other in others) else found
+    def read_at_once(self, ops: Sequence[Get | List]) -> Plan[tuple[list[Any], dict[Name, Memory]]]:
+        """Gives the replies to a few reads, which are of one moment, and all that they have found."""
+        replies = yield from _calls.batch(self.client, self.owner, ops)
+        found = {(each.namespace, each.key): each for reply in replies for each in _records(reply)}
+        yield from self._watch(replies[0])
+        return replies, found
 
     def _watch(self, reply: Any) -> Plan[Any]:
         """A run saves nothing once the thread has been deleted, even if it was empty."""
@@ -94,7 +94,7 @@ class Thread:
         found: dict[Name, Memory] = {}
         waiting = list(ops)
         while waiting:
-            sent, waiting = waiting[:_READS_AT_ONCE], waiting[_READS_AT_ONCE:]
+            sent, waiting = waiting[:READS_AT_ONCE], waiting[READS_AT_ONCE:]
             replies: list[Found | Page] = yield from _calls.batch(self.client, self.owner, sent)
             for op, reply in zip(sent, replies, strict=True):
                 found |= {(each.namespace, each.key): each for each in _records(reply)}
@@ -201,6 +201,9 @@ def between(namespace: Labels, first: str | None, last: str | None, limit: int =
 
 
 def batches(writes: Sequence[Write]) -> Iterator[list[Write]]:
+    if 0 < len(writes) <= _ALWAYS_FIT:
+        yield list(writes)
+        return
     batch: list[Write] = []
     total = 0
     for write in writes:

@@ -5,6 +5,7 @@ base, and new items. Reading thus follows a chain of records. To keep that short
 place of the steps since the last leap.
 """
 
+import operator
 import secrets
 from dataclasses import dataclass, field
 from typing import Any
@@ -15,11 +16,13 @@ from ..._results import Json, Memory
 from ..._session import Plan
 from .._templates import Labels
 from ._codec import Codec, Typed
-from ._thread import GoneError, Thread, between
+from ._thread import PAGE, GoneError, Thread, between
 
 _INLINE_BYTES = 256  # so much costs less in each head than the way to a record
 _NAME_BYTES = 3000  # a wide join's name holds those of all its nodes, and may not fit in a namespace
 _STEPS_A_LEAP = 16
+_SPARE_LEAPS = 4  # that other processes may have added since a guess
+_data_of = operator.itemgetter(1)
 
 Edit = tuple[int, int] | Typed
 
@@ -35,7 +38,7 @@ class Value:
     steps_bytes: tuple[int, ...] = ()  # likewise, for each
 
     def load(self, codec: Codec) -> Any:
-        return [codec.load(item) for item in self.items] if self.entry["list"] else codec.load(self.items[0])
+        return codec.load_all(self.items) if self.entry["list"] else codec.load(self.items[0])
 
 
 def is_inline(entry: Json) -> bool:
@@ -46,17 +49,15 @@ def save(
     thread: Thread, namespace: Labels, number: int, value: object, before: Value | None
 ) -> tuple[Value, list[Put]]:
     """The number counts the checkpoint's ancestors, so a chain's keys rise."""
-    dump = thread.codec.dump
     if type(value) is not list or (value and isinstance(value[0], int | float)):
-        return _save(thread, namespace, number, Value({"list": False}, [dump(value)]), None)
-    # A bytearray is its own serialization, and may yet change.
-    items = [(kind, bytes(data)) for kind, data in map(dump, value.copy())]
-    return _save(thread, namespace, number, Value({"list": True}, items), before)
+        return _save(thread, namespace, number, Value({"list": False}, thread.codec.dump_all([value])), None)
+    return _save(thread, namespace, number, Value({"list": True}, thread.codec.dump_all(value.copy())), before)
 
 
 def _save(thread: Thread, namespace: Labels, number: int, new: Value, before: Value | None) -> tuple[Value, list[Put]]:
     entry, items = new.entry, new.items
-    if (size := _bytes(items)) <= _INLINE_BYTES or len("".join(namespace).encode()) > _NAME_BYTES:
+    size = len(items) + sum(map(len, map(_data_of, items)))
+    if size <= _INLINE_BYTES or len("".join(namespace).encode()) > _NAME_BYTES:
         return new, []
 
     def record(kind: str, base: str | None, edits: list[Edit]) -> tuple[str, list[Put]]:
@@ -84,11 +85,39 @@ def reads(namespace: Labels, entry: Json) -> list[List]:
     return [between((*namespace, kind), *entry[kind]) for kind in ("leaps", "steps") if kind in entry]
 
 
+def reads_since(namespace: Labels, entry: Json) -> list[List]:
+    """Gives reads for a value or, if it is a list that has been growing, for what it has most likely become since."""
+    if is_inline(entry):
+        return []
+    (first_leap, last_leap), steps = entry["leaps"], entry.get("steps")
+    if first_leap == last_leap and not steps:  # it may be replaced at each step, and all of those would be read
+        return reads(namespace, entry)
+    leaps = (_number(last_leap) - _number(first_leap)) // _STEPS_A_LEAP + 1 + _SPARE_LEAPS
+    return [
+        between((*namespace, "leaps"), first_leap, None, min(leaps, PAGE)),
+        between((*namespace, "steps"), last_leap, None, _STEPS_A_LEAP),
+    ]
+
+
+def _number(key: str) -> int:
+    return int(key.partition(".")[0])
+
+
+def is_among(namespace: Labels, entry: Json, found: dict[Name, Memory]) -> bool:
+    try:
+        for kind in "leaps", "steps":
+            chain(namespace, entry, kind, found)
+    except GoneError:
+        return False
+    return True
+
+
 def chain(namespace: Labels, entry: Json, kind: str, found: dict[Name, Memory]) -> list[Memory]:
     """Gives a value's records of one kind, the first first."""
     records, key = [], entry[kind][1] if kind in entry else None
+    namespace = *namespace, kind
     while key:
-        if not (record := found.get(((*namespace, kind), key))):
+        if not (record := found.get((namespace, key))):
             raise GoneError
         records.append(record)
         key = record.value["base"]
@@ -110,8 +139,8 @@ def assemble(thread: Thread, namespace: Labels, entry: Json, found: dict[Name, M
     return Value(entry, items, leapt, leaps_bytes, tuple(steps_bytes))
 
 
-def _bytes(edits: list[Edit] | list[Typed]) -> int:
-    return sum([len(data) + 1 for _, data in edits if isinstance(data, bytes | bytearray)])
+def _bytes(edits: list[Edit]) -> int:
+    return sum([len(data) + 1 for _, data in edits if not isinstance(data, int)])
 
 
 def _edits(base: list[Typed], items: list[Typed]) -> list[Edit]:

@@ -7,10 +7,12 @@ from typing import Any
 from langgraph.checkpoint.base import WRITES_IDX_MAP, PendingWrite, writes_sort_key
 
 from ..._operations import List, Put
-from ..._results import Json, Memory
+from ..._results import Json, Memory, Page
 from ..._session import Plan
 from ._fields import RUN, tagged
 from ._thread import Thread, between
+
+_FEW = 4
 
 
 def record(
@@ -24,6 +26,17 @@ def record(
 
 def read(thread: Thread, ns: str, ids: Collection[str]) -> List:
     return between(thread.at("writes", ns), min(id + "/" for id in ids), max(id + "/g" for id in ids))
+
+
+def read_since(thread: Thread, ns: str, id: str) -> List:
+    """Reads the latest few, of one checkpoint or later ones."""
+    return between(thread.at("writes", ns), id + "/", None, _FEW)
+
+
+def has_all(read: List, page: Page, id: str) -> bool:
+    """Tells whether the page of such a read has all of a checkpoint's."""
+    lowest = page.memories[-1].key if page.cursor else read.start or ""
+    return lowest <= id + "/"
 
 
 def by_checkpoint(thread: Thread, records: Iterable[Memory]) -> dict[tuple[str, str], list[Memory]]:
