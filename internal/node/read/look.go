@@ -1,6 +1,8 @@
 package read
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -34,14 +36,20 @@ func (s *Shard) lookCached(req *wire.Request) (look wire.Look, hit bool) {
 	}
 	r := spareReads.Get().(*cachedRead)
 	defer r.release()
-	if r.rows.Open(s.server.store, place, nil); !r.rows.Missed() {
-		look = s.state.Look(&r.rows, place, req)
-	}
+	r.rows.Open(s.server.store, place, nil)
 	if r.rows.Missed() {
 		return wire.Look{}, false
 	}
+	look = s.state.Look(&r.rows, place, req)
+	if r.rows.Missed() {
+		// An overwrite in a thread always misses, for its lifetime's key. Each replica must
+		// read that and the thread's rows anyway, so a look in a lane would only delay it.
+		return wire.Look{}, slices.ContainsFunc(req.Ops, joinsThread)
+	}
 	return look, true
 }
+
+func joinsThread(op wire.Op) bool { return op.ExpiresWith != nil }
 
 // viewOf returns no snapshot if the shard does not hold the owner.
 func (s *Shard) viewOf(owner string) (*shard.State, packed.Snapshot) {

@@ -1,6 +1,7 @@
 """Between Python's objects and the text of a record."""
 
 import base64
+import struct
 import zlib
 from typing import Any
 
@@ -11,7 +12,9 @@ from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
 
 from . import _messages
 
-_LOOKAHEAD = 262  # the bytes of its window that zlib does not use
+# Below this, zlib saves a fifth of a thread's bytes and costs a tenth of a turn's wait. See journal/saver-speed.md.
+_WORTH_COMPRESSING = 2048
+_STORED_BLOCK = struct.Struct("<3sHH")
 
 Typed = tuple[str, bytes]
 """An object as a serializer has written it."""
@@ -49,11 +52,7 @@ class Codec:
 
     def pack(self, content: object) -> str:
         """Takes numbers, texts and bytes, in tuples, lists and dicts."""
-        data = ormsgpack.packb(content)
-        # Most records are small, and larger tables take longer to clear than those take to compress.
-        window_bits = min(max((len(data) + _LOOKAHEAD).bit_length(), 9), zlib.MAX_WBITS)
-        packer = zlib.compressobj(1, wbits=window_bits, memLevel=4)
-        cipher, data = "", packer.compress(data) + packer.flush()
+        cipher, data = "", _deflated(ormsgpack.packb(content))
         if self._cipher:
             cipher, data = self._cipher.encrypt(data)
         return f"{cipher}:{base64.b64encode(data).decode()}"
@@ -66,4 +65,19 @@ class Codec:
             if not self._cipher:
                 raise ValueError(f"the thread is encrypted with {cipher}; give the saver that EncryptedSerializer")
             data = self._cipher.decrypt(cipher, data)
-        return ormsgpack.unpackb(zlib.decompress(data))
+        return ormsgpack.unpackb(_inflated(data))
+
+
+def _deflated(data: bytes) -> bytes:
+    """Gives a zlib stream. A short one is a single block that is stored as it is."""
+    if (size := len(data)) < _WORTH_COMPRESSING:
+        return _STORED_BLOCK.pack(b"\x78\x01\x01", size, size ^ 0xFFFF) + data + zlib.adler32(data).to_bytes(4, "big")
+    packer = zlib.compressobj(1, memLevel=4)  # larger tables take long to clear
+    return packer.compress(data) + packer.flush()
+
+
+def _inflated(stream: bytes) -> bytes:
+    """A call of zlib lets other Python threads in, which a short record is not worth."""
+    data = stream[_STORED_BLOCK.size : -4]
+    is_short = len(data) < _WORTH_COMPRESSING
+    return data if is_short and stream == _deflated(data) else zlib.decompress(stream)

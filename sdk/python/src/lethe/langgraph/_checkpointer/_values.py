@@ -129,13 +129,10 @@ def assemble(thread: Thread, namespace: Labels, entry: Json, found: dict[Name, M
     items: list[Typed] = []
     leaps_bytes = 0
     for record in chain(namespace, entry, "leaps", found):
-        edits = yield from thread.open(record)
-        items, leaps_bytes = _apply(items, edits), leaps_bytes + _bytes(edits)
-    leapt, steps_bytes = items, []
+        leaps_bytes += _apply(items, (yield from thread.open(record)))
+    leapt, steps_bytes = items.copy(), []
     for record in chain(namespace, entry, "steps", found):
-        edits = yield from thread.open(record)
-        items = _apply(items, edits)
-        steps_bytes.append(_bytes(edits))
+        steps_bytes.append(_apply(items, (yield from thread.open(record))))
     return Value(entry, items, leapt, leaps_bytes, tuple(steps_bytes))
 
 
@@ -158,8 +155,14 @@ def _edits(base: list[Typed], items: list[Typed]) -> list[Edit]:
     return edits
 
 
-def _apply(base: list[Typed], edits: list[Any]) -> list[Typed]:
-    items: list[Typed] = []
+def _apply(items: list[Typed], edits: list[Any]) -> int:
+    """Changes the items in place, and gives the bytes of the new ones."""
+    base, size = items.copy(), 0
+    items.clear()
     for first, second in edits:
-        items += base[first:second] if isinstance(first, int) else [(first, second)]
-    return items
+        if isinstance(first, int):
+            items += base[first:second]
+        else:
+            items.append((first, second))
+            size += len(second) + 1
+    return size
