@@ -1,9 +1,21 @@
 """Today's saver beside the packages and gateways of store version 6."""
 
+import subprocess
+import sys
+
 import pytest
+from conftest import dev
 from langgraph.types import Command
-from test_saver import any_channel, chat, on, saver_on, say, texts
-from test_saver_of_release_5 import LARGE, asking, stored_by, with_package_of, with_two_deltas
+from test_saver import CHANNELS, any_channel, chat, on, saver_on, say, texts
+from test_saver_of_release_5 import (
+    LARGE,
+    ONE_NODE,
+    asking,
+    found_at_floor_6,
+    stored_by,
+    with_package_of,
+    with_two_deltas,
+)
 from test_saver_rules import by, holds
 
 from lethe import EraseKey, InvalidRequestError, NeedsFloorError
@@ -12,8 +24,12 @@ RELEASE = "390c69e1"
 
 
 @pytest.fixture(scope="module")
-def upgraded(tmp_path_factory):
-    release = with_package_of(RELEASE, tmp_path_factory.mktemp("release"))
+def release(tmp_path_factory):
+    return with_package_of(RELEASE, tmp_path_factory.mktemp("release"))
+
+
+@pytest.fixture(scope="module")
+def upgraded(tmp_path_factory, release):
     with stored_by(release, tmp_path_factory.mktemp("lethe")) as saver:
         yield saver
 
@@ -32,6 +48,22 @@ def test_its_threads_open_whole_and_go_on(upgraded, channel, copy):
 def test_its_large_and_pruned_threads_open(upgraded):
     assert upgraded.get_tuple(on("ana/large")).checkpoint["channel_values"] == {"file": LARGE}
     assert with_two_deltas(upgraded).get_state(on("ana/two")).values == {"notes": ["n"] * 7, "files": ["f"] * 7}
+
+
+def take_turns(saver, first):
+    """Takes ten in each thread, and checks that it finds all those before."""
+    for channel in CHANNELS:
+        graph = chat(channel=channel).compile(checkpointer=saver)
+        for turn in range(int(first), int(first) + 10):
+            said = texts(graph.invoke(say(str(turn)), on(f"ana/{channel}")))[::2]
+            assert said == [str(each) for each in range(turn + 1)]
+
+
+def test_it_takes_turns_with_todays_saver_in_one_thread(release, tmp_path):
+    with dev(found_at_floor_6(tmp_path), *ONE_NODE) as cluster, saver_on(url := cluster.endpoints[0]) as saver:
+        take_turns(saver, 0)
+        subprocess.run([sys.executable, __file__, url, "10"], env=release, check=True)
+        take_turns(saver, 20)
 
 
 def test_its_gateway_deletes_runs_but_does_not_prune(endpoint_of_release_6, owner):
@@ -57,3 +89,8 @@ def test_from_floor_7_an_erase_of_a_part_must_say_so(saver, lethe, owner):
     for each in first, *rest:
         lethe.erase_key(owner, each.namespace, each.key, part=True)
     assert list(lethe.all(owner)) == []
+
+
+if __name__ == "__main__":
+    with saver_on(sys.argv[1]) as released:
+        take_turns(released, sys.argv[2])
