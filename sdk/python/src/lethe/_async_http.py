@@ -184,7 +184,8 @@ class AsyncPool:
         )
         async with asyncio.timeout(patience):
             # The race is beyond uvloop, and some releases of Python fail in it with eager tasks.
-            if isinstance(self._loop, asyncio.BaseEventLoop) and self._loop.get_task_factory() is None:
+            can_race = isinstance(self._loop, asyncio.BaseEventLoop) and self._loop.get_task_factory() is None
+            if can_race and not _is_address(server.host):  # a cancelled race leaves its socket to the collector
                 transport, connection = await connect(server.host, **_RACE_ADDRESSES)
             else:
                 transport, connection = await _dial_in_turn(connect, server, patience)
