@@ -17,10 +17,9 @@ import (
 
 // DevCmd is `lethe dev`.
 type DevCmd struct {
-	Nodes    *int `placeholder:"3" help:"Storage nodes, which find free ports (default: as many as --dir holds, or 3)."`
-	Gateways int  `default:"1" help:"HTTP gateways."`
-	// Off for the reason given at nodeGatewayFlags.GatewayListen.
-	InNodes  bool           `name:"gateways-in-nodes" help:"Have each node be a gateway too, in place of --gateways."`
+	Nodes    *int           `placeholder:"3" help:"Storage nodes, which find free ports (default: as many as --dir holds, or 3)."`
+	Gateways *int           `xor:"gateways" placeholder:"N" help:"Run so many gateways as processes of their own (default: each node is a gateway too)."`
+	InNodes  bool           `xor:"gateways" name:"gateways-in-nodes" help:"Have each node be a gateway too, as without --gateways."`
 	Dir      string         `default:"lethe-data" help:"Where data, logs and processes.json go. The same directory brings the same data back."`
 	Listen   string         `default:"127.0.0.1:7400" help:"The first gateway's address; the others take the next ports."`
 	Metrics  netip.AddrPort `name:"metrics-listen" placeholder:"IP:PORT" help:"Where the first node serves Prometheus metrics; the others take the next ports."`
@@ -46,8 +45,8 @@ func (d *DevCmd) Run(ctx context.Context) error {
 	cluster, err := dev.Start(starting, dev.Config{
 		SharedWitnesses: true,
 
-		Dir: d.Dir, Nodes: *cmp.Or(d.Nodes, new(int)), Gateways: d.Gateways, Listen: d.Listen, Lease: d.Founding.Lease, Shards: d.Founding.Shards,
-		GatewaysInNodes: d.InNodes, GatewayArgs: d.Doors.args(), ReplaceAfter: d.Repair.ReplaceAfter,
+		Dir: d.Dir, Nodes: *cmp.Or(d.Nodes, new(int)), Gateways: *cmp.Or(d.Gateways, new(int)), Listen: d.Listen, Lease: d.Founding.Lease, Shards: d.Founding.Shards,
+		GatewaysInNodes: d.Gateways == nil, GatewayArgs: d.Doors.args(), ReplaceAfter: d.Repair.ReplaceAfter,
 		NodeArgs: d.nodeArgs,
 		OnDelay:  func(obstacle error) { fmt.Fprintf(os.Stderr, "Starting: %v.\n", obstacle) },
 		OnExit: func(p *dev.Process) {

@@ -15,8 +15,8 @@ import (
 
 // nodeGatewayFlags run a gateway inside a node.
 type nodeGatewayFlags struct {
-	// Spares each call a hop (journal/gateway-inside.md). It is off because callers must then reach the storage machines, and their input is
-	// parsed in the process that holds the data. Turn it on where the callers are your own services, and list every node in their clients.
+	// Spares each call a hop (journal/gateway-inside.md). It needs an address, so it is off unless one is given, as `lethe dev` and the install
+	// guide do. Leave it off where callers are strangers, since their input is then parsed in the process that holds the data.
 	GatewayListen string       `placeholder:"HOST:PORT" help:"Also be a gateway, and serve HTTP there. It takes a quarter of --memory-mb, and at least 256."`
 	GatewayTLS    string       `name:"gateway-tls" placeholder:"DIR" help:"With --tls, the gateways' directory from 'lethe certs'."`
 	Serving       servingFlags `embed:""`

@@ -289,6 +289,7 @@ func (c *Cluster) publish() error {
 		Pid     int      `json:"pid"`
 		Running bool     `json:"running"`
 		Address string   `json:"address"`
+		URL     string   `json:"url,omitempty"`
 		Dir     string   `json:"dir"`
 		Log     string   `json:"log"`
 		Argv    []string `json:"argv"`
@@ -296,7 +297,11 @@ func (c *Cluster) publish() error {
 	var entries []entry
 	for _, p := range c.Processes() {
 		if p.run != nil { // no pid 0, which to kill(1) means a whole group
-			entries = append(entries, entry{p.Name, p.Role, p.run.process.Pid, !p.run.ended(), p.Address, p.Dir, p.LogPath, p.Argv})
+			var url string
+			if p.httpAddress != "" {
+				url = p.URL()
+			}
+			entries = append(entries, entry{p.Name, p.Role, p.run.process.Pid, !p.run.ended(), p.Address, url, p.Dir, p.LogPath, p.Argv})
 		}
 	}
 	return writeJSON(filepath.Join(c.Dir, "processes.json"), entries)

@@ -24,10 +24,10 @@ import (
 // These tests use `lethe dev` as a script would.
 
 type listed struct {
-	Name, Role, Dir, Address string
-	Pid                      int
-	Running                  bool
-	Argv                     []string
+	Name, Role, Dir, Address, URL string
+	Pid                           int
+	Running                       bool
+	Argv                          []string
 }
 
 func must(t *testing.T, err error) {
@@ -83,7 +83,7 @@ func awaitGone(t *testing.T, list ...listed) {
 
 func dial(t *testing.T, gateway listed) *client.Client {
 	t.Helper()
-	c, err := client.Dial(devtest.Context(t), client.Options{Endpoint: "http://" + gateway.Address, Timeout: devtest.Patience})
+	c, err := client.Dial(devtest.Context(t), client.Options{Endpoint: gateway.URL, Timeout: devtest.Patience})
 	must(t, err)
 	return c
 }
@@ -111,7 +111,7 @@ func TestSameDirBringsDataBack(t *testing.T) {
 	dir := t.TempDir()
 	first := startDev(t, dir)
 	before := processes(t, dir)
-	save(t, before[3], "tea")
+	save(t, before[0], "tea")
 	refused(t, command(t, dir), "in use by process")
 
 	if runtime.GOOS == "linux" {
@@ -136,7 +136,7 @@ func TestSameDirBringsDataBack(t *testing.T) {
 
 	second := startDev(t, dir)
 	after := processes(t, dir)
-	recall(t, after[3], "tea")
+	recall(t, after[2], "tea")
 
 	must(t, errors.Join(second.Process.Signal(syscall.SIGINT), second.Wait()))
 	awaitGone(t, after...)
@@ -165,7 +165,7 @@ func TestDirKnowsItsNodes(t *testing.T) {
 	first := startDev(t, dir, "--nodes", "1")
 	must(t, errors.Join(first.Process.Signal(syscall.SIGINT), first.Wait()))
 	startDev(t, dir)
-	if list := processes(t, dir); len(list) != 2 {
+	if list := processes(t, dir); len(list) != 1 {
 		t.Fatalf("processes.json lists %+v", list)
 	}
 }

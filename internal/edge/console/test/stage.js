@@ -22,7 +22,8 @@ after(() => browser.close());
 
 export async function cluster(t, ...flags) {
   const dir = await mkdtemp(join(tmpdir(), "lethe-"));
-  const child = spawn("lethe", ["dev", `--dir=${dir}`, "--listen=127.0.0.1:0", "--lease=2s", ...flags], {
+  const layout = ["--listen=127.0.0.1:0", "--gateways=1"]; // so that it outlives the nodes that a test kills
+  const child = spawn("lethe", ["dev", `--dir=${dir}`, ...layout, "--lease=2s", ...flags], {
     stdio: ["ignore", "pipe", "ignore"],
   });
   const ended = once(child, "exit");
