@@ -41,9 +41,12 @@ const (
 
 // WithKey returns a view of c whose calls are judged by this API key alone, even
 // if it is empty. It is cheap, and shares c's connections, leases and fate.
-func (c *Client) WithKey(key string) *Client {
+func (c *Client) WithKey(key string) *Client { return c.WithCredential(wire.ParseCredential(key)) }
+
+// WithCredential is WithKey for a gateway, which has parsed the key already.
+func (c *Client) WithCredential(credential wire.Credential) *Client {
 	view := *c
-	view.key = new(wire.ParseCredential(key))
+	view.key = &credential
 	return &view
 }
 

@@ -99,9 +99,12 @@ func excerpt(text string) string {
 	return text
 }
 
-var rawType = reflect.TypeFor[json.RawMessage]()
+var rawType, stringType = reflect.TypeFor[json.RawMessage](), reflect.TypeFor[string]()
 
 func (d decoder) decode(in gjson.Result, out reflect.Value) *fault {
+	if out.Type() == stringType { // most are, and are spared the search for a method
+		return decodeString(in, out)
+	}
 	switch target := out.Addr().Interface().(type) {
 	case *json.RawMessage:
 		*target = json.RawMessage(in.Raw)
@@ -133,8 +136,7 @@ func (d decoder) decode(in gjson.Result, out reflect.Value) *fault {
 	case reflect.Slice:
 		return d.decodeSlice(in, out)
 	case reflect.String:
-		out.SetString(in.Str)
-		return checkString(in)
+		return decodeString(in, out)
 	case reflect.Bool:
 		if !in.IsBool() {
 			return mismatch("true or false", in)
@@ -144,6 +146,11 @@ func (d decoder) decode(in gjson.Result, out reflect.Value) *fault {
 	default:
 		return decodeNumber(in, out)
 	}
+}
+
+func decodeString(in gjson.Result, out reflect.Value) *fault {
+	out.SetString(in.Str)
+	return checkString(in)
 }
 
 // eachMember calls visit for each member of an object.
@@ -234,7 +241,8 @@ func (d decoder) decodeSlice(in gjson.Result, out reflect.Value) (err *fault) {
 	if !in.IsArray() {
 		return mismatch("a list", in)
 	}
-	out.Set(reflect.MakeSlice(out.Type(), 0, 0))
+	out.SetZero()
+	out.Grow(2) // so an empty list is not nil
 	most := mostItems(out.Type())
 	in.ForEach(func(_, item gjson.Result) bool {
 		i := out.Len()

@@ -286,7 +286,7 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 				c.validFor = client.MaxValidity
 				continue
 			}
-			w.Header().Set(api.HeaderValidFor, strconv.FormatInt(validFor(c.validity.Granted, taken, left).Milliseconds(), 10))
+			httpserver.SetField(w, api.HeaderValidFor, strconv.FormatInt(validFor(c.validity.Granted, taken, left).Milliseconds(), 10))
 		}
 		if c.leave(); held != nil {
 			held.call.Store(c)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -20,11 +21,12 @@ type guard struct {
 	origins *http.CrossOriginProtection
 	anyHost bool // a page has no key, and gets no certificate for its name
 	hosts   []string
+	passed  *atomic.Pointer[string] // the latest host, which most calls share
 }
 
 func newGuard(options Options) guard {
 	machine, _ := os.Hostname() // without it, --allow-host will do
-	return guard{http.NewCrossOriginProtection(), options.TLS != "", append([]string{"localhost", machine}, options.AllowHosts...)}
+	return guard{http.NewCrossOriginProtection(), options.TLS != "", append([]string{"localhost", machine}, options.AllowHosts...), new(atomic.Pointer[string])}
 }
 
 func (g guard) check(r *http.Request) error {
@@ -34,17 +36,23 @@ func (g guard) check(r *http.Request) error {
 	if mayRenewForAPage(r) {
 		return memory.Errorf(memory.Forbidden, "this call renews a memory, and may be that of a web page of another origin; send it with a key or a %s header", api.HeaderProcess)
 	}
-	if g.anyHost {
+	if passed := g.passed.Load(); g.anyHost || passed != nil && *passed == r.Host {
 		return nil
 	}
 	name := (&url.URL{Host: r.Host}).Hostname()
+	if !g.answersTo(name) {
+		return memory.Errorf(memory.Forbidden, "this gateway has no TLS and does not answer to the host %q; call it as localhost, or start it with --allow-host", name)
+	}
+	g.passed.Store(new(r.Host))
+	return nil
+}
+
+func (g guard) answersTo(name string) bool {
 	if name == "" || slices.ContainsFunc(g.hosts, func(host string) bool { return strings.EqualFold(host, name) }) {
-		return nil
+		return true
 	}
-	if _, err := netip.ParseAddr(name); err == nil {
-		return nil
-	}
-	return memory.Errorf(memory.Forbidden, "this gateway has no TLS and does not answer to the host %q; call it as localhost, or start it with --allow-host", name)
+	_, err := netip.ParseAddr(name)
+	return err == nil
 }
 
 // asItActs shows LangGraph's get as a post. It can renew a memory, and the check of origins lets every GET pass.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -23,6 +24,6 @@ func (g *gateway) tellRoute(w http.ResponseWriter, owner string) {
 		return
 	}
 	if leader := g.client.LeaderOf(owner); leader != 0 {
-		w.Header()[api.HeaderRoute] = []string{strconv.Itoa(int(g.Inside.ID)) + " " + strconv.Itoa(int(leader))}
+		httpserver.SetField(w, api.HeaderRoute, strconv.Itoa(int(g.Inside.ID))+" "+strconv.Itoa(int(leader)))
 	}
 }

@@ -86,7 +86,7 @@ func (g *gateway) identify(w http.ResponseWriter, r *http.Request) (access.Calle
 	if x, connected := w.(*httpserver.Exchange); connected {
 		x.Vouch()
 	}
-	return caller, cluster.WithKey(key), nil
+	return caller, cluster.WithCredential(credential), nil
 }
 
 // spend refuses what the nodes would, however evenly it were spread over them.

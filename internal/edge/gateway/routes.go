@@ -150,12 +150,11 @@ func writeRefusal(w http.ResponseWriter, status int, refusal *memory.Error) {
 	writeJSON(w, status, api.Append(nil, api.Failure{Error: refusal}))
 }
 
-var typeJSON, noStore, noSniff = []string{"application/json"}, []string{"no-store"}, []string{"nosniff"}
-
 func writeJSON(w http.ResponseWriter, status int, body []byte) {
-	header := w.Header()
-	header["Content-Type"], header["Cache-Control"], header["X-Content-Type-Options"] = typeJSON, noStore, noSniff
-	header["Content-Length"] = []string{strconv.Itoa(len(body) + 1)}
+	httpserver.SetField(w, "Content-Type", "application/json")
+	httpserver.SetField(w, "Cache-Control", "no-store")
+	httpserver.SetField(w, "X-Content-Type-Options", "nosniff")
+	httpserver.SetField(w, "Content-Length", strconv.Itoa(len(body)+1))
 	w.WriteHeader(status)
 	// Written apart, the newline of a long reply would cost a packet of its own.
 	_, _ = w.Write(append(body, '\n')) // fails only if the caller has gone
@@ -188,7 +187,8 @@ func (g *gateway) date(w http.ResponseWriter) {
 	select {
 	case <-g.connected:
 		date := g.dates.Of(g.client.Now())
-		w.Header()["Date"], w.Header()[api.HeaderDate] = date, date // a proxy may replace the first
+		httpserver.SetField(w, "Date", date)
+		httpserver.SetField(w, api.HeaderDate, date) // a proxy may replace the first
 	default:
 	}
 }

@@ -32,10 +32,10 @@ func newExchange(serving context.Context, v *visitor, r *http.Request, cancel co
 	x := &Exchange{visitor: v, request: r, body: requestBody{source: r.Body, length: r.ContentLength}, stopping: serving.Done(), cancel: cancel}
 	if r.Body == http.NoBody {
 		x.body.ended = io.EOF
-	} else if r.ProtoMinor > 0 && r.Header.Get("Expect") != "" {
+	} else if expected := r.Header["Expect"]; r.ProtoMinor > 0 && len(expected) > 0 && expected[0] != "" {
 		x.body.invitee = v.stream
 	}
-	r.Body, x.reply.header = &x.body, http.Header{}
+	r.Body = &x.body
 	return x
 }
 

@@ -5,13 +5,10 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/net/http/httpguts"
 
 	"github.com/lanternway/lethe/internal/io/ration"
 )
@@ -21,9 +18,9 @@ const recordBytes = 16 << 10
 
 // A reply is what has been written to an Exchange.
 type reply struct {
-	header http.Header
-	begun  bool
-	last   bool // on its connection
+	fields
+	begun bool
+	last  bool // on its connection
 
 	// Its body has a length, comes in chunks, is left out, or else ends with the connection.
 	owed            int64 // negative without a length
@@ -49,9 +46,6 @@ func (r *reply) add(texts ...string) {
 	}
 }
 
-// Header implements http.ResponseWriter.
-func (x *Exchange) Header() http.Header { return x.reply.header }
-
 // WriteHeader implements http.ResponseWriter, for final statuses.
 func (x *Exchange) WriteHeader(status int) {
 	r := &x.reply
@@ -60,46 +54,29 @@ func (x *Exchange) WriteHeader(status int) {
 	}
 	r.begun, r.owed, r.last = true, -1, !x.body.abandon() || x.isLast()
 	r.silent = x.request.Method == http.MethodHead || status == http.StatusNoContent || status == http.StatusNotModified
-	switch length, err := strconv.ParseInt(r.header.Get("Content-Length"), 10, 64); {
+	r.takeHeader()
+	switch length := r.length(); {
 	case r.silent:
-	case err == nil:
+	case length >= 0:
 		r.owed = length
 	case x.request.ProtoMinor > 0:
 		r.chunked = true
-		r.header.Set("Transfer-Encoding", "chunked")
+		r.set("Transfer-Encoding", "chunked")
 	default:
 		r.last = true
 	}
 	if r.last {
-		r.header.Set("Connection", "close")
+		r.set("Connection", "close")
 	} else if x.request.ProtoMinor == 0 {
-		r.header.Set("Connection", "keep-alive")
+		r.set("Connection", "keep-alive")
 	}
-	if r.header["Date"] == nil {
-		r.header["Date"] = machineDates.Of(time.Now())
+	if r.find("Date") == nil {
+		r.set("Date", machineDates.Of(time.Now()))
 	}
 
 	r.add("HTTP/1.1 ", strconv.Itoa(status), " ", http.StatusText(status), "\r\n")
-	r.addFields()
+	r.out().Write(r.appendTo(r.out().AvailableBuffer()))
 	r.add("\r\n")
-}
-
-// addFields keeps one order, with the length last. A client then knows a head again by its bytes, and need not parse it.
-func (r *reply) addFields() {
-	names := make([]string, 0, 16)
-	for name := range r.header {
-		if name != "Content-Length" {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	for _, name := range append(names, "Content-Length") {
-		for _, value := range r.header[name] {
-			if httpguts.ValidHeaderFieldValue(value) {
-				r.add(name, ": ", value, "\r\n")
-			}
-		}
-	}
 }
 
 // isLast includes a connection whose next request could be too old to date.
@@ -178,17 +155,17 @@ type Dates struct{ latest atomic.Pointer[date] }
 
 type date struct {
 	second int64
-	header []string
+	text   string
 }
 
 var machineDates Dates
 
-// Of returns the value of a Date header, which must not be changed.
-func (d *Dates) Of(now time.Time) []string {
+// Of returns the value of a Date header.
+func (d *Dates) Of(now time.Time) string {
 	latest := d.latest.Load()
 	if latest == nil || latest.second != now.Unix() {
-		latest = &date{now.Unix(), []string{now.UTC().Format(http.TimeFormat)}}
+		latest = &date{now.Unix(), now.UTC().Format(http.TimeFormat)}
 		d.latest.Store(latest)
 	}
-	return latest.header
+	return latest.text
 }
