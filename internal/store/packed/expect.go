@@ -67,7 +67,10 @@ type tour struct {
 // expectNextOwners does for a tour what nextPage does for a walk.
 func (s *source) expectNextOwners(place memory.Hash) {
 	t := &s.tour
-	if place.Compare(t.last) <= 0 {
+	if place == t.last {
+		return
+	}
+	if place.Compare(t.last) < 0 {
 		t.length = 0
 	}
 	if t.last, t.length = place, t.length+1; t.length < 3 || place.Compare(t.expected) < 0 {
@@ -86,9 +89,9 @@ func (s *source) expectNextOwners(place memory.Hash) {
 	}
 }
 
-// tours reports whether a Query is a passing reader's, of any row.
+// tours reports whether a Query is a passing reader's, and not of one row.
 func (s *source) tours(q *Query) bool {
-	return s.passing && !s.scrubs && s.keys != nil && !q.Named && len(q.Under) == 0 && q.From-q.Above > 1
+	return s.passing && !s.scrubs && s.keys != nil && !q.Named && q.From-q.Above > 1
 }
 
 // expectWalk comes before the first page of a tour's owner, from which all are read downward.

@@ -3,6 +3,7 @@ package packed
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -52,11 +53,12 @@ func (p posting) revisionFor(t term) uint64 {
 // noPosting sorts after all others.
 var noPosting = postingOf(^term(0), 0)
 
-// postingsOf returns those of a page, sorted.
+// postingsOf returns those of a page, each once.
 func postingsOf(place memory.Hash, page []entry) []posting {
 	var last memory.Namespace
 	all, seen := make([]posting, 0, len(page)+4), map[memory.Namespace]bool{}
 	for _, e := range slices.Backward(page) {
+		own := len(all)
 		all = append(all, postingOf(e.name, e.Revision))
 		ns := nameIn(e.Bytes).Namespace
 		if ns == last {
@@ -64,13 +66,16 @@ func postingsOf(place memory.Hash, page []entry) []posting {
 		}
 		last = ns
 		for prefix := range ns.Prefixes() {
-			if !seen[prefix] {
-				seen[prefix], all = true, append(all, postingOf(spaceTerm(place, prefix), e.Revision))
+			if seen[prefix] {
+				continue
+			}
+			seen[prefix] = true
+			if p := postingOf(spaceTerm(place, prefix), e.Revision); !slices.Contains(all[own:], p) { // two terms may be equal
+				all = append(all, p)
 			}
 		}
 	}
-	slices.SortFunc(all, posting.compare)
-	return slices.Compact(all)
+	return all
 }
 
 // postings are sorted.
@@ -129,8 +134,7 @@ func (ps postings) toggled(changes postings) postings {
 
 // netOf sorts changes, and leaves out those that cancel each other.
 func netOf(changes []posting) (net postings) {
-	slices.SortFunc(changes, posting.compare)
-	for _, change := range changes {
+	for _, change := range sortedPostings(changes) {
 		if n := net.len(); n > 0 && net.at(n-1) == change {
 			net = net[:len(net)-postingBytes]
 		} else {
@@ -138,6 +142,31 @@ func netOf(changes []posting) (net postings) {
 		}
 	}
 	return net
+}
+
+// sortedPostings first deals them out by their terms, which are hashes. That leaves little to compare.
+func sortedPostings(all []posting) []posting {
+	width := min(bits.Len(uint(len(all))), 16)
+	bucketOf := func(p posting) uint64 { return uint64(p.term()) >> (32 - width) }
+	starts := make([]int32, 1<<width+1)
+	for _, p := range all {
+		starts[bucketOf(p)]++
+	}
+	for i := range 1 << width {
+		starts[i+1] += starts[i]
+	}
+	sorted := make([]posting, len(all))
+	for _, p := range all {
+		start := &starts[bucketOf(p)] // it is the bucket's end until that is full
+		*start--
+		sorted[*start] = p
+	}
+	for i := range 1 << width {
+		if bucket := sorted[starts[i]:starts[i+1]]; len(bucket) > 1 {
+			slices.SortFunc(bucket, posting.compare)
+		}
+	}
+	return sorted
 }
 
 // A partTable has the first posting and the extent of each part, in order.

@@ -76,22 +76,3 @@ func SetLogical(b Batch, key, value []byte) {
 		b.Set(key, value)
 	}
 }
-
-// Places yields the owners in a span of layout.Owners. Each that has rows has keys too.
-func Places(r kv.Reader, span kv.Span) iter.Seq[memory.Hash] {
-	first := func() (memory.Hash, bool) {
-		for key := range r.Scan(span) {
-			return layout.PlaceIn(key), true
-		}
-		return memory.Hash{}, false
-	}
-	return func(yield func(memory.Hash) bool) {
-		for span.Contains(span.Start) {
-			place, found := first()
-			if !found || !yield(place) {
-				return
-			}
-			span.Start = layout.Owner(place).End
-		}
-	}
-}

@@ -9,12 +9,15 @@ import (
 // A Query merges an owner's runs by revision. It opens a tier, or a page, only once that
 // may hold the next row, so what the tail and the head can answer costs no more.
 
+// MostIndexed is how many namespaces a Query may have, and still pass over other rows unread.
+const MostIndexed = 4
+
 // A filter is a Query, with the hashes that rule entries out.
 type filter struct {
 	Query
-	terms  [4]term     // of the name, or of the namespaces
-	spaces [4]spaceSet // of each term
-	hashed int         // so many; with none, every entry is a lead
+	terms  [MostIndexed]term     // of the name, or of the namespaces
+	spaces [MostIndexed]spaceSet // of each term
+	hashed int                   // so many; with none, every entry is a lead
 }
 
 func (f *filter) hash() {
@@ -196,7 +199,7 @@ func (d *descent) step(o *owner, f *filter, cursors []cursor) []cursor {
 	case findPage:
 		d.findPage(o, f)
 	case openPage:
-		if o.walk == (walk{}) && o.tours(&f.Query) {
+		if o.walk == (walk{}) && o.tours(&f.Query) && f.hashed == 0 {
 			o.expectWalk(d.page)
 		}
 		cursors[len(cursors)-1] = f.cursor(o.nextPage(d.page))

@@ -88,6 +88,7 @@ type owner struct {
 	hasRoot, hasHead bool
 	// Sweeps and searches look up one row after another, mostly in the same values.
 	lastRecent, lastPage loaded
+	lastParts            []loaded // a query asks the same few about each page
 	walk                 walk
 }
 
@@ -173,9 +174,17 @@ func (o *owner) run(last *loaded, at extent) (r run) {
 }
 
 func (o *owner) part(at extent) postings {
+	for _, last := range o.lastParts {
+		if last.at == at {
+			return last.value
+		}
+	}
 	part := o.load(at)
 	if !o.check(len(part) > 0 && len(part)%postingBytes == 0, "a part of the index") {
 		return nil
+	}
+	if o.passing { // any other reader has the cache
+		o.lastParts = append(o.lastParts[max(len(o.lastParts)+1-MostIndexed, 0):], loaded{at, part})
 	}
 	return part
 }
