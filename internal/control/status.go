@@ -77,7 +77,7 @@ func dropOldReports(migrations []wire.MigrationStatus) {
 func (m *Machine) migrationStatus(g *migration) *wire.MigrationStatus {
 	status := &wire.MigrationStatus{
 		Migration: rekey.Redact(g.Order.Migration), State: m.state(g), DryRun: g.Order.DryRun, StartedAt: g.StartedAt,
-		Paused: g.Order.Paused, RowsPerSecond: g.Order.Pace(), Inherited: g.Inherited,
+		Paused: g.Order.Paused, RowsPerSecond: g.Order.RowsPerSecond, Inherited: g.Inherited,
 		Counts: m.counts(g), WaitingFor: []string{}, Refusal: g.refusal(), Collision: g.Collision, Report: g.Report,
 	}
 	if g.Gap != nil {

@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"cmp"
-
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
@@ -144,14 +142,8 @@ type MigrationOrder struct {
 	RowsPerSecond int  `json:"rows_per_second,omitempty"` // per node; 0 is the default
 }
 
-// Paces of a migration, per node.
-const (
-	DefaultRowsPerSecond = 2000
-	Unthrottled          = -1
-)
-
-// Pace returns the order's rows a second per node, or Unthrottled.
-func (o *MigrationOrder) Pace() int { return cmp.Or(o.RowsPerSecond, DefaultRowsPerSecond) }
+// Unthrottled is the pace of a migration that has no limit.
+const Unthrottled = -1
 
 // A ShardReport is what a shard's log holds. A leader sends fences and policies
 // only after it has waited out the reply horizon behind them.

@@ -33,6 +33,7 @@ type Pacer struct {
 	laggards map[wire.NodeID]*laggard
 
 	leisure     float64 // what is spare for a re-key
+	requestRate float64 // a second, between the last two Observes
 	movedBehind bool
 	voters      map[wire.NodeID]voter // that have told their Allowance
 }
@@ -96,6 +97,7 @@ func (p *Pacer) Observe(s Signs, now time.Duration) {
 	}
 	strained := s.DiskBehind || s.Delayed*delayedPart > s.Requests || s.Requests > 0 && s.Sync > toleratedSync
 	p.spare, p.leisure = judge(p.spare, strained), judge(p.leisure, strained || s.noticed())
+	p.requestRate = perSecond(s.Requests, now-p.judgedAt)
 	p.judgedAt, p.movedBehind = now, s.MovedBehind
 }
 

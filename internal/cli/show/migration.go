@@ -102,8 +102,11 @@ func Collision(w io.Writer, example *api.Name) {
 
 // Pace puts a migration's rows per second into words.
 func Pace(rowsPerSecond int) string {
-	if rowsPerSecond == wire.Unthrottled {
+	switch rowsPerSecond {
+	case wire.Unthrottled:
 		return "unthrottled"
+	case 0:
+		return "what calls leave free"
 	}
 	return "at most " + Count(rowsPerSecond, "row", "rows") + " a second per node"
 }

@@ -70,8 +70,7 @@ func (k *Keeper) moveRows(now time.Duration) {
 	if order == nil || order.Paused || m.inspecting || now < m.dueAt {
 		return
 	}
-	// Where leaders have gathered, the node has the pace of those that have given them up too.
-	rate, soonest := int(float64(order.Pace())*max(m.portion, 1)), sched.Never
+	rate, soonest := k.pace(order), sched.Never
 	m.next(k, now, func(r *Replica) bool {
 		switch allowedAt := k.cfg.Pacer.AllowedAt(r.group.Replica().Voters); {
 		case !r.shard.State().Migrating():
@@ -92,6 +91,16 @@ func (k *Keeper) moveRows(now time.Duration) {
 		m.lookAt = soonest
 		sched.Wake(k.cfg.Loop, soonest)
 	}
+}
+
+// pace returns the rows a second that the node may move, or a negative number if there is no limit.
+func (k *Keeper) pace(order *wire.MigrationOrder) int {
+	// Where leaders have gathered, the node has the pace of those that have given them up too.
+	portion := max(k.mover.portion, 1)
+	if order.RowsPerSecond == 0 {
+		return k.cfg.Pacer.RekeyPace(portion)
+	}
+	return int(float64(order.RowsPerSecond) * portion)
 }
 
 // logBatch takes the least number of rows, and a rate that is negative if there is none.

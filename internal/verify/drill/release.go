@@ -45,7 +45,7 @@ func (d *drill) dwell(ctx context.Context) error {
 // nil if the re-key was refused, as it is when a late write has taken a new name.
 func (d *drill) canary(ctx context.Context, version memory.Version) (*wire.MigrationStatus, error) {
 	// The slow pace lets faults and rollbacks meet rows that are still moving.
-	pace := []int{100, wire.DefaultRowsPerSecond, wire.Unthrottled}[d.rng.IntN(3)]
+	pace := []int{100, 0, wire.Unthrottled}[d.rng.IntN(3)]
 	rekey, err := d.startRekey(ctx, version, pace)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package standin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +61,7 @@ func (r *rekeying) rollBack(ctx context.Context) error {
 	if err := r.shift(ctx, 0); err != nil {
 		return err
 	}
-	if err := r.pace(ctx, cmp.Or(r.cfg.RekeyRate, wire.DefaultRowsPerSecond)); err != nil {
+	if err := r.pace(ctx, r.cfg.RekeyRate); err != nil {
 		return err
 	}
 	ask := func() (*client.MigrationStatus, error) {
