@@ -55,6 +55,9 @@ const (
 	// SparingRejoins lets one of five voters rejoin without one member's answer, and has nodes report whom they wait for.
 	SparingRejoins = CertainVersion
 
+	// NarrowRekeys has the passes of a re-key visit only the rows that it concerns.
+	NarrowRekeys = CertainVersion
+
 	// RestoresAsk refuses a restore until the operator has said what its target cannot show.
 	RestoresAsk = CertainVersion
 

@@ -25,10 +25,10 @@ func (l *LeftOut) count(fate Fate) {
 // LeftOut returns the counts of this View's edits.
 func (v *View) LeftOut() LeftOut { return v.leftOut }
 
-// MoveRows is a Visit of All, in which rows may Move.
-func (o *Owner) MoveRows(from uint64, visit func(*Row)) (next uint64) {
+// MoveRows is a Visit of a Selection, in which rows may Move.
+func (o *Owner) MoveRows(rows Selection, from uint64, visit func(*Row)) (next uint64) {
 	before := o.state.Moved
-	if next = o.Visit(o.All(from), visit); o.state.Moved != before {
+	if next = o.Visit(o.Selected(rows, from), visit); o.state.Moved != before {
 		o.Save()
 	}
 	o.batch.Rewritten(o.place, next == 0 && o.state.Moved.By == len(o.Names.renames))

@@ -37,9 +37,10 @@ func (r *Run) NextFinding() Finding { return Finding{Step: r.Step, From: r.Curso
 // One that is made ahead of the check passes those.
 func (r *Run) Extend(f *Finding, v *barrier.View, mapping *rekey.Mapping, ahead bool) (atDeadRow bool) {
 	c := checker{mapping: mapping, strict: true, found: f, threads: new(v.Threads().With(mapping))}
+	reach := r.reachOfCheck(v, mapping)
 	f.Done = v.Pass(&f.To, func(o *barrier.Owner, from uint64) uint64 {
 		var dead uint64
-		next := o.Visit(o.All(from), func(row *barrier.Row) {
+		next := o.Visit(o.Selected(reach.of(o), from), func(row *barrier.Row) {
 			if live, fate := o.Judge(row); fate == barrier.Alive {
 				c.vet(o, live)
 			} else if !r.DryRun && !ahead {
@@ -66,7 +67,7 @@ func (r *Run) count(f *Finding) {
 }
 
 // check is the pass that goes through the log.
-func (p pass) check(o *barrier.Owner, from uint64) uint64 {
+func (p *pass) check(o *barrier.Owner, from uint64) uint64 {
 	c := checker{mapping: p.mapping, strict: p.strict, found: new(Finding)}
 	if o.Whole {
 		if p.threads == nil {
@@ -76,7 +77,7 @@ func (p pass) check(o *barrier.Owner, from uint64) uint64 {
 		defer func() { p.Covered.Rows += c.found.Rows }()
 	}
 	defer p.count(c.found)
-	return o.Visit(o.All(from), func(row *barrier.Row) {
+	return o.Visit(o.Selected(p.reach.of(o), from), func(row *barrier.Row) {
 		if live, alive := o.Reap(row); alive {
 			c.vet(o, live)
 		}

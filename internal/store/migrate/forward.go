@@ -52,7 +52,7 @@ func Takes(m *rekey.Mapping, names *barrier.Names, live ...memory.Name) (problem
 // move gives each live row its new name. A dead row is deleted instead: under a
 // new name it might escape the erase that covers it.
 func (p *pass) move(o *barrier.Owner, from uint64) uint64 {
-	return o.MoveRows(from, func(row *barrier.Row) {
+	return o.MoveRows(p.reach.of(o), from, func(row *barrier.Row) {
 		live, alive := o.Reap(row)
 		if !alive {
 			return

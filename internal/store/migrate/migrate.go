@@ -105,7 +105,7 @@ func (r *Run) Toward() rekey.Side {
 // Batch runs the next batch of the step, within the View's allowance. Strict is
 // set from store version 3 on.
 func (r *Run) Batch(v *barrier.View, mapping *rekey.Mapping, strict bool) {
-	p := &pass{Run: r, mapping: mapping, strict: strict}
+	p := &pass{Run: r, mapping: mapping, strict: strict, reach: r.reachOfMove(v, mapping)}
 	visit := p.check
 	switch r.Phase {
 	case wire.Move:
@@ -116,7 +116,9 @@ func (r *Run) Batch(v *barrier.View, mapping *rekey.Mapping, strict bool) {
 		visit = p.audit
 	case wire.Restore:
 		visit = p.restore
-	case wire.Check, wire.Abandon:
+	case wire.Check:
+		p.reach = r.reachOfCheck(v, mapping)
+	case wire.Abandon:
 	}
 	r.Done = v.Pass(&r.Cursor, visit)
 }
@@ -126,6 +128,7 @@ type pass struct {
 	*Run
 	mapping *rekey.Mapping
 	strict  bool
+	reach   reach
 	threads *rekey.Threads // for the check
 	twins   rekey.Twins
 	mapped  []byte // the latest value that was put into its other layout

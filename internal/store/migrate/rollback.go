@@ -32,7 +32,7 @@ func (p *pass) restore(o *barrier.Owner, from uint64) uint64 {
 		return from
 	}
 	evidence := o.Prove(p.Seq, dossier, p.Copyless)
-	next := o.MoveRows(from, func(row *barrier.Row) {
+	next := o.MoveRows(p.reach.of(o), from, func(row *barrier.Row) {
 		if live, fate := prove(o, evidence, row); fate != barrier.Alive {
 			o.Delete(row, fate)
 		} else if side, twin, _ := p.twins.Pair(p.mapping, live.Name()); side == rekey.New {

@@ -44,6 +44,20 @@ func misspells(m *rekey.Mapping, names *barrier.Names, side rekey.Side, name, tw
 	return ""
 }
 
+// mayBeMeant returns the namespaces beside the old layout's in which misspells can find a record of an owner.
+func mayBeMeant(m *rekey.Mapping, owner string) (meant []memory.Namespace) {
+	from, _ := m.Namespaces()
+	for at, label := range from.Labels() {
+		if label == owner {
+			meant = append(meant, from.WithOwnerLabel(at))
+		}
+		if at == 0 && label == memory.Conversations {
+			meant = append(meant, memory.NewNamespace(memory.Conversations))
+		}
+	}
+	return meant
+}
+
 // spellsOwnerAnew lets a record go back to a name that it has had.
 func spellsOwnerAnew(names *barrier.Names, name, twin memory.Name) bool {
 	if twin.Namespace.HasOwnerLabel() || !slices.Contains(twin.Namespace.Labels(), name.Owner) {

@@ -12,8 +12,13 @@ import (
 )
 
 func TestACheckOffTheLogLeavesWhatOneInItDoes(t *testing.T) {
+	checkBothWays(t, memory.NarrowRekeys-1, 81)
+	checkBothWays(t, memory.NarrowRekeys, 101) // which leaves bob's other rows to the sweeper
+}
+
+func checkBothWays(t *testing.T, floor memory.Version, left int) {
 	check := func(next func(*bench) *wire.Entry) (wire.Counts, []pair) {
-		b := newBench(t)
+		b := newBenchAt(t, floor)
 		for _, owner := range []string{"ann", "bob", "cy"} {
 			b.fill(owner, "notes", 20, forever)
 			b.ok(owner, put("episodic/v2/note:3", "{}", forever))
@@ -29,7 +34,7 @@ func TestACheckOffTheLogLeavesWhatOneInItDoes(t *testing.T) {
 	}
 	counts, rows := check(func(b *bench) *wire.Entry { return b.nextOfMigration(7) })
 	_, want := check(func(b *bench) *wire.Entry { return b.state.NextMigrate(7) })
-	if counts != (wire.Counts{ToMove: 40, Collisions: 1}) || len(rows) != 81 || !slices.Equal(rows, want) {
+	if counts != (wire.Counts{ToMove: 40, Collisions: 1}) || len(rows) != left || !slices.Equal(rows, want) {
 		t.Errorf("it counts %+v and leaves %d rows, where the log's leaves %d", counts, len(rows), len(want))
 	}
 }

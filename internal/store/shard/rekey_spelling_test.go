@@ -34,7 +34,7 @@ func TestARekeyThatSpellsLangGraphsNamesOtherwiseIsRefused(t *testing.T) {
 		{labels{"checkpoints", "trip", "marks"}, labels{"checkpoints", "{app}/{id}"}, labels{"archive", "{app}/{id}"}, false},
 		{labels{"checkpoints", "model", "run-1"}, labels{"checkpoints", "{job}-{n}"}, labels{"jobs", "{job}", "{n}"}, false},
 	} {
-		for _, floor := range []memory.Version{memory.PlainVersion, memory.WholeVersion} {
+		for _, floor := range []memory.Version{memory.PlainVersion, memory.WholeVersion, memory.NarrowRekeys} {
 			b, op := newBenchAt(t, floor), put("1", "1", forever)
 			op.Namespace = memory.NewNamespace(c.stored...)
 			b.ok("ana", op)

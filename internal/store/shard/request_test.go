@@ -171,8 +171,14 @@ func TestANewOwnerNameIsNotServedWhileAnotherShardMayHaveIt(t *testing.T) {
 
 // scylladb/scylladb#24415: a replay reported success although its batches failed.
 func TestDamageStopsTheReplica(t *testing.T) {
+	damageARow(t, memory.NarrowRekeys-1, func(row string) string { return row[:9] })
+	// From then on a re-key finds its rows by their names, so it meets only one that still has that.
+	damageARow(t, memory.NarrowRekeys, func(row string) string { return row[:len(row)-3] })
+}
+
+func damageARow(t *testing.T, floor memory.Version, damaged func(row string) string) {
 	store := memkv.New()
-	b := newBenchOn(t, storeOn(store, small))
+	b := foundBench(t, storeOn(store, small), floor)
 	b.ok("ada", put("notes/k", `1`, forever))
 	b.run(notesToEpisodic, wire.Check)
 	b.begin(notesToEpisodic, wire.Move)
@@ -186,7 +192,7 @@ func TestDamageStopsTheReplica(t *testing.T) {
 
 	b.state = state
 	row := b.rowsOf(b.state.Place("ada"))[0]
-	b.store.plant(pair{row.Key, row.Value[:9]})
+	b.store.plant(pair{row.Key, damaged(row.Value)})
 	b.view(func(s packed.Reader) {
 		if resp, _, err := readFrom(b.state, s, b.request("ada", list("", 1)), 0, nil); err == nil {
 			t.Errorf("a list passed over a row that it could not decode: %+v", resp)

@@ -276,7 +276,7 @@ func TestPolicyEndsWithItsRolledBackNames(t *testing.T) {
 }
 
 func TestRowsThatStayCostLittleOfThePace(t *testing.T) {
-	b := newBench(t)
+	b := newBenchAt(t, memory.NarrowRekeys-1) // from then on they cost nothing
 	b.fill("ada", "other", 800, forever)
 	b.fill("ada", "notes", 10, forever)
 	for _, phases := range [][2]wire.Phase{{wire.Check, wire.Move}, {wire.Audit, wire.Restore}} {

@@ -15,4 +15,28 @@ var inspectionBugs = []bug{
 		edits:   []edit{{"store/migrate/check.go", ` && f.Step == r.Step`, ``}},
 		test:    test{"store/shard", "TestADryRunsInspectionCountsForNoLaterCheck"},
 	},
+	{
+		name: "check-misses-derived-rows", promise: check.Gone,
+		mistake: "A check visits only the two layouts, and so leaves a source elsewhere without a name to erase it by.",
+		edits:   []edit{{"store/migrate/reach.go", `v.Names.Origins(ns)...)`, `ns)`}},
+		test:    test{"store/shard", "TestARekeyThatVisitsFewRowsEndsAsOneThatVisitsAll"},
+	},
+	{
+		name: "check-misses-former-names", promise: check.Gone,
+		mistake: "A check does not visit the records that have had the new names, so an erase by one would miss them.",
+		edits:   []edit{{"store/migrate/reach.go", `v.Names.Reach(to, true)`, `[]memory.Namespace{to}`}},
+		test:    test{"store/shard", "TestARekeyThatVisitsFewRowsEndsAsOneThatVisitsAll"},
+	},
+	{
+		name: "check-misses-an-owners-former-name", promise: check.Gone,
+		mistake: "A check passes over an owner whose retired name the re-key gives to another.",
+		edits:   []edit{{"store/migrate/reach.go", `r.checks && r.mapping.RenamesOwners() &&`, `false &&`}},
+		test:    test{"store/shard", "TestARekeyThatVisitsFewRowsEndsAsOneThatVisitsAll"},
+	},
+	{
+		name: "rollback-passes-over-renamed-owners", promise: check.Saved,
+		mistake: "A rollback visits only the owners that still have their old names.",
+		edits:   []edit{{"store/rekey/concern.go", ` || m.to.owner.match(owner, new(bindings))`, ``}},
+		test:    test{"store/shard", "TestARekeyThatVisitsFewRowsEndsAsOneThatVisitsAll"},
+	},
 }
