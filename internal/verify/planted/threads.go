@@ -122,6 +122,11 @@ var threadBugs = []bug{
 		test:    test{"store/shard", "TestABackupAheadOfTheMendingKeepsItsDoubts"},
 	},
 	{
+		name: "thread-takes-a-put-beside-a-doubt", promise: check.Saved,
+		mistake: "A thread takes a new record, though some that may be its own cannot follow its lifetime.",
+		edits:   []edit{{"store/shard/thread_proof.go", `revision := o.DoubtIn(thread); revision != 0`, `revision := o.DoubtIn(thread); revision != 0 && false`}},
+	},
+	{
 		name: "pass-runs-beside-a-re-key", promise: check.Saved,
 		mistake: "The raise to store floor 7 judges a thread before its re-key has ended.",
 		edits:   []edit{{"store/shard/thread_proof.go", `return threads.UnderWay() || `, `return `}},

@@ -46,7 +46,7 @@ func required() []Case {
 		purgeSearched, patternsSearched, purgeHeldUp, receiptForged,
 		lateCopySent, floodQueued, eraseFollowedElection,
 		adriftClient, raiseWithdrawn, storeFloorRaised, upgradedOffline, "re-keys committed", "re-keys rolled_back",
-		reuseRefused, strangerRefused, strangerCollided,
+		reuseRefused, strangerRefused, strangerCollided, handOverRefused, handedOver,
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}
 	cases = slices.Concat(cases, commandCases, tierCases, harshCases)
@@ -76,7 +76,7 @@ func (t *Tally) Add(other *Tally) {
 
 // Err names each violation, and each promise and hard case that was never met.
 func (t *Tally) Err() error {
-	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases, check.ConversationCases, check.ClosingCases, check.NameCases)...)}
+	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases, check.ConversationCases, check.ClosingCases, check.MendingCases, check.NameCases)...)}
 	for _, c := range required() {
 		if t.Cases[c] == 0 {
 			all = append(all, fmt.Errorf("there was no case of: %s", c))

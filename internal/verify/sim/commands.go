@@ -36,11 +36,13 @@ func (w *world) giveWrongCommands() {
 	commands := []command{
 		{wire.Call{Verb: wire.StartMigration, Migration: oversize}, wire.Call{Verb: wire.GetMigration, Name: "refused"}, notFound},
 		{wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: 99}}, wire.Call{Verb: wire.GetNode, Node: &wire.Member{ID: 99}}, notFound},
-		{
+	}
+	if !w.Tenants { // or it might not be the first key
+		commands = append(commands, command{
 			wire.Call{Verb: wire.CreateKey, Key: &wire.Key{ID: "0123456789abcdef", KeySpec: wire.KeySpec{Name: "no admin", Roles: []wire.Role{wire.ReadRole}}}},
 			wire.Call{Verb: wire.ListKeys},
 			func(r *wire.Reply) bool { return len(r.Keys) == 0 },
-		},
+		})
 	}
 	for w.sleep(w.between(0, stormFor)); w.now < w.calmAt; w.sleep(w.between(0, stormFor)) {
 		c := pick(w.dice, commands...)

@@ -91,7 +91,7 @@ func (w *world) startRekey(version memory.Version) string {
 		}
 		w.poll(get, prepared)
 	}
-	if !w.start(wire.Call{Verb: wire.StartMigration, Migration: &spec, RowsPerSecond: new(pick(w.dice, 0, wire.Unthrottled, 5, 20))}) {
+	if !w.startHandingOver(wire.Call{Verb: wire.StartMigration, Migration: &spec, RowsPerSecond: new(pick(w.dice, 0, wire.Unthrottled, 5, 20))}) {
 		return ""
 	}
 	if w.oneIn(8) {
