@@ -70,6 +70,7 @@ func startPiped(cmd *exec.Cmd) (to io.WriteCloser, from io.Reader, stop func(), 
 	started, stopping, stopped := make(chan error), make(chan struct{}), make(chan struct{})
 	go func() {
 		runtime.LockOSThread()
+		defer runtime.UnlockOSThread() // or it would end, and with it any server that it had started
 		defer close(stopped)
 		started <- cmd.Start()
 		<-stopping
