@@ -18,12 +18,15 @@ func TestARekeysDefaultPaceGoesByTheRequests(t *testing.T) {
 		{1, 1, LeastRowsPerSecond},
 		{1000, 3, 3 * LeastRowsPerSecond},
 		{5000, 3, 20_000},
-		{0, 3, wire.Unthrottled},
+		{0, 1, LeastRowsPerSecond},
 	} {
 		now += 100 * time.Millisecond
 		p.Observe(Signs{Requests: c.requests}, now)
-		if got := p.RekeyPace(c.portion); got != c.want {
+		if got := p.RekeyPace(c.portion, now); got != c.want {
 			t.Errorf("beside %d requests the pace is %d, and not %d", c.requests, got, c.want)
 		}
+	}
+	if got := p.RekeyPace(1, now+idleAfter); got != wire.Unthrottled {
+		t.Errorf("on a node that is idle again the pace is %d", got)
 	}
 }

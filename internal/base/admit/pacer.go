@@ -32,8 +32,9 @@ type Pacer struct {
 	chores   [Chores]chore
 	laggards map[wire.NodeID]*laggard
 
-	leisure     float64 // what is spare for a re-key
-	requestRate float64 // a second, between the last two Observes
+	leisure     float64       // what is spare for a re-key
+	requestRate float64       // a second, between the last two Observes
+	idleFrom    time.Duration // unless another request comes
 	movedBehind bool
 	voters      map[wire.NodeID]voter // that have told their Allowance
 }
@@ -97,7 +98,7 @@ func (p *Pacer) Observe(s Signs, now time.Duration) {
 	}
 	strained := s.DiskBehind || s.Delayed*delayedPart > s.Requests || s.Requests > 0 && s.Sync > toleratedSync
 	p.spare, p.leisure = judge(p.spare, strained), judge(p.leisure, strained || s.noticed())
-	p.requestRate = perSecond(s.Requests, now-p.judgedAt)
+	p.noteRequests(s.Requests, now)
 	p.judgedAt, p.movedBehind = now, s.MovedBehind
 }
 

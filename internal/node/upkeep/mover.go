@@ -70,7 +70,7 @@ func (k *Keeper) moveRows(now time.Duration) {
 	if order == nil || order.Paused || m.inspecting || now < m.dueAt {
 		return
 	}
-	rate, soonest := k.pace(order), sched.Never
+	rate, soonest := k.pace(order, now), sched.Never
 	m.next(k, now, func(r *Replica) bool {
 		switch allowedAt := k.cfg.Pacer.AllowedAt(r.group.Replica().Voters); {
 		case !r.shard.State().Migrating():
@@ -94,11 +94,11 @@ func (k *Keeper) moveRows(now time.Duration) {
 }
 
 // pace returns the rows a second that the node may move, or a negative number if there is no limit.
-func (k *Keeper) pace(order *wire.MigrationOrder) int {
+func (k *Keeper) pace(order *wire.MigrationOrder, now time.Duration) int {
 	// Where leaders have gathered, the node has the pace of those that have given them up too.
 	portion := max(k.mover.portion, 1)
 	if order.RowsPerSecond == 0 {
-		return k.cfg.Pacer.RekeyPace(portion)
+		return k.cfg.Pacer.RekeyPace(portion, now)
 	}
 	return int(float64(order.RowsPerSecond) * portion)
 }
