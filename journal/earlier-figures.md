@@ -350,3 +350,99 @@ Ratios are of medians, to the peer with the most turns per CPU-second unless ano
 
 The cause of those tails was not found. While `fad33b2` ran `single`, the other half of the machine may have been writing `churn` to the same disk.
 `44a5fb1` had neither `churn` nor peers beside it. In `cold`, which had the disk to itself, put p99 was under 3 ms.
+
+## Before the peers had their best clients
+
+### Against the peers
+
+These are three runs of commit `390c69e1`, on a 32-vCPU virtual machine (AMD EPYC) that ran nothing else. Its host was not wholly quiet. No answer was wrong.
+Each is Lethe's turns per CPU-second over the peer's in the same run. [The shapes](../docs/performance.md#the-shapes) and [the method](../docs/performance.md#the-method) are below.
+
+| Shape | Peer | Ratio | With the peer's client as `compare` has it |
+|---|---|---|---|
+| `concurrent` | Valkey, tuned | **1.08, 1.10, 0.97** | 1.39, 1.33, 1.46 |
+| `fleet` | Valkey, tuned | **0.83, 0.95, 0.98** | 1.24, 1.42, 1.42 |
+| `concurrent`, at 2,500 turns a second | Valkey, tuned | **0.92, 0.79, 0.95** | 1.24, 1.07, 1.15 |
+| `cold`, over 45 s | PostgreSQL | Not measured with a tuned client | **3.26, 3.04, 3.52** |
+
+- **Tuned** means that Valkey's client gets the raw sockets that Lethe's has, through its public `DialCtxFn` option. `compare` does not do that yet, so the ratios that it prints are too high.
+- In the second run at 2,500, Lethe's read p99 was 20 ms, which scores zero. Both Valkeys missed 10 ms in two of those runs.
+- If PostgreSQL's client cost nothing, `cold` would give 2.3 to 2.6.
+
+The sections below give costs and latencies. They are of commit `f5f164b7` on a like machine, on loopback, built with `CGO_ENABLED=0`, and **with Valkey's client untuned**.
+[The journal](ruler.md#store-version-5-at-f5f164b7) has the output. No run reported a wrong answer or a failed call.
+
+### Data in memory
+
+```sh
+compare --shape NAME --systems lethe,valkey --case turn --repeats 3 --duration 5s
+```
+
+Each figure is the median of three runs, in which the systems took turns of one second. Only ratios within a shape count.
+
+| Shape | System | Turns per CPU-s (each run) | Clients, servers, µs a turn | Read p50, ms | Read p99, ms (each run) | Put p50, ms | Put p99, ms (each run) |
+|---|---|---|---|---|---|---|---|
+| `concurrent` | Lethe | **1,042** (1,011; 1,183; 1,042) | 429, 531 | 0.60 | 1.65 (1.74; 1.50; 1.65) | 4.89 | 9.01 (9.22; 8.94; 9.01) |
+| `concurrent` | Valkey | **711** (709; 793; 711) | 891, 509 | 0.60 | 2.75 (2.75; 2.65; 2.83) | 8.28 | 15.32 (15.05; 15.33; 15.32) |
+| `concurrent` | Valkey, three primaries | **586** (586; 617; 573) | 947, 761 | 0.56 | 2.44 (2.51; 2.12; 2.44) | 7.83 | 17.86 (17.86; 17.02; 18.02) |
+| `light` | Lethe | **451** (431; 481; 451) | 877, 1,294 | 0.19 | 0.71 (0.71; 0.63; 0.89) | 4.47 | 8.17 (4.06; 8.17; 8.49) |
+| `light` | Valkey | **353** (353; 366; 332) | 1,722, 1,110 | 0.18 | 1.40 (1.40; 1.29; 1.66) | 7.13 | 15.79 (16.96; 15.79; 15.30) |
+| `batch` | Lethe | **962** (1,083; 962; 947) | 419, 620 | 0.64 | 2.07 (1.89; 2.07; 2.80) | 5.41 | 9.94 (9.13; 10.34; 9.94) |
+| `batch` | Valkey | **618** (701; 618; 612) | 1,055, 564 | 0.69 | 3.44 (2.47; 3.82; 3.44) | 8.81 | 16.70 (15.35; 17.42; 16.70) |
+| `fleet` | Lethe | **580** (692; 580; 568) | 817, 908 | 0.23 | 1.12 (0.84; 1.32; 1.12) | 4.95 | 9.85 (9.44; 9.85; 10.54) |
+| `fleet` | Valkey | **417** (441; 417; 390) | 1,652, 747 | 0.23 | 2.06 (1.77; 2.06; 2.13) | 7.23 | 13.70 (13.17; 13.86; 13.70) |
+| `single` | Lethe | **1,024** (1,169; 840; 1,024) | 480, 497 | 0.59 | 1.62 (1.42; 2.49; 1.62) | 4.73 | 8.87 (8.66; 10.06; 8.87) |
+| `single` | Valkey | **1,124** (1,176; 949; 1,124) | 553, 336 | 0.49 | 1.77 (1.65; 2.44; 1.77) | 6.70 | 10.91 (10.88; 11.60; 10.91) |
+
+† Read p99 was over 10 ms. Lethe then scores zero, and a peer keeps its figure.
+
+`concurrent` ran with `--systems lethe,valkey,valkey-sharded --case turn,rate,puts`:
+
+| System | Highest turns/s within 10 ms | Puts only, per CPU-s | Puts only, a second |
+|---|---|---|---|
+| Lethe | **15,705** (16,773; 15,677; 15,705) | **9,590** (9,515; 9,904; 9,590) | **71,967** (71,967; 74,445; 68,299) |
+| Valkey | **5,911** (7,199; 4,684; 5,911) | **20,527** (20,104; 20,527; 21,272) | **64,963** (64,963; 66,355; 63,896) |
+| Valkey, three primaries | **10,273** (9,273; 10,273; 14,001) | **14,065** (11,780; 14,272; 14,065) | **109,273** (90,512; 116,431; 109,273) |
+
+`busy` is a **single run** of the same systems, each at 70% of its own highest rate:
+
+| System | Turns a second | Turns per CPU-s | Clients, servers, µs a turn | Read p50, p99, ms | Put p50, p99, ms |
+|---|---|---|---|---|---|
+| Lethe | 11,770 | **1,562** | 302, 339 | 0.94, 4.67 | 6.05, 27.42 |
+| Valkey | 4,169 | **1,309**† | 522, 242 | 1.17, 14.55 | 8.97, 24.98 |
+| Valkey, three primaries | 9,684 | **1,452** | 440, 248 | 1.46, 6.70 | 8.92, 20.30 |
+
+- In `light`, the median put took 1.04 ms in the first run, and 4.47 and 4.97 in the others.
+- **The host was busy at times.** The machine's cores, summed, waited for it for 43 s in `batch`, 10 s in `fleet`, 24 s in `single` and `busy` together, and under 2 s in each other shape.
+- The score leaves out kernel workers, in which Lethe's asynchronous syncs partly run.
+- PostgreSQL ran only in `cold`, and three primaries only in `concurrent` and `busy`.
+
+### Data larger than memory
+
+These are medians of `compare --shape cold --systems lethe,postgres --case turn,memory --repeats 3 --duration 5s`. The values are ten times each replica's memory.
+
+| System | Turns per CPU-s (each run) | Clients, servers, µs a turn | Read p50, ms | Read p99, ms (each run) | Put p50, ms | Put p99, ms (each run) | Disk reads a turn | KB read, written a turn |
+|---|---|---|---|---|---|---|---|---|
+| Lethe | **518** (570; 518; 338) | 501, 1,457 | 0.98 | 3.66 (3.00; 3.66; 4.64) | 1.69 | 9.10 (8.34; 9.10; 10.14) | 2.89 | 81.30, 50.18 |
+| PostgreSQL | **165** (181; 160; 165†) | 1,326, 4,725 | 2.18 | 8.89 (7.74; 8.89; 10.97) | 1.42 | 6.40 (4.87; 6.63; 6.40) | 30.66 | 1,057, 104 |
+
+**Lethe's runs differ widely.** They made 2.8, 2.9 and 7.7 disk reads a turn, and wrote 30, 50 and 127 KB. Five seconds are too short to average out compactions,
+which are the likely cause.
+
+The largest node's memory peaked at 123 MiB, which is 86% of its `--memory-mb`. KB are the whole device's.
+
+### One node's puts
+
+At commit `5f0b3bc8`, on a like machine, a lone node had 12 shards, 4,096 MB and 8 cores. Four processes on other cores each ran
+`lethe bench --lists 0 --gets 0 --records 1 --owners 2500 --concurrency 700 --duration 8s`. The two builds alternated.
+
+| Commit | Puts a second (each run) | Cores used |
+|---|---|---|
+| `5f0b3bc8` | **93,761** (76,197; 93,761; 108,412) | 3.8 to 4.2 |
+| Store version 4 (`6314015`), each run the better of `--concurrency` 250 and 700 | **29,631** (26,978; 29,631; 34,617) | 1.7 |
+
+The slowest run of `5f0b3bc8` is 2.2 times the fastest of `6314015`.
+
+### Not measured at this version
+
+Mass expiry, a restart, search, TLS and an idle node were last measured with `compare` [at store version 3](#store-version-3).
