@@ -24,6 +24,7 @@ import (
 const (
 	customerRate     = 300 // turns a second, of 30,000
 	customerRows     = 120e6
+	customerRowBytes = 505
 	customerReplicas = 270                       // on each node
 	turnsPerErase    = 30_000 * 86_400 / 200_000 // of an owner
 	rekeyedOneIn     = 24
@@ -112,7 +113,8 @@ func measureDay(ctx context.Context, t *trial) error {
 	}
 	account := []entry{{name: "turns and expiry", perTurn: quiet.perTurn(), readP99: quiet.Read.P99}}
 	if quiet != ordinary {
-		account = append(account, entry{name: "digests", perTurn: ordinary.perTurn().plus(-1, quiet.perTurn()), readP99: ordinary.Read.P99})
+		hourly := ordinary.perTurn().plus(-1, quiet.perTurn())
+		account = append(account, entry{name: "digests", perTurn: cost{}.plus(customerDigests, hourly), readP99: ordinary.Read.P99})
 	}
 	unmet := ordinary.Unmet
 	for _, c := range t.chores(store) {

@@ -13,9 +13,13 @@ import (
 
 // These are the nodes' defaults, which a day cannot wait to see.
 const (
-	digestsPerDay = 24
-	purgesPerDay  = 2.5 // each node's come every 8 to 11.5 hours
+	digestsPerDay = 24     // on a small node, such as these
+	digestBytes   = 7200e6 // the most that a node hashes in an hour
+	purgesPerDay  = 2.5    // each node's come every 8 to 11.5 hours
 )
+
+// customerDigests is the share of those digests that the customer's larger nodes make.
+const customerDigests = digestBytes / (customerRows * customerRowBytes)
 
 func (t *trial) digestEvery() time.Duration { return t.shape.lifetime() / digestsPerDay }
 
