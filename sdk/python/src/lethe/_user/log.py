@@ -91,7 +91,7 @@ class Log:
     def append(self, messages: Sequence[Any]) -> Plan[None]:
         if not messages:
             return
-        for rest in _race():
+        for rest in race():
             if rest:
                 yield rest
             if self.head is None:
@@ -102,7 +102,7 @@ class Log:
             self.head = None
 
     def pop(self) -> Plan[Any]:
-        for rest in _race():
+        for rest in race():
             if rest:
                 yield rest
             if not (latest := (yield from self.read(1, lambda view: view.messages))):
@@ -152,7 +152,7 @@ def _number(limit: int | None) -> int:
     return ALL if limit is None else limit
 
 
-def _race() -> Iterator[float]:
+def race() -> Iterator[float]:
     """Gives the rest before each try, to spread out the writers that keep finding the head replaced."""
     deadline, longest = elapsed() + _PATIENCE, 0.02
     yield from (0, 0)  # the first loss is most often to a write of long ago

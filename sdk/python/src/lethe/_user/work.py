@@ -26,6 +26,13 @@ T = TypeVar("T")
 _PATIENCE = 10.0  # seconds
 
 
+def lifetime_of(ttl: float | timedelta | None, keep_until_erased: bool) -> dict[str, Any]:
+    """Checks that of an adapter, which would otherwise fail only after its first model's call."""
+    if (ttl is None) != keep_until_erased:
+        raise ValueError("give a lifetime: either ttl, in seconds, or keep_until_erased=True")
+    return {"ttl": ttl, "keep_until_erased": keep_until_erased}
+
+
 class _Lineage(Guard):
     """Lists only the reads of derived memories, whose changed copies must keep their sources. Held has the rest."""
 

@@ -1,0 +1,173 @@
+"""ADK's long-term memory: a record for each event that has text, derived from that event's."""
+
+import uuid
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from datetime import datetime, timedelta
+from typing import Any
+
+from google.adk.errors.session_not_found_error import SessionNotFoundError
+from google.adk.events import Event
+from google.adk.events._rewind_events import get_active_events
+from google.adk.memory import BaseMemoryService
+from google.adk.memory.base_memory_service import SearchMemoryResponse
+from google.adk.memory.memory_entry import MemoryEntry
+from google.adk.sessions import Session
+from google.adk.sessions.base_session_service import GetSessionConfig
+from google.genai import types
+
+from .._errors import NotFoundError, OwnerClosedError, RevisionMismatchError, StaleEpochError
+from .._guard.notes import Labels
+from .._json import Json
+from .._operations import EraseKey, Put, Search
+from .._session import Plan
+from .._user.layout import HEAD
+from .._user.log import race
+from .._user.work import Work, lifetime_of
+from . import _state
+from ._progress import Progress
+from ._sessions import LetheSessionService
+from ._visits import Visit, as_stale, current, stale
+
+_AT_ONCE = 12  # memories in a batch, which may have 8 MiB
+_MOST_CHARACTERS = 100_000  # of an event's memory, so that it fits in a record
+
+
+class LetheMemoryService(BaseMemoryService):
+    """Keeps memories beside a LetheSessionService's sessions, for ttl seconds each, and searches their text.
+
+    A memory outlives its session's expiry, but is erased with that session or its event.
+    """
+
+    def __init__(
+        self, sessions: LetheSessionService, *, ttl: float | timedelta | None = None, keep_until_erased: bool = False
+    ) -> None:
+        self._sessions, self._lifetime = sessions, lifetime_of(ttl, keep_until_erased)
+
+    async def add_session_to_memory(self, session: Session) -> None:
+        await self._remember(await self._sessions._visit_of(session), session.user_id, session.events, {})
+
+    async def add_events_to_memory(
+        self,
+        *,
+        app_name: str,
+        user_id: str,
+        events: Sequence[Event],
+        session_id: str | None = None,
+        custom_metadata: Mapping[str, object] | None = None,
+    ) -> None:
+        metadata = dict(custom_metadata or {})
+        if not session_id:
+            entries = [entry for event in get_active_events([*events]) if (entry := _entry_of(event, metadata))]
+            return await self.add_memory(app_name=app_name, user_id=user_id, memories=entries)
+        visit = self._current(app_name, user_id)
+        if visit is None or visit.log.id != session_id or visit.created is None:
+            visit = self._sessions._visit(app_name, user_id, session_id)
+            await self._stored_events(visit, user_id)
+            if any(event.id not in visit.keys for event in events):  # no guard shows that they were not erased
+                raise stale()
+        await self._remember(visit, user_id, events, metadata)
+
+    async def add_memory(
+        self,
+        *,
+        app_name: str,
+        user_id: str,
+        memories: Sequence[MemoryEntry],
+        custom_metadata: Mapping[str, object] | None = None,
+    ) -> None:
+        work = self._work(app_name, user_id)
+        shared = dict(custom_metadata or {})
+        entries = [each.model_copy(update={"custom_metadata": shared | each.custom_metadata}) for each in memories]
+        puts = [self._put(app_name, entry) for entry in entries]
+        with as_stale(StaleEpochError, OwnerClosedError):
+            for at in range(0, len(puts), _AT_ONCE):
+                await work.arun(work.batch(puts[at : at + _AT_ONCE]), writes=True)
+
+    async def search_memory(self, *, app_name: str, user_id: str, query: str) -> SearchMemoryResponse:
+        if not query.strip():
+            return SearchMemoryResponse()
+        work = self._work(app_name, user_id)
+        [page] = await work.arun(work.batch([Search(_memories(app_name), query=query)]), writes=False)
+        return SearchMemoryResponse(memories=[_entry_in(each.key, each.value) for each in page])
+
+    async def delete_memory(self, *, app_name: str, user_id: str, memory_id: str | None = None) -> None:
+        if memory_id:
+            work = self._work(app_name, user_id)
+            await work.arun(work.batch([EraseKey(_memories(app_name), memory_id)]), writes=True)
+
+    def _current(self, app_name: str, user_id: str) -> Visit | None:
+        visit = current.get()
+        return visit if visit and self._sessions._is_for(visit, app_name, user_id) else None
+
+    def _work(self, app_name: str, user_id: str) -> Work:
+        """That of the turn which calls, so that what it recalls is under its session's guard."""
+        visit = self._current(app_name, user_id)
+        return visit.log.work if visit else self._sessions._work(app_name, user_id)
+
+    def _put(self, app_name: str, entry: MemoryEntry, **options: Any) -> Put:
+        return Put(_memories(app_name), entry.id or str(uuid.uuid4()), _value_of(entry), **self._lifetime, **options)
+
+    async def _stored_events(self, visit: Visit, user_id: str) -> list[Event]:
+        if not (stored := await self._sessions._read(visit, user_id, GetSessionConfig())):
+            raise SessionNotFoundError(f"there is no session {visit.log.id}")
+        return stored.events
+
+    async def _remember(self, visit: Visit, user_id: str, events: Sequence[Event], metadata: Json) -> None:
+        """Saves those of the events that rewinds have left, and erases the memories of all that they took back."""
+        history = [*events]
+        if any(event.actions.rewind_before_invocation_id for event in events):
+            history = await self._stored_events(visit, user_id)
+            history += (event for event in events if event.id not in visit.keys)
+        active = {event.id for event in get_active_events(history)}
+        changes: dict[str, MemoryEntry | None] = {event.id: None for event in history if event.id not in active}
+        changes |= {each.id: entry for each in events if each.id in active and (entry := _entry_of(each, metadata))}
+        with as_stale(StaleEpochError, OwnerClosedError, NotFoundError):
+            await visit.log.work.arun(self._apply(visit, changes), writes=True)
+
+    def _apply(self, visit: Visit, changes: dict[str, MemoryEntry | None]) -> Plan[None]:
+        for rest in race():
+            if rest:
+                yield rest
+            progress = yield from Progress.read(visit)
+            due = [(id, entry) for id, entry in changes.items() if not progress.has(id, is_rewound=entry is None)]
+            with suppress(RevisionMismatchError):
+                for at in range(0, len(due), _AT_ONCE):
+                    ops = [self._operation(visit, *change) for change in due[at : at + _AT_ONCE]]
+                    yield from progress.save_with(ops, self._lifetime)
+                return
+
+    def _operation(self, visit: Visit, id: str, entry: MemoryEntry | None) -> Put | EraseKey:
+        if entry is None:
+            return EraseKey(_memories(visit.app_name), id)
+        return self._put(visit.app_name, entry, derived_from=[(visit.log.namespace, visit.keys.get(id, HEAD))])
+
+
+def _memories(app_name: str) -> Labels:
+    return *_state.root(app_name), "memories"
+
+
+def _entry_of(event: Event, metadata: Json) -> MemoryEntry | None:
+    content = event.content or types.Content()
+    parts = [part for part in content.parts or () if not part.thought and not part.inline_data]
+    if not (text := " ".join(part.text for part in parts if part.text)):
+        return None
+    if sum(len(part.model_dump_json(exclude_none=True)) for part in parts) > _MOST_CHARACTERS:
+        parts = [types.Part(text=text[:_MOST_CHARACTERS])]
+    content, time = types.Content(role=content.role, parts=parts), datetime.fromtimestamp(event.timestamp).isoformat()
+    return MemoryEntry(id=event.id, content=content, author=event.author, timestamp=time, custom_metadata=metadata)
+
+
+def _value_of(entry: MemoryEntry) -> Json:
+    """A search reads a value's strings, but not the names of its fields. So "user" finds no memory by its role."""
+    value = entry.model_dump(mode="json", exclude_none=True, exclude={"id"})
+    about = {"role": value["content"].pop("role", None)} | {
+        name: value.pop(name, None) for name in ("author", "timestamp")
+    }
+    return value | {name: {text: None} for name, text in about.items() if text is not None}
+
+
+def _entry_in(key: str, value: Json) -> MemoryEntry:
+    role, author, timestamp = (next(iter(value.get(name, ())), None) for name in ("role", "author", "timestamp"))
+    fields = {"id": key, "content": value["content"] | {"role": role}, "author": author, "timestamp": timestamp}
+    return MemoryEntry.model_validate(value | fields)

@@ -1,0 +1,75 @@
+"""ADK's state. Each key is a record, so that sessions which share it need no lock."""
+
+from collections.abc import Iterable
+
+from google.adk.events import EventActions
+from google.adk.sessions import State
+
+from .._errors import TooLargeError
+from .._guard.notes import Labels
+from .._json import Json, encode
+from .._operations import Get, List, Put
+from .._results import Memory
+from .._session import Plan, Session
+from .._user.layout import HEAD
+from .._user.log import Log
+from .._user.reading import Wanted, read_whole
+
+_PREFIX = "-state:"  # below the events' keys, as the head is
+_MAX_VALUE = 1 << 20
+
+
+def root(app_name: str) -> Labels:
+    return "adk", app_name
+
+
+def shared(app_name: str) -> Labels:
+    """Has the "user:" state in a user's owner, and the "app:" state in an app's."""
+    return *root(app_name), "state"
+
+
+def own(thread: Labels) -> Labels:
+    return *thread, "state"
+
+
+def lasting(delta: Json) -> Json:
+    return {key: value for key, value in delta.items() if not key.startswith(State.TEMP_PREFIX)}
+
+
+def as_json(state: Json) -> Json:
+    """As ADK writes the state of an event."""
+    delta: Json = EventActions(state_delta=lasting(state)).model_dump(mode="json")["state_delta"]
+    return delta
+
+
+def in_records(records: Iterable[Memory]) -> Json:
+    return {each.key.removeprefix(_PREFIX): each.value["value"] for each in records if each.key.startswith(_PREFIX)}
+
+
+def read_shared(client: Session, owner: str, app_name: str) -> Plan[Json]:
+    namespace = shared(app_name)
+    get, wanted = Get(namespace, HEAD), Wanted(List(namespace))
+    return read_whole(client, owner, get, [wanted], lambda snapshot: in_records(snapshot.lists[0]))
+
+
+def puts_of_user(log: Log, app_name: str, delta: Json) -> list[Put]:
+    """The first renews the "user:" state, which so lives as long as the user's last session."""
+    users = shared(app_name)
+    puts = [Put(users, HEAD, {}, expires_with=users, index=False)]
+    for key, value in delta.items():
+        record = _PREFIX + key, {"value": value}
+        if key.startswith(State.USER_PREFIX):
+            puts.append(Put(users, *record, expires_with=users, index=False))
+        elif not key.startswith(State.APP_PREFIX):
+            puts.append(log.put(own(log.namespace), *record))
+        elif len(encode(record[1])) > _MAX_VALUE:  # the store would refuse it only after the events are saved
+            raise TooLargeError(f"the state's {key!r} has over 1 MiB as JSON; keep it as an artifact")
+    return puts
+
+
+def puts_of_app(app_name: str, delta: Json) -> list[Put]:
+    return [
+        Put(shared(app_name), _PREFIX + key, {"value": value}, keep_until_erased=True, index=False)
+        for key, value in delta.items()
+        if key.startswith(State.APP_PREFIX)
+    ]
