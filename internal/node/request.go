@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/store/shard/query"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -141,7 +142,8 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 		}
 		return memory.Errorf(memory.InvalidRequest, "the request is malformed, or has more than %d operations", wire.MaxOps)
 	}
-	if req.needs = req.Needs(); req.Validity <= 0 {
+	req.needs = max(req.Needs(), query.Needs(req.Ops))
+	if req.Validity <= 0 {
 		req.Validity = wire.DefaultValidity
 	}
 	req.Validity = min(req.Validity, wire.MaxValidity)

@@ -17,17 +17,24 @@ const (
 	maxConditions = 256
 	maxChoices    = 20_000 // in a list for $in or $nin
 	maxPathBytes  = 1024   // of a field that is spelled as nested objects, since each condition has a copy
-	operators     = "$eq, $ne, $gt, $gte, $lt, $lte, $in and $nin"
+	operators     = "$eq, $ne, $gt, $gte, $lt, $lte, $in, $nin, $exists, $contains and $icontains"
 )
 
 // A Filter is conditions on the fields of a value, all of which must hold.
 //
 // Values of different JSON types are unequal and have no order, and a missing
 // field equals nothing, not even null. So $ne and $nin hold for both, and no
-// other operator does.
+// other comparison does.
 type Filter struct {
 	dialect
+	*tally
 	conditions []condition
+}
+
+// A tally is of a whole filter, with those that are nested in it.
+type tally struct {
+	count int            // of conditions, and of nested filters
+	needs memory.Version // zero if every store floor has its operators
 }
 
 // A dialect is the filter language of a store version.
@@ -38,10 +45,12 @@ type dialect struct {
 }
 
 // A condition holds if a field at its path passes the test or, when negated, if none does.
+// With alternatives, it asks instead whether the value matches any of those.
 type condition struct {
-	path    string
-	passes  test
-	negated bool
+	path         string
+	passes       test
+	alternatives []*Filter
+	negated      bool
 }
 
 type test func(field gjson.Result) bool
@@ -70,22 +79,38 @@ func (d dialect) parse(text []byte) (*Filter, *memory.Error) {
 	if !root.IsObject() {
 		return nil, invalid(`filter must be an object such as {"kind": "fact", "score": {"$gte": 3}}`)
 	}
-	f := &Filter{dialect: d}
-	for field, wanted := range root.fields {
-		switch {
-		case strings.HasPrefix(field, "$"):
-			return nil, invalid("filter has the operator %q in place of a field; each field takes a literal or %s, and all must hold", field, operators)
-		case hasHugeExponent(wanted):
-			return nil, invalid("filter on %q has a number with an exponent beyond %d", field, maxExponent)
-		}
-		if err := f.add([]byte(field), wanted); err != nil {
-			return nil, err
-		}
-	}
-	if len(f.conditions) == 0 {
-		return nil, nil
+	f := &Filter{dialect: d, tally: new(tally)}
+	if err := f.addAll(root); err != nil || len(f.conditions) == 0 {
+		return nil, err
 	}
 	return f, nil
+}
+
+// Needs returns the store floor that the filter's operators take, or zero if every floor has them.
+func (f *Filter) Needs() memory.Version {
+	if f == nil {
+		return 0
+	}
+	return f.needs
+}
+
+func (f *Filter) addAll(object outline) (err *memory.Error) {
+	for field, wanted := range object.fields {
+		switch {
+		case (field == "$or" || field == "$not") && !f.verbatim:
+			err = f.addConnective(field, wanted)
+		case strings.HasPrefix(field, "$"):
+			err = invalid("filter has the operator %q in place of a field; each field takes a literal or %s, and all must hold", field, operators)
+		case hasHugeExponent(wanted):
+			err = invalid("filter on %q has a number with an exponent beyond %d", field, maxExponent)
+		default:
+			err = f.add([]byte(field), wanted)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // add takes the conditions on a field. Those inside it append to the path in place.
@@ -147,9 +172,16 @@ func (f *Filter) addOperator(path, operator string, operand outline) *memory.Err
 		}
 		c.passes = f.beyond(operand.Result, strings.HasPrefix(operator, "$gt"), strings.HasSuffix(operator, "e"))
 	default:
-		return invalid("filter on %q: unknown operator %q; the operators are %s", path, operator, operators)
+		if err := f.setWideTest(&c, operator, operand); err != nil {
+			return err
+		}
 	}
-	if f.conditions = append(f.conditions, c); len(f.conditions) > maxConditions {
+	f.conditions = append(f.conditions, c)
+	return f.countOne()
+}
+
+func (t *tally) countOne() *memory.Error {
+	if t.count++; t.count > maxConditions {
 		return memory.Errorf(memory.TooLarge, "filter has more than %d conditions; use $in for a list of values", maxConditions)
 	}
 	return nil
@@ -210,9 +242,18 @@ func (f *Filter) MatchAt(pace Pace, value []byte) bool {
 	if f == nil {
 		return true
 	}
-	root := gjson.Parse(unsafe.String(unsafe.SliceData(value), len(value)))
+	return f.matches(pace, gjson.Parse(unsafe.String(unsafe.SliceData(value), len(value))))
+}
+
+func (f *Filter) matches(pace Pace, root gjson.Result) bool {
 	for _, c := range f.conditions {
-		if f.anyAt(pace, root, c.path, c.passes) == c.negated {
+		var found bool
+		if c.passes != nil {
+			found = f.anyAt(pace, root, c.path, c.passes)
+		} else {
+			found = slices.ContainsFunc(c.alternatives, func(each *Filter) bool { return each.matches(pace, root) })
+		}
+		if found == c.negated {
 			return false
 		}
 	}

@@ -47,6 +47,15 @@ var filterCases = []struct {
 	{`{"a*#":1}`, []string{`{"a*#":1}`}, []string{`{"ab#":1}`}},
 	{`{"a":{"x":1,"y":["p","q"]}}`, []string{`{"a":{"y":["p","q"],"x":1.0}}`}, []string{`{"a":{"x":1,"y":["q","p"]}}`, `{"a":{"x":1,"y":["pq"]}}`, `{"a":{"x":1,"y":["p","q"],"z":0}}`}},
 	{`{"a":{"$eq":{"$ref":1}}}`, []string{`{"a":{"$ref":1}}`}, []string{`{"a":{}}`}},
+	{`{"$or":[{"a":1,"b":1},{"c":{"$gt":1}}],"d":1}`, []string{`{"a":1,"b":1,"d":1}`, `{"c":2,"d":1}`}, []string{`{"a":1,"d":1}`, `{"c":2}`, `1`}},
+	{`{"$not":{"a":1,"b":1}}`, []string{`{"a":1}`, `{}`, `1`}, []string{`{"a":1,"b":1}`}},
+	{`{"\u0024not":{"$or":[{"a":1},{"$not":{"b":1}}]}}`, []string{`{"b":1}`}, []string{`{"a":1,"b":1}`, `{}`}},
+	{`{"$or":[{}],"a":{"$eq":{"$or":1}}}`, []string{`{"a":{"$or":1}}`}, []string{`{}`}},
+	{`{"$not":{}}`, nil, []string{`{}`, `1`}},
+	{`{"a":{"b":{"$exists":true}},"c":{"$exists":false}}`, []string{`{"a":{"b":null}}`, `{"a.b":false}`}, []string{`{"a":{}}`, `{"a":{"b":1},"c":null}`}},
+	{`{"s":{"$contains":"é 1"}}`, []string{`{"s":"caf\u00e9 12"}`, `{"s":[1,"é 1"]}`}, []string{`{"s":"É 1"}`, `{"s":{"é 1":"é 1"}}`, `{}`}},
+	{`{"s":{"$contains":"1"}}`, []string{`{"s":"1"}`}, []string{`{"s":1}`, `{"s":[["1"]]}`}},
+	{`{"s":{"$icontains":"οδός"}}`, []string{`{"s":"Η ΟΔΌΣ"}`}, []string{`{"s":"οδος"}`}},
 }
 
 func TestFilter(t *testing.T) {
@@ -65,11 +74,19 @@ func TestFilter(t *testing.T) {
 
 func TestFilterErrorsNameTheCause(t *testing.T) {
 	for text, cause := range map[string]string{
-		`{"a":`:                                        "not valid JSON",
-		`[1]`:                                          "must be an object",
-		`{"a":{"$regex":"x"}}`:                         `unknown operator "$regex"; the operators are $eq`,
-		`{"a":{"$gt":1,"b":2}}`:                        `unknown operator "b"`,
-		`{"$or":[]}`:                                   `"$or" in place of a field`,
+		`{"a":`:                     "not valid JSON",
+		`[1]`:                       "must be an object",
+		`{"a":{"$regex":"x"}}`:      `unknown operator "$regex"; the operators are $eq`,
+		`{"a":{"$gt":1,"b":2}}`:     `unknown operator "b"`,
+		`{"$and":[]}`:               `"$and" in place of a field`,
+		`{"$or":[]}`:                "one or more filters",
+		`{"$or":{"a":{}}}`:          "one or more filters",
+		`{"$not":[{"a":1}]}`:        "$not one filter",
+		`{"$or":[{"a":{"lte":3}}]}`: "without its $",
+		`{"a":{"$exists":1}}`:       "takes true or false",
+		`{"a":{"$contains":1}}`:     "takes a string",
+		`{"$or":[{}` + strings.Repeat(`,{}`, 256) + `]}`:           "more than 256 conditions",
+		`{"$or":[{}` + strings.Repeat(`,{"a":1,"b":1}`, 86) + `]}`: "more than 256 conditions",
 		`{"price":{"lte":3}}`:                          "without its $",
 		`{"a":{"price":{"GTE":1,"LT":3}}}`:             "without its $",
 		`{"a":{"b":{"$gt":1},"c":{"in":[1]}}}`:         `"a.c" has an operator without its $`,
@@ -156,7 +173,18 @@ func members(object []byte, visit func(name string, value json.RawMessage)) {
 // naiveMatch is the filter language on encoding/json and math/big.
 func naiveMatch(filter []byte, value any) bool {
 	all := true
-	members(filter, func(path string, wanted json.RawMessage) { all = all && meets(value, path, wanted) })
+	members(filter, func(path string, wanted json.RawMessage) {
+		switch path {
+		case "$not":
+			all = all && !naiveMatch(wanted, value)
+		case "$or":
+			var alternatives []json.RawMessage
+			_ = json.Unmarshal(wanted, &alternatives)
+			all = all && slices.ContainsFunc(alternatives, func(each json.RawMessage) bool { return naiveMatch(each, value) })
+		default:
+			all = all && meets(value, path, wanted)
+		}
+	})
 	return all
 }
 
@@ -197,12 +225,26 @@ func holds(fields []any, operator string, operand any) bool {
 	if opposite, ok := map[string]string{"$ne": "$eq", "$nin": "$in"}[operator]; ok {
 		return !holds(fields, opposite, operand)
 	}
+	if operator == "$exists" {
+		return len(fields) > 0 == operand
+	}
+	contains := func(field any) bool {
+		text, isText := field.(string)
+		part, _ := operand.(string)
+		if operator == "$icontains" {
+			text, part = strings.ToLower(strings.ToUpper(text)), strings.ToLower(strings.ToUpper(part))
+		}
+		return isText && strings.Contains(text, part)
+	}
 	choices, _ := operand.([]any)
 	chosen := func(field any) bool {
 		return slices.ContainsFunc(choices, func(choice any) bool { return equal(field, choice) })
 	}
 	return slices.ContainsFunc(fields, func(field any) bool {
 		list, _ := field.([]any)
+		if strings.HasSuffix(operator, "contains") {
+			return contains(field) || slices.ContainsFunc(list, contains)
+		}
 		sign, ordered := order(field, operand)
 		return map[string]bool{
 			"$eq": equal(field, operand), "$in": chosen(field) || slices.ContainsFunc(list, chosen),

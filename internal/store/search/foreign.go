@@ -21,7 +21,7 @@ func checkLiteral(path []byte, literal outline) *memory.Error {
 	const escape = `to match this very value, write {"$eq": ...} around it`
 	switch {
 	case isConnective(path, literal):
-		return invalid("filter has %q, but all of its conditions must hold; use $in for alternatives and $ne or $nin to exclude, or, %s", path, escape)
+		return invalid("filter has %q, but all of its conditions must hold; use $in for alternatives and $ne or $nin to exclude, or $or and $not for whole filters, or, %s", path, escape)
 	case literal.holdsOperator():
 		return invalid("filter on %q has an operator inside a list; use $in to find a member, or, %s", path, escape)
 	case literal.anywhere(hasOnlyBareOperators):

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -214,12 +215,17 @@ func (j *judge) checkFence(call *Call) {
 
 // checkNeedsFloor holds a get of the last erase to the store floor. No other call may be refused for that.
 func (j *judge) checkNeedsFloor(call *Call) {
-	needs6 := slices.ContainsFunc(call.Ops, func(op Op) bool { return op.ErasedWithin > 0 })
+	var needs memory.Version
+	if slices.ContainsFunc(call.Ops, func(op Op) bool { return strings.Contains(op.Filter, `"$or"`) }) {
+		needs = memory.WideFilters
+	} else if slices.ContainsFunc(call.Ops, func(op Op) bool { return op.ErasedWithin > 0 }) {
+		needs = memory.WholeVersion
+	}
 	switch {
-	case needs6 && call.Err == "" && call.End < j.storeFloors.asked(memory.WholeVersion):
+	case needs > 0 && call.Err == "" && call.End < j.storeFloors.asked(needs):
 		j.violate(call.End, []Promise{Fenced}, "a call was served below the store floor that allows it").cite(call)
 	case call.Err != memory.NeedsFloor:
-	case needs6 && call.Start <= j.storeFloors.raised(memory.WholeVersion):
+	case needs > 0 && call.Start <= j.storeFloors.raised(needs):
 		j.excused[call] = true
 		j.test(Fenced, NeededFloor)
 	default:

@@ -86,12 +86,21 @@ func (w *write) render(from, to *layout) *rendering {
 	return &w.renderings[i]
 }
 
-// passes reports whether a value has each of the filter's fields, with an equal literal.
+// passes reports whether a value has each of the filter's fields, with an equal literal. It knows $or, $not and $exists too.
 func passes(filter, value string) bool {
 	all := true
 	gjson.Parse(filter).ForEach(func(field, want gjson.Result) bool {
 		got := gjson.Get(value, field.Str)
-		all = got.Exists() && got.Type == want.Type && got.Str == want.Str && got.Num == want.Num
+		switch {
+		case field.Str == "$or":
+			all = slices.ContainsFunc(want.Array(), func(each gjson.Result) bool { return passes(each.Raw, value) })
+		case field.Str == "$not":
+			all = !passes(want.Raw, value)
+		case want.IsObject():
+			all = got.Exists() == want.Get("$exists").Bool()
+		default:
+			all = got.Exists() && got.Type == want.Type && got.Str == want.Str && got.Num == want.Num
+		}
 		return all
 	})
 	return all

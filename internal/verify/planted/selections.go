@@ -10,6 +10,18 @@ var selectionBugs = []bug{
 		test:    test{"store/search", "TestFilterErrorsNameTheCause"},
 	},
 	{
+		name: "or-takes-its-first", promise: check.Linearizable,
+		mistake: "A filter's $or takes only its first alternative.",
+		edits:   []edit{{"store/search/filter.go", `slices.ContainsFunc(c.alternatives,`, `slices.ContainsFunc(c.alternatives[:1],`}},
+		test:    test{"store/search", "TestFilter"},
+	},
+	{
+		name: "wide-filter-before-its-floor", promise: check.Fenced,
+		mistake: "A filter with $or is taken while a node of the version before may still get its repeat or its next page.",
+		edits:   []edit{{"node/request.go", `query.Needs(req.Ops))`, `query.Needs(nil))`}},
+		test:    test{"node", "TestAWideFilterNeedsItsFloor"},
+	},
+	{
 		name: "times-compare-as-bytes", promise: check.Linearizable,
 		mistake: "A filter orders times in different zones by their text.",
 		edits:   []edit{{"store/search/compare.go", `if isTime {`, `if isTime && false {`}},

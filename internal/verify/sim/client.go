@@ -115,6 +115,7 @@ func (w *world) newApp(version memory.Version, gateway *client) *app {
 	a.Process = w.records.Process(w.newName("app"), version)
 	a.Derives, a.Renews, a.Guards = true, true, a.client.versions.Store >= memory.PlainVersion
 	a.AsksErases = a.client.versions.Store >= memory.WholeVersion
+	a.WideFilters = a.client.versions.Store >= memory.WideFilters
 	w.tracef(a.Name, "starts at version %d on %s", version, a.client.name)
 	return a
 }

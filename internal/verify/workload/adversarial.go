@@ -128,7 +128,7 @@ func (p *Process) op(kind wire.OpKind, record Record, name alias, now check.Time
 	case wire.List, wire.Search:
 		op.Namespace, op.Limit = p.scope(name), [...]int{2, 5, 100}[p.rng.IntN(3)]
 		if p.oneIn(5) {
-			op.Filter = fmt.Appendf(nil, `{"%s%s":%d}`, rankField, name.fields, p.rng.IntN(ranks))
+			op.Filter = p.filter(rankField+name.fields, p.rng.IntN(ranks))
 		}
 		if kind == wire.Search {
 			op.Embedding = p.embedding(record)
@@ -176,4 +176,12 @@ func (p *Process) condition(op *wire.Op, name alias) {
 	if p.oneIn(10) {
 		op.IfEpoch = new(p.epochs[name.Owner])
 	}
+}
+
+// filter selects one rank. A wide one selects all others, and the values that have the field under another name.
+func (p *Process) filter(field string, rank int) []byte {
+	if p.WideFilters && rank%2 == 0 {
+		return fmt.Appendf(nil, `{"$or":[{%[1]q:{"$exists":false}},{"$not":{%[1]q:%[2]d}}]}`, field, rank)
+	}
+	return fmt.Appendf(nil, `{%q:%d}`, field, rank)
 }

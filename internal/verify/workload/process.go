@@ -47,7 +47,8 @@ type Process struct {
 	Renews  bool           // some of its reads renew and some of its puts revise
 	Guards  bool           // some of its writes have a guard and some of its lists an order, which take store version 5
 
-	AsksErases bool // some of its gets ask for the last erase, which takes store version 6
+	AsksErases  bool // some of its gets ask for the last erase, which takes store version 6
+	WideFilters bool // some of its filters have $or, $not and $exists, which take store version 7
 
 	world *World
 	rng   *rand.Rand

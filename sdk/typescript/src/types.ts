@@ -28,7 +28,7 @@ export interface CallOptions {
 
 export type Namespace = readonly string[];
 export type Embedding = readonly number[] | Float32Array | Float64Array;
-/** Maps fields of the value, `a.b` for nested ones, to a literal or to `$eq`, `$ne`, `$gt`, `$gte`, `$lt`, `$lte`, `$in`, `$nin`. */
+/** Maps fields of the value, `a.b` for nested ones, to a literal or to operators such as `$gt`. It may have `$or` and `$not`. */
 export type Filter = Readonly<Record<string, unknown>>;
 
 export interface Owned {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -329,6 +330,17 @@ func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 		binary.BigEndian.PutUint32(result.Cursor, last+1)
 	}
 	return nil
+}
+
+// Needs returns the store floor that the operators of some filters take. A filter that Check refuses takes none.
+func Needs(ops []wire.Op) (needs memory.Version) {
+	for i := range ops {
+		if bytes.ContainsAny(ops[i].Filter, `$\`) { // which spares the plain ones a parse
+			filter, _ := search.ParseFilter(ops[i].Filter)
+			needs = max(needs, filter.Needs())
+		}
+	}
+	return needs
 }
 
 // Check refuses a filter or a cursor that is wrong whatever the shard holds.
