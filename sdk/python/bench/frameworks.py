@@ -13,6 +13,7 @@ import collections
 import contextlib
 import os
 import random
+import runpy
 import signal
 import socket
 import statistics
@@ -21,10 +22,14 @@ import subprocess
 import tempfile
 import time
 import uuid
+from functools import partial
+from pathlib import Path
 
-from lethe import AsyncLethe
+from lethe import AsyncLethe, Lethe
 
 os.environ["OPENAI_AGENTS_DISABLE_TRACING"] = "1"
+os.environ["MEM0_TELEMETRY"] = "False"
+os.environ["MEM0_DIR"] = tempfile.gettempdir()
 
 NOBODY = 65534  # PostgreSQL does not run as root
 
@@ -170,7 +175,38 @@ async def adk(stack, endpoint, url, answer):
     return on(LetheSessionService(lethe, ttl=3600)), on(database), on(Listed())
 
 
-FRAMEWORKS = {each.__name__: each for each in (openai_agents, adk)}
+async def mem0(stack, endpoint, url, answer):
+    """A turn is a search and an add. On PostgreSQL, mem0 still keeps its history in a local SQLite file."""
+    import psycopg
+    from mem0 import Memory
+
+    example = runpy.run_path(Path(__file__).parents[1] / "examples/frameworks/with_mem0.py")
+    lethe, scripted = stack.enter_context(Lethe(endpoint)), example["Scripted"]()
+    options = {
+        "connection_string": url,
+        "embedding_model_dims": 384,
+        "hnsw": False,
+    }  # an index would lose a user's rows
+    file = stack.enter_context(tempfile.TemporaryDirectory()) + "/history.db"
+    stores = {"vector_store": {"provider": "pgvector", "config": options}, "history_db_path": file}
+    ours, theirs = example["LetheMemory"].from_config(example["CONFIG"]), Memory.from_config(example["CONFIG"] | stores)
+    ours.llm = ours.embedding_model = theirs.llm = theirs.embedding_model = scripted
+    theirs.get_all(filters={"user_id": "nobody"})  # which makes its table
+    with psycopg.connect(url) as connection:
+        connection.execute("create index on mem0 ((payload->>'user_id'))")
+    counts = collections.Counter()
+
+    async def turn(memory, user, text):
+        scripted.facts, key = [f"Fact: {answer()}"], (user, memory is theirs)
+        found = memory.search(f"Fact: {text}", filters={"user_id": user}, threshold=0, top_k=5)["results"]
+        assert len(found) == min(counts[key], 5)
+        counts[key] += len(memory.add(text, user_id=user)["results"])
+        return 2 * counts[key] - 1
+
+    return lambda user, text: turn(ours.of(lethe.user(user, ttl=3600)), user, text), partial(turn, theirs)
+
+
+FRAMEWORKS = {each.__name__: each for each in (openai_agents, adk, mem0)}
 
 
 async def measure(framework, endpoint, url, flags):
@@ -189,12 +225,13 @@ async def measure(framework, endpoint, url, flags):
                 report(framework, *waits.values())
 
 
-def report(framework, ours, theirs, bare):
+def report(framework, ours, theirs, bare=None):
     def figures(waits):
         return f"{statistics.median(waits):.1f} ms (p99 {statistics.quantiles(waits, n=100)[-1]:.0f})"
 
-    ratio, bound = (statistics.median(each) / statistics.median(theirs) for each in (ours, bare))
-    print(f"{framework}: Lethe {figures(ours)}, PostgreSQL {figures(theirs)}, ratio {ratio:.2f}, no store {bound:.2f}")
+    ratio = statistics.median(ours) / statistics.median(theirs)
+    bound = f", no store {statistics.median(bare) / statistics.median(theirs):.2f}" if bare else ""
+    print(f"{framework}: Lethe {figures(ours)}, PostgreSQL {figures(theirs)}, ratio {ratio:.2f}{bound}")
 
 
 def main():

@@ -5,7 +5,7 @@ import copy
 import pickle
 
 import pytest
-from turns import SECRET, Model, example, run_adk
+from turns import SECRET, Model, example, mem0_memories, run_adk
 
 from lethe import AsyncLethe, InvalidRequestError, Lethe, StaleEpochError
 
@@ -273,3 +273,78 @@ def test_the_memory_tool_has_every_command(endpoint, owner):
         assert call("view", "/memories") == "19\t/memories/drink/a.md"
         call("delete", "/memories/drink")
         assert not lethe.list(owner)
+
+
+@pytest.fixture
+def mem0(other, owner):
+    """Gives a new Memory whose model extracts these facts."""
+
+    def make(*facts):
+        memories = copy.copy(mem0_memories())
+        memories.llm = example("mem0").Scripted(*facts)
+        return memories.of(other.user(owner, ttl=600), user_id="ana")
+
+    return make
+
+
+def texts(results):
+    return sorted(each["memory"] for each in results["results"])
+
+
+def test_mem0s_filters(mem0):
+    for text, metadata in {"tea": {"topic": "Food", "n": 1}, "run": {"topic": "health", "n": 2}, "cat": {}}.items():
+        mem0().add(f"likes {text}", user_id="ana", metadata=metadata, infer=False)
+    for wanted, filters in [
+        ("cat run tea", {}),
+        ("run tea", {"OR": [{"topic": "Food"}, {"n": {"gt": 1}}]}),
+        ("cat", {"NOT": [{"topic": "Food"}, {"n": 2}]}),
+        ("run tea", {"topic": "*"}),
+        ("run", {"topic": {"contains": "eal"}}),
+        ("tea", {"topic": {"icontains": "FOO"}}),
+        ("run", {"topic": ["health", "work"]}),
+        ("run", {"AND": [{"n": {"gte": 1}}, {"n": {"ne": 1}}]}),
+    ]:
+        expected, filters = [f"likes {each}" for each in wanted.split()], {"user_id": "ana", **filters}
+        assert texts(mem0().search("likes", filters=filters)) == expected, filters
+        assert texts(mem0().get_all(filters=filters)) == expected, filters
+
+
+def test_mem0s_delete_takes_a_memorys_history_messages_and_entities(mem0, other, owner, monkeypatch):
+    monkeypatch.setattr("mem0.memory.main.extract_entities_batch", lambda all: [[("NOUN", t.split()[-1])] for t in all])
+    mem0("Likes tea").add("I like tea", user_id="ana")
+    mem0("Buys tea").add("I buy tea", user_id="ana")
+    [added] = mem0(f"Has {SECRET}").add(f"I have {SECRET}", user_id="ana")["results"]
+    assert [len(each.value["linked_memory_ids"]) for each in other.list(owner, ["mem0", "entities"])] == [1, 2]
+    mem0().update(added["id"], metadata={"topic": "health"})
+    assert [each["event"] for each in mem0().history(added["id"])] == ["ADD", "UPDATE"]
+    assert mem0().get(added["id"])["metadata"] == {"topic": "health"}
+    memory = mem0("Is well")
+    memory.search(SECRET, filters={"user_id": "ana"})
+    memory.delete(added["id"])
+    memory.add("Hello", user_id="ana")
+    assert "I like tea" in memory.llm.prompt
+    assert SECRET not in memory.llm.prompt + stored(other, owner)
+
+
+def test_mem0_lists_and_deletes_many_at_once(mem0, other, owner):
+    memory = mem0(*(f"Fact {n}" for n in range(600)))
+    for run_id in "a", "b":
+        memory.add(f"Run {run_id}", user_id="ana", run_id=run_id)
+    assert len(memory.get_all(filters={"user_id": "ana"}, top_k=1100)["results"]) == 1100
+    memory.delete_all(user_id="ana", run_id="a")
+    assert len(memory.get_all(filters={"user_id": "ana"}, top_k=1100)["results"]) == 600
+    memory.add("More", user_id="ana", run_id="b")
+    memory.delete_all(user_id="ana")
+    assert not other.list(owner)
+    memory.add("Anew", user_id="ana", infer=False)
+
+
+def test_mem0_keeps_no_other_users_memory_with_this_one(mem0, other, owner):
+    for ids in {"user_id": "bo"}, {"agent_id": "planner"}:
+        with pytest.raises(ValueError, match="ana"):
+            mem0().add("Hello", infer=False, **ids)
+    with pytest.raises(ValueError, match="ana"):
+        mem0("A fact").add("Hello", user_id="bo")
+    with pytest.raises(ValueError, match="ana"):
+        mem0().delete_all(user_id="bo")
+    assert not other.list(owner)

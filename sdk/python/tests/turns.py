@@ -4,8 +4,11 @@ Each calls `at` before the model's call, during it, and after it but before the 
 nothing if the guard refuses its save. The frameworks are imported late, since most workers of the tests need none.
 """
 
+import copy
+import json
 import os
 import runpy
+import tempfile
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -14,6 +17,8 @@ from types import SimpleNamespace
 from lethe import AsyncUser, OwnerClosedError, StaleEpochError
 
 os.environ["OPENAI_AGENTS_DISABLE_TRACING"] = "1"
+os.environ["MEM0_TELEMETRY"] = "False"
+os.environ["MEM0_DIR"] = tempfile.gettempdir()  # or it makes a folder in the home
 
 SECRET = "diabetes"
 
@@ -59,7 +64,7 @@ async def run_adk(sessions, owner, session_id, text, model, memory=None, **optio
 
     class Scripted(BaseLlm):
         async def generate_content_async(self, request, stream=False):
-            answer = model.answer((request.config.system_instruction, request.contents))
+            answer = model.answer(request.model_dump_json(include={"contents": True, "config": {"system_instruction"}}))
             yield LlmResponse(content=types.ModelContent(answer))
 
     agent = Agent(name="a", model=Scripted(model="scripted"), **options)
@@ -133,4 +138,29 @@ async def anthropic(lethe, owner, text, at):
     return model.prompts
 
 
-TURNS = [openai_agents, adk_sessions, adk_memory, pydantic_ai, anthropic]
+@cache
+def mem0_memories():
+    code = example("mem0")
+    memories = code.LetheMemory.from_config(code.CONFIG)
+    memories.embedding_model = code.Scripted()
+    return memories
+
+
+async def mem0(lethe, owner, text, at):
+    """The model is the one that extracts facts."""
+    model, memories = Model(at), copy.copy(mem0_memories())
+
+    def extract(messages, **_):
+        fact = model.answer(messages[-1]["content"])
+        at("after")
+        return json.dumps({"memory": [{"text": f"{fact}, as of {os.urandom(4).hex()}"}]})
+
+    memories.llm = SimpleNamespace(generate_response=extract)
+    memory = memories.of(lethe.user(owner, ttl=600))
+    at("before")
+    with suppress(StaleEpochError, OwnerClosedError):
+        memory.add(text, user_id=owner)
+    return model.prompts
+
+
+TURNS = [openai_agents, adk_sessions, adk_memory, pydantic_ai, anthropic, mem0]

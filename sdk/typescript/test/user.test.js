@@ -194,6 +194,16 @@ test("the clear of an empty thread stops its first turn", async () => {
   await refused(trip.append("secret"));
 });
 
+test("a handle goes on after it clears a thread in which it has read a derived memory", async () => {
+  const ana = newUser().user();
+  const trip = ana.thread("trip");
+  await ana.put({ ...source, value: "said" });
+  await ana.put({ namespace: trip.namespace, key: "title", value: "Trip", derivedFrom: [source] });
+  await ana.list();
+  await trip.clear();
+  await trip.append("anew");
+});
+
 test("a changed copy keeps its sources", async () => {
   const { owner, user } = newUser();
   await user().put({ ...source, value: "said" });

@@ -20,9 +20,10 @@ class Scripted(BaseLlm):
     async def generate_content_async(
         self, llm_request: LlmRequest, stream: bool = False
     ) -> AsyncGenerator[LlmResponse, None]:
-        self.prompt = str(llm_request.contents)
+        self.prompt = llm_request.model_dump_json(include={"contents"})
         recall = types.Part.from_function_call(name="load_memory", args={"query": "fly"})
-        yield LlmResponse(content=types.ModelContent(recall if len(llm_request.contents) == 1 else "Noted."))
+        content = types.ModelContent(recall if len(llm_request.contents) == 1 else "Noted.")
+        yield LlmResponse(content=content, usage_metadata=types.GenerateContentResponseUsageMetadata())
 
 
 async def remember(callback_context: CallbackContext) -> None:

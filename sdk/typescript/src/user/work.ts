@@ -3,6 +3,7 @@
 import type { Lethe } from "../client.js";
 import { Stopwatch } from "../clock.js";
 import { ConflictError, InvalidRequestError, LetheError, OutcomeUnknownError, StaleEpochError } from "../errors.js";
+import { isWithin } from "../guard/evidence.js";
 import { Guard, memoriesOf, Run, Start } from "../guard/notes.js";
 import { Sender } from "../guard/sender.js";
 import type * as t from "../types.js";
@@ -31,6 +32,12 @@ class Lineage extends Guard {
       reply,
       memories.filter(({ derived }) => derived),
     );
+  }
+
+  /** The shard would take the handle's own erase of a namespace for another's. */
+  forget(owner: string, namespace: t.Namespace): void {
+    const reads = this.owners.get(owner)?.reads;
+    for (const [form, read] of reads ?? []) if (isWithin(read.namespace, namespace)) reads?.delete(form);
   }
 
   override note(owner: string, op: t.Operation, result: unknown): void {
@@ -89,6 +96,7 @@ export class Work {
     }
     const erased = await this.client.eraseNamespace({ owner: this.owner, namespace });
     this.#held.erased(erased.epoch, namespace);
+    this.#guard.forget(this.owner, namespace);
     return erased;
   }
 

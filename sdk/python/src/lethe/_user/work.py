@@ -44,6 +44,13 @@ class _Lineage(Guard):
             raise StaleEpochError("a re-key has given the name to another owner; begin again with a new handle")
         super().read(owner, reply, [memory for memory in memories if memory.derived])
 
+    def forget(self, owner: str, namespace: Labels) -> None:
+        """The shard would take the handle's own erase of a namespace for another's."""
+        if notes := self.owners.get(owner):
+            with notes.lock:
+                kept = (each for each in notes.reads.items() if each[1].name[0][: len(namespace)] != namespace)
+                notes.reads = dict(kept)
+
     def note(self, owner: str, op: Operation, result: Any) -> None:
         notes = self.owners.get(owner)
         if not isinstance(op, EraseKey) or (notes and notes.reads):
@@ -82,6 +89,10 @@ class Work:
         self._guard.read(self.owner, reply, ())
         self._held.read(reply.epoch, records)
 
+    def hold_memories(self, reply: Found | Page, memories: Sequence[Memory]) -> None:
+        self._guard.read(self.owner, reply, memories)
+        self._held.read(reply.epoch, _versions(memories))
+
     def batch(self, operations: Iterable[Operation], *, unheld: Sequence[Put] = ()) -> Plan[list[Any]]:
         """The unheld puts come last. They go with records that are held, so their own going does not count."""
         ops = list(operations)
@@ -100,6 +111,7 @@ class Work:
             yield from self._held.catch_up()
         erased = yield from _calls.erase_namespace(self.client, self.owner, namespace)
         self._held.erased(erased.epoch, namespace)
+        self._guard.forget(self.owner, namespace)
         return erased
 
     def _with_lifetime(self, op: Operation) -> Operation:
@@ -133,9 +145,13 @@ class Work:
         for result in results:
             if isinstance(result, Found | Page):
                 memories = result.memories if isinstance(result, Page) else [result.memory] if result.memory else []
-                self._held.read(result.epoch, [(name_of(each), each.revision, each.derived) for each in memories])
+                self._held.read(result.epoch, _versions(memories))
         for op, result in zip(ops, results, strict=True):
             if isinstance(op, EraseKey) and isinstance(result, Erased):
                 self._held.erased(result.epoch, *name_of(op))
             elif isinstance(op, Put) and isinstance(result, Written):
                 self._held.saved(result.epoch, name_of(op), result.revision, bool(op.derived_from))
+
+
+def _versions(memories: Sequence[Memory]) -> list[tuple[Name, int, bool]]:
+    return [(name_of(each), each.revision, each.derived) for each in memories]

@@ -1,0 +1,69 @@
+"""mem0 has no hook for its stores, and its get, update and delete name no user. So each user gets a Memory."""
+
+from typing import Any, Self
+
+from mem0 import Memory
+from mem0.configs.base import MemoryConfig
+from mem0.utils.factory import EmbedderFactory, LlmFactory, RerankerFactory
+
+from .._operations import EraseKey
+from .._user.handles import User
+from .._user.reading import MOST
+from ._stores import History, Vectors
+
+
+class LetheMemory:
+    """Has mem0's model, embedder and reranker. A process needs one. The config's stores are not used."""
+
+    def __init__(self, config: MemoryConfig | None = None, *, collection: str = "mem0") -> None:
+        self.config = config = config or MemoryConfig()
+        self.collection = collection
+        self.llm = LlmFactory.create(config.llm.provider, config.llm.config)
+        self.embedding_model = EmbedderFactory.create(config.embedder.provider, config.embedder.config, None)
+        self.reranker = config.reranker and RerankerFactory.create(config.reranker.provider, config.reranker.config)
+
+    @classmethod
+    def from_config(cls, config: dict[str, Any], *, collection: str = "mem0") -> Self:
+        return cls(MemoryConfig(**config), collection=collection)
+
+    def of(self, user: User, *, user_id: str | None = None) -> Memory:
+        """Gives mem0's Memory for one request, under that handle's guard.
+
+        Its calls must name this user_id, which by default is the handle's owner.
+        """
+        if not isinstance(user, User):
+            raise TypeError("mem0's Memory blocks, so give a handle of Lethe, and not of AsyncLethe")
+        return _UsersMemory(self, user, user_id or user.owner)
+
+
+class _UsersMemory(Memory):  # type: ignore[misc]  # mem0 has no types
+    def __init__(self, shared: LetheMemory, user: User, user_id: str) -> None:
+        """Sets all that mem0's would, which opens a vector store and a file."""
+        self.config, self.collection_name = shared.config, shared.collection
+        self.api_version, self.custom_instructions = shared.config.version, shared.config.custom_instructions
+        self.llm, self.embedding_model, self.reranker = shared.llm, shared.embedding_model, shared.reranker
+        self._user, self._root = user, (shared.collection,)
+        self.vector_store = memories = Vectors(user, user_id, (*self._root, "memories"))
+        self._entity_store = Vectors(user, user_id, (*self._root, "entities"), memories.namespace)
+        self.db = History(user, self._root, memories)
+
+    def delete_all(
+        self, user_id: str | None = None, agent_id: str | None = None, run_id: str | None = None
+    ) -> dict[str, str]:
+        """mem0's own would wait for one erase after another."""
+        filters = {name: id for name, id in {"user_id": user_id, "agent_id": agent_id, "run_id": run_id}.items() if id}
+        if not filters:
+            raise ValueError("give a user_id, an agent_id or a run_id")
+        if self.vector_store.filter(filters) is None:
+            self.reset()
+        else:
+            erases = [EraseKey(self.vector_store.namespace, row.id) for row in self.vector_store.list(filters)[0]]
+            for at in range(0, len(erases), MOST):
+                self._user.batch(erases[at : at + MOST])
+        return {"message": "Memories deleted successfully!"}
+
+    def reset(self) -> None:
+        """Erases all of this user's collection."""
+        work = self._user._work
+        work.run(work.erase_namespace(self._root), writes=True)
+        self.vector_store.inserted.clear()

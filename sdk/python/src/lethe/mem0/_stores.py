@@ -1,0 +1,151 @@
+"""What mem0 keeps in a vector store and in SQLite, for one user. All else is derived from the memories."""
+
+import builtins
+import uuid
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import Any
+
+from .._guard.notes import Labels, Name
+from .._json import Json
+from .._operations import Get, List, Put, Search
+from .._results import Memory
+from .._user.handles import User
+from .._user.reading import ALL, MOST, Wanted, read_whole
+from ._filters import filter_of
+
+Filters = Mapping[str, Any] | None
+
+_MOST_SOURCES = 32  # of a turn's messages, each of which traces them all
+_HISTORY_FIELDS = "old_memory", "new_memory", "event", "created_at", "updated_at", "actor_id", "role"
+
+
+@dataclass(slots=True)
+class Row:
+    id: str
+    payload: Json
+    score: float | None
+
+
+def _rows(memories: Iterable[Memory]) -> list[Row]:
+    return [Row(each.key, each.value, each.score) for each in memories]
+
+
+def read_all(user: User, op: List, number: int = ALL) -> list[Memory]:
+    """Reads so many, under the handle's guard. One that is rewritten between two pages comes once."""
+    work = user._work
+    plan = read_whole(work.client, work.owner, Get(op.namespace, "-"), [Wanted(op, number)], lambda read: read)
+    found, [memories] = work.run(plan, writes=False)
+    work.hold_memories(found, memories)
+    return [*{(each.namespace, each.key): each for each in memories}.values()][:number]
+
+
+class Vectors:
+    """The memories, or the entities that link to them."""
+
+    def __init__(self, user: User, user_id: str, namespace: Labels, memories: Labels | None = None) -> None:
+        self.namespace, self._user, self._user_id, self._memories = namespace, user, user_id, memories
+        self.inserted: builtins.list[Name] = []
+
+    def insert(self, vectors: Sequence[Any], payloads: Sequence[Json], ids: Sequence[str]) -> None:
+        for payload in payloads:
+            self._check(payload.get("user_id"))
+        puts = [
+            Put(self.namespace, id, payload, embedding=vector, derived_from=self._sources(payload))
+            for id, payload, vector in zip(ids, payloads, vectors, strict=True)
+        ]
+        self._user.batch(puts)
+        self.inserted += ((self.namespace, id) for id in ids)
+
+    def update(self, vector_id: str, vector: Any = None, payload: Json | None = None) -> None:
+        if not (old := self._user.get(self.namespace, vector_id, with_embeddings=vector is None).memory):
+            raise ValueError(f"there is no memory {vector_id}")
+        value, embedding = old.value if payload is None else payload, old.embedding if vector is None else vector
+        self._user.put(self.namespace, vector_id, value, embedding=embedding, if_revision=old.revision)
+
+    def delete(self, vector_id: str) -> None:
+        self._user.erase_key(self.namespace, vector_id)
+
+    def get(self, vector_id: str) -> Row | None:
+        memory = self._user.get(self.namespace, vector_id).memory
+        return _rows([memory])[0] if memory else None
+
+    def list(self, filters: Filters = None, top_k: int | None = None) -> builtins.list[builtins.list[Row]]:
+        op = List(self.namespace, filter=self.filter(filters))
+        return [_rows(read_all(self._user, op, ALL if top_k is None else top_k)) if top_k != 0 else []]
+
+    def search(self, query: str, vectors: Any, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
+        return self.search_batch([query], [vectors], top_k, filters)[0]
+
+    def search_batch(
+        self, queries: Sequence[str], vectors_list: Sequence[Any], top_k: int = 1, filters: Filters = None
+    ) -> builtins.list[builtins.list[Row]]:
+        where, limit = self.filter(filters), max(1, min(top_k, MOST))
+        searches = [Search(self.namespace, embedding=vector, filter=where, limit=limit) for vector in vectors_list]
+        return [_rows(page)[:top_k] for page in self._user.batch(searches)]
+
+    def keyword_search(self, query: str, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
+        if not query.strip():
+            return []
+        where, limit = self.filter(filters), max(1, min(top_k, MOST))
+        return _rows(self._user.search(self.namespace, query=query, filter=where, limit=limit))
+
+    def filter(self, filters: Filters) -> Json | None:
+        """All its records have the user's id."""
+        rest = dict(filters or {})
+        self._check(rest.pop("user_id", self._user_id))
+        return filter_of(rest) or None
+
+    def _check(self, user_id: object) -> None:
+        """Another user's memory would lie where their erase does not reach."""
+        if user_id != self._user_id:
+            raise ValueError(f"this Memory is of the user_id {self._user_id!r}; give that, or make another with of()")
+
+    def _sources(self, payload: Json) -> builtins.list[Name]:
+        """An entity's text comes from the first memory that named it."""
+        return [(self._memories, payload["linked_memory_ids"][0])] if self._memories else []
+
+
+class History:
+    """Stands in for mem0's SQLite file."""
+
+    def __init__(self, user: User, root: Labels, memories: Vectors) -> None:
+        self._user, self._root, self._memories = user, root, memories
+
+    def add_history(
+        self, memory_id: str, old_memory: str | None, new_memory: str | None, event: str, **more: Any
+    ) -> None:
+        if event != "DELETE":  # that row would keep the text, and the others have gone with the memory
+            row = {"memory_id": memory_id, "old_memory": old_memory, "new_memory": new_memory, "event": event}
+            self.batch_add_history([row | more])
+
+    def batch_add_history(self, records: Sequence[Json]) -> None:
+        self._user.batch(map(self._row, records))
+
+    def get_history(self, memory_id: str) -> list[Json]:
+        rows = read_all(self._user, List((*self._root, "history", memory_id)))
+        return [{"id": row.key, "memory_id": memory_id, "is_deleted": False, **row.value} for row in reversed(rows)]
+
+    def save_messages(self, messages: Sequence[Json], session_scope: str) -> None:
+        """They go with any memory that was drawn from them, or the next prompt would still have it."""
+        sources, now = self._memories.inserted[-_MOST_SOURCES:], datetime.now(UTC).isoformat()
+        self._memories.inserted.clear()
+        kept = [{name: each.get(name) for name in ("role", "content", "name")} for each in messages[-10:]]
+        place = *self._root, "messages", session_scope
+        if puts := [
+            Put(place, str(uuid.uuid4()), each | {"created_at": now}, index=False, derived_from=sources)
+            for each in kept
+        ]:
+            self._user.batch(puts)
+
+    def get_last_messages(self, session_scope: str, limit: int = 10) -> list[Json]:
+        return [each.value for each in self._user.list((*self._root, "messages", session_scope), limit=limit)][::-1]
+
+    def close(self) -> None:
+        """The client is the caller's."""
+
+    def _row(self, record: Json) -> Put:
+        id, value = record["memory_id"], {name: record.get(name) for name in _HISTORY_FIELDS}
+        place, sources = (*self._root, "history", id), [(self._memories.namespace, id)]
+        return Put(place, str(uuid.uuid4()), value, index=False, derived_from=sources)
