@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/store/shard"
-	"github.com/lanternway/lethe/internal/store/shard/query"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -142,7 +141,7 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 		}
 		return memory.Errorf(memory.InvalidRequest, "the request is malformed, or has more than %d operations", wire.MaxOps)
 	}
-	req.needs = max(req.Needs(), query.Needs(req.Ops))
+	req.needs = shard.Needs(req.wire())
 	if req.Validity <= 0 {
 		req.Validity = wire.DefaultValidity
 	}

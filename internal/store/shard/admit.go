@@ -27,6 +27,10 @@ func Check(req *wire.Request) *memory.Error {
 	return nil
 }
 
+// Needs returns the store floor that an arriving request takes. Its filters count only then, since
+// the log of store version 2 may have a literal that looks like an operator.
+func Needs(req *wire.Request) memory.Version { return max(req.Needs(), query.Needs(req.Ops)) }
+
 // admit refuses a request that this shard must not serve as it stands, and
 // otherwise returns the place that it is about.
 func (s *State) admit(req *wire.Request) (memory.Hash, *memory.Error) {
