@@ -3,7 +3,7 @@
     pip install -e . -r requirements-dev.txt sqlalchemy asyncpg 'psycopg[binary,pool]'
     python bench/frameworks.py --turns 50
 
-It starts `lethe dev` and three PostgreSQL servers from the PATH. Both wait for two of three disks. The models are
+It starts `lethe dev` and three PostgreSQL servers with pgvector, from the PATH. Both wait for two disks. The models are
 scripted and take no time. The systems take turns, and each turn's prompt is checked.
 """
 

@@ -316,7 +316,10 @@ def test_mem0s_delete_takes_a_memorys_history_messages_and_entities(mem0, other,
     [added] = mem0(f"Has {SECRET}").add(f"I have {SECRET}", user_id="ana")["results"]
     assert [len(each.value["linked_memory_ids"]) for each in other.list(owner, ["mem0", "entities"])] == [1, 2]
     mem0().update(added["id"], metadata={"topic": "health"})
-    assert [each["event"] for each in mem0().history(added["id"])] == ["ADD", "UPDATE"]
+    mem0().update(added["id"], text=f"Has mild {SECRET}")
+    changes = [(each["event"], each["old_memory"], each["new_memory"]) for each in mem0().history(added["id"])]
+    old = added["memory"]
+    assert changes == [("ADD", None, old), ("UPDATE", old, old), ("UPDATE", old, f"Has mild {SECRET}")]
     assert mem0().get(added["id"])["metadata"] == {"topic": "health"}
     memory = mem0("Is well")
     memory.search(SECRET, filters={"user_id": "ana"})

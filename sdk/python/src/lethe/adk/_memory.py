@@ -120,26 +120,29 @@ class LetheMemoryService(BaseMemoryService):
             history = await self._stored_events(visit, user_id)
             history += (event for event in events if event.id not in visit.keys)
         active = {event.id for event in get_active_events(history)}
-        changes: dict[str, MemoryEntry | None] = {event.id: None for event in history if event.id not in active}
-        changes |= {each.id: entry for each in events if each.id in active and (entry := _entry_of(each, metadata))}
+        changes: dict[str, Event | None] = {event.id: None for event in history if event.id not in active}
+        changes |= {event.id: event for event in events if event.id in active}
         with as_stale(StaleEpochError, OwnerClosedError, NotFoundError):
-            await visit.log.work.arun(self._apply(visit, changes), writes=True)
+            await visit.log.work.arun(self._apply(visit, changes, metadata), writes=True)
 
-    def _apply(self, visit: Visit, changes: dict[str, MemoryEntry | None]) -> Plan[None]:
+    def _apply(self, visit: Visit, changes: dict[str, Event | None], metadata: Json) -> Plan[None]:
+        """None stands for an event that was rewound."""
         for rest in race():
             if rest:
                 yield rest
             progress = yield from Progress.read(visit)
-            due = [(id, entry) for id, entry in changes.items() if not progress.has(id, is_rewound=entry is None)]
+            due = [(id, event) for id, event in changes.items() if not progress.has(id, is_rewound=event is None)]
+            ops = [op for id, event in due if (op := self._operation(visit, id, event, metadata))]
             with suppress(RevisionMismatchError):
-                for at in range(0, len(due), _AT_ONCE):
-                    ops = [self._operation(visit, *change) for change in due[at : at + _AT_ONCE]]
-                    yield from progress.save_with(ops, self._lifetime)
+                for at in range(0, len(ops), _AT_ONCE):
+                    yield from progress.save_with(ops[at : at + _AT_ONCE], self._lifetime)
                 return
 
-    def _operation(self, visit: Visit, id: str, entry: MemoryEntry | None) -> Put | EraseKey:
-        if entry is None:
+    def _operation(self, visit: Visit, id: str, event: Event | None, metadata: Json) -> Put | EraseKey | None:
+        if event is None:
             return EraseKey(_memories(visit.app_name), id)
+        if not (entry := _entry_of(event, metadata)):
+            return None
         return self._put(visit.app_name, entry, derived_from=[(visit.log.namespace, visit.keys.get(id, HEAD))])
 
 

@@ -66,4 +66,3 @@ class _UsersMemory(Memory):  # type: ignore[misc]  # mem0 has no types
         """Erases all of this user's collection."""
         work = self._user._work
         work.run(work.erase_namespace(self._root), writes=True)
-        self.vector_store.inserted.clear()

@@ -17,8 +17,7 @@ from ._filters import filter_of
 
 Filters = Mapping[str, Any] | None
 
-_MOST_SOURCES = 32  # of a turn's messages, each of which traces them all
-_HISTORY_FIELDS = "old_memory", "new_memory", "event", "created_at", "updated_at", "actor_id", "role"
+_MOST_SOURCES = 256  # of a record
 
 
 @dataclass(slots=True)
@@ -116,21 +115,30 @@ class History:
     def add_history(
         self, memory_id: str, old_memory: str | None, new_memory: str | None, event: str, **more: Any
     ) -> None:
-        if event != "DELETE":  # that row would keep the text, and the others have gone with the memory
-            row = {"memory_id": memory_id, "old_memory": old_memory, "new_memory": new_memory, "event": event}
-            self.batch_add_history([row | more])
+        """An ADD can be told from the memory, which spares a commit. The row of a DELETE would keep the text."""
+        if event == "UPDATE":
+            place, sources = (*self._root, "history", memory_id), [(self._memories.namespace, memory_id)]
+            row = {"old_memory": old_memory, "new_memory": new_memory, "event": event, **more}
+            self._user.put(place, str(uuid.uuid4()), row, expires_with=place, index=False, derived_from=sources)
 
     def batch_add_history(self, records: Sequence[Json]) -> None:
-        self._user.batch(map(self._row, records))
+        for record in records:
+            self.add_history(**record)
 
     def get_history(self, memory_id: str) -> list[Json]:
         rows = read_all(self._user, List((*self._root, "history", memory_id)))
-        return [{"id": row.key, "memory_id": memory_id, "is_deleted": False, **row.value} for row in reversed(rows)]
+        if not (memory := self._memories.get(memory_id)):
+            return []
+        updates, now = [{"id": row.key, **row.value} for row in reversed(rows)], memory.payload
+        text = updates[0]["old_memory"] if updates else now["data"]
+        added = {"id": memory_id, "old_memory": None, "new_memory": text, "event": "ADD"}
+        added |= dict.fromkeys(("created_at", "updated_at"), now.get("created_at"))
+        added |= {name: now.get(name) for name in ("actor_id", "role")}
+        return [{"memory_id": memory_id, "is_deleted": False, **row} for row in (added, *updates)]
 
     def save_messages(self, messages: Sequence[Json], session_scope: str) -> None:
         """They go with any memory that was drawn from them, or the next prompt would still have it."""
         sources, now = self._memories.inserted[-_MOST_SOURCES:], datetime.now(UTC).isoformat()
-        self._memories.inserted.clear()
         kept = [{name: each.get(name) for name in ("role", "content", "name")} for each in messages[-10:]]
         place = *self._root, "messages", session_scope
         if puts := [
@@ -140,12 +148,9 @@ class History:
             self._user.batch(puts)
 
     def get_last_messages(self, session_scope: str, limit: int = 10) -> list[Json]:
+        """Each add that saves messages begins here."""
+        self._memories.inserted.clear()
         return [each.value for each in self._user.list((*self._root, "messages", session_scope), limit=limit)][::-1]
 
     def close(self) -> None:
         """The client is the caller's."""
-
-    def _row(self, record: Json) -> Put:
-        id, value = record["memory_id"], {name: record.get(name) for name in _HISTORY_FIELDS}
-        place, sources = (*self._root, "history", id), [(self._memories.namespace, id)]
-        return Put(place, str(uuid.uuid4()), value, index=False, derived_from=sources)
