@@ -25,7 +25,7 @@ They were run from outside the project, with the adapter in the fixture's place.
 | Suite | Passed | The others |
 |---|---|---|
 | ADK's contract for sessions, at `22d9bd699`, alone and behind `BufferedSessionService` | 109 of 114, and 4 more are marked to fail | Two list all users, which is refused: one user's page would lapse while the next is read. Two fail with ADK's own services too. One is marked to fail behind any buffer. |
-| ADK's tests of its memory in a dictionary, which are no contract | MEMORY_PASSED | Ten read its private fields. Five are of its own tokens and ties. One wants the first of two events with one id and no session. Five rewind sessions that were built by hand, in orders that a stored session may not have; I did not trace those. |
+| ADK's tests of its memory in a dictionary, which are no contract | 105 of 126 | Ten read its private fields. Five are of its own tokens and ties. One wants the first of two events with one id and no session. Five rewind sessions that were built by hand, in orders that a stored session may not have; I did not trace those. |
 | The OpenAI Agents SDK's tests of `SQLiteSession` | 53 of 81 | 26 reach into SQLite. One wants its error after `close`, and one its error for an item that is no JSON. |
 
 I ran no tests of mem0, Pydantic AI or Anthropic's package.

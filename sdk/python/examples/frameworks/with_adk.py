@@ -23,7 +23,8 @@ class Scripted(BaseLlm):
         self.prompt = llm_request.model_dump_json(include={"contents"})
         recall = types.Part.from_function_call(name="load_memory", args={"query": "fly"})
         content = types.ModelContent(recall if len(llm_request.contents) == 1 else "Noted.")
-        yield LlmResponse(content=content, usage_metadata=types.GenerateContentResponseUsageMetadata())
+        usage = types.GenerateContentResponseUsageMetadata(prompt_token_count=1, candidates_token_count=1)
+        yield LlmResponse(content=content, usage_metadata=usage)
 
 
 async def remember(callback_context: CallbackContext) -> None:
