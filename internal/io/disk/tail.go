@@ -9,6 +9,7 @@ import (
 const (
 	// A sync that lengthens a file must also write where its blocks lie. So a short
 	// frame that lengthens the tail puts zeros behind itself, for the next to write over.
+	// It does not while long frames come, since the next of those would use them all up.
 	shortFrameBytes = 64 << 10
 	maxZerosAhead   = 512 << 10
 
@@ -23,6 +24,7 @@ type tail struct {
 	framed int64 // bytes
 	size   int64
 	ahead  int64 // the zeros that it writes at a time
+	calmAt int64 // it writes none until the frames reach this far
 
 	direct *directWriter // or nil
 	block  []byte        // the frames' bytes since the last multiple of blockBytes
@@ -65,7 +67,10 @@ func (t *tail) writeThrough(frame []byte) error {
 	t.framed += int64(len(frame))
 	defer t.keepBlock(frame)
 	var zeros int64
-	if t.framed > t.size && short {
+	if !short {
+		t.calmAt = t.framed + min(t.ahead, shortFrameBytes)
+	}
+	if t.framed > t.size && t.framed > t.calmAt {
 		zeros = wholeBlocks(t.framed+t.ahead) - t.framed
 	}
 	t.size = max(t.size, t.framed+zeros)

@@ -88,3 +88,33 @@ func TestShortFramesDoNotLengthenTheLog(t *testing.T) {
 		t.Fatalf("the file had %d sizes", len(sizes))
 	}
 }
+
+func TestTheLogWritesNoZerosBetweenLongFrames(t *testing.T) {
+	dir := t.TempDir()
+	store, err := disk.Open(dir, disk.Options{})
+	must(t, err)
+	defer store.Close()
+	framed := 0
+	zerosAfter := func(size int) int {
+		b := store.Batch()
+		b.AppendEntry(1, uint64(framed), bytes.Repeat([]byte{1}, size))
+		must(t, b.Commit())
+		must(t, store.Sync())
+		info, err := os.Stat(filepath.Join(dir, "commits-0000000000000000.log"))
+		must(t, err)
+		framed += size
+		return int(info.Size()) - framed
+	}
+	const aboutNone = 16 << 10
+	for range 5 {
+		if zerosAfter(200_000); zerosAfter(5000) > aboutNone {
+			t.Fatal("a short frame has put zeros behind a long one")
+		}
+	}
+	for range 20 {
+		zerosAfter(5000)
+	}
+	if zerosAfter(5000) <= aboutNone {
+		t.Error("the zeros have not come back with the short frames")
+	}
+}
