@@ -20,7 +20,7 @@ type Store interface {
 	Segments
 	// Snapshot returns the state as of now.
 	Snapshot() Snapshot
-	// SnapshotOf is Snapshot for a reader that keeps to one Place, and can be cheaper.
+	// SnapshotOf is Snapshot for a reader that keeps to one Place and its annexes, and can be cheaper.
 	SnapshotOf(place Place) Snapshot
 	// Batch starts a set of writes. Those that are open together must not depend on each other's keys.
 	Batch() Batch

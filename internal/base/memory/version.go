@@ -72,6 +72,9 @@ const (
 
 	// ErasesTellTheirWait has the reply to an erase say how long it was held back.
 	ErasesTellTheirWait = CertainVersion
+
+	// AnnexedBodies keeps large values and embeddings in segments, beside their owners' rows.
+	AnnexedBodies = CertainVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

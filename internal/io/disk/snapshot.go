@@ -19,7 +19,7 @@ type snapshot struct {
 	depth int                // scans under way
 	room  [2]*pebble.Iterator
 	bound []byte
-	heads []pair // in order; they hide what Pebble has
+	heads []pair // they hide what Pebble has
 }
 
 // allKeys makes a get that finds nothing cheap in the last level too.

@@ -229,6 +229,9 @@ func writeDirectory(t *testing.T, binary string) {
 		d.writeProvedPolicy() // first, since a change of policies casts doubt on what has expired
 		d.writePedigrees()
 	}
+	if version >= memory.AnnexedBodies {
+		d.collect(0, 1)
+	}
 	erased, err := d.EraseNamespace(ctx, diarist, []string{"drafts"})
 	d.ok(erased, err)
 	devtest.Eventually(t, func() error {
@@ -245,6 +248,9 @@ func writeDirectory(t *testing.T, binary string) {
 		d.ok(d.Put(ctx, note("turns/last")))
 		d.ok(d.Get(ctx, renewLasting))
 		d.eraseAtVersion3()
+	}
+	if version >= memory.AnnexedBodies {
+		d.collect(2)
 	}
 	d.ok(nil, errors.Join(d.Close(), d.cluster.Close()))
 	d.pack(d.cluster.Nodes[0].Dir, archiveOf(version))
@@ -278,6 +284,9 @@ func (d diary) readDirectory(version memory.Version) {
 	}
 	if version >= memory.MendedVersion {
 		d.readProvedPolicy()
+	}
+	if version >= memory.AnnexedBodies {
+		d.readVersion7()
 	}
 
 	d.raise(memory.StoreFleet, memory.StoreVersion)

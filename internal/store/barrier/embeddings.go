@@ -17,7 +17,7 @@ const (
 )
 
 // Embeddings yields the revisions and embeddings of searchable records, in any
-// order. It scans where Live.Embedding would seek and copy, so an embedding is
+// order. It reads them in the order in which they lie. An embedding is
 // valid only until the loop's next turn.
 func (o *Owner) Embeddings(records iter.Seq[Live]) iter.Seq2[uint64, memory.Vector] {
 	return func(yield func(uint64, memory.Vector) bool) {
@@ -42,7 +42,20 @@ type embedded struct{ revision, at uint64 }
 
 func (o *Owner) embeddingsOf(wanted []embedded, yield func(uint64, memory.Vector) bool) (more bool) {
 	slices.SortFunc(wanted, func(a, b embedded) int { return cmp.Compare(b.at, a.at) })
-	for wanted = slices.Compact(wanted); len(wanted) > 0; {
+	wanted = slices.Compact(wanted)
+	if !o.Annexed {
+		return o.scanLooseEmbeddings(wanted, yield)
+	}
+	for _, e := range wanted {
+		if embedding := o.body(embeddingBody, e.at); embedding == nil || !yield(e.revision, embedding) {
+			return false
+		}
+	}
+	return true
+}
+
+func (o *Owner) scanLooseEmbeddings(wanted []embedded, yield func(uint64, memory.Vector) bool) (more bool) {
+	for len(wanted) > 0 {
 		before, steps := len(wanted), 0
 		span := kv.Span{Start: o.key(layout.EmbeddingPart, wanted[0].at), End: o.key(layout.EmbeddingPart, wanted[len(wanted)-1].at-1)}
 		for key, embedding := range o.reader.Scan(span) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 )
@@ -208,7 +207,7 @@ func (l Live) Value() []byte {
 	if l.row.flags&valueApart == 0 {
 		return l.row.inline
 	}
-	return l.owner.apart(layout.ValuePart, l.row.contentRevision())
+	return l.owner.body(valueBody, l.row.contentRevision())
 }
 
 // Embedding is the record's embedding, or nil.
@@ -216,7 +215,7 @@ func (l Live) Embedding() memory.Vector {
 	if l.row.flags&hasEmbedding == 0 {
 		return nil
 	}
-	return l.owner.apart(layout.EmbeddingPart, l.row.contentRevision())
+	return l.owner.body(embeddingBody, l.row.contentRevision())
 }
 
 // Header is the record without its value and embedding.

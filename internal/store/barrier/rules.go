@@ -24,6 +24,8 @@ type Rules struct {
 	Strict, Plain, Whole bool
 	// Proven says that a record whose thread is in doubt is set apart.
 	Proven bool
+	// Annexed says that new bodies go into annexes, and LooseBodies that older ones may still have keys.
+	Annexed, LooseBodies bool
 	// StoreFence is the store version by whose rules entries apply.
 	StoreFence memory.Version
 

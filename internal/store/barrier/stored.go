@@ -73,16 +73,6 @@ func (o *Owner) indexed(revision uint64) *Row {
 	return row
 }
 
-// apart returns a value or an embedding that does not lie in its row.
-func (o *Owner) apart(part layout.RevisionPart, revision uint64) []byte {
-	stored := o.reader.Get(o.key(part, revision))
-	if stored == nil {
-		o.Corrupt(revision, "has lost its value or embedding")
-	}
-	o.budget.bytes += len(stored)
-	return stored
-}
-
 // store writes a row. If its name is new, link must follow.
 func (o *Owner) store(row *Row) {
 	if o.isKeyed(row.revision) {

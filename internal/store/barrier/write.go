@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
 )
@@ -74,7 +73,7 @@ func (o *Owner) insert(row *Row, record *memory.Record, lineage Lineage) (expire
 	}
 	if len(record.Embedding) > 0 {
 		row.flags |= hasEmbedding
-		o.batch.Set(o.key(layout.EmbeddingPart, row.revision), record.Embedding)
+		o.setBody(embeddingBody, row.revision, record.Embedding)
 	}
 	o.setValue(row, record.Value)
 	return o.list(row, lineage)
@@ -97,10 +96,10 @@ func (o *Owner) list(row *Row, lineage Lineage) (expiresAt memory.Time) {
 func (o *Owner) Delete(row *Row, why Fate) {
 	o.unlist(row)
 	if row.flags&valueApart != 0 {
-		o.batch.Delete(o.key(layout.ValuePart, row.contentRevision()))
+		o.deleteBody(valueBody, row.contentRevision())
 	}
 	if row.flags&hasEmbedding != 0 {
-		o.batch.Delete(o.key(layout.EmbeddingPart, row.contentRevision()))
+		o.deleteBody(embeddingBody, row.contentRevision())
 	}
 	if row.flags&rekeyed != 0 {
 		o.countEnded(row, why)
@@ -133,12 +132,12 @@ func (o *Owner) Reap(row *Row) (live Live, alive bool) {
 
 func (o *Owner) setValue(row *Row, value []byte) {
 	if len(value) > MaxInlineBytes || len(value) > maxKeyedInlineBytes && o.isKeyed(row.revision) {
-		o.batch.Set(o.key(layout.ValuePart, row.contentRevision()), value)
+		o.setBody(valueBody, row.contentRevision(), value)
 		row.flags, row.inline = row.flags|valueApart, nil
 		return
 	}
 	if row.flags&valueApart != 0 {
-		o.batch.Delete(o.key(layout.ValuePart, row.contentRevision()))
+		o.deleteBody(valueBody, row.contentRevision())
 	}
 	row.flags, row.inline = row.flags&^valueApart, value
 }

@@ -28,7 +28,7 @@ func wholeState(kv.Reader) []kv.Span {
 // travel has the Store's own state arrive, while writes and Jobs go on. That takes the rows back to its departure.
 func (t *trial) travel() {
 	left, live := t.model, map[string]bool{}
-	for _, place := range places {
+	for _, place := range everyPlace {
 		for _, row := range left.rows(left.all(place)) {
 			live[markerIn(row)] = true
 		}

@@ -20,8 +20,8 @@ import (
 type batch struct {
 	kv.Batch
 	source     source
-	owner      *owner // the last that was read
-	memoryOnly bool   // and keys that the store's filter mostly knows to be absent
+	opened     opened
+	memoryOnly bool // and keys that the store's filter mostly knows to be absent
 	pin        pin
 	pinned     bool
 
@@ -142,7 +142,7 @@ func (b *batch) SetRow(place memory.Hash, row Row) {
 
 // addWrite hashes the row's name now, since reads wait for the commit. Neighbours mostly share their namespace.
 func (b *batch) addWrite(w rowWrite, row Row) {
-	if w.Revision, w.Lapses = row.Revision, row.Lapses; row.Lapses != 0 {
+	if w.Revision, w.Lapses = row.Revision, row.Lapses; row.Lapses != 0 && !isBody(row.Revision) {
 		name := nameIn(row.Bytes)
 		w.name, w.key = termOf(w.place, name), quickHash(name.Key)
 		if n := len(b.rows) - 1; n >= 0 && b.rows[n].place == w.place && b.rows[n].Lapses != 0 && nameIn(b.entryOf(&b.rows[n]).Bytes).Namespace == name.Namespace {
@@ -180,10 +180,10 @@ func (b *batch) entryOf(w *rowWrite) entry {
 }
 
 func (b *batch) turnTo(place memory.Hash) *owner {
-	if b.owner == nil || b.owner.place != place {
-		b.owner = b.open(place)
+	if o := b.opened.find(place); o != nil {
+		return o
 	}
-	return b.owner
+	return b.opened.add(b.open(place))
 }
 
 // ownerAt also returns the batch's own changes to that owner.

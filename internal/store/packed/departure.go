@@ -77,7 +77,7 @@ func (d *Departure) readPairs(w *blockWriter, span kv.Span) (next []byte) {
 // steps are its pages, the parts of its index, its head and each of its recent changes.
 func (d *Departure) readOwners(w *blockWriter, from []byte, last uint32) (next []byte) {
 	first, inverted, _ := layout.PackedRowIn(from)
-	d.snapshot.Holders(first, last, d.now, func(place memory.Hash) bool {
+	d.snapshot.holders(first, last, d.now, true, func(place memory.Hash) bool {
 		step := 0
 		if place == first {
 			step = int(uint32(^inverted))

@@ -39,6 +39,6 @@ func (b *batch) Sound() bool {
 	if b.pinned {
 		b.source.store.retired.unpin(&b.pin)
 	}
-	b.owner, b.pinned = nil, false
+	b.opened, b.pinned = opened{}, false
 	return !b.source.missed
 }

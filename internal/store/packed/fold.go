@@ -33,7 +33,13 @@ const (
 	maxRewrites = 64
 )
 
-func (f *folding) foldsAt() int { return max(f.sizes.page, int(f.root.head.size)/3) }
+// foldsAt is low for an annex, whose head is only a table of pages. So most bodies go straight into those.
+func (f *folding) foldsAt() int {
+	if f.root.ofAnnex() {
+		return int(f.root.head.size) / 3
+	}
+	return max(f.sizes.page, int(f.root.head.size)/3)
+}
 
 // weight counts a change of a row below as the row that it hides, at a guess.
 func (f *folding) weight(changes []entry) int {
@@ -73,6 +79,7 @@ func (f *folding) folds(weight int) bool {
 func (f *folding) writeBack(tail []run) {
 	changes, before := f.changes(tail), f.root.bytes()
 	f.drop(f.root.recent)
+	f.root.noteLast(changes)
 	changes = f.withoutLapsed(changes, f.root.top)
 	if f.folds(f.weight(changes)) {
 		changes = f.fold(changes)
@@ -145,7 +152,9 @@ func (f *folding) fold(changes []entry) (left []entry) {
 	pages := f.rewritePages(overlay(evicted, paged))
 	next := head{runOf(kept), pages, f.rewriteIndex(pages.len() > 0)}
 
-	if f.root = rootAbove(&next); f.root.top != 0 {
+	last := f.root.last
+	f.root = rootAbove(&next)
+	if f.root.last = last; f.root.top != 0 {
 		f.root.head = f.add(heads, func(b []byte) []byte { return codec.Append(b, &next) })
 	}
 	return f.withoutLapsed(left, f.root.top)
@@ -182,8 +191,11 @@ func (f *folding) ration(changes []entry) (taken, paged, left []entry) {
 }
 
 // choose keeps a small owner whole. Of a larger one it keeps the newest row of each namespace,
-// then the second newest, and so on while there is room.
+// then the second newest, and so on while there is room. It keeps no body.
 func (f *folding) choose(rows []entry) (kept, evicted []entry) {
+	if f.root.ofAnnex() {
+		return nil, rows
+	}
 	if sizeOf(rows) <= f.sizes.head+f.sizes.page {
 		return rows, nil
 	}

@@ -16,21 +16,29 @@ import (
 // Holders merges the tails with the roots. Where those lead to nothing but lapsed rows,
 // which wait for a write-back, it passes over the owner too.
 func (s *snapshot) Holders(from memory.Hash, last uint32, now memory.Time, yield func(memory.Hash) bool) {
+	s.holders(from, last, now, false, yield)
+}
+
+func (s *snapshot) holders(from memory.Hash, last uint32, now memory.Time, withAnnexes bool, yield func(memory.Hash) bool) {
 	if s.tails == nil {
-		s.source.err = fmt.Errorf("a read of place %s has asked for other owners", s.owner.place)
+		s.source.err = fmt.Errorf("a read of place %s has asked for other owners", s.place)
 		return
 	}
-	inTail, more := s.findInTails(from, last, func(t tail) bool { return t.hasRows(now) })
+	holds := func(t tail) bool { return t.hasRows(now) && (withAnnexes || !isBody(t.runs[0].top())) }
+	after := func(place memory.Hash) (memory.Hash, bool) {
+		return s.findInTails(place, last, func(t tail) bool { return t.place != place && holds(t) })
+	}
+	inTail, more := s.findInTails(from, last, holds)
 	for key, value := range s.Scan(layout.RootsFrom(from)) {
 		place := layout.PlaceIn(key)
 		if place.Point() > last {
 			break
 		}
 		var r root
-		if codec.Decode(value, &r) == nil && r.head.segment == 0 && !r.recentLasting && r.recentLapsing.last <= now {
+		if codec.Decode(value, &r) == nil && (r.allLapsed(now) || r.ofAnnex() && !withAnnexes) {
 			continue
 		}
-		for ; more && inTail.Compare(place) <= 0; inTail, more = s.afterInTails(inTail, last, now) {
+		for ; more && inTail.Compare(place) <= 0; inTail, more = after(inTail) {
 			if inTail != place && !yield(inTail) {
 				return
 			}
@@ -40,12 +48,13 @@ func (s *snapshot) Holders(from memory.Hash, last uint32, now memory.Time, yield
 		}
 	}
 	for more && yield(inTail) {
-		inTail, more = s.afterInTails(inTail, last, now)
+		inTail, more = after(inTail)
 	}
 }
 
-func (s *snapshot) afterInTails(place memory.Hash, last uint32, now memory.Time) (memory.Hash, bool) {
-	return s.findInTails(place, last, func(t tail) bool { return t.place != place && t.hasRows(now) })
+// allLapsed may be false though they all have.
+func (r *root) allLapsed(now memory.Time) bool {
+	return r.head.segment == 0 && !r.recentLasting && r.recentLapsing.last <= now
 }
 
 func (s *snapshot) findInTails(from memory.Hash, last uint32, fits func(tail) bool) (place memory.Hash, found bool) {

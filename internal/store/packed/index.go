@@ -53,8 +53,11 @@ func (p posting) revisionFor(t term) uint64 {
 // noPosting sorts after all others.
 var noPosting = postingOf(^term(0), 0)
 
-// postingsOf returns those of a page, each once.
+// postingsOf returns those of a page, each once. Bodies have no names.
 func postingsOf(place memory.Hash, page []entry) []posting {
+	if len(page) == 0 || isBody(page[0].Revision) {
+		return nil
+	}
 	var last memory.Namespace
 	all, seen := make([]posting, 0, len(page)+4), map[memory.Namespace]bool{}
 	for _, e := range slices.Backward(page) {

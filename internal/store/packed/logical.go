@@ -14,6 +14,7 @@ import (
 // Replicas pack their rows differently, so state hashes, and snapshots below store floor 5, are of
 // a shard's logical state: its keys, and a pair for each row that has not lapsed. The pair's key is
 // a layout.PackedRow, and its value is when the row lapses, followed by its bytes.
+// Bodies count among their owner's rows, where their revisions put them first.
 
 // Logical returns a snapshot whose scans of layout.PackedRows yield those pairs, as of a logged time.
 func Logical(s Snapshot, now memory.Time) kv.Snapshot { return logical{s, now} }
@@ -56,13 +57,15 @@ func (l logical) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 			if place != first {
 				from = math.MaxUint64
 			}
-			l.Rows(Query{Place: place, Now: l.now, From: from}, func(row Row) bool {
-				value = append(binary.BigEndian.AppendUint64(value[:0], uint64(row.Lapses)), row.Bytes...)
-				more = yield(layout.PackedRow(place, row.Revision), value)
-				return more
-			})
-			if !more {
-				return
+			for _, annex := range [...]Annex{LargeValues, Embeddings, 0} {
+				l.Rows(Query{Place: annex.beside(place), Now: l.now, From: from}, func(row Row) bool {
+					value = append(binary.BigEndian.AppendUint64(value[:0], uint64(row.Lapses)), row.Bytes...)
+					more = yield(layout.PackedRow(place, row.Revision), value)
+					return more
+				})
+				if !more {
+					return
+				}
 			}
 		}
 	}
@@ -71,7 +74,7 @@ func (l logical) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 // SetLogical stores one pair of a logical state.
 func SetLogical(b Batch, key, value []byte) {
 	if place, revision, ok := layout.PackedRowIn(key); ok && len(value) >= 8 {
-		b.SetRow(place, Row{revision, memory.Time(binary.BigEndian.Uint64(value)), value[8:]})
+		b.SetRow(annexOf(revision).beside(place), Row{revision, memory.Time(binary.BigEndian.Uint64(value)), value[8:]})
 	} else {
 		b.Set(key, value)
 	}

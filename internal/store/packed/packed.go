@@ -11,6 +11,8 @@
 // The last three lie in segments, and one small key, the owner's root, leads to them. So a
 // put reads and rewrites nothing, and a turn of a cold owner reads two values.
 // Which tier holds a row is each node's own affair: no answer depends on it.
+//
+// Large values and embeddings lie in the same tiers, in annexes beside their owner.
 package packed
 
 import (

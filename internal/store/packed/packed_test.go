@@ -117,17 +117,19 @@ func (t *trial) count(c string, met bool) {
 	}
 }
 
-func (t *trial) run() {
-	steps := []struct {
-		weight int
-		do     func()
-	}{
+type step struct {
+	weight int
+	do     func()
+}
+
+func (t *trial) run(more ...step) {
+	steps := []step{
 		{60, t.write}, {8, t.writeMany}, {90, t.stepJob}, {30, t.read}, {10, t.openView}, {10, t.closeView}, {10, t.passTime},
 		{4, t.scrub}, {2, func() { t.store.Reclaim() }}, {1, t.drop}, {3, t.losePower}, {8, t.sync}, {1, t.copyLogically},
 		{10, t.removeLitter}, {3, t.travel}, {12, t.rewrite},
 	}
 	var drawn []func()
-	for _, step := range steps {
+	for _, step := range append(steps, more...) {
 		drawn = append(drawn, slices.Repeat([]func(){step.do}, step.weight)...)
 	}
 	for range 500 {
@@ -158,7 +160,7 @@ func (t *trial) committed(ofJob bool) {
 func (t *trial) checkAll(s *Store) {
 	t.Helper()
 	snapshot := s.Snapshot()
-	for _, place := range places {
+	for _, place := range everyPlace {
 		t.check(t.model.differs(snapshot, t.model.all(place)))
 	}
 	t.check(snapshot.Close())
@@ -329,7 +331,7 @@ func (t *trial) removeLitter() {
 	t.check(t.store.RemoveLitter())
 	t.history = t.history[len(t.history)-1-t.disk.Unsynced():]
 	snapshot := must(Open(t.disk.PowerLoss(0), t.opts)).Snapshot()
-	for _, place := range places {
+	for _, place := range everyPlace {
 		t.check(t.history[0].model.differs(snapshot, t.history[0].model.all(place)))
 	}
 	t.check(snapshot.Close())
@@ -469,7 +471,7 @@ func (t *trial) markersOnDisk() map[string]bool {
 
 func (t *trial) scrub() {
 	t.dead = t.markersOnDisk()
-	for _, place := range places {
+	for _, place := range everyPlace {
 		for _, row := range t.model.rows(t.model.all(place)) {
 			if !t.dead[markerIn(row)] {
 				t.Fatalf("%s lives, and the search cannot find it", markerIn(row))
@@ -498,8 +500,8 @@ func (t *trial) checkScrubbed() {
 
 // emptyOut lets half of the rows lapse and deletes the others. Nothing may be left of them.
 func (t *trial) emptyOut() {
-	b, next := t.store.Batch(), t.model.editing(places...)
-	for _, place := range places {
+	b, next := t.store.Batch(), t.model.editing(everyPlace...)
+	for _, place := range everyPlace {
 		for _, row := range t.model.rows(t.model.all(place)) {
 			if row.Lapses == memory.UntilErased {
 				b.DeleteRow(place, row.Revision)

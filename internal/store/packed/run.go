@@ -28,6 +28,9 @@ func entryOf(place memory.Hash, row Row) entry {
 	if row.Lapses == 0 {
 		return deletion(row.Revision)
 	}
+	if isBody(row.Revision) {
+		return entry{Row: row}
+	}
 	name := nameIn(row.Bytes)
 	return entry{row, termOf(place, name), spacesOf(place, name.Namespace)}
 }

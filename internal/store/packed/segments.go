@@ -61,6 +61,8 @@ const (
 	heads
 	passingPages // of rows that lapse, and parts of indexes
 	lastingPages
+	valuePages
+	embeddingPages
 	streams
 )
 

@@ -15,8 +15,10 @@ type snapshot struct {
 	source   source
 	outcomes *outcomes.View
 	pin      pin
-	tails    *[stripes]*tailTree // nil in the snapshot of one place
-	owner    *owner              // the last that was read
+	opened   opened
+	tails    *[stripes]*tailTree // nil in the snapshot of one place, which has the next two
+	place    memory.Hash
+	ownTails [3]tail // with those of its annexes
 }
 
 // Snapshot returns the state as of now. It is for work that passes over many owners, and
@@ -40,35 +42,45 @@ func (s *Store) snapshotOfRange(places wire.Range) *snapshot {
 	return snap
 }
 
-// SnapshotOf is Snapshot for a reader that keeps to one place. What it reads is cached.
+// SnapshotOf is Snapshot for a reader that keeps to one place and its annexes. What it reads is cached.
 func (s *Store) SnapshotOf(place memory.Hash) Snapshot { return s.snapshotOf(place) }
 
 func (s *Store) snapshotOf(place memory.Hash) *snapshot {
 	s.committing.of(place).RLock()
 	defer s.committing.of(place).RUnlock()
-	snap := &snapshot{Snapshot: s.keys.SnapshotOf(kv.Place(place))}
+	snap := &snapshot{Snapshot: s.keys.SnapshotOf(kv.Place(place)), place: place}
 	s.retired.pin(&snap.pin, wire.Range{First: place.Point(), Last: place.Point()})
 	snap.source = source{store: s, keys: snap.Snapshot, states: s.states.version(place), roots: s.roots.version(place)}
-	snap.owner = &owner{source: &snap.source, place: place, tail: s.tails.get(place).runs}
+	annexes := layout.Annexes(place)
+	snap.ownTails = [...]tail{s.tails.get(place), s.tails.get(annexes[0]), s.tails.get(annexes[1])}
 	return snap
 }
 
 func (s *snapshot) ownerAt(place memory.Hash) *owner {
-	switch {
-	case s.owner != nil && s.owner.place == place:
-	case s.tails == nil:
-		s.source.err = fmt.Errorf("a read of place %s has strayed to %s", s.owner.place, place)
-	case !s.pin.places.Contains(place):
-		s.source.err = fmt.Errorf("a read of places %v has strayed to %s", s.pin.places, place)
-		fallthrough
-	default:
-		s.owner = &owner{source: &s.source, place: place, tail: tailIn(s.tails[stripeOf(place)], place).runs}
+	if o := s.opened.find(place); o != nil {
+		return o
 	}
-	return s.owner
+	return s.opened.add(&owner{source: &s.source, place: place, tail: s.tailOf(place).runs})
+}
+
+func (s *snapshot) tailOf(place memory.Hash) tail {
+	if s.tails != nil {
+		if !s.pin.places.Contains(place) {
+			s.source.err = fmt.Errorf("a read of places %v has strayed to %s", s.pin.places, place)
+		}
+		return tailIn(s.tails[stripeOf(place)], place)
+	}
+	for _, t := range s.ownTails {
+		if t.place == place {
+			return t
+		}
+	}
+	s.source.err = fmt.Errorf("a read of place %s has strayed to %s", s.place, place)
+	return tail{}
 }
 
 func (s *snapshot) Get(key []byte) []byte {
-	if place, ok := stateKey(key); ok && s.tails == nil && place == s.owner.place {
+	if place, ok := stateKey(key); ok && s.tails == nil && place == s.place {
 		return s.source.state(place)
 	}
 	if _, dated := layout.DatedWindowIn(key); dated {

@@ -24,6 +24,21 @@ type root struct {
 	top     uint64 // the highest revision
 	lapsing lapsing
 	shares  []byte // for each segment that has pages or parts, its number and their bytes
+
+	last uint64 // in an annex, no tier has a higher revision; otherwise zero
+}
+
+func (r *root) ofAnnex() bool { return isBody(r.last) }
+
+// noteLast comes before changes are stored.
+func (r *root) noteLast(changes []entry) {
+	last := max(r.last, r.top)
+	if len(changes) > 0 {
+		last = max(last, changes[len(changes)-1].Revision)
+	}
+	if isBody(last) {
+		r.last = last
+	}
 }
 
 // Code is the binary form.
@@ -37,6 +52,9 @@ func (r *root) Code(c *codec.Coder) {
 	}
 	codec.Bytes(c, &r.shares)
 	c.Require(len(r.shares)%8 == 0)
+	if codec.Tail(c, r.last != 0) {
+		codec.Uint(c, &r.last)
+	}
 }
 
 // Tiers tells tools which of its tiers an owner uses, from the value of its layout.Root.
@@ -157,7 +175,12 @@ type pageRef struct {
 func (p pageRef) lapsed(now memory.Time) bool { return !p.lasting && p.lapsing.last <= now }
 
 func (p pageRef) stream() stream {
-	if p.lapsing.first == 0 {
+	switch {
+	case annexOf(p.top) == LargeValues:
+		return valuePages
+	case annexOf(p.top) == Embeddings:
+		return embeddingPages
+	case p.lapsing.first == 0:
 		return lastingPages
 	}
 	return passingPages

@@ -10,7 +10,7 @@ import (
 func (t *trial) checkStored() {
 	keys := t.disk.Snapshot()
 	from := source{store: must(Open(t.disk.Copy(), t.opts)), keys: keys}
-	for _, place := range places {
+	for _, place := range everyPlace {
 		f := folding{owner: owner{source: &from, place: place}, sizes: t.store.sizes}
 		f.openRoot()
 		f.openHead()
@@ -41,6 +41,7 @@ func (t *trial) checkStored() {
 		t.count(metTail, f.root.head.segment != 0 && len(t.store.tails.get(place).runs) > 0)
 		t.count(metPages, len(posted) > 0)
 		t.count(metParts, len(indexed) > 0 && len(f.head.index.latest) > 0)
+		t.count(metPagedBodies, f.root.ofAnnex() && f.head.pages.len() > 0 && f.root.recent.segment != 0)
 		t.count(metBacklog, f.backlogged())
 	}
 	t.check(from.end(keys.Close()))

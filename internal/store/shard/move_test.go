@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/verify/longtest"
@@ -101,12 +100,11 @@ func TestAValueThatAMoveSetsApartLeavesWithItsRow(t *testing.T) {
 		m.Fields = c.fields
 		b.run(m, c.before...)
 		b.ok("ada", put(name, value, ttl(time.Hour)))
-		values := kv.Under(partOf(b.state.Place("ada"), byte(layout.ValuePart)))
-		if b.run(m, c.after...); len(b.dump(values)) != 1 {
+		if b.run(m, c.after...); b.bodies("ada") != 1 {
 			t.Fatalf("after %v, the value is still in its row", c.after)
 		}
 		b.wait(2 * time.Hour)
-		if b.sweep(); len(b.dump(values)) > 0 {
+		if b.sweep(); b.bodies("ada") > 0 {
 			t.Errorf("after %v, the value has outlasted its row", c.after)
 		}
 	}

@@ -45,7 +45,7 @@ func (r *Run) Apply(index uint64, e *wire.Entry) (Outcome, error) {
 		r.state, st.work = *before, *before.work
 		return outcome, nil
 	}
-	if err := cmp.Or(st.noteUpgrade(before), st.beginSurvey(before)); err != nil {
+	if err := cmp.Or(st.noteUpgrade(before), st.beginAnnexing(before), st.beginSurvey(before)); err != nil {
 		return Outcome{}, err
 	}
 	if !marksItsChanges(e.Kind) || st.rules != before.rules && e.Kind != wire.CheckEntry {

@@ -51,6 +51,7 @@ type work struct {
 	Review     barrier.Cursor       `json:"review"`
 	Converting bool                 `json:"converting,omitzero"` // keyed rows are being packed
 	Convert    barrier.Cursor       `json:"convert,omitzero"`
+	Annex      barrier.Cursor       `json:"annex,omitzero"` // of the pass that moves loose bodies
 	Windows    windows              `json:"request_windows"`
 	Reads      windows              `json:"read_windows,omitzero"` // of those that renew, from store floor 5
 	Journal    journal.Journal      `json:"journal,omitzero"`

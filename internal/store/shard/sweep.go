@@ -14,7 +14,7 @@ type sweepBatch struct {
 	Rows int `json:"rows"` // for each kind of sweeping, so that none starves another
 	// DeadRun, if set, replaces all kinds with one owner's rows from there down.
 	DeadRun *wire.RowRef `json:"pile,omitempty"`
-	Convert bool         `json:"convert,omitzero"` // it also packs rows of store version 2
+	Convert bool         `json:"convert,omitzero"` // it also packs rows of store version 2, and moves loose bodies
 }
 
 // SweepRows is the usual size of a batch.
@@ -39,8 +39,10 @@ func Sweep(rows int) *wire.Entry { return wire.JSONEntry(wire.SweepEntry, sweepB
 // Reviewing reports whether sweeps file the rows anew, after a change of policies.
 func (s *State) Reviewing() bool { return s.work.Reviewing }
 
-// Converting reports whether the shard has store version 3, and rows that version 2 has written.
-func (s *State) Converting() bool { return s.work.Converting && !s.Closed() }
+// Converting reports whether the shard may have rows or bodies in a form from below its store floor.
+func (s *State) Converting() bool {
+	return (s.work.Converting || s.Founded() && s.rules.LooseBodies) && !s.Closed()
+}
 
 // Convert returns a Sweep that also converts some of those. It is for the leader to see that there is room.
 func Convert(rows int) *wire.Entry {
@@ -100,12 +102,21 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 		v.Allow(batch.Rows)
 		w.Converting = !v.Pass(&w.Convert, func(o *barrier.Owner, _ uint64) uint64 { return o.Convert() })
 	}
+	annexed := batch.Convert && st.annexBodies(v, batch.Rows)
 	if noneExpired && !w.Erased && !w.Reviewing {
 		w.Swept = st.time
 	}
 	outcome.Rows = v.Worked()
-	if err := st.settle(v); err != nil || w.Reviewing || len(st.rules.Ended) == 0 {
+	if err := st.settle(v); err != nil {
 		return err
+	}
+	if annexed {
+		if err := st.amend(func(r *rules.Rules) { r.LooseBodies = false }); err != nil {
+			return err
+		}
+	}
+	if w.Reviewing || len(st.rules.Ended) == 0 {
+		return nil
 	}
 	return st.amend(func(r *rules.Rules) { r.Ended = nil })
 }

@@ -39,4 +39,4 @@ var packedBugs = append([]bug{
 		edits:   []edit{{"store/barrier/row.go", ` || l.expiresAt != l.row.deadline {`, ` {`}},
 		test:    test{"store/shard", "TestWalksAndRenewalsMatchModel"},
 	},
-}, tierBugs...)
+}, append(tierBugs, segmentBugs...)...)

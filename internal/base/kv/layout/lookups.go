@@ -37,9 +37,10 @@ func Family(key []byte) []byte {
 	return nil
 }
 
-// HeadsOfPlace returns, in order, the keys with which every read of a place begins.
-func HeadsOfPlace(place kv.Place) [2][]byte {
-	return [...][]byte{Root(memory.Hash(place)), EraseState(memory.Hash(place))}
+// HeadsOfPlace returns the keys with which the reads of a place and its Annexes begin.
+func HeadsOfPlace(place kv.Place) [4][]byte {
+	annexes := Annexes(memory.Hash(place))
+	return [...][]byte{Root(memory.Hash(place)), EraseState(memory.Hash(place)), Root(annexes[0]), Root(annexes[1])}
 }
 
 // IsHeadOfPlace picks them among the keys that have a place.

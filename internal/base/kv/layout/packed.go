@@ -41,6 +41,15 @@ func RangeOfRows(span kv.Span) (_ wire.Range, ok bool) {
 // Root leads to an owner's rows there.
 func Root(place memory.Hash) []byte { return kv.In(RootSpace).Bytes(place[:]) }
 
+// Annexes are the places of an owner's embeddings and large values. They differ from the owner's only in
+// a byte by which no range, stripe or slot is chosen, so the three move, lock and snapshot as one.
+func Annexes(place memory.Hash) [2]memory.Hash {
+	annexes := [...]memory.Hash{place, place}
+	annexes[0][7] ^= 1
+	annexes[1][7] ^= 2
+	return annexes
+}
+
 // RootsFrom spans the Root keys from a place on.
 func RootsFrom(place memory.Hash) kv.Span {
 	return kv.Span{Start: Root(place), End: kv.Under(kv.In(RootSpace)).End}

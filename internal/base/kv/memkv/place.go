@@ -2,9 +2,11 @@ package memkv
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // SnapshotOf implements kv.Store. It panics at a read of another place, to which a
@@ -17,7 +19,9 @@ type confined struct {
 }
 
 func (c confined) check(key []byte) {
-	if place, ok := layout.PlaceOf(key); !ok || kv.Place(place) != c.place {
+	place, ok := layout.PlaceOf(key)
+	annexes := layout.Annexes(memory.Hash(c.place))
+	if !ok || kv.Place(place) != c.place && !slices.Contains(annexes[:], place) {
 		panic("memkv: a read has left the place of its snapshot")
 	}
 }

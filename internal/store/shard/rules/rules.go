@@ -35,6 +35,7 @@ type Rules struct {
 	Marks          wire.MarksOrder             `json:"marks,omitzero"`
 	WantedMarks    wire.Marks                  `json:"wanted_marks,omitempty"`
 	UntracedUntil  memory.Time                 `json:"untraced_until,omitzero"` // as in wire.Rules
+	LooseBodies    bool                        `json:"loose_bodies,omitzero"`   // as in barrier.Rules
 
 	// These are no earlier than the last change of owners' names. The first is set from store
 	// version 4 on. Until then each replica goes by what it has seen since its start.
@@ -73,6 +74,7 @@ func (r *Rules) compile(id wire.GroupID) error {
 	r.barrier.Plain = r.Fences.Store.Version >= memory.PlainVersion
 	r.barrier.Whole = r.Fences.Store.Version >= memory.WholeVersion
 	r.barrier.Proven = r.Fences.Store.Version >= memory.ProvenThreads
+	r.barrier.Annexed, r.barrier.LooseBodies = r.Fences.Store.Version >= memory.AnnexedBodies, r.LooseBodies
 	r.barrier.StoreFence = r.Fences.Store.Version
 	if r.Fences.Store.Version >= memory.MendedVersion {
 		r.Censuses = r.barrier.Censuses()
