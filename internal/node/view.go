@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -83,6 +84,9 @@ func (n *Node) learn(tick wire.Tick, view *wire.View) error {
 func (n *Node) useView(view *wire.View) error {
 	if err := n.checkBinary(view); err != nil {
 		return err
+	}
+	if view.Orders.Fences.Store >= memory.LinkedRows { // the view is stored, so no older binary gets past that check
+		n.store.UseNewForms()
 	}
 	n.keyring.Store(n.keyring.Load().With(view.Keys))
 	if keys := view.Orders.Keys; keys != n.checkIn.keys {

@@ -56,7 +56,7 @@ func (n *Node) writeBack(now time.Duration) {
 		return
 	}
 	n.store.SetAmple(n.space.spare >= ampleBytes)
-	job := n.store.NextJob(n.loggedTimes())
+	job := n.nextJob()
 	w.job = job
 	for range job.Helpers() {
 		n.host.Go(job.Help)
@@ -73,6 +73,17 @@ func (n *Node) writeBack(now time.Duration) {
 			}
 		})
 	})
+}
+
+func (n *Node) nextJob() *packed.Job {
+	var led []wire.Range
+	for _, g := range n.groups {
+		if s, ok := g.machine.(*shardGroup); ok && s.state.Founded() && g.replica.Leading() {
+			led = append(led, s.state.Range())
+		}
+	}
+	n.store.SetLed(led)
+	return n.store.NextJob(n.loggedTimes())
 }
 
 func (n *Node) tidyStore(busy *bool, work func() error) {
@@ -120,7 +131,7 @@ func (w *writer) awaitedBy(g *group) {
 func (n *Node) awaitRoom() {
 	for n.err == nil && n.store.Full() {
 		if n.writer.job == nil {
-			n.writer.job = n.store.NextJob(n.loggedTimes())
+			n.writer.job = n.nextJob()
 		}
 		n.finishJob()
 	}

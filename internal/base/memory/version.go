@@ -75,6 +75,9 @@ const (
 
 	// AnnexedBodies keeps large values and embeddings in segments, beside their owners' rows.
 	AnnexedBodies = CertainVersion
+
+	// LinkedRows lets a node keep its rows in forms that store version 6 cannot read.
+	LinkedRows = CertainVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

@@ -12,7 +12,11 @@ import (
 	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
-const metPagedBodies = "an annex with pages and recent changes"
+const (
+	metPagedBodies = "an annex with pages and recent changes"
+	metLinks       = "links beside a recent value and a head"
+	metManyLinks   = "more links than a leader keeps"
+)
 
 // TestTheFormsOfVersion7MatchTheModel is TestStoreMatchesModel for a Store that comes to use them.
 func TestTheFormsOfVersion7MatchTheModel(t *testing.T) {
@@ -22,11 +26,11 @@ func TestTheFormsOfVersion7MatchTheModel(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			tr := newTrial(t, seed, met)
-			tr.run(step{40, tr.writeBodies}, step{10, tr.readBodies})
+			tr.run(step{40, tr.writeBodies}, step{10, tr.readBodies}, step{40, tr.writeWorkingMemories}, step{8, tr.learnFloor})
 		})
 	}
 	t.Log(met)
-	for _, c := range []string{metPagedBodies} {
+	for _, c := range []string{metPagedBodies, metLinks, metManyLinks} {
 		if met[c] == 0 && !t.Failed() {
 			t.Errorf("no run met %s", c)
 		}

@@ -148,7 +148,7 @@ func (a *Arrival) endOwner() {
 	if r.top != 0 {
 		r.head = a.values.add(heads, func(b []byte) []byte { return codec.Append(b, &o.head) })
 	}
-	r.noteLast(o.recent)
+	r.noteLast(o.recent, a.store.newForms.Load())
 	if r.setRecent(o.recent, a.values.add); r.bytes() > 0 {
 		a.addPair(&a.roots, layout.Root(o.place), codec.Append(nil, &r))
 	}

@@ -19,6 +19,7 @@ import (
 // wrong, and deleting an owner's root is all that it takes to free its values.
 type census struct {
 	live    map[uint32]int64 // bytes, by segment
+	lapsed  map[uint32]int64 // those of them in links that only wait to be dropped
 	cost    map[uint32]int64 // the most that emptying each would append
 	total   int64
 	weights []weight
@@ -38,13 +39,15 @@ const (
 )
 
 func (j *Job) takeCensus(keys kv.Reader) error {
-	c, a := &census{live: map[uint32]int64{}, cost: map[uint32]int64{}}, &j.store.appender
+	c, a := &census{live: map[uint32]int64{}, lapsed: map[uint32]int64{}, cost: map[uint32]int64{}}, &j.store.appender
 	for key, value := range keys.Scan(layout.RootsFrom(memory.Hash{})) {
 		var r root
 		if err := codec.Decode(value, &r); err != nil {
 			return fmt.Errorf("%w: the root of place %s: %w", kv.ErrCorrupt, layout.PlaceIn(key), err)
 		}
-		c.count(&r)
+		if c.count(&r); len(r.links) > 0 {
+			c.countLinks(r.links, j.now(layout.PlaceIn(key)))
+		}
 		c.weights = append(c.weights, weight{layout.PlaceIn(key).Point(), c.total})
 	}
 	for segment, live := range c.live {
@@ -72,8 +75,22 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 	return nil
 }
 
+// countLinks takes those that have lapsed for garbage, since moving them costs nothing.
+func (c *census) countLinks(all links, now memory.Time) {
+	for l := range all.all() {
+		segment, bytes := l.at.segment, int64(l.at.size)
+		if c.live[segment] += bytes; l.lapsed(now) {
+			c.lapsed[segment] += bytes
+		} else {
+			c.cost[segment], c.total = c.cost[segment]+bytes, c.total+bytes
+		}
+	}
+}
+
+// count leaves out the links.
 func (c *census) count(r *root) {
-	r.eachShare(func(segment uint32, bytes int64) {
+	unlinked := root{recent: r.recent, head: r.head, shares: r.shares}
+	unlinked.eachShare(func(segment uint32, bytes int64) {
 		c.live[segment], c.total = c.live[segment]+bytes, c.total+bytes
 		if c.cost[segment] += bytes; segment != r.head.segment && segment != r.recent.segment {
 			c.cost[segment] += int64(r.head.size + r.recent.size) // a page cannot move without them
@@ -98,7 +115,8 @@ func (c *census) choose(sizes map[uint32]int64, room int64, wanted func(segment 
 	for _, size := range sizes {
 		garbage += size
 	}
-	fullness := func(segment uint32) float64 { return float64(c.live[segment]) / float64(max(sizes[segment], 1)) }
+	needed := func(segment uint32) int64 { return c.live[segment] - c.lapsed[segment] }
+	fullness := func(segment uint32) float64 { return float64(needed(segment)) / float64(max(sizes[segment], 1)) }
 	for _, segment := range slices.SortedFunc(maps.Keys(sizes), func(a, b uint32) int {
 		return cmp.Or(cmp.Compare(fullness(a), fullness(b)), cmp.Compare(a, b))
 	}) {
@@ -112,7 +130,7 @@ func (c *census) choose(sizes map[uint32]int64, room int64, wanted func(segment 
 		default:
 			c.more = true
 		}
-		garbage -= sizes[segment] - c.live[segment]
+		garbage -= sizes[segment] - needed(segment)
 	}
 	slices.Sort(c.victims)
 }

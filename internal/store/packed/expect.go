@@ -23,6 +23,16 @@ func (o *owner) expect(at extent) {
 	}
 }
 
+// expectAllBut expects the values that the root leads to, since few queries end above the head.
+func (o *owner) expectAllBut(loading extent) {
+	o.expected = true
+	for at := range o.root.values() {
+		if at != loading {
+			o.expect(at)
+		}
+	}
+}
+
 // A walk is the pages that a reader has opened one after another, upward or downward.
 type walk struct {
 	last, step int
@@ -80,8 +90,7 @@ func (s *source) expectNextOwners(place memory.Hash) {
 	for key, value := range s.keys.Scan(layout.RootsFrom(place)) {
 		next := owner{source: s, place: layout.PlaceIn(key)}
 		if t.expected = next.place; codec.Decode(value, &next.root) == nil {
-			next.expect(next.root.recent)
-			next.expect(next.root.head)
+			next.expectAllBut(extent{})
 		}
 		if left--; left < 0 {
 			return
@@ -101,9 +110,21 @@ func (o *owner) expectWalk(page int) {
 	o.expectPages(max(page+1-first, 0), page+1)
 }
 
-// expectValues comes some time before the write-back of a tail of that size.
-func (f *folding) expectValues(tailBytes int) {
-	if f.expect(f.root.recent); f.folds(int(f.root.recent.size) + tailBytes) {
+// expectValues comes some time before the write-back of a tail.
+func (f *folding) expectValues(tail []run) {
+	size := int(f.root.recent.size) + bytesIn(tail)
+	long := bytesIn(tail) > maxLinkedPages*f.sizes.page
+	keepsLinks := !long && f.keepsLinks(flatten(tail))
+	for l := range f.root.links.all() {
+		if !l.lapsed(f.now) && (!keepsLinks || f.mustRewrite(l)) {
+			f.expect(l.at)
+			size += int(l.at.size)
+		}
+	}
+	if keepsLinks && !f.mergesAnyway(tail) {
+		return
+	}
+	if f.expect(f.root.recent); f.folds(size) {
 		f.expect(f.root.head)
 	}
 }
@@ -112,6 +133,6 @@ func (j *Job) expectTails(from *source, first int) {
 	for i := first; i < min(first+expectedAtOnce, len(j.places)); i++ {
 		f := j.folding(from, j.places[i])
 		f.openRoot()
-		f.expectValues(bytesIn(j.tails[i]))
+		f.expectValues(j.tails[i])
 	}
 }

@@ -8,16 +8,17 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// A folding is the write-back of one owner. Its tail always joins its recent changes. Once
+// A folding is the write-back of one owner. Its tail becomes a link, or joins its recent changes. Once
 // those weigh enough to pay for it they are folded into the head, and what that has no room
 // for goes on into pages. Lapsed rows drop out of whatever is rewritten.
 type folding struct {
 	owner
-	sizes    sizes
-	now      memory.Time
-	thorough bool     // no lapsed or hidden row may stay
-	victims  []uint32 // the segments that it must leave
-	spared   uint64   // changes to paged rows from this revision up may wait; or zero
+	sizes         sizes
+	now           memory.Time
+	thorough      bool     // no lapsed or hidden row may stay
+	victims       []uint32 // the segments that it must leave
+	spared        uint64   // changes to paged rows from this revision up may wait; or zero
+	newForms, led bool
 
 	result      result
 	grown       int64
@@ -48,14 +49,18 @@ func (f *folding) weight(changes []entry) int {
 
 // backlogged reports whether the last fold has left many changes over.
 func (f *folding) backlogged() bool {
+	if !f.root.recentHides {
+		return false
+	}
 	recent := f.recent()
-	return f.root.recentHides && f.weight(recent.entries()) > f.foldsAt()
+	return f.weight(recent.entries()) > f.foldsAt()
 }
 
 // hasGarbage reports whether a pass should write the owner back.
 func (f *folding) hasGarbage() bool {
 	all := f.root.lapsing
 	all.include(f.root.recentLapsing)
+	all.include(f.root.links.lapsing())
 	return all.due(f.now, f.thorough) || f.thorough && f.root.recentHides
 }
 
@@ -64,11 +69,14 @@ func (f *folding) mustMove(at extent) bool {
 	return found
 }
 
-func (f *folding) liesInVictim() bool { return f.mustMove(f.root.recent) || f.foldedInVictim() }
+func (f *folding) liesInVictim() bool { return f.inVictim(&f.root) }
 
-func (f *folding) foldedInVictim() (found bool) {
-	folded := root{head: f.root.head, shares: f.root.shares}
-	folded.eachShare(func(segment uint32, _ int64) { found = found || f.mustMove(extent{segment: segment}) })
+func (f *folding) foldedInVictim() bool {
+	return f.inVictim(&root{head: f.root.head, shares: f.root.shares})
+}
+
+func (f *folding) inVictim(r *root) (found bool) {
+	r.eachShare(func(segment uint32, _ int64) { found = found || f.mustMove(extent{segment: segment}) })
 	return found
 }
 
@@ -77,20 +85,38 @@ func (f *folding) folds(weight int) bool {
 }
 
 func (f *folding) writeBack(tail []run) {
-	changes, before := f.changes(tail), f.root.bytes()
+	r, before, changes := &f.root, f.root.bytes(), flatten(tail)
+	if f.keepsLinks(changes) {
+		if f.relink(changes); f.mergesAnyway(tail) {
+			f.merge(nil)
+		}
+	} else {
+		f.merge(overlay(changes, f.unlink()))
+	}
+	if f.result.place = f.place; r.bytes() > 0 {
+		f.result.root = codec.Append(make([]byte, 0, 80+len(r.shares)+len(r.links)), r)
+	}
+	f.grown = r.bytes() - before
+}
+
+// mergesAnyway reports whether the tiers below the links have work of their own.
+func (f *folding) mergesAnyway(tail []run) bool {
+	r := &f.root
+	mayHaveBacklog := r.recentHides && len(tail) == 0
+	return mayHaveBacklog || r.recentLapsing.due(f.now, f.thorough) || f.mustMove(r.recent) || f.folds(0)
+}
+
+// merge stores the recent value anew, with some changes on top.
+func (f *folding) merge(changes []entry) {
+	recent := f.recent()
+	changes = overlay(changes, recent.entries())
 	f.drop(f.root.recent)
-	f.root.noteLast(changes)
+	f.root.noteLast(changes, f.newForms)
 	changes = f.withoutLapsed(changes, f.root.top)
 	if f.folds(f.weight(changes)) {
 		changes = f.fold(changes)
 	}
-
-	r := &f.root
-	r.setRecent(changes, f.add)
-	if f.result.place = f.place; r.bytes() > 0 {
-		f.result.root = codec.Append(make([]byte, 0, 64+len(r.shares)), r)
-	}
-	f.grown = r.bytes() - before
+	f.root.setRecent(changes, f.add)
 }
 
 func (r *root) setRecent(changes []entry, add func(stream, func([]byte) []byte) extent) {
@@ -100,10 +126,17 @@ func (r *root) setRecent(changes []entry, add func(stream, func([]byte) []byte) 
 	}
 }
 
-// changes returns the recent ones with a tail on top.
+// changes returns the recent ones with the links and a tail on top.
 func (o *owner) changes(tail []run) []entry {
 	recent := o.recent()
 	changes := recent.entries()
+	for l := range o.root.links.all() {
+		changes = append(changes, o.linked(l)...)
+	}
+	return overlay(flatten(tail), changes)
+}
+
+func flatten(tail []run) (changes []entry) {
 	for i := range tail {
 		changes = overlay(tail[i].entries(), changes)
 	}
@@ -152,9 +185,9 @@ func (f *folding) fold(changes []entry) (left []entry) {
 	pages := f.rewritePages(overlay(evicted, paged))
 	next := head{runOf(kept), pages, f.rewriteIndex(pages.len() > 0)}
 
-	last := f.root.last
-	f.root = rootAbove(&next)
-	if f.root.last = last; f.root.top != 0 {
+	above := rootAbove(&next)
+	above.last, above.links = f.root.last, f.root.links
+	if f.root = above; f.root.top != 0 {
 		f.root.head = f.add(heads, func(b []byte) []byte { return codec.Append(b, &next) })
 	}
 	return f.withoutLapsed(left, f.root.top)

@@ -54,7 +54,7 @@ func (s *snapshot) holders(from memory.Hash, last uint32, now memory.Time, withA
 
 // allLapsed may be false though they all have.
 func (r *root) allLapsed(now memory.Time) bool {
-	return r.head.segment == 0 && !r.recentLasting && r.recentLapsing.last <= now
+	return r.head.segment == 0 && !r.recentLasting && max(r.recentLapsing.last, r.links.lapsing().last) <= now
 }
 
 func (s *snapshot) findInTails(from memory.Hash, last uint32, fits func(tail) bool) (place memory.Hash, found bool) {

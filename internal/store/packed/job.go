@@ -8,14 +8,17 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A Job is one step of write-back. It reads and computes off the loop, while commits go
 // on, and then commits as one batch. A crash therefore finds it done or not begun.
 type Job struct {
-	store *Store
-	now   func(memory.Hash) memory.Time
-	drops uint64
+	store    *Store
+	now      func(memory.Hash) memory.Time
+	drops    uint64
+	led      []wire.Range
+	newForms bool
 
 	// Either some owners' tails, which hold their changes before an index of the log,
 	places  []memory.Hash
@@ -46,6 +49,7 @@ type result struct {
 	place          memory.Hash
 	root           []byte
 	added, dropped []extent
+	warm           bool // the cache has some that it keeps
 	heirs          []loaded
 }
 
@@ -78,6 +82,7 @@ func (j *Job) folding(from *source, place memory.Hash) folding {
 	f := folding{
 		owner: owner{source: from, place: place}, sizes: j.store.sizes, now: j.now(place),
 		thorough: j.cursor.thorough && j.cursor.kind == clearing, victims: j.cursor.victims,
+		newForms: j.newForms, led: slices.ContainsFunc(j.led, func(r wire.Range) bool { return r.Contains(place) }),
 	}
 	if j.pass != nil {
 		f.now = min(f.now, j.cursor.began(place))
@@ -120,8 +125,8 @@ func (j *Job) runPass(from *source) {
 			due = due[:0]
 		}
 		if f.setRoot(value); j.cursor.kind == clearing && f.hasGarbage() || f.liesInVictim() {
-			f.expectValues(0)
-			f.root.shares = bytes.Clone(f.root.shares)
+			f.expectValues(nil)
+			f.root.shares, f.root.links = bytes.Clone(f.root.shares), bytes.Clone(f.root.links)
 			due, f = append(due, f), new(folding)
 		}
 	}
@@ -209,6 +214,9 @@ const heirs = 3
 func (j *Job) copyHeirs() {
 	for i := range j.results {
 		r, warm := &j.results[i], 0
+		if r.warm {
+			warm++
+		}
 		for _, at := range r.dropped {
 			if _, cached := j.store.values.get(cacheKey{r.place, at.id()}, false); cached {
 				warm++

@@ -4,7 +4,7 @@
 // An owner's rows lie in four tiers, and a newer tier hides the same revision in an older:
 //
 //	tail    in memory, and in a log: what was written since the last write-back
-//	recent  one small value, which each write-back replaces
+//	recent  one small value, which a write-back replaces, unless it can add a link beside it
 //	head    one value: the newest rows of each namespace, and the way to the pages
 //	pages   all other rows, by revision
 //
@@ -97,8 +97,9 @@ type Options struct {
 // A Store is one node's keys and rows. Snapshots and batches may be on any goroutines, provided
 // that no commit changes an owner of a batch that is open. Write-back is steered from the node's loop.
 type Store struct {
-	keys  kv.Store
-	sizes sizes
+	keys     kv.Store
+	sizes    sizes
+	newForms atomic.Bool
 
 	committing stripeLocks
 	outcomes   *outcomes.Store
@@ -160,6 +161,10 @@ func Open(keys kv.Store, opts Options) (*Store, error) {
 	}
 	return s, s.replay()
 }
+
+// UseNewForms follows a commit after which no binary below memory.LinkedRows opens the store.
+// Until the call, which each start must make anew, the Store adds nothing that those cannot read.
+func (s *Store) UseNewForms() { s.newForms.Store(true) }
 
 // Lend has the cache do without some bytes, or take them back if they are negative.
 func (s *Store) Lend(bytes int64) { s.values.lend(bytes) }

@@ -117,7 +117,7 @@ func (f *filter) cursor(r run) cursor {
 func (o *owner) each(q *Query, onTop []run, yield func(Row) bool) {
 	f := filter{Query: *q}
 	f.hash()
-	cursors := make([]cursor, 0, 6) // newest tier first
+	cursors := make([]cursor, 0, 5+maxLinksWhereLed) // newest tier first
 	for _, runs := range [...][]run{onTop, o.tail} {
 		for _, r := range slices.Backward(runs) {
 			cursors = append(cursors, f.cursor(r))
@@ -191,7 +191,7 @@ func (d *descent) step(o *owner, f *filter, cursors []cursor) []cursor {
 			o.expectNextOwners(o.place)
 		}
 		d.bound, d.next = min(d.bound, o.root.top), openHead
-		return append(cursors, f.cursor(o.recent()))
+		return o.linkCursors(f, append(cursors, f.cursor(o.recent())))
 	case openHead:
 		o.openHead()
 		d.bound, d.next = min(d.bound, o.head.pages.top(o.head.pages.len()-1)), findPage

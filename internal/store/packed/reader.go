@@ -86,9 +86,11 @@ type owner struct {
 	root             root
 	head             head
 	hasRoot, hasHead bool
+	expected         bool // the values that the root leads to
 	// Sweeps and searches look up one row after another, mostly in the same values.
 	lastRecent, lastPage loaded
 	lastParts            []loaded // a query asks the same few about each page
+	lastLinks            []loaded
 	walk                 walk
 }
 
@@ -106,8 +108,8 @@ func (o *owner) load(at extent) []byte {
 	if o.missed = o.missed || o.keys == nil && !o.cached.mayLoad(); o.failed() || !o.check(at.size > checksumBytes, "the way to a value") {
 		return nil
 	}
-	if at == o.root.recent && !o.passing {
-		o.expect(o.root.head) // few queries end above it
+	if !o.passing && !o.expected {
+		o.expectAllBut(at)
 	}
 	value, whole, err := at.read(o.segments())
 	if o.err = err; !o.check(whole, "a value") {

@@ -18,6 +18,10 @@ import (
 // row, because store version 4 replays the log before it learns that it is below the floor, and says so.
 func (ch *change) isPatch() bool { return ch.kind == rowChanged && ch.row.Revision == 0 }
 
+// noRevision comes first in a patch whose owner may have a root of a new form. Store version 6 then passes
+// over it, where it would take that root for damage before it has learned that it is below the floor.
+const noRevision = 0
+
 // knowsPatches begins the record of a Job. One of store version 4 has passed over its owners' patches.
 var knowsPatches = record(codec.Append(nil, &change{kind: tailWritten}))
 
@@ -44,7 +48,11 @@ func (b *batch) RewriteRow(place memory.Hash, was Row, bytes []byte) {
 	}
 	start := len(*b.rewritten)
 	end := start + len(bytes)
-	both := appendPatch(binary.AppendUvarint(append(*b.rewritten, bytes...), was.Revision), was.Bytes, bytes)
+	both := append(*b.rewritten, bytes...)
+	if b.source.store.newForms.Load() {
+		both = binary.AppendUvarint(both, noRevision)
+	}
+	both = appendPatch(binary.AppendUvarint(both, was.Revision), was.Bytes, bytes)
 	b.record.add(&change{kind: rowChanged, place: place, row: Row{Bytes: both[end:]}})
 	*b.rewritten = both[:end]
 	b.addWrite(rowWrite{place: place, start: start, end: end, rewritten: true}, Row{was.Revision, was.Lapses, bytes})
@@ -86,7 +94,9 @@ func (b *batch) runOf(writes []rowWrite) (r run) {
 func (s *Store) replayPatch(ch *change, mustFit bool) error {
 	var revision uint64
 	c, b := codec.Decoder(ch.row.Bytes), s.batch()
-	codec.Uint(&c, &revision)
+	if codec.Uint(&c, &revision); revision == noRevision {
+		codec.Uint(&c, &revision)
+	}
 	was, found := b.Newest(Query{Place: ch.place, From: revision, Above: revision - 1})
 	if err := b.Discard(); err != nil || !found {
 		return err

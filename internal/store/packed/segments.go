@@ -58,6 +58,7 @@ type stream int
 
 const (
 	recents stream = iota
+	linked
 	heads
 	passingPages // of rows that lapse, and parts of indexes
 	lastingPages

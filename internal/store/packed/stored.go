@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"sort"
@@ -25,19 +26,38 @@ type root struct {
 	lapsing lapsing
 	shares  []byte // for each segment that has pages or parts, its number and their bytes
 
-	last uint64 // in an annex, no tier has a higher revision; otherwise zero
+	// From store version 7 on.
+	last  uint64 // no tier on disk has a higher revision; or zero, if that is unknown
+	links links
 }
 
 func (r *root) ofAnnex() bool { return isBody(r.last) }
 
-// noteLast comes before changes are stored.
-func (r *root) noteLast(changes []entry) {
+// noteLast comes before changes are stored. It leaves a root in its older form, unless told to or it is an annex's.
+func (r *root) noteLast(changes []entry, newForm bool) {
 	last := max(r.last, r.top)
 	if len(changes) > 0 {
 		last = max(last, changes[len(changes)-1].Revision)
 	}
-	if isBody(last) {
+	if newForm || r.last != 0 || isBody(last) {
 		r.last = last
+	}
+}
+
+// values yields those that it leads to directly, in the order in which a Query opens them.
+func (r *root) values() iter.Seq[extent] {
+	return func(yield func(extent) bool) {
+		if r.recent.segment != 0 && !yield(r.recent) {
+			return
+		}
+		for l := range r.links.all() {
+			if !yield(l.at) {
+				return
+			}
+		}
+		if r.head.segment != 0 {
+			yield(r.head)
+		}
 	}
 }
 
@@ -54,6 +74,7 @@ func (r *root) Code(c *codec.Coder) {
 	c.Require(len(r.shares)%8 == 0)
 	if codec.Tail(c, r.last != 0) {
 		codec.Uint(c, &r.last)
+		codec.Bytes(c, &r.links)
 	}
 }
 
@@ -61,6 +82,12 @@ func (r *root) Code(c *codec.Coder) {
 func Tiers(stored []byte) (head, pages bool) {
 	var r root
 	return codec.Decode(stored, &r) == nil && r.head.segment != 0, len(r.shares) > 0
+}
+
+// NewTiers does the same for those of store version 7.
+func NewTiers(stored []byte) (links, annex bool) {
+	var r root
+	return codec.Decode(stored, &r) == nil && len(r.links) > 0, r.ofAnnex()
 }
 
 // rootAbove returns the root of a head that has yet to be stored.
@@ -75,10 +102,8 @@ func rootAbove(h *head) root {
 
 // eachShare tells how many of the owner's bytes lie in which segment.
 func (r *root) eachShare(visit func(segment uint32, bytes int64)) {
-	for _, e := range [...]extent{r.recent, r.head} {
-		if e.segment != 0 {
-			visit(e.segment, int64(e.size))
-		}
+	for at := range r.values() {
+		visit(at.segment, int64(at.size))
 	}
 	for shares := r.shares; len(shares) > 0; shares = shares[8:] {
 		visit(little.Uint32(shares), int64(little.Uint32(shares[4:])))

@@ -15,6 +15,11 @@ func (t *trial) checkStored() {
 		f.openRoot()
 		f.openHead()
 		values := []extent{f.root.recent, f.root.head}
+		for l := range f.root.links.all() {
+			values = append(values, l.at)
+		}
+		t.count(metLinks, len(values) > 2 && f.root.recent.segment != 0 && f.root.head.segment != 0)
+		t.count(metManyLinks, len(values) > 2+maxLinksWhereLed)
 
 		var posted []posting
 		for i := range f.head.pages.len() {

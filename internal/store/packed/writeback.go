@@ -22,6 +22,7 @@ type writeBack struct {
 	nextKind int    // the reasons take turns
 	drops    uint64 // of ranges, which void the Job under way
 	ample    bool
+	led      []wire.Range
 }
 
 // A round goes through the tails stripe by stripe.
@@ -130,7 +131,7 @@ func (s *Store) newJob(now func(place memory.Hash) memory.Time, before uint64) *
 		spare += s.sizes.rewrittenTail() * 3 / 2
 	}
 	s.appender.reset(spare)
-	return &Job{store: s, now: now, before: before, drops: s.writeBack.drops}
+	return &Job{store: s, now: now, before: before, drops: s.writeBack.drops, led: s.writeBack.led, newForms: s.newForms.Load()}
 }
 
 func (j *Job) mostOwners() int { return (1 + j.helpers) * maxJobOwners }

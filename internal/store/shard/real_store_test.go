@@ -154,7 +154,7 @@ func (s *depot) play() {
 		weight int
 		do     func()
 	}{
-		{60, s.putOne}, {6, s.putMany}, {14, s.touch}, {14, s.eraseKey}, {1, s.clearOwner}, {6, s.passTime}, {6, s.sweepOnce}, {8, s.readOwner},
+		{60, s.putOne}, {6, s.putMany}, {8, s.putInTurns}, {14, s.touch}, {14, s.eraseKey}, {1, s.clearOwner}, {6, s.passTime}, {6, s.sweepOnce}, {8, s.readOwner},
 		{2, s.rekey}, {1, s.splitShard}, {4, s.openView}, {3, s.closeView}, {3, s.beginScrub}, {3, s.tidy}, {3, s.purge}, {1, s.copyAll}, {1, s.raiseFloor},
 	}
 	var drawn []func()
@@ -279,6 +279,18 @@ func (s *depot) putOne() {
 		bytes:      []int{20, 20, 200, barrier.MaxInlineBytes - 40 + s.random.IntN(60), 20_000}[s.random.IntN(5)],
 		dimensions: []int{0, 0, 6, 96}[s.random.IntN(4)], deadline: s.drawDeadline(),
 	}))
+}
+
+// putInTurns makes links.
+func (s *depot) putInTurns() {
+	owner := s.draw().owner
+	for range 4 {
+		s.store.Tidy()
+		s.ok(owner, s.putOp(slotName{owner, 100 + len(s.texts)}, cargo{deadline: s.now.Add(time.Duration(5+s.random.IntN(30)) * time.Second)}))
+		s.store.Tidy()
+		s.sweepOnce()
+		s.turnTo(owner)
+	}
 }
 
 // putMany fills pages.

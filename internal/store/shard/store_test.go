@@ -52,6 +52,9 @@ func (s *store) now(place memory.Hash) memory.Time {
 
 // writeBack follows a commit. Now and then it scrubs, so that short tests reach the disk too.
 func (s *store) writeBack(id wire.GroupID, state *shard.State) {
+	if state.Founded() && state.StoreFence() >= memory.LinkedRows {
+		s.UseNewForms()
+	}
 	if s.states[id] = state; s.random != nil && s.random.IntN(40) == 0 {
 		s.Scrub()
 	}

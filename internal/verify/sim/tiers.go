@@ -15,6 +15,8 @@ const (
 	recentWritten    Case = "tails written back"
 	headWritten      Case = "write-backs of owners with a head"
 	pageWritten      Case = "write-backs of owners with pages"
+	linkWritten      Case = "write-backs of owners with links"
+	annexWritten     Case = "write-backs of annexes"
 	segmentRead      Case = "values read from segments"
 	segmentRemoved   Case = "segments removed"
 	tailsTrimmed     Case = "logs of tails trimmed"
@@ -23,7 +25,7 @@ const (
 	conversionUndone Case = "deaths that undid a step of a conversion"
 )
 
-var tierCases = []Case{recentWritten, headWritten, pageWritten, segmentRead, segmentRemoved, tailsTrimmed, rowsConverted, writeBackUndone, conversionUndone}
+var tierCases = []Case{recentWritten, headWritten, pageWritten, linkWritten, annexWritten, segmentRead, segmentRemoved, tailsTrimmed, rowsConverted, writeBackUndone, conversionUndone}
 
 // commits counts a disk's batches, and notes the last of two kinds.
 type commits struct{ count, writeBack, conversion int }
@@ -44,7 +46,7 @@ type watchedBatch struct {
 	kv.Batch
 	server *server
 
-	recent, head, page, trimmed bool
+	recent, head, page, link, annex, trimmed bool
 	// Only a conversion moves a shard's cursors, deletes keyed rows and packs rows, all at once.
 	worked, unkeyed, packed bool
 }
@@ -56,6 +58,8 @@ func (b *watchedBatch) Set(key, value []byte) {
 		if bytes.Equal(key, layout.Root(place)) {
 			head, pages := packed.Tiers(value)
 			b.recent, b.head, b.page = true, b.head || head, b.page || pages
+			links, annex := packed.NewTiers(value)
+			b.link, b.annex = b.link || links, b.annex || annex
 		}
 	} else {
 		b.worked = b.worked || bytes.Contains(value, []byte(`"swept"`))
@@ -88,7 +92,8 @@ func (b *watchedBatch) Commit() error {
 	}
 	m.commits.count++
 	conversion := b.worked && b.unkeyed && b.packed
-	for c, met := range map[Case]bool{recentWritten: b.recent, headWritten: b.head, pageWritten: b.page, tailsTrimmed: b.trimmed, rowsConverted: conversion} {
+	for c, met := range map[Case]bool{recentWritten: b.recent, headWritten: b.head, pageWritten: b.page, linkWritten: b.link, annexWritten: b.annex,
+		tailsTrimmed: b.trimmed, rowsConverted: conversion} {
 		if met {
 			w.count(c)
 		}
