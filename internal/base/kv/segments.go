@@ -15,8 +15,13 @@ type Segments interface {
 	ExpectRead(id, offset, size uint32)
 	// Condemn fails the whole store as corrupt, for a reader that has found damage in what it read.
 	Condemn(cause error)
+	// WipeSegment returns once some stretches are zeros for good. Appends, and reads of the rest, may go on beside it.
+	WipeSegment(id uint32, stretches []Stretch) error
 	// RemoveSegment returns once it is gone for good. No read of it may be under way.
 	RemoveSegment(id uint32) error
 	// ListSegments returns the size of each.
 	ListSegments() (map[uint32]int64, error)
 }
+
+// A Stretch is a part of a segment.
+type Stretch struct{ Offset, Size uint32 }

@@ -14,6 +14,8 @@ import (
 
 const (
 	metPagedBodies = "an annex with pages and recent changes"
+	metWiped       = "a segment whose dead values were wiped"
+	metHeldWipe    = "a snapshot that held up a wipe"
 	metLinks       = "links beside a recent value and a head"
 	metManyLinks   = "more links than a leader keeps"
 )
@@ -30,7 +32,7 @@ func TestTheFormsOfVersion7MatchTheModel(t *testing.T) {
 		})
 	}
 	t.Log(met)
-	for _, c := range []string{metPagedBodies, metLinks, metManyLinks} {
+	for _, c := range []string{metPagedBodies, metLinks, metManyLinks, metWiped, metHeldWipe} {
 		if met[c] == 0 && !t.Failed() {
 			t.Errorf("no run met %s", c)
 		}

@@ -26,6 +26,7 @@ type census struct {
 
 	empty   []uint32 // the segments that have no live value
 	victims []uint32 // those that are to be emptied next
+	wipes   []*wipe  // for a Scrub that has no victims left
 	more    bool     // and others after them
 }
 
@@ -36,6 +37,8 @@ const (
 	livePerRewritten = 4
 	// One move appends no more than these parts of the live bytes, and of the disk's free space.
 	moveOfLive, moveOfFree = 16, 4
+	// The wipes of one census are of about so many values at most, which it holds in memory.
+	maxWipedValues = 256 << 10
 )
 
 func (j *Job) takeCensus(keys kv.Reader) error {
@@ -57,10 +60,7 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 	}
 	room := int64(min(uint64(max(c.total/moveOfLive, a.limit)), j.store.keys.Free()/moveOfFree))
 	if j.cursor.thorough {
-		if j.owed == nil {
-			j.owed = c.withGarbage(a.sizes)
-		}
-		c.choose(a.sizes, room, func(segment uint32, _ int64) bool { return j.owed[segment] })
+		j.chooseForScrub(c, keys, room)
 	} else {
 		allowed := c.total / livePerGarbage
 		if j.rekeying {
@@ -98,14 +98,41 @@ func (c *census) count(r *root) {
 	})
 }
 
-func (c *census) withGarbage(sizes map[uint32]int64) map[uint32]bool {
-	found := map[uint32]bool{}
-	for segment, size := range sizes {
-		if c.live[segment] < size {
-			found[segment] = true
+// chooseForScrub has an owed segment wiped, unless emptying it is needed or cheaper. Wipes come
+// last, since moves leave more dead values. They free little, so a disk that is short of room has none.
+func (j *Job) chooseForScrub(c *census, keys kv.Reader, room int64) {
+	sizes := j.store.appender.sizes
+	mayWipe := j.newForms && j.store.Spare() > uint64(c.total/livePerGarbage)
+	if j.owed == nil {
+		j.owed = map[uint32]bool{}
+		for segment, size := range sizes {
+			if c.live[segment] < size && (!mayWipe || c.live[segment]+wipedIn(keys, segment) != size) {
+				j.owed[segment] = true
+			}
 		}
 	}
-	return found
+	values, left := 0, false
+	c.choose(sizes, room, func(segment uint32, _ int64) bool {
+		if !j.owed[segment] {
+			return false
+		}
+		if mostlyDead := 2*c.live[segment] < sizes[segment]; !mayWipe || mostlyDead {
+			return true
+		}
+		w := accountFor(keys, segment, sizes[segment], c.live[segment])
+		// Each stretch costs the blocks at its two ends.
+		if w == nil || int64(len(w.stretches())*j.store.sizes.page/2) >= c.cost[segment] {
+			return true
+		}
+		if left = true; values < maxWipedValues {
+			w.pins = j.pins
+			c.wipes, values = append(c.wipes, w), values+len(w.values)
+		}
+		return false
+	})
+	if c.more = c.more || left; len(c.victims) > 0 {
+		c.wipes = nil
+	}
 }
 
 // choose goes from the emptiest segment on, and takes those that are wanted, given the garbage

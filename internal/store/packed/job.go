@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -30,11 +31,13 @@ type Job struct {
 	pass     *pass
 	cursor   pass
 	owed     map[uint32]bool // by the Scrub, whose first census finds them
+	pins     uint64          // opened so far
 	rekeying bool
 
 	once       sync.Once
 	hands      hands
 	results    []result
+	notes      []note
 	grown      []weight
 	bytes      int           // that it has appended
 	written    []memory.Hash // the owners whose tails are in the results
@@ -74,6 +77,9 @@ func (j *Job) Run() {
 		}
 		if j.err == nil {
 			j.copyHeirs()
+		}
+		if j.newForms {
+			j.notes = notesOf(j.results)
 		}
 	})
 }
@@ -172,6 +178,9 @@ func (j *Job) Commit() error {
 		} else {
 			b.Delete(layout.Root(r.place))
 		}
+	}
+	for _, n := range j.notes {
+		b.Set(n.key(), codec.Append(nil, &n))
 	}
 
 	s.lockAll()

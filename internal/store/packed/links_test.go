@@ -50,12 +50,14 @@ func (y *yard) turns(owners int, revision uint64, lifetime memory.Time) (appende
 }
 
 func (y *yard) tidy() (appended int) {
-	for y.Tidy(); y.HasJob(); {
+	for y.Tidy(); y.HasJob() || y.HasLitter(); {
+		if must(0, y.RemoveLitter()); !y.HasJob() {
+			continue
+		}
 		job := y.NextJob(func(memory.Hash) memory.Time { return y.now })
 		must(0, job.Commit())
 		appended += job.bytes
 	}
-	must(0, y.RemoveLitter())
 	return appended
 }
 

@@ -325,10 +325,13 @@ func (t *trial) checkBalance() {
 // removeLitter sees that no power loss can then lead into what has gone.
 func (t *trial) removeLitter() {
 	t.count(metPinned, !t.store.HasLitter() && len(t.store.retired.segments) > 0)
+	t.count(metHeldWipe, !t.store.HasLitter() && t.store.retired.wiping())
 	if !t.store.HasLitter() {
 		return
 	}
 	t.check(t.store.RemoveLitter())
+	t.count(metWiped, len(t.store.retired.wiped) > 0)
+	t.history = append(t.history, commit{model: t.model}, commit{model: t.model}) // for those of its own
 	t.history = t.history[len(t.history)-1-t.disk.Unsynced():]
 	snapshot := must(Open(t.disk.PowerLoss(0), t.opts)).Snapshot()
 	for _, place := range everyPlace {
@@ -519,7 +522,7 @@ func (t *trial) emptyOut() {
 	t.store.Reclaim()
 	t.drain()
 	snapshot := t.disk.Snapshot()
-	for _, span := range []kv.Span{layout.Roots(wire.Everywhere), layout.SegmentParts(), layout.Entries(layout.TailLog, 0, 1<<62)} {
+	for _, span := range []kv.Span{layout.Roots(wire.Everywhere), layout.SegmentParts(), kv.Under(kv.In(layout.DeadSpace)), layout.Entries(layout.TailLog, 0, 1<<62)} {
 		for key := range snapshot.Scan(span) {
 			t.Fatalf("all rows are gone, but not the key %x", key)
 		}

@@ -29,7 +29,7 @@ const (
 //
 //	collecting  counting, moving; whenever enough has been appended
 //	asked       for Reclaim, clearing
-//	            for Scrub, clearing, then counting and moving until no owed segment is left
+//	            for Scrub, clearing, then counting and moving or wiping until no owed segment is left
 type passes struct {
 	collecting, asked *pass // or nil
 	paused, tight     bool
@@ -39,7 +39,7 @@ type passes struct {
 	counted  bool  // a census has found, since the start, that no segment is missing
 	censusIn int64 // bytes, to be appended
 	// The segments that had garbage when a Scrub ended its clearing, or nil before that. It is
-	// set once, by the Scrub's first census.
+	// set by the Scrub's first census, and loses those that are wiped.
 	owed map[uint32]bool
 }
 
@@ -92,8 +92,8 @@ func (s *Store) wantsAsked() bool {
 	if ps.asked == nil || ps.paused || s.log.first < s.writeBack.flushTo {
 		return false
 	}
-	// A Scrub copies no more until the segments that it has emptied are gone.
-	return ps.asked.kind != counting || !s.retired.anyOf(ps.owed)
+	// A Scrub copies no more until the segments that it has emptied are gone, and counts none that is being wiped.
+	return ps.asked.kind != counting || !s.retired.anyOf(ps.owed) && !s.retired.wiping()
 }
 
 // Clearing makes garbage, and a byte of that takes several bytes of moving to free. So while
@@ -130,6 +130,12 @@ func (j *Job) take(p *pass) {
 		p.began = j.now
 	}
 	j.pass, j.cursor, j.owed, j.rekeying = p, *p, j.store.passes.owed, j.store.passes.rekeying
+	j.pins = j.store.retired.pinsOpened()
+	if p.thorough && p.kind == counting {
+		for _, segment := range j.store.retired.takeWiped() {
+			delete(j.owed, segment)
+		}
+	}
 }
 
 // advancePass takes in what a committed Job of a pass has done.
@@ -166,6 +172,10 @@ func (s *Store) afterAsked(job *Job) *pass {
 			ps.owed[segment] = true
 		}
 	}
+	if job.census != nil && len(job.census.wipes) > 0 {
+		s.retired.addWipes(job.census.wipes)
+		ps.censusIn = 0 // what is wiped is still garbage
+	}
 	return s.nextRound(job)
 }
 
@@ -179,7 +189,7 @@ func (s *Store) nextRound(job *Job) *pass {
 			return next
 		}
 	}
-	if s.retire(ended.victims); ended.more {
+	if s.retire(ended.victims); ended.more || job.census != nil && len(job.census.wipes) > 0 {
 		return next
 	}
 	return nil

@@ -9,17 +9,21 @@ import (
 )
 
 // retired has the segments that no root leads into any more, until the snapshots that may
-// still read them are closed. It is safe for concurrent use.
+// still read them are closed. Wipes wait there likewise. It is safe for concurrent use.
 type retired struct {
 	mu       sync.Mutex
 	segments []uint32
 	pins     map[*pin]bool
 	newest   uint32 // of all segments that roots have led into
+	opened   uint64 // pins so far
+	wipes    []*wipe
+	wiped    []uint32 // their segments, until a Scrub's census hears of it
 }
 
 // A pin keeps the segments that one snapshot can read. It need not know them at first, since
 // a segment can retire only after the roots have left it.
 type pin struct {
+	number  uint64
 	places  wire.Range
 	newest  uint32          // later segments were begun after the snapshot
 	left    map[uint32]bool // by the roots of its places, since then
@@ -34,7 +38,8 @@ func (p *pin) holds(segment uint32) bool {
 func (r *retired) pin(p *pin, places wire.Range) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	*p = pin{places: places, newest: r.newest}
+	r.opened++
+	*p = pin{number: r.opened, places: places, newest: r.newest}
 	r.pins[p] = true
 }
 
@@ -43,7 +48,8 @@ func (r *retired) pin(p *pin, places wire.Range) {
 func (r *retired) pinOnward(p *pin) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	*p = pin{places: wire.Everywhere, newest: math.MaxUint32}
+	r.opened++
+	*p = pin{number: r.opened, places: wire.Everywhere, newest: math.MaxUint32}
 	r.pins[p] = true
 }
 
@@ -133,15 +139,69 @@ func (r *retired) forget(removed []uint32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.segments = slices.DeleteFunc(r.segments, func(segment uint32) bool { return slices.Contains(removed, segment) })
+	r.wipes = slices.DeleteFunc(r.wipes, func(w *wipe) bool { return slices.Contains(removed, w.segment) })
+}
+
+func (r *retired) pinsOpened() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.opened
+}
+
+func (r *retired) addWipes(wipes []*wipe) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wipes = append(r.wipes, wipes...)
+}
+
+func (r *retired) wiping() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.wipes) > 0
+}
+
+// dueWipe returns one whose values no snapshot can read, or nil.
+func (r *retired) dueWipe() *wipe {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, w := range r.wipes {
+		held := false
+		for p := range r.pins {
+			held = held || p.number <= w.pins && p.holds(w.segment)
+		}
+		if !held {
+			return w
+		}
+	}
+	return nil
+}
+
+func (r *retired) endWipe(w *wipe, wiped bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wipes = slices.DeleteFunc(r.wipes, func(other *wipe) bool { return other == w })
+	if wiped {
+		r.wiped = append(r.wiped, w.segment)
+	}
+}
+
+func (r *retired) takeWiped() (segments []uint32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	segments, r.wiped = r.wiped, nil
+	return segments
 }
 
 // HasLitter reports whether RemoveLitter has anything to do.
-func (s *Store) HasLitter() bool { return len(s.retired.litter()) > 0 }
+func (s *Store) HasLitter() bool { return len(s.retired.litter()) > 0 || s.retired.dueWipe() != nil }
 
-// RemoveLitter removes the segments that nothing needs. It is slow, and one call at a time
-// may run beside all else.
+// RemoveLitter removes the segments that nothing needs, and wipes the dead values of one other.
+// It is slow, and one call at a time may run beside all else.
 func (s *Store) RemoveLitter() error {
-	litter := s.retired.litter()
+	litter, w := s.retired.litter(), s.retired.dueWipe()
+	if err := s.dropAccounts(litter); err != nil {
+		return err
+	}
 	if err := s.keys.Sync(); err != nil { // or a crash could bring back a root that leads there
 		return err
 	}
@@ -151,5 +211,12 @@ func (s *Store) RemoveLitter() error {
 		}
 	}
 	s.retired.forget(litter)
-	return nil
+	if w == nil || slices.Contains(litter, w.segment) {
+		return nil
+	}
+	wiped, err := s.wipe(w)
+	if err == nil {
+		s.retired.endWipe(w, wiped)
+	}
+	return err
 }

@@ -262,7 +262,7 @@ func TestASnapshotHoldsOnlyWhatItCanRead(t *testing.T) {
 		overwrite(0, yardOwners)
 	}
 	y.wantPeak(t, before, 150)
-	y.wantRows(t, snapshot, read)
+	y.wantRows(t, snapshot, read, read*yardRows)
 }
 
 func TestASnapshotOutlivesTheDropOfItsRows(t *testing.T) {
@@ -272,20 +272,20 @@ func TestASnapshotOutlivesTheDropOfItsRows(t *testing.T) {
 	b.DropRows(wire.Everywhere)
 	must(0, b.Commit())
 	y.settle()
-	y.wantRows(t, snapshot, yardOwners)
+	y.wantRows(t, snapshot, yardOwners, yardOwners*yardRows)
 	if y.settle(); y.size() > 0 {
 		t.Errorf("%d bytes are left after it", y.size())
 	}
 }
 
 // wantRows reads the first so many owners, and closes the snapshot.
-func (y *yard) wantRows(t *testing.T, snapshot Snapshot, owners int) {
+func (y *yard) wantRows(t *testing.T, snapshot Snapshot, owners, want int) {
 	t.Helper()
 	rows := 0
 	for owner := range owners {
 		snapshot.Rows(Query{Place: ownerNumber(owner), From: math.MaxUint64}, func(Row) bool { rows++; return true })
 	}
-	if err := snapshot.Close(); err != nil || rows != owners*yardRows {
+	if err := snapshot.Close(); err != nil || rows != want {
 		t.Errorf("the snapshot has %d rows: %v", rows, err)
 	}
 }

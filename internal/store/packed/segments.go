@@ -8,7 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 )
 
-// Values are appended to segments, and never change there. An owner's root, which is a key,
+// Values are appended to segments, and never change there while they live. An owner's root, which is a key,
 // leads to them. A value is durable before a commit leads to it, and a segment is removed only
 // once no commit that a crash could leave, and no open snapshot, leads into it.
 
@@ -49,7 +49,12 @@ func (e extent) checksum(value []byte) uint32 {
 func (e extent) read(segments kv.Segments) (value []byte, whole bool, err error) {
 	stored, size := make([]byte, e.size), e.size-checksumBytes
 	err = segments.ReadSegment(e.segment, e.offset, stored)
-	return stored[:size], err == nil && e.checksum(stored[:size]) == little.Uint32(stored[size:]), err
+	return stored[:size], err == nil && e.isWhole(stored), err
+}
+
+func (e extent) isWhole(stored []byte) bool {
+	size := len(stored) - checksumBytes
+	return e.checksum(stored[:size]) == little.Uint32(stored[size:])
 }
 
 // A stream is values that tend to be replaced at about the same time. Each has its own

@@ -41,7 +41,7 @@ func TestTheRealStoreKeepsWhatLivesAndPurgesTheRest(t *testing.T) {
 		})
 	}
 	t.Log(met)
-	for _, c := range []string{"a touch of a large value", "a re-key", "a split", "a copy", "an old view", "a purge", "a kill in a purge", "a kill at a segment"} {
+	for _, c := range []string{"a touch of a large value", "a re-key", "a split", "a copy", "an old view", "a purge", "a wipe", "a kill in a purge", "a kill at a segment"} {
 		if ran >= 6 && met[c] == 0 && !t.Failed() {
 			t.Errorf("no run met %s", c)
 		}
@@ -103,9 +103,20 @@ func newDepot(t *testing.T, seed uint64, met map[string]int) *depot {
 	return s
 }
 
-func openOn(fs vfs.FS) (*disk.Store, *store) {
+// A wipeCounter tells a depot of each wipe.
+type wipeCounter struct {
+	*disk.Store
+	depot *depot
+}
+
+func (w wipeCounter) WipeSegment(id uint32, stretches []kv.Stretch) error {
+	w.depot.meet("a wipe")
+	return w.Store.WipeSegment(id, stretches)
+}
+
+func (s *depot) openOn(fs vfs.FS) (*disk.Store, *store) {
 	keys := must(disk.Open("store", disk.Options{FS: fs, CacheBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler)}))
-	opened := storeOn(keys, packed.Options{MemoryBytes: 128 << 10, PageBytes: 512})
+	opened := storeOn(wipeCounter{keys, s}, packed.Options{MemoryBytes: 128 << 10, PageBytes: 512})
 	opened.random = nil
 	return keys, opened
 }
@@ -113,7 +124,7 @@ func openOn(fs vfs.FS) (*disk.Store, *store) {
 // open goes on with other files.
 func (s *depot) open(fs *vfs.MemFS) (opened *store) {
 	s.fs = fs
-	s.keys, opened = openOn(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	s.keys, opened = s.openOn(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		s.mayKill(fs, op)
 		return nil
 	})))
@@ -212,7 +223,7 @@ func (s *depot) checkState(what string, snapshot packed.Snapshot, atLeast memory
 
 func (s *depot) checkRemains(remains []*vfs.MemFS) {
 	for _, fs := range remains {
-		keys, left := openOn(fs)
+		keys, left := s.openOn(fs)
 		s.checkState("what a power loss has left", left.Snapshot(), s.syncedAt)
 		must(0, keys.Close())
 	}

@@ -62,7 +62,7 @@ func (s *store) writeBack(id wire.GroupID, state *shard.State) {
 		must(0, s.NextJob(s.now).Commit())
 	}
 	must(0, s.Outcomes().Seal())
-	if s.HasLitter() {
+	for s.HasLitter() {
 		must(0, s.RemoveLitter())
 	}
 }

@@ -224,7 +224,7 @@ var tierBugs = []bug{
 	{
 		name: "segment-unchecked", promise: check.Linearizable,
 		mistake: "A value is served from a segment though its checksum is wrong.",
-		edits:   []edit{{"store/packed/segments.go", `err == nil && e.checksum(stored[:size]) == little.Uint32(stored[size:])`, `err == nil`}},
+		edits:   []edit{{"store/packed/segments.go", `err == nil && e.isWhole(stored)`, `err == nil`}},
 		test:    test{"store/packed", "TestADamagedSegmentGivesNoWrongRow"},
 	},
 	{

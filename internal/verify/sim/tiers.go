@@ -19,13 +19,14 @@ const (
 	annexWritten     Case = "write-backs of annexes"
 	segmentRead      Case = "values read from segments"
 	segmentRemoved   Case = "segments removed"
+	segmentWiped     Case = "segments wiped in place"
 	tailsTrimmed     Case = "logs of tails trimmed"
 	rowsConverted    Case = "commits that converted rows"
 	writeBackUndone  Case = "deaths that undid a write-back"
 	conversionUndone Case = "deaths that undid a step of a conversion"
 )
 
-var tierCases = []Case{recentWritten, headWritten, pageWritten, linkWritten, annexWritten, segmentRead, segmentRemoved, tailsTrimmed, rowsConverted, writeBackUndone, conversionUndone}
+var tierCases = []Case{recentWritten, headWritten, pageWritten, linkWritten, annexWritten, segmentRead, segmentRemoved, segmentWiped, tailsTrimmed, rowsConverted, writeBackUndone, conversionUndone}
 
 // commits counts a disk's batches, and notes the last of two kinds.
 type commits struct{ count, writeBack, conversion int }
@@ -125,4 +126,10 @@ func (d slowDisk) RemoveSegment(id uint32) error {
 	d.server.world.count(segmentRemoved)
 	defer d.server.world.mayCutPower(d.server.machine, 50)
 	return d.Store.RemoveSegment(id)
+}
+
+func (d slowDisk) WipeSegment(id uint32, stretches []kv.Stretch) error {
+	d.server.world.count(segmentWiped)
+	defer d.server.world.mayCutPower(d.server.machine, 10)
+	return d.Store.WipeSegment(id, stretches)
 }

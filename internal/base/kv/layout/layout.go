@@ -20,6 +20,7 @@ import (
 const (
 	NodeSpace    = 'a' // node.go: what a node knows of itself, and does not replicate
 	ControlSpace = 'c' // control.go: the control group's state
+	DeadSpace    = 'd' // packed.go: where segments have dead values
 	RootSpace    = 'f' // packed.go: the way to each owner's rows
 	SegmentSpace = 'g' // packed.go: segments, in a store that has no files
 	OutcomeSpace = 'h' // outcomes.go: the blocks in which a node keeps most remembered outcomes

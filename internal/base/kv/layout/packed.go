@@ -58,6 +58,14 @@ func RootsFrom(place memory.Hash) kv.Span {
 // Roots spans those of the owners in a range.
 func Roots(r wire.Range) kv.Span { return places(kv.In(RootSpace), r) }
 
+// DeadValues lists some of a segment's, from an offset on.
+func DeadValues(segment, offset uint32) []byte {
+	return kv.In(DeadSpace).Uint32(segment).Uint32(offset)
+}
+
+// DeadValuesOf spans those keys of one segment.
+func DeadValuesOf(segment uint32) kv.Span { return kv.Under(kv.In(DeadSpace).Uint32(segment)) }
+
 // SegmentPart is where a store without files keeps one append to a segment.
 func SegmentPart(id, offset uint32) []byte { return kv.In(SegmentSpace).Uint32(id).Uint32(offset) }
 

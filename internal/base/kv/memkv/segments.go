@@ -2,6 +2,7 @@ package memkv
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 
@@ -27,6 +28,23 @@ func (s *Store) changeDurably(w write) error {
 // AppendSegment implements kv.Segments.
 func (s *Store) AppendSegment(id, offset uint32, data []byte) error {
 	return s.changeDurably(write{key: layout.SegmentPart(id, offset), value: bytes.Clone(data)})
+}
+
+// WipeSegment implements kv.Segments.
+func (s *Store) WipeSegment(id uint32, stretches []kv.Stretch) error {
+	snapshot := s.Snapshot()
+	for key, value := range snapshot.Scan(kv.Span{Start: layout.SegmentPart(id, 0), End: layout.SegmentPart(id, math.MaxUint32)}) {
+		_, start := layout.SegmentPartIn(key)
+		within := func(offset uint32) int { return min(max(int(offset)-int(start), 0), len(value)) }
+		wiped := bytes.Clone(value)
+		for _, stretch := range stretches {
+			clear(wiped[within(stretch.Offset):within(stretch.Offset+stretch.Size)])
+		}
+		if err := s.changeDurably(write{key: bytes.Clone(key), value: wiped}); err != nil {
+			return cmp.Or(snapshot.Close(), err)
+		}
+	}
+	return snapshot.Close()
 }
 
 // RemoveSegment implements kv.Segments.
