@@ -95,7 +95,7 @@ func TestTheReadsOfAColdOwnerShareALane(t *testing.T) {
 	c.until("the reads are answered", func() bool { return answered == 9 })
 }
 
-// A stallingDisk does other things, once, between a read's snapshot and its first key.
+// A stallingDisk does other things, once, between a read's snapshot and its first key or, if it needs none, its end.
 type stallingDisk struct {
 	kv.Store
 	meanwhile *func()
@@ -110,12 +110,21 @@ func (d stallingDisk) SnapshotOf(place kv.Place) kv.Snapshot {
 	return stallingSnapshot{d.Store.SnapshotOf(place), d.meanwhile}
 }
 
-func (s stallingSnapshot) Get(key []byte) []byte {
+func (s stallingSnapshot) stall() {
 	if f := *s.meanwhile; f != nil {
 		*s.meanwhile = nil
 		f()
 	}
+}
+
+func (s stallingSnapshot) Get(key []byte) []byte {
+	s.stall()
 	return s.Snapshot.Get(key)
+}
+
+func (s stallingSnapshot) Close() error {
+	s.stall()
+	return s.Snapshot.Close()
 }
 
 func TestAReadThatWaitsForAnotherSeesLaterWrites(t *testing.T) {

@@ -73,10 +73,14 @@ func (c *cluster) cramp(hosts ...*slowPurger) (release func()) {
 }
 
 func (c *cluster) crampTo(left uint64, hosts ...*slowPurger) (release func()) {
-	for _, free := range []uint64{nearlyFull, left} {
+	return c.crampFrom(nearlyFull, left, hosts...)
+}
+
+func (c *cluster) crampFrom(full, left uint64, hosts ...*slowPurger) (release func()) {
+	for _, free := range []uint64{full, left} {
 		for _, host := range hosts {
 			host.disk.SetFree(free)
-			host.holds = free < nearlyFull
+			host.holds = free < full
 		}
 		c.wait(4 * time.Second)
 	}

@@ -68,7 +68,8 @@ func TestASmallTouchPassesWhileABackupHoldsTheGarbage(t *testing.T) {
 	c.setTarget()
 	leader := hosts[c.awaitLead().id-1]
 	c.until("the backup has begun", func() bool { return len(leader.uploading) > 0 })
-	if c.cramp(hosts...); leader.snapshots == 0 {
+	const full = nearlyFull + 12<<20 // a node keeps back more for the segments of those values
+	if c.crampFrom(full, full/2, hosts...); leader.snapshots == 0 {
 		t.Fatal("no snapshot holds the garbage")
 	}
 

@@ -30,10 +30,13 @@ func isBody(revision uint64) bool { return annexOf(revision) != 0 }
 
 // beside returns the place of an owner's Annex. For the zero Annex that is the owner's own.
 func (a Annex) beside(place memory.Hash) memory.Hash {
-	if a == 0 {
-		return place
+	switch embeddings, largeValues := layout.Annexes(place); a {
+	case Embeddings:
+		return embeddings
+	case LargeValues:
+		return largeValues
 	}
-	return layout.Annexes(place)[a>>62&1]
+	return place
 }
 
 // Set stores a copy of a body, in place of any with that revision. It stays until it is deleted.

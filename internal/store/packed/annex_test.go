@@ -28,7 +28,7 @@ func TestTheFormsOfVersion7MatchTheModel(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			tr := newTrial(t, seed, met)
-			tr.run(step{40, tr.writeBodies}, step{10, tr.readBodies}, step{40, tr.writeWorkingMemories}, step{8, tr.learnFloor})
+			tr.run(step{40, tr.writeBodies}, step{10, tr.readBodies}, step{40, tr.writeWorkingMemories}, step{8, tr.learnFloor}, step{3, tr.scrubBesideAView})
 		})
 	}
 	t.Log(met)

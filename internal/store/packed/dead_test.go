@@ -120,3 +120,19 @@ func TestAWrongNoteDestroysNoLiveValue(t *testing.T) {
 		})
 	}
 }
+
+// scrubBesideAView leaves a little garbage that a snapshot can still read, and has a Scrub go as far as it can.
+func (t *trial) scrubBesideAView() {
+	for len(t.views) > 0 {
+		t.closeView()
+	}
+	t.learnFloor()
+	t.store.Tidy()
+	t.drain()
+	t.openView()
+	t.write()
+	t.scrub()
+	t.disk.SetFree(1 << 30)
+	t.drain()
+	t.closeView()
+}

@@ -51,8 +51,8 @@ func (s *Store) snapshotOf(place memory.Hash) *snapshot {
 	snap := &snapshot{Snapshot: s.keys.SnapshotOf(kv.Place(place)), place: place}
 	s.retired.pin(&snap.pin, wire.Range{First: place.Point(), Last: place.Point()})
 	snap.source = source{store: s, keys: snap.Snapshot, states: s.states.version(place), roots: s.roots.version(place)}
-	annexes := layout.Annexes(place)
-	snap.ownTails = [...]tail{s.tails.get(place), s.tails.get(annexes[0]), s.tails.get(annexes[1])}
+	embeddings, largeValues := layout.Annexes(place)
+	snap.ownTails = [...]tail{s.tails.get(place), s.tails.get(embeddings), s.tails.get(largeValues)}
 	return snap
 }
 

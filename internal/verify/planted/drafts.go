@@ -67,7 +67,7 @@ var draftBugs = []bug{
 	{
 		name: "draft-misses-unnoticed", promise: check.Linearizable,
 		mistake: "An entry applies as if what memory lacks did not exist.",
-		edits:   []edit{{"store/packed/draft.go", "nil, false\n\treturn !b.source.missed", "nil, false\n\treturn true"}},
+		edits:   []edit{{"store/packed/draft.go", "{}, false\n\treturn !b.source.missed", "{}, false\n\treturn true"}},
 	},
 	{
 		name: "owner-stays-underived", promise: check.Gone,

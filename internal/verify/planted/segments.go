@@ -5,6 +5,7 @@ import "github.com/lanternway/lethe/internal/verify/check"
 var (
 	newFormsModel  = test{"store/packed", "TestTheFormsOfVersion7MatchTheModel"}
 	realStoreModel = test{"store/shard", "TestTheRealStoreKeepsWhatLivesAndPurgesTheRest"}
+	wrongNotes     = test{"store/packed", "TestAWrongNoteDestroysNoLiveValue"}
 	bodyConversion = test{"store/shard", "TestAConversionMovesEveryBodyBesideWrites"}
 )
 
@@ -39,5 +40,65 @@ var segmentBugs = []bug{
 		mistake: "During the conversion, an erase leaves a body that still has its key.",
 		edits:   []edit{{"store/barrier/bodies.go", "}\n\tif o.mayHaveLooseBodies() {", "}\n\tif !o.Annexed {"}},
 		test:    bodyConversion,
+	},
+	{
+		name: "link-of-old-rows", promise: check.Gone,
+		mistake: "A renewal or a delete is stored as a link, where it hides nothing.",
+		edits:   []edit{{"store/packed/links.go", `!f.newForms || !allNew ||`, `!f.newForms || !allNew && !knowsLast ||`}},
+		test:    newFormsModel,
+	},
+	{
+		name: "scrub-leaves-links", promise: check.Gone,
+		mistake: "A Scrub spares a link that also has rows which lapse later.",
+		edits:   []edit{{"store/packed/links.go", `l.lapsing.due(f.now, f.thorough) ||`, ``}},
+		test:    newFormsModel,
+	},
+	{
+		name: "link-stays-in-victim", promise: check.Saved,
+		mistake: "A link is not moved out of a segment that is then removed.",
+		edits:   []edit{{"store/packed/links.go", ` || f.mustMove(l.at)`, ``}},
+		test:    newFormsModel,
+	},
+	{
+		name: "links-below-the-floor", promise: check.Fenced,
+		mistake: "A root gets links while the binary may yet be rolled back.",
+		edits:   []edit{{"store/packed/links.go", `!f.newForms ||`, ``}},
+		test:    test{"store/packed", "TestRootsKeepTheirFormUntilTheStoreIsTold"},
+	},
+	{
+		name: "wipe-overshoots", promise: check.Saved,
+		mistake: "A wipe takes one byte of the live value after a dead one.",
+		edits:   []edit{{"store/packed/dead.go", `Size: at.size}`, `Size: at.size + 1}`}},
+		test:    realStoreModel,
+	},
+	{
+		name: "wipe-trusts-its-notes", promise: check.Saved,
+		mistake: "A segment is wiped though its live and dead bytes do not add up.",
+		edits:   []edit{{"store/packed/dead.go", ` || live+w.total != size`, ``}},
+		test:    wrongNotes,
+	},
+	{
+		name: "wipe-skips-checksums", promise: check.Saved,
+		mistake: "A noted extent is wiped without a look at whether it is one value.",
+		edits:   []edit{{"store/packed/dead.go", ` || !at.isWhole(stored)`, ``}},
+		test:    wrongNotes,
+	},
+	{
+		name: "wipe-ignores-snapshots", promise: check.Available,
+		mistake: "A value is wiped while a snapshot may still read it.",
+		edits:   []edit{{"store/packed/retired.go", `p.number <= w.pins && p.holds(w.segment)`, `p == nil`}},
+		test:    test{"store/packed", "TestAWipeWaitsForTheSnapshotsThatCanReadItsValues"},
+	},
+	{
+		name: "scrub-ends-before-wipe", promise: check.Gone,
+		mistake: "A Scrub ends while dead values still wait for their wipe.",
+		edits:   []edit{{"store/packed/passes.go", `ended.more || job.census != nil && len(job.census.wipes) > 0`, `ended.more`}},
+		test:    newFormsModel,
+	},
+	{
+		name: "wipe-unsynced", promise: check.Gone,
+		mistake: "A power loss can bring back what a purge has wiped.",
+		edits:   []edit{{"io/disk/wipe.go", `file.Sync(), `, ``}},
+		test:    test{"io/disk", "TestAWipeOutlivesAPowerLoss"},
 	},
 }

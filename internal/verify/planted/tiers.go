@@ -146,7 +146,7 @@ var tierBugs = []bug{
 	{
 		name: "scrub-spares-full-segments", promise: check.Gone,
 		mistake: "A Scrub leaves a segment that has only a little garbage.",
-		edits:   []edit{{"store/packed/census.go", `c.live[segment] < size {`, `c.live[segment] < size/2 {`}},
+		edits:   []edit{{"store/packed/census.go", `c.live[segment] < size &&`, `c.live[segment] < size/2 &&`}},
 		test:    packedModel,
 	},
 	{

@@ -39,8 +39,8 @@ func Family(key []byte) []byte {
 
 // HeadsOfPlace returns the keys with which the reads of a place and its Annexes begin.
 func HeadsOfPlace(place kv.Place) [4][]byte {
-	annexes := Annexes(memory.Hash(place))
-	return [...][]byte{Root(memory.Hash(place)), EraseState(memory.Hash(place)), Root(annexes[0]), Root(annexes[1])}
+	embeddings, largeValues := Annexes(memory.Hash(place))
+	return [...][]byte{Root(memory.Hash(place)), EraseState(memory.Hash(place)), Root(embeddings), Root(largeValues)}
 }
 
 // IsHeadOfPlace picks them among the keys that have a place.

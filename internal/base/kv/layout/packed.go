@@ -43,11 +43,11 @@ func Root(place memory.Hash) []byte { return kv.In(RootSpace).Bytes(place[:]) }
 
 // Annexes are the places of an owner's embeddings and large values. They differ from the owner's only in
 // a byte by which no range, stripe or slot is chosen, so the three move, lock and snapshot as one.
-func Annexes(place memory.Hash) [2]memory.Hash {
-	annexes := [...]memory.Hash{place, place}
-	annexes[0][7] ^= 1
-	annexes[1][7] ^= 2
-	return annexes
+func Annexes(place memory.Hash) (embeddings, largeValues memory.Hash) {
+	embeddings, largeValues = place, place
+	embeddings[7] ^= 1
+	largeValues[7] ^= 2
+	return embeddings, largeValues
 }
 
 // RootsFrom spans the Root keys from a place on.

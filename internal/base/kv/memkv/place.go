@@ -2,7 +2,6 @@ package memkv
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -20,8 +19,8 @@ type confined struct {
 
 func (c confined) check(key []byte) {
 	place, ok := layout.PlaceOf(key)
-	annexes := layout.Annexes(memory.Hash(c.place))
-	if !ok || kv.Place(place) != c.place && !slices.Contains(annexes[:], place) {
+	embeddings, largeValues := layout.Annexes(memory.Hash(c.place))
+	if !ok || kv.Place(place) != c.place && place != embeddings && place != largeValues {
 		panic("memkv: a read has left the place of its snapshot")
 	}
 }
