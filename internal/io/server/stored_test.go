@@ -231,6 +231,7 @@ func writeDirectory(t *testing.T, binary string) {
 	}
 	if version >= memory.AnnexedBodies {
 		d.collect(0, 1)
+		d.collectFleeting()
 	}
 	erased, err := d.EraseNamespace(ctx, diarist, []string{"drafts"})
 	d.ok(erased, err)

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/lethe/client"
 )
 
-// The directory of store version 7 has one more owner, whose bodies lie in pages and in tails.
+// The directory of store version 7 has two more owners. One has bodies in pages and in tails, and the other a link.
 
 const collector = "collector"
 
@@ -26,7 +26,15 @@ func (d diary) collect(keys ...int) {
 	}
 }
 
+// collectFleeting needs a purge after it, which writes it back.
+func (d diary) collectFleeting() {
+	d.ok(d.Put(d.Context(), client.PutRequest{Owner: collector + "'s turn", Key: "k", Value: json.RawMessage("1"), Lifetime: client.Lifetime{TTL: century}}))
+}
+
 func (d diary) readVersion7() {
+	if got, err := d.Get(d.Context(), client.GetRequest{Owner: collector + "'s turn", Key: "k"}); err != nil || got.Memory == nil {
+		d.Fatalf("the working memory is lost: %v", err)
+	}
 	for key := range 3 {
 		want := collected(key)
 		page, err := d.List(d.Context(), client.ListRequest{Owner: collector, Limit: 10, WithEmbeddings: true})
