@@ -104,3 +104,33 @@ func (t *trial) readBodies() {
 	})
 	t.check(snapshot.Close())
 }
+
+// A page of large bodies is many times a usual one, and a fold holds all that it rewrites in memory.
+func TestAJobRewritesFewLargeBodies(t *testing.T) {
+	const count, bodyBytes = 200, 8 << 10
+	for _, annex := range annexes {
+		y := newYard()
+		for revision := range uint64(count) {
+			b := y.Batch()
+			annex.Set(b, places[0], 1+revision, make([]byte, bodyBytes))
+			must(0, b.Commit())
+			y.tidy()
+		}
+		disk := &watchedDisk{Store: y.disk}
+		y.keys = disk
+		b := y.Batch()
+		for revision := uint64(1); revision <= count; revision += 4 {
+			annex.Delete(b, places[0], revision)
+		}
+		must(0, b.Commit())
+		for y.Scrub(); y.HasJob(); {
+			before := disk.readBytes
+			if y.job(); disk.readBytes-before > maxRewrites*y.sizes.page+4*bodyBytes {
+				t.Fatalf("one Job has read %d bytes", disk.readBytes-before)
+			}
+		}
+		if y.Passing() || y.size() > count*bodyBytes*4/5 {
+			t.Errorf("%d bytes are left; the Scrub goes on: %t", y.size(), y.Passing())
+		}
+	}
+}

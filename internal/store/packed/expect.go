@@ -89,7 +89,7 @@ func (s *source) expectNextOwners(place memory.Hash) {
 	left := min(t.length, expectedAtOnce)
 	for key, value := range s.keys.Scan(layout.RootsFrom(place)) {
 		next := owner{source: s, place: layout.PlaceIn(key)}
-		if t.expected = next.place; codec.Decode(value, &next.root) == nil {
+		if t.expected = next.place; codec.Decode(value, &next.root) == nil && !next.root.ofAnnex() {
 			next.expectAllBut(extent{})
 		}
 		if left--; left < 0 {

@@ -197,7 +197,7 @@ func (f *folding) fold(changes []entry) (left []entry) {
 // end. For each of those that may be to a paged row it returns a delete, since the new row need
 // not go to a page again.
 func (f *folding) ration(changes []entry) (taken, paged, left []entry) {
-	pages, touched, last := f.head.pages, 0, -1
+	pages, touched, last, lastCounts := f.head.pages, 0, -1, 1
 	most := max(maxRewrites, 2*sizeOf(changes)/f.sizes.page) // many rows may replace about as many
 	for _, e := range slices.Backward(changes) {
 		if page := pages.find(e.Revision); page < pages.len() && !f.head.rows.has(e.Revision) {
@@ -205,8 +205,8 @@ func (f *folding) ration(changes []entry) (taken, paged, left []entry) {
 				left = append(left, e)
 				continue
 			}
-			if page != last {
-				touched, last = touched+1, page
+			if page != last && !f.root.ofLargeValues() { // whose pages are not read
+				touched, last, lastCounts = touched+lastCounts, page, f.rewritesFor(pages.at(page))
 			}
 			if touched > most {
 				left, f.unfinished = append(left, e), true

@@ -111,3 +111,25 @@ func TestRootsKeepTheirFormUntilTheStoreIsTold(t *testing.T) {
 		}
 	}
 }
+
+func TestAScrubTakesALapsedRowOutOfALinkThatLives(t *testing.T) {
+	tr := newTrial(t, 3, map[string]int{})
+	tr.store.UseNewForms()
+	b, next := tr.store.Batch(), tr.model.editing(places[0])
+	for _, row := range []Row{rowOf(1, 5, drawName(tr.random), 1, 0), rowOf(2, 500, drawName(tr.random), 2, 0)} {
+		b.SetRow(places[0], row)
+		next.owners[places[0]].rows[row.Revision] = row
+	}
+	tr.commit(b, next)
+	tr.store.Tidy()
+	tr.drain()
+	if links, _ := NewTiers(tr.disk.Snapshot().Get(layout.Root(places[0]))); !links {
+		t.Fatal("the rows are in no link")
+	}
+	tr.model.now = 5
+	tr.scrub()
+	tr.drain()
+	if found := tr.markersOnDisk(); len(found) != 1 || !found["<row 2>"] {
+		t.Errorf("the disk has %v", found)
+	}
+}

@@ -58,7 +58,7 @@ func (l logical) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 				from = math.MaxUint64
 			}
 			for _, annex := range [...]Annex{LargeValues, Embeddings, 0} {
-				l.Rows(Query{Place: annex.beside(place), Now: l.now, From: from}, func(row Row) bool {
+				l.Rows(Query{Place: annex.beside(place), Now: l.now, From: from, Above: uint64(annex)}, func(row Row) bool {
 					value = append(binary.BigEndian.AppendUint64(value[:0], uint64(row.Lapses)), row.Bytes...)
 					more = yield(layout.PackedRow(place, row.Revision), value)
 					return more

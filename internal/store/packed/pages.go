@@ -3,6 +3,9 @@ package packed
 // rewritePages applies changes to the pages, and clears those whose lapsed rows are due.
 // Rows gather across neighbours that are rewritten, and too few for a page take in the next.
 func (f *folding) rewritePages(changes []entry) (table pageTable) {
+	if f.root.ofLargeValues() {
+		return f.rewriteValuePages(changes)
+	}
 	old, cleared := f.head.pages, 0
 	table = make(pageTable, 0, len(old)+(2+2*sizeOf(changes)/f.sizes.page)*pageRefBytes)
 	var gathered []entry
@@ -14,8 +17,8 @@ func (f *folding) rewritePages(changes []entry) (table pageTable) {
 		}
 		due := ref.lapsing.due(f.now, f.thorough) || f.mustMove(ref.at)
 		if due {
-			cleared++
-			due, f.unfinished = cleared <= maxRewrites, f.unfinished || cleared > maxRewrites
+			due, f.unfinished = cleared < maxRewrites, f.unfinished || cleared >= maxRewrites
+			cleared += f.rewritesFor(ref)
 		}
 		if len(its) == 0 && !due && (len(gathered) == 0 || sizeOf(gathered) >= f.sizes.page/4) {
 			table, gathered = f.seal(table, gathered).with(ref), gathered[:0]
@@ -30,11 +33,42 @@ func (f *folding) rewritePages(changes []entry) (table pageTable) {
 	return f.seal(table, append(gathered, changes...))
 }
 
-// seal writes rows to new pages of about equal size.
+// rewriteValuePages is rewritePages for large values. Each has a page to itself, which only a move need read.
+func (f *folding) rewriteValuePages(changes []entry) (table pageTable) {
+	old, moved := f.head.pages, 0
+	table = make(pageTable, 0, len(old)+len(changes)*pageRefBytes)
+	for i := range old.len() {
+		ref := old.at(i)
+		its := upTo(changes, ref.top)
+		replaced := len(its) > 0 && its[len(its)-1].Revision == ref.top
+		table, changes = f.seal(table, f.withoutLapsed(its, 0)), changes[len(its):]
+		switch {
+		case replaced:
+			f.drop(ref.at)
+		case f.mustMove(ref.at) && moved < maxRewrites:
+			page := f.page(ref.at)
+			f.drop(ref.at)
+			table, moved = f.seal(table, page.entries()), moved+f.rewritesFor(ref)
+		default:
+			table, f.unfinished = table.with(ref), f.unfinished || f.mustMove(ref.at)
+		}
+	}
+	return f.seal(table, changes)
+}
+
+// rewritesFor counts a page of large bodies as several, which bounds a fold's memory.
+func (f *folding) rewritesFor(ref pageRef) int {
+	if !f.root.ofAnnex() {
+		return 1
+	}
+	return max(int(ref.at.size)/f.sizes.page, 1)
+}
+
+// seal writes rows to new pages of about equal size, or each large value to its own.
 func (f *folding) seal(table pageTable, rows []entry) pageTable {
 	for left := sizeOf(rows); len(rows) > 0; {
 		n, size := 0, 0
-		for share := left / ((left + f.sizes.page - 1) / f.sizes.page); size < share; n++ {
+		for share := left / ((left + f.sizes.page - 1) / f.sizes.page); size < share && (n == 0 || !f.root.ofLargeValues()); n++ {
 			size += rows[n].size()
 		}
 		ref := pageRef{top: rows[n-1].Revision, lapsing: lapsingOf(rows[:n]), lasting: lasting(rows[:n])}

@@ -187,7 +187,7 @@ const (
 func (d *descent) step(o *owner, f *filter, cursors []cursor) []cursor {
 	switch d.next {
 	case openRecent:
-		if o.openRoot(); o.tours(&f.Query) {
+		if o.openRoot(); o.tours(&f.Query) && !isBody(f.Above) {
 			o.expectNextOwners(o.place)
 		}
 		d.bound, d.next = min(d.bound, o.root.top), openHead

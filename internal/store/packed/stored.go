@@ -31,7 +31,8 @@ type root struct {
 	links links
 }
 
-func (r *root) ofAnnex() bool { return isBody(r.last) }
+func (r *root) ofAnnex() bool       { return isBody(r.last) }
+func (r *root) ofLargeValues() bool { return annexOf(r.last) == LargeValues }
 
 // noteLast comes before changes are stored. It leaves a root in its older form, unless told to or it is an annex's.
 func (r *root) noteLast(changes []entry, newForm bool) {

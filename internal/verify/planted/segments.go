@@ -51,7 +51,7 @@ var segmentBugs = []bug{
 		name: "scrub-leaves-links", promise: check.Gone,
 		mistake: "A Scrub spares a link that also has rows which lapse later.",
 		edits:   []edit{{"store/packed/links.go", `l.lapsing.due(f.now, f.thorough) ||`, ``}},
-		test:    newFormsModel,
+		test:    test{"store/packed", "TestAScrubTakesALapsedRowOutOfALinkThatLives"},
 	},
 	{
 		name: "link-stays-in-victim", promise: check.Saved,

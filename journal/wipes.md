@@ -1,0 +1,40 @@
+# A purge wipes dead values in place
+
+**Problem.** One dead byte condemned its segment to be copied. A node has about 512 segments, and a pass meets hundreds of erases, so each purge rewrote a large part of the store, two or three times a day.
+
+**Roofline.** The owners that have lost a row must be written anew: a head and a page for each. The dead values must be overwritten.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Small segments | An owner's erase still hits many. |
+| Find the dead extents as the complement of the live ones | It stores nothing, but reads every head at every purge. |
+| Keep the notes in memory | The first purge after each release would copy the store. |
+| One key for each write-back's notes | They could go only at a purge, so they would grow with the writes. |
+| **One key for each segment that a write-back leaves** | Chosen. They go with their segment, so they are bounded as garbage is. |
+| Wipe in a job of write-back | It needs a sync first, and would hold up the tails. It runs beside the removal of segments, which has the same two conditions. |
+
+A wrong extent would destroy live rows on all replicas at once. So a wipe needs two proofs, and without either the segment is emptied as before:
+
+1. The bytes that the roots lead to, the noted ones and those wiped before add up to the segment's size, and no two notes overlap.
+2. Each noted extent passes its checksum, which covers its position. So it is exactly one value.
+
+What they cannot see is a note of a live value in place of a dead one of just that size. The model tests see it: they balance each job's dropped values against its roots.
+A kill during a wipe leaves values that fail the second proof, which costs one segment's copy. So does garbage without notes: from below floor 7, of a shard that has left, or of a job that a crash cut short.
+
+A wipe waits only for the snapshots that were open at its census. Had it waited, like a removal, for all that have seen a root leave the segment, overlapping snapshots could have held it for ever.
+Notes are deleted before their segment is, since a start gives the highest numbers out again.
+
+## Figures
+
+One node, with 8,000 owners and 1,160 MB of segments. Each figure is all that a restarted node wrote until its purge ended.
+
+| MB written by a purge | Before | After |
+|---|---|---|
+| With nothing dead | 47 | 13 |
+| After a key erase for one owner in 600 | 237 | 15 |
+| While 8 hours' working memories of a quarter of the owners live | 223 | 42 |
+| After those have expired | 175 | 13 |
+
+A wipe frees only whole blocks, and the census still counts it as garbage. So a store now stays up to a twelfth larger after a purge, and a disk that cannot spare that has no wipes.
