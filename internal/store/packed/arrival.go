@@ -121,8 +121,7 @@ func (a *Arrival) take(p *piece) bool {
 		if p.rows.len() > 0 {
 			ref := pageRef{top: p.rows.top()}
 			ref.lapsing, ref.lasting = p.rows.lapsing()
-			compresses := a.store.newForms.Load() && bytesIn([]run{p.rows}) >= a.store.sizes.page/2
-			ref.at = addPage(a.values.add, ref, compresses, func(b []byte) []byte { return codec.Append(b, &p.rows) })
+			ref.at = a.values.add(ref.stream(), func(b []byte) []byte { return codec.Append(b, &p.rows) })
 			o.head.pages = o.head.pages.with(ref)
 		}
 	case partPiece:

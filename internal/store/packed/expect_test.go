@@ -23,7 +23,7 @@ func (d *watchedDisk) expects(id, offset, size uint32) bool {
 
 func (d *watchedDisk) ExpectRead(id, offset, size uint32) {
 	if !d.expects(id, offset, size) {
-		d.expected, d.wantedBytes = append(d.expected, extent{segment: id, offset: offset, size: size}), d.wantedBytes+int(size)
+		d.expected, d.wantedBytes = append(d.expected, extent{id, offset, size}), d.wantedBytes+int(size)
 	}
 }
 

@@ -232,9 +232,7 @@ func (j *Job) copyHeirs() {
 			}
 		}
 		for _, at := range r.added[max(len(r.added)-heirs*warm, 0):] {
-			if value := j.store.appender.added(at); !bytes.HasPrefix(value, frameMagic) {
-				r.heirs = append(r.heirs, loaded{at, bytes.Clone(value)})
-			}
+			r.heirs = append(r.heirs, loaded{at, bytes.Clone(j.store.appender.added(at))})
 		}
 	}
 }

@@ -12,7 +12,7 @@ func (f *folding) rewritePages(changes []entry) (table pageTable) {
 	for i := range old.len() {
 		ref := old.at(i)
 		its := upTo(changes, ref.top)
-		if i == old.len()-1 && !ref.at.compressed && int(ref.at.size) < f.sizes.page/2 {
+		if i == old.len()-1 && int(ref.at.size) < f.sizes.page/2 {
 			its = changes
 		}
 		due := ref.lapsing.due(f.now, f.thorough) || f.mustMove(ref.at)
@@ -72,7 +72,7 @@ func (f *folding) seal(table pageTable, rows []entry) pageTable {
 			size += rows[n].size()
 		}
 		ref := pageRef{top: rows[n-1].Revision, lapsing: lapsingOf(rows[:n]), lasting: lasting(rows[:n])}
-		ref.at = addPage(f.add, ref, f.newForms && size >= f.sizes.page/2, func(b []byte) []byte { return appendRun(b, rows[:n]) })
+		ref.at = f.add(ref.stream(), func(b []byte) []byte { return appendRun(b, rows[:n]) })
 		table = table.with(ref)
 		f.toggles = append(f.toggles, postingsOf(f.place, rows[:n])...)
 		rows, left = rows[n:], left-size

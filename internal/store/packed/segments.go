@@ -13,10 +13,7 @@ import (
 // once no commit that a crash could leave, and no open snapshot, leads into it.
 
 // An extent is where a value lies, followed by its checksum. The zero extent is none.
-type extent struct {
-	segment, offset, size uint32
-	compressed            bool // only a page can be
-}
+type extent struct{ segment, offset, size uint32 }
 
 const (
 	extentBytes   = 12
@@ -34,15 +31,11 @@ func (e *extent) Code(c *codec.Coder) {
 }
 
 func (e extent) appendTo(b []byte) []byte {
-	if e.compressed {
-		e.size |= compressedBit
-	}
 	return little.AppendUint32(little.AppendUint32(little.AppendUint32(b, e.segment), e.offset), e.size)
 }
 
 func extentAt(b []byte) extent {
-	size := little.Uint32(b[8:])
-	return extent{little.Uint32(b), little.Uint32(b[4:]), size &^ compressedBit, size&compressedBit != 0}
+	return extent{little.Uint32(b), little.Uint32(b[4:]), little.Uint32(b[8:])}
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -56,10 +49,7 @@ func (e extent) checksum(value []byte) uint32 {
 func (e extent) read(segments kv.Segments) (value []byte, whole bool, err error) {
 	stored, size := make([]byte, e.size), e.size-checksumBytes
 	err = segments.ReadSegment(e.segment, e.offset, stored)
-	if whole = err == nil && e.isWhole(stored); whole {
-		value, whole = e.expand(stored[:size])
-	}
-	return value, whole, err
+	return stored[:size], err == nil && e.isWhole(stored), err
 }
 
 func (e extent) isWhole(stored []byte) bool {
@@ -111,7 +101,7 @@ func (a *appender) add(s stream, encode func([]byte) []byte) extent {
 	}
 	start := len(end.waiting)
 	end.waiting = encode(end.waiting)
-	e := extent{end.segment, uint32(a.sizes[end.segment]) + uint32(start), uint32(len(end.waiting) - start + checksumBytes), false}
+	e := extent{end.segment, uint32(a.sizes[end.segment]) + uint32(start), uint32(len(end.waiting) - start + checksumBytes)}
 	end.waiting = little.AppendUint32(end.waiting, e.checksum(end.waiting[start:]))
 	return e
 }
