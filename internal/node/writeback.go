@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -155,11 +156,11 @@ func (n *Node) loggedTimes() func(place memory.Hash) memory.Time {
 			shards = append(shards, logged{s.state.Range(), s.state.Time()})
 		}
 	}
+	slices.SortFunc(shards, func(a, b logged) int { return cmp.Compare(a.places.Last, b.places.Last) })
 	return func(place memory.Hash) memory.Time {
-		for _, s := range shards {
-			if s.places.Contains(place) {
-				return s.time
-			}
+		i, _ := slices.BinarySearchFunc(shards, place.Point(), func(s logged, point uint32) int { return cmp.Compare(s.places.Last, point) })
+		if i < len(shards) && shards[i].places.Contains(place) {
+			return shards[i].time
 		}
 		return 0
 	}
