@@ -31,6 +31,19 @@ That was expected to be most of the gain. It was the least of it.
 
 On asyncio, ten calls in a row went to 0.87 by Python's steps. They went to 0.77 once a lone read needed no task and a connection kept its timer. Reads at once went to 0.92, and in TypeScript to 0.82.
 
+On a quiet machine, with the same servers, three runs gave the client's CPU in µs:
+
+| | Old | New |
+|---|---|---|
+| Python, ten calls | 1,977; 1,933; 1,929 | 1,704; 1,619; 1,620 |
+| Python, a batch | 847; 928; 952 | 797; 819; 887 |
+| Python, reads at once | 1,490; 1,367; 1,557 | 1,252; 1,258; 1,283 |
+| Python's `LetheStore` | 3,627; 3,146; 3,228 | 2,297; 2,117; 2,196 |
+| TypeScript, ten calls | 2,158; 2,575; 2,343 | 1,848; 1,867; 1,729 |
+| TypeScript, reads at once | 1,211; 1,300; 1,301 | 1,003; 1,209; 1,135 |
+
+That is about half of the trial's gain. Of what is left, about half is decoding and system calls, and no other line takes 4%.
+
 ## Known heads
 
 An expression for the usual head was tried again. It took 16 µs a call with cold caches, and is a second reader of HTTP.
