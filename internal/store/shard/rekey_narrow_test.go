@@ -163,3 +163,15 @@ func TestARekeyThatVisitsFewRowsEndsAsOneThatVisitsAll(t *testing.T) {
 		t.Error("both outcomes must be common")
 	}
 }
+
+// A restore that visits few rows is soon past an owner, and does not come back.
+func TestAWriteBehindTheRestoreGetsItsOldName(t *testing.T) {
+	b, m := newBench(t), migrationOf("notes>facts")
+	b.fill("ana", "notes", 2, forever)
+	b.run(m, wire.Check, wire.Move, wire.Audit)
+	b.begin(m, wire.Restore)
+	b.apply(b.tick(), b.state.NextMigrate(1))
+	b.ok("ana", put("notes/late", "1", forever))
+	b.finish()
+	b.holds("ana", "notes/late", "notes/1", "notes/0")
+}

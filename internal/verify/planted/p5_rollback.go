@@ -72,6 +72,7 @@ var rollbackBugs = []bug{
 		edits: []edit{{"store/migrate/migrate.go",
 			`if r.Phase == wire.Restore {`,
 			`if false {`}},
+		test: test{"store/shard", "TestAWriteBehindTheRestoreGetsItsOldName"},
 	},
 	{
 		name: "rollback-despite-fence", promise: check.ProvenRollback,
