@@ -9,7 +9,7 @@ import (
 // A re-key's default pace takes all of an idle node's time. Beside requests it keeps to a part of what they cost.
 const (
 	// LeastRowsPerSecond takes 300 nodes through 500 million rows within ten minutes.
-	LeastRowsPerSecond = 3000
+	LeastRowsPerSecond = 3200
 	// So many rows cost about a sixth of a request.
 	rowsPerRequest = 0.4
 	// A shorter pause is no idleness: the write-back of what was moved in it would hold up the next requests.
