@@ -114,16 +114,30 @@ func refusalOf(r *admit.Refusal) *memory.Error {
 
 // hold takes room for a request that will be answered later, or refuses it.
 func (n *Node) hold(req *request) bool {
-	if a := &n.admission; !req.held {
-		size := int64(len(req.body) + len(req.Ops)*decodedOpBytes)
-		req.claim = admit.Claim{Class: gates.Classify(req.Ops, len(req.body)), Shard: req.Shard, Tenant: req.Permit.KeyID(), Owner: req.Owner, Cost: max(size, a.leastCost)}
-		if refusal := a.take(&req.claim); refusal != nil {
-			req.refuse(refusal)
-			return false
-		}
-		req.reply, req.exchange, req.held = req.exchange.Later(), nil, true
+	if req.held || n.holdIfIdle(req) {
+		return true
 	}
+	if refusal := refusalOf(n.admission.memory.Take(&req.claim)); refusal != nil {
+		req.refuse(refusal)
+		return false
+	}
+	req.answerLater()
 	return true
+}
+
+// holdIfIdle takes only room that nobody needs, and refuses nothing.
+func (n *Node) holdIfIdle(req *request) bool {
+	a, size := &n.admission, int64(len(req.body)+len(req.Ops)*decodedOpBytes)
+	req.claim = admit.Claim{Class: gates.Classify(req.Ops, len(req.body)), Shard: req.Shard, Tenant: req.Permit.KeyID(), Owner: req.Owner, Cost: max(size, a.leastCost)}
+	if !a.memory.TakeIdle(&req.claim) {
+		return false
+	}
+	req.answerLater()
+	return true
+}
+
+func (req *request) answerLater() {
+	req.reply, req.exchange, req.held = req.exchange.Later(), nil, true
 }
 
 func (a *admission) take(c *admit.Claim) *memory.Error {

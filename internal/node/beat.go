@@ -16,7 +16,9 @@ func (n *Node) beatAll(now time.Duration) {
 	n.noteRest(now)
 	n.mail.Tick()
 	for _, id := range n.peers.neighbours {
-		if p, claims := n.peer(id), n.claims(id); now-p.beatAt+replica.BeatEvery/2 >= n.beatPeriod(p, claims != nil, now) {
+		p, claims := n.peer(id), n.claims(id)
+		p.punctuality.note(n.health.lastLate, n.health.lastLate, now)
+		if now-p.beatAt+replica.BeatEvery/2 >= n.beatPeriod(p, claims != nil, now) {
 			n.beat(id, claims, now)
 		}
 	}
@@ -46,7 +48,11 @@ func (n *Node) beat(to wire.NodeID, claims []wire.Claim, now time.Duration) {
 	if !p.beatPending {
 		p.askedAt = now
 	}
-	p.beatAt, p.beatPending = now, true
+	p.beatAt, p.beatPending, p.toldOfRest = now, true, n.rest.resting
+	pledge := n.pledgeFor(p, now)
+	for i := range claims {
+		claims[i].Pledge = pledge
+	}
 	n.send(to, wire.BeatTopic, 0, &wire.Beat{SentAt: now, Claims: claims})
 }
 
@@ -72,7 +78,7 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 	back := &wire.BeatBack{SentAt: beat.SentAt, Wall: n.host.Wall()}
 	for _, claim := range beat.Claims {
 		if g := n.group(claim.Group); g != nil {
-			if claim.Applied > g.replica.Log().Applied() {
+			if claim.Applied > g.replica.Log().Applied() || len(g.heldCalls) > 0 {
 				g.touch()
 			}
 			if support, ok := g.replica.Support(from, claim, now); ok {
@@ -99,6 +105,7 @@ func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Dura
 	p := n.peer(from)
 	p.beatPending, p.heardAt, p.health.lastTrip = false, now, now-back.SentAt
 	p.health.distance.note(p.health.lastTrip, now)
+	p.punctuality.note(p.health.lastTrip, p.health.distance.excess(p.health.lastTrip), now)
 	n.clock.Observe(from, back.Wall, back.SentAt, now)
 	for _, support := range back.Supports {
 		if g := n.group(support.Group); g != nil {

@@ -31,6 +31,8 @@ type group struct {
 	tookOver  time.Duration // when it last began to
 	proposals []proposal    // of that term, in log order and with consecutive ids
 	waiting   []waitingRead
+	heldCalls []heldCall
+	alarmAt   time.Duration // see setAlarm
 	proposed  uint64
 	// Until then it asks not to be handed the group, which is not its own and may have made it sick.
 	shunnedUntil time.Duration
@@ -136,6 +138,7 @@ func (g *group) touch() {
 func (g *group) tick(now time.Duration) {
 	g.touch()
 	g.replica.Answering, g.replica.Timeless = g.answersBatches(), g.node.clock.Present(now) == 0
+	g.excuseOversleeping(now)
 	g.node.stop(g.replica.Tick(now))
 	g.preventReplay()
 	g.tickSnapshots(now)
@@ -160,6 +163,8 @@ func (g *group) advance(now time.Duration) {
 		g.node.loop.Post(func(time.Duration) { g.touch() })
 	}
 	g.noteTerm(now)
+	g.setAlarm(now)
+	g.releaseCalls(now)
 	waiting := g.waiting
 	g.waiting = nil
 	for _, read := range waiting {

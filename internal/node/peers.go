@@ -31,11 +31,13 @@ const maxBodiesBytes = 2 << 20
 type peer struct {
 	binary      memory.Version // as its last mail said
 	beatAt      time.Duration
+	toldOfRest  bool // that one's claims asked for a bound that outlasts restingBeatEvery
 	beatPending bool
 	askedAt     time.Duration // when the first of those that are pending was sent
 	heardAt     time.Duration // when it last answered one
 	stalledAt   time.Duration // when it last said that its disk has stalled
 	health      peerHealth
+	punctuality punctuality
 }
 
 func (n *Node) peer(id wire.NodeID) *peer {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
@@ -12,7 +13,12 @@ import (
 
 // Told only that it is overloaded, callers would stay with a node that has given its shards away for that reason.
 func TestAFloodedFollowerNamesTheLeaderWithoutItsLoop(t *testing.T) {
-	c := newCluster(t, 3)
+	floodFollower(t, memory.NamedBounds-1, time.Second/2)
+	floodFollower(t, memory.NamedBounds, 300*time.Millisecond) // a bound and a grace, less the time between heartbeats
+}
+
+func floodFollower(t *testing.T, floor memory.Version, leastPromised time.Duration) {
+	c := newClusterAt(t, floor, floor, floor)
 	c.do(put("k", time.Hour))
 	c.wait(5 * time.Second)
 	leader := c.leader()
@@ -22,7 +28,7 @@ func TestAFloodedFollowerNamesTheLeaderWithoutItsLoop(t *testing.T) {
 			var resp wire.Response
 			decode := func(reply []byte) { _ = codec.Decode(reply, &resp) }
 			follower.node.HandleAs(access.Plain, c.timed(time.Second, op), backedUp{decode, 200 * time.Millisecond})
-			if resp.Err == nil || resp.Err.Code != wire.NotLeader || resp.Leader != leader.id || resp.Err.RetryAfter < time.Second/2 {
+			if resp.Err == nil || resp.Err.Code != wire.NotLeader || resp.Leader != leader.id || resp.Err.RetryAfter < leastPromised {
 				t.Fatalf("the answer so far is %+v", resp)
 			}
 		}

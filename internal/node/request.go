@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
+	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -60,11 +61,10 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(err)
 		return
 	}
-	var leader wire.NodeID
-	var promised time.Duration
+	var sign replica.Sign
 	var follows bool
 	if req.shard = (*n.shards.Load())[req.Shard]; req.shard != nil {
-		leader, promised, follows = req.shard.replica.Follows(req.Arrived)
+		sign, follows = req.shard.replica.Follows(req.Arrived)
 	}
 	shed := n.sift(req)
 	switch s, doubt := req.shard, n.clock.Doubt(); {
@@ -86,7 +86,7 @@ func (n *Node) route(from sender, req *request) {
 	case req.Present == 0:
 		req.refuse(n.clock.Refusal())
 	case follows:
-		req.answer(&wire.Response{Err: &memory.Error{Code: wire.NotLeader, Message: errNotLeader.Message, RetryAfter: promised}, Leader: leader})
+		s.redirectFollowing(req, sign)
 	case req.Writes() && s.isAheadOf(req):
 		req.refuse(errLogAhead(s.Shown().Time(), req.Present))
 	case shed != nil:

@@ -12,8 +12,9 @@ import (
 const (
 	// restAfter is how long its shards must have had no request and no entry.
 	restAfter = 2 * time.Second
-	// A resting leader's lease still outlasts three heartbeats.
-	restingBeatEvery = 3 * replica.BeatEvery
+	// A resting leader asks for a longer bound, so that it keeps its lease. A calm tick may stretch the gap.
+	restingBeatEvery  = 3 * replica.BeatEvery
+	longestRestingGap = restingBeatEvery - replica.BeatEvery + calmTickEvery
 	// A heartbeat without claims only samples a clock.
 	clockBeatEvery = 5 * replica.BeatEvery
 	// While nothing else is due, heartbeats, check-ins and lease time share one tick and one mail.
@@ -55,7 +56,7 @@ func (n *Node) beatPeriod(p *peer, claims bool, now time.Duration) time.Duration
 		return 0
 	case !claims:
 		return clockBeatEvery
-	case n.rest.resting:
+	case n.rest.resting && p.toldOfRest:
 		return restingBeatEvery
 	}
 	return 0

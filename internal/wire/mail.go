@@ -118,6 +118,7 @@ type Claim struct {
 	InTouch bool // it hears from a majority, so followers should stand by it
 	Roster  RosterVersion
 	Applied uint64 // so that a follower can tell how far behind it is
+	Pledge  Pledge
 }
 
 // NearEntries is how far a voter may be behind its leader. Further, it would hold
@@ -128,9 +129,13 @@ const NearEntries = 5000
 func (cl *Claim) Code(c *codec.Coder) {
 	codec.Uint(c, &cl.Group)
 	codec.Uint(c, &cl.Term)
-	codec.Bool(c, &cl.InTouch)
+	pledged := cl.Pledge != Pledge{}
+	codec.Bools(c, &cl.InTouch, &pledged)
 	codec.Uint(c, &cl.Roster)
 	codec.Uint(c, &cl.Applied)
+	if pledged {
+		cl.Pledge.Code(c)
+	}
 }
 
 // A BeatBack answers a Beat.
@@ -166,8 +171,9 @@ type Support struct {
 	ClaimTerm uint64
 	Term      uint64
 	Commit    uint64
-	Promised  bool // the follower will refuse other candidates for a while
-	CanLead   bool // it would take over if asked
+	Promised  bool          // the follower will refuse other candidates for a while
+	CanLead   bool          // it would take over if asked
+	Bound     time.Duration // of the promise, as the claim named it
 }
 
 // Code is the binary form.
@@ -176,8 +182,12 @@ func (s *Support) Code(c *codec.Coder) {
 	codec.Uint(c, &s.ClaimTerm)
 	codec.Uint(c, &s.Term)
 	codec.Uint(c, &s.Commit)
-	codec.Bool(c, &s.Promised)
+	named := s.Bound != 0
+	codec.Bools(c, &s.Promised, &named)
 	codec.Bool(c, &s.CanLead)
+	if named {
+		codeMilliseconds(c, &s.Bound)
+	}
 }
 
 // A LogPosition identifies a Raft entry.

@@ -52,6 +52,9 @@ const (
 	// KnownTemplates has the control group keep the lists of LangGraph owner templates that are in use.
 	KnownTemplates = CertainVersion
 
+	// NamedBounds has a leader's claim name how long it binds the follower, which was always a second.
+	NamedBounds = CertainVersion
+
 	// SparingRejoins lets one of five voters rejoin without one member's answer, and has nodes report whom they wait for.
 	SparingRejoins = CertainVersion
 

@@ -88,7 +88,8 @@ type Call struct {
 	flights  []flight
 	scouting scouting
 	deferral deferral
-	tried    []string      // in this round
+	tried    []string // in this round
+	failover failover
 	doubt    bool          // an attempt that is no longer in flight may have applied
 	obstacle *memory.Error // the latest reason for another attempt
 
@@ -220,6 +221,7 @@ func (c *Call) attempt() {
 	c.flights = append(c.flights, flight{c.attempts, g, address, c.now, c.now + resend})
 	c.tried, c.deferral.rested = append(c.tried, address), true
 	c.next = c.now + patience + time.Duration(len(frame))*patiencePerByte
+	c.leaveSeatIfHeld(g, address)
 	c.sender.Send(address, frame, done)
 }
 
@@ -257,6 +259,7 @@ func (c *Call) rest() {
 	}
 	jitter := time.Duration(c.session.random() % uint64(c.backoff/2))
 	c.tried, c.next, c.deferral.rested = c.tried[:0], c.now+c.backoff-jitter, true
+	c.failover.wentBack = false
 }
 
 // startOver sends a changed request at once, and forgets the attempts at the old one.
@@ -286,7 +289,7 @@ func (c *Call) receiveAll() {
 		if errors.Is(a.err, wire.ErrNotSent) && errors.Is(a.err, memory.TooLarge) {
 			c.fail(wire.ErrFrameTooLarge)
 		} else if a.err != nil {
-			c.doubt = c.doubt || !errors.Is(a.err, wire.ErrNotSent)
+			c.doubt, c.failover.broken = c.doubt || !errors.Is(a.err, wire.ErrNotSent), f.address
 			c.obstacle, c.next = memory.Errorf(memory.Unavailable, "node %s: %v", f.address, a.err), c.now
 		}
 	}
@@ -303,6 +306,7 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 		if c.next = c.now; leader != 0 && c.obstacle != nil && (c.obstacle.Code == memory.Unavailable || c.obstacle.Code == memory.Overloaded) {
 			err = memory.Errorf(memory.Unavailable, "%s", c.obstacle.Message) // why the leader has not served it says more
 		}
+		c.followWinner(f.group, leader)
 		if promised > 0 && c.awaits(f.group, leader) { // no other can be elected before then
 			c.next, c.deferral.rested = c.now+promised, true
 		}

@@ -81,7 +81,11 @@ func (l *lane) answered(response *wire.Response, took, now time.Duration) {
 	if response.Err == nil && l.heard.note(now) {
 		l.took.Store(int64(took))
 	}
-	if l.steered && response.Timed {
+	switch {
+	case !l.steered || !response.Timed:
+	case response.Err != nil && response.Err.Code == wire.NotLeader: // it may have been held for an election
+		l.Observe(response.Waited)
+	default:
 		l.Observe(max(response.Waited, l.path.queued(took, now)))
 	}
 }

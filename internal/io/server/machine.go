@@ -33,6 +33,7 @@ func newMachine(l *loop.Loop, store *disk.Store, faults Faults, bundle *certs.Bu
 	m.skew.refresh()
 	m.judge = bundle.NewJudge(func() time.Time { return m.Wall().UTC() }, m.agreed.now)
 	m.peers.TLS, m.peers.Ended = m.judge.ToNodes(), m.judge.NoteEnd
+	m.peers.Lost = m.connectionEnded
 	m.copies.TLS, m.express.TLS = m.peers.TLS, m.peers.TLS
 	return m
 }
@@ -44,6 +45,12 @@ func (*machine) Random(b []byte)                 { host.Random(b) }
 
 func (m *machine) Send(to wire.NodeID, address string, frame []byte) {
 	m.peers.Send(cmp.Or(m.via[to], address), frame)
+}
+
+func (m *machine) connectionEnded(dialled string) {
+	if n := m.agreed.node.Load(); n != nil {
+		n.ConnectionEnded(func(id wire.NodeID, address string) bool { return cmp.Or(m.via[id], address) == dialled })
+	}
 }
 
 func (m *machine) SendExpress(to wire.NodeID, address string, frame []byte) {

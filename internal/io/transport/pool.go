@@ -31,6 +31,8 @@ type Pool struct {
 	TLS *tls.Config
 	// Ended, if it is set by then too, is told why each connection has ended.
 	Ended func(cause error)
+	// Lost, likewise, is told the address of each that has ended or could not be made.
+	Lost func(address string)
 	// MailBytes, if it is set before the first call, bounds the one-way frames that wait for each address.
 	MailBytes int
 
@@ -104,6 +106,9 @@ func (p *Pool) open(address string) *conn {
 		err := c.run(ctx, p.resolver, address, p.TLS)
 		if p.Ended != nil {
 			p.Ended(err)
+		}
+		if p.Lost != nil {
+			p.Lost(address)
 		}
 		if c.socket == nil && p.failedAgain(address) {
 			c.fail(err)

@@ -40,7 +40,7 @@ func (r *Replica) ForgotNoChild() bool { return r.NewTo(r.log.Applied() + 1) }
 // split itself; any later leader applies it before serving at all.
 func (r *Replica) Inherit(leader wire.NodeID, now time.Duration) {
 	if len(r.Voters) > 1 {
-		r.promise(leader, now)
+		r.pledge(leader, wire.Pledge{}, now)
 	}
 }
 

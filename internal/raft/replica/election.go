@@ -9,45 +9,20 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-const (
-	// promiseFor is how long a follower refuses other candidates after a
-	// heartbeat. It is also how long a dead leader goes unreplaced.
-	promiseFor = time.Second
-	// Candidates spread out over campaignSpread, and try again after campaignRetry.
-	campaignSpread = 300 * time.Millisecond
-	campaignRetry  = 300 * time.Millisecond
-)
-
 // election is a follower's side of leadership. Its promise is what a leader's
 // lease rests on, so it is kept apart from Raft's state: no message ends it.
 type election struct {
-	promisedTo    wire.NodeID // zero if unknown
-	promisedUntil time.Duration
-	campaignAt    time.Duration
-	campaigns     int    // since it last heard from a leader
-	setbacks      int    // the campaigns that got past the pre-vote, and the ticks that they waited for a sync
-	leaderApplied uint64 // as of the heartbeat that got the promise
-}
-
-// forgetPromises starts a replica that may have promised just before it stopped. No later
-// promise takes that one's place, since it may have been made in a later term than the disk's.
-func (r *Replica) forgetPromises(now time.Duration) {
-	if len(r.Voters) > 1 {
-		r.promise(0, now)
-		r.forgotUntil = r.election.promisedUntil
-	}
-}
-
-func (r *Replica) promise(to wire.NodeID, now time.Duration) {
-	until := now + promiseFor
-	r.election = election{promisedTo: to, promisedUntil: until, campaignAt: until}
-	r.turnSignpost()
-	if r.Preferred != r.Self || r.Health != Well {
-		r.election.campaignAt += BeatEvery + r.env.Jitter(campaignSpread)
-	}
-	if r.sick() {
-		r.election.campaignAt += campaignSpread + BeatEvery // after any other
-	}
+	promisedTo         wire.NodeID   // zero if unknown
+	boundUntil         time.Duration // see promise.go
+	promisedUntil      time.Duration // never before that
+	suspectsFrom       time.Duration // that the leader is gone
+	doubts, reprieved  bool          // see Doubt and Overslept
+	early              []earlyRequest
+	gaveWay, withdrawn bool // to a rival: once, and in the present campaign
+	campaignAt         time.Duration
+	campaigns          int    // since it last heard from a leader
+	setbacks           int    // the campaigns that got past the pre-vote, and the ticks that they waited for a sync
+	leaderApplied      uint64 // as of the heartbeat that got the promise
 }
 
 // Support answers a leader's claim. A replica that has not rejoined has no say.
@@ -70,7 +45,8 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 		r.sendStraw(from, wire.Strained)
 	}
 	if support.Promised {
-		r.promise(from, now)
+		r.pledge(from, claim.Pledge, now)
+		support.Bound = claim.Pledge.Bound
 		r.election.leaderApplied = claim.Applied
 	}
 	return support, true
@@ -138,14 +114,19 @@ func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 		invited := len(m.GetContext()) > 0
 		promisedElsewhere := now < r.forgotUntil || now < r.election.promisedUntil && wire.NodeID(m.GetFrom()) != r.election.promisedTo
 		if !invited && (promisedElsewhere || r.Leading()) {
+			if m.GetType() == raftpb.MsgPreVote && r.leader == nil {
+				r.election.keepEarly(m, now)
+			}
 			return false
 		}
-		if m.GetType() == raftpb.MsgVote {
-			r.awaitElection(now)
+		if m.GetType() == raftpb.MsgPreVote {
+			return r.meetsRival(m, now)
 		}
+		r.awaitElection(now)
 	case raftpb.MsgPreVoteResp:
 		// It has promised since it asked, and winning would make it vote for itself.
-		return now >= r.election.promisedUntil
+		promised := now < r.election.promisedUntil
+		return !promised && !r.election.withdrawn
 	case raftpb.MsgVoteResp:
 		// Raft would let a candidate win that has become the learner since it asked.
 		return r.Votes(r.Self) && m.GetTerm() != r.spoiltTerm
@@ -155,43 +136,4 @@ func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 	default:
 	}
 	return true
-}
-
-// awaitElection leaves time for an election to finish: more after each one that
-// did not, since the network or the disks may be slow.
-func (r *Replica) awaitElection(now time.Duration) {
-	wait := campaignRetry << min(r.election.setbacks/3, 3)
-	r.election.campaignAt = max(r.election.campaignAt, now+wait+r.env.Jitter(wait))
-}
-
-// canvass asks for votes once the candidate's term is synced. Raft would ask at once, and
-// can win without its own vote. Killed then, it could lead that term again with another log.
-func (r *Replica) canvass(requests []*raftpb.Message, now time.Duration) {
-	r.election.setbacks++
-	r.awaitElection(now)
-	r.canvassing++
-	r.env.AfterSync(false, func() {
-		r.canvassing--
-		r.deliver(requests)
-	})
-}
-
-func (r *Replica) tickFollower(now time.Duration) {
-	if r.canvassing > 0 {
-		// The election has yet to begin, and the voters' disks may be as slow as this one.
-		r.election.setbacks++
-		r.awaitElection(now)
-	}
-	// A candidate votes for itself, so its own promise binds it too.
-	if now < max(r.election.campaignAt, r.election.promisedUntil, r.forgotUntil) || !r.canLead() {
-		return
-	}
-	// A pre-vote disturbs nobody, and a late answer to one still counts. So only an
-	// election backs off, and a group that has waited long for a voter is quick once it is back.
-	r.election.campaignAt = now + campaignRetry + r.env.Jitter(campaignRetry)
-	r.election.campaigns++
-	for _, id := range r.Peers() {
-		r.showRoster(id)
-	}
-	_ = r.raft.Campaign() // does nothing at a replica that is no voter
 }

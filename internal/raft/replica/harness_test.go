@@ -32,6 +32,7 @@ type group struct {
 	deaf      wire.NodeID // to its peers' rosters, and to the commits in their heartbeats
 	committed map[uint64]string
 	thrifty   bool
+	pledge    wire.Pledge     // that claims ask for
 	fenced    bool            // at this binary's store version
 	budget    *replica.Budget // of those that start from now on
 }
@@ -189,6 +190,7 @@ func (m *member) beat() {
 	if !ok {
 		return
 	}
+	claim.Pledge = m.group.pledge
 	for _, to := range m.Peers() {
 		g, sentAt, claim := m.group, m.group.now, claim
 		if to == g.deaf {

@@ -74,7 +74,7 @@ func (r *Replica) giveWay(now time.Duration) {
 // deafFor it asks for no more promises. It leads on if the others have elected nobody within standsBackFor.
 const (
 	deafFor       = time.Second
-	standsBackFor = 3 * promiseFor
+	standsBackFor = 3 * longestBound
 )
 
 // standsBack runs at each tick of a leader.

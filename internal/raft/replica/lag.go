@@ -60,7 +60,7 @@ type goal struct {
 const maxGoals = 32
 
 func (c *chase) follow(due, applied uint64, now time.Duration) {
-	if gap := now - c.ledAt; gap > promiseFor { // it had no leader, and so no way to catch up
+	if gap := now - c.ledAt; gap > outOfTouchAfter { // it had no leader, and so no way to catch up
 		for i := range c.goals {
 			c.goals[i].setAt += gap
 		}
@@ -93,7 +93,7 @@ func (r *Replica) appliesInTime(now time.Duration) bool {
 // Overdue returns for how long a voter has left something unapplied: what its leader has applied, or,
 // if it leads, what is committed.
 func (r *Replica) Overdue(now time.Duration) time.Duration {
-	if r.chase.reach(r.log.Applied()); len(r.chase.goals) == 0 || !r.Votes(r.Self) || r.Leader(now) == 0 || now-r.chase.ledAt > promiseFor {
+	if r.chase.reach(r.log.Applied()); len(r.chase.goals) == 0 || !r.Votes(r.Self) || r.Leader(now) == 0 || now-r.chase.ledAt > outOfTouchAfter {
 		return 0
 	}
 	return now - r.chase.goals[0].setAt

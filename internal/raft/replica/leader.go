@@ -13,12 +13,9 @@ import (
 )
 
 const (
-	// leaseFor runs from the send of a heartbeat that a majority answered with a
-	// promise. It is shorter than the promise, for clocks that run at different rates.
-	leaseFor = promiseFor * 9 / 10
 	// A leader that has heard from no majority for outOfTouchAfter stops asking
 	// for promises, so that those who can hear each other elect another.
-	outOfTouchAfter = promiseFor
+	outOfTouchAfter = time.Second
 	// SettleFor is how long the preferred leader must have been well to get its group back.
 	SettleFor = 3 * time.Second
 	// A leader without a time gives way to a follower that has had one for timedFor.
@@ -59,7 +56,7 @@ type follower struct {
 	commit        uint64
 	heardAt       time.Duration
 	confirmedAt   time.Duration // it was in this term at some time after this
-	promisedAt    time.Duration // and promised at some time after this
+	leasedUntil   time.Duration // by its promises
 	wellSince     time.Duration // it has been able to lead since then; never if it is not
 	winsUntil     time.Duration // by a straw poll
 	strainedUntil time.Duration // by its own word
@@ -101,7 +98,7 @@ func (r *Replica) noteRole(now time.Duration) {
 func (r *Replica) enlist(now time.Duration) {
 	var followers []follower
 	for _, id := range r.Peers() {
-		f := follower{id: id, heardAt: now, confirmedAt: longAgo, promisedAt: longAgo, wellSince: never}
+		f := follower{id: id, heardAt: now, confirmedAt: longAgo, leasedUntil: longAgo, wellSince: never}
 		if known := r.leader.follower(id); known != nil {
 			f = *known
 		} else if r.Thrift != nil {
@@ -175,7 +172,7 @@ func (r *Replica) publish() {
 	if l := r.leader; l != nil && l.caughtUp {
 		until = l.confirmedAt()
 		if !l.gaveUpLease && !r.QuorumReads {
-			until = max(until, l.majority(func(f *follower) time.Duration { return f.promisedAt })+leaseFor)
+			until = max(until, l.majority(func(f *follower) time.Duration { return f.leasedUntil }))
 		}
 	}
 	r.servesUntil.Store(int64(until))
@@ -234,7 +231,7 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 	}
 	f.heardAt, f.confirmedAt, f.offered = now, max(f.confirmedAt, sentAt), support.CanLead
 	if f.commit = support.Commit; support.Promised {
-		f.promisedAt = max(f.promisedAt, sentAt)
+		f.leasedUntil = max(f.leasedUntil, sentAt+leaseOf(support.Bound))
 	}
 	r.publish()
 }
@@ -243,7 +240,7 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 // on elsewhere until now, and promised long after this one's start.
 func (r *Replica) releasePromise(of wire.NodeID) {
 	if f := r.leader.follower(of); f != nil {
-		f.promisedAt = longAgo
+		f.leasedUntil = longAgo
 		r.publish()
 	}
 }

@@ -1,7 +1,7 @@
 // Package replica is one node's part in one Raft group.
 //
 // It wraps etcd's Raft with what that library leaves out: elections and leader
-// leases that run on real time (election.go, leader.go), and a safe return from
+// leases that run on real time (promise.go, campaign.go, leader.go), and a safe return from
 // a disk that may be an old copy (rejoin.go), both through changes of membership
 // (roster.go, move.go). An idle group costs no timer and no message of its own,
 // because liveness rides on the nodes' heartbeats.
@@ -106,7 +106,7 @@ type Replica struct {
 
 	forgotUntil time.Duration // a promise that it no longer knows of may run until then
 	spoiltTerm  uint64        // in which it holds a vote that may have been forgotten
-	canvassing  int           // elections whose requests for votes wait for a sync
+	canvassing  int           // elections in which its requests for votes, or its vote, wait for a sync
 
 	synced    uint64          // the log's end at the latest sync
 	committed []*raftpb.Entry // that are yet to be applied
@@ -161,7 +161,7 @@ func (r *Replica) startRaft() (err error) {
 		// Only a leader with work to do ticks, so these pace its probes and end a
 		// transfer that hangs.
 		HeartbeatTick:            1,
-		ElectionTick:             int(promiseFor / BeatEvery),
+		ElectionTick:             int(outOfTouchAfter / BeatEvery),
 		MaxSizePerMsg:            maxAppendBytes,
 		MaxInflightMsgs:          512,
 		MaxInflightBytes:         8 << 20,
@@ -325,6 +325,9 @@ func (r *Replica) append(m *raftpb.Message) error {
 	if voted {
 		r.log.Header.Term, r.log.Header.Vote = m.GetTerm(), m.GetVote()
 		err = r.saveHeader()
+	}
+	if voted && m.GetVote() != raft.None && m.GetVote() != uint64(r.Self) {
+		r.awaitOwnVote()
 	}
 	if snapshot := m.GetSnapshot(); snapshot != nil && err == nil {
 		at := wire.LogPosition{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}

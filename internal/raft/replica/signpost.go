@@ -10,22 +10,46 @@ import (
 // A signpost lets a follower send callers on without its node's loop, which they would keep from the
 // very election that they wait for. It is only a hint, so its parts need not change together.
 type signpost struct {
-	leads atomic.Bool
-	to    atomic.Uint64
-	until atomic.Int64
+	leads        atomic.Bool
+	to           atomic.Uint64
+	until        atomic.Int64
+	suspectsFrom atomic.Int64 // zero unless it has promised to a leader
 }
 
-// Follows reports true unless the replica may lead, with the leader if it knows one, and
-// for how long it will help to elect no other. It is safe for concurrent use.
-func (r *Replica) Follows(now time.Duration) (leader wire.NodeID, promised time.Duration, follows bool) {
-	if promised = max(time.Duration(r.signpost.until.Load())-now, 0); promised > 0 {
-		leader = wire.NodeID(r.signpost.to.Load())
+// electionTakes is how long after its promise a follower still expects a winner at any moment.
+const electionTakes = 2 * campaignRetry
+
+// A Sign is what a follower tells a caller.
+type Sign struct {
+	Leader   wire.NodeID   // or zero
+	Promised time.Duration // for how long it will help to elect no other
+	// ElectsUntil is zero unless the leader seems gone. Until then, a call had better wait for the next.
+	ElectsUntil time.Duration
+}
+
+// Follows reports true unless the replica may lead. It is safe for concurrent use.
+func (r *Replica) Follows(now time.Duration) (sign Sign, follows bool) {
+	if r.signpost.leads.Load() {
+		return Sign{}, false
 	}
-	return leader, promised, !r.signpost.leads.Load()
+	until := time.Duration(r.signpost.until.Load())
+	if now < until {
+		sign.Leader, sign.Promised = wire.NodeID(r.signpost.to.Load()), until-now
+	}
+	if from := time.Duration(r.signpost.suspectsFrom.Load()); from != 0 && now >= from {
+		sign.ElectsUntil = until + electionTakes
+	}
+	return sign, true
 }
 
 func (r *Replica) turnSignpost() {
-	r.signpost.to.Store(uint64(r.election.promisedTo))
-	r.signpost.until.Store(int64(r.election.promisedUntil))
+	e := &r.election
+	suspectsFrom := e.suspectsFrom
+	if e.promisedTo == 0 {
+		suspectsFrom = 0
+	}
+	r.signpost.to.Store(uint64(e.promisedTo))
+	r.signpost.until.Store(int64(e.promisedUntil))
+	r.signpost.suspectsFrom.Store(int64(suspectsFrom))
 	r.signpost.leads.Store(r.leader != nil)
 }

@@ -69,8 +69,9 @@ class Scenes:
     @contextmanager
     def _under_load(self, what: str, seconds: float = DOWN_FOR) -> Iterator[None]:
         """The body begins amid both loads, which go on for about so many seconds."""
-        go = go_load(self._cluster, 2 + seconds, f"--rate={self._rate / 10}", "--concurrency=100000")
-        python = Load(self._cluster, sys.executable, Path(__file__).with_name("python_load.py"), 200, 4 + seconds)
+        turns = ["--lists=1", "--gets=1", "--puts=1", f"--rate={self._rate / 3}"]  # many, so one begins with the fault
+        go = go_load(self._cluster, 2 + seconds, *turns, "--concurrency=100000")
+        python = Load(self._cluster, sys.executable, Path(__file__).with_name("python_load.py"), 300, 4 + seconds)
         go.await_measuring()  # it says so after two seconds
         python.await_measuring()
         time.sleep(random.random() / 4)  # anywhere between two heartbeats
@@ -99,8 +100,9 @@ class Scenes:
         return pairs.most_common(1)[0][0]
 
     def _show_status(self) -> None:
-        status = self._cluster.try_cli("status", "--json")
-        print("  status:", json.loads(status.stdout)["release"] if status.stdout else status.stderr.strip())
+        status = self._cluster.try_cli("status")
+        findings, _, _ = (status.stdout or status.stderr).partition("\n\n")
+        print(findings.strip(), flush=True)
 
     def calm(self) -> None:
         with self._under_load("no fault"):
@@ -177,7 +179,7 @@ def main() -> None:
     parser.add_argument("--lethe", default=binary(), type=Path, help="the binary (default: this checkout's)")
     parser.add_argument("--nodes", default=6, type=int)
     parser.add_argument("--round-trip", default=0, type=float, metavar="MS", help="between zones")
-    parser.add_argument("--rate", default=1000, type=float, help="calls a second from Go; Python adds 200")
+    parser.add_argument("--rate", default=1500, type=float, help="calls a second from Go; Python adds 300")
     parser.add_argument("--runs", default=5, type=int)
     parser.add_argument("--logs", type=Path, help="a new folder in which to keep the processes' logs")
     args = parser.parse_args()

@@ -77,7 +77,7 @@ var controlBugs = []bug{
 	{
 		name: "pre-votes-back-off", promise: check.Available,
 		mistake: "A replica waits longer after each pre-vote that nobody was there to answer.",
-		edits: []edit{{"raft/replica/election.go",
+		edits: []edit{{"raft/replica/campaign.go",
 			`now + campaignRetry + r.env.Jitter(campaignRetry)`,
 			`now + (campaignRetry+r.env.Jitter(campaignRetry))<<min(r.election.campaigns/3, 3)`}},
 		test: test{"raft/replica", "TestALongOutageDoesNotDelayTheNextElection"},

@@ -14,17 +14,17 @@ var linearizableBugs = []bug{
 	{
 		name: "lease-never-ends", promise: check.Linearizable,
 		mistake: "A leader that is paused or cut off serves until it hears of another.",
-		edits: []edit{{"raft/replica/leader.go",
-			`leaseFor = promiseFor * 9 / 10`,
-			`leaseFor = time.Hour`}},
+		edits: []edit{{"raft/replica/promise.go",
+			`return boundOf(bound) * 9 / 10`,
+			`return time.Hour`}},
 		sign: twoLeaders,
 	},
 	{
 		name: "lease-from-answer", promise: check.Linearizable,
 		mistake: "A lease runs from the answer to a heartbeat, not from its send.",
 		edits: []edit{{"raft/replica/leader.go",
-			`f.promisedAt = max(f.promisedAt, sentAt)`,
-			`f.promisedAt = now`}},
+			`max(f.leasedUntil, sentAt+leaseOf(support.Bound))`,
+			`now + leaseOf(support.Bound)`}},
 		sign: twoLeaders,
 	},
 	{
@@ -63,7 +63,7 @@ var linearizableBugs = []bug{
 	{
 		name: "new-promise-replaces-forgotten", promise: check.Linearizable,
 		mistake: "A follower that has restarted votes at once for a node to which it has promised since.",
-		edits: []edit{{"raft/replica/election.go",
+		edits: []edit{{"raft/replica/promise.go",
 			`r.forgotUntil = r.election.promisedUntil`,
 			``}},
 		test: test{"node", "TestChildThatIsBornAgainKeepsItsPromise"},
@@ -80,8 +80,8 @@ var linearizableBugs = []bug{
 		name: "late-pre-vote-counts", promise: check.Linearizable,
 		mistake: "A follower that has promised since it asked for pre-votes goes on to campaign.",
 		edits: []edit{{"raft/replica/election.go",
-			`return now >= r.election.promisedUntil`,
-			`return true`}},
+			`promised := now < r.election.promisedUntil`,
+			`promised := false`}},
 		test: test{"raft/replica", "TestLatePreVoteDoesNotBreakAPromise"},
 	},
 	{

@@ -40,7 +40,7 @@ const (
 func required() []Case {
 	cases := []Case{
 		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, largeSnapshotInstalled, installResumed, digestsMatched, writesDropped,
-		forgetfulCaughtUp, absenteeSpared, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
+		forgetfulCaughtUp, absenteeSpared, falseHangUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
 		nodeJoined, nodeRemoved, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitBesideLaggard, splitReplayed, splitFollowed, parentProbed,
 		purgeSearched, patternsSearched, purgeHeldUp, receiptForged,

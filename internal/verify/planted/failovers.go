@@ -1,0 +1,48 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var failoverBugs = []bug{
+	{
+		name: "broken-connection-shortens-bound", promise: check.Linearizable,
+		mistake: "A follower takes the end of a connection for proof that its leader is dead.",
+		edits:   []edit{{"raft/replica/promise.go", `e.promisedUntil = max(until, e.boundUntil)`, `e.promisedUntil = until`}},
+		sign:    twoLeaders,
+	},
+	{
+		name: "short-bound-beside-old-leader", promise: check.Linearizable,
+		mistake: "A follower gives the short bound to a leader that names none, and counts on a second.",
+		edits:   []edit{{"raft/replica/promise.go", `bound := boundOf(asked.Bound)`, `bound := boundOf(cmp.Or(asked.Bound, 2*BeatEvery))`}},
+		sign:    twoLeaders,
+	},
+	{
+		name: "long-lease-on-short-bound", promise: check.Linearizable,
+		mistake: "A leader counts on the longest bound, whatever it asked for.",
+		edits:   []edit{{"raft/replica/election.go", `support.Bound = claim.Pledge.Bound`, ``}},
+		sign:    twoLeaders,
+	},
+	{
+		name: "later-bound-ends-earlier", promise: check.Linearizable,
+		mistake: "A heartbeat that asks for a short bound ends the long one of the heartbeat before.",
+		edits:   []edit{{"raft/replica/promise.go", `max(r.election.boundUntil, now+bound)`, `now + bound`}},
+		test:    test{"raft/replica", "TestAShorterBoundLeavesAnEarlierOneRunning"},
+	},
+	{
+		name: "bound-named-below-its-floor", promise: check.Available,
+		mistake: "A leader names a bound to a binary that cannot read such a heartbeat.",
+		edits:   []edit{{"node/failover.go", `n.storeFence() < memory.NamedBounds`, `n.cfg.StoreVersion < memory.NamedBounds`}},
+		test:    test{"node", "TestBelowItsFloorNoClaimNamesABound"},
+	},
+	{
+		name: "crossing-pre-votes-both-pass", promise: check.Available,
+		mistake: "Two voters that campaign at once grant each other a pre-vote, and split the vote.",
+		edits:   []edit{{"raft/replica/election.go", `return r.meetsRival(m, now)`, `return true`}},
+		test:    test{"raft/replica", "TestPreVotesThatCrossSplitNoVote"},
+	},
+	{
+		name: "stall-deposes-the-leader", promise: check.Available,
+		mistake: "Followers that have been stalled themselves campaign before they read their mail.",
+		edits:   []edit{{"node/failover.go", `g.replica.Overslept(now)`, ``}},
+		test:    test{"node", "TestAStallOfAllNodesElectsNobody"},
+	},
+}
