@@ -62,6 +62,15 @@ func (c *Client) SplitShard(ctx context.Context, at uint32) error {
 	return err
 }
 
+// SetLeaderZone keeps the shards' leaders in a zone while its nodes are well, or with "" in none. No data moves.
+func (c *Client) SetLeaderZone(ctx context.Context, zone string) error {
+	if err := c.NeedStoreFloor(ctx, memory.LeaderZones); err != nil {
+		return err
+	}
+	_, err := c.control(ctx, wire.Call{Verb: wire.SetLeaderZone, Name: zone})
+	return err
+}
+
 // NodeWithMap is Node, with the node's copy of the shard map if it has one.
 func (o Options) NodeWithMap(ctx context.Context, address string) (*NodeState, error) {
 	return o.askNode(ctx, address, wire.NodeCall{Map: true})

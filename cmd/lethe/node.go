@@ -30,6 +30,7 @@ type NodeCmd struct {
 	CanStop          NodeCanStopCmd      `cmd:"" help:"Succeed only if the cluster can do without a node just now."`
 	Drain            NodeDrainCmd        `cmd:"" help:"Move all of a node's replicas to other nodes."`
 	Remove           NodeRemoveCmd       `cmd:"" help:"Drain a node, running or not, and then bar it for ever."`
+	LeaderZone       LeaderZoneCmd       `cmd:"" help:"Keep the shards' leaders in one zone, near the callers."`
 	DeclareLost      DeclareLostCmd      `cmd:"" help:"Tell the surviving nodes that one will never return."`
 	DeclareDestroyed DeclareDestroyedCmd `cmd:"" help:"Vouch that a lost, removed or replaced node's disk is gone, so that receipts stop waiting for it."`
 	AcceptTime       AcceptTimeCmd       `cmd:"" help:"Vouch for the time, after the whole cluster was stopped for over an hour."`

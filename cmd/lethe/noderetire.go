@@ -18,14 +18,19 @@ const nodePollEvery = 250 * time.Millisecond
 
 // MemberFlags name a node, and the way to its cluster.
 type MemberFlags struct {
-	ID       wire.NodeID `arg:"" help:"The node's id."`
-	Endpoint string      `env:"LETHE_ENDPOINT" default:"http://127.0.0.1:7400" placeholder:"URL" help:"A gateway, to find the nodes by (default: ${default})."`
-	Nodes    []string    `placeholder:"HOST:PORT" help:"Some storage nodes, in place of a gateway."`
+	ID wire.NodeID `arg:"" help:"The node's id."`
+	NodesFlags
+}
+
+// NodesFlags are the way to a cluster's nodes.
+type NodesFlags struct {
+	Endpoint string   `env:"LETHE_ENDPOINT" default:"http://127.0.0.1:7400" placeholder:"URL" help:"A gateway, to find the nodes by (default: ${default})."`
+	Nodes    []string `placeholder:"HOST:PORT" help:"Some storage nodes, in place of a gateway."`
 	ClusterFlag
 	AccessFlags
 }
 
-func (f *MemberFlags) with(ctx context.Context, work func(*client.Client) error) error {
+func (f *NodesFlags) with(ctx context.Context, work func(*client.Client) error) error {
 	c, err := client.Dial(ctx, f.options(f.wayBy(f.Nodes, f.Endpoint)))
 	if err != nil {
 		return err

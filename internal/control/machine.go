@@ -169,6 +169,8 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.onMigration(call, m.rollBack)
 	case wire.JoinNode, wire.GetNode, wire.DrainNode, wire.UndrainNode, wire.RemoveNode, wire.DeclareDestroyed:
 		return m.answerMembers(call)
+	case wire.SetLeaderZone:
+		return m.setLeaderZone(call.Name)
 	case wire.SplitShard:
 		return m.split(call.At)
 	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.AdoptTarget, wire.StopBackups, wire.RestoreBackup:

@@ -21,6 +21,7 @@ func (m *Machine) status() *wire.Status {
 		Migrations: []wire.MigrationStatus{},
 		Policies:   []wire.PolicyStatus{},
 		Deleting:   m.deleting(),
+		LeaderZone: m.cluster.LeaderZone,
 	}
 	for _, fleet := range memory.Fleets {
 		if f := m.floors.Of(fleet); f.Raise != nil {

@@ -61,14 +61,15 @@ func (n *Node) gatherLeaders(now time.Duration) {
 	}
 }
 
-// prefer goes by the map, unless the shard's voter with the lowest id invites it.
+// prefer goes by the map, unless the shard's voter with the lowest id invites it, from within the leader zone.
 func (g *group) prefer(now time.Duration) {
 	voters := g.replica.Destined
 	if len(voters) == 0 {
 		return
 	}
 	g.replica.Preferred = voters[0]
-	if host := slices.Min(voters); g.id != wire.ControlGroup && g.node.moodOf(host, now) == wire.Inviting {
+	host := slices.Min(voters)
+	if g.id != wire.ControlGroup && g.node.moodOf(host, now) == wire.Inviting && g.node.knownMap().LeadsFrom(host) {
 		g.replica.Preferred = host
 	}
 }

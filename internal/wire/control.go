@@ -78,7 +78,8 @@ const (
 	DeclareDestroyed Verb = "nodes/destroyed" // Node.ID → Node
 	RemoveNode       Verb = "nodes/remove"    // Node.ID → Node; it drains a node that still holds replicas
 
-	SplitShard Verb = "shards/split" // At
+	SplitShard    Verb = "shards/split"       // At
+	SetLeaderZone Verb = "shards/leader-zone" // Name, or none
 
 	SetPolicy    Verb = "policies/set"    // Policy → Policy
 	DeletePolicy Verb = "policies/delete" // Policy.Namespace → Policy
@@ -99,6 +100,9 @@ func (v Verb) Administers() bool {
 func (v Verb) Since() memory.Version {
 	if v.AboutTemplates() {
 		return memory.KnownTemplates
+	}
+	if v == SetLeaderZone {
+		return memory.LeaderZones
 	}
 	if v == AdoptTarget {
 		return memory.PlainVersion

@@ -65,6 +65,17 @@ type Map struct {
 	RenamedBy memory.Time `json:"renamed_by,omitzero"`
 	// Places is set in a restored cluster, whose owners keep the places that they had.
 	Places *memory.Hasher `json:"places,omitempty"`
+	// LeaderZone is where shards are led if they can be. It is empty below store floor 7.
+	LeaderZone string `json:"leader_zone,omitempty"`
+}
+
+// LeadsFrom reports whether a member is in the leader zone, or there is none.
+func (m *Map) LeadsFrom(id NodeID) bool {
+	if m.LeaderZone == "" {
+		return true
+	}
+	member := m.Member(id)
+	return member != nil && member.Zone == m.LeaderZone
 }
 
 // Placer returns the hasher that gives owners their places.

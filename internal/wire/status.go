@@ -19,6 +19,7 @@ type Status struct {
 	Leases     []Holder          `json:"leases"`
 	Migrations []MigrationStatus `json:"migrations"` // oldest first
 	Policies   []PolicyStatus    `json:"policies"`
+	LeaderZone string            `json:"leader_zone,omitempty"`
 	// Deleting has the policies whose delete some shard has yet to log. It is nil only from store version 3 and before.
 	Deleting []PolicyStatus `json:"deleting_policies"`
 }

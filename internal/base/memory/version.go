@@ -55,6 +55,9 @@ const (
 	// NamedBounds has a leader's claim name how long it binds the follower, which was always a second.
 	NamedBounds = CertainVersion
 
+	// LeaderZones lets an operator keep the shards' leaders in one zone.
+	LeaderZones = CertainVersion
+
 	// SparingRejoins lets one of five voters rejoin without one member's answer, and has nodes report whom they wait for.
 	SparingRejoins = CertainVersion
 

@@ -32,6 +32,9 @@ func Status(w io.Writer, s *wire.Status) {
 		}
 	}
 	line(w, "Floors: app %d, store %d. %s, %d without a leader.", s.Floors.App, s.Floors.Store, Count(len(s.Shards), "shard", "shards"), leads[0])
+	if s.LeaderZone != "" {
+		line(w, "Leaders are kept in zone %s.", s.LeaderZone)
+	}
 	if moving > 0 {
 		line(w, "%s moving.", Count(moving, "shard is", "shards are"))
 	}

@@ -182,7 +182,8 @@ func (p *plan) balanceLeaders() {
 			for i, n := range g.voters {
 				spare := from.leads - n.leads - g.heat
 				own := g.voters[0] == from && g.standIn == nil
-				if own && spare > margin && spare*g.heat > bestGain && g.mayChangeLeader && !n.ails && !n.abstains && p.calm(g) {
+				leavesZone := p.nearCallers(from) && !p.nearCallers(n)
+				if own && !leavesZone && spare > margin && spare*g.heat > bestGain && g.mayChangeLeader && !n.ails && !n.abstains && p.calm(g) {
 					best, to, bestGain = g, i, spare*g.heat
 				}
 			}

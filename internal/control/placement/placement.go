@@ -60,6 +60,7 @@ func Plan(facts Facts) []wire.MoveOrder {
 	}
 	for _, g := range p.groups {
 		p.spreadOverZones(g)
+		p.leadFromZone(g)
 	}
 	if !p.Unsteady {
 		p.balanceReplicas()

@@ -68,6 +68,18 @@ var moveBugs = []bug{
 		test: test{"raft/replica", "TestDeadVoterDoesNotHoldUpItsReplacement"},
 	},
 	{
+		name: "balance-leaves-leader-zone", promise: check.Available,
+		mistake: "Balance takes leaders out of the leader zone, so they go back and forth for ever.",
+		edits:   []edit{{"control/placement/balance.go", `p.nearCallers(from) && !p.nearCallers(n)`, `false`}},
+		test:    test{"control/placement", "TestLeadersGoToTheLeaderZoneAndNoDataMoves"},
+	},
+	{
+		name: "leaders-gather-outside-their-zone", promise: check.Available,
+		mistake: "A node with little to do draws leaders out of the leader zone.",
+		edits:   []edit{{"node/gather.go", ` && g.node.knownMap().LeadsFrom(host)`, ``}},
+		test:    test{"node", "TestLeadersGatherOnlyWithinTheLeaderZone"},
+	},
+	{
 		name: "lost-zone-is-copied", promise: check.Available,
 		mistake: "The shards of a zone that is out are rebuilt elsewhere as soon as one node's would be.",
 		edits:   []edit{{"control/placement/mend.go", `if p.awaits(g, n) {`, `if false {`}},

@@ -25,6 +25,7 @@ const (
 	moveOvertaken   Case = "moves that a later one took the place of"
 	replicaDeleted  Case = "replicas deleted"
 	replicaReturned Case = "replicas made again on a node that had deleted one"
+	leaderZoneSet   Case = "leader zones chosen"
 	rosterChanged   turn = "a roster changes"
 )
 
@@ -208,5 +209,15 @@ func (p *profile) drawMembers(d dice) {
 	if p.Founders = p.Nodes; d.oneIn(2) {
 		p.Nodes = pick(d, max(p.Nodes, 4), min(p.Nodes+2, maxNodes))
 		p.ReplaceAfter, p.DrainEvery = pick(d, time.Second, 3*time.Second), pick(d, 0, 2*time.Second, 4*time.Second)
+	}
+}
+
+// moveLeaderZone has an operator choose another now and then, all through the storm. That is no fault either.
+func (w *world) moveLeaderZone() {
+	for w.sleep(w.spell()); w.now < w.calmAt; w.sleep(w.between(time.Second, stormFor/2)) {
+		zone := pick(w.dice, "", w.anyMachine().zone(), w.anyMachine().zone())
+		if w.tryCall(wire.Call{Verb: wire.SetLeaderZone, Name: zone}).Err == nil && zone != "" {
+			w.count(leaderZoneSet)
+		}
 	}
 }
