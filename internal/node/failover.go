@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -10,7 +9,7 @@ import (
 )
 
 // This file is the node's part in replacing a leader quickly: what it asks its followers to promise,
-// the timer of a follower's campaign, and the calls that wait for the election.
+// and the timer of a follower's campaign. Calls wait for the election in held.go.
 
 const (
 	// A late answer stretches the bound for a moment, and the grace for long. Each halves in about so long.
@@ -18,8 +17,6 @@ const (
 	hitchFades = 10 * time.Second
 	// A node that is later than this for a campaign has been stalled itself.
 	oversleptBy = 40 * time.Millisecond
-	// A call is let go so long before its caller gives up, who would otherwise not know that it did nothing.
-	releaseAhead = 2 * replica.BeatEvery
 )
 
 // A peak is the longest of some waits, of which older ones count for less.
@@ -101,49 +98,4 @@ func (g *group) excuseOversleeping(now time.Duration) {
 	if now-g.replica.WakeAt() > oversleptBy {
 		g.replica.Overslept(now)
 	}
-}
-
-// A heldCall came to a follower during an election. It is sent on to the winner, so that its caller need not poll.
-type heldCall struct {
-	*request
-	until time.Duration
-}
-
-// redirectFollowing answers a request to a follower, off the loop.
-func (s *shardGroup) redirectFollowing(req *request, sign replica.Sign) {
-	until := sign.ElectsUntil
-	if req.Deadline != 0 {
-		until = min(until, req.Deadline-releaseAhead)
-	}
-	if until <= req.Arrived || !s.node.holdIfIdle(req) {
-		req.redirectBy(sign)
-		return
-	}
-	s.node.loop.Post(func(now time.Duration) {
-		s.heldCalls = append(s.heldCalls, heldCall{req, until})
-		s.touch()
-	})
-}
-
-func (req *request) redirectBy(sign replica.Sign) {
-	refusal := &memory.Error{Code: wire.NotLeader, Message: errNotLeader.Message, RetryAfter: sign.Promised}
-	req.answer(&wire.Response{Err: refusal, Leader: sign.Leader})
-}
-
-// releaseCalls names the winner even if that is this node, since a read's validity has mostly passed by now.
-func (g *group) releaseCalls(now time.Duration) {
-	if len(g.heldCalls) == 0 {
-		return
-	}
-	sign, follows := g.replica.Follows(now)
-	if !follows {
-		sign = replica.Sign{Leader: g.replica.Leader(now)}
-	}
-	g.heldCalls = slices.DeleteFunc(g.heldCalls, func(call heldCall) bool {
-		over := now >= min(call.until, sign.ElectsUntil)
-		if over {
-			call.redirectBy(sign)
-		}
-		return over
-	})
 }

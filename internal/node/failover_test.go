@@ -149,3 +149,23 @@ func TestAStallOfAllNodesElectsNobody(t *testing.T) {
 		t.Fatalf("term %d has ended: %+v", term, state)
 	}
 }
+
+func TestANewLeaderHoldsAWriteUntilItsFirstEntryHasApplied(t *testing.T) {
+	c := newCluster(t, 3)
+	leader := c.awaitLead()
+	c.keepBusy(2 * time.Second)
+	c.syncTakes = 60 * time.Millisecond
+	var winner *member
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+		if claims(letter, c.target) {
+			winner = c.members[from-1]
+		}
+		return false
+	}
+	leader.killWithResets()
+	winner = nil
+	c.until("another node claims the shard", func() bool { return winner != nil })
+	if err := winner.refusalOf(c.request(put("k", time.Hour))); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -108,8 +108,10 @@ func (s *shardGroup) take(req *request) {
 			w := s.writes.New(&req.Request, req.body, req)
 			if s.replica.ServesAt(req.Arrived) {
 				w.LookAhead()
+				n.loop.Post(w.Run)
+			} else {
+				n.loop.Post(func(now time.Duration) { s.runOnceReady(w, now) })
 			}
-			n.loop.Post(w.Run)
 		}
 	case req.held: // and so on the loop
 		s.serveLater(req)
@@ -120,7 +122,7 @@ func (s *shardGroup) take(req *request) {
 
 // write begins a request's way through the stages.
 func (s *shardGroup) write(req *request, now time.Duration) {
-	s.writes.New(&req.Request, req.body, req).Run(now)
+	s.runOnceReady(s.writes.New(&req.Request, req.body, req), now)
 }
 
 // Answer implements write.Caller.

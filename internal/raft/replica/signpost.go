@@ -16,8 +16,8 @@ type signpost struct {
 	suspectsFrom atomic.Int64 // zero unless it has promised to a leader
 }
 
-// electionTakes is how long after its promise a follower still expects a winner at any moment.
-const electionTakes = 2 * campaignRetry
+// ElectionTakes is how long after its promise a follower still expects a winner at any moment.
+const ElectionTakes = 2 * campaignRetry
 
 // A Sign is what a follower tells a caller.
 type Sign struct {
@@ -37,7 +37,7 @@ func (r *Replica) Follows(now time.Duration) (sign Sign, follows bool) {
 		sign.Leader, sign.Promised = wire.NodeID(r.signpost.to.Load()), until-now
 	}
 	if from := time.Duration(r.signpost.suspectsFrom.Load()); from != 0 && now >= from {
-		sign.ElectsUntil = until + electionTakes
+		sign.ElectsUntil = until + ElectionTakes
 	}
 	return sign, true
 }

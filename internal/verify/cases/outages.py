@@ -105,8 +105,8 @@ class Scenes:
         print(findings.strip(), flush=True)
 
     def calm(self) -> None:
-        with self._under_load("no fault"):
-            pass
+        report = go_load(self._cluster, DOWN_FOR, f"--rate={self._rate / 10}").report()
+        print(f"the median read takes {report['read']['p50_ms']:.1f} ms, and put {report['put']['p50_ms']:.1f} ms")
 
     def kill(self) -> None:
         self._strike_leader("is killed", self._cluster.kill, self._cluster.start)
@@ -180,6 +180,7 @@ def main() -> None:
     parser.add_argument("--nodes", default=6, type=int)
     parser.add_argument("--round-trip", default=0, type=float, metavar="MS", help="between zones")
     parser.add_argument("--rate", default=1500, type=float, help="calls a second from Go; Python adds 300")
+    parser.add_argument("--leader-zone", choices=list(ZONES), help="the callers are in a")
     parser.add_argument("--runs", default=5, type=int)
     parser.add_argument("--logs", type=Path, help="a new folder in which to keep the processes' logs")
     args = parser.parse_args()
@@ -191,6 +192,8 @@ def main() -> None:
                 print(f"== {scene}: {args.nodes} nodes, {args.round_trip:g} ms between zones", flush=True)
                 for runs in [1] * args.runs if scene == "disks" else [args.runs]:
                     cluster = ZonedCluster(lethe, network, folder / f"{scene}-{time.monotonic_ns()}")
+                    if args.leader_zone:
+                        cluster.lead_from(args.leader_zone)
                     for _ in range(runs):
                         getattr(Scenes(cluster, args.rate), scene)()
                     cluster.close()

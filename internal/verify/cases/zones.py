@@ -121,6 +121,10 @@ class ZonedCluster:
         for node in self.nodes:
             until(lambda: self.try_cli("node", "can-stop", node).returncode == 0)  # noqa: B023
 
+    def lead_from(self, name: str) -> None:
+        self.cli("node", "leader-zone", name)
+        until(lambda: {zone(node) for node in self.shard_leaders()} == {name})
+
     def elections(self) -> int:
         return sum(log.read_text().count("msg=leading") for log in self.folder.glob("node-*.log"))
 

@@ -40,6 +40,12 @@ var failoverBugs = []bug{
 		test:    test{"raft/replica", "TestPreVotesThatCrossSplitNoVote"},
 	},
 	{
+		name: "new-leader-refuses-writes", promise: check.Available,
+		mistake: "A leader refuses a write that comes just before its first entry applies, and the caller rests.",
+		edits:   []edit{{"node/held.go", `if now >= until || isOver(now) {`, `if true {`}},
+		test:    test{"node", "TestANewLeaderHoldsAWriteUntilItsFirstEntryHasApplied"},
+	},
+	{
 		name: "stall-deposes-the-leader", promise: check.Available,
 		mistake: "Followers that have been stalled themselves campaign before they read their mail.",
 		edits:   []edit{{"node/failover.go", `g.replica.Overslept(now)`, ``}},
