@@ -25,7 +25,7 @@ type peak struct{ wait, at time.Duration }
 func (p *peak) faded(fades, now time.Duration) time.Duration {
 	halvings, part := (now-p.at)/fades, (now-p.at)%fades
 	wait := p.wait >> halvings
-	return wait - wait/2*(100*part/fades)/100
+	return wait - time.Duration(int64(wait/2)*part.Milliseconds()/fades.Milliseconds())
 }
 
 func (p *peak) note(wait, fades, now time.Duration) {
