@@ -181,7 +181,7 @@ func (c *Call) readClock() {
 func (c *Call) attempt() {
 	if c.queued() && c.scouting.found == "" {
 		c.sendScouts(c.flights[0].group)
-		c.next, c.waiting = c.now+patience, false
+		c.next, c.waiting = c.now+c.seat.lane.silentIn(c.now), false
 		return
 	}
 	g := c.job.route(c)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -32,4 +33,12 @@ func (c *Call) leaveSeatIfHeld(g *group, address string) {
 	if broken := c.failover.broken; broken != "" && address != broken && g.addresses[g.leader.Load()] == broken {
 		c.seat.leave()
 	}
+}
+
+// silentIn returns when a node that has been answering other calls will have been silent for too long, if it stays so.
+func (l *lane) silentIn(now time.Duration) time.Duration {
+	if left := patience - l.heard.ago(now); left > 0 {
+		return min(left, patience)
+	}
+	return patience
 }

@@ -40,3 +40,19 @@ func TestHeldAttemptsLeaveAFollowersLaneFree(t *testing.T) {
 	equal(w, "attempts", len(w.attempts), 40)
 	equal(w, "seats taken", w.session.laneTo("n2", shortRead).Held(), 0)
 }
+
+// The leader's last answer, to another call, comes just after this one was sent.
+func TestALastAnswerDelaysTheNextAttemptOnlyByItsAge(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	w.runFor(time.Second)
+	w.data = func(a attempt) outcome { return serve(a, "last").delayed(20 * ms) }
+	w.start(request(wire.Get))
+	w.runFor(ms)
+	w.down["n1"] = silence
+	sent := w.now
+	w.expect(request(wire.Get), "")
+	if waited := w.last().at - sent; waited > patience+30*ms {
+		t.Fatalf("it asked another node after %v", waited)
+	}
+}
