@@ -248,8 +248,11 @@ func TestLeaseEndsWithThePromiseOfAReplacedProcess(t *testing.T) {
 	resumeReplacement()
 	c.severed = func(from, to wire.NodeID) bool { return from != three.id && to != three.id }
 	answered := false
-	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
 		answered = answered || from == one.id && letter.Topic == wire.AnswerTopic && letter.Group == c.target
+		if answered && to == one.id {
+			return true // the election follows at once, and node 1 must not hear of it
+		}
 		return from == one.id && letter.Topic != wire.AnswerTopic && letter.Topic != wire.GenerationTopic
 	}
 	c.until("the leader has answered the replacement", func() bool { return answered })

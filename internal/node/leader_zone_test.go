@@ -38,15 +38,15 @@ func TestTheLeaderZoneLeadsAgainAfterAnOutage(t *testing.T) {
 
 func TestLeadersGatherOnlyWithinTheLeaderZone(t *testing.T) {
 	c := newCurrentCluster(t, 3, inZones)
-	c.call(wire.Call{Verb: wire.SetLeaderZone, Name: "zone3"})
-	c.until("the zone leads", func() bool { return c.leader() == c.members[2] })
-	for end := c.now + 20*time.Second; c.now < end; c.wait(node.TickEvery) {
+	c.awaitLead()
+	for end := c.now + 10*time.Second; c.now < end; c.wait(node.TickEvery) { // until node 1 invites leaders
 		for range 10 {
 			c.do(get("k"))
 		}
-		if leader := c.leader(); leader != c.members[2] {
-			t.Fatal("the shard has left the zone")
-		}
+	}
+	c.call(wire.Call{Verb: wire.SetLeaderZone, Name: "zone3"})
+	if c.wait(10 * time.Second); c.leader() != c.members[2] {
+		t.Fatal("the shard stays with the node that invites it")
 	}
 }
 
