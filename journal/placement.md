@@ -56,3 +56,9 @@ over its load, and which grew by half. All of it moved back afterwards.
 | Wait a day while most are down, and `--replace-after` more once most are up | Chosen. `lethe node remove` ends it sooner. |
 
 The control group is still mended after five minutes, since it is small and may have lost two of its five voters.
+
+## The leader zone
+
+With zones in different regions, leaders should be near the callers. Each node could have preferred the voter in that zone by itself. But then the
+map's first replica would no longer be the preferred leader, on which clients, balance and stalled moves all rely. So the plan orders that voter to the
+front, which copies nothing. It stays there while its zone is out, so the shard returns by the usual rule. Leaders gather only within the zone.
