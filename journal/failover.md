@@ -42,7 +42,16 @@ tests or the simulator running at the lowest priority. The earlier runs had 1,20
 
 The 0.84 came while a compiler ran on the same cores, which most likely had stretched the grace.
 
-BUSY
+`.ci/outages busy idle` shows what that costs. The two builds alternated three times, with 512 callers on full cores, twice beside the simulator at
+equal priority. A cluster's first 15 s include the planned moves of leaders that gather and part again.
+
+| | Before | After |
+|---|---|---|
+| Elections in the first 15 s | 33, 27, 33 | 26, 26, 27 |
+| In the next 15 s | 0, 0, 1 | 0, 0, 0 |
+| Turns per CPU-second in those | 1,435, 1,163, 1,278 | 1,392, 1,248, 1,271 |
+| An idle node's packets and bytes a second | 77; 12,105 to 12,161 | 77; 12,263 to 12,357 |
+| Its CPU, in ms a second | 4.8 to 5.0 | 4.7 to 5.5 |
 
 ## What each step gained, and what went wrong
 
