@@ -20,17 +20,17 @@ A pass that must rewrite a head leaves the links alone, so working memories are 
 
 | 3,000 owners with 24 working memories each, drawn uniformly; 333 turns a second | KB written a turn |
 |---|---|
-| Before | 35.6 |
-| With links | 22.9 |
+| Before, in two runs | 35.6, 36.3 |
+| With links | 22.9, 22.3 |
 
-The nodes' CPU for a turn was 919 and 956 µs, on a machine where it drifts by more than that. A follower's root grows by about 15 bytes a link, so its directory holds fewer owners.
+The nodes' CPU for a turn was 982 µs before and 976 after, side by side. A follower's root grows by about 15 bytes a link, so its directory holds fewer owners.
 
 **An old binary must refuse such a directory, and not call it damaged.** Store version 6 replays the tails' log before it checks the floor, and a patch there makes it read a root.
 So from floor 7 a patch begins with a zero, which has that version pass over it. Started with far less memory than the log was written with, it still reads roots, and takes them for damage.
 
 ## Compressing lasting pages lost
 
-It was built, in the commit "Compress pages of lasting rows", and removed. One node of three, with 1,000 owners' prose:
+It was built, in commit `7bba79c4`, and removed. One node of three, with 1,000 owners' prose, in one run each on a busy machine:
 
 | | None | Zstandard | S2 |
 |---|---|---|---|

@@ -37,4 +37,16 @@ One node, with 8,000 owners and 1,160 MB of segments. Each figure is all that a 
 | While 8 hours' working memories of a quarter of the owners live | 223 | 42 |
 | After those have expired | 175 | 13 |
 
+**Steady expiry costs more than that.** Where every owner has 24 working memories, of which some have always just lapsed, the three nodes of a store of 548 MB wrote 77 to 117 MB each.
+Before, they wrote 211 to 246. That includes Pebble's 23 MB of tables, which follow the rate of writes and not the data. The package alone, with 1,000 owners and a purge after each third of a lifetime, gave:
+
+| Working memories for each owner | Share of the segments written, on a leader | On a follower |
+|---|---|---|
+| 8 | 3.7% | 0.3% |
+| 24 | 13.5% | 0.3% |
+| 60 | 34% | 29% |
+
+Nearly all of that is the rewriting of recent values and heads that have a lapsed row, and not the wipes. Past 16 KiB of recent changes, or 32 KiB of links, working memories are folded into the head.
+A tier of their own for them would be the next step. Merely letting the recent value grow would cost each write-back of every owner whose rows all have a lifetime. Neither was built.
+
 A wipe frees only whole blocks, and the census still counts it as garbage. So a store now stays up to a twelfth larger after a purge, and a disk that cannot spare that has no wipes.
