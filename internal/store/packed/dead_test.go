@@ -2,7 +2,10 @@ package packed
 
 import (
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -135,4 +138,80 @@ func (t *trial) scrubBesideAView() {
 	t.disk.SetFree(1 << 30)
 	t.drain()
 	t.closeView()
+}
+
+// A reader that met a wiped value would fail its checksum. Litter goes on a goroutine of its own, as a node's does.
+func TestReadersBesideWipes(t *testing.T) {
+	y := newWipeYard()
+	var (
+		done    atomic.Bool
+		others  sync.WaitGroup
+		opening sync.RWMutex // a node keeps Cached.Open apart from commits to that place
+	)
+	count := func(r Reader, owner int) (rows int) {
+		r.Rows(Query{Place: ownerNumber(owner), From: wipeRows}, func(Row) bool {
+			runtime.Gosched()
+			rows++
+			return true
+		})
+		return rows
+	}
+	read := func(owner, way int) (rows int, err error) {
+		switch way {
+		case 0:
+			snapshot := y.Snapshot()
+			return count(snapshot, owner), snapshot.Close()
+		case 1:
+			b := y.Batch()
+			b.Passing()
+			return count(b, owner), b.Discard()
+		}
+		var cached Cached
+		defer cached.Close()
+		opening.RLock()
+		cached.Open(y.Store, ownerNumber(owner), func() bool { return true })
+		opening.RUnlock()
+		if rows = count(&cached, owner); cached.missed {
+			return wipeRows, nil
+		}
+		return rows, cached.err
+	}
+	y.Lend(1 << 30) // so that nothing is cached
+	const written = 4
+	for way := range 3 {
+		others.Go(func() {
+			for owner := 0; !done.Load(); owner = (owner + 1) % written {
+				if rows, err := read(owner, way); rows != wipeRows || err != nil {
+					t.Errorf("a reader finds %d rows: %v", rows, err)
+					return
+				}
+			}
+		})
+	}
+	others.Go(func() {
+		for ; !done.Load(); runtime.Gosched() {
+			if y.HasLitter() {
+				must(0, y.RemoveLitter())
+			}
+		}
+	})
+	for round := range 40 {
+		b := y.Batch()
+		y.put(b, round%written, 1+uint64(round%wipeRows), memory.UntilErased, 100)
+		opening.Lock()
+		must(0, b.Commit())
+		opening.Unlock()
+		for y.Scrub(); y.Passing(); runtime.Gosched() {
+			if y.HasJob() {
+				must(0, y.NextJob(func(memory.Hash) memory.Time { return 1 }).Commit())
+			}
+		}
+	}
+	done.Store(true)
+	others.Wait()
+	keys := y.disk.Snapshot()
+	defer keys.Close()
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(y.appender.sizes)), func(segment uint32) bool { return wipedIn(keys, segment) > 0 }) {
+		t.Error("nothing was wiped")
+	}
 }
