@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import time
 
 import pytest
 from conftest import dev
@@ -84,6 +85,7 @@ def test_real_nodes_are_found_and_one_may_die(tmp_path, monkeypatch):
             assert put_all() == {revision}
             if all(own == leader for own, leader in routes) and len({own for own, _ in routes}) > 1:
                 break
+            time.sleep(0.25)  # a brisk load would gather them on one node
         else:
             pytest.fail(f"calls still take a hop: {routes}")
         os.kill(cluster.pids("node")[int(routes[0][0]) - 1], signal.SIGKILL)
