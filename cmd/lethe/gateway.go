@@ -96,7 +96,6 @@ func (c *GatewayCmd) Run(ctx context.Context) error {
 	}
 	options.Nodes, options.Cluster, options.Process, options.Sidecar = c.Nodes, c.Cluster, c.Name, c.Sidecar
 	options.MemoryBytes, options.Logger = c.MemoryMB<<20, slog.New(slog.NewTextHandler(os.Stderr, nil))
-	options.FitThreads = true
 	const binaryBytes = 48 << 20
 	collectSeldom()
 	debug.SetMemoryLimit(gatewayHeapBytes(options.MemoryBytes - binaryBytes))

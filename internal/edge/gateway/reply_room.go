@@ -13,7 +13,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/brake"
-	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/io/ration"
 )
@@ -98,7 +97,6 @@ func (g *gateway) inRoom(ctx context.Context, w http.ResponseWriter, c *call, ha
 			continue
 		}
 		room.ticket.Leave()
-		g.threads.widen(host.Elapsed())
 		if room.step++; !g.makeRoom(w, room, replySizes[room.step], ration.Patience) {
 			return nil, errNoRoomForReply
 		}

@@ -93,7 +93,6 @@ var routes = map[string]route{
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start := host.Elapsed()
-	g.threads.note(start, g.gates.forShards.Load())
 	path, status := r.URL.Path, 0
 	route, known := routeAt(path)
 	if !known {
