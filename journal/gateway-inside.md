@@ -30,7 +30,7 @@ I did not try `fasthttp`. The parser that it would replace is 4 to 5% of the pro
 | A gateway apart | 4,512 | 5.1 ms | 1,979 | 2,676 | 9.1 ms |
 | In each node, with callers that follow `Lethe-Route` | 3,906 | 4.4 ms | 1,844 | 1,538 | 4.2 ms |
 
-The eight callers' p99 was worse in that run: 27 ms against 16. Both ways stay, and the gateway apart is the default.
+The eight callers' p99 was worse in that run: 27 ms against 16. Both ways stay. The gateway apart was the default until [the servers' half of a call](the-servers-half-of-a-call.md) was cut.
 
 | Its price | What was done |
 |---|---|
