@@ -60,7 +60,7 @@ The bound, the grace, the turns and the held calls were built together, and not 
 - **With those, silences still took up to 0.69 s.** The first guess was Python's new TLS connections. A trace of the slow calls showed puts that reached the
   winner before its first entry had applied. They were refused, and rested 250 ms. A new leader now holds them, which brought the worst of five to 0.52.
 - **Some calls took just 0.50 s.** One that was sent right before the node's last answer found the node "at work" after 250 ms, and waited 250 more.
-  It now looks again when that answer is 250 ms old: 501 ms became 270 in the test. The table was measured before this.
+  It now looks again when that answer is 250 ms old: 501 ms became 270 in the test. The table was measured before this. Five more silences then took 0.36 to 0.47 s.
 - **The rule for crossing pre-votes first went by a count of campaigns.** A leader that had lost touch still had a count of one, and so refused its successor
   for ever. The rule now holds only for a replica that is asking for pre-votes, and only in its first round.
 - **With syncs of 3 s, nobody was elected.** A voter campaigned while its own vote waited for the disk. Jitter had hidden that. It now waits, as a candidate does.

@@ -62,3 +62,4 @@ The control group is still mended after five minutes, since it is small and may 
 With zones in different regions, leaders should be near the callers. Each node could have preferred the voter in that zone by itself. But then the
 map's first replica would no longer be the preferred leader, on which clients, balance and stalled moves all rely. So the plan orders that voter to the
 front, which copies nothing. It stays there while its zone is out, so the shard returns by the usual rule. Leaders gather only within the zone.
+`.ci/outages calm --round-trip 30`, twice each: the median read took 31.1 to 31.4 ms, and 1.0 with `--leader-zone a`. The median put took 61.3 to 61.6, and then 31.1 to 31.2.

@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from lethe import AsyncLethe, LetheError
 
 OWNERS = 200
+TIMEOUT = 5  # seconds
 
 
 @dataclass
@@ -27,7 +28,7 @@ class Owner:
 
 class Load:
     def __init__(self) -> None:
-        self.client = AsyncLethe(timeout=5)
+        self.client = AsyncLethe(timeout=TIMEOUT)
         self.owners = [Owner(uuid.uuid4().hex) for _ in range(OWNERS)]
         self.longest = {"read": 0.0, "put": 0.0}
         self.failures: Counter[str] = Counter()
@@ -49,8 +50,9 @@ class Load:
         owner = random.choice(self.owners)
         puts = random.random() < 0.25 and not owner.putting
         try:
-            await (self.put if puts else self.get)(owner)
-        except LetheError as error:
+            async with asyncio.timeout(2 * TIMEOUT):  # the client's own starts only when it is the call's turn
+                await (self.put if puts else self.get)(owner)
+        except (LetheError, TimeoutError) as error:
             self.failures[type(error).__name__] += 1
         kind = "put" if puts else "read"
         self.longest[kind] = max(self.longest[kind], time.monotonic() - due)
