@@ -51,13 +51,20 @@ def test_a_client_checks_a_list_once(proxy, owner):
     assert proxy.checks == 1
 
 
+def stop(pid):
+    """On a busy machine a process runs on for a moment after the signal."""
+    os.kill(pid, signal.SIGSTOP)
+    while not subprocess.check_output(["ps", "-o", "state=", "-p", str(pid)]).startswith(b"T"):
+        pass
+
+
 def test_a_known_list_needs_no_control_group(own_cluster):
     endpoint, nodes = own_cluster.endpoints[0], own_cluster.pids("node")
     with store_on(endpoint, "memories/{owner}") as store:
         store.put(("memories", "ana"), "k", {})
     try:
         for pid in nodes[1:]:
-            os.kill(pid, signal.SIGSTOP)
+            stop(pid)
         with Lethe(endpoint, timeout=3) as client:
             assert store_on(client, "memories/{owner}").batch([]) == []
             with pytest.raises(UnavailableError):
