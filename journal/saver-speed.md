@@ -4,6 +4,10 @@
 
 **Roofline.** LangGraph orders three commits in a row for each turn. A saver that keeps all in memory, and sends one tiny put for each call, waits 0.55 to 0.60.
 
+**Result.** On an idle machine of 32 cores, in three alternating runs of two conversations each, version 6 waited 1.14 to 1.21 at 50 turns, and this build 0.90 to 0.99. At 500 turns it waited 0.57 to 0.60.
+So **the aim at 50 turns is missed,** and so are both better ones. On three busy cores the same build gave 0.82 to 0.94 and 0.55 to 0.56, which flatters it.
+There, eight clients that took turns at random gave 0.89 to 0.99 where one gave 0.81 to 0.93, and messages of 2,000 characters gave 0.68 to 0.70. These figures include that round's other work on the clients, the gateway and the put.
+
 ## What each change gains
 
 The variants took turns in one process. Each figure is the wait over `PostgresSaver`'s at 50 turns, in five to seven runs, with both stores and the client on three cores of a busy machine.
