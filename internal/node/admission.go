@@ -52,7 +52,7 @@ func (n *Node) tickGates(now time.Duration) {
 	}
 	n.admission.logs.Tick(2*max(n.syncWait(now), 0)+trip, n.pacer.Spare())
 	n.reads.Tick(now)
-	for _, g := range n.groups {
+	for _, g := range n.sleep.awake {
 		var oldest time.Duration
 		if len(g.proposals) > 0 {
 			oldest = now - g.proposals[0].at

@@ -18,7 +18,7 @@ func (n *Node) beatAll(now time.Duration) {
 	for _, id := range n.peers.neighbours {
 		p, claims := n.peer(id), n.claims(id)
 		p.punctuality.note(n.health.lastLate, n.health.lastLate, now)
-		if now-p.beatAt+replica.BeatEvery/2 >= n.beatPeriod(p, claims != nil, now) {
+		if now-p.beatAt+replica.BeatEvery/2 >= n.beatPeriod(p, len(claims) > 0, now) {
 			n.beat(id, claims, now)
 		}
 	}
@@ -34,12 +34,15 @@ func (n *Node) beatForReads(now time.Duration) {
 	}
 }
 
-func (n *Node) claims(to wire.NodeID) (claims []wire.Claim) {
-	for _, g := range n.groups {
+// claims returns what is good until its next call.
+func (n *Node) claims(to wire.NodeID) []wire.Claim {
+	claims := n.sleep.sleepers.Claims(n.peers.claims[:0], to)
+	for _, g := range n.sleep.awake {
 		if claim, ok := g.replica.Claim(); ok && g.replica.Has(to) {
 			claims = append(claims, claim)
 		}
 	}
+	n.peers.claims = claims
 	return claims
 }
 
@@ -53,7 +56,7 @@ func (n *Node) beat(to wire.NodeID, claims []wire.Claim, now time.Duration) {
 	for i := range claims {
 		claims[i].Pledge = pledge
 	}
-	n.send(to, wire.BeatTopic, 0, &wire.Beat{SentAt: now, Claims: claims})
+	n.sendList(to, wire.BeatTopic, len(claims), &wire.Beat{SentAt: now, Claims: claims})
 }
 
 // unreached returns the neighbours that have answered no heartbeat for as long as a node counts as up.
@@ -76,16 +79,17 @@ func (n *Node) unproven(now time.Duration) []wire.NodeID {
 
 func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) {
 	back := &wire.BeatBack{SentAt: beat.SentAt, Wall: n.host.Wall()}
-	for _, claim := range beat.Claims {
-		if g := n.group(claim.Group); g != nil {
-			if claim.Applied > g.replica.Log().Applied() || len(g.heldCalls) > 0 {
-				g.touch()
-			}
-			if support, ok := g.replica.Support(from, claim, now); ok {
-				back.Supports = append(back.Supports, support)
-			}
+	n.peers.supports = n.sleep.sleepers.Support(n.peers.supports[:0], from, beat.Claims, now, func(claim wire.Claim) (wire.Support, bool) {
+		g := n.group(claim.Group)
+		if g == nil {
+			return wire.Support{}, false
 		}
-	}
+		if claim.Applied > g.replica.Log().Applied() || len(g.heldCalls) > 0 {
+			g.touch()
+		}
+		return g.replica.Support(from, claim, now)
+	})
+	back.Supports = n.peers.supports
 	if last := n.clock.LastTime(now); last != 0 {
 		n.send(from, wire.LastTimeTopic, 0, &wire.LastTime{SentAt: beat.SentAt, Time: last})
 	}
@@ -98,7 +102,7 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 			Waits: n.health.waits, Link: n.peer(from).health.link, SickFor: n.health.sickFor, Mood: n.hosting.Mood(), Allowance: uint32(n.keeper.Allowance(from, now)),
 		})
 	}
-	n.send(from, wire.BeatBackTopic, 0, back)
+	n.sendList(from, wire.BeatBackTopic, len(back.Supports), back)
 }
 
 func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Duration) {
@@ -107,13 +111,13 @@ func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Dura
 	p.health.distance.note(p.health.lastTrip, now)
 	p.punctuality.note(p.health.lastTrip, p.health.distance.excess(p.health.lastTrip), now)
 	n.clock.Observe(from, back.Wall, back.SentAt, now)
-	for _, support := range back.Supports {
+	n.sleep.sleepers.Supported(from, back, now, func(support wire.Support) {
 		if g := n.group(support.Group); g != nil {
 			if g.replica.Supported(from, support, back.SentAt, now); len(g.waiting) > 0 {
 				g.touch()
 			}
 		}
-	}
+	})
 }
 
 func (n *Node) updateClock() {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -34,12 +33,13 @@ type checkIn struct {
 	sentAt    time.Duration
 	keys      uint64 // the revision of the API keys that a power loss would leave it
 
-	reported   wire.NodeReport // without log indexes and counts, which always change
+	reported   wire.NodeReport // without its shards
 	reportedTo wire.NodeID
 	reportedAt time.Duration
 }
 
 func (n *Node) checkInIfDue(now time.Duration) {
+	n.noteReports(now)
 	c, every := &n.checkIn, n.checkInEvery()
 	patience := every + 2*wire.TickPeriod
 	if now-c.briefedAt > patience {
@@ -65,15 +65,11 @@ func (n *Node) checkInIfDue(now time.Duration) {
 			report.Slow = wire.BackupTarget
 		}
 	}
-	bare := report
-	bare.Leads = slices.Clone(report.Leads)
-	for i := range bare.Leads {
-		lead := &bare.Leads[i]
-		lead.Index, lead.Migration.Counts, lead.Migration.Covered = 0, wire.Counts{}, wire.Covered{}
-	}
-	if to != c.reportedTo || now-c.reportedAt >= reportEvery || n.diskUnlisted() || !reflect.DeepEqual(bare, c.reported) {
+	news := n.reports.urgent || n.diskUnlisted() || !reflect.DeepEqual(&report, &c.reported)
+	if news || to != c.reportedTo || now-c.reportedAt >= reportEvery || report.Unbriefed && (gap >= every || searching) {
+		c.reported, c.reportedTo, c.reportedAt = report, to, now
+		n.addReports(&report, now)
 		in.Report = wire.JSON(report)
-		c.reported, c.reportedTo, c.reportedAt = bare, to, now
 	} else if gap < every && !searching {
 		return
 	}
@@ -85,7 +81,6 @@ func (n *Node) checkInIfDue(now time.Duration) {
 		n.send(to, wire.CheckInTopic, 0, in)
 	}
 	if report.Unbriefed {
-		in.Report = wire.JSON(report)
 		n.checkInBeside(to, in, report.Unreached)
 	}
 }
@@ -117,7 +112,7 @@ func (n *Node) takePassedCheckIn(passed *wire.PassedCheckIn, now time.Duration) 
 }
 
 func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
-	in := &wire.CheckIn{}
+	in := &wire.CheckIn{Leading: n.reports.leading}
 	if view := n.view.Load(); view != nil {
 		in.View, in.Map, in.Keys = view.Version, view.Map.Version, n.checkIn.keys
 	}
@@ -127,15 +122,6 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 	}
 	if n.storeFence() >= memory.SparingRejoins {
 		report.Awaits = n.awaited()
-	}
-	for _, g := range n.groups {
-		if s, ok := g.machine.(*shardGroup); ok && g.replica.Leading() {
-			in.Leading = append(in.Leading, g.id)
-			if shardReport, ok := s.report(now); ok {
-				shardReport.Backup.Problem = cmp.Or(s.evidence.Problem(), shardReport.Backup.Problem)
-				report.Leads = append(report.Leads, shardReport)
-			}
-		}
 	}
 	return in, report
 }
@@ -155,7 +141,7 @@ func (n *Node) brief(from wire.NodeID, in *wire.CheckIn, now time.Duration) *wir
 	}
 	switch leader := n.controlLeader(now); {
 	case n.control != nil && n.control.replica.Ready():
-		n.control.controller.CheckedIn(from, in, now)
+		briefing.Noted = n.control.controller.CheckedIn(from, in, now)
 		n.control.controller.NoteWell(from, now)
 	case leader != 0 && leader != n.cfg.ID && leader != from:
 		n.send(leader, wire.PassedCheckInTopic, 0, &wire.PassedCheckIn{Node: from, CheckIn: *in})
@@ -170,5 +156,6 @@ func (n *Node) briefed(from wire.NodeID, briefing *wire.Briefing, now time.Durat
 	if from == briefing.Leader {
 		n.checkIn.heardAt = now
 	}
+	n.reports.acknowledged(&briefing.Noted)
 	n.stop(n.learn(briefing.Tick, n.viewIn(briefing)))
 }

@@ -216,6 +216,9 @@ func (m *member) Post(f func()) {
 		if f(); m.now >= m.turnAt {
 			m.turnAt = m.now + m.turnEvery
 			m.stop(m.node.Flush())
+			if m.node != nil {
+				m.stop(m.node.CheckSleepers(m.now))
+			}
 		}
 	})
 }

@@ -2,3 +2,6 @@ package node
 
 // ShelfBytes is the memory of the node's indexes.
 func (n *Node) ShelfBytes() int { return n.reads.ShelfBytes() }
+
+// Awake returns how many of the node's groups do not sleep.
+func (n *Node) Awake() int { return len(n.sleep.awake) }

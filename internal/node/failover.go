@@ -86,7 +86,7 @@ func (g *group) setAlarm(now time.Duration) {
 	}
 	g.alarmAt = at
 	g.node.loop.At(at, func(now time.Duration) {
-		if g.node.group(g.id) == g && g.alarmAt == at {
+		if g.node.group(g.id) == g && g.alarmAt == at && !g.replica.Asleep() {
 			g.excuseOversleeping(now)
 			g.replica.Campaign(now)
 			g.touch()

@@ -107,7 +107,7 @@ func (n *Node) standingAmong(voters []wire.NodeID, now time.Duration) (spared, n
 
 // giveWayIfFull follows judgeHealth.
 func (n *Node) giveWayIfFull(now time.Duration) {
-	for _, g := range n.groups {
+	for _, g := range n.sleep.awake {
 		if g.tooLarge > 0 && (!n.space.cannotLead(g.tooLarge, sparePerEntry) || g.votersLackRoomFor(g.tooLarge, sparePerEntry, now)) {
 			g.tooLarge = 0
 		}

@@ -46,19 +46,22 @@ func (n *Node) endRound() {
 func (n *Node) gatherLeaders(now time.Duration) {
 	if n.cfg.CPU != nil && n.view.Load() != nil {
 		sample := rounds.Sample{At: now, CPU: n.cfg.CPU(), Well: n.health.state == replica.Well && !n.stalled && n.leaveBy == 0}
-		for _, s := range *n.shards.Load() {
-			sample.Requests += s.upkeep.Served()
-			sample.Rekeying = sample.Rekeying || s.state.MovesRows() || s.state.Inspects()
-		}
+		sample.Requests = n.keeper.Served()
+		sample.Rekeying = slices.ContainsFunc(n.sleep.awake, (*group).rekeys)
 		sample.PeerBusy = slices.ContainsFunc(n.peers.neighbours, func(id wire.NodeID) bool { return n.moodOf(id, now) == wire.Busy })
 		was := n.hosting.Mood() == wire.Inviting
 		if n.hosting.Note(sample); was != (n.hosting.Mood() == wire.Inviting) {
 			n.cfg.Logger.Info("the node has begun or ceased to invite leaders", "invites", !was)
 		}
 	}
-	for _, g := range n.groups {
+	for _, g := range n.sleep.awake {
 		g.prefer(now)
 	}
+}
+
+func (g *group) rekeys() bool {
+	s, ok := g.machine.(*shardGroup)
+	return ok && (s.state.MovesRows() || s.state.Inspects())
 }
 
 // prefer goes by the map, unless the shard's voter with the lowest id invites it, from within the leader zone.

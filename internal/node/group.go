@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,7 +24,8 @@ type group struct {
 	machine machine
 	listed  *wire.Shard // its entry in the map, if it has one yet
 	dirty   bool
-	applied int // entries, and rows in batches, since the last advance ended
+	counted uint64 // the last entry that the node's rest has counted
+	applied int    // entries, and rows in batches, since the last advance ended
 
 	term      uint64        // in which this node leads, or zero
 	tookOver  time.Duration // when it last began to
@@ -116,20 +116,19 @@ func (g *group) start(roster wire.Roster, diskCurrent bool) (err error) {
 	}
 	cfg := replica.Config{Self: n.cfg.ID, Group: g.id, Roster: roster, DiskCurrent: diskCurrent, Held: n.held, QuorumReads: n.cfg.QuorumReads}
 	if g.id != wire.ControlGroup { // whose entries mostly ride on heartbeats
-		cfg.Thrift, cfg.Budget = &n.thrift, n.budget
+		cfg.Thrift, cfg.Budget, cfg.Sleepers = &n.thrift, n.budget, &n.sleep.sleepers
 	}
 	if g.replica, err = replica.Open(cfg, g, n.keys, n.startedAt); err != nil {
 		return err
 	}
-	i, _ := n.groupIndex(g.id)
-	n.groups = slices.Insert(n.groups, i, g)
-	n.keeper.Add(g.upkeep)
+	n.addGroup(g)
 	return nil
 }
 
 // touch has the next Flush advance the group.
 func (g *group) touch() {
 	if !g.dirty {
+		g.replica.Wake()
 		g.dirty = true
 		g.node.dirty = append(g.node.dirty, g)
 	}
@@ -158,6 +157,10 @@ func (g *group) advance(now time.Duration) {
 	g.dirty = false
 	if g.node.stop(g.replica.Advance(now)); g.node.err != nil {
 		return
+	}
+	if applied := g.replica.Log().Applied(); applied != g.counted && g.id != wire.ControlGroup {
+		g.counted = applied
+		g.node.rest.applied++
 	}
 	if g.applied = 0; g.replica.Behind() {
 		g.node.loop.Post(func(time.Duration) { g.touch() })

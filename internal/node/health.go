@@ -77,7 +77,7 @@ func average(old, sample, step, over time.Duration) time.Duration {
 	return old + time.Duration(int64(sample-old)*step.Milliseconds()/over.Milliseconds())
 }
 
-// judgeHealth runs at each tick, and tells the replicas.
+// judgeHealth runs at each tick.
 func (n *Node) judgeHealth(now time.Duration) {
 	h := &n.health
 	step := min(now-h.judgedAt, calmTickEvery)
@@ -129,7 +129,6 @@ func (n *Node) judgeHealth(now time.Duration) {
 	} else if now > h.wellAt+relapseWithin {
 		h.sickFor = 0
 	}
-	n.tellReplicas(now)
 }
 
 // usualWait returns what most of the peers that know do not exceed.
@@ -231,7 +230,11 @@ func (n *Node) tellReplicas(now time.Duration) {
 		sturdier = func(id wire.NodeID) bool { return 2*n.peer(id).health.said.SickFor < h.sickFor }
 	}
 	keeps := n.shardsToKeep(now)
-	for _, g := range n.groups {
+	groups := n.groups // in the order in which it takes them back
+	if n.sleep.allowed {
+		groups = n.sleep.awake
+	}
+	for _, g := range groups {
 		r := g.replica
 		r.Sturdier = sturdier
 		if r.Health, r.Syncing = h.state, n.syncer.SyncingFor(now); h.probation == 0 {
@@ -250,7 +253,7 @@ func (n *Node) tellReplicas(now time.Duration) {
 			r.Health = max(r.Health, replica.Recovering)
 		}
 	}
-	if h.probation != 0 {
+	if h.probation != 0 && !n.sleep.allowed {
 		h.backBy = backAt + replica.SettleFor
 	}
 }
@@ -262,7 +265,7 @@ func (n *Node) speaksPlain(id wire.NodeID) bool {
 
 // overdue returns the longest wait to apply among the shards that the node serves, or among the others.
 func (n *Node) overdue(serving bool, now time.Duration) (worst time.Duration) {
-	for _, g := range n.groups {
+	for _, g := range n.sleep.awake {
 		if g.id != wire.ControlGroup && g.replica.Ready() == serving {
 			worst = max(worst, g.replica.Overdue(now))
 		}
@@ -272,10 +275,11 @@ func (n *Node) overdue(serving bool, now time.Duration) (worst time.Duration) {
 
 // shardsBehind returns those whose leader could not do without another voter.
 func (n *Node) shardsBehind(now time.Duration) (behind []wire.GroupID) {
-	for _, g := range n.groups {
+	for _, g := range n.sleep.awake {
 		if g.id != wire.ControlGroup && !g.replica.Ready() && g.replica.Overdue(now) >= replica.NearTime {
 			behind = append(behind, g.id)
 		}
 	}
+	slices.Sort(behind)
 	return behind
 }

@@ -168,9 +168,12 @@ type Node struct {
 	transfers     transfers
 	writer        writer
 	space         space
-	installs      uint64        // snapshots that it has switched to
-	control       *controlGroup // nil unless this node votes there
-	groups        []*group      // by id
+	installs      uint64         // snapshots that it has switched to
+	control       *controlGroup  // nil unless this node votes there
+	groups        []*group       // by id
+	ids           []wire.GroupID // theirs, for searches
+	sleep         sleep
+	reports       reports
 	dirty         []*group      // those that may have work for Flush
 	turnAt        time.Duration // when the work on the loop began
 	entryRoom     [4 << 10]byte
@@ -245,6 +248,8 @@ func (n *Node) Tick() {
 			return
 		}
 		n.judgeHealth(now)
+		n.wakeForTick(now)
+		n.tellReplicas(now)
 		n.giveWayIfFull(now)
 		n.giveWayIfCutFromTarget(now)
 		n.gatherLeaders(now)
@@ -253,7 +258,7 @@ func (n *Node) Tick() {
 		n.bookmarkTime(now)
 		n.askTargetForTime(now)
 		n.vet(now)
-		for _, g := range n.groups {
+		for _, g := range n.sleep.awake {
 			g.tick(now)
 		}
 		n.transfers.tick(now)
@@ -291,6 +296,7 @@ func (n *Node) Flush() error {
 			n.writeBack(now)
 			n.lateAt = n.thrift.Release(now)
 			n.flushMail(now)
+			n.lull(now)
 			n.stop(n.syncer.SyncIfNeeded(n.host.Elapsed()))
 		}
 	})
@@ -351,5 +357,23 @@ func (n *Node) group(id wire.GroupID) *group {
 }
 
 func (n *Node) groupIndex(id wire.GroupID) (int, bool) {
-	return slices.BinarySearchFunc(n.groups, id, func(g *group, id wire.GroupID) int { return cmp.Compare(g.id, id) })
+	return slices.BinarySearch(n.ids, id)
+}
+
+func (n *Node) addGroup(g *group) {
+	i, _ := n.groupIndex(g.id)
+	n.groups, n.ids = slices.Insert(n.groups, i, g), slices.Insert(n.ids, i, g.id)
+	n.sleep.awake, n.sleep.alarms = append(n.sleep.awake, g), slices.Insert(n.sleep.alarms, i, sched.Never)
+	n.keeper.Add(g.upkeep)
+}
+
+// removeGroup is for one that is awake.
+func (n *Node) removeGroup(g *group) {
+	i, _ := n.groupIndex(g.id)
+	n.groups, n.ids = slices.Delete(n.groups, i, i+1), slices.Delete(n.ids, i, i+1)
+	n.sleep.alarms = slices.Delete(n.sleep.alarms, i, i+1)
+	n.sleep.awake = slices.DeleteFunc(n.sleep.awake, func(other *group) bool { return other == g })
+	n.keeper.Remove(g.upkeep)
+	n.reports.noteLeading(g.id, false)
+	n.reports.withdraw(g.id)
 }

@@ -23,10 +23,7 @@ type delays struct {
 const mostRewriting = 16 << 20
 
 func (n *Node) tellPacer(now time.Duration) {
-	var served uint64
-	for _, s := range *n.shards.Load() {
-		served += s.upkeep.Served()
-	}
+	served := n.keeper.Served()
 	d := &n.delays
 	n.pacer.Observe(admit.Signs{
 		Requests: served - min(d.served, served), Delayed: d.count.Swap(0), Sync: n.syncWait(now), DiskBehind: n.store.Crowded(),

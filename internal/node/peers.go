@@ -23,6 +23,10 @@ type neighbourhood struct {
 	undated    []wire.NodeID // see undated.go
 	// confirmAfter is the arrival of the latest read that waits for a heartbeat.
 	confirmAfter time.Duration
+
+	// Room for the heartbeat in hand, and for its answer.
+	claims   []wire.Claim
+	supports []wire.Support
 }
 
 // maxBodiesBytes is the largest buffer of messages that is added to.
@@ -76,6 +80,12 @@ func (n *Node) send(to wire.NodeID, topic wire.Topic, group wire.GroupID, body c
 	n.mail.Send(to, wire.Letter{Topic: topic, Group: group, Body: codec.Append(nil, body)})
 }
 
+// sendList is send for a heartbeat or its answer, which may be long.
+func (n *Node) sendList(to wire.NodeID, topic wire.Topic, items int, body codec.Codable) {
+	const headBytes, itemBytes = 24, 14
+	n.mail.Send(to, wire.Letter{Topic: topic, Body: codec.Append(make([]byte, 0, headBytes+items*itemBytes), body)})
+}
+
 func (n *Node) sendRaft(group wire.GroupID, m *raftpb.Message) {
 	if len(n.peers.bodies) > maxBodiesBytes {
 		n.peers.bodies = nil
@@ -100,9 +110,17 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	switch letter.Topic {
 	case wire.BeatTopic:
 		n.tellSpare(from)
-		decoded(letter, func(beat *wire.Beat) { n.answerBeat(from, beat, now) })
+		beat := wire.Beat{Claims: n.peers.claims[:0]}
+		if codec.Decode(letter.Body, &beat) == nil {
+			n.answerBeat(from, &beat, now)
+		}
+		n.peers.claims = beat.Claims
 	case wire.BeatBackTopic:
-		decoded(letter, func(back *wire.BeatBack) { n.beatAnswered(from, back, now) })
+		back := wire.BeatBack{Supports: n.peers.supports[:0]}
+		if codec.Decode(letter.Body, &back) == nil {
+			n.beatAnswered(from, &back, now)
+		}
+		n.peers.supports = back.Supports
 	case wire.LastTimeTopic:
 		decoded(letter, func(r *wire.LastTime) { n.clock.ObserveLastTime(from, r.Time, r.SentAt, now) })
 	case wire.ReachedTopic:

@@ -76,7 +76,10 @@ func (req *request) Finish(resp *wire.Response) {
 	}
 	req.EndByDeadline(resp, &s.node.clock)
 	if deadRun := resp.DeadRun; deadRun.Revision != 0 {
-		s.node.loop.Post(func(time.Duration) { s.upkeep.NoteDeadRun(deadRun) })
+		s.node.loop.Post(func(time.Duration) {
+			s.replica.Wake()
+			s.upkeep.NoteDeadRun(deadRun)
+		})
 	}
 	s.reads.BuildIndex(&req.Request, resp)
 	switch refusal, again := s.evidence.CheckRead(req.wire(), resp); {

@@ -41,7 +41,7 @@ func (n *Node) obstacle(now time.Duration) string {
 
 // awaited returns the nodes without whose answers some replica of a shard cannot rejoin.
 func (n *Node) awaited() (silent []wire.NodeID) {
-	for _, g := range n.groups {
+	for _, g := range n.sleep.awake {
 		if _, waitsFor := g.replica.Rejoining(); g.id != wire.ControlGroup {
 			silent = append(silent, waitsFor...)
 		}

@@ -69,11 +69,12 @@ func (n *Node) answerForAbsent(to wire.NodeID, id wire.GroupID, ask *wire.Ask) {
 
 // movesEnded returns the moves that this node's groups have finished and the map has not.
 func (n *Node) movesEnded() (ended []wire.MoveEnd) {
-	for _, g := range n.groups {
+	for _, g := range n.sleep.awake {
 		if move := g.move(); move != nil && g.replica.Version == wire.After(move.ID) {
 			ended = append(ended, wire.MoveEnd{Group: g.id, Move: move.ID})
 		}
 	}
+	slices.SortFunc(ended, func(a, b wire.MoveEnd) int { return cmp.Compare(a.Group, b.Group) })
 	return ended
 }
 
@@ -86,8 +87,8 @@ func (g *group) move() *wire.Relocation {
 
 // dropReplicas deletes one replica that has moved away, if there is one.
 func (n *Node) dropReplicas(now time.Duration) {
-	if i := slices.IndexFunc(n.groups, (*group).movedAway); i >= 0 && n.err == nil {
-		n.stop(n.groups[i].destroy(now))
+	if i := slices.IndexFunc(n.sleep.awake, (*group).movedAway); i >= 0 && n.err == nil {
+		n.stop(n.sleep.awake[i].destroy(now))
 		n.followRanges()
 	}
 }
@@ -112,8 +113,7 @@ func (g *group) destroy(now time.Duration) error {
 	g.replica.Close()
 	g.advance(now) // answers those who wait
 
-	n.groups = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g })
-	n.keeper.Remove(g.upkeep)
+	n.removeGroup(g)
 	if g.id == wire.ControlGroup {
 		n.control = nil
 	}

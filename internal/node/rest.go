@@ -23,18 +23,14 @@ const (
 
 type rest struct {
 	work      uint64 // a sum that changes with every request and entry
+	applied   uint64 // how often a shard has been seen to have applied entries
 	stirredAt time.Duration
 	resting   bool
 }
 
 func (n *Node) noteRest(now time.Duration) {
-	var work uint64
-	for _, g := range n.groups {
-		if s, ok := g.machine.(*shardGroup); ok {
-			work += s.upkeep.Served() + s.replica.Log().Applied()
-		}
-	}
 	r := &n.rest
+	work := n.keeper.Served() + r.applied
 	if work != r.work {
 		r.work, r.stirredAt = work, now
 	}
@@ -45,7 +41,8 @@ func (n *Node) noteRest(now time.Duration) {
 func (n *Node) calmUntil(at time.Duration) bool {
 	return n.rest.resting && n.checkIn.leader != 0 && n.clock.Present(at) != 0 &&
 		!slices.ContainsFunc(n.peers.neighbours, func(id wire.NodeID) bool { return n.peer(id).beatPending }) &&
-		!slices.ContainsFunc(n.groups, func(g *group) bool { return !g.replica.CalmUntil(at) || g.move() != nil })
+		n.sleep.sleepers.CalmUntil(at) &&
+		!slices.ContainsFunc(n.sleep.awake, func(g *group) bool { return !g.replica.CalmUntil(at) || g.move() != nil })
 }
 
 // beatPeriod is how long a peer may go without a heartbeat. One that was lost or

@@ -106,7 +106,7 @@ func (n *Node) spaceMeasured(free, keptBack uint64, now time.Duration) {
 	sp := &n.space
 	sp.free, sp.keptBack, sp.spare, sp.measuring = free, keptBack, free-min(keptBack, free), false
 	n.store.SetTight(sp.full())
-	n.store.SetRekeying(slices.ContainsFunc(n.groups, (*group).movesRows))
+	n.store.SetRekeying(slices.ContainsFunc(n.sleep.awake, (*group).movesRows))
 	n.reviewLoan(now)
 	n.reviewFloor(now)
 	if n.noteSpare(n.cfg.ID, sp.report(), now); sp.spare >= ampleBytes {

@@ -69,10 +69,12 @@ func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Durat
 	switch letter.Topic {
 	case wire.SightAskTopic:
 		if s := (*n.shards.Load())[letter.Group]; s != nil {
+			s.replica.Wake()
 			decoded(letter, func(ask *wire.Sighting) { s.evidence.Asked(from, ask) })
 		}
 	case wire.SightingTopic:
 		if s := (*n.shards.Load())[letter.Group]; s != nil {
+			s.replica.Wake()
 			decoded(letter, func(said *wire.Sighting) { s.evidence.Told(from, said, now) })
 		}
 	case wire.ProbeAskTopic, wire.ProbedTopic:

@@ -50,6 +50,7 @@ func (n *Node) giveWayIfCutFromTarget(now time.Duration) {
 		n.cfg.Logger.Warn("the node cannot use the backup target though a peer can, or that has ended", "cut_off", r.cutOff, "error", r.failure)
 	}
 	if r.cutOff {
+		n.wakeAll()
 		for _, g := range n.groups {
 			g.replica.Health = max(g.replica.Health, replica.Overworked)
 		}

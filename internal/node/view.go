@@ -92,6 +92,8 @@ func (n *Node) useView(view *wire.View) error {
 	if keys := view.Orders.Keys; keys != n.checkIn.keys {
 		n.syncer.AfterSync(true, func() { n.checkIn.keys = keys })
 	}
+	n.wakeAll()
+	n.reports.followView(n.view.Load(), view)
 	n.view.Store(view)
 	n.cluster.Store(view.Map.Cluster())
 	for _, member := range view.Map.Members {

@@ -33,7 +33,8 @@ type NodeReport struct {
 	NewDisk      bool             `json:"new_disk,omitempty"` // that disk began empty; logged from store floor 7
 	Lost         []NodeID         `json:"lost,omitempty"`     // nodes that were declared lost here
 	LostBy       map[NodeID]Actor `json:"lost_by,omitempty"`  // who declared them; logged from store floor 6
-	Leads        []ShardReport    `json:"leads,omitempty"`    // the shards that it leads
+	Leads        []ShardReport    `json:"leads,omitempty"`    // the shards that it leads; from store floor 7, those that it owes
+	Serial       uint64           `json:"serial,omitempty"`   // asks for an Acknowledgement; sent from store floor 7, and never logged
 	Moved        []MoveEnd        `json:"moved,omitempty"`
 	Troubles                      // for the status; they are never logged
 	Unbriefed    bool             `json:"unbriefed,omitempty"` // the leader's answers do not reach it; nor is this

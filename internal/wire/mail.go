@@ -108,7 +108,9 @@ type Beat struct {
 // Code is the binary form.
 func (b *Beat) Code(c *codec.Coder) {
 	codec.Int(c, &b.SentAt)
-	codec.Each(c, &b.Claims, (*Claim).Code)
+	for claim := range codec.All(c, &b.Claims) {
+		claim.Code(c)
+	}
 }
 
 // A Claim says that the sender leads a group.
@@ -149,7 +151,9 @@ type BeatBack struct {
 func (b *BeatBack) Code(c *codec.Coder) {
 	codec.Int(c, &b.SentAt)
 	codec.Word(c, &b.Wall)
-	codec.Each(c, &b.Supports, (*Support).Code)
+	for support := range codec.All(c, &b.Supports) {
+		support.Code(c)
+	}
 }
 
 // A LastTime goes with a BeatBack. It has the time that
@@ -313,6 +317,14 @@ type Briefing struct {
 	Since uint64
 	Map   []byte
 	Keys  []byte // as JSON, if they have changed
+	Noted Acknowledgement
+}
+
+// An Acknowledgement says that the control group's state has all that a report said of its shards.
+// It answers only a report with a serial, and so is sent from store floor 7.
+type Acknowledgement struct {
+	Serial uint64
+	Except []GroupID // whose reports were still news
 }
 
 // Code is the binary form.
@@ -323,6 +335,10 @@ func (b *Briefing) Code(c *codec.Coder) {
 	codec.Uint(c, &b.Since)
 	codec.Bytes(c, &b.Map)
 	codec.Bytes(c, &b.Keys)
+	if codec.Tail(c, b.Noted.Serial != 0) {
+		codec.Uint(c, &b.Noted.Serial)
+		codec.Each(c, &b.Noted.Except, func(id *GroupID, c *codec.Coder) { codec.Uint(c, id) })
+	}
 }
 
 // Stalled comes with the answer to a heartbeat while the sender's disk has stalled.

@@ -55,6 +55,9 @@ const (
 	// NamedBounds has a leader's claim name how long it binds the follower, which was always a second.
 	NamedBounds = CertainVersion
 
+	// ReportsOfNews has a node report a shard only until the control group has acknowledged it.
+	ReportsOfNews = CertainVersion
+
 	// LeaderZones lets an operator keep the shards' leaders in one zone.
 	LeaderZones = CertainVersion
 

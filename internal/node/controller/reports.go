@@ -13,7 +13,7 @@ import (
 const UpFor = 2 * time.Second
 
 // CheckedIn takes a node's heartbeat, and logs its report if that holds news.
-func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Duration) {
+func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Duration) (noted wire.Acknowledgement) {
 	c.heardAt[from], c.leading[from], c.keys[from] = now, in.Leading, in.Keys
 	for _, id := range in.Leading {
 		c.leaders[id] = from
@@ -23,14 +23,19 @@ func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Dura
 	}
 	var report *wire.NodeReport
 	if json.Unmarshal(in.Report, &report) != nil || report == nil || c.state.View() == nil {
-		return
+		return noted
 	}
 	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles, Unbriefed: report.Unbriefed}
 	report.Lost = c.confirmedLosses(report)
+	noted.Serial = report.Serial
 	if news := c.state.News(report); news != nil {
+		for i := range news.Leads {
+			noted.Except = append(noted.Except, news.Leads[i].Shard)
+		}
 		c.queue.AddReport(*news)
 		c.hurry(now)
 	}
+	return noted
 }
 
 // NoteWell follows a check-in that came directly. A node is well, and so is not

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -127,17 +128,41 @@ func (s *Shipper) alarmAt(now time.Duration) string {
 	return ""
 }
 
+// nextLookAt is when the replica is to look at its target.
+func (s *Shipper) nextLookAt() time.Duration {
+	switch shipped := s.journal().Shipped; {
+	case s.sight.looking || shipped == 0:
+		return sched.Never
+	case shipped > s.sight.seen:
+		return 0
+	case s.lookout.latest == s || s.sight.behind:
+		return s.sight.lookedAt + lookOften
+	}
+	return s.sight.lookedAt + lookSeldom
+}
+
+// IdleUntil returns when Tick, or a leader's Ship, will next have work, unless the shard applies an entry or is told something.
+func (s *Shipper) IdleUntil(leads bool, now time.Duration) time.Duration {
+	visiting := s.busy || s.canvass != nil || s.sight.looking || s.sight.answering
+	if visiting {
+		return now
+	}
+	j := s.shard.State().Journal()
+	owes := j.Shipped < j.Last.Note || len(s.waiting) > 0 || s.owedSince != 0
+	troubled := s.reported != "" || s.alarmAt(now) != "" || s.overdue.lasting.Load()
+	if leads && (owes || troubled) {
+		return now
+	}
+	return s.nextLookAt()
+}
+
 // Tick is for every replica, whether or not it leads.
 func (s *Shipper) Tick(now time.Duration) {
 	s.ask(now)
-	shipped, every := s.journal().Shipped, lookSeldom
-	if s.lookout.latest == s || s.sight.behind {
-		every = lookOften
-	}
-	if s.sight.looking || shipped == 0 || shipped <= s.sight.seen && now < s.sight.lookedAt+every {
+	if now < s.nextLookAt() {
 		return
 	}
-	if shipped > s.sight.seen {
+	if shipped := s.journal().Shipped; shipped > s.sight.seen {
 		s.saw(shipped)
 	}
 	w := s.watch()

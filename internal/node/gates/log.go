@@ -124,6 +124,9 @@ func (l *Log) Gate(class admit.Class) *admit.Gate {
 	return l.shared.Small
 }
 
+// Stuck reports what the last Tick found.
+func (l *Log) Stuck() bool { return l.stuck }
+
 // Tick takes how long the shard's oldest entry has waited. If it reports
 // that the shard has become stuck, the writes in its log must give up their tickets.
 func (l *Log) Tick(oldest time.Duration) (becameStuck bool) {

@@ -30,7 +30,7 @@ type room struct {
 }
 
 func (k *Keeper) measureRoom(now time.Duration) {
-	for r := range k.shards() {
+	for r := range shardsAmong(k.awake) {
 		if c := &r.conversion; r.shard.State().Converting() && !c.measuring && now >= c.measureAt {
 			if c.measuring, c.measureAt = true, now+roomEvery; c.began == 0 {
 				c.began = now

@@ -41,7 +41,7 @@ func (r *Replica) proposeDigestIfDue(now time.Duration) {
 	if d.since == 0 {
 		r.awaitNextDigest(now)
 	}
-	if now-d.since < digestGap(r.keeper.cfg.DigestEvery, r.keeper.gauges.storeBytes, d.draw) {
+	if now < r.nextDigestAt() {
 		return
 	}
 	// An idle group is hashed again only for a replica that skipped the last time, as by a snapshot.
@@ -50,6 +50,14 @@ func (r *Replica) proposeDigestIfDue(now time.Duration) {
 		r.group.LogDigest(now)
 	}
 	r.awaitNextDigest(now)
+}
+
+func (r *Replica) nextDigestAt() time.Duration {
+	d := &r.digests
+	if d.since == 0 {
+		return 0
+	}
+	return d.since + digestGap(r.keeper.cfg.DigestEvery, r.keeper.gauges.storeBytes, d.draw)
 }
 
 func (r *Replica) awaitNextDigest(now time.Duration) {

@@ -14,6 +14,9 @@ import (
 const (
 	// MeasureEvery is how often leaders measure their shards.
 	MeasureEvery = 2 * time.Second
+	// A size is found anew once this part of a full shard has been logged, or after a rest for each replica on the node.
+	weighsPerShard                      = 64
+	weighPerReplica, longestWeighingGap = 100 * time.Millisecond, time.Minute
 	// One request in sampleEvery has its place noted.
 	sampleEvery = 16
 	// A shard may be hot only once it has had busyRate requests a second for as many
@@ -34,6 +37,26 @@ type meter struct {
 	rate       float64
 	rounds     int // of measurement, since this node began to lead
 	busyRounds int // the latest of those in a row
+	weighed    weighing
+}
+
+// A weighing is a shard's size at some point of its log.
+type weighing struct {
+	places wire.Range
+	bytes  uint64
+	after  uint64 // the last entry applied
+	at     time.Duration
+}
+
+// needsWeighing spares the disk while a shard takes little. Its size also falls by itself, as garbage is freed.
+func (r *Replica) needsWeighing(now time.Duration) bool {
+	w, log, limit := &r.meter.weighed, r.group.Replica().Log(), r.keeper.cfg.ShardBytes
+	every := min(time.Duration(len(r.keeper.replicas))*weighPerReplica, longestWeighingGap)
+	if w.places != r.shard.State().Range() || w.bytes > limit || w.after < log.Base() || now-w.at >= every {
+		return true
+	}
+	_, logged := log.Size(w.after, log.Applied())
+	return uint64(logged) > limit/weighsPerShard
 }
 
 // gauges is the node's rounds of measurement.
@@ -48,13 +71,14 @@ type gauges struct {
 // Count takes note of a request that was served, and may ask for its owner's place. It is safe for concurrent use.
 func (r *Replica) Count(place func() memory.Hash) {
 	m := &r.meter
+	r.keeper.served.Add(1)
 	if nth := m.count.Add(1); nth%sampleEvery == 0 {
 		m.points[nth/sampleEvery%uint64(len(m.points))].Store(place().Point())
 	}
 }
 
-// Served returns how many requests Count has had. It is safe for concurrent use.
-func (r *Replica) Served() uint64 { return r.meter.count.Load() }
+// Served returns how many requests the replicas have counted. It is safe for concurrent use.
+func (k *Keeper) Served() uint64 { return k.served.Load() }
 
 // Divided begins the measurement anew, after a split.
 func (r *Replica) Divided() { r.meter.rounds = 0 }
@@ -73,20 +97,34 @@ func (k *Keeper) measureIfDue(now time.Duration) {
 		return
 	}
 	var loads []wire.ShardLoad
-	for r := range k.shards() {
-		if load, ok := r.measure(elapsed); ok {
-			loads = append(loads, load)
+	var stale []int // of those
+	for r := range shardsAmong(k.replicas) {
+		load, ok := r.measure(elapsed)
+		if !ok {
+			continue
 		}
+		if load.Bytes = r.meter.weighed.bytes; r.needsWeighing(now) {
+			r.meter.weighed = weighing{places: load.Range, after: r.group.Replica().Log().Applied(), at: now}
+			stale = append(stale, len(loads))
+		}
+		loads = append(loads, load)
 	}
 	if k.gauges.at, k.gauges.busy = now, loads != nil; loads == nil {
 		return
 	}
 	k.cfg.Loop.Go(func() {
-		for i := range loads {
+		for _, i := range stale {
 			loads[i].Bytes, loads[i].BytesCut = k.weigh(loads[i].Range)
 		}
 		storeBytes := k.cfg.Store.Size(wire.Everywhere)
-		k.cfg.Loop.Post(func(time.Duration) { k.gauges.busy, k.gauges.fresh, k.gauges.storeBytes = false, loads, storeBytes })
+		k.cfg.Loop.Post(func(time.Duration) {
+			for _, i := range stale {
+				if r := k.replica(loads[i].Shard); r != nil {
+					r.meter.weighed.bytes = loads[i].Bytes
+				}
+			}
+			k.gauges.busy, k.gauges.fresh, k.gauges.storeBytes = false, loads, storeBytes
+		})
 	})
 }
 

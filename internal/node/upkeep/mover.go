@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
@@ -50,8 +51,12 @@ func (k *Keeper) rekeyCores() float64 { return max(float64(k.cfg.Cores-2)/2, 1) 
 func (k *Keeper) shareOutRekey(now time.Duration) {
 	m := &k.mover
 	m.leaders = m.leaders[:0]
+	replicas := k.awake
+	if slices.ContainsFunc(replicas, (*Replica).migrating) {
+		replicas = k.replicas // only then does the portion count
+	}
 	var led, due float64
-	for r := range k.shards() {
+	for r := range shardsAmong(replicas) {
 		leader := r.group.Replica().Leader(now)
 		if due += 1 / float64(len(r.group.Replica().Voters)); leader == k.cfg.ID {
 			led++
@@ -63,6 +68,8 @@ func (k *Keeper) shareOutRekey(now time.Duration) {
 	m.portion = led / max(due, 1)
 	k.cfg.Pacer.Allows(k.cfg.ID, k.Allowance(k.cfg.ID, now))
 }
+
+func (r *Replica) migrating() bool { return r.shard != nil && r.shard.State().Migrating() }
 
 // moveRows works on the open migration, as fast as its pace and every voter allow.
 func (k *Keeper) moveRows(now time.Duration) {

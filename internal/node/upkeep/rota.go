@@ -22,9 +22,9 @@ func (o *rota) next(k *Keeper, now time.Duration, start func(*Replica) bool) {
 	if now < o.lookAt || now < k.cfg.Pacer.NextAt(o.chore) {
 		return
 	}
-	for range k.replicas {
-		o.turn = (o.turn + 1) % len(k.replicas)
-		if r := k.replicas[o.turn]; r.shard != nil && r.batches[o.chore] == 0 && r.group.Replica().Ready() && r.shard.State().Founded() && start(r) {
+	for range k.awake {
+		o.turn = (o.turn + 1) % len(k.awake)
+		if r := k.awake[o.turn]; r.shard != nil && r.batches[o.chore] == 0 && r.group.Replica().Ready() && r.shard.State().Founded() && start(r) {
 			return
 		}
 	}

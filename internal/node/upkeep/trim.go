@@ -48,6 +48,8 @@ func (k *Keeper) shortLog() raftlog.Length {
 	return raftlog.Length{Entries: cmp.Or(k.cfg.LogEntries, shortLogEntries), Bytes: shortLogBytes}
 }
 
+func (k *Keeper) leastTrim() uint64 { return uint64(k.shortLog().Entries / leastTrimPart) }
+
 func (r *Replica) logLength() (length raftlog.Length) {
 	length.Entries, length.Bytes = r.group.Replica().Log().Size(0, min(r.group.Replica().Log().Applied(), r.group.TrimLimit()))
 	return length
@@ -57,7 +59,7 @@ func (r *Replica) trim(now time.Duration) error {
 	log, short, t := r.group.Replica().Log(), r.keeper.shortLog(), &r.trimming
 	if old := t.markIndex; now-t.markAt >= keepEntriesFor {
 		t.markIndex, t.markAt = log.Applied(), now
-		if old > log.Base()+uint64(short.Entries/leastTrimPart) && r.mayTrim(old) && r.allHave(old, now) {
+		if old > log.Base()+r.keeper.leastTrim() && r.mayTrim(old) && r.allHave(old, now) {
 			return log.TrimThrough(old)
 		}
 	}
@@ -112,7 +114,7 @@ func (k *Keeper) boundLongLogs() {
 	}
 	var all raftlog.Length
 	var longest *Replica
-	for _, r := range k.replicas {
+	for _, r := range k.awake {
 		if length := r.logLength(); length.Exceeds(k.shortLog()) {
 			all.Entries, all.Bytes = all.Entries+length.Entries, all.Bytes+length.Bytes
 			if longest == nil || length.Bytes > longest.logLength().Bytes {

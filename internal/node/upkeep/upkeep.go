@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
@@ -134,7 +135,9 @@ type Keeper struct {
 	cfg       Config
 	node      Node
 	startedAt time.Duration
-	replicas  []*Replica // by id
+	replicas  []*Replica    // by id
+	awake     []*Replica    // those of them that do not sleep
+	served    atomic.Uint64 // requests
 
 	sweeper rota
 	mover   mover
@@ -178,13 +181,14 @@ func (k *Keeper) NewReplica(id wire.GroupID, group Group, shard Shard) *Replica 
 // Add takes on a replica that has opened.
 func (k *Keeper) Add(r *Replica) {
 	i, _ := k.index(r.id)
-	k.replicas = slices.Insert(k.replicas, i, r)
+	k.replicas, k.awake = slices.Insert(k.replicas, i, r), append(k.awake, r)
 	k.purger.noteNewReplica(r.id)
 }
 
 // Remove forgets one.
 func (k *Keeper) Remove(r *Replica) {
-	k.replicas = slices.DeleteFunc(k.replicas, func(other *Replica) bool { return other == r })
+	same := func(other *Replica) bool { return other == r }
+	k.replicas, k.awake = slices.DeleteFunc(k.replicas, same), slices.DeleteFunc(k.awake, same)
 }
 
 func (k *Keeper) index(id wire.GroupID) (int, bool) {
@@ -198,9 +202,9 @@ func (k *Keeper) replica(id wire.GroupID) *Replica {
 	return nil
 }
 
-func (k *Keeper) shards() iter.Seq[*Replica] {
+func shardsAmong(replicas []*Replica) iter.Seq[*Replica] {
 	return func(yield func(*Replica) bool) {
-		for _, r := range k.replicas {
+		for _, r := range replicas {
 			if r.shard != nil && !yield(r) {
 				return
 			}

@@ -53,6 +53,7 @@ func (j *rejoin) leaderAnswered(term uint64) bool {
 // Discount is for a peer that has a new generation of its store, and so may rejoin without this
 // replica's answer. Nothing that the peer has said so far may help to make a majority.
 func (r *Replica) Discount(peer wire.NodeID, now time.Duration) {
+	r.Wake()
 	// The peer may go by a roster with one voter more.
 	if r.raft == nil || len(r.Voters) < sparingVoters-1 || !r.Has(peer) {
 		return

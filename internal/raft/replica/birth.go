@@ -39,6 +39,7 @@ func (r *Replica) ForgotNoChild() bool { return r.NewTo(r.log.Applied() + 1) }
 // may serve the child's range under the parent's lease until it has applied the
 // split itself; any later leader applies it before serving at all.
 func (r *Replica) Inherit(leader wire.NodeID, now time.Duration) {
+	r.Wake()
 	if len(r.Voters) > 1 {
 		r.pledge(leader, wire.Pledge{}, now)
 	}
@@ -46,6 +47,7 @@ func (r *Replica) Inherit(leader wire.NodeID, now time.Duration) {
 
 // CampaignNow lets the leader that logged a split take the child without waiting.
 func (r *Replica) CampaignNow(now time.Duration) {
+	r.Wake()
 	if r.raft != nil && r.leader == nil && r.election.promisedTo == r.Self {
 		r.election = election{}
 		r.turnSignpost()
@@ -56,6 +58,7 @@ func (r *Replica) CampaignNow(now time.Duration) {
 // MustApply reports whether the log holds a committed entry that is yet to be
 // applied, and has Raft apply it. A leader's message has vouched for the entry.
 func (r *Replica) MustApply(entry wire.LogPosition, vouching *raftpb.Message, now time.Duration) bool {
+	r.Wake()
 	if entry.Index <= r.log.Applied() || !r.holds(entry) {
 		return false
 	}

@@ -68,7 +68,7 @@ func (r *Replica) freeAt() time.Duration { return max(r.election.promisedUntil, 
 // WakeAt is when Campaign has something to do, unless a heartbeat comes first.
 func (r *Replica) WakeAt() time.Duration {
 	switch e := &r.election; {
-	case r.leader != nil || r.raft == nil:
+	case r.leader != nil || r.raft == nil || r.Asleep():
 		return never
 	case len(e.early) > 0:
 		return r.freeAt()
@@ -82,6 +82,7 @@ func (r *Replica) WakeAt() time.Duration {
 
 // Campaign takes the steps of an election that are due. Tick does too, but up to BeatEvery later.
 func (r *Replica) Campaign(now time.Duration) {
+	r.Wake()
 	e := &r.election
 	if now < r.WakeAt() {
 		return

@@ -20,13 +20,21 @@ type election struct {
 	early              []earlyRequest
 	gaveWay, withdrawn bool // to a rival: once, and in the present campaign
 	campaignAt         time.Duration
-	campaigns          int    // since it last heard from a leader
-	setbacks           int    // the campaigns that got past the pre-vote, and the ticks that they waited for a sync
-	leaderApplied      uint64 // as of the heartbeat that got the promise
+	campaigns          int // since it last heard from a leader
+	setbacks           int // the campaigns that got past the pre-vote, and the ticks that they waited for a sync
+
+	// Of the heartbeat that got the promise.
+	claimTerm, leaderApplied uint64
+	claimedAt                time.Duration
+}
+
+func (e *election) noteClaim(term, applied uint64, now time.Duration) {
+	e.claimTerm, e.leaderApplied, e.claimedAt = term, applied, now
 }
 
 // Support answers a leader's claim. A replica that has not rejoined has no say.
 func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration) (wire.Support, bool) {
+	r.Wake()
 	if claim.Roster > r.Version {
 		r.showRoster(from)
 	}
@@ -47,7 +55,7 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 	if support.Promised {
 		r.pledge(from, claim.Pledge, now)
 		support.Bound = claim.Pledge.Bound
-		r.election.leaderApplied = claim.Applied
+		r.election.noteClaim(claim.Term, claim.Applied, now)
 	}
 	return support, true
 }
@@ -84,12 +92,16 @@ func (r *Replica) wouldTakeOver(now time.Duration) bool {
 
 // Leader returns who leads as far as this replica knows, or zero.
 func (r *Replica) Leader(now time.Duration) wire.NodeID {
+	until := r.election.promisedUntil
+	if r.Asleep() {
+		until, _ = r.promisedUntil()
+	}
 	switch {
 	case r.leader != nil && r.leader.successor != 0:
 		return r.leader.successor
 	case r.Leading():
 		return r.Self
-	case now < r.election.promisedUntil:
+	case now < until:
 		return r.election.promisedTo
 	}
 	return 0

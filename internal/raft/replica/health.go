@@ -30,15 +30,15 @@ const (
 //  2. That one asks the other voters, which answer once they have synced, as for a vote.
 //  3. With a majority that leaves the leader out, it says so.
 const (
-	// A replica whose sync has taken slowSync does not offer to lead.
-	slowSync = time.Second
+	// A replica whose sync has taken SlowSync does not offer to lead.
+	SlowSync = time.Second
 	// StalledSync is when a leader gives way, whatever its Health.
 	StalledSync = 3 * time.Second
 	// An answer in a straw poll counts for this long.
 	strawLasts = time.Second
 )
 
-func (r *Replica) diskKeepsUp() bool { return r.Syncing < slowSync }
+func (r *Replica) diskKeepsUp() bool { return r.Syncing < SlowSync }
 
 func (r *Replica) diskIsSlow() bool { return r.Health == SlowDisk || r.Syncing >= StalledSync }
 
@@ -101,6 +101,7 @@ func (r *Replica) sendStraw(to wire.NodeID, step wire.StrawStep) {
 
 // TakeStraw takes a step of a straw poll.
 func (r *Replica) TakeStraw(from wire.NodeID, straw *wire.Straw, now time.Duration) {
+	r.Wake()
 	if r.raft == nil || !r.diskKeepsUp() && r.leader == nil {
 		return
 	}

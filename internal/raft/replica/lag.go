@@ -87,7 +87,7 @@ func (c *chase) reach(applied uint64) {
 
 func (r *Replica) appliesInTime(now time.Duration) bool {
 	r.chase.reach(r.log.Applied())
-	return now-r.chase.reachedAt < NearTime
+	return now-r.chase.reachedAt < NearTime || r.Asleep()
 }
 
 // Overdue returns for how long a voter has left something unapplied: what its leader has applied, or,

@@ -144,7 +144,7 @@ func (r *Replica) Ready() bool { return r.Leading() && r.leader.caughtUp }
 // from any later snapshot of the state: this replica was still the only leader
 // after that time, and had applied all that was acknowledged before it.
 func (r *Replica) ServesAt(arrived time.Duration) bool {
-	return arrived < time.Duration(r.servesUntil.Load())
+	return r.servesAsleepAt(arrived) || arrived < time.Duration(r.servesUntil.Load())
 }
 
 // A Leadership shows that ServesAt has reported true.
@@ -207,6 +207,7 @@ func (r *Replica) Claim() (wire.Claim, bool) {
 
 // Supported takes a follower's answer to the heartbeat sent at sentAt.
 func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now time.Duration) {
+	r.Wake()
 	l := r.leader
 	if l == nil || support.ClaimTerm != l.term {
 		return
@@ -304,6 +305,7 @@ func (r *Replica) oweLog() {
 // Leave gives leadership away, if there is a follower to take it, and keeps the
 // replica from leading again.
 func (r *Replica) Leave(now time.Duration) {
+	r.Wake()
 	if r.leaving = true; r.leader != nil {
 		r.handOver(now)
 	}

@@ -48,8 +48,13 @@ func (r *Replica) forgetPromises(now time.Duration) {
 
 // pledge promises what a claim asks.
 func (r *Replica) pledge(to wire.NodeID, asked wire.Pledge, now time.Duration) {
+	bound, grace := termsOf(asked)
+	r.promise(to, bound, grace, now)
+}
+
+func termsOf(asked wire.Pledge) (_, grace time.Duration) {
 	bound := boundOf(asked.Bound)
-	r.promise(to, bound, min(max(asked.Grace, leastGrace), longestPromise-bound), now)
+	return bound, min(max(asked.Grace, leastGrace), longestPromise-bound)
 }
 
 func (r *Replica) promise(to wire.NodeID, bound, grace, now time.Duration) {
@@ -69,7 +74,11 @@ func (r *Replica) endPromiseAt(until time.Duration) {
 // Doubt is for a peer to which a connection has ended. That proves nothing, so it ends only the grace.
 func (r *Replica) Doubt(peer wire.NodeID, now time.Duration) {
 	e := &r.election
-	if r.leader == nil && e.promisedTo == peer && now < e.promisedUntil && !e.doubts {
+	if r.leader != nil || e.promisedTo != peer {
+		return
+	}
+	r.Wake()
+	if now < e.promisedUntil && !e.doubts {
 		e.doubts, e.suspectsFrom = true, min(e.suspectsFrom, now)
 		r.endPromiseAt(now)
 	}

@@ -35,6 +35,7 @@ func (p *proposals) recycle() {
 // Raft makes a message to each follower for every proposal that it is given, so
 // all those between two advances are given to it as one.
 func (r *Replica) Propose(data []byte) bool {
+	r.Wake()
 	if !r.Leading() || r.leader.successor != 0 {
 		return false
 	}

@@ -43,6 +43,7 @@ const askAgainAfter = 500 * time.Millisecond
 
 // Rejoin is for a running replica whose disk turns out to be old.
 func (r *Replica) Rejoin(now time.Duration) error {
+	r.Wake()
 	r.Close()
 	r.forgetPromises(now)
 	return r.beginRejoin()
@@ -97,6 +98,7 @@ func (r *Replica) tickRejoin(now time.Duration) error {
 // Answer tells a returning replica where this replica stands, even if it is
 // returning too.
 func (r *Replica) Answer(to wire.NodeID, ask *wire.Ask, now time.Duration) {
+	r.Wake()
 	answer := &wire.Answer{Round: ask.Round, Term: r.Term(), Last: r.log.Last(), Roster: r.Roster, Steady: r.mayChange(), Fenced: r.env.Fenced(memory.SparingRejoins)}
 	if r.leader != nil {
 		answer.Match = r.log.Position(r.progress(to).Match)

@@ -4,7 +4,7 @@
 // leases that run on real time (promise.go, campaign.go, leader.go), and a safe return from
 // a disk that may be an old copy (rejoin.go), both through changes of membership
 // (roster.go, move.go). An idle group costs no timer and no message of its own,
-// because liveness rides on the nodes' heartbeats.
+// because liveness rides on the nodes' heartbeats, and it sleeps through those (sleep.go).
 package replica
 
 import (
@@ -68,12 +68,13 @@ type Env interface {
 type Config struct {
 	Self        wire.NodeID
 	Group       wire.GroupID
-	wire.Roster         // to begin with, unless the store has one; the replica keeps it current
-	DiskCurrent bool    // the disk is known to be as the last process left it
-	Held        bool    // such a replica asks as if it rejoined, but changes nothing until Rejoin
-	QuorumReads bool    // take no leader lease
-	Thrift      *Thrift // the node's; without one, every append leaves at once
-	Budget      *Budget // the node's; without one, only Raft's bounds hold
+	wire.Roster           // to begin with, unless the store has one; the replica keeps it current
+	DiskCurrent bool      // the disk is known to be as the last process left it
+	Held        bool      // such a replica asks as if it rejoined, but changes nothing until Rejoin
+	QuorumReads bool      // take no leader lease
+	Thrift      *Thrift   // the node's; without one, every append leaves at once
+	Budget      *Budget   // the node's; without one, only Raft's bounds hold
+	Sleepers    *Sleepers // the node's; without them, it never sleeps
 }
 
 // A Replica belongs to its node's loop. Only ServesAt and Follows are safe elsewhere.
@@ -121,6 +122,7 @@ type Replica struct {
 
 	servesUntil atomic.Int64
 	signpost    signpost
+	nap         atomic.Pointer[nap] // nil unless it sleeps
 }
 
 // Open loads a replica from the store, or starts an empty one.
@@ -183,6 +185,7 @@ func (r *Replica) Log() *raftlog.Log { return r.log }
 
 // Close ends the replica's part in its group.
 func (r *Replica) Close() {
+	r.Wake()
 	r.env.Settle()
 	r.raft, r.rejoin, r.leader, r.election, r.committed = nil, nil, nil, election{}, nil
 	r.withheld = nil
@@ -205,6 +208,7 @@ func (r *Replica) Term() uint64 {
 
 // Tick runs the replica's timers.
 func (r *Replica) Tick(now time.Duration) error {
+	r.Wake()
 	switch {
 	case r.leader != nil:
 		r.tickLeader(now)
@@ -219,6 +223,7 @@ func (r *Replica) Tick(now time.Duration) error {
 
 // Step takes a peer's Raft message.
 func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
+	r.Wake()
 	if r.raft == nil || r.installing || r.fromEarlierStint(m) || !r.admits(m, now) || !r.affords(m) {
 		return
 	}
@@ -253,6 +258,7 @@ func (r *Replica) SnapshotSent(to wire.NodeID, delivered bool) {
 // But a follower that is far behind catches up over many calls, or its node would
 // miss the heartbeats of the groups that it leads.
 func (r *Replica) Advance(now time.Duration) error {
+	r.Wake()
 	defer r.account()
 	r.behind = false
 	if err := r.applyCommitted(true, now); err != nil {

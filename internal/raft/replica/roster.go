@@ -21,6 +21,7 @@ import (
 // Adopt takes a committed roster, if it is news. A leader goes by its own log: one
 // that lacks the roster has been deposed, and its lease must not count other voters.
 func (r *Replica) Adopt(roster wire.Roster) error {
+	r.Wake()
 	if r.leader != nil {
 		return nil
 	}
@@ -66,6 +67,7 @@ func (r *Replica) reconfigure(next wire.Roster) {
 // Without it a group could stall: a voter that does not know that it is one may
 // have the only log that can win.
 func (r *Replica) Compare(from wire.NodeID, theirs *wire.Roster) error {
+	r.Wake()
 	if theirs.Version < r.Version {
 		r.showRoster(from)
 	}
@@ -104,6 +106,7 @@ func (r *Replica) adoptPremises(entries []*raftpb.Entry) error {
 // StepSnapshot takes a MsgSnap. Its roster stands in for the roster entries that
 // this replica will never see.
 func (r *Replica) StepSnapshot(m *raftpb.Message, now time.Duration) error {
+	r.Wake()
 	var roster wire.Roster
 	if r.leader != nil || m.GetSnapshot().GetMetadata() == nil || codec.Decode(m.GetSnapshot().GetData(), &roster) != nil {
 		return nil

@@ -32,11 +32,11 @@ func (r *Replica) Follows(now time.Duration) (sign Sign, follows bool) {
 	if r.signpost.leads.Load() {
 		return Sign{}, false
 	}
-	until := time.Duration(r.signpost.until.Load())
+	until, suspectsFrom := r.promisedUntil()
 	if now < until {
 		sign.Leader, sign.Promised = wire.NodeID(r.signpost.to.Load()), until-now
 	}
-	if from := time.Duration(r.signpost.suspectsFrom.Load()); from != 0 && now >= from {
+	if suspectsFrom != 0 && now >= suspectsFrom {
 		sign.ElectsUntil = until + ElectionTakes
 	}
 	return sign, true

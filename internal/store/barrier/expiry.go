@@ -99,12 +99,12 @@ type ExpiryCursor struct {
 	Cursor
 }
 
-// ExpiryDue reports whether a bucket has come due by the present.
-func (r *Rules) ExpiryDue(reader kv.Reader, at ExpiryCursor, present memory.Time) bool {
-	for range r.calendar(reader, at.Due, uint64(max(present, 0))/second) {
-		return true
+// NextExpiry returns when the first bucket comes due, or memory.LastTime.
+func (r *Rules) NextExpiry(reader kv.Reader, at ExpiryCursor) memory.Time {
+	for due := range r.calendar(reader, at.Due, uint64(memory.LastTime)/second) {
+		return memory.Time(due * second)
 	}
-	return false
+	return memory.LastTime
 }
 
 // SweepExpired runs one batch of reviewing the rows that have come due, and

@@ -42,7 +42,7 @@ func TestMovedRowsLapseAndAreStillCounted(t *testing.T) {
 	b.run(again, wire.Check, wire.Move)
 	b.wait(30 * time.Minute)
 	b.sweep()
-	if b.wait(time.Hour); b.state.Rules().Barrier().ExpiryDue(b.store.Batch(), barrier.ExpiryCursor{}, b.now) {
+	if b.wait(time.Hour); b.state.Rules().Barrier().NextExpiry(b.store.Batch(), barrier.ExpiryCursor{}) <= b.now {
 		t.Error("the moved rows wait for a sweep")
 	}
 	if got, want := b.run(again, wire.Audit, wire.Restore).Counts, (wire.Counts{ToMove: 5, Moved: 5, LeftOutExpired: 5}); got != want {

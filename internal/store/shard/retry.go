@@ -33,17 +33,23 @@ func windowOf(t memory.Time) window { return 1 + window(t)/window(windowLength.M
 
 func (w window) key(place, id memory.Hash) []byte { return layout.Request(uint64(w), place, id) }
 
-func (w window) outdated(now memory.Time) bool {
-	if w >= firstReadWindow {
-		return w+1 < readWindowOf(now)
+func (w window) outdated(now memory.Time) bool { return w != 0 && now >= w.outdatedAt() }
+
+// outdatedAt is the end of the window that follows it.
+func (w window) outdatedAt() memory.Time {
+	switch {
+	case w == 0:
+		return memory.LastTime
+	case w >= firstReadWindow:
+		return memory.Time(w-firstReadWindow+2) * memory.Time(wire.ReadRemembered.Microseconds())
 	}
-	return w != 0 && w+1 < windowOf(now)
+	return memory.Time(w+1) * memory.Time(windowLength.Microseconds())
 }
 
 // windows are those that hold outcomes, the older first. Zero is none.
 type windows [2]window
 
-func (ws *windows) outdated(now memory.Time) bool { return ws[0].outdated(now) || ws[1].outdated(now) }
+func (ws *windows) outdatedAt() memory.Time { return min(ws[0].outdatedAt(), ws[1].outdatedAt()) }
 
 func (ws *windows) forget(b kv.Batch, r wire.Range, now memory.Time) {
 	for i, w := range ws {

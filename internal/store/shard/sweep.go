@@ -23,14 +23,30 @@ const SweepRows = 128
 // NextSweep returns the entry for the next batch of housekeeping, or nil if
 // there is none. Finding that out costs one seek.
 func (s *State) NextSweep(r kv.Reader, present memory.Time, rows int) *wire.Entry {
-	if !s.Founded() || s.Closed() { // a restore may file rows that are due already
-		return nil
-	}
-	w, now := s.work, max(s.time, present)
-	if w.Erased || w.Reviewing || w.Regrouping != 0 || s.provesThreads() || w.Windows.outdated(now) || w.Reads.outdated(now) || s.rules.Barrier().ExpiryDue(r, w.Expiry, now) {
+	if s.SweepDueAt(s.NextExpiry(r)) <= max(s.time, present) {
 		return Sweep(rows)
 	}
 	return nil
+}
+
+// NextExpiry returns when the first bucket of the expiry index comes due.
+func (s *State) NextExpiry(r kv.Reader) memory.Time {
+	if !s.Founded() {
+		return memory.LastTime
+	}
+	return s.rules.Barrier().NextExpiry(r, s.work.Expiry)
+}
+
+// SweepDueAt returns the time from which a sweep has work, unless another entry is applied first.
+func (s *State) SweepDueAt(nextExpiry memory.Time) memory.Time {
+	if !s.Founded() || s.Closed() { // a restore may file rows that are due already
+		return memory.LastTime
+	}
+	w := s.work
+	if w.Erased || w.Reviewing || w.Regrouping != 0 || s.provesThreads() {
+		return 0
+	}
+	return min(w.Windows.outdatedAt(), w.Reads.outdatedAt(), nextExpiry)
 }
 
 // Sweep returns the entry for a batch of housekeeping, whether or not there is any.

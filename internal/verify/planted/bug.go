@@ -44,7 +44,7 @@ var (
 type test struct{ pkg, name string }
 
 var bugs = slices.Concat(
-	savedBugs, absenteeBugs, startBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, failoverBugs, fencedBugs, rollbackBugs, splitBugs,
+	savedBugs, absenteeBugs, startBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, failoverBugs, sleeperBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, refusalBugs, packageBugs, pagingBugs, langGraphBugs, closingBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,

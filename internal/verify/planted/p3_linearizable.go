@@ -8,7 +8,7 @@ var linearizableBugs = []bug{
 		name: "follower-serves", promise: check.Linearizable,
 		mistake: "Any replica answers reads.",
 		edits: []edit{{"raft/replica/leader.go",
-			`return arrived < time.Duration(r.servesUntil.Load())`,
+			`return r.servesAsleepAt(arrived) || arrived < time.Duration(r.servesUntil.Load())`,
 			`return true`}},
 	},
 	{

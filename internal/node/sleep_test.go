@@ -1,0 +1,78 @@
+package node_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func withManyShards(cfg *node.Config) { cfg.Shards, cfg.DigestEvery, cfg.LogEntries = 30, time.Hour, 0 }
+
+func (c *cluster) awake() (groups int) {
+	for _, m := range c.members {
+		groups += m.node.Awake()
+	}
+	return groups
+}
+
+// countReports counts the shards' reports that check-ins carry.
+func (c *cluster) countReports(lose func(wire.Letter) bool) *int {
+	count := new(int)
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
+		var in wire.CheckIn
+		var report wire.NodeReport
+		if letter.Topic == wire.CheckInTopic && codec.Decode(letter.Body, &in) == nil && json.Unmarshal(in.Report, &report) == nil {
+			*count += len(report.Leads)
+		}
+		return lose != nil && lose(letter)
+	}
+	return count
+}
+
+func TestIdleShardsSleepAndAreNotReported(t *testing.T) {
+	c := newCurrentCluster(t, 3, withManyShards)
+	c.wait(10 * time.Second)
+	reports := c.countReports(nil)
+	if c.wait(10 * time.Second); c.awake() != 3 || *reports > 3 {
+		t.Fatalf("%d groups are awake, with the control group's 3, and %d reports were sent", c.awake(), *reports)
+	}
+}
+
+func TestBelowItsFloorEachReportHasAllShards(t *testing.T) {
+	const old = memory.ReportsOfNews - 1
+	c := newClusterWith(t, withManyShards, old, old, old)
+	c.wait(10 * time.Second)
+	reports := c.countReports(func(letter wire.Letter) bool {
+		var briefing wire.Briefing
+		if letter.Topic == wire.BriefingTopic && codec.Decode(letter.Body, &briefing) == nil && briefing.Noted.Serial != 0 {
+			t.Error("a briefing has a field that an older binary cannot read")
+		}
+		return false
+	})
+	if c.wait(10 * time.Second); *reports < 8*20 {
+		t.Fatalf("%d reports were sent in 10 s", *reports)
+	}
+}
+
+func TestAReportIsRepeatedUntilTheControlGroupHasIt(t *testing.T) {
+	c := newCurrentCluster(t, 3, withManyShards)
+	c.wait(10 * time.Second)
+	c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.AppFleet, Version: 5})
+	c.countReports(func(letter wire.Letter) bool {
+		var in wire.CheckIn
+		return letter.Topic == wire.CheckInTopic && codec.Decode(letter.Body, &in) == nil && in.Report != nil
+	})
+	raised := func() bool { return c.call(wire.Call{Verb: wire.GetFloor, Fleet: memory.AppFleet}).Floor.Floor == 5 }
+	if c.wait(8 * time.Second); raised() {
+		t.Fatal("the floor has risen without reports")
+	}
+	c.loses = nil
+	if c.wait(2 * time.Second); !raised() {
+		t.Fatal("the lost reports are not made up for")
+	}
+}
