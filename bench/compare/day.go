@@ -25,7 +25,7 @@ const (
 	customerRate     = 300 // turns a second, of 30,000
 	customerRows     = 120e6
 	customerRowBytes = 505
-	customerReplicas = 270                       // on each node
+	customerReplicas = 62                        // on each node, by the default size of a shard for 60 GB on a disk of 150
 	turnsPerErase    = 30_000 * 86_400 / 200_000 // of an owner
 	rekeyedOneIn     = 24
 

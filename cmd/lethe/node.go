@@ -56,7 +56,7 @@ type NodeRunCmd struct {
 	Gateway  nodeGatewayFlags `embed:"" group:"As a gateway"`
 
 	MemoryMB int64      `name:"memory-mb" default:"1024" help:"The memory that the node keeps within, whatever the size of its data."`
-	ShardMB  uint32     `name:"shard-mb" placeholder:"N" help:"The size on disk above which a shard that this node leads splits (default: 512)."`
+	ShardMB  uint32     `name:"shard-mb" placeholder:"N" help:"The size on disk above which a shard that this node leads splits (default: a 64th of the disk, from 512 to 4096)."`
 	Purge    purgeFlags `embed:""`
 	// With this, no leader relies on its clock's rate to know that it still leads. That gain was not measured. It is off because
 	// read p99 then stayed within 10 ms only up to 596-1,418 turns/s, against 4,032-8,025 with leases (journal/leader-leases.md).

@@ -71,7 +71,7 @@ type Config struct {
 	DigestEvery  time.Duration // how often the replicas of a small node compare their state; 0 is an hour
 	CacheBytes   int64         // for the owners' tails and caches; 0 is 128 MiB
 	PageBytes    int           // of packed rows; 0 is 16 KiB
-	ShardBytes   uint64        // above which a shard splits; 0 is 512 MiB
+	ShardBytes   uint64        // above which a shard splits; 0 goes by the disk
 	Cores        int           // that the node may use; they bound its long reads and jobs
 	LongRun      int           // committed writes from which a shard applies them in a job; 0 is apply.LongRun
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
@@ -185,7 +185,6 @@ type Node struct {
 // Open loads a node from its store, which may be empty or an old copy.
 func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node, error) {
 	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
-	cfg.ShardBytes = cmp.Or(cfg.ShardBytes, 512<<20)
 	cfg.PurgeWithin = cmp.Or(cfg.PurgeWithin, 24*time.Hour)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 5*time.Minute)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
@@ -193,6 +192,9 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	store, err := packed.Open(keys, packed.Options{MemoryBytes: cfg.CacheBytes, PageBytes: cfg.PageBytes})
 	if err != nil {
 		return nil, err
+	}
+	if cfg.ShardBytes == 0 {
+		cfg.ShardBytes = defaultShardBytes(keys, store)
 	}
 	var seed [32]byte
 	host.Random(seed[:])
