@@ -21,7 +21,6 @@ import (
 // Adopt takes a committed roster, if it is news. A leader goes by its own log: one
 // that lacks the roster has been deposed, and its lease must not count other voters.
 func (r *Replica) Adopt(roster wire.Roster) error {
-	r.Wake()
 	if r.leader != nil {
 		return nil
 	}
@@ -32,6 +31,7 @@ func (r *Replica) adopt(next wire.Roster) error {
 	if next.Version <= r.Version || len(next.Voters) == 0 {
 		return nil
 	}
+	r.Wake()
 	if r.raft != nil {
 		r.reconfigure(next)
 	} else if j := r.rejoin; j != nil && slices.ContainsFunc(r.Peers(), func(id wire.NodeID) bool { return !next.Has(id) }) {

@@ -12,9 +12,9 @@ var sleeperBugs = []bug{
 		sign:    sleepsThroughWork,
 	},
 	{
-		name: "dead-run-wakes-nobody", promise: check.Available,
-		mistake: "A shard sleeps on though a read has met a run of dead rows.",
-		edits:   []edit{{"node/read.go", `s.replica.Wake()`, ``}},
+		name: "sleeps-by-an-old-expiry", promise: check.Available,
+		mistake: "A leader sleeps until the expiry that it knew of before its last puts.",
+		edits:   []edit{{"node/upkeep/sweeper.go", `return r.sweeping.readAfter == r.group.Replica().Log().Applied()`, `return r.sweeping.readAfter != 0`}},
 		sign:    sleepsThroughWork,
 	},
 	{
