@@ -28,6 +28,9 @@ Three nodes shared three cores of a busy virtual machine. The values were 20 to 
 | No zeros after long frames | 22.0, which is noise | 5.2 |
 | And annexes | 4.7 | 3.0 |
 
+On a quieter machine, old and new took turns three times, for 25 s after a warm-up of 22. A put took 16.3, 18.5 and 18.9 ms before, and 7.8, 5.4 and 5.9 after.
+It was written 5.5 to 5.7 times before, and 3.0 to 3.2 after. A window of 12 s just after the tails had first filled had 3.4 to 3.6, against 3.9 to 4.1.
+
 | One node, 488,000 rows with 384 dimensions | Before | After |
 |---|---|---|
 | MB written by the load | 6,384 | 3,029 |
