@@ -1,7 +1,7 @@
 # Rounds and gathered leaders
 
 At 1,000 turns a second a put was mostly alone in its sync and its mail, and so cost the three nodes 300 to 500 µs, against 84 at peak.
-[Rounds had been removed](replication.md) for their latency. They are back, for the writes whose callers do not feel it.
+[Rounds had been removed](replication.md) for their latency. They came back for the writes whose callers did not seem to feel it, and are now [only for those who ask](#the-caller-says).
 
 ## What each gains
 
@@ -56,6 +56,22 @@ But their p99 had gone from 1 to 5 ms to 8 to 22. Redirects and the disk were wr
 that began in the turn in which the last had ended also held that one's writes, until a tick. Now each proposal is deferred by itself.
 After that, two alternating pairs gave the puts a p99 of 5.7 and 4.1 ms without rounds, and 3.6 and 12.0 with them. The last ran while every flush of the
 shared disk took nearly three times as long. This wants a quiet machine.
+
+## The caller says
+
+The guess was wrong for the main case. A turn's last put was the one that waited, and a program that awaits it before it answers its user felt all 4 ms.
+Now a write leaves at once, unless its frame is an `UnhurriedFrame`. That deleted the tables of owners' reads and writes, the credit, and the rule of the mean wait. `45f81dc6` is the last commit that has them.
+
+| Option | Verdict |
+|---|---|
+| A flag in the request's body | No. The body is logged, and the flag has no meaning there. |
+| Keep the credit, so that a lone unhurried caller meets no round | No. The caller has said that the wait is free, and the rule is then one sentence. |
+| Rounds of 6 ms, as before | 8 ms is what Valkey's driver waits, so the two compare at the same wait. |
+
+[Performance](../docs/performance.md#data-in-memory) has both ways' figures.
+
+The cheaper puts that were planned beside it were not built. In a profile of `concurrent` without rounds, request ids were 2% of the nodes, the look for the name 2%, bare acknowledgements 3% and the sync's count 1%.
+No function of ours had over 3%. Fewer shards at the founding would gain only in the benchmark, since a real node has dozens.
 
 ## Gathering
 
