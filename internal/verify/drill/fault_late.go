@@ -3,10 +3,8 @@ package drill
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -66,7 +64,7 @@ func (b *blow) delayRequests(ctx context.Context) (string, error) {
 	for i := range outcomes {
 		copies.Go(func() error {
 			_, err := routes[1+i].send(ctx, put, func() {})
-			if outcomes[i] = memory.CodeOf(err); unserved(outcomes[i]) || gotNoLease(err) {
+			if outcomes[i] = memory.CodeOf(err); unserved(outcomes[i]) || workload.GotNoLease(err) {
 				return nil
 			}
 			return fmt.Errorf("a put that had waited in %s for %s was taken for new, and got %q", paused.Name, seconds(latePause), fmt.Sprint(err))
@@ -81,9 +79,4 @@ func (b *blow) delayRequests(ctx context.Context) (string, error) {
 		return "", err
 	}
 	return fmt.Sprintf("two copies of a put waited in %s for %s, and got %s", paused.Name, seconds(latePause), slices.Compact(outcomes)), nil
-}
-
-// gotNoLease reports whether a floor or a rollback's eviction kept a call from being sent at all.
-func gotNoLease(err error) bool {
-	return errors.Is(err, memory.BelowFloor) || errors.Is(err, memory.Conflict) && strings.Contains(err.Error(), "is evicted while")
 }

@@ -1,7 +1,9 @@
 package workload
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -59,12 +61,18 @@ func (p *Process) Mend(thread *DoubtfulThread, t Talker) *check.Mending {
 				step.Shown = append(step.Shown, check.Shown{Key: r.Key, Deadline: check.Time(r.ExpiresAt), InDoubt: r.ThreadInDoubt})
 			})
 		}
-		if err != nil && step.Err != memory.Conflict && step.Err != memory.NotFound {
+		threadAnswered := err == nil || step.Err == memory.Conflict || step.Err == memory.NotFound
+		if !threadAnswered || GotNoLease(err) {
 			break
 		}
 		m.Steps = append(m.Steps, step)
 	}
 	return m
+}
+
+// GotNoLease reports whether a floor or a rollback's eviction kept a call from being sent at all.
+func GotNoLease(err error) bool {
+	return errors.Is(err, memory.BelowFloor) || errors.Is(err, memory.Conflict) && strings.Contains(err.Error(), "is evicted while")
 }
 
 // stepOfMending gives lifetimes that outlast any run, and differ.
