@@ -5,3 +5,6 @@ func (n *Node) ShelfBytes() int { return n.reads.ShelfBytes() }
 
 // Awake returns how many of the node's groups do not sleep.
 func (n *Node) Awake() int { return len(n.sleep.awake) }
+
+// KeptBack is the room that the node's store keeps back.
+func (n *Node) KeptBack() uint64 { return n.store.KeptBack() }

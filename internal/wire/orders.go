@@ -158,7 +158,7 @@ type ShardReport struct {
 	Backup    BackupProgress         `json:"backup,omitzero"`
 	Holders   []NodeID               `json:"holders,omitempty"`  // whose files may hold its rows
 	Unpurged  memory.Time            `json:"unpurged,omitempty"` // no erase that awaits its purge is older
-	Converted bool                   `json:"converted,omitzero"` // all its rows are in the layout of store version 3
+	Converted bool                   `json:"converted,omitzero"` // all its rows and bodies have the form of its store floor
 
 	Marks       uint64 `json:"marks,omitzero"`         // the MarksOrder.Revision that the backup target has
 	WantedMarks Marks  `json:"wanted_marks,omitempty"` // that no order has brought yet

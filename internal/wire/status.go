@@ -83,7 +83,7 @@ type ShardStatus struct {
 	Replicas      []NodeID        `json:"replicas"`
 	MovingTo      []NodeID        `json:"moving_to"` // empty unless a move is under way
 	Fences        memory.Versions `json:"fences"`
-	Converting    bool            `json:"converting"`     // it still has rows in the layout of store version 2, and is rewriting them
+	Converting    bool            `json:"converting"`     // it may still have rows or bodies in an older form, and is rewriting them
 	UnpurgedSince *memory.Time    `json:"unpurged_since"` // no erase that awaits its purge is older; null if none does
 	Leader        NodeID          `json:"leader"`         // filled in by the node that answers; 0 if it knows none
 	// NotCurrent are the replicas that are down, stalled or behind. It is filled in likewise.

@@ -39,7 +39,7 @@ func Status(w io.Writer, s *wire.Status) {
 		line(w, "%s moving.", Count(moving, "shard is", "shards are"))
 	}
 	if converting > 0 {
-		line(w, "Converting %d of %s to the layout of store version 3.", converting, Count(len(s.Shards), "shard", "shards"))
+		line(w, "Converting %d of %s from the layout of an earlier store version.", converting, Count(len(s.Shards), "shard", "shards"))
 	}
 	for _, raise := range s.Raises {
 		Floor(w, &raise)

@@ -19,7 +19,7 @@ var (
 	shards         = newGauge("lethe_cluster_shards", "Shards.", "state")
 	exposed        = newGauge("lethe_cluster_exposed_shards", "Shards with a replica that is down, stalled or behind. One more fault would stop them.")
 	purgeLag       = newGauge("lethe_cluster_purge_lag_seconds", "No erase whose bytes may still be on a disk is older than this.")
-	converting     = newGauge("lethe_cluster_converting_shards", "Shards that are still rewriting rows of store version 2.")
+	converting     = newGauge("lethe_cluster_converting_shards", "Shards that are still rewriting what an earlier store version wrote.")
 	leases         = newGauge("lethe_cluster_leases", `Leases, by app version. Those beyond the oldest eight versions are "newer".`, "version")
 	floor          = newGauge("lethe_cluster_floor", "The fleet's floor.", "fleet")
 	floorTarget    = newGauge("lethe_cluster_floor_target", "What the floor is rising to, or else the floor.", "fleet")

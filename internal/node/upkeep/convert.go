@@ -14,6 +14,9 @@ const (
 	roomEvery = time.Second
 	// A replica that is silent for this long holds nothing up, as with any other entry.
 	roomLasts = 5 * roomEvery
+	// Bodies grow as they leave Pebble. So beside that copy, a conversion leaves
+	// puts this part of what the node keeps back, which goes by the size of its store.
+	keptBackPerLeft = 2
 )
 
 // A conversion is what a replica knows of the room for one.
@@ -37,7 +40,8 @@ func (k *Keeper) measureRoom(now time.Duration) {
 			}
 			places := r.shard.State().Range()
 			k.cfg.Loop.Go(func() {
-				needed, free := k.cfg.Store.Size(places), k.cfg.Store.Spare()
+				needed := k.cfg.Store.Size(places) + k.cfg.Store.KeptBack()/keptBackPerLeft
+				free := k.cfg.Store.Spare()
 				k.cfg.Loop.Post(func(now time.Duration) { r.tellRoom(needed, free, now) })
 			})
 		}

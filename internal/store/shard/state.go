@@ -142,7 +142,7 @@ func (s *State) Report() wire.ShardReport {
 	report := wire.ShardReport{Shard: s.id, Migration: s.migrationProgress(), Backup: s.work.Copying.BackupProgress}
 	if s.Founded() {
 		report.Range, report.Fences, report.Policies = s.rules.Range, s.rules.Fences, s.rules.PolicyRevision
-		report.Keys, report.Converted = s.rules.Keys, s.strict() && !s.work.Converting
+		report.Keys, report.Converted = s.rules.Keys, s.strict() && !s.hasOldForms()
 		report.Holders, report.Unpurged = s.rules.Holders.Nodes(), s.unpurged()
 		s.reportMarks(&report)
 	}
