@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
@@ -82,5 +83,41 @@ func TestACommitThatHangsHoldsNoCallerInsideTheNode(t *testing.T) {
 	c.until("all are answered", func() bool { return answered == sent })
 	if c.expect("other", 1); !met {
 		t.Error("no read has met a commit")
+	}
+}
+
+func TestACallerInsideTheNodeLeavesTheCheckOfOverdueEvidence(t *testing.T) {
+	c := newClusterAt(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	c.do(put("k", time.Hour))
+	target := c.setTarget()
+	c.until("the backup is complete", func() bool { return c.backups()[0].Complete })
+	ask := func() (code memory.Code, atOnce bool) {
+		var resp *wire.Response
+		c.leader().node.HandleAs(access.Plain, c.request(get("k")), onCaller{crowded{func(reply []byte) {
+			resp = new(wire.Response)
+			if err := codec.Decode(bytes.Clone(reply), resp); err != nil {
+				t.Error(err)
+			}
+		}}})
+		atOnce = resp != nil
+		if c.until("the get is answered", func() bool { return resp != nil }); resp.Err != nil {
+			code = resp.Err.Code
+		}
+		return code, atOnce
+	}
+	c.expect("k", 1)
+	if code, atOnce := ask(); code != "" || !atOnce {
+		t.Fatalf("with all evidence shipped, a get has the code %q; on its caller: %v", code, atOnce)
+	}
+
+	target.down = true
+	if c.confirms(shorten) {
+		t.Fatal("the touch was acknowledged without its evidence")
+	}
+	c.wait(40 * time.Second)
+	c.wait(40 * time.Second)
+	_ = c.codeOf(c.owner, get("k")) // which leaves the next nothing else to wait for
+	if code, atOnce := ask(); code != memory.Unavailable || atOnce {
+		t.Errorf("with evidence overdue, a get has the code %q; on its caller: %v", code, atOnce)
 	}
 }

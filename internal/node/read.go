@@ -68,7 +68,8 @@ func (req *request) AdvanceTime(then func()) {
 // Finish implements read.Node.
 func (req *request) Finish(resp *wire.Response) {
 	s := req.shard
-	if req.OnCaller() && s.Shown().Journaled().MayBeOverdue() { // the check of that may read the disk
+	isClear := s.evidence.IsClear() // asked once, or a caller could meet the disk after all
+	if !isClear && req.OnCaller() {
 		if req.Hold() {
 			s.node.host.Go(func() { req.Finish(resp) })
 		}
@@ -82,7 +83,12 @@ func (req *request) Finish(resp *wire.Response) {
 		})
 	}
 	s.reads.BuildIndex(&req.Request, resp)
-	switch refusal, again := s.evidence.CheckRead(req.wire(), resp); {
+	var refusal *wire.Response
+	var again bool
+	if !isClear {
+		refusal, again = s.evidence.CheckRead(req.wire(), resp)
+	}
+	switch {
 	case again:
 		s.onLoop(req, func(time.Duration) { req.Finish(resp) })
 	case refusal != nil:

@@ -44,6 +44,12 @@ func (o *overdue) shipped(stream wire.Stream, note uint64) {
 	o.index.Shipped(stream, note)
 }
 
+// IsClear reports that no read so far needs CheckRead. Unlike that, it never waits for the disk.
+func (s *Shipper) IsClear() bool {
+	state := s.shard.Shown()
+	return state.Founded() && !state.Journaled().MayBeOverdue()
+}
+
 // CheckRead returns a refusal in place of a response that rests on evidence which the target may lack.
 // If it reports again, it has done a turn's work on its index, and must be asked once more.
 func (s *Shipper) CheckRead(req *wire.Request, resp *wire.Response) (refusal *wire.Response, again bool) {
