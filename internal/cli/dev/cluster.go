@@ -271,6 +271,9 @@ func (c *Cluster) Close() error {
 	for _, p := range c.Gateways {
 		gateways.Go(func() { _ = p.Stop() }) // if it failed, it is down all the same
 	}
+	for _, p := range c.Nodes { // in turn, since a release needs most of them
+		p.stopGatewayInside()
+	}
 	gateways.Wait()
 	var err error
 	for _, p := range c.Nodes {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -156,6 +157,27 @@ func TestClustersKeepTheirWitnessesApart(t *testing.T) {
 		if must(t, err); len(found) != 1 {
 			t.Fatalf("the folder %q has the witnesses %v", c.WitnessDir, found)
 		}
+	}
+}
+
+func TestAStopLeavesNoLeaseToHoldUpAFloor(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	first := startDev(t, dir, "--lease", "5m")
+	get := `{"owner": "ada", "namespace": [], "key": "tea"}`
+	reply, err := http.Post(processes(t, dir)[0].URL+"/v1/memories/get", "application/json", strings.NewReader(get)) //nolint:noctx // the gateway has a timeout
+	must(t, err)
+	if must(t, reply.Body.Close()); reply.StatusCode != http.StatusOK {
+		t.Fatal(reply.Status)
+	}
+	must(t, errors.Join(first.Process.Signal(syscall.SIGINT), first.Wait()))
+
+	startDev(t, dir)
+	c := dial(t, processes(t, dir)[0])
+	defer c.Close()
+	status, err := c.Status(t.Context())
+	if must(t, err); len(status.Leases) > 0 {
+		t.Errorf("the last run has left %+v", status.Leases)
 	}
 }
 

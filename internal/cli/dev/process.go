@@ -224,6 +224,25 @@ func (p *Process) Stop() error {
 	return p.Err()
 }
 
+// stopGatewayInside begins a node's planned stop, and returns once its gateway has released its leases.
+// The hand-over that follows can take seconds.
+func (p *Process) stopGatewayInside() {
+	const gatewayHasEnded = "handing over before a planned stop"
+	if p.httpAddress == "" {
+		return
+	}
+	exited, limit := p.end(syscall.SIGTERM), time.After(stopLimit)
+	for !strings.Contains(p.Output(), gatewayHasEnded) {
+		select {
+		case <-exited:
+			return
+		case <-limit:
+			return
+		case <-time.After(5 * time.Millisecond):
+		}
+	}
+}
+
 // WitnessPath returns the file of a node's witness.
 func (p *Process) WitnessPath() (string, error) {
 	return witness.Path(p.cluster.WitnessDir, p.Dir, p.ID)
