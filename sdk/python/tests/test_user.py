@@ -218,11 +218,65 @@ def test_a_handles_erase_excuses_only_itself(user, other, owner, erased_by_anoth
         ana.put(FACTS, "note", "forgotten")
 
 
+@pytest.mark.parametrize("scope", ["key", "namespace", "source"])
+def test_anothers_erase_counts_after_the_handles_own(user, other, owner, scope):
+    other.put(owner, ["turns"], "1", "said", ttl=600)
+    other.put(owner, FACTS, "health", "diabetes", ttl=600, derived_from=[(["turns"], "1")] * (scope == "source"))
+    ana = user()
+    ana.get(FACTS, "health")
+    ana.erase_key(FACTS, "health")
+    if scope == "source":
+        ana.put(FACTS, "health", "afresh")
+    {
+        "key": lambda: other.erase_key(owner, FACTS, "health"),
+        "namespace": lambda: other.erase_namespace(owner, FACTS),
+        "source": lambda: other.erase_key(owner, ["turns"], "1"),
+    }[scope]()
+    refused(ana.put, FACTS, "merged", "diabetes")
+
+
+def test_a_compaction_does_not_undo_anothers_clear(user, other, owner):
+    user().thread("trip").append("secret")
+    trip = user().thread("trip")
+    history = trip.messages()
+    trip.clear()
+    other.erase_key(owner, FACTS, "unread")
+    trip.append(*history)
+    trip.clear()
+    user().thread("trip").clear()
+    refused(trip.append, *history)
+
+
+@pytest.mark.parametrize("saved_anew", [False, True])
+@pytest.mark.parametrize("erases_too", [False, True])
+def test_a_source_that_came_after_the_read_counts(user, other, owner, saved_anew, erases_too):
+    other.put(owner, ["turns"], "1", "said", ttl=600)
+    other.put(owner, FACTS, "health", "diabetes", ttl=600)
+    ana = user()
+    ana.get(FACTS, "health")
+    other.put(owner, FACTS, "health", "diabetes", ttl=600, derived_from=[(["turns"], "1")])
+    other.erase_key(owner, ["turns"], "1")
+    if saved_anew:
+        other.put(owner, FACTS, "health", "fine", ttl=600)
+    if erases_too:
+        ana.erase_key(FACTS, "health")
+    refused(ana.put, FACTS, "health", "diabetes")
+
+
+def test_an_export_has_a_thread_whose_lifetime_a_touch_has_lengthened(user, other, owner):
+    trip = user(ttl=1.5).thread("trip")
+    trip.append("kept")
+    other.touch(owner, trip.namespace, "-head", ttl=600)
+    time.sleep(1.6)
+    assert [(each["id"], each["messages"]) for each in user().export()] == [("trip", ["kept"])]
+
+
 def test_a_batch_may_erase_and_save_what_the_handle_holds(user, other, owner):
     ana = user()
     ana.batch([Put(FACTS, "a", 1), Put(FACTS, "b", 1)])
     ana.batch([EraseKey(FACTS, "a"), EraseKey(FACTS, "b"), Put(FACTS, "a", 2)])
-    other.erase_key(owner, FACTS, "b")
+    ana.batch([Put(FACTS, "d", 1), EraseKey(FACTS, "d")])
+    other.erase_key(owner, FACTS, "unread")
     ana.put(FACTS, "c", 3)
     other.erase_key(owner, FACTS, "a")
     refused(ana.put, FACTS, "c", 3)
@@ -270,9 +324,9 @@ def test_a_save_is_refused_just_if_another_has_erased_what_the_handle_held(endpo
                 case "erase":
                     ana.erase_key(*name)
                     stored.discard(name)
-                    held.discard(name)
-                    for _, theirs, their_missed in handles.values():
-                        their_missed += {name} & theirs
+                    for whose, (_, theirs, their_missed) in handles.items():
+                        if whose != which:
+                            their_missed += {name} & theirs
 
 
 def test_writers_at_once_lose_and_repeat_nothing(endpoint, owner):

@@ -186,6 +186,55 @@ for (const erase of ["pop", "clear"]) {
   });
 }
 
+test("a compaction does not undo another's clear", async () => {
+  const { owner, user } = newUser();
+  await user().thread("trip").append("secret");
+  const trip = user().thread("trip");
+  const history = await trip.messages();
+  await trip.clear();
+  await lethe.eraseKey({ owner, ...unread });
+  await trip.append(...history);
+  await trip.clear();
+  await user().thread("trip").clear();
+  await refused(trip.append(...history));
+});
+
+test("the erase of a source counts after the handle has erased a memory and saved it afresh", async () => {
+  const { owner, user } = newUser();
+  await user().put({ ...source, value: "said" });
+  await user().put({ ...health, value: "diabetes", derivedFrom: [source] });
+  const ana = user();
+  await ana.get(health);
+  await ana.eraseKey(health);
+  await ana.put({ ...health, value: "afresh" });
+  await lethe.eraseKey({ owner, ...source });
+  await refused(ana.put(note));
+});
+
+test("a source that came after the read counts", async () => {
+  for (const [savedAnew, erasesToo] of [0, 1, 2, 3].map((bits) => [bits & 1, bits & 2])) {
+    const { owner, user } = newUser();
+    await user().put({ ...source, value: "said" });
+    await user().put({ ...health, value: "diabetes" });
+    const ana = user();
+    await ana.get(health);
+    await user().put({ ...health, value: "diabetes", derivedFrom: [source] });
+    await lethe.eraseKey({ owner, ...source });
+    if (savedAnew) await user().put({ ...health, value: "fine" });
+    if (erasesToo) await ana.eraseKey(health);
+    await refused(ana.put({ ...health, value: "diabetes" }));
+  }
+});
+
+test("an export has a thread whose lifetime a touch has lengthened", async () => {
+  const { owner, user } = newUser();
+  const trip = user(1.5).thread("trip");
+  await trip.append("kept");
+  await lethe.touch({ owner, namespace: trip.namespace, key: "-head", ttlSeconds: 600 });
+  await sleep(1600);
+  assert.deepEqual((await user().export().next()).value?.messages, ["kept"]);
+});
+
 test("the clear of an empty thread stops its first turn", async () => {
   const { user } = newUser();
   const trip = user().thread("trip");
@@ -230,8 +279,8 @@ test("a save is refused just if another has erased what the handle held", async 
         if (stored.has(key)) mine.held.add(key);
       } else if (verb === "erase") {
         await mine.ana.eraseKey(name);
-        for (const set of [stored, mine.held]) set.delete(key);
-        for (const theirs of handles.values()) theirs.missed ||= theirs.held.has(key);
+        stored.delete(key);
+        for (const theirs of handles.values()) theirs.missed ||= theirs !== mine && theirs.held.has(key);
       } else if (mine.missed) {
         await refused(mine.ana.put({ ...name, value: 1 }));
         handles.delete(which);

@@ -5,6 +5,10 @@ import type * as t from "../types.js";
 export const isWithin = (namespace: t.Namespace, outer: t.Namespace) =>
   outer.every((label, i) => label === namespace[i]);
 
+/** Tells whether a record has lived on without a break since it had that revision. */
+export const isRewrite = (now: t.Memory | null, revision: number) =>
+  now !== null && (now.firstRevision ?? now.revision) <= revision;
+
 /** Asks which of some records that were read earlier still live as they were. There must be at least one. */
 export async function liveAmong(
   client: Lethe,

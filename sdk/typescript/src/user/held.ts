@@ -6,23 +6,31 @@
 import type { Lethe } from "../client.js";
 import { Stopwatch } from "../clock.js";
 import { StaleEpochError } from "../errors.js";
-import { isWithin, liveAmong } from "../guard/evidence.js";
+import { isRewrite, isWithin, liveAmong } from "../guard/evidence.js";
 import { nameOf } from "../guard/notes.js";
 import type * as t from "../types.js";
 
 /** More than a call may take, and clocks may differ. */
 const SLACK_SECONDS = 900;
 
-/** Stands for a name that had no record. Its erase counts all the same. */
+/** Stands for a name that had no record, or whose record the handle has erased. Its erase counts all the same. */
 export const NO_REVISION = 0;
+
+/**
+ * A record that goes with a source leaves no trace under its name. So it matters whether it may have one. Another's put
+ * may give a plain one a source. A thread's own records are sourceless, as are those known to have gone otherwise.
+ */
+export type Kind = "sourceless" | "plain" | "derived";
 
 export interface Version extends t.Name {
   revision: number;
-  derived?: boolean;
+  kind: Kind;
 }
 
 /** With the epoch at which it was read or saved. */
 type Dated = Version & { epoch: number };
+
+const isDerived = ({ kind }: Version) => kind === "derived";
 
 const stale = (cause: string) =>
   new StaleEpochError(`${cause}; drop what the work holds, and begin again with a new handle`);
@@ -48,77 +56,101 @@ export class Held {
   read(epoch: number, records: Iterable<Version>): void {
     if (epoch < this.latest) this.#lateReplies++;
     this.latest = Math.max(this.latest, epoch);
-    for (const { namespace, key, revision, derived } of records) {
+    for (const { namespace, key, revision, kind } of records) {
       const name = nameOf({ namespace, key });
       const versions = this.#versions.get(name) ?? new Map<number, Dated>();
-      if (!versions.has(revision)) versions.set(revision, { namespace: [...namespace], key, revision, derived, epoch });
+      if (!versions.has(revision)) versions.set(revision, { namespace: [...namespace], key, revision, kind, epoch });
       this.#versions.set(name, versions);
       this.soundAt = Math.min(this.soundAt ?? epoch, epoch);
     }
   }
 
   saved(epoch: number, record: Version): void {
-    let { derived } = record;
-    if (epoch === this.soundAt) {
-      // So the earlier versions have nothing more to tell.
-      derived ||= [...(this.#versions.get(nameOf(record))?.values() ?? [])].some((each) => each.derived);
-      this.#versions.delete(nameOf(record));
+    let { kind } = record;
+    const earlier = this.#versions.get(nameOf(record));
+    if (earlier && epoch === this.soundAt) {
+      // So the new version can stand for the earlier ones, but not for the sources of one that the handle has erased.
+      for (const each of earlier.values()) {
+        if (isDerived(each) && each.revision === NO_REVISION) continue;
+        if (isDerived(each)) kind = "derived";
+        earlier.delete(each.revision);
+      }
     }
-    this.read(epoch, [{ ...record, derived }]);
+    this.read(epoch, [{ ...record, kind }]);
   }
 
-  /** Excuses an erase of the handle's own: of a key, or else of a namespace. */
+  hasPlain(name: t.Name): boolean {
+    return [...(this.#versions.get(nameOf(name))?.values() ?? [])].some(({ kind }) => kind === "plain");
+  }
+
+  /** Excuses an erase of the handle's own: of a key, or else of a namespace. The handle still holds the names. */
   erased(epoch: number, namespace: t.Namespace, key?: string): void {
     this.#ownErases.add(epoch);
     this.latest = Math.max(this.latest, epoch);
-    if (this.soundAt !== epoch - 1) return; // another's came before it, and may have been of the same records
-    this.soundAt = epoch;
+    // If another's came before it, that may have taken the same records.
+    if (this.soundAt === undefined || !this.#madeAll(this.soundAt, epoch)) return;
+    this.soundAt = Math.max(this.soundAt, epoch);
     const covered =
       key === undefined ? this.#all().filter((each) => isWithin(each.namespace, namespace)) : [{ namespace, key }];
-    for (const name of covered) this.#forget(name, epoch);
+    for (const name of covered) this.#keepOnlyName(name, epoch);
   }
 
   /** Makes it sound at the latest epoch, or throws StaleEpochError. */
   async catchUp(): Promise<void> {
-    if (this.soundAt === undefined || this.soundAt >= this.latest) return;
-    const [epoch, lateReplies] = [this.latest, this.#lateReplies];
+    const [soundAt, epoch, lateReplies] = [this.soundAt, this.latest, this.#lateReplies];
+    if (soundAt === undefined) return;
+    if (!this.#madeAll(soundAt, epoch)) await this.#checkAll(soundAt);
+    if (this.#lateReplies === lateReplies) this.soundAt = epoch;
+  }
+
+  #madeAll(after: number, upTo: number): boolean {
+    for (let epoch = after + 1; epoch <= upTo; epoch++) if (!this.#ownErases.has(epoch)) return false;
+    return true;
+  }
+
+  async #checkAll(soundAt: number): Promise<void> {
     const held = [...this.#versions.values()].map((versions) => [...versions.values()]);
     const stored = held.flat().filter(({ revision }) => revision !== NO_REVISION);
     const live = stored.length > 0 ? (await liveAmong(this.client, this.owner, stored)).revisions : new Set();
     for (const versions of held) {
       const gone = versions.filter(({ revision }) => !live.has(revision));
-      if (gone.length > 0) await this.#judge(gone[0]!, gone);
+      if (gone.length === 0) continue;
+      const name = { namespace: gone[0]!.namespace, key: gone[0]!.key };
+      const firstRead = gone.reduce((least, { epoch }) => Math.min(least, epoch), Infinity);
+      await this.#checkName(name, Math.max(soundAt, firstRead));
+      await this.#checkSources(name, gone);
     }
-    if (this.#lateReplies === lateReplies) this.soundAt = epoch;
   }
 
-  /** They may as well have been rewritten, or have expired. */
-  async #judge({ namespace, key }: t.Name, gone: Dated[]): Promise<void> {
-    if (gone.some(({ derived }) => derived))
-      throw stale("a derived memory that this handle holds has gone, perhaps with a source");
-    const since = gone.reduce((least, { epoch }) => Math.min(least, epoch), Infinity);
-    const request = { owner: this.owner, namespace, key, erasedWithinSeconds: this.#age.ms / 1000 + SLACK_SECONDS };
-    const erases: number[] = []; // the earliest first
-    for (;;) {
-      const last = await this.client.lastErase({ ...request, erasedBeforeEpoch: erases[0] });
-      if (last === null || last <= since) break;
-      erases.unshift(last);
-      // The first erase after a read is the one that took it. Only an erase of its own can excuse this one.
-      if (![...this.#ownErases].some((own) => since < own && own <= last)) break;
+  /** An erase of the handle's own excuses only itself, and not another's before or after it. */
+  async #checkName(name: t.Name, since: number): Promise<void> {
+    const request = { owner: this.owner, ...name, erasedWithinSeconds: this.#age.ms / 1000 + SLACK_SECONDS };
+    let last = await this.client.lastErase(request);
+    while (last !== null && last > since) {
+      if (!this.#ownErases.has(last)) throw stale("something that this handle has read or saved was erased since");
+      last = await this.client.lastErase({ ...request, erasedBeforeEpoch: last });
     }
-    const firsts = gone.flatMap(({ epoch }) => erases.find((each) => each > epoch) ?? []);
-    if (!firsts.every((each) => this.#ownErases.has(each)))
-      throw stale("something that this handle has read or saved was erased since");
-    for (const epoch of new Set(firsts)) this.#forget({ namespace, key }, epoch);
+  }
+
+  async #checkSources(name: t.Name, gone: Dated[]): Promise<void> {
+    if (gone.some(isDerived)) throw stale("a derived memory that this handle holds has gone, perhaps with a source");
+    const plain = gone.filter(({ kind }) => kind === "plain");
+    if (plain.length === 0) return;
+    const { memory } = await this.client.get({ owner: this.owner, ...name });
+    if (!plain.every(({ revision }) => isRewrite(memory, revision)))
+      throw stale("a memory that this handle holds has gone, perhaps with a source that it was given since");
   }
 
   #all(): Dated[] {
     return [...this.#versions.values()].flatMap((versions) => [...versions.values()]);
   }
 
-  #forget(name: t.Name, before: number): void {
+  #keepOnlyName(name: t.Name, before: number): void {
     const versions = this.#versions.get(nameOf(name));
-    for (const { revision, epoch } of versions?.values() ?? []) if (epoch < before) versions?.delete(revision);
-    if (versions?.size === 0) this.#versions.delete(nameOf(name));
+    const taken = [...(versions?.values() ?? [])].filter(({ epoch }) => epoch < before);
+    if (!versions || taken.length === 0) return;
+    for (const { revision } of taken) versions.delete(revision);
+    const kind = taken.some(isDerived) ? "derived" : "sourceless";
+    versions.set(NO_REVISION, { ...taken[0]!, revision: NO_REVISION, kind, epoch: before });
   }
 }

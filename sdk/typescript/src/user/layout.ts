@@ -33,6 +33,9 @@ export const latest = (namespace: t.Namespace, number: number): Wanted => ({
   counts: ({ key }) => key.length === DIGITS,
 });
 
+export const heads = (root: t.Namespace) =>
+  ({ namespace: [...root, "messages"], order: "key", start: HEAD, end: `${HEAD} ` }) as const;
+
 /** Gives the keys and values: the message's own, and then any pieces. */
 export function recordsOf(message: unknown, position: number): { key: string; value: Value }[] {
   const key = String(position).padStart(DIGITS, "0");

@@ -3,7 +3,7 @@
 import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS } from "../clock.js";
 import { UnavailableError } from "../errors.js";
-import { liveAmong } from "../guard/evidence.js";
+import { isRewrite, liveAmong } from "../guard/evidence.js";
 import type * as t from "../types.js";
 
 /** Of a page's records, and of a batch's operations. */
@@ -51,9 +51,7 @@ async function livesOn(client: Lethe, owner: string, found: t.Found, listed: t.M
   if (changed.length > 0) {
     const operations = changed.map(({ namespace, key }) => ({ get: { namespace, key } }));
     const now = await client.batch({ owner, operations }, { validForMs: MAX_VALIDITY_MS });
-    const hasGone = ({ memory }: t.Found, i: number) =>
-      !memory || (memory.firstRevision ?? memory.revision) > changed[i]!.revision;
-    if (now.some(hasGone)) return false;
+    if (!now.every(({ memory }, i) => isRewrite(memory, changed[i]!.revision))) return false;
   }
   return !live.validity.lapsed;
 }

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Stopwatch } from "../clock.js";
 import { ConflictError, InvalidRequestError, RevisionMismatchError, TooLargeError } from "../errors.js";
 import type * as t from "../types.js";
-import { NO_REVISION } from "./held.js";
+import { NO_REVISION, type Version } from "./held.js";
 import * as layout from "./layout.js";
 import { HEAD, type Message } from "./layout.js";
 import { MOST, readWhole } from "./reading.js";
@@ -84,8 +84,13 @@ export class Thread<M = unknown> {
     const revision = stored?.revision ?? NO_REVISION;
     this.#head = { revision, next: Math.max(stored?.value.next ?? 0, layout.positionAfter(records)) };
     // A piece is derived only from its message, which is held too.
-    const held = records.map(({ key, revision }) => ({ namespace, key, revision }));
-    this.#work.hold(found, [...held, { ...name, revision }]);
+    const held = [...records, { key: HEAD, revision }].map(({ key, revision }): Version => ({
+      namespace,
+      key,
+      revision,
+      kind: "sourceless",
+    }));
+    this.#work.hold(found, held);
     return { head: this.#head, messages };
   }
 
@@ -107,7 +112,7 @@ export class Thread<M = unknown> {
     const count = operations.length + more.length + unheld.length;
     if (count > MOST)
       throw new TooLargeError(`the append takes ${count} records, and may take ${MOST}; append fewer at a time`);
-    const [written] = await this.#work.batch([...operations, ...more], unheld);
+    const [written] = await this.#work.batch([...operations, ...more], unheld, "sourceless");
     this.#head = { revision: (written as t.Written).revision, next };
   }
 

@@ -1,7 +1,7 @@
 import type { Lethe } from "../client.js";
 import { InvalidRequestError } from "../errors.js";
 import type * as t from "../types.js";
-import { HEAD, listingOf, ROOT } from "./layout.js";
+import { HEAD, heads, listingOf, ROOT } from "./layout.js";
 import { readWhole } from "./reading.js";
 import { checkNumber, Thread } from "./thread.js";
 import { isRead, type UserOperation, type UserOptions, type UserPut, Work } from "./work.js";
@@ -84,9 +84,21 @@ export class User {
 
   /** Yields each thread with its messages. */
   async *export<M = unknown>(options: Under = {}): AsyncGenerator<ThreadInfo & { messages: M[] }, void> {
-    for (const info of await this.threads({ ...options, limit: Infinity })) {
+    for (const info of await this.#allThreads(rootOf(options))) {
       const messages = await this.thread<M>(info.id, options).messages();
       if (messages.length > 0) yield { ...info, messages };
     }
+  }
+
+  /** Goes by the heads, since a touch can make a thread outlive its place in the list. */
+  #allThreads(root: t.Namespace): Promise<ThreadInfo[]> {
+    const list = heads(root);
+    const name = { namespace: list.namespace, key: HEAD };
+    return readWhole(this.#work.client, this.owner, name, { list, number: Infinity }, (_, records) =>
+      records
+        .filter(({ namespace, key }) => key === HEAD && namespace.length === list.namespace.length + 1)
+        .sort((a, b) => b.revision - a.revision)
+        .map(({ namespace, updatedAt }) => ({ id: namespace.at(-1)!, updatedAt })),
+    );
   }
 }

@@ -7,7 +7,7 @@ import { isWithin } from "../guard/evidence.js";
 import { Guard, memoriesOf, Run, Start } from "../guard/notes.js";
 import { Sender } from "../guard/sender.js";
 import type * as t from "../types.js";
-import { Held, type Version } from "./held.js";
+import { Held, type Kind, type Version } from "./held.js";
 
 const PATIENCE_MS = 10_000;
 
@@ -47,6 +47,10 @@ class Lineage extends Guard {
 
 export const isRead = (op: UserOperation) => "get" in op || "list" in op || "search" in op;
 
+function versionOf({ namespace, key, revision, derived }: t.Memory): Version {
+  return { namespace, key, revision, kind: derived ? "derived" : "plain" };
+}
+
 /** One piece of work for one owner. Its guard begins now. */
 export class Work {
   readonly #guard = new Lineage(new Run(new Start()));
@@ -79,9 +83,13 @@ export class Work {
   }
 
   /** The unheld puts come last. They go with records that are held, so their own going does not count. */
-  async batch(operations: readonly UserOperation[], unheld: readonly UserOperation[] = []): Promise<unknown[]> {
+  async batch(
+    operations: readonly UserOperation[],
+    unheld: readonly UserOperation[] = [],
+    kind: Kind = "plain",
+  ): Promise<unknown[]> {
     const results = await this.#send([...operations, ...unheld].map((op) => this.#withLifetime(op)));
-    this.#note(operations, results);
+    this.#note(operations, results, kind);
     const failure = results.find((result) => result instanceof LetheError);
     if (!failure) return results;
     const error = new OutcomeUnknownError(`the batch's writes were applied, but a read failed: ${failure.message}`);
@@ -108,7 +116,11 @@ export class Work {
 
   async #send(operations: t.Operation[]): Promise<unknown[]> {
     const first = operations.find((op) => "put" in op);
-    if (!first) return this.#sender.send(operations);
+    if (!first) {
+      const erase = operations.find((op) => "erase" in op && this.#held.hasPlain(op.erase));
+      if (erase && "erase" in erase) await this.#catchUpBefore(erase.erase);
+      return this.#sender.send(operations);
+    }
     for (const waited = new Stopwatch(); waited.ms < PATIENCE_MS;) {
       await this.#held.catchUp();
       const epoch = this.#held.soundAt;
@@ -125,20 +137,31 @@ export class Work {
     throw new ConflictError("others kept erasing the owner's memories, and this call changed nothing; try again");
   }
 
+  /** After its erase, nothing shows whether a memory had already gone with a source. A stale handle still erases. */
+  async #catchUpBefore(erased: t.Name): Promise<void> {
+    try {
+      await this.#look(erased);
+      await this.#held.catchUp();
+    } catch (error) {
+      if (!(error instanceof LetheError)) throw error;
+    }
+  }
+
   async #look({ namespace, key }: t.Name): Promise<void> {
     this.hold(await this.client.get({ owner: this.owner, namespace, key }), []);
   }
 
   /** A batch's reads see the state before its writes. */
-  #note(operations: readonly UserOperation[], results: unknown[]): void {
+  #note(operations: readonly UserOperation[], results: unknown[], kind: Kind): void {
     operations.forEach((op, i) => {
       const reply = results[i] as t.Found | t.Page | Error;
-      if (isRead(op) && !(reply instanceof Error)) this.#held.read(reply.epoch, memoriesOf(reply));
+      if (isRead(op) && !(reply instanceof Error)) this.#held.read(reply.epoch, memoriesOf(reply).map(versionOf));
     });
     operations.forEach((op, i) => {
       const { epoch, revision } = results[i] as t.Written;
       if ("erase" in op) this.#held.erased(epoch, op.erase.namespace, op.erase.key);
-      if ("put" in op) this.#held.saved(epoch, { ...op.put, revision, derived: !!op.put.derivedFrom?.length });
+      if ("put" in op)
+        this.#held.saved(epoch, { ...op.put, revision, kind: op.put.derivedFrom?.length ? "derived" : kind });
     });
   }
 }

@@ -7,6 +7,7 @@ from .. import _decoding
 from .._clock import MAX_VALIDITY, Validity
 from .._json import Json, parse
 from .._operations import Namespace
+from .._results import Memory
 from .._session import Options, Plan, Session
 from .notes import Labels, Name, as_json
 
@@ -21,6 +22,11 @@ def around(namespaces: Collection[Labels]) -> Labels:
     """Gives the narrowest namespace that holds them all."""
     first, last = min(namespaces), max(namespaces)
     return next(first[:n] for n in range(len(first), -1, -1) if first[:n] == last[:n])
+
+
+def is_rewrite(now: Memory | None, revision: int) -> bool:
+    """Tells whether a record has lived on without a break since it had that revision."""
+    return now is not None and (now.first_revision or now.revision) <= revision
 
 
 def live_revisions(session: Session, owner: str, namespace: Namespace, oldest: int) -> Plan[Live]:

@@ -6,23 +6,33 @@ names the last epoch at which all that it holds was unerased. Only if the owner 
 
 import threading
 from collections.abc import Iterable
+from enum import Enum, auto
 from typing import NamedTuple
 
+from .. import _calls
 from .._clock import elapsed
 from .._errors import StaleEpochError
-from .._guard.evidence import around, last_erase, live_revisions
+from .._guard.evidence import around, is_rewrite, last_erase, live_revisions
 from .._guard.notes import Labels, Name
 from .._session import Plan, Session
 
 _SLACK = 900.0  # seconds; more than a call may take, and clocks may differ
 
 NO_REVISION = 0
-"""Stands for a name that had no record. Its erase counts all the same."""
+"""Stands for a name that had no record, or whose record the handle has erased. Its erase counts all the same."""
+
+
+class Kind(Enum):
+    """A record that goes with a source leaves no trace under its name. So it matters whether it may have one."""
+
+    SOURCELESS = auto()  # a thread's own record, or one that is known to have gone otherwise
+    PLAIN = auto()  # another's put may give it a source
+    DERIVED = auto()
 
 
 class _Version(NamedTuple):
     epoch: int  # at which it was read or saved
-    derived: bool
+    kind: Kind
 
 
 class Held:
@@ -37,53 +47,68 @@ class Held:
         self._late_replies = 0
         self._lock = threading.Lock()
 
-    def read(self, epoch: int, records: Iterable[tuple[Name, int, bool]]) -> None:
-        """Takes each record's name, its revision, and whether it is derived."""
-        forms = _Version(epoch, False), _Version(epoch, True)
+    def read(self, epoch: int, records: Iterable[tuple[Name, int, Kind]]) -> None:
+        """Takes each record's name, revision and kind."""
         with self._lock:
             self._late_replies += epoch < self.latest
             self.latest = max(self.latest, epoch)
-            for name, revision, derived in records:
-                self._versions.setdefault(name, {}).setdefault(revision, forms[derived])
+            for name, revision, kind in records:
+                self._versions.setdefault(name, {}).setdefault(revision, _Version(epoch, kind))
                 if self.sound_at is None or epoch < self.sound_at:
                     self.sound_at = epoch
 
-    def saved(self, epoch: int, name: Name, revision: int, derived: bool) -> None:
+    def saved(self, epoch: int, name: Name, revision: int, kind: Kind) -> None:
         with self._lock:
-            if epoch == self.sound_at:  # so the earlier versions have nothing more to tell
+            if epoch == self.sound_at:  # so the new version can stand for the earlier ones
                 earlier = self._versions.pop(name, {})
-                derived = derived or any(each.derived for each in earlier.values())
-        self.read(epoch, [(name, revision, derived)])
+                erased = earlier.pop(NO_REVISION, None)
+                if erased and erased.kind is Kind.DERIVED:  # but it lacks that one's sources
+                    self._versions[name] = {NO_REVISION: erased}
+                if _any_derived(earlier.values()):
+                    kind = Kind.DERIVED
+        self.read(epoch, [(name, revision, kind)])
+
+    def has_plain(self, name: Name) -> bool:
+        with self._lock:
+            return any(each.kind is Kind.PLAIN for each in self._versions.get(name, {}).values())
 
     def erased(self, epoch: int, namespace: Labels, key: str | None = None) -> None:
-        """Excuses an erase of the handle's own: of a key, or else of a namespace."""
+        """Excuses an erase of the handle's own: of a key, or else of a namespace. The handle still holds the names."""
         with self._lock:
             self._own_erases.add(epoch)
             self.latest = max(self.latest, epoch)
-            if self.sound_at != epoch - 1:
-                return  # another's came before it, and may have been of the same records
-            self.sound_at = epoch
+            if self.sound_at is None or not self._made_all(self.sound_at, epoch):
+                return  # another's came before it, and may have taken the same records
+            self.sound_at = max(self.sound_at, epoch)
             if key is None:
                 covered = [name for name in self._versions if name[0][: len(namespace)] == namespace]
             else:
                 covered = [(namespace, key)]
             for name in covered:
-                self._forget(name, before=epoch)
+                self._keep_only_name(name, before=epoch)
 
     def catch_up(self) -> Plan[None]:
         """Makes it sound at the latest epoch, or raises StaleEpochError."""
         with self._lock:
-            if self.sound_at is None or self.sound_at >= self.latest:
+            sound_at, epoch, late_replies = self.sound_at, self.latest, self._late_replies
+            if sound_at is None:
                 return
-            epoch, late_replies = self.latest, self._late_replies
+            if self._made_all(sound_at, epoch):
+                self.sound_at = epoch
+                return
             held = {name: dict(versions) for name, versions in self._versions.items()}
         live = yield from self._live(held)
         for name, versions in held.items():
-            if gone := [version for revision, version in versions.items() if revision not in live]:
-                yield from self._judge(name, gone)
+            if gone := {revision: version for revision, version in versions.items() if revision not in live}:
+                since = max(sound_at, min(version.epoch for version in gone.values()))
+                yield from self._check_name(name, since)
+                yield from self._check_sources(name, gone)
         with self._lock:
             if self._late_replies == late_replies:
                 self.sound_at = epoch
+
+    def _made_all(self, after: int, up_to: int) -> bool:
+        return all(epoch in self._own_erases for epoch in range(after + 1, up_to + 1))
 
     def _live(self, held: dict[Name, dict[int, _Version]]) -> Plan[set[int]]:
         revisions = [revision for versions in held.values() for revision in versions if revision != NO_REVISION]
@@ -92,31 +117,31 @@ class Held:
         scope = around({namespace for namespace, _ in held})
         return (yield from live_revisions(self._session, self._owner, scope, min(revisions))).revisions
 
-    def _judge(self, name: Name, gone: list[_Version]) -> Plan[None]:
-        """They may as well have been rewritten, or have expired."""
-        if any(version.derived for version in gone):
-            raise _stale("a derived memory that this handle holds has gone, perhaps with a source")
-        since, within = min(version.epoch for version in gone), elapsed() - self._began + _SLACK
-        erases: list[int] = []  # the latest first
-        while True:
-            last = yield from last_erase(self._session, self._owner, name, within, erases[-1] if erases else None)
-            if last is None or last.epoch <= since:
-                break
-            erases.append(last.epoch)
-            # The first erase after a read is the one that took it. Only an erase of its own can excuse this one.
-            if not any(since < own <= last.epoch for own in self._own_erases):
-                break
-        firsts = {min((each for each in erases if each > version.epoch), default=0) for version in gone} - {0}
-        if not firsts <= self._own_erases:
-            raise _stale("something that this handle has read or saved was erased since")
-        if firsts:
-            with self._lock:
-                self._forget(name, before=max(firsts))
+    def _check_name(self, name: Name, since: int) -> Plan[None]:
+        """An erase of the handle's own excuses only itself, and not another's before or after it."""
+        within, before = elapsed() - self._began + _SLACK, None
+        while (last := (yield from last_erase(self._session, self._owner, name, within, before))) and last.epoch > since:
+            if last.epoch not in self._own_erases:
+                raise _stale("something that this handle has read or saved was erased since")
+            before = last.epoch
 
-    def _forget(self, name: Name, before: int) -> None:
-        versions = self._versions.pop(name, {})
-        if later := {revision: version for revision, version in versions.items() if version.epoch >= before}:
-            self._versions[name] = later
+    def _check_sources(self, name: Name, gone: dict[int, _Version]) -> Plan[None]:
+        if _any_derived(gone.values()):
+            raise _stale("a derived memory that this handle holds has gone, perhaps with a source")
+        if plain := [revision for revision, version in gone.items() if version.kind is Kind.PLAIN]:
+            now = yield from _calls.get(self._session, self._owner, *name)
+            if not is_rewrite(now.memory, min(plain)):
+                raise _stale("a memory that this handle holds has gone, perhaps with a source that it was given since")
+
+    def _keep_only_name(self, name: Name, before: int) -> None:
+        versions = self._versions.get(name, {})
+        if taken := [versions.pop(revision) for revision, each in [*versions.items()] if each.epoch < before]:
+            kind = Kind.DERIVED if _any_derived(taken) else Kind.SOURCELESS
+            versions[NO_REVISION] = _Version(before, kind)
+
+
+def _any_derived(versions: Iterable[_Version]) -> bool:
+    return any(version.kind is Kind.DERIVED for version in versions)
 
 
 def _stale(cause: str) -> StaleEpochError:

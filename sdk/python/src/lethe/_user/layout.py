@@ -33,6 +33,10 @@ def listing_of(root: Labels) -> Labels:
     return *root, "latest"
 
 
+def heads(root: Labels) -> List:
+    return List((*root, "messages"), order="key", start=HEAD, end=HEAD + " ")
+
+
 def key_of(position: int) -> str:
     return f"{position:0{_DIGITS}}"
 

@@ -15,7 +15,7 @@ from .._operations import Check, EraseKey, Get, List, Operation, Put
 from .._results import Erased, Memory
 from .._session import Plan
 from . import layout
-from .held import NO_REVISION
+from .held import NO_REVISION, Kind
 from .layout import HEAD, Message
 from .reading import ALL, MOST, Snapshot, Wanted, read_whole
 from .work import Work
@@ -57,6 +57,18 @@ def threads_of(work: Work, root: Labels, limit: int | None, offset: int = 0) -> 
         return [ThreadInfo(*each) for each in times.items()][_number(offset) : number]
 
     return read_whole(work.client, work.owner, Get(listing, HEAD), [Wanted(List(listing), max(number, 1))], build)
+
+
+def all_threads(work: Work, root: Labels) -> Plan[list[ThreadInfo]]:
+    """Goes by the heads, since a touch can make a thread outlive its place in the list."""
+    heads = layout.heads(root)
+
+    def build(snapshot: Snapshot) -> list[ThreadInfo]:
+        records = [each for each in snapshot.lists[0] if each.key == HEAD and each.namespace[:-1] == heads.namespace]
+        records.sort(key=lambda each: each.revision, reverse=True)
+        return [ThreadInfo(each.namespace[-1], each.updated_at) for each in records]
+
+    return read_whole(work.client, work.owner, Get(heads.namespace, HEAD), [Wanted(heads)], build)
 
 
 class Log:
@@ -127,10 +139,10 @@ class Log:
             (key, value), *pieces = layout.records_of(message, position).items()
             ops.append(self.put(self.namespace, key, value, if_revision=0))
             unheld += (self.put(self.namespace, *piece, derived_from=[(self.namespace, key)]) for piece in pieces)
-        unheld.append(Put(self._listing, self.id, {}, index=False, derived_from=[(self.namespace, HEAD)]))
+        unheld.append(self.listed())
         if (count := len(ops) + len(more) + len(unheld)) > MOST:
             raise TooLargeError(f"the append takes {count} records, and may take {MOST}; append fewer at a time")
-        written, *_ = yield from self.work.batch([*ops, *more], unheld=unheld)
+        written, *_ = yield from self.work.batch([*ops, *more], unheld=unheld, kind=Kind.SOURCELESS)
         self.head = Head(written.revision, end)
         return [layout.key_of(position) for position in range(first, end)]
 
@@ -138,12 +150,17 @@ class Log:
         """Of a record that shares the thread's lifetime."""
         return Put(namespace, key, value, expires_with=self.namespace, index=False, **options)
 
+    def listed(self) -> Put:
+        """Belongs with each write that starts the thread's lifetime over."""
+        return Put(self._listing, self.id, {}, index=False, derived_from=[(self.namespace, HEAD)])
+
     def _saw(self, snapshot: Snapshot, records: list[Memory]) -> None:
         head, end = snapshot.found.memory, layout.position_after(records)
         self.head = Head(head.revision, max(head.value["next"], end)) if head else Head(0, end)
         # A piece is derived only from its message, which is held too.
-        held = [((each.namespace, each.key), each.revision, False) for part in snapshot.lists for each in part]
-        self.work.hold(snapshot.found, [*held, ((self.namespace, HEAD), head.revision if head else NO_REVISION, False)])
+        kind = Kind.SOURCELESS
+        held = [((each.namespace, each.key), each.revision, kind) for part in snapshot.lists for each in part]
+        self.work.hold(snapshot.found, [*held, ((self.namespace, HEAD), head.revision if head else NO_REVISION, kind)])
 
 
 def _number(limit: int | None) -> int:

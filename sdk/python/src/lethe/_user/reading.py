@@ -8,7 +8,7 @@ from typing import NamedTuple, TypeVar
 from .. import _calls
 from .._clock import MAX_VALIDITY
 from .._errors import UnavailableError
-from .._guard.evidence import around, live_revisions
+from .._guard.evidence import around, is_rewrite, live_revisions
 from .._guard.notes import name_of
 from .._operations import Get, List
 from .._results import Found, Memory
@@ -71,6 +71,6 @@ def _lives_on(session: Session, owner: str, snapshot: Snapshot) -> Plan[bool]:
         gets = [Get(*name_of(record)) for record in changed]
         now: list[Found] = yield from _calls.batch(session, owner, gets, valid_for=MAX_VALIDITY)
         for record, again in zip(changed, now, strict=True):
-            if not again.memory or (again.memory.first_revision or again.memory.revision) > record.revision:
+            if not is_rewrite(again.memory, record.revision):
                 return False
     return not live.validity.lapsed

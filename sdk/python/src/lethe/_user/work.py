@@ -3,6 +3,7 @@
 import asyncio
 import threading
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -16,7 +17,7 @@ from .._guard.sender import Sender
 from .._operations import EraseKey, Get, Operation, Put
 from .._results import Erased, Found, Memory, Namespaces, Page, Written
 from .._session import Plan
-from .held import Held
+from .held import Held, Kind
 
 if TYPE_CHECKING:
     from .._client import Runner
@@ -84,7 +85,7 @@ class Work:
         async with self._async_turns.setdefault(asyncio.get_running_loop(), asyncio.Lock()):
             return await self.client._arun(plan)
 
-    def hold(self, reply: Found | Page, records: Iterable[tuple[Name, int, bool]]) -> None:
+    def hold(self, reply: Found | Page, records: Iterable[tuple[Name, int, Kind]]) -> None:
         """Notes a read that did not go through `batch`."""
         self._guard.read(self.owner, reply, ())
         self._held.read(reply.epoch, records)
@@ -93,11 +94,13 @@ class Work:
         self._guard.read(self.owner, reply, memories)
         self._held.read(reply.epoch, _versions(memories))
 
-    def batch(self, operations: Iterable[Operation], *, unheld: Sequence[Put] = ()) -> Plan[list[Any]]:
+    def batch(
+        self, operations: Iterable[Operation], *, unheld: Sequence[Put] = (), kind: Kind = Kind.PLAIN
+    ) -> Plan[list[Any]]:
         """The unheld puts come last. They go with records that are held, so their own going does not count."""
         ops = list(operations)
         results = yield from self._send([self._with_lifetime(op) for op in (*ops, *unheld)])
-        self._note(ops, results[: len(ops)])
+        self._note(ops, results[: len(ops)], kind)
         if failure := next((result for result in results if isinstance(result, LetheError)), None):
             error = OutcomeUnknownError(f"the batch's writes were applied, but a read failed: {failure}")
             error.results = results
@@ -122,6 +125,7 @@ class Work:
     def _send(self, ops: list[Operation]) -> Plan[list[Any]]:
         at, put = next(((at, op) for at, op in enumerate(ops) if isinstance(op, Put)), (0, None))
         if put is None:
+            yield from self._catch_up_before_erases(ops)
             return (yield from self._sender.send(ops))
         deadline = elapsed() + _PATIENCE
         while elapsed() < deadline:
@@ -137,10 +141,18 @@ class Work:
                     raise
         raise ConflictError("others kept erasing the owner's memories, and this call changed nothing; try again")
 
+    def _catch_up_before_erases(self, ops: list[Operation]) -> Plan[None]:
+        """Afterwards nothing shows whether such a memory had already gone with a source. A stale handle still erases."""
+        names = (name_of(op) for op in ops if isinstance(op, EraseKey))
+        if name := next(filter(self._held.has_plain, names), None):
+            with suppress(LetheError):
+                yield from self._look(name)
+                yield from self._held.catch_up()
+
     def _look(self, name: Name) -> Plan[None]:
         self.hold((yield from _calls.single(self.client, self.owner, Get(*name))), ())
 
-    def _note(self, ops: list[Operation], results: list[Any]) -> None:
+    def _note(self, ops: list[Operation], results: list[Any], kind: Kind) -> None:
         """A batch's reads see the state before its writes."""
         for result in results:
             if isinstance(result, Found | Page):
@@ -150,8 +162,8 @@ class Work:
             if isinstance(op, EraseKey) and isinstance(result, Erased):
                 self._held.erased(result.epoch, *name_of(op))
             elif isinstance(op, Put) and isinstance(result, Written):
-                self._held.saved(result.epoch, name_of(op), result.revision, bool(op.derived_from))
+                self._held.saved(result.epoch, name_of(op), result.revision, Kind.DERIVED if op.derived_from else kind)
 
 
-def _versions(memories: Sequence[Memory]) -> list[tuple[Name, int, bool]]:
-    return [(name_of(each), each.revision, each.derived) for each in memories]
+def _versions(memories: Sequence[Memory]) -> list[tuple[Name, int, Kind]]:
+    return [(name_of(each), each.revision, Kind.DERIVED if each.derived else Kind.PLAIN) for each in memories]
