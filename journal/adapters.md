@@ -25,10 +25,25 @@ They were run from outside the project, with the adapter in the fixture's place.
 | Suite | Passed | The others |
 |---|---|---|
 | ADK's contract for sessions, at `22d9bd699`, alone and behind `BufferedSessionService` | 109 of 114, and 4 more are marked to fail | Two list all users, which is refused: one user's page would lapse while the next is read. Two fail with ADK's own services too. One is marked to fail behind any buffer. |
-| ADK's tests of its memory in a dictionary, which are no contract | 105 of 126 | Ten read its private fields. Five are of its own tokens and ties. One wants the first of two events with one id and no session. Five rewind sessions that were built by hand, in orders that a stored session may not have; I did not trace those. |
+| ADK's tests of its memory in a dictionary, which are no contract | 105 of 126 | Ten read its private fields. Five are of its own tokens and ties. One wants the first of two events with one id and no session. Five give a session's events in an order that it cannot have stored them in; see below. |
 | The OpenAI Agents SDK's tests of `SQLiteSession` | 53 of 81 | 26 reach into SQLite. One wants its error after `close`, and one its error for an item that is no JSON. |
 
 I ran no tests of mem0, Pydantic AI or Anthropic's package.
+
+### The five rewinds
+
+The dictionary orders events as they are handed to it. Our memory orders them as the session has stored them, which is also what ADK's prompts go by.
+Three cases hand over a later snapshot in which an event has moved. In two, a rewind arrives before the events that it takes back, so the fixture stored it first. Stored in their true order, those stay out, and a test pins that.
+
+## What a review found
+
+| Fault | Fix |
+|---|---|
+| ADK's record of taken events had the memory's lifetime. Once it had expired, a living session brought back each erased memory. | It lies in the session's thread. |
+| An event that the session did not have yet, as behind a buffer, was not in that record. Its erased memory came back, and a rewind missed it. | The record has such events by their ids. |
+| A message that only repeated a mem0 memory was derived from none. It outlived that memory's delete, and was in the next prompt. | Messages are also derived from the memories that the model was shown. |
+| mem0's `delete_all` with a `run_id` of `""` or `0` erased all of the user's memories. With `5` or `" a "` it erased none. | It reads its ids by mem0's own function. |
+| A search failed if its query was a message of over 64 KiB. | The adapters cut the query. |
 
 ## The speed
 

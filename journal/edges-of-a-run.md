@@ -31,6 +31,7 @@ It now runs a shallow copy of the graph, whose cache is a view of the real one.
 | The same, and an entry is a miss once an owner's epoch or era has moved | Chosen. The node runs again, and nothing is refused. A hit costs one read for each owner. |
 
 The reads are in the entry, so processes may share a cache. Its key has a suffix, so an entry without reads from an older package is never hit.
+A review found that an entry knew nothing of its run's conversations. With a `key_func` that leaves the messages out, a hit brought a deleted conversation back. It now has those too, and each owner that its run had met.
 An entry has all the reads of its run, not only its node's. That costs misses, and never a refusal, unless an erase comes during the run that hits.
 
 ## Greenlets

@@ -21,7 +21,16 @@ The handle notes each record that it reads or saves, and the last epoch at which
 After an erase, one list of revisions shows which records are as they were. For each of the others it asks for the last erase of that name, which tells an erase from a rewrite or an expiry. Both questions existed, so it works at store floor 6 too.
 An erase of a source leaves no such trace, so a derived record that has gone counts as erased. The run's guard still does the rest: the owner's erase since the start, and the sources of a changed copy.
 
-I first refused if any erase of a name was another's. A random test of three handles found a needless refusal: the handle had erased the record itself, and another erased the same name later. Only the first erase after a read counts.
+I first refused if any erase of a name was another's. A random test of three handles found a needless refusal: the handle had erased the record itself, and another erased the same name later. So only the first erase after a read counted.
+
+That was wrong, as a review showed. A compaction reads a thread, clears it and appends a summary. If the user cleared the thread just before the append, the summary brought it back. A merge of facts did the same.
+Now an own erase excuses only itself, as in a run, and the handle keeps the names that it has erased.
+
+The review also gave a plain memory a source after the read, and erased that source. The handle took the memory's going for an expiry. Now a memory that has gone counts as erased, unless it was only rewritten.
+Before its own erase of such a memory the handle catches up, since nothing would tell afterwards. A thread's records are exempt, since nobody gives them sources.
+Comparing the memory's deadline with the client's clock would spare an expiry, but rests on two clocks, and on nobody having changed the deadline.
+
+The check asks once for each name that has gone. After 18,000 held messages had expired and another's erase came, the next append took 8.5 s on two busy cores.
 
 ## The list of threads
 

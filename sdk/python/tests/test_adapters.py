@@ -181,6 +181,75 @@ async def test_adks_memory_drops_what_a_rewind_takes_back(lethe, other, owner):
 
 
 @on_a_loop
+async def test_an_erased_memory_stays_gone_while_its_session_lives(lethe, other, owner):
+    from lethe.adk import LetheMemoryService
+
+    adk = Adk(lethe, owner)
+    adk.memory = LetheMemoryService(adk.sessions, ttl=1)
+    event = await adk.say(trip := await adk.create(), SECRET)
+    await adk.memory.add_session_to_memory(trip)
+    await adk.memory.delete_memory(**adk.user, memory_id=event.id)
+    await asyncio.sleep(1.1)
+    await adk.memory.add_session_to_memory(await adk.get())
+    assert await adk.recall(SECRET) == []
+
+
+@on_a_loop
+async def test_an_expired_session_hides_no_event_of_a_later_one_from_the_memory(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    adk, brief = Adk(lethe, owner), Adk(lethe, owner, ttl=1.5)
+    await brief.say(expired := await brief.create(), "I fly to Porto")
+    await asyncio.sleep(1.7)
+    await adk.say(trip := await adk.create(), "I fly to Faro")
+    with pytest.raises(StaleSessionError):
+        await brief.memory.add_session_to_memory(expired)
+    await adk.memory.add_session_to_memory(trip)
+    assert await adk.recall("fly") == ["I fly to Faro"]
+
+
+@on_a_loop
+async def test_a_users_whole_message_may_be_a_query_of_adks_memory(lethe, other, owner):
+    adk = Adk(lethe, owner)
+    await adk.say(trip := await adk.create(), "I fly to Porto")
+    await adk.memory.add_session_to_memory(trip)
+    assert await adk.recall("fly " + "😀" * 70_000) == ["I fly to Porto"]
+
+
+@on_a_loop
+async def test_adks_memory_keeps_track_of_events_that_their_session_lacks(lethe, other, owner):
+    from google.adk.events import Event
+    from google.genai import types
+
+    adk = Adk(lethe, owner)
+    await adk.say(trip := await adk.create(), "Hello", "1")
+    await adk.say(trip, "Hello again", "2")
+    buffered, kept, made_up = events = [
+        Event(author="user", invocation_id=turn, content=types.UserContent(f"I fly to {place}"))
+        for turn, place in (("1", "Porto"), ("1", "Faro"), ("2", "Braga"))
+    ]
+    await adk.memory.add_events_to_memory(**adk.user, session_id="trip", events=events)
+    await adk.memory.delete_memory(**adk.user, memory_id=buffered.id)
+    await adk.say(trip, None, "3", rewind_before_invocation_id="2")
+    await adk.sessions.append_event(trip, buffered)
+    await adk.memory.add_session_to_memory(trip)
+    await adk.memory.add_events_to_memory(**adk.user, session_id="trip", events=[kept, made_up])
+    assert await adk.recall("fly") == ["I fly to Faro"]
+
+
+@on_a_loop
+async def test_a_snapshot_adds_no_event_of_a_rewind_that_the_memory_heard_of_first(lethe, other, owner):
+    adk = Adk(lethe, owner)
+    await adk.say(trip := await adk.create(), "I fly to Porto", "1")
+    await adk.say(trip, "I fly to Faro", "2")
+    snapshot = copy.deepcopy(trip)
+    rewind = await adk.say(trip, None, "3", rewind_before_invocation_id="2")
+    await adk.memory.add_events_to_memory(**adk.user, session_id="trip", events=[rewind])
+    await adk.memory.add_session_to_memory(snapshot)
+    assert await adk.recall("fly") == ["I fly to Porto"]
+
+
+@on_a_loop
 async def test_no_late_call_of_adks_memory_undoes_a_clearing(lethe, other, owner):
     from google.adk.errors import StaleSessionError
     from google.adk.errors.session_not_found_error import SessionNotFoundError
@@ -327,6 +396,38 @@ def test_mem0s_delete_takes_a_memorys_history_messages_and_entities(mem0, other,
     memory.add("Hello", user_id="ana")
     assert "I like tea" in memory.llm.prompt
     assert SECRET not in memory.llm.prompt + stored(other, owner)
+
+
+def test_mem0s_delete_takes_the_messages_that_repeated_a_memory(mem0, other, owner):
+    [added] = mem0(f"Has {SECRET}").add(f"I have {SECRET}", user_id="ana")["results"]
+    assert not mem0().add(f"As I said, I have {SECRET}", user_id="ana")["results"]
+    mem0().delete(added["id"])
+    assert SECRET not in stored(other, owner)
+
+
+def test_a_users_whole_message_may_be_a_query_of_mem0(mem0):
+    mem0().add("likes tea", user_id="ana", infer=False)
+    assert texts(mem0().search("likes tea " * 7000, filters={"user_id": "ana"})) == ["likes tea"]
+
+
+def test_mem0s_add_is_refused_if_a_memory_that_its_model_was_shown_is_erased(mem0, other, owner):
+    [added] = mem0(f"Has {SECRET}").add(f"I have {SECRET}", user_id="ana")["results"]
+    memory = mem0(f"Still has {SECRET}")
+    answer = memory.llm.generate_response
+    memory.llm.generate_response = lambda **given: mem0().delete(added["id"]) and answer(**given)
+    with pytest.raises(StaleEpochError):
+        memory.add("And still", user_id="ana")
+    assert SECRET not in stored(other, owner)
+
+
+def test_mem0s_delete_all_reads_its_ids_as_add_does(mem0):
+    for run_id in "kept", " a ", 5, 0:
+        mem0().add(f"Run {run_id}", user_id="ana", run_id=run_id, infer=False)
+    for run_id in " a ", 5, 0:
+        mem0().delete_all(user_id="ana", run_id=run_id)
+    with pytest.raises(ValueError, match="run_id"):
+        mem0().delete_all(user_id="ana", run_id="")
+    assert texts(mem0().get_all(filters={"user_id": "ana"})) == ["Run kept"]
 
 
 def test_mem0_lists_and_deletes_many_at_once(mem0, other, owner):

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from typing import TypedDict
 
 import gevent
 import gevent.event
@@ -12,6 +13,7 @@ from langgraph.cache.memory import InMemoryCache
 from langgraph.func import entrypoint, task
 from langgraph.graph import START, StateGraph
 from langgraph.types import CachePolicy
+from test_saver import on
 
 from lethe import OwnerClosedError, StaleEpochError
 from lethe.langgraph import LetheStore
@@ -96,6 +98,37 @@ def test_a_cached_task_brings_no_erased_item_back(store, other, owner):
     other.clear_owner(owner)
     graph.invoke({})
     assert store.get((owner,), "k").value == {}
+
+
+@pytest.mark.parametrize("during_the_hit", [False, True])
+def test_a_cached_node_brings_no_deleted_conversation_back(saver, other, owner, during_the_hit):
+    def delete():
+        other.erase_namespace(owner, ["checkpoints", "{owner}/first"])
+
+    def sum_up(state):
+        calls.append(1)
+        return {"summary": state.get("said", "")}
+
+    def think(state):
+        if during_the_hit and "said" not in state:
+            delete()
+
+    class State(TypedDict, total=False):
+        said: str
+        summary: str
+
+    calls, by_user = [], CachePolicy(key_func=lambda _: owner)
+    builder = StateGraph(State).add_node(think).add_edge(START, "sum up").add_edge("sum up", "think")
+    builder.add_node("sum up", sum_up, cache_policy=by_user)
+    graph = builder.compile(checkpointer=saver, cache=InMemoryCache())
+    graph.invoke({"said": "secret"}, on(f"{owner}/first"))
+    if during_the_hit:
+        with pytest.raises(StaleEpochError):
+            graph.invoke({}, on(f"{owner}/second"))
+        assert len(calls) == 1
+    else:
+        delete()
+        assert graph.invoke({}, on(f"{owner}/second")) == {"summary": ""}
 
 
 def test_a_cached_derived_item_is_read_anew_once_it_has_lost_a_source(store, other, owner):

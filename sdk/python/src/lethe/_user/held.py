@@ -120,7 +120,10 @@ class Held:
     def _check_name(self, name: Name, since: int) -> Plan[None]:
         """An erase of the handle's own excuses only itself, and not another's before or after it."""
         within, before = elapsed() - self._began + _SLACK, None
-        while (last := (yield from last_erase(self._session, self._owner, name, within, before))) and last.epoch > since:
+        while True:
+            last = yield from last_erase(self._session, self._owner, name, within, before)
+            if last is None or last.epoch <= since:
+                return
             if last.epoch not in self._own_erases:
                 raise _stale("something that this handle has read or saved was erased since")
             before = last.epoch

@@ -18,6 +18,7 @@ T = TypeVar("T")
 
 ALL = sys.maxsize
 MOST = 1000  # of a page's records, and of a batch's operations
+QUERY_CHARACTERS = 16_384  # so many fit in a query, whatever they are
 
 _TRIES = 8
 

@@ -142,7 +142,7 @@ class Work:
         raise ConflictError("others kept erasing the owner's memories, and this call changed nothing; try again")
 
     def _catch_up_before_erases(self, ops: list[Operation]) -> Plan[None]:
-        """Afterwards nothing shows whether such a memory had already gone with a source. A stale handle still erases."""
+        """After its erase, nothing shows whether a memory had gone with a source. A stale handle still erases."""
         names = (name_of(op) for op in ops if isinstance(op, EraseKey))
         if name := next(filter(self._held.has_plain, names), None):
             with suppress(LetheError):

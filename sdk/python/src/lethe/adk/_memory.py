@@ -23,6 +23,7 @@ from .._operations import EraseKey, Put, Search
 from .._session import Plan
 from .._user.layout import HEAD
 from .._user.log import race
+from .._user.reading import QUERY_CHARACTERS
 from .._user.work import Work, lifetime_of
 from . import _state
 from ._progress import Progress
@@ -88,7 +89,8 @@ class LetheMemoryService(BaseMemoryService):
         if not query.strip():
             return SearchMemoryResponse()
         work = self._work(app_name, user_id)
-        [page] = await work.arun(work.batch([Search(_memories(app_name), query=query)]), writes=False)
+        search = Search(_memories(app_name), query=query[:QUERY_CHARACTERS])  # it may be a user's whole message
+        [page] = await work.arun(work.batch([search]), writes=False)
         return SearchMemoryResponse(memories=[_entry_in(each.key, each.value) for each in page])
 
     async def delete_memory(self, *, app_name: str, user_id: str, memory_id: str | None = None) -> None:
@@ -122,20 +124,25 @@ class LetheMemoryService(BaseMemoryService):
         active = {event.id for event in get_active_events(history)}
         changes: dict[str, Event | None] = {event.id: None for event in history if event.id not in active}
         changes |= {event.id: event for event in events if event.id in active}
+        live_turns = {event.invocation_id for event in history if event.id in active}
+        rewound_turns = {event.invocation_id for event in history} - live_turns - {""}
         with as_stale(StaleEpochError, OwnerClosedError, NotFoundError):
-            await visit.log.work.arun(self._apply(visit, changes, metadata), writes=True)
+            await visit.log.work.arun(self._apply(visit, changes, rewound_turns, metadata), writes=True)
 
-    def _apply(self, visit: Visit, changes: dict[str, Event | None], metadata: Json) -> Plan[None]:
+    def _apply(
+        self, visit: Visit, changes: dict[str, Event | None], rewound_turns: set[str], metadata: Json
+    ) -> Plan[None]:
         """None stands for an event that was rewound."""
         for rest in race():
             if rest:
                 yield rest
             progress = yield from Progress.read(visit)
-            due = [(id, event) for id, event in changes.items() if not progress.has(id, is_rewound=event is None)]
-            ops = [op for id, event in due if (op := self._operation(visit, id, event, metadata))]
+            due = {id: event for id, event in changes.items() if not progress.has(id, is_rewound=event is None)}
+            due |= dict.fromkeys(progress.unstored_of(rewound_turns))
+            ops = [op for id, event in due.items() if (op := self._operation(visit, id, event, metadata))]
             with suppress(RevisionMismatchError):
                 for at in range(0, len(ops), _AT_ONCE):
-                    yield from progress.save_with(ops[at : at + _AT_ONCE], self._lifetime)
+                    yield from progress.save_with(ops[at : at + _AT_ONCE], due)
                 return
 
     def _operation(self, visit: Visit, id: str, event: Event | None, metadata: Json) -> Put | EraseKey | None:

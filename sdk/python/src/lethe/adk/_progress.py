@@ -1,55 +1,70 @@
 """Which of a session's events the memory has taken.
 
 Apps add the whole session after each turn. Without this record, that would write the square of its length, and bring
-back each memory that was erased.
+back each memory that was erased. So it lies in the session's thread, and lives as long.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Self
 
+from google.adk.events import Event
+
 from .. import _calls
-from .._guard.notes import Name
-from .._json import Json
-from .._operations import EraseKey, Put
+from .._operations import EraseKey, Get, Put
 from .._results import Memory
 from .._session import Plan
 from .._user.layout import HEAD
 from . import _state
-from ._visits import Visit
+from ._visits import Visit, stale
+
+_KEY = "-remembered"
 
 
 class Progress:
     def __init__(self, visit: Visit, stored: Memory | None) -> None:
         self._visit, self._revision = visit, stored.revision if stored else 0
-        known = stored.value if stored and stored.value["created"] == visit.created else {}
+        known = stored.value if stored else {}
         self._taken = _positions_in(known.get("taken", ()))
         self._rewound = _positions_in(known.get("rewound", ()))
+        # The events that had no position, since they were buffered or made up. Each has its turn, until it is rewound.
+        self._unstored: dict[str, str | None] = known.get("unstored", {})
 
     @classmethod
     def read(cls, visit: Visit) -> Plan[Self]:
-        work = visit.log.work
-        return cls(visit, (yield from _calls.get(work.client, work.owner, *_name(visit))).memory)
+        work, thread = visit.log.work, visit.log.namespace
+        head, stored = yield from _calls.batch(work.client, work.owner, [Get(thread, HEAD), Get(thread, _KEY)])
+        if not head.memory or head.memory.value["created"] != visit.created:  # a later session has other positions
+            raise stale()
+        return cls(visit, stored.memory)
 
     def has(self, event_id: str, *, is_rewound: bool) -> bool:
+        if event_id in self._unstored:
+            return not is_rewound or self._unstored[event_id] is None
         key = self._visit.keys.get(event_id)
         return key is not None and int(key) in (self._rewound if is_rewound else self._taken)
 
-    def save_with(self, ops: Sequence[Put | EraseKey], lifetime: Json) -> Plan[None]:
+    def unstored_of(self, turns: Collection[str]) -> list[str]:
+        return [id for id, turn in self._unstored.items() if turn in turns]
+
+    def save_with(self, ops: Sequence[Put | EraseKey], events: Mapping[str, Event | None]) -> Plan[None]:
         """Sends them in one batch with the new progress, or raises RevisionMismatchError."""
-        visit = self._visit
+        log = self._visit.log
         for op in ops:
-            if key := visit.keys.get(op.key):
-                self._taken.add(int(key))
-                if isinstance(op, EraseKey):
-                    self._rewound.add(int(key))
-        value = {"created": visit.created, "taken": _runs_of(self._taken), "rewound": _runs_of(self._rewound)}
-        (namespace, key), sources = _name(visit), [(visit.log.namespace, HEAD)]
-        put = Put(namespace, key, value, if_revision=self._revision, index=False, derived_from=sources, **lifetime)
-        self._revision = (yield from visit.log.work.batch(ops, unheld=[put]))[-1].revision
+            self._note(op.key, events[op.key])
+        value = {"taken": _runs_of(self._taken), "rewound": _runs_of(self._rewound), "unstored": self._unstored}
+        put = log.put(log.namespace, _KEY, value, if_revision=self._revision)
+        renewals = [log.listed(), *_state.puts_of_user(log, self._visit.app_name, {})]  # they last as the thread does
+        self._revision = (yield from log.work.batch(ops, unheld=[*renewals, put]))[-1].revision
 
-
-def _name(visit: Visit) -> Name:
-    return (*_state.root(visit.app_name), "remembered"), visit.log.id
+    def _note(self, id: str, event: Event | None) -> None:
+        """None stands for an event that was rewound."""
+        key = self._visit.keys.get(id)
+        if key is None or id in self._unstored:
+            self._unstored[id] = event.invocation_id if event else None
+            return
+        self._taken.add(int(key))
+        if event is None:
+            self._rewound.add(int(key))
 
 
 def _runs_of(positions: set[int]) -> list[list[int]]:

@@ -33,7 +33,10 @@ class _Held(msgspec.Struct):
     endpoints: list[str]
     owner: str
     owner_id: str
+    epoch: int  # of its first read
+    era: int
     reads: list[Read]
+    threads: list[Read]
 
 
 class _Guarded(BaseCache[Any]):
@@ -67,14 +70,13 @@ class _Guarded(BaseCache[Any]):
         await self.cache.aclear(namespaces)
 
     def _with_reads(self, pairs: Pairs) -> Pairs:
-        """Takes all the run's reads, since a node may get them through its input or a closure."""
+        """Takes all the run's reads and threads, since a node may get them through its input or a closure."""
         held = []
         for client, guard in self._run.guards.copy().items():
             for owner, notes in guard.owners.copy().items():
                 with notes.lock:
-                    reads = list(notes.reads.values())
-                if reads:
-                    held.append(_Held(client._endpoints, owner, notes.owner_id, reads))
+                    reads, threads = list(notes.reads.values()), list(notes.threads.values())
+                    held.append(_Held(client._endpoints, owner, notes.owner_id, notes.epoch, notes.era, reads, threads))
         text = msgspec.json.encode(held).decode()
         return {_marked(key): ([value, text], ttl) for key, (value, ttl) in pairs.items()}
 
@@ -89,18 +91,21 @@ class _Guarded(BaseCache[Any]):
             return False
         now = replies[0]
         is_same_owner = now.owner_id == held.owner_id
-        is_unerased = all((read.epoch, read.era) == (now.epoch, now.era) for read in held.reads)
+        times = {(held.epoch, held.era), *((read.epoch, read.era) for read in (*held.reads, *held.threads))}
+        is_unerased = times == {(now.epoch, now.era)}
         revisions = [reply.memory and reply.memory.revision for reply in replies[1:]]
         if not (is_same_owner and is_unerased and revisions == list(derived.values())):
             return False
         guard = self._run.through(client)
         guard.read(held.owner, now, ())
-        guard.owners[held.owner].add(held.reads)
+        notes = guard.owners[held.owner]
+        own_threads = {read.name for read in notes.threads.copy().values()}  # which the run may delete, and go on
+        notes.add([*held.reads, *(read for read in held.threads if read.name not in own_threads)])
         return True
 
 
 def _checks(text: str) -> list[tuple[Lethe | None, _Held]]:
-    """An entry that another process has made may name gateways that no store here uses."""
+    """An entry that another process has made may name gateways that no store or saver here uses."""
     clients = {tuple(client._endpoints): client for client in store_clients.copy()}
     return [(clients.get(tuple(held.endpoints)), held) for held in msgspec.json.decode(text, type=list[_Held])]
 

@@ -16,7 +16,7 @@ from ._greenlets import waiting_contexts
 from ._private import PrivateKey
 
 store_clients: WeakSet[Lethe] = WeakSet()
-"""Those of the stores in this process."""
+"""Those of the stores and savers in this process."""
 
 JOBS_RUN = PrivateKey("run")
 

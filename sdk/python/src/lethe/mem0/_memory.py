@@ -4,6 +4,7 @@ from typing import Any, Self
 
 from mem0 import Memory
 from mem0.configs.base import MemoryConfig
+from mem0.memory.main import _validate_and_trim_entity_id
 from mem0.utils.factory import EmbedderFactory, LlmFactory, RerankerFactory
 
 from .._operations import EraseKey
@@ -51,7 +52,8 @@ class _UsersMemory(Memory):  # type: ignore[misc]  # mem0 has no types
         self, user_id: str | None = None, agent_id: str | None = None, run_id: str | None = None
     ) -> dict[str, str]:
         """mem0's own would wait for one erase after another."""
-        filters = {name: id for name, id in {"user_id": user_id, "agent_id": agent_id, "run_id": run_id}.items() if id}
+        given = {"user_id": user_id, "agent_id": agent_id, "run_id": run_id}
+        filters = {name: _validate_and_trim_entity_id(id, name) for name, id in given.items() if id is not None}
         if not filters:
             raise ValueError("give a user_id, an agent_id or a run_id")
         if self.vector_store.filter(filters) is None:

@@ -3,16 +3,18 @@
 import builtins
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Any
 
+from .._errors import NotFoundError
 from .._guard.notes import Labels, Name
 from .._json import Json
 from .._operations import Get, List, Put, Search
 from .._results import Memory
 from .._user.handles import User
-from .._user.reading import ALL, MOST, Wanted, read_whole
+from .._user.reading import ALL, MOST, QUERY_CHARACTERS, Wanted, read_whole
 from ._filters import filter_of
 
 Filters = Mapping[str, Any] | None
@@ -46,6 +48,7 @@ class Vectors:
     def __init__(self, user: User, user_id: str, namespace: Labels, memories: Labels | None = None) -> None:
         self.namespace, self._user, self._user_id, self._memories = namespace, user, user_id, memories
         self.inserted: builtins.list[Name] = []
+        self.found: builtins.list[Name] = []  # by the last search
 
     def insert(self, vectors: Sequence[Any], payloads: Sequence[Json], ids: Sequence[str]) -> None:
         for payload in payloads:
@@ -75,7 +78,9 @@ class Vectors:
         return [_rows(read_all(self._user, op, ALL if top_k is None else top_k)) if top_k != 0 else []]
 
     def search(self, query: str, vectors: Any, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
-        return self.search_batch([query], [vectors], top_k, filters)[0]
+        rows = self.search_batch([query], [vectors], top_k, filters)[0]
+        self.found = [(self.namespace, row.id) for row in rows]
+        return rows
 
     def search_batch(
         self, queries: Sequence[str], vectors_list: Sequence[Any], top_k: int = 1, filters: Filters = None
@@ -88,7 +93,7 @@ class Vectors:
         if not query.strip():
             return []
         where, limit = self.filter(filters), max(1, min(top_k, MOST))
-        return _rows(self._user.search(self.namespace, query=query, filter=where, limit=limit))
+        return _rows(self._user.search(self.namespace, query=query[:QUERY_CHARACTERS], filter=where, limit=limit))
 
     def filter(self, filters: Filters) -> Json | None:
         """All its records have the user's id."""
@@ -137,15 +142,19 @@ class History:
         return [{"memory_id": memory_id, "is_deleted": False, **row} for row in (added, *updates)]
 
     def save_messages(self, messages: Sequence[Json], session_scope: str) -> None:
-        """They go with any memory that was drawn from them, or the next prompt would still have it."""
-        sources, now = self._memories.inserted[-_MOST_SOURCES:], datetime.now(UTC).isoformat()
+        """They go with any memory that was drawn from them, or the next prompt would still have it.
+
+        The model draws none that it was shown as known, so they go with those too.
+        """
+        sources = [*self._memories.found, *self._memories.inserted][-_MOST_SOURCES:]
+        place, now = (*self._root, "messages", session_scope), datetime.now(UTC).isoformat()
         kept = [{name: each.get(name) for name in ("role", "content", "name")} for each in messages[-10:]]
-        place = *self._root, "messages", session_scope
         if puts := [
             Put(place, str(uuid.uuid4()), each | {"created_at": now}, index=False, derived_from=sources)
             for each in kept
         ]:
-            self._user.batch(puts)
+            with suppress(NotFoundError):  # a source has just expired, and they are only context for the next add
+                self._user.batch(puts)
 
     def get_last_messages(self, session_scope: str, limit: int = 10) -> list[Json]:
         """Each add that saves messages begins here."""

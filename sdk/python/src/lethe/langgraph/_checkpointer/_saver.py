@@ -41,7 +41,7 @@ from ..._session import Plan
 from .._current import current_input, current_run, run_if_any, visit_to
 from .._options import check_options
 from .._registry import Registration
-from .._runs import threads_around, visits_in
+from .._runs import store_clients, threads_around, visits_in
 from .._store import Connected
 from .._templates import Templates
 from .._thread_ids import ANY_MORE, check_length, check_no_namesake, escaped, unescaped
@@ -87,6 +87,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 'threads need a lifetime: give ttl={"default_ttl": minutes}, or math.inf for "until erased"'
             )
         self.client = client if isinstance(client, Lethe) else Lethe(client)
+        store_clients.add(self.client)
         self._owner = owner if callable(owner) else Templates(owner.removesuffix(ANY_MORE))
         self._template = None if callable(owner) else owner
         self._last_codec = Codec(self.serde)
