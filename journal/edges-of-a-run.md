@@ -40,9 +40,12 @@ Here too the first verdict was wrong. gevent has a public hook, `Greenlet.add_sp
 `spawning_greenlet` was rejected: it shows what the spawner does now, which may be another run. A plain greenlet has no hook, but its parent waits for it, and shows its context as `gr_context`.
 The walk up stops at a scheduler's greenlet, since a hub's parent is the main greenlet, whatever that is running.
 
+A review found two more that need no patch. A program's own subclass of `greenlet` was taken for a scheduler's, and now only gevent's and eventlet's classes are.
+`spawn_raw` calls no hook, so there `spawning_greenlet` is used after all. It may hold such a greenlet to its spawner's later run, which costs a refusal and never a revival.
+
 ## What stays a limit
 
-Both need one more patch of another library. Every such patch so far has had a way around it, and the explicit guard has none. A closing stops both.
+Each needs one more patch of another library. Every such patch so far has had a way around it, and the explicit guard has none. A closing stops them all. An independent review has agreed to these proofs.
 
 **A chain's stream, in Python.** `RunnableSequence.stream` is a generator function, like most of LangChain's streams. Its call makes a generator and runs no code, not even a profiler's hook.
 A test pins that. Take two programs. One calls the stream, a clearing comes, and it reads the stream. In the other the clearing comes before the call, and the input is new.
@@ -50,5 +53,12 @@ All code of ours sees the same events in both. The second must be saved, so no c
 
 **The node cache, in TypeScript.** LangGraph keeps the cache in the graph and in its loop. No config of a node has it, and `invoke` and `stream` of a graph are not wrapped there.
 The wrapped entries get only a config and the graph's `toJSON()`, which has no fields. A hit starts no runnable, so no callback fires.
-The store then sees a run in which some node puts a value. So does it in a graph without a cache, whose conditional edge passed that node by, and whose value is new.
-A wrap of `Pregel.stream` would allow Python's design.
+The review walked all that those entries and a node are given, in a miss and in a hit, and reached neither the graph nor its cache.
+A hit can leave a gap in the steps' numbers, but not if another node runs in the same step. The store then sees what it sees in a graph that lacks the cached node, and whose value is new.
+
+One thing does work through the present wraps: a forged config around each run, with a `cache` that never hits. It takes the place of the graph's own, and cannot reach that.
+It must be set before anything shows whether the graph uses the store, so it would switch off the cache of every graph in the process. That is a larger patch than a wrap of `Pregel.stream`, which would allow Python's design.
+
+**Work that a hub starts, in Python.** eventlet's `spawn` makes a greenlet whose parent is the hub, keeps no spawner, and calls no hook. `greenlet.settrace` sees only the hub's switch to it.
+The hub also starts a callback of gevent's `link`, and gevent's pools of threads have a `submit` of their own. Take a put from such work that a run has asked for, and one from a server's new request that was started in the same way.
+Both come with an empty context while some run is under way. The second must be saved, so no check can refuse the first. A plain or raw greenlet is the same once its run has ended, since its parent shows only what it does now.

@@ -34,6 +34,9 @@ So what is left is to raise the floor before a change.
 A change from one function to another cannot be refused. A function is the program's code, and shows itself only by its answers. A saver that asks for the thread `t` of `bo`, where `t` was saved for `ana`,
 sends what a right saver sends for bo's own new thread `t`, and finds the same. Only an index of ids across owners could tell, which would also refuse two tenants that use the same id. The docs state that limit.
 
+An independent review agreed, after weighing two more checks. A saver could call its function on a sample of stored ids, and compare the owners. But a second app's ids fail that too, as does a function that looks up the present caller,
+and a function has no name under which the operator could allow it. A hash of its code would give it one, but changes with each edit and each Python, and misses a change in what it looks up.
+
 Lists are compared, and not the namespaces in use:
 an app with `{owner}` is refused beside one with `memories/{owner}`, although no user may be called `memories`. One `allow` settles that.
 The simulator has no LangGraph layer, so tests on real processes cover the rule, and two planted bugs check those tests.

@@ -188,8 +188,10 @@ func (m *guardModel) judge(item *modelItem) {
 	ops := []wire.Op{copyOf(m.path(item))}
 	if m.dice.IntN(3) == 0 {
 		ops = slices.Insert(ops, 0, on(wire.EraseKey, m.path(item)))
+		if !item.deleted { // or else the earlier delete has settled it
+			item.doubted = item.doubted || item.exposed && item.gone
+		}
 		item.deleted = true
-		item.doubted = item.doubted || item.exposed && item.gone
 	}
 	m.tell("the run puts", m.path(item), "in a batch of", len(ops))
 	err := m.putsBack(item, ops)

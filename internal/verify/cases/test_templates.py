@@ -57,6 +57,7 @@ def test_a_gateway_whose_templates_were_refused_does_not_serve_them_in_an_outage
     c.cli("templates", "allow", FORMER)
     until(lambda: code() == "invalid_request")
     c.nodes[1].send_signal(signal.SIGSTOP)
+    os.waitpid(c.nodes[1].pid, os.WUNTRACED)
     assert code() != "ok"  # its check has timed out
     c.nodes[1].send_signal(signal.SIGCONT)
     until(c.serves)

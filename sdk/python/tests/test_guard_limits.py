@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from concurrent.futures import Future
 from typing import TypedDict
 
 import gevent
@@ -154,7 +155,34 @@ def test_a_node_that_follows_no_read_stays_cached_until_its_graph_clears_the_cac
     assert (graph.invoke({}), len(calls)) == ({"n": 1}, 2)
 
 
+class Subclass(greenlet.greenlet):
+    pass
+
+
+def waiting_for(start):
+    """Takes a way to start some work that gives no result."""
+
+    def spawn(work):
+        outcome = Future()
+        done = gevent.event.Event()
+
+        def run(*_):
+            try:
+                outcome.set_result(work())
+            except StaleEpochError as error:
+                outcome.set_exception(error)
+            done.set()
+
+        start(run)
+        done.wait()
+        return outcome.result()
+
+    return spawn
+
+
 SPAWNS = {
+    "subclass": lambda work: Subclass(work).switch(),
+    "gevent raw": waiting_for(gevent.spawn_raw),
     "plain": lambda work: greenlet.greenlet(work).switch(),
     "plain twice": lambda work: greenlet.greenlet(lambda: greenlet.greenlet(work).switch()).switch(),
     "gevent": lambda work: gevent.spawn(work).get(),
@@ -175,6 +203,28 @@ def test_a_greenlet_that_a_run_spawns_brings_no_erased_item_back(store, other, o
         RunnableLambda(node).invoke(None)
     assert not store.get((owner,), "k")
     spawn(lambda: store.put((owner,), "k", {}))
+
+
+OUT_OF_REACH = {
+    "link": waiting_for(lambda run: gevent.spawn(int).link(run)),
+    "pool of threads": lambda work: gevent.get_hub().threadpool.apply(work),
+}
+
+
+@pytest.mark.parametrize("spawn", OUT_OF_REACH.values(), ids=OUT_OF_REACH)
+def test_work_that_gevents_hub_starts_is_held_to_a_resumed_guard(store, other, owner, spawn):
+    def node(_):
+        item, guard = store.get((owner,), "k"), store.guard_for(owner)
+        other.clear_owner(owner)
+
+        def save():
+            with store.resume(guard), pytest.raises(StaleEpochError):
+                store.put((owner,), "k", item.value)
+
+        spawn(save)
+
+    RunnableLambda(node).invoke(None)
+    assert not store.get((owner,), "k")
 
 
 def test_a_greenlet_of_gevent_stays_guarded_after_its_run(store, other, owner):
