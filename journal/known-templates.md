@@ -15,6 +15,7 @@ It is refused if a known list places some namespace otherwise, until the operato
 - **A confined key registers for its own owners,** which the log takes from the key. At first such keys only checked, and a cluster that had no others learned nothing.
   Two lists meet only if one's owners include the other's. So a tenant cannot refuse another tenant, nor any list that is known. It can get a *new* list for all owners refused until the
   operator allows it, and must: that list would miss the tenant's items. A gateway registers its own list before any tenant's. Tenants have their own room, and each a 128th of it.
+  A review renamed a tenant's prefix, and a key for the new one then registered other templates in silence. So the start of a re-key now copies a prefix's lists to the prefix that it leads to. They stay after a rollback, until `forget`.
 - **A new list is also held against the data.** A stored namespace shows where its owner stood, by the label `{owner}` or by the owner's parts. The gateway reads the namespaces of 200 owners with the caller's key.
 - **The lists travel in the target's pulse,** as waiting policies do, since no shard knows them.
 

@@ -48,6 +48,9 @@ func (m *Machine) start(call *wire.Call) wire.Reply {
 	}
 	m.migrations = append(m.migrations, g)
 	m.saveMigration(g)
+	if !call.DryRun {
+		m.carryTemplates(spec)
+	}
 	return wire.Reply{Migration: m.migrationStatus(g)}
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/templates"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -45,6 +46,17 @@ func (m *Machine) inheritTemplates(plan *wire.RestorePlan) *wire.RestorePlan {
 	rest := *plan
 	rest.Templates = nil
 	return &rest
+}
+
+// carryTemplates has tenants' lists follow their owners, or a key for the new names could register others.
+func (m *Machine) carryTemplates(spec wire.Migration) {
+	if len(m.templates) == 0 || m.floors.Store.Version < memory.KnownTemplates {
+		return
+	}
+	if mapping, err := rekey.Compile(spec); err == nil && mapping.RenamesOwners() {
+		m.templates = m.templates.Following(mapping.PrefixAfter)
+		m.save(layout.ControlTemplates.Key(), m.templates)
+	}
 }
 
 func (m *Machine) templatesAfter(call *wire.Call) (templates.Registry, *memory.Error) {

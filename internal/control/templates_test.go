@@ -40,6 +40,31 @@ func TestTheLogRefusesRivalTemplatesAlsoAfterARestart(t *testing.T) {
 	}
 }
 
+func TestATenantsTemplatesFollowARenameOfItsOwners(t *testing.T) {
+	for _, each := range []struct{ from, to, prefix string }{
+		{"acme:{id}", "globex:{id}", "globex:"},
+		{"{id}", "eu/{id}", "eu/acme:"},
+		{"acme:old:{id}", "globex:{id}:v2", "globex:"},
+		{"{org}:{id}", "org/{org}/{id}", "org/acme/"},
+		{"other:{id}", "globex:{id}", ""},
+		{"acme:{id}", "{id}@acme", ""},
+		{"acme:ana", "globex:ana", ""},
+	} {
+		c := clusterAtFloor(t, memory.KnownTemplates)
+		allow := onTemplates(wire.AllowTemplates, "memories/{owner}")
+		allow.Templates.OwnerPrefix = "acme:"
+		c.ok(allow)
+		spec := wire.Migration{Name: "m", Version: 2, From: wire.Pattern{Owner: &each.from}, To: wire.Pattern{Owner: &each.to}}
+		c.ok(wire.Call{Verb: wire.StartMigration, Migration: &spec})
+		c.Machine = load(t, c.store)
+		var prefixes []string
+		for _, list := range c.ok(onTemplates(wire.ListTemplates)).Templates {
+			prefixes = append(prefixes, list.OwnerPrefix)
+		}
+		want(t, each.from+" to "+each.to, strings.Join(prefixes, " "), strings.TrimSpace("acme: "+each.prefix))
+	}
+}
+
 func TestBelowTheirFloorTheVerbsOfTemplatesApplyAsUnknownOnes(t *testing.T) {
 	c := clusterAtFloor(t, memory.KnownTemplates-1)
 	for _, verb := range []wire.Verb{wire.ListTemplates, wire.RegisterTemplates, wire.AllowTemplates, wire.ForgetTemplates} {

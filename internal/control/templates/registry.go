@@ -55,6 +55,23 @@ func (r Registry) With(list List) (Registry, *memory.Error) {
 	return grown, nil
 }
 
+// Following returns a copy in which each list for a prefix of owners is also known for the prefix that a re-key
+// gives them, as far as there is room. An empty one stands for none. No other list needs that: a key for
+// all owners meets every list, and a key for one has its list held against all that this owner has.
+func (r Registry) Following(after func(prefix string) string) Registry {
+	grown := r
+	for _, list := range r {
+		if list.OwnerPrefix == "" {
+			continue
+		}
+		list.OwnerPrefix = after(list.OwnerPrefix)
+		if with, err := grown.With(list); list.OwnerPrefix != "" && err == nil {
+			grown = with
+		}
+	}
+	return grown
+}
+
 func isConfined(list List) bool { return list.Confinement != wire.Confinement{} }
 
 func (r Registry) fits(limit room, counts func(List) bool) bool {

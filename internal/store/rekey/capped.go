@@ -3,6 +3,7 @@ package rekey
 import (
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -140,6 +141,21 @@ func (m *Mapping) FormerOwners(text string, whole bool) (old []string) {
 		}
 	}
 	return old
+}
+
+// PrefixAfter returns the prefix that the migration gives to the owners with another. It is empty if it
+// renames none of them, or one alone, or if their new names need not begin alike.
+func (m *Mapping) PrefixAfter(prefix string) string {
+	if !m.owners || m.from.sealed() || m.to.sealed() {
+		return ""
+	}
+	n := m.from.exampleIn(area{owner: stem{text: prefix}})
+	side, twin, ok := m.pair(n)
+	if !ok || side != Old || !strings.HasPrefix(n.Owner, prefix) {
+		return ""
+	}
+	isOpen := func(r rune) bool { return unicode.Is(unicode.Noncharacter_Code_Point, r) }
+	return twin.Owner[:max(strings.IndexFunc(twin.Owner, isOpen), 0)]
 }
 
 // exampleIn returns the most general name that fits the pattern and, as far as that allows, lies in an area.

@@ -105,6 +105,20 @@ def test_templates_that_change_under_confined_keys_hide_no_item_in_silence() -> 
     promise(not misses_in_silence(store_on(c, CHANGED), home), "changed templates hide the item")
 
 
+def test_templates_that_change_with_a_tenants_prefix_hide_no_item_in_silence() -> None:
+    c = Cluster()
+    c.use_key(root := c.new_key("root", "admin"))
+    c.use_key(c.new_key("old", "read,write", "--owner-prefix=old-"))
+    store_on(c, FORMER).put(("memories", "old-coach", "new-ana"), "k", {})
+    c.use_key(root)
+    c.start_rekey({"owner": "old-{id}"}, {"owner": "new-{id}"})
+    until(lambda: c.rekey_is("moved"))
+    c.use_key(c.new_key("new", "read,write", "--owner-prefix=new-"))
+    home = "memories", "new-coach", "new-ana"
+    promise(not misses_in_silence(store_on(c, CHANGED), home), "changed templates hide the item")
+    assert store_on(c, FORMER).get(home, "k")
+
+
 @pytest.mark.parametrize("version", [6, 7])
 @pytest.mark.parametrize("changed", ["{any}/{owner}", lambda _: "coach"])
 def test_a_change_of_a_savers_template_hides_no_conversation_in_silence(

@@ -28,6 +28,12 @@ var langGraphBugs = []bug{
 		test:    test{"edge/gateway", "TestATenantsTemplatesBindItAndNoOtherTenant"},
 	},
 	{
+		name: "a-tenants-templates-stay-with-its-old-prefix", promise: check.Saved,
+		mistake: "After a re-key of a tenant's prefix, its changed templates pass, and miss its items.",
+		edits:   []edit{{"control/templates.go", `err == nil && mapping.RenamesOwners()`, `err == nil && mapping.RenamesFields()`}},
+		test:    test{"control", "TestATenantsTemplatesFollowARenameOfItsOwners"},
+	},
+	{
 		name: "erase-misses-the-owner-label", promise: check.Gone,
 		mistake: "An erase of memories/ana gets a receipt, although ana's records lie under memories/{owner}.",
 		edits:   []edit{{"store/shard/proof/spelling.go", `label != req.Owner ||`, `label != "" ||`}},
