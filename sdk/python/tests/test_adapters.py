@@ -289,6 +289,26 @@ async def test_a_turn_of_adk_may_delete_a_memory_that_it_has_recalled(lethe, oth
 
 
 @on_a_loop
+async def test_a_turn_of_adk_holds_what_it_recalls_after_a_look_at_another_session(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+    from google.adk.tools.preload_memory_tool import preload_memory_tool
+
+    adk = Adk(lethe, owner)
+    event = await adk.say(earlier := await adk.create("earlier"), f"My health: {SECRET}")
+    await adk.memory.add_session_to_memory(earlier)
+
+    async def look(callback_context):
+        await adk.say(await adk.create("log"), "A turn has begun")
+
+    model = Model(lambda _: other.erase_key(adk.owner, ["adk", "app", "memories"], event.id))
+    options = {"before_agent_callback": look, "tools": [preload_memory_tool]}
+    with pytest.raises(StaleSessionError):
+        await run_adk(adk.sessions, "ana", "trip", "My health?", model, adk.memory, **options)
+    assert SECRET in model.prompts
+    assert SECRET not in str((await adk.get()).events)
+
+
+@on_a_loop
 async def test_pydantic_ais_store_forks_branches_lists_and_deletes(lethe, other, owner):
     from pydantic_ai import Agent
     from pydantic_ai.conversation_store import ConversationConflict

@@ -28,7 +28,7 @@ from .._user.work import Work, lifetime_of
 from . import _state
 from ._progress import Progress
 from ._sessions import LetheSessionService
-from ._visits import Visit, as_stale, current, stale
+from ._visits import Visit, as_stale, current, stale, turns
 
 _AT_ONCE = 12  # memories in a batch, which may have 8 MiB
 _MOST_CHARACTERS = 100_000  # of an event's memory, so that it fits in a record
@@ -91,6 +91,10 @@ class LetheMemoryService(BaseMemoryService):
         work = self._work(app_name, user_id)
         search = Search(_memories(app_name), query=query[:QUERY_CHARACTERS])  # it may be a user's whole message
         [page] = await work.arun(work.batch([search]), writes=False)
+        for turn in turns.get():
+            if turn.log.work is not work and self._sessions._is_for(turn, app_name, user_id):
+                with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
+                    turn.log.work.hold_memories(page, page.memories)
         return SearchMemoryResponse(memories=[_entry_in(each.key, each.value) for each in page])
 
     async def delete_memory(self, *, app_name: str, user_id: str, memory_id: str | None = None) -> None:

@@ -33,7 +33,7 @@ from .._user.log import Log, View
 from .._user.reading import Snapshot, Wanted, read_whole
 from .._user.work import Work, lifetime_of
 from . import _state
-from ._visits import Visit, as_stale, current, mark, marker_of, stale
+from ._visits import Visit, as_stale, current, mark, marker_of, note_append, stale
 
 _APP_USER = "adk-app:"  # before an app's name, it stands in for the user whose owner has the app's state
 
@@ -128,7 +128,7 @@ class LetheSessionService(BaseSessionService):
             return
         visit, stored = await self._visit_of(session), [_as_json(event) for event in events]
         delta = {key: value for each in stored for key, value in each["actions"]["state_delta"].items()}
-        current.set(visit)
+        note_append(visit)
         with as_stale(RevisionMismatchError, StaleEpochError, OwnerClosedError):
             await visit.log.work.arun(_save(visit, session, stored, delta, events[-1].timestamp), writes=True)
         for event in events:

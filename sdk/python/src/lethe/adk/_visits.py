@@ -26,6 +26,17 @@ class Visit:
 current: ContextVar[Visit | None] = ContextVar("lethe_visit", default=None)
 """The visit that this task, or the one that started it, has last begun or appended to."""
 
+turns: ContextVar[tuple[Visit, ...]] = ContextVar("lethe_turns", default=())
+"""The last few that it has appended to. Their turns may go on, though a callback has turned to another session."""
+
+_MOST_TURNS = 8
+
+
+def note_append(visit: Visit) -> None:
+    current.set(visit)
+    others = [each for each in turns.get() if each is not visit]
+    turns.set((*others, visit)[-_MOST_TURNS:])
+
 
 class _Marker(str):
     """ADK keeps a string for a store's version of a Session. Its copies and its buffer pass on nothing else."""
