@@ -39,6 +39,24 @@ A node that is sick, short of space, without a time or about to stop keeps all i
 - A shard is weighed again after a 64th of its limit has been logged, or after 100 ms for each replica on the node, up to a minute.
 - Three sums over all shards' requests became one counter.
 
+## What it gains
+
+The nodes' µs for a turn, by `compare --shape fleet --rate 110 --owners 2000 --working 10000 --systems lethe --case turn --lethe 'BINARY --shards N'`. Each figure is one run.
+
+| Machine and code | 12 replicas | 62 | 270 | 1,700 |
+|---|---|---|---|---|
+| Busy Xeon, before | 1,361; 1,570 | | 2,099; 1,865; 2,470 | |
+| The same, with sleep and news alone | 1,425 | | 1,753 | 2,167 |
+| The same, with rarer weighing and index reads, and heartbeats decoded into reused room | | | | 1,885 |
+| The same, as it is now | 1,847; 1,599 | 1,759 | 1,918; 1,816 | 2,106 |
+| Quiet EPYC, as it is now, ten clusters side by side | 1,747; 1,716; 1,642 | 1,696; 1,633 | 1,706; 1,667; 1,811 | 2,018; 1,844 |
+
+The Xeon's runs drift by a fifth, so only those that ran together compare. There 270 replicas over 12 were 1.54 and 1.34 before, and are 1.04 and 1.14. 1,700 are 1.32.
+On the EPYC they are 0.99 by the medians, and 1,700 are 1.07 and 1.18. The old code's runs there were cut off before they ended.
+
+One thing failed. The list of sleepers first closed its gap at each wake-up, which took 4% of a node with 1,700 leaders. A sleeper now keeps its place.
+What is left at 1,700 is the coding of heartbeats, the planner, and a `TimeEntry` when a read meets a row that has expired since its shard last logged a time.
+
 ## Reports
 
 A shard's report is owed from a change until the control leader answers that its **applied** state finds no news in it.
@@ -54,6 +72,16 @@ And a raise of the store floor can make an old report news, so a change of the f
 |---|---|---|
 | 27,000 | 350 ms | 63 ms |
 | 3,400 | 46 ms | 8 ms |
+
+Real processes then ran idle and empty, with no clients, each after 30 to 45 s to settle. The busiest is taken to be the control leader.
+
+| Cores | The busiest, before | Now | The median node, before | Now |
+|---|---|---|---|---|
+| 30 nodes and 2,700 shards, on four cores of the Xeon | 0.11 | 0.04 | 0.015 | 0.006 |
+| 300 nodes and 27,000 shards, on the EPYC's 32, in three stretches of 10 s | 0.43; 0.68; 0.59 | 0.22; 0.23; 0.23 | 0.015 | 0.006 |
+
+In both of the large runs about five shards a second still changed leaders, and the control group had had 11 and 8 elections during the founding.
+The goal of 0.1 cores is missed. The model explains 0.06. The rest was not profiled; the guess is the mail of a thousand check-ins a second.
 
 Drain proofs stay in memory. With the larger shards below they are a quarter as large, and reading them from the disk would have put I/O into the state machine's queries.
 
