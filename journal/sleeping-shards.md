@@ -92,3 +92,6 @@ A sixteenth of what the node holds was the next idea. But a new node holds littl
 So the limit is a 64th of the node's rows and free space together, from 512 MiB to 4 GiB. A copy then needs about 3% of the disk.
 The customer's node of 60 GB, on 150, gets 2.3 GB and about 62 replicas. That is still more than its dozen peers can rebuild at once, so a rebuild moves the same bytes over the same links.
 The times of copies here come from their rate limit. No copy of a shard of that size was run.
+
+One constant had been sized for shards of 512 MiB: a node fetched several copies at once from 2 GiB of room. Two copies of 4 GiB could then each
+take half of the room that one needs, be given up together, and begin again together. Now the first drops the others when they have taken its room.

@@ -22,6 +22,7 @@ type Copy struct {
 	// Of the loop.
 	offer
 	whole, accepted bool
+	goesAlone       bool // others have taken its room, so later copies wait for its end
 	announceAt      time.Duration
 
 	progress

@@ -32,7 +32,7 @@ var limits = [...]struct {
 const (
 	maxCopies             = 5 // even if their needs change
 	trickleBytesPerSecond = 1 << 20
-	// With less room on the disk only one copy is fetched, since two might each get half.
+	// With less room on the disk only one copy is fetched, since two might each get half. Large ones still may: see makeWayFor.
 	roomForSeveral = 2 << 30
 )
 
@@ -185,18 +185,37 @@ func (r *Receiver) allow(c *Copy, lasting, now time.Duration) {
 		rate = min(rate, int64(r.replicas.Share(now)*float64(limits[forVoter].bytesPerSecond)))
 	}
 	share, room := rate*lasting.Milliseconds()/1000, r.replicas.Room(c.group)
-	if room < roomForSeveral && c != first {
+	if c != first && (room < roomForSeveral || first.goesAlone) {
 		room = 0
 	}
 
 	r.mu.Lock()
+	fitsAlone := c.bytes < room
 	for _, other := range r.copies {
 		room -= min(other.bytes, room)
 	}
+	crowdedOut := c == first && fitsAlone && room == 0 && !c.fetched
 	c.credit, c.resting = min(min(c.credit, 0)+share, int64(min(room, math.MaxInt64))), false
 	c.asking = c.asking && now-c.askedAt < askAgainAfter
 	r.mu.Unlock()
+	if crowdedOut {
+		r.makeWayFor(c)
+	}
 	c.pump()
+}
+
+// makeWayFor drops the unfinished copies that have taken the room of the first.
+// Otherwise all would be given up together, and begin again together, for ever.
+func (r *Receiver) makeWayFor(first *Copy) {
+	first.goesAlone = true
+	for _, other := range slices.Clone(r.copies) {
+		r.mu.Lock()
+		takesRoom := other.bytes > 0 && !other.fetched
+		r.mu.Unlock()
+		if other != first && takesRoom {
+			r.drop(other)
+		}
+	}
 }
 
 // Whole returns the copy that an Approval is for, if that can be installed.

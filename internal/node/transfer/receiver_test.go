@@ -166,3 +166,16 @@ func TestCopiesKeepWithinTheDisksRoom(t *testing.T) {
 		t.Errorf("with room for one at a time, only %v are whole", p.whole)
 	}
 }
+
+func TestTwoLargeCopiesDoNotEachGetHalfOfTheRoom(t *testing.T) {
+	p := newPair(t)
+	p.room = 5 << 30
+	p.offer(1, false, false)
+	p.offer(2, false, false)
+	p.queue[0]() // both begin
+	p.receiver.Inflate(p.room / 2)
+	p.receiver.Tick(p.now)
+	if p.wait(time.Second); !slices.Equal(p.whole, []wire.GroupID{1}) {
+		t.Errorf("with room for either, %v are whole", p.whole)
+	}
+}
