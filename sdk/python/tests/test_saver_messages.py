@@ -88,3 +88,11 @@ def test_two_reads_of_a_message_share_nothing():
     first.tool_calls[0]["args"].clear()
     first.extra = first.additional_kwargs["seen"] = True
     assert _messages.load(dumped) == USUAL[3]
+
+
+def test_a_private_attribute_of_a_message_is_not_stored():
+    serde = JsonPlusSerializer()
+    for usual in USUAL:
+        message = usual.model_copy()
+        message._token = "not for the disk"
+        assert _codec.Codec(serde).dump(message) == serde.dumps_typed(message)

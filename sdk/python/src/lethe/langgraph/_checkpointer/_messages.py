@@ -53,6 +53,8 @@ def dump(message: Any) -> tuple[str, bytes] | None:
     if not name or message.__pydantic_extra__:
         return None
     fields = message.__dict__
+    if tuple(fields) != _FIELDS[type(message)]:  # a private attribute lies there too, and must not be stored
+        return None
     if (calls := fields.get("tool_calls")) and not _are_plain_calls(calls):
         return None
     try:
