@@ -8,6 +8,7 @@ import contextlib
 import re
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any, TypeVar
 
 from langchain_core.runnables import RunnableConfig
@@ -23,7 +24,7 @@ from langgraph.checkpoint.serde.types import _TranscriptRef, _TranscriptWrite
 from ... import _calls
 from ..._clock import Validity
 from ..._errors import NotFoundError, RevisionMismatchError, StaleEpochError
-from ..._guard.notes import Name
+from ..._guard.notes import Name, name_of
 from ..._operations import Check, Get, List, Operation, Put
 from ..._results import Found, Json, Memory, Page
 from ..._session import Plan
@@ -46,6 +47,7 @@ class Head:
     record: Memory
     validity: Validity
     below: dict[Name, Memory] | None = None  # its writes and values, if they came in one reply with it
+    writes: Collection[Name] = ()  # that have been loaded with it
 
     @property
     def ns(self) -> str:
@@ -136,7 +138,7 @@ def _records_below(thread: Thread, head: Head) -> Plan[dict[Name, Memory]]:
     if len(ops) >= READS_AT_ONCE:
         return (yield from thread.gather(ops))
     (again, *pages), found = yield from thread.read_at_once([Get(record.namespace, record.key), *ops])
-    if not again.memory or emptied(again.memory) or again.memory.created_at != record.created_at:
+    if not _is_same(again.memory, record):
         raise GoneError
     if rest := [replace(op, cursor=page.cursor) for op, page in zip(ops, pages, strict=True) if page.cursor]:
         return found | (yield from thread.gather(rest))
@@ -144,26 +146,49 @@ def _records_below(thread: Thread, head: Head) -> Plan[dict[Name, Memory]]:
     return found
 
 
-def while_it_lives(thread: Thread, head: Head, reading: Plan[T]) -> Plan[T | None]:
-    """Gives what was read below a head, or None if that has gone by the end. Its records never go before it.
+def while_it_lives(thread: Thread, head: Head, read: Callable[[], Plan[T]]) -> Plan[T | None]:
+    """Gives what was read below a head, or None if that has gone by the end.
 
     Nothing tells writes that have gone from none, so only what came in one reply with the head needs no second look.
+    Only writes may go before their head, with a later run that made them. Then it reads again.
     """
-    result, broken = None, False
-    try:
-        result = yield from reading
-    except GoneError:
-        broken = True
-    if broken or head.below is None or head.validity.lapsed:
-        again = yield from find(thread, head.ns, head.record.key)
-        if not again or again.record.created_at != head.record.created_at:
+    while True:
+        result, broken = None, False
+        try:
+            result = yield from read()
+        except GoneError:
+            broken = True
+        if not broken and head.below is not None and not head.validity.lapsed:
+            return result
+        now = yield from _second_look(thread, head)
+        if not _is_same(now.get(name_of(head.record)), head.record):
             return None
+        if all(name in now for name in head.writes):
+            break
+        head.below, head.writes = None, ()
     if broken:
         raise NotFoundError(
             f"checkpoint {head.record.key} has lost a record, so an erase or a policy has covered only a part of its"
             " thread; delete the thread"
         )
     return result
+
+
+def _second_look(thread: Thread, head: Head) -> Plan[dict[Name, Memory]]:
+    """Reads the head again, and its writes if any have been loaded."""
+    record = head.record
+    if head.writes:
+        return (yield from thread.gather([Get(*name_of(record)), _writes.read(thread, head.ns, [record.key])]))
+    again = yield from find(thread, head.ns, record.key)
+    return {name_of(record): again.record} if again else {}
+
+
+def _is_same(now: Memory | None, head: Memory) -> bool:
+    return now is not None and not emptied(now) and now.created_at == head.created_at
+
+
+def load_if_it_lives(thread: Thread, head: Head) -> Plan[CheckpointTuple | None]:
+    return while_it_lives(thread, head, partial(load, thread, head, lambda _: True))
 
 
 def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]) -> Plan[CheckpointTuple | None]:
@@ -177,6 +202,7 @@ def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]
     values = yield from assemble(thread, head, inline, found)
     written: dict[str, set[str]] = {}
     records = _writes.by_checkpoint(thread, found.values()).get((ns, id), [])
+    top.writes = [name_of(each) for each in records]
     writes = yield from _writes.load(thread, records, written=written)
     transcripts, chain = transcripts_of(head), chain_of(thread, ns)
     versions = dict(checkpoint["channel_versions"])
@@ -244,7 +270,8 @@ def _parent(thread: Thread, ns: str, id: str, *, may_be_pruned: bool) -> Plan[Pa
             if not (yield from find(thread, ns, None)):  # it may outlive a thread that was shortened
                 raise gone(id)
             return Parent(id, head.value["number"], revision=head.revision)
-        if parent := (yield from while_it_lives(thread, Head(head, found.validity), as_parent(thread, head))):
+        read = partial(as_parent, thread, head)
+        if parent := (yield from while_it_lives(thread, Head(head, found.validity), read)):
             return parent
 
 

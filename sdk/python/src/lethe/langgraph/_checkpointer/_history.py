@@ -3,19 +3,20 @@
 from collections import deque
 from collections.abc import Collection, Sequence
 from datetime import datetime
+from functools import partial
 from typing import Any
 
 from langgraph.checkpoint.base import CheckpointMetadata, CheckpointTuple, DeltaChannelHistory
 
 from ..._guard.notes import Name, name_of
-from ..._operations import List
+from ..._operations import Get, List
 from ..._results import Memory, Page
 from ..._session import Plan
 from .._templates import Labels
 from . import _checkpoints, _writes
 from ._checkpoints import Head
 from ._fields import DELETED, NEEDS, RUN, emptied
-from ._thread import PAGE, GoneError, Thread, between, gone
+from ._thread import PAGE, TIDIED, GoneError, Thread, between, gone
 
 _FIRST_PAGE = 64
 
@@ -33,6 +34,7 @@ class Listing:
         self._page: Page | None = None
         self._ahead: deque[Head] = deque()
         self._passed: dict[Name, datetime] = {}  # when each head was made, from the first that it has given
+        self._writes: set[Name] = set()  # that it has given
 
     def peek(self) -> Plan[str | None]:
         """Gives the id of the next."""
@@ -46,7 +48,9 @@ class Listing:
     def take(self) -> Plan[CheckpointTuple | None]:
         """Gives that one, unless it has gone or the filter leaves it out."""
         head = self._ahead.popleft()
-        found = yield from _checkpoints.while_it_lives(self._thread, head, self._load(head))
+        found = yield from _checkpoints.while_it_lives(self._thread, head, partial(self._load, head))
+        if found:
+            self._writes.update(head.writes)
         if found or self._passed:
             self._passed[name_of(head.record)] = head.record.created_at
         elif found is None:  # a prune may have kept only later ones
@@ -54,10 +58,17 @@ class Listing:
         return found[0] if found else None
 
     def overtaken(self) -> Plan[bool]:
-        """Tells whether a head that it has passed has gone since, other than by a prune."""
+        """Tells whether a head that it has passed, or a write, has gone since, other than by a prune."""
         if not (ids := [id for _, id in self._passed]):
             return False
-        now = yield from self._thread.gather([between(self._heads, min(ids), max(ids))])
+        thread, heads = self._thread, between(self._heads, min(ids), max(ids))
+        tidied = thread.at("marks"), TIDIED
+        now = yield from thread.gather([heads, Get(*tidied)])
+        if self._writes and tidied in now:  # without that mark, no write has gone before its head
+            keys = [key for _, key in self._writes]
+            now = yield from thread.gather([heads, between(thread.at("writes"), min(keys), max(keys))])
+            if not self._writes <= now.keys():
+                return True
         left = {name: head.created_at for name, head in now.items() if emptied(head) != DELETED}
         return not self._passed.items() <= left.items()
 
@@ -103,10 +114,7 @@ def replay_start(thread: Thread, ns: str, before: str) -> Plan[CheckpointTuple |
     """Gives the checkpoint that a subgraph replays from. If that was pruned, it must not start from any other."""
     heads = thread.at("heads", ns)
     for record in (page := (yield from thread.read(List(heads, order="-key", end=before, limit=1)))):
-        head = Head(record, page.validity)
-        if found := (
-            yield from _checkpoints.while_it_lives(thread, head, _checkpoints.load(thread, head, lambda _: True))
-        ):
+        if found := (yield from _checkpoints.load_if_it_lives(thread, Head(record, page.validity))):
             return found
         if emptied(record) and (yield from _of_a_former_conversation(thread, record)):
             return None

@@ -7,6 +7,7 @@ import math
 import secrets
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Any, TypeVar
 
 from langchain_core.runnables import RunnableConfig
@@ -122,9 +123,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         thread, ns, id = self._place(config)
         found, head = None, None
         while not found and (head := (yield from self._find(config, thread, ns, id))):
-            found = yield from _checkpoints.while_it_lives(
-                thread, head, _checkpoints.load(thread, head, lambda _: True)
-            )
+            found = yield from _checkpoints.load_if_it_lives(thread, head)
         if (begun := _graphs.nested_read.get()) is not None:
             yield from self._check_nested(thread, head, begun)
         if head:
@@ -277,10 +276,9 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
     def _get_transcript(self, config: RunnableConfig, ref: _TranscriptRef) -> Plan[_Transcript]:
         thread, ns, id = self._place(config)
         head = yield from _checkpoints.find(thread, ns, id)
+        read = partial(_transcripts.load, thread, ns, ref)
         try:
-            if head and (
-                found := (yield from _checkpoints.while_it_lives(thread, head, _transcripts.load(thread, ns, ref)))
-            ):
+            if head and (found := (yield from _checkpoints.while_it_lives(thread, head, read))):
                 return found
         except NotFoundError as error:
             raise ValueError(f"transcript {ref.transcript_id} lacks entries up to head {ref.head}") from error
@@ -299,9 +297,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
     def _deltas(self, config: RunnableConfig, channels: Sequence[str]) -> Plan[Mapping[str, DeltaChannelHistory]]:
         thread, ns, id = self._place(config)
         while channels and (head := (yield from _checkpoints.find(thread, ns, id))):
-            if found := (
-                yield from _checkpoints.while_it_lives(thread, head, _history.deltas(thread, head.record, channels))
-            ):
+            read = partial(_history.deltas, thread, head.record, channels)
+            if found := (yield from _checkpoints.while_it_lives(thread, head, read)):
                 return found
         if channels and id:  # its caller holds the rest of that checkpoint
             raise gone(id)
