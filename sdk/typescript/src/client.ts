@@ -221,15 +221,15 @@ export class Lethe {
     decode: wire.Decode<T>,
     options = NO_OPTIONS,
   ): Promise<T> {
-    let body;
+    let body, records;
     try {
       body = wire.encode(request);
+      records = verb === "get" ? 1 : Number(body.limit ?? DEFAULT_LIMIT);
     } catch (error) {
       return rejection(error);
     }
     const renews = !!body.refresh_ttl;
     const scans = verb === "search" || !!(body.filter ?? body.order);
-    const records = verb === "get" ? 1 : Number(body.limit ?? DEFAULT_LIMIT);
     const small = !body.offset && !body.with_embeddings && records > 0 && records < MAX_RECORDS;
     const quick = !scans && !renews && small && typeof body.owner === "string";
     const kind = { reads: true, renews, scans, quick: quick ? { verb, body, records } : undefined };

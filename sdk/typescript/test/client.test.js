@@ -181,3 +181,7 @@ test("no integer is rounded on its way in or out", async () => {
   for (const { memory } of [await lethe.get(name), ...joined]) assert.deepEqual(memory.value, value);
   assert.equal((await lethe.list({ owner: name.owner, filter: { id: value.id } })).memories.length, 1);
 });
+
+test("a read rejects a limit that is no number, and does not throw", async () => {
+  await assert.rejects(lethe.list({ owner: newOwner(), limit: Symbol() }), TypeError);
+});

@@ -474,3 +474,11 @@ for (const swaps of [1, 100]) {
     else assert.deepEqual(keys(await found), ["last", ...names.reverse(), "first"]);
   });
 }
+
+test("a search's limit may be given as text, alone as in a batch", async () => {
+  const owner = newOwner();
+  for (const key of "abc") await store.put([owner], key, {});
+  const search = { namespacePrefix: [owner], limit: "2" }; // as from a URL
+  const found = [...(await store.batch([search])), ...(await store.batch([search, search]))];
+  assert.deepEqual(found.map(keys), Array(3).fill(["c", "b"]));
+});

@@ -78,7 +78,7 @@ export class Batch {
     const [start, end] = range(op, 10);
     const isFirstPage = !op.query && start === 0 && end > 0 && end <= MAX_LIMIT;
     const scope = isFirstPage ? this.settings.templates.scope(op.namespacePrefix, false) : undefined;
-    return scope && this.#loneList(op, scope, end);
+    return scope && this.#loneList(op, scope, end - start);
   }
 
   async #loneGet(op: GetOperation): Promise<unknown[]> {
