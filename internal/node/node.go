@@ -79,8 +79,11 @@ type Config struct {
 	// It is off because followers then read the disk for each put: 6.2 reads a turn, against 3.8 (journal/segments.md).
 	// Turn it on in tests, on some replicas only, as the simulator does. What it catches was not measured.
 	AlwaysLooks bool // take no leader's word that a name is new, so that state hashes check it
-	Logger      *slog.Logger
-	Observer    Observer // may be nil
+	// It is off because a short scan costs less than a place on the shelf (journal/long-reads-by-key.md).
+	// Turn it on in tests whose namespaces are short, as the simulator does.
+	SortsEagerly bool // have every list by key ask for its namespace's sorted keys
+	Logger       *slog.Logger
+	Observer     Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
 	// CPU returns the processor time that the node has used. Without it, the node gathers no leaders.
@@ -202,6 +205,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	n.loop = sched.New(host, n.run)
 	n.hosting.Cores = cfg.Cores
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
+	n.reads.SortsEagerly = cfg.SortsEagerly
 	n.appliers = apply.Pool{Loop: n.loop, Store: store, LongRun: cmp.Or(cfg.LongRun, apply.LongRun), Jobs: max(cfg.Cores, 2), AlwaysLooks: cfg.AlwaysLooks}
 	n.writes = write.Server{Loop: n.loop, Clock: &n.clock, Store: store, Reads: n.reads}
 	n.openGates()

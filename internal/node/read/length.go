@@ -1,6 +1,8 @@
 package read
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -17,6 +19,16 @@ const (
 	long
 	huge
 )
+
+// firstLength is what a read is taken for. Only a long one is lent sorted keys.
+func (s *Server) firstLength(req *Request) length {
+	if s.SortsEagerly && slices.ContainsFunc(req.Ops, isByKey) {
+		return long
+	}
+	return req.likelyLength()
+}
+
+func isByKey(op wire.Op) bool { return op.Order != nil }
 
 func (req *Request) likelyLength() length {
 	records := 0

@@ -67,7 +67,7 @@ const slowScan = wire.MaxValidity / 3
 // Serve answers a request without writes. A short one runs on the caller's goroutine,
 // and sends no message.
 func (s *Shard) Serve(req *Request, leads replica.Leadership) {
-	if req.length = req.likelyLength(); req.length == short || req.mayBeBrief() {
+	if req.length = s.server.firstLength(req); req.length == short || req.mayBeBrief() {
 		s.serve(req, leads, nil)
 	} else {
 		s.serveLater(req, leads)
@@ -76,7 +76,7 @@ func (s *Shard) Serve(req *Request, leads replica.Leadership) {
 
 // ServeLater is Serve for a caller that is on the node's loop.
 func (s *Shard) ServeLater(req *Request, leads replica.Leadership) {
-	req.length = req.likelyLength()
+	req.length = s.server.firstLength(req)
 	s.serveLater(req, leads)
 }
 
@@ -192,7 +192,8 @@ func (s *Shard) readLong(t *try) shard.Found {
 
 	began := s.server.host.Elapsed()
 	hinted.Reader = p.reader(snapshot)
-	found := t.admission.WithPace(p.spend).WithIndexes(p.lendIndex).Read(s.server.replyBytes(t), hinted, t.Present, s.slow(t))
+	admission := t.admission.WithPace(p.spend).WithIndexes(p.lendIndex).SortingEagerly(s.server.SortsEagerly)
+	found := admission.Read(s.server.replyBytes(t), hinted, t.Present, s.slow(t))
 	found, good := settle(found, p.overrun, snapshot)
 	if returnRewrites(good); good {
 		s.noteGap(hinted, began)

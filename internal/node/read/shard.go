@@ -23,6 +23,8 @@ type Host interface {
 type Server struct {
 	// NeedsRoom cancels slow reads, whose snapshots keep the store from freeing its garbage.
 	NeedsRoom atomic.Bool
+	// SortsEagerly is that of node.Config. It is set before the first read.
+	SortsEagerly bool
 
 	horizon horizon.Horizon
 	host    Host

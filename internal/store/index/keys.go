@@ -28,8 +28,15 @@ type Keys struct {
 	lacks     int // the bytes that it takes for another try, after there was no room
 }
 
-// maxUnsorted is how many revisions a page looks through before they are added to the Keys.
-const maxUnsorted = 128
+// Thresholds say when Keys are worth their work. No answer depends on them.
+type Thresholds struct {
+	PassedOver       int    // rows that a page scans in vain before it asks for Keys
+	Unsorted         uint64 // revisions that a page looks through before they are added to the Keys
+	LookupsPerInsert int    // about what it takes to find a record's place
+}
+
+// UsualThresholds fit the costs of rows and lookups.
+var UsualThresholds = Thresholds{PassedOver: 256, Unsorted: 128, LookupsPerInsert: 16}
 
 // RevisionBytes is what a record takes while Keys are made.
 const RevisionBytes = 24
@@ -37,13 +44,13 @@ const RevisionBytes = 24
 func (k *Keys) bytes() int { return 8 * cap(k.revisions) }
 
 // Keys returns nil if the Index is of no use to this read. They are valid until the Index is given back.
-func (x *Index) Keys(source KeySource, room Room) *Keys {
+func (x *Index) Keys(source KeySource, room Room, limits Thresholds) *Keys {
 	k, now := &x.keys, source.Stamp()
 	if !k.stamp.precedes(&now) { // they may lack what this older snapshot still has
 		return nil
 	}
 	isStale := now.Rules != k.stamp.Rules || k.missed*rowsPerLookup > len(k.revisions)
-	if !isStale && now.Revision-k.stamp.Revision <= maxUnsorted {
+	if !isStale && now.Revision-k.stamp.Revision <= limits.Unsorted {
 		return k
 	}
 	if !room(max(k.bytes(), k.lacks)) {
@@ -57,7 +64,7 @@ func (x *Index) Keys(source KeySource, room Room) *Keys {
 	ok := true
 	if !isStale {
 		next.revisions, ok = source.Sorted(k.stamp.Revision, hasRoom)
-		isStale = len(next.revisions)*lookupsPerInsert > len(k.revisions)
+		isStale = len(next.revisions)*limits.LookupsPerInsert > len(k.revisions)
 	}
 	if ok && isStale {
 		next.revisions, ok = source.Sorted(0, hasRoom)
@@ -76,9 +83,6 @@ func (x *Index) Keys(source KeySource, room Room) *Keys {
 	*k = next
 	return k
 }
-
-// lookupsPerInsert is about what it takes to find a record's place.
-const lookupsPerInsert = 16
 
 // with returns the revisions with later records among them.
 func (k *Keys) with(source KeySource, later []uint64) []uint64 {

@@ -46,11 +46,18 @@ type Admission struct {
 	pace     search.Pace
 	indexes  Indexes
 	builds   bool
+	eager    bool
 }
 
 // WithIndexes has the read's searches use them.
 func (a Admission) WithIndexes(indexes Indexes) Admission {
 	a.indexes = indexes
+	return a
+}
+
+// SortingEagerly sets that of query.Options.
+func (a Admission) SortingEagerly(eager bool) Admission {
+	a.eager = eager
 	return a
 }
 
@@ -93,7 +100,7 @@ func (s *State) Naming() any { return s.names() }
 
 // Read runs the request's reads on the rows that go with the State. See query.Options.
 func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow func() bool) Found {
-	options := query.Options{Most: most, Present: present, Slow: slow, Pace: a.pace, Rewrites: a.rewrites, Indexes: a.indexes, Builds: a.builds}
+	options := query.Options{Most: most, Present: present, Slow: slow, Pace: a.pace, Rewrites: a.rewrites, Indexes: a.indexes, Builds: a.builds, SortsEagerly: a.eager}
 	kind := a.req.Ops[0].Kind
 	if kind == wire.Recall {
 		if refusal := a.state.CheckReuse(a.req, a.permit, present); refusal != nil {

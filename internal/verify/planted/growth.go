@@ -136,6 +136,16 @@ var growthBugs = []bug{
 		test:    test{"store/shard", "TestSortedKeysServeNoOlderSnapshotAndNoOtherNames"},
 	},
 	{
+		name: "sorted-keys-hide-later-writes", promise: check.Linearizable,
+		mistake: "A list by key misses what was written since its namespace's keys were sorted.",
+		edits:   []edit{{"store/shard/query/sortedkeys.go", `Above: keys.UpTo(),`, `Above: s.owner.LastRevision(),`}},
+	},
+	{
+		name: "sorted-keys-only-grow-at-the-end", promise: check.Linearizable,
+		mistake: "Later records go behind the sorted keys, whatever their names.",
+		edits:   []edit{{"store/index/keys.go", `at = k.search(source, 0, end, isAfter)`, `at = end`}},
+	},
+	{
 		name: "walk-trusts-its-sorted-rewrites", promise: check.Linearizable,
 		mistake: "A walk misses a record that is rewritten again after its rewrites were sorted.",
 		edits:   []edit{{"store/shard/query/rewrites.go", `merged(stopsFrom(fresh, from),`, `merged(nil,`}},

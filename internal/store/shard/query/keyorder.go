@@ -125,7 +125,7 @@ func (s *selection) findByKey(at *keyCursor) (found []uint64, err *memory.Error)
 	}
 	rows := func(lowest func() string) iter.Seq[*barrier.Row] { return s.owner.RowsFromKey(s.scope, lowest) }
 	if s.mayUseSortedKeys() {
-		found, err = s.firstByKey(at.last, maxPassedOver, rows)
+		found, err = s.firstByKey(at.last, s.thresholds().PassedOver, rows)
 		if err != errLongScan {
 			return found, err
 		}

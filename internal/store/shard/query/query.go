@@ -35,6 +35,8 @@ type Options struct {
 	Pace     search.Pace
 	Rewrites *Rewrites
 	Indexes  Indexes
+	// SortsEagerly has lists by key use their Indexes however short the namespace is.
+	SortsEagerly bool
 	// Builds has a search find nothing, and take a step on its index instead. While more are left, it has a LackedIndex.
 	Builds bool
 	// Report answers an operation that is about no record.
@@ -105,11 +107,12 @@ type reading struct {
 	twins  rekey.Twins
 	mapped []byte // the latest value that was put into its other layout
 
-	rewrites    *Rewrites // or nil
-	indexes     Indexes   // or nil
-	builds      bool
-	lackedIndex *wire.Op
-	selection   selection // of the Op in hand, if that scans
+	rewrites     *Rewrites // or nil
+	indexes      Indexes   // or nil
+	builds       bool
+	sortsEagerly bool
+	lackedIndex  *wire.Op
+	selection    selection // of the Op in hand, if that scans
 
 	export *imports.Export // nil until a record needs it
 
@@ -128,6 +131,7 @@ func (r *reading) begin(s Shard, o *barrier.Owner, req *wire.Request, options Op
 	r.threads = s.Threads
 	r.most, r.slow, r.pace, r.rewrites, r.report = options.Most, options.Slow, options.Pace, options.Rewrites, options.Report
 	r.present, r.indexes, r.builds = options.Present, options.Indexes, options.Builds
+	r.sortsEagerly = options.SortsEagerly
 }
 
 // A readingMemory is what a read needs only while it runs.

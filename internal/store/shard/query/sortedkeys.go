@@ -13,8 +13,15 @@ import (
 // Rows lie by revision, so a page by key may have to scan all of its namespace, and a walk would cost
 // the square of that. A page that has passed over many rows therefore asks for the namespace's sorted keys.
 
-// maxPassedOver is how many rows a page scans in vain before it asks.
-const maxPassedOver = 256
+// eagerThresholds take the shortest namespaces through all that long ones meet.
+var eagerThresholds = index.Thresholds{PassedOver: -1, Unsorted: 2, LookupsPerInsert: 1}
+
+func (s *selection) thresholds() index.Thresholds {
+	if s.sortsEagerly {
+		return eagerThresholds
+	}
+	return index.UsualThresholds
+}
 
 func (s *selection) mayUseSortedKeys() bool {
 	order := s.op.Order
@@ -28,7 +35,7 @@ func (s *selection) fromSortedKeys(after memory.Source) (found []uint64, ok bool
 	subject := Subject{Place: s.owner.Place(), Owner: s.req.Owner, Namespace: s.scope, Filter: string(s.op.Filter), ByKey: true}
 	subject.NewNames = s.view.Names.Open() != nil && s.req.Lease.Versions.App >= s.rules.Migration.Version
 	s.indexes(subject, func(x *index.Index, room index.Room) {
-		if keys := x.Keys(keySource{source{s}}, room); keys != nil {
+		if keys := x.Keys(keySource{source{s}}, room, s.thresholds()); keys != nil {
 			found, ok = s.pageOf(keys, after), true
 		}
 	})
@@ -78,11 +85,14 @@ func (s keySource) Stamp() index.Stamp {
 
 // Sorted implements index.KeySource.
 func (s keySource) Sorted(above uint64, room index.Room) ([]uint64, bool) {
-	const step = 4096 // records that it asks room for at a time
-	all, count := s.leastByKey(math.MaxInt32, ascending), 0
+	const leastStep, mostStep = 8, 4096 // records that it asks room for at a time
+	all, count, granted := s.leastByKey(math.MaxInt32, ascending), 0, 0
 	for h := range s.hitsIn(index.Span{Above: above, UpTo: s.owner.LastRevision()}) {
-		if count%step == 0 && !room((count+step)*index.RevisionBytes) {
-			return nil, false
+		if count == granted {
+			granted += min(max(granted, leastStep), mostStep)
+			if !room(granted * index.RevisionBytes) {
+				return nil, false
+			}
 		}
 		all.Offer(h.Revision(), h.name.Source())
 		count++
