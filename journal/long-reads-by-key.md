@@ -10,7 +10,7 @@ A listing of revisions must be valid at one moment. Four callers on a million re
 
 - A page that has passed over 256 rows asks for its namespace's *sorted keys*: the revisions in the order of their names, 8 bytes each. It finds its place by bisection, and takes every row through the barrier.
   Under the same names a row joins a selection only by a write, so only rows above the last sort need a scan. After 128 revisions those are merged in. All is sorted anew when the lookups of dead rows have cost as much as a scan.
-- A listing of over 2,048 revisions reads the catalog that listings of namespaces already keep.
+- A listing of over 2,048 revisions reads the catalog that listings of namespaces already keep. It judges no row, so the catalog gives the reply's first deadline. That was missed at first.
 
 | Servers' processor time, on three busy cores | Before, from the report of the bug | After |
 |---|---|---|
@@ -30,4 +30,4 @@ The two columns are from different machines, so compare their growth. The tests 
 | Let a lapsed listing carry its runs in a cursor | Each caller's first scan would still crowd the others. |
 
 **Limits.** Without room on the shelf both scan as before. An erase makes the catalog's next reader look at all rows once, so steady erases beside a million records still make listings slow.
-The simulator's namespaces are too short to reach either path. A model test on the real store holds both against scans, through re-keys, rollbacks, expiry, older snapshots and reads that are cut short.
+The simulator's namespaces are short, so two of its nodes in three sort keys for every list by key. It lists no revisions. A model test on the real store holds both against scans, through re-keys, rollbacks, expiry, older snapshots and reads that are cut short.

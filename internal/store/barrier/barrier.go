@@ -7,7 +7,6 @@
 package barrier
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -39,7 +38,7 @@ func (o *Owner) Judge(row *Row) (Live, Fate) {
 		// would let a leader with a slower clock show it again.
 		o.needsTime = true
 	}
-	o.firstDeadline = min(cmp.Or(o.firstDeadline, deadline), deadline)
+	o.NoteDeadline(deadline)
 	return Live{o, row, deadline}, Alive
 }
 

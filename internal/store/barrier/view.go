@@ -1,6 +1,7 @@
 package barrier
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -55,6 +56,11 @@ func (v *View) NeedsTime() bool { return v.needsTime }
 
 // FirstDeadline is the earliest of the rows that were judged alive, or zero if none was.
 func (v *View) FirstDeadline() memory.Time { return v.firstDeadline }
+
+// NoteDeadline is for a read that shows rows without judging them. None of those ends before it.
+func (v *View) NoteDeadline(deadline memory.Time) {
+	v.firstDeadline = min(cmp.Or(v.firstDeadline, deadline), deadline)
+}
 
 // Err reports stored data that this package cannot have written.
 func (v *View) Err() error { return v.err }

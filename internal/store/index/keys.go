@@ -150,6 +150,9 @@ func (k *Keys) From(source KeySource, isAfter func(memory.Source) bool, backward
 	}
 }
 
+// Due is a time before which none of the records ends.
+func (v *View) Due() memory.Time { return v.due }
+
 // Revisions yields those of the live records, the highest first.
 func (v *View) Revisions(yield func(uint64) bool) {
 	for record, revision := range slices.Backward(v.revisions) {

@@ -229,3 +229,18 @@ func TestLongReadsThroughIndexesMatchScans(t *testing.T) {
 		}
 	}
 }
+
+func TestAListingOfRevisionsFromAnIndexKnowsItsFirstDeadline(t *testing.T) {
+	b, l := newBench(t), newLibrary()
+	b.ok("ana", put("b/brief", "{}", ttl(time.Minute)))
+	b.putAll(risingPaths("a", 3000), sayForever)
+	b.view(func(r packed.Reader) {
+		at, req := standpoint{b.state, r}, b.request("ana", wire.Op{Kind: wire.ListRevisions})
+		want := at.read(req, 0, nil, nil).Response.FirstDeadline
+		for range 2 { // the second judges no row
+			if got := at.read(req, 0, l.lend, nil).Response.FirstDeadline; got != want || l.loans == 0 {
+				t.Errorf("the first deadline is %v after %d loans, but a scan gives %v", got, l.loans, want)
+			}
+		}
+	})
+}

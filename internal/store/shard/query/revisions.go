@@ -31,6 +31,7 @@ func (s *selection) revisions(result *wire.Result) {
 func (s *selection) liveRevisions(yield func(uint64) bool) {
 	if s.owner.LastRevision() > s.op.Row.Revision+maxRevisionsScanned {
 		if view := s.indexed(index.Wants{Namespaces: true}); view != nil {
+			s.view.NoteDeadline(view.Due()) // so that the reply lapses in time on a node that is unsure of the present
 			view.Revisions(yield)
 			return
 		}
