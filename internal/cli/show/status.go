@@ -33,7 +33,13 @@ func Status(w io.Writer, s *wire.Status) {
 	}
 	line(w, "Floors: app %d, store %d. %s, %d without a leader.", s.Floors.App, s.Floors.Store, Count(len(s.Shards), "shard", "shards"), leads[0])
 	if s.LeaderZone != "" {
-		line(w, "Leaders are kept in zone %s.", s.LeaderZone)
+		near := 0
+		for _, n := range s.Nodes {
+			if n.Zone == s.LeaderZone {
+				near += leads[n.ID]
+			}
+		}
+		line(w, "The leader zone is %s, and leads %d of %s.", s.LeaderZone, near, Count(len(s.Shards), "shard", "shards"))
 	}
 	if moving > 0 {
 		line(w, "%s moving.", Count(moving, "shard is", "shards are"))
