@@ -42,6 +42,8 @@ It was written 5.5 to 5.7 times before, and 3.0 to 3.2 after. A window of 12 s j
 
 - Bodies wait in tails, so a node that takes large values fills that budget: its peak was 366 MiB of 1,024, where it had been 155.
 - A node keeps back a quarter of its segments, which now include the bodies. One test's "nearly full" disk became a disk below its floor.
+- Bodies grow as they leave Pebble. Very repetitive values took three disks of 400 MB from an eighth full to refusing puts, while the status showed no conversion.
+  It now shows, and leaves puts half as much as the node keeps back. Room is measured each second, so disks of 500 MB, with kills meanwhile, still came close to full.
 - An annex's head has 37 bytes for each page, and a read of one body needs all of it. At 100,000 embeddings of 1,536 dimensions that is 1.2 MB.
 
 The zeros that remain are those ahead of short frames. They double the log's bytes, and spare each sync a write of the file's length.
