@@ -48,3 +48,6 @@ All of these checks go by the first label, so a re-key to `archive` switched the
 
 A cluster may have made such a re-key before. The way back stays open. Meanwhile the shard's leader, which knows the history, judges an erase by the former name: it refuses a part and a misspelt id.
 `part` is not sent, so a caller who means a part gives the former name, which still reaches the record. MCP lists those records, which no saver can read, as it does any others, and cannot forget one.
+
+At first the former name of a namespace was that of a key in general. A review showed two ways past that: a re-key that had also changed the keys, and one that had taken a single part, as `checkpoints/{id}/heads` to `tips/{id}` does.
+Now the history is walked back by namespaces alone. A misspelt id still passes where the re-key took only the labels below the id. That erase takes nothing, and its reply says so with `found`.

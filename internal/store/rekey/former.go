@@ -43,3 +43,23 @@ func (h *History) HolderOf(root string) (owner string, live bool) {
 	holder, live := h.owners.follow(wholeOwner(root), 0, len(h.owners.steps))
 	return holder.Owner, live
 }
+
+// FormerNamespaces returns those outside a namespace from which re-keys have brought a live owner's names into it, whatever
+// their keys. A label that may be any has a text that no pattern spells out.
+func (h *History) FormerNamespaces(owner string, ns memory.Namespace) []memory.Namespace {
+	if !h.renamesRows() {
+		return nil
+	}
+	rows, known := h.rowsOf(owner), []memory.Namespace{ns}
+	for i := range slices.Backward(h.rows) {
+		for _, later := range known {
+			name, arrives := rows.newNameIn(i, AnyKeyIn(owner, later))
+			_, twin, _ := rows.pair(i, name)
+			fromOutside := arrives && !later.Covers(twin.Namespace)
+			if fromOutside && !slices.Contains(known, twin.Namespace) && len(known) < maxOrigins {
+				known = append(known, twin.Namespace)
+			}
+		}
+	}
+	return known[1:]
+}

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -81,4 +82,34 @@ func TestAPartOfAMovedConversationCanBeErasedByItsFormerName(t *testing.T) {
 	b.rekey("checkpoints>archive")
 	b.fenceStore(memory.WholeConversations).leadsTo("", "", "ana", wire.Op{Kind: wire.EraseKey, Namespace: head.Namespace, Key: head.Key})
 	b.holds("ana")
+}
+
+func TestAConversationIsErasedOnlyWholeWhateverARekeyDidToItsKeysAndParts(t *testing.T) {
+	for _, c := range []struct{ rekeys, part, misspelt, whole string }{
+		{"checkpoints#{k}>archive#n:{k}", "archive {owner}/trip heads", "archive ana/trip", "archive {owner}/trip"},
+		{"checkpoints#{k}>archive#n:{k} archive#{k}>old#m:{k}", "old {owner}/trip heads", "old ana trip", "old"},
+		{"ana@checkpoints#{k}>ana@archive#n:{k} {o}@>a:{o}@", "archive {owner}/trip heads root", "", "archive"},
+		{"checkpoints/{id}/{part}/{graph}#{k}>archive/{id}/{part}#{graph}:{k}", "archive {owner}/trip heads", "", "archive {owner}/trip"},
+		{"checkpoints/{id}/heads>tips/{id}", "tips", "", "checkpoints {owner}/trip heads"},
+		{"checkpoints/{id}/heads>checkpoints/{id}/tips checkpoints>archive", "archive {owner}/trip tips", "", "archive"},
+	} {
+		t.Run(c.rekeys, func(t *testing.T) {
+			b := newBenchAt(t, memory.WholeVersion)
+			b.ok("ana", saversPut("checkpoints", "{owner}/trip"))
+			for text := range strings.FieldsSeq(c.rekeys) {
+				b.rekey(text)
+			}
+			b.fenceStore(memory.WholeConversations)
+			owner, _ := b.state.Rules().Names().ResolveOwner("ana")
+			erase := func(labels string) wire.Op {
+				return wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace(strings.Fields(labels)...)}
+			}
+			b.leadsTo(memory.InvalidRequest, "only a part", owner, erase(c.part))
+			if c.misspelt != "" {
+				b.leadsTo(memory.InvalidRequest, "whole id", owner, erase(c.misspelt))
+			}
+			b.leadsTo("", "", owner, erase(c.whole))
+			b.holds(owner)
+		})
+	}
 }

@@ -50,29 +50,49 @@ func (s prover) doubtMovedConversation(req *wire.Request, op *wire.Op) (doubts [
 	if s.rules.StoreFence() < memory.WholeConversations || op.Kind == wire.EraseOwner || op.Namespace.InsideConversation() {
 		return nil
 	}
+	for _, former := range s.underOtherNames(req, op) {
+		if former.Namespace.InsideConversation() {
+			part := s.searchGiven(req, op)
+			given := part.fits
+			part.inner, part.fits = true, func(r record) bool { return given(r) && s.wasInConversation(r[0]) }
+			doubts = append(doubts, doubt{against: part, refusal: func(record) *memory.Error { return errMovedPart(former.Namespace) }})
+		}
+		if op.Namespace.ConversationID() == nil {
+			doubts = slices.Concat(doubts, s.doubtConversation(req, &former), s.doubtSpellings(req, &former))
+		}
+	}
+	return doubts
+}
+
+// underOtherNames returns an erase as it would be under each name that its key or its namespace has had.
+func (s prover) underOtherNames(req *wire.Request, op *wire.Op) (erases []wire.Op) {
 	given := req.NameOf(op)
 	if op.Kind == wire.EraseNamespace {
 		given = rekey.AnyKeyIn(req.Owner, op.Namespace)
 	}
 	current, _ := s.names().Resolve(given)
-	for _, alias := range s.names().Lasting().Aliases(current) {
-		if alias.Owner != current.Owner {
-			continue
-		}
-		if alias.Namespace.InsideConversation() {
-			part := s.searchGiven(req, op)
-			part.inner = true
-			doubts = append(doubts, doubt{against: part, refusal: func(record) *memory.Error { return errMovedPart(alias.Namespace) }})
-		}
-		if op.Namespace.ConversationID() == nil {
-			former := wire.Op{Kind: op.Kind, Namespace: alias.Namespace}
-			if op.Kind == wire.EraseKey {
-				former.Key = alias.Key
+	names := s.names().Lasting().Aliases(current)
+	if op.Kind == wire.EraseNamespace { // a re-key of keys gives that general name no twin
+		for _, ns := range s.names().FormerNamespaces(current.Owner, op.Namespace) {
+			if name := rekey.AnyKeyIn(current.Owner, ns); !slices.Contains(names, name) {
+				names = append(names, name)
 			}
-			doubts = slices.Concat(doubts, s.doubtConversation(req, &former), s.doubtSpellings(req, &former))
 		}
 	}
-	return doubts
+	for _, name := range names {
+		erase := wire.Op{Kind: op.Kind, Namespace: name.Namespace}
+		if op.Kind == wire.EraseKey {
+			erase.Key = name.Key
+		}
+		if name.Owner == current.Owner {
+			erases = append(erases, erase)
+		}
+	}
+	return erases
+}
+
+func (s prover) wasInConversation(live memory.Name) bool {
+	return slices.ContainsFunc(s.names().Lasting().Aliases(live), func(n memory.Name) bool { return n.Namespace.InsideConversation() })
 }
 
 func errMovedPart(former memory.Namespace) *memory.Error {
