@@ -15,6 +15,7 @@ Version 6's pass guessed. After `chats` had gone to `chats/v2`, and `note:` keys
 | How a user finds doubts | Every read marks them | A remembered refusal can name only a revision, and an export names one record for each try. |
 | A write ahead of the pass | Passes if a look at up to 1,000 rows finds nothing to do | Version 6 predicted from the patterns which threads must wait, and missed some twice. |
 | A backup ahead of the pass | It holds the terms of the unfinished pass, and its restore runs the pass by them. Without them a restore forgot the doubt of `chats/v2`, straight from floor 5 and through floor 6. A restore lists every row, so it judges all as version 5's, and may doubt one that was put since the raise. | To delay the backup would leave a cluster without one for as long as a re-key is open. To set rows apart in the backup would cut them from later evidence of their thread. |
+| A backup from before the raise | Each part's own floor decides, and the evidence of a later raise bounds when floor 5 was left. That bound is late only in a cluster that was restored and has had imports, where it may doubt a few more rows. | The first rule went by the floor that the lost cluster had reached. A review restored a backup of floor 5, whose cluster had gone on to 6, and a put of 2 s ended a record that was kept until erased. |
 
 **Measured.** `TestAfterTheRaiseAWriteMovesJustItsThreadOrIsRefused` makes random histories at floor 5, and then writes while the pass runs. In 300 histories, 2,811 writes passed and 162 met a doubt.
 Its first form found two wrong moves that were none: a put that mends one record leaves the others in doubt. Nothing was timed.

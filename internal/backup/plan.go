@@ -73,6 +73,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 			plan.Marks = plan.Marks.With(note.Marks...)
 			if plan.Time = max(plan.Time, note.Time); note.Era != nil {
 				takeFurthest(&plan.Rules, note.Era.Rules)
+				plan.Unmended = plan.Unmended.With(unmendedIn(idx.Rules, note))
 				fewest.add(note.Era.Rules)
 				if logged[note.Era.Policies.Revision] = note.Era.Policies.Active; note.Time.Add(wire.ClockSlack) < last.Time {
 					beforePulse = max(beforePulse, note.Era.Policies.Revision)
@@ -98,6 +99,21 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 		err = b.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))
 	}
 	return plan, kept, err
+}
+
+// unmendedIn is for a part of a backup from before the mending of threads, and a note of its rules then or later.
+// The floor that its cluster has reached since says nothing of its rows.
+func unmendedIn(part wire.Rules, note Note) (u wire.Unmended) {
+	switch floor := part.Fences.Store; {
+	case floor < memory.WholeVersion:
+		u.Any = true
+		if note.Era.Fences.Store == memory.WholeVersion {
+			u.LeftFloor5 = note.Time
+		}
+	case floor == memory.WholeVersion: // which did not note that time
+		u.LeftFloor5 = note.Era.UntracedUntil // it is no earlier, and zero below floor 7
+	}
+	return u
 }
 
 func isBeingDeleted(kept []wire.Backup, backup memory.Time) bool {

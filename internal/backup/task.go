@@ -184,6 +184,9 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	if max(e.Floor, plan.Fences.Store) >= memory.KnownTemplates {
 		plan.Templates = last.Templates
 	}
+	if max(e.Floor, plan.Fences.Store) < memory.ProvenThreads {
+		plan.Unmended = wire.Unmended{}
+	}
 	if e.Floor < memory.WholeVersion {
 		plan.LaterCommits = 0
 	}

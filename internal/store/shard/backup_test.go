@@ -114,11 +114,15 @@ func (k *kept) restore(at memory.Time, places wire.Range, steps int) (*kept, err
 }
 
 func (k *kept) load(plan *wire.RestorePlan, places wire.Range, steps int) (*kept, error) {
+	return k.loadAt(1, plan, places, steps)
+}
+
+func (k *kept) loadAt(floor memory.Version, plan *wire.RestorePlan, places wire.Range, steps int) (*kept, error) {
 	plan.Time = k.tick()
 	fresh := &replica{TB: k.TB, store: newStore(), id: 7}
 	fresh.reload()
-	fresh.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: places, Fences: memory.Versions{App: 1, Store: 1}}))
-	n := &kept{&bench{replica: fresh, now: k.now, version: k.version, storeVersion: k.storeVersion, ids: k.ids}, k.target}
+	fresh.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: places, Fences: memory.Versions{App: 1, Store: floor}}))
+	n := &kept{&bench{replica: fresh, now: k.now, version: k.version, storeVersion: max(k.storeVersion, floor), ids: k.ids}, k.target}
 	n.orderBackup(func(o *wire.BackupOrder) { o.Closed, o.Restore, o.Stream.ID = true, plan, plan.Claim })
 	n.refused(memory.Unavailable, n.request("ana", list("", 1)))
 	if err := n.work(steps); err != nil {

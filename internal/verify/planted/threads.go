@@ -122,6 +122,12 @@ var threadBugs = []bug{
 		test:    test{"store/shard", "TestABackupAheadOfTheMendingKeepsItsDoubts"},
 	},
 	{
+		name: "restore-goes-by-the-later-floor", promise: check.Saved,
+		mistake: "A restore trusts the threads of a backup of floor 5, since its cluster has left that floor.",
+		edits:   []edit{{"backup/plan.go", `.With(unmendedIn(idx.Rules, note))`, `.With(wire.Unmended{})`}},
+		test:    test{"store/shard", "TestABackupOfFloor5KeepsItsDoubtsWhateverItsClusterDidLater"},
+	},
+	{
 		name: "thread-takes-a-put-beside-a-doubt", promise: check.Saved,
 		mistake: "A thread takes a new record, though some that may be its own cannot follow its lifetime.",
 		edits:   []edit{{"store/shard/thread_proof.go", `revision := o.DoubtIn(thread); revision != 0`, `revision := o.DoubtIn(thread); revision != 0 && false`}},
