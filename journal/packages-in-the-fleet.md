@@ -51,3 +51,5 @@ A cluster may have made such a re-key before. The way back stays open. Meanwhile
 
 At first the former name of a namespace was that of a key in general. A review showed two ways past that: a re-key that had also changed the keys, and one that had taken a single part, as `checkpoints/{id}/heads` to `tips/{id}` does.
 Now the history is walked back by namespaces alone. A misspelt id still passes where the re-key took only the labels below the id. That erase takes nothing, and its reply says so with `found`.
+
+The collision first asked only that a record keep its shape. That passed a prefix for all keys, and a new id for one part alone. Now nothing but the id may change, and by a pattern that takes the whole conversation. A record may still go back to a name that it has had.

@@ -116,7 +116,7 @@ func (c *checker) vet(o *barrier.Owner, live barrier.Live) {
 		c.found.OffTheLog = c.found.OffTheLog || problem != ""
 	}
 	if problem == "" && o.StoreFence >= memory.WholeConversations {
-		problem = Unthreads(c.mapping, live.Name(), live.Unindexed())
+		problem = Unthreads(c.mapping, o.Names, live.Name(), live.Unindexed())
 	}
 	if problem == "" {
 		return

@@ -23,6 +23,13 @@ func TestNoRekeyTakesAConversationOutOfItsSaversSight(t *testing.T) {
 		{rekey: "checkpoints>archive", isRefused: true},
 		{rekey: "checkpoints/{id}>checkpoints/old/{id}", isRefused: true},
 		{rekey: "checkpoints/{id}/heads>checkpoints/{id}/tips", isRefused: true},
+		{rekey: "checkpoints/{id}/heads>checkpoints/{id}/marks", isRefused: true},
+		{rekey: "checkpoints/{id}/heads/root>checkpoints/{id}/heads/main", isRefused: true},
+		{rekey: "checkpoints/tr{id}/heads>checkpoints/ch{id}/heads", isRefused: true},
+		{rekey: "checkpoints/trip#1>checkpoints/chat#1", isRefused: true},
+		{rekey: "#{k}>#n:{k}", isRefused: true},
+		{rekey: "{o}@>a:{o}@"},
+		{rekey: "checkpoints/trip#{k}>checkpoints/chat#{k}"},
 		{rekey: "checkpoints/tr{id}>checkpoints/ch{id}"},
 		{rekey: "checkpoints/model>archive/model"},
 		{rekey: "checkpoints>archive", indexed: true},
@@ -111,5 +118,22 @@ func TestAConversationIsErasedOnlyWholeWhateverARekeyDidToItsKeysAndParts(t *tes
 			b.leadsTo("", "", owner, erase(c.whole))
 			b.holds(owner)
 		})
+	}
+}
+
+func TestAConversationThatWasSplitBelowFloor7CanBeMadeWhole(t *testing.T) {
+	for there, back := range map[string]string{
+		"checkpoints/{id}/heads#{k}>checkpoints/{id}/marks#n:{k}": "checkpoints/{id}/marks#n:{k}>checkpoints/{id}/heads#{k}",
+		"checkpoints/tr{id}/heads>checkpoints/ch{id}/heads":       "checkpoints/ch{id}/heads>checkpoints/tr{id}/heads",
+	} {
+		b := newBenchAt(t, memory.WholeVersion)
+		b.ok("ana", saversPut("checkpoints", "trip"))
+		b.rekey(there)
+		b.fenceStore(memory.WholeConversations)
+		b.rekey(back)
+		b.holds("ana", "checkpoints/trip/heads/root/1")
+		if b.run(migrationOf(there), wire.Check).Collisions == 0 {
+			t.Errorf("%s may split it again", there)
+		}
 	}
 }

@@ -51,7 +51,7 @@ func (s *State) checkFindable(req *wire.Request) *memory.Error {
 		if op := &req.Ops[i]; op.Kind == wire.Put {
 			problem := migrate.Hides(s.rules.Mapping(), req.NameOf(op))
 			if problem == "" && s.StoreFence() >= memory.WholeConversations && s.work.Migration.Phase != wire.Restore {
-				problem = migrate.Unthreads(s.rules.Mapping(), req.NameOf(op), op.Unindexed)
+				problem = migrate.Unthreads(s.rules.Mapping(), s.names(), req.NameOf(op), op.Unindexed)
 			}
 			if problem != "" {
 				return wire.InOp(s.errUnmovable(problem), i, len(req.Ops))
