@@ -48,6 +48,8 @@ Asking "was there a clone?" in every restore adds nothing, since whoever knows o
 | No allowance for a late pulse | It leaves 4 s, and refuses true answers after an election or a slow write. Operators would learn to copy the time from the refusal. |
 | Confirm each erase 6 s after its evidence | This alone closes it: a cluster that confirmed one at a clone has then outlived W by more than the limit. But an erase must be confirmed in 100 ms. |
 
+An independent review agrees with this proof. It added that the 6 s hold only for a time that is not rounded down, and that a node's last log line is no time of loss. The restore's first step now says both.
+
 **A skipped line, in a cluster that was empty.** A cluster that skipped a line at floor 3, had no owner when it reached floor 5, never had another import, and is restored from a backup of floor 6, has no mark.
 That backup equals the one of a cluster that began at floor 6, which must not be asked. The value that an older file then brings has never been in the cluster, so no erase or expiry there is undone.
 
