@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -74,5 +75,30 @@ func TestAReportIsRepeatedUntilTheControlGroupHasIt(t *testing.T) {
 	c.loses = nil
 	if c.wait(2 * time.Second); !raised() {
 		t.Fatal("the lost reports are not made up for")
+	}
+}
+
+// The rows expire just after a sweep's turn, so the shard would sleep for 4 s.
+func TestARunOfDeadRowsWakesItsShard(t *testing.T) {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.DigestEvery, cfg.LogEntries = time.Hour, 0 })
+	const turn = memory.Time(4_000_000)
+	c.do(put("kept", time.Hour))
+	deadline := (dawn.Add(c.now)/turn+3)*turn + 1
+	for i := range 1500 {
+		op := embedded(put(fmt.Sprint(i), 0))
+		op.Lifetime.Deadline = deadline
+		c.do(op)
+	}
+	c.until("they expire", func() bool { return dawn.Add(c.now) > deadline })
+	c.do(put("newest", time.Hour))
+	if c.wait(1500 * time.Millisecond); c.awake() != 3 {
+		t.Fatalf("%d groups are awake, with the control group's 3", c.awake())
+	}
+
+	leader := c.awaitLead()
+	before := leader.shard().Applied
+	c.do(wire.Op{Kind: wire.List, Limit: 20})
+	if c.wait(500 * time.Millisecond); leader.shard().Applied == before {
+		t.Error("the shard has not swept the run")
 	}
 }

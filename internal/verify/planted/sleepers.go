@@ -18,6 +18,12 @@ var sleeperBugs = []bug{
 		sign:    sleepsThroughWork,
 	},
 	{
+		name: "dead-run-wakes-nobody", promise: check.Available,
+		mistake: "A shard sleeps on though a read has met a run of dead rows.",
+		edits:   []edit{{"node/read.go", `s.replica.Wake()`, ``}},
+		test:    test{"node", "TestARunOfDeadRowsWakesItsShard"},
+	},
+	{
 		name: "sleeper-forgets-its-promise", promise: check.Linearizable,
 		mistake: "A follower wakes without the promise that its node has made for it.",
 		edits:   []edit{{"raft/replica/sleep.go", `r.takePromise(k)`, ``}},
