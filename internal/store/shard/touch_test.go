@@ -24,7 +24,7 @@ func (b *bench) putLargeNote(path string, embedding ...float32) {
 }
 
 func (b *bench) ownerBytes() (bytes int) {
-	for _, pair := range b.dump(layout.Owner(b.state.Place("ana"))) {
+	for _, pair := range b.dump(layout.Owner(b.state.Place("ana")), layout.PackedRows(wire.Everywhere)) { // bodies are rows from store floor 7
 		bytes += len(pair.Value)
 	}
 	return bytes

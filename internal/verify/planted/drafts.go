@@ -50,7 +50,7 @@ var draftBugs = []bug{
 		name: "long-batch-reads-a-stale-root", promise: check.Gone,
 		mistake: "A long batch misses the commits that have yet to reach Pebble.",
 		edits:   []edit{{"io/disk/batch.go", `return s.getFiltered(hash, key)`, "if len(b.writes.list) > 2048 {\n\t\treturn s.get(key)\n\t}\n\treturn s.getFiltered(hash, key)"}},
-		test:    test{"store/packed", "TestLongBatchesOnARealStoreBesideWriteBacks"},
+		test:    test{"io/disk", "TestALongBatchReadsACommitThatHasYetToReachPebble"},
 	},
 	{
 		name: "cancelled-job-reads-on", promise: check.Available,

@@ -112,8 +112,11 @@ var threadBugs = []bug{
 	{
 		name: "restore-forgets-a-doubt", promise: check.Saved,
 		mistake: "A restore takes a record for proven that was set apart after its backup.",
-		edits:   []edit{{"backup/spares.go", `return noted || judgeable && `, `return false && judgeable && `}},
-		test:    test{"store/shard", "TestARestoreKeepsTheDoubtOfARecordThatLookedProven"},
+		edits: []edit{ // each of the two ways keeps this doubt by itself
+			{"backup/spares.go", `return noted || judgeable && `, `return false && judgeable && `},
+			{"backup/plan.go", `.With(unmendedIn(idx.Rules, note))`, `.With(wire.Unmended{})`},
+		},
+		test: test{"store/shard", "TestARestoreKeepsTheDoubtOfARecordThatLookedProven"},
 	},
 	{
 		name: "backup-forgets-the-mending", promise: check.Saved,
