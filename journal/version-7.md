@@ -108,3 +108,123 @@ A reviewer who had not written the change judged each, unless the table says oth
 - An earlier run of the Go tests alone had five failures, all where two parts of this work met.
 - Two runs of the promise check reported that the read-back did not end. The cause was its own new job, which waited for delayed repeats. Its author exempted that job, and changed no limit. Nobody else has checked that.
 - `writes-land-behind-restore` needed 1,156 seeds, and was most of CI's longest lane. The causes of the last round's flaky tests were not traced.
+
+## Part 2 of 4: the turn, the deep node and failover
+
+The losses, revivals and wrong answers that part 1 left were mended first, or became stated limits. Speed work began after that.
+The reviews of those mends ran beside the speed work, and found more. That includes one loss, after a restore from floor 5, which is fixed.
+
+### What was built
+
+| Subject | Account |
+|---|---|
+| A restore's time of loss, held to seconds | [Old data](asking-the-operator-about-old-data.md) |
+| The node cache, greenlets, and an item that gains a source | [The edges of a run](edges-of-a-run.md), [own deletes](own-deletes.md) |
+| Templates of savers and tenants | [Templates](known-templates.md) |
+| Conversations through re-keys, and doubts through backups | [Packages](packages-in-the-fleet.md), [proven threads](proven-threads.md) |
+| Tuned peers, rooflines and the shape `day` | [An honest ruler](honest-ruler.md) |
+| The doors | [The clients](first-attempts.md), [the servers](the-servers-half-of-a-call.md) |
+| A put leaves at once | [Rounds](rounds.md#the-caller-says) |
+| The saver, and long reads by key | [The saver](saver-speed.md), [keys](long-reads-by-key.md) |
+| An index is made in the background | [The search index](search-index.md#an-owner-who-returns) |
+| A re-key visits only what it concerns | [Narrow re-keys](narrow-rekeys.md) |
+| Bodies, links and wipes | [Annexes](annexes.md), [links](links.md), [wipes](wipes.md) |
+| Digests, idle shards and reports | [Digests](digest-rate.md), [sleeping shards](sleeping-shards.md) |
+| Failover, five voters, a lost zone and the leaders' zone | [Elections](elections.md), [five voters](five-voters.md), [placement](placement.md) |
+| The handle, three adapters and more filters | [The handle](user-handle.md), [adapters](adapters.md) |
+
+### Floors
+
+A figure is from a quiet machine, unless it says "busy". Those had a few cores of a machine with a load of 30 to 50.
+
+| | Floor | Figure | |
+|---|---|---|---|
+@@TURN@@
+| Ten calls over SQL's wait: Python; TypeScript | 1.4 | 1.03 to 1.22 with gateways inside. Apart it is 1.51 from TypeScript, and 1.46 to 1.61 from Python with TLS. | Met in the default layout |
+| `LetheStore` over `PostgresStore` | 0.65 | 0.44 to 0.52 | Met |
+| The saver at 50 and 500 turns | 0.9; 0.65 | 0.90 to 0.99; 0.57 to 0.60 | **Missed;** met |
+| The first five searches, 100 ms apart, busy | 1.0 | About 0.9 fused or by embedding, and 1.45 by text. Back to back it is 1.5 to 11. | **In part** |
+| A re-key beside 23 times the rows, busy | 1.5 | 1.15 where the rows lie together, and 4.5 where they are interleaved | **Missed** for the likeliest shape |
+| The brief's re-key, extrapolated; its share of the score, busy | 10 minutes; 85% | 9 to 11; 75% | **Missed** |
+| A purge's share of the store, busy | 10% | 1.3% after erases and 1.1% after expiry, but 14 to 21% beside steady expiry | **In part** |
+| A put of 127 KB: CPU; bytes | 7 ms; 3.5 | 5.4, 5.9 and 7.8; 3.0 to 3.2 | Met, but for one run |
+| KB written for a cold turn, busy | 25 | 22.3 and 22.9 | Met |
+| 270 replicas over 12 | 1.2 | 0.99; busy 1.04 to 1.14 | Met |
+| The control leader with 27,000 shards, busy | 0.3 cores | 0.22 to 0.23, without clients | Met |
+| A leader is killed; silent; with 30 ms, busy | 0.35; 0.9; 1.3 s | 0.19; 0.84; 1.10 at worst | Met |
+| An adapter's turn over PostgreSQL's | 1.0 | 0.55 to 0.71 | Met |
+
+An owner's erase after a read takes 52 to 53 ms over HTTP, where version 6 took 102, in three alternating runs. An idle owner's still takes 52, which is the guard's margin.
+The baseline `4b87c0c` was not measured, since no client of today can call store version 1.
+
+### What is open
+
+- **The turn.** A profile of a cold turn is flat: no function of ours has 2%, and a low rate pays most for waking up. Cheaper request ids, mail on one connection and the saver's new format were not built.
+  A put into a thread still leaves the node's loop, which is about what the saver's floor lacks.
+- **The deep node.** Interleaved rows need pages by namespace, or moves after the commit. Compressed pages lost, and are removed. Large values take twice the disk now. Drain proofs stay in memory.
+- **Failures.** Sidelining, `lethe repair`, certificates and the known outages are not begun. The drill lacks the new faults.
+  A leader that is cut off from its peers, but not from its callers, cost up to 1.3 s. Two of 1,029 seeds with aimed profiles had a batch's read get `not_repeatable` outside a fault; one was not traced.
+  From reading: a former leader's late report can leave a false backup problem in the status for 5 minutes.
+- **Frameworks.** The saver for LangGraph.js, the rest of part 3, erasure as a process, ranking by age and tracing are not begun.
+- On disks of 500 MB, the conversion of bodies still had puts refused for about 7 s.
+- A program that touches a handle's thread without the handle can drop it from `threads()`. With 18,000 expired messages held, an append after another's erase took 8.5 s.
+- Not in the simulator: the questions of restores and imports, packages, templates, parts of conversations and listings of revisions.
+- Features landed before their reviews, and the reviewers' own fixes were not reviewed again.
+- The manual has grown to about 110,000 words, and the product's Go to about 111,000 lines. Of 39 new duplicate pairs, the largest are tests and the handle's two classes. None was merged.
+
+### What the reviews found
+
+Each reviewer had written none of the code, and tried it on real processes for 27 to 36 minutes.
+
+| Subject | Found and fixed |
+|---|---|
+| Restores and re-keys | **A loss:** a restore of a backup from floor 5, whose cluster had gone on, forgot its doubts. A re-key by a key's prefix could still break a conversation, and a namespace's erase could escape the check. |
+| The handle and adapters | **Revivals:** its own erase excused another's; a memory that gained a source; ADK's memory after its progress had expired; mem0's messages. **A loss:** mem0's `delete_all(run_id="")` erased everything. |
+| Runs and templates | Python's node cache revived a deleted conversation. A tenant's new prefix let changed templates miss items. |
+| The saver | **A revival, also in version 6:** a read that `delete_for_runs` overtook showed that run's writes. Private attributes of messages were stored. |
+| Storage | The conversion was invisible, and could fill the disks. No value was lost or wrong, and no erased byte outlived `purged`. |
+| The doors | `lethe dev` left its leases behind. TypeScript had two small regressions. |
+| Failover | The status claimed a leader zone that led nothing. No stale read, early erase or lost write. |
+| Sleeping shards | Two large copies could each take half of the room, for ever. A planted bug had been dropped, and is back. |
+
+The promise check had no violation at `fdedaa67`, the last change to the product, in three runs with 317,612 calls and 159 faults. It judged 104 of 312 promises, and none of the adapters, TypeScript or zones.
+**It missed a planted bug, a sleeping leader that ignores its lease, in two short runs.** So that lease rests on the simulator, the replica's tests and its review.
+About 4,700 new seeds ran. Beside the two below, one failed by a fault of its checker, which its finder mended and I read.
+
+Reviewers agreed to these limits: a clone from the last 6 s, a chain's late stream, a hub's work, a saver's changed `owner` function, MCP's list of moved records, and the node cache in TypeScript.
+For the last, a forged config could switch every cache of the process off. That would be a larger patch than those that we refuse.
+
+### Tests that were replaced
+
+| Test | Change | Review |
+|---|---|---|
+| `TestNoRunBringsBackWhatWentWithASource` | Restored | |
+| `TestPowerLossKeepsEntriesWithTheirState` | It also fails the power at each removal of a log file | Stricter |
+| Six tests of the guessing of rounds | Deleted with their subject, and two others rewritten for unhurried writes | Sound |
+| The simulator's start with clocks ahead | Not dealt to binaries of version 6, after seed 366 failed | Right: 200 such starts on version 7 lost nothing |
+| `TestAnIdleClustersTargetIsNotStale`; tests that restore | They give the time of the loss | As strict |
+| The model of guards | It allows a new refusal | **Too loose;** its reviewer tightened it |
+| A chain's late stream | Three tests pin the limit | Agreed |
+| The handle's models, and a batch that erases and saves | They had expected a revival | Changed by the reviewer, and not reviewed |
+| Templates of confined keys | They now register | Not judged apart |
+| A shortcut that hangs | Replaced by a commit that hangs | Narrower; its reviewer added a test |
+| `TestDamageStopsTheReplica` | At floor 7 the damage lies after the row's name | **Weaker,** and accepted, since checksums cover the name |
+| The planted bug `writes-land-behind-restore` | A unit test catches it, and no longer a seed | **Weaker,** and accepted |
+| `TestASmallTouchPassesWhileABackupHoldsTheGarbage` | Its disk has 12 MB more | Same assertions; a node now keeps back more |
+| Python's tests of routes and of stopped nodes | A pause, and a wait for the stop | As strict |
+| The index's tests | They call the builder | As strict |
+| A flooded follower, and a replaced process's lease | A shorter bound at floor 7; one more cut | As strict |
+| `TestLeadersGatherOnlyWithinTheLeaderZone` | It lost its continuous check | It still catches its planted bug |
+| The planted bugs `restore-forgets-a-doubt` and `long-batch-reads-a-stale-root` | The first now breaks both ways that keep the doubt, so nothing tests the older way alone. The second has a direct test. | Not reviewed |
+| `TestATouchedRecordsContentGoesWithIt` | It had gone blind to annexes, and counts them now | Not reviewed |
+
+### Bad runs and wrong guesses
+
+- The first run of `day` gave 0.48 of PostgreSQL, where the README had claimed 3 on cold data. Digests were half of it, and a tuned PostgreSQL most of the rest.
+- Seed 366 lost records. My first mend excluded only older binaries that had no stored time, and the seed failed again, since an old disk can take that time away during the fault.
+- Seed 1276 failed at one commit and passed at the next. [Its cause is open](bugs/large-write-waits-behind-erases.md).
+- CI first ran in parts, on seven busy cores. `cases` failed on a test's name with a slash. `test` failed since I had pruned Go's build cache under it, and those packages were run again, which found seed 1276. The planted bugs did not end there.
+- A run of `returning` failed once. Its client was older than the node, and a client from that commit fails beside that node without any search, probably on the new field of an erase's reply.
+- "Three answers of four" was unsafe as planned. Fitting a gateway's threads to its load, a loop's coroutines and compressed pages were built and lost.
+- The first whole run of CI, at `fdedaa67`, passed every step but `planted`: three of 660 bugs survived. It ended 27 minutes after the second hour. Their tests were mended 10 minutes after the code was to be frozen; no product code changed.
+- I had expected sleeping shards and links to lower the plain turn of `day`. They did not: nearly all of its gain is from digests and purges.
