@@ -59,3 +59,75 @@ In one run of `concurrent` on a busy machine, Lethe made 0.84 of Valkey's turns 
 - One run of `day` was to take 4 minutes. It takes 4.7, with 3,000 owners where 5,000 were planned, so its values are only 2.7 times the memory.
 - A child that is tied to its parent dies with the thread that started it. Restarting nodes so killed workers, and the first cure killed PostgreSQL.
 - Copying this ruler into an older tree does not compile. An older build brings its own `compare` for the clients instead.
+
+## Old against new
+
+`day` ran three times each, in turn, at `1371b4e9` and at `9d9c4758`, on 32 vCPUs (AMD EPYC). The storage work, the digests' rate in bytes and sleeping shards lie between them.
+**`day` itself changed too,** following the product's defaults: 62 replicas in place of 270, and digests weighed at 2.9 a day in place of 24.
+In the third runs the machine's CPUs waited about 70 s for the host's, against under 1 s in the others. No run of `day` failed or scored zero.
+
+| Lethe | `1371b4e9` | `9d9c4758` |
+|---|---|---|
+| Turns and expiry, µs a turn | 2,212; 2,255; 3,885 | 2,183; 2,032; 2,759 |
+| Digests | 2,780; 2,407; 2,538 | 144; 219; 169 |
+| Purges | 553; 507; 446 | 142; 179; 189 |
+| A backup | 51; 40; 51 | 29; 23; 39 |
+| A re-key | 10; 10; 12 | 6; 6; 6 |
+| Erases | 1; 1; 1 | 0; 2; 1 |
+| **All** | **5,607; 5,220; 6,934** | **2,504; 2,461; 3,164** |
+| Read p99 in the ordinary stretch, ms | 6.0; 4.6; 9.2 | 3.0; 3.2; 3.7 |
+| Read p99 in a re-key, ms | 40.0; 27.1; 113.7 | 16.9; 11.6; 24.0 |
+| Turns and expiry: KB read a turn | 69; 66; 67 | 100; 86; 65 |
+| Turns and expiry: KB written a turn | 23; 23; 33 | 58; 42; 24 |
+
+Most of the gain is that digests come less often. Weighed at 2.9 a day, the old runs would cost about 3,160, 3,100 and 4,700 µs. That is computed, not run.
+The plain turn costs about what it did, and in two runs it read and wrote more. It is now 83 to 87% of the day.
+
+The other shapes were not run in turn with their old commits, so the machine's state differs too.
+
+| Ratio to the peer | Before | `9d9c4758` |
+|---|---|---|
+| `day` | 0.48 | 1.26; 1.32; 1.27 |
+| `cold` | 2.13 | 1.62; 1.76; 2.10 |
+| `concurrent`, puts waiting | 1.16; 1.18; 1.11 | 1.16; 1.12; 1.15 |
+| `concurrent`, puts sent at once | | 0.96; 0.92; 0.97 |
+| `fleet`, puts waiting | 0.94; 1.04; 0.93 | 0.89; 1.02 |
+| `fleet`, puts sent at once | | 0.85; 0.86 |
+
+All three runs of `cold` are below the earlier one, while PostgreSQL stayed level. Two made twice the disk reads. The cause was not looked for.
+Time ran out in the third run of `fleet`, and before `dense`. The figures that these replace follow.
+
+### A customer's day
+
+This is **one run** of `compare --shape day --systems lethe,postgres,roofline` at commit `65869532`. Lethe makes **0.48** of PostgreSQL's turns, and the roofline 4.8.
+
+| Work | Lethe: µs a turn | KB read, written | Read p99, ms | PostgreSQL: µs a turn | Read p99, ms |
+|---|---|---|---|---|---|
+| Turns and expiry | 2,758 | 79, 25 | 5.4 | 3,351 | 8.2 |
+| Digests; `amcheck` | 3,759 | 265, 21 | 7.3 | 6 | 17.5 |
+| Purges; the vacuum of indexes | 451 | 52, 54 | 6.1 | 11 | 23.2 |
+| A backup | 54 | 3, 2 | 7.0 | 8 | 36.2 |
+| A re-key | 16 | 2, 0 | 24.4 | 1 | 19.2 |
+| Erases | 3 | 0, 0 | 5.3 | 1 | 17.2 |
+| **All** | **7,042** | 401, 102 | | **3,377** | |
+
+### Data larger than memory
+
+This is **one run** of `compare --shape cold --owners 10000 --duration 10s` at the same commit. The values are about seven times each replica's memory.
+Lethe makes **2.13** times PostgreSQL's turns, and the roofline 5.4.
+
+| System | Turns per CPU-s | Read p50, p99, ms | Put p50, p99, ms | Disk reads a turn | KB read, written a turn |
+|---|---|---|---|---|---|
+| Lethe | 587 | 0.8, 2.6 | 0.8, 3.0 | 3.3 | 96, 60 |
+| PostgreSQL | 276 | 3.8, 10.5 | 6.0, 12.5 | 30.6 | 449, 84 |
+
+### Data in memory
+
+These are runs of `compare --shape NAME --duration 5s --working 300000` at commit `b279c12b`, while another benchmark used the machine's other half.
+Puts waited for each other there, as they now do only with `Unhurried`. Times are the range over the runs.
+
+| Shape | Lethe over Valkey | The roofline over Valkey | Read p99, ms: Lethe; Valkey | Put p50, ms: Lethe; Valkey |
+|---|---|---|---|---|
+| `concurrent` | **1.16, 1.18, 1.11** | 1.77, 1.82, 1.89 | 1.4 to 1.8; 2.5 to 3.2 | 4.3 to 4.6; 8.2 to 8.5 |
+| `fleet` | **0.94, 1.04, 0.93** | 1.53, 1.52, 1.52 | 0.8 to 1.2; 1.5 to 1.8 | 4.5 to 5.0; 7.3 |
+| `dense` | **0.89, 0.90** | 1.65, 1.70 | 1.7 to 2.3; 3.1 to 4.2 | 4.8 to 5.3; 8.6 to 8.8 |
