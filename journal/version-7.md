@@ -139,7 +139,11 @@ A figure is from a quiet machine, unless it says "busy". Those had a few cores o
 
 | | Floor | Figure | |
 |---|---|---|---|
-@@TURN@@
+| Turns per CPU-second over PostgreSQL in `day` | 3 | 1.26, 1.32, 1.27 | **Missed** |
+| The same in `cold` | 3 | 1.62, 1.76, 2.10. One run before links gave 2.13, with fewer disk reads, so this may be a regression. | **Missed** |
+| Unhurried, over tuned Valkey in `concurrent` | 1.0 | 1.16, 1.12, 1.15; at once 0.92 to 0.97 | Met |
+| The same in `fleet` | 0.95 | 0.89 and 1.02; at once 0.85 and 0.86. A third run was cut off. | **Not shown** |
+| The median put at 1,000 turns a second | 1.2 ms | 1.1 to 1.2 in `concurrent`, and 1.2 to 1.3 in `fleet` | At the floor |
 | Ten calls over SQL's wait: Python; TypeScript | 1.4 | 1.03 to 1.22 with gateways inside. Apart it is 1.51 from TypeScript, and 1.46 to 1.61 from Python with TLS. | Met in the default layout |
 | `LetheStore` over `PostgresStore` | 0.65 | 0.44 to 0.52 | Met |
 | The saver at 50 and 500 turns | 0.9; 0.65 | 0.90 to 0.99; 0.57 to 0.60 | **Missed;** met |
@@ -227,4 +231,4 @@ For the last, a forged config could switch every cache of the process off. That 
 - A run of `returning` failed once. Its client was older than the node, and a client from that commit fails beside that node without any search, probably on the new field of an erase's reply.
 - "Three answers of four" was unsafe as planned. Fitting a gateway's threads to its load, a loop's coroutines and compressed pages were built and lost.
 - The first whole run of CI, at `fdedaa67`, passed every step but `planted`: three of 660 bugs survived. It ended 27 minutes after the second hour. Their tests were mended 10 minutes after the code was to be frozen; no product code changed.
-- I had expected sleeping shards and links to lower the plain turn of `day`. They did not: nearly all of its gain is from digests and purges.
+- I had expected sleeping shards and links to lower the plain turn of `day`. They did not: nearly all of its gain is from digests and purges. In two of three runs the turn wrote about twice as much as before, which is not traced.
