@@ -193,7 +193,7 @@ Each reviewer had written none of the code, and tried it on real processes for 2
 
 The promise check had no violation at `fdedaa67`, the last change to the product, in three runs with 317,612 calls and 159 faults. It judged 104 of 312 promises, and none of the adapters, TypeScript or zones.
 **It missed a planted bug, a sleeping leader that ignores its lease, in two short runs.** So that lease rests on the simulator, the replica's tests and its review.
-About 4,700 new seeds ran. Beside the two below, one failed by a fault of its checker, which its finder mended and I read.
+`lethe drill --faults all` held there too, over 54,524 calls. About 4,700 new seeds ran, at several commits. Beside the two above, one failed by a fault of its checker, which its finder mended and I read.
 
 Reviewers agreed to these limits: a clone from the last 6 s, a chain's late stream, a hub's work, a saver's changed `owner` function, MCP's list of moved records, and the node cache in TypeScript.
 For the last, a forged config could switch every cache of the process off. That would be a larger patch than those that we refuse.
