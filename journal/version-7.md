@@ -232,3 +232,4 @@ For the last, a forged config could switch every cache of the process off. That 
 - "Three answers of four" was unsafe as planned. Fitting a gateway's threads to its load, a loop's coroutines and compressed pages were built and lost.
 - The first whole run of CI, at `fdedaa67`, passed every step but `planted`: three of 660 bugs survived. It ended 27 minutes after the second hour. Their tests were mended 10 minutes after the code was to be frozen; no product code changed.
 - I had expected sleeping shards and links to lower the plain turn of `day`. They did not: nearly all of its gain is from digests and purges. In two of three runs the turn wrote about twice as much as before, which is not traced.
+- The second whole run failed `TestMetricsFollowTheCluster`. It waited for an expiry lag above zero, which an idle shard no longer has, and so passed only by luck. It now puts while it waits, with the same bounds. That change has no review.

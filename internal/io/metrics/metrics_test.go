@@ -93,7 +93,14 @@ func (s *scene) scrape() (all string) {
 // await waits until the value of a series that is furthest from zero lies within bounds.
 func (s *scene) await(series string, low, high float64) {
 	s.Helper()
+	s.awaitBeside(func() {}, series, low, high)
+}
+
+// awaitBeside does some work before each look.
+func (s *scene) awaitBeside(work func(), series string, low, high float64) {
+	s.Helper()
 	devtest.Eventually(s, func() error {
+		work()
 		worst := math.NaN()
 		for _, match := range regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(series)+` (.*)$`).FindAllStringSubmatch(s.scrape(), -1) {
 			if value, _ := strconv.ParseFloat(match[1], 64); math.IsNaN(worst) || math.Abs(value) > math.Abs(worst) {
@@ -112,7 +119,8 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	ctx := devtest.Context(t)
 	s.await(`lethe_node_clock_offset_seconds`, -0.6, -0.2)
 	s.await(`lethe_node_request_seconds_count{kind="write"}`, 1, many)
-	s.await(`lethe_node_expiry_lag_seconds`, 0.001, 2)
+	put := func() { s.post("memories/put", 2, `{"owner": "bo", "key": "k", "value": 1, "ttl_seconds": 60}`) }
+	s.awaitBeside(put, `lethe_node_expiry_lag_seconds`, 0.001, 2) // an idle shard has no lag
 	s.await(`lethe_cluster_release{signal="go"}`, 1, 1)
 	s.await(`lethe_cluster_purge_lag_seconds`, 0, 0)
 	s.await(`lethe_cluster_converting_shards`, 0, 0)
