@@ -29,6 +29,7 @@ type crew struct {
 	children map[int]*child
 	client   *client.Client
 	scribe   *scribe
+	releases [2]*scribe // before the re-key and after
 
 	finished                           atomic.Int64 // a stage
 	observed, loaded, erased, readBack atomic.Int64

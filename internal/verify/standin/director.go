@@ -120,6 +120,21 @@ func (d *director) total() account {
 	return sum
 }
 
+// noteCrews follows a phase by the share of the crews that have finished its stage.
+func (d *director) noteCrews(phase string, s stage) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	finished, last := 0, ""
+	for i := range d.accounts {
+		if d.accounts[i].Finished >= s {
+			finished++
+		} else {
+			last = "the crew at " + d.plan.Judges[i]
+		}
+	}
+	d.report.Phases.note(host.Elapsed(), phase, float64(finished)/float64(len(d.accounts)), last)
+}
+
 // await polls until look reports that it is done, and gives up once its account
 // of the progress has stood still for too long.
 func (d *director) await(ctx context.Context, what string, look func() (progress string, done bool, err error)) error {

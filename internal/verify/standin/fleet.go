@@ -69,7 +69,7 @@ func (w *child) straggle(state stragglerState) {
 
 // startWorker runs this same binary again. It is killed when ctx ends.
 func (c *crew) startWorker(ctx context.Context, p *plan, duty Duty) *child {
-	assignment, _ := json.Marshal(Assignment{duty, p.Population, p.Nodes, host.Elapsed()}) // it has no type that could fail
+	assignment, _ := json.Marshal(Assignment{duty, p.Population, p.Nodes, p.Echoes, host.Elapsed()}) // it has no type that could fail
 	cmd := exec.CommandContext(ctx, c.workerArgv[0], slices.Concat(c.workerArgv[1:], []string{string(assignment)})...)
 	// Many workers share a machine, and each has little to do.
 	cmd.Env, cmd.Stderr = slices.Concat(os.Environ(), c.access.environment(), []string{"GOMAXPROCS=1"}), os.Stderr
@@ -105,11 +105,15 @@ func (c *crew) listenTo(w *child, out io.Reader) {
 			o := &seen[i]
 			o.convert(clock)
 			o.Crew, o.Straggler = c.plan.Load().Crew, w.paused.Load()
+			if o.Echo {
+				c.judge.echoed(o, c.plan.Load())
+				continue
+			}
+			c.observed.Add(1)
 			c.mail[o.Owner%len(c.mail)].add(o)
 			if o.Code == "" {
 				w.serving.Store(true)
 			}
 		}
-		c.observed.Add(int64(len(seen)))
 	}
 }

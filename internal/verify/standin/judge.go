@@ -123,6 +123,19 @@ func (j *judge) count(o *observation, p *plan) {
 	if o.Operation != ledger.Put && !o.First && o.Latency > readGoal {
 		v.Slow++
 	}
+	j.tally(o, p)
+}
+
+// echoed takes an echo of this crew's own workers.
+func (j *judge) echoed(o *observation, p *plan) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if !o.Straggler {
+		j.tally(o, p)
+	}
+}
+
+func (j *judge) tally(o *observation, p *plan) {
 	next, _ := slices.BinarySearch(p.Stretches, o.Ended-o.Latency)
 	for len(j.tallies) < max(next, 1) {
 		j.tallies = append(j.tallies, newTally())

@@ -121,7 +121,7 @@ func TestReadBackBlamesLossAndRollback(t *testing.T) {
 }
 
 func TestScribeKnowsWhatItWrote(t *testing.T) {
-	s := newScribe(Population{Seed: 1, ValueBytes: 64}, newLayout)
+	s := newScribe(Population{Seed: 1, ValueBytes: 64, RekeyOneIn: 1}, newLayout)
 	garbled := func(edit func(*client.Memory)) bool {
 		p, o := s.put(3, 77), observation{Owner: 3}
 		m := client.Memory{Owner: p.Owner, Namespace: p.Namespace, Key: p.Key, Value: p.Value}

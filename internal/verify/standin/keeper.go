@@ -24,6 +24,7 @@ const (
 
 func (c *crew) keepOwners(ctx context.Context, p *plan) (err error) {
 	c.scribe = newScribe(p.Population, oldLayout)
+	c.releases = [2]*scribe{c.scribe, newScribe(p.Population, newLayout)}
 	if c.client, err = c.access.dial(ctx, client.Options{Nodes: p.Nodes}); err != nil {
 		return err
 	}
@@ -112,7 +113,7 @@ func (c *crew) eraseAsPlanned(ctx context.Context) error {
 // erase goes by the old names and the new in turn. Of every hundred erases, four
 // take a namespace and one an owner. The rest take one key, often the newest.
 func (c *crew) erase(ctx context.Context, number, owner int, random *rand.Rand) error {
-	names, name, once := []layout{oldLayout, newLayout}[number%2], c.scribe.ownerName(owner), client.IdempotencyKey(fmt.Sprint("erase-", number))
+	release, name, once := c.releases[number%2], c.scribe.ownerName(owner), client.IdempotencyKey(fmt.Sprint("erase-", number))
 	var send func() (client.EraseResult, error)
 	var acknowledge func(moment)
 	c.judge.amend(owner, func(l *ledger.Ledger) *ledger.Violation {
@@ -123,14 +124,19 @@ func (c *crew) erase(ctx context.Context, number, owner int, random *rand.Rand) 
 				if share == 0 {
 					return c.caller().ClearOwner(ctx, name, once)
 				}
-				result, err := c.caller().EraseNamespace(ctx, name, names.namespace, once)
+				result, err := c.caller().EraseNamespace(ctx, name, release.covering(), once)
 				if errors.Is(err, client.ErrConflict) && number%2 == 1 { // the rollback has given the new namespace two meanings
-					return c.caller().EraseNamespace(ctx, name, oldLayout.namespace, client.IdempotencyKey(fmt.Sprint("erase-old-", number)))
+					return c.caller().EraseNamespace(ctx, name, c.scribe.covering(), client.IdempotencyKey(fmt.Sprint("erase-old-", number)))
 				}
 				return result, err
 			}
 		} else {
 			id := l.Pick(random.Uint64())
+			// Half aim at records that the re-key moves, however few those are.
+			for tries := 4 * c.scribe.RekeyOneIn * (number / 2 % 2); tries > 0 && release.layoutOf(id) != &release.moving; tries-- {
+				id = l.Pick(random.Uint64())
+			}
+			names := release.layoutOf(id)
 			acknowledge = l.BeginErase(id, sent)
 			send = func() (client.EraseResult, error) {
 				return c.caller().EraseKey(ctx, client.EraseKeyRequest{Owner: name, Namespace: names.namespace, Key: names.key(id)}, once)

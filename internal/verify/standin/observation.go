@@ -18,6 +18,7 @@ type observation struct {
 	Version   client.Version
 	First     bool // its process began with it
 	Straggler bool // its process has been paused
+	Echo      bool // it is no call, and only its times count
 
 	Latency time.Duration // from when it was due
 	Message string        // of its error
@@ -43,7 +44,7 @@ func (o *observation) code(c *codec.Coder) {
 	codec.Int(c, &o.Owner)
 	codec.Int(c, &o.Crew)
 	codec.Uint(c, &o.Version)
-	codec.Bools(c, &o.First, &o.Straggler)
+	codec.Bools(c, &o.First, &o.Straggler, &o.Echo)
 	codec.Int(c, &o.Latency)
 	codec.String(c, &o.Message)
 }

@@ -22,6 +22,8 @@ type Population struct {
 	Owners     int    `json:"owners"`
 	Giants     int    `json:"giants"` // the busiest owners, who get a million records
 	ValueBytes int    `json:"value_bytes"`
+	// RekeyOneIn says how many records there are for each that a re-key moves. They lie between each other.
+	RekeyOneIn int `json:"rekey_one_in"`
 }
 
 const (
@@ -80,8 +82,11 @@ type layout struct {
 }
 
 var (
-	oldLayout = layout{[]string{"notes"}, "", "text"}
-	newLayout = layout{[]string{"episodic", "v2"}, "note:", "content"}
+	notes = []string{"notes"} // covers every layout
+
+	oldLayout   = layout{[]string{"notes", "episodes"}, "", "text"}
+	newLayout   = layout{[]string{"notes", "episodic", "v2"}, "note:", "content"}
+	factsLayout = layout{[]string{"notes", "facts"}, "", "text"} // of the records that no re-key moves
 )
 
 func (l *layout) key(id ledger.ID) string { return l.keyPrefix + strconv.FormatUint(uint64(id), 36) }
@@ -95,24 +100,46 @@ func (p *Population) migration(version client.Version) client.Migration {
 	}
 }
 
-// A scribe writes records in one layout, and recognizes them.
+// A scribe writes records as one release does, and recognizes them.
 type scribe struct {
 	Population
-	layout
-	ownerPrefix string
-	values      *ledger.Values
+	moving, staying form
+	ownerPrefix     string
 }
 
-func newScribe(p Population, l layout) *scribe {
-	return &scribe{p, l, p.runName() + "-", ledger.NewValues(p.Seed, l.field, p.ValueBytes)}
+// A form is a layout with its values.
+type form struct {
+	layout
+	values *ledger.Values
+}
+
+func newScribe(p Population, moving layout) *scribe {
+	formOf := func(l layout) form { return form{l, ledger.NewValues(p.Seed, l.field, p.ValueBytes)} }
+	return &scribe{p, formOf(moving), formOf(factsLayout), p.runName() + "-"}
+}
+
+func (s *scribe) layoutOf(id ledger.ID) *form {
+	if id%ledger.ID(s.RekeyOneIn) == 0 {
+		return &s.moving
+	}
+	return &s.staying
+}
+
+// covering returns the narrowest namespace that has all of an owner's records.
+func (s *scribe) covering() []string {
+	if s.RekeyOneIn == 1 {
+		return s.moving.namespace
+	}
+	return notes
 }
 
 func (s *scribe) ownerName(owner int) string { return s.ownerPrefix + strconv.Itoa(owner) }
 
 func (s *scribe) put(owner int, id ledger.ID) client.PutRequest {
+	f := s.layoutOf(id)
 	return client.PutRequest{
-		Owner: s.ownerName(owner), Namespace: s.namespace, Key: s.key(id),
-		Value: s.values.Of(owner, id), Lifetime: client.Lifetime{TTL: lifetimeOf(id)},
+		Owner: s.ownerName(owner), Namespace: f.namespace, Key: f.key(id),
+		Value: f.values.Of(owner, id), Lifetime: client.Lifetime{TTL: lifetimeOf(id)},
 	}
 }
 
@@ -122,10 +149,11 @@ func (s *scribe) note(o *observation, memories ...client.Memory) {
 	o.Shown = make([]ledger.Sighting, len(memories))
 	for i := range memories {
 		m := &memories[i]
-		digits, prefixed := strings.CutPrefix(m.Key, s.keyPrefix)
+		digits := strings.TrimPrefix(m.Key, s.moving.keyPrefix)
 		id, err := strconv.ParseUint(digits, 36, 64)
-		named := prefixed && err == nil && m.Owner == name && slices.Equal(m.Namespace, s.namespace)
-		if !named || !s.values.Is(m.Value, o.Owner, ledger.ID(id)) {
+		f := s.layoutOf(ledger.ID(id))
+		named := err == nil && len(m.Key) == len(f.keyPrefix)+len(digits) && m.Owner == name && slices.Equal(m.Namespace, f.namespace)
+		if !named || !f.values.Is(m.Value, o.Owner, ledger.ID(id)) {
 			o.Garbled = true
 		}
 		o.Shown[i] = ledger.Sighting{ID: ledger.ID(id), Revision: m.Revision}

@@ -5,14 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/control"
+	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/verify/ledger"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A rekeying is the act that moves every record to the new layout, lets a tenth
+// A rekeying is the act that moves records to the new layout, lets a tenth
 // of the fleet use it, and rolls it back. The erases keep step with the rows.
 type rekeying struct {
 	*director
@@ -24,10 +26,10 @@ type rekeying struct {
 func (d *director) rekey(ctx context.Context) error {
 	p := d.current()
 	r := &rekeying{director: d, cfg: p.Config, migration: p.migration(p.Version + 1)}
-	if err := r.move(ctx); err != nil {
+	if err := d.metered(ctx, "check and re-key", func() error { return r.move(ctx) }); err != nil {
 		return err
 	}
-	if err := r.rollBack(ctx); err != nil {
+	if err := d.metered(ctx, "roll back", func() error { return r.rollBack(ctx) }); err != nil {
 		return err
 	}
 	d.report.Rekey = &r.status.Counts
@@ -57,7 +59,6 @@ func (r *rekeying) move(ctx context.Context) error {
 }
 
 func (r *rekeying) rollBack(ctx context.Context) error {
-	r.scene("roll back")
 	if err := r.shift(ctx, 0); err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func (r *rekeying) pass(
 	arrived := r.in(goal)
 	err := r.repeat(ctx, ask, func() bool {
 		done, all := rows(&r.status.Counts)
-		return arrived() || r.cfg.Giants > 0 && done+uint64(r.cfg.Giants)*giantRecords >= all
+		return arrived() || r.cfg.Giants > 0 && done+uint64(r.cfg.Giants*giantRecords/r.cfg.RekeyOneIn) >= all
 	})
 	if err != nil || arrived() {
 		return err
@@ -115,6 +116,11 @@ func (r *rekeying) repeat(ctx context.Context, ask func() (*client.MigrationStat
 		}
 		if r.status = s; s.Refusal != nil {
 			return "", false, errors.New(*s.Refusal)
+		}
+		if s.Pass != nil {
+			r.report.Phases.note(host.Elapsed(), fmt.Sprint(s.Pass.Phase), s.Pass.Done, strings.Join(s.WaitingFor, "; "))
+		} else {
+			r.report.Phases.end(host.Elapsed())
 		}
 		share := min(float64(s.Moved+s.Restored)/float64(2*max(s.ToMove, 1)), 1)
 		r.change(func(p *plan) { p.ErasesDue = max(p.ErasesDue, int(share*float64(p.Erases))) })

@@ -28,6 +28,7 @@ type Report struct {
 
 	Stretches []Stretch `json:"stretches"`
 	Costs     []Cost    `json:"costs"`
+	Phases    phases    `json:"phases"`
 	// FloorSeconds runs from the last sight of an old lease to the floor's rise.
 	FloorSeconds float64      `json:"floor_seconds,omitempty"`
 	Rekey        *wire.Counts `json:"rekey,omitempty"`
@@ -47,7 +48,10 @@ type Stretch struct {
 	Long    int64   `json:"over_1s"`
 	ReadP50 float64 `json:"read_p50_ms"`
 	ReadP99 float64 `json:"read_p99_ms"`
+	PutP50  float64 `json:"put_p50_ms"`
 	PutP99  float64 `json:"put_p99_ms"`
+	EchoP50 float64 `json:"echo_p50_ms,omitempty"`
+	EchoP99 float64 `json:"echo_p99_ms,omitempty"`
 	// Longest is the slowest call. Calls retry, so unless some failed, no owner
 	// that was called went unserved for longer.
 	Longest float64 `json:"longest_ms"`
@@ -97,6 +101,7 @@ func (d *director) finishReport(ctx context.Context) {
 			s.Failed, s.FailedOn[machine] = s.Failed+count, s.FailedOn[machine]+count
 		}
 		s.ReadP50, s.ReadP99, s.PutP99 = ms(t.reads.ValueAtQuantile(50)), ms(t.reads.ValueAtQuantile(99)), ms(t.writes.ValueAtQuantile(99))
+		s.PutP50, s.EchoP50, s.EchoP99 = ms(t.writes.ValueAtQuantile(50)), ms(t.echoes.ValueAtQuantile(50)), ms(t.echoes.ValueAtQuantile(99))
 		s.Longest, s.SlowestStart = ms(max(t.reads.Max(), t.writes.Max())), ms(t.slowestStart.Microseconds())
 		s.Long, s.Failure = t.long, t.failure
 		r.Stretches = append(r.Stretches, s)
@@ -118,15 +123,21 @@ func (r *Report) Err() error {
 func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "%d nodes, %d processes in %d crews, %d owners, %d records loaded\n\n", r.Nodes, r.Config.Processes, r.Config.Crews, r.Config.Owners, r.Loaded)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(table, "\tseconds\treads/s\twrites/s\tfailed\tover 1 s\tread p50 ms\tread p99 ms\tput p99 ms\tlongest ms\tslowest start ms\t\n")
+	fmt.Fprint(table, "\tseconds\treads/s\twrites/s\tfailed\tover 1 s\tread p50, p99 ms\techo\tput\tlongest ms\tslowest start ms\t\n")
 	for _, s := range r.Stretches {
-		fmt.Fprintf(table, "%s\t%.1f\t%.0f\t%.0f\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.0f\t%.0f\t\n", s.name(), s.Seconds,
-			float64(s.Reads)/s.Seconds, float64(s.Writes)/s.Seconds, s.Failed, s.Long, s.ReadP50, s.ReadP99, s.PutP99, s.Longest, s.SlowestStart)
+		fmt.Fprintf(table, "%s\t%.1f\t%.0f\t%.0f\t%d\t%d\t%.1f, %.1f\t%.1f, %.1f\t%.1f, %.1f\t%.0f\t%.0f\t\n", s.name(), s.Seconds,
+			float64(s.Reads)/s.Seconds, float64(s.Writes)/s.Seconds, s.Failed, s.Long,
+			s.ReadP50, s.ReadP99, s.EchoP50, s.EchoP99, s.PutP50, s.PutP99, s.Longest, s.SlowestStart)
 	}
 	table.Flush()
 	fmt.Fprint(table, "\ncores used\tnodes\tshards\tleases\tin all\tmedian\tbusiest\tcontrol leader\t\n")
 	for _, c := range r.Costs {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.1f\t%.4f\t%.4f\t%.3f\t\n", c.Scene, c.Nodes, c.Shards, c.Leases, c.Total, c.Median, c.Busiest, c.ControlLeader)
+	}
+	table.Flush()
+	fmt.Fprint(table, "\nseconds until done\thalf\t90%\tall\t  the last\n")
+	for _, p := range r.Phases {
+		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%.1f\t  %s\n", p.Name, p.Half, p.Most, p.All, p.Last)
 	}
 	table.Flush()
 

@@ -21,7 +21,8 @@ import (
 
 // Config describes a run.
 type Config struct {
-	Nodes []string `json:"nodes"` // addresses of some storage nodes
+	Nodes  []string `json:"nodes"`            // addresses of some storage nodes
+	Echoes []string `json:"echoes,omitempty"` // addresses of ServeEchoes, on the nodes' machines
 	Population
 	Crews     int           `json:"crews"`
 	Processes int           `json:"processes"`
@@ -43,6 +44,8 @@ func (c *Config) Check() error {
 		return errors.New("a run needs at least one owner, one crew and two processes")
 	case c.Giants < 0 || c.Giants >= c.Owners:
 		return errors.New("there must be fewer giants than owners, and not fewer than none")
+	case c.RekeyOneIn < 1:
+		return errors.New("a re-key moves one record in N, so N must be at least 1")
 	case c.ValueBytes < ledger.MinValueBytes || c.ValueBytes > memory.MaxValueBytes/2:
 		return fmt.Errorf("a value must have from %d to %d bytes", ledger.MinValueBytes, memory.MaxValueBytes/2)
 	case !(c.Rate >= 0 && c.Rate < maxRate) || c.Erases < 0 || c.Hold <= 0:

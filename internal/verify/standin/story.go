@@ -71,6 +71,7 @@ func (d *director) tell(ctx context.Context) error {
 	}
 	d.scene("read back")
 	return d.awaitCrews(ctx, "the read-back", func(p *plan) { p.Stage = readingBack }, func(a *account) (string, bool) {
+		d.noteCrews("read back", readingBack)
 		return fmt.Sprintf("%d records read back", a.ReadBack), a.Finished == readingBack
 	})
 }
@@ -96,6 +97,7 @@ func (d *director) prepare(ctx context.Context) (err error) {
 	}
 	d.scene("load")
 	return d.awaitCrews(ctx, "the load", func(p *plan) { p.Stage, p.Version = loading, status.Target }, func(a *account) (string, bool) {
+		d.noteCrews("load", loading)
 		return fmt.Sprintf("%d records loaded", a.Loaded), a.Finished == loading
 	})
 }

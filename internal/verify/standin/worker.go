@@ -33,6 +33,7 @@ type Assignment struct {
 	Duty
 	Population
 	Nodes     []string
+	Echoes    []string
 	StartedAt time.Duration // on this machine's elapsed clock
 }
 
@@ -61,6 +62,9 @@ func Work(ctx context.Context, a Assignment, access Access, out io.Writer) error
 	}
 	defer w.client.Close()
 
+	if len(a.Echoes) > 0 {
+		go w.echo(ctx, a.Echoes[rand.IntN(len(a.Echoes))])
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -164,13 +168,14 @@ func (w *worker) call(o observation, due time.Duration, newest *atomic.Uint64) b
 	o.Version, o.Sent = w.duty.Version, host.Elapsed()
 	switch o.Operation {
 	case ledger.List:
-		page, err := w.client.List(ctx, client.ListRequest{Owner: w.ownerName(o.Owner), Namespace: w.namespace, Limit: listLimit})
+		page, err := w.client.List(ctx, client.ListRequest{Owner: w.ownerName(o.Owner), Namespace: w.covering(), Limit: listLimit})
 		if o.end(page.Validity, err) {
 			w.note(&o, page.Memories...)
 			o.More = page.Cursor != ""
 		}
 	case ledger.Get:
-		got, err := w.client.Get(ctx, client.GetRequest{Owner: w.ownerName(o.Owner), Namespace: w.namespace, Key: w.key(o.ID)})
+		names := w.layoutOf(o.ID)
+		got, err := w.client.Get(ctx, client.GetRequest{Owner: w.ownerName(o.Owner), Namespace: names.namespace, Key: names.key(o.ID)})
 		if o.end(got.Validity, err) && got.Memory != nil {
 			w.note(&o, *got.Memory)
 		}
@@ -184,8 +189,12 @@ func (w *worker) call(o observation, due time.Duration, newest *atomic.Uint64) b
 	if o.Latency = o.Ended - due; o.Operation != ledger.Get && len(o.Shown) > 0 {
 		newest.Store(uint64(o.Shown[0].ID))
 	}
+	w.tell(&o)
+	return o.Code == ""
+}
+
+func (w *worker) tell(o *observation) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.unsent = append(w.unsent, o)
-	return o.Code == ""
+	w.unsent = append(w.unsent, *o)
 }
