@@ -64,6 +64,12 @@ func (c *Client) SetBackupTarget(ctx context.Context, target BackupTarget) (*Bac
 	return c.backups(ctx, wire.SetTarget, wire.BackupCall{Target: target})
 }
 
+// SetPlainBackupTarget is SetBackupTarget without encryption. A cluster with TLS takes
+// no other new target unless its nodes have a backup key.
+func (c *Client) SetPlainBackupTarget(ctx context.Context, target BackupTarget) (*Backups, error) {
+	return c.backups(ctx, wire.SetTarget, wire.BackupCall{Target: target, Plain: true})
+}
+
 // TakeBackup starts a backup, unless one is under way.
 func (c *Client) TakeBackup(ctx context.Context) (*Backups, error) {
 	return c.backups(ctx, wire.TakeBackup, wire.BackupCall{})

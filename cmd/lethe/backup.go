@@ -25,6 +25,7 @@ type BackupCmd struct {
 	List   BackupListCmd   `cmd:"" help:"List the backups at a target. Needs no cluster."`
 	Verify BackupVerifyCmd `cmd:"" help:"Read a backup and its evidence as a restore would. Needs no cluster."`
 	Adopt  BackupAdoptCmd  `cmd:"" help:"After moving the target's directory, take the one that is now at its path."`
+	Keygen BackupKeygenCmd `cmd:"" help:"Make a key. Nodes that get it with --backup-key encrypt a new target."`
 	Stop   BackupStopCmd   `cmd:"" help:"Delete all backups and give up the target."`
 }
 
@@ -62,6 +63,9 @@ type BackupTakeCmd struct {
 	Target    locationArg  `arg:"" optional:"" help:"A directory or s3:// location (default: the cluster's). From then on an erase is acknowledged only once its evidence is there."`
 	Every     *secondsFlag `placeholder:"1d" help:"How often the cluster backs itself up (default: 1d, or as it is)."`
 	Retention *secondsFlag `placeholder:"7d" help:"How long a backup is kept, and with it what was erased after it began (default: 7d, or as it is)."`
+	// Spares a cluster with TLS the key that must outlive it. It is off because whoever reads the target then reads every memory
+	// (journal/backup-encryption.md). Turn it on where the target is guarded as well as the nodes.
+	Plain bool `help:"Do not encrypt a new target. A cluster with TLS otherwise needs a key from 'lethe backup keygen'."`
 	RemoteFlags
 }
 
@@ -99,7 +103,7 @@ func (c *BackupTakeCmd) Run(ctx context.Context) error {
 }
 
 func (c *BackupTakeCmd) setTarget(ctx context.Context, out console, status *wire.Backups) (*wire.Backups, error) {
-	body := api.SetTarget{Location: string(c.Target)}
+	body := api.SetTarget{Location: string(c.Target), Plain: c.Plain}
 	switch {
 	case c.Target == "" && status.Target == nil:
 		return nil, memory.Errorf(memory.Conflict, "the cluster has no backup target; give one, as in `lethe backup /mnt/backups`")

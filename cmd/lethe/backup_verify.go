@@ -8,26 +8,40 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/backup/vault"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/io/bucket"
+	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // TargetFlags are those of the commands that read a target themselves.
 type TargetFlags struct {
-	Target locationArg `arg:"" help:"A directory or s3:// location."`
-	JSON   bool        `help:"Print JSON."`
+	Target locationArg    `arg:"" help:"A directory or s3:// location."`
+	JSON   bool           `help:"Print JSON."`
+	Keys   backupKeyFlags `embed:""`
 }
 
 // with leaves the work behind at an interrupt, since it only reads.
 func (f *TargetFlags) with(ctx context.Context, work func(backup.Bucket, console) error) error {
-	b, err := bucket.Open(string(f.Target))
+	keys, err := f.Keys.load()
+	if err != nil {
+		return err
+	}
+	target, err := bucket.Open(string(f.Target))
 	if err != nil {
 		return err
 	}
 	ended := make(chan error, 1)
-	go func() { ended <- work(b, console{json: f.JSON}) }()
+	go func() {
+		b := (&vault.Keeper{Keys: keys, Random: host.Random}).Wrap(target, wire.TargetIdentity{})
+		err := backup.Unlock(b)
+		if err == nil {
+			err = work(b, console{json: f.JSON})
+		}
+		ended <- err
+	}()
 	select {
 	case err = <-ended:
 		return err
@@ -91,10 +105,12 @@ func (c *BackupVerifyCmd) Run(ctx context.Context) error {
 		return out.print(&struct {
 			Backup        memory.Time `json:"backup"`
 			EvidenceUntil memory.Time `json:"evidence_until"`
+			Key           string      `json:"key,omitempty"`
 			wire.Tally
 			Questions []string `json:"questions,omitempty"`
-		}{plan.Backup, plan.Time, tally, questions}, func(w io.Writer) {
+		}{plan.Backup, plan.Time, backup.KeysOf(b).Operator, tally, questions}, func(w io.Writer) {
 			fmt.Fprintf(w, "Backup %s is whole, and its evidence has no gap up to %s.\nA restore now: %s\n", plan.Backup, plan.Time, show.Tally(tally))
+			show.BackupKey(w, backup.KeysOf(b).Operator)
 			for _, question := range questions {
 				fmt.Fprintf(w, "It would ask: %s.\n", show.Safe(question))
 			}

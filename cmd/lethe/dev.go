@@ -26,6 +26,7 @@ type DevCmd struct {
 	Founding foundingFlags  `embed:""`
 	Repair   repairFlags    `embed:""`
 	Purge    purgeFlags     `embed:""`
+	Backup   backupKeyFlags `embed:""`
 	Doors    doorFlags      `embed:""`
 }
 
@@ -37,6 +38,9 @@ func (d *DevCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if _, err := d.Doors.doors(); err != nil {
+		return err
+	}
+	if _, err := d.Backup.load(); err != nil {
 		return err
 	}
 	var ready atomic.Bool
@@ -83,7 +87,7 @@ func (d *DevCmd) check() error {
 }
 
 func (d *DevCmd) nodeArgs(id wire.NodeID) []string {
-	args := []string{"--purge-within=" + d.Purge.PurgeWithin.String()}
+	args := append(d.Backup.args(), "--purge-within="+d.Purge.PurgeWithin.String())
 	if port := int(d.Metrics.Port()); d.Metrics.IsValid() {
 		if port != 0 { // or else each finds its own, and logs it
 			port += int(id) - 1

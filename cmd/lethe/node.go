@@ -52,6 +52,7 @@ type NodeRunCmd struct {
 	Listen   string           `placeholder:"HOST:PORT" help:"Where to listen (default: this node's address in --peers)."`
 	Secure   listenFlags      `embed:""`
 	Founding foundingFlags    `embed:""`
+	Backup   backupKeyFlags   `embed:""`
 	Repair   repairFlags      `embed:""`
 	Gateway  nodeGatewayFlags `embed:"" group:"As a gateway"`
 
@@ -130,6 +131,10 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	if err := cmp.Or(err, r.Secure.mayExpose(r.ProfileListen, "give --profile-listen a loopback address")); err != nil {
 		return err
 	}
+	backupKeys, err := r.Backup.load()
+	if err != nil {
+		return err
+	}
 	run, err := r.Gateway.runner(r.Secure, r.MemoryMB)
 	if err != nil {
 		return err
@@ -174,6 +179,8 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 			LogEntries:   int(r.LogEntries),
 			DigestEvery:  r.DigestEvery,
 			PurgeWithin:  r.Purge.PurgeWithin,
+			BackupKeys:   backupKeys,
+			Secure:       bundle != nil,
 			Logger:       logger.With("node", self.ID),
 		},
 		GivenID:     r.ID != 0,

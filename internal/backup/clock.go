@@ -11,7 +11,7 @@ type Clock interface {
 // TimeAt returns the target's own time, or zero if it has none. A directory has none,
 // since its dates may come from the very clock that is in question.
 func TimeAt(b Bucket) (memory.Time, error) {
-	if clock, ok := b.(Clock); ok {
+	if clock, ok := as[Clock](b); ok {
 		return clock.Time()
 	}
 	return 0, nil

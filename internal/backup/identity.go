@@ -18,7 +18,7 @@ var errCopy = errors.New("the node sees a copy of the target, not the target its
 	"if the target has been moved and every node sees the new one, run `lethe backup adopt`")
 
 func identify(b Bucket) (wire.TargetIdentity, error) {
-	if target, ok := b.(Identifier); ok {
+	if target, ok := as[Identifier](b); ok {
 		return target.Identity()
 	}
 	return wire.TargetIdentity{}, nil
@@ -26,7 +26,7 @@ func identify(b Bucket) (wire.TargetIdentity, error) {
 
 // CheckIdentity comes first in each piece of work. It costs nothing if the cluster knows none.
 func CheckIdentity(b Bucket, known wire.TargetIdentity) error {
-	if known == (wire.TargetIdentity{}) {
+	if known.Inode == 0 && known.Born == 0 {
 		return nil
 	}
 	found, err := identify(b)

@@ -15,7 +15,15 @@ var ErrTooSoon = errors.New("the cluster that uses the target may still be runni
 
 // Run does a task at the given present. All are safe to repeat, and to finish
 // at any later time. The nonce is random.
-func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire.TaskResult, err error) {
+func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (wire.TaskResult, error) {
+	result, err := runTask(b, e, present, nonce)
+	if err == nil {
+		result.Keys = KeysOf(b)
+	}
+	return result, err
+}
+
+func runTask(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire.TaskResult, err error) {
 	switch e.Kind {
 	case wire.ListenTask:
 		result.Heard, err = listen(b, e, present)
@@ -52,7 +60,7 @@ func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire
 		if err := putPulse(b, e, present); err != nil {
 			return result, err
 		}
-		return result, checkHas(b, e.Newest)
+		return result, cmp.Or(followKey(b, e), checkHas(b, e.Newest))
 	}
 }
 
@@ -91,10 +99,18 @@ func own(b Bucket, e *wire.Task, present memory.Time) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
+	if err := encryptUnused(b, e); err != nil {
+		return err
+	}
 	if _, err := b.Get(LineageName); errors.Is(err, ErrNoLineage) && e.After == 0 {
 		if err := b.Swap(LineageName, nil, pack(LineageName, wire.JSON(lineage{}))); err != nil && !errors.Is(err, ErrChanged) {
 			return err
 		}
+	} else if err != nil { // or a plain object could go to an encrypted target
+		return err
+	}
+	if e.After == 0 && e.Key == "" && KeysOf(b).Operator != "" {
+		return errors.New("it has been an encrypted target; choose an empty location for a plain one")
 	}
 	if e.Ceiling.At != 0 {
 		if err := putJSON(b, ceilingName(e.Stream), e.Ceiling); err != nil {
@@ -149,6 +165,9 @@ func listen(b Bucket, e *wire.Task, present memory.Time) (heard wire.Hearing, _ 
 func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
 	if e.Obstacle != nil {
 		return nil, nil, e.Obstacle
+	}
+	if err := Unlock(b); err != nil {
+		return nil, nil, err
 	}
 	var claim uint64
 	if !e.Rehearsal {

@@ -20,6 +20,7 @@ type backups struct {
 	State  wire.TargetState `json:"state"` // empty for none
 	Target wire.Target      `json:"target"`
 	Stream uint64           `json:"stream"`
+	Key    string           `json:"key,omitzero"` // the id of an encrypted target's
 
 	Identified bool `json:"identified,omitzero"` // see adopt.go
 	Adopting   bool `json:"adopting,omitzero"`
@@ -89,7 +90,7 @@ func (m *Machine) answerBackups(call *wire.Call) wire.Reply {
 	case m.time == 0:
 		err = ErrNoTime
 	case call.Verb == wire.SetTarget:
-		err = m.setTarget(call.Backup.Target)
+		err = m.setTarget(call.Backup)
 	case call.Verb == wire.RestoreBackup:
 		err = m.startRestore(call.Backup)
 	case call.Verb == wire.StopBackups:
@@ -112,8 +113,11 @@ func (m *Machine) answerBackups(call *wire.Call) wire.Reply {
 	return wire.Reply{Backups: m.backupsStatus()}
 }
 
-func (m *Machine) setTarget(t wire.Target) *memory.Error {
-	b := &m.backups
+func (m *Machine) setTarget(call *wire.BackupCall) *memory.Error {
+	b, t := &m.backups, call.Target
+	if b.State == "" && call.OnlyPeriods {
+		return memory.Errorf(memory.Conflict, "backups were stopped meanwhile")
+	}
 	if b.State != "" && (b.Target.Location != t.Location || b.State == wire.TargetStopping) {
 		return memory.Errorf(memory.Conflict, "the cluster still has the target %s; let `lethe backup stop` finish first", b.Target.Location)
 	}
@@ -127,6 +131,7 @@ func (m *Machine) setTarget(t wire.Target) *memory.Error {
 	}
 	if b.Target = t; b.State == "" {
 		b.State, b.Stream, b.Problem = wire.TargetSetting, cmp.Or(b.Stream, m.newStream()), ""
+		b.Key = call.Key
 	}
 	return nil
 }
@@ -222,9 +227,9 @@ func (m *Machine) Task() *wire.Task {
 	case b.State == "":
 		return nil
 	case b.State == wire.TargetSetting:
-		e.Kind = wire.OwnTask
+		e.Kind, e.Key = wire.OwnTask, b.Key
 	case b.Adopting:
-		e.Kind, e.Identity, e.Adoption = wire.AdoptTask, wire.TargetIdentity{}, b.Order.Adoptions+1
+		e.Kind, e.Identity, e.Adoption = wire.AdoptTask, e.Identity.OfAnyCopy(), b.Order.Adoptions+1
 	case b.State == wire.TargetStopping:
 		if !floor.Everywhere(m.shards, b.obeyed) { // one may still be writing its part
 			return nil
@@ -307,7 +312,7 @@ func (m *Machine) TaskNews(r *wire.TaskResult) bool {
 		return false
 	}
 	if r.Task.Kind == wire.PulseTask {
-		return r.Problem != b.Silence
+		return r.Problem != b.Silence || b.isNews(r.Keys)
 	}
 	return r.Problem == "" || r.Problem != b.Problem
 }
@@ -320,6 +325,7 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 	b := &m.backups
 	if r.Task.Kind == wire.PulseTask {
 		b.Silence = r.Problem
+		b.learnKeys(r.Keys)
 		return
 	}
 	switch b.Problem = r.Problem; {
@@ -327,14 +333,16 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 		m.restoreTaskDone(r)
 	case r.Problem != "" && b.State == wire.TargetSetting:
 		// The claim may have been written all the same, so the next try keeps its stream.
-		b.State, b.Target = "", wire.Target{}
+		b.State, b.Target, b.Key = "", wire.Target{}, ""
 		b.Problem = fmt.Sprintf("%s cannot be the backup target: %s", r.Task.Target.Location, r.Problem)
 	case r.Problem != "":
 	case r.Task.Kind == wire.OwnTask:
 		b.State = wire.TargetActive
+		b.learnKeys(r.Keys)
 		b.order(func(o *wire.BackupOrder) { o.Stream = wire.Stream{Location: b.Target.Location, ID: b.Stream} })
 	case r.Task.Kind == wire.AdoptTask:
 		m.adopted(r.Identity)
+		b.learnKeys(r.Keys)
 	case r.Task.Kind == wire.VacateTask:
 		b.dropTarget()
 	case r.Task.Kind == wire.PruneTask:
@@ -355,7 +363,7 @@ func (m *Machine) backupsStatus() *wire.Backups {
 	b := &m.backups
 	status := &wire.Backups{State: cmp.Or(b.State, wire.NoTarget), Kept: append([]wire.Backup{}, b.Kept...), WaitingFor: []string{}, Adopting: b.Adopting, FirstTry: b.FirstTry}
 	if b.State != "" {
-		status.Target = new(b.Target)
+		status.Target, status.Key = new(b.Target), b.Key
 	}
 	if b.Order.Take != 0 {
 		status.Kept[len(b.Kept)-1] = wire.BackupOf(b.Order.Take, m.parts())

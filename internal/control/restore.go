@@ -86,6 +86,7 @@ func (m *Machine) advanceRestore() {
 	case r.State == wire.RestoreClosing && floor.Everywhere(m.shards, b.obeyed):
 		r.State = wire.RestoreChecking
 	case r.State == wire.RestoreLoading && r.Rehearsal && floor.Everywhere(m.shards, b.loaded):
+		b.forgetKeys()
 		m.open()
 	case r.State == wire.RestoreOpening && floor.Everywhere(m.shards, b.obeyed):
 		if r.State = wire.Restored; b.State == wire.TargetActive {
@@ -126,7 +127,7 @@ func (m *Machine) restoreTask() *wire.Task {
 	case r.State == wire.RestoreLoading && floor.Everywhere(m.shards, b.loaded):
 		plan := b.Order.Restore
 		e := &wire.Task{
-			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0,
+			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0, Identity: b.Order.Identity,
 			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered, Templates: m.templates,
 		}
 		if m.mendsBackups() {
@@ -161,6 +162,7 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 		r, plan := b.Restore, m.SealPlan(plan)
 		r.State, r.Backup, r.Rows, r.LaterCommits = wire.RestoreLoading, plan.Backup, plan.Rows, plan.LaterCommits
 		m.inherit(plan)
+		b.learnKeys(result.Keys)
 		plan = m.inheritTemplates(plan)
 		b.order(func(o *wire.BackupOrder) { o.Restore = plan })
 		if !r.Rehearsal {

@@ -28,6 +28,7 @@ func (n *Node) openControl(roster wire.Roster) error {
 		Self: n.cfg.ID, Loop: n.loop, Logger: n.cfg.Logger, Random: n.random,
 		StoreVersion: n.cfg.StoreVersion, ErrBelowWindow: n.errBelowWindow(),
 		ReplaceAfter: n.cfg.ReplaceAfter, ShardBytes: n.cfg.ShardBytes, MeasureEvery: upkeep.MeasureEvery,
+		Secure: n.cfg.Secure, BackupKeys: n.cfg.BackupKeys.IDs(),
 	}, c)
 	c.group = n.newGroup(wire.ControlGroup, c)
 	if err := c.start(roster, n.syncer.DiskCurrent); err != nil {

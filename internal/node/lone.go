@@ -69,11 +69,11 @@ func (n *Node) vet(now time.Duration) {
 		n.stop(n.saveIdentity())
 	}
 	if !slices.ContainsFunc(n.groups, func(g *group) bool { return !g.replica.Ready() }) {
-		n.compareWithTarget(view.Orders.Backup.Stream, now)
+		n.compareWithTarget(view.Orders.Backup.Stream, view.Orders.Backup.Identity, now)
 	}
 }
 
-func (n *Node) compareWithTarget(stream wire.Stream, now time.Duration) {
+func (n *Node) compareWithTarget(stream wire.Stream, known wire.TargetIdentity, now time.Duration) {
 	v := &n.vetting
 	var journals []backup.Journal
 	for _, g := range n.groups {
@@ -84,7 +84,7 @@ func (n *Node) compareWithTarget(stream wire.Stream, now time.Duration) {
 	tips, tick := make([]backup.Tip, len(journals)), *n.identity.Unvetted
 	v.busy = true
 	n.loop.At(now+vettingPatience, func(time.Duration) { v.holdsCalls.Store(false) })
-	n.visitTarget(stream.Location, wire.TargetIdentity{}, func(b backup.Bucket) error { // a copy of the target proves as much
+	n.visitTarget(stream.Location, known.OfAnyCopy(), func(b backup.Bucket) error { // a copy of the target proves as much
 		pulsed, err := backup.PulsedTick(b, stream.ID)
 		if pulsed > tick {
 			return errBehindTarget

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/backup/vault"
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/clock"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -86,6 +87,8 @@ type Config struct {
 	Observer     Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
+	BackupKeys vault.Keys // the one that the target should have comes first
+	Secure     bool       // the cluster has TLS, so a new target is plain only on request
 	// CPU returns the processor time that the node has used. Without it, the node gathers no leaders.
 	CPU func() time.Duration
 	// CoreWait may be nil. It returns how long the node's threads have had to wait for a core, on average since its last call.
@@ -147,6 +150,7 @@ type Node struct {
 	firstTime firstTime
 	lookout   evidence.Lookout
 	reach     targetReach
+	vaults    vault.Keeper
 
 	writes        write.Server
 	identity      identity
@@ -203,6 +207,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	host.Random(seed[:])
 	n := &Node{cfg: cfg, host: host, keys: keys, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
 	n.loop = sched.New(host, n.run)
+	n.vaults.Keys, n.vaults.Random = cfg.BackupKeys, host.Random
 	n.hosting.Cores = cfg.Cores
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
 	n.reads.SortsEagerly = cfg.SortsEagerly

@@ -35,6 +35,7 @@ func (n *Node) visitTarget(location string, known wire.TargetIdentity, work func
 	n.host.Go(func() {
 		b, err := n.cfg.OpenTarget(location)
 		if err == nil {
+			b = n.vaults.Wrap(b, known)
 			err = backup.CheckIdentity(b, known)
 		}
 		if err == nil {

@@ -31,6 +31,11 @@ type BackupCall struct {
 	UndoLeap   bool        `json:"clocks_were_ahead,omitempty"`
 
 	Answers *RestoreAnswers `json:"answers,omitempty"`
+
+	// Plain asks for a new target without encryption. The leader logs the other two in its place, from store floor 7.
+	Plain       bool   `json:"plain,omitempty"`
+	Key         string `json:"key,omitempty"`          // the id of a new target's
+	OnlyPeriods bool   `json:"only_periods,omitempty"` // a new target would be refused
 }
 
 // A Target is where backups go, how often and for how long. A period of zero
@@ -206,6 +211,7 @@ type Task struct {
 	Successor *Task       `json:"-"` // Prune: the Seal of the backup that takes its place, once that is written
 
 	Identity TargetIdentity `json:"-"` // that the target must not contradict
+	Key      string         `json:"-"` // Own and Pulse: the id of the key that the target should have
 	Adoption uint64         `json:"-"` // Adopt: its number, if it is the operator's
 	Tick     Tick           `json:"-"` // Pulse: the lease time that the log has reached
 	Newest   memory.Time    `json:"-"` // Pulse: a complete backup that the target must have
@@ -257,6 +263,7 @@ type TaskResult struct {
 	Gone    []memory.Time `json:"gone,omitzero"`  // those of a Seal's Complete that the target lacks, or nil if unknown; from store floor 6
 
 	Identity TargetIdentity `json:"identity,omitzero"` // of an Adopt
+	Keys     TargetKeys     `json:"keys,omitzero"`     // of an encrypted target
 	Heard    Hearing        `json:"-"`                 // of a Listen
 }
 
@@ -273,6 +280,8 @@ type Backups struct {
 	WaitingFor []string       `json:"waiting_for"`
 	Adopting   bool           `json:"adopting,omitzero"`  // an AdoptTarget has yet to reach the target
 	FirstTry   memory.Time    `json:"first_try,omitzero"` // while no backup has ever been complete
+	Key        string         `json:"key,omitempty"`      // the id of the one key that an encrypted target needs
+	Keys       []BackupKey    `json:"keys,omitempty"`     // only in the reply to GetBackups
 }
 
 // TargetState says whether a cluster has a backup target.

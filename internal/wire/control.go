@@ -38,6 +38,8 @@ type NodeReport struct {
 	Moved        []MoveEnd        `json:"moved,omitempty"`
 	Troubles                      // for the status; they are never logged
 	Unbriefed    bool             `json:"unbriefed,omitempty"` // the leader's answers do not reach it; nor is this
+
+	BackupKeys []string `json:"backup_keys,omitempty"` // their ids, in the order given; never logged
 }
 
 // A View is what every node needs of the control group's state. It is never

@@ -7,6 +7,27 @@ import "github.com/lanternway/lethe/internal/base/codec"
 type TargetIdentity struct {
 	Inode uint64 `json:"inode,omitzero"`
 	Born  int64  `json:"born,omitzero"` // in milliseconds, since protocols round it
+
+	// From store floor 7. Both are known before any shard is told of the target.
+	Encrypted bool   `json:"encrypted,omitzero"`
+	DataKey   string `json:"data_key,omitzero"` // the id of its latest
+}
+
+// OfAnyCopy returns what every copy of the target shares, however old.
+func (id TargetIdentity) OfAnyCopy() TargetIdentity { return TargetIdentity{Encrypted: id.Encrypted} }
+
+// TargetKeys are the ids of the keys of an encrypted target.
+type TargetKeys struct {
+	Operator string `json:"operator"` // opens the target
+	Data     string `json:"data"`     // encrypts what is written from now on
+}
+
+// A BackupKey is one that the target needs, or that a node holds. Only nodes that are up count.
+type BackupKey struct {
+	ID      string   `json:"id"`
+	Needed  bool     `json:"needed"`
+	Nodes   []NodeID `json:"nodes,omitempty"`
+	FirstOn []NodeID `json:"first_on,omitempty"` // once that is every node, the target changes to it
 }
 
 // Contradicts goes by the parts that both have, since the nodes may mount one share in different ways.

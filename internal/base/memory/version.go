@@ -85,6 +85,9 @@ const (
 	// AnnexedBodies keeps large values and embeddings in segments, beside their owners' rows.
 	AnnexedBodies = CertainVersion
 
+	// EncryptedTargets lets a new backup target be encrypted.
+	EncryptedTargets = CertainVersion
+
 	// LinkedRows lets a node keep its rows in forms that store version 6 cannot read.
 	LinkedRows = CertainVersion
 )

@@ -18,6 +18,7 @@ func Backups(w io.Writer, b *wire.Backups) {
 	} else {
 		line(w, "There is no backup target. Set one with `lethe backup TARGET`.")
 	}
+	backupKeys(w, b)
 	if len(b.Kept) > 0 {
 		BackupList(w, b.Kept)
 	}

@@ -21,6 +21,7 @@ type SetTarget struct {
 	Location         string `json:"location"`
 	EverySeconds     int64  `json:"every_seconds,omitzero"`
 	RetentionSeconds int64  `json:"retention_seconds,omitzero"`
+	Plain            bool   `json:"plain,omitzero"`
 }
 
 // StopBackups gives up the target.

@@ -10,7 +10,11 @@ import (
 func (c *call) backups(ctx context.Context, _ *struct{}) (any, error) { return c.client.Backups(ctx) }
 
 func (c *call) setTarget(ctx context.Context, body *api.SetTarget) (any, error) {
-	return c.client.SetBackupTarget(ctx, client.BackupTarget(*body))
+	target := client.BackupTarget{Location: body.Location, EverySeconds: body.EverySeconds, RetentionSeconds: body.RetentionSeconds}
+	if body.Plain {
+		return c.client.SetPlainBackupTarget(ctx, target)
+	}
+	return c.client.SetBackupTarget(ctx, target)
 }
 
 func (c *call) takeBackup(ctx context.Context, _ *struct{}) (any, error) {

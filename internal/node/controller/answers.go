@@ -66,6 +66,9 @@ func (c *Controller) Query(call *wire.Call, now time.Duration) wire.Reply {
 		}
 	}
 	reply.Migration, reply.Key = c.withPass(reply.Migration, now), c.withNodes(reply.Key)
+	if call.Verb == wire.GetBackups && reply.Backups != nil {
+		c.keyHolders(now).describe(reply.Backups)
+	}
 	if reply.Node != nil {
 		describe(reply.Node)
 	}

@@ -27,7 +27,7 @@ func (c *Controller) Call(call *wire.Call, now time.Duration, reply func(wire.Re
 		reply(wire.Reply{Err: errCallIsDue})
 	case c.mayBeLate(call, now):
 		reply(wire.Reply{Err: write.ErrMayBeLate})
-	case call.Verb == wire.GetStatus && c.AwaitsCheckIns(now):
+	case call.Verb == wire.GetStatus && c.AwaitsCheckIns(now), call.Verb == wire.SetTarget && c.awaitsKeyHolders(now):
 		c.Loop.At(now+wire.TickPeriod/4, func(now time.Duration) { c.Call(call, now, reply) })
 	case call.Verb.Reads():
 		c.group.Confirm(now, func(confirmed bool) {
@@ -63,6 +63,9 @@ func (c *Controller) redirect(now time.Duration, reply func(wire.Reply)) {
 
 func (c *Controller) enqueue(call *wire.Call, now time.Duration, reply func(wire.Reply)) {
 	call, err := c.state.Admit(call)
+	if err == nil {
+		call, err = c.admitTarget(call, now)
+	}
 	if err == nil {
 		err = c.queue.Add(call, reply)
 	}

@@ -52,6 +52,8 @@ type Config struct {
 	ReplaceAfter   time.Duration
 	ShardBytes     uint64
 	MeasureEvery   time.Duration // how often shards report their loads
+	Secure         bool          // the cluster has TLS
+	BackupKeys     []string      // the ids of this node's
 }
 
 // ErrStarting refuses a call to a cluster that has not been founded.
@@ -87,6 +89,8 @@ type Controller struct {
 	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses and troubles
 	wellAt  map[wire.NodeID]time.Duration   // see NoteWell
 	keys    map[wire.NodeID]uint64          // the revision that each has
+
+	backupKeys map[wire.NodeID]keyReport
 }
 
 // New returns a Controller that has yet to Load its state.
@@ -95,7 +99,7 @@ func New(cfg Config, group Group) *Controller {
 		Config: cfg, group: group, answers: sharedAnswers{}, dated: map[*wire.Call]struct{}{},
 		heardAt: map[wire.NodeID]time.Duration{}, wellAt: map[wire.NodeID]time.Duration{}, reports: map[wire.NodeID]wire.NodeReport{},
 		leaders: map[wire.GroupID]wire.NodeID{}, leading: map[wire.NodeID][]wire.GroupID{}, loads: map[wire.GroupID]wire.ShardLoad{},
-		keys: map[wire.NodeID]uint64{},
+		keys: map[wire.NodeID]uint64{}, backupKeys: map[wire.NodeID]keyReport{},
 	}
 }
 

@@ -26,6 +26,7 @@ func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Dura
 		return noted
 	}
 	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles, Unbriefed: report.Unbriefed}
+	c.backupKeys[from] = keyReport{report.BackupKeys, now}
 	report.Lost = c.confirmedLosses(report)
 	noted.Serial = report.Serial
 	if news := c.state.News(report); news != nil {

@@ -33,6 +33,9 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 		return
 	}
 	r.busy, r.last, task.Heard = true, task.Kind, r.heard
+	if task.Kind == wire.PulseTask && task.Identity.Encrypted {
+		task.Key = c.keyHolders(now).preferred()
+	}
 	var result wire.TaskResult
 	nonce := c.group.Nonce()
 	c.group.AtTarget(task, func(b backup.Bucket) (err error) {
