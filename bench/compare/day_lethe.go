@@ -29,7 +29,7 @@ func (l *lethe) beginDay(ctx context.Context, t *trial) error {
 	if err := os.Mkdir(l.servers.backups(), 0o700); err != nil {
 		return err
 	}
-	if _, err := l.Client.SetBackupTarget(ctx, client.BackupTarget{Location: l.servers.backups()}); err != nil {
+	if _, err := l.Client.SetPlainBackupTarget(ctx, client.BackupTarget{Location: l.servers.backups()}); err != nil {
 		return err
 	}
 	return l.awaitBackups(ctx, 1)
