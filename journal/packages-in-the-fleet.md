@@ -50,6 +50,10 @@ A cluster may have made such a re-key before. The way back stays open. Meanwhile
 `part` is not sent, so a caller who means a part gives the former name, which still reaches the record. MCP lists those records, which no saver can read, as it does any others, and cannot forget one.
 
 At first the former name of a namespace was that of a key in general. A review showed two ways past that: a re-key that had also changed the keys, and one that had taken a single part, as `checkpoints/{id}/heads` to `tips/{id}` does.
-Now the history is walked back by namespaces alone. A misspelt id still passes where the re-key took only the labels below the id. That erase takes nothing, and its reply says so with `found`.
+Now the history is walked back by namespaces alone.
+
+A misspelt id still passed where the re-key took only the labels below the id, under the new name and under the old. Its test showed worse: there the saver's own, rightly spelt delete passed too, and left the moved part.
+Such a re-key leaves the thread's name live, so the erase covered nothing that had moved. To make it cover them would change what a logged erase means. So the leader refuses all three, and says how to go on.
+Below store floor 7 none of these checks run, and an erase takes the names in its scope.
 
 The collision first asked only that a record keep its shape. That passed a prefix for all keys, and a new id for one part alone. Now nothing but the id may change, and by a pattern that takes the whole conversation. A record may still go back to a name that it has had.

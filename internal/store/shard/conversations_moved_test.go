@@ -96,9 +96,10 @@ func TestAConversationIsErasedOnlyWholeWhateverARekeyDidToItsKeysAndParts(t *tes
 		{"checkpoints#{k}>archive#n:{k}", "archive {owner}/trip heads", "archive ana/trip", "archive {owner}/trip"},
 		{"checkpoints#{k}>archive#n:{k} archive#{k}>old#m:{k}", "old {owner}/trip heads", "old ana trip", "old"},
 		{"ana@checkpoints#{k}>ana@archive#n:{k} {o}@>a:{o}@", "archive {owner}/trip heads root", "", "archive"},
-		{"checkpoints/{id}/{part}/{graph}#{k}>archive/{id}/{part}#{graph}:{k}", "archive {owner}/trip heads", "", "archive {owner}/trip"},
-		{"checkpoints/{id}/heads>tips/{id}", "tips", "", "checkpoints {owner}/trip heads"},
-		{"checkpoints/{id}/heads>checkpoints/{id}/tips checkpoints>archive", "archive {owner}/trip tips", "", "archive"},
+		{"checkpoints/{id}/{part}/{graph}#{k}>archive/{id}/{part}#{graph}:{k}", "archive {owner}/trip heads", "archive ana/trip", "archive {owner}/trip"},
+		{"checkpoints/{id}/{part}/{graph}#{k}>old/{id}/{part}#{graph}:{k}", "old {owner}/trip heads", "old ana trip", "old"},
+		{"checkpoints/{id}/heads>tips/{id}", "tips", "tips ana/trip", "checkpoints {owner}/trip heads"},
+		{"checkpoints/{id}/heads>checkpoints/{id}/tips checkpoints>archive", "archive {owner}/trip tips", "archive ana/trip", "archive"},
 	} {
 		t.Run(c.rekeys, func(t *testing.T) {
 			b := newBenchAt(t, memory.WholeVersion)
@@ -115,9 +116,27 @@ func TestAConversationIsErasedOnlyWholeWhateverARekeyDidToItsKeysAndParts(t *tes
 			if c.misspelt != "" {
 				b.leadsTo(memory.InvalidRequest, "whole id", owner, erase(c.misspelt))
 			}
+			b.leadsTo(memory.InvalidRequest, "whole id", owner, erase("checkpoints "+owner+"/trip")) // as a saver without a template sends it
 			b.leadsTo("", "", owner, erase(c.whole))
 			b.holds(owner)
 		})
+	}
+}
+
+func TestTheEraseOfAConversationLeavesNoMovedPartInSilence(t *testing.T) {
+	for _, rekey := range []string{"checkpoints/{id}/heads>tips/{id}", "checkpoints/{id}/{part}/{graph}#{k}>archive/{id}/{part}#{graph}:{k}"} {
+		b, head := newBenchAt(t, memory.WholeVersion), saversPut("checkpoints", "{owner}/trip")
+		b.ok("ana", head)
+		b.rekey(rekey)
+		b.fenceStore(memory.WholeConversations)
+		thread := func(id string) wire.Op {
+			return wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace("checkpoints", id)}
+		}
+		b.leadsTo("", "", "ana", thread("{owner}/other"))
+		b.leadsTo(memory.Conflict, "that would stay", "ana", thread("{owner}/trip"))
+		b.leadsTo("", "", "ana", wire.Op{Kind: wire.EraseNamespace, Namespace: head.Namespace})
+		b.leadsTo("", "", "ana", thread("{owner}/trip"))
+		b.holds("ana")
 	}
 }
 

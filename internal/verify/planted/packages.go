@@ -22,6 +22,12 @@ var packageBugs = []bug{
 		test:    test{"store/shard", "TestNoSpellingOfAConversationErasesNothingInSilence"},
 	},
 	{
+		name: "thread-erase-leaves-a-moved-part", promise: check.Gone,
+		mistake: "The erase of a conversation passes, and leaves the part that a re-key has moved.",
+		edits:   []edit{{"store/shard/proof/conversations.go", `return moved(r) && !r[0]`, `return moved(r) && r[0]`}},
+		test:    test{"store/shard", "TestTheEraseOfAConversationLeavesNoMovedPartInSilence"},
+	},
+	{
 		name: "rekey-moves-a-conversation-out", promise: check.Saved,
 		mistake: "A re-key takes a conversation to where its saver does not look.",
 		edits:   []edit{{"store/migrate/check.go", `live.Name(), live.Unindexed())`, `live.Name(), false)`}},

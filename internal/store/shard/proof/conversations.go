@@ -22,9 +22,7 @@ func (s prover) doubtSpellings(req *wire.Request, op *wire.Op) (doubts []doubt) 
 	if s.rules.StoreFence() < memory.WholeConversations || !mayMissConversation(*op) {
 		return nil
 	}
-	current, _ := s.names().ResolveOwner(req.Owner)
-	names := slices.Concat([]string{memory.OwnerLabel, current}, s.names().OtherNames(current))
-	labels := op.Namespace.Labels()
+	labels, names := op.Namespace.Labels(), s.namesInIDs(req.Owner)
 	for _, end := range endsOfID(labels) {
 		given := memory.NewNamespace(labels[:end]...)
 		for _, id := range spellings(given.ConversationID(), names) {
@@ -32,13 +30,18 @@ func (s prover) doubtSpellings(req *wire.Request, op *wire.Op) (doubts []doubt) 
 			if stored == op.Namespace {
 				continue
 			}
-			against := s.searchShown(stored, s.eraOf(req, stored))
+			era := s.eraOf(req, stored)
+			meant := []rowSearch{s.searchShown(stored, era)}
 			if op.Kind == wire.EraseKey {
 				name, _ := s.names().Resolve(memory.Name{Owner: req.Owner, Namespace: stored, Key: op.Key})
-				against = s.searchNamed(name)
+				meant = []rowSearch{s.searchNamed(name)}
+			} else if len(s.rules.Renames) > 0 { // a re-key below the id leaves the thread's name live, but may have taken all its records
+				meant = append(meant, s.searchMoved(stored, era))
 			}
-			unless := s.searchCovered(given, s.eraOf(req, given))
-			doubts = append(doubts, doubt{unless: unless, against: against, refusal: func(record) *memory.Error { return errConversation }})
+			for _, against := range meant {
+				unless := s.searchCovered(given, s.eraOf(req, given))
+				doubts = append(doubts, doubt{unless: unless, against: against, refusal: func(record) *memory.Error { return errConversation }})
+			}
 		}
 	}
 	return doubts
@@ -50,7 +53,12 @@ func (s prover) doubtMovedConversation(req *wire.Request, op *wire.Op) (doubts [
 	if s.rules.StoreFence() < memory.WholeConversations || op.Kind == wire.EraseOwner || op.Namespace.InsideConversation() {
 		return nil
 	}
-	for _, former := range s.underOtherNames(req, op) {
+	formers := s.underOtherNames(req, op)
+	if op.Kind == wire.EraseNamespace && slices.ContainsFunc(formers, mayMissConversation) {
+		doubts = s.doubtMovedSpellings(req, op)
+	}
+	doubts = append(doubts, s.doubtPartLeft(req, op)...)
+	for _, former := range formers {
 		if former.Namespace.InsideConversation() {
 			part := s.searchGiven(req, op)
 			given := part.fits
@@ -62,6 +70,48 @@ func (s prover) doubtMovedConversation(req *wire.Request, op *wire.Op) (doubts [
 		}
 	}
 	return doubts
+}
+
+// doubtMovedSpellings tries the other spellings of an id where it lies now. The former name does not do for that
+// if a re-key has taken only namespaces below the id, since an erase of the whole thread then has none.
+func (s prover) doubtMovedSpellings(req *wire.Request, op *wire.Op) (doubts []doubt) {
+	labels, names := op.Namespace.Labels(), s.namesInIDs(req.Owner)
+	for at := range labels {
+		parts := strings.Split(strings.Join(labels[at:], "/"), "/")
+		for _, id := range spellings(parts, names) {
+			stored := memory.NewNamespace(slices.Concat(labels[:at], []string{id})...)
+			if stored == op.Namespace {
+				continue
+			}
+			against := s.searchShown(stored, s.eraOf(req, stored))
+			shown := against.fits
+			against.fits = func(r record) bool { return shown(r) && s.wasInConversation(r[0]) }
+			doubts = append(doubts, doubt{unless: s.searchGiven(req, op), against: against, refusal: func(record) *memory.Error { return errConversation }})
+		}
+	}
+	return doubts
+}
+
+// doubtPartLeft refuses the erase of a thread from which a re-key has taken a part, since that part would stay.
+func (s prover) doubtPartLeft(req *wire.Request, op *wire.Op) []doubt {
+	if op.Kind != wire.EraseNamespace || !mayMissConversation(*op) || len(s.rules.Renames) == 0 {
+		return nil
+	}
+	left := s.searchMoved(op.Namespace, s.eraOf(req, op.Namespace))
+	moved := left.fits
+	left.fits = func(r record) bool {
+		return moved(r) && !r[0].Namespace.InsideConversation() && s.wasInConversation(r[0])
+	}
+	return []doubt{{against: left, refusal: func(record) *memory.Error { return errPartLeft }}}
+}
+
+var errPartLeft = memory.Errorf(memory.Conflict, "a re-key has moved a part of this conversation elsewhere, and that would stay; nothing was erased. "+
+	"Re-key the part back, or first erase it by its former name and say so with `part`")
+
+// namesInIDs returns all that a saver may have stored for an owner in a thread's id.
+func (s prover) namesInIDs(owner string) []string {
+	current, _ := s.names().ResolveOwner(owner)
+	return slices.Concat([]string{memory.OwnerLabel, current}, s.names().OtherNames(current))
 }
 
 // underOtherNames returns an erase as it would be under each name that its key or its namespace has had.
