@@ -31,7 +31,12 @@ Before its own erase of such a memory the handle catches up, since nothing would
 Comparing the memory's deadline with the client's clock would spare an expiry, but rests on two clocks, and on nobody having changed the deadline.
 
 The check asks once for each name that has gone. After 18,000 held messages had expired and another's erase came, the next append took 8.5 s on two busy cores.
+Evidence is kept by hashes of names, so no one question can cover a namespace's keys. The handle now asks about at most 200 records that have vanished, and beyond that takes them for erased.
+The names that it has erased itself do not count, since a refusal there would lose a compaction's summary.
 
 ## The list of threads
 
-A filtered list of the heads would look at all messages of the latest threads. A record in a namespace of its own costs each append one more put. It is derived from the head, so an erase of the thread by any client takes it too.
+It was first a record in a namespace of its own, derived from the head, so that a page cost only its own threads. But a touch of the thread did not reach that record.
+A thread that was lengthened left the list early, and one that was shortened stayed in it after it had ended.
+Now the list reads all heads by their key, and sorts them. An append has one put less. The list costs the user's number of threads: on three busy cores, 1 ms for 20, 5 ms for 200 and 57 ms for 2,000, of 20 messages each.
+The first list after writing them took 2, 81 and 1,467 ms, which I did not trace.

@@ -263,12 +263,32 @@ def test_a_source_that_came_after_the_read_counts(user, other, owner, saved_anew
     refused(ana.put, FACTS, "health", "diabetes")
 
 
-def test_an_export_has_a_thread_whose_lifetime_a_touch_has_lengthened(user, other, owner):
-    trip = user(ttl=1.5).thread("trip")
-    trip.append("kept")
-    other.touch(owner, trip.namespace, "-head", ttl=600)
+def test_the_list_and_the_export_follow_a_lifetime_that_a_touch_has_changed(user, other, owner):
+    kept, ended = user(ttl=1.5).thread("kept"), user().thread("ended")
+    kept.append("kept")
+    ended.append("ended")
+    other.touch(owner, kept.namespace, "-head", ttl=600)
+    other.touch(owner, ended.namespace, "-head", ttl=0.5)
     time.sleep(1.6)
-    assert [(each["id"], each["messages"]) for each in user().export()] == [("trip", ["kept"])]
+    assert [each.id for each in user().threads()] == ["kept"]
+    assert [(each["id"], each["messages"]) for each in user().export()] == [("kept", ["kept"])]
+
+
+@pytest.mark.parametrize("ending", ["expiry", "own clear"])
+def test_an_erase_stops_a_handle_once_too_many_of_its_messages_have_expired_to_ask_about(user, other, owner, ending):
+    trip = user().thread("trip")
+    trip.append(*range(201))
+    if ending == "expiry":
+        other.touch(owner, trip.namespace, "-head", ttl=0.01)
+        time.sleep(0.1)
+    else:
+        trip.clear()
+    other.erase_key(owner, FACTS, "unread")
+    if ending == "expiry":
+        refused(trip.append, "late")
+    else:
+        trip.append("summary")
+    assert user().thread("trip").messages() == ([] if ending == "expiry" else ["summary"])
 
 
 def test_a_batch_may_erase_and_save_what_the_handle_holds(user, other, owner):

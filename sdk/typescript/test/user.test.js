@@ -226,13 +226,29 @@ test("a source that came after the read counts", async () => {
   }
 });
 
-test("an export has a thread whose lifetime a touch has lengthened", async () => {
+test("the list and the export follow a lifetime that a touch has changed", async () => {
   const { owner, user } = newUser();
-  const trip = user(1.5).thread("trip");
-  await trip.append("kept");
-  await lethe.touch({ owner, namespace: trip.namespace, key: "-head", ttlSeconds: 600 });
+  const [kept, ended] = [user(1.5).thread("kept"), user().thread("ended")];
+  await kept.append("kept");
+  await ended.append("ended");
+  await lethe.touch({ owner, namespace: kept.namespace, key: "-head", ttlSeconds: 600 });
+  await lethe.touch({ owner, namespace: ended.namespace, key: "-head", ttlSeconds: 0.5 });
   await sleep(1600);
+  assert.deepEqual(
+    (await user().threads()).map(({ id }) => id),
+    ["kept"],
+  );
   assert.deepEqual((await user().export().next()).value?.messages, ["kept"]);
+});
+
+test("an erase stops a handle once too many of its messages have expired to ask about", async () => {
+  const { owner, user } = newUser();
+  const trip = user().thread("trip");
+  await trip.append(...Array(201).keys());
+  await lethe.touch({ owner, namespace: trip.namespace, key: "-head", ttlSeconds: 0.01 });
+  await sleep(100);
+  await lethe.eraseKey({ owner, namespace: ["facts"], key: "unread" });
+  await refused(trip.append("late"));
 });
 
 test("the clear of an empty thread stops its first turn", async () => {

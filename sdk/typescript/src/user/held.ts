@@ -12,6 +12,8 @@ import type * as t from "../types.js";
 
 /** More than a call may take, and clocks may differ. */
 const SLACK_SECONDS = 900;
+/** Each takes a request, to tell its expiry from an erase. */
+const MOST_VANISHED = 200;
 
 /** Stands for a name that had no record, or whose record the handle has erased. Its erase counts all the same. */
 export const NO_REVISION = 0;
@@ -112,6 +114,8 @@ export class Held {
     const held = [...this.#versions.values()].map((versions) => [...versions.values()]);
     const stored = held.flat().filter(({ revision }) => revision !== NO_REVISION);
     const live = stored.length > 0 ? (await liveAmong(this.client, this.owner, stored)).revisions : new Set();
+    if (new Set(stored.filter(({ revision }) => !live.has(revision)).map(nameOf)).size > MOST_VANISHED)
+      throw stale(`over ${MOST_VANISHED} records that this handle holds have gone, perhaps by an erase`);
     for (const versions of held) {
       const gone = versions.filter(({ revision }) => !live.has(revision));
       if (gone.length === 0) continue;

@@ -24,7 +24,6 @@ export interface Message {
 }
 
 export const namespaceOf = (root: t.Namespace, id: string) => [...root, "messages", id];
-export const listingOf = (root: t.Namespace) => [...root, "latest"];
 
 /** A message's pieces come before it, and do not count. */
 export const latest = (namespace: t.Namespace, number: number): Wanted => ({

@@ -29,7 +29,6 @@ export function checkNumber(given: number): number {
 export class Thread<M = unknown> {
   readonly namespace: t.Namespace;
   readonly #work: Work;
-  readonly #listing: t.Namespace;
   /** As it was last seen, which spares most appends a read. */
   #head: Head | undefined;
 
@@ -40,7 +39,7 @@ export class Thread<M = unknown> {
   ) {
     if (typeof id !== "string" || !id)
       throw new InvalidRequestError("a thread's id must be a string that is not empty");
-    [this.#work, this.namespace, this.#listing] = [work, layout.namespaceOf(root, id), layout.listingOf(root)];
+    [this.#work, this.namespace] = [work, layout.namespaceOf(root, id)];
   }
 
   /** Gives all messages, or so many of the latest, oldest first. */
@@ -107,8 +106,6 @@ export class Thread<M = unknown> {
       operations.push(put({ ...record!, ifRevision: 0 }));
       unheld.push(...pieces.map((piece) => put({ ...piece, derivedFrom: [{ namespace, key: record!.key }] })));
     });
-    const entry = { namespace: this.#listing, key: this.id, value: {}, index: false };
-    unheld.push({ put: { ...entry, derivedFrom: [{ namespace, key: HEAD }] } });
     const count = operations.length + more.length + unheld.length;
     if (count > MOST)
       throw new TooLargeError(`the append takes ${count} records, and may take ${MOST}; append fewer at a time`);

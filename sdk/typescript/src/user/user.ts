@@ -1,7 +1,7 @@
 import type { Lethe } from "../client.js";
 import { InvalidRequestError } from "../errors.js";
 import type * as t from "../types.js";
-import { HEAD, heads, listingOf, ROOT } from "./layout.js";
+import { HEAD, heads, ROOT } from "./layout.js";
 import { readWhole } from "./reading.js";
 import { checkNumber, Thread } from "./thread.js";
 import { isRead, type UserOperation, type UserOptions, type UserPut, Work } from "./work.js";
@@ -9,7 +9,7 @@ import { isRead, type UserOperation, type UserOptions, type UserPut, Work } from
 /** A thread in a user's list. */
 export interface ThreadInfo {
   id: string;
-  /** Of its last append or pop. */
+  /** Of its last write. */
   updatedAt: Date;
 }
 
@@ -73,32 +73,23 @@ export class User {
 
   /** Gives the last written first: 20, unless there is a limit. Infinity gives all. */
   async threads({ limit = 20, offset = 0, ...where }: Under & { limit?: number; offset?: number } = {}) {
-    const [namespace, end] = [listingOf(rootOf(where)), checkNumber(offset) + checkNumber(limit)];
-    const wanted = { list: { namespace }, number: Math.max(end, 1) };
-    return readWhole(this.#work.client, this.owner, { namespace, key: HEAD }, wanted, (_, records): ThreadInfo[] => {
-      // One that is written between two pages comes again.
-      const times = new Map(records.map(({ key, updatedAt }) => [key, updatedAt]));
-      return [...times].slice(offset, end).map(([id, updatedAt]) => ({ id, updatedAt }));
-    });
+    const [list, end] = [heads(rootOf(where)), checkNumber(offset) + checkNumber(limit)];
+    const name = { namespace: list.namespace, key: HEAD };
+    // A record apart from its thread would miss a touch, which changes the thread's lifetime. So this goes by the heads.
+    return readWhole(this.#work.client, this.owner, name, { list, number: Infinity }, (_, records): ThreadInfo[] =>
+      records
+        .filter(({ namespace, key }) => key === HEAD && namespace.length === list.namespace.length + 1)
+        .sort((a, b) => b.updatedAt.getTime() - a.updatedAt.getTime() || b.revision - a.revision)
+        .slice(offset, end)
+        .map(({ namespace, updatedAt }) => ({ id: namespace.at(-1)!, updatedAt })),
+    );
   }
 
   /** Yields each thread with its messages. */
   async *export<M = unknown>(options: Under = {}): AsyncGenerator<ThreadInfo & { messages: M[] }, void> {
-    for (const info of await this.#allThreads(rootOf(options))) {
+    for (const info of await this.threads({ ...options, limit: Infinity })) {
       const messages = await this.thread<M>(info.id, options).messages();
       if (messages.length > 0) yield { ...info, messages };
     }
-  }
-
-  /** Goes by the heads, since a touch can make a thread outlive its place in the list. */
-  #allThreads(root: t.Namespace): Promise<ThreadInfo[]> {
-    const list = heads(root);
-    const name = { namespace: list.namespace, key: HEAD };
-    return readWhole(this.#work.client, this.owner, name, { list, number: Infinity }, (_, records) =>
-      records
-        .filter(({ namespace, key }) => key === HEAD && namespace.length === list.namespace.length + 1)
-        .sort((a, b) => b.revision - a.revision)
-        .map(({ namespace, updatedAt }) => ({ id: namespace.at(-1)!, updatedAt })),
-    );
   }
 }

@@ -11,7 +11,7 @@ from .._json import Json
 from .._operations import EraseKey, Get, List, Namespace, Operation, Put, Search
 from .._results import Erased, Found, Page, Written
 from .layout import ROOT
-from .log import Log, ThreadInfo, all_threads, threads_of
+from .log import Log, ThreadInfo, threads_of
 from .work import Work
 
 if TYPE_CHECKING:
@@ -115,7 +115,7 @@ class User:
 
     def export(self, *, under: Namespace = ROOT) -> Iterator[Json]:
         """Yields each thread as plain JSON, with its id, updated_at and messages."""
-        for info in self._work.run(all_threads(self._work, _root(under)), writes=False):
+        for info in self.threads(None, under=under):
             if messages := self.thread(info.id, under=under).messages():
                 yield _exported(info, messages)
 
@@ -147,7 +147,7 @@ class AsyncUser:
         return await self._work.arun(threads_of(self._work, _root(under), limit, offset), writes=False)
 
     async def export(self, *, under: Namespace = ROOT) -> AsyncIterator[Json]:
-        for info in await self._work.arun(all_threads(self._work, _root(under)), writes=False):
+        for info in await self.threads(None, under=under):
             if messages := await self.thread(info.id, under=under).messages():
                 yield _exported(info, messages)
 

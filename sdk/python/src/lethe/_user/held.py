@@ -17,6 +17,7 @@ from .._guard.notes import Labels, Name
 from .._session import Plan, Session
 
 _SLACK = 900.0  # seconds; more than a call may take, and clocks may differ
+_MOST_VANISHED = 200  # each takes a request, to tell its expiry from an erase
 
 NO_REVISION = 0
 """Stands for a name that had no record, or whose record the handle has erased. Its erase counts all the same."""
@@ -98,6 +99,8 @@ class Held:
                 return
             held = {name: dict(versions) for name, versions in self._versions.items()}
         live = yield from self._live(held)
+        if sum(bool(versions.keys() - {NO_REVISION} - live) for versions in held.values()) > _MOST_VANISHED:
+            raise _stale(f"over {_MOST_VANISHED} records that this handle holds have gone, perhaps by an erase")
         for name, versions in held.items():
             if gone := {revision: version for revision, version in versions.items() if revision not in live}:
                 since = max(sound_at, min(version.epoch for version in gone.values()))

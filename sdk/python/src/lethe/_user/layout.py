@@ -29,10 +29,6 @@ def namespace_of(root: Labels, id: str) -> Labels:
     return *root, "messages", id
 
 
-def listing_of(root: Labels) -> Labels:
-    return *root, "latest"
-
-
 def heads(root: Labels) -> List:
     return List((*root, "messages"), order="key", start=HEAD, end=HEAD + " ")
 

@@ -32,7 +32,7 @@ class ThreadInfo:
 
     id: str
     updated_at: datetime
-    """Of its last append or pop."""
+    """Of its last write."""
 
 
 class View(NamedTuple):
@@ -49,26 +49,19 @@ class Head(NamedTuple):
 
 
 def threads_of(work: Work, root: Labels, limit: int | None, offset: int = 0) -> Plan[list[ThreadInfo]]:
-    listing, number = layout.listing_of(root), offset + _number(limit)
-
-    def build(snapshot: Snapshot) -> list[ThreadInfo]:
-        # One that is written between two pages comes again.
-        times = {record.key: record.updated_at for record in snapshot.lists[0]}
-        return [ThreadInfo(*each) for each in times.items()][_number(offset) : number]
-
-    return read_whole(work.client, work.owner, Get(listing, HEAD), [Wanted(List(listing), max(number, 1))], build)
-
-
-def all_threads(work: Work, root: Labels) -> Plan[list[ThreadInfo]]:
-    """Goes by the heads, since a touch can make a thread outlive its place in the list."""
-    heads = layout.heads(root)
+    """Goes by the heads. A record apart from its thread would miss a touch, which changes the thread's lifetime."""
+    heads, wanted = layout.heads(root), page_of(limit, offset)
 
     def build(snapshot: Snapshot) -> list[ThreadInfo]:
         records = [each for each in snapshot.lists[0] if each.key == HEAD and each.namespace[:-1] == heads.namespace]
-        records.sort(key=lambda each: each.revision, reverse=True)
-        return [ThreadInfo(each.namespace[-1], each.updated_at) for each in records]
+        records.sort(key=lambda each: (each.updated_at, each.revision), reverse=True)
+        return [ThreadInfo(each.namespace[-1], each.updated_at) for each in records[wanted]]
 
     return read_whole(work.client, work.owner, Get(heads.namespace, HEAD), [Wanted(heads)], build)
+
+
+def page_of(limit: int | None, offset: int) -> slice:
+    return slice(_number(offset), min(offset + _number(limit), ALL))
 
 
 class Log:
@@ -79,7 +72,6 @@ class Log:
             raise InvalidRequestError("a thread's id must be a string that is not empty")
         self.work, self.id, self.namespace = work, id, layout.namespace_of(root, id)
         self.head: Head | None = None  # as it was last seen, which spares most appends a read
-        self._listing = layout.listing_of(root)
 
     def read(self, limit: int | None, build: Callable[[View], T], others: Sequence[List] = ()) -> Plan[T]:
         """Reads so many of the latest messages, and all that some other lists find."""
@@ -139,7 +131,6 @@ class Log:
             (key, value), *pieces = layout.records_of(message, position).items()
             ops.append(self.put(self.namespace, key, value, if_revision=0))
             unheld += (self.put(self.namespace, *piece, derived_from=[(self.namespace, key)]) for piece in pieces)
-        unheld.append(self.listed())
         if (count := len(ops) + len(more) + len(unheld)) > MOST:
             raise TooLargeError(f"the append takes {count} records, and may take {MOST}; append fewer at a time")
         written, *_ = yield from self.work.batch([*ops, *more], unheld=unheld, kind=Kind.SOURCELESS)
@@ -149,10 +140,6 @@ class Log:
     def put(self, namespace: Labels, key: str, value: Json, **options: Any) -> Put:
         """Of a record that shares the thread's lifetime."""
         return Put(namespace, key, value, expires_with=self.namespace, index=False, **options)
-
-    def listed(self) -> Put:
-        """Belongs with each write that starts the thread's lifetime over."""
-        return Put(self._listing, self.id, {}, index=False, derived_from=[(self.namespace, HEAD)])
 
     def _saw(self, snapshot: Snapshot, records: list[Memory]) -> None:
         head, end = snapshot.found.memory, layout.position_after(records)

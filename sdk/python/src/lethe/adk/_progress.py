@@ -53,7 +53,7 @@ class Progress:
             self._note(op.key, events[op.key])
         value = {"taken": _runs_of(self._taken), "rewound": _runs_of(self._rewound), "unstored": self._unstored}
         put = log.put(log.namespace, _KEY, value, if_revision=self._revision)
-        renewals = [log.listed(), *_state.puts_of_user(log, self._visit.app_name, {})]  # they last as the thread does
+        renewals = _state.puts_of_user(log, self._visit.app_name, {})  # they last as the thread does
         self._revision = (yield from log.work.batch(ops, unheld=[*renewals, put]))[-1].revision
 
     def _note(self, id: str, event: Event | None) -> None:
