@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -76,9 +77,13 @@ const (
 
 func TestNoSecretReachesALogAMetricOrTheAuditTrail(t *testing.T) {
 	t.Parallel()
+	backupKey, keyFile := strings.Repeat("5a", 32), filepath.Join(t.TempDir(), "backup.key")
+	if err := os.WriteFile(keyFile, []byte(backupKey), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	cluster := devtest.Start(t, dev.Config{
 		Shards: 2, Gateways: 1, Secure: true, Lease: 2 * time.Second,
-		NodeArgs:    func(wire.NodeID) []string { return []string{"--metrics-listen=127.0.0.1:0"} },
+		NodeArgs:    func(wire.NodeID) []string { return []string{"--metrics-listen=127.0.0.1:0", "--backup-key=" + keyFile} },
 		GatewayArgs: []string{"--default-ttl=1h", "--langgraph-owner={owner}", "--mcp-forget-all"},
 	})
 	bundle, err := certs.Load(cluster.Certs("ca.crt"))
@@ -102,7 +107,7 @@ func TestNoSecretReachesALogAMetricOrTheAuditTrail(t *testing.T) {
 		records[p.Name+"'s log"] = c.log(p)
 	}
 
-	secrets := []string{planted, hex.EncodeToString([]byte(planted)), strings.Trim(fmt.Sprintf("%d", []byte(planted)), "[]")}
+	secrets := []string{planted, backupKey, hex.EncodeToString([]byte(planted)), strings.Trim(fmt.Sprintf("%d", []byte(planted)), "[]")}
 	for _, key := range c.keys {
 		credential := wire.ParseCredential(key)
 		secrets = append(secrets, key[strings.LastIndex(key, "_")+1:], credential.Digest().String())
