@@ -27,17 +27,18 @@ const (
 type gateway struct {
 	endpoint string
 	key      string
-	http     *http.Client
+	http     *http.Client // nil for one that trusts the bundle
+	bundle   *certs.Bundle
 	timeout  time.Duration
 	stale    chan struct{}
 }
 
 func newGateway(options Options, bundle *certs.Bundle) *gateway {
-	secure := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: bundle.ToGateways(), DisableKeepAlives: true}
 	return &gateway{
 		endpoint: strings.TrimRight(options.Endpoint, "/"),
 		key:      strings.TrimSpace(options.APIKey),
-		http:     cmp.Or(options.HTTPClient, &http.Client{Transport: secure}),
+		http:     options.HTTPClient,
+		bundle:   bundle,
 		timeout:  cmp.Or(options.Timeout, session.DefaultTimeout),
 		stale:    make(chan struct{}, 1),
 	}
@@ -56,6 +57,7 @@ func dialByGateway(ctx context.Context, options Options) (*Client, error) {
 	options.Nodes, options.Cluster = list.Nodes, cmp.Or(options.Cluster, list.ClusterID)
 	c, err := dialCluster(ctx, options)
 	if err == nil {
+		g.bundle = c.link.bundle // which follows its files
 		c.link.follow(ctx, g)
 	}
 	return c, err
@@ -86,7 +88,8 @@ func (g *gateway) nodes(ctx context.Context) (*nodeList, error) {
 }
 
 func (g *gateway) ask(request *http.Request) (*nodeList, error) {
-	response, err := g.http.Do(request)
+	secure := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: g.bundle.ToGateways(), DisableKeepAlives: true}
+	response, err := cmp.Or(g.http, &http.Client{Transport: secure}).Do(request)
 	if err != nil {
 		return nil, err
 	}

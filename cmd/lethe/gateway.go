@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -78,12 +77,15 @@ func (f *servingFlags) options(secure listenFlags, address string) (options gate
 	if err != nil {
 		return options, err
 	}
-	if options.HTTPS = bundle.AsGateway(); f.HTTPSCert != "" {
-		public, err := certs.LoadKeyPair(f.HTTPSCert, f.HTTPSKey)
+	if bundle != nil {
+		options.HTTPS, options.Certificates = bundle.AsGateway(), []*certs.Bundle{bundle}
+	}
+	if f.HTTPSCert != "" {
+		public, err := certs.LoadPublic(f.HTTPSCert, f.HTTPSKey)
 		if err != nil {
 			return options, fmt.Errorf("--https-cert: %w", err)
 		}
-		options.HTTPS = &tls.Config{Certificates: []tls.Certificate{public}}
+		options.HTTPS, options.Certificates = public.AsGateway(), append(options.Certificates, public)
 	}
 	return options, nil
 }

@@ -38,7 +38,7 @@ type CLI struct {
 	Templates TemplatesCmd `cmd:"" group:"Operations" help:"List, allow and forget LangGraph's owner templates."`
 	Key       KeyCmd       `cmd:"" group:"Operations" help:"Make, list and revoke API keys."`
 	Audit     AuditCmd     `cmd:"" group:"Operations" help:"List what admins have done."`
-	Certs     CertsCmd     `cmd:"" group:"Operations" help:"Make a cluster's TLS certificates."`
+	Certs     CertsCmd     `cmd:"" group:"Operations" help:"Make and renew a cluster's TLS certificates, and bar old ones."`
 	Policy    PolicyCmd    `cmd:"" group:"Operations" help:"Cap lifetimes in a namespace."`
 	Backup    BackupCmd    `cmd:"" group:"Operations" help:"Back up to a directory or S3; verify backups."`
 	Restore   RestoreCmd   `cmd:"" group:"Operations" help:"Restore a backup into a new cluster, without what was erased since."`

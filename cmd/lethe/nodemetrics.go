@@ -27,10 +27,11 @@ func (r *NodeRunCmd) serveMetrics(bundle *certs.Bundle, logger *slog.Logger) (*m
 	if err != nil {
 		return nil, fmt.Errorf("--metrics-listen: %w", err)
 	}
+	var shown []*certs.Bundle
 	if bundle != nil {
-		listener = tls.NewListener(listener, bundle.AsNode())
+		listener, shown = tls.NewListener(listener, bundle.AsNode()), append(shown, bundle)
 	}
-	observed, mux := metrics.NewNode(), http.NewServeMux()
+	observed, mux := metrics.NewNode(metrics.Certificates(shown...)), http.NewServeMux()
 	mux.Handle("GET /metrics", observed)
 	mux.HandleFunc("GET /healthz", observed.Live)
 	mux.HandleFunc("GET /readyz", observed.Ready)

@@ -3,37 +3,11 @@ package main
 import (
 	"fmt"
 	"net"
-	"path/filepath"
-	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/io/certs"
 )
-
-// CertsCmd is `lethe certs`.
-type CertsCmd struct {
-	Dir   string   `arg:"" help:"Where to write them. An authority that is there is kept, so this also renews."`
-	Hosts []string `placeholder:"NAME" help:"The names and addresses by which clients reach the gateways, besides loopback (default: those of the last run)."`
-}
-
-// Run makes the certificates.
-func (c *CertsCmd) Run() error {
-	expiry, err := certs.Make(c.Dir, c.Hosts)
-	if err != nil {
-		return err
-	}
-	for _, file := range [][2]string{
-		{"node", "for every storage node's --tls; whoever has it can do anything"},
-		{"gateway", "for every gateway's --tls"},
-		{"ca.crt", "for clients; it is no secret"},
-		{"ca.key", "for renewing; keep it off the cluster's machines"},
-	} {
-		fmt.Printf("%s: %s\n", filepath.Join(c.Dir, file[0]), file[1])
-	}
-	fmt.Printf("Run this again, and restart each process, before %s.\n", expiry.Format(time.DateOnly))
-	return nil
-}
 
 // AccessFlags say who a command is, and whom it trusts.
 type AccessFlags struct {

@@ -174,3 +174,16 @@ groups:
         annotations:
           summary: A gateway fails more than 1% of its requests.
           description: Run lethe status, and check that the gateway reaches every node.
+      - alert: LetheCertificateExpires
+        expr: lethe_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A process's certificate expires within 21 days, and no new connection succeeds after that.
+          description: Run lethe certs again, and copy its files over each process's. None needs a restart.
+      - alert: LetheCertificateFilesRefused
+        expr: lethe_certificate_files_refused == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A process cannot use its new certificate files, and goes on with the former ones.
+          description: Its log says why. Mend the files before it restarts.

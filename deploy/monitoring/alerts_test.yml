@@ -37,6 +37,8 @@ tests:
       - {series: 'lethe_node_request_seconds_bucket{job="lethe-well", kind="write", le="1.024"}', values: 0+1000x30}
       - {series: 'lethe_node_request_seconds_bucket{job="lethe-well", kind="write", le="+Inf"}', values: 0+1000x30}
       - {series: 'lethe_cluster_floor{job="lethe-well"}', values: 1x30}
+      - {series: 'lethe_certificate_expiry_timestamp_seconds{job="lethe-well"}', values: 1900000x30}
+      - {series: 'lethe_certificate_files_refused{job="lethe-well"}', values: 0x27 1x2}
 
       - {series: 'up{job="lethe-ill"}', values: 0x30}
       - {series: 'lethe_node_responsive{job="lethe-ill"}', values: 0x30}
@@ -70,6 +72,8 @@ tests:
       - {series: 'lethe_node_request_seconds_bucket{job="lethe-ill", kind="write", le="0.512"}', values: 0+500x30}
       - {series: 'lethe_node_request_seconds_bucket{job="lethe-ill", kind="write", le="1.024"}', values: 0+900x30}
       - {series: 'lethe_node_request_seconds_bucket{job="lethe-ill", kind="write", le="+Inf"}', values: 0+1000x30}
+      - {series: 'lethe_certificate_expiry_timestamp_seconds{job="lethe-ill"}', values: 1800000x30}
+      - {series: 'lethe_certificate_files_refused{job="lethe-ill"}', values: 1x30}
     promql_expr_test:
       - expr: count by (job, alertname) (last_over_time(ALERTS{alertstate="firing"}[30m]))
         eval_time: 30m
@@ -98,3 +102,5 @@ tests:
           - {labels: '{job="lethe-ill", alertname="LetheSlowReads"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheSlowWrites"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheGatewayErrors"}', value: 1}
+          - {labels: '{job="lethe-ill", alertname="LetheCertificateExpires"}', value: 1}
+          - {labels: '{job="lethe-ill", alertname="LetheCertificateFilesRefused"}', value: 1}

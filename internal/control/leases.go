@@ -7,6 +7,17 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+func (m *Machine) answerLeases(call *wire.Call) wire.Reply {
+	switch call.Verb {
+	case wire.GrantLease:
+		return m.grant(call.Lease, call.By.Key)
+	case wire.RenewLease:
+		return m.renew(m.leaseOf(call), call.Lease)
+	default:
+		return m.release(m.leaseOf(call))
+	}
+}
+
 func (m *Machine) grant(req *wire.LeaseRequest, by wire.KeyID) wire.Reply {
 	if l := m.leases.Granted(req); l != nil && l.Key == by {
 		return m.renew(l, req)

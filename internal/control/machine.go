@@ -138,12 +138,8 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return refuse(err)
 	}
 	switch call.Verb {
-	case wire.GrantLease:
-		return m.grant(call.Lease, call.By.Key)
-	case wire.RenewLease:
-		return m.renew(m.leaseOf(call), call.Lease)
-	case wire.ReleaseLease:
-		return m.release(m.leaseOf(call))
+	case wire.GrantLease, wire.RenewLease, wire.ReleaseLease:
+		return m.answerLeases(call)
 	case wire.GetStatus:
 		return wire.Reply{Status: m.status()}
 	case wire.RaiseFloor:
@@ -171,6 +167,8 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.answerMembers(call)
 	case wire.SetLeaderZone:
 		return m.setLeaderZone(call.Name)
+	case wire.RaiseCertificateFloor:
+		return m.raiseCertificateFloor(call.CertificateFloor)
 	case wire.SplitShard:
 		return m.split(call.At)
 	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.AdoptTarget, wire.StopBackups, wire.RestoreBackup:

@@ -33,6 +33,8 @@ type checkIn struct {
 	sentAt    time.Duration
 	keys      uint64 // the revision of the API keys that a power loss would leave it
 
+	certificateFloor memory.Time // likewise
+
 	reported   wire.NodeReport // without its shards
 	reportedTo wire.NodeID
 	reportedAt time.Duration
@@ -121,6 +123,7 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 		Moved: n.movesEnded(), Troubles: wire.Troubles{ClockStep: n.clock.Step(), DiskStalled: n.stalled, DiskFull: n.space.full(), Unreached: n.unreached(now)},
 	}
 	report.BackupKeys = n.cfg.BackupKeys.IDs() // a leader of store version 6 passes over them
+	report.Certificates = n.certificatesInUse()
 	if n.storeFence() >= memory.SparingRejoins {
 		report.Awaits = n.awaited()
 	}

@@ -93,6 +93,8 @@ type Config struct {
 	CPU func() time.Duration
 	// CoreWait may be nil. It returns how long the node's threads have had to wait for a core, on average since its last call.
 	CoreWait func() time.Duration
+	// Certificates is nil without TLS. It returns those in use, and must not block.
+	Certificates func() wire.NodeCertificates
 	durable.Clues
 }
 

@@ -17,6 +17,8 @@ func (n *Node) obstacle(now time.Duration) string {
 		return n.clockFault(now)
 	case view == nil || view.Map.Version == 0:
 		return "it has no shard map yet"
+	case n.certificateFault(now) != "":
+		return n.certificateFault(now)
 	case n.vetting.holdsCalls.Load():
 		return errVetting.Message
 	case n.belowWindow():

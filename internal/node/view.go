@@ -92,6 +92,9 @@ func (n *Node) useView(view *wire.View) error {
 	if keys := view.Orders.Keys; keys != n.checkIn.keys {
 		n.syncer.AfterSync(true, func() { n.checkIn.keys = keys })
 	}
+	if floor := view.Map.CertificateFloor; floor != n.checkIn.certificateFloor {
+		n.syncer.AfterSync(true, func() { n.checkIn.certificateFloor = floor })
+	}
 	n.wakeAll()
 	n.reports.followView(n.view.Load(), view)
 	n.view.Store(view)

@@ -39,7 +39,8 @@ type NodeReport struct {
 	Troubles                      // for the status; they are never logged
 	Unbriefed    bool             `json:"unbriefed,omitempty"` // the leader's answers do not reach it; nor is this
 
-	BackupKeys []string `json:"backup_keys,omitempty"` // their ids, in the order given; never logged
+	BackupKeys   []string          `json:"backup_keys,omitempty"`  // their ids, in the order given; never logged
+	Certificates *NodeCertificates `json:"certificates,omitempty"` // nil without TLS
 }
 
 // A View is what every node needs of the control group's state. It is never
@@ -107,6 +108,9 @@ func (v Verb) Since() memory.Version {
 	if v == SetLeaderZone {
 		return memory.LeaderZones
 	}
+	if v == RaiseCertificateFloor {
+		return memory.CertificateFloors
+	}
 	if v == AdoptTarget {
 		return memory.PlainVersion
 	}
@@ -136,6 +140,8 @@ type Call struct {
 	After         uint64         `json:"after,omitempty"`
 	By            Actor          `json:"by,omitzero"`
 	At            uint32         `json:"at,omitempty"` // the point at which a new shard is to begin
+
+	CertificateFloor memory.Time `json:"certificate_floor,omitzero"` // from store floor 7
 
 	// A session gives these to all attempts at a call that Administers, so that
 	// one which arrives late cannot undo a later call.

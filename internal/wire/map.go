@@ -67,6 +67,8 @@ type Map struct {
 	Places *memory.Hasher `json:"places,omitempty"`
 	// LeaderZone is where shards are led if they can be. It is empty below store floor 7.
 	LeaderZone string `json:"leader_zone,omitempty"`
+	// CertificateFloor bars the certificates that became valid before it. It is zero below store floor 7.
+	CertificateFloor memory.Time `json:"certificate_floor,omitzero"`
 }
 
 // LeadsFrom reports whether a member is in the leader zone, or there is none.

@@ -20,6 +20,8 @@ type Status struct {
 	Migrations []MigrationStatus `json:"migrations"` // oldest first
 	Policies   []PolicyStatus    `json:"policies"`
 	LeaderZone string            `json:"leader_zone,omitempty"`
+	// Certificates is filled in by the node that answers. It is nil without TLS, or below store floor 7.
+	Certificates *CertificateStatus `json:"certificates,omitempty"`
 	// Deleting has the policies whose delete some shard has yet to log. It is nil only from store version 3 and before.
 	Deleting []PolicyStatus `json:"deleting_policies"`
 }
@@ -41,6 +43,8 @@ type NodeStatus struct {
 	Troubles                    // likewise
 	// Barred are the nodes that it alone, or a minority, takes for lost. It is filled in likewise.
 	Barred []NodeID `json:"barred,omitempty"`
+	// Certificates is filled in likewise, with TLS.
+	Certificates *NodeCertificates `json:"certificates,omitempty"`
 }
 
 // Troubles keep a node that is up from doing its share.

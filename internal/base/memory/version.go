@@ -61,6 +61,9 @@ const (
 	// LeaderZones lets an operator keep the shards' leaders in one zone.
 	LeaderZones = CertainVersion
 
+	// CertificateFloors lets an operator bar older certificates, and has nodes report theirs.
+	CertificateFloors = CertainVersion
+
 	// SparingRejoins lets one of five voters rejoin without one member's answer, and has nodes report whom they wait for.
 	SparingRejoins = CertainVersion
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -40,6 +41,12 @@ func Status(w io.Writer, s *wire.Status) {
 			}
 		}
 		line(w, "The leader zone is %s, and leads %d of %s.", s.LeaderZone, near, Count(len(s.Shards), "shard", "shards"))
+	}
+	if first := s.Certificates; first != nil {
+		line(w, "The first certificate to expire is that of %s, on %s.", first.UsedBy, first.Until.UTC().Format(time.DateOnly))
+		if first.Floor != 0 {
+			line(w, "Certificates from before %s are barred.", first.Floor.UTC().Format(time.RFC3339))
+		}
 	}
 	if moving > 0 {
 		line(w, "%s moving.", Count(moving, "shard is", "shards are"))

@@ -30,11 +30,11 @@ const (
 	// Undated has the nodes' certificate, which is out of date by the clock of a node that
 	// has yet to agree on the time. It may only help that node to do so, and to rejoin.
 	Undated
-	// OutOfDate has any other certificate of the cluster that is not valid now. It may do nothing.
+	// OutOfDate has any other certificate of the cluster that is not valid now, or has been barred. It may do nothing.
 	OutOfDate
 )
 
-var errOutOfDate = memory.Errorf(memory.Unavailable, "by the node's time, the caller's certificate has expired or is not yet valid; renew it, or check the node's clock")
+var errOutOfDate = memory.Errorf(memory.Unavailable, "the caller's certificate is below the certificate floor, or by the node's time has expired or is not yet valid; renew it, or check the node's clock")
 
 // MayMail reports whether the connection may speak for a storage node.
 func (s Standing) MayMail() bool { return s == Plain || s == Node || s == Undated }

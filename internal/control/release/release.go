@@ -30,6 +30,7 @@ func Judge(s *wire.Status, backups *wire.Backups) wire.Release {
 	j.health()
 	j.bars()
 	j.links()
+	j.certificates()
 	for _, fleet := range memory.Fleets {
 		j.fleet(fleet)
 	}
@@ -176,6 +177,18 @@ func (j *judge) links() {
 	if len(pairs) > 0 {
 		j.find(wire.Wait, about(pairs, "Nodes %s get no answers from each other.", "%d pairs of nodes get no answers from each other: %s."),
 			"Check the network between them, in both directions. Stop no other node until then.")
+	}
+}
+
+// certificates stops a release once one has expired, since a process that is restarted with it stays down.
+func (j *judge) certificates() {
+	const advice = "Run `lethe certs` again, and copy its files over each process's. None needs a restart."
+	switch first := j.Certificates; {
+	case first == nil:
+	case first.SecondsLeft <= 0:
+		j.find(wire.Stop, fmt.Sprintf("The certificate of %s has expired, so it can make no new connection.", first.UsedBy), advice)
+	case first.SecondsLeft < int64(wire.RenewCertificatesWithin.Seconds()):
+		j.find(wire.Go, fmt.Sprintf("The certificate of %s expires soon, at %s.", first.UsedBy, first.Until), advice)
 	}
 }
 

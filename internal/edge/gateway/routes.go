@@ -167,6 +167,11 @@ func (g *gateway) health(w http.ResponseWriter, _ *http.Request) error {
 // readiness asks any node, and not the control group, without which a gateway
 // goes on serving.
 func (g *gateway) readiness(w http.ResponseWriter, r *http.Request) error {
+	for _, bundle := range g.Certificates {
+		if time.Now().After(bundle.Expiry()) {
+			return memory.Errorf(memory.Unavailable, "this gateway's %s certificate has expired; renew its files", bundle.Role())
+		}
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
 	defer cancel()
 	c, err := g.cluster(ctx)

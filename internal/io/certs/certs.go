@@ -9,13 +9,14 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 )
 
@@ -32,14 +33,14 @@ const (
 	gatewayName = "gateway.lethe.invalid"
 )
 
-// A Bundle is a cluster's authority and, for its own processes, a certificate. A
-// nil Bundle means no TLS, and its methods return nil.
+// A Bundle is a cluster's authorities and, for its own processes, a certificate. The settings
+// that it returns follow each Reload. A nil Bundle means no TLS, and those are then nil.
 type Bundle struct {
-	authority   []byte
-	authorities chain
-	roots       *x509.CertPool
-	certificate []tls.Certificate
-	own         chain // that certificate
+	paths    paths
+	current  atomic.Pointer[material]
+	floor    atomic.Pointer[func() memory.Time]
+	refusal  atomic.Pointer[error]
+	lastRead texts
 }
 
 // Load reads a role's directory, or only an authority's certificate. It returns
@@ -57,49 +58,67 @@ func LoadUndated(path string) (*Bundle, error) {
 	if path == "" {
 		return nil, nil
 	}
-	b := &Bundle{roots: x509.NewCertPool()}
-	info, err := os.Stat(path)
-	if err == nil && info.IsDir() {
-		b.certificate = make([]tls.Certificate, 1)
-		b.certificate[0], err = LoadKeyPair(filepath.Join(path, certificateFile), filepath.Join(path, keyFile))
-		path = filepath.Join(path, authorityFile)
+	files := paths{authority: path}
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		files = paths{filepath.Join(path, authorityFile), filepath.Join(path, certificateFile), filepath.Join(path, keyFile)}
 	}
-	if err == nil {
-		err = b.readAuthority(path)
-	}
-	if err == nil && b.certificate != nil {
-		if b.own, err = x509.ParseCertificates(slices.Concat(b.certificate[0].Certificate...)); err == nil {
-			err = b.verifyEver(b.own)
-		}
-	}
+	b, err := load(files)
 	if err != nil {
 		return nil, fmt.Errorf("%w; give ca.crt, or the directory node or gateway, from `lethe certs`", err)
 	}
 	return b, nil
 }
 
-func (b *Bundle) readAuthority(path string) (err error) {
-	if b.authority, err = readPEM(path); err != nil {
-		return err
+// LoadPublic reads a certificate that a gateway shows its callers, from any authority.
+func LoadPublic(certificatePath, keyPath string) (*Bundle, error) {
+	return load(paths{certificate: certificatePath, key: keyPath})
+}
+
+func load(files paths) (*Bundle, error) {
+	read, err := files.read()
+	if err != nil {
+		return nil, err
 	}
-	for block, rest := pem.Decode(b.authority); block != nil; block, rest = pem.Decode(rest) {
-		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
-			b.authorities = append(b.authorities, authority)
-			b.roots.AddCert(authority)
-		}
+	m, err := files.parse(read)
+	if err != nil {
+		return nil, err
 	}
-	if b.authorities == nil {
-		return fmt.Errorf("%s holds no certificate", path)
-	}
-	return nil
+	b := &Bundle{paths: files}
+	b.current.Store(m)
+	return b, nil
 }
 
 // CheckExpiry judges the holder's own certificate by the machine's clock.
 func (b *Bundle) CheckExpiry() error {
-	if b == nil || b.own == nil {
+	if b == nil {
 		return nil
 	}
-	return b.verifyFrom(b.own, time.Now())
+	m := b.current.Load()
+	if m.own == nil {
+		return nil
+	}
+	return m.verifyFrom(m.own, time.Now())
+}
+
+// Expiry returns when the holder's certificate ends, or zero if it has none.
+func (b *Bundle) Expiry() time.Time {
+	if m := b.current.Load(); m.own != nil {
+		return m.expiry()
+	}
+	return time.Time{}
+}
+
+// Role names the holder in logs and metrics.
+func (b *Bundle) Role() string {
+	switch {
+	case b.paths.authority == "":
+		return "https"
+	case b.Standing() == access.Node:
+		return "node"
+	case b.Standing() == access.Gateway:
+		return "gateway"
+	}
+	return "client"
 }
 
 // Standing returns what nodes will take the holder for.
@@ -107,10 +126,10 @@ func (b *Bundle) Standing() access.Standing {
 	switch {
 	case b == nil:
 		return access.Plain
-	case b.certificate == nil:
+	case b.paths.certificate == "":
 		return access.Stranger
 	}
-	return standingOf(b.certificate[0].Leaf)
+	return standingOf(b.current.Load().own[0])
 }
 
 func standingOf(leaf *x509.Certificate) access.Standing {
@@ -129,20 +148,21 @@ func (b *Bundle) ToNodes() *tls.Config {
 	if b == nil {
 		return nil
 	}
-	return b.toNodes(func(c chain) error { return b.verifyFrom(c, time.Now()) })
+	return b.toNodes(func(c chain) error { return b.current.Load().verifyFrom(c, time.Now()) })
 }
 
 func (b *Bundle) toNodes(verify func(chain) error) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, ServerName: nodeName, Certificates: b.certificate,
-		InsecureSkipVerify: true, // the usual check goes by the machine's clock alone, so this one takes its place
+		MinVersion: tls.VersionTLS13, ServerName: nodeName,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &b.current.Load().pair, nil },
+		InsecureSkipVerify:   true, // the usual check goes by the machine's clock alone, so this one takes its place
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return cmp.Or(verify(state.PeerCertificates), state.PeerCertificates[0].VerifyHostname(nodeName))
+			return cmp.Or(verify(state.PeerCertificates), b.checkFloor(state.PeerCertificates), state.PeerCertificates[0].VerifyHostname(nodeName))
 		},
 	}
 }
 
-// ToGateways returns the settings for HTTPS. A gateway may have a public certificate.
+// ToGateways returns the settings for HTTPS, with the authorities of this moment. A gateway may have a public certificate.
 func (b *Bundle) ToGateways() *tls.Config {
 	if b == nil {
 		return nil
@@ -151,7 +171,7 @@ func (b *Bundle) ToGateways() *tls.Config {
 	if err != nil {
 		roots = x509.NewCertPool()
 	}
-	roots.AppendCertsFromPEM(b.authority)
+	roots.AppendCertsFromPEM([]byte(b.current.Load().authority))
 	return &tls.Config{RootCAs: roots}
 }
 
@@ -161,7 +181,7 @@ func (b *Bundle) AsNode() *tls.Config {
 		return nil
 	}
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: b.certificate, ClientCAs: b.roots, ClientAuth: tls.VerifyClientCertIfGiven,
+		MinVersion: tls.VersionTLS13, GetCertificate: b.certificate,
 		DynamicRecordSizingDisabled: true, // small first records help only a browser
 	}
 }
@@ -171,5 +191,9 @@ func (b *Bundle) AsGateway() *tls.Config {
 	if b == nil {
 		return nil
 	}
-	return &tls.Config{Certificates: b.certificate}
+	return &tls.Config{GetCertificate: b.certificate}
+}
+
+func (b *Bundle) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return &b.current.Load().pair, nil
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/io/transport"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -137,6 +136,15 @@ func TestANodeWithAClockYearsAheadRejoinsAndAnExpiredOneDoesNot(t *testing.T) {
 	})
 }
 
+// askNode returns the outcome of a call on a new connection.
+func askNode(t *testing.T, node *dev.Process, certs string) error {
+	pool, done := transport.NewPool(), make(chan error, 1)
+	defer pool.Close()
+	pool.TLS = load(t, certs).ToNodes()
+	pool.Call(node.Address, wire.JSONFrame(wire.NodeFrame, wire.NodeCall{}), func(_ []byte, err error) { done <- err })
+	return <-done
+}
+
 // With it, its holder could answer for both of the other clocks.
 func TestALoneNodeKnowsFromItsStoreWhatHasExpired(t *testing.T) {
 	cluster := devtest.Start(t, dev.Config{Secure: true, Shards: 1})
@@ -147,20 +155,13 @@ func TestALoneNodeKnowsFromItsStoreWhatHasExpired(t *testing.T) {
 		node.Kill()
 	}
 	expired := dated(t, cluster.Certs(""), "node", time.Now().Add(-2*time.Hour), time.Now().Add(-time.Hour))
-	call := func(node *dev.Process, certs string) error {
-		pool, done := transport.NewPool(), make(chan error, 1)
-		defer pool.Close()
-		pool.TLS = load(t, certs).ToNodes()
-		pool.Call(node.Address, wire.JSONFrame(wire.NodeFrame, wire.NodeCall{}), func(_ []byte, err error) { done <- err })
-		return <-done
-	}
-	wild := filepath.Join(t.TempDir(), "clock") // a right one would refuse it without the store
+	wild := filepath.Join(t.TempDir(), "clock")
 	must(t, os.WriteFile(wild, []byte("300000h"), 0o600))
 	var refusing *dev.Process
 	for _, node := range cluster.Nodes { // a majority have the put
 		must(t, node.Start("--clock-file", wild))
-		devtest.Eventually(t, func() error { return call(node, cluster.Certs("node")) })
-		if call(node, expired) != nil {
+		devtest.Eventually(t, func() error { return askNode(t, node, cluster.Certs("node")) })
+		if askNode(t, node, expired) != nil {
 			refusing = node
 		}
 		node.Kill()
@@ -180,9 +181,6 @@ func TestALoneNodeKnowsFromItsStoreWhatHasExpired(t *testing.T) {
 // To that node, its peers look just like the holders of a certificate that has expired.
 func TestAClockPastOnlyThePeersCertificatesStopsNoCluster(t *testing.T) {
 	t.Parallel()
-	if openbug.Reproduces(t, "nothing is served") {
-		return
-	}
 	cluster, clock := devtest.Start(t, dev.Config{Secure: true, Shards: 1}), filepath.Join(t.TempDir(), "clock")
 	c := devtest.Dial(t, cluster, cluster.AsNode())
 	for _, node := range cluster.Nodes {
@@ -192,9 +190,7 @@ func TestAClockPastOnlyThePeersCertificatesStopsNoCluster(t *testing.T) {
 	wild, lasting := cluster.Nodes[2], dated(t, cluster.Certs(""), "node", time.Now().Add(-time.Hour), time.Now().Add(22000*time.Hour))
 	must(t, os.WriteFile(clock, []byte("21000h"), 0o600), wild.Start("--clock-file", clock, "--tls", lasting), cluster.Nodes[0].Start(), cluster.Nodes[1].Start())
 	_, err := c.Get(t.Context(), client.GetRequest{Owner: "ada", Key: "k"})
-	if err != nil && !strings.Contains(wild.Output(), "expired by this machine's clock") {
-		t.Fatalf("a get gives %v, and the node's log does not say why", err)
-	} else if err != nil {
+	if err != nil {
 		t.Errorf("nothing is served: %v", err)
 	}
 }

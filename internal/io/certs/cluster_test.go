@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -17,7 +16,6 @@ import (
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/certs"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestSecureCluster(t *testing.T) {
@@ -102,31 +100,5 @@ func TestServersStayOnLoopbackUnlessTold(t *testing.T) {
 		if cancel(); err == nil || !strings.Contains(string(output), want) {
 			t.Errorf("lethe %s: %v: %s", command, err, output)
 		}
-	}
-}
-
-// No command revokes one yet. A renewal is all that an operator can do without stopping the cluster.
-func TestAReplacedNodeCertificateOpensNothing(t *testing.T) {
-	if openbug.Reproduces(t, "the former certificate still writes") {
-		return
-	}
-	cluster, ctx, leaked := devtest.Start(t, dev.Config{Secure: true, Nodes: 1, Shards: 1}), devtest.Context(t), t.TempDir()
-	putWith := func(certificate string) error {
-		c, err := client.Dial(ctx, client.Options{Nodes: cluster.Addresses(), TLS: certificate})
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		_, err = c.Put(ctx, client.PutRequest{Owner: "ada", Key: "k", Value: json.RawMessage("1"), Lifetime: client.Lifetime{TTL: time.Hour}})
-		return err
-	}
-	notCopied := os.CopyFS(leaked, os.DirFS(cluster.Certs("node")))
-	_, notRenewed := certs.Make(cluster.Certs(""), nil)
-	if err := errors.Join(notCopied, notRenewed, cluster.Nodes[0].Stop(), cluster.Nodes[0].Start()); err != nil {
-		t.Fatal(err)
-	}
-	devtest.Eventually(t, func() error { return putWith(cluster.Certs("node")) })
-	if putWith(leaked) == nil {
-		t.Error("the former certificate still writes")
 	}
 }

@@ -1,14 +1,19 @@
 package certs
 
 import (
+	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A Judge checks certificates for a storage node, by the time that the nodes have agreed on.
@@ -26,7 +31,6 @@ type Judge struct {
 	undated   map[string]chain // of the peers that were dialled before then
 	refusal   error            // a peer's, of this node's certificate
 	ownJudged bool
-	warn      func(error) // nil once it has been called
 }
 
 // NewJudge returns nil for a nil Bundle.
@@ -34,7 +38,7 @@ func (b *Bundle) NewJudge(wall func() time.Time, agreed func() (time.Time, bool)
 	if b == nil {
 		return nil
 	}
-	return &Judge{bundle: b, wall: wall, agreed: agreed, passed: b.own[0].NotBefore, undated: map[string]chain{}}
+	return &Judge{bundle: b, wall: wall, agreed: agreed, passed: b.current.Load().own[0].NotBefore, undated: map[string]chain{}}
 }
 
 // NotePassed takes a time that the node's store shows to have come.
@@ -49,32 +53,28 @@ func (j *Judge) NotePassed(t time.Time) {
 	}
 }
 
-// WarnOnce has f told of the first certificate that is refused on the word of the machine's clock alone.
-func (j *Judge) WarnOnce(f func(error)) {
-	if j == nil {
-		return
-	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.warn = f
+// Follow is the Bundle's, by the agreed time if there is one.
+func (j *Judge) Follow(ctx context.Context, logger *slog.Logger, then func(changed bool)) {
+	j.bundle.follow(ctx, logger, func() time.Time {
+		if now, ok := j.agreed(); ok {
+			return now
+		}
+		return j.wall()
+	}, then)
 }
 
-// verifyUndated refuses what has expired by the machine's clock, or by a time that has passed. Its holder
-// could otherwise pose as most of the clocks, and turn the time back. Either of the two is in doubt if it
-// rules out the node's own certificate as well, and then counts only together with the other.
+// files returns what the Bundle holds now.
+func (j *Judge) files() *material { return j.bundle.current.Load() }
+
+// verifyUndated refuses what has expired by a time that has passed. Its holder could otherwise pose as most of
+// the clocks, and turn the time back. If that time rules out the node's own certificate as well it is in doubt, and
+// counts only together with the machine's clock. That clock alone refuses nobody: see journal/certificates.md.
 func (j *Judge) verifyUndated(c chain) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	b, wall := j.bundle, j.wall()
-	byClock, byStore := b.verifyFrom(c, wall), b.verifyFrom(c, j.passed)
-	switch {
-	case byClock != nil && (byStore != nil || b.verifyAt(b.own, wall) == nil):
-		if byStore == nil && j.warn != nil {
-			j.warn(byClock)
-			j.warn = nil
-		}
-		return byClock
-	case b.verifyAt(b.own, j.passed) == nil:
+	m := j.files()
+	byStore := m.verifyFrom(c, j.passed)
+	if m.verifyAt(m.own, j.passed) == nil || m.verifyFrom(c, j.wall()) != nil {
 		return byStore
 	}
 	return nil
@@ -87,7 +87,7 @@ func (j *Judge) ToNodes() *tls.Config {
 	}
 	return j.bundle.toNodes(func(c chain) error {
 		if now, ok := j.agreed(); ok {
-			return j.bundle.verifyAt(c, now)
+			return j.files().verifyAt(c, now)
 		}
 		err := j.verifyUndated(c)
 		if err == nil {
@@ -109,17 +109,40 @@ func (j *Judge) AsNode() *tls.Config {
 		if len(state.PeerCertificates) == 0 {
 			return nil
 		}
+		if err := j.bundle.checkFloor(state.PeerCertificates); err != nil {
+			return err
+		}
 		if now, ok := j.agreed(); ok {
-			return j.bundle.verifyAt(state.PeerCertificates, now)
+			return j.files().verifyAt(state.PeerCertificates, now)
 		}
 		return j.verifyUndated(state.PeerCertificates)
 	}
 	return config
 }
 
+// Own returns the dates of the node's certificate.
+func (j *Judge) Own() wire.CertificateDates {
+	m := j.files()
+	return wire.CertificateDates{From: DatesOf(m.own[0]).From, Until: memory.TimeOf(m.expiry())}
+}
+
+// Disowns reports whether a chain that was let in has since been barred, or has lost its authority.
+func (j *Judge) Disowns(c []*x509.Certificate) bool {
+	return j.bundle.checkFloor(c) != nil || j.files().verifyEver(c) != nil
+}
+
+// IsGateway reports whether a certificate is a gateway's.
+func IsGateway(leaf *x509.Certificate) bool { return standingOf(leaf) == access.Gateway }
+
+// IsRefusal reports whether a connection has ended because the other end did not take this one's certificate.
+func IsRefusal(cause error) bool {
+	alert, ok := errors.AsType[*net.OpError](cause)
+	return ok && alert.Op == "remote error"
+}
+
 // NoteEnd takes the cause for which a connection to a peer has ended.
 func (j *Judge) NoteEnd(cause error) {
-	if alert, ok := errors.AsType[*net.OpError](cause); ok && j != nil && alert.Op == "remote error" {
+	if j != nil && IsRefusal(cause) {
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.refusal = cause
@@ -135,7 +158,7 @@ func (j *Judge) Review() (redial bool, err error) {
 	}
 	now, agreed := j.agreed()
 	if !agreed {
-		if err := j.verifyUndated(j.bundle.own); err != nil {
+		if err := j.verifyUndated(j.files().own); err != nil {
 			return false, fmt.Errorf("this node's certificate, by its store and this machine's clock: %w", err)
 		}
 	}
@@ -143,19 +166,19 @@ func (j *Judge) Review() (redial bool, err error) {
 	defer j.mu.Unlock()
 	if !agreed {
 		if j.refusal != nil {
-			if j.refusal, err = nil, j.bundle.verifyAt(j.bundle.own, j.wall()); err != nil {
+			if j.refusal, err = nil, j.files().verifyAt(j.files().own, j.wall()); err != nil {
 				return false, fmt.Errorf("a peer refuses this node's certificate, and by this machine's clock: %w", err)
 			}
 		}
 		return false, nil
 	}
 	if !j.ownJudged {
-		if j.ownJudged, err = true, j.bundle.verifyAt(j.bundle.own, now); err != nil {
+		if j.ownJudged, err = true, j.files().verifyAt(j.files().own, now); err != nil {
 			return false, fmt.Errorf("this node's certificate, by the time that the nodes agree on: %w", err)
 		}
 	}
 	for _, c := range j.undated {
-		redial = redial || j.bundle.verifyAt(c, now) != nil
+		redial = redial || j.files().verifyAt(c, now) != nil
 	}
 	clear(j.undated)
 	return redial, nil
@@ -164,7 +187,8 @@ func (j *Judge) Review() (redial bool, err error) {
 // A Visitor is the other end of one incoming connection, for one goroutine at a time.
 type Visitor struct {
 	judge    *Judge
-	chain    chain // until it has been judged by the agreed time
+	chain    chain
+	dated    bool // it has been judged by the agreed time
 	standing access.Standing
 }
 
@@ -191,24 +215,30 @@ func (j *Judge) Visitor(state *tls.ConnectionState) *Visitor {
 func (j *Judge) standingOutsideDates(c chain) access.Standing {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.bundle.verifyFrom(c, j.passed) == nil && j.bundle.verifyFrom(c, j.wall()) == nil {
+	if j.files().verifyFrom(c, j.passed) == nil && j.files().verifyFrom(c, j.wall()) == nil {
 		return access.Node
 	}
 	return access.Undated
 }
 
 func (v *Visitor) judgeBy(now time.Time) {
-	if v.standing = standingOf(v.chain[0]); v.judge.bundle.verifyAt(v.chain, now) != nil {
+	if v.standing = standingOf(v.chain[0]); v.judge.files().verifyAt(v.chain, now) != nil {
 		v.standing = access.OutOfDate
 	}
 }
 
 // Standing returns what the connection has proved by now.
 func (v *Visitor) Standing() access.Standing {
-	if v.chain != nil {
+	if v.chain == nil {
+		return v.standing
+	}
+	if v.judge.bundle.checkFloor(v.chain) != nil {
+		return access.OutOfDate
+	}
+	if !v.dated {
 		if now, ok := v.judge.agreed(); ok {
 			v.judgeBy(now)
-			v.chain = nil
+			v.dated = true
 		}
 	}
 	return v.standing

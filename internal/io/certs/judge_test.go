@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/io/certs"
 )
@@ -44,7 +45,7 @@ func shake(t *testing.T, client, server *tls.Config) (*tls.ConnectionState, erro
 
 // anyServer presents a certificate, and asks nothing of the other end.
 func anyServer(b *certs.Bundle) *tls.Config {
-	return &tls.Config{Certificates: b.AsNode().Certificates, InsecureSkipVerify: true}
+	return &tls.Config{GetCertificate: b.AsNode().GetCertificate, GetClientCertificate: b.ToNodes().GetClientCertificate, InsecureSkipVerify: true}
 }
 
 func TestDatesAreJudgedByTheAgreedTime(t *testing.T) {
@@ -102,7 +103,6 @@ func TestAClockThatIsBehindDoesNotVouchForWhatTheStoreShowsExpired(t *testing.T)
 
 func TestNoOtherAuthorityPassesWithoutATime(t *testing.T) {
 	node, foreign := load(t, newCerts(t), "node"), anyServer(load(t, newCerts(t), "node"))
-	foreign.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &foreign.Certificates[0], nil }
 	judge := node.NewJudge(time.Now, func() (time.Time, bool) { return time.Time{}, false })
 	for name, ends := range map[string][2]*tls.Config{
 		"a caller": {foreign, judge.AsNode()}, "a peer": {judge.ToNodes(), foreign}, "a client's node": {node.ToNodes(), foreign},
@@ -131,7 +131,7 @@ func TestAGatewayWithAClockThatIsBehindStartsAndCalls(t *testing.T) {
 	}
 }
 
-func TestWithoutATimeAClockCountsUnlessItRulesOutTheNodeItself(t *testing.T) {
+func TestWithoutATimeTheStoreCountsUnlessItAloneRulesOutTheNodeItself(t *testing.T) {
 	dir, now := newCerts(t), time.Now()
 	peer := load(t, dated(t, dir, "node", now.Add(-time.Hour), now.Add(time.Hour)))
 	later, wild := now.Add(2*time.Hour), now.AddDate(30, 0, 0)
@@ -139,7 +139,7 @@ func TestWithoutATimeAClockCountsUnlessItRulesOutTheNodeItself(t *testing.T) {
 		wall, logged, ownFrom time.Time
 		refused               bool
 	}{
-		"by the clock alone":                   {later, now, now, true},
+		"by the clock alone":                   {later, now, now, false},
 		"by a wild clock alone":                {wild, now, now, false},
 		"by a wild clock and the store":        {wild, later, now, true},
 		"by the store alone":                   {now, later, now, true},
@@ -159,16 +159,27 @@ func TestWithoutATimeAClockCountsUnlessItRulesOutTheNodeItself(t *testing.T) {
 }
 
 // The node's clock is right. The holder has answered for both other clocks, so the agreed time is its word.
-func TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired(t *testing.T) {
+// Its dates cannot tell it from the peers of a node whose clock is ahead, but the floor can.
+func TestABarredCertificateThatExpiredWhileTheNodeWasDownStaysOut(t *testing.T) {
 	dir, now := newCerts(t), time.Now()
 	stopped := now.Add(-2 * time.Hour)
-	expired, agreed := load(t, dated(t, dir, "node", now.Add(-3*time.Hour), now.Add(-time.Hour))), false
-	judge := load(t, dir, "node").NewJudge(time.Now, func() (time.Time, bool) { return stopped, agreed })
+	expired, agreed := load(t, dated(t, dir, "node", now.Add(-48*time.Hour), now.Add(-time.Hour))), false
+	floor, err := certs.FloorOf(dir)
+	must(t, err)
+	own := load(t, dir, "node")
+	judge := own.NewJudge(time.Now, func() (time.Time, bool) { return stopped, agreed })
 	judge.NotePassed(stopped)
-	if state, err := shake(t, anyServer(expired), judge.AsNode()); err == nil {
-		visitor := judge.Visitor(state)
-		if agreed = true; visitor.Standing() == access.Node {
-			t.Fatal("the expired certificate counts as a node")
-		}
+	state, err := shake(t, anyServer(expired), judge.AsNode())
+	must(t, err)
+	visitor := judge.Visitor(state)
+	if visitor.Standing() != access.Undated {
+		t.Fatalf("without a floor or a time, its standing is %d", visitor.Standing())
+	}
+	own.Heed(func() memory.Time { return memory.TimeOf(floor) })
+	if _, err := shake(t, anyServer(expired), judge.AsNode()); !errors.Is(err, certs.ErrBarred) {
+		t.Errorf("its handshake gives %v", err)
+	}
+	if agreed = true; visitor.Standing() == access.Node {
+		t.Fatal("the expired certificate counts as a node")
 	}
 }

@@ -35,15 +35,16 @@ var hostName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
 func Make(dir string, hosts []string) (expiry time.Time, err error) {
 	now := time.Now()
 	expiry = now.AddDate(0, 0, certificateDays)
+	from := validFrom(dir, now)
 	leaf := func(name string) *x509.Certificate {
 		return &x509.Certificate{
-			Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}, NotBefore: now.AddDate(0, 0, -1), NotAfter: expiry,
+			Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}, NotBefore: from, NotAfter: expiry,
 			KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		}
 	}
 	gateway := leaf(gatewayName)
 	if len(hosts) == 0 {
-		hosts = hostsOf(filepath.Join(dir, "gateway", certificateFile))
+		hosts = hostsOf(leafIn(filepath.Join(dir, "gateway")))
 	}
 	for _, host := range slices.Compact(slices.Sorted(slices.Values(append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)))) {
 		switch ip := net.ParseIP(host); {
@@ -55,22 +56,29 @@ func Make(dir string, hosts []string) (expiry time.Time, err error) {
 			gateway.DNSNames = append(gateway.DNSNames, host)
 		}
 	}
-	authority, err := loadOrMakeAuthority(dir, now)
+	authority, trusted, err := loadOrMakeAuthority(dir, now)
 	if err != nil {
 		return expiry, err
 	}
-	return expiry, errors.Join(issue(filepath.Join(dir, "node"), leaf(nodeName), authority), issue(filepath.Join(dir, "gateway"), gateway, authority))
+	return expiry, errors.Join(issue(filepath.Join(dir, "node"), leaf(nodeName), authority, trusted), issue(filepath.Join(dir, "gateway"), gateway, authority, trusted))
 }
 
-// hostsOf returns none if there is no certificate to read.
-func hostsOf(path string) (hosts []string) {
-	text, _ := readPEM(path)
-	block, _ := pem.Decode(text)
-	if block == nil {
-		return nil
+// validFrom allows for clocks that are a day behind. It is later than that of the
+// certificates in dir whatever the clock says, so that a floor can tell them apart.
+func validFrom(dir string, now time.Time) time.Time {
+	from := now.AddDate(0, 0, -1).Truncate(time.Second)
+	for _, role := range []string{"node", "gateway"} {
+		// One that is not valid yet has never been of use, and would make its successor as useless.
+		if former := leafIn(filepath.Join(dir, role)); former != nil && !from.After(former.NotBefore) && former.NotBefore.Before(now) {
+			from = former.NotBefore.Add(time.Second)
+		}
 	}
-	certificate, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
+	return from
+}
+
+// hostsOf returns none for nil.
+func hostsOf(certificate *x509.Certificate) (hosts []string) {
+	if certificate == nil {
 		return nil
 	}
 	for _, ip := range certificate.IPAddresses {
@@ -79,25 +87,32 @@ func hostsOf(path string) (hosts []string) {
 	return append(hosts, slices.DeleteFunc(certificate.DNSNames, func(name string) bool { return name == gatewayName })...)
 }
 
-func loadOrMakeAuthority(dir string, now time.Time) (*tls.Certificate, error) {
-	certificate, key := filepath.Join(dir, authorityFile), filepath.Join(dir, authorityKeyFile)
-	if _, err := os.Stat(certificate); errors.Is(err, fs.ErrNotExist) {
+// loadOrMakeAuthority returns the authority that signs, and the whole of ca.crt, which may hold another.
+func loadOrMakeAuthority(dir string, now time.Time) (_ *tls.Certificate, trusted []byte, err error) {
+	certificatePath, keyPath := filepath.Join(dir, authorityFile), filepath.Join(dir, authorityKeyFile)
+	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
 		if err := refuseIssued(dir); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		template := &x509.Certificate{
 			Subject: pkix.Name{CommonName: "Lethe cluster " + rand.Text()[:8]}, NotBefore: now.AddDate(0, 0, -1), NotAfter: now.AddDate(authorityYears, 0, 0),
 			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		}
-		if err := sign(certificate, key, template, nil); err != nil {
-			return nil, err
+		if err := sign(certificatePath, keyPath, template, nil); err != nil {
+			return nil, nil, err
 		}
 	}
-	authority, err := LoadKeyPair(certificate, key)
-	if err != nil {
-		return nil, fmt.Errorf("the authority in %s: %w; for a new cluster, give an empty directory", dir, err)
+	read, err := paths{authority: certificatePath, key: keyPath}.read()
+	if err == nil {
+		err = errors.New("ca.crt holds no certificate")
+		for _, candidate := range certificatesIn([]byte(read.authority)) {
+			var authority tls.Certificate
+			if authority, err = tls.X509KeyPair(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: candidate.Raw}), []byte(read.key)); err == nil {
+				return &authority, []byte(read.authority), nil
+			}
+		}
 	}
-	return &authority, nil
+	return nil, nil, fmt.Errorf("the authority in %s: %w; for a new cluster, give an empty directory", dir, err)
 }
 
 // refuseIssued keeps a new authority from overwriting an earlier one's key, or what that has issued.
@@ -113,11 +128,11 @@ func refuseIssued(dir string) error {
 	return nil
 }
 
-func issue(dir string, template *x509.Certificate, authority *tls.Certificate) error {
+func issue(dir string, template *x509.Certificate, authority *tls.Certificate, trusted []byte) error {
 	if err := sign(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile), template, authority); err != nil {
 		return err
 	}
-	return writePEM(filepath.Join(dir, authorityFile), "CERTIFICATE", authority.Leaf.Raw, 0o644)
+	return os.WriteFile(filepath.Join(dir, authorityFile), trusted, 0o644)
 }
 
 // sign writes a new key and its certificate, which signs itself if there is no authority.

@@ -2,7 +2,6 @@ package certs
 
 import (
 	"bytes"
-	"crypto/tls"
 	"os"
 )
 
@@ -11,17 +10,4 @@ import (
 func readPEM(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
 	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err
-}
-
-// LoadKeyPair reads a certificate and its key from PEM files.
-func LoadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
-	certificate, err := readPEM(certificatePath)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	key, err := readPEM(keyPath)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	return tls.X509KeyPair(certificate, key)
 }

@@ -1,6 +1,7 @@
 package certs_test
 
 import (
+	"crypto/tls"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,7 +29,7 @@ func TestFilesAsWindowsSavesThemLoadAndRenew(t *testing.T) {
 
 	_, err = certs.Make(dir, nil)
 	must(t, err)
-	renewed, err := certs.LoadKeyPair(filepath.Join(dir, "gateway/tls.crt"), filepath.Join(dir, "gateway/tls.key"))
+	renewed, err := tls.LoadX509KeyPair(filepath.Join(dir, "gateway/tls.crt"), filepath.Join(dir, "gateway/tls.key"))
 	must(t, err)
 	must(t, renewed.Leaf.VerifyHostname("gateway.example"))
 }

@@ -14,8 +14,8 @@ var ErrDates = errors.New("renew the certificates with `lethe certs`, unless tha
 // A chain is a leaf, and what its holder has sent with it.
 type chain []*x509.Certificate
 
-func (b *Bundle) verifyAt(c chain, at time.Time) error {
-	options := x509.VerifyOptions{Roots: b.roots, Intermediates: x509.NewCertPool(), CurrentTime: at}
+func (m *material) verifyAt(c chain, at time.Time) error {
+	options := x509.VerifyOptions{Roots: m.roots, Intermediates: x509.NewCertPool(), CurrentTime: at}
 	for _, link := range c[1:] {
 		options.Intermediates.AddCert(link)
 	}
@@ -28,10 +28,10 @@ func (b *Bundle) verifyAt(c chain, at time.Time) error {
 
 // verifyFrom accepts a chain that is valid at the given time, or will be. A certificate
 // that the authority has signed is not from the future, whatever a clock says.
-func (b *Bundle) verifyFrom(c chain, from time.Time) error {
-	err := b.verifyAt(c, from)
-	for _, link := range slices.Concat(c, b.authorities) {
-		if err != nil && link.NotBefore.After(from) && b.verifyAt(c, link.NotBefore) == nil {
+func (m *material) verifyFrom(c chain, from time.Time) error {
+	err := m.verifyAt(c, from)
+	for _, link := range slices.Concat(c, m.authorities) {
+		if err != nil && link.NotBefore.After(from) && m.verifyAt(c, link.NotBefore) == nil {
 			return nil
 		}
 	}
@@ -39,4 +39,4 @@ func (b *Bundle) verifyFrom(c chain, from time.Time) error {
 }
 
 // verifyEver leaves the dates aside.
-func (b *Bundle) verifyEver(c chain) error { return b.verifyFrom(c, c[0].NotBefore) }
+func (m *material) verifyEver(c chain) error { return m.verifyFrom(c, c[0].NotBefore) }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,8 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/io/certs"
+	"github.com/lanternway/lethe/internal/io/metrics"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -169,6 +172,7 @@ func checkNames(t *testing.T, scraped string) {
 		return string(text)
 	}
 	manual := read("docs/operate/monitoring.md")
+	scraped += scrapeWithTLS(t)
 	for _, name := range regexp.MustCompile(`\blethe_\w+`).FindAllString(manual+read("deploy/monitoring/alerts.yml")+read("deploy/monitoring/dashboard.json"), -1) {
 		if !strings.Contains(scraped, "# TYPE "+strings.TrimSuffix(name, "_bucket")+" ") {
 			t.Errorf("no process exports %s", name)
@@ -187,4 +191,17 @@ func TestMetricsAreNotExposedByAccident(t *testing.T) {
 	if output, err := node.CombinedOutput(); err == nil || !strings.Contains(string(output), "--insecure") {
 		t.Errorf("got %v and %s", err, output)
 	}
+}
+
+// scrapeWithTLS returns what a process exports once it has a certificate.
+func scrapeWithTLS(t *testing.T) string {
+	dir := t.TempDir()
+	_, notMade := certs.Make(dir, nil)
+	bundle, notLoaded := certs.Load(filepath.Join(dir, "node"))
+	if err := errors.Join(notMade, notLoaded); err != nil {
+		t.Fatal(err)
+	}
+	page := httptest.NewRecorder()
+	metrics.NewNode(metrics.Certificates(bundle)).ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	return page.Body.String()
 }

@@ -63,8 +63,9 @@ type kind struct {
 }
 
 // NewNode returns the metrics of a node that has yet to open.
-func NewNode() *Node {
+func NewNode(further ...prometheus.Collector) *Node {
 	registry, handler := NewRegistry()
+	registry.MustRegister(further...)
 	register := promauto.With(registry)
 	m := &Node{Handler: handler, requests: register.NewCounterVec(prometheus.CounterOpts{
 		Name: "lethe_node_requests_total",

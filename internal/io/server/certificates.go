@@ -1,12 +1,20 @@
 package server
 
 import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // agreedTime is the time that certificates are judged by: the node's last present, carried forward.
@@ -32,5 +40,76 @@ func (m *machine) reviewCertificates(n *node.Node) {
 		m.peers.Redial()
 		m.express.Redial()
 		m.copies.Redial()
+	}
+}
+
+// certificatesInUse is for node.Config.
+func (m *machine) certificatesInUse() (used wire.NodeCertificates) {
+	if gateways := m.gateways.Load(); gateways != nil {
+		used = *gateways
+	}
+	used.Own = m.judge.Own()
+	return used
+}
+
+// followCertificates runs until ctx ends. When the files or the floor change, it ends
+// the incoming connections that they rule out, and makes the outgoing ones anew.
+func (m *machine) followCertificates(ctx context.Context, n *node.Node, calls *transport.Server, logger *slog.Logger) {
+	floor, stale := n.CertificateFloor(), 0
+	m.judge.Follow(ctx, logger, func(changed bool) {
+		if latest := n.CertificateFloor(); changed || latest > floor {
+			floor, stale = latest, 2 // a handshake may be under way at the first look
+			m.peers.Renew()
+			m.express.Renew()
+			m.copies.Renew()
+		}
+		callers := calls.Callers()
+		if stale > 0 {
+			stale--
+			m.cutOffDisowned(callers)
+		}
+		m.gateways.Store(oldestGateway(callers))
+	})
+}
+
+func (m *machine) cutOffDisowned(callers []*transport.Caller) {
+	disowned := map[string]bool{} // thousands may share a certificate
+	for _, caller := range callers {
+		leaf := string(caller.Chain[0].Raw)
+		if _, judged := disowned[leaf]; !judged {
+			disowned[leaf] = m.judge.Disowns(caller.Chain)
+		}
+		if disowned[leaf] {
+			caller.CutOff()
+		}
+	}
+}
+
+// oldestGateway breaks ties by the host, so that the node's report stays the same.
+func oldestGateway(callers []*transport.Caller) *wire.NodeCertificates {
+	oldest := new(wire.NodeCertificates)
+	for _, caller := range callers {
+		if !certs.IsGateway(caller.Chain[0]) {
+			continue
+		}
+		dates := certs.DatesOf(caller.Chain[0])
+		host, _, _ := net.SplitHostPort(caller.Address.String())
+		if oldest.GatewayHost == "" || cmp.Or(cmp.Compare(dates.From, oldest.Gateway.From), cmp.Compare(host, oldest.GatewayHost)) < 0 {
+			oldest.Gateway, oldest.GatewayHost = dates, host
+		}
+	}
+	return oldest
+}
+
+// warnOfRefusals says why a node that has missed a raise of the floor, or a new authority, finds no peer.
+func (m *machine) warnOfRefusals(logger *slog.Logger) {
+	warn := sync.OnceFunc(func() {
+		logger.Warn("a peer refuses this node's certificate; if that is out of date or barred, copy the latest from `lethe certs` over its files")
+	})
+	m.peers.Ended = func(cause error) {
+		if certs.IsRefusal(cause) {
+			warn()
+		}
+		m.judge.NoteEnd(cause)
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -19,20 +20,21 @@ import (
 type machine struct {
 	*turns
 	crew
-	peers   *transport.Pool
-	copies  *transport.Pool // so that no mail waits behind a snapshot
-	express *transport.Pool // and no heartbeat behind appends
-	via     map[wire.NodeID]string
-	skew    clockSkew
-	agreed  agreedTime
-	judge   *certs.Judge
+	peers    *transport.Pool
+	copies   *transport.Pool // so that no mail waits behind a snapshot
+	express  *transport.Pool // and no heartbeat behind appends
+	via      map[wire.NodeID]string
+	skew     clockSkew
+	agreed   agreedTime
+	judge    *certs.Judge
+	gateways atomic.Pointer[wire.NodeCertificates] // only what concerns them
 }
 
 func newMachine(l *loop.Loop, store *disk.Store, faults Faults, bundle *certs.Bundle) *machine {
 	m := &machine{turns: newTurns(l, store), peers: transport.NewPool(), copies: transport.NewPool(), express: transport.NewPool(), via: faults.Via, skew: clockSkew{file: faults.ClockFile}}
 	m.skew.refresh()
 	m.judge = bundle.NewJudge(func() time.Time { return m.Wall().UTC() }, m.agreed.now)
-	m.peers.TLS, m.peers.Ended = m.judge.ToNodes(), m.judge.NoteEnd
+	m.peers.TLS = m.judge.ToNodes()
 	m.peers.Lost = m.connectionEnded
 	m.copies.TLS, m.express.TLS = m.peers.TLS, m.peers.TLS
 	return m

@@ -6,12 +6,21 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // maxPendingCalls bounds the calls that wait on one connection.
 const maxPendingCalls = 1 << 16
+
+const (
+	// retireWithin bounds how long a connection that has been replaced waits for its replies.
+	retireWithin = 5 * time.Second
+	// retirePause lets a sender that has just picked it go ahead.
+	retirePause = 100 * time.Millisecond
+)
 
 var (
 	errIdle       = errors.New("the connection was idle")
@@ -28,6 +37,7 @@ type conn struct {
 	mailBytes              int // the Pool's
 	end                    context.CancelCauseFunc
 	wakeWriter, wakeReader chan struct{} // pass a role on
+	retired                atomic.Bool   // its Pool has no more use for it
 
 	// Set by the dial, which has both roles until then.
 	socket  *eagerSocket
@@ -166,6 +176,28 @@ func (c *conn) sweep() {
 	c.mu.Unlock()
 	for _, done := range unanswered {
 		done(nil, errUnanswered)
+	}
+}
+
+// retire ends the connection when it is quiet. A sender that comes after that gets another.
+func (c *conn) retire(ctx context.Context) {
+	defer c.end(errStale)
+	for range retireWithin / retirePause {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(retirePause):
+		}
+		c.mu.Lock()
+		quiet := len(c.pending) == 0 && c.queued == nil && !c.writing
+		if quiet && c.failure == nil {
+			c.failure = errStale
+		}
+		ended := c.failure != nil && len(c.pending) == 0
+		c.mu.Unlock()
+		if ended {
+			return
+		}
 	}
 }
 

@@ -107,7 +107,7 @@ func (p *Pool) open(address string) *conn {
 		if p.Ended != nil {
 			p.Ended(err)
 		}
-		if p.Lost != nil {
+		if p.Lost != nil && !c.retired.Load() {
 			p.Lost(address)
 		}
 		if c.socket == nil && p.failedAgain(address) {
@@ -161,6 +161,18 @@ func (p *Pool) Redial() {
 	defer p.mu.RUnlock()
 	for _, c := range p.conns {
 		c.end(errStale)
+	}
+}
+
+// Renew has later frames take new connections. Each of the present ones ends once it has
+// nothing under way, or after retireWithin, and does not count as lost.
+func (p *Pool) Renew() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for address, c := range p.conns {
+		delete(p.conns, address)
+		c.retired.Store(true)
+		p.running.Go(func() { c.retire(p.ctx) })
 	}
 }
 

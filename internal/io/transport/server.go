@@ -43,6 +43,9 @@ type Server struct {
 	loop     *loop.Loop // may be nil
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
+
+	mu      sync.Mutex
+	callers map[*Caller]struct{}
 }
 
 // Serve answers the listener's connections in the background until Close, each on a goroutine.
@@ -59,7 +62,7 @@ func (h Handler) greet(*tls.ConnectionState) Receiver {
 // proportion to the process's memory.
 func ServeTLS(listener net.Listener, l *loop.Loop, config *tls.Config, memoryBytes int64, greet func(*tls.ConnectionState) Receiver) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes, config != nil), turns: newTurns(), loop: l, cancel: cancel}
+	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes, config != nil), turns: newTurns(), loop: l, cancel: cancel, callers: map[*Caller]struct{}{}}
 	s.running.Go(func() { ration.Patrol(ctx, s.rations.all()...) })
 	s.running.Go(func() { s.accept(ctx) })
 	return s
@@ -145,8 +148,10 @@ func (s *Server) open(ctx context.Context, socket *inbound, place *ration.Share)
 
 	s.running.Add(1)
 	forget := context.AfterFunc(ctx, a.hangUp)
+	unlist := s.list(socket)
 	a.ended = func() {
 		forget()
+		unlist()
 		a.readBuffer.Release()
 		a.connection.Release()
 		s.running.Done()

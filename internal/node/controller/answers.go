@@ -60,7 +60,7 @@ func (c *Controller) Query(call *wire.Call, now time.Duration) wire.Reply {
 	up := func(id wire.NodeID) bool { return c.up(id, now) }
 	describe := func(node *wire.NodeStatus) {
 		if node.Up, node.LeadsControl = up(node.ID), node.ID == c.Self; node.Up {
-			node.Troubles = c.reports[node.ID].Troubles
+			node.Troubles, node.Certificates = c.reports[node.ID].Troubles, c.reports[node.ID].Certificates
 			node.Unreached = slices.DeleteFunc(c.unreachedBy(node.ID, now), func(id wire.NodeID) bool { return !up(id) })
 			node.Barred = slices.DeleteFunc(slices.Clone(c.reports[node.ID].Lost), c.state.View().Map.IsLost)
 		}
@@ -86,6 +86,7 @@ func (c *Controller) Query(call *wire.Call, now time.Duration) wire.Reply {
 		if last := len(status.Migrations) - 1; last >= 0 {
 			status.Migrations[last] = *c.withPass(&status.Migrations[last], now)
 		}
+		status.Certificates = c.firstToExpire(status.Nodes, now)
 		status.Release = release.Judge(status, c.state.Query(&wire.Call{Verb: wire.GetBackups}).Backups)
 	}
 	return reply

@@ -27,7 +27,7 @@ func (c *Controller) Call(call *wire.Call, now time.Duration, reply func(wire.Re
 		reply(wire.Reply{Err: errCallIsDue})
 	case c.mayBeLate(call, now):
 		reply(wire.Reply{Err: write.ErrMayBeLate})
-	case call.Verb == wire.GetStatus && c.AwaitsCheckIns(now), call.Verb == wire.SetTarget && c.awaitsKeyHolders(now):
+	case (call.Verb == wire.GetStatus || call.Verb == wire.RaiseCertificateFloor) && c.AwaitsCheckIns(now), call.Verb == wire.SetTarget && c.awaitsKeyHolders(now):
 		c.Loop.At(now+wire.TickPeriod/4, func(now time.Duration) { c.Call(call, now, reply) })
 	case call.Verb.Reads():
 		c.group.Confirm(now, func(confirmed bool) {
@@ -46,6 +46,8 @@ func (c *Controller) Call(call *wire.Call, now time.Duration, reply func(wire.Re
 				c.redirect(now, reply)
 			}
 		})
+	case call.Verb == wire.RaiseCertificateFloor:
+		c.raiseCertificateFloor(call, now, reply)
 	case control.BearsOnNames(call.Verb):
 		c.awaitTurn(waitingCall{call, reply}, now)
 	default:

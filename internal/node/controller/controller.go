@@ -86,7 +86,7 @@ type Controller struct {
 	leaders map[wire.GroupID]wire.NodeID   // the latest that each group has had
 	leading map[wire.NodeID][]wire.GroupID // at each node's last check-in
 	loads   map[wire.GroupID]wire.ShardLoad
-	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses and troubles
+	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses, troubles and certificates
 	wellAt  map[wire.NodeID]time.Duration   // see NoteWell
 	keys    map[wire.NodeID]uint64          // the revision that each has
 

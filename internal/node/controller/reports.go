@@ -25,7 +25,7 @@ func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Dura
 	if json.Unmarshal(in.Report, &report) != nil || report == nil || c.state.View() == nil {
 		return noted
 	}
-	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles, Unbriefed: report.Unbriefed}
+	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles, Unbriefed: report.Unbriefed, Certificates: report.Certificates}
 	c.backupKeys[from] = keyReport{report.BackupKeys, now}
 	report.Lost = c.confirmedLosses(report)
 	noted.Serial = report.Serial

@@ -82,10 +82,4 @@ var copyBugs = []bug{
 		edits:   []edit{{"node/evidence/overdue.go", ` && s.indexOverdue():`, ` && false:`}},
 		test:    test{"node", "TestAReadWaitsOnlyForItsOwnersEvidenceInALongBacklog"},
 	},
-	{
-		name: "right-clock-doubted", promise: check.Fenced,
-		mistake: "A node that starts lets in what has expired since its last entry.",
-		edits:   []edit{{"io/certs/judge.go", ` || b.verifyAt(b.own, wall) == nil`, ``}},
-		test:    test{"io/certs", "TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired"},
-	},
 }
