@@ -36,13 +36,14 @@ type Loop struct {
 	eventsAt time.Duration // about when those came that it found
 	sleeping bool          // that worker is, and no one has roused it
 	guard    guard
+	patience patience
 	closed   bool
 }
 
 // New starts a Loop with at most so many workers. GOMAXPROCS should be higher, since
 // a worker keeps its processor even while it sleeps.
 func New(width int) (*Loop, error) {
-	l := &Loop{born: time.Now(), width: width, spare: make(chan *Worker), watches: map[int32]watch{}}
+	l := &Loop{born: time.Now(), width: width, spare: make(chan *Worker), watches: map[int32]watch{}, patience: newPatience()}
 	var err error
 	if l.poller, err = newPoller(); err != nil {
 		return nil, err

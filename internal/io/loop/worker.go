@@ -23,6 +23,7 @@ type Worker struct {
 	wokenAt time.Duration // that turn's task
 	removed bool
 	thread  int  // in a turn that may wait, or else zero
+	atDisk  bool // in a call's turn that may wait
 	calling bool // it counts toward the loop's
 	minding bool // the loop's inbox
 }
@@ -40,12 +41,14 @@ func (w *Worker) Leave() {
 
 // MayWait comes before work that may turn out to need the disk, and that bounds itself.
 // To leave wakes two threads, which takes longer than most such work. So the worker leaves
-// only if BeforeWait is called in this turn.
+// only if BeforeWait is called in this turn, and for a call only if the loop has no patience.
 func (w *Worker) MayWait() {
-	thread := threadID()
 	w.loop.mu.Lock()
 	defer w.loop.mu.Unlock()
-	w.thread = thread
+	w.atDisk = w.atDisk || w.calling
+	if !w.atDisk || !w.loop.patience.stays() {
+		w.thread = threadID()
+	}
 	w.endCall()
 }
 
@@ -134,6 +137,7 @@ func (w *Worker) takeTurn(t *Task, began time.Duration) (now time.Duration) {
 		l.inbox.count(1)
 	}
 	l.guard.postpone(began)
+	l.patience.noteTurn(began)
 	l.mu.Unlock()
 	more := t.turn(w)
 	now = l.now()
@@ -144,6 +148,10 @@ func (w *Worker) takeTurn(t *Task, began time.Duration) (now time.Duration) {
 		t.turnTime += (min(now-began, 8*longTurn) - t.turnTime) / 4
 	} else if !w.removed {
 		l.callTime += (min(now-began, 4*longestWait) - l.callTime) / 16
+	}
+	if w.atDisk {
+		w.atDisk = false
+		l.patience.noteDiskTurn(now - began)
 	}
 	t.running.Store(false)
 	if w.began, w.thread = 0, 0; more || t.woken {
