@@ -46,6 +46,7 @@ func (s *Shard) readCached(t *try) (found shard.Found, hit bool) {
 	defer r.release()
 	r.server, r.req = s.server, t.Request
 	r.rows.Open(s.server.store, t.grant.Place(), r.mayWait)
+	r.rows.Borrow()
 	s.mu.RUnlock()
 
 	if !r.rows.Missed() {

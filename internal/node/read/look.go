@@ -37,7 +37,7 @@ func (s *Shard) lookCached(req *wire.Request) (look wire.Look, hit bool) {
 	r := spareReads.Get().(*cachedRead)
 	defer r.release()
 	r.rows.Open(s.server.store, place, nil)
-	if r.rows.Missed() {
+	if r.rows.Borrow(); r.rows.Missed() {
 		return wire.Look{}, false
 	}
 	look = s.state.Look(&r.rows, place, req)

@@ -44,6 +44,8 @@ type item struct {
 	value     []byte
 	visits    atomic.Int32
 	visitedAt atomic.Int64
+	loans     atomic.Int32
+	kept      atomic.Bool // by a reader without a loan
 	queue     *queue
 	element   *list.Element
 }
@@ -74,11 +76,24 @@ func (c *cache) init(limit int64) {
 	}
 }
 
-// get counts a visit if told to.
-func (c *cache) get(key cacheKey, visit bool) (value []byte, found bool) {
+func (c *cache) has(key cacheKey) bool {
+	s := &c.stripes[stripeOf(key.place)]
+	s.RLock()
+	defer s.RUnlock()
+	return s.items[key.id] != nil
+}
+
+// get counts a visit if told to. The loan may be nil.
+func (c *cache) get(key cacheKey, visit bool, l *loan) (value []byte, found bool) {
+	if value, found := l.find(key); found {
+		return value, true
+	}
 	s := &c.stripes[stripeOf(key.place)]
 	s.RLock()
 	it := s.items[key.id]
+	if it != nil {
+		l.take(it)
+	}
 	s.RUnlock()
 	if it == nil {
 		return nil, false
@@ -115,13 +130,15 @@ func (c *cache) forgetAll(deleted func(place memory.Hash) bool) {
 	}
 }
 
-func (c *cache) add(key cacheKey, value []byte) {
+// add takes a value from usedBuffer if there is a loan.
+func (c *cache) add(key cacheKey, value []byte, l *loan) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := &c.stripes[stripeOf(key.place)]
 	s.Lock()
 	if s.items[key.id] == nil {
 		s.items[key.id] = c.admit(&item{key: key, value: value})
+		l.take(s.items[key.id])
 	}
 	s.Unlock()
 	c.evict()
@@ -145,6 +162,9 @@ func (c *cache) remove(it *item) {
 	s.Lock()
 	delete(s.items, it.key.id)
 	s.Unlock()
+	if it.loans.Load() == 0 && !it.kept.Load() {
+		recycle(it.value)
+	}
 }
 
 func (c *cache) evict() {

@@ -17,6 +17,7 @@ type Cached struct {
 	root, erases []byte
 	rows, loads  int
 	mayWait      func() bool
+	borrowed     loan
 	pin          pin // once it has loaded a value
 }
 
@@ -35,6 +36,9 @@ func (c *Cached) Open(s *Store, place memory.Hash, mayWait func() bool) {
 	c.root, c.erases = c.owner.storedRoot(), c.state(place)
 	c.owner.setRoot(c.root)
 }
+
+// Borrow follows Open, for a caller that keeps no byte of a row beyond Close. Their memory may then be used again.
+func (c *Cached) Borrow() { c.loan = &c.borrowed }
 
 // mayLoad comes before each read of a segment.
 func (c *Cached) mayLoad() bool {
@@ -62,6 +66,7 @@ func (c *Cached) Close() {
 	if c.loads > 0 {
 		c.store.retired.unpin(&c.pin)
 	}
+	c.borrowed.end()
 	*c = Cached{}
 }
 

@@ -13,8 +13,7 @@ import (
 const expectedAtOnce = 32
 
 func (o *owner) lacks(at extent) bool {
-	_, cached := o.store.values.get(cacheKey{o.place, at.id()}, false)
-	return !cached && at.segment != 0
+	return at.segment != 0 && !o.store.values.has(cacheKey{o.place, at.id()})
 }
 
 func (o *owner) expect(at extent) {

@@ -227,7 +227,7 @@ func (j *Job) copyHeirs() {
 			warm++
 		}
 		for _, at := range r.dropped {
-			if _, cached := j.store.values.get(cacheKey{r.place, at.id()}, false); cached {
+			if j.store.values.has(cacheKey{r.place, at.id()}) {
 				warm++
 			}
 		}
@@ -245,7 +245,7 @@ func (j *Job) follow() {
 			values.forget(cacheKey{r.place, at.id()})
 		}
 		for _, heir := range r.heirs {
-			values.add(cacheKey{r.place, heir.at.id()}, heir.value)
+			values.add(cacheKey{r.place, heir.at.id()}, heir.value, nil)
 		}
 		j.store.roots.set(r.place, r.root)
 	}

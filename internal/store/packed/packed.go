@@ -32,7 +32,7 @@ type Row struct {
 	Revision uint64
 	// Lapses is the logged time from which no Query finds it. Nothing need delete it then.
 	Lapses memory.Time
-	// Bytes begin with the binary form of its name. Those that were read never change.
+	// Bytes begin with the binary form of its name. Those that were read never change, but see Cached.Borrow.
 	Bytes []byte
 }
 

@@ -19,6 +19,7 @@ type source struct {
 	passing       bool    // it goes over many owners, and leaves the cache of values as it is
 	scrubs        bool    // and the kernel's cache too
 	cached        *Cached // if it is one's
+	loan          *loan   // or nil, if what it reads must never change
 	tour          tour
 
 	// What it has found missing. That may be a read error, so it is cached only at a good end.
@@ -102,7 +103,7 @@ type loaded struct {
 // load returns a value in a segment. Those never change, so any cached one will do.
 func (o *owner) load(at extent) []byte {
 	cache, key := &o.store.values, cacheKey{o.place, at.id()}
-	if value, found := cache.get(key, !o.passing); found {
+	if value, found := cache.get(key, !o.passing, o.loan); found {
 		return value
 	}
 	if o.missed = o.missed || o.keys == nil && !o.cached.mayLoad(); o.failed() || !o.check(at.size > checksumBytes, "the way to a value") {
@@ -111,14 +112,21 @@ func (o *owner) load(at extent) []byte {
 	if !o.passing && !o.expected {
 		o.expectAllBut(at)
 	}
-	value, whole, err := at.read(o.segments())
+	value, whole, err := at.readInto(o.segments(), o.buffer(int(at.size)))
 	if o.err = err; !o.check(whole, "a value") {
 		return nil
 	}
 	if !o.passing && o.store.roots.current(o.place, o.roots) {
-		cache.add(key, value)
+		cache.add(key, value, o.loan)
 	}
 	return value
+}
+
+func (s *source) buffer(size int) []byte {
+	if s.loan.hasRoom() {
+		return usedBuffer(size)
+	}
+	return make([]byte, size)
 }
 
 func (o *owner) check(whole bool, what string) bool {

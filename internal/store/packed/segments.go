@@ -47,9 +47,12 @@ func (e extent) checksum(value []byte) uint32 {
 
 // read returns a value, and whether it is whole.
 func (e extent) read(segments kv.Segments) (value []byte, whole bool, err error) {
-	stored, size := make([]byte, e.size), e.size-checksumBytes
+	return e.readInto(segments, make([]byte, e.size))
+}
+
+func (e extent) readInto(segments kv.Segments, stored []byte) (value []byte, whole bool, err error) {
 	err = segments.ReadSegment(e.segment, e.offset, stored)
-	return stored[:size], err == nil && e.isWhole(stored), err
+	return stored[:e.size-checksumBytes], err == nil && e.isWhole(stored), err
 }
 
 func (e extent) isWhole(stored []byte) bool {
