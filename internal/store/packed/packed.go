@@ -137,7 +137,7 @@ type sizes struct {
 func Open(keys kv.Store, opts Options) (*Store, error) {
 	memoryBytes, page := cmp.Or(opts.MemoryBytes, 128<<20), cmp.Or(opts.PageBytes, 16<<10)
 	tails := min(memoryBytes/3, maxTailsBytes)
-	s := &Store{keys: keys, sizes: sizes{page: page, head: 4 * page, postings: 6 * page, tail: min(32*page, int(tails/4)), tails: tails, segment: 1024 * page}}
+	s := &Store{keys: keys, sizes: sizes{page: page, head: 6 * page, postings: 6 * page, tail: min(32*page, int(tails/4)), tails: tails, segment: 1024 * page}}
 	s.tails.init()
 	s.states.init(memoryBytes/12, &s.values)
 	s.roots.init(memoryBytes/6, &s.values)
