@@ -77,6 +77,12 @@ func (g *group) prefer(now time.Duration) {
 	}
 }
 
+// mayWellLead reports whether the node leads the group, or would once leaders have gathered or gone back.
+func (g *group) mayWellLead() bool {
+	self, voters := g.node.cfg.ID, g.replica.Destined
+	return g.replica.Leading() || len(voters) > 0 && (voters[0] == self || slices.Min(voters) == self)
+}
+
 func (n *Node) moodOf(id wire.NodeID, now time.Duration) wire.Mood {
 	if id == n.cfg.ID {
 		return n.hosting.Mood()

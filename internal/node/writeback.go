@@ -79,7 +79,7 @@ func (n *Node) writeBack(now time.Duration) {
 func (n *Node) nextJob() *packed.Job {
 	var led []wire.Range
 	for _, g := range n.groups {
-		if s, ok := g.machine.(*shardGroup); ok && s.state.Founded() && g.replica.Leading() {
+		if s, ok := g.machine.(*shardGroup); ok && s.state.Founded() && g.mayWellLead() {
 			led = append(led, s.state.Range())
 		}
 	}
