@@ -33,6 +33,9 @@ type census struct {
 const (
 	// Segments may have one byte of garbage for so many that are live.
 	livePerGarbage = 12
+	// The emptier a segment is, the less it costs to move. So a disk with ample room has one more for so many,
+	// within a part of what it can spare.
+	livePerSlack, sparePerSlack = 4, 8
 	// While a mass erase is written back, they may gain one more for so many.
 	livePerRewritten = 4
 	// One move appends no more than these parts of the live bytes, and of the disk's free space.
@@ -65,6 +68,8 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 		allowed := c.total / livePerGarbage
 		if j.rekeying {
 			allowed += int64(min(uint64(c.total), j.store.Spare()/2))
+		} else if j.ample {
+			allowed += int64(min(uint64(c.total)/livePerSlack, j.store.Spare()/sparePerSlack))
 		}
 		c.choose(a.sizes, room, func(_ uint32, garbage int64) bool { return garbage > allowed })
 	}

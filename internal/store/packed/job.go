@@ -20,6 +20,7 @@ type Job struct {
 	drops    uint64
 	led      []wire.Range
 	newForms bool
+	ample    bool
 
 	// Either some owners' tails, which hold their changes before an index of the log,
 	places  []memory.Hash

@@ -131,7 +131,7 @@ func (s *Store) newJob(now func(place memory.Hash) memory.Time, before uint64) *
 		spare += s.sizes.rewrittenTail() * 3 / 2
 	}
 	s.appender.reset(spare)
-	return &Job{store: s, now: now, before: before, drops: s.writeBack.drops, led: s.writeBack.led, newForms: s.newForms.Load()}
+	return &Job{store: s, now: now, before: before, drops: s.writeBack.drops, led: s.writeBack.led, ample: s.writeBack.ample, newForms: s.newForms.Load()}
 }
 
 func (j *Job) mostOwners() int { return (1 + j.helpers) * maxJobOwners }
