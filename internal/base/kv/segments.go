@@ -8,8 +8,8 @@ type Segments interface {
 	// One that was there when the store was opened takes no more.
 	AppendSegment(id uint32, offset uint32, data []byte) error
 	ReadSegment(id uint32, offset uint32, into []byte) error
-	// ScrubSegment is ReadSegment for bytes that nobody will want again soon. It leaves the kernel's cache as it was.
-	ScrubSegment(id uint32, offset uint32, into []byte) error
+	// NewScrubber is for bytes that nobody will want again soon. It leaves the kernel's cache as it was.
+	NewScrubber() Scrubber
 	// ExpectRead begins to fetch what ReadSegment will soon be asked for. Many such reads
 	// together cost a quarter of what they would one after another. It may meet RemoveSegment.
 	ExpectRead(id, offset, size uint32)
@@ -22,6 +22,9 @@ type Segments interface {
 	// ListSegments returns the size of each.
 	ListSegments() (map[uint32]int64, error)
 }
+
+// A Scrubber reads segments for one goroutine at a time. What it returns must not be changed.
+type Scrubber func(id, offset, size uint32) ([]byte, error)
 
 // A Stretch is a part of a segment.
 type Stretch struct{ Offset, Size uint32 }

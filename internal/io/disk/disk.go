@@ -76,7 +76,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	if opts.FS == nil {
 		s.log.direct = newDirectWriter()
 	}
-	s.segments = segments{fs: o.FS, dir: dir, maxOpen: o.MaxOpenFiles, open: map[uint32]*segmentFile{}}
+	s.segments = segments{fs: o.FS, dir: dir, maxOpen: o.MaxOpenFiles, real: opts.FS == nil, open: map[uint32]*segmentFile{}}
 	o.FS = pebbleFS{o.FS, &s.log}
 	s.ingester.options = o.Clone()
 	s.ingester.options.EnsureDefaults()

@@ -45,9 +45,10 @@ func TestAScrubLeavesTheKernelsCacheAsItWas(t *testing.T) {
 	}
 	must(t, store.ReadSegment(1, 0, make([]byte, hot)))
 
-	got := make([]byte, extent)
+	scrub := store.NewScrubber()
 	for offset := 0; offset+extent <= size; offset += extent {
-		must(t, store.ScrubSegment(1, uint32(offset), got))
+		got, err := scrub(1, uint32(offset), extent)
+		must(t, err)
 		if !bytes.Equal(got, data[offset:offset+extent]) {
 			t.Fatalf("the bytes at %d are wrong", offset)
 		}
@@ -56,5 +57,33 @@ func TestAScrubLeavesTheKernelsCacheAsItWas(t *testing.T) {
 	t.Logf("%d of %d hot bytes are left, and %d others have come", kept, hot, all-kept)
 	if all-kept > (size-hot)/4 || kept < hot/2 {
 		t.Fail()
+	}
+}
+
+func TestAScrubFindsTheBytesInAnyOrder(t *testing.T) {
+	const size = 3<<20 + 77
+	data, random := make([]byte, size), rand.New(rand.NewPCG(1, 1))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	store, err := disk.Open(t.TempDir(), disk.Options{CacheBytes: 1 << 20})
+	must(t, err)
+	defer store.Close()
+	segments := [][]byte{data, data[1:]}
+	for id, content := range segments {
+		must(t, store.AppendSegment(uint32(id), 0, content))
+	}
+	scrub := store.NewScrubber()
+	for range 300 {
+		id, length, direction := random.IntN(2), 1+random.IntN(1<<random.IntN(20)), 1-2*random.IntN(2)
+		content := segments[id]
+		for offset, left := len(content)-length-random.IntN(2)*random.IntN(size/2), 20; left > 0 && offset >= 0 && offset+length <= len(content); left-- {
+			got, err := scrub(uint32(id), uint32(offset), uint32(length))
+			if must(t, err); !bytes.Equal(got, content[offset:][:length]) {
+				t.Fatalf("the %d bytes at %d of segment %d are wrong", length, offset, id)
+			}
+			offset += direction * length
+		}
+	}
+	if _, err := scrub(0, size-10, 11); err == nil {
+		t.Error("a value that is cut short was read")
 	}
 }

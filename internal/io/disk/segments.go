@@ -16,6 +16,7 @@ type segments struct {
 	fs      vfs.FS
 	dir     string
 	maxOpen int
+	real    bool // fs is the operating system's
 
 	mu       sync.RWMutex
 	open     map[uint32]*segmentFile
@@ -120,25 +121,6 @@ func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
 		s.blow(fmt.Errorf("%s: %w", s.segments.path(id), err))
 	}
 	return s.Err()
-}
-
-// ScrubSegment implements kv.Segments. It leaves any failure to the read itself.
-func (s *Store) ScrubSegment(id, offset uint32, into []byte) error {
-	cached := 0
-	_ = s.segments.withFile(id, func(file vfs.File) error {
-		cached = readCached(file.Fd(), into, int64(offset))
-		return nil
-	})
-	if cached == len(into) {
-		return s.Err()
-	}
-	offset, into = offset+uint32(cached), into[cached:]
-	err := s.ReadSegment(id, offset, into)
-	_ = s.segments.withFile(id, func(file vfs.File) error {
-		uncache(file.Fd(), int64(offset), int64(len(into)))
-		return nil
-	})
-	return err
 }
 
 // ExpectRead implements kv.Segments. It leaves any failure to the read itself.

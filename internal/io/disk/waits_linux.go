@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,9 +21,13 @@ func readCached(fd uintptr, p []byte, offset int64) int {
 	return int(n)
 }
 
-// uncache drops each page that has some of those bytes from the kernel's cache.
-func uncache(fd uintptr, offset, size int64) {
-	page := int64(os.Getpagesize())
-	first, end := offset/page*page, (offset+size+page-1)/page*page
-	_ = unix.Fadvise(int(fd), first, end-first, unix.FADV_DONTNEED) // only advice
+// readDirectly fills as much of p as it can past the kernel's cache, or nothing if the file system declines.
+func readDirectly(path string, p []byte, offset int64) int {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(fd)
+	n, _ := unix.Pread(fd, p, offset)
+	return max(n, 0)
 }

@@ -17,7 +17,7 @@ func (o *owner) lacks(at extent) bool {
 }
 
 func (o *owner) expect(at extent) {
-	if !o.scrubs && o.lacks(at) {
+	if o.scrubber == nil && o.lacks(at) {
 		o.store.keys.ExpectRead(at.segment, at.offset, at.size)
 	}
 }
@@ -99,7 +99,7 @@ func (s *source) expectNextOwners(place memory.Hash) {
 
 // tours reports whether a Query is a passing reader's, and not of one row.
 func (s *source) tours(q *Query) bool {
-	return s.passing && !s.scrubs && s.keys != nil && !q.Named && q.From-q.Above > 1
+	return s.passing && s.scrubber == nil && s.keys != nil && !q.Named && q.From-q.Above > 1
 }
 
 // expectWalk comes before the first page of a tour's owner, from which all are read downward.

@@ -22,21 +22,8 @@ func Logical(s Snapshot, now memory.Time) kv.Snapshot { return logical{s, now} }
 // SnapshotToScrub is SnapshotOfRange for a reader in no hurry, who must not drive callers' rows out of the kernel's cache.
 func (s *Store) SnapshotToScrub(places wire.Range) Snapshot {
 	snap := s.snapshotOfRange(places)
-	snap.source.scrubs = true
+	snap.source.scrubber = s.keys.NewScrubber()
 	return snap
-}
-
-func (s *source) segments() kv.Segments {
-	if s.scrubs {
-		return scrubbed{s.store.keys}
-	}
-	return s.store.keys
-}
-
-type scrubbed struct{ kv.Segments }
-
-func (s scrubbed) ReadSegment(id, offset uint32, into []byte) error {
-	return s.ScrubSegment(id, offset, into)
 }
 
 type logical struct {

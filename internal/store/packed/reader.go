@@ -16,10 +16,10 @@ type source struct {
 	keys  kv.Reader // nil if it must do without
 	// The directories' versions at the reader's moment. Without them it neither fills nor trusts those.
 	states, roots version
-	passing       bool    // it goes over many owners, and leaves the cache of values as it is
-	scrubs        bool    // and the kernel's cache too
-	cached        *Cached // if it is one's
-	loan          *loan   // or nil, if what it reads must never change
+	passing       bool        // it goes over many owners, and leaves the cache of values as it is
+	scrubber      kv.Scrubber // if it leaves the kernel's cache too
+	cached        *Cached     // if it is one's
+	loan          *loan       // or nil, if what it reads must never change
 	tour          tour
 
 	// What it has found missing. That may be a read error, so it is cached only at a good end.
@@ -112,7 +112,7 @@ func (o *owner) load(at extent) []byte {
 	if !o.passing && !o.expected {
 		o.expectAllBut(at)
 	}
-	value, whole, err := at.readInto(o.segments(), o.buffer(int(at.size)))
+	value, whole, err := o.read(at)
 	if o.err = err; !o.check(whole, "a value") {
 		return nil
 	}
@@ -122,11 +122,15 @@ func (o *owner) load(at extent) []byte {
 	return value
 }
 
-func (s *source) buffer(size int) []byte {
-	if s.loan.hasRoom() {
-		return usedBuffer(size)
+func (s *source) read(at extent) (value []byte, whole bool, err error) {
+	switch {
+	case s.scrubber != nil:
+		return at.unwrap(s.scrubber(at.segment, at.offset, at.size))
+	case s.loan.hasRoom():
+		stored := usedBuffer(int(at.size))
+		return at.unwrap(stored, s.store.keys.ReadSegment(at.segment, at.offset, stored))
 	}
-	return make([]byte, size)
+	return at.read(s.store.keys)
 }
 
 func (o *owner) check(whole bool, what string) bool {

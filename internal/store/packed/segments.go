@@ -47,11 +47,11 @@ func (e extent) checksum(value []byte) uint32 {
 
 // read returns a value, and whether it is whole.
 func (e extent) read(segments kv.Segments) (value []byte, whole bool, err error) {
-	return e.readInto(segments, make([]byte, e.size))
+	stored := make([]byte, e.size)
+	return e.unwrap(stored, segments.ReadSegment(e.segment, e.offset, stored))
 }
 
-func (e extent) readInto(segments kv.Segments, stored []byte) (value []byte, whole bool, err error) {
-	err = segments.ReadSegment(e.segment, e.offset, stored)
+func (e extent) unwrap(stored []byte, err error) (value []byte, whole bool, _ error) {
 	return stored[:e.size-checksumBytes], err == nil && e.isWhole(stored), err
 }
 

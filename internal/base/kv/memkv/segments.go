@@ -68,9 +68,12 @@ func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
 	return fmt.Errorf("segment %d lacks %d bytes at %d", id, len(into), offset)
 }
 
-// ScrubSegment implements kv.Segments.
-func (s *Store) ScrubSegment(id, offset uint32, into []byte) error {
-	return s.ReadSegment(id, offset, into)
+// NewScrubber implements kv.Segments.
+func (s *Store) NewScrubber() kv.Scrubber {
+	return func(id, offset, size uint32) ([]byte, error) {
+		value := make([]byte, size)
+		return value, s.ReadSegment(id, offset, value)
+	}
 }
 
 // ExpectRead implements kv.Segments.
