@@ -27,6 +27,7 @@ func TestACachedThatLoadsKeepsItsMoment(t *testing.T) {
 			var cached Cached
 			place, then := skewed(tr.random, places), tr.model
 			cached.Open(tr.store, place, func() bool { return true })
+			cached.Borrow()
 			opened := !cached.Missed()
 			read := func() {
 				if wrong := then.differs(&cached, then.drawQuery(tr.random, place)); !cached.Missed() {

@@ -114,7 +114,9 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 	before, snapshot := r.state.At(present), r.store.Snapshot()
 	e := writeEntry(req)
 	if r.state.WantsLook(req) {
-		e.Look = r.state.Look(snapshot, r.state.Place(req.Owner), req)
+		lent := &lender{Reader: snapshot}
+		e.Look = r.state.Look(lent, r.state.Place(req.Owner), req)
+		lent.takeBack()
 	}
 	refusal := r.aim(present, req, e)
 	outcome := r.apply(present, e)
@@ -417,6 +419,8 @@ func readFrom(s *shard.State, r packed.Reader, req *wire.Request, present memory
 	if refusal != nil {
 		return refusal, false, nil
 	}
-	found := admission.Read(wire.MaxRecordsBytes, r, present, slow)
+	lent := &lender{Reader: r}
+	defer lent.takeBack()
+	found := admission.Read(wire.MaxRecordsBytes, lent, present, slow)
 	return found.Response, found.NeedsTime, found.Corrupt
 }

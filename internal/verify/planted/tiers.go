@@ -66,6 +66,18 @@ var tierBugs = []bug{
 		edits:   []edit{{"store/packed/cached.go", `if unchanged {`, `if false {`}},
 		test:    test{"store/packed", "TestACachedThatLoadsKeepsItsMoment"},
 	},
+	{
+		name: "lent-value-is-recycled", promise: check.Linearizable,
+		mistake: "An evicted value's buffer takes another owner's rows while a read still has it.",
+		edits:   []edit{{"store/packed/cache.go", `it.loans.Load() == 0 && `, ``}},
+		test:    test{"store/packed", "TestNoValueChangesUnderItsReader"},
+	},
+	{
+		name: "kept-value-is-recycled", promise: check.Linearizable,
+		mistake: "The buffer of a value that a snapshot has read takes another owner's rows.",
+		edits:   []edit{{"store/packed/buffers.go", `it.kept.Store(true)`, ``}},
+		test:    test{"store/packed", "TestNoValueChangesUnderItsReader"},
+	},
 
 	// The log of tails, and its replay.
 	{
