@@ -36,6 +36,13 @@ func (s *shardGroup) serveLater(req *request) {
 	})
 }
 
+// Preload readies the caches for the first reads. It takes a while, and is safe for concurrent use.
+func (n *Node) Preload() {
+	if err := n.store.Preload(); err != nil {
+		n.loop.Post(func(time.Duration) { n.stop(err) })
+	}
+}
+
 // Refuse implements read.Node.
 func (req *request) Refuse(err *memory.Error) { req.refuse(err) }
 

@@ -10,7 +10,7 @@ import (
 // Commits, write-back and the removal of segments go on after it is opened, and between its loads.
 func TestACachedThatLoadsKeepsItsMoment(t *testing.T) {
 	var overtaken, outlived int
-	for seed := range uint64(6) {
+	for seed := range uint64(32) {
 		tr := newTrial(t, seed, map[string]int{})
 		goOn := func() {
 			tr.batch(30, 80)

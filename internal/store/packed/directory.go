@@ -15,7 +15,7 @@ import (
 // them all: an owner takes about 40 bytes beside the value, and no pointer.
 type directory struct {
 	drawers []drawer
-	changes [4096]atomic.Uint64 // by a hash of the place
+	changes [counters]atomic.Uint64
 	limit   int                 // of one drawer
 	taken   atomic.Int64
 	lender  *cache // which has the room that it does not take
@@ -59,6 +59,8 @@ func (d *directory) init(limit int64, lender *cache) {
 	d.limit = int(limit) / len(d.drawers)
 }
 
+func (d *directory) hasRoom() bool { return d.taken.Load() < int64(d.limit*len(d.drawers))*7/8 }
+
 func (d *directory) open(place memory.Hash) *drawer {
 	dr := &d.drawers[uint64(binary.BigEndian.Uint32(place[8:]))*uint64(len(d.drawers))>>32]
 	dr.Lock()
@@ -73,8 +75,24 @@ const (
 	latest    version = math.MaxUint64 // of a reader that has no moment
 )
 
-func (d *directory) changesOf(place memory.Hash) *atomic.Uint64 {
-	return &d.changes[int(binary.BigEndian.Uint16(place[14:]))%len(d.changes)]
+// Places share so many counters of their changes.
+const counters = 4096
+
+func counterOf(place memory.Hash) int { return int(binary.BigEndian.Uint16(place[14:])) % counters }
+
+func (d *directory) changesOf(place memory.Hash) *atomic.Uint64 { return &d.changes[counterOf(place)] }
+
+// versions are those of all places at one moment.
+type versions [counters]version
+
+func (v *versions) of(place memory.Hash) version { return v[counterOf(place)] }
+
+func (d *directory) versions() *versions {
+	all := new(versions)
+	for i := range all {
+		all[i] = version(d.changes[i].Load() + 1)
+	}
+	return all
 }
 
 func (d *directory) version(place memory.Hash) version { return version(d.changesOf(place).Load() + 1) }

@@ -78,6 +78,12 @@ var tierBugs = []bug{
 		edits:   []edit{{"store/packed/buffers.go", `it.kept.Store(true)`, ``}},
 		test:    test{"store/packed", "TestNoValueChangesUnderItsReader"},
 	},
+	{
+		name: "preload-takes-no-versions", promise: check.Gone,
+		mistake: "A start's preload puts an erase state from before an erase into the directory.",
+		edits:   []edit{{"store/packed/preload.go", `p.states.of(next)`, `latest`}},
+		test:    test{"store/packed", "TestAPreloadLeavesNothingStale"},
+	},
 
 	// The log of tails, and its replay.
 	{
