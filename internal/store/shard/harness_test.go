@@ -137,7 +137,9 @@ func (r *replica) read(state *shard.State, req *wire.Request, present memory.Tim
 	r.view(func(s packed.Reader) {
 		var needsTime bool
 		var err error
-		if resp, needsTime, err = readFrom(state, s, req, present, slow); err != nil || needsTime != (resp == nil) {
+		lent := &lender{Reader: s}
+		defer lent.takeBack()
+		if resp, needsTime, err = readFrom(state, lent, req, present, slow); err != nil || needsTime != (resp == nil) {
 			r.Fatalf("Read returned %v, %v, %v", resp, needsTime, err)
 		}
 	})
@@ -419,8 +421,6 @@ func readFrom(s *shard.State, r packed.Reader, req *wire.Request, present memory
 	if refusal != nil {
 		return refusal, false, nil
 	}
-	lent := &lender{Reader: r}
-	defer lent.takeBack()
-	found := admission.Read(wire.MaxRecordsBytes, lent, present, slow)
+	found := admission.Read(wire.MaxRecordsBytes, r, present, slow)
 	return found.Response, found.NeedsTime, found.Corrupt
 }
