@@ -41,7 +41,8 @@ func TestNoValueChangesUnderItsReader(t *testing.T) {
 					key := cacheKey{id: random.Uint64N(64)}
 					value, found := c.get(key, true, l)
 					if !found {
-						value = append(usedBuffer(size)[:0], content(key.id)...)
+						value = usedBuffer(size)
+						copy(value, content(key.id))
 						c.add(key, value, l)
 					}
 					held[key.id] = value

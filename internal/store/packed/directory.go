@@ -16,7 +16,7 @@ import (
 type directory struct {
 	drawers []drawer
 	changes [counters]atomic.Uint64
-	limit   int                 // of one drawer
+	limit   int // of one drawer
 	taken   atomic.Int64
 	lender  *cache // which has the room that it does not take
 }
