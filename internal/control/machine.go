@@ -79,6 +79,7 @@ func (m *Machine) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, 
 	for _, order := range cmd.Moves {
 		m.orderMove(order)
 	}
+	m.changeSidelines(cmd.Lifts, cmd.Sidelines)
 	for i := range cmd.Tasks {
 		m.taskDone(&cmd.Tasks[i])
 	}

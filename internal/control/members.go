@@ -182,6 +182,7 @@ func (m *Machine) nodeStatus(member *wire.Member, holdings map[wire.NodeID]holdi
 	return wire.NodeStatus{
 		ID: member.ID, Address: member.Address, Zone: member.Zone, StoreVersion: m.binaries[member.ID],
 		Groups: holdings[member.ID].groups, OwesPurges: holdings[member.ID].owesPurges,
-		Lost: member.Lost, FormerDisk: member.FormerDisk, Draining: member.Draining, Control: slices.Contains(m.cluster.Control, member.ID),
+		Sidelined: member.Sidelined != 0 && !member.Lost,
+		Lost:      member.Lost, FormerDisk: member.FormerDisk, Draining: member.Draining, Control: slices.Contains(m.cluster.Control, member.ID),
 	}
 }

@@ -60,9 +60,13 @@ func (n *Node) beat(to wire.NodeID, claims []wire.Claim, now time.Duration) {
 }
 
 // unreached returns the neighbours that have answered no heartbeat for as long as a node counts as up.
-func (n *Node) unreached(now time.Duration) (silent []wire.NodeID) {
+func (n *Node) unreached(now time.Duration) []wire.NodeID {
+	return n.unansweredFor(controller.UpFor, now)
+}
+
+func (n *Node) unansweredFor(d, now time.Duration) (silent []wire.NodeID) {
 	for _, id := range n.peers.neighbours {
-		if p := n.peer(id); p.beatPending && now-p.askedAt > controller.UpFor {
+		if p := n.peer(id); p.beatPending && now-p.askedAt > d {
 			silent = append(silent, id)
 		}
 	}

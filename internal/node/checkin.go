@@ -72,7 +72,7 @@ func (n *Node) checkInIfDue(now time.Duration) {
 		c.reported, c.reportedTo, c.reportedAt = report, to, now
 		n.addReports(&report, now)
 		in.Report = wire.JSON(report)
-	} else if gap < every && !searching {
+	} else if gap < every && !searching && !n.awaitsLift() {
 		return
 	}
 	in.Loads = n.keeper.TakeLoads()
@@ -114,7 +114,7 @@ func (n *Node) takePassedCheckIn(passed *wire.PassedCheckIn, now time.Duration) 
 }
 
 func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
-	in := &wire.CheckIn{Leading: n.reports.leading}
+	in := &wire.CheckIn{Leading: n.reports.leading, Question: n.question()}
 	if view := n.view.Load(); view != nil {
 		in.View, in.Map, in.Keys = view.Version, view.Map.Version, n.checkIn.keys
 	}
@@ -126,6 +126,9 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 	report.Certificates = n.certificatesInUse()
 	if n.storeFence() >= memory.SparingRejoins {
 		report.Awaits = n.awaited()
+	}
+	if n.storeFence() >= memory.Sidelines {
+		report.Misses = n.unansweredFor(missedAfter, now)
 	}
 	return in, report
 }

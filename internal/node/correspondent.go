@@ -48,6 +48,7 @@ func (c correspondent) Serves() bool {
 
 func (c correspondent) Rejoin(now time.Duration) (err error) {
 	c.n.held = false
+	c.n.forgetRuling()
 	for _, g := range c.n.groups {
 		g.stopSending()
 		g.touch()

@@ -8,3 +8,6 @@ func (n *Node) Awake() int { return len(n.sleep.awake) }
 
 // KeptBack is the room that the node's store keeps back.
 func (n *Node) KeptBack() uint64 { return n.store.KeptBack() }
+
+// BeginGeneration does what a peer's word of a later store would.
+func (n *Node) BeginGeneration() { n.stop(n.mail.Rejoin(n.host.Elapsed())) }

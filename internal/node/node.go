@@ -170,6 +170,7 @@ type Node struct {
 	inbox         inbox
 	lateAt        time.Duration // when a follower that writes wait for will be late
 	checkIn       checkIn
+	sidelines     sidelines
 	relay         controller.Relay
 	deltas        deltas
 	rest          rest

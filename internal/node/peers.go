@@ -141,6 +141,8 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		n.mail.TakeDetours(from, letter, now)
 	case wire.BriefingTopic:
 		decoded(letter, func(briefing *wire.Briefing) { n.briefed(from, briefing, now) })
+	case wire.RulingTopic:
+		decoded(letter, n.takeRuling)
 	case wire.PassedCheckInTopic:
 		decoded(letter, func(in *wire.PassedCheckIn) { n.takePassedCheckIn(in, now) })
 	case wire.PassedCallTopic:
@@ -181,6 +183,8 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, g.replica.Confirmed)
 	case wire.AnswerTopic:
 		decoded(letter, func(answer *wire.Answer) { g.node.stop(g.replica.Answered(from, answer, now)) })
+	case wire.SettlingTopic:
+		decoded(letter, func(said *wire.Settling) { g.node.stop(g.replica.TakeSettling(from, said)) })
 	case wire.RosterTopic:
 		decoded(letter, func(roster *wire.Roster) { g.node.stop(g.replica.Compare(from, roster)) })
 	case wire.BequestTopic:

@@ -23,6 +23,8 @@ func (n *Node) obstacle(now time.Duration) string {
 		return errVetting.Message
 	case n.belowWindow():
 		return n.errBelowWindow().Message
+	case n.sidelines.standing.Of(n.cfg.ID) != 0:
+		return "it was silent, and is sidelined until the control group hears from it"
 	}
 	for listed := range view.Map.Groups {
 		g := n.group(listed.ID)

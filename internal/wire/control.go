@@ -8,10 +8,13 @@ type Command struct {
 	Found   *Genesis     `json:"found,omitempty"` // ignored once the cluster is founded
 	Reports []NodeReport `json:"reports,omitempty"`
 	Moves   []MoveOrder  `json:"moves,omitempty"`
-	Tasks   []TaskResult `json:"errands,omitempty"`
-	Upheld  []Binding    `json:"upheld,omitempty"` // stored policies in no doubt; from store version 5
-	Calls   []Call       `json:"calls,omitempty"`
-	Tick    bool         `json:"tick,omitempty"` // advances lease time by one
+	// Sidelines are nodes to sideline, after the Lifts. Both are logged from store floor 7.
+	Lifts     []Sideline   `json:"lifts,omitempty"`
+	Sidelines []NodeID     `json:"sidelines,omitempty"`
+	Tasks     []TaskResult `json:"errands,omitempty"`
+	Upheld    []Binding    `json:"upheld,omitempty"` // stored policies in no doubt; from store version 5
+	Calls     []Call       `json:"calls,omitempty"`
+	Tick      bool         `json:"tick,omitempty"` // advances lease time by one
 }
 
 // Genesis is what a cluster is founded with.
@@ -41,6 +44,7 @@ type NodeReport struct {
 
 	BackupKeys   []string          `json:"backup_keys,omitempty"`  // their ids, in the order given; never logged
 	Certificates *NodeCertificates `json:"certificates,omitempty"` // nil without TLS
+	Misses       []NodeID          `json:"misses,omitempty"`       // neighbours that it would let be sidelined; from store floor 7, and never logged
 }
 
 // A View is what every node needs of the control group's state. It is never

@@ -82,6 +82,8 @@ const (
 	ProbeAskTopic                       // Sighting
 	ProbedTopic                         // Sighting
 	ReachedTopic                        // LastTime, of a node that has yet to agree on one
+	RulingTopic                         // Ruling
+	SettlingTopic                       // Settling
 )
 
 // A Letter is one message in a Mail.
@@ -226,6 +228,7 @@ type Answer struct {
 	Steady bool
 	// Fenced says that the sender heeds only binaries that discount a replaced store's word. It is sent from store floor 7.
 	Fenced bool
+	Testimony
 }
 
 // Code is the binary form.
@@ -236,8 +239,12 @@ func (a *Answer) Code(c *codec.Coder) {
 	a.Match.Code(c)
 	a.Roster.Code(c)
 	codec.Bool(c, &a.Steady)
-	if codec.Tail(c, a.Fenced) {
+	testifies := a.Testimony != Testimony{}
+	if codec.Tail(c, a.Fenced || testifies) {
 		codec.Bool(c, &a.Fenced)
+	}
+	if codec.Tail(c, testifies) {
+		a.Testimony.Code(c)
 	}
 }
 
@@ -295,6 +302,8 @@ type CheckIn struct {
 	Leading []GroupID   // the shards that it leads
 	Report  []byte      // a NodeReport as JSON, when it has changed and now and then
 	Loads   []ShardLoad // of those, whenever they have been measured anew
+	// Question asks for a Ruling, unless it is zero. It is sent from store floor 7.
+	Question uint64
 }
 
 // Code is the binary form.
@@ -305,6 +314,9 @@ func (ci *CheckIn) Code(c *codec.Coder) {
 	codec.Each(c, &ci.Leading, func(id *GroupID, c *codec.Coder) { codec.Uint(c, id) })
 	codec.Bytes(c, &ci.Report)
 	codec.Each(c, &ci.Loads, (*ShardLoad).Code)
+	if codec.Tail(c, ci.Question != 0) {
+		codec.Word(c, &ci.Question)
+	}
 }
 
 // A Briefing answers a CheckIn.

@@ -36,6 +36,8 @@ type Member struct {
 	Disk       uint64 `json:"disk,omitempty"`   // from store floor 6: as the node last reported it
 	Ticket     uint64 `json:"ticket,omitempty"` // drawn by a node that joins; founders have none
 	Changed    uint64 `json:"changed"`          // the Map.Version of the last change
+	// Sidelined, from store floor 7, is the order of a Sideline that stands.
+	Sidelined uint64 `json:"sidelined,omitempty"`
 }
 
 // A Shard is a range of owners and the nodes that hold it.

@@ -67,6 +67,9 @@ const (
 	// SparingRejoins lets one of five voters rejoin without one member's answer, and has nodes report whom they wait for.
 	SparingRejoins = CertainVersion
 
+	// Sidelines lets the control group sideline a silent node, so that its shards can rejoin without it.
+	Sidelines = CertainVersion
+
 	// NarrowRekeys has the passes of a re-key visit only the rows that it concerns.
 	NarrowRekeys = CertainVersion
 

@@ -86,6 +86,10 @@ func nodeState(n wire.NodeStatus) string {
 		return "removed"
 	case n.Lost:
 		return "lost"
+	case n.Sidelined && !n.Up:
+		return "down, sidelined"
+	case n.Sidelined:
+		return "sidelined"
 	case n.Up && n.Draining && n.Groups == 0:
 		return "drained"
 	case n.Up && n.Draining:

@@ -31,6 +31,9 @@ func (p *plan) keeps(g *group, n *node) bool {
 	if p.awaits(g, n) {
 		return true
 	}
+	if p.yieldsSeat(g, n) {
+		return false
+	}
 	better := func(other *node) bool { return !g.voters.has(other) && p.cutFor(g, other) == 0 }
 	if !g.fitsOn(n) && slices.ContainsFunc(p.usable, func(other *node) bool { return better(other) && g.fitsOn(other) }) {
 		return false

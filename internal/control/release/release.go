@@ -88,8 +88,11 @@ func (j *judge) clocks() {
 }
 
 func (j *judge) nodes() {
-	var down, stalled, full []wire.NodeID
+	var down, stalled, full, sidelined []wire.NodeID
 	for _, node := range j.Nodes {
+		if node.Sidelined && node.Groups > 0 {
+			sidelined = append(sidelined, node.ID)
+		}
 		switch {
 		case !node.Up && node.Groups > 0:
 			down = append(down, node.ID)
@@ -110,6 +113,10 @@ func (j *judge) nodes() {
 	if len(down) > 0 {
 		j.find(wire.Wait, about(down, "Node %s is down.", "%d nodes are down: %s."),
 			"Stop no other node until every replica is back, or has been rebuilt elsewhere.")
+	}
+	if len(sidelined) > 0 {
+		j.find(wire.Wait, about(sidelined, "Node %s is sidelined.", "%d nodes are sidelined: %s."),
+			"Shards do not count a node that fell silent, so another's reboot need not wait for it. That ends by itself when it is back.")
 	}
 }
 

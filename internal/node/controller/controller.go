@@ -29,6 +29,8 @@ type Group interface {
 	// Log reports whether the entry was proposed. If so, done follows, also if the term ends first.
 	Log(e *wire.Entry, now time.Duration, done func(replies []wire.Reply, applied bool)) bool
 	Confirm(arrived time.Duration, done func(leads bool))
+	// Rule answers a node's question.
+	Rule(to wire.NodeID, ruling *wire.Ruling)
 
 	Present(now time.Duration) memory.Time
 	MayHavePassed(memory.Time) bool
@@ -81,6 +83,9 @@ type Controller struct {
 
 	tasks, pulses runner
 
+	questions []question
+	returns   map[wire.NodeID]comeback
+
 	// What only the leader knows, from check-ins.
 	heardAt map[wire.NodeID]time.Duration
 	leaders map[wire.GroupID]wire.NodeID   // the latest that each group has had
@@ -99,7 +104,7 @@ func New(cfg Config, group Group) *Controller {
 		Config: cfg, group: group, answers: sharedAnswers{}, dated: map[*wire.Call]struct{}{},
 		heardAt: map[wire.NodeID]time.Duration{}, wellAt: map[wire.NodeID]time.Duration{}, reports: map[wire.NodeID]wire.NodeReport{},
 		leaders: map[wire.GroupID]wire.NodeID{}, leading: map[wire.NodeID][]wire.GroupID{}, loads: map[wire.GroupID]wire.ShardLoad{},
-		keys: map[wire.NodeID]uint64{}, backupKeys: map[wire.NodeID]keyReport{},
+		keys: map[wire.NodeID]uint64{}, backupKeys: map[wire.NodeID]keyReport{}, returns: map[wire.NodeID]comeback{},
 	}
 }
 
@@ -132,6 +137,7 @@ func (c *Controller) Lead(now time.Duration) {
 		c.next.Found, c.urgent = c.group.Genesis(), true
 	}
 	c.runTasks(now)
+	c.orderSidelines(now)
 	if now >= c.tickAt {
 		c.next.Tick, c.urgent = true, true
 		c.tickAt = max(c.tickAt, now-wire.TickPeriod/2) + wire.TickPeriod
@@ -146,8 +152,12 @@ func (c *Controller) submit(now time.Duration) {
 	replies := c.queue.Fill(&c.next, c.state)
 	e := wire.JSONEntry(wire.CommandEntry, c.next)
 	e.Time = c.group.Present(now)
-	c.next, c.urgent = wire.Command{}, c.queue.Len() > 0
+	questions := c.questions
+	c.next, c.questions, c.urgent = wire.Command{}, nil, c.queue.Len() > 0
 	c.inFlight = c.group.Log(e, now, func(results []wire.Reply, applied bool) {
+		if applied {
+			c.rule(questions)
+		}
 		for i, reply := range replies {
 			if !applied {
 				reply(wire.Reply{Err: write.ErrUnknown})

@@ -21,11 +21,14 @@ func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Dura
 	for _, load := range in.Loads {
 		c.loads[load.Shard] = load
 	}
+	c.followSidelines(from, in, now)
 	var report *wire.NodeReport
 	if json.Unmarshal(in.Report, &report) != nil || report == nil || c.state.View() == nil {
 		return noted
 	}
-	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles, Unbriefed: report.Unbriefed, Certificates: report.Certificates}
+	c.reports[from] = wire.NodeReport{
+		Lost: report.Lost, Troubles: report.Troubles, Unbriefed: report.Unbriefed, Certificates: report.Certificates, Misses: report.Misses,
+	}
 	c.backupKeys[from] = keyReport{report.BackupKeys, now}
 	report.Lost = c.confirmedLosses(report)
 	noted.Serial = report.Serial

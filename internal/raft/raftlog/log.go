@@ -38,6 +38,8 @@ type Header struct {
 	Doubted uint64
 	// Roster is the newest that the replica knows to be committed.
 	Roster wire.Roster
+	// Settled is the latest that the replica knows of. It is zero below store floor 7.
+	Settled wire.Settlement
 }
 
 type slot struct {
@@ -71,6 +73,9 @@ func (l *Log) codeHeader(c *codec.Coder) {
 	codec.Uint(c, &l.Header.Doubted)
 	l.Header.Roster.Code(c)
 	l.base.Code(c)
+	if codec.Tail(c, l.Header.Settled != wire.Settlement{}) {
+		l.Header.Settled.Code(c)
+	}
 }
 
 func (l *Log) codeApplied(c *codec.Coder) { codec.Uint(c, &l.applied) }

@@ -38,7 +38,7 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 	if claim.Roster > r.Version {
 		r.showRoster(from)
 	}
-	if r.raft == nil {
+	if r.raft == nil || r.ignores(from) {
 		return wire.Support{}, false
 	}
 	r.learnCommit(from, claim)

@@ -50,6 +50,9 @@ type member struct {
 	// What is sent to it takes hearsAfter to arrive.
 	hearsAfter time.Duration
 	underWay   map[time.Duration][]func()
+	// As its node has heard them from the control group.
+	sidelines wire.Sidelines
+	ruling    *wire.Sidelines
 }
 
 var voters = []wire.NodeID{1, 2, 3}
@@ -211,6 +214,8 @@ func (m *member) Send(to wire.NodeID, _ wire.Topic, body codec.Codable) {
 			peer.Answer(m.Self, body, m.group.now)
 		case *wire.Confirmation:
 			peer.Confirmed(body)
+		case *wire.Settling:
+			m.group.must(peer.TakeSettling(m.Self, body))
 		case *wire.Straw:
 			peer.TakeStraw(m.Self, body, m.group.now)
 		case *wire.Roster:
@@ -280,6 +285,10 @@ func (m *member) Tired() bool { return false }
 func (m *member) Lost(id wire.NodeID) bool { return id == m.group.lost }
 
 func (m *member) Fenced(memory.Version) bool { return m.group.fenced }
+
+func (m *member) Sidelines() *wire.Sidelines { return &m.sidelines }
+
+func (m *member) Ruling() *wire.Sidelines { return m.ruling }
 
 func (*member) Spared(wire.NodeID) {}
 

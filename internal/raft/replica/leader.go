@@ -209,7 +209,7 @@ func (r *Replica) Claim() (wire.Claim, bool) {
 func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now time.Duration) {
 	r.Wake()
 	l := r.leader
-	if l == nil || support.ClaimTerm != l.term {
+	if l == nil || support.ClaimTerm != l.term || r.ignores(from) {
 		return
 	}
 	f := l.follower(from)
@@ -249,6 +249,7 @@ func (r *Replica) releasePromise(of wire.NodeID) {
 func (r *Replica) tickLeader(now time.Duration) {
 	l := r.leader
 	r.sendAllHeld(now)
+	r.settleSideline()
 	r.chase.follow(r.raft.BasicStatus().GetCommit(), r.log.Applied(), now)
 	l.appliedLately = [...]uint64{l.appliedLately[1], l.appliedLately[2], r.log.Applied()}
 	hears := now-l.majority(func(f *follower) time.Duration { return f.heardAt }) < outOfTouchAfter

@@ -26,7 +26,7 @@ import (
 //
 // The learner is asked too, since it may have been a voter one roster ago or be
 // one in the next. A newcomer need not wait for all; see neverVoted. Nor need one of
-// five voters; see absentee.go.
+// five voters (absentee.go), or one of three whose group has a sidelined node (sideline.go).
 type rejoin struct {
 	round      uint64
 	answers    map[wire.NodeID]wire.Answer // of this round
@@ -70,10 +70,15 @@ func (r *Replica) unanswered() []wire.NodeID {
 	if r.neverVoted() {
 		return nil
 	}
+	excused, _ := r.excused()
 	return slices.DeleteFunc(r.Peers(), func(id wire.NodeID) bool {
-		_, answered := r.rejoin.answers[id]
-		return answered || r.env.Lost(id)
+		return r.rejoin.hasAnswer(id) || r.env.Lost(id) || id == excused
 	})
+}
+
+func (j *rejoin) hasAnswer(from wire.NodeID) bool {
+	_, answered := j.answers[from]
+	return answered
 }
 
 func (r *Replica) tickRejoin(now time.Duration) error {
@@ -89,6 +94,9 @@ func (r *Replica) tickRejoin(now time.Duration) error {
 	if len(asked) > 0 && r.Joining(r.Self) {
 		asked = r.Peers() // the leader confirms only a question that it has had before
 	}
+	if len(asked) > 0 && r.raft == nil && len(r.Voters) == sideliningVoters && r.env.Ruling() != nil {
+		asked = r.Peers() // a voter's testimony may suffice by now
+	}
 	for _, id := range asked {
 		r.env.Send(id, wire.AskTopic, &wire.Ask{Round: r.rejoin.round})
 	}
@@ -100,6 +108,7 @@ func (r *Replica) tickRejoin(now time.Duration) error {
 func (r *Replica) Answer(to wire.NodeID, ask *wire.Ask, now time.Duration) {
 	r.Wake()
 	answer := &wire.Answer{Round: ask.Round, Term: r.Term(), Last: r.log.Last(), Roster: r.Roster, Steady: r.mayChange(), Fenced: r.env.Fenced(memory.SparingRejoins)}
+	answer.Testimony = r.testimony(now)
 	if r.leader != nil {
 		answer.Match = r.log.Position(r.progress(to).Match)
 		r.releasePromise(to)
@@ -180,7 +189,7 @@ func (r *Replica) closeRound(now time.Duration) error {
 	if !r.Has(r.Self) {
 		return nil // until it is added, or deleted
 	}
-	if j.held {
+	if j.held || r.lacksSideline() {
 		return nil
 	}
 	silent := r.unanswered()
@@ -188,6 +197,13 @@ func (r *Replica) closeRound(now time.Duration) error {
 	if incomplete && !r.spares(now) {
 		return nil
 	}
+	absent, mayLead := r.excused()
+	if incomplete {
+		absent, mayLead = silent[0], true
+	} else if j.hasAnswer(absent) {
+		absent, mayLead = 0, false
+	}
+	r.learnSettlement()
 	term, best := r.Term(), wire.LogPosition{}
 	for _, id := range r.Peers() {
 		answer := j.answers[id]
@@ -202,8 +218,8 @@ func (r *Replica) closeRound(now time.Duration) error {
 		}
 		term = max(term, answer.Term)
 	}
-	if incomplete && !j.leaderAnswered(term) {
-		term++ // the absentee may lead, with a Match that this log does not hold
+	if mayLead && !j.leaderAnswered(term) {
+		term++ // the absent member may lead, with a Match that this log does not hold
 	}
 	j.round, j.answers, j.askAt, j.stuck = j.round+1, nil, now+askAgainAfter, false
 
@@ -217,8 +233,8 @@ func (r *Replica) closeRound(now time.Duration) error {
 		return nil
 	}
 	j.best = best
-	if incomplete {
-		r.env.Spared(silent[0])
+	if absent != 0 {
+		r.env.Spared(absent)
 	}
 	if r.Joining(r.Self) || incomplete {
 		r.forgetPromises(now) // of the replica that this node had before, which a leader that was not asked counts on

@@ -2,7 +2,7 @@
 //
 // It wraps etcd's Raft with what that library leaves out: elections and leader
 // leases that run on real time (promise.go, campaign.go, leader.go), and a safe return from
-// a disk that may be an old copy (rejoin.go), both through changes of membership
+// a disk that may be an old copy (rejoin.go, sideline.go), both through changes of membership
 // (roster.go, move.go). An idle group costs no timer and no message of its own,
 // because liveness rides on the nodes' heartbeats, and it sleeps through those (sleep.go).
 package replica
@@ -58,6 +58,10 @@ type Env interface {
 	Lost(id wire.NodeID) bool
 	// Spared says that the replica rejoins without a member's answer.
 	Spared(absentee wire.NodeID)
+	// Sidelines returns those that stand in the node's map, which reaches the disk before any later write.
+	Sidelines() *wire.Sidelines
+	// Ruling returns those that stood at some time since the control group has known of the node's generation, or nil.
+	Ruling() *wire.Sidelines
 	// Fenced reports whether the node heeds no binary below a store version.
 	Fenced(memory.Version) bool
 	// Jitter returns a random duration below limit.
@@ -97,6 +101,7 @@ type Replica struct {
 	rejoin     *rejoin       // nil once the log is known to be current
 	election   election
 	invitation invitation
+	settling   *settling
 	backers    map[wire.NodeID]time.Duration // until when, in a straw poll
 	leader     *leadership                   // nil unless Raft leads
 	leaving    bool
@@ -188,7 +193,7 @@ func (r *Replica) Close() {
 	r.Wake()
 	r.env.Settle()
 	r.raft, r.rejoin, r.leader, r.election, r.committed = nil, nil, nil, election{}, nil
-	r.withheld = nil
+	r.withheld, r.settling = nil, nil
 	r.account()
 	r.publish()
 }
@@ -224,7 +229,7 @@ func (r *Replica) Tick(now time.Duration) error {
 // Step takes a peer's Raft message.
 func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
 	r.Wake()
-	if r.raft == nil || r.installing || r.fromEarlierStint(m) || !r.admits(m, now) || !r.affords(m) {
+	if r.raft == nil || r.installing || r.ignores(wire.NodeID(m.GetFrom())) || r.fromEarlierStint(m) || !r.admits(m, now) || !r.affords(m) {
 		return
 	}
 	r.step(m, now)

@@ -38,6 +38,9 @@ func (r *Replica) Idle(now time.Duration) bool {
 	if applying || joining || owesMail || !well || len(r.chase.goals) > 0 {
 		return false
 	}
+	if r.latestSideline().Order != 0 { // asleep, it would share promises with that peer
+		return false
+	}
 	status := r.raft.BasicStatus()
 	if status.GetCommit() != last || r.raft.HasReady() {
 		return false

@@ -23,6 +23,7 @@ from zones import ZONES, Network, ZonedCluster, zone
 DOWN_FOR = 3  # seconds
 # The node that returns takes its shards back, and its peers' links to it become ordinary again.
 REST_FOR = 6
+RESEATED_AFTER = 8  # the control group has replaced a voter that is silent
 
 
 class Load:
@@ -99,6 +100,17 @@ class Scenes:
         pairs = Counter((a, b) for nodes in self._cluster.replicas().values() for a in nodes for b in nodes if a < b)
         return pairs.most_common(1)[0][0]
 
+    def _any_zone(self) -> tuple[str, list[int], int]:
+        """A zone, its nodes, and a node of another."""
+        name = random.choice(ZONES)
+        inside = [node for node in self._cluster.nodes if zone(node) == name]
+        return name, inside, random.choice([node for node in self._cluster.nodes if node not in inside])
+
+    def _bring_back(self, *nodes: int) -> None:
+        self._show_status()
+        self._cluster.power_on(*nodes)
+        self._cluster.settle()
+
     def _show_status(self) -> None:
         status = self._cluster.try_cli("status")
         findings, _, _ = (status.stdout or status.stderr).partition("\n\n")
@@ -118,8 +130,7 @@ class Scenes:
         self._strike_leader("is paused", self._signal(signal.SIGSTOP), self._signal(signal.SIGCONT))
 
     def zone(self) -> None:
-        lost = random.choice(ZONES)
-        nodes = [node for node in self._cluster.nodes if zone(node) == lost]
+        lost, nodes, _ = self._any_zone()
         self._for_a_while(f"zone {lost} loses power", nodes, self._cluster.power_off, self._cluster.power_on)
 
     def reboot(self) -> None:
@@ -129,7 +140,43 @@ class Scenes:
             time.sleep(DOWN_FOR)
             self._cluster.power_off(rebooted)
             self._cluster.power_on(rebooted)
-        self._show_status()
+        self._bring_back(dead)
+
+    def zone_then_reboot(self) -> None:
+        lost, dead, rebooted = self._any_zone()
+        with self._under_load(f"zone {lost} is lost, and node {rebooted} reboots", seconds=RESEATED_AFTER + 7):
+            self._cluster.power_off(*dead)
+            time.sleep(RESEATED_AFTER)
+            self._cluster.power_off(rebooted)
+            self._cluster.power_on(rebooted)
+        self._bring_back(*dead)
+
+    def zone_during_reboot(self) -> None:
+        lost, dead, rebooted = self._any_zone()
+        with self._under_load(f"node {rebooted} reboots, and zone {lost} is lost", seconds=RESEATED_AFTER + 7):
+            self._cluster.power_off(rebooted)
+            time.sleep(RESEATED_AFTER)
+            self._cluster.power_off(*dead)
+            self._cluster.power_on(rebooted)
+        self._bring_back(*dead)
+
+    def comeback(self) -> None:
+        """The load meets only the return of a node that was paused, and not its fall."""
+        node = random.choice(list(self._cluster.nodes))
+        self._signal(signal.SIGSTOP)(node)
+        time.sleep(DOWN_FOR)
+        with self._under_load(f"node {node} is sidelined, and returns", seconds=REST_FOR + 1):
+            time.sleep(1)
+            self._signal(signal.SIGCONT)(node)
+        self._cluster.settle()
+
+    def second_death(self) -> None:
+        paused, dead = self._closest_pair()
+        with self._under_load(f"node {paused} returns, and node {dead} dies", seconds=DOWN_FOR + 6):
+            self._signal(signal.SIGSTOP)(paused)
+            time.sleep(DOWN_FOR)
+            self._signal(signal.SIGCONT)(paused)
+            self._cluster.power_off(dead)
         self._cluster.power_on(dead)
         self._cluster.settle()
 
@@ -138,9 +185,7 @@ class Scenes:
         with self._under_load(f"all lose power, and node {absent} stays away", seconds=10):
             self._cluster.power_off(absent, *others)
             self._cluster.power_on(*others)
-        self._show_status()
-        self._cluster.power_on(absent)
-        self._cluster.settle()
+        self._bring_back(absent)
 
     def disks(self) -> None:
         """No cluster recovers from this, so each run has a new one."""

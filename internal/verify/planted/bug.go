@@ -23,6 +23,8 @@ type bug struct {
 	// The checker must find the promise broken, unless one of these is set.
 	sign sign // a check of the simulator's own, which may end the run first
 	test test // for a bug that no simulated run can show
+
+	seeds uint64 // is added to each, for a bug that needs the faults of a later range
 }
 
 // An edit replaces text that occurs exactly once in a file under internal/.
@@ -44,7 +46,7 @@ var (
 type test struct{ pkg, name string }
 
 var bugs = slices.Concat(
-	savedBugs, absenteeBugs, startBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, failoverBugs, sleeperBugs, fencedBugs, rollbackBugs, splitBugs,
+	savedBugs, absenteeBugs, sidelineBugs, startBugs, admissionBugs, snapshotBugs, generationBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, failoverBugs, sleeperBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, refusalBugs, certificateBugs, packageBugs, pagingBugs, langGraphBugs, closingBugs, threadBugs, effectBugs,
 	thriftBugs, progressBugs, inspectionBugs, bequestBugs, nodeGateBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,

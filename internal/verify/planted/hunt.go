@@ -165,6 +165,7 @@ func (c *searchCmd) Run(ctx context.Context) error {
 		return err
 	}
 	otherwise := ""
+	c.From += b.seeds
 	for result := range c.results {
 		switch {
 		case ctx.Err() != nil:

@@ -35,6 +35,8 @@ func TestSlice(t *testing.T) {
 	total := sweep(t, sim.Seeds(1, 240))
 	harsh := sweep(t, sim.Seeds(sim.FirstHarshSeed, 120))
 	total.Add(&harsh)
+	plots := sweep(t, sim.Seeds(sim.FirstSideliningSeed, 60))
+	total.Add(&plots)
 	if err := total.Err(); err != nil && !t.Failed() {
 		t.Errorf("%v\n%s", err, &total)
 	}

@@ -1,0 +1,111 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	// SidelineAfter is how long a node must have been silent. A reboot that comes sooner after a death must wait.
+	SidelineAfter = 1500 * time.Millisecond
+	// A new leader listens only for listensFor, and takes the word of that node's peers for the time before.
+	listensFor = time.Second
+)
+
+// A question waits for the next command, after which its node gets a wire.Ruling.
+type question struct {
+	from  wire.NodeID
+	nonce uint64
+}
+
+// orderSidelines comes just before a command is submitted, with none in flight.
+func (c *Controller) orderSidelines(now time.Duration) {
+	if c.state.View() == nil {
+		return
+	}
+	c.next.Sidelines = c.state.DueSidelines(listener{c, now})
+	if len(c.next.Sidelines) > 0 {
+		c.Logger.Warn("sidelining silent nodes", "nodes", c.next.Sidelines)
+		c.urgent = true
+	}
+	for _, member := range c.state.View().Map.Members {
+		if member.Lost && member.Sidelined != 0 {
+			c.lift(&member)
+		}
+	}
+}
+
+type listener struct {
+	c   *Controller
+	now time.Duration
+}
+
+func (l listener) Silent(id wire.NodeID) bool {
+	heardAt, heard := l.c.heardAt[id]
+	return l.now-l.c.group.LeadsSince() >= listensFor && (!heard || l.now-heardAt >= SidelineAfter)
+}
+
+func (l listener) Misses(id, other wire.NodeID) (misses, known bool) {
+	return slices.Contains(l.c.reports[id].Misses, other), l.c.up(id, l.now)
+}
+
+// followSidelines takes a check-in's question, and lifts its node's order.
+func (c *Controller) followSidelines(from wire.NodeID, in *wire.CheckIn, now time.Duration) {
+	view := c.state.View()
+	if view == nil {
+		return
+	}
+	if in.Question != 0 {
+		c.questions = slices.DeleteFunc(c.questions, func(q question) bool { return q.from == from })
+		c.questions = append(c.questions, question{from, in.Question})
+		c.urgent = c.urgent || len(view.Map.Sidelines().Orders) > 0
+	}
+	if member := view.Map.Member(from); member != nil && c.mayLift(member, in, now) {
+		c.lift(member)
+	}
+	if c.urgent {
+		c.submit(now)
+	}
+}
+
+// mayLift lets a node that has rebooted get its ruling first, with which it rejoins even if a fellow has died meanwhile.
+// It asks for that once it has the map, at the latest. A ruling that cannot reach it holds the lift up only for a while.
+func (c *Controller) mayLift(member *wire.Member, in *wire.CheckIn, now time.Duration) bool {
+	order := wire.Sideline{Node: member.ID, Order: member.Sidelined}
+	if order.Order == 0 || in.Map < order.Order {
+		return false
+	}
+	back := c.returns[member.ID]
+	if back.order != order || back.question != in.Question {
+		back = comeback{order, in.Question, now}
+		c.returns[member.ID] = back
+	}
+	return in.Question == 0 || now-back.since >= UpFor
+}
+
+// A comeback is since when a sidelined node has been asking one question.
+type comeback struct {
+	order    wire.Sideline
+	question uint64
+	since    time.Duration
+}
+
+func (c *Controller) lift(member *wire.Member) {
+	order := wire.Sideline{Node: member.ID, Order: member.Sidelined}
+	if !slices.Contains(c.next.Lifts, order) {
+		c.next.Lifts, c.urgent = append(c.next.Lifts, order), true
+	}
+}
+
+// rule answers the questions that came before the command which has just been applied.
+func (c *Controller) rule(questions []question) {
+	if len(questions) == 0 {
+		return
+	}
+	standing := c.state.View().Map.Sidelines()
+	for _, q := range questions {
+		c.group.Rule(q.from, &wire.Ruling{Question: q.nonce, Sidelines: standing})
+	}
+}
