@@ -234,17 +234,32 @@ def test_two_nodes_of_four_serve_their_shards_after_a_restart() -> None:
     promise(within(40, served), "a majority of their shards' replicas is up, and no owner is served")
 
 
-@open_bug
+def promise_saves_after_a_reboot(c: Cluster, node: int) -> None:
+    end(c.nodes[node])
+    c.lose_witnesses()
+    c.start_node(node)
+    puts = [{"owner": str(owner), **record("note")} for owner in range(20)]  # a lease lets reads be served for a moment
+    saved = within(40, lambda: all(c.attempt("/v1/memories/put", put).code == "ok" for put in puts))
+    promise(saved, "two of each shard's three nodes are up, and some puts are not saved")
+
+
 def test_a_shard_serves_after_one_nodes_death_and_anothers_reboot() -> None:
-    c = Cluster(nodes=3)
+    c = Cluster(nodes=5)
     c.put("ana", "note")
     end(c.nodes[3], signal.SIGKILL)
-    end(c.nodes[2])
-    c.lose_witnesses()
-    c.start_node(2)
-    put = {"owner": "ana", **record("note")}  # the leader's lease lets it serve reads for a moment
-    saved = within(40, lambda: c.attempt("/v1/memories/put", put).code == "ok")
-    promise(saved, "two of three nodes are up, and nothing is saved")
+    time.sleep(5)
+    promise("Node 3 is sidelined" in c.cli("status"), "the status does not name the sidelined node")
+    promise_saves_after_a_reboot(c, 2)
+
+
+@open_bug
+@pytest.mark.parametrize(("nodes", "apart"), [(3, 5), (5, 0)])
+def test_a_shard_serves_after_a_death_and_a_reboot_without_a_sideline(nodes: int, apart: int) -> None:
+    c = Cluster(nodes=nodes)
+    c.put("ana", "note")
+    end(c.nodes[3], signal.SIGKILL)
+    time.sleep(apart)
+    promise_saves_after_a_reboot(c, 2)
 
 
 @open_bug
