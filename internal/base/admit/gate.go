@@ -60,6 +60,7 @@ type Gate struct {
 	deadlines ranking[*Waiter]
 	steering  steering
 	stats     [Classes]ClassStats
+	due       *Waiter   // its turn has come, and it does not fit yet; or nil
 	settled   []*Waiter // whose callbacks are due at unlock
 }
 
@@ -212,7 +213,15 @@ func (g *Gate) dispatch(now time.Duration) {
 	for len(g.deadlines) > 0 && g.deadlines[0].work.Deadline <= now {
 		g.refuse(g.deadlines[0], now)
 	}
-	for w := g.next(now); w != nil && g.take(w.work.Cost); w = g.next(now) {
+	for w := g.turn(now); w != nil; w = g.turn(now) {
+		if !g.take(w.work.Cost) {
+			// The room that it waits for would otherwise go to the rivals that free it, since they then hold less.
+			// Bulk work must earn its turn again, and so must any while the gate is full.
+			if w.work.Class != Bulk && g.Held() < g.limit.Load() {
+				g.due = w
+			}
+			return
+		}
 		owner := w.owner
 		owner.add(w.work.Cost, 0)
 		owner.endTurn(w.work.Cost)
@@ -223,6 +232,15 @@ func (g *Gate) dispatch(now time.Duration) {
 			g.shed(owner.parent, now)
 		}
 	}
+}
+
+// turn is next, unless a waiter has kept its turn and is still within its shares.
+func (g *Gate) turn(now time.Duration) *Waiter {
+	if w := g.due; w != nil && w.owner != nil && w.owner.isReady() {
+		return w
+	}
+	g.due = nil
+	return g.next(now)
 }
 
 func (g *Gate) enqueue(w *Waiter) {

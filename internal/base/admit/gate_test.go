@@ -321,6 +321,34 @@ func TestLargeWorkWaitsOnlyUntilItHasEarnedItsCost(t *testing.T) {
 	}
 }
 
+// Each commit lets all leave, one by one, and their callers come back at once.
+func TestALargeWriteKeepsItsTurnBesideAFloodOfErases(t *testing.T) {
+	const callers = 64
+	g := newShop(Config{Limit: 256})
+	var inside []Ticket
+	erases, entered := 0, false
+	erase := func() {
+		g.Wait(Work{Class: Control, Owner: ownerNumber(erases), Cost: 4}, func(ticket Ticket, _ *Refusal) { inside, erases = append(inside, ticket), erases+1 })
+	}
+	for range callers {
+		erase()
+	}
+	erases = 0
+	g.Wait(Work{Class: Write, Cost: 250}, func(Ticket, *Refusal) { entered = true })
+	commits := 0
+	for ; !entered; commits++ {
+		leaving := inside
+		inside = nil
+		for _, ticket := range leaving {
+			ticket.Leave()
+			erase()
+		}
+	}
+	if commits > 2 || erases > callers { // one to earn its turn, and one to make room
+		t.Errorf("it has waited for %d commits and %d erases", commits, erases)
+	}
+}
+
 func TestSharesKeepRoomBesideWorkThatStays(t *testing.T) {
 	s := newShop(Config{Limit: 100, OwnerShare: 0.1, TenantShare: 0.3, BulkShare: 0.5, MaxWaiting: 900})
 	for _, c := range []struct {

@@ -93,6 +93,9 @@ func (p *party) hasShareFor(w *Work, limit int64) bool {
 	return p.held == 0 || (p.share == 0 || float64(after) <= p.share*float64(limit)) && (!p.name.isOwner || w.fitsWindow(after))
 }
 
+// isReady reports whether the party and all above it are ranked.
+func (p *party) isReady() bool { return p.parent == nil || p.ranked() && p.parent.isReady() }
+
 // mayTakeUnopposed reports whether the work is within all of an owner's shares, and nobody waits for one of those.
 func (p *party) mayTakeUnopposed(w *Work, limit int64) bool {
 	for ; p != nil; p = p.parent {
