@@ -42,6 +42,7 @@ type CLI struct {
 	Policy    PolicyCmd    `cmd:"" group:"Operations" help:"Cap lifetimes in a namespace."`
 	Backup    BackupCmd    `cmd:"" group:"Operations" help:"Back up to a directory or S3; verify backups."`
 	Restore   RestoreCmd   `cmd:"" group:"Operations" help:"Restore a backup into a new cluster, without what was erased since."`
+	Repair    RepairCmd    `cmd:"" group:"Operations" help:"Rebuild the shards that have lost two disks, each from its survivor."`
 
 	Drill      DrillCmd      `cmd:"" help:"See the main job done, and judged, on a cluster of its own."`
 	Bench      BenchCmd      `cmd:"" help:"Measure a running cluster, and check every answer."`

@@ -58,7 +58,8 @@ type peersFlags struct {
 	Peers    peers  `env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"Some nodes, such as the founders. The rest are found from them."`
 	Endpoint string `env:"LETHE_ENDPOINT" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Without --peers, a gateway to find the nodes by (default: ${default})."`
 
-	mustAgree bool // the environment has given both
+	mustAgree bool          // the environment has given both
+	gone      []wire.NodeID // are not worth waiting for
 }
 
 func (s *NodeStatusCmd) compareWays()  { s.Cluster.mustAgree = true }
@@ -77,10 +78,10 @@ func (f peersFlags) find(ctx context.Context, as client.Options) (peers, error) 
 			return nil, fmt.Errorf("%w\nTo do without a gateway, name some nodes with --peers", err)
 		}
 		defer c.Close()
-		nodes, _, err := everyone(ctx, as, c.Members(), c.ClusterID())
+		nodes, _, err := everyone(ctx, as, f.withoutGone(c.Members()), c.ClusterID())
 		return nodes, err
 	}
-	nodes, cluster, err := everyone(ctx, as, f.Peers, "")
+	nodes, cluster, err := everyone(ctx, as, f.withoutGone(f.Peers), "")
 	if err != nil || !f.mustAgree {
 		return nodes, err
 	}
@@ -98,6 +99,10 @@ func (f peersFlags) find(ctx context.Context, as client.Options) (peers, error) 
 		return nil, fmt.Errorf("the environment names nodes of cluster %s, and a gateway of cluster %s; %s", cluster, c.ClusterID(), way)
 	}
 	return nodes, nil
+}
+
+func (f peersFlags) withoutGone(nodes peers) peers {
+	return slices.DeleteFunc(slices.Clone(nodes), func(m wire.Member) bool { return slices.Contains(f.gone, m.ID) })
 }
 
 // everyone adds to some nodes the members that any of them knows, but none that was removed.

@@ -63,7 +63,16 @@ func (j *journals) family(after Position, visit func(Note)) error {
 
 // notes visits one shard's notes after a position, if none is missing.
 func (j *journals) notes(after Position, visit func(Note)) error {
+	return j.notesBeyond(after, after.Note, visit)
+}
+
+// notesBeyond is notes, but visits only those after a number.
+func (j *journals) notesBeyond(after Position, beyond uint64, visit func(Note)) error {
 	runs, err := j.runsAfter(after)
+	if err != nil {
+		return err
+	}
+	void, err := listVoids(j.bucket, j.stream, after.Shard) // last, since a repair declares them before it ships
 	if err != nil {
 		return err
 	}
@@ -86,7 +95,7 @@ func (j *journals) notes(after Position, visit func(Note)) error {
 				return fmt.Errorf("%w: %s %w", ErrGap, names[i], ErrDamaged)
 			}
 			for _, note := range content[len(content)-int(fresh):] {
-				if have++; !isCut || have <= end {
+				if have++; (!isCut || have <= end) && have > beyond && !void.has(have) {
 					note.bringUnder(j.ceiling)
 					note.restores = j.restores
 					visit(note)

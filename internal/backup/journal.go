@@ -163,6 +163,9 @@ func (s *Shipment) Ship(b Bucket) (err error) {
 	if s.found, err = s.check(b); err != nil {
 		return err
 	}
+	if s.found.repairs > s.Repairs {
+		return errRepaired
+	}
 	// A child's journal exists, if empty, before any note sends a restore to it.
 	for _, raw := range s.Notes {
 		var note Note

@@ -29,12 +29,14 @@ func adoptionsName(stream uint64) string { return streamPrefix(stream) + "adopti
 type Watch struct {
 	Journal
 	Adoptions uint64
-	Unserved  bool // the shard confirms nothing yet, and its stream need not own the target
+	Repairs   uint64 // of the shard, that it knows of
+	Unserved  bool   // the shard confirms nothing yet, and its stream need not own the target
 }
 
 // A tail is what the target says of where a journal ends.
 type tail struct {
 	mark            uint64 // the highest
+	repairs         uint64
 	behind, adopted bool
 }
 
@@ -46,6 +48,7 @@ func (w *Watch) tail(b Bucket) (tail, error) {
 	prefix := journalPrefix(w.Stream.ID, w.Last.Shard)
 	names, err := b.List(prefix + "end/")
 	end := tail{behind: slices.Contains(names, w.flagName(behindFormat)), adopted: w.Adoptions == 0 || slices.Contains(names, w.flagName(adoptedFormat))}
+	end.repairs = repairsIn(names, prefix)
 	for _, mark := range parseRuns(names, prefix+markFormat, markNumbers) {
 		end.mark = mark.last
 	}
@@ -99,6 +102,8 @@ func (w *Watch) Sees(b Bucket, note uint64) error {
 	switch end, err := w.check(b); {
 	case err != nil:
 		return err
+	case end.repairs > w.Repairs:
+		return errRepaired
 	case end.mark < note:
 		return errUnseen
 	}

@@ -166,12 +166,10 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.onMigration(call, m.rollBack)
 	case wire.JoinNode, wire.GetNode, wire.DrainNode, wire.UndrainNode, wire.RemoveNode, wire.DeclareDestroyed:
 		return m.answerMembers(call)
-	case wire.SetLeaderZone:
-		return m.setLeaderZone(call.Name)
 	case wire.RaiseCertificateFloor:
 		return m.raiseCertificateFloor(call.CertificateFloor)
-	case wire.SplitShard:
-		return m.split(call.At)
+	case wire.SetLeaderZone, wire.RepairShards, wire.SplitShard:
+		return m.answerShards(call)
 	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.AdoptTarget, wire.StopBackups, wire.RestoreBackup:
 		return m.answerBackups(call)
 	case wire.CreateKey, wire.RevokeKey, wire.GetKey, wire.ListKeys:
@@ -186,6 +184,17 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.deletePolicy(call.Policy.Namespace)
 	}
 	return refuse(errNoVerb(call.Verb))
+}
+
+func (m *Machine) answerShards(call *wire.Call) wire.Reply {
+	switch call.Verb {
+	case wire.SetLeaderZone:
+		return m.setLeaderZone(call.Name)
+	case wire.RepairShards:
+		return m.repair(call.Repair)
+	default:
+		return m.split(call.At)
+	}
 }
 
 // advance takes every step that the state allows. A rollback that ends frees a

@@ -35,7 +35,7 @@ func (m *Machine) changeGroup(id wire.GroupID, edit func(*wire.Shard)) {
 // orderMove ignores an order that was planned from an older state of the group, or
 // that comes during a split.
 func (m *Machine) orderMove(order wire.MoveOrder) {
-	if group := m.group(order.Group); group == nil || group.Split != nil || group.Changed != order.Changed || !m.mayHold(group, order.Voters) {
+	if group := m.group(order.Group); group == nil || group.Split != nil || group.UnderRepair() || group.Changed != order.Changed || !m.mayHold(group, order.Voters) {
 		return
 	}
 	m.changeGroup(order.Group, func(group *wire.Shard) {

@@ -101,7 +101,7 @@ func (m *Machine) reportOn(call *wire.Call) wire.Reply {
 		return m.templatesReply(call.Verb)
 	case call.Node != nil:
 		return m.onMember(call, nil)
-	case call.Verb == wire.SplitShard || call.Verb == wire.SetLeaderZone || call.Verb == wire.RaiseCertificateFloor:
+	case call.Verb == wire.SplitShard, call.Verb == wire.SetLeaderZone, call.Verb == wire.RaiseCertificateFloor, call.Verb == wire.RepairShards:
 		return wire.Reply{}
 	case call.Backup != nil:
 		return wire.Reply{Backups: m.backupsStatus()}

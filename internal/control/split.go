@@ -87,7 +87,7 @@ func (m *Machine) endSplit(child *wire.ShardReport) {
 	at := m.shardAt[parent.ID]
 	kept, given, _ := parent.Range.Cut(parent.Split.At)
 	m.changeMap(func(next *wire.Map) {
-		born := wire.Shard{ID: child.Shard, Parent: parent.ID, Range: given, Replicas: parent.Replicas, Moved: parent.Moved, Changed: next.Version}
+		born := wire.Shard{ID: child.Shard, Parent: parent.ID, Range: given, Replicas: parent.Replicas, Moved: parent.Moved, Repairs: parent.Repairs, Changed: next.Version}
 		parent.Range, parent.Split, parent.Changed = kept, nil, next.Version
 		next.Shards = slices.Concat(next.Shards[:at], []wire.Shard{parent, born}, next.Shards[at+1:])
 	})

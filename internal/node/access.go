@@ -47,7 +47,7 @@ func (s *sender) mayCall(now time.Duration) *memory.Error {
 }
 
 func (s *sender) mayAsk(call *wire.NodeCall) *memory.Error {
-	if call.DeclareLost != 0 || call.Loss != nil || call.AcceptTime != 0 {
+	if call.DeclareLost != 0 || call.Loss != nil || call.AcceptTime != 0 || call.Salvage != nil {
 		return s.Has(wire.AdminRole)
 	}
 	return s.MayWatch()

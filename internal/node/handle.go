@@ -167,6 +167,10 @@ func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duratio
 			return
 		}
 	}
+	if call.Salvage != nil {
+		n.surveyShards(call.Salvage, func(found []wire.Salvage) { reply(wire.NodeReply{Node: n.cfg.ID, Salvage: found}) })
+		return
+	}
 	n.listenFor(call, now, now, func(now time.Duration) { n.tellState(from, call, now, reply) })
 }
 
@@ -185,6 +189,7 @@ func (n *Node) tellState(from sender, call *wire.NodeCall, now time.Duration, re
 		if s, ok := g.machine.(*shardGroup); ok && (!s.state.Founded() || n.vetting.holdsCalls.Load()) {
 			group.Serving = false
 		}
+		group.Repair = g.repairState()
 		group.Behind = !r.KeepsUp(now)
 		group.Rejoining, group.WaitsFor = r.Rejoining()
 		group.Rejoining = group.Rejoining || r.MayBearForgotten()

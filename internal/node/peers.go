@@ -65,12 +65,13 @@ func (n *Node) meetPeers() {
 		}
 		members = append(members, slices.Concat(g.votersOfUnborn()...)...) // it must notice if they need it
 	}
-	if view := n.view.Load(); view != nil && len(voters) == 0 {
-		members, voters = append(members, view.Map.Control...), slices.Clone(view.Map.Control) // it still tells clients the time
-	}
 	others := func(ids []wire.NodeID) []wire.NodeID {
 		slices.Sort(ids)
 		return slices.DeleteFunc(slices.Compact(ids), func(id wire.NodeID) bool { return id == n.cfg.ID || n.isLost(id) })
+	}
+	// An empty node still tells clients the time, and a survivor must not trust its own clock.
+	if view := n.view.Load(); view != nil && len(others(slices.Clone(voters))) == 0 {
+		members, voters = append(members, view.Map.Control...), slices.Clone(view.Map.Control)
 	}
 	n.peers.neighbours, n.peers.clocks = others(append(members, n.peers.undated...)), others(voters)
 	n.mail.NoteCluster()

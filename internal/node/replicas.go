@@ -70,7 +70,7 @@ func (n *Node) answerForAbsent(to wire.NodeID, id wire.GroupID, ask *wire.Ask) {
 // movesEnded returns the moves that this node's groups have finished and the map has not.
 func (n *Node) movesEnded() (ended []wire.MoveEnd) {
 	for _, g := range n.sleep.awake {
-		if move := g.move(); move != nil && g.replica.Version == wire.After(move.ID) {
+		if move := g.move(); move != nil && g.replica.Version == wire.After(move.ID) && !g.catchesUp() {
 			ended = append(ended, wire.MoveEnd{Group: g.id, Move: move.ID})
 		}
 	}

@@ -38,6 +38,7 @@ type shardGroup struct {
 
 	evidence   *evidence.Shipper
 	largeReads shard.LargeReads
+	repairing  repairing
 
 	restoreSeen atomic.Pointer[restoreSeen]
 }
@@ -100,6 +101,10 @@ func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }
 
 func (s *shardGroup) lead(now time.Duration) {
 	s.writes.Review()
+	if s.state.Repairing() {
+		s.catchUp(now)
+		return
+	}
 	s.followOrders(now)
 	s.followSplit(now)
 	s.evidence.Ship(now)

@@ -115,6 +115,9 @@ func (v Verb) Since() memory.Version {
 	if v == RaiseCertificateFloor {
 		return memory.CertificateFloors
 	}
+	if v == RepairShards {
+		return memory.Repairs
+	}
 	if v == AdoptTarget {
 		return memory.PlainVersion
 	}
@@ -141,6 +144,7 @@ type Call struct {
 	Node          *Member        `json:"node,omitempty"`
 	Key           *Key           `json:"key,omitempty"`
 	Templates     *TemplateList  `json:"templates,omitempty"` // from store floor 7
+	Repair        *RepairCall    `json:"repair,omitempty"`    // from store floor 7
 	After         uint64         `json:"after,omitempty"`
 	By            Actor          `json:"by,omitzero"`
 	At            uint32         `json:"at,omitempty"` // the point at which a new shard is to begin
@@ -208,6 +212,8 @@ type NodeCall struct {
 	DeclareLost NodeID    `json:"declare_lost,omitempty"`
 	Loss        *LossCall `json:"loss,omitempty"`
 	Map         bool      `json:"map,omitempty"` // asks for the map too
+	// Salvage asks what a repair would get from the replicas of these shards.
+	Salvage []GroupID `json:"salvage,omitempty"`
 	// AcceptTime is the operator's word for the present, after a long stop.
 	AcceptTime memory.Time `json:"accept_time,omitzero"`
 }
@@ -232,7 +238,8 @@ type NodeReply struct {
 	// if the call's subject has lately been heard from.
 	Hears *bool `json:"hears,omitempty"`
 	// Unfinished are the nodes that a declaration has listed here, and that are not barred.
-	Unfinished []NodeID `json:"unfinished_losses,omitempty"`
+	Unfinished []NodeID  `json:"unfinished_losses,omitempty"`
+	Salvage    []Salvage `json:"salvage,omitempty"` // of those shards that it holds
 	// CPUSeconds is the process's user and system time. The node's host fills it in.
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// Wall is the machine's own clock, which may be wrong. The host fills it in too.
@@ -253,4 +260,6 @@ type GroupState struct {
 	WaitsFor  []NodeID `json:"waiting_for,omitempty"` // the voters that it has yet to hear from
 	Snapshots uint64   `json:"snapshots,omitempty"`   // installed since the process started
 	Digests   uint64   `json:"digests,omitempty"`     // state hashes that a peer's has matched, since then
+
+	Repair *RepairState `json:"repair,omitempty"`
 }

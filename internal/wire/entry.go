@@ -33,6 +33,7 @@ const (
 	SurveyEntry                         // none: one batch of the search for imports from below store floor 5
 	CheckEntry                          // what the leader has found in a stretch of a migration's check; package shard owns the body
 	RefusalEntry                        // that the leader has refused a write; package shard owns the body
+	RepairEntry                         // the beginning of a repair, or a batch of it; package shard owns the body
 )
 
 // An Entry is the data of one Raft entry. Its effect depends only on the log.

@@ -44,12 +44,13 @@ type Member struct {
 type Shard struct {
 	ID       GroupID     `json:"id"`
 	Range    Range       `json:"range"`
-	Parent   GroupID     `json:"parent,omitempty"` // the shard that it split from, unless it was founded with the cluster
-	Split    *Split      `json:"split,omitempty"`  // ordered, and perhaps carried out already
-	Replicas []NodeID    `json:"replicas"`         // the first is the preferred leader
-	Move     *Relocation `json:"move,omitempty"`   // under way
-	Moved    MoveID      `json:"moved,omitempty"`  // the last that ended
-	Changed  uint64      `json:"changed"`          // the Map.Version of the last change
+	Parent   GroupID     `json:"parent,omitempty"`  // the shard that it split from, unless it was founded with the cluster
+	Split    *Split      `json:"split,omitempty"`   // ordered, and perhaps carried out already
+	Replicas []NodeID    `json:"replicas"`          // the first is the preferred leader
+	Move     *Relocation `json:"move,omitempty"`    // under way
+	Moved    MoveID      `json:"moved,omitempty"`   // the last that ended
+	Repairs  uint64      `json:"repairs,omitempty"` // that were ordered, of the shards that it has split from too
+	Changed  uint64      `json:"changed"`           // the Map.Version of the last change
 }
 
 // A Map is what a client needs to find an owner. It is never changed in place.

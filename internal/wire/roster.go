@@ -71,6 +71,7 @@ type Relocation struct {
 	Voters []NodeID `json:"voters"` // the first is the preferred leader
 	// Earlier are the nodes of the moves that it took the place of.
 	Earlier []NodeID `json:"earlier,omitempty"`
+	Repair  *Repair  `json:"repair,omitempty"`
 }
 
 // A MoveOrder asks the control group for a move. If the voters stay the same, it

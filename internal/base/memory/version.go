@@ -70,6 +70,9 @@ const (
 	// Sidelines lets the control group sideline a silent node, so that its shards can rejoin without it.
 	Sidelines = CertainVersion
 
+	// Repairs lets a shard that has lost its majority go on from one replica.
+	Repairs = CertainVersion
+
 	// NarrowRekeys has the passes of a re-key visit only the rows that it concerns.
 	NarrowRekeys = CertainVersion
 

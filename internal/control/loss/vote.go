@@ -91,7 +91,7 @@ func Check(id wire.NodeID, others []wire.NodeID, cluster *wire.Map, replicas []w
 		gone := slices.DeleteFunc(slices.Clone(voters), func(v wire.NodeID) bool { return v != id && !slices.Contains(others, v) })
 		if slices.Contains(voters, id) && 2*len(gone) >= len(voters) {
 			return memory.Errorf(memory.Conflict, "group %d could never have a majority again: of its voters %v, nodes %v would be lost, "+
-				"counting any whose declaration is unfinished; start node %d instead, or restore a backup", group, voters, gone, id)
+				"counting any whose declaration is unfinished; start node %d instead, or run `lethe repair` with all those nodes", group, voters, gone, id)
 		}
 	}
 	return nil

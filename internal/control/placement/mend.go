@@ -19,6 +19,9 @@ func ControlSize(nodes int) int {
 // size returns how many voters a group should have. The control group grows with
 // the nodes that are up, and shrinks with those that stay, but not below three.
 func (p *plan) size(g *group) int {
+	if g.Repairs > 0 {
+		return Replication
+	}
 	if g.ID != wire.ControlGroup || len(g.held) < Replication {
 		return len(g.held)
 	}

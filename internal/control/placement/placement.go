@@ -222,7 +222,7 @@ func (g *group) hasMajority() bool { return 2*len(g.active) > len(g.held) }
 
 // open reports whether the group can take an order from this plan.
 func (p *plan) open(g *group) bool {
-	return len(p.orders) < maxOrders && !g.ordered && g.Split == nil && g.hasMajority()
+	return len(p.orders) < maxOrders && !g.ordered && g.Split == nil && !g.UnderRepair() && g.hasMajority()
 }
 
 // calm reports whether the group is open, and nothing is wrong or under way in it.

@@ -29,12 +29,14 @@ func (j *judge) shards() {
 	for i := range j.Nodes {
 		nodes[j.Nodes[i].ID] = &j.Nodes[i]
 	}
-	var outnumbered, rejoining, electing stoppage
+	var outnumbered, repairing, rejoining, electing stoppage
 	for _, shard := range j.Shards {
 		if shard.Leader != 0 {
 			continue
 		}
 		switch down, awaited := absent(shard, nodes); {
+		case len(shard.MovingTo) == 1 || len(shard.Replicas) == 1 && len(j.Nodes) > 1 && len(down) == 0:
+			repairing.add(shard.ID, nil)
 		case len(down) > 0 && 2*len(down) >= len(shard.Replicas):
 			outnumbered.add(shard.ID, down)
 		case len(awaited) > 0:
@@ -44,7 +46,11 @@ func (j *judge) shards() {
 		}
 	}
 	if len(outnumbered.shards) > 0 {
-		j.find(wire.Stop, outnumbered.fact(), "A shard needs most of its nodes. Bring them back; if their disks are gone, restore a backup.")
+		j.find(wire.Stop, outnumbered.fact(), "A shard needs most of its nodes. Bring them back; if their disks are gone, `lethe repair` with their ids rebuilds it from its survivor.")
+	}
+	if len(repairing.shards) > 0 {
+		j.find(wire.Stop, about(repairing.shards, "Shard %s is under repair.", "%d shards are under repair: %s."),
+			"That takes seconds. If this lasts, or the survivor has rebooted, run `lethe repair` again.")
 	}
 	if len(rejoining.shards) > 0 {
 		j.find(wire.Stop, rejoining.fact(), "A replica that has rebooted must hear from all the others. "+

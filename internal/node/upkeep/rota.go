@@ -24,7 +24,7 @@ func (o *rota) next(k *Keeper, now time.Duration, start func(*Replica) bool) {
 	}
 	for range k.awake {
 		o.turn = (o.turn + 1) % len(k.awake)
-		if r := k.awake[o.turn]; r.shard != nil && r.batches[o.chore] == 0 && r.group.Replica().Ready() && r.shard.State().Founded() && start(r) {
+		if r := k.awake[o.turn]; r.shard != nil && r.batches[o.chore] == 0 && r.group.Replica().Ready() && r.shard.State().Founded() && !r.shard.State().Repairing() && start(r) {
 			return
 		}
 	}

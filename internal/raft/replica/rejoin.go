@@ -189,7 +189,7 @@ func (r *Replica) closeRound(now time.Duration) error {
 	if !r.Has(r.Self) {
 		return nil // until it is added, or deleted
 	}
-	if j.held || r.lacksSideline() {
+	if j.held || r.lacksSideline() || r.Stranded() {
 		return nil
 	}
 	silent := r.unanswered()

@@ -42,6 +42,9 @@ func (s *State) admitAt(req *wire.Request, known memory.Hash) (place memory.Hash
 	if !s.Founded() {
 		return place, memory.Errorf(memory.Unavailable, "shard %d is still being founded; try again", s.id)
 	}
+	if s.Repairing() {
+		return place, errRepairing
+	}
 	if s.Closed() {
 		return place, errRestoring
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard/rules"
@@ -43,6 +44,7 @@ type step struct {
 	work    work // replaces the State's if it has changed
 	batch   packed.Batch
 	index   uint64
+	before  memory.Time // the logged time of the last entry
 	meter   meter
 	look    wire.Look
 	effect  effect
@@ -90,6 +92,8 @@ func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 		err = order(e, st.Founded(), st.setMarks)
 	case wire.SurveyEntry:
 		err = st.survey()
+	case wire.RepairEntry:
+		err = order(e, st.Founded(), func(change *repairChange) error { return st.repair(change, &outcome) })
 	case wire.BackupEntry:
 		err = st.applyBackup(e.Body)
 	default:

@@ -170,11 +170,11 @@ func (s *State) TargetIdentity() wire.TargetIdentity { return s.work.Copying.Ide
 
 // Watch returns what the target must have of the shard's journal, as far as the caller knows that.
 func (s *State) Watch(j backup.Journal) *backup.Watch {
-	return &backup.Watch{Journal: j, Adoptions: s.work.Copying.Adoptions, Unserved: s.Closed()}
+	return &backup.Watch{Journal: j, Adoptions: s.work.Copying.Adoptions, Repairs: s.Repaired().Count, Unserved: s.work.Copying.Closed}
 }
 
-// Closed reports whether the shard serves nothing because of a restore.
-func (s *State) Closed() bool { return s.work.Copying.Closed }
+// Closed reports whether the shard serves nothing because of a restore or a repair.
+func (s *State) Closed() bool { return s.work.Copying.Closed || s.Repairing() }
 
 // A Job is the shard's share of a backup or a restore. Its leader runs it off the
 // loop, one step at a time, and logs each step's entry before it takes the next.
@@ -191,7 +191,7 @@ type Job struct {
 // HasJob reports whether a backup or a restore waits for the shard.
 func (s *State) HasJob() bool {
 	w := &s.work.Copying
-	return w.Plan != nil && !w.Loaded || w.Take != 0 && w.Take != w.Part.Backup
+	return w.Plan != nil && !w.Loaded || w.Take != 0 && w.Take != w.Part.Backup && !s.Repairing()
 }
 
 // NewJob returns the job that HasJob has reported. A backup reads the snapshot

@@ -27,8 +27,8 @@ func (r *reading) checkReceipt(op *wire.Op) *memory.Error {
 	if r.corrupt = codec.Decode(stored, &evidence); r.corrupt != nil {
 		return errNoErase
 	}
-	// A restore sets RevisionBase to its time. Earlier erases are those of the lost cluster.
-	if evidence.Time != op.ErasedAt || uint64(evidence.Time) < r.rules.RevisionBase {
+	// Erases from before a restore are those of the lost cluster.
+	if evidence.Time != op.ErasedAt || evidence.Time < r.rules.RestoredAt() {
 		return errNoErase
 	}
 	owner := r.req.Owner

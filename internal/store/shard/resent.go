@@ -41,6 +41,9 @@ func (st *step) errRecentlyErased() *memory.Error {
 
 // checkResent refuses a put whose like was applied and has just been erased.
 func (w *writing) checkResent() (*memory.Error, error) {
+	if refusal, err := w.checkLostPuts(); refusal != nil || err != nil {
+		return refusal, err
+	}
 	o, req := w.owner, w.req
 	for i := range req.Ops {
 		op := &req.Ops[i]

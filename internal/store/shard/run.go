@@ -37,6 +37,7 @@ func (r *Run) Apply(index uint64, e *wire.Entry) (Outcome, error) {
 	r.batch.Keep()
 	*before, st.time = r.state, r.state.timeAt(e.Time)
 	st.batch, st.index, st.look, st.aim = r.batch, index, e.Look, e.Aim
+	st.before = before.time
 	outcome, err := st.apply(e)
 	if err != nil {
 		return Outcome{}, fmt.Errorf("shard %d cannot apply entry %d: %w", st.id, index, err)

@@ -48,6 +48,9 @@ func (st *step) screen(req *wire.Request) (place memory.Hash, _ Outcome, _ error
 	if outcome, err := st.checkFormerPlaces(req); err != nil || outcome.Response != nil {
 		return place, outcome, err
 	}
+	if outcome, doubted := st.doubtLostOutcome(req); doubted {
+		return place, outcome, nil
+	}
 	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req), st.rules.CheckNeeds(needs)); refusal != nil {
 		return place, Outcome{Response: wire.Refusal(refusal)}, nil
 	}

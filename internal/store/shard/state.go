@@ -56,6 +56,7 @@ type work struct {
 	Reads      windows              `json:"read_windows,omitzero"` // of those that renew, from store floor 5
 	Journal    journal.Journal      `json:"journal,omitzero"`
 	Copying    copying              `json:"copying,omitzero"`
+	CatchUp    *catchUp             `json:"catch_up,omitzero"`
 	Survey     survey               `json:"survey,omitzero"`
 	Swept      memory.Time          `json:"swept"`       // when a sweep last left nothing to do
 	FirstErase memory.Time          `json:"first_erase"` // since all were last purged

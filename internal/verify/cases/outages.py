@@ -15,9 +15,11 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import chdir, contextmanager
+from datetime import datetime
 from pathlib import Path
 
-from harness import Json, binary, cpu_seconds, processes
+from churn import Churn
+from harness import Json, binary, cpu_seconds, processes, until
 from zones import ZONES, Network, ZonedCluster, zone
 
 DOWN_FOR = 3  # seconds
@@ -188,11 +190,28 @@ class Scenes:
         self._bring_back(absent)
 
     def disks(self) -> None:
-        """No cluster recovers from this, so each run has a new one."""
-        pair = self._closest_pair()
-        with self._under_load(f"nodes {pair[0]} and {pair[1]} die with their disks", seconds=10):
-            self._cluster.power_off(*pair)
+        """Two nodes die together, amid puts and erases, and are repaired. Each run has a new cluster."""
+        cluster, pair = self._cluster, self._closest_pair()
+        cluster.cli("backup", cluster.folder / "target")
+        go = go_load(cluster, 60, f"--rate={self._rate / 10}")
+        go.await_measuring()
+        with Churn(cluster) as churn:
+            time.sleep(2 + random.random())
+            cluster.power_off(*pair)
+        go.process.kill()  # it would take a lost put for a wrong answer
         self._show_status()
+
+        began = time.monotonic()
+        shards = json.loads(cluster.cli("repair", *pair, "--yes", "--json"))
+        returned = time.monotonic() - began
+        churn.await_service()
+        served = time.monotonic() - began
+        after = go_load(cluster, 1, f"--rate={self._rate / 10}").report()
+        print(f"nodes {pair} die with their disks. {len(shards)} shards take {sum(s['missed'] for s in shards)} notes")
+        print(f"the command returns after {returned:.1f} s; Python is served after {served:.1f} s; Go: {describe(after)}")
+        print(churn.check(lost_after=min(datetime.fromisoformat(s["time"]) for s in shards)))
+        until(lambda: all(len(s["replicas"]) == 3 for s in json.loads(cluster.try_cli("status", "--json").stdout)["shards"]))
+        print(f"each shard has three replicas again after {time.monotonic() - began:.0f} s", flush=True)
 
     def busy(self) -> None:
         """No fault, but all cores are full. Each election is needless."""

@@ -42,6 +42,7 @@ type keeping struct {
 	objects      membucket.Bucket
 	targetBackAt time.Duration
 	lastRead     []sighting
+	epochsRead   map[memory.Hash]uint64 // by the last read, in a repair
 	epochs       map[memory.Hash]uint64 // of each owner's last acknowledged erase
 
 	listed []wire.Backup // by the control group, when it was last asked
@@ -184,6 +185,9 @@ func (w *world) unconfirmed(err *memory.Error) {
 }
 
 func (w *world) sighted(page *wire.Response) {
+	if w.epochsRead != nil {
+		w.epochsRead[page.Place] = page.Epoch
+	}
 	_ = page.Results[0].Records.Each(func(r memory.Record) { // the session has decoded them
 		s := sighting{Row: check.RowOf(r.Name, r.Value, r.Revision, r.ExpiresAt), place: page.Place, name: r.Name, writtenAt: r.UpdatedAt}
 		if r.ForExport != nil {

@@ -31,6 +31,7 @@ type Rules struct {
 	Holders        purge.Ledger                `json:"holders"`
 	SplitChild     *SplitChild                 `json:"heir,omitempty"`
 	RevisionBase   uint64                      `json:"revision_base,omitempty"`
+	Repair         Repair                      `json:"repair,omitzero"`
 	StrictSince    memory.Time                 `json:"strict_since,omitzero"` // when it was upgraded to store version 3
 	Marks          wire.MarksOrder             `json:"marks,omitzero"`
 	WantedMarks    wire.Marks                  `json:"wanted_marks,omitempty"`

@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A CatchUp takes one owner's rows through the notes that a repair's survivor has missed, as a restore takes a backup's.
+// Names and policies must have stood still meanwhile.
+//
+// Some notes spare a record: an extension, or a put that drops a source. The survivor has lost those writes, so its record
+// may end sooner than the journal says, and a later restore would bring it back. So each such note gets a correction.
+type CatchUp struct {
+	owner   *barrier.Owner
+	history *history
+	closing closing
+	words   lostWords
+	copies  erase.Imported
+	sparing []Note
+}
+
+func (n *Note) spares() bool { return n.Until != 0 || n.Anew }
+
+// NewCatchUp takes all the owner's missed notes, in order.
+func NewCatchUp(o *barrier.Owner, notes []Note) (c *CatchUp, err error) {
+	c = &CatchUp{owner: o, sparing: slices.DeleteFunc(slices.Clone(notes), func(n Note) bool { return !n.spares() })}
+	epoch := o.Epoch()
+	if first := slices.IndexFunc(notes, func(n Note) bool { return n.Epoch != 0 }); first >= 0 {
+		epoch = min(epoch, notes[first].Epoch-1) // an earlier batch has raised it
+	}
+	c.closing, notes = takeClosing(slices.Clone(notes))
+	c.words, notes = takeWords(notes)
+	c.copies = lostCopies(notes)
+
+	rules := o.View().Rules
+	only := &era{Era: Era{Range: rules.Range, Rules: wire.Rules{Fences: memory.Versions{Store: rules.StoreFence}}}, rules: *rules}
+	c.history, err = newHistory(o.Place(), epoch, []*era{only}, notes)
+	return c, err
+}
+
+// Begin closes or reopens the owner, and keeps imports from undoing what the notes have ended.
+func (c *CatchUp) Begin(b kv.Batch) error {
+	o, place := c.owner, c.owner.Place()
+	switch c.closing {
+	case closedSince:
+		o.Close()
+	case reopenedSince:
+		o.Reopen()
+	case asInBackup:
+	}
+
+	l := Loader{shortened: map[memory.Hash]bool{}}
+	if c.copies.UpdatedAt != 0 {
+		l.queued = append(l.queued, item{kind: importsItem, place: place}, item{kind: importedItem, place: place, scope: erase.LostCopies, imported: c.copies})
+	}
+	for _, scope := range c.words.scopes {
+		var words erase.Words
+		if stored := b.Get(layout.Imported(place, scope)); stored != nil {
+			var known erase.Imported
+			if err := codec.Decode(stored, &known); err != nil {
+				return err
+			}
+			words = known.Words()
+		}
+		l.queued = append(l.queued, item{kind: importsItem, place: place, imports: erase.Imports{First: c.words.notes[scope][0].heard}}, c.words.after(place, scope, words))
+	}
+	l.queueShortened(c.history.notes)
+
+	hasSummary := b.Get(layout.Imports(place)) != nil
+	for _, it := range l.queued {
+		if it.kind != importsItem || !hasSummary {
+			l.add(it)
+		}
+		hasSummary = hasSummary || it.kind == importsItem
+	}
+	return Store(b, o.View(), l.load.Items)
+}
+
+// Row deletes a row that the notes have ended, or gives it their deadline. It returns the corrections for one that lives on.
+func (c *CatchUp) Row(row *barrier.Row) (corrections []Note) {
+	o, h, chapter := c.owner, c.history, &c.history.chapters[0]
+	live, alive := o.Reap(row)
+	if !alive {
+		o.Skip()
+		return nil
+	}
+	record := live.Outline()
+	if h.erased(&record, chapter) {
+		o.Delete(row, barrier.Erased)
+		return nil
+	}
+	if chapter.deadlines == nil && c.sparing == nil {
+		o.Skip()
+		return nil
+	}
+
+	deadlines, scopes := h.spanOf(&record), h.scopesOf(&record, chapter)
+	h.live(&deadlines, chapter, scopes)
+	if deadlines.give(&record); record.ExpiresAt <= o.Now {
+		o.End(row)
+		return nil
+	}
+	live.CutTo(&record)
+
+	for _, scope := range scopes {
+		if !slices.ContainsFunc(c.sparing, func(n Note) bool { return n.Scope == scope }) {
+			continue
+		}
+		deadline := Note{Time: o.Now, Place: h.place, Scope: scope, Until: int64(record.ExpiresAt)}
+		if record.ExpiresWith != nil {
+			deadline.Lifetime = o.LifetimeScope(h.place, *record.ExpiresWith)
+		}
+		corrections = append(corrections, deadline, Note{Time: o.Now, Place: h.place, Scope: scope, Derived: true, Anew: true, Sources: o.ScopesOf(record.Lineage)})
+	}
+	return corrections
+}
+
+// End returns the corrections for threads, and for the records that are not among those which Row has corrected.
+func (c *CatchUp) End(corrected []memory.Hash) (corrections []Note) {
+	o, done := c.owner, map[memory.Hash]bool{}
+	for _, scope := range corrected {
+		done[scope] = true
+	}
+	for _, note := range c.sparing {
+		if done[note.Scope] {
+			continue
+		}
+		done[note.Scope] = true
+		ends := Note{Time: o.Now, Place: o.Place(), Scope: note.Scope, Deadline: o.Now}
+		if note.Lifetime == note.Scope {
+			ends.Lifetime, ends.Deadline = note.Scope, max(o.Now, min(o.DeadlineOfLifetime(note.Scope), memory.LastTime))
+		}
+		corrections = append(corrections, ends)
+	}
+	return corrections
+}
