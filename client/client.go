@@ -8,6 +8,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -53,11 +54,12 @@ type Options struct {
 
 // A Client is a connection to a cluster.
 type Client struct {
-	link    *link
-	version Version // zero for the process's own
-	caller  string
-	store   Version          // of the caller's package, if that is older
-	key     *wire.Credential // nil for the process's own
+	link     *link
+	version  Version // zero for the process's own
+	caller   string
+	confined bool
+	store    Version          // of the caller's package, if that is older
+	key      *wire.Credential // nil for the process's own
 }
 
 // Dial returns a Client once a node has answered. It takes no other cluster that has got one of the addresses.
@@ -116,6 +118,17 @@ func (c *Client) As(version Version, caller string) *Client {
 	return &Client{link: c.link, version: version, caller: caller, key: c.key}
 }
 
+// Confined returns a view of c for a caller whose key is confined, or is not. A raise of a floor
+// does not wait for a lease that only such callers use. It must follow As.
+func (c *Client) Confined(confined bool) *Client {
+	if confined == c.confined {
+		return c
+	}
+	view := *c
+	view.confined = confined
+	return &view
+}
+
 // OfPackage returns a view of c for a caller whose Python or TypeScript package has a store version.
 // If that is older than this binary's, its calls hold up a raise of the store floor, and are refused after it.
 func (c *Client) OfPackage(storeVersion Version) *Client {
@@ -129,7 +142,14 @@ func (c *Client) OfPackage(storeVersion Version) *Client {
 
 // Ping returns once some node has answered with the shard map.
 func (c *Client) Ping(ctx context.Context) error {
-	return c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.FetchMap(wake).As(c.key) })
+	fetchAs := func(key *wire.Credential) error {
+		return c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.FetchMap(wake).As(key) })
+	}
+	err := fetchAs(c.key)
+	if c.key != nil && errors.Is(err, ErrForbidden) { // the view's key is good, but is confined
+		return fetchAs(nil)
+	}
+	return err
 }
 
 // ClusterID returns a string that tells this cluster from any other. It is no secret.

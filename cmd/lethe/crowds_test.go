@@ -22,7 +22,6 @@ import (
 	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/io/transport"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -56,9 +55,6 @@ func keyWithAllRoles(t *testing.T, cluster *dev.Cluster, name, madeWith string) 
 }
 
 func TestOneKeysConnectionsKeepOutNoOtherKey(t *testing.T) {
-	if openbug.Reproduces(t, "the other key is kept out") {
-		return
-	}
 	cluster := startSmall(t)
 	quiet := keyWithAllRoles(t, cluster, "quiet", "")
 	noisy := keyWithAllRoles(t, cluster, "noisy", quiet)
@@ -71,6 +67,42 @@ func TestOneKeysConnectionsKeepOutNoOtherKey(t *testing.T) {
 			t.Fatalf("the other key is kept out: %s", reply)
 		}
 		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestOneKeysConnectionsToANodeKeepOutNoOtherKey(t *testing.T) {
+	const memoryMB = 128
+	cluster := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, Secure: true})
+	trust, err := certs.Load(cluster.Certs("ca.crt"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// caller returns a function that opens a connection with a new key, and keeps it busy. That returns the outcome of the first call.
+	caller := func() func() error {
+		key, err := cluster.NewKey(devtest.Context(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		frame := wire.Keyed(new(wire.ParseCredential(key)), wire.JSONFrame(wire.NodeFrame, wire.NodeCall{}))
+		return func() error {
+			pool, done := transport.NewPool(), make(chan error, 1)
+			t.Cleanup(pool.Close)
+			pool.TLS = trust.ToNodes()
+			pool.Call(cluster.Nodes[0].Address, frame, func(_ []byte, err error) { done <- err })
+			go func() {
+				for ; t.Context().Err() == nil; time.Sleep(400 * time.Millisecond) {
+					pool.Call(cluster.Nodes[0].Address, frame, func([]byte, error) {})
+				}
+			}()
+			return <-done
+		}
+	}
+	quiet, noisy := caller(), caller()
+	for range memoryMB << 20 / ration.TLSConnectionBytes * 5 / 4 {
+		_ = noisy()
+	}
+	for range 50 {
+		devtest.Eventually(t, quiet) // the other key dials again, and may have the open places for a moment
 	}
 }
 

@@ -20,9 +20,12 @@ func (n *Node) identify(standing access.Standing, credential *wire.Credential, e
 	if refusal != nil && n.view.Load() == nil {
 		refusal = errStarting
 	}
-	// Without TLS anybody passes for a gateway.
-	if refusal == nil && (standing != access.Plain || caller.Actor() != wire.Actor{}) {
-		exchange.Vouch()
+	switch {
+	case refusal != nil:
+	case standing == access.Stranger:
+		exchange.Vouch(caller.Actor().Key)
+	case standing != access.Plain || caller.Actor() != wire.Actor{}: // without TLS anybody passes for a gateway
+		exchange.Vouch("")
 	}
 	return sender{caller, refusal}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -119,9 +118,6 @@ func TestAKeyIsNotRevokedWhileMostNodesHaveMissedThat(t *testing.T) {
 }
 
 func TestAConfinedKeyDoesNotGetTheKeyOfTheHashes(t *testing.T) {
-	if openbug.Reproduces(t, "it can work out any owner's shard") {
-		return
-	}
 	c := newCurrentCluster(t, 3, nil)
 	placer := ask[wire.MapReply](c.awaitLead(), wire.MapFrame, wire.MapRequest{}).Delta.Placer()
 	_, confined := c.confine("acme:")
@@ -135,9 +131,6 @@ func TestAConfinedKeyDoesNotGetTheKeyOfTheHashes(t *testing.T) {
 }
 
 func TestAConfinedKeysLeaseHoldsUpNoFloor(t *testing.T) {
-	if openbug.Reproduces(t, "the floor waits for the tenant") {
-		return
-	}
 	c := newCurrentCluster(t, 3, nil)
 	admin, confined := c.confine("acme:")
 	lease := &wire.LeaseRequest{Process: "tenant", Versions: memory.Versions{App: 1, Store: memory.StoreVersion}}
@@ -154,4 +147,20 @@ func TestAConfinedKeysLeaseHoldsUpNoFloor(t *testing.T) {
 	}
 	c.until("the floor is raised without the lease", func() bool { return c.callWith(admin, raise).Floor.Floor == 2 })
 	t.Error("the floor waits for the tenant")
+}
+
+func TestAtFloor6AConfinedKeyKeepsItsMapAndItsLease(t *testing.T) {
+	const before = memory.GatewayTenants - 1
+	c := newClusterAt(t, before, before, before)
+	admin, confined := c.confine("acme:")
+	var reply wire.MapReply
+	if err := json.Unmarshal(c.awaitLead().exchange(wire.Keyed(confined, wire.JSONFrame(wire.MapFrame, wire.MapRequest{}))), &reply); err != nil || reply.Delta == nil {
+		t.Errorf("its map is refused with %v, %v", err, reply.Err)
+	}
+	lease := &wire.LeaseRequest{Process: "tenant", Versions: memory.Versions{App: 1, Store: before}, Confined: true}
+	lease.ID = c.callWith(confined, wire.Call{Verb: wire.GrantLease, Lease: lease}).Lease.Token.ID
+	c.callWith(confined, wire.Call{Verb: wire.RenewLease, Lease: lease})
+	if holdouts := c.callWith(admin, wire.Call{Verb: wire.RaiseFloor, Fleet: memory.AppFleet, Version: 2}).Floor.Holdouts; len(holdouts) != 1 || holdouts[0].IsEvicted {
+		t.Errorf("the holdouts are %+v", holdouts)
+	}
 }

@@ -22,6 +22,9 @@ var (
 	errStranger  = memory.Errorf(memory.Unavailable, "the node at this address belongs to another cluster, or to none yet")
 	errStopped   = memory.Errorf(memory.Unavailable, "the node has stopped")
 	errNotLeader = controller.ErrNotLeader
+	// The map has the key of the hashes, with which a tenant could aim its owners at one shard.
+	errMapIsSecret = memory.Errorf(memory.Forbidden,
+		"a confined key gets no shard map; use it over HTTP, or dial with a key that is not confined and pass this one to WithKey")
 )
 
 // Handle takes a frame from a client or a peer, and keeps it. It calls reply at
@@ -42,7 +45,7 @@ func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Ex
 		n.handleRequest(n.identify(standing, credential, exchange), head, body, exchange)
 	case wire.PeerFrame:
 		if mail := new(wire.Mail); standing.MayMail() && codec.Decode(body, mail) == nil {
-			exchange.Vouch()
+			exchange.Vouch("")
 			n.postMail(len(body), func(now time.Duration) {
 				if standing == access.Undated {
 					n.receiveUndated(mail, now)
@@ -53,7 +56,7 @@ func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Ex
 		}
 	case wire.FetchFrame:
 		if standing.MayMail() {
-			exchange.Vouch()
+			exchange.Vouch("")
 		}
 		n.handleFetch(standing, body, exchange.Later())
 	case wire.MapFrame:
@@ -103,6 +106,8 @@ func (n *Node) answerMap(from sender, req *wire.MapRequest, now time.Duration, r
 	switch view, present := n.view.Load(), n.clock.Present(now); {
 	case view == nil:
 		reply(wire.MapReply{Err: errStarting})
+	case from.Confined() && view.Orders.Fences.Store >= memory.GatewayTenants:
+		reply(wire.MapReply{Err: errMapIsSecret})
 	case present == 0:
 		reply(wire.MapReply{Err: n.clock.Refusal()})
 	default:

@@ -20,7 +20,8 @@ type Exchange interface {
 	// Waited is about how long the frame was in its socket, or zero if that is not known.
 	Waited() time.Duration
 	// Vouch says that the sender has a key, or belongs to the cluster. Other connections give way to such.
-	Vouch()
+	// The key is the one whose share the connection counts towards, or is empty for the cluster's own.
+	Vouch(key KeyID)
 }
 
 // A ReplyFunc is an Exchange whose sender has a goroutine to itself.
@@ -42,4 +43,4 @@ func (ReplyFunc) OnCaller() bool { return false }
 func (ReplyFunc) Waited() time.Duration { return 0 }
 
 // Vouch implements Exchange.
-func (ReplyFunc) Vouch() {}
+func (ReplyFunc) Vouch(KeyID) {}

@@ -84,7 +84,7 @@ func (g *gateway) identify(w http.ResponseWriter, r *http.Request) (access.Calle
 		return caller, nil, refusal
 	}
 	if x, connected := w.(*httpserver.Exchange); connected {
-		x.Vouch()
+		x.Vouch(string(caller.Actor().Key))
 	}
 	return caller, cluster.WithCredential(credential), nil
 }

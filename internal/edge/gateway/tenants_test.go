@@ -4,7 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -71,5 +75,59 @@ func TestAConfinedKeyDoesNotFollowARetiredNameToAnotherTenant(t *testing.T) {
 	}
 	if err := users.Wait(); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestATenantsCallsAtAnOldVersionHoldUpNoFloor(t *testing.T) {
+	cluster, ctx := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, Gateways: 1, Lease: time.Second}), devtest.Context(t)
+	root, err := cluster.NewKey(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	admin := devtest.Dial(t, cluster, client.Options{APIKey: root, Version: 9})
+	tenant, _, err := admin.CreateKey(ctx, client.KeySpec{Name: "acme", Roles: []client.Role{client.ReadRole}, OwnerPrefix: "acme:"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, way := range []client.Options{{Endpoint: cluster.Endpoint(), APIKey: tenant}, {Nodes: cluster.Addresses(), APIKey: tenant}} {
+		if _, err := client.Dial(ctx, way); !errors.Is(err, client.ErrForbidden) || !strings.Contains(err.Error(), "WithKey") {
+			t.Errorf("a Go client with its key gets %v", err)
+		}
+	}
+	if err := admin.WithKey(tenant).Ping(ctx); err != nil {
+		t.Errorf("a view with its key gets %v", err)
+	}
+	list := func(key, version string) (status int) {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, cluster.Endpoint()+api.PathList, strings.NewReader(`{"owner": "acme:ada"}`))
+		request.Header = http.Header{"X-Api-Key": {key}, api.HeaderVersion: {version}, "Content-Type": {"application/json"}}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	// rises reports whether the floor does within several lease periods, while the keys call at the version below.
+	rises := func(to client.Version, within time.Duration, keys ...string) bool {
+		for began := time.Now(); time.Since(began) < within; time.Sleep(20 * time.Millisecond) {
+			for _, key := range keys {
+				list(key, fmt.Sprint(to-1))
+			}
+			if status, err := admin.RaiseFloor(ctx, memory.AppFleet, to, false); err != nil {
+				t.Fatal(err)
+			} else if status.Floor == to {
+				return true
+			}
+		}
+		return false
+	}
+	if list(tenant, "1") != http.StatusOK || !rises(2, 30*time.Second, tenant) {
+		t.Error("the floor waits for the tenant")
+	}
+	if rises(3, 4*time.Second, tenant, root) {
+		t.Error("the floor does not wait for a caller that shares the tenant's lease")
+	}
+	if !rises(3, 30*time.Second, tenant) {
+		t.Error("the floor waits for the tenant, after the other has gone")
 	}
 }

@@ -20,6 +20,7 @@ type Exchange struct {
 	reply             reply
 	stopping          <-chan struct{} // the server is
 	vouched           bool
+	yields            bool // its connection ends after it, to make room for other keys
 
 	// For the watch.
 	cancel   context.CancelFunc
@@ -43,9 +44,11 @@ func newExchange(serving context.Context, v *visitor, r *http.Request, cancel co
 func (x *Exchange) CutOff() { x.cutOff() }
 
 // Vouch says that the caller has shown a key, so that its connection is no stranger's.
-func (x *Exchange) Vouch() {
+// The key is empty in a cluster that has none.
+func (x *Exchange) Vouch(key string) {
 	x.vouched = true
 	x.connection.SetKnown(true)
+	x.yields = x.connection.Yields(key)
 }
 
 // KeepsOthersOut reports whether the request, as one of so many that wait, holds what will soon be used up.

@@ -85,7 +85,7 @@ func (x *Exchange) isLast() bool {
 	case <-x.stopping:
 		return true
 	default:
-		return x.request.Close || x.socket.Age() > maxReusedAge
+		return x.request.Close || x.yields || x.socket.Age() > maxReusedAge
 	}
 }
 

@@ -34,12 +34,17 @@ type Room struct {
 	mu        sync.Mutex
 	free      int64
 	shares    map[*Share]struct{}
-	strangers list.List     // of *Share, in the order in which they became so
-	turnAt    time.Duration // of the latest newcomer to a full Room
+	strangers list.List      // of *Share, in the order in which they became so
+	turnAt    time.Duration  // of the latest newcomer to a full Room
+	byKey     map[string]int // how many shares each API key has
+	keyed     int            // the sum of those
+	crowded   atomic.Bool    // see Yields
 }
 
 // NewRoom returns an empty Room.
-func NewRoom(size int64) *Room { return &Room{size: size, free: size, shares: map[*Share]struct{}{}} }
+func NewRoom(size int64) *Room {
+	return &Room{size: size, free: size, shares: map[*Share]struct{}{}, byKey: map[string]int{}}
+}
 
 // A Share is a part of a Room. A nil Share holds nothing.
 type Share struct {
@@ -51,6 +56,7 @@ type Share struct {
 
 	strangerSince  atomic.Int64 // likewise; zero unless it is among the strangers
 	amongStrangers *list.Element
+	key            string // of its last request
 }
 
 // Take returns a share, or nil if there is no room within patience. More than
@@ -105,6 +111,8 @@ func (r *Room) remove(s *Share) {
 		delete(r.shares, s)
 		r.free += s.size
 		s.leaveStrangers()
+		r.countKey(s.key, -1)
+		r.noteCrowd()
 	}
 }
 

@@ -49,6 +49,7 @@ func (s *Share) SetKnown(known bool) {
 		s.amongStrangers = r.strangers.PushBack(s)
 		s.strangerSince.Store(int64(max(host.Elapsed(), 1)))
 	}
+	r.noteCrowd()
 }
 
 func (s *Share) leaveStrangers() {

@@ -50,6 +50,7 @@ type answerer struct {
 	call    uint64
 	frame   []byte
 	vouched bool
+	key     wire.KeyID // that it was vouched for by
 }
 
 // An outcome is how a turn has left its connection.
@@ -137,6 +138,10 @@ func (a *answerer) take(call uint64, size int) error {
 	a.call, a.frame, a.vouched = call, frame, false
 	a.handle(frame, a)
 	a.connection.SetKnown(a.vouched)
+	if a.vouched && a.connection.Yields(string(a.key)) {
+		a.connection.SetKnown(false) // so that its place counts as open
+		a.hangUp()
+	}
 	a.frame = nil
 	return nil
 }
@@ -201,7 +206,7 @@ func (a *answerer) Later() func([]byte) {
 }
 
 // Vouch implements wire.Exchange.
-func (a *answerer) Vouch() { a.vouched = true }
+func (a *answerer) Vouch(key wire.KeyID) { a.vouched, a.key = true, key }
 
 // StepAside implements wire.Exchange.
 func (a *answerer) StepAside() bool {

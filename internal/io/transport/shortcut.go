@@ -49,4 +49,4 @@ func (nearCaller) OnCaller() bool { return true }
 
 func (nearCaller) Waited() time.Duration { return 0 }
 
-func (nearCaller) Vouch() {}
+func (nearCaller) Vouch(wire.KeyID) {}
