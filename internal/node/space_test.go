@@ -11,7 +11,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -248,11 +247,8 @@ func TestAFloodBesideANodeThatStaysFullHoldsUpNoLaterPut(t *testing.T) {
 	}
 }
 
-func TestANearlyFullReplicaTakesASnapshotOfAQuarterOfItsFreeSpace(t *testing.T) {
-	if openbug.Reproduces(t, "it stays behind") {
-		return
-	}
-	c := newCurrentCluster(t, 3, nil)
+func TestAReplicaWithoutRoomForItsSnapshotIsReplaced(t *testing.T) {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.ReplaceAfter = 20 * time.Second })
 	const free = 8 << 20
 	for i := range 10 {
 		c.do(putOfSize(fmt.Sprint("large", i), free/40))
@@ -262,9 +258,13 @@ func TestANearlyFullReplicaTakesASnapshotOfAQuarterOfItsFreeSpace(t *testing.T) 
 	c.outrun()
 	away.disk.SetFree(free)
 	away.start()
-	if c.wait(time.Minute); away.shard().Snapshots == 0 {
-		away.disk.SetFree(endless)
-		c.until("it has installed one", func() bool { return away.shard().Snapshots > 0 })
-		t.Error("it stays behind until it gets more room")
+	spare := c.joinAs(memory.StoreVersion)
+	c.wait(time.Minute)
+	shard := c.status().Shards[0]
+	if !slices.Contains(shard.Replicas, spare.id) || slices.Contains(shard.Replicas, away.id) || len(shard.NotCurrent) > 0 {
+		t.Errorf("the shard is %+v", shard)
+	}
+	if slices.ContainsFunc(away.groups(), func(g wire.GroupState) bool { return g.Group == shard.ID }) {
+		t.Error("the full node keeps its stale replica, for which receipts wait")
 	}
 }

@@ -156,7 +156,9 @@ func leastCrowding(voters, zones int) (pairs int) {
 
 // recruit returns the best node to add to some voters, or nil if there is none or
 // all in the best zones are busy.
-func (p *plan) recruit(g *group, voters team) *node {
+func (p *plan) recruit(g *group, voters team) *node { return p.recruitBesides(g, voters, nil) }
+
+func (p *plan) recruitBesides(g *group, voters team, excluded *node) *node {
 	type rank struct {
 		full, crowding, ails, busy, copies, excessPeers int
 		load                                            float64
@@ -170,7 +172,7 @@ func (p *plan) recruit(g *group, voters team) *node {
 		if !g.fitsOn(n) {
 			r.full = 1
 		}
-		if voters.has(n) || best != nil && r.cut == lowest.cut && r.full == lowest.full && r.crowding > lowest.crowding {
+		if n == excluded || voters.has(n) || best != nil && r.cut == lowest.cut && r.full == lowest.full && r.crowding > lowest.crowding {
 			continue
 		}
 		if !g.held.has(n) {

@@ -32,12 +32,14 @@ type Facts struct {
 	// Health tells whether a node is up, and for how long it has been silent if not, or zero.
 	Health       func(wire.NodeID) (up bool, silent time.Duration)
 	ReplaceAfter time.Duration
-	Cuts         map[Link]time.Duration // for how long two nodes that are up have had no answers from each other
-	Aside        []wire.NodeID          // are not up only because the leader's answers miss them, so they may still vote and lead
-	Ailing       []wire.NodeID          // are up, but slower than their peers or behind in some shard
-	Full         []wire.NodeID          // have no room for a copy of a shard
-	AwaitedZones map[string]bool        // are out, or have just returned
-	Unsteady     bool                   // so nothing moves merely for balance
+	Cuts         map[Link]time.Duration         // for how long two nodes that are up have had no answers from each other
+	Aside        []wire.NodeID                  // are not up only because the leader's answers miss them, so they may still vote and lead
+	Ailing       []wire.NodeID                  // are up, but slower than their peers or behind in some shard
+	Behind       map[wire.NodeID][]wire.GroupID // the shards in which each has yet to catch up
+	Stuck        []wire.NodeID                  // have gained nothing on those for ReplaceAfter
+	Full         []wire.NodeID                  // have no room for a copy of a shard
+	AwaitedZones map[string]bool                // are out, or have just returned
+	Unsteady     bool                           // so nothing moves merely for balance
 	Loads        map[wire.GroupID]wire.ShardLoad
 	Leaders      map[wire.GroupID]wire.NodeID // where known; else the preferred one counts as leading
 	// Rested tells whether a shard's replicas, and its leader, may move merely for balance.
@@ -59,6 +61,7 @@ func Plan(facts Facts) []wire.MoveOrder {
 		p.leadFromWithinReach(g)
 	}
 	for _, g := range p.groups {
+		p.replaceLaggard(g)
 		p.spreadOverZones(g)
 		p.leadFromZone(g)
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
@@ -23,6 +24,8 @@ type Trends struct {
 	cluster   trend
 	awaySince map[wire.GroupID]time.Duration // from its preferred leader
 	outages   map[string]outage              // by zone
+	lags      map[wire.NodeID]lag
+	stuckAt   map[wire.NodeID]time.Duration // the last time
 	shards    int
 	restTo    time.Duration // after the latest split
 	steadyAt  time.Duration // the latest moment without splits or an ailing node
@@ -50,6 +53,8 @@ func (t *Trends) Steady(facts Facts, now time.Duration) Facts {
 		t.steadyAt = now
 	}
 	facts.Unsteady = t.steadyAt < now && now-t.steadyAt < facts.ReplaceAfter
+	facts.Stuck = t.stuck(facts, now)
+	facts.Ailing = slices.Concat(facts.Ailing, t.shunned(facts, now))
 	return facts
 }
 

@@ -36,10 +36,31 @@ func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Dura
 		for i := range news.Leads {
 			noted.Except = append(noted.Except, news.Leads[i].Shard)
 		}
+		news.Leads = slices.DeleteFunc(news.Leads, func(s wire.ShardReport) bool { return s.Backup.Problem != "" && c.hasRival(from, s.Shard, now) })
 		c.queue.AddReport(*news)
 		c.hurry(now)
 	}
 	return noted
+}
+
+// hasRival reports whether another node says that it leads a shard. One of the two reports is then late.
+// A former leader's backup problem would stay in the state, since its successor has no news to put it right with.
+func (c *Controller) hasRival(from wire.NodeID, shard wire.GroupID, now time.Duration) bool {
+	for id, leading := range c.leading {
+		if _, leads := slices.BinarySearch(leading, shard); leads && id != from && c.up(id, now) {
+			return true
+		}
+	}
+	return false
+}
+
+// behind returns the shards in which each node that is up has yet to catch up.
+func (c *Controller) behind(now time.Duration) map[wire.NodeID][]wire.GroupID {
+	shards := map[wire.NodeID][]wire.GroupID{}
+	for _, id := range c.troubled(func(t wire.Troubles) bool { return len(t.Behind) > 0 }, now) {
+		shards[id] = c.reports[id].Behind
+	}
+	return shards
 }
 
 // NoteWell follows a check-in that came directly. A node is well, and so is not

@@ -1,0 +1,55 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+// shareBugs let one key, or one node, hold up the others.
+var shareBugs = []bug{
+	{
+		name: "tenant-gets-the-map", promise: check.Available,
+		mistake: "A confined key is given the key of the hashes.",
+		edits:   []edit{{"node/handle.go", `case from.Confined() && view`, `case false && view`}},
+		test:    test{"node", "TestAConfinedKeyDoesNotGetTheKeyOfTheHashes"},
+	},
+	{
+		name: "tenant-holds-up-a-floor", promise: check.Available,
+		mistake: "A confined key's lease is renewed during a drain.",
+		edits:   []edit{{"control/leases.go", `return l.Confined && isShutOut ||`, `return false && isShutOut ||`}},
+		test:    test{"node", "TestAConfinedKeysLeaseHoldsUpNoFloor"},
+	},
+	{
+		name: "tenant-evicted-at-floor-6", promise: check.Fenced,
+		mistake: "A confined key's lease is evicted where a replica of version 6 would renew it.",
+		edits:   []edit{{"control/leases.go", `if m.StoreFloor() < memory.GatewayTenants {`, `if false {`}},
+		test:    test{"node", "TestAtFloor6AConfinedKeyKeepsItsMapAndItsLease"},
+	},
+	{
+		name: "shared-lease-counts-as-a-tenants", promise: check.Fenced,
+		mistake: "A drain evicts a gateway's lease that a key which is not confined uses too.",
+		edits:   []edit{{"edge/session/lease.go", `if !r.Confined {`, `if false {`}},
+		test:    test{"edge/gateway", "TestATenantsCallsAtAnOldVersionHoldUpNoFloor"},
+	},
+	{
+		name: "every-key-yields", promise: check.Available,
+		mistake: "In a crowd, a key with few connections loses them too.",
+		edits:   []edit{{"io/ration/keys.go", `>= r.keyed`, `>= 0`}},
+		test:    test{"io/ration", "TestInACrowdOnlyTheKeysThatHoldMostYield"},
+	},
+	{
+		name: "laggard-is-kept", promise: check.Available,
+		mistake: "A replica that stays behind is never replaced.",
+		edits:   []edit{{"control/placement/placement.go", `p.replaceLaggard(g)`, ``}},
+		test:    test{"node", "TestAReplicaWithoutRoomForItsSnapshotIsReplaced"},
+	},
+	{
+		name: "overload-starts-copies", promise: check.Available,
+		mistake: "A replica is replaced though the shard's other follower is behind too.",
+		edits:   []edit{{"control/placement/laggards.go", `len(laggards) != 1`, `len(laggards) == 0`}},
+		test:    test{"control/placement", "TestNoReplicaIsRebuiltWhereACopyWouldNotHelp"},
+	},
+	{
+		name: "late-backup-problem-stays", promise: check.Available,
+		mistake: "A former leader's backup problem is logged after its successor's report.",
+		edits:   []edit{{"node/controller/reports.go", `leads && id != from && c.up(id, now)`, `leads && id != from && false`}},
+		test:    test{"node/controller", "TestAFormerLeadersLateReportLeavesNoBackupProblem"},
+	},
+}
