@@ -17,6 +17,8 @@ const (
 	metWiped       = "a segment whose dead values were wiped"
 	metHeldWipe    = "a snapshot that held up a wipe"
 	metLinks       = "links beside a recent value and a head"
+	metShelves     = "mixed pages beside other shelves"
+	metCommonShelf = "a row on the shelf of a namespace above its own"
 	metManyLinks   = "more links than a leader keeps"
 )
 
@@ -28,11 +30,12 @@ func TestTheFormsOfVersion7MatchTheModel(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			tr := newTrial(t, seed, met)
-			tr.run(step{40, tr.writeBodies}, step{10, tr.readBodies}, step{40, tr.writeWorkingMemories}, step{8, tr.learnFloor}, step{3, tr.scrubBesideAView})
+			tr.run(step{40, tr.writeBodies}, step{10, tr.readBodies}, step{40, tr.writeWorkingMemories}, step{8, tr.learnFloor}, step{3, tr.scrubBesideAView},
+				step{6, tr.writeConversations})
 		})
 	}
 	t.Log(met)
-	for _, c := range []string{metPagedBodies, metLinks, metManyLinks, metWiped, metHeldWipe} {
+	for _, c := range []string{metPagedBodies, metLinks, metManyLinks, metWiped, metHeldWipe, metShelves, metCommonShelf} {
 		if met[c] == 0 && !t.Failed() {
 			t.Errorf("no run met %s", c)
 		}

@@ -44,6 +44,7 @@ type waitingPairs struct {
 type arrivingOwner struct {
 	place   memory.Hash
 	head    head
+	shelves []shelf
 	toggles []posting
 	recent  []entry
 }
@@ -114,7 +115,7 @@ func (a *Arrival) take(p *piece) bool {
 		o.place = p.place
 	}
 	switch p.kind {
-	case pagePiece:
+	case pagePiece, shelvedPiece:
 		for i := range p.postings.len() {
 			o.toggles = append(o.toggles, p.postings.at(i))
 		}
@@ -122,10 +123,10 @@ func (a *Arrival) take(p *piece) bool {
 			ref := pageRef{top: p.rows.top()}
 			ref.lapsing, ref.lasting = p.rows.lapsing()
 			ref.at = a.values.add(ref.stream(), func(b []byte) []byte { return codec.Append(b, &p.rows) })
-			o.head.pages = o.head.pages.with(ref)
+			o.shelfOf(p).add(ref, p.rows.entries())
 		}
 	case partPiece:
-		if o.head.pages.len() > 0 {
+		if len(o.shelves) > 0 {
 			at := a.values.add(passingPages, func(b []byte) []byte { return append(b, p.postings...) })
 			o.head.index.parts = o.head.index.parts.with(p.postings.at(0), at)
 		}
@@ -137,9 +138,22 @@ func (a *Arrival) take(p *piece) bool {
 	return true
 }
 
+// shelfOf begins the next, unless a page is of the last.
+func (o *arrivingOwner) shelfOf(p *piece) *shelf {
+	s := shelf{under: p.under}
+	if p.kind == shelvedPiece {
+		s.number = mixed + 1
+	}
+	if last := len(o.shelves) - 1; last < 0 || o.shelves[last].number != s.number || o.shelves[last].under != s.under {
+		o.shelves = append(o.shelves, s)
+	}
+	return &o.shelves[len(o.shelves)-1]
+}
+
 func (a *Arrival) endOwner() {
 	o := &a.owner
-	if ix := &o.head.index; o.head.pages.len() == 0 {
+	o.head.setShelves(o.shelves)
+	if ix := &o.head.index; !o.head.hasPages() {
 		*ix = index{}
 	} else if len(o.toggles) > 0 {
 		ix.latest = ix.latest.toggled(netOf(o.toggles))

@@ -99,7 +99,7 @@ func TestAnArrivalRefusesWhatNoDepartureMakes(t *testing.T) {
 		"owners out of order": slices.Concat(rows(places[1]), rows(places[0])),
 		"an empty key":        pair(""),
 		"an empty part":       codec.Append(nil, &piece{kind: partPiece}),
-		"an unknown piece":    codec.Append(nil, &piece{kind: recentPiece + 1}),
+		"an unknown piece":    codec.Append(nil, &piece{kind: shelvedPiece + 1}),
 		"half a piece":        rows(places[0])[:30],
 	} {
 		if err := must(Open(memkv.New(), Options{})).Arrive(1, 1).Write(block); !errors.Is(err, codec.ErrMalformed) {

@@ -94,21 +94,22 @@ func (d *Departure) readOwners(w *blockWriter, from []byte, last uint32) (next [
 func (d *Departure) readOwner(w *blockWriter, o *owner, step int) (next int, whole bool) {
 	o.openRoot()
 	o.openHead()
-	changes, pages, parts := o.changes(o.tail), o.head.pages, o.head.index.parts
-	headStep := pages.len() + parts.len()
+	changes, shelves, parts := o.changes(o.tail), slices.Collect(o.head.allShelves()), o.head.index.parts
+	partsStep := 0
+	for _, s := range shelves {
+		partsStep += s.pages.len()
+	}
+	headStep := partsStep + parts.len()
 	for ; step <= headStep+len(changes) && !o.failed(); step++ {
 		if w.room() <= 0 {
 			return step, false
 		}
 		p := piece{place: o.place}
 		switch {
-		case step < pages.len():
-			page := o.nextPage(step)
-			if p.kind, p.rows = pagePiece, d.living(page, changes); p.rows.len() < page.len() {
-				p.postings = netOf(append(postingsOf(o.place, page.entries()), postingsOf(o.place, p.rows.entries())...))
-			}
+		case step < partsStep:
+			p = d.pieceOfPage(o, shelves, step, changes)
 		case step < headStep:
-			p.kind, p.postings = partPiece, o.part(parts.at(step-pages.len()))
+			p.kind, p.postings = partPiece, o.part(parts.at(step-partsStep))
 		case step == headStep:
 			p.kind, p.rows, p.postings = headPiece, d.living(o.head.rows, changes), o.head.index.latest
 		default:
@@ -121,6 +122,22 @@ func (d *Departure) readOwner(w *blockWriter, o *owner, step int) (next int, who
 		}
 	}
 	return 0, true
+}
+
+// pieceOfPage counts the pages through all shelves.
+func (d *Departure) pieceOfPage(o *owner, shelves []shelf, i int, changes []entry) piece {
+	for ; i >= shelves[0].pages.len(); shelves = shelves[1:] {
+		i -= shelves[0].pages.len()
+	}
+	page := o.nextPage(&shelves[0], i)
+	p := piece{kind: pagePiece, place: o.place, rows: d.living(page, changes)}
+	if p.rows.len() < page.len() {
+		p.postings = netOf(append(postingsOf(o.place, page.entries()), postingsOf(o.place, p.rows.entries())...))
+	}
+	if shelves[0].number != mixed && p.rows.len() > 0 { // the name of one that has lost all its rows must not travel
+		p.kind, p.under = shelvedPiece, shelves[0].under
+	}
+	return p
 }
 
 // firstFilling returns as many entries as it takes to fill some room, or all.

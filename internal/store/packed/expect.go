@@ -32,33 +32,41 @@ func (o *owner) expectAllBut(loading extent) {
 	}
 }
 
-// A walk is the pages that a reader has opened one after another, upward or downward.
+// A walk is the pages of a shelf that a reader has opened one after another, upward or downward.
 type walk struct {
+	page       loaded // the last
 	last, step int
 	length     int
 	ahead      int // so many of the next are expected
 }
 
-// nextPage returns one of the head's. From a walk's third on, it expects as many again as that has had.
-func (o *owner) nextPage(i int) run {
-	w, page := &o.walk, o.page(o.head.pages.at(i).at)
+func (o *owner) walkOf(s *shelf) *walk {
+	if lacking := s.number + 1 - len(o.walks); lacking > 0 {
+		o.walks = append(o.walks, make([]walk, lacking)...)
+	}
+	return &o.walks[s.number]
+}
+
+// nextPage is page for a walk. From that one's third on, it expects as many again as it has had.
+func (o *owner) nextPage(s *shelf, i int) run {
+	page, w := o.page(s, i), o.walkOf(s)
 	switch step := i - w.last; {
 	case step == 0:
 	case step != w.step || step*step != 1:
-		*w = walk{last: i, step: step, length: 2}
+		*w = walk{page: w.page, last: i, step: step, length: 2}
 	default:
 		if w.last, w.length, w.ahead = i, w.length+1, w.ahead-1; w.ahead <= 0 && o.keys != nil {
 			w.ahead = min(w.length, expectedAtOnce)
 			first := min(i+step, i+step*w.ahead)
-			o.expectPages(max(first, 0), min(first+w.ahead, o.head.pages.len()))
+			o.expectPages(s.pages, max(first, 0), min(first+w.ahead, s.pages.len()))
 		}
 	}
 	return page
 }
 
 // expectPages joins those that lie side by side.
-func (o *owner) expectPages(first, end int) {
-	for pages, i := o.head.pages, first; i < end; i++ {
+func (o *owner) expectPages(pages pageTable, first, end int) {
+	for i := first; i < end; i++ {
 		all := pages.at(i).at
 		for ; i+1 < end && o.lacks(all) && pages.at(i+1).at.id() == all.id()+uint64(all.size); i++ {
 			all.size += pages.at(i + 1).at.size
@@ -102,11 +110,13 @@ func (s *source) tours(q *Query) bool {
 	return s.passing && s.scrubber == nil && s.keys != nil && !q.Named && q.From-q.Above > 1
 }
 
-// expectWalk comes before the first page of a tour's owner, from which all are read downward.
-func (o *owner) expectWalk(page int) {
+// expectWalk comes before a tour's first page of a shelf, from which all are read downward.
+func (o *owner) expectWalk(s *shelf, page int) {
 	const first = 8 // about a batch of a re-key
-	o.walk = walk{last: page + 1, step: -1, length: first, ahead: first}
-	o.expectPages(max(page+1-first, 0), page+1)
+	*o.walkOf(s) = walk{last: page + 1, step: -1, length: first, ahead: first}
+	if page > 0 {
+		o.expectPages(s.pages, max(page+1-first, 0), page+1)
+	}
 }
 
 // expectValues comes some time before the write-back of a tail.

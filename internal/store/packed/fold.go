@@ -22,7 +22,9 @@ type folding struct {
 
 	result      result
 	grown       int64
+	shelves     []shelving
 	toggles     []posting
+	cleared     int    // pages, for their lapsed rows or their segment
 	unfinished  bool   // it had more pages to rewrite than one Job may
 	highestLeft uint64 // of the changes that had to wait for that
 }
@@ -180,10 +182,12 @@ func upTo(entries []entry, revision uint64) []entry {
 func (f *folding) fold(changes []entry) (left []entry) {
 	f.openHead()
 	f.drop(f.root.head)
-	changes, paged, left := f.ration(changes)
+	f.openShelves()
+	changes, left = f.ration(changes)
 	kept, evicted := f.choose(f.withoutLapsed(overlay(changes, f.head.rows.entries()), 0))
-	pages := f.rewritePages(overlay(evicted, paged))
-	next := head{runOf(kept), pages, f.rewriteIndex(pages.len() > 0)}
+	next := head{rows: runOf(kept)}
+	next.setShelves(f.rewriteShelves(evicted))
+	next.index = f.rewriteIndex(next.hasPages())
 
 	above := rootAbove(&next)
 	above.last, above.links = f.root.last, f.root.links
@@ -194,33 +198,35 @@ func (f *folding) fold(changes []entry) (left []entry) {
 }
 
 // ration takes as many changes as one fold may, from the top down, so that a pass comes to an
-// end. For each of those that may be to a paged row it returns a delete, since the new row need
+// end. For each of those that may be to a paged row it gives the shelf a delete, since the new row need
 // not go to a page again.
-func (f *folding) ration(changes []entry) (taken, paged, left []entry) {
-	pages, touched, last, lastCounts := f.head.pages, 0, -1, 1
+func (f *folding) ration(changes []entry) (taken, left []entry) {
+	touched, lastCounts := 0, 1
 	most := max(maxRewrites, 2*sizeOf(changes)/f.sizes.page) // many rows may replace about as many
 	for _, e := range slices.Backward(changes) {
-		if page := pages.find(e.Revision); page < pages.len() && !f.head.rows.has(e.Revision) {
+		if s, page := f.locate(e.Revision); s != nil && !f.head.rows.has(e.Revision) {
 			if f.spared != 0 && e.Revision >= f.spared {
 				left = append(left, e)
 				continue
 			}
-			if page != last && !f.root.ofLargeValues() { // whose pages are not read
-				touched, last, lastCounts = touched+lastCounts, page, f.rewritesFor(pages.at(page))
+			if page != s.lastChanged && !f.root.ofLargeValues() { // whose pages are not read
+				touched, s.lastChanged, lastCounts = touched+lastCounts, page, f.rewritesFor(s.pages.at(page))
 			}
 			if touched > most {
 				left, f.unfinished = append(left, e), true
 				f.highestLeft = max(f.highestLeft, e.Revision)
 				continue
 			}
-			paged = append(paged, deletion(e.Revision))
+			s.deletes = append(s.deletes, deletion(e.Revision))
 		}
 		taken = append(taken, e)
 	}
 	slices.Reverse(taken)
-	slices.Reverse(paged)
 	slices.Reverse(left)
-	return taken, paged, left
+	for _, s := range f.shelves {
+		slices.Reverse(s.deletes)
+	}
+	return taken, left
 }
 
 // choose keeps a small owner whole. Of a larger one it keeps the newest row of each namespace,

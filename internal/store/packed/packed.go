@@ -6,7 +6,7 @@
 //	tail    in memory, and in a log: what was written since the last write-back
 //	recent  one small value, which a write-back replaces, unless it can add a link beside it
 //	head    one value: the newest rows of each namespace, and the way to the pages
-//	pages   all other rows, by revision
+//	pages   all other rows, by namespace and revision
 //
 // The last three lie in segments, and one small key, the owner's root, leads to them. So a
 // put reads and rewrites nothing, and a turn of a cold owner reads two values.

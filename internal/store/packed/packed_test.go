@@ -365,7 +365,7 @@ func (t *trial) read() {
 	cached.Open(t.store, place, nil)
 	if err := t.checkSome(&cached, t.model, place); !cached.Missed() {
 		t.check(err)
-		t.count(metCachedHit, cached.owner.lastPage.value != nil)
+		t.count(metCachedHit, len(cached.owner.walks) > 0)
 	}
 }
 

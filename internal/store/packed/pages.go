@@ -1,59 +1,70 @@
 package packed
 
-// rewritePages applies changes to the pages, and clears those whose lapsed rows are due.
+// rewritePages applies changes to a shelf, and clears the pages whose lapsed rows are due.
 // Rows gather across neighbours that are rewritten, and too few for a page take in the next.
-func (f *folding) rewritePages(changes []entry) (table pageTable) {
+func (f *folding) rewritePages(old *shelf, changes []entry) shelf {
+	next := old.emptied()
+	next.pages = make(pageTable, 0, len(old.pages)+(2+2*sizeOf(changes)/f.sizes.page)*pageRefBytes)
 	if f.root.ofLargeValues() {
-		return f.rewriteValuePages(changes)
+		f.rewriteValuePages(&next, old, changes)
+		return next
 	}
-	old, cleared := f.head.pages, 0
-	table = make(pageTable, 0, len(old)+(2+2*sizeOf(changes)/f.sizes.page)*pageRefBytes)
 	var gathered []entry
-	for i := range old.len() {
-		ref := old.at(i)
+	for i := range old.pages.len() {
+		ref := old.pages.at(i)
 		its := upTo(changes, ref.top)
-		if i == old.len()-1 && int(ref.at.size) < f.sizes.page/2 {
+		if i == old.pages.len()-1 && int(ref.at.size) < f.sizes.page/2 {
 			its = changes
 		}
 		due := ref.lapsing.due(f.now, f.thorough) || f.mustMove(ref.at)
 		if due {
-			due, f.unfinished = cleared < maxRewrites, f.unfinished || cleared >= maxRewrites
-			cleared += f.rewritesFor(ref)
+			due, f.unfinished = f.cleared < maxRewrites, f.unfinished || f.cleared >= maxRewrites
+			f.cleared += f.rewritesFor(ref)
 		}
 		if len(its) == 0 && !due && (len(gathered) == 0 || sizeOf(gathered) >= f.sizes.page/4) {
-			table, gathered = f.seal(table, gathered).with(ref), gathered[:0]
+			f.seal(&next, gathered)
+			next.keep(old, i)
+			gathered = gathered[:0]
 			continue
 		}
-		page := f.nextPage(i)
-		rows := page.entries()
-		f.toggles = append(f.toggles, postingsOf(f.place, rows)...)
-		f.drop(ref.at)
-		gathered, changes = append(gathered, f.withoutLapsed(overlay(its, rows), 0)...), changes[len(its):]
+		gathered, changes = append(gathered, f.takePage(old, i, its)...), changes[len(its):]
 	}
-	return f.seal(table, append(gathered, changes...))
+	f.seal(&next, append(gathered, changes...))
+	return next
+}
+
+// takePage drops a page, and returns its rows with some changes.
+func (f *folding) takePage(s *shelf, i int, changes []entry) []entry {
+	page := f.nextPage(s, i)
+	rows := page.entries()
+	f.toggles = append(f.toggles, postingsOf(f.place, rows)...)
+	f.drop(s.pages.at(i).at)
+	return f.withoutLapsed(overlay(changes, rows), 0)
 }
 
 // rewriteValuePages is rewritePages for large values. Each has a page to itself, which only a move need read.
-func (f *folding) rewriteValuePages(changes []entry) (table pageTable) {
-	old, moved := f.head.pages, 0
-	table = make(pageTable, 0, len(old)+len(changes)*pageRefBytes)
-	for i := range old.len() {
-		ref := old.at(i)
+func (f *folding) rewriteValuePages(next, old *shelf, changes []entry) {
+	moved := 0
+	for i := range old.pages.len() {
+		ref := old.pages.at(i)
 		its := upTo(changes, ref.top)
 		replaced := len(its) > 0 && its[len(its)-1].Revision == ref.top
-		table, changes = f.seal(table, f.withoutLapsed(its, 0)), changes[len(its):]
+		changes = changes[len(its):]
+		f.seal(next, f.withoutLapsed(its, 0))
 		switch {
 		case replaced:
 			f.drop(ref.at)
 		case f.mustMove(ref.at) && moved < maxRewrites:
-			page := f.page(ref.at)
+			page := f.page(old, i)
 			f.drop(ref.at)
-			table, moved = f.seal(table, page.entries()), moved+f.rewritesFor(ref)
+			f.seal(next, page.entries())
+			moved += f.rewritesFor(ref)
 		default:
-			table, f.unfinished = table.with(ref), f.unfinished || f.mustMove(ref.at)
+			next.keep(old, i)
+			f.unfinished = f.unfinished || f.mustMove(ref.at)
 		}
 	}
-	return f.seal(table, changes)
+	f.seal(next, changes)
 }
 
 // rewritesFor counts a page of large bodies as several, which bounds a fold's memory.
@@ -65,7 +76,7 @@ func (f *folding) rewritesFor(ref pageRef) int {
 }
 
 // seal writes rows to new pages of about equal size, or each large value to its own.
-func (f *folding) seal(table pageTable, rows []entry) pageTable {
+func (f *folding) seal(to *shelf, rows []entry) {
 	for left := sizeOf(rows); len(rows) > 0; {
 		n, size := 0, 0
 		for share := left / ((left + f.sizes.page - 1) / f.sizes.page); size < share && (n == 0 || !f.root.ofLargeValues()); n++ {
@@ -73,11 +84,10 @@ func (f *folding) seal(table pageTable, rows []entry) pageTable {
 		}
 		ref := pageRef{top: rows[n-1].Revision, lapsing: lapsingOf(rows[:n]), lasting: lasting(rows[:n])}
 		ref.at = f.add(ref.stream(), func(b []byte) []byte { return appendRun(b, rows[:n]) })
-		table = table.with(ref)
+		to.add(ref, rows[:n])
 		f.toggles = append(f.toggles, postingsOf(f.place, rows[:n])...)
 		rows, left = rows[n:], left-size
 	}
-	return table
 }
 
 // rewriteIndex follows the pages' changes. If the head then has too many postings, they
@@ -93,7 +103,7 @@ func (f *folding) rewriteIndex(hasPages bool) (next index) {
 	waiting := f.head.index.latest.toggled(netOf(f.toggles))
 	// A head that is large anyway holds more, or each fold would rewrite a part for a few of them.
 	// A move keeps all its rewrites for the parts that must move.
-	tooMany := f.victims == nil && len(waiting) > max(f.sizes.postings, len(f.head.pages)/2)
+	tooMany := f.victims == nil && len(waiting) > max(f.sizes.postings, (len(f.head.pages)+len(f.head.shelves))/2)
 	switch {
 	case parts.len() == 0 && !tooMany:
 		return index{latest: waiting}

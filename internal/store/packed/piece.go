@@ -13,6 +13,7 @@ type piece struct {
 	key, value []byte
 
 	place    memory.Hash
+	under    memory.Namespace
 	rows     run
 	postings postings
 }
@@ -26,6 +27,8 @@ const (
 	partPiece                        // postings: a part of the index
 	headPiece                        // rows; the latest postings
 	recentPiece                      // rows, of one or more stretches of the recent value
+	// From store version 7 on, these come before the parts.
+	shelvedPiece // a pagePiece that is not of the mixed shelf, and under
 )
 
 // Code is the binary form.
@@ -39,6 +42,9 @@ func (p *piece) Code(c *codec.Coder) {
 	codec.Fixed(c, p.place[:])
 	p.rows.Code(c)
 	codec.Bytes(c, &p.postings)
-	c.Require(p.kind > pairPiece && p.kind <= recentPiece && len(p.postings)%postingBytes == 0)
+	if p.kind == shelvedPiece {
+		p.under.Code(c)
+	}
+	c.Require(p.kind > pairPiece && p.kind <= shelvedPiece && len(p.postings)%postingBytes == 0)
 	c.Require(p.kind != partPiece || len(p.postings) > 0)
 }

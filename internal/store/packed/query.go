@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -117,13 +118,14 @@ func (f *filter) cursor(r run) cursor {
 func (o *owner) each(q *Query, onTop []run, yield func(Row) bool) {
 	f := filter{Query: *q}
 	f.hash()
-	cursors := make([]cursor, 0, 5+maxLinksWhereLed) // newest tier first
+	cursors := make([]cursor, 0, 6+maxLinksWhereLed) // newest tier first
 	for _, runs := range [...][]run{onTop, o.tail} {
 		for _, r := range slices.Backward(runs) {
 			cursors = append(cursors, f.cursor(r))
 		}
 	}
-	below := descent{bound: q.From}
+	below := descent{bound: q.From, above: math.MaxInt}
+	shelves := make([]shelfDescent, 0, 2)
 	// A query of all rows still opens the root, so that the cache has it for the next.
 	if q.Above > 0 && len(o.tail) > 0 && o.tail[len(o.tail)-1].endsWithAll(q.From, q.Above) {
 		below.bound = 0 // a put looks only among those since its leader's look
@@ -136,7 +138,7 @@ func (o *owner) each(q *Query, onTop []run, yield func(Row) bool) {
 			}
 		}
 		if below.bound > revision {
-			cursors = below.step(o, &f, cursors)
+			cursors, shelves = below.step(o, &f, cursors, shelves)
 			continue
 		}
 		if newest < 0 {
@@ -147,7 +149,7 @@ func (o *owner) each(q *Query, onTop []run, yield func(Row) bool) {
 			c.fetchAhead(&f)
 		}
 		row := c.row(c.at)
-		if !hides(cursors[:newest], revision) && f.selects(row.Bytes) && !yield(row) {
+		if !hides(cursors[:min(newest, below.above)], revision) && f.selects(row.Bytes) && !yield(row) {
 			return
 		}
 		for i := range cursors {
@@ -165,64 +167,4 @@ func hides(newer []cursor, revision uint64) bool {
 		}
 	}
 	return false
-}
-
-// A descent is a Query's way down through what is on disk.
-type descent struct {
-	bound uint64 // nothing unopened has a selected row above this revision
-	next  tier
-	page  int
-}
-
-type tier uint8
-
-const (
-	openRecent tier = iota
-	openHead
-	findPage
-	openPage
-)
-
-// step lowers the bound, or opens what lies at it.
-func (d *descent) step(o *owner, f *filter, cursors []cursor) []cursor {
-	switch d.next {
-	case openRecent:
-		if o.openRoot(); o.tours(&f.Query) && !isBody(f.Above) {
-			o.expectNextOwners(o.place)
-		}
-		d.bound, d.next = min(d.bound, o.root.top), openHead
-		return o.linkCursors(f, append(cursors, f.cursor(o.recent())))
-	case openHead:
-		o.openHead()
-		d.bound, d.next = min(d.bound, o.head.pages.top(o.head.pages.len()-1)), findPage
-		return append(cursors, f.cursor(o.head.rows), cursor{}) // the last is for one page after another
-	case findPage:
-		d.findPage(o, f)
-	case openPage:
-		if o.walk == (walk{}) && o.tours(&f.Query) && f.hashed == 0 {
-			o.expectWalk(d.page)
-		}
-		cursors[len(cursors)-1] = f.cursor(o.nextPage(d.page))
-		d.bound, d.next = o.head.pages.top(d.page-1), findPage
-	}
-	return cursors
-}
-
-func (d *descent) findPage(o *owner, f *filter) {
-	pages := o.head.pages
-	page := pages.find(d.bound)
-	for page >= 0 && pages.at(page).lapsed(f.Now) {
-		page--
-	}
-	top := pages.top(page)
-	lead := top
-	if f.hashed > 0 {
-		lead = 0
-		for _, t := range f.terms[:f.hashed] {
-			lead = max(lead, o.posted(t, top))
-		}
-	}
-	if d.bound, d.page = min(d.bound, lead), page; lead > pages.top(page-1) {
-		d.next = openPage
-	}
 }

@@ -89,10 +89,10 @@ type owner struct {
 	hasRoot, hasHead bool
 	expected         bool // the values that the root leads to
 	// Sweeps and searches look up one row after another, mostly in the same values.
-	lastRecent, lastPage loaded
-	lastParts            []loaded // a query asks the same few about each page
-	lastLinks            []loaded
-	walk                 walk
+	lastRecent loaded
+	lastParts  []loaded // a query asks the same few about each page
+	lastLinks  []loaded
+	walks      []walk // by shelf
 }
 
 type loaded struct {
@@ -170,8 +170,9 @@ func (o *owner) openHead() {
 	}
 }
 
-func (o *owner) recent() run        { return o.run(&o.lastRecent, o.root.recent) }
-func (o *owner) page(at extent) run { return o.run(&o.lastPage, at) }
+func (o *owner) recent() run { return o.run(&o.lastRecent, o.root.recent) }
+
+func (o *owner) page(s *shelf, i int) run { return o.run(&o.walkOf(s).page, s.pages.at(i).at) }
 
 func (o *owner) run(last *loaded, at extent) (r run) {
 	if at.segment == 0 {

@@ -93,10 +93,11 @@ func NewTiers(stored []byte) (links, annex bool) {
 
 // rootAbove returns the root of a head that has yet to be stored.
 func rootAbove(h *head) root {
-	r := root{top: max(h.rows.top(), h.pages.top(h.pages.len()-1)), shares: sharesOf(h)}
+	r := root{top: h.rows.top(), shares: sharesOf(h)}
 	r.lapsing, _ = h.rows.lapsing()
-	for i := range h.pages.len() {
-		r.lapsing.include(h.pages.at(i).lapsing)
+	for page := range h.allPages() {
+		r.top = max(r.top, page.top)
+		r.lapsing.include(page.lapsing)
 	}
 	return r
 }
@@ -118,9 +119,8 @@ func (r *root) bytes() (total int64) {
 
 func sharesOf(h *head) (shares []byte) {
 	bytes := map[uint32]uint32{}
-	for i := range h.pages.len() {
-		at := h.pages.at(i).at
-		bytes[at.segment] += at.size
+	for page := range h.allPages() {
+		bytes[page.at.segment] += page.at.size
 	}
 	for i := range h.index.parts.len() {
 		at := h.index.parts.at(i)
@@ -175,9 +175,10 @@ func (l lapsing) due(now memory.Time, thorough bool) bool {
 
 // A head has no revision that a page has, and neither has deletes.
 type head struct {
-	rows  run
-	pages pageTable
-	index index
+	rows    run
+	pages   pageTable // of the mixed shelf
+	index   index     // of all shelves
+	shelves shelves   // the others, from store version 7 on
 }
 
 // Code is the binary form.
@@ -187,9 +188,12 @@ func (h *head) Code(c *codec.Coder) {
 	codec.Bytes(c, &h.index.latest)
 	codec.Bytes(c, &h.index.parts)
 	c.Require(len(h.pages)%pageRefBytes == 0 && len(h.index.latest)%postingBytes == 0 && len(h.index.parts)%partRefBytes == 0)
+	if codec.Tail(c, len(h.shelves) > 0) {
+		codec.Bytes(c, &h.shelves)
+	}
 }
 
-// A pageRef describes a page, which is a run. It has the paged revisions above the top of
+// A pageRef describes a page, which is a run. It has its shelf's revisions above the top of
 // the page before it, up to its own.
 type pageRef struct {
 	top     uint64

@@ -22,11 +22,14 @@ func (t *trial) checkStored() {
 		t.count(metManyLinks, len(values) > 2+maxLinksWhereLed)
 
 		var posted []posting
-		for i := range f.head.pages.len() {
-			at := f.head.pages.at(i).at
-			page := f.page(at)
-			values, posted = append(values, at), append(posted, postingsOf(place, page.entries())...)
+		for s := range f.head.allShelves() {
+			for i := range s.pages.len() {
+				page := f.page(&s, i)
+				t.checkShelved(&f.head, &s, i, page.entries())
+				values, posted = append(values, s.pages.at(i).at), append(posted, postingsOf(place, page.entries())...)
+			}
 		}
+		t.count(metShelves, len(f.head.pages) > 0 && len(f.head.shelves) > 0)
 		var indexed postings
 		for i := range f.head.index.parts.len() {
 			at := f.head.index.parts.at(i)
