@@ -13,13 +13,14 @@ import (
 )
 
 const (
-	metPagedBodies = "an annex with pages and recent changes"
-	metWiped       = "a segment whose dead values were wiped"
-	metHeldWipe    = "a snapshot that held up a wipe"
-	metLinks       = "links beside a recent value and a head"
-	metShelves     = "mixed pages beside other shelves"
-	metCommonShelf = "a row on the shelf of a namespace above its own"
-	metManyLinks   = "more links than a leader keeps"
+	metPagedBodies   = "an annex with pages and recent changes"
+	metWiped         = "a segment whose dead values were wiped"
+	metHeldWipe      = "a snapshot that held up a wipe"
+	metLinks         = "links beside a recent value and a head"
+	metLinkAmongRows = "a link below a row of another tier"
+	metShelves       = "mixed pages beside other shelves"
+	metCommonShelf   = "a row on the shelf of a namespace above its own"
+	metManyLinks     = "more links than a leader keeps"
 )
 
 // TestTheFormsOfVersion7MatchTheModel is TestStoreMatchesModel for a Store that comes to use them.
@@ -35,7 +36,7 @@ func TestTheFormsOfVersion7MatchTheModel(t *testing.T) {
 		})
 	}
 	t.Log(met)
-	for _, c := range []string{metPagedBodies, metLinks, metManyLinks, metWiped, metHeldWipe, metShelves, metCommonShelf} {
+	for _, c := range []string{metPagedBodies, metLinks, metManyLinks, metWiped, metHeldWipe, metLinkAmongRows, metShelves, metCommonShelf} {
 		if met[c] == 0 && !t.Failed() {
 			t.Errorf("no run met %s", c)
 		}

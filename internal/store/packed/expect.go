@@ -121,19 +121,21 @@ func (o *owner) expectWalk(s *shelf, page int) {
 
 // expectValues comes some time before the write-back of a tail.
 func (f *folding) expectValues(tail []run) {
-	size := int(f.root.recent.size) + bytesIn(tail)
-	long := bytesIn(tail) > maxLinkedPages*f.sizes.page
-	keepsLinks := !long && f.keepsLinks(flatten(tail))
-	for l := range f.root.links.all() {
-		if !l.lapsed(f.now) && (!keepsLinks || f.mustRewrite(l)) {
-			f.expect(l.at)
-			size += int(l.at.size)
-		}
-	}
-	if keepsLinks && !f.mergesAnyway(tail) {
+	if bytesIn(tail) > f.sizes.head { // which is dear to flatten, and will be folded
+		f.expectAllBut(extent{})
 		return
 	}
-	if f.expect(f.root.recent); f.folds(size) {
+	p := f.planLinks(flatten(tail))
+	size := int(f.root.recent.size) + sizeOf(p.others)
+	for i, l := range p.live {
+		if p.rewrites(f, i) {
+			f.expect(l.at)
+		}
+	}
+	if len(p.others) == 0 && !p.overflows && !f.mergesAnyway(tail) {
+		return
+	}
+	if f.expect(f.root.recent); p.overflows || f.folds(size) {
 		f.expect(f.root.head)
 	}
 }

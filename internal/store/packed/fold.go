@@ -8,7 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// A folding is the write-back of one owner. Its tail becomes a link, or joins its recent changes. Once
+// A folding is the write-back of one owner. Its tail goes into links, or joins its recent changes. Once
 // those weigh enough to pay for it they are folded into the head, and what that has no room
 // for goes on into pages. Lapsed rows drop out of whatever is rewritten.
 type folding struct {
@@ -87,13 +87,9 @@ func (f *folding) folds(weight int) bool {
 }
 
 func (f *folding) writeBack(tail []run) {
-	r, before, changes := &f.root, f.root.bytes(), flatten(tail)
-	if f.keepsLinks(changes) {
-		if f.relink(changes); f.mergesAnyway(tail) {
-			f.merge(nil)
-		}
-	} else {
-		f.merge(overlay(changes, f.unlink()))
+	r, before := &f.root, f.root.bytes()
+	if changes := f.relink(flatten(tail)); len(changes) > 0 || f.mergesAnyway(tail) {
+		f.merge(changes)
 	}
 	if f.result.place = f.place; r.bytes() > 0 {
 		f.result.root = codec.Append(make([]byte, 0, 80+len(r.shares)+len(r.links)), r)
@@ -131,11 +127,11 @@ func (r *root) setRecent(changes []entry, add func(stream, func([]byte) []byte) 
 // changes returns the recent ones with the links and a tail on top.
 func (o *owner) changes(tail []run) []entry {
 	recent := o.recent()
-	changes := recent.entries()
+	var linked []entry
 	for l := range o.root.links.all() {
-		changes = append(changes, o.linked(l)...)
+		linked = append(linked, o.linked(l)...)
 	}
-	return overlay(flatten(tail), changes)
+	return overlay(flatten(tail), overlay(recent.entries(), linked))
 }
 
 func flatten(tail []run) (changes []entry) {

@@ -2,6 +2,7 @@ package packed
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -9,40 +10,60 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Most write-backs add a working memory or two, and merging those would read and write the whole recent
-// value. So a tail of only new rows that lapse is stored by itself, as a link, which the root lists.
-// A link's revisions are above all that were on disk before it, so it hides nothing. Once it has lapsed it leaves the root unread.
+// Working memories lapse all day, and a purge rewrites each value that has a lapsed row. So new rows that lapse
+// stay out of the recent value and the head. They lie in links, which the root lists, oldest first.
+//
+// No other value on disk has a linked row's revision, so a link hides nothing. Once it has lapsed it leaves the root unread.
 type link struct {
-	at      extent
-	lapsing lapsing
+	at              extent
+	lapsing         lapsing
+	lowest, highest uint64 // of its revisions
 }
 
-// A query reads every link. So an owner keeps few where it is read, and many where it is only written.
+// A linkBudget bounds an owner's links. A query reads them all, so it is small where the owner is read.
+type linkBudget struct {
+	links int
+	bytes int // of them all
+	full  int // a join takes in no more once it has so many bytes, since a purge rewrites a link whole
+}
+
 const (
 	maxLinksWhereLed = 3
 	maxLinks         = 24
-	maxLinkedPages   = 2 // the bytes of them all
+	// A link is joined with the later ones once it has no more than so many times their bytes.
+	joinsAt = 4
 )
+
+func (f *folding) linkBudget() linkBudget {
+	if f.led {
+		return linkBudget{links: maxLinksWhereLed, bytes: 4 * f.sizes.page, full: f.sizes.page/2}
+	}
+	return linkBudget{links: maxLinks, bytes: 10 * f.sizes.page, full: f.sizes.page / 3}
+}
 
 // SetLed says which places the node serves reads of. It keeps the slice.
 func (s *Store) SetLed(places []wire.Range) { s.writeBack.led = places }
 
-// links are in their binary form, oldest first. Each counts its times from the one before.
+// links are in their binary form. Each counts its times and revisions from the one before.
 type links []byte
 
-func (l *link) code(c *codec.Coder, before memory.Time) {
-	later, span := l.lapsing.first-before, l.lapsing.last-l.lapsing.first
+func (l *link) code(c *codec.Coder, before link) {
+	later, span := l.lapsing.first-before.lapsing.first, l.lapsing.last-l.lapsing.first
+	above, width := l.lowest-before.highest, l.highest-l.lowest
 	l.at.Code(c)
 	codec.Int(c, &later)
 	codec.Int(c, &span)
-	l.lapsing = lapsing{before + later, before + later + span}
+	codec.Uint(c, &above)
+	codec.Uint(c, &width)
+	l.lapsing = lapsing{before.lapsing.first + later, before.lapsing.first + later + span}
+	l.lowest, l.highest = before.highest+above, before.highest+above+width
 }
 
 func linksOf(all []link) links {
-	c, before := codec.Encoder(nil), memory.Time(0)
+	c, before := codec.Encoder(nil), link{}
 	for _, l := range all {
 		l.code(&c, before)
-		before = l.lapsing.first
+		before = l
 	}
 	return c.Buffer()
 }
@@ -52,8 +73,8 @@ func (ls links) all() iter.Seq[link] {
 	return func(yield func(link) bool) {
 		var l link
 		for c := codec.Decoder(ls); len(c.Buffer()) > 0; {
-			if l.code(&c, l.lapsing.first); c.Failed() {
-				yield(link{extent{segment: 1}, lapsing{1, memory.UntilErased}})
+			if l.code(&c, l); c.Failed() {
+				yield(link{extent{segment: 1}, lapsing{1, memory.UntilErased}, 0, math.MaxUint64})
 				return
 			}
 			if !yield(l) {
@@ -80,7 +101,7 @@ func (o *owner) linkCursors(f *filter, cursors []cursor) []cursor {
 		if i == len(o.lastLinks) {
 			o.lastLinks = append(slices.Grow(o.lastLinks, maxLinksWhereLed), loaded{})
 		}
-		if !l.lapsed(f.Now) {
+		if !l.lapsed(f.Now) && l.lowest <= f.From && l.highest > f.Above {
 			if c := f.cursor(o.run(&o.lastLinks[i], l.at)); c.next != 0 {
 				cursors = append(cursors, c)
 			}
@@ -93,67 +114,6 @@ func (o *owner) linkCursors(f *filter, cursors []cursor) []cursor {
 func (o *owner) linked(l link) []entry {
 	rows := o.run(new(loaded), l.at)
 	return rows.entries()
-}
-
-// keepsLinks reports whether a write-back of some changes can leave the links apart from the recent value.
-func (f *folding) keepsLinks(changes []entry) bool {
-	r := &f.root
-	if len(changes) == 0 {
-		return len(r.links) > 0
-	}
-	knowsLast := r.last != 0 || r.recent.segment == 0
-	allNew := knowsLast && changes[0].Revision > max(r.last, r.top)
-	if !f.newForms || !allNew || lasting(changes) {
-		return false
-	}
-	count, bytes := 1, sizeOf(changes)
-	for l := range r.links.all() {
-		if !l.lapsed(f.now) {
-			count, bytes = count+1, bytes+int(l.at.size)
-		}
-	}
-	fewEnough := count <= maxLinksWhereLed || !f.led && count <= maxLinks
-	return fewEnough && bytes <= maxLinkedPages*f.sizes.page
-}
-
-// relink adds a link of some new rows, if there are any. It drops those that have lapsed, and rewrites those that a pass must.
-func (f *folding) relink(added []entry) {
-	var next []link
-	store := func(rows []entry) {
-		if rows = f.withoutLapsed(rows, 0); len(rows) > 0 {
-			next = append(next, link{f.add(linked, func(b []byte) []byte { return appendRun(b, rows) }), lapsingOf(rows)})
-		}
-	}
-	for l := range f.root.links.all() {
-		switch {
-		case l.lapsed(f.now):
-			f.drop(l.at)
-		case f.mustRewrite(l):
-			f.drop(l.at)
-			store(f.linked(l))
-		default:
-			next = append(next, l)
-		}
-	}
-	f.result.warm = f.led && f.isCached()
-	f.root.noteLast(added, true)
-	store(added)
-	f.root.links = linksOf(next)
-}
-
-func (f *folding) mustRewrite(l link) bool {
-	return l.lapsing.due(f.now, f.thorough) || f.mustMove(l.at)
-}
-
-// unlink returns the rows of the links, for the recent value.
-func (f *folding) unlink() (rows []entry) {
-	for l := range f.root.links.all() {
-		if f.drop(l.at); !l.lapsed(f.now) {
-			rows = append(rows, f.linked(l)...)
-		}
-	}
-	f.root.links = nil
-	return rows
 }
 
 // isCached reports whether the cache has a value that the root leads to.

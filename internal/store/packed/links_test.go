@@ -1,10 +1,15 @@
 package packed
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -29,6 +34,9 @@ func (t *trial) writeWorkingMemories() {
 			o.rows[row.Revision], o.state = row, []byte("working")
 		}
 		next.owners[place] = o
+		if t.random.IntN(3) == 0 {
+			t.changeNewest(b, next, place)
+		}
 		b.Set(layout.EraseState(place), o.state)
 		b.Rewritten(place, true) // which hurries it
 		t.commit(b, next)
@@ -36,6 +44,30 @@ func (t *trial) writeWorkingMemories() {
 			t.stepJob()
 		}
 	}
+}
+
+// changeNewest deletes or renews a row that may well lie in a link, or adds one that lasts.
+func (t *trial) changeNewest(b Batch, m model, place memory.Hash) {
+	t.markers++
+	rows := m.rows(m.all(place))
+	row := rows[t.random.IntN(min(len(rows), 8))]
+	switch t.random.IntN(4) {
+	case 0:
+		b.DeleteRow(place, row.Revision)
+		delete(m.owners[place].rows, row.Revision)
+		return
+	case 1:
+		row.Lapses = m.now + 150
+	case 2:
+		t.revision++
+		row.Revision = t.revision
+		fallthrough
+	default:
+		row.Lapses = memory.UntilErased
+	}
+	row = rowOf(row.Revision, row.Lapses, nameOf(row), t.markers, 0)
+	b.SetRow(place, row)
+	m.owners[place].rows[row.Revision] = row
 }
 
 // turns gives each of some owners a working memory, and writes them back. It returns the bytes that this has appended.
@@ -103,6 +135,106 @@ func TestALeaderKeepsFewLinks(t *testing.T) {
 	}
 }
 
+// expiring has owners of about 150 KB, who put working memories at random moments, and a tenth as many rows that last.
+type expiring struct {
+	*yard
+	working  []float64 // how many each owner has, on average
+	revision uint64
+}
+
+const expiringLifetime = 480
+
+func newExpiring(working []float64, led bool) *expiring {
+	disk := memkv.New()
+	e := &expiring{yard: &yard{Store: must(Open(disk, Options{})), disk: disk, random: rand.New(rand.NewPCG(1, 1)), now: 1}, working: working}
+	e.sizes.segment = len(working) * 150_000 / 128
+	if e.UseNewForms(); led {
+		e.SetLed([]wire.Range{wire.Everywhere})
+	}
+	b := e.Batch()
+	for owner := range working {
+		for range 220 {
+			e.put(b, owner, memory.UntilErased)
+		}
+	}
+	must(0, b.Commit())
+	e.days(1)
+	return e
+}
+
+func (e *expiring) put(b Batch, owner int, lapses memory.Time) {
+	e.revision++
+	name := memory.Name{Owner: "o", Namespace: memory.NewNamespace("working"), Key: fmt.Sprint(e.revision)}
+	if lapses == memory.UntilErased {
+		name.Namespace = memory.NewNamespace(fmt.Sprint(e.random.IntN(5)))
+	}
+	b.SetRow(ownerNumber(owner), rowOf(e.revision, lapses, name, 0, 450))
+}
+
+// live returns the bytes that write-back has appended meanwhile.
+func (e *expiring) live(moments int) (appended, puts int) {
+	for range moments {
+		e.now++
+		b := e.Batch()
+		for owner, working := range e.working {
+			for due := working/expiringLifetime - e.random.Float64(); due > 0; due-- {
+				if e.put(b, owner, e.now+expiringLifetime); e.random.IntN(10) == 0 {
+					e.put(b, owner, memory.UntilErased)
+				}
+				puts++
+			}
+		}
+		if must(0, b.Commit()); e.now%8 == 0 {
+			appended += e.tidy()
+		}
+	}
+	return appended, puts
+}
+
+// days has three purges in each lifetime. It returns the mean share of the store that one has appended,
+// and what write-back has appended for a put between them.
+func (e *expiring) days(days int) (share, forPut float64) {
+	for range 3 * days {
+		appended, puts := e.live(expiringLifetime / 3)
+		forPut += float64(appended) / float64(puts) / float64(3*days)
+		share += float64(e.scrub()) / float64(e.size()) / float64(3*days)
+	}
+	return share, forPut
+}
+
+func TestAPurgeBesideSteadyExpiryWritesLittle(t *testing.T) {
+	for led, most := range map[bool]float64{true: 0.2, false: 0.1} {
+		if share, _ := newExpiring(slices.Repeat([]float64{65}, 32), led).days(1); share > most {
+			t.Errorf("it writes %.2f of the store where that leads (%t)", share, led)
+		}
+	}
+}
+
+// The customer's owners have 65 working memories on average.
+func BenchmarkPurgeBesideExpiry(b *testing.B) {
+	const owners = 1000
+	uneven, random := make([]float64, owners), rand.New(rand.NewPCG(1, 2))
+	for i := range uneven {
+		uneven[i] = 32 * math.Exp(1.2*random.NormFloat64())
+	}
+	even := func(working float64) []float64 { return slices.Repeat([]float64{working}, owners) }
+	for _, shape := range []struct {
+		name    string
+		working []float64
+	}{{"24", even(24)}, {"65", even(65)}, {"uneven", uneven}, {"130", even(130)}} {
+		for _, led := range []bool{true, false} {
+			b.Run(fmt.Sprint(shape.name, "/led=", led), func(b *testing.B) {
+				e := newExpiring(shape.working, led)
+				for b.Loop() {
+					share, forPut := e.days(2)
+					b.ReportMetric(100*share, "%/purge")
+					b.ReportMetric(forPut, "B/put")
+				}
+			})
+		}
+	}
+}
+
 func TestRootsKeepTheirFormUntilTheStoreIsTold(t *testing.T) {
 	y := newYard()
 	for revision := uint64(1); revision < 20; revision++ {
@@ -132,4 +264,18 @@ func TestAScrubTakesALapsedRowOutOfALinkThatLives(t *testing.T) {
 	if found := tr.markersOnDisk(); len(found) != 1 || !found["<row 2>"] {
 		t.Errorf("the disk has %v", found)
 	}
+}
+
+// checkLinked sees that a link has the revisions that the root says, and that no tier below has any of them.
+func (t *trial) checkLinked(o *owner, l link) {
+	rows, recent := o.linked(l), o.recent()
+	if rows[0].Revision != l.lowest || rows[len(rows)-1].Revision != l.highest {
+		t.Fatalf("the link %+v has other revisions", l)
+	}
+	for _, e := range rows {
+		if recent.has(e.Revision) || o.head.rows.has(e.Revision) {
+			t.Fatalf("revision %d lies in a link and elsewhere", e.Revision)
+		}
+	}
+	t.count(metLinkAmongRows, l.lowest < max(recent.top(), o.root.top))
 }

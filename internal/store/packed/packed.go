@@ -4,7 +4,7 @@
 // An owner's rows lie in four tiers, and a newer tier hides the same revision in an older:
 //
 //	tail    in memory, and in a log: what was written since the last write-back
-//	recent  one small value, which a write-back replaces, unless it can add a link beside it
+//	recent  one small value, which a write-back replaces; new rows that lapse lie in links beside it
 //	head    one value: the newest rows of each namespace, and the way to the pages
 //	pages   all other rows, by namespace and revision
 //

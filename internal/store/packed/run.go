@@ -20,6 +20,8 @@ type entry struct {
 
 func (e *entry) lapsed(now memory.Time) bool { return e.Lapses <= now }
 
+func (e *entry) lasts() bool { return e.Lapses == memory.UntilErased }
+
 func (e *entry) size() int { return slotBytes + len(e.Bytes) }
 
 func deletion(revision uint64) entry { return entry{Row: Row{Revision: revision}} }

@@ -66,7 +66,8 @@ type stream int
 
 const (
 	recents stream = iota
-	linked
+	newLinks
+	olderLinks // which have been joined or moved
 	heads
 	passingPages // of rows that lapse, and parts of indexes
 	lastingPages

@@ -133,7 +133,7 @@ func sharesOf(h *head) (shares []byte) {
 }
 
 func lasting(entries []entry) bool {
-	return slices.ContainsFunc(entries, func(e entry) bool { return e.Lapses == memory.UntilErased })
+	return slices.ContainsFunc(entries, func(e entry) bool { return e.lasts() })
 }
 
 // lapsing is when the first and the last of some rows lapse, of those that ever do.

@@ -17,6 +17,7 @@ func (t *trial) checkStored() {
 		values := []extent{f.root.recent, f.root.head}
 		for l := range f.root.links.all() {
 			values = append(values, l.at)
+			t.checkLinked(&f.owner, l)
 		}
 		t.count(metLinks, len(values) > 2 && f.root.recent.segment != 0 && f.root.head.segment != 0)
 		t.count(metManyLinks, len(values) > 2+maxLinksWhereLed)
