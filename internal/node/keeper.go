@@ -5,7 +5,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -91,24 +90,6 @@ func (g *group) Replica() *replica.Replica { return g.replica }
 // LogDigest implements upkeep.Group.
 func (g *group) LogDigest(now time.Duration) {
 	g.propose(&wire.Entry{Kind: wire.DigestEntry}, now, proposal{done: func(*applied) {}})
-}
-
-// OpenState implements upkeep.Group.
-func (g *group) OpenState() upkeep.Pieces {
-	state := g.machine.snapshot()
-	return &pieces{Snapshot: state, node: g.node, spans: g.machine.spans(state)}
-}
-
-type pieces struct {
-	kv.Snapshot
-	node  *Node
-	spans []kv.Span // that are left
-	pairs []byte
-}
-
-func (p *pieces) Next() (piece []byte, more bool) {
-	p.pairs, p.spans = p.node.readPairs(p.pairs, p.Snapshot, p.spans)
-	return p.pairs, len(p.spans) > 0
 }
 
 var _ upkeep.Shard = (*shardGroup)(nil)

@@ -102,6 +102,9 @@ const (
 
 	// LinkedRows lets a node keep its rows in forms that store version 6 cannot read.
 	LinkedRows = CertainVersion
+
+	// TalliedDigests has a shard's digest take a sum of its rows' hashes, in place of the rows in order.
+	TalliedDigests = CertainVersion
 )
 
 // OldestFloor is the lowest store floor at which a binary of this store version serves.

@@ -36,7 +36,7 @@ const (
 
 func (f *folding) linkBudget() linkBudget {
 	if f.led {
-		return linkBudget{links: maxLinksWhereLed, bytes: 4 * f.sizes.page, full: f.sizes.page/2}
+		return linkBudget{links: maxLinksWhereLed, bytes: 4 * f.sizes.page, full: f.sizes.page / 2}
 	}
 	return linkBudget{links: maxLinks, bytes: 10 * f.sizes.page, full: f.sizes.page / 3}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Replicas pack their rows differently, so state hashes, and snapshots below store floor 5, are of
+// Replicas pack their rows differently, so state hashes below store floor 7, and snapshots below floor 5, are of
 // a shard's logical state: its keys, and a pair for each row that has not lapsed. The pair's key is
 // a layout.PackedRow, and its value is when the row lapses, followed by its bytes.
 // Bodies count among their owner's rows, where their revisions put them first.

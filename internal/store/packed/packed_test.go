@@ -126,7 +126,7 @@ func (t *trial) run(more ...step) {
 	steps := []step{
 		{60, t.write}, {8, t.writeMany}, {90, t.stepJob}, {30, t.read}, {10, t.openView}, {10, t.closeView}, {10, t.passTime},
 		{4, t.scrub}, {2, func() { t.store.Reclaim() }}, {1, t.drop}, {3, t.losePower}, {8, t.sync}, {1, t.copyLogically},
-		{10, t.removeLitter}, {3, t.travel}, {12, t.rewrite},
+		{10, t.removeLitter}, {3, t.travel}, {12, t.rewrite}, {6, t.tally},
 	}
 	var drawn []func()
 	for _, step := range append(steps, more...) {

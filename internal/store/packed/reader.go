@@ -164,7 +164,11 @@ func (o *owner) openHead() {
 		return
 	}
 	o.hasHead = true
-	c := codec.Decoder(o.load(o.root.head))
+	o.setHead(o.load(o.root.head))
+}
+
+func (o *owner) setHead(value []byte) {
+	c := codec.Decoder(value)
 	if o.head.Code(&c); !o.check(c.Finish() == nil, "the head") {
 		o.head = head{}
 	}
@@ -174,14 +178,18 @@ func (o *owner) recent() run { return o.run(&o.lastRecent, o.root.recent) }
 
 func (o *owner) page(s *shelf, i int) run { return o.run(&o.walkOf(s).page, s.pages.at(i).at) }
 
-func (o *owner) run(last *loaded, at extent) (r run) {
+func (o *owner) run(last *loaded, at extent) run {
 	if at.segment == 0 {
-		return r
+		return run{}
 	}
 	if at != last.at {
 		*last = loaded{at, o.load(at)}
 	}
-	c := codec.Decoder(last.value)
+	return o.runIn(last.value)
+}
+
+func (o *owner) runIn(value []byte) (r run) {
+	c := codec.Decoder(value)
 	if r.Code(&c); !o.check(c.Finish() == nil, "a run of rows") {
 		return run{}
 	}
