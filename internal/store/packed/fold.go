@@ -78,6 +78,9 @@ func (f *folding) foldedInVictim() bool {
 }
 
 func (f *folding) inVictim(r *root) (found bool) {
+	if len(f.victims) == 0 {
+		return false
+	}
 	r.eachShare(func(segment uint32, _ int64) { found = found || f.mustMove(extent{segment: segment}) })
 	return found
 }

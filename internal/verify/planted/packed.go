@@ -13,7 +13,7 @@ var packedBugs = append([]bug{
 	{
 		name: "delete-hides-no-older-tier", promise: check.Gone,
 		mistake: "A query takes a row from an older tier though a newer one has deleted it.",
-		edits:   []edit{{"store/packed/query.go", `!hides(cursors[:newest], revision) && `, ``}},
+		edits:   []edit{{"store/packed/query.go", `!hides(cursors[:min(newest, below.above)], revision) && `, ``}},
 		test:    packedModel,
 	},
 	{
