@@ -23,6 +23,7 @@ func BenchmarkRekeyBeside(b *testing.B) {
 		{"few owners", 240, func(owner, _ int) bool { return owner%24 == 0 }},
 		{"interleaved", 240, func(_, row int) bool { return row%24 == 0 }},
 		{"interleaved in large owners", 4800, func(_, row int) bool { return row%24 == 0 }},
+		{"interleaved in one owner", rows, func(_, row int) bool { return row%24 == 0 }},
 	} {
 		for _, others := range []bool{false, true} {
 			b.Run(fmt.Sprint(shape.name, "/others=", others), func(b *testing.B) {
