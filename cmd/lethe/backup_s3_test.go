@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -57,6 +60,11 @@ func TestDisasterWithS3(t *testing.T) {
 		buckettest.Swaps(t, b)
 	})
 	t.Run("a bucket that keeps erased bytes is refused", func(t *testing.T) { refuseVersioning(t, admin, endpoint) })
+	t.Run("an encrypted target that fails one request in twenty is restored, and shows no secret", func(t *testing.T) {
+		flaky := httptest.NewServer(buckettest.Flaky(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: endpoint}), 0.05))
+		defer flaky.Close()
+		keepSecrets(t, "s3://backups/secret?endpoint="+flaky.URL, "s3://backups/secret?endpoint=http://"+endpoint)
+	})
 	disaster(t, location, func() (heal func()) {
 		_ = weed.Signal(syscall.SIGSTOP)
 		return func() { _ = weed.Signal(syscall.SIGCONT) }

@@ -102,6 +102,10 @@ func (c *BackupVerifyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("the backup cannot be restored: %w", err)
 		}
+		keys, err := backup.APIKeys(b, plan)
+		if err != nil {
+			return err
+		}
 		return out.print(&struct {
 			Backup        memory.Time `json:"backup"`
 			EvidenceUntil memory.Time `json:"evidence_until"`
@@ -110,6 +114,7 @@ func (c *BackupVerifyCmd) Run(ctx context.Context) error {
 			Questions []string `json:"questions,omitempty"`
 		}{plan.Backup, plan.Time, backup.KeysOf(b).Operator, tally, questions}, func(w io.Writer) {
 			fmt.Fprintf(w, "Backup %s is whole, and its evidence has no gap up to %s.\nA restore now: %s\n", plan.Backup, plan.Time, show.Tally(tally))
+			show.APIKeys(w, "It would bring back", len(keys.Live), keys.Lost)
 			show.BackupKey(w, backup.KeysOf(b).Operator)
 			for _, question := range questions {
 				fmt.Fprintf(w, "It would ask: %s.\n", show.Safe(question))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -52,6 +53,9 @@ func (c *RestoreCmd) Run(ctx context.Context) error {
 		if err == nil {
 			ended := func(b *wire.Backups) bool { return !b.Restore.Running() }
 			status, err = follow(ctx, out, status, api.PathBackupsGet, struct{}{}, ended, show.Restore)
+			if errors.Is(err, memory.Unauthenticated) {
+				return fmt.Errorf("the restore may have brought back the lost cluster's API keys; run the command again with one of its admin keys in LETHE_API_KEY: %w", err)
+			}
 		}
 		switch {
 		case err != nil:

@@ -13,6 +13,7 @@
 //	evidence/STREAM/SHARD/end/TO         how far the journal goes, at least
 //	evidence/STREAM/SHARD/end/FLAG-N     what the shard has found since adoption N
 //	evidence/STREAM/adoptions            the last adoption that was made here
+//	evidence/STREAM/api-keys             the digests of its live API keys
 //	evidence/STREAM/cut                  where its restore ended the journals before it
 //	evidence/STREAM/ceiling              the time that its restore gave to evidence from wrong clocks
 //	evidence/STREAM/base                 the backup that it was restored from
@@ -68,6 +69,9 @@ var ErrChanged = errors.New("another writer has changed the object")
 
 // ErrSilent is the failure of a call that was waited for in vain. The next is likely to take as long.
 var ErrSilent = errors.New("the target has not answered")
+
+// ErrPassing is a failure that a store has now and then, and that the next call is likely to be spared.
+var ErrPassing = errors.New("the target fails for now")
 
 // The ways in which an object can be of no use.
 var (
@@ -205,7 +209,7 @@ const maxSwaps = 8
 // No value may come twice, or a late update could take it for the one that it had read.
 func update[T any](b Bucket, name string, change func(*T) error) (err error) {
 	for range maxSwaps {
-		if err = tryUpdate(b, name, change); !errors.Is(err, ErrChanged) {
+		if err = tryUpdate(b, name, change); !errors.Is(err, ErrChanged) && !errors.Is(err, ErrPassing) {
 			break
 		}
 	}

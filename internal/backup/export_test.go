@@ -21,3 +21,13 @@ func PutWantedPart(b Bucket, part wire.Part) error {
 }
 
 func FirstChunkOf(part wire.Part) string { return chunkName(part, 0) }
+
+// Claim is the first step of a restore.
+func Claim(b Bucket, stream uint64) error {
+	return update(b, LineageName, func(l *lineage) error { return l.claim(stream) })
+}
+
+// CreateIn adds an object to a backup.
+func CreateIn(b Bucket, stream uint64, name string, object []byte) error {
+	return fence{stream: stream, backup: 1}.create(b, name, object)
+}

@@ -78,11 +78,30 @@ func (f fence) check(b Bucket) error {
 
 // create adds an object, and never replaces one. If the name is taken, it returns ErrChanged.
 func (f fence) create(b Bucket, name string, object []byte) error {
-	placeholder := fmt.Appendf(nil, "%s%016x\n", placeholderMagic, f.nonce)
-	if err := b.Swap(name, nil, placeholder); err != nil {
+	placeholder, err := f.reserve(b, name)
+	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return f.fill(b, name, placeholder, object)
+}
+
+// reserve returns a placeholder that has been at the target. Each try has its own: if a failed one could put
+// the same bytes again after a deletion, the swap would succeed.
+func (f fence) reserve(b Bucket, name string) ([]byte, error) {
+	var tried [][]byte
+	for {
+		placeholder := fmt.Appendf(nil, "%s%016x\n", placeholderMagic, f.nonce+uint64(len(tried)))
+		err := b.Swap(name, nil, placeholder)
+		if errors.Is(err, ErrChanged) && len(tried) > 0 { // an earlier try may have landed since
+			found, getErr := b.Get(name)
+			if getErr == nil && slices.ContainsFunc(tried, func(own []byte) bool { return bytes.Equal(own, found[0]) }) {
+				return found[0], nil
+			}
+		}
+		if tried = append(tried, placeholder); !errors.Is(err, ErrPassing) || len(tried) == maxSwaps {
+			return placeholder, err
+		}
+	}
 }
 
 // fill takes a placeholder that has been seen at the target.

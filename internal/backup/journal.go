@@ -114,7 +114,10 @@ func (j *Journal) Forget(b kv.Batch, upTo uint64) {
 type Shipment struct {
 	Watch // of the journal up to its last note
 	Notes []json.RawMessage
-	found tail // before it was shipped
+	// Hurried sends the notes beside the checks of the target, and not after them. They may then reach
+	// a wrong one, where they confirm nothing.
+	Hurried bool
+	found   tail // before it was shipped
 }
 
 // maxShipment bounds the notes that are read or deleted one by one, on the node's loop.
@@ -154,39 +157,74 @@ func (j *Journal) AwaitsParent() bool { return j.Shipped == 0 && j.Parent.Shard 
 
 // Ship returns nil once a restore is sure to find the notes, or to miss them.
 // Any replica may ship what its log has committed, as often as it likes.
-func (s *Shipment) Ship(b Bucket) (err error) {
-	if s.AwaitsParent() {
-		if err := awaitEnd(b, s.Stream.ID, s.Parent); err != nil {
-			return err
-		}
-	}
-	if s.found, err = s.check(b); err != nil {
+func (s *Shipment) Ship(b Bucket) error {
+	if err := s.Send(b); err != nil {
 		return err
 	}
-	if s.found.repairs > s.Repairs {
-		return errRepaired
+	return s.Finish(b)
+}
+
+// Send checks the target, and puts the notes there. A restore reads them from then on, though they have no mark yet.
+func (s *Shipment) Send(b Bucket) error {
+	check := func() (err error) {
+		if s.found, err = s.check(b); err == nil && s.found.repairs > s.Repairs {
+			return errRepaired
+		}
+		return err
+	}
+	put := func() error { return putJSON(b, s.runName(s.Shipped+1, s.Last.Note), s.Notes) }
+	identify := func() error { return CheckIdentity(b, s.Identity) }
+	children, err := s.children()
+	if err != nil {
+		return err
+	}
+	if s.Hurried && !s.AwaitsParent() && len(children) == 0 {
+		return together(b, identify, check, put)
+	}
+	if err = identify(); err == nil && s.AwaitsParent() {
+		err = awaitEnd(b, s.Stream.ID, s.Parent)
+	}
+	if err == nil {
+		err = check()
 	}
 	// A child's journal exists, if empty, before any note sends a restore to it.
-	for _, raw := range s.Notes {
-		var note Note
-		err := json.Unmarshal(raw, &note)
-		if err == nil && note.Era != nil && note.Era.Child != 0 {
-			err = s.mark(b, Position{Shard: note.Era.Child})
-		}
-		if err != nil {
-			return err
-		}
+	for i := 0; i < len(children) && err == nil; i++ {
+		err = s.mark(b, Position{Shard: children[i]})
 	}
-	if err := putJSON(b, journalPrefix(s.Stream.ID, s.Last.Shard)+fmt.Sprintf(runFormat, s.Shipped+1, s.Last.Note), s.Notes); err != nil {
+	if err != nil {
 		return err
 	}
-	if err = s.mark(b, s.Last); err == nil && !s.found.adopted {
+	return put()
+}
+
+// children returns the shards that were split off in these notes.
+func (s *Shipment) children() (children []wire.GroupID, _ error) {
+	for _, raw := range s.Notes {
+		var note Note
+		if err := json.Unmarshal(raw, &note); err != nil {
+			return nil, err
+		}
+		if note.Era != nil && note.Era.Child != 0 {
+			children = append(children, note.Era.Child)
+		}
+	}
+	return children, nil
+}
+
+// Finish follows Send. The mark cannot go with the notes: if the cluster were lost with only the mark written, a restore would find a gap.
+func (s *Shipment) Finish(b Bucket) error {
+	err := s.mark(b, s.Last)
+	if err == nil && !s.found.adopted {
 		err = putJSON(b, s.flagName(adoptedFormat), true)
 	}
 	if err != nil {
 		return err
 	}
 	return s.checkUnclaimed(b)
+}
+
+func (j *Journal) runName(first, last uint64) string {
+	return journalPrefix(j.Stream.ID, j.Last.Shard) + fmt.Sprintf(runFormat, first, last)
 }
 
 // mark says how far a journal goes. Without it, one whose last run was lost

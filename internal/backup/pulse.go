@@ -32,6 +32,7 @@ type pulse struct {
 	Leaps  []wire.Leap `json:"leaps,omitempty"`
 
 	Templates []wire.TemplateList `json:"templates,omitempty"` // from store floor 7
+	KeysSaved uint64              `json:"keys_saved,omitzero"` // likewise: a revision of the API keys that the target has had
 }
 
 func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
@@ -43,7 +44,7 @@ func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 			return err
 		}
 	}
-	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates})
+	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved})
 }
 
 // catchUp takes the waiting policies from a revision that was made after the pulse.

@@ -11,7 +11,7 @@ import (
 // A repair gives a shard's journal to one surviving replica, while the stream stays the cluster's.
 //
 // The survivor leaves a flag, and only then reads the journal. The lost replicas confirm a note only after one of them has
-// listed its mark, and that listing has no flag. So the survivor finds every note that was confirmed.
+// found it, and then or in the same listing no flag. So the survivor finds every note that was confirmed.
 //
 // A shipment that was under way may still land, at any time. It holds at most maxShipment notes, and begins
 // within what the survivor has read. So the survivor declares that many numbers void, and goes on behind them.
@@ -88,7 +88,7 @@ func (w *Watch) readMissed(b Bucket, mark uint64, missed *Missed) error {
 		return err
 	}
 	bytes, shard := 0, w.Last.Shard
-	// Runs beyond the mark were never confirmed, but a restore reads them, and so their numbers and epochs are taken.
+	// A run beyond the mark may be confirmed yet, and a restore reads it in any case.
 	err = j.notesBeyond(Position{shard, min(w.Last.Note, mark)}, w.Last.Note, func(note Note) {
 		if bytes += len(wire.JSON(note)); bytes <= maxMissedBytes {
 			missed.Notes = append(missed.Notes, note)

@@ -34,7 +34,15 @@ func runTask(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result 
 	case wire.ReleaseTask:
 		return result, release(b, e.Stream)
 	case wire.OwnTask:
-		return result, own(b, e, present)
+		if e.After != 0 && e.Floor >= memory.RestoredKeys {
+			if result.APIKeys, err = inheritAPIKeys(b, e.Stream, e.After); err != nil {
+				return wire.TaskResult{}, err
+			}
+		}
+		if err := own(b, e, present); err != nil {
+			return wire.TaskResult{}, err
+		}
+		return result, nil
 	case wire.VacateTask:
 		return result, vacate(b, e)
 	default:
@@ -49,6 +57,7 @@ func runTask(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result 
 		}
 		if err == nil {
 			result.Gone = goneAmong(b, e.Complete)
+			_, _ = saveAPIKeys(b, e.Stream, e.APIKeys) // mends an object that has been lost, or else the next backup does
 		}
 		return result, err
 	case wire.AdoptTask:
@@ -60,7 +69,8 @@ func runTask(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result 
 		if err := putPulse(b, e, present); err != nil {
 			return result, err
 		}
-		return result, cmp.Or(followKey(b, e), checkHas(b, e.Newest))
+		result.KeysSaved, err = saveAPIKeys(b, e.Stream, e.APIKeys)
+		return result, cmp.Or(err, followKey(b, e), checkHas(b, e.Newest))
 	}
 }
 

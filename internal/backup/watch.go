@@ -28,6 +28,7 @@ func adoptionsName(stream uint64) string { return streamPrefix(stream) + "adopti
 // A Watch is what a replica expects of the target.
 type Watch struct {
 	Journal
+	Identity  wire.TargetIdentity // is checked by Send and Sees, beside their other calls
 	Adoptions uint64
 	Repairs   uint64 // of the shard, that it knows of
 	Unserved  bool   // the shard confirms nothing yet, and its stream need not own the target
@@ -98,7 +99,27 @@ func (w *Watch) flagBehind(b Bucket, found tail) error {
 var errUnseen = errors.New("the evidence is not at the target that it sees, so one of the two nodes sees a clone; lead every node to the same target")
 
 // Sees returns nil if the target has the notes up to one, which another replica has shipped.
-func (w *Watch) Sees(b Bucket, note uint64) error {
+// If that has said where their run begins, their mark may still be on its way.
+func (w *Watch) Sees(b Bucket, first, note uint64) error {
+	var hasRun bool
+	err := together(b, func() error { return CheckIdentity(b, w.Identity) }, func() (err error) {
+		hasRun, err = w.hasRun(b, first, note)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// Whoever claims the target or repairs the shard after these reads finds the notes.
+	if hasRun {
+		return together(b, func() error { return w.seesMark(b, first-1) }, func() error { return w.checkUnclaimed(b) })
+	}
+	if err := w.seesMark(b, note); err != nil {
+		return err
+	}
+	return w.checkUnclaimed(b)
+}
+
+func (w *Watch) seesMark(b Bucket, note uint64) error {
 	switch end, err := w.check(b); {
 	case err != nil:
 		return err
@@ -107,7 +128,19 @@ func (w *Watch) Sees(b Bucket, note uint64) error {
 	case end.mark < note:
 		return errUnseen
 	}
-	return w.checkUnclaimed(b)
+	return nil
+}
+
+// hasRun passes over a journal's first run, since a repair reads no journal that has no mark.
+func (w *Watch) hasRun(b Bucket, first, last uint64) (bool, error) {
+	if first <= 1 {
+		return false, nil
+	}
+	_, err := get(b, w.runName(first, last))
+	if unusable(err) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // checkUnclaimed comes last: a restore that claims the target after this read finds the notes.

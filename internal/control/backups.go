@@ -22,6 +22,8 @@ type backups struct {
 	Stream uint64           `json:"stream"`
 	Key    string           `json:"key,omitzero"` // the id of an encrypted target's
 
+	KeysSaved uint64 `json:"keys_saved,omitzero"` // the revision of the API keys at the target
+
 	Identified bool `json:"identified,omitzero"` // see adopt.go
 	Adopting   bool `json:"adopting,omitzero"`
 	Unproven   bool `json:"unproven,omitzero"` // the next seal finds out which backups an adopted target can restore
@@ -257,7 +259,7 @@ func (m *Machine) sealTask() *wire.Task {
 	}
 	e := &wire.Task{
 		Kind: wire.SealTask, Target: b.Target, Stream: b.Stream, Identity: b.Order.Identity,
-		Backup: b.Order.Take, Parts: m.parts(), Places: m.cluster.Placer(), ProveEarlier: b.Unproven,
+		Backup: b.Order.Take, Parts: m.parts(), Places: m.cluster.Placer(), ProveEarlier: b.Unproven, APIKeys: m.keysToSave(),
 	}
 	for _, kept := range b.Kept {
 		if kept.Complete && m.mendsBackups() {
@@ -292,7 +294,10 @@ func (m *Machine) Pulse() *wire.Task {
 	}
 	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
 	e.Identity, e.Tick, e.Leaps = b.Order.Identity, m.Tick(), b.recentLeaps()
-	e.Templates = m.templates
+	e.Templates, e.KeysSaved = m.templates, b.KeysSaved
+	if m.owesKeys() {
+		e.APIKeys = m.keysToSave()
+	}
 	if last := b.lastComplete(); last > b.Prune {
 		e.Newest = last
 	}
@@ -312,7 +317,7 @@ func (m *Machine) TaskNews(r *wire.TaskResult) bool {
 		return false
 	}
 	if r.Task.Kind == wire.PulseTask {
-		return r.Problem != b.Silence || b.isNews(r.Keys)
+		return r.Problem != b.Silence || b.isNews(r.Keys) || r.KeysSaved > b.KeysSaved
 	}
 	return r.Problem == "" || r.Problem != b.Problem
 }
@@ -324,7 +329,7 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 	defer m.saveBackups()
 	b := &m.backups
 	if r.Task.Kind == wire.PulseTask {
-		b.Silence = r.Problem
+		b.Silence, b.KeysSaved = r.Problem, max(b.KeysSaved, r.KeysSaved)
 		b.learnKeys(r.Keys)
 		return
 	}

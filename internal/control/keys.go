@@ -49,8 +49,10 @@ func checkKey(call *wire.Call) *memory.Error {
 
 func administers(k wire.Key) bool { return slices.Contains(k.Roles, wire.AdminRole) }
 
-func (m *Machine) keyAt(id wire.KeyID) (int, bool) {
-	return slices.BinarySearchFunc(m.keys.Live, id, func(k wire.Key, id wire.KeyID) int { return cmp.Compare(k.ID, id) })
+func (m *Machine) keyAt(id wire.KeyID) (int, bool) { return keyAmong(m.keys.Live, id) }
+
+func keyAmong(keys []wire.Key, id wire.KeyID) (int, bool) {
+	return slices.BinarySearchFunc(keys, id, func(k wire.Key, id wire.KeyID) int { return cmp.Compare(k.ID, id) })
 }
 
 // checkKeysKept refuses a re-key that would bring an owner within reach of a confined key. Only the operator knows
@@ -154,8 +156,11 @@ func (m *Machine) keyStatus(id wire.KeyID) *wire.KeyStatus {
 		status.Key, status.State = m.keys.Live[at], wire.KeyActive
 		status.Digest = memory.Hash{}
 	}
-	if logged := func(s *wire.ShardReport) bool { return s.Keys >= m.keys.Revision }; !floor.Everywhere(m.shards, logged) {
-		status.State, status.WaitingFor = wire.KeyWaiting, m.waitForShards(logged, "log the change of keys")
+	switch {
+	case !floor.Everywhere(m.shards, m.hasKeys):
+		status.State, status.WaitingFor = wire.KeyWaiting, m.waitForShards(m.hasKeys, "log the change of keys")
+	case status.State == wire.KeyRevoked && m.owesKeys():
+		status.State, status.WaitingFor = wire.KeyWaiting, []string{"the backup target, so that no restore brings the key back; it opens nothing here any more"}
 	}
 	return status
 }

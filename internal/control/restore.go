@@ -88,7 +88,7 @@ func (m *Machine) advanceRestore() {
 	case r.State == wire.RestoreLoading && r.Rehearsal && floor.Everywhere(m.shards, b.loaded):
 		b.forgetKeys()
 		m.open()
-	case r.State == wire.RestoreOpening && floor.Everywhere(m.shards, b.obeyed):
+	case r.State == wire.RestoreOpening && floor.Everywhere(m.shards, m.opened):
 		if r.State = wire.Restored; b.State == wire.TargetActive {
 			m.takeBackup() // so that the next restore need not go through two clusters' evidence
 		}
@@ -128,7 +128,7 @@ func (m *Machine) restoreTask() *wire.Task {
 		plan := b.Order.Restore
 		e := &wire.Task{
 			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0, Identity: b.Order.Identity,
-			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered, Templates: m.templates,
+			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered, Templates: m.templates, Floor: m.floors.Store.Version,
 		}
 		if m.mendsBackups() {
 			e.Discard, e.Ceiling = b.datedAhead(), plan.Ceiling
@@ -143,6 +143,7 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 	switch {
 	case result.Task.Kind == wire.OwnTask && result.Problem == "":
 		b.State, b.Target, b.Stream = wire.TargetActive, result.Task.Target, result.Task.Stream
+		m.inheritKeys(result.APIKeys)
 		if ahead := b.datedAhead(); m.mendsBackups() {
 			b.Kept = slices.DeleteFunc(b.Kept, func(kept wire.Backup) bool { return slices.Contains(ahead, kept.Time) })
 			b.Seen = b.Restore.Backup // this cluster's clocks may be ahead too
@@ -237,7 +238,7 @@ func (m *Machine) describeRestore(status *wire.Backups) {
 	case wire.RestoreLoading:
 		status.Restore.Tally, status.WaitingFor = m.tally(), m.waitForShards(b.loaded, "load its rows")
 	case wire.RestoreOpening:
-		status.WaitingFor = m.waitForShards(b.obeyed, "open")
+		status.WaitingFor = m.waitForShards(m.opened, "open")
 	case wire.Restored, wire.RestoreRefused:
 	}
 }

@@ -36,6 +36,12 @@ func (s *shardGroup) Chore(e *wire.Entry, now time.Duration, busy *bool, over fu
 }
 
 // AtTarget implements evidence.Shard.
+func (s *shardGroup) AtAnyTarget(work func(backup.Bucket) error, done func(err error, now time.Duration)) {
+	keys := s.state.TargetIdentity()
+	keys.Inode, keys.Born = 0, 0
+	s.node.atTarget(s.state.Journal().Stream.Location, keys, work, done)
+}
+
 func (s *shardGroup) AtTarget(work func(backup.Bucket) error, done func(err error, now time.Duration)) {
 	s.node.atTarget(s.state.Journal().Stream.Location, s.state.TargetIdentity(), work, done)
 }

@@ -200,7 +200,7 @@ type Task struct {
 
 	Waiting []Policy       `json:"-"` // Own and Pulse: the policies that wait for a floor
 	Ordered Policies       `json:"-"` // Own and Pulse: the others
-	Floor   memory.Version `json:"-"` // Plan: this cluster's store floor
+	Floor   memory.Version `json:"-"` // Plan and Own: this cluster's store floor
 	Parts   []Part         `json:"-"` // Seal
 	Places  memory.Hasher  `json:"-"` // Seal
 	Since   memory.Time    `json:"-"` // Listen: a pulse after this shows a cluster alive
@@ -225,6 +225,9 @@ type Task struct {
 
 	Answers   RestoreAnswers `json:"-"` // Plan
 	Templates []TemplateList `json:"-"` // Own and Pulse: the lists of owner templates that the cluster knows
+
+	APIKeys   *Keys  `json:"-"` // Pulse and Seal: for the target to keep
+	KeysSaved uint64 `json:"-"` // Pulse: the revision that it has had
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim
@@ -265,6 +268,10 @@ type TaskResult struct {
 	Identity TargetIdentity `json:"identity,omitzero"` // of an Adopt
 	Keys     TargetKeys     `json:"keys,omitzero"`     // of an encrypted target
 	Heard    Hearing        `json:"-"`                 // of a Listen
+
+	// From store floor 7.
+	KeysSaved uint64     `json:"keys_saved,omitzero"` // the revision of a Pulse's APIKeys, once that is safe
+	APIKeys   *SavedKeys `json:"api_keys,omitempty"`  // of the Own that ends a restore
 }
 
 // A Hearing is the time in a pulse, and when that was first read.
@@ -322,6 +329,9 @@ type RestoreStatus struct {
 	Rows      uint64       `json:"rows"` // in the backup
 	Tally
 	Refusal *string `json:"refusal"`
+
+	APIKeys     int  `json:"api_keys,omitzero"`      // that it has brought back
+	APIKeysLost bool `json:"api_keys_lost,omitzero"` // the target's were damaged or out of date, so it has brought back none
 }
 
 // RestoreState is a step of a restore. The cluster serves nothing before the last two.

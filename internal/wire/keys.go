@@ -102,6 +102,12 @@ type Keys struct {
 	Live     []Key  `json:"live,omitempty"`
 }
 
+// SavedKeys are the keys at a backup target.
+type SavedKeys struct {
+	Keys
+	Lost bool `json:"lost,omitzero"` // there were some, but the target cannot show which of them were revoked
+}
+
 // KeyState is how far a change of a key has come.
 type KeyState string
 

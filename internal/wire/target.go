@@ -42,6 +42,7 @@ type Sighting struct {
 	Stream, Note uint64
 	Adoptions    uint64 // unless it asks or answers: as many as the sender knew of
 	Problem      string // empty for yes
+	First        uint64 // from store floor 7: the run that ends at the Note begins here, and its mark may be on its way
 }
 
 // Code is the binary form.
@@ -50,4 +51,7 @@ func (s *Sighting) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Note)
 	codec.Uint(c, &s.Adoptions)
 	codec.String(c, &s.Problem)
+	if codec.Tail(c, s.First != 0) {
+		codec.Uint(c, &s.First)
+	}
 }

@@ -100,6 +100,12 @@ const (
 	// EncryptedTargets lets a new backup target be encrypted.
 	EncryptedTargets = CertainVersion
 
+	// HurriedEvidence has replicas look for a run of evidence while its mark is being written.
+	HurriedEvidence = CertainVersion
+
+	// RestoredKeys keeps the API keys at the backup target, and has a revocation wait for that.
+	RestoredKeys = CertainVersion
+
 	// LinkedRows lets a node keep its rows in forms that store version 6 cannot read.
 	LinkedRows = CertainVersion
 

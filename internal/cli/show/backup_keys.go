@@ -34,3 +34,12 @@ func backupKeys(w io.Writer, b *wire.Backups) {
 }
 
 func nodeList(ids []wire.NodeID) string { return cmp.Or(strings.Trim(fmt.Sprint(ids), "[]"), "-") }
+
+// APIKeys says what a restore does about those of the lost cluster, if that had any.
+func APIKeys(w io.Writer, does string, count int, lost bool) {
+	if lost {
+		line(w, "%s no API key, since the target's list of them is damaged or out of date.", does)
+	} else if count > 0 {
+		line(w, "%s %s.", does, Count(count, "API key", "API keys"))
+	}
+}

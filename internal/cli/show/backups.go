@@ -60,6 +60,7 @@ func restore(w io.Writer, r *wire.RestoreStatus) {
 	switch r.State {
 	case wire.Restored:
 		line(w, "Restored backup %s: %s", r.Backup, Tally(r.Tally))
+		APIKeys(w, "It has brought back", r.APIKeys, r.APIKeysLost)
 	case wire.RestoreRefused:
 		line(w, "The restore was refused: %s.", *r.Refusal)
 	case wire.RestoreLoading, wire.RestoreOpening:

@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -48,7 +47,8 @@ func (d *directory) Identity() (wire.TargetIdentity, error) {
 func (s *s3) Identity() (wire.TargetIdentity, error) {
 	_, header, err := s.get(identityName)
 	if err == nil && header == nil {
-		if _, err = s.putIf(context.Background(), identityName, "", []byte(identityText)); err == nil || errors.Is(err, backup.ErrChanged) {
+		create := func() error { return s.Swap(identityName, nil, []byte(identityText)) }
+		if err = persist(create); err == nil || errors.Is(err, backup.ErrChanged) {
 			_, header, err = s.get(identityName)
 		}
 	}

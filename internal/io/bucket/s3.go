@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,12 +24,14 @@ type s3 struct {
 	client         minio.Core
 	once           *minio.Client // sends no request twice
 	bucket, prefix string
+	region         string
+	refused        atomic.Bool // it has refused the credentials since they were last fetched
 	raced          atomic.Bool // it has passed checkRaces
 }
 
 const (
 	listTimeout = 10 * time.Minute // for all pages
-	tries       = 2
+	tries       = 5                // of a request, within about 2 s
 )
 
 func openS3(location string) (*s3, error) {
@@ -36,11 +39,12 @@ func openS3(location string) (*s3, error) {
 	if err != nil {
 		return nil, err
 	}
-	creds, err := credentialsFromEnvironment()
+	s := &s3{bucket: l.bucket, prefix: l.prefix, region: l.region}
+	creds, err := credentialsFromEnvironment(&s.refused)
 	if err != nil {
 		return nil, err
 	}
-	transport, err := minio.DefaultTransport(l.endpoint.Scheme == "https")
+	transport, err := newTransport(l.endpoint.Scheme == "https")
 	if err != nil {
 		return nil, fmt.Errorf("the S3 target: %w", err)
 	}
@@ -51,44 +55,61 @@ func openS3(location string) (*s3, error) {
 	if err := cmp.Or(err, onceErr); err != nil {
 		return nil, err
 	}
-	return &s3{client: minio.Core{Client: client}, once: once, bucket: l.bucket, prefix: l.prefix}, nil
+	s.client, s.once = minio.Core{Client: client}, once
+	return s, nil
 }
 
 func (s *s3) Put(name string, data []byte) error {
 	_, err := s.put(context.Background(), s.client.Client, name, data, minio.PutObjectOptions{})
-	return err
+	return s.explain(err, writing, name)
 }
 
 func (s *s3) put(ctx context.Context, client *minio.Client, name string, data []byte, opts minio.PutObjectOptions) (minio.UploadInfo, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	opts.DisableMultipart, opts.SendContentMd5 = true, true
-	written, err := client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), opts)
-	return written, orSilence(err)
-}
-
-func orSilence(err error) error {
-	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%w: %w", backup.ErrSilent, err)
-	}
-	return err
+	return client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), opts)
 }
 
 func (s *s3) Swap(name string, old, data []byte) error {
-	found, header, err := s.get(name)
-	if err != nil {
-		return err
-	}
-	if !bytes.Equal(found, old) {
-		return backup.ErrChanged
-	}
-	written, err := s.putIf(context.Background(), name, header.Get("ETag"), data)
+	version, err := s.swap(name, old, data)
 	// Versioning may be switched on at any time. The first write that shows it is a
 	// placeholder's, so no row follows.
-	if err == nil && isVersion(written.VersionID) && backup.HoldsRows(name) {
+	if err == nil && isVersion(version) && backup.HoldsRows(name) {
 		return s.checkVersioning()
 	}
 	return err
+}
+
+// swap reads the object again after a write whose outcome is unclear. Of several writes with one ETag only one can
+// succeed, so those are repeated. A creation is not, since it could succeed again once the object has been deleted.
+func (s *s3) swap(name string, old, data []byte) (version string, _ error) {
+	var failure error // of the last write
+	unclear := false  // an earlier write may have happened, or may yet
+	for try := 0; ; try++ {
+		found, header, err := s.get(name)
+		switch unchanged := bytes.Equal(found, old); {
+		case err != nil:
+			return "", err
+		case unclear && bytes.Equal(found, data):
+			return header.Get("X-Amz-Version-Id"), nil
+		case !unchanged && !unclear:
+			return "", backup.ErrChanged
+		case !unchanged, unclear && header == nil, try == tries:
+			return "", failure
+		}
+		written, err := s.putIf(context.Background(), name, header.Get("ETag"), data)
+		if errors.Is(err, backup.ErrPassing) {
+			failure, unclear = err, unclear || !isConflict(err)
+		} else if !unclear || !errors.Is(err, backup.ErrChanged) {
+			return written.VersionID, err
+		}
+	}
+}
+
+func isConflict(err error) bool {
+	var answer minio.ErrorResponse
+	return errors.As(err, &answer) && answer.Code == conflictCode
 }
 
 // putIf writes if the object has the ETag, as the store spells it, or is missing and the ETag is empty.
@@ -102,11 +123,10 @@ func (s *s3) putIf(ctx context.Context, name, etag string, data []byte) (minio.U
 		opts.Header()["If-Match"][0] = etag
 	}
 	written, err := s.put(ctx, s.once, name, data, opts)
-	if refusal := minio.ToErrorResponse(err); refusal.StatusCode == http.StatusPreconditionFailed ||
-		refusal.Code == "ConditionalRequestConflict" || refusal.Code == minio.NoSuchKey {
-		err = backup.ErrChanged
+	if refusal := minio.ToErrorResponse(err); refusal.StatusCode == http.StatusPreconditionFailed || refusal.Code == minio.NoSuchKey {
+		return written, backup.ErrChanged
 	}
-	return written, err
+	return written, s.explain(err, swapping, name)
 }
 
 func (s *s3) Get(names ...string) ([][]byte, error) {
@@ -125,7 +145,7 @@ func (s *s3) get(name string) (object []byte, _ http.Header, _ error) {
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, nil, nil
 	} else if err != nil {
-		return nil, nil, orSilence(err)
+		return nil, nil, s.explain(err, reading, name)
 	}
 	defer body.Close()
 	object, err = io.ReadAll(body)
@@ -141,7 +161,7 @@ func (s *s3) List(folder string) (names []string, _ error) {
 			exists, err = s.holdsObjects(ctx, object.Key)
 		}
 		if err != nil {
-			return nil, err
+			return nil, s.explain(err, listing, folder)
 		}
 		if exists && object.Key != s.prefix+folder {
 			names = append(names, strings.TrimPrefix(object.Key, s.prefix))
@@ -169,6 +189,17 @@ func (s *s3) Delete(names ...string) error {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 		defer cancel()
-		return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+		return s.explain(s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}), deleting, name)
 	})
+}
+
+// Together implements backup.Concurrent.
+func (s *s3) Together(calls ...func() error) error {
+	failures := make([]error, len(calls))
+	var ended sync.WaitGroup
+	for i, call := range calls {
+		ended.Go(func() { failures[i] = call() })
+	}
+	ended.Wait()
+	return cmp.Or(failures...)
 }

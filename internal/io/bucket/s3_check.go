@@ -20,7 +20,7 @@ func (s *s3) Check() error {
 	if err := s.checkVersioning(); err != nil {
 		return err
 	}
-	if err := s.checkConditions(); err != nil {
+	if err := persist(s.checkConditions); err != nil {
 		return err
 	}
 	return s.checkRaces()
@@ -39,7 +39,7 @@ func (s *s3) checkVersioning() error {
 	case minio.ToErrorResponse(err).Code == minio.NotImplemented:
 		return nil
 	case err != nil:
-		return fmt.Errorf("cannot tell whether the bucket has versioning, which takes s3:GetBucketVersioning: %w", err)
+		return s.explain(err, askingVersioning, "")
 	case config.Enabled():
 		return errors.New("the bucket has versioning, which would keep erased bytes; suspend it, or use another bucket")
 	case !config.Suspended():
@@ -48,7 +48,7 @@ func (s *s3) checkVersioning() error {
 	// Only the backups are listed: such a bucket keeps a marker for each delete, and each shipment of evidence makes one.
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + backup.BackupsPrefix, Recursive: true, WithVersions: true}) {
 		if object.Err != nil {
-			return fmt.Errorf("cannot tell whether the bucket keeps old versions, which takes s3:ListBucketVersions: %w", object.Err)
+			return s.explain(object.Err, listingVersions, backup.BackupsPrefix)
 		}
 		if name := strings.TrimPrefix(object.Key, s.prefix); !object.IsLatest && !object.IsDeleteMarker {
 			return fmt.Errorf("the bucket's versioning is suspended, but it keeps an old version of %s; delete the old versions", name)
@@ -69,11 +69,13 @@ func (s *s3) checkConditions() error {
 		}
 		return errors.New("the store ignores If-Match or If-None-Match on a write, so it could not turn away a late one; use one that has conditional writes")
 	}
-	if _, err := s.putIf(ctx, name, "", []byte("taken")); err != nil {
+	if _, err := s.putIf(ctx, name, "", []byte("taken")); errors.Is(err, backup.ErrPassing) {
+		return cmp.Or(err, s.Delete(name)) // it may have been written
+	} else if err != nil {
 		return fmt.Errorf("a conditional write to the bucket failed: %w", err)
 	}
 	if err := refuses(""); err != nil {
-		return errors.Join(err, s.Delete(name))
+		return cmp.Or(err, s.Delete(name))
 	}
 	_, outdated, err := s.get(name)
 	if err == nil {
@@ -87,7 +89,7 @@ func (s *s3) checkConditions() error {
 		_, current, err = s.get(name)
 		err = cmp.Or(err, refuses(outdated.Get("ETag")), s.Delete(name), refuses(current.Get("ETag")))
 	}
-	return errors.Join(err, s.Delete(name))
+	return cmp.Or(err, s.Delete(name))
 }
 
 var errRacy = errors.New("the store lets racing writes with one condition through, so it could lose a restore's claim or keep a deleted backup; " +
@@ -162,7 +164,7 @@ func (s *s3) raceBothConditions(stage func(first, second racer)) error {
 	if err == nil {
 		err = s.race(name, created.Get("ETag"), stage)
 	}
-	return errors.Join(err, s.Delete(name))
+	return cmp.Or(err, s.Delete(name))
 }
 
 // race sends two writes with the same condition.
@@ -174,9 +176,9 @@ func (s *s3) race(name, etag string, stage func(first, second racer)) error {
 	switch stage(writer(&first), writer(&second)); {
 	case first == nil && second == nil:
 		return errRacy
-	case errors.Is(first, backup.ErrChanged):
+	case errors.Is(first, backup.ErrChanged), isConflict(first):
 		return second
-	case errors.Is(second, backup.ErrChanged):
+	case errors.Is(second, backup.ErrChanged), isConflict(second):
 		return first
 	}
 	return errors.Join(first, second)

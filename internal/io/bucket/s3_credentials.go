@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -22,7 +23,7 @@ var errNoCredentials = errors.New("no credentials for S3: set AWS_ACCESS_KEY_ID 
 	"AWS_CONTAINER_CREDENTIALS_FULL_URI, AWS_PROFILE or AWS_EC2_METADATA_SERVICE_ENDPOINT; every node needs them, and so do backup list and verify")
 
 // credentialsFromEnvironment uses only a source that a variable names. It never goes looking for a metadata service.
-func credentialsFromEnvironment() (*credentials.Credentials, error) {
+func credentialsFromEnvironment(refused *atomic.Bool) (*credentials.Credentials, error) {
 	anySet := func(names ...string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return os.Getenv(name) != "" })
 	}
@@ -39,7 +40,7 @@ func credentialsFromEnvironment() (*credentials.Credentials, error) {
 	case anySet("AWS_WEB_IDENTITY_TOKEN_FILE"):
 		r.fetch = role(os.Getenv("AWS_ENDPOINT_URL_STS"), http.DefaultTransport)
 	case anySet("AWS_PROFILE", "AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"):
-		r.fetch = profileCredentials
+		r.fetch = (&profile{refused: refused}).fetch
 	case anySet("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI"):
 		r.fetch = role("", unproxied)
 	case anySet("AWS_EC2_METADATA_SERVICE_ENDPOINT"):

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -18,17 +19,37 @@ import (
 	"gopkg.in/ini.v1"
 )
 
-// profileCredentials runs a credential_process itself, since the library knows no quotes and wants an argument.
-func profileCredentials() (credentials.Value, error) {
-	p := readProfile()
-	if command := p["credential_process"]; command != "" && p["aws_access_key_id"]+p["aws_secret_access_key"]+p["sso_role_name"] == "" {
-		value, err := runCredentialProcess(command)
-		if err != nil {
-			return value, fmt.Errorf("credential_process: %w", err)
-		}
-		return value, nil
+// A profile is a source of credentials. Those of a credential_process that have no date last
+// until the store refuses them, or the profile changes.
+type profile struct {
+	refused *atomic.Bool
+	lasting atomic.Pointer[lastingCredentials]
+}
+
+type lastingCredentials struct {
+	credentials.Value
+	settings map[string]string
+}
+
+// fetch runs a credential_process itself, since the library knows no quotes and wants an argument.
+func (p *profile) fetch() (credentials.Value, error) {
+	settings := readProfile()
+	command := settings["credential_process"]
+	if command == "" || settings["aws_access_key_id"]+settings["aws_secret_access_key"]+settings["sso_role_name"] != "" {
+		return new(credentials.FileAWSCredentials).RetrieveWithCredContext(nil)
 	}
-	return new(credentials.FileAWSCredentials).RetrieveWithCredContext(nil)
+	if last := p.lasting.Load(); !p.refused.Swap(false) && last != nil && maps.Equal(last.settings, settings) {
+		return last.Value, nil
+	}
+	p.lasting.Store(nil)
+	value, err := runCredentialProcess(command)
+	if err != nil {
+		return value, fmt.Errorf("credential_process: %w", err)
+	}
+	if value.Expiration.IsZero() && value.AccessKeyID != "" {
+		p.lasting.Store(&lastingCredentials{value, settings})
+	}
+	return value, nil
 }
 
 // readProfile leaves it to the library to say what is wrong with a file.

@@ -80,10 +80,14 @@ func literalStore(t *testing.T, gives, expects string) backup.Bucket {
 
 // A racyStore is one that lets others in between the test of a header and the write. If it streams, it reads the body then.
 func racyStore(t *testing.T, gives, expects, header string, streams bool) backup.Bucket {
+	return serve(t, racyHandler(gives, expects, header, streams))
+}
+
+func racyHandler(gives, expects, header string, streams bool) http.HandlerFunc {
 	filled := time.Unix(storesFilled.Add(1), 0).UTC()
 	var mu sync.Mutex
 	objects := map[string][]byte{}
-	return serve(t, func(w http.ResponseWriter, r *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
 		var body []byte
 		if !streams || r.Header.Get(header) == "" {
 			body, _ = io.ReadAll(r.Body)
@@ -120,7 +124,7 @@ func racyStore(t *testing.T, gives, expects, header string, streams bool) backup
 			objects[r.URL.Path], _, _ = bytes.Cut(rest, []byte("\r\n0;chunk-signature"))
 			w.Header().Set("ETag", fmt.Sprintf(gives, crc32.ChecksumIEEE(objects[r.URL.Path])))
 		}
-	})
+	}
 }
 
 func TestAnETagGoesBackAsTheStoreSpellsIt(t *testing.T) {

@@ -3,13 +3,43 @@ package bucket
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
+
+	"github.com/minio/minio-go/v7"
 )
+
+// newTransport also trusts the authorities that Amazon's tools do.
+func newTransport(secure bool) (*http.Transport, error) {
+	transport, err := minio.DefaultTransport(secure)
+	bundle := os.Getenv("AWS_CA_BUNDLE")
+	if err != nil || !secure || bundle == "" {
+		return transport, err
+	}
+	text, err := os.ReadFile(bundle)
+	if err != nil {
+		return nil, fmt.Errorf("AWS_CA_BUNDLE: %w", err)
+	}
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		roots = x509.NewCertPool()
+	}
+	if !roots.AppendCertsFromPEM(bytes.TrimPrefix(text, []byte("\ufeff"))) {
+		return nil, fmt.Errorf("AWS_CA_BUNDLE: %s holds no certificate", bundle)
+	}
+	transport.TLSClientConfig.RootCAs = roots
+	return transport, nil
+}
+
+// errHungUp stands for an EOF, which the library would replace by a mere text.
+var errHungUp = errors.New("the connection was closed before the answer")
 
 // A storeOnly is a transport that passes on only the store's own answers. A proxy that
 // has lost its route answers with a 404 or a page of its own, which the S3 client would
@@ -26,7 +56,9 @@ func (t storeOnly) RoundTrip(req *http.Request) (*http.Response, error) {
 		req.Body = waitingBody{req.Body, sync.OnceFunc(wait)}
 	}
 	resp, err := t.RoundTripper.RoundTrip(req)
-	if err != nil {
+	if errors.Is(err, io.EOF) {
+		return nil, errHungUp
+	} else if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()

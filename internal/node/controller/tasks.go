@@ -11,10 +11,25 @@ import (
 
 // A runner does one task at a time for the control group's leader.
 type runner struct {
-	busy   bool
-	last   wire.TaskKind
-	nextAt time.Duration // for another of that kind
-	heard  wire.Hearing
+	busy    bool
+	last    wire.TaskKind
+	nextAt  time.Duration // for another of that kind
+	heard   wire.Hearing
+	keys    uint64 // the latest revision of the API keys that it has tried to save
+	unlucky int    // tries in a row that have ended in a failure which passes
+}
+
+// passingTries is how often a task is tried, about three seconds apart, before such a failure refuses a restore or a new target.
+const passingTries = 20
+
+// triesAgain reports whether a failure is kept from the state.
+func (r *runner) triesAgain(task *wire.Task, err error) bool {
+	refuses := task.Kind == wire.ListenTask || task.Kind == wire.PlanTask || task.Kind == wire.OwnTask && task.After == 0
+	if r.unlucky++; refuses && errors.Is(err, backup.ErrPassing) && r.unlucky < passingTries {
+		return true
+	}
+	r.unlucky = 0
+	return errors.Is(err, backup.ErrTooSoon)
 }
 
 // runTasks does the control group's work at the backup target. The pulse has a
@@ -29,8 +44,15 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 		return
 	}
 	task, present := next(), c.group.Present(now)
-	if task == nil || present == 0 || task.Kind == r.last && now < r.nextAt {
+	if task == nil || present == 0 {
 		return
+	}
+	hasNewKeys := task.APIKeys != nil && task.APIKeys.Revision > r.keys // a revocation waits for them
+	if task.Kind == r.last && now < r.nextAt && !hasNewKeys {
+		return
+	}
+	if hasNewKeys {
+		r.keys = task.APIKeys.Revision
 	}
 	r.busy, r.last, task.Heard = true, task.Kind, r.heard
 	if task.Kind == wire.PulseTask && task.Identity.Encrypted {
@@ -46,7 +68,7 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 		if err != nil {
 			result.Problem = err.Error()
 		}
-		if !errors.Is(err, backup.ErrTooSoon) && c.group.Leading() && c.state.TaskNews(&result) {
+		if !r.triesAgain(task, err) && c.group.Leading() && c.state.TaskNews(&result) {
 			result.Plan = c.state.SealPlan(result.Plan)
 			c.next.Tasks, c.urgent = append(c.next.Tasks, result), true
 			c.submit(now)

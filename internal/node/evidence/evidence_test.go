@@ -70,6 +70,10 @@ func (l *leader) AtTarget(work func(backup.Bucket) error, done func(error, time.
 	})
 }
 
+func (l *leader) AtAnyTarget(work func(backup.Bucket) error, done func(error, time.Duration)) {
+	l.AtTarget(work, done)
+}
+
 func (l *leader) order(order wire.BackupOrder) {
 	l.Apply(l.State().NextOrder(&wire.Orders{Backup: order}))
 }
@@ -155,6 +159,10 @@ func (*slowShard) Voters() []wire.NodeID { return []wire.NodeID{1, 2, 3} }
 
 func (s *slowShard) AtTarget(work func(backup.Bucket) error, done func(error, time.Duration)) {
 	s.loop.At(s.loop.Now()+5*time.Second, func(now time.Duration) { done(work(s.bucket), now) })
+}
+
+func (s *slowShard) AtAnyTarget(work func(backup.Bucket) error, done func(error, time.Duration)) {
+	s.AtTarget(work, done)
 }
 
 func (s *slowShard) Tell(to wire.NodeID, _ wire.Topic, ask *wire.Sighting) {

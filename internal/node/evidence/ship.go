@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/store/shard/journal"
@@ -36,6 +37,8 @@ type Shard interface {
 	Chore(e *wire.Entry, now time.Duration, busy *bool, over func())
 	// AtTarget runs work off the loop, and then done on it.
 	AtTarget(work func(backup.Bucket) error, done func(err error, now time.Duration))
+	// AtAnyTarget leaves it to the work to check the target's identity.
+	AtAnyTarget(work func(backup.Bucket) error, done func(err error, now time.Duration))
 	// Stop ends the node if err is not nil.
 	Stop(err error)
 	Voters() []wire.NodeID
@@ -74,11 +77,12 @@ type Shipper struct {
 	sight    sight
 	alarm    alarm
 
-	busy, logging bool
-	retryAt       time.Duration
-	failure       error // of the last shipment
-	failingSince  time.Duration
-	owedSince     time.Duration // the first try since the last success; zero if nothing is owed
+	busy, logging, tidying bool
+	untidy                 *backup.Shipment // waits for its turn, and the next shipment with it
+	retryAt                time.Duration
+	failure                error // of the last shipment
+	failingSince           time.Duration
+	owedSince              time.Duration // the first try since the last success; zero if nothing is owed
 
 	reported   string // why erases wait, as the control group is told
 	reportedAt time.Duration
@@ -164,14 +168,48 @@ func (s *Shipper) Ship(now time.Duration) {
 		return
 	}
 	s.busy, shipment.Watch = true, *s.shard.State().Watch(shipment.Journal)
-	s.shard.AtTarget(shipment.Ship, func(err error, now time.Duration) {
-		if err != nil {
-			s.shipmentEnded(shipment, err, now)
+	shipment.Hurried = s.failure == nil && j.Shipped > 0 && s.shard.State().StoreFence() >= memory.HurriedEvidence
+	s.send(&canvass{Shipment: shipment, doubt: errUnanswered})
+}
+
+// send takes three requests in a row, if the shipment is hurried:
+//
+//	Leader                         Another voter
+//	1. checks, and puts the notes
+//	2. puts their mark             reads the notes
+//	3. reads the claim             checks, and reads the claim
+//
+// Each reads the claim only after the notes are at the target that it sees.
+func (s *Shipper) send(c *canvass) {
+	s.shard.AtAnyTarget(func(b backup.Bucket) error {
+		if err := c.Send(b); err != nil {
+			return err
+		}
+		if c.Hurried {
+			s.loop.Post(func(now time.Duration) { s.openCanvass(c, now) })
+		}
+		return c.Finish(b)
+	}, func(err error, now time.Duration) {
+		if c.finished = true; err != nil {
+			s.canvass = nil
+			s.shipmentEnded(c.Shipment, err, now)
 			return
 		}
-		s.canvass = &canvass{shipment, []wire.NodeID{s.node}, errUnanswered, now + patience}
+		c.endsAt = now + patience
+		if s.canvass == c {
+			s.endCanvass(now)
+			return
+		}
+		s.canvass = c
 		s.ask(now)
 	})
+}
+
+func (s *Shipper) openCanvass(c *canvass, now time.Duration) {
+	if !c.finished {
+		s.canvass = c
+		s.ask(now)
+	}
 }
 
 var errUnanswered = errors.New("no other node has said that it finds the evidence at the target")
@@ -186,12 +224,25 @@ func (s *Shipper) shipmentEnded(shipment *backup.Shipment, err error, now time.D
 		s.busy, s.retryAt = false, now+rest
 		return
 	}
-	// A mark that is left behind does no harm, and goes with the next.
+	s.tidy(shipment, now)
+}
+
+// tidy runs beside the next shipment, but not beside another tidying. A mark that is left behind does no harm, and goes with the next.
+func (s *Shipper) tidy(shipment *backup.Shipment, now time.Duration) {
+	if s.tidying {
+		s.untidy = shipment
+		return
+	}
+	s.tidying = true
 	s.shard.AtTarget(shipment.Tidy, func(_ error, now time.Duration) {
-		if s.busy = false; len(s.waiting) > 0 {
-			s.Ship(now)
+		next := s.untidy
+		if s.tidying, s.untidy = false, nil; next != nil {
+			s.tidy(next, now)
 		}
 	})
+	if s.busy = false; len(s.waiting) > 0 {
+		s.Ship(now)
+	}
 }
 
 func (s *Shipper) noteOutcome(shipment *backup.Shipment, err error, now time.Duration) {

@@ -33,9 +33,10 @@ type Lookout struct {
 // A canvass is a shipment that waits to be seen.
 type canvass struct {
 	*backup.Shipment
-	seenBy []wire.NodeID
-	doubt  error         // a voter's last answer, if that was no
-	endsAt time.Duration // if one has said no; a slow answer must still find the canvass
+	finished bool          // by the leader, which must have read the claim too
+	seenBy   []wire.NodeID // of the others
+	doubt    error         // a voter's last answer, if that was no
+	endsAt   time.Duration // if one has said no; a slow answer must still find the canvass
 }
 
 // sight is what a replica knows of its own target.
@@ -55,17 +56,24 @@ func (s *Shipper) ask(now time.Duration) {
 	if c == nil || s.endCanvass(now) {
 		return
 	}
+	question := &wire.Sighting{Stream: c.Stream.ID, Note: c.Last.Note}
+	if c.Hurried {
+		question.First = c.Shipped + 1
+	}
 	for _, id := range s.shard.Voters() {
-		if !slices.Contains(c.seenBy, id) {
-			s.shard.Tell(id, wire.SightAskTopic, &wire.Sighting{Stream: c.Stream.ID, Note: c.Last.Note})
+		if id != s.node && !slices.Contains(c.seenBy, id) {
+			s.shard.Tell(id, wire.SightAskTopic, question)
 		}
 	}
 }
 
 func (s *Shipper) endCanvass(now time.Duration) (ended bool) {
 	c, voters, agreed := s.canvass, s.shard.Voters(), 0
+	if !c.finished {
+		return false
+	}
 	for _, id := range voters {
-		if slices.Contains(c.seenBy, id) || s.shard.CannotLook(id) {
+		if id == s.node || slices.Contains(c.seenBy, id) || s.shard.CannotLook(id) {
 			agreed++
 		}
 	}
@@ -86,7 +94,7 @@ func (s *Shipper) Asked(from wire.NodeID, ask *wire.Sighting) {
 		return
 	}
 	s.sight.answering = true
-	s.shard.AtTarget(func(b backup.Bucket) error { return w.Sees(b, ask.Note) }, func(err error, _ time.Duration) {
+	s.shard.AtAnyTarget(func(b backup.Bucket) error { return w.Sees(b, ask.First, ask.Note) }, func(err error, _ time.Duration) {
 		if s.sight.answering = false; err != nil {
 			ask.Problem = err.Error()
 		} else if w.Stream == s.stream {
@@ -143,7 +151,7 @@ func (s *Shipper) nextLookAt() time.Duration {
 
 // IdleUntil returns when Tick, or a leader's Ship, will next have work, unless the shard applies an entry or is told something.
 func (s *Shipper) IdleUntil(leads bool, now time.Duration) time.Duration {
-	visiting := s.busy || s.canvass != nil || s.sight.looking || s.sight.answering
+	visiting := s.busy || s.tidying || s.canvass != nil || s.sight.looking || s.sight.answering
 	if visiting {
 		return now
 	}

@@ -170,7 +170,7 @@ func (s *State) TargetIdentity() wire.TargetIdentity { return s.work.Copying.Ide
 
 // Watch returns what the target must have of the shard's journal, as far as the caller knows that.
 func (s *State) Watch(j backup.Journal) *backup.Watch {
-	return &backup.Watch{Journal: j, Adoptions: s.work.Copying.Adoptions, Repairs: s.Repaired().Count, Unserved: s.work.Copying.Closed}
+	return &backup.Watch{Journal: j, Identity: s.TargetIdentity(), Adoptions: s.work.Copying.Adoptions, Repairs: s.Repaired().Count, Unserved: s.work.Copying.Closed}
 }
 
 // Closed reports whether the shard serves nothing because of a restore or a repair.

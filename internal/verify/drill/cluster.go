@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ func (d *drill) open(ctx context.Context) (err error) {
 		return err
 	}
 	d.addresses, d.gateway = d.cluster.Addresses(), d.cluster.Endpoint()
-	if err := d.prepareSpares(); err != nil {
+	if err := cmp.Or(d.prepareSpares(), d.addBackupKey()); err != nil {
 		return err
 	}
 	for _, node := range d.machines {

@@ -47,7 +47,7 @@ func (d *drill) disaster(ctx context.Context) error {
 // before the restore, so the checker need forgive nothing.
 func (d *drill) loseEverything(ctx context.Context) error {
 	d.heading("Disaster: back up, erase, re-key, lose every node, restore")
-	if err := inOrder(ctx, d.backUp, d.forgetSome, d.shortenSome); err != nil {
+	if err := inOrder(ctx, d.backUp, d.changeBackupKey, d.forgetSome, d.shortenSome); err != nil {
 		return err
 	}
 	rows, err := d.moveRows(ctx, workload.Everything)
@@ -69,7 +69,7 @@ func (d *drill) loseEverything(ctx context.Context) error {
 		return err
 	}
 	d.say("The first re-key is committed, the floor is %d, and the second is left open.", d.version)
-	if err := inOrder(ctx, d.forgetSome, d.loseAndRestore, d.epilogue, d.knockBelowFloor, d.staff, beat); err != nil {
+	if err := inOrder(ctx, d.forgetSome, d.dropFormerBackupKey, d.loseAndRestore, d.epilogue, d.knockBelowFloor, d.staff, beat); err != nil {
 		return err
 	}
 	if owners, err = d.rollBack(ctx, owners.Name, false); err != nil {

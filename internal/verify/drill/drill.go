@@ -37,14 +37,15 @@ type drill struct {
 	ledger *ledger
 	report *Report
 
-	cluster   *dev.Cluster   // nil if the cluster is not the drill's own
-	network   *network       // nil unless a fault needs it
-	machines  []*dev.Process // its nodes, and the spares that may join
-	draining  *dev.Process
-	oldDisks  atomic.Int64 // rises before a store is copied, and again once the copy is in use
-	addresses []string
-	gateway   string
-	admin     *client.Client
+	cluster    *dev.Cluster   // nil if the cluster is not the drill's own
+	network    *network       // nil unless a fault needs it
+	machines   []*dev.Process // its nodes, and the spares that may join
+	backupKeys []string       // their files, the newest first
+	draining   *dev.Process
+	oldDisks   atomic.Int64 // rises before a store is copied, and again once the copy is in use
+	addresses  []string
+	gateway    string
+	admin      *client.Client
 
 	fleet      fleet
 	workerLog  *os.File

@@ -44,8 +44,8 @@ var backupBugs = []bug{
 		name: "child-ships-before-its-parent", promise: check.Gone,
 		mistake: "A split's child confirms an erase before a restore could learn of the split.",
 		edits: []edit{{"backup/journal.go",
-			`if s.AwaitsParent() {`,
-			`if false {`}},
+			`err == nil && s.AwaitsParent() {`,
+			`false {`}},
 		test: test{"store/shard", "TestEvidenceFollowsASplit"},
 	},
 	{

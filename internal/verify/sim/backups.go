@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/backup/membucket"
+	"github.com/lanternway/lethe/internal/backup/vault"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/session"
@@ -34,12 +35,13 @@ const (
 
 var backupCases = []Case{
 	confirmationRestored, backupCompared, restoreLeftOutErased, restoreCrossedRekey, backupPruned, eraseUnconfirmed,
-	writerOutlivedBackup, stoppedBesideWriter, restoredBesideSurvivors, survivorsCutOff, claimGivenBack, rehearsed,
+	writerOutlivedBackup, stoppedBesideWriter, restoredBesideSurvivors, survivorsCutOff, claimGivenBack, rehearsed, backupKeyChanged, revocationChecked,
 }
 
 // keeping is what the simulator knows of backups.
 type keeping struct {
 	objects      membucket.Bucket
+	backupKeys   vault.Keys
 	targetBackAt time.Duration
 	lastRead     []sighting
 	epochsRead   map[memory.Hash]uint64 // by the last read, in a repair
@@ -63,10 +65,20 @@ func (w *world) keepBackups() {
 	w.objects, w.epochs = membucket.Bucket{}, map[memory.Hash]uint64{}
 	w.setTarget()
 	w.after(nil, 0, w.watchBackups)
+	if w.Encrypted {
+		w.after(nil, 0, func() { w.repeatInStorm(w.changeBackupKey) })
+	}
+	if w.Tenants {
+		w.after(nil, 0, func() { w.repeatInStorm(w.revokeAPIKey) })
+	}
+	w.repeatInStorm(func() { pick(w.dice, w.outliveBackup, w.outliveBackup, w.restoreBeside, w.restoreBeside, w.rehearse)() })
+}
+
+func (w *world) repeatInStorm(act func()) {
 	for w.now < w.calmAt {
 		w.sleep(w.withinStorm(w.between(0, 12*time.Second)))
 		if w.now < w.calmAt {
-			pick(w.dice, w.outliveBackup, w.outliveBackup, w.restoreBeside, w.restoreBeside, w.rehearse)()
+			act()
 		}
 	}
 }
@@ -108,9 +120,9 @@ type restored struct {
 func (w *world) restore(chosen wire.Backup, at memory.Time) *restored {
 	r := new(restored)
 	var err error
-	if r.plan, _, err = backup.NewPlan(w.objects, chosen.Time); err == nil {
+	if r.plan, _, err = backup.NewPlan(w.unlocked(w.objects), chosen.Time); err == nil {
 		r.plan.Time = max(r.plan.Time+1, at)
-		err = r.load(w.objects)
+		err = r.load(w.unlocked(w.objects))
 	}
 	if err != nil {
 		w.fail("restore: backup %s is refused: %w", chosen.Time, err)
@@ -150,7 +162,7 @@ func (r *restored) owner(place memory.Hash) (state erase.State) {
 }
 
 func (w *world) completeBackups() []wire.Backup {
-	all, _ := backup.List(w.objects)
+	all, _ := backup.List(w.unlocked(w.objects))
 	return slices.DeleteFunc(all, func(b wire.Backup) bool { return !b.Complete })
 }
 

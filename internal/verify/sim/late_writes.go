@@ -132,7 +132,10 @@ func (w *world) isGone(name string) bool {
 // targetChanged checks the target after a write or a delete.
 func (w *world) targetChanged(names ...string) {
 	for _, name := range names {
-		if w.isGone(name) && bytes.HasPrefix(w.objects[name], []byte("lethe backup")) {
+		if !w.isGone(name) {
+			continue
+		}
+		if found, err := w.unlocked(w.objects).Get(name); err != nil || bytes.HasPrefix(found[0], []byte("lethe backup")) {
 			w.fail("backup: the target holds %s, though receipts say that its backup is gone", name)
 		}
 	}
@@ -142,7 +145,7 @@ func (w *world) targetChanged(names ...string) {
 		return
 	}
 	for _, b := range w.completeBackups() {
-		if _, _, err := backup.NewPlan(w.objects, b.Time); err != nil {
+		if _, _, err := backup.NewPlan(w.unlocked(w.objects), b.Time); err != nil {
 			w.fail("backup: the target lists %s as complete, but %w", b.Time, err)
 		}
 	}

@@ -24,7 +24,7 @@ const (
 )
 
 func (w *world) runTask(b backup.Bucket, e wire.Task) (wire.TaskResult, error) {
-	return backup.Run(b, &e, memory.Time(w.time()).Add(wire.ClockSlack), w.Uint64())
+	return backup.Run(w.unlocked(b), &e, memory.Time(w.time()).Add(wire.ClockSlack), w.Uint64())
 }
 
 // restoreBeside wants every erase that is acknowledged while the claim stands to be
@@ -50,7 +50,7 @@ func (w *world) restoreBeside() {
 
 func (w *world) loadBeside(plan *wire.RestorePlan) {
 	r := &restored{plan: plan}
-	if err := r.load(w.objects); err != nil {
+	if err := r.load(w.unlocked(w.objects)); err != nil {
 		w.fail("restore: beside survivors, backup %s cannot be loaded: %w", plan.Backup, err)
 		return
 	}

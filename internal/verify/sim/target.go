@@ -34,6 +34,7 @@ func (t target) call(work func()) error {
 }
 
 func (t target) Put(name string, data []byte) error {
+	t.checkEncrypted(name, data)
 	t.holdWriter(name)
 	return t.call(func() {
 		_ = t.objects.Put(name, data)
@@ -42,12 +43,27 @@ func (t target) Put(name string, data []byte) error {
 }
 
 func (t target) Swap(name string, old, data []byte) (outcome error) {
+	t.checkEncrypted(name, data)
 	t.holdWriter(name)
-	err := t.call(func() {
+	swap := func() {
 		outcome = t.objects.Swap(name, old, data)
 		t.targetChanged(name)
-	})
+	}
+	if old == nil && t.now < t.calmAt && t.oneIn(20) { // a store's other failures that pass are hidden by its client
+		t.after(nil, t.anyScale(time.Millisecond, 10*time.Second), swap)
+		return backup.ErrPassing
+	}
+	err := t.call(swap)
 	return cmp.Or(err, outcome)
+}
+
+// Together implements backup.Concurrent.
+func (t target) Together(calls ...func() error) error {
+	failures := make([]error, len(calls))
+	for _, i := range t.Perm(len(calls)) {
+		failures[i] = calls[i]()
+	}
+	return cmp.Or(failures...)
 }
 
 func (t target) Check() error { return t.call(func() {}) }
