@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,7 @@ type Task struct {
 	running  atomic.Bool // may be read without the lock
 	queued   bool
 	woken    bool          // since its turn began
-	wokenAt  time.Duration // about when the event came that woke it
+	wokenAt  time.Duration // about when the first event since then came, or zero
 	turnTime time.Duration // a moving average
 }
 
@@ -126,9 +127,7 @@ func (l *Loop) deliver(fd, serial int32, events Events) {
 		w.note(events)
 	}
 	if events&Readable != 0 {
-		if !w.task.queued && !w.task.woken {
-			w.task.wokenAt = l.eventsAt
-		}
+		w.task.wokenAt = cmp.Or(w.task.wokenAt, l.eventsAt)
 		w.task.wake()
 	}
 }

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -29,6 +30,7 @@ type Worker struct {
 }
 
 // Times returns about when the event came that has led to this turn, and when the turn began.
+// Without an event the two are the same.
 func (w *Worker) Times() (woken, began time.Duration) { return w.wokenAt, w.began }
 
 // Leave comes before a turn waits for anything. Another worker goes on with the other tasks.
@@ -129,7 +131,8 @@ func (l *Loop) next() *Task {
 // takeTurn lets go of the lock meanwhile, and returns the time after it.
 func (w *Worker) takeTurn(t *Task, began time.Duration) (now time.Duration) {
 	l := w.loop
-	t.queued, w.began, w.wokenAt = false, began, t.wokenAt
+	w.began, w.wokenAt = began, cmp.Or(t.wokenAt, began)
+	t.queued, t.wokenAt = false, 0
 	t.running.Store(true)
 	if w.calling, w.minding = t.line == Calls, t.line == Own; w.calling {
 		l.calling++

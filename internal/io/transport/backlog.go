@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A backlog dates what is read from a socket, without a clock of its own. Bytes came either with the
 // event that woke their drained connection, or between two looks at how much the socket held.
@@ -8,8 +11,8 @@ type backlog struct {
 	now      time.Duration // when the present turn began, on the loop's clock
 	came     time.Duration // what was read last
 	lookedAt time.Duration // zero once the connection is drained
-	wokenAt  time.Duration
-	left     int // of the bytes that the socket held at that look
+	wokenAt  time.Duration // likewise
+	left     int           // of the bytes that the socket held at that look
 }
 
 // read takes note of some bytes. It asks how many follow only if they have filled their buffer.
@@ -25,7 +28,12 @@ func (b *backlog) read(bytes int, filled bool, unread func() int) {
 	}
 }
 
-func (b *backlog) drained() { b.lookedAt, b.left = 0, 0 }
+func (b *backlog) beginTurn(woken, now time.Duration) {
+	b.wokenAt, b.now = cmp.Or(b.wokenAt, woken), now
+	b.came = cmp.Or(b.came, woken) // a connection comes to the loop with its first bytes read
+}
+
+func (b *backlog) drained() { b.lookedAt, b.wokenAt, b.left = 0, 0, 0 }
 
 // Waited implements wire.Exchange.
 func (a *answerer) Waited() time.Duration { return max(a.backlog.now-a.backlog.came, 0) }

@@ -3,6 +3,7 @@ package transport
 import (
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -66,5 +67,24 @@ func TestOnlyAFewHandlersMayWaitForTheDisk(t *testing.T) {
 		last := callers[len(callers)-1]
 		last.expect(2, []byte("disk"))
 		last.echo([]byte("meanwhile"))
+	})
+}
+
+// The loop takes a connection over with its first call already there, so no event dates that call.
+func TestAFirstCallIsNoOlderThanItsConnection(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, start func(Receiver) *stand) {
+		waits := make(chan time.Duration, 1)
+		s := start(func(frame []byte, sender wire.Exchange) {
+			waits <- sender.Waited()
+			echoing(frame, sender)
+		})
+		time.Sleep(200 * time.Millisecond) // for the server to age
+		for range 10 {
+			dialled := time.Now()
+			s.connect() // which makes one call
+			if waited, age := <-waits, time.Since(dialled); waited > age {
+				t.Fatalf("on a connection of %v, a call is said to have waited for %v", age, waited)
+			}
+		}
 	})
 }

@@ -81,7 +81,7 @@ func (p *polledPort) takeTurn(w *loop.Worker) (more bool) {
 		return false
 	}
 	backlog := &p.answerer.backlog
-	backlog.wokenAt, backlog.now = w.Times()
+	backlog.beginTurn(w.Times())
 	left := p.answerer.takeTurn(w)
 	if left == drained {
 		backlog.drained()

@@ -4,6 +4,12 @@ import "github.com/lanternway/lethe/internal/verify/check"
 
 var growthBugs = []bug{
 	{
+		name: "first-call-is-as-old-as-the-node", promise: check.Available,
+		mistake: "The first call on a connection counts as having waited since the node started, so it is refused as late.",
+		edits:   []edit{{"io/transport/backlog.go", `b.came = cmp.Or(b.came, woken)`, ``}},
+		test:    test{"io/transport", "TestAFirstCallIsNoOlderThanItsConnection"},
+	},
+	{
 		name: "rollback-rereads-all-evidence", promise: check.Available,
 		mistake: "Each batch of a rollback reads the evidence of all its owner's erases.",
 		edits:   []edit{{"store/erase/audit.go", `const fewErases = 8`, `const fewErases = 1 << 40`}},
