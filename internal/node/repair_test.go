@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/lethe/internal/control/loss"
 	"github.com/lanternway/lethe/internal/control/repair"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -173,7 +174,10 @@ func TestARetryOfALostPutRevivesNothing(t *testing.T) {
 func TestARestoreAfterARepairGoesByNoLostExtension(t *testing.T) {
 	w := newWreck(t, saving("k", "other"))
 	w.do(touchFor("k", 20*time.Second))
-	w.loseAfter(func() { w.do(touchFor("k", time.Hour)) })
+	w.loseAfter(func() {
+		w.do(touchFor("k", time.Hour))
+		w.do(eraseKey("none")) // which takes the extension's note to the target
+	})
 	w.repair()
 	w.wait(20 * time.Second)
 	if w.expect("k", 0); w.restorable(w.objects) != 1 {
@@ -224,23 +228,28 @@ func TestARepairIsRefusedWhileANodeRuns(t *testing.T) {
 // The operator was wrong: the two are only cut off, and are a majority of the old roster.
 func TestTheLostNodesConfirmNoEraseAndStopOnceTheyAreHeard(t *testing.T) {
 	w := newWreck(t, saving("k"))
+	w.do(eraseKey("none"))
+	w.wait(time.Second)
+	disk := w.lost[0].disk.Copy().Snapshot()
+	defer disk.Close()
+	state, err := shard.Load(disk, 1, memory.StoreVersion)
+	if err != nil {
+		t.Fatal(err)
+	}
+	theirs := backup.Shipment{Watch: *state.Watch(state.Journal())}
+	if err := errors.Join(theirs.Sees(w.objects, 0, theirs.Last.Note), theirs.Check(w.objects)); err != nil {
+		t.Fatal(err)
+	}
+
 	w.loseAfter(func() {})
 	w.repair()
-	w.severed = func(from, to wire.NodeID) bool {
-		isLost := func(id wire.NodeID) bool { return id == w.lost[0].id || id == w.lost[1].id }
-		return isLost(from) != isLost(to)
+	if theirs.Sees(w.objects, 0, theirs.Last.Note) == nil || theirs.Ship(w.objects) == nil {
+		t.Error("they can confirm an erase, which the repaired shard will never see")
 	}
 	for _, m := range w.lost {
 		m.mayStop = true
 		m.start()
 	}
-	w.until("they elect a leader", func() bool { return w.lost[0].shard().Serving || w.lost[1].shard().Serving })
-	for _, m := range w.lost {
-		if _, confirmed := m.try(eraseKey("k")); confirmed {
-			t.Error("an erase is confirmed, which the repaired shard will never see")
-		}
-	}
-	w.severed = nil
 	w.until("they stop", func() bool {
 		return errors.Is(w.lost[0].stopped, node.ErrDeclaredLost) && errors.Is(w.lost[1].stopped, node.ErrDeclaredLost)
 	})

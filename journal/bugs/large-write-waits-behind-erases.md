@@ -7,5 +7,5 @@
 The gate says that nobody passes the one whose turn it is. But it works the turn out anew at each release. The touches did not fit, the erases' class then held less, and so it went first again.
 Each time it got fewer places: 62, 29, 18, 11, 6 and 4. So the wait has an end, but takes several commits in place of one.
 
-Now a waiter whose turn has come, and that does not fit into the room that is free, keeps its turn while it is within its shares. Bulk work does not, so no erase waits for more than one ordinary write.
+Now a waiter whose turn has come, and that costs over a quarter of the limit, keeps its turn while it is within its shares. Bulk work does not, so no erase waits for more than one ordinary write.
 In `TestALargeWriteKeepsItsTurnBesideAFloodOfErases` the write had waited for 9 commits and 185 erases. It now waits for one of each.

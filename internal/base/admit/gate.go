@@ -216,8 +216,8 @@ func (g *Gate) dispatch(now time.Duration) {
 	for w := g.turn(now); w != nil; w = g.turn(now) {
 		if !g.take(w.work.Cost) {
 			// The room that it waits for would otherwise go to the rivals that free it, since they then hold less.
-			// Bulk work must earn its turn again, and so must any while the gate is full.
-			if w.work.Class != Bulk && g.Held() < g.limit.Load() {
+			// Small work fits before that happens, and no erase is to wait for Bulk.
+			if w.work.Class != Bulk && w.work.Cost > g.limit.Load()/4 {
 				g.due = w
 			}
 			return
