@@ -23,8 +23,13 @@ type Segments interface {
 	ListSegments() (map[uint32]int64, error)
 }
 
-// A Scrubber reads segments for one goroutine at a time. What it returns must not be changed.
-type Scrubber func(id, offset, size uint32) ([]byte, error)
+// A Scrubber reads segments for one goroutine at a time.
+type Scrubber interface {
+	// Read only lends the bytes.
+	Read(id, offset, size uint32) ([]byte, error)
+	// Release gives back all that it has lent.
+	Release()
+}
 
 // A Stretch is a part of a segment.
 type Stretch struct{ Offset, Size uint32 }

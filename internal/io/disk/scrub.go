@@ -12,9 +12,13 @@ type scrubber struct {
 	store   *Store
 	windows []window // the least recently used first
 	bytes   int
+
+	// The buffers of former windows are spare from the next Release on.
+	former, spare [][]byte
+	idleBytes     int
 }
 
-// A window is some of a segment's bytes, which never change.
+// A window is some of a segment's bytes, which do not change while it lasts.
 type window struct {
 	segment uint32
 	start   int64
@@ -29,9 +33,9 @@ const (
 func (w *window) end() int64 { return w.start + int64(len(w.bytes)) }
 
 // NewScrubber implements kv.Segments.
-func (s *Store) NewScrubber() kv.Scrubber { return (&scrubber{store: s}).read }
+func (s *Store) NewScrubber() kv.Scrubber { return &scrubber{store: s} }
 
-func (s *scrubber) read(id, offset, size uint32) ([]byte, error) {
+func (s *scrubber) Read(id, offset, size uint32) ([]byte, error) {
 	start, end := int64(offset), int64(offset)+int64(size)
 	holds := func(w window) bool { return w.segment == id && w.start <= start && end <= w.end() }
 	var w window
@@ -48,7 +52,7 @@ func (s *scrubber) read(id, offset, size uint32) ([]byte, error) {
 func (s *scrubber) load(id uint32, start, end int64) window {
 	start, end = s.widen(id, start, end)
 	start &^= blockBytes - 1
-	w := window{id, start, make([]byte, wholeBlocks(end-start))} // Go aligns such sizes to a block
+	w := window{id, start, s.buffer(int(wholeBlocks(end - start)))}
 	read := 0
 	if s.store.segments.real {
 		read = readDirectly(s.store.segments.path(id), w.bytes, start)
@@ -81,6 +85,28 @@ func (s *scrubber) take(i int) window {
 func (s *scrubber) keep(w window) {
 	s.windows, s.bytes = append(s.windows, w), s.bytes+cap(w.bytes)
 	for len(s.windows) > mostWindows || s.bytes > mostScrubBytes {
-		s.take(0)
+		if buffer := s.take(0).bytes; s.idleBytes+cap(buffer) <= mostScrubBytes {
+			s.former, s.idleBytes = append(s.former, buffer), s.idleBytes+cap(buffer)
+		}
 	}
+}
+
+func (s *scrubber) Release() {
+	s.spare = append(s.spare, s.former...)
+	clear(s.former)
+	s.former = s.former[:0]
+}
+
+// buffer takes whole blocks. Go aligns those as a direct read needs.
+func (s *scrubber) buffer(size int) []byte {
+	i := slices.IndexFunc(s.spare, func(b []byte) bool { return size <= cap(b) && cap(b) <= 2*size })
+	if i < 0 && len(s.spare) == 0 {
+		return make([]byte, size)
+	}
+	buffer := s.spare[max(i, 0)] // one that does not fit makes way
+	s.spare, s.idleBytes = slices.Delete(s.spare, max(i, 0), max(i, 0)+1), s.idleBytes-cap(buffer)
+	if i < 0 {
+		return make([]byte, size)
+	}
+	return buffer[:size]
 }

@@ -47,7 +47,7 @@ func TestAScrubLeavesTheKernelsCacheAsItWas(t *testing.T) {
 
 	scrub := store.NewScrubber()
 	for offset := 0; offset+extent <= size; offset += extent {
-		got, err := scrub(1, uint32(offset), extent)
+		got, err := scrub.Read(1, uint32(offset), extent)
 		must(t, err)
 		if !bytes.Equal(got, data[offset:offset+extent]) {
 			t.Fatalf("the bytes at %d are wrong", offset)
@@ -74,16 +74,20 @@ func TestAScrubFindsTheBytesInAnyOrder(t *testing.T) {
 	scrub := store.NewScrubber()
 	for range 300 {
 		id, length, direction := random.IntN(2), 1+random.IntN(1<<random.IntN(20)), 1-2*random.IntN(2)
-		content := segments[id]
+		content, lent := segments[id], map[int][]byte{}
 		for offset, left := len(content)-length-random.IntN(2)*random.IntN(size/2), 20; left > 0 && offset >= 0 && offset+length <= len(content); left-- {
-			got, err := scrub(uint32(id), uint32(offset), uint32(length))
-			if must(t, err); !bytes.Equal(got, content[offset:][:length]) {
-				t.Fatalf("the %d bytes at %d of segment %d are wrong", length, offset, id)
-			}
+			lent[offset], err = scrub.Read(uint32(id), uint32(offset), uint32(length))
+			must(t, err)
 			offset += direction * length
 		}
+		for offset, got := range lent {
+			if !bytes.Equal(got, content[offset:][:length]) {
+				t.Fatalf("the %d bytes at %d of segment %d are wrong", length, offset, id)
+			}
+		}
+		scrub.Release()
 	}
-	if _, err := scrub(0, size-10, 11); err == nil {
+	if _, err := scrub.Read(0, size-10, 11); err == nil {
 		t.Error("a value that is cut short was read")
 	}
 }

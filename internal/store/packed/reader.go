@@ -125,7 +125,7 @@ func (o *owner) load(at extent) []byte {
 func (s *source) read(at extent) (value []byte, whole bool, err error) {
 	switch {
 	case s.scrubber != nil:
-		return at.unwrap(s.scrubber(at.segment, at.offset, at.size))
+		return at.unwrap(s.scrubber.Read(at.segment, at.offset, at.size))
 	case s.loan.hasRoom():
 		stored := usedBuffer(int(at.size))
 		return at.unwrap(stored, s.store.keys.ReadSegment(at.segment, at.offset, stored))

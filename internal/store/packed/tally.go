@@ -117,6 +117,7 @@ func (t *Tally) readSome(stage int) {
 		next := t.waiting[stage][0]
 		t.waiting[stage], room = t.waiting[stage][1:], room-max(int(next.at.size), 1)
 		t.take(stage, next)
+		t.snapshot.source.scrubber.Release()
 	}
 }
 

@@ -69,11 +69,25 @@ func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
 }
 
 // NewScrubber implements kv.Segments.
-func (s *Store) NewScrubber() kv.Scrubber {
-	return func(id, offset, size uint32) ([]byte, error) {
-		value := make([]byte, size)
-		return value, s.ReadSegment(id, offset, value)
+func (s *Store) NewScrubber() kv.Scrubber { return &scrubber{store: s} }
+
+// A scrubber wipes what it gets back, so that tests notice any later use.
+type scrubber struct {
+	store *Store
+	lent  [][]byte
+}
+
+func (s *scrubber) Read(id, offset, size uint32) ([]byte, error) {
+	value := make([]byte, size)
+	s.lent = append(s.lent, value)
+	return value, s.store.ReadSegment(id, offset, value)
+}
+
+func (s *scrubber) Release() {
+	for _, value := range s.lent {
+		clear(value)
 	}
+	s.lent = nil
 }
 
 // ExpectRead implements kv.Segments.
