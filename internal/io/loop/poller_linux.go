@@ -33,6 +33,7 @@ type poller struct {
 
 	mayHold      bool // there are other processors
 	sleptAt, gap time.Duration
+	yieldedAt    time.Duration
 
 	file   *os.File // a second descriptor, while it parks
 	parked syscall.RawConn
@@ -80,7 +81,16 @@ func (p *poller) veryBusy() bool { return p.mayHold && p.file == nil && p.gap < 
 
 func (p *poller) nap(now time.Duration) {
 	p.noteSleep(now)
+	p.yieldIfDue(now)
 	p.collect(nap)
+}
+
+// yieldIfDue forestalls the monitor, which interrupts a goroutine that has kept its processor for 10 ms, and so wakes two more threads.
+func (p *poller) yieldIfDue(now time.Duration) {
+	if now-p.yieldedAt > 3*time.Millisecond {
+		p.yieldedAt = now
+		yield()
+	}
 }
 
 func (p *poller) noteSleep(now time.Duration) {
@@ -92,6 +102,7 @@ func (p *poller) sleep(now time.Duration) {
 	p.noteSleep(now)
 	if busy := p.gap < busyGap || p.file == nil && p.gap < 2*busyGap; busy && p.mayHold {
 		p.leaveGoPoller()
+		p.yieldIfDue(now)
 		for began := time.Now(); time.Since(began) < quietFor; {
 			if p.collect(longestCall) {
 				return
