@@ -11,7 +11,7 @@ func TestADraftInMemoryLooksUpOnlyAFewWarmKeys(t *testing.T) {
 	store, key := must(Open(memkv.New(), Options{})), layout.Imports(places[0])
 	lookUp := func(times int) (value string, sound bool) {
 		d := store.DraftInMemory()
-		defer d.Discard()
+		defer func() { _ = d.Discard() }()
 		for range times {
 			value = string(d.Get(key))
 		}
