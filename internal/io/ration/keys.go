@@ -8,7 +8,11 @@ import "github.com/lanternway/lethe/internal/io/host"
 // Yields notes the API key of a connection's request, and reports whether the connection should end after
 // its reply. An empty key never yields. It is for one goroutine, and takes no lock unless there is news or a crowd.
 func (s *Share) Yields(key string) bool {
-	if s == nil || key == s.key && !s.room.crowded.Load() {
+	if s == nil {
+		return false
+	}
+	mayYield := key != "" && s.room.crowded.Load()
+	if key == s.key && !mayYield {
 		return false
 	}
 	r := s.room
@@ -20,7 +24,7 @@ func (s *Share) Yields(key string) bool {
 	r.countKey(s.key, -1)
 	s.key = key
 	r.countKey(s.key, 1)
-	if key == "" || !r.crowded.Load() {
+	if !mayYield {
 		return false
 	}
 	if idle := r.slowest(host.Elapsed() - Grace); idle != nil {

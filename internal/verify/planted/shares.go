@@ -43,7 +43,7 @@ var shareBugs = []bug{
 	{
 		name: "overload-starts-copies", promise: check.Available,
 		mistake: "A replica is replaced though the shard's other follower is behind too.",
-		edits:   []edit{{"control/placement/laggards.go", `len(laggards) != 1`, `len(laggards) == 0`}},
+		edits:   []edit{{"control/placement/laggards.go", `len(laggards) != 1`, `len(laggards) == 0`}, {"control/placement/laggards.go", `recruitBesides(g, current,`, `recruitBesides(g, g.voters,`}},
 		test:    test{"control/placement", "TestNoReplicaIsRebuiltWhereACopyWouldNotHelp"},
 	},
 	{

@@ -1,0 +1,47 @@
+# One key, or one node, holds up the others
+
+## Connections
+
+One key could keep all of a process's connections busy. A newcomer's key is unknown until it has been let in.
+
+| Option | Result |
+|---|---|
+| For each newcomer, cut off a connection of the key that holds most | Not built. It ends requests under way, and a caller without a key can make it happen. |
+| Keep a 32nd open; in a crowd, a key with at least the mean share loses each connection after its reply | `TestOneKeysConnectionsKeepOutNoOtherKey` still failed. Newcomers within their second of grace filled that 32nd. |
+| **The same, with an eighth** | It passes. Beyond an eighth, newcomers already displace each other. |
+
+Idle connections go first. Otherwise a process that is full of them would close each busy one, again and again.
+The cost is that busy keys keep seven eighths of the connections, where they could keep all.
+
+## Confined keys
+
+The map holds the key of the hashes, and a client cannot route without it. So from store floor 7 a confined key gets none.
+The first version broke `GET /v1/nodes` for such keys, and an import's refresh of the map: a gateway fetched the map with its caller's key.
+A receipt still shows its owner's place, so a key that may erase can find owners of one shard by trial, at its rate.
+
+Refusing such a key's own leases would not have been enough, since a gateway holds one for any version that a caller declares.
+So a renewal says whether only confined keys have used the lease for a period, and a drain evicts it then.
+An app whose own keys are all confined loses the drain's warning. The fence still keeps it safe. Rollbacks wait for all leases, as before.
+
+## Replicas that stay behind
+
+A starved follower cannot catch up, and a nearly full one has no room to. Such a replica is now rebuilt elsewhere after `--replace-after`.
+Copies must not feed an overload. So it takes a shard whose other replicas are current, a newcomer that is well, and a node that has gained on no shard in that time.
+The zones stay apart, so a zone that returns starts no copies into the others. Balance then leaves the node alone for an hour.
+With no spare node nothing changes. Nodes do not report their free bytes: the plan goes by whether a disk is full.
+
+## Small nodes under floods: not mended
+
+The plan was to refuse less than 512 MB. That would break documented settings, and it would not be enough.
+128 callers repeated one batch on three nodes, all on three cores of a busy machine. These are the nodes' peaks in MB, from one run each of 15 to 40 s.
+
+| `--memory-mb` | Eight puts of 1 MB | Seven gets of 1 MB and an erase |
+|---|---|---|
+| 128 | 158 to 159 | 127 to 176 |
+| 256 | 282 to 336 | 200 to 203 |
+| 384 | 391 to 458 | |
+| 512 | 493 to 526 | |
+| 1,024 | 775 to 863 | |
+
+At 256 MB the puts kept about 83 MB live on average, so most of the excess comes in bursts or is garbage. An entry is copied by the frame, by protobuf, by the log and by the tail.
+At 128 MB the gets kept about 72 MB of pages live that `packed.extent.read` had loaded.
