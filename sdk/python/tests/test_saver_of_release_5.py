@@ -123,6 +123,13 @@ def saver(tmp_path_factory, release):
         yield saver
 
 
+def test_its_threads_are_listed_and_exported(saver):
+    exported = {each["id"]: each["messages"] for each in saver.of("ana").export()}
+    for channel in CHANNELS:
+        said = [each["content"] for each in exported[f"ana/{channel}"]]
+        assert said[:20:2] == [f"turn {turn}" for turn in range(10)]
+
+
 @any_channel
 @pytest.mark.parametrize("copy", ["", "-copy"])
 def test_its_threads_open_whole_and_go_on(saver, channel, copy):

@@ -34,6 +34,13 @@ def upgraded(tmp_path_factory, release):
         yield saver
 
 
+def test_its_threads_are_listed_and_exported(upgraded):
+    exported = {each["id"]: each["messages"] for each in upgraded.of("ana").export()}
+    for channel in CHANNELS:
+        said = [each["content"] for each in exported[f"ana/{channel}"]]
+        assert said[:20:2] == [f"turn {turn}" for turn in range(10)]
+
+
 @any_channel
 @pytest.mark.parametrize("copy", ["", "-copy"])
 def test_its_threads_open_whole_and_go_on(upgraded, channel, copy):

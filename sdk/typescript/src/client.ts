@@ -46,12 +46,15 @@ export class Lethe {
   }
 
   /**
-   * Has the cluster check a list of LangGraph owner templates, as a `LetheStore` does at its first use. It throws
+   * Has the cluster check a list of LangGraph owner templates, as a store or a saver does at its first use. It throws
    * InvalidRequestError if a known list places some namespace otherwise, and gives false if it cannot tell yet.
    */
-  checkTemplates(templates: readonly string[], options: t.CallOptions = {}): Promise<boolean> {
+  checkTemplates(
+    templates: readonly string[],
+    { saver, ...options }: t.CallOptions & { saver?: boolean } = {},
+  ): Promise<boolean> {
     const decode: wire.Decode<boolean> = (body) => body.checked === true;
-    return this.#session.call("/v1/templates/check", { templates }, decode, { newPath: true }, options);
+    return this.#session.call("/v1/templates/check", { templates, saver }, decode, { newPath: true }, options);
   }
 
   /** Reads one memory. */
@@ -155,11 +158,11 @@ export class Lethe {
     return this.#call("/v1/revisions/list", request, wire.revisions, options, { reads: true, scans: true });
   }
 
-  /** Gives the epoch of the latest erase of a key, of a namespace that holds it or of its owner, or null. */
+  /** Gives the latest erase of a key, of a namespace that holds it or of its owner, or null. */
   lastErase(
     request: t.Owned & t.Name & { erasedWithinSeconds: number; erasedBeforeEpoch?: number },
     options?: t.CallOptions,
-  ): Promise<number | null> {
+  ): Promise<t.LastErase | null> {
     return this.#call("/v1/memories/get", request, wire.lastErase, options, {});
   }
 

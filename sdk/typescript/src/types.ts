@@ -250,6 +250,12 @@ export interface Erased {
   closed?: boolean;
 }
 
+export interface LastErase {
+  epoch: number;
+  /** At least. */
+  secondsAgo: number;
+}
+
 export interface Receipt {
   /** "erased" means unreadable. */
   state: "erased" | "purged";

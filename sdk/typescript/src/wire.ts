@@ -6,6 +6,7 @@ import { InvalidRequestError } from "./errors.js";
 import type {
   Erased,
   Found,
+  LastErase,
   Memory,
   Name,
   Namespaces,
@@ -167,9 +168,10 @@ function required<T>(body: Json, field: string): T {
 
 const epochOf = (body: Json) => required<number>(body, "epoch");
 
-export function lastErase(body: Json): number | null {
+export function lastErase(body: Json): LastErase | null {
   required(body, "memory");
-  return body.last_erase ? epochOf(body.last_erase as Json) : null;
+  const last = body.last_erase as Json | undefined;
+  return last ? { epoch: epochOf(last), secondsAgo: required(last, "seconds_ago") } : null;
 }
 
 export function written(body: Json): Written {

@@ -38,6 +38,9 @@ export const dev = (after, ...flags) => devOf("lethe", after, "--shards=3", ...f
 export const allowTemplates = (endpoint, ...templates) =>
   execFileSync("lethe", ["templates", "allow", ...templates, `--endpoint=${endpoint}`]);
 
+export const allowSavers = (endpoint, ...templates) =>
+  templates.forEach((template) => allowTemplates(endpoint, "--saver", template));
+
 export const devOfRelease6 = (after) => devOf("lethe-6", after, "--nodes=1", "--shards=1");
 
 /** Clears an owner on either release. Release 6 knows no "close", and its erase clears. */

@@ -27,6 +27,11 @@ const isSame = (a: t.Namespace, b: t.Namespace) => a.length === b.length && a.ev
 export class Start {
   readonly age = new Stopwatch();
   readonly erases = confirmedErases();
+
+  /** Gives one that the owner had surely reached by then. */
+  epochOf(ownerId: string): number {
+    return Math.max(0, ...this.erases.filter((each) => each.ownerId === ownerId).map(({ epoch }) => epoch));
+  }
 }
 
 /** What a run knows of one owner. */
@@ -49,23 +54,21 @@ export class Notes {
 
   /** The epoch after which an erase of the owner counts. In doubt, it is one that surely preceded the run. */
   since(): number {
-    if (this.unerased) return this.epoch;
-    const before = this.start.erases.filter(({ ownerId }) => ownerId === this.ownerId).map(({ epoch }) => epoch);
-    return Math.min(this.epoch, Math.max(0, ...before));
+    return this.unerased ? this.epoch : Math.min(this.epoch, this.start.epochOf(this.ownerId));
   }
 
   /** The earliest first. */
-  allReads(): t.Seen[] {
-    return [...this.reads.values()].sort(byAge);
+  allReads(more: t.Seen[] = []): t.Seen[] {
+    return [...new Set([...this.reads.values(), ...more])].sort(byAge);
   }
 
-  guard(puts: t.Name[], whole: boolean): t.Guard {
+  guard(puts: t.Name[], whole: boolean, moreReads?: t.Seen[]): t.Guard {
     const names = new Set(puts.map(nameOf));
     // As they are sent: a key may be a Date, for example.
     const keys = new Set([...names].map((name) => (JSON.parse(name) as unknown[])[1]));
     const mayBePut = (key: unknown) => typeof key !== "string" || keys.has(key);
     const isPut = (name: t.Name) => mayBePut(name.key) && names.has(nameOf(name));
-    let [reads, deletes] = [this.allReads(), [...this.deletes.values()]];
+    let [reads, deletes] = [this.allReads(moreReads), [...this.deletes.values()]];
     const isBetweenRekeys = this.era % 2 === 1;
     const partial = !whole && Math.max(reads.length, deletes.length) > (isBetweenRekeys ? FEW_READS : MANY_READS);
     if (partial) [reads, deletes] = [[...new Set([...firsts(reads), ...reads.filter(isPut)])], deletes.filter(isPut)];
@@ -123,7 +126,7 @@ export class Guard {
       const { namespace, key } = op.erase;
       const { epoch, era } = result as t.Erased;
       notes?.deletes.set(epoch, { namespace: [...namespace], key, epoch, era });
-    } else if (!("put" in op || result instanceof Error)) {
+    } else if (!("put" in op || "check" in op || result instanceof Error)) {
       this.read(owner, result as t.Read, memoriesOf(result as t.Found | t.Page));
     }
   }

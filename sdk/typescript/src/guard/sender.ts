@@ -4,7 +4,7 @@ import type * as t from "../types.js";
 import type { Guard, Notes } from "./notes.js";
 
 /** A slow reply leaves it open whether an erase just before the run's start came before it. */
-const LOOKS = 8;
+export const LOOKS = 8;
 
 /** Sends one owner's batch under the guard of its run. Without one, as outside any run, it only sends. */
 export class Sender {
@@ -13,6 +13,8 @@ export class Sender {
     private readonly guard: Guard | undefined,
     private readonly owner: string,
     private readonly validForMs?: number,
+    /** They count beside those of the run. */
+    private readonly moreReads?: t.Seen[],
   ) {}
 
   /** A read that has failed beside the writes has its error for a result. */
@@ -32,7 +34,7 @@ export class Sender {
   async #put(guard: Guard, operations: t.Operation[], puts: t.Name[]): Promise<unknown[]> {
     const attempt = async (again: boolean) => {
       if (again) await this.#look(guard, puts[0]!);
-      return this.#batch(operations, (await this.notes(guard, puts[0]!)).guard(puts, again));
+      return this.#batch(operations, (await this.notes(guard, puts[0]!)).guard(puts, again, this.moreReads));
     };
     return (
       attempt(false)
@@ -57,7 +59,9 @@ export class Sender {
   /** The key cannot ask who the owner is, but the run may have read them with another. */
   async #putBlindly(guard: Guard, operations: t.Operation[], puts: t.Name[]): Promise<unknown[]> {
     for (const notes of [...guard.run.byId.values()].reverse()) {
-      const results = await this.#batch(operations, notes.guard(puts, true)).catch(on(ConflictError, () => {}));
+      const results = await this.#batch(operations, notes.guard(puts, true, this.moreReads)).catch(
+        on(ConflictError, () => {}),
+      );
       if (!results) continue; // they are another owner's
       guard.owners.set(this.owner, notes);
       return results;

@@ -7,4 +7,4 @@ require("./current.js").follow({
   ...require("@langchain/core/runnables"),
   ...require("@langchain/core/tools"),
 });
-module.exports = require("./store.js");
+module.exports = require("./index.js");

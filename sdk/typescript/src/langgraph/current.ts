@@ -13,6 +13,7 @@ import * as runnables from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
 import * as tools from "@langchain/core/tools";
 import type { Lethe } from "../client.js";
+import { type Graph, noteCalls, onGraphClass } from "./graphs.js";
 import { takeOver } from "./handover.js";
 import { type Guard, Run, Start } from "../guard/notes.js";
 
@@ -138,6 +139,16 @@ export function follow(build: Build): void {
     build.RunnableWithMessageHistory,
   ])
     wrap(kind.prototype, "batch", inRun);
+  onGraphClass(build.Runnable.prototype, followGraphs);
+}
+
+function followGraphs(graphs: object): void {
+  if (followed.has(graphs)) return;
+  followed.add(graphs);
+  noteCalls(graphs as Graph);
+  // These read or save a checkpoint before any part enters a run, or call their graph only once they are read.
+  for (const name of ["stream", "bulkUpdateState", "streamEvents"]) wrap(graphs, name, inRun);
+  wrap(graphs, "streamLog", eachChunkInRun);
 }
 
 follow({ ...managers, ...retrievers, ...runnables, ...tools });
@@ -158,12 +169,6 @@ function followAgents({ createAgent }: { createAgent: (options: object) => objec
   for (const name of ["invoke", "stream", "streamEvents"]) wrap(agents, name, inRun);
 }
 
-/** These streams call their graph only once they are read. */
-function followGraphs({ Pregel }: { Pregel: { prototype: object } }): void {
-  wrap(Pregel.prototype, "streamEvents", inRun);
-  wrap(Pregel.prototype, "streamLog", eachChunkInRun);
-}
-
 function followEachBuild(name: string, followOne: (build: never) => void): void {
   for (const build of [() => name, () => fileURLToPath(import.meta.resolve(name))]) {
     try {
@@ -175,4 +180,6 @@ function followEachBuild(name: string, followOne: (build: never) => void): void 
 }
 
 followEachBuild("langchain", followAgents);
-followEachBuild("@langchain/langgraph/pregel", followGraphs);
+followEachBuild("@langchain/langgraph/pregel", ({ Pregel }: { Pregel: { prototype: object } }) =>
+  followGraphs(Pregel.prototype),
+);

@@ -1,4 +1,4 @@
-// Has the cluster check a store's templates once, since other templates would miss stored items without an error.
+// Has the cluster check the templates of a store or a saver once, since others would miss what is stored.
 
 import { performance } from "node:perf_hooks";
 import type { Lethe } from "../client.js";
@@ -9,18 +9,20 @@ const ASK_AGAIN_AFTER_MS = 60_000; // while the cluster is too old to check
 // When each list is next to be checked. It is kept by client, since some programs make a store for each request.
 const dueByClient = new WeakMap<Lethe, Map<string, number>>();
 
-/** The check of one store's templates. */
+/** The check of one store's or saver's templates. */
 export class Registration {
   readonly #client: Lethe;
   readonly #templates: string[];
+  readonly #saver: boolean;
   readonly #name: string;
   readonly #due: Map<string, number>;
   #underWay?: Promise<void>;
 
-  constructor(client: Lethe, templates: string[]) {
+  constructor(client: Lethe, templates: string[], saver = false) {
+    this.#saver = saver;
     this.#client = client;
     this.#templates = templates;
-    this.#name = JSON.stringify(templates);
+    this.#name = JSON.stringify([templates, saver]);
     this.#due = dueByClient.get(client) ?? new Map<string, number>();
     dueByClient.set(client, this.#due);
   }
@@ -36,7 +38,7 @@ export class Registration {
     if (hasServed) this.#due.set(this.#name, performance.now() + ASK_AGAIN_AFTER_MS); // so that only this call waits
     let checked = false;
     try {
-      checked = await this.#client.checkTemplates(this.#templates);
+      checked = await this.#client.checkTemplates(this.#templates, { saver: this.#saver });
     } catch (error) {
       const isOldGateway = error instanceof NotFoundError;
       const isPassing = error instanceof UnavailableError || error instanceof OverloadedError;

@@ -130,9 +130,10 @@ export class Held {
   async #checkName(name: t.Name, since: number): Promise<void> {
     const request = { owner: this.owner, ...name, erasedWithinSeconds: this.#age.ms / 1000 + SLACK_SECONDS };
     let last = await this.client.lastErase(request);
-    while (last !== null && last > since) {
-      if (!this.#ownErases.has(last)) throw stale("something that this handle has read or saved was erased since");
-      last = await this.client.lastErase({ ...request, erasedBeforeEpoch: last });
+    while (last !== null && last.epoch > since) {
+      if (!this.#ownErases.has(last.epoch))
+        throw stale("something that this handle has read or saved was erased since");
+      last = await this.client.lastErase({ ...request, erasedBeforeEpoch: last.epoch });
     }
   }
 

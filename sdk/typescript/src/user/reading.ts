@@ -9,7 +9,7 @@ import type * as t from "../types.js";
 /** Of a page's records, and of a batch's operations. */
 export const MOST = 1000;
 
-const TRIES = 8;
+export const TRIES = 8;
 
 /** A list, to be read until it has shown so many records that count. */
 export interface Wanted {
@@ -42,7 +42,7 @@ export async function readWhole<T>(
 }
 
 /** Makes it valid again by a short reply. A record may have been rewritten, but not have gone. */
-async function livesOn(client: Lethe, owner: string, found: t.Found, listed: t.Memory[]): Promise<boolean> {
+export async function livesOn(client: Lethe, owner: string, found: t.Found, listed: t.Memory[]): Promise<boolean> {
   const records = found.memory ? [...listed, found.memory] : listed;
   if (records.length === 0) return true;
   const live = await liveAmong(client, owner, records);

@@ -117,7 +117,7 @@ class User:
         """Yields each thread as plain JSON, with its id, updated_at and messages."""
         for info in self.threads(None, under=under):
             if messages := self.thread(info.id, under=under).messages():
-                yield _exported(info, messages)
+                yield info.with_messages(messages)
 
 
 class AsyncUser:
@@ -149,14 +149,10 @@ class AsyncUser:
     async def export(self, *, under: Namespace = ROOT) -> AsyncIterator[Json]:
         for info in await self.threads(None, under=under):
             if messages := await self.thread(info.id, under=under).messages():
-                yield _exported(info, messages)
+                yield info.with_messages(messages)
 
 
 def _root(under: Namespace) -> Labels:
     if isinstance(under, str):
         raise InvalidRequestError('under must be a list of labels, such as ["threads"]')
     return tuple(under)
-
-
-def _exported(info: ThreadInfo, messages: list[Any]) -> Json:
-    return {"id": info.id, "updated_at": info.updated_at.isoformat(), "messages": messages}

@@ -34,6 +34,10 @@ class ThreadInfo:
     updated_at: datetime
     """Of its last write."""
 
+    def with_messages(self, messages: list[Any]) -> Json:
+        """Gives the thread as an export has it."""
+        return {"id": self.id, "updated_at": self.updated_at.isoformat(), "messages": messages}
+
 
 class View(NamedTuple):
     """A thread as it was read."""

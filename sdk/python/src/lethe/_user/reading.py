@@ -20,7 +20,7 @@ ALL = sys.maxsize
 MOST = 1000  # of a page's records, and of a batch's operations
 QUERY_CHARACTERS = 16_384  # so many fit in a query, whatever they are
 
-_TRIES = 8
+TRIES = 8
 
 
 class Wanted(NamedTuple):
@@ -40,7 +40,7 @@ def read_whole(
     session: Session, owner: str, get: Get, wanted: Sequence[Wanted], build: Callable[[Snapshot], T]
 ) -> Plan[T]:
     """Builds before the last look at the validity, since that may be slow."""
-    for _ in range(_TRIES):
+    for _ in range(TRIES):
         firsts = [replace(each.list, limit=min(each.number, MOST)) for each in wanted]
         found, *pages = yield from _calls.batch(session, owner, [get, *firsts])
         snapshot, at_once = Snapshot(found, []), True
@@ -52,12 +52,12 @@ def read_whole(
                 records += page.memories
             snapshot.lists.append(records)
         result = build(snapshot)
-        if (at_once and not found.validity.lapsed) or (yield from _lives_on(session, owner, snapshot)):
+        if (at_once and not found.validity.lapsed) or (yield from lives_on(session, owner, snapshot)):
             return result
     raise UnavailableError("a part was erased or lapsed each time that it was read; ask for less at a time")
 
 
-def _lives_on(session: Session, owner: str, snapshot: Snapshot) -> Plan[bool]:
+def lives_on(session: Session, owner: str, snapshot: Snapshot) -> Plan[bool]:
     """Makes it valid again by a short reply. A record may have been rewritten, but not have gone."""
     found = snapshot.found
     records = [record for each in snapshot.lists for record in each] + ([found.memory] if found.memory else [])

@@ -32,6 +32,7 @@ from .._templates import Labels
 from . import _clocks, _guesses, _transcripts, _values, _writes
 from ._chain import Parent, chain_of
 from ._fields import NEEDS, PRUNED, RUN, emptied, tagged
+from ._javascript import as_control
 from ._thread import PAGE, READS_AT_ONCE, SAVED, GoneError, Thread, between, gone
 from ._values import Value
 
@@ -55,7 +56,7 @@ class Head:
 
 
 def config_of(thread: Thread, ns: str, id: str) -> RunnableConfig:
-    return {"configurable": {"thread_id": thread.id, "checkpoint_ns": ns, "checkpoint_id": id}}
+    return {"configurable": {"thread_id": thread.id, "checkpoint_ns": ns, "checkpoint_id": id, **thread.named}}
 
 
 def find(thread: Thread, ns: str, id: str | None, *, refresh: bool = False) -> Plan[Head | None]:
@@ -208,7 +209,8 @@ def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]
     versions = dict(checkpoint["channel_versions"])
     chain.last = Parent(id, head.value["number"], versions, values, transcripts, head.revision)
     chain.note_writes(id, written)
-    checkpoint["channel_values"] = {name: value.load(thread.codec) for name, value in values.items()} | transcripts
+    loaded = {name: as_control(name, value.load(thread.codec)) for name, value in values.items()}
+    checkpoint["channel_values"] = loaded | transcripts
     return CheckpointTuple(
         config_of(thread, ns, id), checkpoint, metadata, parent and config_of(thread, ns, parent), writes
     )

@@ -10,7 +10,7 @@ from langgraph.checkpoint.serde.base import CipherProtocol, SerializerProtocol
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
 
-from . import _messages
+from . import _javascript, _messages
 
 # Below this, zlib saves a fifth of a thread's bytes and costs a tenth of a turn's wait. See journal/saver-speed.md.
 _WORTH_COMPRESSING = 2048
@@ -35,7 +35,7 @@ class Codec:
         return (self._is_stock and _messages.dump(value)) or self._inner.dumps_typed(value)
 
     def load(self, item: Typed) -> Any:
-        return (self._is_stock and _messages.load(item)) or self._inner.loads_typed(item)
+        return (self._is_stock and _messages.load(item)) or self._load_slowly(item)
 
     def dump_all(self, values: list[Any]) -> list[Typed]:
         quick = map(_messages.dump, values) if self._is_stock else [None] * len(values)
@@ -43,7 +43,12 @@ class Codec:
 
     def load_all(self, items: list[Typed]) -> list[Any]:
         quick = map(_messages.load, items) if self._is_stock else [None] * len(items)
-        return [value or self._inner.loads_typed(item) for value, item in zip(quick, items, strict=True)]
+        return [value or self._load_slowly(item) for value, item in zip(quick, items, strict=True)]
+
+    def _load_slowly(self, item: Typed) -> Any:
+        if item[0] == _javascript.TYPE and isinstance(self._inner, JsonPlusSerializer):
+            return _javascript.load(self._inner, item[1])
+        return self._inner.loads_typed(item)
 
     def _dump_for_good(self, value: object) -> Typed:
         """A bytearray is its own serialization, and may yet change."""

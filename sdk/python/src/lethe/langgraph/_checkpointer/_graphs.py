@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -25,6 +25,9 @@ _RUN_ID = PrivateKey("run_id")
 
 nested_read: ContextVar[list[Head] | None] = ContextVar("lethe_nested_read", default=None)
 """Within a read of a state with its subgraphs, the head that it began from, once it has that."""
+
+owner_keys: set[str] = set()
+"""The keys of a config that savers take their owners from."""
 
 
 def continues(config: RunnableConfig) -> bool:
@@ -115,12 +118,25 @@ def _updating_in_a_run(update: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
-def _collecting(get_history: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(get_history)
-    def wrapper(graph: object, config: RunnableConfig, **options: Any) -> Any:
-        return get_history(graph, _COLLECTS.added_to(config or {}, True), **options)
+def _with_owners(snapshot: Any) -> Any:
+    """LangGraph builds the configs of a state's subgraphs from the thread's id alone."""
+    given = _configurable(snapshot.config)
+    for task in snapshot.tasks:
+        if isinstance(task.state, dict):
+            task.state["configurable"].update({key: given[key] for key in given.keys() & owner_keys})
+    return snapshot
 
-    return wrapper
+
+def _collecting(get_history: Callable[..., Any]) -> Callable[..., Any]:
+    def iterated(graph: object, config: RunnableConfig, **options: Any) -> Iterator[Any]:
+        for snapshot in get_history(graph, _COLLECTS.added_to(config or {}, True), **options):
+            yield _with_owners(snapshot)
+
+    async def streamed(graph: object, config: RunnableConfig, **options: Any) -> AsyncIterator[Any]:
+        async for snapshot in get_history(graph, _COLLECTS.added_to(config or {}, True), **options):
+            yield _with_owners(snapshot)
+
+    return functools.wraps(get_history)(streamed if inspect.isasyncgenfunction(get_history) else iterated)
 
 
 def _as_one_read(get_state: Callable[..., Any]) -> Callable[..., Any]:
@@ -135,11 +151,11 @@ def _as_one_read(get_state: Callable[..., Any]) -> Callable[..., Any]:
 
     def called(*args: Any, **options: Any) -> Any:
         with reading(options):
-            return get_state(*args, **options)
+            return _with_owners(get_state(*args, **options))
 
     async def awaited(*args: Any, **options: Any) -> Any:
         with reading(options):
-            return await get_state(*args, **options)
+            return _with_owners(await get_state(*args, **options))
 
     return functools.wraps(get_state)(awaited if inspect.iscoroutinefunction(get_state) else called)
 

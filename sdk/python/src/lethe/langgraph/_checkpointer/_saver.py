@@ -2,13 +2,16 @@
 
 import builtins
 import contextlib
+import copy
 import itertools
 import math
 import secrets
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from datetime import datetime
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
+from uuid import UUID
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
@@ -38,7 +41,9 @@ from ..._errors import (
 from ..._guard.notes import Run
 from ..._guard.visits import Visit
 from ..._operations import Check, Get, Put
+from ..._results import Json
 from ..._session import Plan
+from ..._user.log import ThreadInfo, page_of
 from .._current import current_input, current_run, run_if_any, visit_to
 from .._options import check_options
 from .._registry import Registration
@@ -46,12 +51,13 @@ from .._runs import store_clients, threads_around, visits_in
 from .._store import Connected
 from .._templates import Templates
 from .._thread_ids import ANY_MORE, check_length, check_no_namesake, escaped, unescaped
-from . import _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
+from . import _catalog, _checkpoints, _clocks, _copy, _graphs, _history, _transcripts, _upkeep, _writes
 from ._chain import chain_of
 from ._codec import Codec
 from ._deletes import delete_since_read
 from ._fields import DELETED, emptied, run_tag
 from ._floor import check_may_prune
+from ._plain import plain_messages
 from ._thread import PAGE, ROOT, Thread, gone
 
 T = TypeVar("T")
@@ -65,7 +71,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         self,
         client: Lethe | str | None = None,
         *,
-        owner: str | Callable[[str], str],
+        owner: str | Callable[[str], str] | None = None,
+        owner_from: str | None = None,
         ttl: TTLConfig,
         serde: SerializerProtocol | None = None,
         scan_owners: int = 0,
@@ -76,6 +83,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             client: A client, or a gateway's URL.
             owner: Where a thread's id names its user, such as "{owner}/*", or a function from the id to the owner.
                 An id may have more labels than the template only if that ends with "/**".
+            owner_from: In place of that, the key of a config's "configurable" that names the user, such as "user_id".
             ttl: default_ttl is in minutes from a thread's last write, and math.inf means "until erased".
                 With refresh_on_read it also counts from each get_tuple.
             serde: As in any checkpointer.
@@ -83,20 +91,56 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         """
         super().__init__(serde=serde)
         check_options(ttl, {})
+        if (owner is None) == (not owner_from):
+            raise TypeError('give either owner, such as "{owner}/*", or owner_from, such as "user_id"')
         if not (minutes := ttl.get("default_ttl")) or not minutes > 0:
             raise ExpiryRequiredError(
                 'threads need a lifetime: give ttl={"default_ttl": minutes}, or math.inf for "until erased"'
             )
         self.client = client if isinstance(client, Lethe) else Lethe(client)
         store_clients.add(self.client)
-        self._owner = owner if callable(owner) else Templates(owner.removesuffix(ANY_MORE))
-        self._template = None if callable(owner) else owner
+        self._owner = Templates(owner.removesuffix(ANY_MORE)) if isinstance(owner, str) else owner
+        self._template = owner if isinstance(owner, str) else None
+        self._owner_from = owner_from
+        self._only: str | None = None  # the owner that `of` has confined it to
+        if owner_from:
+            _graphs.owner_keys.add(owner_from)
         self._last_codec = Codec(self.serde)
         placing = self._owner.texts if isinstance(self._owner, Templates) else ("function",)
         self._registration = Registration(self.client, placing, saver=True)
         self._ttl = None if minutes == math.inf else minutes * 60
         # These two are off by default for the reasons that LetheStore gives.
         self._refresh, self._scan_owners = bool(ttl.get("refresh_on_read")), scan_owners
+
+    def of(self, owner: str) -> Self:
+        """Gives a saver that reaches only this owner's threads, for the calls that have no config."""
+        confined = copy.copy(self)
+        confined._only = self._checked(self._named(owner))
+        return confined
+
+    def threads(self, limit: int | None = 20, *, offset: int = 0) -> builtins.list[ThreadInfo]:
+        """Gives the last written first. A limit of None gives all. Call it on `of(owner)`."""
+        return [ThreadInfo(thread.id, at) for thread, at in self._run(self._latest_threads(limit, offset))]
+
+    async def athreads(self, limit: int | None = 20, *, offset: int = 0) -> builtins.list[ThreadInfo]:
+        return [ThreadInfo(thread.id, at) for thread, at in await self._arun(self._latest_threads(limit, offset))]
+
+    def export(self, *, channel: str = "messages") -> Iterator[Json]:
+        """Yields each thread as plain JSON, with its id, updated_at and messages. Call it on `of(owner)`."""
+        for thread, at in self._run(self._latest_threads(None, 0)):
+            if (messages := self._run(plain_messages(thread, channel))) is not None:
+                yield ThreadInfo(thread.id, at).with_messages(messages)
+
+    async def aexport(self, *, channel: str = "messages") -> AsyncIterator[Json]:
+        for thread, at in await self._arun(self._latest_threads(None, 0)):
+            if (messages := await self._arun(plain_messages(thread, channel))) is not None:
+                yield ThreadInfo(thread.id, at).with_messages(messages)
+
+    def _latest_threads(self, limit: int | None, offset: int) -> Plan[builtins.list[tuple[Thread, datetime]]]:
+        if (owner := self._only) is None:
+            raise InvalidRequestError("the call names no user; use saver.of(user)")
+        page, thread_at = page_of(limit, offset), partial(self._stored_thread, owner)
+        return (yield from _catalog.latest_threads(self.client, owner, page.stop, thread_at))[page]
 
     def _codec(self) -> Codec:
         if self._last_codec.serde is not self.serde:  # LangGraph gives its copies of a saver another
@@ -215,7 +259,10 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         self, config: RunnableConfig | None, filter: dict[str, Any] | None, before: RunnableConfig | None
     ) -> Plan[builtins.list[_history.Listing]]:
         given = (config or {}).get("configurable", {})
-        threads = [self._place(config)[0]] if config and "thread_id" in given else (yield from self._all_threads())
+        if config and "thread_id" in given:
+            threads = [self._place(config)[0]]
+        else:
+            threads = yield from self._all_threads(given.get(self._owner_from or ""))
         below = [] if given.get("checkpoint_ns") is None else [given["checkpoint_ns"]]
         id = given.get("checkpoint_id")
         ends = [end for end in (id and id + "\0", get_checkpoint_id(before) if before else None) if end]
@@ -389,10 +436,13 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         given = config.get("configurable", {})
         if given.get("thread_id") is None:
             raise InvalidRequestError('the config names no thread; give {"configurable": {"thread_id": ...}}')
-        thread = self._thread(given["thread_id"], run_if_any(config), visits_in(given))
+        named = given.get(self._owner_from or "")
+        if named is None and (begun := _graphs.nested_read.get()):  # LangGraph gives its subgraphs only the id
+            named = begun[0].record.owner
+        thread = self._thread(given["thread_id"], run_if_any(config), visits_in(given), named)
         return thread, given.get("checkpoint_ns") or "", given.get("checkpoint_id")
 
-    def _thread(self, thread_id: object, run: Run | None, given: Sequence[Visit] = ()) -> Thread:
+    def _thread(self, thread_id: object, run: Run | None, given: Sequence[Visit] = (), named: object = None) -> Thread:
         id = label = str(thread_id)
         if isinstance(self._owner, Templates):
             try:
@@ -402,11 +452,36 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             owner = unescaped(owner)
             label = "/".join(labels)  # in which "{owner}" stands for the name, so a re-key can change that
         else:
-            owner = self._owner(id)
+            owner = self._owner(id) if self._owner else self._named(named)
         visit = visit_to(id, run, within := (*given, *threads_around()))
-        return Thread(self.client, self._codec(), visit, owner, (ROOT, label), self._ttl, run, within)
+        place = self._checked(owner), (ROOT, label)
+        return Thread(self.client, self._codec(), visit, *place, self._ttl, run, within, self._naming(owner, named))
 
-    def _all_threads(self) -> Plan[builtins.list[Thread]]:
+    def _named(self, given: object) -> str:
+        owner = self._only if given is None else given
+        if (isinstance(owner, str) and owner) or isinstance(owner, UUID) or type(owner) is int:
+            return str(owner)
+        where = f'give "{self._owner_from}" in the config\'s "configurable", or ' if self._owner_from else ""
+        raise InvalidRequestError(f"the call names no user as a text, a UUID or a number; {where}use saver.of(user)")
+
+    def _checked(self, owner: str) -> str:
+        if self._only not in (None, owner):
+            raise InvalidRequestError(f"this saver reaches only the threads of {self._only!r}")
+        return owner
+
+    def _naming(self, owner: str, given: object = None) -> Json:
+        return {self._owner_from: owner if given is None else given} if self._owner_from else {}
+
+    def _all_threads(self, named: object = None) -> Plan[builtins.list[Thread]]:
+        is_one = named is not None or self._only is not None
+        threads = []
+        for owner in [self._checked(self._named(named))] if is_one else (yield from self._all_owners()):
+            threads += [
+                self._stored_thread(owner, each) for each in (yield from _catalog.labels_of(self.client, owner))
+            ]
+        return threads
+
+    def _all_owners(self) -> Plan[builtins.list[str]]:
         owners: builtins.list[str] = []
         page = None
         while self._scan_owners and len(owners) <= self._scan_owners and (page is None or page.cursor):
@@ -416,22 +491,14 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             raise InvalidRequestError(
                 f"this call names no thread, so it must read every owner, and scan_owners allows {self._scan_owners}"
             )
-        threads = []
-        for owner in owners:
-            names = None
-            while names is None or names.cursor:
-                cursor: str | None = names.cursor if names else None
-                names = yield from _calls.namespaces(
-                    self.client, owner, prefix=[ROOT], max_depth=2, limit=PAGE, cursor=cursor
-                )
-                threads += [self._stored_thread(owner, name[1]) for name in names.namespaces if len(name) == 2]
-        return threads
+        return owners
 
     def _stored_thread(self, owner: str, label: str) -> Thread:
         id = label
         if isinstance(self._owner, Templates):
             id = "/".join(self._owner.shown(escaped(owner), tuple(label.split("/"))))
-        return Thread(self.client, self._codec(), visit_to(id, None, ()), owner, (ROOT, label), self._ttl, None)
+        visit, named = visit_to(id, None, ()), self._naming(owner)
+        return Thread(self.client, self._codec(), visit, owner, (ROOT, label), self._ttl, None, named=named)
 
 
 def _save_after_checkpoint(thread: Thread, puts: list[Put], checkpoint: Check) -> Plan[None]:

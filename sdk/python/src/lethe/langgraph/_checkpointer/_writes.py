@@ -10,6 +10,7 @@ from ..._operations import List, Put
 from ..._results import Json, Memory, Page
 from ..._session import Plan
 from ._fields import RUN, tagged
+from ._javascript import as_control
 from ._thread import Thread, between
 
 _FEW = 4
@@ -78,7 +79,7 @@ def load(
             if index < 0 or (task, index) not in kept:
                 kept[task, index] = writes_sort_key(path, task, index), task, channel, (kind, data)
     return [
-        (task, channel, thread.codec.load(value))
+        (task, channel, as_control(channel, thread.codec.load(value)))
         for _, task, channel, value in sorted(kept.values())
         if channels is None or channel in channels
     ]

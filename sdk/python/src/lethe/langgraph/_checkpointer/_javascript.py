@@ -1,0 +1,67 @@
+"""Reads the objects that the serializer of LangGraph.js has written.
+
+Python's serializer knows its JSON and its messages, but not how it marks what JSON lacks.
+"""
+
+import json
+from typing import Any
+
+from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import INTERRUPT, TASKS, _DeltaSnapshot
+
+from ..._results import Json
+
+TYPE = "json"  # which Python's serializer no longer writes
+
+_MARKED = b'"lc":2'
+_UNDEFINED = {"lc": 2, "type": "undefined"}
+
+
+def load(serde: SerializerProtocol, data: bytes) -> Any:
+    if _MARKED not in data:
+        return serde.loads_typed((TYPE, data))
+    defined = json.loads(data, object_hook=_without_undefined)  # first, since a message would refuse it as a field
+    return _revived(serde.loads_typed((TYPE, json.dumps(defined).encode())))
+
+
+def _without_undefined(fields: Json) -> Json:
+    return {name: part for name, part in fields.items() if part != _UNDEFINED}
+
+
+def _revived(value: Any) -> Any:
+    if type(value) is list:
+        return [_revived(each) for each in value]
+    if type(value) is not dict:
+        return value
+    match fields := {name: _revived(part) for name, part in value.items()}:
+        case {"lc": 2, "type": "undefined"}:
+            return None
+        case {"lc": 2, "type": "delta_snapshot", "value": snapshot}:
+            return _DeltaSnapshot(snapshot)
+        case {"lc": 2, "id": ["Uint8Array"], "args": [numbers]}:
+            return bytes(numbers)
+        case {"lc": 2, "id": ["Set"], "args": [items]} if all(map(_is_hashable, items)):
+            return set(items)
+        case {"lc": 2, "id": ["Map"], "args": [pairs]} if all(_is_hashable(key) for key, _ in pairs):
+            return dict(pairs)
+    return fields
+
+
+def _is_hashable(value: object) -> bool:
+    return value is None or isinstance(value, str | int | float | bytes)
+
+
+def as_control(channel: str, value: Any) -> Any:
+    """Its Sends and interrupts are plain objects, which a graph would skip or fail on."""
+    if channel not in (TASKS, INTERRUPT):
+        return value
+    from langgraph.types import Interrupt, Send  # only a graph writes to those channels
+
+    match value:
+        case list():
+            return [as_control(channel, each) for each in value]
+        case {"node": str(node), **rest} if channel == TASKS:
+            return Send(node, rest.get("args"))
+        case {"id": str(id), **rest} if channel == INTERRUPT:
+            return Interrupt(rest.get("value"), id)
+    return value

@@ -1,0 +1,72 @@
+// Between JavaScript's objects and the text of a record.
+
+import { Buffer } from "node:buffer";
+import { deflateSync, inflateSync } from "node:zlib";
+import type { SerializerProtocol } from "@langchain/langgraph-checkpoint";
+import { Encoder } from "@msgpack/msgpack";
+import * as messages from "./messages.js";
+import { decode } from "./msgpack.js";
+import { PYTHON_TYPES } from "./python.js";
+
+/** An object as a serializer has written it. */
+export type Typed = [type: string, data: Uint8Array];
+
+const WORTH_COMPRESSING = 2048;
+
+const [encoder, utf8] = [new Encoder(), new TextDecoder("utf-8", { ignoreBOM: true })];
+
+export class Codec {
+  /** Only with LangGraph's own serializer does it know what the bytes mean. */
+  constructor(
+    private readonly serde: SerializerProtocol,
+    private readonly isStock: boolean,
+  ) {}
+
+  async dump(value: unknown): Promise<Typed> {
+    const [type, data] = await this.serde.dumpsTyped(value);
+    // Bytes are their own serialization, and may yet change.
+    return [type, typeof data === "string" || data === value ? Buffer.from(data) : data];
+  }
+
+  async load([type, data]: Typed): Promise<unknown> {
+    const fromPython = this.isStock && PYTHON_TYPES.get(type);
+    return fromPython ? fromPython(data) : ((await this.serde.loadsTyped(type, new Uint8Array(data))) as unknown);
+  }
+
+  dumpAll(values: unknown[]): Promise<Typed[]> {
+    const quickly = (value: unknown): Typed | undefined => {
+      const text = messages.dump(value);
+      return text === undefined ? undefined : ["json", Buffer.from(text)];
+    };
+    return this.#mapAll(values, quickly, (value) => this.dump(value));
+  }
+
+  loadAll(items: Typed[]): Promise<unknown[]> {
+    const quickly = ([type, data]: Typed) => (type === "json" ? messages.load(utf8.decode(data)) : undefined);
+    return this.#mapAll<Typed, unknown>(items, quickly, (item) => this.load(item));
+  }
+
+  /** Makes no promise for an item that takes the quick way. Each would cost more than the item. */
+  async #mapAll<A, B>(all: A[], quickly: (one: A) => B | undefined, slowly: (one: A) => Promise<B>): Promise<B[]> {
+    const waits: Promise<unknown>[] = [];
+    const results: (B | undefined)[] = Array.from(all, (one, i) => {
+      const result = this.isStock ? quickly(one) : undefined;
+      if (result === undefined) waits.push(slowly(one).then((late) => (results[i] = late)));
+      return result;
+    });
+    await Promise.all(waits);
+    return results as B[];
+  }
+}
+
+/** Takes numbers, texts and bytes, in arrays and objects. */
+export function pack(content: unknown): string {
+  const data = encoder.encodeSharedRef(content);
+  return `:${deflateSync(data, { level: data.length < WORTH_COMPRESSING ? 0 : 1, memLevel: 4 }).toString("base64")}`;
+}
+
+export function unpack(text: string): unknown {
+  const cipher = text.slice(0, text.lastIndexOf(":"));
+  if (cipher) throw new TypeError(`the thread is encrypted with ${cipher}, so only Python's saver can read it`);
+  return decode(inflateSync(Buffer.from(text.slice(1), "base64")));
+}

@@ -1,0 +1,56 @@
+// Writes and reads LangChain's four usual kinds of message without its loader, which takes most of a long thread's time.
+//
+// The JSON is what LangGraph's serializer reads, and the objects are those that it gives. Each function gives undefined
+// for what it cannot be sure of. Nothing is kept between calls, since nodes change messages in place.
+
+import { AIMessage, type BaseMessage, HumanMessage, SystemMessage, ToolMessage } from "@langchain/core/messages";
+
+type Kind = new (fields: never) => BaseMessage;
+
+const COMMON = ["content", "additional_kwargs", "response_metadata", "id", "name"];
+
+/** Each with the fields that the serializer writes under their own names. */
+const KINDS = (
+  [
+    [HumanMessage, "HumanMessage", []],
+    [SystemMessage, "SystemMessage", []],
+    [AIMessage, "AIMessage", ["tool_calls", "invalid_tool_calls", "usage_metadata"]],
+    [ToolMessage, "ToolMessage", ["tool_call_id", "status", "artifact", "metadata"]],
+  ] as [Kind, string, string[]][]
+).map(([make, name, more]) => ({
+  make,
+  fields: new Set([...COMMON, ...more]),
+  opening: `{"lc":1,"type":"constructor","id":["langchain_core","messages","${name}"],"kwargs":`,
+}));
+
+const BY_CLASS = new Map<unknown, (typeof KINDS)[number]>(KINDS.map((kind) => [kind.make, kind]));
+const MAX_DEPTH = 30; // which also ends a cycle
+
+export function dump(value: unknown): string | undefined {
+  const kind = BY_CLASS.get((value as object | null | undefined)?.constructor);
+  if (!kind) return undefined;
+  const fields: Record<string, unknown> = {};
+  for (const name in (value as BaseMessage).lc_kwargs) {
+    fields[name] = (value as Record<string, unknown>)[name];
+    if (!kind.fields.has(name) || !(fields[name] === undefined || isPlain(fields[name], 0))) return undefined;
+  }
+  return `${kind.opening}${JSON.stringify(fields)}}`;
+}
+
+function isPlain(value: unknown, depth: number): boolean {
+  if (typeof value !== "object")
+    return typeof value === "string" || typeof value === "boolean" || typeof value === "number";
+  if (value === null) return true;
+  if (depth > MAX_DEPTH) return false;
+  if (Array.isArray(value)) return value.every((each) => isPlain(each, depth + 1));
+  if (Object.getPrototypeOf(value) !== Object.prototype) return false;
+  if ("lc" in value || "__lc_escaped__" in value || "lg_name" in value) return false;
+  return Object.values(value).every((each) => each === undefined || isPlain(each, depth + 1));
+}
+
+export function load(text: string): BaseMessage | undefined {
+  const kind = KINDS.find(({ opening }) => text.startsWith(opening));
+  if (!kind || text.includes('"lc"', kind.opening.length) || text.includes('"__lc_escaped__"')) return undefined;
+  const { kwargs } = JSON.parse(text) as { kwargs: object };
+  return Object.keys(kwargs).every((name) => kind.fields.has(name)) ? new kind.make(kwargs as never) : undefined;
+}

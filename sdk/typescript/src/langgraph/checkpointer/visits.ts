@@ -1,0 +1,95 @@
+// A run saves nothing once a thread that it has read is deleted, even if that was empty.
+
+import type { Lethe } from "../../client.js";
+import { LetheError } from "../../errors.js";
+import type { Guard, Notes } from "../../guard/notes.js";
+import { LOOKS } from "../../guard/sender.js";
+import type * as t from "../../types.js";
+import { currentCall } from "../graphs.js";
+
+// In seconds.
+const CLOCKS_DIFFER = 2;
+const ON_THE_WAY = 10;
+const WITH_RETRIES = 600;
+
+/** One run's use of a thread. */
+export class Visit {
+  readonly #name: t.Name;
+  readonly #key: string;
+
+  constructor(
+    private readonly client: Lethe,
+    readonly guard: Guard,
+    private readonly owner: string,
+    namespace: t.Namespace,
+  ) {
+    [this.#name, this.#key] = [{ namespace, key: "-" }, `thread ${JSON.stringify(namespace)}`];
+  }
+
+  /** Counts a reply as the read of an item in the thread, whatever it holds. */
+  async note(reply: t.Read): Promise<void> {
+    this.guard.read(this.owner, reply, []);
+    const notes = this.guard.owners.get(this.owner)!;
+    if (!notes.reads.has(this.#key)) {
+      const epoch = await this.#epochToGuardFrom(reply);
+      if (epoch < (notes.reads.get(this.#key)?.epoch ?? Infinity)) this.#watchFrom(notes, { ...reply, epoch });
+    }
+    const [visits, key] = [currentCall()?.visits, notes.ownerId + this.#key];
+    if (visits && !visits.has(key)) visits.set(key, { ownerId: notes.ownerId, read: notes.reads.get(this.#key)! });
+  }
+
+  /** Gives the first reads of the graphs that the caller is in. The run may have deleted those threads since. */
+  heldByGraphs(): t.Seen[] {
+    const visits = (currentCall()?.chain() ?? []).flatMap((call) => [...call.visits.values()]);
+    return visits
+      .filter(({ ownerId }) => ownerId === this.guard.owners.get(this.owner)?.ownerId)
+      .map(({ read }) => read);
+  }
+
+  /**
+   * Notes the run's own delete, and tells whether the run may go on with what it has read there. It may not from
+   * within a graph on that thread, nor if another's delete came first, nor if the look fails.
+   */
+  async excuse(erased: t.Erased): Promise<boolean> {
+    const graphs = currentCall()?.chain() ?? [];
+    try {
+      this.guard.read(this.owner, await this.client.get({ owner: this.owner, ...this.#name }), []);
+      const notes = this.guard.owners.get(this.owner)!;
+      if (graphs.some(({ visits }) => visits.has(notes.ownerId + this.#key))) return false;
+      const since = notes.reads.get(this.#key)?.epoch ?? erased.epoch;
+      const before = erased.epoch > since + 1 && (await this.#lastErase(WITH_RETRIES, erased.epoch));
+      if (before && before.epoch > since) return false;
+      if (erased.epoch >= since) this.#watchFrom(notes, erased);
+      return true;
+    } catch (error) {
+      if (error instanceof LetheError) return false;
+      throw error;
+    }
+  }
+
+  #watchFrom(notes: Notes, { epoch, era }: t.Read | t.Erased): void {
+    notes.reads.set(this.#key, { ...this.#name, epoch, era: era ?? 0, revision: 1 });
+  }
+
+  /** Gives that of the first read, or one from before a delete that may have come during the run. */
+  async #epochToGuardFrom(first: t.Read): Promise<number> {
+    const { start } = this.guard.run;
+    const surelyBefore = start.epochOf(first.ownerId);
+    if (first.epoch <= surelyBefore) return first.epoch;
+    for (let looks = 0; looks < LOOKS; looks++) {
+      const asked = start.age.ms;
+      const last = await this.#lastErase(ON_THE_WAY + CLOCKS_DIFFER);
+      const isClear = last
+        ? last.epoch <= surelyBefore || 1000 * last.secondsAgo > start.age.ms
+        : start.age.ms - asked < 1000 * ON_THE_WAY;
+      if (isClear) return first.epoch;
+    }
+    return surelyBefore;
+  }
+
+  /** Looks back to some seconds before the run's start. */
+  #lastErase(slack: number, erasedBeforeEpoch?: number): Promise<t.LastErase | null> {
+    const erasedWithinSeconds = this.guard.run.start.age.ms / 1000 + slack;
+    return this.client.lastErase({ owner: this.owner, ...this.#name, erasedWithinSeconds, erasedBeforeEpoch });
+  }
+}

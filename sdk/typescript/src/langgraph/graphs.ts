@@ -1,0 +1,97 @@
+// What the saver must know of the call of a graph that it serves, and cannot tell from LangGraph's arguments.
+
+import { AsyncLocalStorage } from "node:async_hooks";
+import type { RunnableConfig } from "@langchain/core/runnables";
+import type * as t from "../types.js";
+
+/** One call of a graph or a subgraph. */
+export class GraphCall {
+  /** Its first reads of threads, by owner and thread. Even the run's own delete of one of them ends this call. */
+  readonly visits = new Map<string, { ownerId: string; read: t.Seen }>();
+  /** In a read of a state, the checkpoint that it began from. Those of subgraphs count only while that lives. */
+  root?: t.Memory;
+  #hasBegun = false;
+
+  constructor(
+    readonly outer: GraphCall | undefined,
+    readonly purpose: "run" | "resume" | "update" | "state",
+  ) {}
+
+  /** Tells whether a read is the one that the call starts from. */
+  begins(): boolean {
+    const isFirst = !this.#hasBegun;
+    this.#hasBegun = true;
+    return isFirst;
+  }
+
+  /** Gives itself and all that it lies within. */
+  chain(): GraphCall[] {
+    return [this, ...(this.outer?.chain() ?? [])];
+  }
+}
+
+const calls = new AsyncLocalStorage<GraphCall>();
+
+export const currentCall = () => calls.getStore();
+
+/** The keys of a config that savers take their owners from. */
+export const ownerKeys = new Set<string>();
+
+interface Snapshot {
+  config: RunnableConfig;
+  tasks: { state?: RunnableConfig | Snapshot }[];
+}
+
+/** LangGraph builds the configs of a state's subgraphs from the thread's id alone. */
+function withOwners(snapshot: Snapshot): Snapshot {
+  const owners = Object.entries(snapshot.config.configurable ?? {}).filter(([key]) => ownerKeys.has(key));
+  for (const { state } of snapshot.tasks)
+    if (state && "configurable" in state) Object.assign(state.configurable!, Object.fromEntries(owners));
+  return snapshot;
+}
+
+type Input = { lg_name?: string; resume?: unknown } | null | undefined;
+
+export interface Graph {
+  checkpointer?: unknown;
+  stream: (this: Graph, input: Input, ...rest: unknown[]) => unknown;
+  bulkUpdateState: (this: Graph, ...args: unknown[]) => unknown;
+  getState: (this: Graph, ...args: unknown[]) => Promise<Snapshot>;
+  getStateHistory: (this: Graph, ...args: unknown[]) => AsyncIterable<Snapshot>;
+}
+
+/** Wraps the prototype of LangGraph's graphs. */
+export function noteCalls(graphs: Graph): void {
+  const { stream, bulkUpdateState, getState, getStateHistory } = graphs;
+  graphs.stream = function (input, ...rest) {
+    const call = new GraphCall(currentCall(), input?.lg_name === "Command" && input.resume != null ? "resume" : "run");
+    const readsNothing = !this.checkpointer && !call.outer;
+    if (readsNothing) call.begins();
+    return calls.run(call, () => stream.call(this, input, ...rest));
+  };
+  graphs.bulkUpdateState = function (...args) {
+    return calls.run(new GraphCall(currentCall(), "update"), () => bulkUpdateState.apply(this, args));
+  };
+  graphs.getState = function (...args) {
+    const outer = currentCall();
+    const call = outer?.purpose === "state" ? outer : new GraphCall(outer, "state");
+    return calls.run(call, () => getState.apply(this, args)).then(withOwners);
+  };
+  graphs.getStateHistory = async function* (...args) {
+    for await (const snapshot of getStateHistory.apply(this, args)) yield withOwners(snapshot);
+  };
+}
+
+/** A bundle cannot load LangGraph by its name. But the constructor of every runnable reads the property below. */
+export function onGraphClass(runnables: object, found: (graphs: object) => void): void {
+  const name = "lc_serializable_keys";
+  const classOf = (at: object): object =>
+    Object.hasOwn(at, "bulkUpdateState") ? at : classOf(Reflect.getPrototypeOf(at)!);
+  Object.defineProperty(runnables, name, {
+    configurable: true,
+    get(this: object): unknown {
+      if ("bulkUpdateState" in this) found(classOf(this));
+      return Reflect.get(Reflect.getPrototypeOf(runnables)!, name, this);
+    },
+  });
+}
