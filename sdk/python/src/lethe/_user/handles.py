@@ -21,11 +21,13 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
-class Thread:
-    """A conversation of a User, under that handle's guard."""
-
+class _ThreadBase:
     def __init__(self, log: Log) -> None:
         self.id, self.namespace, self._log = log.id, log.namespace, log
+
+
+class Thread(_ThreadBase):
+    """A conversation of a User, under that handle's guard."""
 
     def messages(self, limit: int | None = None) -> list[Any]:
         """Gives all messages, or so many of the latest, oldest first."""
@@ -44,11 +46,8 @@ class Thread:
         return self._log.work.run(self._log.clear(), writes=True)
 
 
-class AsyncThread:
+class AsyncThread(_ThreadBase):
     """A Thread for asyncio."""
-
-    def __init__(self, log: Log) -> None:
-        self.id, self.namespace, self._log = log.id, log.namespace, log
 
     async def messages(self, limit: int | None = None) -> list[Any]:
         return await self._log.work.arun(self._log.messages(limit), writes=False)
@@ -82,17 +81,19 @@ def _awaitable(
     return method
 
 
-class User:
+class _UserBase:
+    def __init__(
+        self, client: "Runner", owner: str, *, ttl: float | timedelta | None = None, keep_until_erased: bool = False
+    ) -> None:
+        self.owner, self._work = owner, Work(client, owner, ttl, keep_until_erased)
+
+
+class User(_UserBase):
     """One piece of work for one owner, such as a request. Make a new one for each.
 
     Its puts and appends raise StaleEpochError once the owner has been erased or cleared since it was made, or another
     has erased anything that it has read or saved. The lifetime is that of its threads, and of puts that give none.
     """
-
-    def __init__(
-        self, client: "Runner", owner: str, *, ttl: float | timedelta | None = None, keep_until_erased: bool = False
-    ) -> None:
-        self.owner, self._work = owner, Work(client, owner, ttl, keep_until_erased)
 
     get = _blocking(Get, Found)
     list = _blocking(List, Page)
@@ -120,13 +121,8 @@ class User:
                 yield info.with_messages(messages)
 
 
-class AsyncUser:
+class AsyncUser(_UserBase):
     """A User for asyncio."""
-
-    def __init__(
-        self, client: "Runner", owner: str, *, ttl: float | timedelta | None = None, keep_until_erased: bool = False
-    ) -> None:
-        self.owner, self._work = owner, Work(client, owner, ttl, keep_until_erased)
 
     get = _awaitable(Get, Found)
     list = _awaitable(List, Page)
