@@ -16,6 +16,9 @@ In both languages a thread's id had to name its owner, nothing listed a user's t
 | How does the owner reach a subgraph's read? | From the root's head. The wrappers add it to the configs of a state's tasks. | An owner inside the returned `thread_id` would change the id that programs compare. |
 | How are threads listed? | By the mark `saved`, and by the latest head where an older saver left none. Each one that is listed is checked for a live head. | A record of its own misses a touch, as [the handle's did](user-handle.md#the-list-of-threads). |
 
+A first version tied a graph to every thread that its nodes read, so a node that listed its user's threads and deleted one failed its run. Now only the graph's own thread ends it so.
+In a trial, it also opened and went on with the threads that the savers of store versions 5 and 6 had stored.
+
 Two things that only the tests across languages showed: Python's graph failed on JavaScript's interrupts, which are plain objects, and the MessagePack library refuses a key such as `constructor`, which any state may have.
 
 ## Speed

@@ -139,11 +139,16 @@ def converse(savers, owner, turns, characters=250):
     return waits
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def parser_of(description):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--turns", type=int, nargs="+", default=[50, 500])
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--characters", type=int, default=250, help="of a message")
+    return parser
+
+
+def main():
+    parser = parser_of(__doc__)
     parser.add_argument("--workers", type=int, default=1)
     options = parser.parse_args()
     with lethe_cluster() as url, postgres_cluster() as uri, PostgresSaver.from_conn_string(uri) as postgres:

@@ -3,7 +3,6 @@
 It needs the built TypeScript package, with @langchain/langgraph-checkpoint-postgres installed beside it.
 """
 
-import argparse
 import contextlib
 import json
 import random
@@ -12,7 +11,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
-from conversations import STEPS_A_TURN, lethe_cluster, new_script, postgres_cluster
+from conversations import STEPS_A_TURN, lethe_cluster, new_script, parser_of, postgres_cluster
 
 WORKER = Path(__file__).parents[2] / "typescript/bench/conversations.js"
 
@@ -30,10 +29,7 @@ def converse(workers, turns, characters):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--turns", type=int, nargs="+", default=[50, 500])
-    parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--characters", type=int, default=250, help="of a message")
+    parser = parser_of(__doc__)
     parser.add_argument("--durability", default="sync")
     options = parser.parse_args()
     with lethe_cluster() as url, postgres_cluster() as uri, contextlib.ExitStack() as stack:

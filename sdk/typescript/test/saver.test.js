@@ -647,3 +647,20 @@ test("the list has the last written first, and only what lives", async () => {
   await other.clearOwner({ owner });
   assert.deepEqual(await ids(), []);
 });
+
+test("a node may list, read and delete its user's other threads", async () => {
+  const owner = newOwner();
+  const tidy = async () => {
+    for await (const { id } of saver.of(owner).export()) if (id.endsWith("old")) await saver.deleteThread(id);
+  };
+  await chat()
+    .compile({ checkpointer: saver })
+    .invoke(say("old"), on(`${owner}/old`));
+  await chat([tidy, answer])
+    .compile({ checkpointer: saver })
+    .invoke(say("tidy up"), on(`${owner}/new`));
+  assert.deepEqual(
+    (await saver.of(owner).threads()).map(({ id }) => id),
+    [`${owner}/new`],
+  );
+});

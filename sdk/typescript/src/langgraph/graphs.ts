@@ -6,8 +6,8 @@ import type * as t from "../types.js";
 
 /** One call of a graph or a subgraph. */
 export class GraphCall {
-  /** Its first reads of threads, by owner and thread. Even the run's own delete of one of them ends this call. */
-  readonly visits = new Map<string, { ownerId: string; read: t.Seen }>();
+  /** The first read of its own thread. Even the run's own delete of that ends this call. */
+  visit?: { ownerId: string; read: t.Seen };
   /** In a read of a state, the checkpoint that it began from. Those of subgraphs count only while that lives. */
   root?: t.Memory;
   #hasBegun = false;

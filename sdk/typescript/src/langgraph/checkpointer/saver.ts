@@ -130,6 +130,7 @@ export class LetheSaver extends BaseCheckpointSaver {
     const { thread, ns, id, given } = await this.#place(config, call?.root?.owner);
     let head: Head | undefined, found: CheckpointTuple | false | undefined;
     while (!found && (head = await this.#find(thread, ns, id, call))) found = await load(thread, head);
+    if (call && begins) thread.visit?.beginFor(call);
     if (call?.purpose === "state") await this.#checkNested(call, thread, head);
     if (head && found) {
       if (!(ns || id) || !thread.known.anchor) thread.known.anchor = nameIn(head.record);

@@ -2,10 +2,10 @@
 
 import type { Lethe } from "../../client.js";
 import { LetheError } from "../../errors.js";
-import type { Guard, Notes } from "../../guard/notes.js";
+import { type Guard, nameOf, type Notes } from "../../guard/notes.js";
 import { LOOKS } from "../../guard/sender.js";
 import type * as t from "../../types.js";
-import { currentCall } from "../graphs.js";
+import { currentCall, type GraphCall } from "../graphs.js";
 
 // In seconds.
 const CLOCKS_DIFFER = 2;
@@ -34,13 +34,18 @@ export class Visit {
       const epoch = await this.#epochToGuardFrom(reply);
       if (epoch < (notes.reads.get(this.#key)?.epoch ?? Infinity)) this.#watchFrom(notes, { ...reply, epoch });
     }
-    const [visits, key] = [currentCall()?.visits, notes.ownerId + this.#key];
-    if (visits && !visits.has(key)) visits.set(key, { ownerId: notes.ownerId, read: notes.reads.get(this.#key)! });
+  }
+
+  /** Ties a graph's call to the thread as the run has read it by now. */
+  beginFor(call: GraphCall): void {
+    const notes = this.guard.owners.get(this.owner);
+    const read = notes?.reads.get(this.#key);
+    if (notes && read) call.visit = { ownerId: notes.ownerId, read };
   }
 
   /** Gives the first reads of the graphs that the caller is in. The run may have deleted those threads since. */
   heldByGraphs(): t.Seen[] {
-    const visits = (currentCall()?.chain() ?? []).flatMap((call) => [...call.visits.values()]);
+    const visits = (currentCall()?.chain() ?? []).flatMap(({ visit }) => visit ?? []);
     return visits
       .filter(({ ownerId }) => ownerId === this.guard.owners.get(this.owner)?.ownerId)
       .map(({ read }) => read);
@@ -51,11 +56,10 @@ export class Visit {
    * within a graph on that thread, nor if another's delete came first, nor if the look fails.
    */
   async excuse(erased: t.Erased): Promise<boolean> {
-    const graphs = currentCall()?.chain() ?? [];
     try {
       this.guard.read(this.owner, await this.client.get({ owner: this.owner, ...this.#name }), []);
       const notes = this.guard.owners.get(this.owner)!;
-      if (graphs.some(({ visits }) => visits.has(notes.ownerId + this.#key))) return false;
+      if (this.heldByGraphs().some((read) => nameOf(read) === nameOf(this.#name))) return false;
       const since = notes.reads.get(this.#key)?.epoch ?? erased.epoch;
       const before = erased.epoch > since + 1 && (await this.#lastErase(WITH_RETRIES, erased.epoch));
       if (before && before.epoch > since) return false;
