@@ -17,7 +17,8 @@ var ErrTooSoon = errors.New("the cluster that uses the target may still be runni
 // at any later time. The nonce is random.
 func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (wire.TaskResult, error) {
 	result, err := runTask(b, e, present, nonce)
-	if err == nil {
+	mayHaveChanged := e.Kind == wire.PulseTask && e.Identity.Encrypted // though something else has failed
+	if err == nil || mayHaveChanged {
 		result.Keys = KeysOf(b)
 	}
 	return result, err

@@ -188,6 +188,15 @@ func TestAChangeOfKeyNeedsAndAdmitsOnlyTheNewOne(t *testing.T) {
 	expectContent(t, with(raw, first), "new", "") // even with a copy of the former lineage
 }
 
+// The operator drops whichever key the status calls not needed.
+func TestAPulseThatFailsStillReportsItsChangeOfKey(t *testing.T) {
+	raw := newTarget(t)
+	task := &wire.Task{Kind: wire.PulseTask, Stream: 1, Identity: identityOf(t, raw), Key: second.String(), Newest: 1}
+	if result, err := backup.Run(with(raw, first, second), task, 1, 1); !errors.Is(err, backup.ErrBehind) || result.Keys.Operator != second.String() {
+		t.Errorf("it reports %+v, %v", result.Keys, err)
+	}
+}
+
 func TestAKeeperWritesUnderNoKeyThatIsOutdatedOrLost(t *testing.T) {
 	raw := newTarget(t)
 	keeper, before, former := &vault.Keeper{Keys: vault.Keys{first, second}, Random: random}, identityOf(t, raw), maps.Clone(raw)

@@ -119,8 +119,8 @@ var backupBugs = []bug{
 		name: "claim-read-before-the-evidence-is-written", promise: check.Gone,
 		mistake: "A shard reads the claim, and only then writes its evidence.",
 		edits: []edit{
-			{"backup/journal.go", "return s.checkUnclaimed(b)", "return claimed"},
-			{"backup/journal.go", "	// A child's journal exists,", "	claimed := s.checkUnclaimed(b)\n	// A child's journal exists,"},
+			{"backup/journal.go", "return s.checkUnclaimed(b)", "return nil"},
+			{"backup/journal.go", "err = check()", "err = together(b, check, func() error { return s.checkUnclaimed(b) })"},
 		},
 		test: test{"store/shard", "TestARestoreHasEveryEraseThatSurvivorsConfirm"},
 	},
