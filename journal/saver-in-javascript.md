@@ -28,9 +28,10 @@ The wait for a step over `PostgresSaver`'s, with `durability: "sync"`, in three 
 | | 10 turns | 50 turns | 500 turns |
 |---|---|---|---|
 | As it is | 1.04 to 1.11 | 0.72 to 0.81 | |
+| The same, later | 1.13 to 1.18 | 0.80 to 0.89 | 0.35 to 0.37 |
 | With short records stored without zlib, and random keys drawn ahead | 1.05 to 1.13 | 0.80 to 0.83 | 0.34 to 0.39 |
 | The same, with the default `"async"` | 0.91 to 1.04 | 0.69 to 0.71 | |
-| `MemorySaver` | 0.30 to 0.38 | 0.45 to 0.54 | |
+| `MemorySaver` | 0.30 to 0.39 | 0.45 to 0.54 | 0.69 to 0.72 |
 
 So **the floor is missed at 10 turns,** and the goal of half is met only at 500. At 10 turns the process is idle for 45% of the time, and no file has over 3%: what is left is the wait for three commits in a row.
 zlib and random keys were 5% of the profile, but their gain did not show, so that code is not kept. Messages bypass LangChain's loader from the start, and I did not time that alone.
