@@ -5,6 +5,8 @@ import "time"
 const (
 	// alarmSlack lets calls that are due at nearly the same time share a Tick.
 	alarmSlack = 2 * time.Millisecond
+	// A Tick visits every call that sleeps, so the more there are, the more share one.
+	slackPerSleeper, maxSlack = 25 * time.Microsecond, 50 * time.Millisecond
 	// reviewGap is the least time between two reviews of the alarm.
 	reviewGap = patience / 3
 )
@@ -15,7 +17,9 @@ func (s *Session) setNextAlarm(now, chores time.Duration) {
 	s.reviewAt.Store(int64(now + reviewGap))
 	// From here on a call that falls asleep either is seen below, or asks for itself.
 	s.alarm.Store(int64(never))
-	if next := min(chores, s.firstDue()); next < never {
+	due, sleepers := s.firstDue()
+	slack := min(time.Duration(sleepers)*slackPerSleeper, maxSlack)
+	if next := min(chores, max(due, now+slack)); next < never {
 		s.alarmAt(max(next, now+alarmSlack))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -40,4 +41,30 @@ func TestAnAlarmIsNeverPutOffPastWhatIsDue(t *testing.T) {
 	slow := w.start(Request{Owner: "slow", Ops: []wire.Op{{Kind: wire.EraseOwner}}})
 	callUntil(w.now + patience + 2*alarmSlack)
 	equal(w, "attempts", slow.attempts, 2)
+}
+
+func TestCallsThatPileUpCostFewLooks(t *testing.T) {
+	const calls, watched = 500, 4 * time.Second
+	w := newWorld(t)
+	w.script(refusal(memory.Unavailable))
+	wakes := 0
+	for range calls {
+		c := w.start(request(wire.Get))
+		wake := c.wake
+		c.wake = func() { wakes++; wake() }
+		w.runFor(ms)
+	}
+	w.runFor(2 * time.Second)
+	wakes = 0
+	alarms := map[time.Duration]bool{}
+	w.runUntil(watched, func() bool {
+		alarms[w.alarm] = true
+		return false
+	})
+	if most := calls * int(watched/patience) / 2; wakes == 0 || wakes > most {
+		t.Errorf("the calls were woken %d times, and %d would do", wakes, most)
+	}
+	if most := int(watched / (calls * slackPerSleeper) * 2); len(alarms) > most {
+		t.Errorf("there were %d alarms, and %d would do", len(alarms), most)
+	}
 }

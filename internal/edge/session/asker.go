@@ -52,7 +52,7 @@ func (c *Call) mayAsk(g *group) bool {
 	}
 	if d.rested = d.waits; d.waits {
 		c.seat.leave()
-		c.tried, c.next, c.waiting = c.tried[:0], c.now+patience, true
+		c.tried, c.next, c.waiting = c.tried[:0], c.nextLook(), true
 	}
 	return !d.waits
 }
@@ -68,6 +68,7 @@ func (c *Call) noteAnswer(g *group) {
 	if p, s := g.pulse, c.session; p != nil && p.answered.note(c.now) && p.awaited.Swap(false) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.announce()
+		s.news.Add(1)
+		s.wakeIf(func(c *Call) bool { return c.parked && c.deferral.to == &p.asking })
 	}
 }

@@ -187,7 +187,7 @@ func (c *Call) attempt() {
 	g := c.job.route(c)
 	if c.waiting = g == nil; c.waiting {
 		c.seat.leave()
-		c.next = c.now + patience
+		c.next = c.nextLook()
 		return
 	}
 	c.noteMissed(g)
@@ -224,6 +224,10 @@ func (c *Call) attempt() {
 	c.leaveSeatIfHeld(g, address)
 	c.sender.Send(address, frame, done)
 }
+
+// nextLook is for a call that will be woken when it can go on, and only looks whether to wait for something else.
+// Old calls pile up in a process that is short of processor time, so they look seldom, or they would keep it so.
+func (c *Call) nextLook() time.Duration { return c.now + min(max(patience, c.spent/2), maxBackoff) }
 
 // nextAttempt returns its frame, and what takes in its outcome.
 func (c *Call) nextAttempt() (frame []byte, done func([]byte, error)) {

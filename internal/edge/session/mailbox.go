@@ -97,13 +97,13 @@ func (s *Session) wakeIf(should func(*Call) bool) {
 	}
 }
 
-func (s *Session) firstDue() time.Duration {
-	first := never
+func (s *Session) firstDue() (first time.Duration, sleepers int) {
+	first = never
 	s.wakeIf(func(c *Call) bool {
-		first = min(first, c.due)
+		first, sleepers = min(first, c.due), sleepers+1
 		return false
 	})
-	return first
+	return first, sleepers
 }
 
 func (d *stripe) unlist(c *Call) {

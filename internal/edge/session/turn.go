@@ -54,7 +54,7 @@ func (c *Call) seated(address string) bool {
 	}
 	t := s.turn
 	if !t.over.Load() {
-		c.next, c.obstacle = c.now+patience, errWaitsForTurn // by then another node may lead
+		c.next, c.obstacle = c.nextLook(), errWaitsForTurn // by then another node may lead
 		return false
 	}
 	if s.turn, s.ticket = nil, t.ticket; t.refusal != nil {
