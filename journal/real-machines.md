@@ -8,3 +8,64 @@ One machine of 32 cores can offer a third of the peak, and its nodes share one d
 |---|---|---|
 | A | Where does the time go in the brief's stand-in, at 300 nodes? What breaks as the rate rises toward 900,000 calls a second, and when a zone is lost at the peak? | 30 machines of 8 cores for the nodes, and 24 of 8 for the load |
 | B | With ten times more data than memory, does read p99 hold through a purge, digests, a backup and a re-key, when each node has a disk of its own? | 3 nodes of 4 cores, and 2 load machines of 4 |
+
+## A: where the time goes
+
+This is `lethe standin` at `0c38ed84`: 300 nodes, 1,200 shards, 2,000 processes and 52 million records, without TLS or a backup target. A third of the nodes' clocks were 500 ms ahead, and a third behind.
+It ran once to its end. **Of 107 million calls none was wrong,** and all 62 million records were read back. With a first try, it took 115 core-hours.
+
+The machines were virtual, and their traffic went through tunnels. **Their hosts took 1.5 of a storage machine's 8 cores on average, and up to 5.** So a plain echo of 9 KB had a p99 of 50 to 290 ms.
+A script read each machine's `/proc` once a second. "Sending" is the tunnel's process, and "computing" is all other time that a core was busy.
+
+### Phases
+
+The load and the read-back count the 42 crews that had finished. A re-key's passes count rows, since the status does not say which nodes have finished. The re-key moved one row in 24, beside 167,000 calls a second and 10,000 erases.
+
+| Phase | Half, s | 90% | All | The limit, and how it is counted | A storage machine: computing, sending, taken by the host, idle | Its disk: busy; MB/s written | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| The load | 41 | 47 | 65 | 12 s: 79 GB on three replicas, over 30 disks at the 226 MB/s that they were seen to take | 24%, 4%, 17%, 55% | 34%; 131 | More work: three crews each load an owner of a million rows, through one shard |
+| The floor's raise | | | 1.4 | 0.75 s, the reply horizon | 26%, 7%, 14%, 53% | 32%; 14 | |
+| The check | 0.7 | 1.5 | 3.8 | 0.1 s: 2.3 million names at 3.7 µs, on 110 idle cores | 32%, 7%, 15%, 46% | 37%; 49 | Most likely those owners' shards |
+| The move | 7.8 | 11 | 17 | 0.5 s: 3.5 GB of moved rows on those disks. The default pace allows 2.6 s. | 48%, 6%, 16%, 29% | 57%; 226 | The same |
+| The audit | 0.5 | 0.6 | 1.0 | A round of reports | Too short to sample | | |
+| The rollback | 3.4 | 4.5 | **43** | As the move | 44%, 6%, 17%, 32% | 57%; 210 | The same: the 118,000 rows left after 13 s are as many as theirs. **Nine tenths of the time is tail.** |
+| The read-back | 6.1 | 8.6 | 17 | 10 s: 31 GB at the 106 MB/s that a tunnel carried in the closed loop | 15%, 3%, 11%, 71% | 1%; 0 | The same owners, a page at a time |
+
+The shares are of the whole phase, tail included. For the move and the rollback they are of the first 11 and 13 s.
+**The move and the rollback each wrote about 75 GB, the whole store, to move a 24th of it.** [Shelves](shelves.md) are the answer to that.
+In the load, nodes wait for their callers, who keep only 16 batches under way in each crew.
+
+### Single calls
+
+| Calls a second | Read p50, p99, ms | The limit: an echo's | Put p50, p99 | Failed | The longest, s | Cores: nodes; processes; tunnels |
+|---|---|---|---|---|---|---|
+| 167,000 | 7.3, 155 | 7.0, 75 | 14, 183 | 0 | 1.1 | 43; 54; 29 |
+| The same, in the roll | 5.9, 135 | 5.6, 67 | 11, 156 | 0 | 1.0 | 45; 59; 31 |
+| As the floor rises | 5.2, 397 | 4.9, 144 | 9, 414 | 0 | 5.2 | 40; 56; 30 |
+| In the move | 9.0, 224 | 6.7, 94 | 23, 328 | 0 | 1.4 | 97; 54; 28 |
+| A zone is cut off | 13, 569 | 7.0, 127 | 31, 627 | 0 | **3.3** | 35; 57; 24 |
+| The zone of the first control leader is killed | 8.2, 328 | 6.5, 103 | 21, 430 | 0 | 1.7 | 39; 56; 27 |
+| 250,000 | 8.6, 520 | 8.1, 160 | 17, 610 | 13 | 10 | 52; 63; 32 |
+| 333,000, as the processes start | 16, 4,145 | 13, 289 | 28, 1,557 | **41,912** | 19 | 61; 83; 35 |
+| 333,000, the next 30 s | 12, 481 | 11, 170 | 22, 442 | 688 | 13 | 59; 73; 34 |
+| 490,000, in a closed loop | 18, 232 | 20, 174 | 34, 324 | 0 | 6.9 | 77; 68; 39 |
+
+The typical read is an echo: it spends 7 ms on its way, and on average 0.2 ms in the node. A put is two such trips. **The slowest 1% take two to three times an echo's,** so they are not within 10 ms of it.
+All but one of the failed calls at 333,000 were on one load machine. The storage machines stayed 38% idle there, and the load machines 22%.
+
+At the peak a turn cost the nodes 1,770 µs and the processes 2,190. Each turn beyond half the peak cost only 990 and 1,140. The rest is paid for waking up: a process makes 170 calls a second, each on one of 300 connections.
+In a profile of the processes, a quarter was system calls, 18% Go's scheduler and 10% its monitor thread. No function of ours had 2%.
+
+### What it found
+
+The first try was at the full peak from its start. In its steady stretch 4.8% of calls failed, all on three load machines that had lost about 3 cores each. It was stopped, and the run above left those three out.
+It also ran our processes at a lower priority than the tunnels, as they would be beside a kernel's own network.
+
+| Seen | Cause | Change, and its gain alone |
+|---|---|---|
+| One attempt in ten got `unavailable`. Each node of a machine had the same number, whatever it led, and the control leader had none. | That is one for each connection. The loop took a connection over with its first call already read, and dated that call at the node's own start. So a node older than 20 s refused it as late, and reported a wait that narrowed the caller's lane. Version 6 has this too. No test or benchmark had dialled an old node and looked. | The call is dated at its first turn. With 30 nodes and 40 new processes on one machine, 1,191 wasted attempts became none. |
+| A load machine that was short of cores served nothing, for minutes | Its tunnel dropped packets, so calls piled up. Each looked around four times a second, every alarm visited all of them, and any shard's answer woke all. That took about a quarter of the machine. | Old calls look less often, many share an alarm, and an answer wakes only its shard's. A thousand stuck calls cost 31 to 33 ms a second, where they cost 55 to 58. |
+
+The second change did not raise the goodput of 60 processes on one overfull core: about 9,500 calls a second against 9,900, in one run each. That machine did not collapse either way, since its network cannot starve.
+
+Wrong guesses: that the refusals came from the skewed clocks, and that a task's wake-up without an event was their whole cause. A first local run showed none, since its nodes were 3 s old.

@@ -56,15 +56,25 @@ func TestCallsThatPileUpCostFewLooks(t *testing.T) {
 	}
 	w.runFor(2 * time.Second)
 	wakes = 0
+	w.runFor(watched)
+	if most := calls * int(watched/patience) * 3 / 4; wakes == 0 || wakes > most {
+		t.Errorf("the calls were woken %d times, and %d would do", wakes, most)
+	}
+}
+
+func TestManyCallsThatFallDueShareTicks(t *testing.T) {
+	w := newWorld(t)
+	w.script(silence)
+	for range 2000 {
+		w.start(request(wire.Get))
+		w.runFor(100 * time.Microsecond)
+	}
 	alarms := map[time.Duration]bool{}
-	w.runUntil(watched, func() bool {
+	w.runUntil(time.Second, func() bool {
 		alarms[w.alarm] = true
 		return false
 	})
-	if most := calls * int(watched/patience) / 2; wakes == 0 || wakes > most {
-		t.Errorf("the calls were woken %d times, and %d would do", wakes, most)
-	}
-	if most := int(watched / (calls * slackPerSleeper) * 2); len(alarms) > most {
-		t.Errorf("there were %d alarms, and %d would do", len(alarms), most)
+	if len(alarms) < 2 || len(alarms) > 50 {
+		t.Errorf("2,000 calls had %d alarms in a second", len(alarms))
 	}
 }
