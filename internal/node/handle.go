@@ -195,7 +195,7 @@ func (n *Node) tellState(from sender, call *wire.NodeCall, now time.Duration, re
 			group.Serving = false
 		}
 		group.Repair = g.repairState()
-		group.Behind = !r.KeepsUp(now)
+		group.Behind, group.Sidelined = !r.KeepsUp(now), r.Sidelined()
 		group.Rejoining, group.WaitsFor = r.Rejoining()
 		group.Rejoining = group.Rejoining || r.MayBearForgotten()
 		state.Groups = append(state.Groups, group)

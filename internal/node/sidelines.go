@@ -18,6 +18,20 @@ type sidelines struct {
 	rejoins  uint64          // how many generations this process has begun since its start
 }
 
+func (n *Node) followSidelines(standing wire.Sidelines) {
+	before := n.sidelines.standing
+	n.sidelines.standing = standing
+	for _, order := range before.Orders {
+		if !standing.Lifted(order) || !slices.Contains(n.peers.neighbours, order.Node) {
+			continue
+		}
+		for _, g := range n.groups {
+			g.replica.Readmit(order.Node, n.turnAt)
+			g.touch()
+		}
+	}
+}
+
 // question is what a check-in asks until the node has its ruling, and otherwise zero.
 func (n *Node) question() uint64 {
 	if n.sidelines.ruling != nil || n.storeFence() < memory.Sidelines {

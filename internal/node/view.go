@@ -98,7 +98,7 @@ func (n *Node) useView(view *wire.View) error {
 	n.wakeAll()
 	n.reports.followView(n.view.Load(), view)
 	n.view.Store(view)
-	n.sidelines.standing = view.Map.Sidelines()
+	n.followSidelines(view.Map.Sidelines())
 	n.cluster.Store(view.Map.Cluster())
 	for _, member := range view.Map.Members {
 		if member.Lost {

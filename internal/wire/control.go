@@ -260,6 +260,7 @@ type GroupState struct {
 	Rejoining bool     `json:"rejoining,omitempty"`   // it has not yet shown that its disk is current
 	Behind    bool     `json:"behind,omitempty"`      // it has not applied what its leader had a moment ago
 	WaitsFor  []NodeID `json:"waiting_for,omitempty"` // the voters that it has yet to hear from
+	Sidelined NodeID   `json:"sidelined,omitempty"`   // the voter without which, as it can testify, the other may rejoin
 	Snapshots uint64   `json:"snapshots,omitempty"`   // installed since the process started
 	Digests   uint64   `json:"digests,omitempty"`     // state hashes that a peer's has matched, since then
 

@@ -28,6 +28,14 @@ const sideliningVoters = 3
 // ignores reports whether a peer is sidelined.
 func (r *Replica) ignores(peer wire.NodeID) bool { return r.env.Sidelines().Of(peer) != 0 }
 
+// Readmit follows the lift of a peer's order. A campaign that failed for want of that vote is tried again at once.
+func (r *Replica) Readmit(peer wire.NodeID, now time.Duration) {
+	r.Wake()
+	if e := &r.election; r.Votes(peer) && e.campaigns > 0 && e.setbacks == 0 {
+		e.campaignAt = min(e.campaignAt, now)
+	}
+}
+
 // latestSideline returns the newest order that concerns a peer, if there is one.
 func (r *Replica) latestSideline() (latest wire.Sideline) {
 	standing := r.env.Sidelines()
@@ -116,6 +124,14 @@ func (r *Replica) noteSettled(settled wire.Settlement) error {
 	}
 	r.log.Header.Settled = settled
 	return r.saveHeader()
+}
+
+// Sidelined returns the voter whose order stands and is known here to be settled, or zero.
+func (r *Replica) Sidelined() wire.NodeID {
+	if due, _, possible := r.dueSettlement(); possible && due == r.log.Header.Settled {
+		return due.Node
+	}
+	return 0
 }
 
 // testimony is for an answer to a returning replica.
