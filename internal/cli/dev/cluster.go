@@ -36,6 +36,7 @@ type Config struct {
 	Lease        time.Duration // the node's default if zero; counts only at founding
 	Shards       int           // likewise
 	ReplaceAfter time.Duration // the node's default if zero
+	Zones        int           // over which the nodes are dealt, if any
 
 	Secure bool // TLS, with certificates made in Dir
 	// SharedWitnesses leaves the nodes' witnesses in the machine's default folder, where a later run of
@@ -179,6 +180,9 @@ func (c *Cluster) Spare(id wire.NodeID) (*Process, error) {
 	}
 	p := c.newProcess(Node, int(id), address)
 	p.Argv = []string{c.config.Binary, "node", "--join", strings.Join(c.Addresses(), ","), "--dir", p.Dir, "--listen", address}
+	if zone := c.Zone(id); zone != "" {
+		p.Argv = append(p.Argv, "--zone", zone)
+	}
 	p.Argv = append(p.Argv, c.nodeArgs(p.ID)...)
 	return p, nil
 }
@@ -243,9 +247,21 @@ func (c *Cluster) Addresses() (addresses []string) {
 func (c *Cluster) Peers() string {
 	var peers []string
 	for _, p := range c.Nodes {
-		peers = append(peers, fmt.Sprintf("%d=%s", p.ID, p.Address))
+		peer := fmt.Sprintf("%d=%s", p.ID, p.Address)
+		if zone := c.Zone(p.ID); zone != "" {
+			peer += "@" + zone
+		}
+		peers = append(peers, peer)
 	}
 	return strings.Join(peers, ",")
+}
+
+// Zone returns a node's zone, which is empty without Config.Zones.
+func (c *Cluster) Zone(id wire.NodeID) string {
+	if c.config.Zones == 0 {
+		return ""
+	}
+	return fmt.Sprint("zone-", int(id-1)%c.config.Zones+1)
 }
 
 // ServingHTTP returns the gateways, or the nodes that are gateways too.

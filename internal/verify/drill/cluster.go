@@ -26,6 +26,9 @@ func (d *drill) open(ctx context.Context) (err error) {
 	if chosen(d.Faults, lateRequest) {
 		cfg.Gateways = 2
 	}
+	if chosen(d.Faults, lostZone) {
+		cfg.Zones = zones
+	}
 	if d.OldBinary != "" {
 		cfg.Binary, cfg.Gateways, digestEvery = d.OldBinary, 2, "1s"
 	}

@@ -25,6 +25,7 @@ type fault struct {
 	lane    lane
 	relayed bool // it needs relays between the nodes
 	ofStore bool // it needs a node that holds replicas
+	joins   bool // it may have nodes join
 }
 
 // The faults of one lane come one at a time, which keeps those of the nodes within
@@ -58,8 +59,11 @@ var faults = []fault{
 	{name: "corrupt-disk", run: (*blow).corruptDisk, excuse: check.Crash, ofStore: true},
 	{name: "full-disk", run: (*blow).fullDisk, excuse: check.Crash, ofStore: true},
 	{name: "refused-command", run: (*blow).misdeclare, excuse: check.Crash},
-	{name: "join", run: (*blow).joinNode},
-	{name: "drain", run: (*blow).drainNode},
+	{name: "silent-node", run: (*blow).silenceNode, excuse: "network", relayed: true, joins: true},
+	{name: "death-and-reboot", run: (*blow).rebootBesideDead, excuse: check.Crash, joins: true},
+	{name: lostZone, run: (*blow).loseZone, excuse: check.Crash, joins: true},
+	{name: "join", run: (*blow).joinNode, joins: true},
+	{name: "drain", run: (*blow).drainNode, joins: true},
 	{name: "pause-gateway", run: (*blow).pauseGateway, lane: ofClients},
 	{name: lateRequest, run: (*blow).delayRequests, lane: ofClients},
 	{name: "kill-gateway", run: (*blow).killGateway, lane: ofClients},

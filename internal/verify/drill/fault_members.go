@@ -22,7 +22,7 @@ const spares = 2
 
 func (d *drill) prepareSpares() error {
 	d.machines = slices.Clone(d.cluster.Nodes)
-	if !chosen(d.Faults, "join") && !chosen(d.Faults, "drain") {
+	if !slices.ContainsFunc(d.chosenFaults(), func(f fault) bool { return f.joins }) {
 		return nil
 	}
 	for range spares {

@@ -35,7 +35,7 @@ type upgrade struct {
 func (d *drill) playUpgrade(ctx context.Context) error {
 	u := &upgrade{drill: d, oldNode: d.cluster.Nodes[d.Nodes-1], oldGateway: d.cluster.Gateways[1]}
 	// The rolls need the same nodes throughout.
-	unfit := func(f fault) bool { return f.lane != ofNodes || f.name == "join" || f.name == "drain" }
+	unfit := func(f fault) bool { return f.lane != ofNodes || f.joins }
 	u.faults = &schedule{kinds: slices.DeleteFunc(d.chosenFaults(), unfit), rng: rand.New(rand.NewPCG(d.Seed, 1))}
 	d.say("Everything runs the old binary, at store version %d.", d.storeFloor)
 	rolls := func(ctx context.Context) error { return u.amidReleases(ctx, u.rollThrice) }
