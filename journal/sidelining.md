@@ -1,0 +1,61 @@
+# A death and a reboot among three replicas
+
+**Problem.** A is dead, B has rebooted, and C is well. If A and B alone had a write and B's disk is old, B and C cannot tell.
+So B waited for A, and their shards stopped until an operator declared A lost. B and C must learn, before the reboot, that no such write exists.
+
+The rule is in `internal/raft/replica/sideline.go`. It began as a model of one shard without terms, leases, moves or splits, which was safe in all its 349,476 states.
+In that model each shard logs the order and reports, and the control group records it as settled. Most of that was dropped.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Where is the order? | A number on the member in the map. A node's stored map is its bar. | An entry in each shard's log, which every replay and backup would have to know |
+| Who knows that it is settled? | The two replicas, in their logs' headers, after one exchange of letters | A report from each shard. A zone of 300 nodes would have sent 27,000, and changed as many entries of the map. |
+| What is the control group asked? | Once at each start: which orders stand. It logs any entry first. | A question for each shard |
+| How do generations reach those who hear of a lift? | By the mail that carries that entry and the later map, which passes them on already | A list in the lift |
+| When? | After 1.5 s without a check-in, if every fellow replica that is up has missed it for 1 s | 3 s by the control leader alone |
+
+So a lost zone costs the control group one entry, and its return one for each node at most. While a silent node cannot be sidelined, because a fellow is,
+the leader looks at the map ten times a second: 0.9 ms each with 27,000 shards (`go test ./internal/control -bench DueSidelines`).
+
+## What the model lacked
+
+| Matter | Rule |
+|---|---|
+| Terms | Both settle in one term, as its leader and its follower. A sidelined node that rejoins without the leader's answer takes the next term. |
+| Leases | The leader drops the sidelined node's promise before it settles. No shard with such a member sleeps, since sleepers share promises. |
+| Old disks | An answer names the order that its sender heeds, and the rejoin waits for a map as new. Otherwise a rejoin with every answer would forget the bar. |
+| Moves | A settlement holds for one version of the roster, with three voters, and is made anew after each step. A learner is still asked. |
+| The sidelined node's own reboot | It needs a roster without a learner. That one could have become a fourth voter, and committed with it, unknown to the voter that answers. |
+| That node's lift | It waits until the node has its ruling, for 2 s at most. Lifted at its first check-in, the node could not use the order. |
+| Splits and snapshots | A child settles by itself. A snapshot from a sidelined node is dropped like its other messages. |
+
+## What the simulator found
+
+No lost write. Its demand for service failed twice.
+
+- A new control leader counted the silence from its own start. The preferred leader took the group back just before the order was due, and nobody was sidelined for 5 s. It now listens for 1 s, and takes the fellows' word for the rest.
+- A zone may have two of the five control voters. A third that reboots then cannot rejoin, so no shard gets a ruling. Sidelining within the control group was rejected on paper:
+  only its three others could lift the order, and one more death would stop it for good. Instead a silent voter gives up its seat after 3 s, if a zone has fewer than two.
+  The first rule moved only a sidelined voter, and missed one that held no shard.
+
+## Measured
+
+`.ci/outages`: six nodes with TLS, on three cores of a busy machine, with 1,800 calls a second. Each figure is the longest call of the Go or the Python client, over five runs.
+It includes the restart of the process. No call failed.
+
+| Scene | Before | Now |
+|---|---|---|
+| `reboot`: a death, and 3 s later a reboot | Until `declare-lost` | 0.65 to 1.69 s |
+| `zone_then_reboot`, 8 s apart | Not run | 0.64 to 1.91 s |
+| `zone_during_reboot`, 8 s apart | Not run | 1.72 to 2.18 s |
+| `comeback`: a paused node returns | 0.02 to 0.42 s | 0.01 to 0.51 s |
+| `second_death`: another dies at that very moment | 0.42 to 0.48 s | 0.69 to 0.98 s |
+
+The last was 0.89 to 1.58 s until a lift had the waiting replicas campaign at once. The scenes with zones, and `comeback`, ran before that change.
+The goal of 1 s is missed where the shard needs an election, since a restarted replica gives no vote for a second.
+
+## The price
+
+- A node that returns while the control group is down counts for nothing until that group is back.
+- A reboot still waits if it comes before the order is settled: within about 3 s of the death, or just after a split or a step of a move. So do three replicas that lose power together, if one stays away.
+- A cluster of three sidelines nobody, and one of four gains only while its control group has no part in the fault.
