@@ -8,8 +8,9 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import Self
 
-from harness import until
 from lethe import Lethe, LetheError
+
+from harness import until
 from zones import GATEWAY, ZonedCluster
 
 OWNERS, THREADS = 96, 8

@@ -208,9 +208,15 @@ class Scenes:
         served = time.monotonic() - began
         after = go_load(cluster, 1, f"--rate={self._rate / 10}").report()
         print(f"nodes {pair} die with their disks. {len(shards)} shards take {sum(s['missed'] for s in shards)} notes")
-        print(f"the command returns after {returned:.1f} s; Python is served after {served:.1f} s; Go: {describe(after)}")
+        print(
+            f"the command returns after {returned:.1f} s; Python is served after {served:.1f} s; Go: {describe(after)}"
+        )
         print(churn.check(lost_after=min(datetime.fromisoformat(s["time"]) for s in shards)))
-        until(lambda: all(len(s["replicas"]) == 3 for s in json.loads(cluster.try_cli("status", "--json").stdout)["shards"]))
+        until(
+            lambda: all(
+                len(s["replicas"]) == 3 for s in json.loads(cluster.try_cli("status", "--json").stdout)["shards"]
+            )
+        )
         print(f"each shard has three replicas again after {time.monotonic() - began:.0f} s", flush=True)
 
     def busy(self) -> None:
