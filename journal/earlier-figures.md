@@ -446,3 +446,9 @@ The slowest run of `5f0b3bc8` is 2.2 times the fastest of `6314015`.
 ### Not measured at this version
 
 Mass expiry, a restart, search, TLS and an idle node were last measured with `compare` [at store version 3](#store-version-3).
+
+## Splits under load
+
+`lethe dev --shards 1` under `lethe bench --rate 1000 --duration 40s` ended with 8 and 7 shards in two runs, and every
+call was answered rightly. A child had its leader 9 to 23 ms after the split was applied, and the slowest call took
+95 ms. That was recorded at commit `6380df0`, on store version 1, on an AMD EPYC machine that was busy with other work.

@@ -66,6 +66,7 @@ class ZonedCluster:
         self.env = {**ENV, "LETHE_ENDPOINT": GATEWAY, "LETHE_TLS": f"{folder}/certs/ca.crt"}
         folder.mkdir()
         self.cli("certs", folder / "certs", "--hosts", CALLERS)
+        self.cli("backup", "keygen", folder / "backup.key")
         self.start(*network.nodes)
         flags = [f"--nodes={self.addresses}", f"--listen={CALLERS}:7400", f"--tls={folder}/certs/gateway"]
         self.gateway = spawn(f"{folder}/gateway", [binary, "gateway", *flags])
@@ -86,6 +87,7 @@ class ZonedCluster:
             witness = self.folder / f"witness-{node}"
             witness.mkdir(exist_ok=True)
             flags = [f"--id={node}", f"--dir={self.folder}/node-{node}", f"--witness-dir={witness}", *self.as_node]
+            flags.append(f"--backup-key={self.folder}/backup.key")
             command = ["ip", "netns", "exec", f"n{node}", self.binary, "node", f"--peers={self.peers}", *flags]
             self.nodes[node] = spawn(f"{self.folder}/node-{node}", command)
 
