@@ -15,6 +15,9 @@ type (
 	BackupTarget = wire.Target
 )
 
+// NoIncrements is the LagSeconds of a BackupTarget that gets no writes between its backups.
+const NoIncrements = wire.NoIncrements
+
 // The values of Backups.State.
 const (
 	NoTarget       = wire.NoTarget
@@ -31,7 +34,10 @@ const (
 
 // RestoreOptions choose a backup, and what becomes of its target.
 type RestoreOptions struct {
-	Backup time.Time // zero: the newest that is complete
+	Backup time.Time // zero: the newest that is complete, and holds nothing from after Until
+	// Until is the time up to which writes are restored. Erases always are. Zero means the last write
+	// or, with a Backup, none beyond that. It needs store floor 7.
+	Until time.Time
 	// Rehearsal leaves the target to the cluster that uses it, which may be running.
 	Rehearsal bool
 	// ClocksWereAhead vouches that this cluster's clocks are right, though the evidence is dated later.
@@ -94,8 +100,11 @@ func (c *Client) Restore(ctx context.Context, location string, options RestoreOp
 	if !options.Backup.IsZero() {
 		call.Time = instant(options.Backup)
 	}
-	if call.Time > memory.LastTime {
-		return nil, memory.Errorf(ErrInvalidRequest, "the backup's time is after the year 9999")
+	if !options.Until.IsZero() {
+		call.Until = instant(options.Until)
+	}
+	if max(call.Time, call.Until) > memory.LastTime {
+		return nil, memory.Errorf(ErrInvalidRequest, "the backup's time, or the one to restore until, is after the year 9999")
 	}
 	answers, err := options.answers()
 	if err != nil {
@@ -103,7 +112,7 @@ func (c *Client) Restore(ctx context.Context, location string, options RestoreOp
 	}
 	if !answers.IsZero() {
 		call.Answers = &answers
-		if err := c.checkTakesAnswers(ctx); err != nil {
+		if err := c.checkStoreFloor(ctx, memory.RestoresAsk, wire.ErrAnswersNeedFloor); err != nil {
 			return nil, err
 		}
 	}
@@ -136,16 +145,21 @@ func namespaces(lists [][]string) (all []memory.Namespace, _ error) {
 	return all, nil
 }
 
-// checkTakesAnswers is for a leader of store version 6, which would drop them in silence.
-func (c *Client) checkTakesAnswers(ctx context.Context) error {
+// checkStoreFloor is for arguments that an older leader would drop in silence.
+func (c *Client) checkStoreFloor(ctx context.Context, needed memory.Version, refusal *memory.Error) error {
 	status, err := c.Status(ctx)
-	if err == nil && status.Floors.Store < memory.RestoresAsk {
-		return wire.ErrAnswersNeedFloor
+	if err == nil && status.Floors.Store < needed {
+		return refusal
 	}
 	return err
 }
 
 func (c *Client) backups(ctx context.Context, verb wire.Verb, call wire.BackupCall) (*Backups, error) {
+	if call.NeedsIncrements() {
+		if err := c.checkStoreFloor(ctx, memory.Increments, wire.ErrIncrementsNeedFloor); err != nil {
+			return nil, err
+		}
+	}
 	reply, err := c.control(ctx, wire.Call{Verb: verb, Backup: &call})
 	return reply.Backups, err
 }

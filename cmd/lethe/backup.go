@@ -65,15 +65,19 @@ type BackupTakeCmd struct {
 	Retention *secondsFlag `placeholder:"7d" help:"How long a backup is kept, and with it what was erased after it began (default: 7d, or as it is)."`
 	// Spares a cluster with TLS the key that must outlive it. It is off because whoever reads the target then reads every memory
 	// (journal/backup-encryption.md). Turn it on where the target is guarded as well as the nodes.
-	Plain bool `help:"Do not encrypt a new target. A cluster with TLS otherwise needs a key from 'lethe backup keygen'."`
+	Plain bool         `help:"Do not encrypt a new target. A cluster with TLS otherwise needs a key from 'lethe backup keygen'."`
+	Lag   *secondsFlag `placeholder:"2s" xor:"lag" help:"How far the target may be behind the writes, up to 1m. A longer lag takes fewer requests (default: 2s, or as it is)."`
+	// Saves about 3 requests a second for each node (journal/increments.md). It is off because a restore then lacks up to a day
+	// of writes. Turn it on for data that can be made again.
+	NoIncrements bool `xor:"lag" help:"Send no writes between backups, so that a restore lacks them. --lag sends them again."`
 	RemoteFlags
 }
 
 // Validate is called by the parser.
 func (c *BackupTakeCmd) Validate() error {
-	for _, period := range []*secondsFlag{c.Every, c.Retention} {
+	for _, period := range []*secondsFlag{c.Every, c.Retention, c.Lag} {
 		if period != nil && (*period < 1 || *period > math.MaxInt32 || float64(*period) != math.Trunc(float64(*period))) {
-			return errors.New("--every and --retention must be whole numbers of seconds, from 1s to 60 years")
+			return errors.New("--every, --retention and --lag must be whole numbers of seconds, from 1s to 60 years")
 		}
 	}
 	return nil
@@ -115,6 +119,11 @@ func (c *BackupTakeCmd) setTarget(ctx context.Context, out console, status *wire
 	}
 	if c.Retention != nil {
 		body.RetentionSeconds = int64(*c.Retention)
+	}
+	if c.Lag != nil {
+		body.LagSeconds = int64(*c.Lag)
+	} else if c.NoIncrements {
+		body.LagSeconds = wire.NoIncrements
 	}
 	return remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsSet, &body)
 }

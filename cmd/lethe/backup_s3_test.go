@@ -65,6 +65,14 @@ func TestDisasterWithS3(t *testing.T) {
 		defer flaky.Close()
 		keepSecrets(t, "s3://backups/secret?endpoint="+flaky.URL, "s3://backups/secret?endpoint=http://"+endpoint)
 	})
+	t.Run("a cluster that is lost under load is restored to three times", func(t *testing.T) {
+		drill := exec.CommandContext(t.Context(), devtest.Binary(t), "drill", "--records=400", "--lease=2s", "--processes=3", "--rate=200",
+			"--dir", t.TempDir(), "--target", "s3://backups/drill?endpoint=http://"+endpoint)
+		story, err := drill.CombinedOutput()
+		if t.Log(string(story)); err != nil {
+			t.Error(err)
+		}
+	})
 	disaster(t, location, func() (heal func()) {
 		_ = weed.Signal(syscall.SIGSTOP)
 		return func() { _ = weed.Signal(syscall.SIGCONT) }

@@ -73,17 +73,21 @@ func (c *BackupListCmd) Run(ctx context.Context) error {
 type BackupVerifyCmd struct {
 	TargetFlags
 	Backup *time.Time `placeholder:"TIME" help:"The backup, as listed (default: the newest that is complete)."`
+	Until  *time.Time `placeholder:"TIME" help:"As in a restore."`
 }
 
 // Run fails unless the backup could be restored.
 func (c *BackupVerifyCmd) Run(ctx context.Context) error {
-	var chosen memory.Time
+	var chosen, until memory.Time
+	if c.Until != nil {
+		until = max(memory.TimeOf(*c.Until), 1)
+	}
 	if c.Backup != nil {
 		chosen = memory.TimeOf(*c.Backup)
 	}
 	return c.with(ctx, func(b backup.Bucket, out console) error {
-		plan, _, err := backup.NewPlan(b, chosen)
-		if err == nil && chosen != 0 {
+		plan, _, err := backup.NewPlanUntil(b, chosen, until)
+		if err == nil && chosen != 0 && until == 0 {
 			err = backup.UndoLeap(b, plan, memory.TimeOf(time.Now()))
 		}
 		if err != nil {
@@ -111,9 +115,11 @@ func (c *BackupVerifyCmd) Run(ctx context.Context) error {
 			EvidenceUntil memory.Time `json:"evidence_until"`
 			Key           string      `json:"key,omitempty"`
 			wire.Tally
+			wire.Extent
 			Questions []string `json:"questions,omitempty"`
-		}{plan.Backup, plan.Time, backup.KeysOf(b).Operator, tally, questions}, func(w io.Writer) {
+		}{plan.Backup, plan.Time, backup.KeysOf(b).Operator, tally, plan.Extent, questions}, func(w io.Writer) {
 			fmt.Fprintf(w, "Backup %s is whole, and its evidence has no gap up to %s.\nA restore now: %s\n", plan.Backup, plan.Time, show.Tally(tally))
+			show.Extent(w, plan.Extent)
 			show.APIKeys(w, "It would bring back", len(keys.Live), keys.Lost)
 			show.BackupKey(w, backup.KeysOf(b).Operator)
 			for _, question := range questions {

@@ -38,6 +38,7 @@ type DrillCmd struct {
 	Tamper    []string      `placeholder:"all|NAME" help:"Afterwards, damage the stopped cluster and ask for a rollback."`
 	OldBinary string        `type:"existingfile" placeholder:"PATH" help:"In place of the story, upgrade from this lethe binary, of an earlier store version. --faults strike between the steps."`
 	Disaster  bool          `help:"Play only the end of the story: the loss of every node, and a restore. With --faults, play it after them."`
+	Target    locationArg   `placeholder:"LOCATION" help:"In place of the story, back up to this empty target, lose every node under load, and restore to three times."`
 }
 
 // Help lists the faults and scenes.
@@ -79,6 +80,7 @@ func (c *DrillCmd) options() (o drill.Options, err error) {
 		Dir: c.Dir, Keep: c.Keep, Lease: c.Lease, Gateway: c.Gateway, Processes: c.Processes, Records: cmp.Or(c.Records, 2000),
 		Seed:   *cmp.Or(c.Seed, new(rand.Uint64N(1_000_000))),
 		Faults: c.Faults, Duration: c.Duration, Round: c.Round, Tamper: c.Tamper, Disaster: c.Disaster, OldBinary: c.OldBinary,
+		Target: string(c.Target),
 	}
 	if o.Nodes, err = strconv.Atoi(c.Nodes); err != nil {
 		o.Addresses = strings.Split(c.Nodes, ",")

@@ -19,6 +19,7 @@ import (
 type RestoreCmd struct {
 	Target locationArg `arg:"" help:"The lost cluster's backup target, which this cluster takes over."`
 	Backup *time.Time  `placeholder:"TIME" help:"The backup, as listed (default: the newest that is complete)."`
+	Until  *time.Time  `placeholder:"TIME" help:"Restore the writes up to this time, and every erase (default: the last write, or none beyond a --backup)."`
 	// Tries a backup while its cluster runs; the gain was not measured. It is off because a copy that takes no claim on the target
 	// (journal/backup-fencing.md) keeps what is erased later. Turn it on for a trial, and delete the copy afterwards.
 	Rehearsal bool `help:"Only read the target, and leave it to its cluster. Later erases there do not reach this copy."`
@@ -43,7 +44,7 @@ func (RestoreCmd) Help() string {
 func (c *RestoreCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
 		body := api.Restore{
-			Location: string(c.Target), Backup: c.Backup, Rehearsal: c.Rehearsal, ClocksWereAhead: c.ClocksWereAhead,
+			Location: string(c.Target), Backup: c.Backup, Until: c.Until, Rehearsal: c.Rehearsal, ClocksWereAhead: c.ClocksWereAhead,
 			LostAt: c.LostAt, AcceptEarlyEnds: c.AcceptEarlyEnds, PolicyFollows: labelsOf(c.PolicyFollows), PolicyStays: labelsOf(c.PolicyStays),
 		}
 		status, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsRestore, &body)

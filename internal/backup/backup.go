@@ -23,6 +23,10 @@
 //	backups/TIME/SHARD-TIME/wanted       goes first if the backup is given up on a full target
 //	backups/TIME/SHARD-TIME/index        written after its chunks
 //	backups/TIME/manifest                written after its parts
+//	backups/TIME/increments-STREAM/      the writes until the next backup began, in:
+//	    node-ID/TIME-NONCE               a parcel, with increments of all the shards that a node leads
+//	    range-FIRST-LAST/FROM-TO         a bundle, with those of one range from many parcels
+//	    patch-FIRST-LAST-SHARD-TIME      names a later part of one shard, which follows a gap
 //
 // Whatever takes a Bucket blocks, so a node calls it off its loop.
 package backup

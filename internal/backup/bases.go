@@ -69,17 +69,37 @@ func (s *source) checkExtensions(plan *wire.RestorePlan) error {
 		s.lostBase, plan.Backup, word)
 }
 
-// markBases adds a note for each base to those of an owner, after the last that it reflects.
-func (s *source) markBases(place memory.Hash, notes []Note) []Note {
-	for i, base := range s.bases {
-		if base == nil || len(notes) == 0 {
-			continue
+// baseOf returns the backup that a successor was restored from. It must be known.
+func (s *source) baseOf(successor int) *manifest { return cmp.Or(s.bases[successor], &s.manifest) }
+
+// startOf returns the logged time up to which a successor began with all writes of a range, or zero if that is unknown.
+func (s *source) startOf(successor int, places wire.Range) memory.Time {
+	start := Latest
+	for _, reach := range s.starts[successor] {
+		if reach.Range.Overlaps(places) {
+			start = min(start, reach.Until)
 		}
-		for _, part := range base.Parts {
-			if !part.Range.Contains(place) {
-				continue
-			}
-			mark := Note{Time: part.Time, restores: slices.Index(s.successors, base.Stream) + 1, baseOf: int16(i + 1)}
+	}
+	switch {
+	case start != Latest:
+		return start
+	case !s.knowsBases():
+		return 0
+	}
+	for _, part := range s.baseOf(successor).Parts {
+		if part.Range.Overlaps(places) {
+			start = min(start, part.Time)
+		}
+	}
+	return start
+}
+
+// markBases adds a note to those of an owner for each base that is later than the time that this
+// restore has reached, after the last note that the base reflects.
+func (s *source) markBases(place memory.Hash, reached memory.Time, notes []Note) []Note {
+	for i := 0; i < len(s.bases) && len(notes) > 0; i++ {
+		if start := s.startOf(i, wire.Range{First: place.Point(), Last: place.Point()}); start > reached {
+			mark := Note{Time: start, restores: slices.Index(s.successors, s.baseOf(i).Stream) + 1, baseOf: int16(i + 1)}
 			mark.bringUnder(slices.Concat([]*journals{s.own}, s.later)[mark.restores].ceiling)
 			next := sort.Search(len(notes), func(n int) bool {
 				return cmp.Or(cmp.Compare(notes[n].Time, mark.Time), cmp.Compare(notes[n].excess, mark.excess)) > 0

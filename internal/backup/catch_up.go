@@ -31,17 +31,16 @@ func (n *Note) spares() bool { return n.Until != 0 || n.Anew }
 // NewCatchUp takes all the owner's missed notes, in order.
 func NewCatchUp(o *barrier.Owner, notes []Note) (c *CatchUp, err error) {
 	c = &CatchUp{owner: o, sparing: slices.DeleteFunc(slices.Clone(notes), func(n Note) bool { return !n.spares() })}
-	epoch := o.Epoch()
-	if first := slices.IndexFunc(notes, func(n Note) bool { return n.Epoch != 0 }); first >= 0 {
-		epoch = min(epoch, notes[first].Epoch-1) // an earlier batch has raised it
-	}
 	c.closing, notes = takeClosing(slices.Clone(notes))
 	c.words, notes = takeWords(notes)
 	c.copies = lostCopies(notes)
 
 	rules := o.View().Rules
 	only := &era{Era: Era{Range: rules.Range, Rules: wire.Rules{Fences: memory.Versions{Store: rules.StoreFence}}}, rules: *rules}
-	c.history, err = newHistory(o.Place(), epoch, []*era{only}, notes)
+	if c.history, err = newHistory(o.Place(), []*era{only}, notes, nil); err != nil {
+		return nil, err
+	}
+	_, err = c.history.epochAfter(min(o.Epoch(), c.history.firstEpoch)) // an earlier batch may have raised it
 	return c, err
 }
 
@@ -56,9 +55,9 @@ func (c *CatchUp) Begin(b kv.Batch) error {
 	case asInBackup:
 	}
 
-	l := Loader{shortened: map[memory.Hash]bool{}}
+	var items []item
 	if c.copies.UpdatedAt != 0 {
-		l.queued = append(l.queued, item{kind: importsItem, place: place}, item{kind: importedItem, place: place, scope: erase.LostCopies, imported: c.copies})
+		items = append(items, item{kind: importsItem, place: place}, item{kind: importedItem, place: place, scope: erase.LostCopies, imported: c.copies})
 	}
 	for _, scope := range c.words.scopes {
 		var words erase.Words
@@ -69,18 +68,19 @@ func (c *CatchUp) Begin(b kv.Batch) error {
 			}
 			words = known.Words()
 		}
-		l.queued = append(l.queued, item{kind: importsItem, place: place, imports: erase.Imports{First: c.words.notes[scope][0].heard}}, c.words.after(place, scope, words))
+		items = append(items, item{kind: importsItem, place: place, imports: erase.Imports{First: c.words.notes[scope][0].heard}}, c.words.after(place, scope, words))
 	}
-	l.queueShortened(c.history.notes)
+	items = (&owner{history: c.history}).appendShortened(items, false)
 
+	var encoded []byte
 	hasSummary := b.Get(layout.Imports(place)) != nil
-	for _, it := range l.queued {
+	for _, it := range items {
 		if it.kind != importsItem || !hasSummary {
-			l.add(it)
+			encoded = codec.Append(encoded, &it)
 		}
 		hasSummary = hasSummary || it.kind == importsItem
 	}
-	return Store(b, o.View(), l.load.Items)
+	return Store(b, o.View(), encoded)
 }
 
 // Row deletes a row that the notes have ended, or gives it their deadline. It returns the corrections for one that lives on.

@@ -30,6 +30,8 @@ type fence struct {
 
 const placeholderMagic = "lethe placeholder "
 
+func isPlaceholder(object []byte) bool { return bytes.HasPrefix(object, []byte(placeholderMagic)) }
+
 var errDeleted = errors.New("the backup has been deleted")
 
 func deletedName(stream uint64) string { return streamPrefix(stream) + "deleted" }
@@ -123,7 +125,7 @@ func (f fence) complete(b Bucket, name string, object []byte) error {
 		return err
 	case found[0] == nil:
 		return f.create(b, name, object)
-	case bytes.HasPrefix(found[0], []byte(placeholderMagic)):
+	case isPlaceholder(found[0]):
 		return f.fill(b, name, found[0], object)
 	}
 	_, err = unpack(name, found[0])

@@ -51,6 +51,9 @@ type Note struct {
 	Marks wire.Marks `json:"marks,omitempty"`
 
 	Era *Era `json:"era,omitzero"`
+	// Reach is how far the restore of this cluster has taken a range beyond its backup. It needs store floor 7.
+	Reach *wire.Reach `json:"reach,omitzero"`
+	Fork  *wire.Fork  `json:"fork,omitzero"` // likewise
 
 	excess   time.Duration // of its time over a ceiling, which keeps the order of the notes there
 	restores int           // as its journals count them
@@ -63,6 +66,14 @@ type Note struct {
 
 // Joins reports whether the note only says that a record has come to share a lifetime.
 func (n *Note) Joins() bool { return n.Lifetime != memory.Hash{} && n.Deadline == 0 }
+
+// IsAboutAnOwner is false for a note that concerns a whole range.
+func (n *Note) IsAboutAnOwner() bool {
+	return n.Era == nil && n.Marks == nil && n.Reach == nil && n.Fork == nil
+}
+
+// standsInForAWrite reports whether the note is needed only by a restore that lacks the write which left it.
+func (n *Note) standsInForAWrite() bool { return n.Epoch == 0 && !n.Reopens }
 
 // An Era is the rules of a range from one note on.
 type Era struct {

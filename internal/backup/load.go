@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 
@@ -14,8 +17,9 @@ import (
 
 // These keep a Load from holding up a node's loop for long.
 const (
-	loadBytes = 256 << 10
-	loadNotes = maxShipment
+	loadBytes   = 256 << 10
+	loadNotes   = maxShipment
+	loadChanges = 1 << 16 // so that progress shows, however few of them last
 )
 
 // A Checkpoint is where a shard's restore goes on: every owner below the place
@@ -24,18 +28,23 @@ type Checkpoint struct {
 	Place memory.Hash `json:"place"`
 	Tally wire.Tally  `json:"tally"`
 	Done  bool        `json:"done"`
+
+	// Reach is that of the last range whose increments it has begun to load. No later try may go by another.
+	Reach    wire.Reach `json:"reach,omitzero"`
+	Replayed uint64     `json:"replayed,omitzero"` // as in wire.BackupProgress
+	Lack     string     `json:"lack,omitzero"`     // likewise
 }
 
 // A Load is proven items for one log entry.
 type Load struct {
 	Items []byte
 	Next  Checkpoint
-	// Parted are notes, as yet without a time, of the records that it has taken out of the lifetimes of their backup.
-	// A restore of an older backup could not work that out, since it lacks this one's deadlines.
+	// Parted are notes, as yet without a time, of how far it has taken a range, and of the records that it has taken out of the
+	// lifetimes of their backup. A restore of an older backup could not work that out, since it lacks this one's deadlines.
 	Parted []Note
 }
 
-// A Loader reads a range of places from a backup, whatever shards they were in.
+// A Loader reads a range of places from a backup and its increments, whatever shards they were in.
 type Loader struct {
 	// Version2 keeps out what a replica of that store version could not read: renewals, and the evidence of imports.
 	Version2 bool
@@ -46,35 +55,38 @@ type Loader struct {
 	// MaxNotes bounds the evidence that it holds at once.
 	MaxNotes int
 
-	plan   *wire.RestorePlan
-	places wire.Range
-	from   memory.Hash
-	source *source
-	parts  []wire.Part // still to be opened
+	plan    *wire.RestorePlan
+	places  wire.Range
+	from    memory.Hash
+	source  *source
+	reaches []wire.PlannedReach // still to be opened
 
 	part  *partReader
-	owner *history
-	lost  erase.Imported // its evidence for erase.LostCopies, or zero
-	// The owner's notes become items, of which there may be too many for one Load.
-	unsent    []Note // whose erases come first
-	queued    []item
-	shortened map[memory.Hash]bool // by scope
-	words     lostWords
-	closing   closing
+	owner *owner // whose items of the snapshot are being read
+	// An owner's notes become items, of which there may be too many for one Load.
+	unsent []erased // of that owner
+	queued []item
+	sorter sorter
 
 	tally wire.Tally
 	load  Load
 }
 
-// A partReader is the part that a Loader is in.
+// A partReader is the route that a Loader is on.
 type partReader struct {
-	wire.Part
-	index index
-	chunk int    // the next to fetch
-	items []byte // the rest of the last
+	*route
+	places wire.Range // that are both the route's and the Loader's
+	index  index
+	chunk  int    // the next to fetch
+	items  []byte // the rest of the last
 
 	eras  []*era
 	notes sheaf // of the owners that have yet to be loaded
+
+	// The increments are read anew for each sheaf, and before the snapshot.
+	rewind  rewind
+	changed map[memory.Hash]*owner
+	ahead   []memory.Hash // the places of those, in order, once all changes are read
 }
 
 // NewLoader returns a Loader that goes on from a checkpoint.
@@ -88,9 +100,17 @@ func (l *Loader) Step(b Bucket) (_ Load, err error) {
 		if l.source, err = openSource(b, l.plan.Backup, l.plan.Claim, l.plan.Ceiling, l.MaxNotes); err != nil {
 			return Load{}, err
 		}
-		l.parts = l.source.Parts
+		if l.reaches = l.plan.Reach; l.reaches == nil {
+			for _, part := range l.source.Parts {
+				l.reaches = append(l.reaches, wire.PlannedReach{Reach: wire.Reach{Range: part.Range, Until: part.Time}})
+			}
+		}
 	}
-	for l.load.Items, l.load.Parted = nil, nil; err == nil && len(l.load.Items) < loadBytes && len(l.load.Parted) < loadNotes && !l.load.Next.Done; {
+	replayed := l.load.Next.Replayed
+	full := func() bool {
+		return len(l.load.Items) >= loadBytes || len(l.load.Parted) >= loadNotes || l.load.Next.Replayed-replayed >= loadChanges
+	}
+	for l.load.Items, l.load.Parted = nil, nil; err == nil && !full() && !l.load.Next.Done; {
 		err = l.advance()
 	}
 	return l.load, err
@@ -99,27 +119,32 @@ func (l *Loader) Step(b Bucket) (_ Load, err error) {
 func (l *Loader) advance() (err error) {
 	switch p := l.part; {
 	case len(l.unsent) > 0:
-		if note := &l.unsent[0]; note.Epoch != 0 {
-			l.add(item{kind: evidenceItem, place: note.Place, epoch: note.Epoch, evidence: erase.Evidence{Time: note.Time, Scope: note.Scope}})
+		e := l.unsent[0]
+		l.add(item{kind: evidenceItem, place: l.owner.place, epoch: e.epoch, evidence: erase.Evidence{Time: e.time, Scope: e.scope}})
+		if l.unsent = l.unsent[1:]; l.plan.Fences.Store >= memory.Increments {
+			l.load.Next.Replayed++
 		}
-		l.unsent = l.unsent[1:]
 	case len(l.queued) > 0:
 		l.add(l.queued[0])
 		l.queued = l.queued[1:]
-	case p == nil && len(l.parts) == 0:
-		l.load.Next = Checkpoint{Tally: l.tally, Done: true}
+	case len(l.sorter.items) > 0 && (l.sorter.draining || l.sorter.full() || p.rewind.done()):
+		l.load.Items = append(l.load.Items, l.sorter.next()...)
+	case p == nil && len(l.reaches) == 0:
+		l.load.Next.Place, l.load.Next.Tally, l.load.Next.Done = memory.Hash{}, l.tally, true
 	case p == nil:
-		part := l.parts[0]
-		if l.parts = l.parts[1:]; part.Range.Last >= max(l.places.First, l.from.Point()) && part.Range.First <= l.places.Last {
-			err = l.openPart(part)
+		reach := l.reaches[0]
+		if l.reaches = l.reaches[1:]; reach.Range.Last >= max(l.places.First, l.from.Point()) && reach.Range.First <= l.places.Last {
+			err = l.openRoute(reach)
 		}
+	case !p.rewind.done():
+		err = l.nextChange(p)
 	case len(p.items) > 0:
 		err = l.nextItem(p)
-	case p.chunk < len(p.index.Chunks) && (p.chunk == 0 || p.index.Chunks[p.chunk-1].Point() <= l.places.Last):
-		p.items, err = get(l.source.bucket, chunkName(p.Part, p.chunk))
+	case p.chunk < len(p.index.Chunks) && (p.chunk == 0 || p.index.Chunks[p.chunk-1].Point() <= p.places.Last):
+		p.items, err = get(l.source.bucket, chunkName(p.part, p.chunk))
 		p.chunk++
-	case len(p.notes.owned) > 0:
-		err = l.beginOwner(item{kind: ownerItem, place: p.notes.owned[0].Place})
+	case p.nextOwner() != nil:
+		err = l.beginOwner(item{kind: ownerItem, place: *p.nextOwner()})
 	case p.notes.end != nil:
 		err = l.readNotes(*p.notes.end)
 	default:
@@ -128,18 +153,48 @@ func (l *Loader) advance() (err error) {
 	return err
 }
 
-func (l *Loader) before(place memory.Hash) bool {
-	return place.Point() < l.places.First || place.Compare(l.from) < 0
+// nextOwner returns the lowest place that has notes or changes and has yet to be begun, or nil.
+func (p *partReader) nextOwner() (place *memory.Hash) {
+	if len(p.notes.owned) > 0 {
+		place = &p.notes.owned[0].Place
+	}
+	if len(p.ahead) > 0 && (place == nil || p.ahead[0].Compare(*place) < 0) {
+		place = &p.ahead[0]
+	}
+	return place
 }
 
-func (l *Loader) wants(place memory.Hash) bool { return !l.before(place) && l.places.Contains(place) }
+func (l *Loader) before(place memory.Hash) bool {
+	return place.Point() < l.part.places.First || place.Compare(l.from) < 0
+}
 
-func (l *Loader) openPart(part wire.Part) error {
-	idx, err := l.source.index(part)
+func (l *Loader) wants(place memory.Hash) bool {
+	return !l.before(place) && l.part.places.Contains(place)
+}
+
+func (l *Loader) openRoute(planned wire.PlannedReach) error {
+	next := &l.load.Next
+	begun := next.Reach.Until != 0 && next.Reach.Range == planned.Range
+	if begun {
+		planned.Reach = next.Reach
+	}
+	r, err := l.source.routeOf(planned, l.plan.Forks, begun)
 	if err != nil {
 		return err
 	}
-	l.part = &partReader{Part: part, index: idx}
+	idx, err := l.source.index(r.part)
+	if err != nil {
+		return err
+	}
+	places := wire.Range{First: max(l.places.First, r.Range.First), Last: min(l.places.Last, r.Range.Last)}
+	if l.plan.Reach != nil && !begun {
+		// All owners of the routes before are whole, so no later try goes back to one of those.
+		binary.BigEndian.PutUint32(next.Place[:], places.First)
+		clear(next.Place[4:])
+		next.Tally, next.Reach, next.Lack = l.tally, r.Reach, cmp.Or(next.Lack, r.lack(planned.Until))
+		l.load.Parted = append(l.load.Parted, Note{Reach: &wire.Reach{Range: places, Until: r.Until}})
+	}
+	l.part = &partReader{route: r, places: places, index: idx}
 	l.part.chunk = sort.Search(len(idx.Chunks), func(i int) bool { return !l.before(idx.Chunks[i]) })
 	return l.readNotes(l.from)
 }
@@ -147,15 +202,17 @@ func (l *Loader) openPart(part wire.Part) error {
 // readNotes replaces the part's notes by those from a place on.
 func (l *Loader) readNotes(from memory.Hash) error {
 	p := l.part
-	wants := func(place memory.Hash) bool {
-		return place.Compare(from) >= 0 && l.wants(place) && p.Range.Contains(place)
-	}
+	wants := func(place memory.Hash) bool { return place.Compare(from) >= 0 && l.wants(place) }
 	p.eras, p.notes = nil, sheaf{wants: wants, limit: l.MaxNotes}
+	if len(p.legs) > 0 {
+		p.notes.reached = p.Until
+	}
+	p.rewind, p.changed = rewind{legs: slices.Clone(p.legs)}, map[memory.Hash]*owner{}
 	if err := l.source.gather(p.index.After, &p.notes); err != nil {
 		return err
 	}
 	last := Note{Time: l.plan.Time, Era: &Era{Range: wire.Everywhere, Rules: l.plan.Rules}}
-	for _, note := range append(withFirstEra(p.Part, p.index.Rules, p.notes.general), last) {
+	for _, note := range append(withFirstEra(p.part, p.index.Rules, p.notes.general), last) {
 		if note.Era != nil {
 			e, err := compile(*note.Era, note.Time, l.plan.Places)
 			if err != nil {
@@ -167,15 +224,52 @@ func (l *Loader) readNotes(from memory.Hash) error {
 	return nil
 }
 
+func (l *Loader) nextChange(p *partReader) (err error) {
+	if len(p.rewind.changes) == 0 {
+		err = p.rewind.openLeg(l.source.bucket, func(place memory.Hash) bool { return p.notes.wants(place) && p.notes.covers(place) })
+	} else {
+		err = l.takeChange(p, new(p.rewind.next()))
+	}
+	if p.rewind.done() {
+		p.ahead = slices.SortedFunc(maps.Keys(p.changed), memory.Hash.Compare)
+	}
+	return err
+}
+
+func (l *Loader) takeChange(p *partReader, ch *change) (err error) {
+	l.load.Next.Replayed++
+	it := &ch.item
+	o := p.changed[it.place]
+	if o == nil {
+		if o, err = l.openOwner(it.place); err != nil {
+			return err
+		}
+		p.changed[it.place] = o
+		for _, derived := range o.evidenceOfImports(l.Version5) { // what the changes have takes the place of some
+			l.sorter.add(&derived)
+		}
+	}
+	if it.record.Revision > o.revision {
+		o.revision = it.record.Revision
+		l.sorter.add(&item{kind: ownerItem, place: it.place, epoch: o.lastEpoch, revision: o.revision})
+	}
+	if ch.kind != itemAdded {
+		o.later.take(ch, o.history)
+	} else if l.admit(o, it, ch.time, &o.tally) {
+		l.sorter.add(it)
+	}
+	return nil
+}
+
 func (l *Loader) nextItem(p *partReader) error {
 	var it item
 	rest, err := it.next(p.items)
-	switch {
+	switch next := p.nextOwner(); {
 	case err != nil:
-		return fmt.Errorf("%s %w", chunkName(p.Part, p.chunk-1), ErrDamaged)
-	case len(p.notes.owned) > 0 && p.notes.owned[0].Place.Compare(it.place) < 0:
+		return fmt.Errorf("%s %w", chunkName(p.part, p.chunk-1), ErrDamaged)
+	case next != nil && next.Compare(it.place) < 0:
 		// This owner is newer than the backup. Its epoch must not fall either.
-		return l.beginOwner(item{kind: ownerItem, place: p.notes.owned[0].Place})
+		return l.beginOwner(item{kind: ownerItem, place: *next})
 	case !p.notes.covers(it.place):
 		return l.readNotes(*p.notes.end)
 	}
@@ -183,113 +277,85 @@ func (l *Loader) nextItem(p *partReader) error {
 	case !l.wants(it.place):
 	case it.kind == ownerItem:
 		return l.beginOwner(it)
-	case it.kind == importedItem && it.scope == erase.LostCopies: // of an earlier restore, which still counts
-		it.imported.UpdatedAt, it.imported.Revision = max(it.imported.UpdatedAt, l.lost.UpdatedAt), max(it.imported.Revision, l.lost.Revision)
+	case l.admit(l.owner, &it, 0, &l.tally):
 		l.add(it)
-	case (it.kind == importedItem || it.kind == sequelItem) && l.shortened[it.scope]: // which is newer
-	case it.kind == sequelItem && l.words.notes[it.scope] != nil:
-		l.add(l.words.after(it.place, it.scope, it.imported.Words()))
-	case it.kind == closedItem:
-		if l.closing == asInBackup {
-			l.add(it)
-		}
-	case it.kind == formerOwnersItem:
-		if !l.owner.erasedWhole(l.plan.Places) {
-			l.add(it)
-		}
-	case it.isEvidence():
-		l.add(it)
-	default:
-		l.addIfAlive(it)
 	}
 	return nil
 }
 
-func (l *Loader) addIfAlive(it item) {
-	record, thread, deadlines := &it.record, it.record.ExpiresWith, l.owner.spanOf(&it.record)
-	if !l.owner.prove(record, &deadlines, &l.tally) {
-		return
+// admit reports whether an item is to be loaded, and makes it what it is by now. It was written at a logged time, or is of the snapshot.
+func (l *Loader) admit(o *owner, it *item, written memory.Time, tally *wire.Tally) bool {
+	switch {
+	case it.isEvidence():
+		return !o.later.supersedes(it, written != 0) && o.updateEvidence(it)
+	case it.kind == closedItem:
+		return o.closing == asInBackup
+	case it.kind == formerOwnersItem:
+		return !o.erasedWhole(l.plan.Places)
+	}
+	record := &it.record
+	pauses, alive := o.later.update(record, o.history)
+	if !alive {
+		return false
+	}
+	thread, deadlines := record.ExpiresWith, o.spanOf(record)
+	if !o.prove(record, written, pauses, &deadlines, tally) {
+		return false
 	}
 	if thread != nil && !l.Version5 {
-		if l.owner.placeInThread(record, *thread, &deadlines); record.ExpiresWith == nil || *record.ExpiresWith != *thread {
-			l.load.Parted = append(l.load.Parted, l.owner.noteOfParting(record))
+		if o.placeInThread(record, *thread, &deadlines); record.ExpiresWith == nil || *record.ExpiresWith != *thread {
+			l.load.Parted = append(l.load.Parted, o.noteOfParting(record))
 		}
 	}
 	if l.Version2 {
 		record.Renewal = barrier.Renewal{}
 	}
 	it.kind = itemOf(*record).kind // it may have got a renewal's lifetime
-	l.add(it)
+	return true
 }
 
-func (l *Loader) beginOwner(owner item) (err error) {
-	eras, notes := l.part.eras, l.part.notes.take(owner.place)
+func (l *Loader) openOwner(place memory.Hash) (o *owner, err error) {
+	p, o := l.part, new(owner)
+	eras := p.eras
+	notes, folded := p.notes.of(place)
 	if l.Trial {
-		eras, notes = withinPlan(owner.place, eras, notes)
+		eras, notes, folded = withinPlan(place, eras, notes, folded)
 	}
-	l.closing, notes = takeClosing(notes)
-	l.words, notes = takeWords(notes)
-	l.lost = lostCopies(notes)
-	if l.owner, err = newHistory(owner.place, owner.epoch, eras, l.source.markBases(owner.place, notes)); err != nil {
-		return err
+	o.closing, notes = takeClosing(notes)
+	o.words, notes = takeWords(notes)
+	o.lost = lostCopies(notes)
+	if o.history, err = newHistory(place, eras, l.source.markBases(place, p.Until, notes), folded); err != nil {
+		return nil, err
 	}
 	if !l.source.knowsBases() {
-		onlyShortening(l.owner.notes)
+		onlyShortening(o.notes)
 	}
-	l.load.Next = Checkpoint{Place: owner.place, Tally: l.tally}
-	owner.epoch, l.unsent = l.owner.epoch, l.owner.notes
-	l.add(owner)
-	if l.closing == closedSince {
-		l.add(item{kind: closedItem, place: owner.place})
+	return o, nil
+}
+
+// beginOwner is given the owner's counters in the snapshot.
+func (l *Loader) beginOwner(counters item) (err error) {
+	p, place := l.part, counters.place
+	if l.owner = p.changed[place]; l.owner != nil {
+		delete(p.changed, place)
+		p.ahead = p.ahead[1:]
+	} else if l.owner, err = l.openOwner(place); err != nil {
+		return err
+	} else if !l.Version2 {
+		l.queued = l.owner.evidenceOfImports(l.Version5)
 	}
-	if l.Version2 {
-		return nil
+	p.notes.take(place)
+	if counters.epoch, err = l.owner.epochAfter(counters.epoch); err != nil {
+		return err
 	}
-	l.shortened = map[memory.Hash]bool{}
-	if l.lost.UpdatedAt != 0 {
-		l.queued = append(l.queued, item{kind: importsItem, place: owner.place}, // or no backup would look for it
-			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: l.lost})
+	counters.revision, l.unsent = max(counters.revision, l.owner.revision), l.owner.erases
+	l.load.Next.Place, l.load.Next.Tally = place, l.tally
+	l.tally.Add(l.owner.tally)
+	l.add(counters)
+	if l.owner.closing == closedSince {
+		l.add(item{kind: closedItem, place: place})
 	}
-	for i, scope := range l.words.scopes {
-		if i == 0 {
-			l.queued = append(l.queued, item{kind: importsItem, place: owner.place, imports: erase.Imports{First: l.words.notes[scope][0].heard}})
-		}
-		l.queued = append(l.queued, l.words.after(owner.place, scope, erase.Words{}))
-	}
-	l.queueShortened(l.owner.notes)
 	return nil
-}
-
-func lostCopies(notes []Note) (lost erase.Imported) {
-	imported, renames := false, uint64(0)
-	for _, note := range notes {
-		if imported, renames = imported || note.Rekeyed, max(renames, note.Renames); imported && note.Epoch != 0 {
-			lost = erase.Imported{UpdatedAt: note.Time, Revision: renames}
-		}
-	}
-	return lost
-}
-
-// queueShortened keeps out the lines that are older than a write which brought their
-// record's deadline forward, or gave it a source or a thread that may have ended it. They may have
-// been imported since the backup, and the evidence of that is lost.
-func (l *Loader) queueShortened(notes []Note) {
-	first, cut := true, map[memory.Hash]bool{}
-	for _, note := range slices.Backward(notes) {
-		if note.movesThread() {
-			if cut[note.Scope] = true; !l.Version5 {
-				continue
-			}
-		}
-		if ends := note.Deadline != 0 || note.erasedByHeir || note.Joins() && note.Scope != note.Lifetime && cut[note.Lifetime]; !ends || l.shortened[note.Scope] {
-			continue
-		}
-		if first {
-			l.queued = append(l.queued, item{kind: importsItem, place: note.Place, imports: erase.Imports{First: note.Time}})
-		}
-		l.shortened[note.Scope], first = true, false
-		l.queued = append(l.queued, item{kind: importedItem, place: note.Place, scope: note.Scope, imported: erase.Imported{UpdatedAt: note.Time - 1}})
-	}
 }
 
 func (l *Loader) add(it item) { l.load.Items = codec.Append(l.load.Items, &it) }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,23 +10,26 @@ import (
 )
 
 // NewPlan shows that a backup has all its chunks and that its evidence has no
-// gap. A backup of zero means the newest. The plan's Time is that of the last
-// evidence.
+// gap. A backup of zero means the newest, with all the increments that follow it.
+// The plan's Time is that of the last evidence or write.
 func NewPlan(b Bucket, backup memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
-	return newPlan(b, backup, 0, pulse{})
+	return NewPlanUntil(b, backup, 0)
+}
+
+// NewPlanUntil is NewPlan for the writes up to a time, unless that is zero.
+func NewPlanUntil(b Bucket, backup, until memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
+	return newPlan(b, backup, until, 0, pulse{})
 }
 
 // newPlan also makes the cut of a restore that has claimed the target. If another
 // attempt has just made it, it returns ErrChanged.
-func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.RestorePlan, []wire.Backup, error) {
+func newPlan(b Bucket, backup, until memory.Time, claim uint64, last pulse) (*wire.RestorePlan, []wire.Backup, error) {
 	kept, err := List(b)
 	if err != nil {
 		return nil, nil, err
 	}
-	if backup == 0 {
-		if backup, err = newest(b, kept); err != nil {
-			return nil, nil, err
-		}
+	if backup, until, err = choose(b, kept, backup, until); err != nil {
+		return nil, nil, err
 	}
 	s, err := openSource(b, backup, claim, wire.Ceiling{}, 0)
 	if errors.Is(err, ErrMissing) && !slices.ContainsFunc(kept, func(k wire.Backup) bool { return k.Time == backup }) {
@@ -44,6 +46,10 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	}
 
 	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.last.stream, Claim: claim, Places: s.Places}
+	increments, err := s.findIncrements(backup, until)
+	if err != nil {
+		return nil, nil, err
+	}
 	plan.Marked = true
 	logged, beforePulse := revisions{}, uint64(0)
 	fewest := fewestCommits{}
@@ -57,20 +63,15 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 			return nil, nil, err
 		}
 		plan.Time = max(plan.Time, notes.latest)
-		names, err := b.List(partPrefix(part))
-		if err != nil {
+		if err := s.checkChunks(part, idx); err != nil {
 			return nil, nil, err
-		}
-		for i := range idx.Chunks {
-			if _, found := slices.BinarySearch(names, chunkName(part, i)); !found {
-				return nil, nil, fmt.Errorf("%s %w", chunkName(part, i), ErrMissing)
-			}
 		}
 		addTerms(plan, part, idx.Rules, notes.general)
 		plan.Unmended = plan.Unmended.With(idx.Rules.Unmended)
 		plan.Marks, plan.Marked = plan.Marks.With(idx.Rules.Marks...), plan.Marked && idx.Rules.Fences.Store >= memory.PlainVersion
 		for _, note := range withFirstEra(part, idx.Rules, notes.general) {
 			plan.Marks = plan.Marks.With(note.Marks...)
+			addFork(plan, note.Fork)
 			if plan.Time = max(plan.Time, note.Time); note.Era != nil {
 				takeFurthest(&plan.Rules, note.Era.Rules)
 				plan.Unmended = plan.Unmended.With(unmendedIn(idx.Rules, note))
@@ -80,6 +81,9 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 				}
 			}
 		}
+	}
+	if err := s.planReach(plan, increments); err != nil {
+		return nil, nil, err
 	}
 	last.catchUp(plan.Policies)
 	if plan.Policies.Waiting = nil; last.Ordered.Revision == 0 { // it may be an older binary's, which does not say
@@ -148,7 +152,7 @@ func newest(b Bucket, kept []wire.Backup) (memory.Time, error) {
 		if err != nil {
 			return 0, err
 		}
-		if _, err := unpack(name, found[0]); errors.Is(err, ErrDamaged) && !bytes.HasPrefix(found[0], []byte(placeholderMagic)) {
+		if _, err := unpack(name, found[0]); errors.Is(err, ErrDamaged) && !isPlaceholder(found[0]) {
 			return 0, fmt.Errorf("%w; repair it, or name an older backup with --backup", err)
 		}
 	}
@@ -169,7 +173,7 @@ func takeFurthest(rules *wire.Rules, shard wire.Rules) {
 }
 
 // Verify reads all of a backup and its evidence as a restore at the given time
-// would, and stores nothing. It calls progress as it goes.
+// would, and stores nothing. It calls progress as it goes, and adds to the plan's Lacks.
 func Verify(b Bucket, plan *wire.RestorePlan, at memory.Time, progress func(wire.Tally)) (wire.Tally, error) {
 	if needs := plan.Fences.Store; needs > memory.StoreVersion {
 		return wire.Tally{}, fmt.Errorf("the backup's cluster had a store floor of %d, and this lethe binary has store version %d; run a newer binary", needs, memory.StoreVersion)
@@ -180,6 +184,7 @@ func Verify(b Bucket, plan *wire.RestorePlan, at memory.Time, progress func(wire
 	for loader.Trial = true; ; {
 		load, err := loader.Step(b)
 		if err != nil || load.Next.Done {
+			plan.AddLack(load.Next.Lack)
 			return load.Next.Tally, err
 		}
 		progress(load.Next.Tally)

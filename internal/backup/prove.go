@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -71,8 +72,10 @@ type chapter struct {
 type history struct {
 	place    memory.Hash
 	chapters []chapter
-	notes    []Note // by time, and so the erases by epoch
-	epoch    uint64 // after them
+	notes    []Note   // by time
+	erases   []erased // all of them, also those among the notes
+	// The epochs before and after the erases, if there are any.
+	firstEpoch, lastEpoch uint64
 
 	firstErases map[int]nextErases // after each restore
 	spares      spares
@@ -81,18 +84,20 @@ type history struct {
 var errMovedOn = errors.New("the target has evidence that is newer than this restore, so its cluster is still running; restore again, into a new cluster")
 
 // withinPlan ends an owner's evidence before the first change of names that is newer than the last era, the plan's.
-func withinPlan(place memory.Hash, eras []*era, notes []Note) ([]*era, []Note) {
+func withinPlan(place memory.Hash, eras []*era, notes []Note, folded []erased) ([]*era, []Note, []erased) {
 	final := eras[len(eras)-1]
 	at := slices.IndexFunc(eras, func(e *era) bool { return e.Range.Contains(place) && stage(e.Renames) > stage(final.Renames) })
 	if at < 0 {
-		return eras, notes
+		return eras, notes, folded
 	}
-	return append(eras[:at:at], final), slices.DeleteFunc(notes, func(note Note) bool { return eras[at].precedes(&note) })
+	notes = slices.DeleteFunc(notes, func(note Note) bool { return eras[at].precedes(&note) })
+	folded = slices.DeleteFunc(folded, func(e erased) bool { return eras[at].precedes(&Note{Time: e.time}) })
+	return append(eras[:at:at], final), notes, folded
 }
 
-// newHistory takes the eras and the owner's notes, both by time. The last era is
-// the restore's own, and the owner was at the given epoch before the notes. It uses those up.
-func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*history, error) {
+// newHistory takes the eras and the owner's notes, both by time, and its folded erases. The last era is
+// the restore's own. It uses the notes and the erases up.
+func newHistory(place memory.Hash, eras []*era, notes []Note, folded []erased) (*history, error) {
 	h, final := &history{place: place, spares: spares{}}, eras[len(eras)-1]
 	h.notes, h.firstErases = endWithSources(notes)
 	for _, e := range eras {
@@ -107,22 +112,51 @@ func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*hi
 		}
 		h.chapters = append(h.chapters, chapter{era: e, ended: final.began})
 	}
-	at := 0
-	for i, note := range h.notes {
-		for at < len(h.chapters)-1 && h.chapters[at+1].precedes(&note) {
-			at++
+	counts := make([]int, len(h.chapters)) // of their erases
+	for i := range h.notes {
+		if note := &h.notes[i]; note.Epoch == 0 {
+			h.chapters[h.chapterOf(note)].file(note.Scope, i)
+		} else {
+			counts[h.chapterOf(note)]++
 		}
-		if note.Epoch == 0 {
-			h.chapters[at].file(note.Scope, i)
-			continue
-		}
-		if epoch++; note.Epoch != epoch {
-			return nil, fmt.Errorf("%w: nothing shows the erase that took the owner at %s to epoch %d", ErrGap, place, epoch)
-		}
-		h.chapters[at].erases.Add(place, note.Scope, note.Epoch)
 	}
-	h.epoch = epoch
-	return h, nil
+	for _, e := range folded {
+		counts[h.chapterOf(&Note{Time: e.time})]++
+	}
+	return h, h.fileErases(withErases(folded, h.notes), counts)
+}
+
+func (h *history) chapterOf(note *Note) int {
+	return sort.Search(len(h.chapters)-1, func(i int) bool { return !h.chapters[i+1].precedes(note) })
+}
+
+// fileErases takes them by epoch, which is the order of time, and how many each chapter has.
+func (h *history) fileErases(erases []erased, counts []int) error {
+	if h.erases = erases; len(erases) == 0 {
+		return nil
+	}
+	h.firstEpoch, h.lastEpoch = erases[0].epoch-1, erases[0].epoch-1
+	for _, e := range erases {
+		if h.lastEpoch++; e.epoch != h.lastEpoch {
+			return h.errNoErase(h.lastEpoch)
+		}
+	}
+	for i, count := range counts {
+		h.chapters[i].erases, erases = dossierOf(h.place, erases[:count]), erases[count:]
+	}
+	return nil
+}
+
+func (h *history) errNoErase(epoch uint64) error {
+	return fmt.Errorf("%w: nothing shows the erase that took the owner at %s to epoch %d", ErrGap, h.place, epoch)
+}
+
+// epochAfter is given the owner's epoch in the snapshot.
+func (h *history) epochAfter(before uint64) (uint64, error) {
+	if len(h.erases) > 0 && h.firstEpoch != before {
+		return 0, h.errNoErase(before + 1)
+	}
+	return max(before, h.lastEpoch), nil
 }
 
 func (c *chapter) file(scope memory.Hash, note int) {
@@ -134,11 +168,13 @@ func (c *chapter) file(scope memory.Hash, note int) {
 
 // prove reports whether a record is still alive, and if so gives it the name, the
 // layout and the deadline that it has by now. It takes the record's span along.
-func (h *history) prove(record *barrier.Carried, deadlines *span, tally *wire.Tally) (alive bool) {
-	reached := stage(h.chapters[0].Renames)
-	for i := range h.chapters {
+// One from an increment was written at a later time than zero, and its thread may have had pauses.
+func (h *history) prove(record *barrier.Carried, written memory.Time, pauses []pause, deadlines *span, tally *wire.Tally) (alive bool) {
+	first := h.chapterOf(&Note{Time: written})
+	reached := stage(h.chapters[first].Renames)
+	for i := first; i < len(h.chapters); i++ {
 		c := &h.chapters[i]
-		if i > 0 && c.restores > h.chapters[i-1].restores {
+		if i > first && c.restores > h.chapters[i-1].restores {
 			*deadlines = h.restart(*deadlines, record, c.restores)
 		}
 		fits := true
@@ -156,7 +192,7 @@ func (h *history) prove(record *barrier.Carried, deadlines *span, tally *wire.Ta
 		case h.erased(record, c):
 			tally.Erased++
 			return false
-		case c.rules.Expired(record, c.ended):
+		case c.rules.Expired(record, c.ended), c.hidInAPause(record, pauses):
 			tally.Expired++
 			return false
 		}
@@ -185,7 +221,7 @@ func (h *history) scopesOf(record *barrier.Carried, c *chapter) (scopes []memory
 // erasedWhole reports whether the owner has been erased since the backup.
 func (h *history) erasedWhole(hasher memory.Hasher) bool {
 	whole := erase.Scope(hasher, h.place, memory.Namespace{}, "")
-	return slices.ContainsFunc(h.notes, func(note Note) bool { return note.Epoch != 0 && note.Scope == whole })
+	return slices.ContainsFunc(h.erases, func(e erased) bool { return e.scope == whole })
 }
 
 // names reports whether an erase can still reach the record by each of its ancestors.

@@ -16,21 +16,33 @@ const maxSheaf = 1 << 17
 // places take another reading.
 type sheaf struct {
 	wants func(place memory.Hash) bool
-	limit int // one owner may pass it
+	limit int
+	// reached is the time up to which the restore has the writes themselves.
+	reached memory.Time
 
-	general []Note       // eras and marks
+	general []Note       // about whole ranges
 	owned   []Note       // of places below the end
 	end     *memory.Hash // nil if none was left out
 	latest  memory.Time  // of all notes, wanted or not
+
+	// One owner's notes cannot be taken in parts. If they fill the sheaf, their plain erases are kept in a smaller form.
+	folded   []erased
+	foldedAt memory.Hash
 }
+
+// isWhole reports whether it has every note as it came.
+func (s *sheaf) isWhole() bool { return s.end == nil && s.folded == nil }
 
 func (s *sheaf) covers(place memory.Hash) bool { return s.end == nil || place.Compare(*s.end) < 0 }
 
 func (s *sheaf) add(note Note) {
 	s.latest = max(s.latest, note.Time)
-	if note.Era != nil || note.Marks != nil {
+	if !note.IsAboutAnOwner() {
 		s.general = append(s.general, note)
-	} else if s.limit > 0 && s.covers(note.Place) && s.wants(note.Place) {
+		return
+	}
+	needed := s.reached == 0 || note.Time > s.reached || !note.standsInForAWrite()
+	if needed && s.limit > 0 && s.covers(note.Place) && s.wants(note.Place) {
 		if s.owned = append(s.owned, note); len(s.owned) >= s.limit {
 			s.trim()
 		}
@@ -45,9 +57,53 @@ func (s *sheaf) trim() {
 		return s.owned[i].Place.Compare(end) >= 0 && s.owned[i].Place != s.owned[0].Place
 	})
 	if kept < len(s.owned) {
-		s.end, s.owned = new(s.owned[kept].Place), s.owned[:kept]
+		s.cut(s.owned[kept].Place)
 	}
-	s.limit = max(s.limit, kept*8/7)
+	if end == s.owned[0].Place {
+		s.fold()
+	}
+	s.limit = max(s.limit, len(s.owned)*8/7)
+}
+
+// cut leaves out the places from one on. The notes must be sorted.
+func (s *sheaf) cut(end memory.Hash) {
+	s.end, s.owned = &end, s.owned[:s.first(end)]
+	if !s.covers(s.foldedAt) {
+		s.folded = nil
+	}
+}
+
+// fold is for notes of one owner. It spares the last erase, so that the owner still has a note.
+func (s *sheaf) fold() {
+	place := s.owned[0].Place
+	if s.folded != nil && s.foldedAt != place {
+		s.cut(s.foldedAt)
+	}
+	var last uint64
+	for i := range s.owned {
+		last = max(last, s.owned[i].Epoch)
+	}
+	s.foldedAt, s.owned = place, slices.DeleteFunc(s.owned, func(note Note) bool {
+		folds := note.isPlainErase() && note.Epoch < last
+		if folds {
+			s.folded = append(s.folded, note.erased())
+		}
+		return folds
+	})
+}
+
+// first returns where the notes from a place on begin.
+func (s *sheaf) first(place memory.Hash) int {
+	return sort.Search(len(s.owned), func(i int) bool { return s.owned[i].Place.Compare(place) >= 0 })
+}
+
+// of returns a copy of the notes of a place, and hands over its folded erases.
+func (s *sheaf) of(place memory.Hash) (notes []Note, folded []erased) {
+	rest := sheaf{owned: s.owned[s.first(place):]}
+	if place == s.foldedAt {
+		folded, s.folded = s.folded, nil
+	}
+	return slices.Clone(rest.take(place)), folded
 }
 
 // sort puts the notes by place, and then by time. The logged time of a place never goes

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -27,14 +26,14 @@ func TestASheafKeepsWithinItsLimit(t *testing.T) {
 }
 
 func TestASheafKeepsWithinItsLimitForOneOwner(t *testing.T) {
-	if openbug.Reproduces(t, "it holds 1000 notes") {
-		return
-	}
 	s := sheaf{wants: func(memory.Hash) bool { return true }, limit: 100}
 	for epoch := range uint64(1000) {
 		s.add(Note{Epoch: epoch + 1})
 	}
 	if len(s.owned) > 100 {
 		t.Errorf("it holds %d notes", len(s.owned))
+	}
+	if notes, folded := s.of(memory.Hash{}); len(withErases(folded, notes)) != 1000 {
+		t.Errorf("it has %d notes and %d folded erases", len(notes), len(folded))
 	}
 }

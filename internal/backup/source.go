@@ -111,12 +111,13 @@ func (s *source) checkBases(backup memory.Time) error {
 type source struct {
 	bucket Bucket
 	manifest
-	own, last  *journals   // of the backup's stream, and of the target's last
-	successors []uint64    // the streams of the clusters that were restored from this one
-	later      []*journals // theirs
-	laterNotes sheaf       // as far as they fit, since every part needs them
-	bases      []*manifest // see readBases
-	lostBase   error       // why it has none of them
+	own, last  *journals      // of the backup's stream, and of the target's last
+	successors []uint64       // the streams of the clusters that were restored from this one
+	later      []*journals    // theirs
+	laterNotes sheaf          // as far as they fit, since every part needs them
+	bases      []*manifest    // see readBases
+	lostBase   error          // why it has none of them
+	starts     [][]wire.Reach // of each successor, where its restore went beyond its base
 }
 
 // openSource takes the stream of the restore that has claimed the target, or zero.
@@ -165,10 +166,16 @@ func openSource(b Bucket, backup memory.Time, claim uint64, ceiling wire.Ceiling
 		if s.knowsBases() {
 			s.last.restores = i
 		}
-		if err := s.last.all(s.laterNotes.add); err != nil {
+		var starts []wire.Reach
+		err := s.last.all(func(note Note) {
+			if s.laterNotes.add(note); note.Reach != nil {
+				starts = append(starts, *note.Reach)
+			}
+		})
+		if err != nil {
 			return nil, err
 		}
-		s.later = append(s.later, s.last)
+		s.later, s.starts = append(s.later, s.last), append(s.starts, starts)
 	}
 	return s, checkCover(s.Parts)
 }
@@ -185,10 +192,21 @@ func (s *source) index(part wire.Part) (index, error) {
 	return getOne[index](s.bucket, partPrefix(part)+indexName)
 }
 
+// checkChunks goes by their names alone.
+func (s *source) checkChunks(part wire.Part, idx index) error {
+	names, err := s.bucket.List(partPrefix(part))
+	for i := 0; i < len(idx.Chunks) && err == nil; i++ {
+		if _, found := slices.BinarySearch(names, chunkName(part, i)); !found {
+			err = fmt.Errorf("%s %w", chunkName(part, i), ErrMissing)
+		}
+	}
+	return err
+}
+
 // gather fills a sheaf from the notes that have followed a part. One without a limit gets only those about whole shards.
 func (s *source) gather(after Position, notes *sheaf) error {
 	err := s.own.family(after, notes.add)
-	if kept := &s.laterNotes; kept.end == nil || notes.limit == 0 {
+	if kept := &s.laterNotes; kept.isWhole() || notes.limit == 0 {
 		notes.general, notes.latest = append(notes.general, kept.general...), max(notes.latest, kept.latest)
 		for _, note := range kept.owned {
 			notes.add(note)

@@ -191,9 +191,9 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	if err != nil && !unusable(err) {
 		return nil, nil, err
 	}
-	plan, kept, err := newPlan(b, e.Backup, claim, last)
+	plan, kept, err := newPlan(b, e.Backup, e.Until, claim, last)
 	if errors.Is(err, ErrChanged) {
-		plan, kept, err = newPlan(b, e.Backup, claim, last)
+		plan, kept, err = newPlan(b, e.Backup, e.Until, claim, last)
 	}
 	if err == nil && e.UndoLeap {
 		err = UndoLeap(b, plan, present)

@@ -53,6 +53,7 @@ const (
 // saveBackups also tells the shards how far back the backups go.
 func (m *Machine) saveBackups() {
 	b := &m.backups
+	m.reviseIncrements()
 	var kept wire.Keeping
 	if len(b.Kept) > 0 {
 		kept = wire.Keeping{Oldest: b.Kept[0].Time, Retention: b.Target.Retention()}
@@ -80,6 +81,12 @@ func checkBackupCall(call *wire.BackupCall) *memory.Error {
 	}
 	if min(t.EverySeconds, t.RetentionSeconds) < 0 || max(t.EverySeconds, t.RetentionSeconds) > maxTTLSeconds {
 		return invalid("every_seconds and retention_seconds must be from 1 to %d", maxTTLSeconds)
+	}
+	if t.LagSeconds < wire.NoIncrements || t.LagSeconds > wire.MaxLagSeconds {
+		return invalid("lag_seconds must be from 1 to %d, or %d for no increments", wire.MaxLagSeconds, wire.NoIncrements)
+	}
+	if call.Until != 0 && call.UndoLeap {
+		return invalid("wrong clocks have dated the lost cluster's writes, so clocks_were_ahead takes a backup, and no time to restore until")
 	}
 	return nil
 }
@@ -125,6 +132,7 @@ func (m *Machine) setTarget(call *wire.BackupCall) *memory.Error {
 	}
 	t.RetentionSeconds = cmp.Or(t.RetentionSeconds, b.Target.RetentionSeconds, int64(wire.DefaultRetention/time.Second))
 	t.EverySeconds = cmp.Or(t.EverySeconds, b.Target.EverySeconds, min(int64(wire.DefaultBackupEvery/time.Second), max(t.RetentionSeconds/2, 1)))
+	t.LagSeconds = cmp.Or(t.LagSeconds, b.Target.LagSeconds)
 	switch {
 	case t.RetentionSeconds < 2*t.EverySeconds:
 		return invalid("a retention of %v could leave no backup between two that are %v apart; make it at least twice that", t.Retention(), t.Every())
@@ -167,7 +175,10 @@ func (m *Machine) takeBackup() {
 	if m.mendsBackups() && b.lastComplete() == 0 {
 		b.FirstTry = cmp.Or(b.FirstTry, b.Kept[0].Time)
 	}
-	b.order(func(o *wire.BackupOrder) { o.Take = b.Kept[len(b.Kept)-1].Time })
+	b.order(func(o *wire.BackupOrder) {
+		o.Take = b.Kept[len(b.Kept)-1].Time
+		o.Increments = m.incrementsOrder(o.Take)
+	})
 }
 
 // advanceBackups keeps to the schedule and the retention.
@@ -187,6 +198,7 @@ func (m *Machine) advanceBackups() {
 		changed = b.unlistDue() || changed
 	}
 	due := len(b.Kept) == 0 || len(b.Kept) < maxKept && m.time >= b.Kept[len(b.Kept)-1].Time.Add(b.Target.Every())
+	due = due || len(b.Kept) < maxKept && m.awaitsIncrements()
 	switch {
 	case b.Order.Take != 0 && b.Order.Take <= b.Prune:
 		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
@@ -369,6 +381,7 @@ func (m *Machine) backupsStatus() *wire.Backups {
 	status := &wire.Backups{State: cmp.Or(b.State, wire.NoTarget), Kept: append([]wire.Backup{}, b.Kept...), WaitingFor: []string{}, Adopting: b.Adopting, FirstTry: b.FirstTry}
 	if b.State != "" {
 		status.Target, status.Key = new(b.Target), b.Key
+		status.LagSeconds = int64(b.Order.Increments.Lag / time.Second)
 	}
 	if b.Order.Take != 0 {
 		status.Kept[len(b.Kept)-1] = wire.BackupOf(b.Order.Take, m.parts())

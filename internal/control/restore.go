@@ -42,7 +42,7 @@ func (m *Machine) restoring() bool { return m.backups.Restore != nil && m.backup
 func (m *Machine) startRestore(call *wire.BackupCall) *memory.Error {
 	b := &m.backups
 	if r := b.Restore; r != nil && r.State != wire.RestoreRefused {
-		if r.Location == call.Location && r.Rehearsal == call.Rehearsal && (call.Time == 0 || call.Time == r.Backup) {
+		if r.Location == call.Location && r.Rehearsal == call.Rehearsal && (call.Time == 0 || call.Time == r.Backup) && call.Until == r.Until {
 			return nil
 		}
 		return memory.Errorf(memory.Conflict, "this cluster is %s from %s; restore into a new one", r.State, r.Location)
@@ -52,7 +52,7 @@ func (m *Machine) startRestore(call *wire.BackupCall) *memory.Error {
 		return memory.Errorf(memory.Conflict, "this cluster has had a backup target, a migration or a policy, or is raising a floor; restore into a new one")
 	}
 	b.Problem, b.Restore = "", &restore{Stream: m.newStream(), RestoreStatus: wire.RestoreStatus{
-		State: wire.RestoreClosing, Location: call.Location, Backup: call.Time, Rehearsal: call.Rehearsal, StartedAt: m.time,
+		State: wire.RestoreClosing, Location: call.Location, Backup: call.Time, Until: call.Until, Rehearsal: call.Rehearsal, StartedAt: m.time,
 	}}
 	b.Restore.UndoLeap = call.UndoLeap && m.mendsBackups()
 	b.Restore.Answers = call.Answers
@@ -113,7 +113,7 @@ func (m *Machine) restoreTask() *wire.Task {
 	switch b, r := &m.backups, m.backups.Restore; {
 	case r.State == wire.RestoreChecking:
 		e := &wire.Task{Kind: wire.PlanTask, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup, Rehearsal: r.Rehearsal}
-		e.Answers = m.answers()
+		e.Answers, e.Until = m.answers(), r.Until
 		switch e.Floor, e.UndoLeap = m.floors.Store.Version, r.UndoLeap; {
 		case r.Rehearsal:
 		case e.Floor < memory.StrictVersion:
@@ -162,6 +162,7 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 	default:
 		r, plan := b.Restore, m.SealPlan(plan)
 		r.State, r.Backup, r.Rows, r.LaterCommits = wire.RestoreLoading, plan.Backup, plan.Rows, plan.LaterCommits
+		r.Extent = plan.Extent
 		m.inherit(plan)
 		b.learnKeys(result.Keys)
 		plan = m.inheritTemplates(plan)
@@ -213,15 +214,20 @@ func (m *Machine) inherit(plan *wire.RestorePlan) {
 
 func (m *Machine) open() {
 	b := &m.backups
-	b.Restore.State, b.Restore.Tally = wire.RestoreOpening, m.tally()
+	b.Restore.State = wire.RestoreOpening
+	m.addProgress(&b.Restore.RestoreStatus)
 	b.order(func(o *wire.BackupOrder) { o.Closed, o.Restore = false, nil })
 }
 
-func (m *Machine) tally() (sum wire.Tally) {
+// addProgress adds what the shards have reported to a status that has none of it.
+func (m *Machine) addProgress(status *wire.RestoreStatus) {
+	status.Lacks = slices.Clone(status.Lacks)
 	for i := range m.shards {
-		sum.Add(m.shards[i].Backup.Tally)
+		progress := &m.shards[i].Backup
+		status.Add(progress.Tally)
+		status.AddLack(progress.Lack)
+		status.Replayed += progress.Replayed
 	}
-	return sum
 }
 
 func (m *Machine) describeRestore(status *wire.Backups) {
@@ -236,7 +242,8 @@ func (m *Machine) describeRestore(status *wire.Backups) {
 			status.WaitingFor = []string{"the target to take its claim back, since the restore is refused: " + why}
 		}
 	case wire.RestoreLoading:
-		status.Restore.Tally, status.WaitingFor = m.tally(), m.waitForShards(b.loaded, "load its rows")
+		m.addProgress(status.Restore)
+		status.WaitingFor = m.waitForShards(b.loaded, "load its rows")
 	case wire.RestoreOpening:
 		status.WaitingFor = m.waitForShards(m.opened, "open")
 	case wire.Restored, wire.RestoreRefused:

@@ -24,6 +24,9 @@ func (s *shardGroup) Shown() *shard.State { return s.reads.State() }
 // TookOver is when this node last began to lead.
 func (g *group) TookOver() time.Duration { return g.tookOver }
 
+// WritesLate implements evidence.Shard.
+func (g *group) WritesLate(now time.Duration) string { return g.upkeep.WritesLate(now) }
+
 // Stop ends the node if err is not nil.
 func (g *group) Stop(err error) { g.node.stop(err) }
 

@@ -143,6 +143,10 @@ func (s *shardGroup) catchUp(now time.Duration) {
 	if r.catchingUp || !s.replica.Ready() {
 		return
 	}
+	if s.state.OwesFork() {
+		s.evidence.Ship(now)
+		return
+	}
 	if count := s.state.Repaired().Count; r.missedFor != count {
 		r.missedFor = count
 		s.node.stop(s.node.read(func(reader kv.Reader) (err error) {

@@ -87,6 +87,7 @@ func (s *shardGroup) adopt(next *shard.State, commit func() error) error {
 func (s *shardGroup) adopted(next *shard.State) {
 	s.state = next
 	s.evidence.Adopted(next)
+	s.upkeep.Adopted(next)
 	s.noteRestore()
 }
 

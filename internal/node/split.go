@@ -83,6 +83,7 @@ func (s *shardGroup) divide(b packed.Batch, parent, child *shard.State) error {
 			return err
 		}
 		newborn := (*n.shards.Load())[splitChild.Child]
+		newborn.upkeep.Inherit(s.upkeep)
 		if newborn.replica.Inherit(splitChild.Leader, n.host.Elapsed()); s.ledTerm == splitChild.Term {
 			s.reads.Horizon.Divide(s.ledTerm, newborn.reads.Horizon)
 		}

@@ -80,6 +80,8 @@ func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Durat
 		}
 	case wire.ProbeAskTopic, wire.ProbedTopic:
 		decoded(letter, func(said *wire.Sighting) { n.takeProbeWord(letter.Topic, said, now) })
+	case wire.DeliveriesTopic:
+		decoded(letter, func(told *wire.Deliveries) { n.keeper.TakeDeliveries(from, *told) })
 	case wire.ShippedTopic:
 		decoded(letter, func(said *wire.Sighting) { n.lookAsOutsider(letter.Group, said) })
 	default:

@@ -15,7 +15,7 @@ const (
 	TakeBackup    Verb = "backups/take"    // joins the one under way, if there is one
 	AdoptTarget   Verb = "backups/adopt"   // takes the directory that is now at the location; needs store floor 5
 	StopBackups   Verb = "backups/stop"    // Backup.TargetLost
-	RestoreBackup Verb = "backups/restore" // Backup.Location, Backup.Time, Backup.Rehearsal, Backup.UndoLeap, Backup.Answers
+	RestoreBackup Verb = "backups/restore" // Backup.Location, Backup.Time, Backup.Until, Backup.Rehearsal, Backup.UndoLeap, Backup.Answers
 )
 
 // Unconfirmed answers a write that has applied, and whose evidence has yet to
@@ -27,6 +27,7 @@ type BackupCall struct {
 	Target
 	TargetLost bool        `json:"target_lost,omitempty"`
 	Time       memory.Time `json:"backup,omitzero"` // zero: the newest
+	Until      memory.Time `json:"until,omitzero"`  // zero: the last write, unless a backup is named
 	Rehearsal  bool        `json:"rehearsal,omitempty"`
 	UndoLeap   bool        `json:"clocks_were_ahead,omitempty"`
 
@@ -44,6 +45,8 @@ type Target struct {
 	Location         string `json:"location"`
 	EverySeconds     int64  `json:"every_seconds"`
 	RetentionSeconds int64  `json:"retention_seconds"`
+	// LagSeconds is how far the target may be behind the writes, or NoIncrements. It needs store floor 7.
+	LagSeconds int64 `json:"lag_seconds,omitzero"`
 }
 
 // The defaults of a Target.
@@ -77,6 +80,8 @@ type BackupOrder struct {
 	// Identity is the target's, from store floor 5.
 	Identity  TargetIdentity `json:"identity,omitzero"`
 	Adoptions uint64         `json:"adoptions,omitzero"` // by the operator, each of a target that may lack evidence
+
+	Increments IncrementsOrder `json:"increments,omitzero"` // from store floor 7
 }
 
 // Keeping is what a receipt needs to know of the backups at the target.
@@ -144,6 +149,11 @@ type RestorePlan struct {
 	// LaterCommits counts the last re-keys, which the evidence shows to have been committed under just these policies. It needs store floor 6.
 	LaterCommits int `json:"later_commits,omitzero"`
 
+	// Reach covers all places in order, or is nil if the restore takes no increments.
+	Reach []PlannedReach `json:"reach,omitempty"`
+	Forks []Fork         `json:"forks,omitempty"`
+	Extent
+
 	Templates []TemplateList `json:"templates,omitempty"` // that the lost cluster knew at its last pulse; from store floor 7
 }
 
@@ -164,6 +174,9 @@ type BackupProgress struct {
 	Loaded  bool   `json:"loaded,omitempty"` // it holds all that the restore has for it
 	Tally   Tally  `json:"tally,omitzero"`
 	Problem string `json:"problem,omitempty"` // why its last try at either failed
+
+	Replayed uint64 `json:"replayed,omitzero"` // the changes and erases since its backup that the restore has read
+	Lack     string `json:"lack,omitzero"`     // the first of the planned writes that it has had to leave out
 }
 
 // A Part is one snapshot of one shard, within a backup.
@@ -223,6 +236,7 @@ type Task struct {
 	ProveEarlier bool          `json:"-"` // Seal: the result lists the earlier backups that can be restored
 	Complete     []memory.Time `json:"-"` // Seal: the earlier backups that the cluster takes for complete
 
+	Until     memory.Time    `json:"-"` // Plan
 	Answers   RestoreAnswers `json:"-"` // Plan
 	Templates []TemplateList `json:"-"` // Own and Pulse: the lists of owner templates that the cluster knows
 
@@ -285,10 +299,11 @@ type Backups struct {
 	Kept       []Backup       `json:"backups"` // oldest first; only the last can be under way
 	Restore    *RestoreStatus `json:"restore"` // the latest
 	WaitingFor []string       `json:"waiting_for"`
-	Adopting   bool           `json:"adopting,omitzero"`  // an AdoptTarget has yet to reach the target
-	FirstTry   memory.Time    `json:"first_try,omitzero"` // while no backup has ever been complete
-	Key        string         `json:"key,omitempty"`      // the id of the one key that an encrypted target needs
-	Keys       []BackupKey    `json:"keys,omitempty"`     // only in the reply to GetBackups
+	Adopting   bool           `json:"adopting,omitzero"`    // an AdoptTarget has yet to reach the target
+	FirstTry   memory.Time    `json:"first_try,omitzero"`   // while no backup has ever been complete
+	LagSeconds int64          `json:"lag_seconds,omitzero"` // while shards send increments
+	Key        string         `json:"key,omitempty"`        // the id of the one key that an encrypted target needs
+	Keys       []BackupKey    `json:"keys,omitempty"`       // only in the reply to GetBackups
 }
 
 // TargetState says whether a cluster has a backup target.
@@ -324,10 +339,13 @@ type RestoreStatus struct {
 	State     RestoreState `json:"state"`
 	Location  string       `json:"location"`
 	Backup    memory.Time  `json:"backup,omitzero"`
+	Until     memory.Time  `json:"until,omitzero"`
 	Rehearsal bool         `json:"rehearsal"`
 	StartedAt memory.Time  `json:"started_at"`
-	Rows      uint64       `json:"rows"` // in the backup
+	Rows      uint64       `json:"rows"`              // in the backup
+	Replayed  uint64       `json:"replayed,omitzero"` // as in BackupProgress
 	Tally
+	Extent
 	Refusal *string `json:"refusal"`
 
 	APIKeys     int  `json:"api_keys,omitzero"`      // that it has brought back

@@ -84,6 +84,7 @@ const (
 	ReachedTopic                        // LastTime, of a node that has yet to agree on one
 	RulingTopic                         // Ruling
 	SettlingTopic                       // Settling
+	DeliveriesTopic                     // Deliveries
 )
 
 // A Letter is one message in a Mail.

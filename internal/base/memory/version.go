@@ -52,6 +52,9 @@ const (
 	// KnownTemplates has the control group keep the lists of LangGraph owner templates that are in use.
 	KnownTemplates = CertainVersion
 
+	// Increments sends each shard's writes to the backup target, between its backups.
+	Increments = CertainVersion
+
 	// NamedBounds has a leader's claim name how long it binds the follower, which was always a second.
 	NamedBounds = CertainVersion
 

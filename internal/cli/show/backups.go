@@ -15,6 +15,9 @@ func Backups(w io.Writer, b *wire.Backups) {
 	}
 	if t := b.Target; t != nil {
 		line(w, "Target %s (%s): a backup every %s, kept for %s.", t.Location, b.State, period(t.Every()), period(t.Retention()))
+		if b.LagSeconds > 0 {
+			line(w, "Writes follow within %d s.", b.LagSeconds)
+		}
 	} else {
 		line(w, "There is no backup target. Set one with `lethe backup TARGET`.")
 	}
@@ -60,13 +63,27 @@ func restore(w io.Writer, r *wire.RestoreStatus) {
 	switch r.State {
 	case wire.Restored:
 		line(w, "Restored backup %s: %s", r.Backup, Tally(r.Tally))
+		Extent(w, r.Extent)
 		APIKeys(w, "It has brought back", r.APIKeys, r.APIKeysLost)
 	case wire.RestoreRefused:
 		line(w, "The restore was refused: %s.", *r.Refusal)
 	case wire.RestoreLoading, wire.RestoreOpening:
 		line(w, "Restoring backup %s, of %s: so far %s", r.Backup, Count(r.Rows, "memory", "memories"), Tally(r.Tally))
+		if r.Replayed > 0 {
+			line(w, "It has read %s since that backup.", Count(r.Replayed, "change", "changes"))
+		}
 	case wire.RestoreClosing, wire.RestoreChecking:
 		line(w, "Restoring from %s: %s.", r.Location, r.State)
+	}
+}
+
+// Extent says which writes a restore has beyond its backup, and which it lacks.
+func Extent(w io.Writer, e wire.Extent) {
+	if e.LastWrite != 0 {
+		line(w, "Its last write is of %s.", e.LastWrite)
+	}
+	for _, lack := range e.Lacks {
+		line(w, "It lacks %s.", lack)
 	}
 }
 

@@ -22,6 +22,7 @@ type SetTarget struct {
 	EverySeconds     int64  `json:"every_seconds,omitzero"`
 	RetentionSeconds int64  `json:"retention_seconds,omitzero"`
 	Plain            bool   `json:"plain,omitzero"`
+	LagSeconds       int64  `json:"lag_seconds,omitzero"`
 }
 
 // StopBackups gives up the target.
@@ -33,6 +34,7 @@ type StopBackups struct {
 type Restore struct {
 	Location  string     `json:"location"`
 	Backup    *time.Time `json:"backup,omitzero"`
+	Until     *time.Time `json:"until,omitzero"`
 	Rehearsal bool       `json:"rehearsal,omitzero"`
 
 	ClocksWereAhead bool `json:"clocks_were_ahead,omitzero"`

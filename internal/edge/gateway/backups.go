@@ -10,7 +10,7 @@ import (
 func (c *call) backups(ctx context.Context, _ *struct{}) (any, error) { return c.client.Backups(ctx) }
 
 func (c *call) setTarget(ctx context.Context, body *api.SetTarget) (any, error) {
-	target := client.BackupTarget{Location: body.Location, EverySeconds: body.EverySeconds, RetentionSeconds: body.RetentionSeconds}
+	target := client.BackupTarget{Location: body.Location, EverySeconds: body.EverySeconds, RetentionSeconds: body.RetentionSeconds, LagSeconds: body.LagSeconds}
 	if body.Plain {
 		return c.client.SetPlainBackupTarget(ctx, target)
 	}
@@ -31,7 +31,7 @@ func (c *call) stopBackups(ctx context.Context, body *api.StopBackups) (any, err
 
 func (c *call) restore(ctx context.Context, body *api.Restore) (any, error) {
 	return c.client.Restore(ctx, body.Location, client.RestoreOptions{
-		Backup: orZero(body.Backup), Rehearsal: body.Rehearsal, ClocksWereAhead: body.ClocksWereAhead,
+		Backup: orZero(body.Backup), Until: orZero(body.Until), Rehearsal: body.Rehearsal, ClocksWereAhead: body.ClocksWereAhead,
 		LostAt: orZero(body.LostAt), AcceptEarlyEnds: body.AcceptEarlyEnds, PolicyFollows: body.PolicyFollows, PolicyStays: body.PolicyStays,
 	})
 }

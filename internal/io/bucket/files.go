@@ -86,7 +86,7 @@ func (f files) removeDrafts(names []string, except string) error {
 		wanted[name], dirs[path.Dir(name)] = true, true
 	}
 	for dir := range dirs {
-		entries, err := f.list(dir + "/")
+		entries, err := f.entries(dir+"/", false) // each write to a folder of parcels comes here
 		for _, entry := range entries {
 			parts := strings.Split(path.Base(entry), unfinished)
 			if err == nil && len(parts) == 3 && wanted[path.Join(dir, parts[1])] && path.Clean(entry) != except {
@@ -131,7 +131,10 @@ func (f files) get(names []string, objects [][]byte) error {
 }
 
 // list does without ReadDir, which drops a name that goes while it looks. It could so miss both an object and its successor.
-func (f files) list(folder string) (names []string, _ error) {
+func (f files) list(folder string) ([]string, error) { return f.entries(folder, true) }
+
+// entries takes a system call for each if it is to mark the folders among them.
+func (f files) entries(folder string, markFolders bool) (names []string, _ error) {
 	root, err := f.root.OpenRoot(path.Clean(folder))
 	if err != nil {
 		return nil, unlessMissing(err)
@@ -146,11 +149,14 @@ func (f files) list(folder string) (names []string, _ error) {
 		var entries []string
 		entries, err = dir.Readdirnames(1024)
 		for _, entry := range entries {
+			if names = append(names, folder+entry); !markFolders {
+				continue
+			}
 			info, err := root.Lstat(entry)
 			if unlessMissing(err) != nil {
 				return nil, err
 			}
-			if names = append(names, folder+entry); err == nil && info.IsDir() {
+			if err == nil && info.IsDir() {
 				names[len(names)-1] += "/"
 			}
 		}

@@ -33,6 +33,8 @@ const Retry = 500 * time.Millisecond
 type Shard interface {
 	State() *shard.State
 	TookOver() time.Duration
+	// WritesLate says why the target lacks its increments, or is empty.
+	WritesLate(now time.Duration) string
 	// Chore logs an entry, and keeps busy set until it is over.
 	Chore(e *wire.Entry, now time.Duration, busy *bool, over func())
 	// AtTarget runs work off the loop, and then done on it.
@@ -140,7 +142,7 @@ func (s *Shipper) reportDelay(now time.Duration) {
 		delay = fmt.Sprintf("erases wait for the target, as node %d cannot send their evidence: %s", s.node, s.cause())
 	}
 	s.overdue.lasting.Store(delay != "")
-	delay = cmp.Or(delay, s.alarmAt(now))
+	delay = cmp.Or(delay, s.alarmAt(now), s.shard.WritesLate(now))
 	if delay == s.reported || s.reporting || delay != "" && now < s.reportedAt+patience {
 		return
 	}

@@ -29,8 +29,21 @@ type copyJob struct {
 
 // startCopying starts the shard's job, if it has one and the node has room.
 func (r *Replica) startCopying(now time.Duration) {
+	if r.shard.State().HasJob() {
+		r.startJob(now, (*shard.State).NewJob)
+	}
+}
+
+// startPatch starts one, unless the shard has a job or is under repair, or the node has no room.
+func (r *Replica) startPatch(now time.Duration) {
+	if state := r.shard.State(); !state.HasJob() && !state.Closed() {
+		r.startJob(now, (*shard.State).NewPatch)
+	}
+}
+
+func (r *Replica) startJob(now time.Duration, newJob func(*shard.State, packed.Reader, uint64) *shard.Job) {
 	k, restoring := r.keeper, r.shard.State().Closed()
-	if r.copying || now < r.copyAt || !r.shard.State().HasJob() || k.copying >= restoringAtOnce || !restoring && (k.copying > 0 || k.node.Space().Cramped) {
+	if r.copying || now < r.copyAt || k.copying >= restoringAtOnce || !restoring && (k.copying > 0 || k.node.Space().Cramped) {
 		return
 	}
 	job := &copyJob{of: r}
@@ -38,7 +51,7 @@ func (r *Replica) startCopying(now time.Duration) {
 	if !restoring {
 		job.snapshot = r.snapshot()
 	}
-	job.Job = r.shard.State().NewJob(job.snapshot, k.cfg.Random.Uint64())
+	job.Job = newJob(r.shard.State(), job.snapshot, k.cfg.Random.Uint64())
 	r.copying, k.copying = true, k.copying+1
 	job.step(now)
 }
@@ -50,7 +63,8 @@ func (job *copyJob) leads() bool {
 
 func (job *copyJob) step(began time.Duration) {
 	r := job.of
-	if !job.leads() || !r.shard.State().Wants(job.Job) {
+	mended := job.Patches != 0 && !r.owing.lacks()
+	if !job.leads() || !r.shard.State().Wants(job.Job) || mended {
 		job.end(nil, began, job.release)
 		return
 	}
@@ -58,7 +72,7 @@ func (job *copyJob) step(began time.Duration) {
 		job.end(job.Failed(errNeedsRoom), began, job.discard)
 		return
 	}
-	if job.snapshot == nil && r.shard.OutOfSpace(began) {
+	if job.snapshot == nil && r.shard.OutOfSpace(began) || r.shard.State().AwaitsEvidence(job.Job) {
 		r.keeper.cfg.Loop.At(began+moment, job.step)
 		return
 	}
@@ -72,6 +86,10 @@ func (job *copyJob) step(began time.Duration) {
 		case err != nil:
 			job.end(job.Failed(err), now, job.discard)
 		case done:
+			if job.Patches != 0 {
+				r.owing.arrived(job.Patches)
+				r.tellDelivery(false)
+			}
 			job.end(e, now, job.release)
 		case e == nil:
 			r.keeper.cfg.Loop.At(r.keeper.cfg.Pacer.Worked(admit.Backup, admit.Unhurried, began, now), job.step)

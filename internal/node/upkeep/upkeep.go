@@ -1,5 +1,5 @@
 // Package upkeep is the work that a node does of its own accord: sweeps, re-keys, conversions, purges,
-// backups, digests, trimming logs and measuring shards. One admit.Pacer says how much time it gets.
+// backups, increments, digests, trimming logs and measuring shards. One admit.Pacer says how much time it gets.
 //
 // All of it belongs to the node's loop, unless a method says otherwise.
 package upkeep
@@ -143,6 +143,11 @@ type Keeper struct {
 	mover   mover
 	purger  purger
 	gauges  gauges
+
+	sender     sender
+	bundler    bundler
+	deliveries deliveries
+
 	copying int // shards that it is backing up or restoring
 	hashing int // digests under way
 }
@@ -171,6 +176,7 @@ type Replica struct {
 	askAboutPurgesAt time.Duration
 	copying          bool
 	copyAt           time.Duration
+	owing            owing
 }
 
 // NewReplica returns one that is left alone until Add.
@@ -219,6 +225,7 @@ func (k *Keeper) Tick(now time.Duration) {
 	k.measureRoom(now)
 	k.shareOutRekey(now)
 	k.tickPurge(now)
+	k.tickIncrements(now)
 }
 
 // Turn logs the batches that are due. It runs in every turn of the loop.

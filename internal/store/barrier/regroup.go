@@ -39,6 +39,7 @@ func (o *Owner) Regroup(from uint64, began memory.Time, changed func(before, aft
 		}
 		changed(live, Live{owner: o, row: &after})
 		o.reschedule(&after, o.deadline(&after))
+		o.observeAmended(after.revision, &after)
 	})
 }
 

@@ -70,6 +70,7 @@ func (l Live) storeRenewed(row Row) (expiresAt memory.Time) {
 	}
 	expiresAt = o.deadline(&row)
 	o.reschedule(&row, expiresAt)
+	o.observeAmended(row.revision, &row)
 	if row.movedAt != 0 && !o.Plain {
 		// A rollback of store version 4 judges the quarantined copy by its own deadline.
 		if kept := o.Quarantined(row.revision); kept != nil {

@@ -233,6 +233,7 @@ func (o *Owner) moveLifetime(s *sharedLifetime, deadline memory.Time, renewal Re
 		}
 	}
 	o.moveDeadline(s.deadline, deadline)
+	o.observeMove(s, deadline, renewal)
 	s.deadline, s.renewal = deadline, renewal
 }
 

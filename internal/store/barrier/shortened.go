@@ -15,6 +15,7 @@ func (o *Owner) Shortened() uint64 {
 // End deletes a live row whose lifetime a write has cut down to nothing. No row and no epoch tells of that,
 // so from store version 5 on it takes a revision, as any other write does that shortens a lifetime.
 func (o *Owner) End(row *Row) {
+	o.observeEnded(row)
 	if o.Delete(row, Expired); o.Plain {
 		o.state.Shortened = o.takeRevision()
 	}

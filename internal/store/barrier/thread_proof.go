@@ -113,6 +113,7 @@ func (o *Owner) ProveThreads(from uint64, p ThreadProof, rekeying bool, found *F
 		case moved:
 			changed(live, Live{owner: o, row: &after})
 			o.reschedule(&after, o.deadline(&after))
+			o.observeAmended(after.revision, &after)
 		case o.Threads().WentByKeys(): // so that takesIn finds it, should its lifetime end during the pass
 			o.batch.Set(o.listingOf(row), nil)
 		default:

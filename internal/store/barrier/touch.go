@@ -30,5 +30,6 @@ func (l Live) Touch(record *memory.Record, lineage Lineage) (revision uint64, ex
 	}
 	expiresAt = o.list(&row, lineage)
 	o.moveDeadline(l.expiresAt, expiresAt)
+	o.observeAmended(old.revision, &row)
 	return row.revision, expiresAt
 }

@@ -21,7 +21,8 @@ type View struct {
 	*Rules
 	Now memory.Time // the logged time
 	// OnOwner, if set, is told of each place that Owner opens.
-	OnOwner func(memory.Hash)
+	OnOwner  func(memory.Hash)
+	Observer Observer // or nil
 
 	reader    packed.Reader
 	present   memory.Time

@@ -25,6 +25,7 @@ func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revi
 	if expiresAt = o.insert(&row, record, lineage); replaced != nil {
 		o.moveDeadline(o.deadline(replaced), expiresAt)
 	}
+	o.observePut(&row, record)
 	return row.revision, expiresAt
 }
 
@@ -94,6 +95,9 @@ func (o *Owner) list(row *Row, lineage Lineage) (expiresAt memory.Time) {
 
 // Delete removes a row with all that belongs to it, its quarantined copy included.
 func (o *Owner) Delete(row *Row, why Fate) {
+	if why == Replaced {
+		o.observeEnded(row)
+	}
 	o.unlist(row)
 	if row.flags&valueApart != 0 {
 		o.deleteBody(valueBody, row.contentRevision())

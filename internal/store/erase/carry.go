@@ -20,12 +20,3 @@ func AllEvidence(r kv.Reader, place memory.Hash) iter.Seq2[uint64, Evidence] {
 		}
 	}
 }
-
-// Add adds an erase to a dossier that is gathered from outside the store.
-func (d *Dossier) Add(place, scope memory.Hash, epoch uint64) {
-	if d.latest == nil {
-		d.place, d.latest = place, map[memory.Hash]uint64{}
-	}
-	d.Found++
-	d.latest[scope] = max(d.latest[scope], epoch)
-}

@@ -55,8 +55,9 @@ type Dossier struct {
 	Missing uint64 // the first epoch that has none, or zero
 
 	place  memory.Hash
-	latest map[memory.Hash]uint64 // the last epoch at which each scope was erased
-	index  *index                 // if set, latest has only what has been asked of it
+	latest map[memory.Hash]uint64                 // the last epoch at which each scope was erased
+	index  *index                                 // if set, latest has only what has been asked of it
+	sorted func(scope memory.Hash) (epoch uint64) // if set, it takes the place of both
 
 	// OnQuestion, if set, is told of each scope that the dossier is asked about.
 	OnQuestion func(lookedUp bool)
@@ -73,11 +74,19 @@ func Indexed(place memory.Hash, found uint64, last func(scope memory.Hash) (epoc
 	return Dossier{Found: found, place: place, latest: map[memory.Hash]uint64{}, index: &index{last: last}}
 }
 
+// InOrder returns the dossier of a number of erases that the caller can look up cheaply. It remembers no answer.
+func InOrder(place memory.Hash, found uint64, last func(scope memory.Hash) (epoch uint64)) Dossier {
+	return Dossier{Found: found, place: place, sorted: last}
+}
+
 // Whole reports whether the answers so far have lacked no evidence.
 func (d Dossier) Whole() bool { return d.Missing == 0 && (d.index == nil || !d.index.damaged) }
 
 // last returns the epoch at which a scope was last erased, or zero.
 func (d Dossier) last(scope memory.Hash) uint64 {
+	if d.sorted != nil {
+		return d.sorted(scope)
+	}
 	epoch, known := d.latest[scope]
 	lookUp := !known && d.index != nil
 	if d.asked(lookUp); lookUp {

@@ -21,7 +21,9 @@ type copying struct {
 	wire.BackupProgress
 	Take      memory.Time         `json:"take,omitzero"`
 	Plan      *wire.RestorePlan   `json:"plan,omitzero"`
-	From      memory.Hash         `json:"from,omitzero"` // where loading goes on
+	From      memory.Hash         `json:"from,omitzero"`  // where loading goes on
+	Reach     wire.Reach          `json:"reach,omitzero"` // of the range that it is loading
+	Recording Recording           `json:"recording,omitzero"`
 	Kept      wire.Keeping        `json:"kept,omitzero"`
 	Identity  wire.TargetIdentity `json:"identity,omitzero"`
 	Adoptions uint64              `json:"adoptions,omitzero"`
@@ -90,6 +92,7 @@ func (st *step) applyBackup(body []byte) error {
 		w.Part, w.Problem, st.work.Journal.Part = *change.Part, "", change.After
 	case change.Loaded != nil && w.Plan != nil:
 		w.From, w.Tally, w.Loaded, w.Problem = change.Loaded.Place, change.Loaded.Tally, change.Loaded.Done, ""
+		w.Reach, w.Replayed, w.Lack = change.Loaded.Reach, change.Loaded.Replayed, change.Loaded.Lack
 		st.noteParted(change.Parted)
 		v := st.edit()
 		return errors.Join(backup.Store(st.batch, v, c.Buffer()), v.Err())
@@ -104,6 +107,9 @@ func (st *step) noteParted(notes []backup.Note) {
 		if note.Time = st.time; st.work.Journal.On() {
 			st.work.Journal.Append(st.batch, note)
 		}
+		if note.Reach != nil {
+			st.work.Journal.Part = st.work.Journal.Last.Note
+		}
 	}
 }
 
@@ -112,6 +118,7 @@ func (st *step) orderBackup(order *wire.BackupOrder) error {
 	if order.Step <= w.Step {
 		return nil
 	}
+	st.orderRecording(order)
 	if order.Stream != j.Stream {
 		j.Forget(st.batch, j.Last.Note)
 		*j = journal.Journal{Journal: backup.Journal{Stream: order.Stream, Last: backup.Position{Shard: st.id}}}
@@ -180,12 +187,15 @@ func (s *State) Closed() bool { return s.work.Copying.Closed || s.Repairing() }
 // loop, one step at a time, and logs each step's entry before it takes the next.
 type Job struct {
 	Location string
+	// Patches is zero unless the job is a patch, which stands in for the changes up to that time.
+	Patches memory.Time
 
 	stamp   backupChange
 	problem string
 	writer  *backup.Writer
 	after   uint64
 	loader  *backup.Loader
+	shared  bool // another leader has used the name of its patch
 }
 
 // HasJob reports whether a backup or a restore waits for the shard.
@@ -197,26 +207,41 @@ func (s *State) HasJob() bool {
 // NewJob returns the job that HasJob has reported. A backup reads the snapshot
 // that goes with the State until its last step. The nonce is random.
 func (s *State) NewJob(r packed.Reader, nonce uint64) *Job {
-	w, j := &s.work.Copying, &s.work.Journal
-	job := &Job{stamp: backupChange{Job: w.job(), Range: s.rules.Range}, problem: w.Problem}
+	w := &s.work.Copying
+	var job *Job
 	if w.Plan != nil {
-		job.Location = w.Plan.Target.Location
-		job.loader = backup.NewLoader(w.Plan, s.rules.Range, backup.Checkpoint{Place: w.From, Tally: w.Tally})
-		job.loader.Trial = w.Plan.Claim == 0 && !j.On()
-		job.loader.Version2 = s.StoreFence() < memory.StrictVersion
-		job.loader.Version5 = s.StoreFence() < memory.WholeVersion
-		return job
+		job = s.newRestore(w.Plan)
+	} else {
+		job = s.newBackup(w.Take, r, nonce)
 	}
-	job.Location, job.after = j.Stream.Location, j.Last.Note
+	job.stamp, job.problem = backupChange{Job: w.job(), Range: s.rules.Range}, w.Problem
+	return job
+}
+
+func (s *State) newRestore(plan *wire.RestorePlan) *Job {
+	w := &s.work.Copying
+	loader := backup.NewLoader(plan, s.rules.Range, backup.Checkpoint{Place: w.From, Tally: w.Tally, Reach: w.Reach, Replayed: w.Replayed, Lack: w.Lack})
+	loader.Trial = plan.Claim == 0 && !s.work.Journal.On()
+	loader.Version2 = s.StoreFence() < memory.StrictVersion
+	loader.Version5 = s.StoreFence() < memory.WholeVersion
+	return &Job{Location: plan.Target.Location, loader: loader}
+}
+
+func (s *State) newBackup(take memory.Time, r packed.Reader, nonce uint64) *Job {
+	w, j := &s.work.Copying, &s.work.Journal
+	job := &Job{Location: j.Stream.Location, after: j.Last.Note}
 	ordered := s.rules.Ordered()
 	ordered.Terms, ordered.Marks = w.terms(), s.marksForBackup()
 	ordered.Unmended = s.work.Threads.unmended()
-	job.writer = backup.NewWriter(w.Take, r, s.rules.Barrier(), ordered, s.time, &j.Journal, nonce)
+	job.writer = backup.NewWriter(take, r, s.rules.Barrier(), ordered, s.time, &j.Journal, nonce)
 	return job
 }
 
 // Wants reports whether the job's entries would still count.
 func (s *State) Wants(job *Job) bool {
+	if job.Patches != 0 {
+		return s.Recording().On() && s.Recording().Since <= job.Patches
+	}
 	return s.HasJob() && job.stamp.Job == s.work.Copying.job() && job.stamp.Range == s.rules.Range
 }
 
@@ -232,6 +257,12 @@ func (job *Job) Step(b backup.Bucket) (_ *wire.Entry, done bool, _ error) {
 	if !done {
 		return nil, false, err
 	}
+	if job.Patches != 0 {
+		if err == nil {
+			err = job.writer.Publish(b)
+		}
+		return nil, true, err
+	}
 	change.Part, change.After = &job.writer.Part, job.after
 	return change.entry(), true, err
 }
@@ -240,6 +271,9 @@ func (job *Job) Step(b backup.Bucket) (_ *wire.Entry, done bool, _ error) {
 // if that is no news. A part is named by the logged time, so once a try has used
 // its name, the entry is needed to move that on.
 func (job *Job) Failed(err error) *wire.Entry {
+	if job.Patches != 0 {
+		return job.patchFailed(err)
+	}
 	change := job.stamp
 	if change.Problem = err.Error(); change.Problem == job.problem && !job.wrote() {
 		return nil
@@ -252,7 +286,7 @@ func (job *Job) wrote() bool { return job.writer != nil && job.writer.Began() }
 // Outlived reports whether a job that has failed may have left objects which no backup
 // can come to hold: the shard has no part yet, and any later one has a later name.
 func (s *State) Outlived(job *Job) bool {
-	return job.wrote() && s.Wants(job) && s.time > job.writer.Part.Time
+	return job.wrote() && !job.shared && s.Wants(job) && s.time > job.writer.Part.Time
 }
 
 // Discard deletes those objects, and what other tries have left.

@@ -62,12 +62,14 @@ func (k *kept) orderBackup(change func(*wire.BackupOrder)) {
 }
 
 func (k *kept) ship() {
+	defer k.sendIncrements()
 	j := k.state.Journal()
 	if j.Shipped == j.Last.Note {
 		return
 	}
 	k.view(func(r packed.Reader) {
 		shipment := j.Unshipped(r)
+		j.Last = shipment.Last
 		if err := errors.Join(shipment.Ship(k.target), shipment.Tidy(k.target)); err != nil {
 			k.Fatal(err)
 		}
@@ -77,7 +79,10 @@ func (k *kept) ship() {
 
 // work does the shard's job, which it begins anew after every so many steps.
 func (k *kept) work(steps int) (err error) {
-	for err == nil && k.state.HasJob() {
+	for before := k.state.Report().Backup; err == nil && k.state.HasJob(); {
+		if now := k.state.Report().Backup; now.Replayed > before.Replayed && k.orders.Backup.Restore.Reach != nil { // it reads a range's increments anew
+			before, steps = now, 2*steps
+		}
 		k.view(func(r packed.Reader) {
 			job := k.state.NewJob(r, rand.Uint64())
 			for i, done := 0, false; i < steps && !done && err == nil; i++ {
@@ -95,9 +100,17 @@ func (k *kept) backUp() memory.Time { return k.backUpAs(hasher) }
 
 func (k *kept) backUpAs(places memory.Hasher) memory.Time {
 	at := k.tick()
-	k.orderBackup(func(o *wire.BackupOrder) { o.Take = at })
+	k.orderBackup(func(o *wire.BackupOrder) {
+		if o.Take = at; k.state.StoreFence() >= memory.Increments {
+			o.Increments.Backup = at
+		}
+	})
 	must(0, k.work(math.MaxInt))
-	k.ship()
+	if k.ship(); k.state.Recording().On() {
+		earlier := k.snapshots
+		k.snapshots = map[memory.Time]snapshotTaken{at: {k.orders.Backup.Stream.ID, k.state.Report().Backup.Part.Time}}
+		maps.Copy(k.snapshots, earlier)
+	}
 	k.task(wire.Task{
 		Kind: wire.SealTask, Stream: k.orders.Backup.Stream.ID, Backup: at, Places: places, Parts: []wire.Part{k.state.Report().Backup.Part},
 	})
@@ -118,8 +131,13 @@ func (k *kept) load(plan *wire.RestorePlan, places wire.Range, steps int) (*kept
 }
 
 func (k *kept) loadAt(floor memory.Version, plan *wire.RestorePlan, places wire.Range, steps int) (*kept, error) {
+	k.checkIncrements(plan.Backup)
+	return k.loadAlone(floor, plan, places, steps)
+}
+
+func (k *kept) loadAlone(floor memory.Version, plan *wire.RestorePlan, places wire.Range, steps int) (*kept, error) {
 	plan.Time = k.tick()
-	fresh := &replica{TB: k.TB, store: newStore(), id: 7}
+	fresh := &replica{TB: k.TB, store: newStore(), id: 7, sending: sending{parcels: k.parcels, snapshots: k.snapshots}}
 	fresh.reload()
 	fresh.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: places, Fences: memory.Versions{App: 1, Store: floor}}))
 	n := &kept{&bench{replica: fresh, now: k.now, version: k.version, storeVersion: max(k.storeVersion, floor), ids: k.ids}, k.target}

@@ -22,6 +22,7 @@ type catchUp struct {
 	Notes     uint64         `json:"notes"` // that are stored
 	At        barrier.Cursor `json:"at"`    // the last owner that was begun, which is done if it has no revision
 	Corrected []memory.Hash  `json:"corrected,omitempty"`
+	Fork      uint64         `json:"fork,omitzero"` // the note that tells a restore of the repair
 }
 
 // The size of a batch.
@@ -37,7 +38,7 @@ func (st *step) keepMissed(notes []backup.Note) {
 		next.Notes = st.work.CatchUp.Notes
 	}
 	for _, note := range notes {
-		if note.Era == nil && note.Marks == nil {
+		if note.IsAboutAnOwner() {
 			st.batch.Set(st.missedKey(next.Notes), wire.JSON(note))
 			next.Notes++
 		}

@@ -44,6 +44,7 @@ type replica struct {
 
 	atDeadRow bool // the last Inspection ended so
 	ahead     shard.Lookahead
+	sending
 }
 
 func newReplica(t testing.TB, store *store, id wire.GroupID, r wire.Range) *replica {
@@ -74,6 +75,7 @@ func (r *replica) try(at memory.Time, e *wire.Entry) (shard.Outcome, error) {
 	if err != nil {
 		return outcome, err
 	}
+	r.keepRecorded(r.state, next)
 	if r.state, err = next, b.Commit(); err == nil {
 		r.store.writeBack(r.id, next)
 	}
@@ -188,11 +190,12 @@ func (r *replica) dump(spans ...kv.Span) []pair {
 // A bench is a lone shard with a clock, for tests that tell a story.
 type bench struct {
 	*replica
-	now          memory.Time
-	version      memory.Version
-	storeVersion memory.Version // of its requests, if not 1
-	ids          uint64
-	orders       wire.Orders
+	beforeWaiting func() // or nil
+	now           memory.Time
+	version       memory.Version
+	storeVersion  memory.Version // of its requests, if not 1
+	ids           uint64
+	orders        wire.Orders
 
 	withholdsWord bool // its lines go without --may-revive
 }
@@ -230,6 +233,9 @@ func (b *bench) fenceStore(version memory.Version) *bench {
 func (b *bench) tick() memory.Time { return b.wait(time.Millisecond) }
 
 func (b *bench) wait(d time.Duration) memory.Time {
+	if b.beforeWaiting != nil && d >= time.Second {
+		b.beforeWaiting()
+	}
 	b.now = b.now.Add(d)
 	return b.now
 }

@@ -17,7 +17,7 @@ func (s *State) NextOrder(orders *wire.Orders) *wire.Entry {
 	case orders.Keys > s.rules.Keys:
 		return wire.JSONEntry(wire.KeysEntry, orders.Keys)
 	case orders.Backup.Step > s.work.Copying.Step: // first, since a restore brings the other rules with it
-		return (&backupChange{Order: &orders.Backup}).entry()
+		return (&backupChange{Order: forRange(orders.Backup, s.rules.Range)}).entry()
 	case orders.Fences.App > s.rules.Fences.App.Version, orders.Fences.Store > s.rules.Fences.Store.Version:
 		return wire.JSONEntry(wire.FenceEntry, wire.FenceOrder{Versions: orders.Fences, LeftFloor5: orders.LeftFloor5})
 	case orders.Policies.Revision > s.rules.PolicyRevision:

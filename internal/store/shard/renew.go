@@ -68,6 +68,7 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 	changed.ChangeAll()
 	changed.End()
 	v := st.edit()
+	st.record(v)
 	o := v.Owner(batch.Place)
 	notes := st.beginNotes(o)
 	outcome.Response = &wire.Response{Results: make([]wire.Result, len(batch.Revisions))}
@@ -81,6 +82,7 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 	if batch.IfWhole && !finished && !slices.ContainsFunc(outcome.Response.Results, hasGone) {
 		st.endRead(batch)
 	}
+	st.keepRecorded(v)
 	st.work.Journal.Record(st.batch, &notes)
 	return st.settle(v)
 }

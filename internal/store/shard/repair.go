@@ -97,6 +97,9 @@ func (s *State) Repaired() rules.Repair {
 }
 
 func (st *step) repair(change *repairChange, outcome *Outcome) error {
+	if change.Begin != nil || st.Repairing() {
+		defer st.breakIncrements()
+	}
 	switch {
 	case change.Begin != nil:
 		return st.beginRepair(change.Begin)
@@ -122,6 +125,7 @@ func (st *step) beginRepair(begin *repairBeginning) error {
 	}
 	st.keepMissed(begin.Notes)
 	st.work.Journal.Skip(st.batch, &begin.Missed, st.time)
+	st.noteFork(repair.LostAfter)
 
 	err := st.amend(func(r *rules.Rules) {
 		// As in a restore, revisions go on from the time, and whatever relies on having seen every write stops doing so.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -65,6 +66,7 @@ func (r *Run) End() *State {
 		next = new(r.state)
 		next.store(r.batch, r.first)
 		next.justLoaded = false
+		next.recorded, next.recordedAfter = r.step.scratch.recorder.Take(), r.first.lastChange
 	}
 	r.release()
 	return next
@@ -72,9 +74,9 @@ func (r *Run) End() *State {
 
 func (r *Run) release() {
 	r.step.scratch.rows.End()
-	rows := r.step.scratch.rows
+	rows, recorder := r.step.scratch.rows, r.step.scratch.recorder
 	*r = Run{}
-	r.step.scratch.rows = rows
+	r.step.scratch.rows, r.step.scratch.recorder = rows, recorder
 	spareRuns.Put(r)
 }
 
@@ -90,13 +92,14 @@ func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outc
 
 // scratch is the memory that one write after another uses, so that a put allocates only its response.
 type scratch struct {
-	req     wire.Request
-	coder   codec.Coder
-	writing writing
-	rows    barrier.Reading
-	oneOp   [1]wire.Op
-	key     [64]byte
-	value   [128]byte
+	req      wire.Request
+	coder    codec.Coder
+	writing  writing
+	rows     barrier.Reading
+	recorder backup.Recorder // it is empty between runs
+	oneOp    [1]wire.Op
+	key      [64]byte
+	value    [128]byte
 }
 
 // decode returns a request that is valid until the next call.

@@ -42,7 +42,7 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 	// row is still visited once. What has been counted stays with the parent.
 	child.work.Migration.Counts = wire.Counts{}
 	child.work.Migration.Covered = wire.Covered{}
-	child.work.Copying.Tally = wire.Tally{}
+	child.work.Copying.Tally, child.work.Copying.Replayed, child.work.Copying.Lack = wire.Tally{}, 0, ""
 	child.State.work = &child.work
 
 	for key, value := range st.batch.Scan(layout.ShardWithoutJournal(st.id)) {

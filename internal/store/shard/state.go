@@ -37,6 +37,11 @@ type State struct {
 	rules          *rules.Rules    // nil until the shard is founded
 	justLoaded     bool            // no entry has applied since
 	changes        *changes.Lately // shared with the States before and after it
+
+	// See increments.go.
+	lastChange    memory.Time // stored with the time, unless it is zero
+	recorded      []byte
+	recordedAfter memory.Time
 }
 
 // work is how far the shard has come with what it does in batches.
@@ -81,9 +86,12 @@ func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, e
 		return nil, fenced
 	}
 	s.justLoaded = true
-	if storedTime := r.Get(layout.ShardTime(id)); len(storedTime) == 16 {
+	if storedTime := r.Get(layout.ShardTime(id)); len(storedTime) == 16 || len(storedTime) == 24 {
 		s.time = memory.Time(binary.BigEndian.Uint64(storedTime))
 		s.latestNotAfter = memory.Time(binary.BigEndian.Uint64(storedTime[8:]))
+		if len(storedTime) == 24 {
+			s.lastChange = memory.Time(binary.BigEndian.Uint64(storedTime[16:]))
+		}
 	} else {
 		err = errors.Join(err, errors.New("it has no logged time"))
 	}
@@ -96,8 +104,12 @@ func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, e
 
 // store writes what has changed since before.
 func (s *State) store(b kv.Batch, before *State) {
-	times := binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(s.time))
-	b.Set(layout.ShardTime(s.id), binary.BigEndian.AppendUint64(times, uint64(s.latestNotAfter)))
+	times := binary.BigEndian.AppendUint64(make([]byte, 0, 24), uint64(s.time))
+	times = binary.BigEndian.AppendUint64(times, uint64(s.latestNotAfter))
+	if s.lastChange != 0 {
+		times = binary.BigEndian.AppendUint64(times, uint64(s.lastChange))
+	}
+	b.Set(layout.ShardTime(s.id), times)
 	if s.work != before.work || !before.Founded() {
 		b.Set(layout.ShardWork(s.id), wire.JSON(s.work))
 	}

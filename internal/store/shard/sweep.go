@@ -92,6 +92,7 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 		return st.sweepDeadRun(batch, outcome)
 	}
 	w, v := &st.work, st.editInPassing()
+	st.record(v) // for the passes that mend threads
 	w.Windows.forget(st.batch, st.rules.Range, st.time)
 	w.Reads.forget(st.batch, st.rules.Range, st.time)
 
@@ -123,6 +124,7 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 		w.Swept = st.time
 	}
 	outcome.Rows = v.Worked()
+	st.keepRecorded(v)
 	if err := st.settle(v); err != nil {
 		return err
 	}

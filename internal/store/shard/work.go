@@ -3,6 +3,7 @@ package shard
 import (
 	"iter"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -40,6 +41,7 @@ type meter struct {
 	keys, bytes int
 	backlog     int // the owner's, before the request
 	bounded     bool
+	recorder    *backup.Recorder // or nil
 }
 
 func (m *meter) overrun() bool {
@@ -81,6 +83,9 @@ func (m *meter) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 func (m *meter) Set(key, value []byte) {
 	if m.spend(key, value) {
 		m.Batch.Set(key, value)
+		if m.recorder != nil {
+			m.recorder.Set(key, value)
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	st.checkEffect(place, req)
 	o := st.scratch.rows.Edit(st.batch, st.rules.Barrier(), st.time, place, st.eraseState(place))
 	v := o.View()
-	st.meter.backlog = o.Backlog()
+	st.meter.backlog, st.meter.recorder = o.Backlog(), st.record(v)
 	response, results := newResponse(len(req.Ops))
 	response.Settled, response.Place, response.Epoch = true, place, o.Epoch()
 	w := &st.scratch.writing
@@ -81,6 +81,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 		return Outcome{Response: response, Rows: rows}, v.Err()
 	}
 	o.Save()
+	st.keepRecorded(v)
 	st.work.Erased = st.work.Erased || o.Unfinished()
 	if req.Erases() {
 		st.noteErase()

@@ -72,7 +72,7 @@ def test_an_import_after_a_restore_brings_the_rest_of_a_shortened_thread(tmp_pat
     source, target = Cluster(), Cluster()
     say(source, "12", 30 * DAY)
     assert target.load(source.cli("export"))
-    target.cli("backup", tmp_path / "backups")
+    target.cli("backup", "--no-increments", tmp_path / "backups")
     say(source, "345", DAY)
     second = source.cli("export")
     assert target.load(second)
@@ -102,7 +102,7 @@ def test_an_import_after_a_restore_undoes_no_shortening_of_a_thread(tmp_path: Pa
     source, target = Cluster(), Cluster()
     say(source, "123", 30 * DAY)
     assert target.load(source.cli("export"))
-    target.cli("backup", tmp_path / "backups")
+    target.cli("backup", "--no-increments", tmp_path / "backups")
     source.touch("ana", "chats/trip/3", 30 * DAY)
     second = source.cli("export")
     assert target.load(second)
@@ -170,9 +170,9 @@ def test_a_file_whose_thread_has_ended_ends_the_whole_copy() -> None:
     promise(not left, f"the thread's latest lines have ended, and {left} is served")
 
 
-def lose_an_expired_copy(target: Cluster, source: Cluster, tmp_path: Path) -> str:
+def lose_an_expired_copy(target: Cluster, source: Cluster, tmp_path: Path, *flags: str) -> str:
     """Gives an older file, in which it has no deadline."""
-    target.cli("backup", tmp_path / "backups")
+    target.cli("backup", *flags, tmp_path / "backups")
     source.put("ana", "secret")
     older = source.cli("export")
     deadline = source.touch("ana", "secret", SOON)
@@ -184,8 +184,9 @@ def lose_an_expired_copy(target: Cluster, source: Cluster, tmp_path: Path) -> st
     return older
 
 
-def test_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path) -> None:
-    older = lose_an_expired_copy(Cluster(), Cluster(), tmp_path)
+@pytest.mark.parametrize("increments", ["--no-increments", "--lag=1s"])
+def test_an_older_file_revives_no_expired_copy_after_a_restore(tmp_path: Path, increments: str) -> None:
+    older = lose_an_expired_copy(Cluster(), Cluster(), tmp_path, increments)
     target = restored(tmp_path / "backups")
     target.load(older)
     promise(not target.get("ana", "secret"), "the memory that was seen expired is back")

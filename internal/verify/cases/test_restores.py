@@ -159,7 +159,7 @@ def test_a_restore_undoes_a_start_with_a_clock_far_ahead(tmp_path: Path) -> None
 
 
 def test_a_restore_keeps_a_memory_that_was_shortened_and_extended_again(tmp_path: Path) -> None:
-    lose_a_memory_that_was_extended_again(Cluster(), tmp_path)
+    lose_a_memory_that_was_extended_again(Cluster(), tmp_path, "--no-increments")
     promise(restored(tmp_path / "target").get("ana", "note"), "the memory was live throughout, and is missing")
 
 
@@ -175,10 +175,10 @@ def test_a_restore_asks_about_what_was_shortened_and_extended_at_floor_5(tmp_pat
     assert c.keys("ana") == ["other"]
 
 
-def lose_a_memory_that_was_extended_again(c: Cluster, tmp_path: Path) -> None:
+def lose_a_memory_that_was_extended_again(c: Cluster, tmp_path: Path, *flags: str) -> None:
     c.put("ana", "other")
     c.put("ana", "note")
-    c.cli("backup", tmp_path / "target")
+    c.cli("backup", *flags, tmp_path / "target")
     deadline = c.touch("ana", "note", SOON)
     c.touch("ana", "note")
     outlast(deadline)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/verify/workload"
@@ -162,12 +163,28 @@ func (d *drill) loseAndRestore(ctx context.Context) error {
 	if err := kill(d.cluster.Processes()...); err != nil {
 		return err
 	}
+	if err := d.foundAnew(ctx); err != nil {
+		return err
+	}
+	d.say("Every node is killed and its directory deleted. A new, empty cluster with 5 shards is up.")
+	if err := d.restoreWithoutLastEvidence(ctx); err != nil {
+		return err
+	}
+	restore, err := mustRestore(ctx, d.admin, d.target(), client.RestoreOptions{LostAt: lostAt})
+	if err == nil {
+		d.say("With the file back, the restore goes ahead: %s", show.Tally(restore.Tally))
+	}
+	return err
+}
+
+// foundAnew puts an empty cluster in the place of one that has been killed.
+func (d *drill) foundAnew(ctx context.Context) error {
 	d.admin.Close()
 	for _, node := range d.cluster.Nodes {
 		if err := errors.Join(node.ForgetWitness(), os.RemoveAll(node.Dir)); err != nil {
 			return err
 		}
-		node.Argv = append(node.Argv, "--shards=5")
+		node.Argv = dev.Overridden(append(node.Argv, "--shards=5"))
 	}
 	d.cluster.KeepFounders()
 	if err := patiently(ctx, d.cluster.Start); err != nil {
@@ -178,15 +195,7 @@ func (d *drill) loseAndRestore(ctx context.Context) error {
 		return err
 	}
 	d.admin = admin
-	d.say("Every node is killed and its directory deleted. A new, empty cluster with 5 shards is up.")
-	if err := d.restoreWithoutLastEvidence(ctx); err != nil {
-		return err
-	}
-	restore, err := mustRestore(ctx, d.admin, d.target(), client.RestoreOptions{LostAt: lostAt})
-	if err == nil {
-		d.say("With the file back, the restore goes ahead: %s", show.Tally(restore.Tally))
-	}
-	return err
+	return nil
 }
 
 func tryRestore(ctx context.Context, admin *client.Client, target string, options client.RestoreOptions) (*wire.RestoreStatus, error) {

@@ -105,6 +105,8 @@ func (d *drill) play(ctx context.Context) (err error) {
 	}
 	story := len(d.Faults) == 0 && d.cluster != nil
 	switch {
+	case d.Target != "":
+		return d.round(ctx, d.loseUnderLoad)
 	case d.OldBinary != "":
 		err = d.round(ctx, d.playUpgrade)
 	case !story:

@@ -113,6 +113,11 @@ func TestDisaster(t *testing.T) {
 	start(t, "--records=400", "--disaster", "--lease=2s").passes(t, check.ReadAfterErase, check.ReadAfterExpiry, check.FencedCall, check.GoneAfterRollback)
 }
 
+func TestLossUnderLoad(t *testing.T) {
+	t.Parallel()
+	start(t, "--records=400", "--lease=2s", "--target", t.TempDir()).passes(t, check.ReadAfterErase, check.ReadAfterExpiry, check.FencedCall, check.GoneAfterRollback)
+}
+
 func TestEveryFault(t *testing.T) {
 	t.Parallel()
 	names := drill.FaultNames()

@@ -14,8 +14,8 @@ import (
 	"github.com/lanternway/lethe/internal/verify/check"
 )
 
-// encrypts reports whether the drill's own cluster has backup keys, as in every other seed.
-func (d *drill) encrypts() bool { return d.OldBinary == "" && d.Seed%2 == 1 }
+// encrypts reports whether the drill's own cluster has backup keys, as in every other seed, and for an operator's target.
+func (d *drill) encrypts() bool { return d.OldBinary == "" && (d.Seed%2 == 1 || d.Target != "") }
 
 // addBackupKey puts a new key before the others, from each node's next start.
 func (d *drill) addBackupKey() error {

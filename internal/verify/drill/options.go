@@ -36,6 +36,7 @@ type Options struct {
 	Round    time.Duration // how much of the Duration is judged at a time
 	Tamper   []string      // from TamperNames, or "all"
 	Disaster bool          // in place of the rest of the story, or after the Faults
+	Target   string        // an empty backup target, with which it plays only the loss of every node under load
 }
 
 func (o *Options) check() error {
@@ -45,6 +46,8 @@ func (o *Options) check() error {
 		return errors.New("--nodes, --processes, --rate and --records must be at least 1")
 	case o.Duration <= 0 || o.Round <= 0:
 		return errors.New("--duration and --round must be positive")
+	case o.Target != "" && (!own || o.Nodes < 3 || len(o.Faults)+len(o.Tamper) > 0 || o.Disaster || o.OldBinary != ""):
+		return errors.New("--target plays a scene of its own, on at least 3 nodes that the drill starts")
 	case own && o.Gateway != "":
 		return errors.New("--gateway belongs to a running cluster; give its nodes' addresses in --nodes")
 	case o.OldBinary != "" && (!own || o.Nodes < 3):

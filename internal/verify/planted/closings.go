@@ -28,7 +28,7 @@ var closingBugs = []bug{
 	{
 		name: "restore-closes-a-reopened-owner", promise: check.Saved,
 		mistake: "A restore takes the closing in the backup, whatever the notes say.",
-		edits:   []edit{{"backup/load.go", `if l.closing == asInBackup {`, `if true {`}},
+		edits:   []edit{{"backup/load.go", `return o.closing == asInBackup`, `return true`}},
 		test:    test{"store/shard", "TestARestoreHasTheClosingsAsTheyAreNow"},
 	},
 	{

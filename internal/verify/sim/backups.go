@@ -47,6 +47,9 @@ type keeping struct {
 	epochsRead   map[memory.Hash]uint64 // by the last read, in a repair
 	epochs       map[memory.Hash]uint64 // of each owner's last acknowledged erase
 
+	written      []check.Written
+	lagChangedAt memory.Time
+
 	listed []wire.Backup // by the control group, when it was last asked
 	gone   []memory.Time // listed once, and no longer
 	hold   *hold         // waits for the next write to a backup
@@ -71,7 +74,9 @@ func (w *world) keepBackups() {
 	if w.Tenants {
 		w.after(nil, 0, func() { w.repeatInStorm(w.revokeAPIKey) })
 	}
-	w.repeatInStorm(func() { pick(w.dice, w.outliveBackup, w.outliveBackup, w.restoreBeside, w.restoreBeside, w.rehearse)() })
+	w.repeatInStorm(func() {
+		pick(w.dice, w.outliveBackup, w.outliveBackup, w.restoreBeside, w.restoreBeside, w.rehearse, w.changeLag)()
+	})
 }
 
 func (w *world) repeatInStorm(act func()) {
@@ -113,6 +118,8 @@ type restored struct {
 	tally wire.Tally
 	store *packed.Store
 	rules barrier.Rules
+
+	hasRenewals bool // all of them
 }
 
 // restore takes no time, and judges rows as of the given one. It returns nil if
@@ -276,7 +283,7 @@ func (r *restored) compare(lastRead []sighting, terms []policyTerm) (err error) 
 	})
 	for _, s := range lastRead {
 		got, found := rows[s.Name]
-		if !found && r.livesByLostRenewal(s, terms) {
+		if !found && !r.hasRenewals && r.livesByLostRenewal(s, terms) {
 			continue
 		}
 		if s.ExpiresAt > check.Time(r.plan.Time) && s.Revision <= r.owner(s.place).Revision && (got.Revision != s.Revision || got.Value != s.Value) {

@@ -49,7 +49,7 @@ func required() []Case {
 		reuseRefused, strangerRefused, strangerCollided, handOverRefused, handedOver,
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}
-	cases = slices.Concat(cases, commandCases, tierCases, harshCases, plotCases(), repairCases)
+	cases = slices.Concat(cases, commandCases, tierCases, harshCases, incrementCases, plotCases(), repairCases)
 	for _, f := range faults {
 		cases = append(cases, f.name)
 	}

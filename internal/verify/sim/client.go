@@ -205,6 +205,7 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 		w.unconfirmed(err)
 	} else {
 		*event = a.FinishResponse(call, start, w.time(), ended.Reply().Response)
+		w.wrote(event, ended.Reply().Place)
 		w.confirmed(call.Ops, ended.Reply().Response)
 		if a.last {
 			w.sighted(ended.Reply().Response)

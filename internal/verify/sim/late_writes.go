@@ -116,6 +116,9 @@ func (w *world) watchBackups() {
 			}
 		}
 		w.listed, whole = status.Kept, w.completeBackups()
+		if status.LagSeconds > 0 && w.oneIn(8) {
+			w.restoreAnyTime()
+		}
 	}
 }
 

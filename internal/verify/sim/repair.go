@@ -237,6 +237,8 @@ func (w *world) judgeRepair(plan *repair.Plan, before reading, lost []*machine) 
 		w.fail("repair: it %w", err)
 	}
 	w.compareBackups()
+	w.written = nil // the repair has lost some
+	w.compareIncrements()
 	for _, m := range lost {
 		if m.server != nil {
 			w.fail("repair: %s is barred, and runs", m.name)

@@ -328,7 +328,7 @@ def test_a_restore_repeats_deletes_but_no_prune(tmp_path):
         for thread in threads:
             graph.invoke(say("kept"), on(thread))
             graph.invoke(say("last" if thread == "ana/pruned" else "secret"), by(thread, thread))
-        lethe(old, "backup", tmp_path / "backups")
+        lethe(old, "backup", "--no-increments", tmp_path / "backups")
         for thread in threads:
             graph.invoke(say("later"), on(thread))
         saver.prune(threads)
@@ -605,7 +605,7 @@ def test_a_prune_under_a_policy_ends_no_part_of_a_restored_thread(tmp_path):
         lethe(old, "policy", "set", "checkpoints", "--max-ttl=10m", "--version=1", "--wait")
         graph, brief = chat().compile(checkpointer=saver), saver_on(saver.client, ttl={"default_ttl": 5})
         graph.invoke(say("kept"), on("ana/trip"))
-        lethe(old, "backup", tmp_path / "backups")
+        lethe(old, "backup", "--no-increments", tmp_path / "backups")
         graph.invoke(say("later"), on("ana/trip"))
         chat().compile(checkpointer=brief).invoke(say("hi"), on("bea/trip"))
         saver.prune(["ana/trip", "bea/trip"])
@@ -712,7 +712,7 @@ def test_a_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path):
         for name in "ana", "bea", "cy":
             turn(secret := "secret " * 50, name, name)
         turn("kept", "later", "cy")
-        lethe(old, "backup", tmp_path / "backups")
+        lethe(old, "backup", "--no-increments", tmp_path / "backups")
         for name in "ana", "bea":
             turn("more", "later", name)
         saver.delete_for_runs(["ana", "bea", "cy"])
@@ -731,7 +731,7 @@ def restored(tmp_path, before_backup, after_backup):
     one = "--nodes=1", "--shards=1"
     with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=3) as saver:
         before_backup(saver, old.endpoints[0])
-        lethe(old, "backup", tmp_path / "backups")
+        lethe(old, "backup", "--no-increments", tmp_path / "backups")
         after_backup(saver, old.endpoints[0])
         lost_at = lost_now()
     with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0], scan_owners=3) as saver:

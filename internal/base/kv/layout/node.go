@@ -16,6 +16,7 @@ const (
 	nodeMapPart             = 'M' // the map of the last view; see Map
 	NodeStartCount NodePart = 'S' // what the witness said at the last start that it vouched for
 	stagedPart              = 'c' // group, sequence number: a chunk of a snapshot on its way in
+	NodeDeliveries NodePart = 'd' // how far the backup target has each shard's changes
 	NodeIdentity   NodePart = 'i' // who it is, and of which cluster
 	acceptedPart            = 'm' // group: nothing. Its staged snapshot is being installed.
 	NodeLastPurge  NodePart = 'p' // its last pass of purging

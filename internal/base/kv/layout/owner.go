@@ -129,6 +129,11 @@ func PlaceIn(key []byte) memory.Hash { return hashAt(key, 1) }
 // IsEraseState picks the EraseState among the keys that have a place.
 func IsEraseState(key []byte) bool { return len(key) == placeEnd+1 && key[0] == OwnerSpace }
 
+// IsAboutImports picks the Imports and Imported keys among all others.
+func IsAboutImports(key []byte) bool {
+	return len(key) > placeEnd && key[0] == OwnerSpace && key[placeEnd] == importedPart
+}
+
 // RevisionIn returns the revision in a key of a RevisionPart, Namespace, Descendant or Expiry.
 func RevisionIn(key []byte) uint64 { return ^lastNumber(key) }
 

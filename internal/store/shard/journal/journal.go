@@ -17,7 +17,7 @@ type Journal struct {
 	// The last notes that these depend on.
 	Era       uint64 `json:"era"`
 	Shortened uint64 `json:"shortened"`
-	Part      uint64 `json:"part"`
+	Part      uint64 `json:"part"` // or the reach of a restore
 	Marks     uint64 `json:"marks,omitzero"`
 	// Held is what is reported of the rules until the target has their Era.
 	Held *heldRules `json:"held,omitzero"`
@@ -44,7 +44,7 @@ func (j *Journal) HoldBack(report *wire.ShardReport) {
 		report.Backup.Loaded = false
 	}
 	if j.Part > j.Shipped {
-		report.Backup.Part = wire.Part{}
+		report.Backup.Part, report.Backup.Loaded = wire.Part{}, false
 	}
 }
 

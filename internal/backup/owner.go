@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// An owner is all that a restore knows of one, by which it judges each of its items.
+type owner struct {
+	*history
+	closing closing
+
+	// What its notes add to the evidence of imports.
+	lost      erase.Imported       // for erase.LostCopies, or zero
+	shortened map[memory.Hash]bool // by scope
+	words     lostWords
+
+	// From its changes.
+	later    hindsight
+	revision uint64     // the last
+	tally    wire.Tally // of the records that they have added
+}
+
+// evidenceOfImports returns the items that the notes give rise to. The owner's own must be loaded after them.
+func (o *owner) evidenceOfImports(version5 bool) (items []item) {
+	if o.lost.UpdatedAt != 0 {
+		items = append(items, item{kind: importsItem, place: o.place}, // or no backup would look for it
+			item{kind: importedItem, place: o.place, scope: erase.LostCopies, imported: o.lost})
+	}
+	for i, scope := range o.words.scopes {
+		if i == 0 {
+			items = append(items, item{kind: importsItem, place: o.place, imports: erase.Imports{First: o.words.notes[scope][0].heard}})
+		}
+		items = append(items, o.words.after(o.place, scope, erase.Words{}))
+	}
+	return o.appendShortened(items, version5)
+}
+
+// updateEvidence adds what the notes say to an item of evidence, and reports false if one from them has taken its place.
+func (o *owner) updateEvidence(it *item) (stands bool) {
+	switch {
+	case it.kind == importedItem && it.scope == erase.LostCopies: // of an earlier restore, which still counts
+		it.imported.UpdatedAt, it.imported.Revision = max(it.imported.UpdatedAt, o.lost.UpdatedAt), max(it.imported.Revision, o.lost.Revision)
+	case (it.kind == importedItem || it.kind == sequelItem) && o.shortened[it.scope]: // which is newer
+		return false
+	case it.kind == sequelItem && o.words.notes[it.scope] != nil:
+		*it = o.words.after(it.place, it.scope, it.imported.Words())
+	}
+	return true
+}
+
+func lostCopies(notes []Note) (lost erase.Imported) {
+	imported, renames := false, uint64(0)
+	for _, note := range notes {
+		if imported, renames = imported || note.Rekeyed, max(renames, note.Renames); imported && note.Epoch != 0 {
+			lost = erase.Imported{UpdatedAt: note.Time, Revision: renames}
+		}
+	}
+	return lost
+}
+
+// appendShortened keeps out the lines that are older than a write which brought their
+// record's deadline forward, or gave it a source or a thread that may have ended it. They may have
+// been imported since the backup, and the evidence of that is lost.
+func (o *owner) appendShortened(items []item, version5 bool) []item {
+	first, cut := true, map[memory.Hash]bool{}
+	for _, note := range slices.Backward(o.notes) {
+		if note.movesThread() {
+			if cut[note.Scope] = true; !version5 {
+				continue
+			}
+		}
+		if ends := note.Deadline != 0 || note.erasedByHeir || note.Joins() && note.Scope != note.Lifetime && cut[note.Lifetime]; !ends || o.shortened[note.Scope] {
+			continue
+		}
+		if first {
+			items = append(items, item{kind: importsItem, place: note.Place, imports: erase.Imports{First: note.Time}})
+		}
+		put(&o.shortened, note.Scope, true)
+		first = false
+		items = append(items, item{kind: importedItem, place: note.Place, scope: note.Scope, imported: erase.Imported{UpdatedAt: note.Time - 1}})
+	}
+	return items
+}

@@ -1,0 +1,234 @@
+package upkeep
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A node sends the backlogs of the shards that it leads to the target, one parcel at a time. Nothing waits for that.
+// It logs nothing and wakes no shard, so its cost goes by the node, and not by the shard.
+
+const (
+	// A parcel leaves so long before its first change would pass the target's lag, or at once if it is full.
+	parcelTravel = 500 * time.Millisecond
+	parcelBytes  = 4 << 20
+
+	// Beyond the lag, a follower waits so long for word of a change before it sends it itself,
+	followerPatience = 2 * time.Second
+	// a leader so long for what it lacks before it writes a patch,
+	leaderPatience = 4 * time.Second
+	// and so long for the target before it reports a problem.
+	reportPatience = 8 * time.Second
+
+	minBacklogBytes = 32 << 20
+)
+
+type sender struct {
+	owing []*Replica // whose backlogs owe anything
+
+	sendAt  time.Duration
+	sending memory.Time // the present that names the parcel on its way, or zero
+	failure error       // of the last
+}
+
+// owing is a replica's share of that.
+type owing struct {
+	backlog
+	listed       bool
+	lackingSince time.Duration
+	askAt        time.Duration
+}
+
+// Adopted is given each state of the replica's shard.
+func (r *Replica) Adopted(next *shard.State) {
+	if next.LastChange() != r.owing.last {
+		r.owing.adopt(next, r.keeper.cfg.Loop.Now())
+		r.enlist()
+	}
+}
+
+// Inherit is for the child of a split that has been born here.
+func (r *Replica) Inherit(parent *Replica) {
+	r.owing.backlog = parent.owing.forChild()
+	r.enlist()
+}
+
+func (r *Replica) enlist() {
+	if s := &r.keeper.sender; r.owing.owes() && !r.owing.listed {
+		s.owing, r.owing.listed = append(s.owing, r), true
+	}
+}
+
+func (r *Replica) lag() time.Duration { return r.shard.State().Recording().Lag }
+
+func (k *Keeper) tickIncrements(now time.Duration) {
+	s := &k.sender
+	s.owing = slices.DeleteFunc(s.owing, func(r *Replica) bool {
+		if r.owing.listed = r.owing.owes() && k.replica(r.id) == r; !r.owing.lacks() {
+			r.owing.lackingSince = 0
+		}
+		return !r.owing.listed
+	})
+	k.boundBacklogs()
+	for _, r := range s.owing {
+		r.mendLack(now)
+		if r.WritesLate(now) != "" {
+			r.group.Replica().Wake() // to report it
+		}
+	}
+	k.sendParcel(now)
+	k.bundle(now)
+	k.tellDeliveries(now)
+}
+
+// boundBacklogs drops the largest until the rest fit. Followers' go first, since a leader's is likely to cost a patch.
+func (k *Keeper) boundBacklogs() {
+	excess := -max(minBacklogBytes, int(k.cfg.CacheBytes/8))
+	for _, r := range k.sender.owing {
+		excess += r.owing.bytes
+	}
+	if excess <= 0 {
+		return
+	}
+	bySize := slices.SortedStableFunc(slices.Values(k.sender.owing), func(a, b *Replica) int { return cmp.Compare(b.owing.bytes, a.owing.bytes) })
+	for _, leading := range []bool{false, true} {
+		for _, r := range bySize {
+			if excess > 0 && r.owing.bytes > 0 && r.group.Replica().Leading() == leading {
+				excess -= r.owing.bytes
+				r.owing.forget()
+			}
+		}
+	}
+}
+
+// mendLack is for a replica that has restarted, got a snapshot or dropped its backlog. The others may know that the
+// target has those changes, or send them. Otherwise its leader writes a patch.
+func (r *Replica) mendLack(now time.Duration) {
+	o := &r.owing
+	if !o.lacks() {
+		return
+	}
+	if o.lackingSince == 0 {
+		o.lackingSince = now
+		r.recallDelivery()
+	}
+	if o.lacks() && now >= o.askAt {
+		o.askAt = now + r.lag()
+		r.tellDelivery(true)
+	}
+	alone := len(r.group.Replica().Members()) == 1
+	if o.lacks() && r.group.Replica().Ready() && (alone || now-o.lackingSince >= r.lag()+leaderPatience) {
+		r.startPatch(now)
+	}
+}
+
+// sends reports whether the replica has changes for the next parcel.
+func (r *Replica) sends(now time.Duration) bool {
+	o := &r.owing
+	return o.ready(0, r.shard.State()) && (r.group.Replica().Leading() || now-o.runs[0].madeAt >= r.lag()+followerPatience)
+}
+
+// due returns the replicas for a parcel, by their oldest changes, or nil if it is too soon for one.
+func (s *sender) due(now time.Duration) (due []*Replica) {
+	bytes := 0
+	for _, r := range s.owing {
+		if r.sends(now) {
+			bytes += r.owing.bytes
+		}
+	}
+	if bytes == 0 || now < s.sendAt && (bytes < parcelBytes || s.failure != nil) {
+		return nil
+	}
+	due = slices.DeleteFunc(slices.Clone(s.owing), func(r *Replica) bool { return !r.sends(now) })
+	slices.SortStableFunc(due, func(a, b *Replica) int { return cmp.Compare(a.owing.runs[0].to, b.owing.runs[0].to) })
+	return due
+}
+
+func (k *Keeper) sendParcel(now time.Duration) {
+	s, present := &k.sender, k.cfg.Clock.Present(now)
+	if s.sending != 0 || present == 0 {
+		return
+	}
+	due := s.due(now)
+	if due == nil {
+		return
+	}
+	t, lag := k.trayOf(due[0]), due[0].lag()
+	var members []*Replica
+	var parcel []backup.Increment
+	var changes [][][]byte
+	bytes, more := 0, false
+	for _, r := range due {
+		if bytes >= parcelBytes || k.trayOf(r).Tray != t.Tray {
+			more = true
+			continue
+		}
+		span, some, size := r.owing.next(r.shard.State(), parcelBytes-bytes)
+		members, parcel, changes, bytes = append(members, r), append(parcel, backup.Increment{Span: span}), append(changes, some), bytes+size
+		more = more || r.owing.ready(len(some), r.shard.State())
+	}
+	s.sending, s.sendAt = present, now+lag-parcelTravel
+	nonce := k.cfg.Random.Uint64()
+	k.node.AtTarget(t.location, t.identity, func(b backup.Bucket) error {
+		for i := range parcel {
+			parcel[i].Changes = slices.Concat(changes[i]...)
+		}
+		return t.Send(b, parcel, present, nonce)
+	}, func(err error, now time.Duration) {
+		if err != nil && s.failure == nil {
+			k.cfg.Logger.Warn("writes cannot reach the backup target, so a restore would lack them", "error", err)
+		}
+		if s.sending, s.failure = 0, err; err != nil {
+			return
+		}
+		k.bundler.count(t, bytes)
+		for i, r := range members {
+			r.owing.sent(parcel[i].Span)
+			r.tellDelivery(false)
+		}
+		if more {
+			s.sendAt = now
+			k.sendParcel(now)
+		}
+	})
+}
+
+// WritesLate says why a restore would lack more of a leader's writes than it should, or is empty.
+func (r *Replica) WritesLate(now time.Duration) string {
+	o, cause := &r.owing, "it is slow to answer"
+	since := now
+	if len(o.runs) > 0 {
+		since = o.runs[0].madeAt
+	}
+	if o.lacks() && o.lackingSince != 0 {
+		since, cause = min(since, o.lackingSince), "they have a gap, and the shard is being backed up anew"
+	}
+	if now-since < r.lag()+reportPatience || !r.group.Replica().Leading() {
+		return ""
+	}
+	if failure := r.keeper.sender.failure; failure != nil {
+		cause = failure.Error()
+	}
+	return fmt.Sprintf("a restore would lack its latest writes, as node %d has not got them to the target: %s", r.keeper.cfg.ID, cause)
+}
+
+// A tray is a backup.Tray, and the way to it.
+type tray struct {
+	backup.Tray
+	location string
+	identity wire.TargetIdentity
+}
+
+// trayOf returns the one for a replica's oldest changes.
+func (k *Keeper) trayOf(r *Replica) tray {
+	state := r.shard.State()
+	stream := state.Journal().Stream
+	return tray{backup.Tray{Stream: stream.ID, Backup: r.owing.runs[0].backup, Node: k.cfg.ID}, stream.Location, state.TargetIdentity()}
+}

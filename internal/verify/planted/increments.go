@@ -1,0 +1,90 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var (
+	writeNeverArrived = sign{"a write never reached the target", "the target has had its time"}
+
+	untilAsABackup = test{"store/shard", "TestARestoreUntilATimeIsThatOfABackupTakenThen"}
+)
+
+var incrementBugs = []bug{
+	{
+		name: "increments-skip-evidence", promise: check.Gone,
+		mistake: "A restore holds only the rows of its backup against the erases, and not those of its increments.",
+		edits:   []edit{{"backup/prove.go", `case h.erased(record, c):`, `case written == 0 && h.erased(record, c):`}},
+		sign:    revived,
+	},
+	{
+		name: "increment-overtakes-evidence", promise: check.Gone,
+		mistake: "A node sends a write to the target ahead of the evidence of the erase before it.",
+		edits:   []edit{{"node/upkeep/backlog.go", ` && b.runs[i].note <= s.Journal().Shipped`, ``}},
+		test:    test{"node", "TestAWriteIsNotSentAheadOfTheEvidenceBeforeIt"},
+	},
+	{
+		name: "gap-gets-no-patch", promise: check.Saved,
+		mistake: "A leader that lacks some changes takes them for delivered.",
+		edits:   []edit{{"node/upkeep/increments.go", `r.startPatch(now)`, `o.arrived(o.seenAfter)`}},
+		sign:    writeNeverArrived,
+	},
+	{
+		name: "child-awaits-its-parents-notes", promise: check.Saved,
+		mistake: "The child of a split holds the changes that it inherits against its own journal, by the numbers of its parent's.",
+		edits:   []edit{{"node/upkeep/backlog.go", `child.runs[i].note = 1 `, `_ = i `}},
+		test:    test{"node", "TestTheChildOfASplitSendsWhatItsParentHadNot"},
+	},
+	{
+		name: "until-drops-later-notes", promise: check.Gone,
+		mistake: "A restore until a time ignores the deadlines that were brought forward after it.",
+		edits:   []edit{{"backup/sheaf.go", `s.reached == 0 || note.Time > s.reached || `, `s.reached == 0 || `}},
+		test:    untilAsABackup,
+	},
+	{
+		name: "replay-forgets-pauses", promise: check.Gone,
+		mistake: "In a restore, a later put to a thread renews the records that a policy had hidden.",
+		edits:   []edit{{"backup/prove.go", `, c.hidInAPause(record, pauses):`, `:`}},
+		test:    untilAsABackup,
+	},
+	{
+		name: "replay-prolongs-ended-thread", promise: check.Gone,
+		mistake: "In a restore, a thread that begins anew takes in the records with which it had ended.",
+		edits:   []edit{{"backup/hindsight.go", `shared.anew = true`, ``}},
+		test:    untilAsABackup,
+	},
+	{
+		name: "replay-forgets-evidence-of-imports", promise: check.Gone,
+		mistake: "An increment has an imported record, but not the evidence that keeps its older lines out.",
+		edits:   []edit{{"store/shard/work.go", `m.recorder.Set(key, value)`, ``}},
+		test:    test{"store/shard", "TestIncrementsHaveAllThatImportsLeave"},
+	},
+	{
+		name: "replay-forgets-doubts", promise: check.Gone,
+		mistake: "No increment says that a record was set apart from its thread, so in a restore it follows that thread.",
+		edits:   []edit{{"store/barrier/thread_proof.go", `o.observeAmended(after.revision, &after)`, ``}},
+		test:    test{"store/shard", "TestIncrementsFollowThePassThatProvesThreads"},
+	},
+	{
+		name: "restore-goes-further-than-an-earlier-one", promise: check.Gone,
+		mistake: "A second restore takes writes that the first had left out, so the first one's evidence misses their ends.",
+		edits:   []edit{{"backup/reach.go", `limit = min(limit, s.startOf(i, places))`, `_ = i`}},
+		test:    test{"store/shard", "TestNoRestoreGoesFurtherThanAnEarlierOne"},
+	},
+	{
+		name: "restore-forgets-where-an-earlier-one-began", promise: check.Gone,
+		mistake: "A restore does not note how far it went, so a later one takes its evidence to follow the backup.",
+		edits:   []edit{{"backup/source.go", `starts = append(starts, *note.Reach)`, ``}},
+		test:    test{"store/shard", "TestARestoreThroughOneUntilATimeIsAsThroughOneOfABackup"},
+	},
+	{
+		name: "restore-takes-writes-that-a-repair-lost", promise: check.Gone,
+		mistake: "A restore takes the increments of a repaired shard's lost leader, for which no later evidence speaks.",
+		edits:   []edit{{"backup/search.go", `until, r.forked = fork.LostAfter, true`, `r.forked = true`}},
+		test:    test{"node", "TestNoRestoreTakesTheWritesThatARepairHasLost"},
+	},
+	{
+		name: "folded-erases-are-lost", promise: check.Gone,
+		mistake: "A restore does not hold rows against the erases that it keeps in a smaller form.",
+		edits:   []edit{{"backup/sheaf.go", `s.folded = append(s.folded, note.erased())`, `s.folded = append(s.folded, erased{epoch: note.Epoch, time: note.Time})`}},
+		test:    test{"store/shard", "TestARestoreLoadsTheSameHoweverFewNotesItHolds"},
+	},
+}

@@ -1,0 +1,100 @@
+package wire
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// From store floor 7, a target also gets each shard's writes between its backups, as increments.
+
+// The values of Target.LagSeconds.
+const (
+	DefaultLagSeconds = 2
+	MaxLagSeconds     = 60
+	NoIncrements      = -1
+)
+
+// Lag is how far the target is meant to be behind the writes, or zero if it gets no increments.
+func (t Target) Lag() time.Duration {
+	return time.Duration(max(cmp.Or(t.LagSeconds, DefaultLagSeconds), 0)) * time.Second
+}
+
+// ErrIncrementsNeedFloor refuses what a cluster would ignore.
+var ErrIncrementsNeedFloor = memory.Errorf(memory.NeedsFloor,
+	"a lag, and a restore until a time, need store floor %d; raise it with `lethe floor raise`, or restore into a new cluster of this binary", memory.Increments)
+
+// NeedsIncrements reports whether the call says anything about them.
+func (c *BackupCall) NeedsIncrements() bool { return c != nil && (c.LagSeconds != 0 || c.Until != 0) }
+
+// An IncrementsOrder has shards send their writes to the target. The zero order has them send none.
+type IncrementsOrder struct {
+	// Backup is the last that has begun. Increments lie in its folder, and are deleted with it.
+	Backup memory.Time   `json:"backup"`
+	Lag    time.Duration `json:"lag"`
+}
+
+// A Reach is how far a restore takes a range: it has the writes up to a logged time.
+type Reach struct {
+	Range Range       `json:"range"`
+	Until memory.Time `json:"until"`
+}
+
+// A PlannedReach is a Reach that holds unless a shard finds one of its increments damaged.
+type PlannedReach struct {
+	Reach
+	Nodes []NodeID `json:"nodes,omitempty"` // that have yet to bundle some of those
+}
+
+// A Fork is a repair that has lost a range's changes after one logged time, and has gone on at another. The target may have
+// some of those, but no evidence speaks for them. So only a later snapshot takes a restore beyond the first time.
+type Fork struct {
+	Range     Range       `json:"range"`
+	LostAfter memory.Time `json:"lost_after"`
+	At        memory.Time `json:"at"`
+}
+
+// An Extent is how far a restore goes beyond its backup.
+type Extent struct {
+	LastWrite memory.Time `json:"last_write,omitzero"` // it has none after this
+	// Lacks says which writes it cannot have, and why.
+	Lacks []string `json:"lacks,omitempty"`
+}
+
+// maxLacks bounds those that an Extent names.
+const maxLacks = 20
+
+// AddLack adds one, unless it is empty.
+func (e *Extent) AddLack(lack string) {
+	switch {
+	case lack == "":
+	case len(e.Lacks) < maxLacks:
+		e.Lacks = append(e.Lacks, lack)
+	case len(e.Lacks) == maxLacks:
+		e.Lacks = append(e.Lacks, "the writes of further gaps")
+	}
+}
+
+// A Delivery says that the target has all of a shard's changes up to a logged time.
+type Delivery struct {
+	Shard GroupID     `json:"shard"`
+	Last  uint32      `json:"last"` // the end of the range that this holds for, which a split lowers
+	UpTo  memory.Time `json:"up_to"`
+	// Asks wants an answer from a replica that knows of more.
+	Asks bool `json:"-"`
+}
+
+// Deliveries are what one node tells another of the shards that they share.
+type Deliveries []Delivery
+
+// Code is the binary form.
+func (all *Deliveries) Code(c *codec.Coder) {
+	codec.Each(c, (*[]Delivery)(all), func(d *Delivery, c *codec.Coder) {
+		codec.Uint(c, &d.Shard)
+		codec.Uint(c, &d.Last)
+		codec.Word(c, &d.UpTo)
+		codec.Bool(c, &d.Asks)
+	})
+}

@@ -1,0 +1,55 @@
+# Increments
+
+A restore lacked every write since its backup, which is a day by default. The aim was to lose at most 2 s, for at most 3% of
+the main job's CPU, and to restore until any time without undoing an erase. Commit `ca2e42d8` had a first design, on store version 5.
+
+## What to send
+
+| Option | Verdict |
+|---|---|
+| The Raft logs | A restore would apply old entries by old rules. Erases would rest on a billion entries a day reaching the target, and one damaged object would block its shard for good. Not built. |
+| A snapshot each second, and the rows that changed in it | It cannot restore until a time, and splits batches. Not built. |
+| The results of each entry, recorded as it applies | Exact, and reads nothing. Built. |
+
+There are four kinds of change: a record, the end of a revision, an amendment without content, and the move of a shared lifetime.
+Erases, expiry, policies and re-keys are in none. The restore works those out from the evidence, as it does for a backup, so a gap can cost only puts.
+
+That gave the test its oracle: **a restore until the time of a later backup must equal the restore of that backup**, and one of all increments must equal the shard.
+The harness checks both beside every test of a restore. Once, by hand, the second was also run beside all other tests of the shard, with no difference that the harness had not caused.
+
+## What differs from the first design
+
+| | `ca2e42d8` | Now |
+|---|---|---|
+| What was sent | Logged, in one entry a second for each shard with writes | Told in the heartbeat's mail, and saved on each node |
+| An idle shard | Confirmed its coverage every 3 s | Is never visited |
+| A leader that lacks changes | Asked its followers to send them | Any replica sends what it has held for 4 s |
+| A gap | Started a backup of all shards | Starts a patch: a part of that shard, of which no log knows |
+| A damaged object | Refused the restore | Ends its range's replay, and is named |
+| How far a restore went | An object that the plan wrote | A note in the restored shard's journal, since only the shard reads the bundles |
+| A thread that begins anew | Told by revisions | Told by the order of changes, since the passes that mend threads lower a thread's first revision |
+
+The log entries were the reason to change. A node has about 100 turns a second and dozens of shards, so nearly every put would have had an entry of its own to follow it.
+Without them, increments join up by the time of the shard's last change, which is the only new thing that a shard stores.
+
+The price is that no status says "restorable until". A shard reports a problem once its writes are 10 s late, and a restore says how far it went.
+
+## The restore
+
+It reads the changes newest first, and the snapshot last. So each record is met after all that happened to it, and nothing that was replaced or erased is ever stored.
+A shard can take nothing back, so it first reads each bundle once for its checksum. Proven items are sorted by owner, 8 MB at a time.
+
+It holds about 100 bytes for each revision of the snapshot that was replaced, and a history for each owner with changes. A leader that changes during the replay of a range begins that range again.
+
+One owner's notes cannot be read in parts, since each row is held against all of them. So plain erases are folded into 32 bytes each, and looked up in a sorted slice in place of a map.
+
+## What went wrong
+
+- The child of a split held the changes that it inherited against its own journal, by the numbers of its parent's. They waited until it had as many notes.
+  120 seeds of the simulator passed. The first run of the drill found it.
+- A repair forks a shard's history: the target has writes of the lost leader, for which the survivor's evidence cannot speak. The repair now notes the fork before it serves, and a patch follows.
+- Each conditional write to a directory called `lstat` on all its neighbours, which a folder of parcels would have made dear.
+
+## Left open
+
+Parcels can fill a small target, and erases then wait for its retention. A failed backup gives its room back, but increments cannot.
