@@ -32,6 +32,9 @@ Nodes report their own certificate. Gateways are not members, so each node repor
 A thief can hold up the floor that way, and so can a dead node. `--evict` passes over both, but never over a node that is up.
 The command returns once each such node has synced the floor.
 
+The simulator found a hole in seed 5000000022. Below store floor 7 the leader logged the call unchecked, for the replicas to refuse.
+The fence rose first, and the call barred a node. The leader now refuses it itself.
+
 The floor does not reach HTTPS clients, or a process that has yet to fetch the map. A new authority does.
 A thief of the nodes' certificate can write the logs until it is barred, and the floor undoes none of that.
 

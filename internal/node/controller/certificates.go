@@ -10,12 +10,18 @@ import (
 
 // raiseCertificateFloor logs a floor only if it bars no certificate that is in use.
 func (c *Controller) raiseCertificateFloor(call *wire.Call, now time.Duration, reply func(wire.Reply)) {
-	view := c.state.View()
-	if view.Orders.Fences.Store >= memory.CertificateFloors && call.CertificateFloor > view.Map.CertificateFloor {
-		if err := c.checkNoneBarred(call, now); err != nil {
-			reply(wire.Reply{Err: err, Unlogged: true})
-			return
-		}
+	var err *memory.Error
+	switch view := c.state.View(); {
+	case !c.group.Ready(): // its state may lack a member
+		err = ErrNotLeader
+	case view.Orders.Fences.Store < memory.CertificateFloors: // the fence could rise before the call applies, unchecked
+		err = memory.Errorf(memory.NeedsFloor, "a certificate floor needs store floor %d", memory.CertificateFloors)
+	case call.CertificateFloor > view.Map.CertificateFloor:
+		err = c.checkNoneBarred(call, now)
+	}
+	if err != nil {
+		reply(wire.Reply{Err: err, Unlogged: true})
+		return
 	}
 	c.enqueue(call, now, reply)
 }

@@ -55,6 +55,13 @@ var certificateBugs = []bug{
 		test:    test{"node", "TestACertificateFloorBarsNoneThatIsInUse"},
 	},
 	{
+		name: "certificate-floor-logged-unchecked", promise: check.Available,
+		mistake: "Below store floor 7 the call is logged unchecked, and applies if the fence rises first.",
+		edits: []edit{{"node/controller/certificates.go",
+			`err = memory.Errorf(memory.NeedsFloor, "a certificate floor needs store floor %d", memory.CertificateFloors)`, ``}},
+		test: test{"node", "TestACertificateFloorNeedsTLSAndStoreFloor7"},
+	},
+	{
 		name: "any-certificate-is-reloaded", promise: check.Available,
 		mistake: "A running process takes files that its peers will refuse.",
 		edits:   []edit{{"io/certs/reload.go", `err = b.checkSuccessor(current, next, now)`, `_ = now`}},
