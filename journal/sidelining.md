@@ -31,9 +31,10 @@ the leader looks at the map ten times a second: 0.9 ms each with 27,000 shards (
 
 ## What the simulator found
 
-No lost write. Its demand for service failed twice.
+No lost write. Its demand for service found two faults.
 
-- A new control leader counted the silence from its own start. The preferred leader took the group back just before the order was due, and nobody was sidelined for 5 s. It now listens for 1 s, and takes the fellows' word for the rest.
+- A new control leader counted the silence from its own start. The preferred leader took the group back just before the order was due, and nobody was sidelined for 5 s. It now takes the fellows' word for the time before.
+  Waiting a fixed second for that was still too long in 2 of about 250 seeds, so it waits only until all have spoken.
 - A zone may have two of the five control voters. A third that reboots then cannot rejoin, so no shard gets a ruling. Sidelining within the control group was rejected on paper:
   only its three others could lift the order, and one more death would stop it for good. Instead a silent voter gives up its seat after 3 s, if a zone has fewer than two.
   The first rule moved only a sidelined voter, and missed one that held no shard.

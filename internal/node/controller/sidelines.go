@@ -10,7 +10,7 @@ import (
 const (
 	// SidelineAfter is how long a node must have been silent. A reboot that comes sooner after a death must wait.
 	SidelineAfter = 1500 * time.Millisecond
-	// A new leader listens only for listensFor, and takes the word of that node's peers for the time before.
+	// A new leader takes the word of that node's fellow replicas for the time before. It waits up to listensFor for all of them.
 	listensFor = time.Second
 )
 
@@ -44,10 +44,14 @@ type listener struct {
 
 func (l listener) Silent(id wire.NodeID) bool {
 	heardAt, heard := l.c.heardAt[id]
-	return l.now-l.c.group.LeadsSince() >= listensFor && (!heard || l.now-heardAt >= SidelineAfter)
+	return !heard || l.now-heardAt >= SidelineAfter
 }
 
 func (l listener) Misses(id, other wire.NodeID) (misses, known bool) {
+	since := l.c.group.LeadsSince()
+	if id != other && l.c.heardAt[id] < since && l.now-since < listensFor {
+		return false, true // until it says otherwise
+	}
 	return slices.Contains(l.c.reports[id].Misses, other), l.c.up(id, l.now)
 }
 
