@@ -32,7 +32,7 @@ var absenteeBugs = []bug{
 	{
 		name: "absent-leader-keeps-its-match", promise: check.Available,
 		mistake: "A replica that rejoins without its leader's answer stays in that leader's term.",
-		edits:   []edit{{"raft/replica/rejoin.go", `mayLead && !j.leaderAnswered(term)`, `false`}},
+		edits:   []edit{{"raft/replica/rejoin.go", `!j.leaderAnswered(term)`, `false`}},
 		test:    test{"raft/replica", "TestARejoinWithoutTheLeaderEndsItsTerm"},
 	},
 }
