@@ -26,4 +26,19 @@ The first draft drew a gap when the replica first led. The store's size is not k
 A digest now asks for each value without waiting. If the kernel lacks it, the digest reads it, and then advises the kernel to drop just those pages. It prefetches nothing.
 In `TestAScrubLeavesTheKernelsCacheAsItWas`, a pass over 16 MiB left all of the 4 MiB that had been cached, and added none.
 
-Direct reads would need a second descriptor for each segment, and `RWF_DONTCACHE` needs Linux 6.14. Pebble's keys still go through the cache, and so do backups and copies.
+Direct reads, in windows that grow, have since taken the place of that advice. Pebble's keys still go through the cache, and so do backups and copies.
+
+## A sum in place of a stream
+
+A digest merged each owner's tiers in order, copied every row twice, and took SHA-256 of that. Each value was a read of its own, and a follower has up to 24 links of a row or two.
+From store floor 7 it adds up an XXH64 of each row. A sum has no order, so it reads the values of 1,024 owners as they lie on the disk. It guards against accidents, and nodes that lie are outside the fault model.
+
+| In `day`, one run each | One node's profile: CPU-s in digests, in 15 s | The shape's figure, µs a turn |
+|---|---|---|
+| Before (`e0743086`) | 0.75 | 77 |
+| The sum, with direct reads of just the wanted stretches | 0.15 | 54 |
+| The sum, with windows that grow (`9718e576`) | 0.47 | 71 |
+| And their buffers used again (`b4e86d8d`) | 0.28 | 34 |
+
+The second row's reader was dropped, since the windows also serve the digests of floor 6. Both columns are noisy: digests come at random, and the shape's figure is the difference of two stretches with a restart between them.
+A third of what is left goes to keys, mostly to opening each run of remembered outcomes. That is a fixed cost for each shard, and was not cut.

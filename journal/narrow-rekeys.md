@@ -48,7 +48,7 @@ so nearly every page of a large owner has a row that moves. `BenchmarkRekeyBesid
 |---|---|
 | Leave moved rows in the recent run for longer | The next purge folds them, so it only hides the cost from the benchmark. |
 | Move rows only after the commit's decision | A rollback would cost just its audit, but a commit would rewrite the same pages. It changes every state of a migration, and is the next step if rollbacks matter more. |
-| Pages by namespace, or a patch beside each page | That ends the cost in both directions. It needs a new form on disk. |
+| Pages by namespace, or a patch beside each page | That ends the cost in both directions. It needs a new form on disk, and was [built later](shelves.md). |
 
 ## The default pace
 

@@ -47,6 +47,6 @@ Before, they wrote 211 to 246. That includes Pebble's 23 MB of tables, which fol
 | 60 | 34% | 29% |
 
 Nearly all of that is the rewriting of recent values and heads that have a lapsed row, and not the wipes. Past 16 KiB of recent changes, or 32 KiB of links, working memories are folded into the head.
-A tier of their own for them would be the next step. Merely letting the recent value grow would cost each write-back of every owner whose rows all have a lifetime. Neither was built.
+A tier of their own for them would be the next step. Merely letting the recent value grow would cost each write-back of every owner whose rows all have a lifetime. [The tier came later](links-apart.md).
 
 A wipe frees only whole blocks, and the census still counts it as garbage. So a store now stays up to a twelfth larger after a purge, and a disk that cannot spare that has no wipes.
