@@ -42,7 +42,7 @@ Three real nodes had 3,300 owners of lognormal sizes, with six namespaces. Each 
 | Shelves alone | 2.9, 3.1, 3.8, 3.8 | 5.8, 6.5, 6.8, 6.3 | 1.9 | 574 to 748 |
 | At `9718e576`, which also leaves more garbage and has larger heads | 2.8, 2.8, 3.2, 3.3 | 7.0, 4.2, 4.4, 4.7 | 1.7 | 331 to 558 |
 
-**So the aim of 1.5 holds for the later runs, at 1.45, and not for the first after a load, at 2.5.** What is left is the head, which has all namespaces: each pass reads it, and a fold writes it.
+**So the aim of 1.5 holds for the later runs, at 1.43, and not for the first after a load, at 2.5.** What is left is the head, which has all namespaces: each pass reads it, and a fold writes it.
 A small owner's moved rows wait in the recent value, so the next purge pays for that head. These figures leave that out.
 
 In `lethe standin --giants 1`, on three nodes, the move of 62,511 rows ended after 3.2 s and the restore after 3.6, with no wrong answer.
