@@ -10,6 +10,8 @@ One key could keep all of a process's connections busy. A newcomer's key is unkn
 | Keep a 32nd open; in a crowd, a key with at least the mean share loses each connection after its reply | `TestOneKeysConnectionsKeepOutNoOtherKey` still failed. Newcomers within their second of grace filled that 32nd. |
 | **The same, with an eighth** | It passes. Beyond an eighth, newcomers already displace each other. |
 
+On busy cores the test then failed once. A connection kept its place until its reply, so slow requests could fill the eighth. It now counts as a newcomer's at once.
+
 Idle connections go first. Otherwise a process that is full of them would close each busy one, again and again.
 The cost is that busy keys keep seven eighths of the connections, where they could keep all.
 

@@ -49,6 +49,7 @@ func (x *Exchange) Vouch(key string) {
 	x.vouched = true
 	x.connection.SetKnown(true)
 	x.yields = x.connection.Yields(key)
+	x.connection.SetKnown(!x.yields) // at once, or slow requests would fill the places that it leaves open
 }
 
 // KeepsOthersOut reports whether the request, as one of so many that wait, holds what will soon be used up.
