@@ -43,6 +43,31 @@ It holds about 100 bytes for each revision of the snapshot that was replaced, an
 
 One owner's notes cannot be read in parts, since each row is held against all of them. So plain erases are folded into 32 bytes each, and looked up in a sorted slice in place of a map.
 
+## Figures
+
+Three clusters ran side by side, each on one core, and changed cores for each of three runs. The machine was busy with other work.
+
+| 100 turns a second, 62 shards | Turns per CPU-second | Cost |
+|---|---|---|
+| A plain directory, no increments | 515; 507; 532 | |
+| Encrypted increments to a directory | 514; 493; 516 | 0.2%; 2.8%; 3.0% |
+| The same to SeaweedFS, which shared those cores | 481; 486; 491 | 6.6%; 4.1%; 7.7% |
+
+That is 33 turns a second for each node, and the cost goes by the node. So the goal of 3% is met on a directory, and missed on S3, where a parcel takes four requests.
+The fence needs them: a placeholder, two reads and a swap. The cost of encryption alone was not measured.
+
+| 300,000 records, on three replicas | µs for each |
+|---|---|
+| Store version 6, from a backup | 37; 37; 30 |
+| Now, from an encrypted backup | 38; 36; 29 |
+| Now, from encrypted increments, with 3,000 erases | 44; 40; 35 |
+
+So a record from an increment costs about 15% more, and the goal of 12 µs is far off. What sorting by owner gains was not measured.
+
+With a million erases of one owner, the notes and their history take 81 MB (`BenchmarkAMillionErasesOfOneOwner`). Most of that is the sheaf's usual 131,072 notes, and their copy.
+
+The table that these replace was from commit `b0adaef`: three nodes on 16 busy cores backed a million records up in 6 to 15 s, and restored them in 14 to 17 s, for 55 to 61 CPU-seconds.
+
 ## What went wrong
 
 - The child of a split held the changes that it inherited against its own journal, by the numbers of its parent's. They waited until it had as many notes.

@@ -72,7 +72,12 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 		}
 		return nil
 	})
-	term.expect(0, "lethe backup verify "+target, "569 memories live; left out 31 erased")
+	devtest.Eventually(t, func() error { // once an increment has the put of the outage
+		if verified := term.expect(0, "lethe backup verify "+target, "569 memories live"); !strings.Contains(verified.stdout, "left out 32 erased") {
+			return errors.New(verified.stdout)
+		}
+		return nil
+	})
 	const export = `lethe export | sed 's/,"exported_at":"[^"]*"//' | sort`
 	before := term.expect(0, export).stdout
 
