@@ -1,0 +1,87 @@
+# Where a cold turn's time goes
+
+**Problem.** In `day`, Lethe made 1.3 times PostgreSQL's turns per CPU-second. The floor is 3, which leaves about 1,070 µs for a turn, its clients and its share of the chores.
+
+## The account
+
+This is `perf record -e cpu-clock` of all processes, kernel included, while a cluster with `day`'s data and limits took 300 turns a second, with no chores. Leaders had gathered on one node.
+The machine was a busy Xeon with four cores for the nodes and two for the clients. Its speed drifts by a fifth, so the two profiles shown are ones in which the unchanged clients cost about the same.
+
+| µs a turn | Before: leader | Followers | After: all three | The least | What the least is |
+|---|---|---|---|---|---|
+| Decoding, admitting and replying | 81 | 16 | 93 | 20 | Two requests, and one copy of 60 KB |
+| Nine reads, once their values are loaded | 179 | | 131 | 40 | 123 rows through the barrier |
+| Loading values: the kernel | 150 | | 126 | 60 | 1.5 direct reads |
+| Loading values: buffers, checksums, the cache | 62 | | 33 | 10 | The checksums |
+| Raft, mail and the put's stages | 127 | 95 | 216 | 30 | A frame's bytes, on three nodes |
+| Applying | 65 | 55 | 107 | 30 | As at peak |
+| Syncs | 42 | 42 | 90 | 60 | Two direct writes |
+| Sockets | 99 | 39 | 121 | 95 | Four sends and four receives |
+| Sleeping and waking; the guard's timer | 144 | 86 | 200 | 85 | Six wake-ups |
+| Write-back and moves | 79 | 36 | 50 | 10 | The row, appended three times |
+| The collector | 54 | 12 | 34 | 0 | |
+| Ticks, looks for sweeps, the rest | 56 | 24 | 67 | 10 | Heartbeats |
+| **The nodes** | **1,138** | **406** | **1,267**, of which the leader 851 | **450** | |
+| Clients: the library | 218 | | 193 | 40 | Decoding 123 rows |
+| Clients: sockets, sleeping and waking | 154 | | 161 | 130 | Two round trips |
+| Clients: the driver, its goroutines' stacks, the rest | 198 | | 197 | 190 | Every system pays it |
+| **All** | **2,114** | | **1,818** | **810** | |
+
+The least is an estimate, from the roofline's server and from [direct reads in C](cold-data.md#the-roofline).
+
+| Counts for a turn | Before: leader | Followers | After: leader | Followers | Clients |
+|---|---|---|---|---|---|
+| Thread switches | 7.8 | 5.1 | 5.7 | 4.2 | 3.4 |
+| System calls | 40 | 24 | 34 | 18 | 15 |
+| Futex calls | 3.7 | 1.9 | 1.1 | 1.5 | 0.2 |
+| Waits for a read of the disk | 2.1 | 0.2 | 1.0 | 0 | |
+| Requests to the disk, with the syncs | 3.5 | 2.1 | 3.2 | 1.2 | |
+| Syncs | 0.9 | 0.9 | 0.9 | 0.9 | |
+
+A node computes for a third of the time at most, and otherwise waits for callers. The typical read takes 0.9 ms, and the slowest 1% take 2.1 to 2.5 ms while the disk is quiet. Those wait for several reads of the disk in turn.
+
+## What was changed
+
+The first four were profiled together. Each gain is the fall in the rows that only it touches, so none is a run by itself.
+
+| Change | Why | Gain, µs a turn |
+|---|---|---|
+| A call keeps its worker through a quick read | Each wait woke two threads, and moved the loop to another core | About 45, and 2.6 futex calls |
+| Short reads borrow values, and evicted buffers are used again | Values were 75% of all that the leader allocated | About 60, in loading and the collector |
+| A head of 96 KiB, not 64 | Six lists of 20 rows of 400 bytes did not fit, so each cold turn of a larger owner went on into pages, one wait after another | About 55, and one wait of two |
+| A disk with ample room keeps up to a quarter more garbage | Moves came every 15 s, and were 40% of all that was written | About 65. Segments took 946 MB, not 753, and after 14 minutes moves were still rare. |
+| Few links wherever a node may well lead | Leaders gather after a load, on a node that had kept up to 24 links for each owner. That is the likely cause of `cold`'s 6.7 reads. | Not measured alone |
+| A start fills the directories | Each owner's first read took a snapshot and two lookups. `day` measures seconds after a start, and so does a user after a rollout. | Not measured alone |
+| The loop yields before the scheduler interrupts it | The monitor signalled each sleeping loop 40 times a second, and each time two more threads woke | About 35, after the profile above. [It had been turned down](one-wake-up.md#how-to-sleep) for its linkname, which the runtime has promised to keep. |
+| Digests read directly, in windows that grow | Each value was fetched, charged, copied and dropped from the kernel's cache | An eighth of their rows' cost |
+| A draft may look up a key that was lately read | Each put into a thread left the loop to ask whether its owner has had an import | [100 to 300 µs a put](saver-speed.md#wrong-guesses-and-what-is-left), by an earlier trial |
+
+Buffers that are used again had been [judged too risky](cold-data.md#what-failed-or-was-left). Now only a read that says so borrows, and a value that any other reader has seen is left to the collector.
+The shard's tests wipe every row once its read has ended, so an answer that points into one fails them.
+
+## What failed, and wrong guesses
+
+Five builds took turns in slices, in `concurrent` at 300 turns a second, once:
+
+| Build | Nodes' µs | Clients' µs |
+|---|---|---|
+| Before this work | 1,003 | 525 |
+| With the first six changes | 969 | 530 |
+| And huge pages under the program's text | 974 | 536 |
+| And under the heap too | 925 | 525 |
+| Guided by a profile of `day` | 953 | 516 |
+
+Huge pages gain 3% of a turn, but need a goroutine that reads the process's maps, and hold more memory. Neither was kept.
+
+- Time entries for reads that meet an expired row were suspected. They do not show: a turn has 1.8 syncs, which are its put's.
+- Followers were thought to read cold roots for a put. They read nothing.
+- The hope had been one large item. No row is over an eighth.
+
+## What stands in the way
+
+**With all its data in memory, a turn at this rate still costs 1,500 µs,** as the last table shows. So no design of the cold path can reach 1,070. The disk's whole share is now about 250.
+
+- **A put costs the nodes about 600 µs, and 57 at peak.** Each of its five wake-ups runs some hundreds of functions once, presumably on cold caches; this machine has no counters to show that. Half of it is the kernel's.
+  Only fewer wake-ups for each put would help, which is what `Unhurried` buys with latency, and only at higher rates.
+- **The clients cost 550,** of which every system pays about 320.
+- What could still be had is small, and was not built: mail both ways on one connection (25 µs of bare acknowledgements), no wake-up for a leader's own sync (35), and looking at the expiry index only after a row was filed there (18).
