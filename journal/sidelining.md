@@ -36,8 +36,8 @@ No lost write. Its demand for service found two faults.
 - A new control leader counted the silence from its own start. The preferred leader took the group back just before the order was due, and nobody was sidelined for 5 s. It now takes the fellows' word for the time before.
   Waiting a fixed second for that was still too long in 2 of about 250 seeds, so it waits only until all have spoken.
 - A zone may have two of the five control voters. A third that reboots then cannot rejoin, so no shard gets a ruling. Sidelining within the control group was rejected on paper:
-  only its three others could lift the order, and one more death would stop it for good. Instead a silent voter gives up its seat after 3 s, if a zone has fewer than two.
-  The first rule moved only a sidelined voter, and missed one that held no shard.
+  only its three others could lift the order, and one more death would stop it for good. Instead a silent voter gives up its seat within 3 s, if a zone has fewer than two.
+  The first rule moved only a sidelined voter, and missed one that held no shard. The second began its 3 s anew with each leader, which 1 of 500 seeds showed.
 
 ## Measured
 
