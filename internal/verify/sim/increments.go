@@ -44,6 +44,11 @@ func (w *world) changeLag() {
 	w.lagChangedAt = memory.Time(w.time())
 }
 
+// hasIncrements reports whether they have surely been on since a backup.
+func (w *world) hasIncrements(base memory.Time) bool {
+	return base.Add(-wire.ClockSlack) > w.lagChangedAt
+}
+
 func (w *world) anyTimeSince(t memory.Time) memory.Time {
 	return t.Add(w.between(0, max(memory.Time(w.time()).Sub(t), time.Millisecond)))
 }
@@ -71,7 +76,7 @@ func (w *world) restoreUntil(base, until memory.Time, delivered bool) *restored 
 		err = r.checkEpochs()
 	}
 	if err == nil {
-		err = r.judge(w.written, until, delivered && r.plan.Lacks == nil && base.Add(-wire.ClockSlack) > w.lagChangedAt)
+		err = r.judge(w.written, until, delivered && r.plan.Lacks == nil && w.hasIncrements(base))
 	}
 	if err != nil {
 		w.fail("restore: backup %s with its increments until %s %w", base, until, err)
@@ -154,6 +159,15 @@ func (w *world) restoreEveryWrite(status *wire.Backups) (_ *restored, behind err
 	}
 	if err := r.judge(w.written, backup.Latest, true); err != nil {
 		return nil, err
+	}
+	// The newest backup may have writes whose increments are still on their way.
+	backups := w.completeBackups()
+	if i := slices.IndexFunc(backups, func(b wire.Backup) bool { return w.hasIncrements(b.Time) }); i >= 0 {
+		if oldest := w.restoreUntil(backups[i].Time, backup.Latest, false); oldest != nil && oldest.plan.Lacks == nil {
+			if err := oldest.judge(w.written, backup.Latest, true); err != nil {
+				return nil, err
+			}
+		}
 	}
 	// Only a read shows a renewal.
 	r.hasRenewals = true

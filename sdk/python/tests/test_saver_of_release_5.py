@@ -379,7 +379,7 @@ def test_its_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path, r
         subprocess.run([sys.executable, __file__, url, tell_a_secret.__name__], env=release, check=True)
 
     found_at_floor_6(tmp_path / "old")
-    with restored(tmp_path, first_run, go_on_and_delete_the_first_run) as saver:
+    with restored(tmp_path, first_run, go_on_and_delete_the_first_run, flags=()) as saver:
         assert saver.get_tuple(on("ana/trip")) is None
 
 

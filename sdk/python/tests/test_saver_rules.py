@@ -726,12 +726,12 @@ def test_a_restored_thread_whose_runs_were_all_deleted_starts_anew(tmp_path):
 
 
 @contextlib.contextmanager
-def restored(tmp_path, before_backup, after_backup):
+def restored(tmp_path, before_backup, after_backup, flags=("--no-increments",)):
     """Each takes a saver and its endpoint. It gives a saver on the restored cluster."""
     one = "--nodes=1", "--shards=1"
     with dev(tmp_path / "old", *one) as old, saver_on(old.endpoints[0], scan_owners=3) as saver:
         before_backup(saver, old.endpoints[0])
-        lethe(old, "backup", "--no-increments", tmp_path / "backups")
+        lethe(old, "backup", *flags, tmp_path / "backups")
         after_backup(saver, old.endpoints[0])
         lost_at = lost_now()
     with dev(tmp_path / "new", *one) as new, saver_on(new.endpoints[0], scan_owners=3) as saver:
