@@ -8,6 +8,8 @@ One machine of 32 cores can offer a third of the peak, and its nodes share one d
 |---|---|---|
 | A | Where does the time go in the brief's stand-in, at 300 nodes? What breaks as the rate rises toward 900,000 calls a second, and when a zone is lost at the peak? | 30 machines of 8 cores for the nodes, and 24 of 8 for the load |
 | B | With ten times more data than memory, does read p99 hold through a purge, digests, a backup and a re-key, when each node has a disk of its own? | 3 nodes of 4 cores, and 2 load machines of 4 |
+| C | Does the control group keep its leader with 300 nodes and 27,000 shards, and survive its loss and a restart of all nodes? One machine could hold them idle, but not restart them. | 12 machines of 8 cores for the nodes, and 3 for 2,000 processes |
+| D | At a tenth of the size and of the peak: what do callers see in a roll from version 6, and when a zone is lost, another node reboots, and the zone returns? And with 30 ms between zones? | C's machines |
 
 ## A: where the time goes
 
