@@ -81,27 +81,36 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 
 // dialCluster asks every address only if the first that answers may be a stranger's.
 func dialCluster(ctx context.Context, options Options) (*Client, error) {
-	c, err := dial(ctx, options)
-	if err != nil || options.Cluster == c.ClusterID() || options.Cluster == "" && (options.TLS != "" || len(options.Nodes) == 1) {
-		return c, err
+	c, err := greet(ctx, options)
+	if err != nil {
+		return nil, err
 	}
-	c.link.close()
-	return findCluster(ctx, options)
+	if known := options.Cluster == c.ClusterID() || options.Cluster == "" && (options.TLS != "" || len(options.Nodes) == 1); !known {
+		c.link.close()
+		if c, err = findCluster(ctx, options); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.Ping(ctx); err != nil {
+		c.link.close()
+		return nil, err
+	}
+	return c, nil
 }
 
-func dial(ctx context.Context, options Options) (*Client, error) {
+// greet returns a client that knows its cluster's id, and has yet to fetch the map.
+func greet(ctx context.Context, options Options) (*Client, error) {
 	options.Version = cmp.Or(options.Version, 1)
 	options.Process = cmp.Or(options.Process, processName())
 	link, err := newLink(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{link: link}
-	if err := c.Ping(ctx); err != nil {
+	if err := link.await(ctx, link.session.FetchHead); err != nil {
 		link.close()
 		return nil, err
 	}
-	return c, nil
+	return &Client{link: link}, nil
 }
 
 func processName() string {

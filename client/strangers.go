@@ -43,7 +43,7 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 	for _, address := range v.Nodes {
 		go func(alone Options) {
 			alone.Nodes = []string{address}
-			c, err := dial(ctx, alone)
+			c, err := greet(ctx, alone)
 			answers <- answer{address, c, err}
 		}(options)
 	}
@@ -59,7 +59,9 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 		case <-patience:
 			v.patient = false
 		}
-		v.patient = v.patient && awaited > 0
+		if v.patient = v.patient && awaited > 0; !v.patient && len(v.answers) < len(v.Nodes) && v.choice() == nil {
+			v.listMembers(ctx)
+		}
 		if found = v.choice(); found == nil && !v.patient && !v.contested() && len(v.answers) < len(v.Nodes) {
 			v.lookUp(ctx)
 			found = v.choice()
@@ -81,6 +83,15 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 	}
 	found.link.session.SetSeeds(v.Nodes) // it takes no other cluster's map from now on
 	return found, nil
+}
+
+// listMembers fetches the maps, which only silent addresses need.
+func (v *canvass) listMembers(ctx context.Context) {
+	for _, c := range v.answers {
+		if len(c.Members()) == 0 && c.Ping(ctx) != nil {
+			v.silent = true
+		}
+	}
 }
 
 // choice returns nil unless a cluster qualifies.

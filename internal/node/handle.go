@@ -115,6 +115,12 @@ func (n *Node) answerMap(from sender, req *wire.MapRequest, now time.Duration, r
 		if req.KeysSince != nil && *req.KeysSince < view.Orders.Keys && from.MayWatch() == nil {
 			rest.Keys = view.Keys
 		}
+		packs := view.Orders.Fences.Store >= memory.PackedMaps
+		if rest.Packs = packs && req.Since == wire.HeadOnly; packs && req.Packed && req.Since == 0 {
+			rest.Packed = n.deltas.packedWhole(view.Map)
+			reply(rest)
+			return
+		}
 		others := wire.JSON(rest)
 		reply(controller.ReadyJSON(slices.Concat([]byte(`{"delta":`), n.deltas.encoded(view.Map, req.Since), []byte(","), others[1:])))
 	}

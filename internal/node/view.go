@@ -117,15 +117,23 @@ func (n *Node) useView(view *wire.View) error {
 type deltas struct {
 	version uint64
 	since   map[uint64][]byte
+	packed  []byte // the whole map
 }
 
 func (d *deltas) encoded(m *wire.Map, since uint64) []byte {
 	const kept = 8
 	if d.version != m.Version || len(d.since) > kept {
-		d.version, d.since = m.Version, map[uint64][]byte{}
+		*d = deltas{version: m.Version, since: map[uint64][]byte{}}
 	}
 	if d.since[since] == nil {
 		d.since[since] = wire.JSON(m.Since(since))
 	}
 	return d.since[since]
+}
+
+func (d *deltas) packedWhole(m *wire.Map) []byte {
+	if whole := d.encoded(m, 0); d.packed == nil {
+		d.packed = wire.PackMap(whole)
+	}
+	return d.packed
 }

@@ -174,6 +174,7 @@ func merge[T any](older, newer []T, key func(T) uint64) (all []T) {
 type MapRequest struct {
 	Since     uint64  `json:"since"`
 	KeysSince *uint64 `json:"keys_since,omitempty"` // asks for any later revision of the keys too
+	Packed    bool    `json:"packed,omitempty"`     // only after a reply with Packs
 }
 
 // A MapReply has a delta, which may be no newer than the asker's map.
@@ -184,4 +185,7 @@ type MapReply struct {
 	Now   memory.Time   `json:"now"`
 	// ControlLeader is a hint, or zero.
 	ControlLeader NodeID `json:"control_leader,omitempty"`
+	// From store floor 7, Packs offers to send Packed in place of Delta.
+	Packs  bool   `json:"packs,omitempty"`
+	Packed []byte `json:"packed,omitempty"`
 }

@@ -91,6 +91,9 @@ const (
 	// ImportsAsk refuses a line that an import below store floor 6 may have had, until the operator accepts it.
 	ImportsAsk = CertainVersion
 
+	// PackedMaps lets a client ask for the shard map compressed.
+	PackedMaps = CertainVersion
+
 	// UnhurriedWrites lets a request's frame say that its write may wait for others.
 	UnhurriedWrites = CertainVersion
 

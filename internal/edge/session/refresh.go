@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -97,7 +98,7 @@ func (s *Session) tendMap(now time.Duration) time.Duration {
 	return never
 }
 
-type mapJob struct{}
+type mapJob struct{ headOnly bool }
 
 func (mapJob) route(c *Call) *group {
 	if c.session.closed.Load() {
@@ -107,13 +108,18 @@ func (mapJob) route(c *Call) *group {
 	return c.session.routes.Load().anyNode
 }
 
-func (mapJob) appendFrame(buf []byte, c *Call) []byte {
-	return append(buf, wire.JSONFrame(wire.MapFrame, wire.MapRequest{Since: c.session.Map().Version})...)
+func (j mapJob) appendFrame(buf []byte, c *Call) []byte {
+	request := wire.MapRequest{Since: c.session.Map().Version}
+	if j.headOnly {
+		request.Since = wire.HeadOnly
+	}
+	request.Packed = request.Since == 0 && c.session.packsMaps.Load()
+	return append(buf, wire.JSONFrame(wire.MapFrame, request)...)
 }
 
-func (mapJob) receive(c *Call, f flight, data []byte) error {
+func (j mapJob) receive(c *Call, f flight, data []byte) error {
 	var reply wire.MapReply
-	switch err := json.Unmarshal(data, &reply); {
+	switch err := cmp.Or(json.Unmarshal(data, &reply), reply.Unpack()); {
 	case err != nil:
 		return err
 	case reply.Err != nil:
@@ -124,7 +130,11 @@ func (mapJob) receive(c *Call, f flight, data []byte) error {
 	}
 	// The time comes first: whoever finds a map may need it at once.
 	c.session.clock.observe(reply.Now, f.sent, c.now)
-	if err := c.session.install(&reply); err != nil {
+	install := c.session.install
+	if j.headOnly {
+		install = c.session.installHead
+	}
+	if err := install(&reply); err != nil {
 		return err
 	}
 	// Ask another node next time, in case this one is behind.
@@ -137,7 +147,7 @@ func (s *Session) install(reply *wire.MapReply) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	routes := s.routes.Load()
-	if routes.Version > 0 && reply.Delta.Hasher != routes.Hasher {
+	if routes.isStranger(reply.Delta) {
 		return errOtherCluster
 	}
 	m := routes.With(reply.Delta)

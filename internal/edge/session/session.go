@@ -94,6 +94,7 @@ type Session struct {
 	ownCalls []*ownCall // changed only by Tick
 	onClosed func()
 
+	packsMaps    atomic.Bool    // a node has offered that
 	storeFloor   memory.Version // zero until it has been asked for
 	grantedFloor atomic.Uint32  // the highest store floor that a lease has come with
 }

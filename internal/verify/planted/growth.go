@@ -4,6 +4,12 @@ import "github.com/lanternway/lethe/internal/verify/check"
 
 var growthBugs = []bug{
 	{
+		name: "dial-fetches-every-seeds-map", promise: check.Available,
+		mistake: "A client that starts fetches the whole map from each of its addresses.",
+		edits:   []edit{{"edge/session/refresh.go", `request.Since = wire.HeadOnly`, ``}},
+		test:    test{"../client", "TestADialFetchesLessThanOnePlainMap"},
+	},
+	{
 		name: "first-call-is-as-old-as-the-node", promise: check.Available,
 		mistake: "The first call on a connection counts as having waited since the node started, so it is refused as late.",
 		edits:   []edit{{"io/transport/backlog.go", `b.came = cmp.Or(b.came, woken)`, ``}},

@@ -68,6 +68,8 @@ func RunCrew(ctx context.Context, director string, access Access, listener net.L
 			return errors.New(p.Failure)
 		case p.Stage == over:
 			return nil
+		case c.plan.Load() != nil && c.plan.Load().Seed != p.Seed:
+			return errors.New("the director has begun another run; start this crew again")
 		}
 		c.follow(work, p, &a)
 		if err := host.Sleep(ctx, pollEvery); err != nil {
