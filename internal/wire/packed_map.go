@@ -8,7 +8,7 @@ import (
 	"math"
 )
 
-// HeadOnly, as a MapRequest's Since, asks for the map without its members and shards.
+// HeadOnly is the Since of a MapRequest that asks for the map without its members and shards.
 const HeadOnly = math.MaxUint64
 
 // maxMapBytes is the JSON of about a million shards.
