@@ -183,6 +183,10 @@ func TestARestoreAfterARepairGoesByNoLostExtension(t *testing.T) {
 	if w.expect("k", 0); w.restorable(w.objects) != 1 {
 		t.Error("a restore brings back what has expired in the repaired shard")
 	}
+	maps.DeleteFunc(w.objects.Bucket, func(name string, _ []byte) bool { return strings.Contains(name, "/increments-") })
+	if w.restorable(w.objects) != 1 {
+		t.Error("without the patch that follows a repair, a restore brings it back")
+	}
 }
 
 func TestARefusedRepairChangesNothing(t *testing.T) {
