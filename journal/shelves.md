@@ -47,6 +47,13 @@ A small owner's moved rows wait in the recent value, so the next purge pays for 
 
 In `lethe standin --giants 1`, on three nodes, the move of 62,511 rows ended after 3.2 s and the restore after 3.6, with no wrong answer.
 
+### A giant from before the floor
+
+On 300 nodes that had begun on version 6, the rollback of a giant took 107 s, with its node nearly idle. Three nodes on one machine showed the same: 19.7 s, after a move of 8.9.
+The move leaves the old namespace's 33,000 postings in the parts, and as many in the head that cancel them. A few mixed pages remain, so each batch of the restore asked the index
+for that namespace, which went through all of them to find none. The pacer then stretched that time. Now a lookup stops at the bottom of its page, and passes the rest of a part at once.
+The restore took 2.9 s, in one run of each.
+
 ## Ten minutes, but not 85%
 
 Beside 3,000 calls a second, three nodes with 2.6 million rows re-keyed 109,008 at the default pace. The check and the move took 13.0 and 12.3 s, and the rollback 11.9 and 12.1.

@@ -109,7 +109,7 @@ func (d *shelfDescent) findPage(o *owner, f *filter) {
 		if page == d.page && d.unasked != 0 {
 			lead = d.unasked
 		}
-		lead = f.posted(o, lead)
+		lead = f.posted(o, lead, below)
 	}
 	d.page, d.unasked = page, 0
 	switch {
@@ -123,10 +123,10 @@ func (d *shelfDescent) findPage(o *owner, f *filter) {
 	}
 }
 
-// posted returns the highest revision up to a bound that has a posting for any of its terms, or zero.
-func (f *filter) posted(o *owner, upTo uint64) (lead uint64) {
+// posted is an owner's, for any of its terms.
+func (f *filter) posted(o *owner, upTo, floor uint64) (lead uint64) {
 	for _, t := range f.terms[:f.hashed] {
-		lead = max(lead, o.posted(t, upTo))
+		lead = max(lead, o.posted(t, upTo, floor))
 	}
 	return lead
 }

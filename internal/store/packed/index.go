@@ -108,6 +108,16 @@ func (ps postings) before(p posting) int {
 	return lo + sort.Search(hi-lo, func(i int) bool { return reached(lo + i) })
 }
 
+func (ps postings) from(first posting) postings { return ps[ps.before(first)*postingBytes:] }
+
+// sharedWith counts the postings of a term with which both begin.
+func (ps postings) sharedWith(other postings, t term) (n int) {
+	for n < min(ps.len(), other.len()) && ps.at(n) == other.at(n) && ps.at(n).term() == t {
+		n++
+	}
+	return n
+}
+
 func (ps postings) guess(t term) (at int) {
 	if len(ps) == 0 {
 		return 0
@@ -191,28 +201,32 @@ func (t partTable) with(first posting, at extent) partTable {
 	return at.appendTo(append(t, first[:]...))
 }
 
-// posted returns the highest revision up to a bound that has a posting for a term, or zero.
-func (o *owner) posted(t term, upTo uint64) uint64 {
-	ix := &o.head.index
-	for upTo > 0 {
-		from := postingOf(t, upTo)
-		latest, stored := ix.latest.at(ix.latest.before(from)).revisionFor(t), o.firstInParts(from).revisionFor(t)
-		if latest != stored || latest == 0 {
-			return max(latest, stored)
+// posted returns the highest revision up to a bound that has a posting for a term, or zero. If that is not above
+// a floor, it may return any between the two: after a re-key or an erase, thousands in a row can cancel each other.
+func (o *owner) posted(t term, upTo, floor uint64) uint64 {
+	for upTo > floor {
+		first := postingOf(t, upTo)
+		latest, stored := o.head.index.latest.from(first), o.storedFrom(first)
+		cancelled := latest.sharedWith(stored, t)
+		if cancelled == 0 {
+			return max(latest.at(0).revisionFor(t), stored.at(0).revisionFor(t))
 		}
-		upTo = latest - 1
+		upTo = latest.at(cancelled-1).revisionFor(t) - 1
 	}
-	return 0
+	return upTo
 }
 
-func (o *owner) firstInParts(from posting) posting {
+// storedFrom returns the first of the parts' postings from one on, and those after it that are at hand.
+func (o *owner) storedFrom(first posting) postings {
 	parts := o.head.index.parts
-	next := sort.Search(parts.len(), func(i int) bool { return parts.first(i).compare(from) >= 0 })
+	next := sort.Search(parts.len(), func(i int) bool { return parts.first(i).compare(first) >= 0 })
 	if next > 0 {
-		part := o.part(parts.at(next - 1))
-		if i := part.before(from); i < part.len() {
-			return part.at(i)
+		if rest := o.part(parts.at(next - 1)).from(first); len(rest) > 0 {
+			return rest
 		}
 	}
-	return parts.first(next)
+	if next == parts.len() {
+		return nil
+	}
+	return postings(parts[next*partRefBytes:][:postingBytes])
 }

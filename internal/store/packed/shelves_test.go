@@ -139,3 +139,27 @@ func TestHeadsKeepTheirFormUntilTheStoreIsTold(t *testing.T) {
 		t.Error("store version 6 cannot read the head, or it has no pages")
 	}
 }
+
+// The postings of a namespace that has moved stay in the parts for a while, and those in the head cancel them.
+// If each batch of a rollback went through them all, a large owner's would take quadratic time.
+func TestAQueryPassesOnlyTheCancelledPostingsOnItsWay(t *testing.T) {
+	y := newYard()
+	for _, ns := range []memory.Namespace{notes, facts} {
+		b := y.Batch()
+		for revision := uint64(1); revision <= interleavedRows; revision++ {
+			b.SetRow(ownerNumber(0), rowOf(revision, memory.UntilErased, memory.Name{Owner: "o", Namespace: ns, Key: fmt.Sprint(revision)}, 0, 0))
+		}
+		must(0, b.Commit())
+		y.tidy()
+		y.sizes.postings = 1 << 20 // as for a head that is large anyway
+	}
+	disk := &watchedDisk{Store: y.disk}
+	y.keys = disk
+	y.values.forgetAll(func(memory.Hash) bool { return true })
+	snapshot := y.Snapshot()
+	defer snapshot.Close()
+	row, _ := snapshot.Newest(Query{Place: ownerNumber(0), From: interleavedRows - 100, Under: []memory.Namespace{notes, facts}})
+	if row.Revision != interleavedRows-100 || disk.reads > 6 {
+		t.Errorf("it has found revision %d in %d reads", row.Revision, disk.reads)
+	}
+}

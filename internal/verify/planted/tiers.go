@@ -150,7 +150,7 @@ var tierBugs = []bug{
 	{
 		name: "index-parts-skip-a-boundary", promise: check.Saved,
 		mistake: "A lookup misses the posting with which a part of the index begins.",
-		edits:   []edit{{"store/packed/index.go", `return parts.first(next)`, `return noPosting`}},
+		edits:   []edit{{"store/packed/index.go", `if next == parts.len() {`, `if true {`}},
 		test:    packedModel,
 	},
 	{
