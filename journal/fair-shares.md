@@ -10,10 +10,12 @@ One key could keep all of a process's connections busy. A newcomer's key is unkn
 | Keep a 32nd open; in a crowd, a key with at least the mean share loses each connection after its reply | `TestOneKeysConnectionsKeepOutNoOtherKey` still failed. Newcomers within their second of grace filled that 32nd. |
 | **The same, with an eighth** | It passes. Beyond an eighth, newcomers already displace each other. |
 
-On busy cores the test then failed once. A connection kept its place until its reply, so slow requests could fill the eighth. It now counts as a newcomer's at once.
+On busy cores the test still failed in one run of eight. A count of the refusals showed why: the room was full, with 237 to 341 newcomers where it takes 342 to displace one.
+A yielding connection counted as known between two steps under the lock, and a hundred could wait there. A quiet key's arrival also took the one spare place.
+It is now one step, and a seventh stays open. The first guess, that slow requests filled the eighth, was a real hole but not this one.
 
 Idle connections go first. Otherwise a process that is full of them would close each busy one, again and again.
-The cost is that busy keys keep seven eighths of the connections, where they could keep all.
+The cost is that busy keys keep six sevenths of the connections, where they could keep all.
 
 ## Confined keys
 

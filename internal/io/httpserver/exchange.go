@@ -46,10 +46,7 @@ func (x *Exchange) CutOff() { x.cutOff() }
 // Vouch says that the caller has shown a key, so that its connection is no stranger's.
 // The key is empty in a cluster that has none.
 func (x *Exchange) Vouch(key string) {
-	x.vouched = true
-	x.connection.SetKnown(true)
-	x.yields = x.connection.Yields(key)
-	x.connection.SetKnown(!x.yields) // at once, or slow requests would fill the places that it leaves open
+	x.vouched, x.yields = true, x.connection.Vouch(key)
 }
 
 // KeepsOthersOut reports whether the request, as one of so many that wait, holds what will soon be used up.

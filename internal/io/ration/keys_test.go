@@ -1,6 +1,7 @@
 package ration_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -11,8 +12,7 @@ import (
 func connect(room *ration.Room, key string, count int, evict func()) (shares []*ration.Share) {
 	for range count {
 		s := room.TakeForStranger(evict)
-		s.SetKnown(true)
-		s.Yields(key)
+		s.Vouch(key)
 		shares = append(shares, s)
 	}
 	return shares
@@ -20,21 +20,21 @@ func connect(room *ration.Room, key string, count int, evict func()) (shares []*
 
 func TestInACrowdOnlyTheKeysThatHoldMostYield(t *testing.T) {
 	room, never := ration.NewRoom(320), func() { t.Error("a connection that is being served is put out") }
-	noisy := connect(room, "noisy", 279, never)
-	for range 41 {
+	noisy := connect(room, "noisy", 274, never)
+	for range 46 {
 		room.TakeForStranger(func() {})
 	}
-	if noisy[0].Yields("noisy") {
+	if noisy[0].Vouch("noisy") {
 		t.Fatal("a key yields to strangers")
 	}
 
 	room = ration.NewRoom(320)
+	noisy = connect(room, "noisy", 245, never)
 	quiet, cluster := connect(room, "quiet", 20, never), connect(room, "", 10, never)
-	noisy = connect(room, "noisy", 250, never)
-	if quiet[0].Yields("quiet") || cluster[0].Yields("") || !noisy[0].Yields("noisy") {
+	if quiet[0].Vouch("quiet") || cluster[0].Vouch("") || !noisy[0].Vouch("noisy") {
 		t.Fatal("the wrong connections yield")
 	}
-	if noisy[0].Release(); noisy[1].Yields("noisy") {
+	if noisy[1].Vouch("noisy") {
 		t.Error("another yields, though there is room again")
 	}
 }
@@ -43,8 +43,30 @@ func TestAnIdleConnectionGoesBeforeABusyOneYields(t *testing.T) {
 	room, putOut := ration.NewRoom(320), 0
 	shares := connect(room, "only", 320, func() { putOut++ })
 	shares[0].Await(time.Hour)
+	shares[319].Await(time.Hour) // it has yielded, so its end opens no further place
 	time.Sleep(ration.Patience)
-	if shares[1].Yields("only") || putOut != 1 {
+	if shares[318].Vouch("only") || putOut != 1 {
 		t.Errorf("the busy one yields, or %d are put out", putOut)
+	}
+	if !shares[317].Vouch("only") {
+		t.Error("a connection that had yielded has made room twice")
+	}
+}
+
+// The noisy key's requests come on many threads, and the quiet key's do not yield.
+func TestNoBurstOfOneKeysRequestsShutsOutANewcomer(t *testing.T) {
+	room := ration.NewRoom(2730)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for i := range 6000 {
+		s := room.TakeForStranger(func() {})
+		switch {
+		case s == nil:
+			t.Fatalf("newcomer %d is refused", i)
+		case i%200 == 0:
+			s.Vouch("quiet")
+		default:
+			requests.Go(func() { s.Vouch("noisy") })
+		}
 	}
 }

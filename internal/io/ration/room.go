@@ -38,7 +38,7 @@ type Room struct {
 	turnAt    time.Duration  // of the latest newcomer to a full Room
 	byKey     map[string]int // how many shares each API key has
 	keyed     int            // the sum of those
-	crowded   atomic.Bool    // see Yields
+	crowded   atomic.Bool    // see Vouch
 }
 
 // NewRoom returns an empty Room.

@@ -38,12 +38,18 @@ func (r *Room) AwaitTurn() {
 
 // SetKnown notes whether the client has shown who it is. It takes no lock unless that is news.
 func (s *Share) SetKnown(known bool) {
-	if s == nil || known == (s.strangerSince.Load() == 0) {
+	if s == nil || known != s.isStrangers() {
 		return
 	}
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	s.setKnown(known)
+}
+
+func (s *Share) isStrangers() bool { return s.strangerSince.Load() != 0 }
+
+func (s *Share) setKnown(known bool) {
 	r := s.room
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	s.leaveStrangers()
 	if _, held := r.shares[s]; held && !known {
 		s.amongStrangers = r.strangers.PushBack(s)

@@ -137,9 +137,9 @@ func (a *answerer) take(call uint64, size int) error {
 	a.out.cork()
 	a.call, a.frame, a.vouched = call, frame, false
 	a.handle(frame, a)
-	a.connection.SetKnown(a.vouched)
-	if a.vouched && a.connection.Yields(string(a.key)) {
-		a.connection.SetKnown(false) // so that its place counts as open
+	if !a.vouched {
+		a.connection.SetKnown(false)
+	} else if a.connection.Vouch(string(a.key)) {
 		a.hangUp()
 	}
 	a.frame = nil
