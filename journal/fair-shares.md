@@ -32,7 +32,8 @@ An app whose own keys are all confined loses the drain's warning. The fence stil
 A starved follower cannot catch up, and a nearly full one has no room to. Such a replica is now rebuilt elsewhere after `--replace-after`.
 Copies must not feed an overload. So it takes a shard whose other replicas are current, a newcomer that is well, and a node that has gained on no shard in that time.
 The zones stay apart, so a zone that returns starts no copies into the others. Balance then leaves the node alone for an hour.
-With no spare node nothing changes. Nodes do not report their free bytes: the plan goes by whether a disk is full.
+Gains count from the most shards that it was behind in. Counted from the first report, which may name one shard of hundreds, a node that caught up looked stuck.
+With no spare node nothing changes, so both known issues stay for that case. Nodes do not report their free bytes: the plan goes by whether a disk is full.
 
 ## Small nodes under floods: not mended
 

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/verify/longtest"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -61,5 +62,28 @@ func TestAStarvedFollowerIsReplacedUnderLoad(t *testing.T) {
 	}
 	if !slices.Contains(leader.shard().Roster.Voters, spare.id) {
 		t.Error("the follower was never starved")
+	}
+}
+
+// Its peers cannot be stopped unless it stays level for a while.
+func TestAStarvedFollowerCatchesUpUnderLoad(t *testing.T) {
+	t.Parallel()
+	if openbug.Reproduces(t, "it is still behind") {
+		return
+	}
+	c := newSmallCluster(t)
+	leader, starved := c.members[0], c.members[2]
+	starved.turnEvery = 400 * time.Millisecond
+	for began, behindAt := c.now, c.now; c.now-behindAt < 15*time.Second; c.wait(node.TickEvery) {
+		for range 12 {
+			c.owner = fmt.Sprint("owner", c.requests%100)
+			leader.submit(c.request(put("k", time.Hour)))
+		}
+		if starved.shard().Behind {
+			behindAt = c.now
+		}
+		if behindAt-began > time.Minute {
+			t.Fatalf("after a minute it is still behind, by %d entries", leader.shard().Applied-starved.shard().Applied)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -266,5 +267,26 @@ func TestAReplicaWithoutRoomForItsSnapshotIsReplaced(t *testing.T) {
 	}
 	if slices.ContainsFunc(away.groups(), func(g wire.GroupState) bool { return g.Group == shard.ID }) {
 		t.Error("the full node keeps its stale replica, for which receipts wait")
+	}
+}
+
+func TestANearlyFullReplicaTakesASnapshotOfAQuarterOfItsFreeSpace(t *testing.T) {
+	if openbug.Reproduces(t, "it stays behind") {
+		return
+	}
+	c := newCurrentCluster(t, 3, nil)
+	const free = 8 << 20
+	for i := range 10 {
+		c.do(putOfSize(fmt.Sprint("large", i), free/40))
+	}
+	away := c.members[2]
+	away.kill()
+	c.outrun()
+	away.disk.SetFree(free)
+	away.start()
+	if c.wait(time.Minute); away.shard().Snapshots == 0 {
+		away.disk.SetFree(endless)
+		c.until("it has installed one", func() bool { return away.shard().Snapshots > 0 })
+		t.Error("it stays behind until it gets more room")
 	}
 }

@@ -19,7 +19,8 @@ const (
 
 // A lag is a time in which a node is behind in some shards.
 type lag struct {
-	fewest   int           // such shards, so far
+	most     int           // such shards, so far
+	fewest   int           // since it had most
 	gainedAt time.Duration // when it last came to fewer
 	seenAt   time.Duration
 }
@@ -40,6 +41,9 @@ func (t *Trends) stuck(facts Facts, now time.Duration) (nodes []wire.NodeID) {
 		}
 		if !known || behind < l.fewest {
 			l.fewest, l.gainedAt = behind, now
+		}
+		if behind > l.most { // a backlog may show only bit by bit
+			l.most, l.fewest = behind, behind
 		}
 		l.seenAt = now
 		t.lags[m.ID] = l

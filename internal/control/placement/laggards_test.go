@@ -75,6 +75,11 @@ func TestNoReplicaIsRebuiltWhereACopyWouldNotHelp(t *testing.T) {
 			l.full = []wire.NodeID{4}
 			return l.pass(time.Hour, behind{3: {1}})
 		},
+		"it is catching up with a backlog that showed late": func() []wire.MoveOrder {
+			l := withASpare(t, 1)
+			const step = replaceAfter * 3 / 4
+			return slices.Concat(l.pass(time.Second, behind{3: {1}}), l.pass(step, behind{3: {1, 2, 3}}), l.pass(step, behind{3: {2, 3}}), l.pass(step, behind{3: {3}}))
+		},
 		"it is catching up": func() []wire.MoveOrder {
 			l := withASpare(t, 1)
 			return slices.Concat(l.pass(replaceAfter, behind{3: {1, 2, 3}}), l.pass(replaceAfter, behind{3: {2, 3}}), l.pass(replaceAfter, behind{3: {3}}))
