@@ -44,5 +44,8 @@ A starting node refused a certificate that had expired by its own clock, unless 
 So during a renewal, one wrong clock stopped a cluster after a power loss. The rule was there for another case: a leaked certificate that
 expired while the node was down, whose holder answers for the other clocks. The node sees the same in both.
 
-One wrong clock is within the fault model. The thief needs a certificate that was valid when the node last ran, and that nobody has barred.
-With it they could have done anything then. So the clock alone now refuses nobody, and the floor covers the leak. The time of the node's last entry still counts.
+One wrong clock is within the fault model. The first answer was that the clock alone refuses nobody, and the floor covers the leak.
+That let a thief turn the time back and then count as a node, which version 6 had prevented, and below store floor 7 nothing can be barred.
+
+The peers need only the node's answers to rejoin. So such a peer is let in to compare clocks and rejoin, and the time that it gives does not clear it.
+The cluster serves without the node whose clock is wrong, and that node is back once its clock is right. A thief can still give a wrong time, which only the floor prevents.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -193,4 +194,17 @@ func TestAClockPastOnlyThePeersCertificatesStopsNoCluster(t *testing.T) {
 	if err != nil {
 		t.Errorf("nothing is served: %v", err)
 	}
+	devtest.Eventually(t, func() error {
+		if !strings.Contains(wild.Output(), "expired by this machine's clock") {
+			return errors.New("its log does not say why it stays out")
+		}
+		return nil
+	})
+	must(t, os.WriteFile(clock, []byte("0s"), 0o600))
+	devtest.Eventually(t, func() error { return askNode(t, wild, cluster.Certs("node")) })
+	cluster.Nodes[0].Kill()
+	devtest.Eventually(t, func() error {
+		_, err := c.Put(t.Context(), client.PutRequest{Owner: "ada", Key: "k", Value: json.RawMessage("1"), Lifetime: client.Lifetime{TTL: time.Hour}})
+		return err
+	})
 }

@@ -9,12 +9,16 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/wire"
 )
+
+// disputeMargin is how far the agreed time may be behind the machine's clock, and still count as the same.
+const disputeMargin = time.Minute
 
 // A Judge checks certificates for a storage node, by the time that the nodes have agreed on.
 // The machine's clock may be anything, but the node needs its peers to find that out. So until
@@ -25,6 +29,9 @@ type Judge struct {
 	bundle *Bundle
 	wall   func() time.Time
 	agreed func() (time.Time, bool) // false only until there has been one
+	// disputed says that the agreed time may be the word of a peer that has expired by the machine's clock.
+	// It then clears no such peer. That lasts until the two times agree.
+	disputed atomic.Bool
 
 	mu        sync.Mutex
 	passed    time.Time        // by the node's own certificate and its store
@@ -78,6 +85,18 @@ func (j *Judge) verifyUndated(c chain) error {
 		return byStore
 	}
 	return nil
+}
+
+// expiredByClock reports whether the machine's clock is past a chain's end, and yet within the node's own dates.
+func (j *Judge) expiredByClock(c chain) bool {
+	m, wall := j.files(), j.wall()
+	return m.verifyFrom(c, wall) != nil && m.verifyAt(m.own, wall) == nil
+}
+
+// Disputes reports whether the node keeps out peers that only the agreed time would let in.
+func (j *Judge) Disputes() bool {
+	now, agreed := j.agreed()
+	return agreed && j.disputed.Load() && j.wall().Sub(now) >= disputeMargin
 }
 
 // ToNodes returns the settings for sending mail.
@@ -172,6 +191,9 @@ func (j *Judge) Review() (redial bool, err error) {
 		}
 		return false, nil
 	}
+	if j.disputed.Load() && j.wall().Sub(now) < disputeMargin {
+		j.disputed.Store(false)
+	}
 	if !j.ownJudged {
 		if j.ownJudged, err = true, j.files().verifyAt(j.files().own, now); err != nil {
 			return false, fmt.Errorf("this node's certificate, by the time that the nodes agree on: %w", err)
@@ -189,6 +211,7 @@ type Visitor struct {
 	judge    *Judge
 	chain    chain
 	dated    bool // it has been judged by the agreed time
+	disputed bool // it has expired by the machine's clock, and keeps its standing while the agreed time is disputed
 	standing access.Standing
 }
 
@@ -201,11 +224,16 @@ func (j *Judge) Visitor(state *tls.ConnectionState) *Visitor {
 		return &Visitor{standing: access.Stranger}
 	}
 	v := &Visitor{judge: j, chain: state.PeerCertificates}
-	if _, ok := j.agreed(); !ok {
-		v.judgeBy(j.wall())
-		if v.standing == access.OutOfDate && standingOf(v.chain[0]) == access.Node {
-			v.standing = j.standingOutsideDates(v.chain)
-		}
+	if _, ok := j.agreed(); ok && !j.disputed.Load() {
+		return v
+	}
+	v.judgeBy(j.wall())
+	if v.standing == access.OutOfDate && standingOf(v.chain[0]) == access.Node {
+		v.standing = j.standingOutsideDates(v.chain)
+	}
+	v.disputed = j.expiredByClock(v.chain)
+	if v.disputed && v.standing == access.Undated {
+		j.disputed.Store(true)
 	}
 	return v
 }
@@ -234,6 +262,9 @@ func (v *Visitor) Standing() access.Standing {
 	}
 	if v.judge.bundle.checkFloor(v.chain) != nil {
 		return access.OutOfDate
+	}
+	if v.disputed && v.judge.disputed.Load() {
+		return v.standing
 	}
 	if !v.dated {
 		if now, ok := v.judge.agreed(); ok {

@@ -159,7 +159,48 @@ func TestWithoutATimeTheStoreCountsUnlessItAloneRulesOutTheNodeItself(t *testing
 }
 
 // The node's clock is right. The holder has answered for both other clocks, so the agreed time is its word.
-// Its dates cannot tell it from the peers of a node whose clock is ahead, but the floor can.
+func TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired(t *testing.T) {
+	dir, now := newCerts(t), time.Now()
+	stopped := now.Add(-2 * time.Hour)
+	expired, agreed := load(t, dated(t, dir, "node", now.Add(-3*time.Hour), now.Add(-time.Hour))), false
+	judge := load(t, dir, "node").NewJudge(time.Now, func() (time.Time, bool) { return stopped, agreed })
+	judge.NotePassed(stopped)
+	if state, err := shake(t, anyServer(expired), judge.AsNode()); err == nil {
+		visitor := judge.Visitor(state)
+		if agreed = true; visitor.Standing() == access.Node {
+			t.Fatal("the expired certificate counts as a node")
+		}
+	}
+}
+
+func TestAPeerThatHasExpiredByTheClockIsClearedOnlyOnceThatAgrees(t *testing.T) {
+	dir, now := newCerts(t), time.Now()
+	peer := load(t, dated(t, dir, "node", now.Add(-time.Hour), now.Add(time.Hour)))
+	wall, agreed := now.Add(2*time.Hour), false
+	judge := load(t, dir, "node").NewJudge(func() time.Time { return wall }, func() (time.Time, bool) { return now, agreed })
+	visit := func() *certs.Visitor {
+		state, err := shake(t, anyServer(peer), judge.AsNode())
+		must(t, err)
+		return judge.Visitor(state)
+	}
+	early := visit()
+	agreed = true
+	expect := func(want access.Standing) {
+		t.Helper()
+		_, err := judge.Review()
+		must(t, err)
+		if first, second := early.Standing(), visit().Standing(); first != want || second != want {
+			t.Errorf("its connections have the standings %d and %d, not %d", first, second, want)
+		}
+	}
+	expect(access.Undated)
+	wall = now
+	expect(access.Node)
+	wall = now.Add(2 * time.Hour) // a clock that goes wrong later stops no node
+	expect(access.Node)
+}
+
+// The floor keeps it from answering for the clocks at all.
 func TestABarredCertificateThatExpiredWhileTheNodeWasDownStaysOut(t *testing.T) {
 	dir, now := newCerts(t), time.Now()
 	stopped := now.Add(-2 * time.Hour)

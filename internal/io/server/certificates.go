@@ -56,7 +56,13 @@ func (m *machine) certificatesInUse() (used wire.NodeCertificates) {
 // the incoming connections that they rule out, and makes the outgoing ones anew.
 func (m *machine) followCertificates(ctx context.Context, n *node.Node, calls *transport.Server, logger *slog.Logger) {
 	floor, stale := n.CertificateFloor(), 0
+	warn := sync.OnceFunc(func() {
+		logger.Warn("this node stays out, since its peers' certificates have expired by this machine's clock; set that clock right, or renew them")
+	})
 	m.judge.Follow(ctx, logger, func(changed bool) {
+		if m.judge.Disputes() {
+			warn()
+		}
 		if latest := n.CertificateFloor(); changed || latest > floor {
 			floor, stale = latest, 2 // a handshake may be under way at the first look
 			m.peers.Renew()

@@ -68,6 +68,12 @@ var certificateBugs = []bug{
 		test:    test{"io/certs", "TestFilesThatWouldCutAProcessOffAreNotTaken"},
 	},
 	{
+		name: "right-clock-doubted", promise: check.Fenced,
+		mistake: "A certificate that has expired since a node's last entry counts by the time that its holder gives.",
+		edits:   []edit{{"io/certs/judge.go", `j.disputed.Store(true)`, ``}},
+		test:    test{"io/certs", "TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired"},
+	},
+	{
 		name: "expired-certificate-turns-the-time-back", promise: check.Fenced,
 		mistake: "A node that starts lets in what had expired at its last entry, if its clock is behind.",
 		edits:   []edit{{"io/certs/judge.go", `m.verifyAt(m.own, j.passed) == nil || `, ``}},
