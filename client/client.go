@@ -54,12 +54,11 @@ type Options struct {
 
 // A Client is a connection to a cluster.
 type Client struct {
-	link     *link
-	version  Version // zero for the process's own
-	caller   string
-	confined bool
-	store    Version          // of the caller's package, if that is older
-	key      *wire.Credential // nil for the process's own
+	link    *link
+	version Version // zero for the process's own
+	caller  string
+	store   Version          // of the caller's package, if that is older
+	key     *wire.Credential // nil for the process's own
 }
 
 // Dial returns a Client once a node has answered. It takes no other cluster that has got one of the addresses.
@@ -125,17 +124,6 @@ func processName() string {
 // period after the last such call. Version zero is the Client's own.
 func (c *Client) As(version Version, caller string) *Client {
 	return &Client{link: c.link, version: version, caller: caller, key: c.key}
-}
-
-// Confined returns a view of c for a caller whose key is confined, or is not. A raise of a floor
-// does not wait for a lease that only such callers use. It must follow As.
-func (c *Client) Confined(confined bool) *Client {
-	if confined == c.confined {
-		return c
-	}
-	view := *c
-	view.confined = confined
-	return &view
 }
 
 // OfPackage returns a view of c for a caller whose Python or TypeScript package has a store version.

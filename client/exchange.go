@@ -57,7 +57,7 @@ func newExchange[T any](c *Client, owner string, ops int) *exchange[T] {
 	}
 	r := &e.request
 	e.client, r.Version, r.Caller, r.Owner, r.Ops = c, c.version, c.caller, owner, slices.Grow(r.Ops, ops)[:ops]
-	r.StoreVersion, r.Confined = c.store, c.confined
+	r.StoreVersion = c.store
 	return e
 }
 

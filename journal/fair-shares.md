@@ -23,9 +23,9 @@ The map holds the key of the hashes, and a client cannot route without it. So fr
 The first version broke `GET /v1/nodes` for such keys, and an import's refresh of the map: a gateway fetched the map with its caller's key.
 A receipt still shows its owner's place, so a key that may erase can find owners of one shard by trial, at its rate.
 
-Refusing such a key's own leases would not have been enough, since a gateway holds one for any version that a caller declares.
-So a renewal says whether only confined keys have used the lease for a period, and a drain evicts it then.
-An app whose own keys are all confined loses the drain's warning. The fence still keeps it safe. Rollbacks wait for all leases, as before.
+945dcab8 also had every raise evict the leases that only confined keys use. That was taken out again.
+The first key in the manual is a confined one for the operator's own app, and nothing tells it from a tenant's. A raise that came early shut such an app out
+within a lease period, for good, where it had waited and could be withdrawn. All that it saved was to give `--evict` once only tenants are left.
 
 ## Replicas that stay behind
 

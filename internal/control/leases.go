@@ -65,13 +65,8 @@ func (m *Machine) renew(l *lease.Lease, req *wire.LeaseRequest) wire.Reply {
 	if l == nil {
 		return refuse(memory.Errorf(wire.LeaseLapsed, "lease %d has ended; take a new one", req.ID))
 	}
-	wasConfined := l.Confined
-	l.Confined = m.servesOnlyTenants(l, req)
-	renews := !m.evicts(l)
-	if renews {
+	if !m.evicts(l.Versions) {
 		m.leases.Renew(l, req.Callers)
-	}
-	if renews || l.Confined != wasConfined {
 		m.save(layout.ControlLeases.Key(uint64(l.ID)), l)
 	}
 	return m.granted(l)
@@ -85,19 +80,8 @@ func (m *Machine) granted(l *lease.Lease) wire.Reply {
 	return wire.Reply{Lease: grant}
 }
 
-func (m *Machine) servesOnlyTenants(l *lease.Lease, req *wire.LeaseRequest) bool {
-	if m.StoreFloor() < memory.GatewayTenants {
-		return false
-	}
-	at, live := m.keyAt(l.Key)
-	return req.Confined || live && m.keys.Live[at].Confinement() != wire.Confinement{}
-}
-
-// evicts reports whether a lease is refused renewal. Any raise does that to a tenant's, who could otherwise hold it up for all.
-func (m *Machine) evicts(l *lease.Lease) bool {
-	v := l.Versions
-	isShutOut := m.floors.App.Shuts(v) || m.floors.Store.Shuts(v)
-	return l.Confined && isShutOut || m.floors.App.Evicts(v) || m.floors.Store.Evicts(v) || m.latest().evicts(v)
+func (m *Machine) evicts(v memory.Versions) bool {
+	return m.floors.App.Evicts(v) || m.floors.Store.Evicts(v) || m.latest().evicts(v)
 }
 
 func (m *Machine) release(l *lease.Lease) wire.Reply {
@@ -110,7 +94,7 @@ func (m *Machine) release(l *lease.Lease) wire.Reply {
 
 func (m *Machine) tick() {
 	for _, l := range m.leases.Tick() {
-		if m.evicts(l) {
+		if m.evicts(l.Versions) {
 			m.ended(l, wire.Evicted)
 		} else {
 			m.ended(l, wire.Lapsed)
@@ -132,7 +116,7 @@ func (m *Machine) ended(l *lease.Lease, how wire.Ending) {
 func (m *Machine) holders(match func(memory.Versions) bool) []wire.Holder {
 	holders := []wire.Holder{}
 	for _, l := range m.leases.Where(match) {
-		holders = append(holders, m.leases.Holder(l, m.evicts(l)))
+		holders = append(holders, m.leases.Holder(l, m.evicts(l.Versions)))
 	}
 	return holders
 }

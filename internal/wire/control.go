@@ -175,8 +175,6 @@ type LeaseRequest struct {
 	Process  string          `json:"process"`
 	Callers  []string        `json:"callers,omitempty"` // who has used it lately, if the holder is a gateway
 	Versions memory.Versions `json:"versions"`
-	// Confined says that only confined keys have used it for a period. A gateway sends it from store floor 7.
-	Confined bool `json:"confined,omitempty"`
 }
 
 // A Grant is a lease and its period.

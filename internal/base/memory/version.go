@@ -67,7 +67,7 @@ const (
 	// CertificateFloors lets an operator bar older certificates, and has nodes report theirs.
 	CertificateFloors = CertainVersion
 
-	// GatewayTenants keeps the shard map from a confined key, and lets no such key hold up a floor.
+	// GatewayTenants keeps the shard map from a confined key.
 	GatewayTenants = CertainVersion
 
 	// SparingRejoins lets one of five voters rejoin without one member's answer, and has nodes report whom they wait for.

@@ -28,8 +28,6 @@ type Lease struct {
 	Key     wire.KeyID `json:"key,omitempty"` // that took it
 	Process string     `json:"process"`
 	Callers []string   `json:"callers"`
-	// Confined is set from store floor 7, while only confined keys use it.
-	Confined bool `json:"confined,omitempty"`
 }
 
 // A Clock is the part of a Table that is not in its leases.

@@ -167,7 +167,7 @@ func door[Body, Reply any](
 		}
 		ctx, cancel := c.exchange.EndWithin(c.dated(r.Context(), body), c.timeLeft())
 		defer cancel()
-		c.client, c.owner = cluster.As(c.version, c.process).OfPackage(c.storeVersion).Confined(caller.Confined()), needs.Owner
+		c.client, c.owner = cluster.As(c.version, c.process).OfPackage(c.storeVersion), needs.Owner
 		c.part = saysPart(body)
 		return g.explainFloor(r, c, g.respond(ctx, w, c, buffer, func() (any, error) {
 			defer c.served()

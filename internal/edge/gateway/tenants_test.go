@@ -78,7 +78,8 @@ func TestAConfinedKeyDoesNotFollowARetiredNameToAnotherTenant(t *testing.T) {
 	}
 }
 
-func TestATenantsCallsAtAnOldVersionHoldUpNoFloor(t *testing.T) {
+// The operator's own app may have such a key, and a floor never falls.
+func TestARaiseWaitsForAConfinedKeyUnlessToldToEvict(t *testing.T) {
 	cluster, ctx := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1, Gateways: 1, Lease: time.Second}), devtest.Context(t)
 	root, err := cluster.NewKey(ctx)
 	if err != nil {
@@ -107,27 +108,22 @@ func TestATenantsCallsAtAnOldVersionHoldUpNoFloor(t *testing.T) {
 		defer response.Body.Close()
 		return response.StatusCode
 	}
-	// rises reports whether the floor does within several lease periods, while the keys call at the version below.
-	rises := func(to client.Version, within time.Duration, keys ...string) bool {
+	// rises reports whether the floor does, while the key calls at the version below.
+	rises := func(within time.Duration, evict bool) bool {
 		for began := time.Now(); time.Since(began) < within; time.Sleep(20 * time.Millisecond) {
-			for _, key := range keys {
-				list(key, fmt.Sprint(to-1))
-			}
-			if status, err := admin.RaiseFloor(ctx, memory.AppFleet, to, false); err != nil {
+			list(tenant, "1")
+			if status, err := admin.RaiseFloor(ctx, memory.AppFleet, 2, evict); err != nil {
 				t.Fatal(err)
-			} else if status.Floor == to {
+			} else if status.Floor == 2 {
 				return true
 			}
 		}
 		return false
 	}
-	if list(tenant, "1") != http.StatusOK || !rises(2, 30*time.Second, tenant) {
-		t.Error("the floor waits for the tenant")
+	if list(tenant, "1") != http.StatusOK || rises(4*time.Second, false) {
+		t.Error("the floor has shut out an app that still runs")
 	}
-	if rises(3, 4*time.Second, tenant, root) {
-		t.Error("the floor does not wait for a caller that shares the tenant's lease")
-	}
-	if !rises(3, 30*time.Second, tenant) {
-		t.Error("the floor waits for the tenant, after the other has gone")
+	if !rises(30*time.Second, true) {
+		t.Error("the floor waits for a lease that is evicted")
 	}
 }

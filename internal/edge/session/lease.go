@@ -31,9 +31,6 @@ type lease struct {
 	own      bool // the process itself has used it, so it is kept while idle
 	usedAt   time.Duration
 	callers  []caller
-	// The last use by a key that is not confined, if there has been one.
-	trusted   bool
-	trustedAt time.Duration
 
 	// What decides which lease gives way, when there are too many.
 	key       wire.Credential // that asked for it
@@ -77,9 +74,6 @@ func (s *Session) token(c *Call, r *Request) (token wire.Token, ok bool) {
 		return token, false
 	}
 	l.own, l.usedAt = l.own || isOwn, max(l.usedAt, c.now)
-	if !r.Confined {
-		l.trusted, l.trustedAt = true, max(l.trustedAt, c.now)
-	}
 	if callerName != "" && l.note(callerName, c.now) {
 		// A drain should be able to name the newcomer soon.
 		l.renewAt = min(l.renewAt, l.askedAt+renewalGap)
@@ -175,9 +169,6 @@ func (s *Session) ask(l *lease, verb wire.Verb, now time.Duration) {
 		l.callers = slices.DeleteFunc(l.callers, func(c caller) bool { return c.usedAt+l.period < now })
 	}
 	request := s.leaseRequest(l)
-	if verb == wire.RenewLease && s.StoreFloor() >= memory.GatewayTenants {
-		request.Confined = !l.own && (!l.trusted || l.trustedAt+l.period < now)
-	}
 	if verb == wire.GrantLease {
 		if l.nonce == 0 {
 			l.nonce = s.random() | 1

@@ -25,8 +25,6 @@ type Request struct {
 	Caller  string
 	// StoreVersion is that of the Caller's package, if it is older than this process. Otherwise it is zero.
 	StoreVersion memory.Version
-	// Confined says that the Caller's key is, so that its lease holds up no floor.
-	Confined bool
 
 	// Part lets an erase take a part of a conversation. The Go client judges that, so it is not sent.
 	Part bool

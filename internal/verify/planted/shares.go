@@ -11,22 +11,10 @@ var shareBugs = []bug{
 		test:    test{"node", "TestAConfinedKeyDoesNotGetTheKeyOfTheHashes"},
 	},
 	{
-		name: "tenant-holds-up-a-floor", promise: check.Available,
-		mistake: "A confined key's lease is renewed during a drain.",
-		edits:   []edit{{"control/leases.go", `return l.Confined && isShutOut ||`, `return false && isShutOut ||`}},
-		test:    test{"node", "TestAConfinedKeysLeaseHoldsUpNoFloor"},
-	},
-	{
-		name: "tenant-evicted-at-floor-6", promise: check.Fenced,
-		mistake: "A confined key's lease is evicted where a replica of version 6 would renew it.",
-		edits:   []edit{{"control/leases.go", `if m.StoreFloor() < memory.GatewayTenants {`, `if false {`}},
-		test:    test{"node", "TestAtFloor6AConfinedKeyKeepsItsMapAndItsLease"},
-	},
-	{
-		name: "shared-lease-counts-as-a-tenants", promise: check.Fenced,
-		mistake: "A drain evicts a gateway's lease that a key which is not confined uses too.",
-		edits:   []edit{{"edge/session/lease.go", `if !r.Confined {`, `if false {`}},
-		test:    test{"edge/gateway", "TestATenantsCallsAtAnOldVersionHoldUpNoFloor"},
+		name: "map-withheld-at-floor-6", promise: check.Available,
+		mistake: "A confined key loses the map before the store floor is 7.",
+		edits:   []edit{{"node/handle.go", `Store >= memory.GatewayTenants`, `Store >= 0`}},
+		test:    test{"node", "TestAtFloor6AConfinedKeyKeepsItsMap"},
 	},
 	{
 		name: "every-key-yields", promise: check.Available,
