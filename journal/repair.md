@@ -27,6 +27,8 @@ A missed policy, rename or split is refused: its rows would need judging under r
 | The journal keeps an extension that the survivor has lost. A later restore would revive what has expired since. | Each such note gets a correction. |
 | A retry of a lost put looks new, and may follow its own erase | Writes from before the repair are in doubt. Puts of what a missed erase covered are refused for 10 minutes. |
 | Other remains of the shard, such as a move's newcomer, may be ahead | The log goes on at an index of 2^44 and a term of 2^32 for each repair, so they get a snapshot. Reports and proofs keep their order too. |
+| Lost nodes that are only cut off go on sending increments | A restore first told them by their time. On real processes it then mixed both histories, and lacked 20 of 30 confirmed puts without a word. Now increments and snapshots carry their shard's count of repairs. |
+| A repeated repair dropped the only voter's last put, which was logged and not yet applied on disk | That tail is its own, so it applies it first. An old disk's tail is not, and is told by its count of repairs. |
 | The only voter has nobody to ask after a reboot | It waits for another repair, which proves its disk against the target again. To serve only once there are three copies would take as long as the copying. |
 | A survivor without peers would trust its own clock | It asks the control group's voters. |
 | `RevisionBase` voids receipts | The plan was to leave it alone. But guards, cursors and imports read it as "writes were lost here", which is true. So it is raised, and receipts go by the time of the restore instead. |

@@ -27,7 +27,7 @@ func (r *RepairCmd) compareWays() { r.Cluster.mustAgree = true }
 const repairRisk = `Each shard that has lost its majority goes on from one surviving replica. That replica takes the erases and deadlines ` +
 	`which it has missed from the backup target, so none that was confirmed is undone. The puts that it has missed are lost.
 
-The lost nodes are barred for ever. You vouch that they are off: two that are only cut off could go on serving old reads. ` +
+The lost nodes are barred for ever. You vouch that they are off: two that are only cut off could go on serving old reads, and taking puts that are lost. ` +
 	`As with declare-lost, you vouch for the disks of the other shards that they held. If one of them can be started again, start it instead.`
 
 // Help explains the risk.

@@ -25,8 +25,8 @@
 //	backups/TIME/manifest                written after its parts
 //	backups/TIME/increments-STREAM/      the writes until the next backup began, in:
 //	    node-ID/TIME-NONCE               a parcel, with increments of all the shards that a node leads
-//	    range-FIRST-LAST/FROM-TO         a bundle, with those of one range from many parcels
-//	    patch-FIRST-LAST-SHARD-TIME      names a later part of one shard, which follows a gap
+//	    range-FIRST-LAST/FROM-TO-N       a bundle, with those of one range from many parcels
+//	    patch-FIRST-LAST-SHARD-TIME-N    names a later part of one shard, which follows a gap; N counts its repairs
 //
 // Whatever takes a Bucket blocks, so a node calls it off its loop.
 package backup

@@ -21,6 +21,7 @@ import (
 type Span struct {
 	Range    wire.Range
 	From, To memory.Time
+	Repairs  uint64 // that its shard had had
 }
 
 // An Increment is all the changes of a span. It may have some of places that a split has since given away.
@@ -38,6 +39,7 @@ func (all *increments) Code(c *codec.Coder) {
 		codec.Uint(c, &in.Range.Last)
 		codec.Word(c, &in.From)
 		codec.Word(c, &in.To)
+		codec.Uint(c, &in.Repairs)
 		codec.Bytes(c, &in.Changes)
 	})
 }
@@ -64,9 +66,9 @@ func unpackIncrements(name string, object []byte) (all increments, _ error) {
 
 // The names within incrementsPrefix.
 const (
-	trayFormat, parcelFormat    = "node-%d/", "%020d-%016x"         // the time, and a nonce
-	bundlesFormat, bundleFormat = "range-%08x-%08x/", "%020d-%020d" // the span
-	patchFormat                 = "patch-%08x-%08x-%d-%d"           // the range, shard and time of a part
+	trayFormat, parcelFormat    = "node-%d/", "%020d-%016x"            // the time, and a nonce
+	bundlesFormat, bundleFormat = "range-%08x-%08x/", "%020d-%020d-%d" // the span
+	patchFormat                 = "patch-%08x-%08x-%d-%d-%d"           // the range, shard, time and repairs of a part
 )
 
 func incrementsPrefix(backup memory.Time, stream uint64) string {
@@ -152,7 +154,7 @@ func (t Tray) Bundle(b Bucket, before memory.Time, nonce uint64) (more bool, err
 		for ; count < len(all) && all[count].Range == span.Range && all[count].From <= span.To; count++ {
 			span.To = max(span.To, all[count].To)
 		}
-		name := incrementsPrefix(t.Backup, t.Stream) + fmt.Sprintf(bundlesFormat+bundleFormat, span.Range.First, span.Range.Last, int64(span.From), int64(span.To))
+		name := incrementsPrefix(t.Backup, t.Stream) + fmt.Sprintf(bundlesFormat+bundleFormat, span.Range.First, span.Range.Last, int64(span.From), int64(span.To), span.Repairs)
 		err = fence{t.Stream, t.Backup, nonce}.complete(b, name, all[:count].pack(name))
 		all = all[count:]
 	}
@@ -169,6 +171,6 @@ func (t Tray) Bundle(b Bucket, before memory.Time, nonce uint64) (more bool, err
 // The target must have the evidence that the part reflects.
 func (w *Writer) Publish(b Bucket) error {
 	p := w.Part
-	name := incrementsPrefix(p.Backup, w.fence.stream) + fmt.Sprintf(patchFormat, p.Range.First, p.Range.Last, p.Shard, int64(p.Time))
+	name := incrementsPrefix(p.Backup, w.fence.stream) + fmt.Sprintf(patchFormat, p.Range.First, p.Range.Last, p.Shard, int64(p.Time), p.Repairs)
 	return w.fence.create(b, name, pack(name, wire.JSON(p)))
 }

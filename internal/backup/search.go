@@ -64,14 +64,14 @@ func (q *search) in(b Bucket, t Tray) error {
 	}
 	return eachNamed(b, prefix, func(name string) error {
 		patch, places := wire.Part{Backup: t.Backup}, wire.Range{}
-		if parses(name, patchFormat, &patch.Range.First, &patch.Range.Last, &patch.Shard, (*int64)(&patch.Time)) {
+		if parses(name, patchFormat, &patch.Range.First, &patch.Range.Last, &patch.Shard, (*int64)(&patch.Time), &patch.Repairs) {
 			q.patches = append(q.patches, patch)
 		}
 		if !parses(name, bundlesFormat, &places.First, &places.Last) || !places.Overlaps(q.places) {
 			return nil
 		}
 		return eachNamed(b, prefix+name, func(bundle string) error {
-			if span := (Span{Range: places}); parses(bundle, bundleFormat, (*int64)(&span.From), (*int64)(&span.To)) {
+			if span := (Span{Range: places}); parses(bundle, bundleFormat, (*int64)(&span.From), (*int64)(&span.To), &span.Repairs) {
 				q.add(link{Increment: Increment{Span: span}, bundle: prefix + name + bundle})
 			}
 			return nil
@@ -128,7 +128,9 @@ func (q *search) linksOf(places wire.Range) (links []link) {
 
 // patchesOf returns those of such a range that are later than a part, newest first.
 func (q *search) patchesOf(places wire.Range, part wire.Part) []wire.Part {
-	patches := slices.DeleteFunc(slices.Clone(q.patches), func(p wire.Part) bool { return !includes(p.Range, places) || p.Time <= part.Time })
+	patches := slices.DeleteFunc(slices.Clone(q.patches), func(p wire.Part) bool {
+		return !includes(p.Range, places) || p.Time <= part.Time || p.Repairs < part.Repairs || q.wasLost(places, p)
+	})
 	slices.SortFunc(patches, func(a, b wire.Part) int { return cmp.Compare(b.Time, a.Time) })
 	return patches
 }
@@ -153,7 +155,7 @@ type checker interface {
 func (q *search) route(part wire.Part, places wire.Range, until memory.Time, check checker) (*route, error) {
 	r, patches := &route{part: part}, q.patchesOf(places, part)
 	for _, patch := range patches {
-		if patch.Time > until || q.wasLost(places, patch.Time) {
+		if patch.Time > until {
 			continue
 		}
 		err := check.checkPatch(patch)
@@ -167,7 +169,7 @@ func (q *search) route(part wire.Part, places wire.Range, until memory.Time, che
 	}
 	r.Reach = wire.Reach{Range: places, Until: r.part.Time}
 	for _, fork := range q.forks {
-		if fork.Range.Overlaps(places) && r.part.Time < fork.At && fork.LostAfter < until {
+		if fork.Range.Overlaps(places) && r.part.Repairs < fork.Repairs && fork.LostAfter < until {
 			until, r.forked = fork.LostAfter, true
 		}
 	}
@@ -176,14 +178,16 @@ func (q *search) route(part wire.Part, places wire.Range, until memory.Time, che
 	return r, err
 }
 
-func (q *search) wasLost(places wire.Range, t memory.Time) bool {
-	return slices.ContainsFunc(q.forks, func(f wire.Fork) bool { return f.Range.Overlaps(places) && f.LostAfter < t && t < f.At })
+func (q *search) wasLost(places wire.Range, patch wire.Part) bool {
+	return slices.ContainsFunc(q.forks, func(f wire.Fork) bool {
+		return f.Range.Overlaps(places) && f.LostAfter < patch.Time && patch.Repairs < f.Repairs
+	})
 }
 
 // follow goes on for as long as the links join up. They overlap where a replica has sent changes again.
 func (r *route) follow(links []link, until memory.Time, check checker) error {
 	for _, l := range links {
-		if l.To <= r.Until {
+		if l.To <= r.Until || l.Repairs < r.part.Repairs {
 			continue
 		}
 		if r.beyond = true; l.From > r.Until || r.Until >= until {

@@ -149,6 +149,7 @@ func (g *group) tick(now time.Duration) {
 	}
 	if s, ok := g.machine.(*shardGroup); ok {
 		s.evidence.Tick(now)
+		s.keepOwnTail()
 		s.followRepair(now)
 	}
 	g.upkeep.Tick(now)

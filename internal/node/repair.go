@@ -90,6 +90,18 @@ func (s *shardGroup) salvage(read func(*backup.Watch, backup.Bucket) (*backup.Mi
 	})
 }
 
+// keepOwnTail keeps a repeated repair from losing puts. An old disk also learns that it is the only voter, but its tail was never its own.
+func (s *shardGroup) keepOwnTail() {
+	listed := s.listed
+	if listed == nil || listed.Repairs == 0 {
+		return
+	}
+	mapIsCurrent := s.replica.Version <= wire.After(wire.MoveID(listed.Changed))
+	if mapIsCurrent && s.state.Repaired().Count == listed.Repairs {
+		s.node.stop(s.replica.ApplyOwnTail())
+	}
+}
+
 // followRepair founds the shard anew, if the map says that this replica is to.
 func (s *shardGroup) followRepair(now time.Duration) {
 	n, listed, r := s.node, s.listed, &s.repairing

@@ -60,16 +60,18 @@ func (w *wreck) loseAfter(missed func()) {
 }
 
 func (w *wreck) survey() (*repair.Plan, error) {
-	return repair.Survey(w.founders, []wire.NodeID{w.lost[0].id, w.lost[1].id}, func(nodes []wire.Member, call wire.NodeCall) (answers []loss.Answer) {
-		for _, listed := range nodes {
-			answer := loss.Answer{Node: listed, Err: errors.New("it is down")}
-			if m := w.members[listed.ID-1]; m.node != nil {
-				answer.Reply, answer.Err = new(ask[wire.NodeReply](m, wire.NodeFrame, call)), nil
-			}
-			answers = append(answers, answer)
+	return repair.Survey(w.founders, []wire.NodeID{w.lost[0].id, w.lost[1].id}, w.askAll)
+}
+
+func (w *wreck) askAll(nodes []wire.Member, call wire.NodeCall) (answers []loss.Answer) {
+	for _, listed := range nodes {
+		answer := loss.Answer{Node: listed, Err: errors.New("it is down")}
+		if m := w.members[listed.ID-1]; m.node != nil {
+			answer.Reply, answer.Err = new(ask[wire.NodeReply](m, wire.NodeFrame, call)), nil
 		}
-		return answers
-	})
+		answers = append(answers, answer)
+	}
+	return answers
 }
 
 func (w *wreck) repair() []repair.Shard {
@@ -229,6 +231,16 @@ func TestARepairIsRefusedWhileANodeRuns(t *testing.T) {
 	}
 }
 
+func TestARepairThatNamesTooFewNodesSaysWhichAreSilent(t *testing.T) {
+	w := newWreck(t, saving())
+	w.loseAfter(func() {})
+	for _, named := range [][]wire.NodeID{nil, {w.lost[0].id}} {
+		if _, err := repair.Survey(w.founders, named, w.askAll); err == nil || !strings.Contains(err.Error(), "do not answer") {
+			t.Errorf("with nodes %v: %v", named, err)
+		}
+	}
+}
+
 // The operator was wrong: the two are only cut off, and are a majority of the old roster.
 func TestTheLostNodesConfirmNoEraseAndStopOnceTheyAreHeard(t *testing.T) {
 	w := newWreck(t, saving("k"))
@@ -289,14 +301,19 @@ func TestAShipmentThatLandsAfterARepairSpoilsNoRestore(t *testing.T) {
 	}
 }
 
-func TestTheOnlyVoterProvesItsDiskAgainAfterAReboot(t *testing.T) {
-	w := newWreck(t, saving("k"))
+// leaveOneVoter repairs the shard, and keeps it from getting more replicas.
+func (w *wreck) leaveOneVoter() {
 	w.loseAfter(func() {})
 	w.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
 		return letter.Group == 1 && letter.Topic == wire.OfferTopic
 	}
 	w.repair()
 	w.wait(20 * time.Second) // the control group does without the lost nodes
+}
+
+func TestTheOnlyVoterProvesItsDiskAgainAfterAReboot(t *testing.T) {
+	w := newWreck(t, saving("k"))
+	w.leaveOneVoter()
 	old := w.survivor.disk.Copy()
 	w.do(eraseKey("k"))
 
@@ -310,6 +327,37 @@ func TestTheOnlyVoterProvesItsDiskAgainAfterAReboot(t *testing.T) {
 	w.repair()
 	w.expect("k", 0)
 	w.awaitThreeReplicas()
+}
+
+func TestARepeatedRepairKeepsWhatTheOnlyVoterHasConfirmed(t *testing.T) {
+	w := newWreck(t, saving())
+	w.leaveOneVoter()
+	w.do(put("k", time.Hour))
+
+	w.survivor.crash()
+	w.survivor.witness = nil
+	w.survivor.start()
+	w.wait(10 * time.Second)
+	w.repair()
+	w.expect("k", 1)
+}
+
+// The lost nodes were only cut off, and their callers go on writing.
+func TestARestoreTakesNoWritesOfTheLostNodes(t *testing.T) {
+	w := newWreck(t, saving("a"))
+	w.loseAfter(func() {})
+	theirs := backup.Span{Range: wire.Everywhere, From: dawn.Add(w.now)}
+	w.repair()
+	w.wait(20 * time.Second)
+	w.do(put("b", time.Hour))
+	w.wait(3 * time.Second)
+
+	theirs.To = dawn.Add(w.now)
+	tray := backup.Tray{Stream: w.restorePlan().After, Backup: w.backups()[0].Time, Node: w.lost[0].id}
+	if err := tray.Send(w.objects, []backup.Increment{{Span: theirs}}, theirs.To, 1); err != nil {
+		t.Fatal(err)
+	}
+	w.restores(&parcelTarget{failingTarget: w.objects}, 2)
 }
 
 func TestARepairBesideAnOpenRekeyCanBeRolledBack(t *testing.T) {

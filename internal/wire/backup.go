@@ -187,6 +187,8 @@ type Part struct {
 	Range  Range       `json:"range"`
 	Rows   uint64      `json:"rows"`
 	Bytes  uint64      `json:"bytes"`
+
+	Repairs uint64 `json:"repairs,omitzero"` // that the shard had had
 }
 
 // A Tally is what has become of a backup's rows in a restore.

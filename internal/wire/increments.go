@@ -48,12 +48,14 @@ type PlannedReach struct {
 	Nodes []NodeID `json:"nodes,omitempty"` // that have yet to bundle some of those
 }
 
-// A Fork is a repair that has lost a range's changes after one logged time, and has gone on at another. The target may have
-// some of those, but no evidence speaks for them. So only a later snapshot takes a restore beyond the first time.
+// A Fork is a repair that has lost a range's changes after a logged time. The target may have some of those, but no evidence
+// speaks for them. So only a snapshot of the repaired shard takes a restore beyond that time.
+//
+// Lost nodes that are only cut off go on sending. So increments and snapshots tell by their count of repairs whose they are, and not by their time.
 type Fork struct {
 	Range     Range       `json:"range"`
 	LostAfter memory.Time `json:"lost_after"`
-	At        memory.Time `json:"at"`
+	Repairs   uint64      `json:"repairs"` // with this one
 }
 
 // An Extent is how far a restore goes beyond its backup.

@@ -62,6 +62,11 @@ func Survey(nodes []wire.Member, lost []wire.NodeID, ask loss.Ask) (*Plan, error
 	if err := p.choose(broken); err != nil {
 		return nil, err
 	}
+	if len(p.Shards) == 0 {
+		if err := p.checkUnnamed(); err != nil {
+			return nil, err
+		}
+	}
 	if len(p.Call.Shards) == 0 && slices.ContainsFunc(lost, func(id wire.NodeID) bool { return !p.cluster.IsLost(id) }) {
 		return nil, memory.Errorf(memory.Conflict, "every shard has a majority without nodes %v, so none needs a repair; "+
 			"`lethe node remove` retires a node, and `lethe node declare-lost` ends the wait for one", p.Call.Lost)
@@ -191,6 +196,19 @@ func (p *Plan) isBroken(shard *wire.Shard) bool {
 	}
 	awaitsOrder := shard.UnderRepair() && r.Roster.Version < wire.After(shard.Move.ID)
 	return r.Repair.Stranded && !awaitsOrder || r.Repair.Problem != ""
+}
+
+// checkUnnamed keeps a command that has found nothing to do from calling a stopped shard well.
+func (p *Plan) checkUnnamed() error {
+	for i := range p.cluster.Shards {
+		shard := &p.cluster.Shards[i]
+		voters := p.roster(shard).Voters
+		silent := slices.DeleteFunc(slices.Clone(voters), func(id wire.NodeID) bool { return p.accounts[id] != nil })
+		if 2*len(silent) >= len(voters) {
+			return memory.Errorf(memory.Unavailable, "shard %d has no majority, as nodes %v do not answer; start them, or name all whose disks are gone", shard.ID, silent)
+		}
+	}
+	return nil
 }
 
 // choose gives each shard the surviving voter that has come furthest, or says why some cannot be repaired.

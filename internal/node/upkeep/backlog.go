@@ -87,7 +87,7 @@ func (b *backlog) ready(i int, s *shard.State) bool {
 
 // next returns the first runs that are ready, of one backup, and about so many bytes at most.
 func (b *backlog) next(s *shard.State, room int) (span backup.Span, changes [][]byte, bytes int) {
-	span = backup.Span{Range: s.Range(), From: b.heldAfter}
+	span = backup.Span{Range: s.Range(), From: b.heldAfter, Repairs: s.Repaired().Count}
 	for i := 0; bytes < room && b.ready(i, s) && b.runs[i].backup == b.runs[0].backup; i++ {
 		changes, span.To = append(changes, b.runs[i].changes), b.runs[i].to
 		bytes += len(b.runs[i].changes)

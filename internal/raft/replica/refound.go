@@ -27,6 +27,26 @@ func (r *Replica) Refound(version wire.RosterVersion, at wire.LogPosition, entry
 	return r.startRaft()
 }
 
+// ApplyOwnTail is for a log that is of the latest Refound. An only voter confirms what it has logged, so a reboot may leave it
+// Stranded with confirmed entries unapplied. No other leader can have replaced those, up to the first change of roster.
+func (r *Replica) ApplyOwnTail() error {
+	if len(r.Voters) > 1 || !r.Stranded() || r.rejoin.held {
+		return nil
+	}
+	for r.log.Applied() < r.log.Last().Index {
+		index := r.log.Applied() + 1
+		entries, err := r.log.Entries(index, index+1, applyStepBytes)
+		if err != nil || entries[0].GetType() != raftpb.EntryNormal {
+			return err
+		}
+		if err := r.env.Apply(entries[0], func(b kv.Batch) { r.log.MarkApplied(b, index) }); err != nil {
+			return err
+		}
+		r.log.NoteApplied(index)
+	}
+	return nil
+}
+
 // Applying reports whether the state is about to change, though no leader may be left.
 func (r *Replica) Applying() bool { return len(r.committed) > 0 || r.installing }
 

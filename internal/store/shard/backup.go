@@ -234,6 +234,7 @@ func (s *State) newBackup(take memory.Time, r packed.Reader, nonce uint64) *Job 
 	ordered.Terms, ordered.Marks = w.terms(), s.marksForBackup()
 	ordered.Unmended = s.work.Threads.unmended()
 	job.writer = backup.NewWriter(take, r, s.rules.Barrier(), ordered, s.time, &j.Journal, nonce)
+	job.writer.Part.Repairs = s.rules.Repair.Count
 	return job
 }
 

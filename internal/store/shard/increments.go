@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard/rules"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -68,9 +69,9 @@ func (st *step) breakIncrements() {
 }
 
 // noteFork is for the entry that begins a repair.
-func (st *step) noteFork(lostAfter memory.Time) {
+func (st *step) noteFork(repair rules.Repair) {
 	if j := &st.work.Journal; st.work.Copying.Recording.On() {
-		j.Append(st.batch, backup.Note{Time: st.time, Fork: &wire.Fork{Range: st.rules.Range, LostAfter: lostAfter, At: st.time}})
+		j.Append(st.batch, backup.Note{Time: st.time, Fork: &wire.Fork{Range: st.rules.Range, LostAfter: repair.LostAfter, Repairs: repair.Count}})
 		st.work.CatchUp.Fork = j.Last.Note
 	}
 }

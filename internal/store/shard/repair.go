@@ -125,7 +125,7 @@ func (st *step) beginRepair(begin *repairBeginning) error {
 	}
 	st.keepMissed(begin.Notes)
 	st.work.Journal.Skip(st.batch, &begin.Missed, st.time)
-	st.noteFork(repair.LostAfter)
+	st.noteFork(repair)
 
 	err := st.amend(func(r *rules.Rules) {
 		// As in a restore, revisions go on from the time, and whatever relies on having seen every write stops doing so.

@@ -55,6 +55,18 @@ var repairBugs = []bug{
 		test:    test{"node", "TestARetryOfALostPutRevivesNothing"},
 	},
 	{
+		name: "restore-follows-the-lost-nodes", promise: check.Saved,
+		mistake: "A restore takes the increments of lost nodes that still run, in place of the repaired shard's.",
+		edits:   []edit{{"backup/search.go", ` || l.Repairs < r.part.Repairs`, ``}},
+		test:    test{"node", "TestARestoreTakesNoWritesOfTheLostNodes"},
+	},
+	{
+		name: "only-voter-drops-its-log", promise: check.Saved,
+		mistake: "A repeated repair drops what the only voter had confirmed and not yet stored.",
+		edits:   []edit{{"raft/replica/refound.go", `len(r.Voters) > 1 || !r.Stranded()`, `true`}},
+		test:    test{"node", "TestARepeatedRepairKeepsWhatTheOnlyVoterHasConfirmed"},
+	},
+	{
 		name: "survivor-trusts-an-old-disk", promise: check.Gone,
 		mistake: "The only voter of a repaired shard serves after a reboot, with nobody to ask.",
 		edits:   []edit{{"raft/replica/refound.go", `return r.Version > 0`, `return false`}},
