@@ -49,4 +49,4 @@ Two planted bugs survived their first tests. The lost nodes of one test had no a
 ## Not built
 
 A control group without a majority is not repaired, since the target has no evidence for its state. So a cluster of three needs a restore,
-and so does one of five or six in which a third voter has rebooted.
+and so does one of four to six in which a further voter has rebooted.

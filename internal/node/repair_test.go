@@ -241,6 +241,16 @@ func TestARepairThatNamesTooFewNodesSaysWhichAreSilent(t *testing.T) {
 	}
 }
 
+func TestARepairIsRefusedWhileOneOfThreeControlVotersWaitsForALostOne(t *testing.T) {
+	w := &wreck{cluster: newCluster(t, 4)}
+	w.wait(5 * time.Second)
+	w.lost, w.survivor = []*member{w.members[1], w.members[3]}, w.members[0]
+	w.loseAfter(func() { w.survivor.witness = nil })
+	if _, err := w.survey(); err == nil || !strings.Contains(err.Error(), "declare-lost 2") {
+		t.Error(err)
+	}
+}
+
 // The operator was wrong: the two are only cut off, and are a majority of the old roster.
 func TestTheLostNodesConfirmNoEraseAndStopOnceTheyAreHeard(t *testing.T) {
 	w := newWreck(t, saving("k"))

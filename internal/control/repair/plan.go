@@ -145,19 +145,29 @@ func (p *Plan) checkLost() error {
 	return nil
 }
 
+// sparingVoters is the size of a group in which a rebooted voter can rejoin without one member's answer.
+const sparingVoters = 5
+
 // checkControl refuses a control group that cannot give the order. The target has no evidence for its state.
 func (p *Plan) checkControl() error {
-	voters := p.roster(p.cluster.ControlGroup()).Voters
+	roster := p.roster(p.cluster.ControlGroup())
+	voters := roster.Voters
+	lost := slices.DeleteFunc(roster.Members(), func(id wire.NodeID) bool { return !p.isLost(id) })
+	spared := len(lost) == 1 && len(voters) >= sparingVoters
 	unable := slices.DeleteFunc(slices.Clone(voters), func(id wire.NodeID) bool {
 		r := replica(p.accounts[id], wire.ControlGroup)
-		waitsInVain := r != nil && len(slices.DeleteFunc(slices.Clone(r.WaitsFor), func(other wire.NodeID) bool { return !p.isLost(other) })) > 1
+		waitsInVain := r != nil && !spared && slices.ContainsFunc(r.WaitsFor, p.isLost)
 		return !p.isLost(id) && !waitsInVain
 	})
 	if 2*len(unable) < len(voters) {
 		return nil
 	}
+	remedy := restoreInstead
+	if len(lost) == 1 {
+		remedy = fmt.Sprintf("run `lethe node declare-lost %d` first; if that is refused, %s", lost[0], restoreInstead)
+	}
 	return memory.Errorf(memory.Conflict, "the control group has lost its majority too: of its voters %v, nodes %v are lost, or have rebooted and wait for those; %s",
-		voters, unable, restoreInstead)
+		voters, unable, remedy)
 }
 
 // replica returns a node's own account of one, or nil.
