@@ -31,6 +31,7 @@ const (
 	ErrNameRetired      = memory.NameRetired
 	ErrRollbackRefused  = memory.RollbackRefused
 	ErrRecentlyErased   = memory.RecentlyErased
+	ErrCursorLost       = memory.CursorLost
 	ErrOwnerClosed      = memory.OwnerClosed
 	ErrNeedsFloor       = memory.NeedsFloor
 	ErrConflict         = memory.Conflict

@@ -11,7 +11,7 @@ import (
 // TestDocs runs the console blocks of each page, in order, on a fresh cluster.
 // Every command must succeed and print the lines shown, where ... is any text.
 func TestDocs(t *testing.T) {
-	for _, page := range []string{"README.md", "docs/operate/backup.md", "docs/reference/cli.md", "docs/guide/derived.md", "docs/reference/http-api.md", "docs/operate/runbook.md", "docs/guide/search.md"} {
+	for _, page := range []string{"README.md", "docs/operate/backup.md", "docs/reference/cli.md", "docs/guide/derived.md", "docs/reference/http-api.md", "docs/operate/runbook.md", "docs/guide/search.md", "docs/guide/erase-requests.md"} {
 		t.Run(page, func(t *testing.T) {
 			t.Parallel()
 			text, err := os.ReadFile(filepath.Join("..", "..", page))

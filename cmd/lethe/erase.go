@@ -17,6 +17,8 @@ type EraseCmd struct {
 
 	KeepOpen bool `help:"With --all alone: only clear the owner, so that later writes are saved."`
 	Part     bool `help:"Erase it though it is only a part of a LangGraph conversation, which may leave the rest unreadable or wrong."`
+
+	Reference string `help:"A ticket's number, which the feed of erases shows. It should name nobody."`
 	RemoteFlags
 }
 
@@ -26,7 +28,7 @@ func (c *EraseCmd) Run(ctx context.Context) error {
 		return wrongUsage("say what to erase: --key for one memory, --namespace with --all for a namespace, or --all alone for the whole owner")
 	}
 	erase := eraseOf(c.Owner, c.Namespace.labels, c.Key)
-	erase.Part = c.Part
+	erase.Part, erase.Reference = c.Part, c.Reference
 	if c.KeepOpen {
 		if erase.Scope != api.OwnerScope {
 			return wrongUsage("--keep-open goes with --all alone; an erase of a key or a namespace closes nobody")

@@ -21,16 +21,17 @@ import (
 // CLI lists the commands. Each has a file of its own and a method
 // Run(ctx context.Context) error, whose context ends at SIGINT or SIGTERM.
 type CLI struct {
-	Put     PutCmd     `cmd:"" group:"Memories" help:"Save a memory."`
-	Get     GetCmd     `cmd:"" group:"Memories" help:"Print one memory's value."`
-	List    ListCmd    `cmd:"" group:"Memories" help:"List an owner's memories, last written first."`
-	Search  SearchCmd  `cmd:"" group:"Memories" help:"Find memories by their words, by an embedding, or by both."`
-	Touch   TouchCmd   `cmd:"" group:"Memories" help:"Give a memory a new lifetime."`
-	Erase   EraseCmd   `cmd:"" group:"Memories" help:"Erase a memory, a namespace or an owner, for good."`
-	Reopen  ReopenCmd  `cmd:"" group:"Memories" help:"Let an owner whom an erase has closed be written again."`
-	Receipt ReceiptCmd `cmd:"" group:"Memories" help:"Show whether an erase's bytes have left the disks."`
-	Import  ImportCmd  `cmd:"" group:"Memories" help:"Save memories from JSON Lines."`
-	Export  ExportCmd  `cmd:"" group:"Memories" help:"Write memories as JSON Lines."`
+	Put      PutCmd      `cmd:"" group:"Memories" help:"Save a memory."`
+	Get      GetCmd      `cmd:"" group:"Memories" help:"Print one memory's value."`
+	List     ListCmd     `cmd:"" group:"Memories" help:"List an owner's memories, last written first."`
+	Search   SearchCmd   `cmd:"" group:"Memories" help:"Find memories by their words, by an embedding, or by both."`
+	Touch    TouchCmd    `cmd:"" group:"Memories" help:"Give a memory a new lifetime."`
+	Erase    EraseCmd    `cmd:"" group:"Memories" help:"Erase a memory, a namespace or an owner, for good."`
+	Reopen   ReopenCmd   `cmd:"" group:"Memories" help:"Let an owner whom an erase has closed be written again."`
+	Erasures ErasuresCmd `cmd:"" group:"Memories" help:"Print the feed of erases, for caches and warehouses."`
+	Receipt  ReceiptCmd  `cmd:"" group:"Memories" help:"Show whether an erase's bytes have left the disks."`
+	Import   ImportCmd   `cmd:"" group:"Memories" help:"Save memories from JSON Lines."`
+	Export   ExportCmd   `cmd:"" group:"Memories" help:"Write memories as JSON Lines."`
 
 	Status    StatusCmd    `cmd:"" group:"Operations" help:"Show the cluster."`
 	Floor     FloorCmd     `cmd:"" group:"Operations" help:"Shut out old versions, with proof."`

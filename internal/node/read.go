@@ -104,6 +104,8 @@ func (req *request) Finish(resp *wire.Response) {
 		s.renewRead(req, resp)
 	case resp.Err == nil && req.Ops[0].Kind == wire.GetPurge:
 		s.onLoop(req, func(now time.Duration) { s.answerReceipt(req, resp, now) })
+	case resp.Err == nil && req.Ops[0].Kind == wire.ListErasures:
+		s.answerErasures(req, resp)
 	default:
 		req.answer(resp)
 	}

@@ -22,11 +22,11 @@ func (r *Request) Check() *memory.Error {
 	}
 	for i := range r.Ops {
 		op := &r.Ops[i]
-		if err := op.check(r.Owner); err != nil {
+		if err := cmp.Or(op.check(r.Owner), CheckReference(op.Reference, r.Owner)); err != nil {
 			return InOp(err, i, len(r.Ops))
 		}
 		switch op.Kind {
-		case EraseNamespace, EraseOwner, ReopenOwner, ListOwners, Locate, GetPurge, GetTraces, Recall, ListRevisions:
+		case EraseNamespace, EraseOwner, ReopenOwner, ListOwners, ListErasures, Locate, GetPurge, GetTraces, Recall, ListRevisions:
 			if len(r.Ops) > 1 {
 				return memory.Errorf(memory.InvalidRequest, "operation %d must be sent alone; a batch erases only keys", i+1)
 			}
@@ -76,7 +76,7 @@ func (op *Op) check(owner string) *memory.Error {
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.checkQuery())
 	case ListNamespaces:
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Prefix.Check(), op.Suffix.Check())
-	case ListOwners:
+	case ListOwners, ListErasures:
 		return op.checkScan()
 	case Locate, GetPurge, GetTraces:
 		return nil

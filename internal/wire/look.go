@@ -9,6 +9,8 @@ type Look struct {
 	Effect []byte // from store version 5 on; package shard owns its form
 	// Confined is the Owners.Bytes of an import's key, from store version 6 on. No replica could find that out.
 	Confined int
+	// Key is the one that has let an erase in, from store version 7 on. Nor could a replica find that out.
+	Key KeyID
 }
 
 // Fresh says that no row up to a revision of a write's owner has a name that it puts, so
@@ -23,13 +25,17 @@ type Fresh struct {
 func (l *Look) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Fresh.Revision)
 	codec.Int(c, &l.Fresh.Renames)
-	hasEffect, confined := l.Effect != nil, l.Confined != 0
-	if codec.Bools(c, &l.Fresh.Open, &hasEffect, &confined); hasEffect {
+	hasEffect, confined, hasKey := l.Effect != nil, l.Confined != 0, l.Key != ""
+	if codec.Bools(c, &l.Fresh.Open, &hasEffect, &confined, &hasKey); hasEffect {
 		codec.Bytes(c, &l.Effect)
 		c.Require(l.Effect != nil)
 	}
 	if confined {
 		codec.Int(c, &l.Confined)
 		c.Require(l.Confined > 0)
+	}
+	if hasKey {
+		codec.String(c, &l.Key)
+		c.Require(l.Key != "")
 	}
 }

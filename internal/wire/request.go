@@ -103,6 +103,9 @@ func (r *Request) Needs() memory.Version {
 	if r.NamesModels() {
 		return memory.NamedModels
 	}
+	if r.has(func(op *Op) bool { return op.Kind == ListErasures || op.hasReference() }) {
+		return memory.EraseFeed
+	}
 	if r.reopens() {
 		return memory.ClosedOwners
 	}
@@ -217,6 +220,7 @@ const (
 	CheckKey       // a write that changes nothing, and is refused unless the record is live
 	ListRevisions  // the live ones from Row.Revision up, as Runs; alone in its request
 	ReopenOwner    // a write that ends the owner's closing; alone in its request
+	ListErasures   // Erasures of the shard that begins at Row.Place, after the ErasureID in Cursor, through ErasedAt unless that is zero; Request.Owner is empty
 )
 
 // Writes reports whether the operation applies in the log.
@@ -255,6 +259,8 @@ type Op struct {
 	ExpiresWith *memory.Namespace
 
 	Line *Line // makes a Put a line of an import
+
+	Reference string // of an erase, for the ledger
 
 	Query          string
 	Filter         []byte    // JSON
@@ -305,7 +311,7 @@ func (r *RowRef) Code(c *codec.Coder) {
 
 // Code is the binary form.
 func (op *Op) Code(c *codec.Coder) {
-	codec.Uint(c, &op.Kind)
+	op.codeKind(c)
 	op.Namespace.Code(c)
 	codec.String(c, &op.Key)
 	switch op.Kind {
@@ -343,6 +349,11 @@ func (op *Op) Code(c *codec.Coder) {
 		c.Require(!unknown)
 	case Locate, GetTraces, Recall, ListRevisions:
 		op.Row.Code(c)
+	case ListErasures:
+		op.Row.Code(c)
+		codec.Word(c, &op.ErasedAt)
+		codec.Bytes(c, &op.Cursor)
+		codec.Int(c, &op.Limit)
 	case GetPurge:
 		op.Row.Code(c)
 		codec.Word(c, &op.ErasedAt)

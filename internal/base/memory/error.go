@@ -24,6 +24,7 @@ const (
 	NameRetired      Code = "name_retired"
 	RollbackRefused  Code = "rollback_refused"
 	RecentlyErased   Code = "recently_erased"
+	CursorLost       Code = "cursor_lost"
 	OwnerClosed      Code = "owner_closed"
 	NotRepeatable    Code = "not_repeatable" // only of one read in a batch
 	NeedsFloor       Code = "needs_floor"

@@ -40,6 +40,9 @@ const (
 	// ClosedOwners has an owner's erase close the owner until somebody reopens them.
 	ClosedOwners = CertainVersion
 
+	// EraseFeed has each shard keep a ledger of its erases, with their references and keys.
+	EraseFeed = CertainVersion
+
 	// OwnDeletes has a run's own delete excuse only itself.
 	OwnDeletes = CertainVersion
 

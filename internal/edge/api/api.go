@@ -82,7 +82,7 @@ func HTTPStatus(code memory.Code) int {
 	case memory.NotFound:
 		return http.StatusNotFound
 	case memory.RevisionMismatch, memory.StaleEpoch, memory.NameRetired, memory.RollbackRefused,
-		memory.RecentlyErased, memory.OwnerClosed, memory.NeedsFloor, memory.Conflict:
+		memory.RecentlyErased, memory.OwnerClosed, memory.CursorLost, memory.NeedsFloor, memory.Conflict:
 		return http.StatusConflict
 	case memory.Overloaded:
 		return http.StatusTooManyRequests

@@ -154,6 +154,9 @@ func (op Operation) checkInBatch() *memory.Error {
 		if op.Erase.Scope = cmp.Or(op.Erase.Scope, KeyScope); op.Erase.Scope != KeyScope {
 			return invalid("a batch erases only keys; send a wider erase to %s", PathErase)
 		}
+		if op.Erase.Reference != "" {
+			return invalid("an erase in a batch takes no reference; send it to %s", PathErase)
+		}
 		owner, err = op.Erase.Owner, op.Erase.check()
 	}
 	if owner != "" {

@@ -145,6 +145,8 @@ type Erase struct {
 	Key       *string  `json:"key,omitzero"`
 	Part      bool     `json:"part,omitzero"`  // it may take a part of a conversation
 	Close     *bool    `json:"close,omitzero"` // only with OwnerScope; true unless it is given
+
+	Reference string `json:"reference,omitzero"` // for the feed of erases
 }
 
 // Closes reports whether the erase is to close its owner.

@@ -43,7 +43,7 @@ func (d *demand) glance(kind any) {
 		d.class = admit.Read
 	case *api.Put, *api.Touch, *api.PutItem:
 		d.class = admit.Write
-	case *api.Import, *api.ListOwners:
+	case *api.Import, *api.ListOwners, *api.ListErasures:
 		d.class = admit.Bulk
 	case *api.Batch:
 		d.operations = min(bytes.Count(d.body, []byte("{"))/2, wire.MaxOps)

@@ -103,7 +103,7 @@ func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
 func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
 	var result client.EraseResult
 	var heldBack time.Duration
-	options := append(c.options(), func(r *session.Request) { r.HeldBack = &heldBack })
+	options := append(c.options(), client.Reference(body.Reference), func(r *session.Request) { r.HeldBack = &heldBack })
 	switch body.Scope {
 	case api.KeyScope:
 		result, err = c.client.EraseKey(ctx, eraseKeyRequest(body), options...)

@@ -32,6 +32,8 @@ func (g *gateway) needsOf(body any) wire.Request {
 		return needs(body.Owner, wire.ListRevisions)
 	case *api.ListOwners:
 		return needs("", wire.ListOwners)
+	case *api.ListErasures:
+		return needs("", wire.ListErasures)
 	case *api.GetReceipt:
 		return needs("", wire.GetPurge)
 	case *client.RowRef:

@@ -49,6 +49,7 @@ var routes = map[string]route{
 	api.PathOwners:     post((*call).owners),
 	api.PathErase:      post((*call).erase),
 	api.PathReopen:     post((*call).reopen),
+	api.PathErasures:   post((*call).erasures),
 	api.PathReceipt:    post((*call).receipt),
 
 	api.PathOK:             {http.MethodGet: (*gateway).health},

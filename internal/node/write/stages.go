@@ -156,6 +156,9 @@ func (w *Write) look(time.Duration) Verdict {
 	if w.entry.Look = w.found; w.wire().Imports() && w.shard.log.State().StoreFence() >= memory.WholeVersion {
 		w.entry.Look.Confined = w.Permit.Confined()
 	}
+	if w.Erases() && w.shard.log.State().StoreFence() >= memory.EraseFeed {
+		w.entry.Look.Key = w.Permit.KeyID()
+	}
 	return Next
 }
 

@@ -10,7 +10,7 @@ import (
 
 // A split moves no row. All that belongs to an owner lies under its place, its
 // request ids and expiry entries too, so it changes hands with the range. All
-// that belongs to the shard as a whole is copied, but for its journal.
+// that belongs to the shard as a whole is copied, but for its journal and its ledger of erases.
 
 // A SplitChild is the child of a shard's latest split.
 type SplitChild = rules.SplitChild

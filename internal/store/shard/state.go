@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erasures"
 	"github.com/lanternway/lethe/internal/store/migrate"
 	"github.com/lanternway/lethe/internal/store/shard/changes"
 	"github.com/lanternway/lethe/internal/store/shard/journal"
@@ -60,6 +61,7 @@ type work struct {
 	Windows    windows              `json:"request_windows"`
 	Reads      windows              `json:"read_windows,omitzero"` // of those that renew, from store floor 5
 	Journal    journal.Journal      `json:"journal,omitzero"`
+	Ledger     erasures.Ledger      `json:"ledger,omitzero"`
 	Copying    copying              `json:"copying,omitzero"`
 	CatchUp    *catchUp             `json:"catch_up,omitzero"`
 	Survey     survey               `json:"survey,omitzero"`

@@ -46,7 +46,7 @@ func (s *State) SweepDueAt(nextExpiry memory.Time) memory.Time {
 	if w.Erased || w.Reviewing || w.Regrouping != 0 || s.provesThreads() {
 		return 0
 	}
-	return min(w.Windows.outdatedAt(), w.Reads.outdatedAt(), nextExpiry)
+	return min(w.Windows.outdatedAt(), w.Reads.outdatedAt(), w.Ledger.DueAt(), nextExpiry)
 }
 
 // Sweep returns the entry for a batch of housekeeping, whether or not there is any.
@@ -95,6 +95,7 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 	st.record(v) // for the passes that mend threads
 	w.Windows.forget(st.batch, st.rules.Range, st.time)
 	w.Reads.forget(st.batch, st.rules.Range, st.time)
+	w.Ledger.Trim(st.batch, st.id, st.time, batch.Rows*keysPerRow)
 
 	v.Allow(batch.Rows)
 	noneExpired := v.SweepExpired(&w.Expiry)

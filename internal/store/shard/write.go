@@ -85,6 +85,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	st.work.Erased = st.work.Erased || o.Unfinished()
 	if req.Erases() {
 		st.noteErase()
+		w.enterErases(response.Results)
 		response.Era = st.rules.Era()
 	}
 	if req.Renews() && st.StoreFence() >= memory.MendedVersion {

@@ -43,7 +43,7 @@ func required() []Case {
 		forgetfulCaughtUp, absenteeSpared, falseHangUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
 		nodeJoined, nodeRemoved, leaderZoneSet, certificatesBarred, barRefused, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitBesideLaggard, splitReplayed, splitFollowed, parentProbed,
-		purgeSearched, patternsSearched, purgeHeldUp, receiptForged,
+		purgeSearched, patternsSearched, purgeHeldUp, receiptForged, feedMetSplit,
 		lateCopySent, floodQueued, eraseFollowedElection,
 		adriftClient, raiseWithdrawn, storeFloorRaised, upgradedOffline, "re-keys committed", "re-keys rolled_back",
 		reuseRefused, strangerRefused, strangerCollided, handOverRefused, handedOver,
@@ -76,7 +76,7 @@ func (t *Tally) Add(other *Tally) {
 
 // Err names each violation, and each promise and hard case that was never met.
 func (t *Tally) Err() error {
-	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases, check.ConversationCases, check.ClosingCases, check.MendingCases, check.NameCases)...)}
+	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases, check.ConversationCases, check.ClosingCases, check.FeedCases, check.MendingCases, check.NameCases)...)}
 	for _, c := range required() {
 		if t.Cases[c] == 0 {
 			all = append(all, fmt.Errorf("there was no case of: %s", c))

@@ -182,6 +182,7 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 		call.Ops[0].WithEmbeddings = true // which also shows when each record was renewed
 	}
 	replies := 0
+	w.referTo(call.Ops, call.ID)
 	request := &session.Request{Owner: call.Owner, Ops: call.Ops, IdempotencyKey: call.ID, Validity: validity}
 	request.Unhurried = at%3 == 0
 	request.Decode = func(reply session.Reply) error {
@@ -206,6 +207,7 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 	} else {
 		*event = a.FinishResponse(call, start, w.time(), ended.Reply().Response)
 		w.wrote(event, ended.Reply().Place)
+		w.acknowledged(call.Ops, ended.Reply().Response)
 		w.confirmed(call.Ops, ended.Reply().Response)
 		if a.last {
 			w.sighted(ended.Reply().Response)

@@ -172,12 +172,12 @@ export class Lethe {
   }
 
   /** Erases one memory. Once this resolves, no reader gets it. */
-  eraseKey(request: t.Owned & t.Name & t.Part, options?: t.CallOptions): Promise<t.Erased> {
+  eraseKey(request: t.Erase & t.Name & t.Part, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "key" }, wire.erased, options, ERASE);
   }
 
   /** Erases the memories in a namespace and below it. */
-  eraseNamespace(request: t.Owned & t.Part & { namespace: t.Namespace }, options?: t.CallOptions): Promise<t.Erased> {
+  eraseNamespace(request: t.Erase & t.Part & { namespace: t.Namespace }, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "namespace" }, wire.erased, options, ERASE);
   }
 
@@ -185,12 +185,12 @@ export class Lethe {
    * Erases all that an owner has, and closes the owner: writes throw OwnerClosedError until `reopenOwner`.
    * Below store floor 7 it only clears, as the result's `closed` shows.
    */
-  eraseOwner(request: t.Owned, options?: t.CallOptions): Promise<t.Erased> {
+  eraseOwner(request: t.Erase, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "owner" }, wire.erased, options, ERASE).then(noteErase);
   }
 
   /** Erases all that an owner has, and neither closes nor reopens the owner. */
-  clearOwner(request: t.Owned, options?: t.CallOptions): Promise<t.Erased> {
+  clearOwner(request: t.Erase, options?: t.CallOptions): Promise<t.Erased> {
     const body = { ...request, scope: "owner", close: false };
     return this.#call("/v1/erase", body, wire.erased, options, ERASE).then(noteErase);
   }
@@ -198,6 +198,11 @@ export class Lethe {
   /** Lets a closed owner be written again. Call it only once all work from before the erase has ended. */
   reopenOwner(request: t.Owned, options?: t.CallOptions): Promise<void> {
     return this.#call("/v1/owners/reopen", request, () => undefined, options, { writes: true });
+  }
+
+  /** Reads a page of the feed of erases. If there is none yet, it waits, for up to half of an attempt's time. */
+  erasures(request: t.ListErasures = {}, options?: t.CallOptions): Promise<t.Erasures> {
+    return this.#call("/v1/erasures/list", request, wire.erasures, options, { scans: true });
   }
 
   /** Asks how far an erase has come. */

@@ -77,6 +77,11 @@ export class NotRepeatableError extends LetheError {
   override readonly code = "not_repeatable";
 }
 
+/** The feed may have skipped erases. Read a page without a cursor, then check every copy against the store. */
+export class CursorLostError extends LetheError {
+  override readonly code = "cursor_lost";
+}
+
 /** The feature needs a higher version floor. */
 export class NeedsFloorError extends LetheError {
   override readonly code = "needs_floor";

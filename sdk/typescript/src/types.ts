@@ -35,6 +35,11 @@ export interface Owned {
   owner: string;
 }
 
+export interface Erase extends Owned {
+  /** A ticket's number, which the feed of erases shows. It should name nobody. */
+  reference?: string;
+}
+
 /** A memory's name within its owner. */
 export interface Name {
   namespace: Namespace;
@@ -265,6 +270,32 @@ export interface Receipt {
   derivedErased: number | null;
   /** The whole reply, as the HTTP API describes it. */
   details: Record<string, unknown>;
+}
+
+export interface ListErasures {
+  /** From the previous page. Without one, the feed begins 30 days ago. */
+  cursor?: string | null;
+  limit?: number;
+  waitSeconds?: number;
+}
+
+/** An entry of the feed of erases. It holds no name. */
+export interface Erasure {
+  ownerId: string;
+  /** It is "none" if a re-key had left the name to nobody. */
+  scope: "owner" | "namespace" | "key" | "none";
+  /** The owner's after the erase, which covers only what was read at a lower one. */
+  epoch: number;
+  erasedAt: Date;
+  reference: string | null;
+  keyId: string | null;
+  receipt: string;
+}
+
+/** A page of the feed, oldest first. Save its cursor once you have acted on it. */
+export interface Erasures {
+  erasures: Erasure[];
+  cursor: string;
 }
 
 /** What an operation in a batch gives. */

@@ -5,6 +5,8 @@ import type { Validity } from "./clock.js";
 import { InvalidRequestError } from "./errors.js";
 import type {
   Erased,
+  Erasure,
+  Erasures,
   Found,
   LastErase,
   Memory,
@@ -189,6 +191,19 @@ export function receipt(body: Json): Receipt {
   const state = required<Receipt["state"]>(body, "state");
   const derivedErased = (body.derived_erased as number | null | undefined) ?? null;
   return { state, epoch: epochOf(body), erasedAt: new Date(body.erased_at as string), derivedErased, details: body };
+}
+
+export function erasures(body: Json): Erasures {
+  const entries = required<Json[]>(body, "erasures").map((entry): Erasure => ({
+    ownerId: required(entry, "owner_id"),
+    scope: required(entry, "scope"),
+    epoch: epochOf(entry),
+    erasedAt: new Date(entry.erased_at as string),
+    reference: entry.reference as string | null,
+    keyId: entry.key_id as string | null,
+    receipt: required(entry, "receipt"),
+  }));
+  return { erasures: entries, cursor: required(body, "cursor") };
 }
 
 export function owners(body: Json, validity: Validity): Owners {

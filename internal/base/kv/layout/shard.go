@@ -11,6 +11,7 @@ import (
 // A shard's key is ShardSpace, its id, one of these parts, and what the comment
 // lists before the colon.
 const (
+	erasurePart  = 'e' // logged time, place, epoch: an entry of the ledger of erases
 	journalPart  = 'j' // number: a note of evidence that the backup target may lack
 	purgePart    = 'p' // logged time: the holders as of a confirmed purge
 	rulesPart    = 'r' // : the orders that the shard has logged
@@ -56,7 +57,7 @@ func DueIn(key []byte) uint64 { return lastNumber(key) }
 // Shard spans a shard's own keys, without those of its owners.
 func Shard(id wire.GroupID) kv.Span { return kv.Under(shard(id)) }
 
-// ShardWithoutJournal spans those but for its notes, which sort first.
+// ShardWithoutJournal spans those but for its ledger and its notes, which sort first.
 func ShardWithoutJournal(id wire.GroupID) kv.Span {
 	return kv.Span{Start: shard(id).Byte(journalPart + 1), End: Shard(id).End}
 }

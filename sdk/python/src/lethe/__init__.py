@@ -5,6 +5,7 @@ from ._clock import Validity
 from ._errors import (
     BelowFloorError,
     ConflictError,
+    CursorLostError,
     ExpiryRequiredError,
     ForbiddenError,
     InvalidRequestError,
@@ -25,7 +26,7 @@ from ._errors import (
     UnavailableError,
 )
 from ._operations import Basis, Check, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
-from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
+from ._results import Erased, Erasure, Erasures, Found, Memory, Namespaces, Owners, Page, Receipt, Written
 from ._user.handles import AsyncThread, AsyncUser, Thread, User
 from ._user.log import ThreadInfo
 
@@ -37,8 +38,11 @@ __all__ = [
     "BelowFloorError",
     "Check",
     "ConflictError",
+    "CursorLostError",
     "EraseKey",
     "Erased",
+    "Erasure",
+    "Erasures",
     "ExpiryRequiredError",
     "ForbiddenError",
     "Found",

@@ -13,7 +13,7 @@ from ._errors import ConflictError, LetheError, OutcomeUnknownError, error_for
 from ._json import encode_names
 from ._messages import QuickRead
 from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
-from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
+from ._results import Erased, Erasures, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
 from ._session import Options, Plan, Session, StrayReplyError
 from ._together import MAX_RECORDS
 
@@ -357,38 +357,58 @@ def erase_key(
     key: str,
     *,
     part: bool = False,
+    reference: str | None = None,
     idempotency_key: str | None = None,
 ) -> Plan[Erased]:
     """Erases one memory. Once this returns, no reader gets it."""
-    return single(session, owner, EraseKey(namespace, key, part=part), idempotency_key=idempotency_key)
+    erase = EraseKey(namespace, key, part=part, reference=reference)
+    return single(session, owner, erase, idempotency_key=idempotency_key)
 
 
 def erase_namespace(
-    session: Session, owner: str, namespace: Namespace, *, part: bool = False, idempotency_key: str | None = None
+    session: Session,
+    owner: str,
+    namespace: Namespace,
+    *,
+    part: bool = False,
+    reference: str | None = None,
+    idempotency_key: str | None = None,
 ) -> Plan[Erased]:
     """Erases the memories in a namespace and below it. One inside a conversation needs part=True."""
     body: Json = {"owner": owner, "scope": "namespace", "namespace": namespace}
     if part:
         body["part"] = True
-    options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
-    return _erases.note((yield from session._call("/v1/erase", body, _decoding.erased_scope, options)))
+    return _erase_scope(session, body, reference, idempotency_key)
 
 
-def erase_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[Erased]:
+def erase_owner(
+    session: Session, owner: str, *, reference: str | None = None, idempotency_key: str | None = None
+) -> Plan[Erased]:
     """Erases all that an owner has, and closes the owner: writes raise OwnerClosedError until `reopen_owner`.
 
-    Below store floor 7 it only clears, as the result's `closed` shows.
+    Below store floor 7 it only clears, as the result's `closed` shows. The feed of erases shows the reference.
     """
-    body = {"owner": owner, "scope": "owner"}
-    options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
-    return _erases.note((yield from session._call("/v1/erase", body, _decoding.erased_scope, options)))
+    return _erase_scope(session, {"owner": owner, "scope": "owner"}, reference, idempotency_key)
 
 
-def clear_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[Erased]:
+def clear_owner(
+    session: Session, owner: str, *, reference: str | None = None, idempotency_key: str | None = None
+) -> Plan[Erased]:
     """Erases all that an owner has, and neither closes nor reopens the owner."""
-    body = {"owner": owner, "scope": "owner", "close": False}
+    return _erase_scope(session, {"owner": owner, "scope": "owner", "close": False}, reference, idempotency_key)
+
+
+def _erase_scope(session: Session, body: Json, reference: str | None, idempotency_key: str | None) -> Plan[Erased]:
+    if reference is not None:
+        body["reference"] = reference
     options = Options(writes=True, erases=True, idempotency_key=idempotency_key)
     return _erases.note((yield from session._call("/v1/erase", body, _decoding.erased_scope, options)))
+
+
+def erasures(session: Session, *, cursor: str | None = None, limit: int = 100, wait: float = 0) -> Plan[Erasures]:
+    """Reads a page of the feed of erases. If there is none yet, it waits, for up to half of an attempt's time."""
+    body = {"cursor": cursor, "limit": limit, "wait_seconds": wait}
+    return session._call("/v1/erasures/list", body, _decoding.erasures, Options(scans=True))
 
 
 def reopen_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[None]:

@@ -158,6 +158,7 @@ class Lethe(Runner):
     erase_namespace = _blocking(_calls.erase_namespace)
     erase_owner = _blocking(_calls.erase_owner)
     clear_owner = _blocking(_calls.clear_owner)
+    erasures = _blocking(_calls.erasures)
     reopen_owner = _blocking(_calls.reopen_owner)
     receipt = _blocking(_calls.receipt)
 
@@ -209,6 +210,7 @@ class AsyncLethe(Runner):
     erase_namespace = _awaitable(_calls.erase_namespace)
     erase_owner = _awaitable(_calls.erase_owner)
     clear_owner = _awaitable(_calls.clear_owner)
+    erasures = _awaitable(_calls.erasures)
     reopen_owner = _awaitable(_calls.reopen_owner)
     receipt = _awaitable(_calls.receipt)
 

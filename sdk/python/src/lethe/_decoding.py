@@ -8,7 +8,7 @@ from msgspec import UNSET, UnsetType
 
 from ._clock import Validity
 from ._json import parse
-from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
+from ._results import Erased, Erasures, Found, Memory, Namespaces, Owners, Page, Receipt, Written
 
 T = TypeVar("T")
 
@@ -107,6 +107,10 @@ def namespaces(body: bytes, validity: Validity) -> Namespaces:
 def owners(body: bytes, validity: Validity) -> Owners:
     reply = parse(body)
     return Owners(reply["owners"], reply["cursor"], validity)
+
+
+def erasures(body: bytes, _: Validity) -> Erasures:
+    return msgspec.json.decode(body, type=Erasures)
 
 
 def receipt(body: bytes, _: Validity) -> Receipt:

@@ -84,6 +84,12 @@ class OwnerClosedError(LetheError):
     code = "owner_closed"
 
 
+class CursorLostError(LetheError):
+    """The feed may have skipped erases. Read a page without a cursor, then check every copy against the store."""
+
+    code = "cursor_lost"
+
+
 class RecentlyErasedError(LetheError):
     """The write may be a retry from before an erase."""
 

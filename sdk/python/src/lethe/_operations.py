@@ -226,6 +226,8 @@ class EraseKey:
     key: str
     _: KW_ONLY
     part: bool = False
+    reference: str | None = None
+    """For the feed of erases. A batch takes none."""
 
     verb: ClassVar = "erase"
     writes: ClassVar = True
@@ -233,7 +235,7 @@ class EraseKey:
 
     def body(self) -> Json:
         body: Json = {"scope": "key", "namespace": _labels(self.namespace), "key": self.key}
-        return body | _if_set(part=self.part or None)
+        return body | _if_set(part=self.part or None, reference=self.reference)
 
 
 Operation = Get | List | Search | Put | Touch | Check | EraseKey

@@ -161,6 +161,29 @@ class Erased:
 
 
 @dataclass(slots=True)
+class Erasure:
+    """An entry of the feed of erases. It holds no name."""
+
+    owner_id: str
+    scope: str
+    """One of "owner", "namespace" and "key", or "none" if a re-key had left the name to nobody."""
+    epoch: int
+    """The owner's after the erase, which covers only what was read at a lower one."""
+    erased_at: datetime
+    reference: str | None
+    key_id: str | None
+    receipt: str
+
+
+@dataclass(slots=True)
+class Erasures:
+    """A page of the feed, oldest first. Save its cursor once you have acted on it."""
+
+    erasures: list[Erasure]
+    cursor: str
+
+
+@dataclass(slots=True)
 class Receipt:
     """How far an erase has come."""
 

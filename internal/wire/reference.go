@@ -1,0 +1,50 @@
+package wire
+
+import (
+	"strings"
+	"unicode"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// withReference marks the kind of an erase that has one. The form of an erase had no flag to spare.
+const withReference OpKind = 0x40
+
+// MaxReferenceBytes bounds Op.Reference.
+const MaxReferenceBytes = 128
+
+func (op *Op) hasReference() bool { return op.Kind.Erases() && op.Reference != "" }
+
+func (op *Op) codeKind(c *codec.Coder) {
+	if !c.Decoding() && op.hasReference() {
+		codec.Uint(c, new(op.Kind|withReference))
+		codec.String(c, &op.Reference)
+		return
+	}
+	codec.Uint(c, &op.Kind)
+	if c.Decoding() && op.Kind&withReference != 0 {
+		op.Kind &^= withReference
+		codec.String(c, &op.Reference)
+		c.Require(op.hasReference())
+	}
+}
+
+// CheckReference refuses one that has the owner's name, since the ledger keeps it beyond the purge.
+func CheckReference(reference, owner string) *memory.Error {
+	switch {
+	case reference == "":
+		return nil
+	case len(reference) > MaxReferenceBytes:
+		return memory.Errorf(memory.TooLarge, "reference has %d bytes; the limit is %d", len(reference), MaxReferenceBytes)
+	case words(owner) != "" && strings.Contains(" "+words(reference)+" ", " "+words(owner)+" "):
+		return memory.Errorf(memory.InvalidRequest, "reference has the owner's name, which would outlast the erase; give a ticket's number")
+	}
+	return memory.CheckText("reference", reference)
+}
+
+// words returns a text's runs of letters and digits, in lower case, with one space between them.
+func words(text string) string {
+	isBreak := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
+	return strings.Join(strings.FieldsFunc(strings.ToLower(text), isBreak), " ")
+}

@@ -1,0 +1,32 @@
+"""What a privacy team's own programs call."""
+
+import pytest
+
+from lethe import InvalidRequestError
+
+
+def follow(lethe, cursor=None):
+    entries = []
+    while (page := lethe.erasures(cursor=cursor, limit=1000)).erasures:
+        entries, cursor = entries + page.erasures, page.cursor
+    return entries, page.cursor
+
+
+def test_the_feed_has_each_erase_with_its_reference(lethe, owner):
+    _, cursor = follow(lethe)
+    erased = [
+        lethe.erase_key(owner, ["notes"], "k", reference="T-1"),
+        lethe.erase_namespace(owner, ["notes"], reference="T-2"),
+        lethe.clear_owner(owner),
+        lethe.erase_owner(owner, reference="T-4"),
+    ]
+    mine = [e for e in follow(lethe, cursor)[0] if e.owner_id == erased[-1].owner_id]
+    assert [e.receipt for e in mine] == [e.receipt for e in erased]
+    assert [(e.scope, e.reference) for e in mine] == [
+        ("key", "T-1"),
+        ("namespace", "T-2"),
+        ("owner", None),
+        ("owner", "T-4"),
+    ]
+    with pytest.raises(InvalidRequestError, match="owner's name"):
+        lethe.erase_owner(owner, reference=f"for {owner}")
