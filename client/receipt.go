@@ -68,9 +68,7 @@ func (c *Client) ReceiptOf(ctx context.Context, text string, erase Erase, option
 
 func (c *Client) receipt(ctx context.Context, text string, erase Erase, options []CallOption) (ReceiptStatus, error) {
 	r, err := openReceipt(text, c.link.session.Map().Hasher)
-	op := wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: r.place, Revision: r.epoch}, ErasedAt: r.at}
-	op.Namespace, op.Key = memory.NewNamespace(erase.Namespace...), erase.Key
-	purge, failure := one(ctx, c, operation{owner: erase.Owner, Op: op, err: err}, options, func(a answer) (purge wire.Purge, err error) {
+	purge, failure := one(ctx, c, operation{owner: erase.Owner, Op: r.question(erase), err: err}, options, func(a answer) (purge wire.Purge, err error) {
 		err = codec.Decode(a.Report, &purge)
 		return purge, err
 	})
@@ -78,6 +76,12 @@ func (c *Client) receipt(ctx context.Context, text string, erase Erase, options 
 		return ReceiptStatus{}, failure
 	}
 	return r.status(&purge), nil
+}
+
+func (r *receipt) question(erase Erase) wire.Op {
+	op := wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: r.place, Revision: r.epoch}, ErasedAt: r.at}
+	op.Namespace, op.Key = memory.NewNamespace(erase.Namespace...), erase.Key
+	return op
 }
 
 func (r *receipt) status(purge *wire.Purge) ReceiptStatus {
@@ -101,10 +105,18 @@ func timeOrZero(t memory.Time) time.Time {
 	return t.UTC()
 }
 
-func openReceipt(text string, hasher memory.Hasher) (r receipt, _ *memory.Error) {
+func parseReceipt(text string) (r receipt, _ *memory.Error) {
 	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
 	if err != nil || codec.Decode(data, &r) != nil {
 		return r, memory.Errorf(ErrInvalidRequest, "this is not a receipt; pass the string that an erase returned")
+	}
+	return r, nil
+}
+
+func openReceipt(text string, hasher memory.Hasher) (receipt, *memory.Error) {
+	r, err := parseReceipt(text)
+	if err != nil {
+		return r, err
 	}
 	if subtle.ConstantTimeCompare([]byte(text), []byte(r.sealed(hasher))) != 1 {
 		return r, memory.Errorf(ErrNotFound, "this cluster issued no such receipt; check the receipt and the cluster. "+

@@ -30,6 +30,7 @@ type CLI struct {
 	Reopen   ReopenCmd   `cmd:"" group:"Memories" help:"Let an owner whom an erase has closed be written again."`
 	Erasures ErasuresCmd `cmd:"" group:"Memories" help:"Print the feed of erases, for caches and warehouses."`
 	Receipt  ReceiptCmd  `cmd:"" group:"Memories" help:"Show whether an erase's bytes have left the disks."`
+	Proof    ProofCmd    `cmd:"" group:"Memories" help:"Check the signed proof of an erase."`
 	Import   ImportCmd   `cmd:"" group:"Memories" help:"Save memories from JSON Lines."`
 	Export   ExportCmd   `cmd:"" group:"Memories" help:"Write memories as JSON Lines."`
 

@@ -14,12 +14,26 @@ import (
 
 // ReceiptCmd is `lethe receipt`.
 type ReceiptCmd struct {
-	Receipt   string     `arg:"" help:"What the erase returned."`
-	Wait      bool       `help:"Wait until the bytes have left every replica."`
-	Owner     *string    `short:"o" help:"Also check that it is the receipt of the erase of this owner, or of the --namespace or --key given."`
+	Receipt string `arg:"" help:"What the erase returned."`
+	Wait    bool   `help:"Wait until the bytes have left every replica."`
+	Proof   bool   `help:"Print a signed proof, which anyone can check without the cluster."`
+	ErasedFlags
+	RemoteFlags
+}
+
+// ErasedFlags name the erase that a receipt or a proof must be of.
+type ErasedFlags struct {
+	Owner     *string    `short:"o" help:"Also check that it is of the erase of this owner, or of the --namespace or --key given."`
 	Namespace labelsFlag `short:"n" placeholder:"A/B" help:"With --owner: the namespace that the erase named."`
 	Key       *string    `short:"k" help:"With --owner: the key that the erase named."`
-	RemoteFlags
+}
+
+// erase is nil if they name none.
+func (f *ErasedFlags) erase() *api.Erase {
+	if f.Owner == nil && f.Key == nil && f.Namespace.labels == nil {
+		return nil
+	}
+	return eraseOf(*cmp.Or(f.Owner, new(string)), f.Namespace.labels, f.Key)
 }
 
 // dashedReceipt is longer than any flag. One receipt in 64 begins with a dash.
@@ -37,9 +51,9 @@ func receiptLast(args []string) []string {
 // Run reports on an erase.
 func (c *ReceiptCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
-		body := &api.GetReceipt{Receipt: c.Receipt}
-		if c.Owner != nil || c.Key != nil || c.Namespace.labels != nil {
-			body.Erase = eraseOf(*cmp.Or(c.Owner, new(string)), c.Namespace.labels, c.Key)
+		body := &api.GetReceipt{Receipt: c.Receipt, Erase: c.erase()}
+		if c.Proof && !c.Wait { // which a restored cluster can do for the lost one
+			return printProof(ctx, out, body)
 		}
 		receipt, err := remote.Call[api.Receipt](ctx, out.Gateway, api.PathReceipt, body)
 		if err == nil && c.Wait {
@@ -47,6 +61,9 @@ func (c *ReceiptCmd) Run(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
+		}
+		if c.Proof {
+			return printProof(ctx, out, body)
 		}
 		return out.print(receipt, func(w io.Writer) { show.Receipt(w, receipt) })
 	})

@@ -31,8 +31,9 @@ type pulse struct {
 	Tick   wire.Tick   `json:"tick,omitzero"`
 	Leaps  []wire.Leap `json:"leaps,omitempty"`
 
-	Templates []wire.TemplateList `json:"templates,omitempty"` // from store floor 7
-	KeysSaved uint64              `json:"keys_saved,omitzero"` // likewise: a revision of the API keys that the target has had
+	Templates []wire.TemplateList `json:"templates,omitempty"`  // from store floor 7
+	KeysSaved uint64              `json:"keys_saved,omitzero"`  // likewise: a revision of the API keys that the target has had
+	ProofKeys wire.ProofKeys      `json:"proof_keys,omitempty"` // likewise
 }
 
 func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
@@ -44,7 +45,7 @@ func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 			return err
 		}
 	}
-	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved})
+	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys})
 }
 
 // catchUp takes the waiting policies from a revision that was made after the pulse.

@@ -214,6 +214,9 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	if max(e.Floor, plan.Fences.Store) >= memory.KnownTemplates {
 		plan.Templates = last.Templates
 	}
+	if max(e.Floor, plan.Fences.Store) >= memory.SignedProofs {
+		plan.ProofKeys = last.ProofKeys
+	}
 	if max(e.Floor, plan.Fences.Store) < memory.ProvenThreads {
 		plan.Unmended = wire.Unmended{}
 	}

@@ -30,6 +30,7 @@ type Machine struct {
 	shards   []wire.ShardReport // the latest from each of cluster.Shards; zero while silent
 	shardAt  map[wire.GroupID]int
 	view     *wire.View
+	signing  signing
 
 	leases     *lease.Table
 	floors     memory.PerFleet[floor.Floor]
@@ -73,6 +74,7 @@ func (m *Machine) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, 
 		return replies, nil
 	}
 	m.forgetCalls()
+	m.takeSigningKey(cmd.SigningKey)
 	for i := range cmd.Reports {
 		m.hear(&cmd.Reports[i])
 	}
@@ -219,7 +221,7 @@ func (m *Machine) advance() {
 func (m *Machine) publish() {
 	next := m.draftView()
 	if old := m.view; old != nil {
-		if old.Map == next.Map && sameOrders(&old.Orders, &next.Orders) {
+		if old.Map == next.Map && len(old.SigningKey) == len(next.SigningKey) && sameOrders(&old.Orders, &next.Orders) {
 			return
 		}
 		next.Version = old.Version
@@ -230,7 +232,7 @@ func (m *Machine) publish() {
 }
 
 func (m *Machine) draftView() *wire.View {
-	view := &wire.View{Map: m.cluster, Orders: wire.Orders{
+	view := &wire.View{Map: m.cluster, SigningKey: m.signing.Private, Orders: wire.Orders{
 		Fences:   memory.Versions{App: m.floors.App.Fence(), Store: m.floors.Store.Fence()},
 		Keys:     m.keys.Revision,
 		Policies: m.policies.Ordered,

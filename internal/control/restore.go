@@ -128,7 +128,7 @@ func (m *Machine) restoreTask() *wire.Task {
 		plan := b.Order.Restore
 		e := &wire.Task{
 			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0, Identity: b.Order.Identity,
-			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered, Templates: m.templates, Floor: m.floors.Store.Version,
+			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered, Templates: m.templates, ProofKeys: m.signing.Public, Floor: m.floors.Store.Version,
 		}
 		if m.mendsBackups() {
 			e.Discard, e.Ceiling = b.datedAhead(), plan.Ceiling
@@ -165,7 +165,7 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 		r.Extent = plan.Extent
 		m.inherit(plan)
 		b.learnKeys(result.Keys)
-		plan = m.inheritTemplates(plan)
+		plan = m.inheritProofKeys(m.inheritTemplates(plan))
 		b.order(func(o *wire.BackupOrder) { o.Restore = plan })
 		if !r.Rehearsal {
 			b.Kept, b.Order.Stream = result.Kept, wire.Stream{Location: r.Location, ID: r.Stream}

@@ -22,6 +22,7 @@ func (m *Machine) status() *wire.Status {
 		Policies:   []wire.PolicyStatus{},
 		Deleting:   m.deleting(),
 		LeaderZone: m.cluster.LeaderZone,
+		ProofKeys:  m.signing.Public,
 	}
 	for _, fleet := range memory.Fleets {
 		if f := m.floors.Of(fleet); f.Raise != nil {

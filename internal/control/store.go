@@ -50,6 +50,7 @@ func Load(r kv.Reader, binary memory.Version) (*Machine, error) {
 	each(l, layout.ControlCalls.Span(), func(c *remembered) { m.calls = append(m.calls, *c) })
 	each(l, layout.APIKeys(), func(k *wire.Key) { m.keys.Live = append(m.keys.Live, *k) })
 	each(l, layout.ControlKeysRevision.Span(), func(revision *uint64) { m.keys.Revision = *revision })
+	each(l, layout.ControlSigning.Span(), func(s *signing) { m.signing = *s })
 	each(l, layout.ControlTemplates.Span(), func(known *templates.Registry) { m.templates = *known })
 	each(l, layout.ControlAudit.Span(), func(e *wire.AuditEntry) { m.trail = append(m.trail, *e) })
 	m.view = m.draftView()

@@ -106,6 +106,12 @@ func (c *controlGroup) AtTarget(task *wire.Task, work func(backup.Bucket) error,
 	c.node.atTarget(task.Target.Location, task.Identity, work, done)
 }
 
+func (c *controlGroup) NewSigningKey() wire.SigningKey {
+	key := make(wire.SigningKey, wire.SigningKeyBytes)
+	c.node.host.Random(key)
+	return key
+}
+
 func (c *controlGroup) Genesis() *wire.Genesis {
 	n := c.node
 	genesis := &wire.Genesis{

@@ -5,16 +5,27 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/attest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 var errEraseUnconfirmed = memory.Errorf(memory.Unavailable,
 	"the erase is not confirmed yet, as its evidence has not reached the backup target; `lethe backup status` shows why")
 
+var errNoSigningKey = memory.Errorf(memory.Unavailable, "the node has yet to get the cluster's signing key; try again")
+
 // answerReceipt answers a receipt whose erase has applied. That confirms the erase,
 // and a receipt can be guessed before it is issued. So it waits as a repeat would.
 func (s *shardGroup) answerReceipt(req *request, resp *wire.Response, now time.Duration) {
 	op := &req.Ops[0]
+	if op.Proves {
+		key, result := s.node.view.Load().SigningKey, &resp.Results[0]
+		if key == nil {
+			req.refuse(errNoSigningKey)
+			return
+		}
+		result.Report = []byte(attest.Sign(key, result.Report))
+	}
 	s.confirmErases(req, []wire.Erasure{{ID: wire.ErasureID{Time: op.ErasedAt, Place: op.Row.Place}}}, resp, now)
 }
 

@@ -154,7 +154,8 @@ type RestorePlan struct {
 	Forks []Fork         `json:"forks,omitempty"`
 	Extent
 
-	Templates []TemplateList `json:"templates,omitempty"` // that the lost cluster knew at its last pulse; from store floor 7
+	Templates []TemplateList `json:"templates,omitempty"`  // that the lost cluster knew at its last pulse; from store floor 7
+	ProofKeys ProofKeys      `json:"proof_keys,omitempty"` // likewise
 }
 
 // Allows reports whether the lost cluster's floor had reached a policy.
@@ -241,6 +242,7 @@ type Task struct {
 	Until     memory.Time    `json:"-"` // Plan
 	Answers   RestoreAnswers `json:"-"` // Plan
 	Templates []TemplateList `json:"-"` // Own and Pulse: the lists of owner templates that the cluster knows
+	ProofKeys ProofKeys      `json:"-"` // Own and Pulse
 
 	APIKeys   *Keys  `json:"-"` // Pulse and Seal: for the target to keep
 	KeysSaved uint64 `json:"-"` // Pulse: the revision that it has had

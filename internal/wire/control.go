@@ -15,6 +15,8 @@ type Command struct {
 	Upheld    []Binding    `json:"upheld,omitempty"` // stored policies in no doubt; from store version 5
 	Calls     []Call       `json:"calls,omitempty"`
 	Tick      bool         `json:"tick,omitempty"` // advances lease time by one
+
+	SigningKey SigningKey `json:"signing_key,omitempty"` // from store floor 7; ignored if the cluster has one
 }
 
 // Genesis is what a cluster is founded with.
@@ -54,6 +56,8 @@ type View struct {
 	Map     *Map   `json:"map"`
 	Keys    *Keys  `json:"-"` // at Orders.Keys, and sent apart; nil before the first
 	Orders  Orders `json:"orders"`
+
+	SigningKey SigningKey `json:"signing_key,omitempty"` // it never changes
 }
 
 // Verb says what a Call asks for.

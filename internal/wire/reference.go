@@ -4,31 +4,13 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 )
-
-// withReference marks the kind of an erase that has one. The form of an erase had no flag to spare.
-const withReference OpKind = 0x40
 
 // MaxReferenceBytes bounds Op.Reference.
 const MaxReferenceBytes = 128
 
 func (op *Op) hasReference() bool { return op.Kind.Erases() && op.Reference != "" }
-
-func (op *Op) codeKind(c *codec.Coder) {
-	if !c.Decoding() && op.hasReference() {
-		codec.Uint(c, new(op.Kind|withReference))
-		codec.String(c, &op.Reference)
-		return
-	}
-	codec.Uint(c, &op.Kind)
-	if c.Decoding() && op.Kind&withReference != 0 {
-		op.Kind &^= withReference
-		codec.String(c, &op.Reference)
-		c.Require(op.hasReference())
-	}
-}
 
 // CheckReference refuses one that has the owner's name, since the ledger keeps it beyond the purge.
 func CheckReference(reference, owner string) *memory.Error {

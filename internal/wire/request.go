@@ -106,6 +106,9 @@ func (r *Request) Needs() memory.Version {
 	if r.has(func(op *Op) bool { return op.Kind == ListErasures || op.hasReference() }) {
 		return memory.EraseFeed
 	}
+	if r.has(func(op *Op) bool { return op.Proves }) {
+		return memory.SignedProofs
+	}
 	if r.reopens() {
 		return memory.ClosedOwners
 	}
@@ -261,6 +264,7 @@ type Op struct {
 	Line *Line // makes a Put a line of an import
 
 	Reference string // of an erase, for the ledger
+	Proves    bool   // the Report of this GetPurge is a signed Statement
 
 	Query          string
 	Filter         []byte    // JSON
@@ -392,6 +396,31 @@ func (op *Op) Code(c *codec.Coder) {
 	case EraseKey, EraseNamespace, EraseOwner, ReopenOwner:
 	default:
 		c.Require(false)
+	}
+}
+
+// These mark the kind of an operation whose form had no flag to spare. They need store version 7.
+const (
+	withProof     OpKind = 0x20
+	withReference OpKind = 0x40
+)
+
+func (op *Op) codeKind(c *codec.Coder) {
+	kind := op.Kind
+	if op.Proves {
+		kind |= withProof
+	}
+	if op.hasReference() {
+		kind |= withReference
+	}
+	codec.Uint(c, &kind)
+	if c.Decoding() {
+		op.Kind, op.Proves = kind&^(withProof|withReference), kind&withProof != 0
+		c.Require(!op.Proves || op.Kind == GetPurge)
+	}
+	if kind&withReference != 0 {
+		codec.String(c, &op.Reference)
+		c.Require(op.hasReference())
 	}
 }
 

@@ -19,6 +19,7 @@ type Status struct {
 	Leases     []Holder          `json:"leases"`
 	Migrations []MigrationStatus `json:"migrations"` // oldest first
 	Policies   []PolicyStatus    `json:"policies"`
+	ProofKeys  ProofKeys         `json:"proof_keys,omitempty"` // from store floor 7
 	LeaderZone string            `json:"leader_zone,omitempty"`
 	// Certificates is filled in by the node that answers. It is nil without TLS, or below store floor 7.
 	Certificates *CertificateStatus `json:"certificates,omitempty"`

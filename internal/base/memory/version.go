@@ -43,6 +43,9 @@ const (
 	// EraseFeed has each shard keep a ledger of its erases, with their references and keys.
 	EraseFeed = CertainVersion
 
+	// SignedProofs gives the cluster a key with which it signs the proofs of erases.
+	SignedProofs = CertainVersion
+
 	// OwnDeletes has a run's own delete excuse only itself.
 	OwnDeletes = CertainVersion
 

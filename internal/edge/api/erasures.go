@@ -39,3 +39,11 @@ type Erasure struct {
 	KeyID     *string     `json:"key_id"`
 	Receipt   string      `json:"receipt"`
 }
+
+// PathProveErase takes a GetReceipt.
+const PathProveErase = "/v1/receipts/prove"
+
+// An EraseProof is a compact JSON Web Signature.
+type EraseProof struct {
+	Proof string `json:"proof"`
+}

@@ -50,6 +50,7 @@ var routes = map[string]route{
 	api.PathErase:      post((*call).erase),
 	api.PathReopen:     post((*call).reopen),
 	api.PathErasures:   post((*call).erasures),
+	api.PathProveErase: post((*call).proveErase),
 	api.PathReceipt:    post((*call).receipt),
 
 	api.PathOK:             {http.MethodGet: (*gateway).health},

@@ -36,6 +36,7 @@ type Group interface {
 	MayHavePassed(memory.Time) bool
 	BelowWindow() bool
 	Genesis() *wire.Genesis
+	NewSigningKey() wire.SigningKey
 	// Nonce tells one attempt at the backup target from every other.
 	Nonce() uint64
 	// AtTarget runs work off the loop, and then done on it.
@@ -135,6 +136,9 @@ func (c *Controller) Lead(now time.Duration) {
 	}
 	if c.state.View() == nil {
 		c.next.Found, c.urgent = c.group.Genesis(), true
+	}
+	if c.next.Found != nil && c.next.Found.StoreVersion >= memory.SignedProofs || c.state.WantsSigningKey() {
+		c.next.SigningKey, c.urgent = c.group.NewSigningKey(), true
 	}
 	c.runTasks(now)
 	c.orderSidelines(now)

@@ -33,6 +33,8 @@ func (*soleVoter) NoteTerm(time.Duration)                {}
 func (*soleVoter) BelowWindow() bool                     { return false }
 func (*soleVoter) Present(now time.Duration) memory.Time { return memory.Time(1).Add(now) }
 
+func (*soleVoter) NewSigningKey() wire.SigningKey { return make(wire.SigningKey, wire.SigningKeyBytes) }
+
 func (*soleVoter) Genesis() *wire.Genesis {
 	return &wire.Genesis{Members: []wire.Member{{ID: 1}}, Control: []wire.NodeID{1}, Shards: 1, LeaseTicks: 10, StoreVersion: memory.StoreVersion}
 }

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -134,4 +135,32 @@ func TestAReferenceWithTheOwnersNameIsRefused(t *testing.T) {
 		b.refused(memory.InvalidRequest, b.request(owner, wire.Op{Kind: wire.EraseOwner, Reference: reference}))
 	}
 	b.ledgerAfterIs(wire.ErasureID{}, b.eraseAs("banana-4711", "ana", wholeOwner), b.eraseAs("DSAR-4711", "47", wholeOwner))
+}
+
+func TestAStatementSaysPurgedOnlyOfThisClustersDisks(t *testing.T) {
+	k := newKept(t)
+	k.backUp()
+	lost := k.eraseAs("", "ana", wholeOwner)
+	k.ship()
+	n := k.restored()
+	own := n.eraseAs("", "ana", wholeOwner)
+	statementOf := func(e wire.Erasure) (s wire.Statement) {
+		op := wire.Op{Kind: wire.GetPurge, Proves: true, Row: wire.RowRef{Place: e.ID.Place, Revision: e.ID.Epoch}, ErasedAt: e.ID.Time}
+		n.refused(memory.NotFound, n.request("bea", op))
+		must(0, json.Unmarshal(n.ok("ana", op).Report, &s))
+		return s
+	}
+	if s := statementOf(own); s.State != "erased" || s.Restored {
+		t.Errorf("before the purge it says %+v", s)
+	}
+	n.sweep()
+	for node := range wire.NodeID(4) {
+		n.apply(wire.JSONEntry(wire.PurgeEntry, wire.PurgeClaim{Node: node, Destroyed: true}))
+	}
+	if s := statementOf(own); s.State != "purged" || !s.Vouched {
+		t.Errorf("after the purge it says %+v", s)
+	}
+	if s := statementOf(lost); s.State != "erased" || !s.Restored {
+		t.Errorf("of the lost cluster's erase it says %+v", s)
+	}
 }

@@ -27,8 +27,8 @@ func (r *reading) checkReceipt(op *wire.Op) *memory.Error {
 	if r.corrupt = codec.Decode(stored, &evidence); r.corrupt != nil {
 		return errNoErase
 	}
-	// Erases from before a restore are those of the lost cluster.
-	if evidence.Time != op.ErasedAt || evidence.Time < r.rules.RestoredAt() {
+	// Erases from before a restore are those of the lost cluster. A proof can say so.
+	if evidence.Time != op.ErasedAt || evidence.Time < r.rules.RestoredAt() && !op.Proves {
 		return errNoErase
 	}
 	owner := r.req.Owner
@@ -52,6 +52,27 @@ func (r *reading) reportPurge(op *wire.Op, result *wire.Result) *memory.Error {
 		report.BackupsUntil, report.ScopeChecked = r.work.Copying.Kept.Until(op.ErasedAt, r.present), r.req.Owner != ""
 		r.reportDerivedCount(op, report)
 		result.Report = codec.Append(nil, report)
+		if op.Proves {
+			result.Report = wire.JSON(r.statement(op, report))
+		}
 	}
 	return nil
+}
+
+// statement is of an erase that has passed checkReceipt. The node signs it.
+func (r *reading) statement(op *wire.Op, purge *wire.Purge) *wire.Statement {
+	s := &wire.Statement{State: "erased", OwnerID: op.Row.Place, Epoch: op.Row.Revision, ErasedAt: op.ErasedAt.UTC()}
+	s.Restored = op.ErasedAt < r.rules.RestoredAt()
+	if purge.At != 0 && !s.Restored {
+		s.State, s.PurgedAt = "purged", purge.At.UTC()
+		s.Vouched = slices.ContainsFunc(purge.Replicas, func(replica wire.ReplicaPurge) bool { return replica.Vouched })
+	}
+	if purge.BackupsUntil != 0 {
+		s.BackupsUntil = purge.BackupsUntil.UTC()
+	}
+	if r.req.Owner != "" {
+		s.Salt = r.rules.Hasher.Text("salt:" + string(codec.Append(nil, &op.Row)))
+		s.Scope, s.Subject = wire.Subject(s.Salt, r.req.NameOf(op))
+	}
+	return s
 }

@@ -26,6 +26,12 @@ var feedBugs = []bug{
 		test:    test{"store/shard", "TestAnIdleShardLogsTheTimeThatItVouchesFor"},
 	},
 	{
+		name: "proof-purges-a-lost-cluster", promise: check.Gone,
+		mistake: "A restored cluster signs for the lost one's disks by what its own have purged.",
+		edits:   []edit{{"store/shard/receipt.go", ` && !s.Restored`, ``}},
+		test:    test{"store/shard", "TestAStatementSaysPurgedOnlyOfThisClustersDisks"},
+	},
+	{
 		name: "feed-skips-the-target", promise: check.Gone,
 		mistake: "The feed shows an erase that a restore would undo.",
 		edits:   []edit{{"node/receipt.go", `len(report.Entries) == 0 {`, `len(report.Entries) >= 0 {`}},

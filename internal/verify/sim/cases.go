@@ -43,7 +43,7 @@ func required() []Case {
 		forgetfulCaughtUp, absenteeSpared, falseHangUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
 		nodeJoined, nodeRemoved, leaderZoneSet, certificatesBarred, barRefused, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitBesideLaggard, splitReplayed, splitFollowed, parentProbed,
-		purgeSearched, patternsSearched, purgeHeldUp, receiptForged, feedMetSplit,
+		purgeSearched, patternsSearched, purgeHeldUp, receiptForged, feedMetSplit, proofVerified,
 		lateCopySent, floodQueued, eraseFollowedElection,
 		adriftClient, raiseWithdrawn, storeFloorRaised, upgradedOffline, "re-keys committed", "re-keys rolled_back",
 		reuseRefused, strangerRefused, strangerCollided, handOverRefused, handedOver,

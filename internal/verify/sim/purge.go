@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/legible"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/attest"
 	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -45,6 +46,7 @@ func (w *world) auditPurges() {
 			w.searchDisks(owner, &report)
 			if report.At != 0 {
 				w.forgeReceipt(owner, erased)
+				w.checkProof(erased, &report)
 			}
 			purged, w.receipt = report.At != 0, report
 		}
@@ -163,3 +165,22 @@ func (w *world) searchDisks(owner string, report *wire.Purge) {
 		}
 	}
 }
+
+// checkProof wants a proof that the cluster's keys verify, and that says what the receipt has said.
+func (w *world) checkProof(erased *wire.Response, report *wire.Purge) {
+	if w.FoundedAt < memory.SignedProofs {
+		return
+	}
+	row := wire.RowRef{Place: erased.Place, Revision: erased.Results[0].Epoch}
+	resp := w.audit("", wire.Op{Kind: wire.GetPurge, Proves: true, Row: row, ErasedAt: erased.Results[0].ExpiresAt})
+	if resp == nil {
+		return
+	}
+	s, err := attest.Verify(string(resp.Results[0].Report), w.must(wire.Call{Verb: wire.GetStatus}).Status.ProofKeys, nil)
+	if err != nil || s.OwnerID != row.Place || s.Epoch != row.Revision || memory.TimeOf(s.PurgedAt) != report.At {
+		w.fail("a proof says %+v, against its receipt's %+v: %v", s, report, err)
+	}
+	w.count(proofVerified)
+}
+
+const proofVerified Case = "proofs of purged erases verified"

@@ -1,8 +1,12 @@
 """What a privacy team's own programs call."""
 
+import base64
+import hashlib
+import json
+
 import pytest
 
-from lethe import InvalidRequestError
+from lethe import InvalidRequestError, NotFoundError
 
 
 def follow(lethe, cursor=None):
@@ -30,3 +34,15 @@ def test_the_feed_has_each_erase_with_its_reference(lethe, owner):
     ]
     with pytest.raises(InvalidRequestError, match="owner's name"):
         lethe.erase_owner(owner, reference=f"for {owner}")
+
+
+def test_a_proof_names_its_erase_by_the_documented_hash(lethe, owner):
+    erased = lethe.erase_key(owner, ["notes"], "k")
+    payload = lethe.prove_erase(erased.receipt, owner, ["notes"], "k").split(".")[1]
+    says = json.loads(base64.urlsafe_b64decode(payload + "=="))
+    names = b"".join(len(name).to_bytes(4, "big") + name for name in (owner.encode(), b"notes", b"k"))
+    assert says["subject"] == hashlib.sha256(bytes.fromhex(says["salt"]) + names).hexdigest()[:32]
+    assert (says["scope"], says["epoch"]) == ("key", erased.epoch)
+    assert lethe.prove_erase(erased.receipt)
+    with pytest.raises(NotFoundError):
+        lethe.prove_erase(erased.receipt, owner)

@@ -210,6 +210,14 @@ export class Lethe {
     return this.#call("/v1/receipts/get", { receipt }, wire.receipt, options, {});
   }
 
+  /** Gives a signed proof of how far an erase has come. With the erase's names, it also shows what was erased. */
+  proveErase(receipt: string, erased?: t.Owned & Partial<t.Name>, options?: t.CallOptions): Promise<string> {
+    const { owner, namespace = [], key } = erased ?? {};
+    const wider = namespace.length > 0 ? "namespace" : "owner";
+    const erase = erased && { owner, namespace, key, scope: key === undefined ? wider : "key" };
+    return this.#call("/v1/receipts/prove", { receipt, erase }, wire.proof, options, {});
+  }
+
   /** Closes the idle connections, which keep no process alive in any case. A later call opens new ones. */
   close(): void {
     this.#session.close();

@@ -206,6 +206,8 @@ export function erasures(body: Json): Erasures {
   return { erasures: entries, cursor: required(body, "cursor") };
 }
 
+export const proof = (body: Json): string => required(body, "proof");
+
 export function owners(body: Json, validity: Validity): Owners {
   return { owners: required(body, "owners"), cursor: cursorOf(body), validity };
 }

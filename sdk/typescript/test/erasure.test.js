@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createPublicKey, verify } from "node:crypto";
 import { after, test } from "node:test";
 import { Lethe } from "@lanternway/lethe";
 import { dev, newOwner } from "./harness.js";
@@ -13,4 +14,15 @@ test("a follower that waits gets the next erase, with its reference", async () =
   const [{ erasedAt, ...entry }] = (await waiting).erasures;
   assert.deepEqual(entry, { ownerId, scope: "owner", epoch: 1, reference: "T-1", keyId: null, receipt });
   assert.deepEqual(erasedAt, (await lethe.receipt(receipt)).erasedAt);
+});
+
+test("a proof is a JSON Web Signature that other software can verify", async () => {
+  const [lethe, owner] = [new Lethe({ endpoint }), newOwner()];
+  const { receipt } = await lethe.eraseOwner({ owner });
+  const [header, payload, signature] = (await lethe.proveErase(receipt, { owner })).split(".");
+  const status = await (await fetch(`${endpoint}/v1/admin/status`, { method: "POST" })).json();
+  const key = createPublicKey({ key: status.proof_keys[0], format: "jwk" });
+  assert.ok(verify(null, Buffer.from(`${header}.${payload}`), key, Buffer.from(signature, "base64url")));
+  assert.equal(JSON.parse(Buffer.from(payload, "base64url")).scope, "owner");
+  await assert.rejects(lethe.proveErase(receipt, { owner, key: "k" }), { code: "not_found" });
 });

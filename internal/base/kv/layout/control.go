@@ -26,6 +26,7 @@ const (
 	ControlCalls        ControlList  = 'r' // call id: its remembered outcome
 	ControlReports      ControlList  = 's' // shard id: wire.ShardReport
 	ControlTemplates    ControlValue = 't' // : the lists of owner templates
+	ControlSigning      ControlValue = 'u' // : the keys of the proofs of erases
 	ControlViewVersion  ControlValue = 'v' // : the View's version
 	ControlPolicies     ControlValue = 'y' // : the policies
 )

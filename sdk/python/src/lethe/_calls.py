@@ -422,6 +422,17 @@ def receipt(session: Session, receipt: str) -> Plan[Receipt]:
     return session._call("/v1/receipts/get", {"receipt": receipt}, _decoding.receipt, Options())
 
 
+def prove_erase(
+    session: Session, receipt: str, owner: str | None = None, namespace: Namespace = (), key: str | None = None
+) -> Plan[str]:
+    """Gives a signed proof of how far an erase has come. With the erase's names, it also shows what was erased."""
+    body: Json = {"receipt": receipt}
+    if owner is not None or namespace or key is not None:
+        scope = "key" if key is not None else "namespace" if namespace else "owner"
+        body["erase"] = {"owner": owner, "scope": scope, "namespace": namespace, "key": key}
+    return session._call("/v1/receipts/prove", body, _decoding.proof, Options())
+
+
 class Walk:
     """A way through every page of a list, on which each memory is still valid as it is handed out."""
 

@@ -159,6 +159,7 @@ class Lethe(Runner):
     erase_owner = _blocking(_calls.erase_owner)
     clear_owner = _blocking(_calls.clear_owner)
     erasures = _blocking(_calls.erasures)
+    prove_erase = _blocking(_calls.prove_erase)
     reopen_owner = _blocking(_calls.reopen_owner)
     receipt = _blocking(_calls.receipt)
 
@@ -211,6 +212,7 @@ class AsyncLethe(Runner):
     erase_owner = _awaitable(_calls.erase_owner)
     clear_owner = _awaitable(_calls.clear_owner)
     erasures = _awaitable(_calls.erasures)
+    prove_erase = _awaitable(_calls.prove_erase)
     reopen_owner = _awaitable(_calls.reopen_owner)
     receipt = _awaitable(_calls.receipt)
 

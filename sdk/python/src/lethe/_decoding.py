@@ -113,6 +113,10 @@ def erasures(body: bytes, _: Validity) -> Erasures:
     return msgspec.json.decode(body, type=Erasures)
 
 
+def proof(body: bytes, _: Validity) -> str:
+    return str(parse(body)["proof"])
+
+
 def receipt(body: bytes, _: Validity) -> Receipt:
     reply = parse(body)
     return Receipt(reply["state"], reply["epoch"], datetime.fromisoformat(reply["erased_at"]), reply)
