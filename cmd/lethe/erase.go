@@ -11,14 +11,19 @@ import (
 
 // EraseCmd is `lethe erase`.
 type EraseCmd struct {
-	ScopeFlags
-	Key *string `short:"k" xor:"scope" help:"Erase this one memory."`
-	All bool    `xor:"scope" help:"Erase everything in and below --namespace or, without one, all that the owner has."`
+	Owner       string     `short:"o" required:"" xor:"whom" help:"The user or shared space."`
+	Owners      *string    `required:"" xor:"whom" placeholder:"FILE" help:"Erase each owner in a file with one on each line, or - for standard input."`
+	OwnerPrefix *string    `required:"" xor:"whom" placeholder:"PREFIX" help:"Erase each owner whose name begins with this, such as acme:"`
+	Namespace   labelsFlag `short:"n" placeholder:"A/B" help:"Labels joined by slashes, or a JSON list (default: the root)."`
+	Key         *string    `short:"k" xor:"scope" help:"Erase this one memory."`
+	All         bool       `xor:"scope" help:"Erase everything in and below --namespace or, without one, all that the owner has."`
 
 	KeepOpen bool `help:"With --all alone: only clear the owner, so that later writes are saved."`
 	Part     bool `help:"Erase it though it is only a part of a LangGraph conversation, which may leave the rest unreadable or wrong."`
 
 	Reference string `help:"A ticket's number, which the feed of erases shows. It should name nobody."`
+	Skip      uint   `placeholder:"N" help:"With --owners: go on after the first N, which an earlier run has erased."`
+	DryRun    bool   `help:"With --owners or --owner-prefix: only print the owners."`
 	RemoteFlags
 }
 
@@ -35,6 +40,20 @@ func (c *EraseCmd) Run(ctx context.Context) error {
 		}
 		erase.Close = new(false)
 	}
+	switch {
+	case c.Skip > 0 && c.Owners == nil:
+		return wrongUsage("--skip goes with --owners")
+	case c.Owners != nil:
+		return c.with(func(out console) error {
+			return c.eraseListed(ctx, &bulkErase{out: out, each: *erase, dryRun: c.DryRun})
+		})
+	case c.OwnerPrefix != nil:
+		return c.with(func(out console) error {
+			return c.eraseTenant(ctx, &bulkErase{out: out, each: *erase, dryRun: c.DryRun})
+		})
+	case c.DryRun:
+		return wrongUsage("--dry-run goes with --owners or --owner-prefix")
+	}
 	return c.with(func(to console) error {
 		erased, err := ask(ctx, to, api.PathErase, erase, show.Erased)
 		if err == nil {
@@ -50,11 +69,12 @@ func warnOfErase(erase *api.Erase, erased *api.Erased) {
 	if erased.Missed() {
 		fmt.Fprintf(os.Stderr, "Warning: the erase found no live memory of owner %+q in its scope. Unless it is a repeat, check the spelling.\n", erase.Owner)
 	}
-	closed := erased.Closed != nil && *erased.Closed
-	if erase.Closes() && !closed {
-		fmt.Fprintln(os.Stderr, "Warning: the owner was not closed. That needs store floor 7, and a name that an owner can have.")
+	if erase.Closes() && !erased.LeftClosed() {
+		fmt.Fprintln(os.Stderr, "Warning: the owner was not closed.", closingNeeds)
 	}
 }
+
+const closingNeeds = "That needs store floor 7, and a name that an owner can have."
 
 // eraseOf returns the narrowest erase that has these names.
 func eraseOf(owner string, namespace []string, key *string) *api.Erase {

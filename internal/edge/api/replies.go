@@ -93,6 +93,9 @@ type Erased struct {
 // Missed reports whether the erase is known to have found no live memory.
 func (e *Erased) Missed() bool { return e.Found != nil && !*e.Found }
 
+// LeftClosed reports whether the owner is closed after the erase of the owner.
+func (e *Erased) LeftClosed() bool { return e.Closed != nil && *e.Closed }
+
 // Results answers a Batch. Each is the reply that its operation gets alone, or the
 // Failure of a read beside writes that were applied.
 type Results[T any] struct {

@@ -1,0 +1,79 @@
+package transfer
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+// ReadOwners reads a text with one owner on each line, and skips its blank lines. The erase of a misread
+// name would succeed in vain, so a line that could be read in two ways must be quoted, as in CSV.
+func ReadOwners(text io.Reader) (owners []string, _ error) {
+	lines, number := bufio.NewScanner(api.UTF8(text)), 1
+	for ; lines.Scan(); number++ {
+		line := strings.TrimPrefix(lines.Text(), "\uFEFF") // files may have been joined
+		if strings.TrimSpace(line) == "" || line == `""` {
+			continue
+		}
+		owner, err := ownerOn(line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", number, err)
+		}
+		owners = append(owners, owner)
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return nil, fmt.Errorf("line %d: it is too long; put each owner on a line of its own", number)
+	}
+	return owners, lines.Err()
+}
+
+// These are what editors, spreadsheets and databases put around a list of names.
+var (
+	remark  = regexp.MustCompile(`(^|\s)(#|//|--(\s|$))|^[-=]{3,}$|^\(\d+ rows?( affected)?\)$`)
+	rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
+	title   = regexp.MustCompile(`(?i)^((owner|user|customer|account|member|tenant|subject)s?|` +
+		`(owner|user|customer|account|member|tenant|subject|external)?[ _-]?(u?u?id|name|e-?mail([ _-]?address)?)s?)$`)
+)
+
+func ownerOn(line string) (owner string, _ error) {
+	unseen := func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }
+	switch owner = line; {
+	case strings.ContainsRune(line, utf8.RuneError) || strings.ContainsRune(line, 0):
+		return "", errors.New("it is not UTF-8; save the file as UTF-8, or as UTF-16 with a byte order mark")
+	case strings.Contains(line, "\r"):
+		return "", errors.New("it has a carriage return without a line feed; save the file with LF or CRLF line ends")
+	case strings.HasPrefix(line, `"`):
+		fields, err := csv.NewReader(strings.NewReader(line)).Read()
+		if err != nil || len(fields) != 1 {
+			return "", fmt.Errorf("%.80q is not one owner in double quotes; keep only the owners' column, and double any quote in a name", line)
+		}
+		owner = fields[0]
+	case remark.MatchString(line):
+		return "", fmt.Errorf("%.80q seems to be or have a comment; remove that, or put the line in double quotes if all of it is the name", line)
+	case strings.TrimFunc(line, unseen) != line:
+		return "", fmt.Errorf("%.80q begins or ends with white space; remove that, or put the line in double quotes if it is part of the name", line)
+	case strings.ContainsAny(line, ",;\t\""):
+		return "", fmt.Errorf("%.80q looks like several columns, or JSON; keep one owner on each line, in double quotes if all of this is the name", line)
+	case strings.ContainsFunc(line, unicode.IsControl):
+		return "", fmt.Errorf("%.80q has a control character; remove that, or put the line in double quotes if it is part of the name", line)
+	}
+	if rounded.MatchString(owner) {
+		return "", fmt.Errorf("%q looks like a number that a spreadsheet has rounded; save the column as text", owner)
+	}
+	if title.MatchString(owner) { // also in quotes, which some programs put around every field
+		return "", fmt.Errorf("%q looks like a column's title; remove the line, and if an owner has that name, erase it with --owner", owner)
+	}
+	if err := memory.CheckText("owner", owner); err != nil {
+		return "", errors.New(err.Message)
+	}
+	return owner, nil
+}
