@@ -26,6 +26,7 @@ type CLI struct {
 	List     ListCmd     `cmd:"" group:"Memories" help:"List an owner's memories, last written first."`
 	Search   SearchCmd   `cmd:"" group:"Memories" help:"Find memories by their words, by an embedding, or by both."`
 	Touch    TouchCmd    `cmd:"" group:"Memories" help:"Give a memory a new lifetime."`
+	Stats    StatsCmd    `cmd:"" group:"Memories" help:"Count an owner's memories and their bytes."`
 	Erase    EraseCmd    `cmd:"" group:"Memories" help:"Erase a memory, a namespace or an owner, for good."`
 	Reopen   ReopenCmd   `cmd:"" group:"Memories" help:"Let an owner whom an erase has closed be written again."`
 	Erasures ErasuresCmd `cmd:"" group:"Memories" help:"Print the feed of erases, for caches and warehouses."`

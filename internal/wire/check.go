@@ -26,7 +26,7 @@ func (r *Request) Check() *memory.Error {
 			return InOp(err, i, len(r.Ops))
 		}
 		switch op.Kind {
-		case EraseNamespace, EraseOwner, ReopenOwner, ListOwners, ListErasures, Locate, GetPurge, GetTraces, Recall, ListRevisions:
+		case EraseNamespace, EraseOwner, ReopenOwner, ListOwners, ListErasures, Locate, GetPurge, GetTraces, Recall, ListRevisions, GetStats:
 			if len(r.Ops) > 1 {
 				return memory.Errorf(memory.InvalidRequest, "operation %d must be sent alone; a batch erases only keys", i+1)
 			}
@@ -85,7 +85,7 @@ func (op *Op) check(owner string) *memory.Error {
 			return memory.Errorf(memory.InvalidRequest, `namespace is missing or empty; to erase everything, use scope "owner"`)
 		}
 		return op.checkScope(owner)
-	case EraseOwner, ReopenOwner, Recall, ListRevisions:
+	case EraseOwner, ReopenOwner, Recall, ListRevisions, GetStats:
 		return op.checkScope(owner)
 	}
 	return memory.Errorf(memory.InvalidRequest, "unknown operation %d", op.Kind)

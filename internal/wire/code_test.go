@@ -121,7 +121,7 @@ func TestDecoderRefusesWhatNoClientSends(t *testing.T) {
 		"the longest batch": {gets[1:], true},
 		"a longer batch":    {gets, false},
 		"no kind":           {[]wire.Op{{}}, false},
-		"an unknown kind":   {[]wire.Op{{Kind: wire.ListErasures + 1}}, false},
+		"an unknown kind":   {[]wire.Op{{Kind: wire.GetStats + 1}}, false},
 	} {
 		if err := codec.Decode(codec.Append(nil, request(c.ops...)), new(wire.Request)); (err == nil) != c.ok {
 			t.Errorf("%s: got %v", title, err)

@@ -109,6 +109,9 @@ func (r *Request) Needs() memory.Version {
 	if r.has(func(op *Op) bool { return op.Proves }) {
 		return memory.SignedProofs
 	}
+	if r.has(func(op *Op) bool { return op.Kind == GetStats }) {
+		return memory.OwnerStats
+	}
 	if r.reopens() {
 		return memory.ClosedOwners
 	}
@@ -224,6 +227,7 @@ const (
 	ListRevisions  // the live ones from Row.Revision up, as Runs; alone in its request
 	ReopenOwner    // a write that ends the owner's closing; alone in its request
 	ListErasures   // Erasures of the shard that begins at Row.Place, after the ErasureID in Cursor, through ErasedAt unless that is zero; Request.Owner is empty
+	GetStats       // of an owner; alone in its request
 )
 
 // Writes reports whether the operation applies in the log.
@@ -393,7 +397,7 @@ func (op *Op) Code(c *codec.Coder) {
 		op.codeWrite(c)
 	case CheckKey:
 		codec.Optional(c, &op.IfRevision)
-	case EraseKey, EraseNamespace, EraseOwner, ReopenOwner:
+	case EraseKey, EraseNamespace, EraseOwner, ReopenOwner, GetStats:
 	default:
 		c.Require(false)
 	}

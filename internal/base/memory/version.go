@@ -46,6 +46,9 @@ const (
 	// SignedProofs gives the cluster a key with which it signs the proofs of erases.
 	SignedProofs = CertainVersion
 
+	// OwnerStats counts an owner's live records and their bytes.
+	OwnerStats = CertainVersion
+
 	// OwnDeletes has a run's own delete excuse only itself.
 	OwnDeletes = CertainVersion
 

@@ -39,7 +39,7 @@ type demand struct {
 func (d *demand) glance(kind any) {
 	d.class, d.operations = admit.Control, 1
 	switch kind.(type) {
-	case *api.Get, *api.List, *api.Search, *api.ListNamespaces, *api.ListRevisions, *api.GetItem, *api.SearchItems, *api.ListItemNamespaces:
+	case *api.Get, *api.List, *api.Search, *api.ListNamespaces, *api.ListRevisions, *api.GetStats, *api.GetItem, *api.SearchItems, *api.ListItemNamespaces:
 		d.class = admit.Read
 	case *api.Put, *api.Touch, *api.PutItem:
 		d.class = admit.Write

@@ -30,6 +30,8 @@ func (g *gateway) needsOf(body any) wire.Request {
 		return needs(body.Owner, wire.ListNamespaces)
 	case *api.ListRevisions:
 		return needs(body.Owner, wire.ListRevisions)
+	case *api.GetStats:
+		return needs(body.Owner, wire.GetStats)
 	case *api.ListOwners:
 		return needs("", wire.ListOwners)
 	case *api.ListErasures:

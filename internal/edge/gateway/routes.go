@@ -46,6 +46,7 @@ var routes = map[string]route{
 	api.PathImport:     post((*call).importLines),
 	api.PathNamespaces: post((*call).namespaces),
 	api.PathRevisions:  post((*call).revisions),
+	api.PathStats:      post((*call).stats),
 	api.PathOwners:     post((*call).owners),
 	api.PathErase:      post((*call).erase),
 	api.PathReopen:     post((*call).reopen),

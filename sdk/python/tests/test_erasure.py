@@ -6,7 +6,7 @@ import json
 
 import pytest
 
-from lethe import InvalidRequestError, NotFoundError
+from lethe import InvalidRequestError, NotFoundError, Stats
 
 
 def follow(lethe, cursor=None):
@@ -46,3 +46,10 @@ def test_a_proof_names_its_erase_by_the_documented_hash(lethe, owner):
     assert lethe.prove_erase(erased.receipt)
     with pytest.raises(NotFoundError):
         lethe.prove_erase(erased.receipt, owner)
+
+
+def test_stats_count_what_is_live(lethe, owner):
+    lethe.put(owner, ["notes"], "k", "tea", ttl=60)
+    lethe.put(owner, ["old"], "k", "tea", ttl=60)
+    lethe.erase_namespace(owner, ["old"])
+    assert lethe.stats(owner) == Stats(memories=1, bytes=6)

@@ -171,6 +171,11 @@ export class Lethe {
     return this.#call("/v1/owners/list", request, wire.owners, options, { reads: true, scans: true });
   }
 
+  /** Counts an owner's live memories and their bytes. That reads them all. */
+  stats(request: t.Owned, options?: t.CallOptions): Promise<t.Stats> {
+    return this.#call("/v1/owners/stats", request, wire.stats, options, { scans: true });
+  }
+
   /** Erases one memory. Once this resolves, no reader gets it. */
   eraseKey(request: t.Erase & t.Name & t.Part, options?: t.CallOptions): Promise<t.Erased> {
     return this.#call("/v1/erase", { ...request, scope: "key" }, wire.erased, options, ERASE);

@@ -272,6 +272,12 @@ export interface Receipt {
   details: Record<string, unknown>;
 }
 
+/** An owner's live memories, and the bytes of their keys, values and embeddings. */
+export interface Stats {
+  memories: number;
+  bytes: number;
+}
+
 export interface ListErasures {
   /** From the previous page. Without one, the feed begins 30 days ago. */
   cursor?: string | null;

@@ -16,6 +16,7 @@ import type {
   Page,
   Read,
   Receipt,
+  Stats,
   Revisions,
   Written,
 } from "./types.js";
@@ -207,6 +208,8 @@ export function erasures(body: Json): Erasures {
 }
 
 export const proof = (body: Json): string => required(body, "proof");
+
+export const stats = (body: Json): Stats => ({ memories: required(body, "memories"), bytes: required(body, "bytes") });
 
 export function owners(body: Json, validity: Validity): Owners {
   return { owners: required(body, "owners"), cursor: cursorOf(body), validity };

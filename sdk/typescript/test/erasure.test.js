@@ -26,3 +26,11 @@ test("a proof is a JSON Web Signature that other software can verify", async () 
   assert.equal(JSON.parse(Buffer.from(payload, "base64url")).scope, "owner");
   await assert.rejects(lethe.proveErase(receipt, { owner, key: "k" }), { code: "not_found" });
 });
+
+test("stats count what is live", async () => {
+  const [lethe, owner] = [new Lethe({ endpoint }), newOwner()];
+  await lethe.put({ owner, namespace: [], key: "k", value: "tea", ttlSeconds: 60 });
+  assert.deepEqual(await lethe.stats({ owner }), { memories: 1, bytes: 6 });
+  await lethe.eraseOwner({ owner });
+  assert.deepEqual(await lethe.stats({ owner }), { memories: 0, bytes: 0 });
+});

@@ -156,7 +156,7 @@ func absenceShown(req *wire.Request, resp *wire.Response, i int) (_ memory.Sourc
 	switch op.Kind {
 	case wire.Get, wire.Locate:
 		return named, resp.Results[i].Records.Len() == 0
-	case wire.List, wire.Search, wire.ListNamespaces, wire.ListRevisions, wire.ListOwners:
+	case wire.List, wire.Search, wire.ListNamespaces, wire.ListRevisions, wire.GetStats, wire.ListOwners:
 		return named, true
 	case wire.Put, wire.CheckKey:
 		return named, op.Line != nil || op.IfRevision != nil && *op.IfRevision == 0

@@ -211,7 +211,7 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 			return refusal
 		}
 		return r.unexportable
-	case wire.Search, wire.ListRevisions:
+	case wire.Search, wire.ListRevisions, wire.GetStats:
 		return r.scan(op, result)
 	case wire.ListOwners:
 		return r.listOwners(op, result)
@@ -228,7 +228,7 @@ func (r *reading) checkNames(op *wire.Op) *memory.Error {
 	switch op.Kind {
 	case wire.Get:
 		return r.rules.CheckName(r.req.NameOf(op))
-	case wire.List, wire.Search, wire.ListNamespaces, wire.ListRevisions:
+	case wire.List, wire.Search, wire.ListNamespaces, wire.ListRevisions, wire.GetStats:
 		return r.rules.CheckOwner(r.req.Owner)
 	default:
 		return nil

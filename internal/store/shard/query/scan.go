@@ -35,7 +35,7 @@ const scanBytes = 32 << 10
 
 var errCutShort = memory.Errorf(memory.Overloaded, "the read was cut short")
 
-// scan runs a List, Search, ListNamespaces or ListRevisions.
+// scan runs a List, Search, ListNamespaces, ListRevisions or GetStats.
 func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	bytes := len(op.Filter) + len(op.Query)
 	if !r.rehearsal { // which ranks nothing, and whose keys are counted apart
@@ -67,6 +67,8 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 		}
 	case wire.Search:
 		return s.search(result)
+	case wire.GetStats:
+		return s.stats(result)
 	case wire.ListRevisions:
 		s.revisions(result)
 	default:

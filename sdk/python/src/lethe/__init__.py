@@ -26,7 +26,7 @@ from ._errors import (
     UnavailableError,
 )
 from ._operations import Basis, Check, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
-from ._results import Erased, Erasure, Erasures, Found, Memory, Namespaces, Owners, Page, Receipt, Written
+from ._results import Erased, Erasure, Erasures, Found, Memory, Namespaces, Owners, Page, Receipt, Stats, Written
 from ._user.handles import AsyncThread, AsyncUser, Thread, User
 from ._user.log import ThreadInfo
 
@@ -73,6 +73,7 @@ __all__ = [
     "Search",
     "Source",
     "StaleEpochError",
+    "Stats",
     "Thread",
     "ThreadInfo",
     "TooLargeError",

@@ -13,7 +13,7 @@ from ._errors import ConflictError, LetheError, OutcomeUnknownError, error_for
 from ._json import encode_names
 from ._messages import QuickRead
 from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Order, Put, Search, Source, Touch
-from ._results import Erased, Erasures, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
+from ._results import Erased, Erasures, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Stats, Written
 from ._session import Options, Plan, Session, StrayReplyError
 from ._together import MAX_RECORDS
 
@@ -348,6 +348,11 @@ def owners(session: Session, *, limit: int = 100, cursor: str | None = None) -> 
     return session._call(
         "/v1/owners/list", {"limit": limit, "cursor": cursor}, _decoding.owners, Options(reads=True, scans=True)
     )
+
+
+def stats(session: Session, owner: str) -> Plan[Stats]:
+    """Counts an owner's live memories and their bytes. That reads them all."""
+    return session._call("/v1/owners/stats", {"owner": owner}, _decoding.stats, Options(scans=True))
 
 
 def erase_key(

@@ -8,7 +8,7 @@ from msgspec import UNSET, UnsetType
 
 from ._clock import Validity
 from ._json import parse
-from ._results import Erased, Erasures, Found, Memory, Namespaces, Owners, Page, Receipt, Written
+from ._results import Erased, Erasures, Found, Memory, Namespaces, Owners, Page, Receipt, Stats, Written
 
 T = TypeVar("T")
 
@@ -115,6 +115,10 @@ def erasures(body: bytes, _: Validity) -> Erasures:
 
 def proof(body: bytes, _: Validity) -> str:
     return str(parse(body)["proof"])
+
+
+def stats(body: bytes, _: Validity) -> Stats:
+    return msgspec.json.decode(body, type=Stats)
 
 
 def receipt(body: bytes, _: Validity) -> Receipt:

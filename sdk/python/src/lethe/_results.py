@@ -138,6 +138,14 @@ class Owners:
 
 
 @dataclass(slots=True)
+class Stats:
+    """An owner's live memories, and the bytes of their keys, values and embeddings."""
+
+    memories: int
+    bytes: int
+
+
+@dataclass(slots=True)
 class Written:
     """The answer to a put or a touch."""
 
