@@ -72,3 +72,19 @@ func TestAFollowerMissesNoEraseWhileNodesDie(t *testing.T) {
 		t.Errorf("it saw %d erases of %d", len(seen), sent.Load())
 	}
 }
+
+func TestStatsSumTheirPages(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), client.Options{})
+	const batches, each = 20, 1000
+	for i := range batches {
+		puts := make([]client.Operation, each)
+		for j := range puts {
+			puts[j] = client.PutRequest{Key: fmt.Sprintf("%05d", i*each+j), Value: []byte("1"), Lifetime: client.Lifetime{TTL: time.Hour}}
+		}
+		must(u.Batch(u.ctx, "ana", puts))(t)
+	}
+	if got := must(u.Stats(u.ctx, "ana"))(t); got != (client.Stats{Memories: batches * each, Bytes: 6 * batches * each}) {
+		t.Errorf("got %+v", got)
+	}
+}

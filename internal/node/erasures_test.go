@@ -20,7 +20,7 @@ func TestTheFeedShowsNoEraseThatARestoreWouldUndo(t *testing.T) {
 	c.wait(time.Second)
 	target.down = true
 	c.leader().try(wire.Op{Kind: wire.EraseOwner})
-	page := wire.Op{Kind: wire.ListErasures, Cursor: codec.Append(nil, new(wire.ErasureID)), Limit: 10}
+	page := wire.Op{Kind: wire.GetPurge, Lists: true, Cursor: codec.Append(nil, new(wire.ErasureID)), Limit: 10}
 	var resp wire.Response
 	if err := codec.Decode(c.leader().exchange(c.request(page)), &resp); err != nil || resp.Err == nil || resp.Err.Code != memory.Unavailable {
 		t.Errorf("in the outage it got %v, %v", resp.Err, err)

@@ -102,10 +102,10 @@ func (req *request) Finish(resp *wire.Response) {
 		req.answer(refusal)
 	case resp.Err == nil && req.Renews():
 		s.renewRead(req, resp)
+	case resp.Err == nil && req.Ops[0].Lists:
+		s.answerErasures(req, resp)
 	case resp.Err == nil && req.Ops[0].Kind == wire.GetPurge:
 		s.onLoop(req, func(now time.Duration) { s.answerReceipt(req, resp, now) })
-	case resp.Err == nil && req.Ops[0].Kind == wire.ListErasures:
-		s.answerErasures(req, resp)
 	default:
 		req.answer(resp)
 	}

@@ -26,7 +26,7 @@ func (r *Request) Check() *memory.Error {
 			return InOp(err, i, len(r.Ops))
 		}
 		switch op.Kind {
-		case EraseNamespace, EraseOwner, ReopenOwner, ListOwners, ListErasures, Locate, GetPurge, GetTraces, Recall, ListRevisions, GetStats:
+		case EraseNamespace, EraseOwner, ReopenOwner, ListOwners, Locate, GetPurge, GetTraces, Recall, ListRevisions, GetStats:
 			if len(r.Ops) > 1 {
 				return memory.Errorf(memory.InvalidRequest, "operation %d must be sent alone; a batch erases only keys", i+1)
 			}
@@ -76,9 +76,12 @@ func (op *Op) check(owner string) *memory.Error {
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.checkQuery())
 	case ListNamespaces:
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Prefix.Check(), op.Suffix.Check())
-	case ListOwners, ListErasures:
+	case ListOwners:
 		return op.checkScan()
 	case Locate, GetPurge, GetTraces:
+		if op.Lists {
+			return op.checkScan()
+		}
 		return nil
 	case EraseNamespace:
 		if op.Namespace.IsRoot() {

@@ -82,7 +82,7 @@ func (e *Erasure) Code(c *codec.Coder) {
 	e.ErasureFacts.Code(c)
 }
 
-// Erasures are the Report of a ListErasures.
+// Erasures are the Report of a GetPurge that Lists.
 type Erasures struct {
 	Range   Range // the shard's
 	Entries []Erasure

@@ -103,15 +103,6 @@ func (r *Request) Needs() memory.Version {
 	if r.NamesModels() {
 		return memory.NamedModels
 	}
-	if r.has(func(op *Op) bool { return op.Kind == ListErasures || op.hasReference() }) {
-		return memory.EraseFeed
-	}
-	if r.has(func(op *Op) bool { return op.Proves }) {
-		return memory.SignedProofs
-	}
-	if r.has(func(op *Op) bool { return op.Kind == GetStats }) {
-		return memory.OwnerStats
-	}
 	if r.reopens() {
 		return memory.ClosedOwners
 	}
@@ -119,7 +110,14 @@ func (r *Request) Needs() memory.Version {
 		return memory.ImportsAsk
 	}
 	for i := range r.Ops {
-		if r.Ops[i].ErasedWithin > 0 {
+		switch op := &r.Ops[i]; {
+		case op.Lists, op.hasReference():
+			return memory.EraseFeed
+		case op.Proves:
+			return memory.SignedProofs
+		case op.Kind == GetStats:
+			return memory.OwnerStats
+		case op.ErasedWithin > 0:
 			return memory.WholeVersion
 		}
 	}
@@ -226,8 +224,7 @@ const (
 	CheckKey       // a write that changes nothing, and is refused unless the record is live
 	ListRevisions  // the live ones from Row.Revision up, as Runs; alone in its request
 	ReopenOwner    // a write that ends the owner's closing; alone in its request
-	ListErasures   // Erasures of the shard that begins at Row.Place, after the ErasureID in Cursor, through ErasedAt unless that is zero; Request.Owner is empty
-	GetStats       // of an owner; alone in its request
+	GetStats       // a page of an owner's Stats, from Row.Revision down, or from the top if that is zero; alone in its request
 )
 
 // Writes reports whether the operation applies in the log.
@@ -268,7 +265,12 @@ type Op struct {
 	Line *Line // makes a Put a line of an import
 
 	Reference string // of an erase, for the ledger
-	Proves    bool   // the Report of this GetPurge is a signed Statement
+
+	// These make a GetPurge another question about erases.
+	Proves bool // its Report is a signed Statement
+	// Lists has it report the Erasures of the shard that begins at Row.Place: those after the ErasureID in Cursor,
+	// and through ErasedAt unless that is zero.
+	Lists bool
 
 	Query          string
 	Filter         []byte    // JSON
@@ -355,16 +357,15 @@ func (op *Op) Code(c *codec.Coder) {
 			c.Require(len(op.Cursor) > 0)
 		}
 		c.Require(!unknown)
-	case Locate, GetTraces, Recall, ListRevisions:
+	case Locate, GetTraces, Recall, ListRevisions, GetStats:
 		op.Row.Code(c)
-	case ListErasures:
-		op.Row.Code(c)
-		codec.Word(c, &op.ErasedAt)
-		codec.Bytes(c, &op.Cursor)
-		codec.Int(c, &op.Limit)
 	case GetPurge:
 		op.Row.Code(c)
 		codec.Word(c, &op.ErasedAt)
+		if op.Lists {
+			codec.Bytes(c, &op.Cursor)
+			codec.Int(c, &op.Limit)
+		}
 	case Put:
 		codec.Bytes(c, &op.Value)
 		codec.Bytes(c, &op.Embedding)
@@ -397,7 +398,7 @@ func (op *Op) Code(c *codec.Coder) {
 		op.codeWrite(c)
 	case CheckKey:
 		codec.Optional(c, &op.IfRevision)
-	case EraseKey, EraseNamespace, EraseOwner, ReopenOwner, GetStats:
+	case EraseKey, EraseNamespace, EraseOwner, ReopenOwner:
 	default:
 		c.Require(false)
 	}
@@ -407,6 +408,7 @@ func (op *Op) Code(c *codec.Coder) {
 const (
 	withProof     OpKind = 0x20
 	withReference OpKind = 0x40
+	withList      OpKind = 0x80
 )
 
 func (op *Op) codeKind(c *codec.Coder) {
@@ -414,13 +416,16 @@ func (op *Op) codeKind(c *codec.Coder) {
 	if op.Proves {
 		kind |= withProof
 	}
+	if op.Lists {
+		kind |= withList
+	}
 	if op.hasReference() {
 		kind |= withReference
 	}
 	codec.Uint(c, &kind)
 	if c.Decoding() {
-		op.Kind, op.Proves = kind&^(withProof|withReference), kind&withProof != 0
-		c.Require(!op.Proves || op.Kind == GetPurge)
+		op.Kind, op.Proves, op.Lists = kind&^(withProof|withReference|withList), kind&withProof != 0, kind&withList != 0
+		c.Require(kind&(withProof|withList) == 0 || op.Kind == GetPurge && op.Proves != op.Lists)
 	}
 	if kind&withReference != 0 {
 		codec.String(c, &op.Reference)

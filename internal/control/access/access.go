@@ -163,6 +163,9 @@ func (c Caller) MayRequest(req *wire.Request) *memory.Error {
 		if err == nil && req.Ops[i].Renew {
 			err = c.mayDo(wire.Touch, req.Owner)
 		}
+		if err == nil && req.Ops[i].Lists && c.Confined() {
+			err = c.errConfined()
+		}
 		if err != nil {
 			return wire.InOp(err, i, len(req.Ops))
 		}
@@ -229,7 +232,7 @@ func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 	switch {
 	case kind == wire.Recall: // a step of a write
 		roles = []wire.Role{wire.WriteRole, wire.EraseRole}
-	case kind == wire.GetPurge, kind == wire.ListErasures:
+	case kind == wire.GetPurge:
 		roles = []wire.Role{wire.EraseRole, wire.ReadRole, wire.AdminRole}
 	case kind.Erases(), kind == wire.ReopenOwner: // a key that only writes must not undo a closing
 		roles[0] = wire.EraseRole
@@ -242,10 +245,14 @@ func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 	switch k := c.key; {
 	case k.Owner == "" && k.OwnerPrefix == "":
 	case kind == wire.GetPurge && owner == "": // it takes a receipt, and shows no name
-	case kind == wire.ListOwners || kind == wire.ListErasures || kind == wire.Locate:
-		return forbidden("key %s is confined to some owners, and this looks across all", k.ID)
+	case kind == wire.ListOwners || kind == wire.Locate:
+		return c.errConfined()
 	case !k.Reaches(owner):
 		return forbidden("key %s is confined to other owners than this one", k.ID)
 	}
 	return nil
+}
+
+func (c Caller) errConfined() *memory.Error {
+	return forbidden("key %s is confined to some owners, and this looks across all", c.key.ID)
 }

@@ -50,7 +50,7 @@ func (p *Page) Questions() (questions []wire.Op) {
 	_, end := p.Result()
 	cursor := codec.Append(nil, &p.from.After)
 	for _, s := range p.shards {
-		op := wire.Op{Kind: wire.ListErasures, Row: wire.RowRef{Place: s.places.FirstPlace()}, Cursor: cursor, Limit: p.limit}
+		op := wire.Op{Kind: wire.GetPurge, Lists: true, Row: wire.RowRef{Place: s.places.FirstPlace()}, Cursor: cursor, Limit: p.limit}
 		switch {
 		case !s.answered || p.askAgain: // twice its share is nearly always enough
 			op.Limit = min(p.limit, 2*p.limit/len(p.shards)+8)

@@ -35,7 +35,7 @@ func (g *gateway) needsOf(body any) wire.Request {
 	case *api.ListOwners:
 		return needs("", wire.ListOwners)
 	case *api.ListErasures:
-		return needs("", wire.ListErasures)
+		return wire.Request{Ops: []wire.Op{{Kind: wire.GetPurge, Lists: true}}}
 	case *api.GetReceipt:
 		return needs("", wire.GetPurge)
 	case *client.RowRef:

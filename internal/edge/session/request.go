@@ -123,7 +123,7 @@ func (s *Session) Start(r *Request, wake func()) *Call {
 
 // scans reports whether the operation may have to look at all of an owner's rows.
 func scans(op wire.Op) bool {
-	return op.Kind == wire.Search || op.Kind == wire.ListNamespaces || op.Kind == wire.ListRevisions || op.Kind == wire.GetStats || op.Kind == wire.List && (len(op.Filter) > 0 || op.Order != nil)
+	return op.Kind == wire.Search || op.Kind == wire.ListNamespaces || op.Kind == wire.ListRevisions || op.Kind == wire.List && (len(op.Filter) > 0 || op.Order != nil)
 }
 
 // checkSize refuses what a node could not even read, and a value past its limit, which is slow enough
@@ -207,7 +207,7 @@ func (j *dataJob) place(routes *routes) memory.Hash {
 	switch op := &j.Ops[0]; op.Kind {
 	case wire.ListOwners:
 		return j.Place
-	case wire.Locate, wire.ListErasures, wire.GetPurge, wire.GetTraces:
+	case wire.Locate, wire.GetPurge, wire.GetTraces:
 		return op.Row.Place
 	default:
 		return routes.placeOf(j.Owner)
@@ -297,7 +297,7 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		f.group.pulse.served.note(c.now)
 		c.noteAnswer(f.group)
 	}
-	if kind := j.Ops[0].Kind; j.attempt.Reads() && kind != wire.GetPurge && kind != wire.ListErasures && kind != wire.GetStats { // these hold nothing that can lapse
+	if j.attempt.Reads() && j.Ops[0].Kind != wire.GetPurge { // a receipt holds nothing that can lapse
 		return j.receiveContent(c, f, response)
 	}
 	if j.HeldBack != nil {

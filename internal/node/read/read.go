@@ -171,7 +171,7 @@ func (s *Shard) grant(req *Request, leads replica.Leadership, admission shard.Ad
 	switch req.Ops[0].Kind {
 	case wire.ListOwners:
 		return h.GrantAll(leads.At(), asked)
-	case wire.GetPurge, wire.ListErasures: // its reply holds no record, and must not wait for itself
+	case wire.GetPurge: // its reply holds no record, and must not wait for itself
 		return horizon.WithoutRecords(place)
 	case wire.Recall: // nor does this one, and its place may be another owner's by now
 		return horizon.WithoutRecords(place)
@@ -220,7 +220,7 @@ func (s *Shard) readShort(t *try) shard.Found {
 // snapshot is of the read's owner, if it needs nothing else.
 func (s *Shard) snapshot(t *try) packed.Snapshot {
 	switch t.Ops[0].Kind {
-	case wire.ListOwners, wire.ListErasures, wire.GetPurge, wire.Recall, wire.GetTraces:
+	case wire.ListOwners, wire.GetPurge, wire.Recall, wire.GetTraces:
 		return s.server.store.Snapshot()
 	default:
 		return s.server.store.SnapshotOf(t.grant.Place())

@@ -63,7 +63,7 @@ func (s *State) admitAt(req *wire.Request, known memory.Hash) (place memory.Hash
 			return place, nil
 		}
 		copy(place[:], op.Cursor)
-	case wire.Locate, wire.ListErasures, wire.GetPurge:
+	case wire.Locate, wire.GetPurge:
 		place = op.Row.Place
 	case wire.Recall, wire.GetTraces:
 		if place = op.Row.Place; place != s.Place(req.Owner) && !slices.Contains(s.rules.FormerPlaces(req.Owner), place) {

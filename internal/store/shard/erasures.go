@@ -34,7 +34,7 @@ func (w *writing) enterErases(results []wire.Result) {
 	}
 }
 
-// listErasures answers a ListErasures. Each entry of the log has a later time than the one
+// listErasures answers a GetPurge that Lists. Each entry of the log has a later time than the one
 // before, so the ledger is complete up to the logged time, whoever leads next.
 func (s *State) listErasures(r kv.Reader, op *wire.Op, present memory.Time) Found {
 	var after wire.ErasureID

@@ -15,7 +15,7 @@ import (
 
 func (b *bench) askErasures(after wire.ErasureID, until memory.Time) *wire.Request {
 	return b.request("", wire.Op{
-		Kind: wire.ListErasures, Row: wire.RowRef{Place: b.state.Range().FirstPlace()}, Cursor: codec.Append(nil, &after), ErasedAt: until, Limit: wire.MaxLimit,
+		Kind: wire.GetPurge, Lists: true, Row: wire.RowRef{Place: b.state.Range().FirstPlace()}, Cursor: codec.Append(nil, &after), ErasedAt: until, Limit: wire.MaxLimit,
 	})
 }
 
@@ -155,7 +155,7 @@ func TestAStatementSaysPurgedOnlyOfThisClustersDisks(t *testing.T) {
 	}
 	n.sweep()
 	for node := range wire.NodeID(4) {
-		n.apply(wire.JSONEntry(wire.PurgeEntry, wire.PurgeClaim{Node: node, Destroyed: true}))
+		n.apply(n.tick(), wire.JSONEntry(wire.PurgeEntry, wire.PurgeClaim{Node: node, Destroyed: true}))
 	}
 	if s := statementOf(own); s.State != "purged" || !s.Vouched {
 		t.Errorf("after the purge it says %+v", s)

@@ -102,7 +102,7 @@ func (s *State) Naming() any { return s.names() }
 func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow func() bool) Found {
 	options := query.Options{Most: most, Present: present, Slow: slow, Pace: a.pace, Rewrites: a.rewrites, Indexes: a.indexes, Builds: a.builds, SortsEagerly: a.eager}
 	kind := a.req.Ops[0].Kind
-	if kind == wire.ListErasures {
+	if a.req.Ops[0].Lists {
 		return a.state.listErasures(r, &a.req.Ops[0], present)
 	}
 	if kind == wire.Recall {

@@ -79,7 +79,7 @@ func (w *world) finishFeed() {
 func (c *client) report(op wire.Op, into codec.Codable) bool {
 	call := c.await(func(wake func()) *session.Call { return c.Start(&session.Request{Ops: []wire.Op{op}}, wake) })
 	passing := []memory.Code{memory.Unavailable, memory.Overloaded, memory.BelowFloor, memory.NeedsFloor, memory.Conflict} // the last for an evicted version
-	if err := call.Err(); err != nil && op.Kind == wire.ListErasures && !slices.Contains(passing, err.Code) {
+	if err := call.Err(); err != nil && op.Lists && !slices.Contains(passing, err.Code) {
 		c.world.fail("the feed refuses its follower: %w", err)
 	}
 	return call.Err() == nil && codec.Decode(call.Reply().Results[0].Report, into) == nil

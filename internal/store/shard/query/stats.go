@@ -6,10 +6,20 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// statsPageBytes keeps a page well within a reply's validity. A record counts for statsRowBytes more than it has.
+const statsPageBytes, statsRowBytes = 4 << 20, 512
+
 // stats runs a GetStats. It counts what a list would show the caller.
 func (s *selection) stats(result *wire.Result) *memory.Error {
 	var stats wire.Stats
+	if from := s.op.Row.Revision; from != 0 {
+		s.walk.next = from
+	}
 	for h := range s.hits() {
+		if stats.Bytes+stats.Memories*statsRowBytes >= statsPageBytes {
+			result.Revision = h.Revision()
+			break
+		}
 		bytes := len(h.name.Key) + len(s.owner.ValueIn(&s.mapped, h.Live, h.name)) + len(h.Embedding().Floats())
 		if !s.pace.Allows(bytes) {
 			return errCutShort

@@ -201,7 +201,7 @@ func (w *walk) pass(h barrier.Live) {
 func checkCursor(op *wire.Op) (err *memory.Error) {
 	switch {
 	case len(op.Cursor) == 0, op.Kind == wire.Search: // which can do without its cursor
-	case op.Order != nil, op.Kind == wire.ListErasures: // which is read with its page
+	case op.Order != nil, op.Lists: // which is read with its page
 	case op.Kind == wire.List:
 		_, err = parseWalk(op.Cursor)
 	case op.Kind == wire.ListNamespaces:
