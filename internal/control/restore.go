@@ -165,7 +165,8 @@ func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 		r.Extent = plan.Extent
 		m.inherit(plan)
 		b.learnKeys(result.Keys)
-		plan = m.inheritProofKeys(m.inheritTemplates(plan))
+		plan = m.inheritTemplates(plan)
+		plan = m.inheritProofKeys(plan)
 		b.order(func(o *wire.BackupOrder) { o.Restore = plan })
 		if !r.Rehearsal {
 			b.Kept, b.Order.Stream = result.Kept, wire.Stream{Location: r.Location, ID: r.Stream}

@@ -143,6 +143,7 @@ func TestAStatementSaysPurgedOnlyOfThisClustersDisks(t *testing.T) {
 	lost := k.eraseAs("", "ana", wholeOwner)
 	k.ship()
 	n := k.restored()
+	n.apply(n.tick(), wire.JSONEntry(wire.RosterEntry, wire.RosterChange{To: wire.Roster{Voters: []wire.NodeID{1}}}))
 	own := n.eraseAs("", "ana", wholeOwner)
 	statementOf := func(e wire.Erasure) (s wire.Statement) {
 		op := wire.Op{Kind: wire.GetPurge, Proves: true, Row: wire.RowRef{Place: e.ID.Place, Revision: e.ID.Epoch}, ErasedAt: e.ID.Time}
@@ -154,10 +155,8 @@ func TestAStatementSaysPurgedOnlyOfThisClustersDisks(t *testing.T) {
 		t.Errorf("before the purge it says %+v", s)
 	}
 	n.sweep()
-	for node := range wire.NodeID(4) {
-		n.apply(n.tick(), wire.JSONEntry(wire.PurgeEntry, wire.PurgeClaim{Node: node, Destroyed: true}))
-	}
-	if s := statementOf(own); s.State != "purged" || !s.Vouched {
+	n.apply(n.tick(), wire.JSONEntry(wire.PurgeEntry, wire.PurgeClaim{Node: 1, Through: n.state.Time()}))
+	if s := statementOf(own); s.State != "purged" || s.Vouched {
 		t.Errorf("after the purge it says %+v", s)
 	}
 	if s := statementOf(lost); s.State != "erased" || !s.Restored {
