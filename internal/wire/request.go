@@ -237,7 +237,19 @@ func (k OpKind) Erases() bool { return EraseKey <= k && k <= EraseOwner }
 
 // An Op is one operation. Each kind uses the fields that Code lists for it.
 type Op struct {
-	Kind      OpKind
+	Kind OpKind
+
+	// The flags share its word, since a node charges each operation for this struct's size.
+	Unindexed      bool
+	MayBeResent    bool // refuses a Put if one with the same name and value came before a recent erase
+	KeepSources    bool // a Put keeps the ancestors of the record that it replaces
+	WithEmbeddings bool
+	Renew          bool // begins anew the lifetime of each record that a Get, List or Search returns
+	Proves         bool // has a GetPurge report a signed Statement
+	// Lists has a GetPurge report the Erasures of the shard that begins at Row.Place: those after the ErasureID in Cursor,
+	// and through ErasedAt unless that is zero.
+	Lists bool
+
 	Namespace memory.Namespace // a scope in List, Search and EraseNamespace
 	Key       string
 
@@ -249,11 +261,7 @@ type Op struct {
 	// An erase of any of these erases what a Put has saved. Sources must be live,
 	// and bring their own ancestors. Ancestors, from an export, are taken as they are.
 	Sources, Ancestors []memory.Source
-	Unindexed          bool
-	// MayBeResent refuses a Put if one with the same name and value came before a recent erase.
-	MayBeResent bool
 	// For a Put that saves what its sender made of an earlier read.
-	KeepSources    bool         // it keeps the ancestors of the record that it replaces
 	IfOwnerEpoch   *uint64      // refused if the whole owner was erased after this epoch
 	IfSourcesEpoch *uint64      // refused if there is no live record, and a derived one was erased after this epoch
 	IfOwnerID      *memory.Hash // refused if the owner has another place
@@ -266,20 +274,12 @@ type Op struct {
 
 	Reference string // of an erase, for the ledger
 
-	// These make a GetPurge another question about erases.
-	Proves bool // its Report is a signed Statement
-	// Lists has it report the Erasures of the shard that begins at Row.Place: those after the ErasureID in Cursor,
-	// and through ErasedAt unless that is zero.
-	Lists bool
-
 	Query          string
 	Filter         []byte    // JSON
 	Order          *KeyOrder // of a List, or nil
 	Limit          int
 	Offset         int
-	Cursor         []byte // from the previous page's Result
-	WithEmbeddings bool
-	Renew          bool             // begins anew the lifetime of each record that a Get, List or Search returns
+	Cursor         []byte           // from the previous page's Result
 	Prefix, Suffix memory.Namespace // the label "*" matches any one label
 	MaxDepth       int              // 0: no limit
 	Row            RowRef
