@@ -19,12 +19,11 @@ import (
 // it reads rows that it may have changed does it also sort those into runs.
 type batch struct {
 	kv.Batch
-	source      source
-	opened      opened
-	memoryOnly  bool // and keys that the store's filter mostly knows to be absent
-	warmLookups int
-	pin         pin
-	pinned      bool
+	source     source
+	opened     opened
+	memoryOnly bool // and keys that the store's filter mostly knows to be absent
+	pin        pin
+	pinned     bool
 
 	record        record
 	outcomes      []outcomes.Change
@@ -94,7 +93,7 @@ func (b *batch) Get(key []byte) []byte {
 	}
 	place, isState := stateKey(key)
 	switch {
-	case !isState && layout.Family(key) == nil && !b.mayLookUp(key):
+	case !isState && layout.Family(key) == nil && !b.mayReadDisk():
 		return nil
 	case !isState || b.cleared:
 		return b.Batch.Get(key)

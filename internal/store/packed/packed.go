@@ -107,7 +107,6 @@ type Store struct {
 	tails      tails
 	states     directory // the owners' erase states, which every call needs first
 	roots      directory
-	warm       warmKeys
 	values     cache // what those lead to
 
 	mu        sync.Mutex // after the stripes' locks
