@@ -53,8 +53,7 @@ The first four were profiled together. Each gain is the fall in the rows that on
 | Few links wherever a node may well lead | Leaders gather after a load, on a node that had kept up to 24 links for each owner. That is the likely cause of `cold`'s 6.7 reads. | Not measured alone |
 | A start fills the directories | Each owner's first read took a snapshot and two lookups. `day` measures seconds after a start, and so does a user after a rollout. | Not measured alone |
 | The loop yields before the scheduler interrupts it | The monitor signalled each sleeping loop 40 times a second, and each time two more threads woke | About 35, after the profile above. [It had been turned down](one-wake-up.md#how-to-sleep) for its linkname, which the runtime has promised to keep. |
-| Digests read directly, in windows that grow | Each value was fetched, charged, copied and dropped from the kernel's cache | An eighth of their rows' cost |
-| A draft may look up a key that was lately read | Each put into a thread left the loop to ask whether its owner has had an import | [100 to 300 µs a put](saver-speed.md#wrong-guesses-and-what-is-left), by an earlier trial |
+| Digests read directly, in windows that grow | Each value was fetched, charged, copied and dropped from the kernel's cache | An eighth of their rows' cost. Using the windows' buffers again was not measured alone. |
 
 Buffers that are used again had been [judged too risky](cold-data.md#what-failed-or-was-left). Now only a read that says so borrows, and a value that any other reader has seen is left to the collector.
 The shard's tests wipe every row once its read has ended, so an answer that points into one fails them.
@@ -75,11 +74,35 @@ Huge pages gain 3% of a turn, but need a goroutine that reads the process's maps
 
 - Time entries for reads that meet an expired row were suspected. They do not show: a turn has 1.8 syncs, which are its put's.
 - Followers were thought to read cold roots for a put. They read nothing.
+- A put into a thread leaves the loop to ask whether its owner has had an import. Commit `9cd4fcec` let the loop look up keys that were lately read, and was taken out.
+  The saver's wait over `PostgresSaver`'s was 0.80 to 0.93 without it and 0.85 to 0.90 with it, on a busy machine. Whether those puts then stayed on the loop was not checked.
 - The hope had been one large item. No row is over an eighth.
+
+## Old against new
+
+`e0743086` and `ff6d3c5d` ran in turn on 32 vCPUs (AMD EPYC). The newer also has [shelves, tallied digests and other links](shelves.md), to which much of the fall in digests and purges is due.
+
+| | `e0743086` | `ff6d3c5d` |
+|---|---|---|
+| `day`, µs a turn in all | 2,597; 2,307; 2,461 | 1,782; 1,738; 1,724 |
+| Of that, turns and expiry | 2,123; 1,905; 2,007 | 1,592; 1,591; 1,554 |
+| Digests | 252; 205; 256 | 99; 41; 69 |
+| Purges | 182; 154; 164 | 57; 69; 68 |
+| Read p99 with no chores, ms | 3.6; 3.2; 3.4 | 2.6; 2.4; 2.3 |
+| `cold`, turns per CPU-second | 376; 558; 487 | 461; 616; 645 |
+| Its disk reads a turn | 5.4; 5.1; 5.1 | 2.6; 2.7; 2.5 |
+| Its files over live values | 1.87; 1.74; 1.75 | 1.97; 1.86; 1.87 |
+| `fleet` over Valkey, with `Unhurried` | 1.01; 1.07; 1.05 | 1.06; 1.03; 0 |
+
+The runs of `cold` and `fleet` met a busy host: its CPUs waited 10, 7 and 0 s in the older commit's, and 54, 8 and 119 s in the newer's. In that last run of `fleet`, read p99 was 18 ms, and Valkey's 23.
+It was not repeated. `fleet` has not changed, and its floor of 0.95 held in the other five runs.
+
+A run of `day` is too short to use up the larger allowance of garbage, so it sees fewer moves than a long one would. In the 14 minutes above, a turn wrote about 24 KB at the end, against 22 in these runs.
 
 ## What stands in the way
 
-**With all its data in memory, a turn at this rate still costs 1,500 µs,** as the last table shows. So no design of the cold path can reach 1,070. The disk's whole share is now about 250.
+**With all its data in memory, a turn at this rate still costs 1,500 µs,** as the last table shows. So no design of the cold path can reach 1,070. That is the Xeon's figure; the turn that costs 1,820 there costs 1,580 on the EPYC.
+The disk's whole share is now about 250.
 
 - **A put costs the nodes about 600 µs, and 57 at peak.** Each of its five wake-ups runs some hundreds of functions once, presumably on cold caches; this machine has no counters to show that. Half of it is the kernel's.
   Only fewer wake-ups for each put would help, which is what `Unhurried` buys with latency, and only at higher rates.
