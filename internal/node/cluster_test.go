@@ -349,8 +349,10 @@ func (c *cluster) call(call wire.Call) (reply wire.Reply) {
 	return reply
 }
 
-func (c *cluster) request(ops ...wire.Op) []byte {
-	req := wire.Request{
+func (c *cluster) request(ops ...wire.Op) []byte { return c.newRequest(ops...).Frame() }
+
+func (c *cluster) newRequest(ops ...wire.Op) *wire.Request {
+	req := &wire.Request{
 		Lease:   wire.Token{ID: 1, LastTick: math.MaxUint64, Versions: memory.Versions{App: 1, Store: memory.StoreVersion}},
 		Cluster: c.id, Shard: c.target, Owner: c.owner, Ops: ops, NotAfter: dawn.Add(c.now + time.Minute), Validity: c.validity,
 	}
@@ -359,7 +361,7 @@ func (c *cluster) request(ops ...wire.Op) []byte {
 	}
 	c.requests++
 	binary.BigEndian.PutUint64(req.ID[:], c.requests)
-	return req.Frame()
+	return req
 }
 
 // try returns the result of an operation at one node, if that serves it.

@@ -173,6 +173,31 @@ func TestARetryOfALostPutRevivesNothing(t *testing.T) {
 	}
 }
 
+// A run must hear that its data was erased, and not that it should send the put again.
+func TestWorkFromBeforeAMissedEraseIsStale(t *testing.T) {
+	w := newWreck(t, saving("k"))
+	var first wire.Response
+	if err := codec.Decode(w.leader().exchange(w.request(put("other", time.Hour))), &first); err != nil {
+		t.Fatal(err)
+	}
+	w.loseAfter(func() { w.do(eraseKey("k")) })
+	w.repair()
+
+	late, unconditional := put("k", time.Hour), put("k", time.Hour)
+	late.IfOwnerEpoch, unconditional.IfEpoch = new(uint64(0)), new(uint64(wire.LastEpoch))
+	if code := w.codeOf(w.owner, late); code != memory.StaleEpoch {
+		t.Errorf("a put with if_owner_epoch gets %q", code)
+	}
+	if code := w.codeOf(w.owner, unconditional); code != memory.RecentlyErased {
+		t.Errorf("a put whose if_epoch cannot fail gets %q", code)
+	}
+	guarded := w.newRequest(put("k", time.Hour))
+	guarded.Guard = &wire.Guard{OwnerID: first.Place}
+	if code := w.leader().begin(guarded.Frame())(); code != memory.StaleEpoch {
+		t.Errorf("a guarded put gets %q", code)
+	}
+}
+
 func TestARestoreAfterARepairGoesByNoLostExtension(t *testing.T) {
 	w := newWreck(t, saving("k", "other"))
 	w.do(touchFor("k", 20*time.Second))

@@ -162,9 +162,10 @@ func (st *step) rememberMissedErases(place memory.Hash, before, after uint64) {
 }
 
 // checkLostPuts keeps a retry with a late not-after time from bringing back what a missed erase has taken.
+// It leaves a put that names an epoch to that condition, which fails if the epoch is from before those erases.
 func (w *writing) checkLostPuts() (*memory.Error, error) {
 	o, from := w.owner, w.time.Add(-wire.MaxNotAfter-notAfterSlack)
-	if w.rules.Repair.Count == 0 || from > memory.Time(w.rules.RevisionBase) || o.Epoch() == 0 {
+	if w.rules.Repair.Count == 0 || from > memory.Time(w.rules.RevisionBase) || o.Epoch() == 0 || w.req.Guard != nil {
 		return nil, nil
 	}
 	missed, err := w.recall(o.Place(), missedErasesID(w.rules.Hasher))
@@ -175,13 +176,11 @@ func (w *writing) checkLostPuts() (*memory.Error, error) {
 		return nil, codec.ErrMalformed
 	}
 	before, after := missed.response.Results[0].Epoch, missed.response.Epoch
-	if guard := w.req.Guard; guard != nil && guard.Epoch >= after {
-		return nil, nil
-	}
 	erases := o.ErasesBetween(before, after, from)
 	for i := range w.req.Ops {
 		op := &w.req.Ops[i]
-		if op.Kind != wire.Put || op.Line != nil || op.IfEpoch != nil {
+		namesEpoch := op.IfOwnerEpoch != nil || op.IfEpoch != nil && !op.AsksOtherNames()
+		if op.Kind != wire.Put || op.Line != nil || namesEpoch {
 			continue
 		}
 		if name, status := w.names().Resolve(w.req.NameOf(op)); status != rekey.Gone && o.Erased(erases, name, barrier.Lineage{}, before) {
