@@ -69,13 +69,14 @@ func (w *world) keepBackups() {
 	w.setTarget()
 	w.after(nil, 0, w.watchBackups)
 	if w.Encrypted {
-		w.after(nil, 0, func() { w.repeatInStorm(w.changeBackupKey) })
+		w.after(nil, 0, func() { w.repeatInStorm(func() { w.inTurn(w.changeBackupKey) }) })
 	}
 	if w.Tenants {
 		w.after(nil, 0, func() { w.repeatInStorm(w.revokeAPIKey) })
 	}
+	outlive := func() { w.inTurn(w.outliveBackup) }
 	w.repeatInStorm(func() {
-		pick(w.dice, w.outliveBackup, w.outliveBackup, w.restoreBeside, w.restoreBeside, w.rehearse, w.changeLag)()
+		pick(w.dice, outlive, outlive, w.restoreBeside, w.restoreBeside, w.rehearse, w.changeLag)()
 	})
 }
 
@@ -96,6 +97,9 @@ func (w *world) setTarget() {
 	}}
 	due := max(w.calmAt, w.now) + recoverWithin // after a slow upgrade, the first try follows the storm
 	for {
+		if w.Encrypted && !w.hasStoreFloor(memory.EncryptedTargets) {
+			due = max(due, w.now+recoverWithin) // it is refused until the raise
+		}
 		if b := w.askBackups(call); b != nil && b.State == wire.TargetActive {
 			return
 		} else if b != nil && w.now > due {

@@ -40,6 +40,9 @@ func (w *world) holdWriter(name string) {
 	w.hold, h.name = nil, name
 	w.after(nil, 0, func() {
 		w.during(pausedAtTarget, func() bool {
+			writer := w.nameOf(p)
+			w.tracef(writer, "FAULT %s", pausedAtTarget)
+			defer w.tracef(writer, "HEALED %s", pausedAtTarget)
 			for !h.freed && w.now < w.calmAt {
 				p.pausedUntil = max(p.pausedUntil, w.now+2*holdStep)
 				w.sleep(holdStep)
@@ -48,6 +51,15 @@ func (w *world) holdWriter(name string) {
 		})
 	})
 	w.sleep(holdStep)
+}
+
+func (w *world) nameOf(p *process) string {
+	for _, m := range w.machines {
+		if m.server != nil && &m.server.process == p {
+			return m.name
+		}
+	}
+	return "a process"
 }
 
 const holdStep = 20 * time.Millisecond

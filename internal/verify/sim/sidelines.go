@@ -12,8 +12,8 @@ import (
 )
 
 // FirstSideliningSeed begins the seeds in which one plot against a shard's three replicas follows
-// another: a death and a reboot, or a lure for a rejoin that would lose writes. A third have no other
-// fault, and must be served while the dead stay dead. Half begin with binaries of two store versions.
+// another: a death and a reboot, or a lure for a rejoin that would lose writes. In a third no other fault
+// stops a node during a plot, and all must be served while the dead stay dead. Half begin with binaries of two store versions.
 const FirstSideliningSeed = 10_000_000_000
 
 const (
@@ -80,7 +80,6 @@ func (p *profile) drawPlotting(d dice) {
 	case 0:
 		p.OnlyPlots, p.Faults, p.EarlyStorm, p.Trap, p.Lose, p.Delay, p.Stall = true, nil, false, 0, 0, 0, 0
 		p.Founders, p.ReplaceAfter, p.DrainEvery, p.SplitEvery, p.ShardBytes = p.Nodes, 0, 0, 0, 0
-		p.TargetTime = 0 // backups bring faults of their own
 	case 1:
 		p.drawHarshness(d, FirstHarshSeed)
 	}
@@ -89,7 +88,7 @@ func (p *profile) drawPlotting(d dice) {
 func (w *world) hatchPlots() {
 	for w.sleep(w.spell()); w.now+settledAfter < w.calmAt; w.sleep(w.withinStorm(w.between(pollEvery, 2*time.Second))) {
 		reply := w.askNode(w.anyMachine(), wire.NodeCall{Map: true})
-		if reply == nil || reply.Map == nil || len(reply.Map.Shards) == 0 || w.OnlyPlots && !w.allAreWell() {
+		if reply == nil || reply.Map == nil || len(reply.Map.Shards) == 0 || w.OnlyPlots && (!w.allAreWell() || w.stopsNodes) {
 			continue
 		}
 		cast := slices.Clone(pick(w.dice, reply.Map.Shards...).Replicas)
@@ -97,11 +96,29 @@ func (w *world) hatchPlots() {
 		p, a, b, c := pick(w.dice, plots...), w.machines[cast[0]-1], w.machines[cast[1]-1], w.machines[cast[2]-1]
 		w.tracef(a.name, "FAULT %s, with %s and %s", p.name, b.name, c.name)
 		w.during(p.name, func() bool {
-			p.run(w, a, b, c)
+			w.inTurn(func() { p.run(w, a, b, c) })
 			return true
 		})
 		w.tracef(a.name, "HEALED %s", p.name)
 	}
+}
+
+// inTurn runs a fault that stops nodes. Where plots demand service, it first waits for any other to end:
+// a shard with one node dead and a second paused has no majority.
+func (w *world) inTurn(fault func()) {
+	if !w.OnlyPlots {
+		fault()
+		return
+	}
+	if w.awaitInStorm(stormFor, func() bool { return !w.stopsNodes }) {
+		w.stopsNodes = true
+		fault()
+		w.stopsNodes = false
+	}
+}
+
+func (w *world) hasStoreFloor(version memory.Version) bool {
+	return w.StoreFloor >= version || w.cases[storeFloorRaised] > 0
 }
 
 // allAreWell reports whether the last plot has left no trace, and the store floor allows sidelines.
@@ -110,8 +127,7 @@ func (w *world) allAreWell() bool {
 		reply := w.askNode(m, wire.NodeCall{Map: true})
 		return !w.caughtUp(reply) || len(reply.Map.Sidelines().Orders) > 0
 	}
-	raised := w.StoreFloor >= memory.Sidelines || w.cases[storeFloorRaised] > 0
-	return raised && w.forgetful == nil && !slices.ContainsFunc(w.machines, unwell)
+	return w.hasStoreFloor(memory.Sidelines) && w.forgetful == nil && !slices.ContainsFunc(w.machines, unwell)
 }
 
 func (w *world) wait(d time.Duration) { w.sleep(w.withinStorm(d)) }
