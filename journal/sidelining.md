@@ -39,6 +39,22 @@ No lost write. Its demand for service found two faults.
   only its three others could lift the order, and one more death would stop it for good. Instead a silent voter gives up its seat within 3 s, if a zone has fewer than two.
   The first rule moved only a sidelined voter, and missed one that held no shard. The second began its 3 s anew with each leader, which 1 of 500 seeds showed.
 
+The seeds that demand service first ran without backups, since some failed with them. With backups, 17 of 90 failed, and each was traced.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 13 | The backups' workload held one more node paused at the target, so that a group had no majority | That fault and the plots take turns. No demand is waived. |
+| 1 | It restarted every node, to change the backup key | The same |
+| 1 | An encrypted target was refused until a raise of the store floor, which came after the storm | The target's deadline counts from the raise |
+| 2 | The check of increments did not wait for those that a newer backup hides | Mended apart from this |
+
+## Needless changes of the control group's leader
+
+On real machines with 300 nodes and 27,000 shards, the control group changed its leader several times outside the faults. The logs show no false sideline under load, and no seat that moved without a death.
+A leader whose processor had been slow gave way, as designed. But twice a leader that was well passed the group on within 0.2 s of getting the chance, once to a voter that had just got its seat.
+That was the rule for shards by which a node that was sick lately leads no more than its share. It no longer holds for the control group.
+And when the preferred leader lost its seat, the newcomer inherited the lead, as in a shard. Now whoever leads keeps it.
+
 ## Measured
 
 `.ci/outages`: six nodes with TLS, on three cores of a busy machine, with 1,800 calls a second. Each figure is the longest call of the Go or the Python client, over five runs.

@@ -236,7 +236,9 @@ func (n *Node) tellReplicas(now time.Duration) {
 	}
 	for _, g := range groups {
 		r := g.replica
-		r.Sturdier = sturdier
+		if g.id != wire.ControlGroup { // to lead that is no share of the load, and each new leader must hear from all nodes anew
+			r.Sturdier = sturdier
+		}
 		if r.Health, r.Syncing = h.state, n.syncer.SyncingFor(now); h.probation == 0 {
 			continue
 		}

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -272,5 +275,25 @@ func TestABusyNodeGivesUpOnlyWhatItCannotCarry(t *testing.T) {
 		if leads := m.vitals().Leading; leads != carries {
 			t.Errorf("it can carry %d of its 8 shards, and leads %d", carries, leads)
 		}
+	}
+}
+
+func TestTheControlGroupStaysWithAStandInThatHasRecovered(t *testing.T) {
+	c := newCurrentCluster(t, 5, func(cfg *node.Config) { cfg.Shards = 10 })
+	c.wait(5 * time.Second)
+	standIn := c.members[1]
+	ailments[wire.Disk](standIn)
+	c.busy(5 * time.Second)
+	standIn.cure()
+	c.busy(20 * time.Second)
+
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool { // so that only it can win
+		m, err := raftlog.ParseMessage(letter.Body)
+		return letter.Topic == wire.RaftTopic && err == nil && m.GetType() == raftpb.MsgPreVote && from != standIn.id
+	}
+	c.members[0].kill()
+	c.wait(5 * time.Second)
+	if c.leaderOfControl() != standIn {
+		t.Fatal("it is well, and has passed the group on")
 	}
 }

@@ -103,10 +103,20 @@ func (p *plan) mend(g *group) {
 			return
 		}
 	}
-	if kept < len(voters) && !voters.has(g.voters[0]) {
-		voters[0], voters[kept] = voters[kept], voters[0] // the newcomer inherits the lead
+	if heir := p.heir(g, voters, kept); heir < len(voters) && !voters.has(g.voters[0]) {
+		voters[0], voters[heir] = voters[heir], voters[0]
 	}
 	p.order(g, voters)
+}
+
+// heir returns which voter is to lead in place of a preferred one that goes. In a shard that is the
+// newcomer, which keeps the load even. The control group has no such reason for another election.
+func (p *plan) heir(g *group, voters team, newcomer int) int {
+	leader := slices.IndexFunc(voters, func(n *node) bool { return n.ID == p.Planner })
+	if g.ID == wire.ControlGroup && leader >= 0 {
+		return leader
+	}
+	return newcomer
 }
 
 // leadFromWithinReach gives a moving shard to a holder that is up, if one that is aside may be leading it.

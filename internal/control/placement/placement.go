@@ -42,6 +42,7 @@ type Facts struct {
 	Unsteady     bool                           // so nothing moves merely for balance
 	Loads        map[wire.GroupID]wire.ShardLoad
 	Leaders      map[wire.GroupID]wire.NodeID // where known; else the preferred one counts as leading
+	Planner      wire.NodeID                  // the control group's leader
 	// Rested tells whether a shard's replicas, and its leader, may move merely for balance.
 	Rested func(wire.GroupID) (replicas, leader bool)
 	Seed   uint64 // differs from plan to plan, so that each looks at other nodes

@@ -25,6 +25,8 @@ type cluster struct {
 	random *rand.Rand
 	copies int
 	full   []wire.NodeID
+
+	planner wire.NodeID
 }
 
 func newCluster(t testing.TB, nodes, zones, shards int) *cluster {
@@ -54,7 +56,7 @@ func (c *cluster) skew() {
 
 func (c *cluster) plan() []wire.MoveOrder {
 	return placement.Plan(placement.Facts{
-		Map: &c.Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.random.Uint64(), Full: c.full,
+		Map: &c.Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.random.Uint64(), Full: c.full, Planner: c.planner,
 		Health: func(id wire.NodeID) (bool, time.Duration) { return c.silent[id] == 0, c.silent[id] },
 		Rested: func(wire.GroupID) (bool, bool) { return true, true },
 	})

@@ -39,3 +39,12 @@ func TestSilentControlVotersGiveUpTheSeatsThatAZoneHasRoomFor(t *testing.T) {
 		}
 	}
 }
+
+func TestTheControlGroupKeepsItsLeaderWhenThePreferredOneLosesItsSeat(t *testing.T) {
+	c := newCluster(t, 6, 3, 12)
+	c.silent[1], c.Member(1).Sidelined, c.planner = 4*time.Second, 1, 3
+	c.settle()
+	if slices.Contains(c.Control, 1) || c.Control[0] != c.planner {
+		t.Errorf("node %d leads the control group, which is ordered to nodes %v", c.planner, c.Control)
+	}
+}
