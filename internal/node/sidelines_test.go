@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -78,4 +80,34 @@ func TestANewGenerationAsksForANewRuling(t *testing.T) {
 	if rulings == 0 {
 		t.Fatal("it goes by the ruling of its last generation")
 	}
+}
+
+// The sidelined node never meets the rebooted one, and the leader that gave the ruling does not give the lift.
+func TestWhoeverHearsOfALiftKnowsTheGenerationThatRejoinedByTheOrder(t *testing.T) {
+	c := newCluster(t, 5)
+	c.wait(time.Second)
+	ruler, exile, rebooted := c.members[0], c.members[1], c.members[2]
+	known := func(m *member) []byte { return m.disk.Batch().Get(layout.Generation(rebooted.id)) }
+	former := known(rebooted)
+	c.severed = func(from, to wire.NodeID) bool { return from == exile.id || to == exile.id }
+	c.wait(3 * time.Second)
+	rebooted.reboot()
+	c.wait(3 * time.Second)
+	if c.leaderOfControl() != ruler || !exile.isSidelinedIn(rebooted) || c.leaderless() != nil || bytes.Equal(known(rebooted), former) {
+		t.Fatal("it has not rejoined by the order")
+	}
+
+	ruler.kill()
+	c.severed = func(from, to wire.NodeID) bool {
+		return from == exile.id && to == rebooted.id || from == rebooted.id && to == exile.id
+	}
+	c.until("it hears of its order", func() bool { return exile.isSidelinedIn(exile) })
+	c.until("it hears of the lift", func() bool { return !exile.isSidelinedIn(exile) })
+	if !bytes.Equal(known(exile), known(rebooted)) {
+		t.Fatal("it would count the word of a store that has been replaced")
+	}
+}
+
+func (m *member) isSidelinedIn(holder *member) bool {
+	return holder.node.Sidelines().Of(m.id) != 0
 }

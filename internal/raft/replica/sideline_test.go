@@ -173,3 +173,31 @@ func TestASidelinedNodesRebootCostsNoElection(t *testing.T) {
 		t.Fatal("there was an election")
 	}
 }
+
+// settleBesideALearner begins to replace the sidelined node by one that never catches up, and returns the former's disk.
+func (g *group) settleBesideALearner() *memkv.Store {
+	disk := g.sidelineThird()
+	g.order(1, 2, 4)
+	g.members[4].paused = true
+	g.until("the order is settled in the new roster", func() bool {
+		m := g.members[2]
+		return m.Joining(4) && m.Log().Header.Settled.Roster == m.Version
+	})
+	return disk
+}
+
+// The learner may have become a voter, in a roster that the third has yet to hear of.
+func TestASidelineExcusesNoLearner(t *testing.T) {
+	g := newGroup(t)
+	g.settleBesideALearner()
+	g.rebootWith(2, g.members[2].disk, thirdSidelined)
+	g.wantStuck(2, 4)
+}
+
+func TestASidelinedNodeNeedsBothVotersBesideALearner(t *testing.T) {
+	g := newGroup(t)
+	disk := g.settleBesideALearner()
+	g.members[1], g.members[4].paused = nil, false
+	g.rebootWith(3, disk, thirdSidelined)
+	g.wantStuck(3, 1)
+}

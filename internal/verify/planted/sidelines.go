@@ -80,10 +80,22 @@ var sidelineBugs = []bug{
 		test:    test{"raft/replica", "TestASidelinedNodeNeedsAVoterThatIsNotRejoining"},
 	},
 	{
+		name: "sidelined-node-rejoins-beside-a-learner", promise: check.Saved,
+		mistake: "A sidelined node takes one voter's word, though a learner may have become the fourth.",
+		edits:   []edit{{sidelineFile, ` && r.Learner == 0:`, `:`}},
+		test:    test{"raft/replica", "TestASidelinedNodeNeedsBothVotersBesideALearner"},
+	},
+	{
 		name: "ruling-outlives-its-generation", promise: check.Saved,
 		mistake: "A store that turns out to be old rejoins by a ruling from before its new generation.",
 		edits: []edit{{"node/sidelines.go", `	n.sidelines.ruling = nil
 `, ``}},
 		test: test{"node", "TestANewGenerationAsksForANewRuling"},
+	},
+	{
+		name: "lift-comes-without-the-generation", promise: check.Saved,
+		mistake: "A node hears that an order is lifted, but not of the store that has rejoined by it.",
+		edits:   []edit{{"node/peers/generation.go", `if id != o.cfg.ID && id != to {`, `if false && id != to {`}},
+		test:    test{"node", "TestWhoeverHearsOfALiftKnowsTheGenerationThatRejoinedByTheOrder"},
 	},
 }
