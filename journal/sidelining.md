@@ -50,7 +50,7 @@ The seeds that demand service first ran without backups, since some failed with 
 
 ## Needless changes of the control group's leader
 
-On real machines with 300 nodes and 27,000 shards, the control group changed its leader several times outside the faults. The logs show no false sideline under load, and no seat that moved without a death.
+On real machines with 300 nodes and 27,000 shards, the control group changed its leader several times outside the faults. After the founding, the logs show one sideline and one move of a seat, both for a node that was down.
 A leader whose processor had been slow gave way, as designed. But twice a leader that was well passed the group on within 0.2 s of getting the chance, once to a voter that had just got its seat.
 That was the rule for shards by which a node that was sick lately leads no more than its share. It no longer holds for the control group.
 And when the preferred leader lost its seat, the newcomer inherited the lead, as in a shard. Now whoever leads keeps it.
