@@ -15,7 +15,18 @@ A yielding connection counted as known between two steps under the lock, and a h
 It is now one step, and a seventh stays open. The first guess, that slow requests filled the eighth, was a real hole but not this one.
 
 Idle connections go first. Otherwise a process that is full of them would close each busy one, again and again.
-The cost is that busy keys keep six sevenths of the connections, where they could keep all.
+
+The open part was first taken out of the connections that keys could keep. That moved a cliff: a client that loses connections dials more, and each is a handshake.
+These are single runs of `lethe bench --http` with one key and TLS, at a gateway of 256 MB with 819 connections, all on two busy cores. They give the calls answered, and calls a second.
+
+| Callers | 730 | 780 | 1,000 |
+|---|---|---|---|
+| Version 6 | 99.99%, 8,643 | 99.8%, 5,719 | 97.7%, 1,784 |
+| The open part within the 819 | 96.0%, 1,585 | 76.5%, 454 | |
+| The same, but only for 5 s after the room was full. The churn kept it full. | 94.2%, 829 | 81.9%, 589 | |
+| **The open part on top of them** | 100%, 8,579 | 99.97%, 7,048 | 74.7%, 324 |
+
+Beyond the limit, one key now fares worse than under version 6. That is the price of letting another in.
 
 ## Confined keys
 

@@ -10,11 +10,11 @@ import (
 )
 
 // The memory that a process must have for each connection: about three times what a
-// client can make one hold without a share of any Room.
+// client can make one hold without a share of any Room. Where keys yield, the open part comes on top of what they keep.
 const (
 	PlainConnectionBytes = 64 << 10
-	HTTPConnectionBytes  = 96 << 10
-	TLSConnectionBytes   = 320 << 10 // its buffer for records grows to about 90 KiB
+	HTTPConnectionBytes  = 96 << 10 * (openPart - 1) / openPart
+	TLSConnectionBytes   = 320 << 10 * (openPart - 1) / openPart // its buffer for records grows to about 90 KiB
 )
 
 // TinyBytes is the most of a request that a connection may hold without any share, while it waits for the rest.

@@ -39,6 +39,16 @@ func TestInACrowdOnlyTheKeysThatHoldMostYield(t *testing.T) {
 	}
 }
 
+func TestOneKeyKeepsAConnectionForEach320KiB(t *testing.T) {
+	const memoryBytes = 256 << 20
+	room := ration.NewRoom(memoryBytes / ration.TLSConnectionBytes)
+	for i, s := range connect(room, "only", memoryBytes/(320<<10)-1, func() {}) {
+		if s.Vouch("only") {
+			t.Fatalf("connection %d yields", i)
+		}
+	}
+}
+
 func TestAnIdleConnectionGoesBeforeABusyOneYields(t *testing.T) {
 	room, putOut := ration.NewRoom(320), 0
 	shares := connect(room, "only", 320, func() { putOut++ })
