@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -136,6 +137,19 @@ func TestTheEraseOfAConversationLeavesNoMovedPartInSilence(t *testing.T) {
 		b.leadsTo(memory.Conflict, "that would stay", "ana", thread("{owner}/trip"))
 		b.leadsTo("", "", "ana", wire.Op{Kind: wire.EraseNamespace, Namespace: head.Namespace})
 		b.leadsTo("", "", "ana", thread("{owner}/trip"))
+		b.holds("ana")
+	}
+}
+
+func TestAtFloor6TheEraseOfAConversationLeavesNoMovedPartInSilence(t *testing.T) {
+	if openbug.Reproduces(t, `ana holds ["tips/{owner}/trip/root/1"]`) {
+		return
+	}
+	b := newBenchAt(t, memory.WholeVersion)
+	b.ok("ana", saversPut("checkpoints", "{owner}/trip"))
+	b.rekey("checkpoints/{id}/heads>tips/{id}")
+	thread := wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace("checkpoints", "{owner}/trip")}
+	if b.asLeader("ana", thread) == nil {
 		b.holds("ana")
 	}
 }
