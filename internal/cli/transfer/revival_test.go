@@ -166,7 +166,7 @@ func TestAnImportKeepsADeadlineThatARestoreShortened(t *testing.T) {
 	lost, ctx, target := newSite(t), devtest.Context(t), t.TempDir()
 	lost.imports(exportOfVersion2(t), Imported{Imported: 3})
 	file := lost.export()
-	lost.must(lost.SetBackupTarget(ctx, client.BackupTarget{Location: target}))
+	lost.must(lost.SetBackupTarget(ctx, client.BackupTarget{Location: target, LagSeconds: wire.NoIncrements})) // so that the touch is lost
 	devtest.Eventually(t, func() error {
 		status, err := lost.Backups(ctx)
 		if err == nil && (len(status.Kept) == 0 || !status.Kept[0].Complete) {
