@@ -532,6 +532,19 @@ test("a graph that had begun ends at its run's own delete, also before its first
   }
 });
 
+for (const durability of DURABILITIES) {
+  test(`a graph in a chain that streams saves nothing in a thread that has gone: ${durability}`, async () => {
+    const { owner, trip } = newTrip({ durability });
+    const remove = () => saver.deleteThread(`${owner}/trip`);
+    const graph = chat([remove, answer]).compile({ checkpointer: saver });
+    const chain = RunnableLambda.from((input) => input).pipe(graph);
+    for (const input of [say("secret"), new Command({ resume: "secret" })]) {
+      await assert.rejects(chain.stream(input, trip).then(collect), StaleEpochError);
+      assert.deepEqual(await stored(owner), []);
+    }
+  });
+}
+
 test("a state with its subgraphs is never given in part", async () => {
   const { owner, trip } = newTrip();
   const builder = chat([chat([answer, () => interrupt("sure?")]).compile()]);
@@ -623,6 +636,7 @@ test("one id is a thread of each user, and no call reaches beyond its user", asy
   await byConfig.of(ana).deleteThread("main");
   assert.deepEqual(await collect(byConfig.of(ana).list({})), []);
   assert.equal((await collect(byConfig.list({ configurable: { user_id: ben } }))).length, 3);
+  assert.equal((await byConfig.of(ben).threads()).length, 1);
   for (const config of [on("main"), asUser(""), asUser({ id: 1 })])
     await assert.rejects(byConfig.getTuple(config), /"user_id"/);
   await assert.rejects(byConfig.deleteThread("main"), /saver\.of/);

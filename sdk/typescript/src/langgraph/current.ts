@@ -15,6 +15,7 @@ import * as tools from "@langchain/core/tools";
 import type { Lethe } from "../client.js";
 import { type Graph, noteCalls, onGraphClass } from "./graphs.js";
 import { takeOver } from "./handover.js";
+import { eachChunkIn, type Method, wrap } from "./wrapping.js";
 import { type Guard, Run, Start } from "../guard/notes.js";
 
 const runs = new AsyncLocalStorage<Run>();
@@ -50,16 +51,6 @@ storage.run = (trace: object | undefined, ...rest) =>
 
 // Many runnables enter it for each of their parts, or for each chunk, and never as a whole. So their calls begin the run too.
 
-type Method = (this: unknown, ...args: unknown[]) => unknown;
-
-function wrap(target: object, name: string, around: (call: () => unknown) => unknown): void {
-  const methods = target as Record<string, Method>;
-  const method = methods[name]!;
-  methods[name] = function (...args) {
-    return around(() => method.apply(this, args));
-  };
-}
-
 const inRun = (call: () => unknown) => runs.run(currentRun(), call);
 
 /** Each input of a batch is a run, and all begin at its call. What outlives the batch does not. */
@@ -72,11 +63,7 @@ async function startingTogether(call: () => unknown): Promise<unknown> {
   }
 }
 
-function eachChunkInRun(call: () => unknown): AsyncGenerator {
-  const [run, chunks] = [currentRun(), call() as AsyncGenerator];
-  for (const name of ["next", "return", "throw"]) wrap(chunks, name, (resume) => runs.run(run, resume));
-  return chunks;
-}
+const eachChunkInRun = (call: () => unknown) => eachChunkIn(runs, currentRun(), call() as AsyncGenerator);
 
 /** Gives a stand-in for a handler, whose methods enter the run. The handler is not its target, as it may be frozen. */
 function heardIn(run: Run, handler: object): object {

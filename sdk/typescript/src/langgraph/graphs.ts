@@ -3,6 +3,7 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import type * as t from "../types.js";
+import { eachChunkIn } from "./wrapping.js";
 
 /** One call of a graph or a subgraph. */
 export class GraphCall {
@@ -54,7 +55,8 @@ type Input = { lg_name?: string; resume?: unknown } | null | undefined;
 
 export interface Graph {
   checkpointer?: unknown;
-  stream: (this: Graph, input: Input, ...rest: unknown[]) => unknown;
+  /** Every run goes through it. In a chain that streams, none goes through `stream`. */
+  _streamIterator: (this: Graph, input: Input, ...rest: unknown[]) => AsyncGenerator;
   bulkUpdateState: (this: Graph, ...args: unknown[]) => unknown;
   getState: (this: Graph, ...args: unknown[]) => Promise<Snapshot>;
   getStateHistory: (this: Graph, ...args: unknown[]) => AsyncIterable<Snapshot>;
@@ -62,12 +64,12 @@ export interface Graph {
 
 /** Wraps the prototype of LangGraph's graphs. */
 export function noteCalls(graphs: Graph): void {
-  const { stream, bulkUpdateState, getState, getStateHistory } = graphs;
-  graphs.stream = function (input, ...rest) {
+  const { _streamIterator, bulkUpdateState, getState, getStateHistory } = graphs;
+  graphs._streamIterator = function (input, ...rest) {
     const call = new GraphCall(currentCall(), input?.lg_name === "Command" && input.resume != null ? "resume" : "run");
     const readsNothing = !this.checkpointer && !call.outer;
     if (readsNothing) call.begins();
-    return calls.run(call, () => stream.call(this, input, ...rest));
+    return eachChunkIn(calls, call, _streamIterator.call(this, input, ...rest));
   };
   graphs.bulkUpdateState = function (...args) {
     return calls.run(new GraphCall(currentCall(), "update"), () => bulkUpdateState.apply(this, args));

@@ -94,10 +94,10 @@ export class LetheSaver extends BaseCheckpointSaver {
   }
 
   /** Gives a saver that reaches only this owner's threads, for the calls that have no config. */
-  of(owner: string): LetheSaver {
+  of(owner: string | number): LetheSaver {
     const confined = new LetheSaver(this.#options);
     if (this.serde !== this.#stockSerde) confined.serde = this.serde;
-    confined.#only = this.#checked(owner);
+    confined.#only = this.#checked(this.#named(owner));
     return confined;
   }
 
@@ -253,9 +253,9 @@ export class LetheSaver extends BaseCheckpointSaver {
 
   #named(owner: unknown = this.#only): string {
     if ((typeof owner === "string" && owner) || Number.isSafeInteger(owner)) return String(owner);
-    throw new InvalidRequestError(
-      `the call names no user; give "${this.#options.ownerFrom}" in the config's configurable as a text or a whole number, or use saver.of(user)`,
-    );
+    const { ownerFrom } = this.#options;
+    const where = ownerFrom ? `give "${ownerFrom}" in the config's configurable, or ` : "";
+    throw new InvalidRequestError(`the call names no user as a text or a whole number; ${where}use saver.of(user)`);
   }
 
   #checked(owner: string): string {
