@@ -139,6 +139,24 @@ func TestARepairLosesOnlyThePutsThatItsSurvivorMissed(t *testing.T) {
 	}
 }
 
+func TestARecordThatHasLeftItsThreadEndsAloneAfterARepair(t *testing.T) {
+	w := newWreck(t, func(c *cluster) {
+		for _, key := range []string{"leaves", "stays"} {
+			turn := in("thread", put(key, time.Hour))
+			turn.ExpiresWith = new(turn.Namespace)
+			c.do(turn)
+		}
+	})
+	w.loseAfter(func() { w.do(in("thread", put("leaves", time.Minute))) })
+	w.repair()
+	for _, want := range []int{2, 1} {
+		if left := w.do(in("thread", wire.Op{Kind: wire.List, Limit: 10})); left.Records.Len() != want {
+			t.Errorf("%d records are left, want %d", left.Records.Len(), want)
+		}
+		w.wait(time.Minute)
+	}
+}
+
 func TestARepairKeepsAnOwnerClosed(t *testing.T) {
 	w := newWreck(t, saving("k"))
 	w.loseAfter(func() { w.do(wire.ClosingErase()) })

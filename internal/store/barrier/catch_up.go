@@ -35,6 +35,7 @@ func (l Live) CutTo(outline *Carried) {
 	}
 	if leaves {
 		o.unshare(&row)
+		l.row = &row // so that its deadline moves no thread
 	}
 	row.encoded, row.cutAt = nil, o.Now
 	row.deadline, row.renewal = outline.ExpiresAt, Renewal{row.refreshedAt(), outline.Renewal.TTL}
