@@ -186,12 +186,14 @@ type NamespacesResult struct {
 type OwnersRequest struct {
 	Limit  int    // 100 if zero; at most MaxLimit
 	Cursor string // from the previous page
+	// Prefix narrows it to those whose name begins so, in either layout of an open re-key. It needs store floor 7.
+	Prefix string
 }
 
 // An OwnersResult is one page.
 type OwnersResult struct {
 	Owners   []string // never nil
-	Cursor   string   // empty at the end; only the last page may be empty
+	Cursor   string   // empty at the end; without a Prefix, only the last page may be empty
 	Validity Validity
 }
 

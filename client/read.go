@@ -48,11 +48,11 @@ func (c *Client) Locate(ctx context.Context, row RowRef, options ...CallOption) 
 	return one(ctx, c, operation{Op: wire.Op{Kind: wire.Locate, Row: row}}, options, answer.get)
 }
 
-// Owners reads one page of owners. Only the last can be empty. See AllOwners for every page.
+// Owners reads one page of owners. Without a Prefix, only the last can be empty. See AllOwners for every page.
 func (c *Client) Owners(ctx context.Context, r OwnersRequest, options ...CallOption) (OwnersResult, error) {
 	for {
 		page, err := c.ownersOfShard(ctx, r, options)
-		if err != nil || len(page.Owners) > 0 || page.Cursor == "" {
+		if err != nil || len(page.Owners) > 0 || page.Cursor == "" || r.Prefix != "" {
 			return page, err
 		}
 		r.Cursor = page.Cursor
@@ -68,7 +68,7 @@ func (c *Client) ownersOfShard(ctx context.Context, r OwnersRequest, options []C
 	}
 	copy(place[:], cursor)
 
-	op := wire.Op{Kind: wire.ListOwners, Limit: cmp.Or(r.Limit, 100), Cursor: cursor}
+	op := wire.Op{Kind: wire.ListOwners, Key: r.Prefix, Limit: cmp.Or(r.Limit, 100), Cursor: cursor}
 	options = append(slices.Clip(options), func(r *session.Request) { r.Place = place })
 	return one(ctx, c, operation{Op: op}, options, func(a answer) (OwnersResult, error) {
 		page := OwnersResult{Owners: make([]string, 0, a.Records.Len()), Cursor: encodeCursor(a.Cursor), Validity: a.validity}

@@ -37,7 +37,7 @@ func (c *EraseCmd) eraseListed(ctx context.Context, bulk *bulkErase) error {
 	}
 	for _, owner := range owners {
 		if refusal := wire.CheckReference(c.Reference, owner); refusal != nil {
-			return refusal
+			return fmt.Errorf("%w. That was for %+q. Nothing was erased", refusal, owner)
 		}
 	}
 	done, err := bulk.erase(ctx, owners[c.Skip:])
@@ -96,9 +96,9 @@ type ownerErase struct {
 }
 
 func (b *bulkErase) eraseAllWith(ctx context.Context, prefix string) error {
-	for request := (api.ListOwners{Limit: new(wire.MaxLimit)}); ; {
+	for request := (api.ListOwners{Prefix: prefix, Limit: new(wire.MaxLimit)}); ; {
 		page, err := remote.Call[api.Owners](ctx, b.out.Gateway, api.PathOwners, &request)
-		if err == nil {
+		if err == nil { // a gateway that ignored the prefix must not cost everybody their memories
 			_, err = b.erase(ctx, slices.DeleteFunc(page.Owners, func(owner string) bool { return !strings.HasPrefix(owner, prefix) }))
 		}
 		if err != nil || page.Cursor == nil {

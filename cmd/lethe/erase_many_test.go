@@ -36,3 +36,13 @@ func TestATenantIsErasedByItsPrefixAndNobodyElse(t *testing.T) {
 	term.expect(1, "lethe put -o acme:bo -k k --ttl 1d --text tea", "owner_closed")
 	term.expect(0, "lethe get -o acme2:cy -k k && lethe get -o di -k k", "tea")
 }
+
+func TestATenantsEraseTakesAnOwnerByEitherNameOfAnOpenRekey(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	term.expect(0, "for o in old:ana old:bo new:cy old:x:di; do lethe put -o $o -k k --ttl 1d --text tea; done")
+	term.expect(0, `lethe migrate start in --version 2 --from '{"owner":"old:{id}"}' --to '{"owner":"new:in:{id}"}' --wait`)
+	term.expect(0, "lethe erase --owner-prefix old:x: --all --protocol-version 2", "old:x:di\terased", "Erased 1 owner")
+	term.expect(0, "lethe erase --owner-prefix new: --all", "new:cy\terased", "new:in:ana\terased", "Erased 3 owners")
+	term.expect(0, "lethe stats -o old:bo", "0 memories")
+}

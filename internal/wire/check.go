@@ -77,6 +77,9 @@ func (op *Op) check(owner string) *memory.Error {
 	case ListNamespaces:
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Prefix.Check(), op.Suffix.Check())
 	case ListOwners:
+		if op.Key != "" {
+			return cmp.Or(memory.CheckText("prefix", op.Key), op.checkScan())
+		}
 		return op.checkScan()
 	case Locate, GetPurge, GetTraces:
 		if op.Lists {

@@ -117,6 +117,8 @@ func (r *Request) Needs() memory.Version {
 			return memory.SignedProofs
 		case op.Kind == GetStats:
 			return memory.OwnerStats
+		case op.Kind == ListOwners && op.Key != "":
+			return memory.OwnersByPrefix
 		case op.ErasedWithin > 0:
 			return memory.WholeVersion
 		}
@@ -251,7 +253,7 @@ type Op struct {
 	Lists bool
 
 	Namespace memory.Namespace // a scope in List, Search and EraseNamespace
-	Key       string
+	Key       string           // in ListOwners, what their names begin with
 
 	Value      []byte
 	Lifetime   memory.Lifetime

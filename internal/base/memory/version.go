@@ -49,6 +49,9 @@ const (
 	// OwnerStats counts an owner's live records and their bytes.
 	OwnerStats = CertainVersion
 
+	// OwnersByPrefix lists the owners who have a prefix, under either name of an open re-key.
+	OwnersByPrefix = CertainVersion
+
 	// OwnDeletes has a run's own delete excuse only itself.
 	OwnDeletes = CertainVersion
 

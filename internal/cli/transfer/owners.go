@@ -39,7 +39,8 @@ func ReadOwners(text io.Reader) (owners []string, _ error) {
 // These are what editors, spreadsheets and databases put around a list of names.
 var (
 	remark  = regexp.MustCompile(`(^|\s)(#|//|--(\s|$))|^[-=]{3,}$|^\(\d+ rows?( affected)?\)$`)
-	rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
+	rounded = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d\d$`)
+	dressed = regexp.MustCompile(`^['‘“„«\x60].*['’‘”“»\x60]$|^\x60{3}|^([-*•]|\d+[.)])\s|^\|.*\|$|^\d+\.0$`)
 	title   = regexp.MustCompile(`(?i)^((owner|user|customer|account|member|tenant|subject)s?|` +
 		`(owner|user|customer|account|member|tenant|subject|external)?[ _-]?(u?u?id|name|e-?mail([ _-]?address)?)s?)$`)
 )
@@ -63,6 +64,8 @@ func ownerOn(line string) (owner string, _ error) {
 		return "", fmt.Errorf("%.80q begins or ends with white space; remove that, or put the line in double quotes if it is part of the name", line)
 	case strings.ContainsAny(line, ",;\t\""):
 		return "", fmt.Errorf("%.80q looks like several columns, or JSON; keep one owner on each line, in double quotes if all of this is the name", line)
+	case dressed.MatchString(line):
+		return "", fmt.Errorf("%.80q seems to be a name with marks around it, such as quotes, a bullet or .0; remove them, or put the line in double quotes if all of it is the name", line)
 	case strings.ContainsFunc(line, unicode.IsControl):
 		return "", fmt.Errorf("%.80q has a control character; remove that, or put the line in double quotes if it is part of the name", line)
 	}

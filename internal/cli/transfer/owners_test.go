@@ -12,6 +12,7 @@ func TestAListOfOwnersIsReadAsSavedOrRefused(t *testing.T) {
 		"\uFEFFana\r\n \r\n\uFEFFauth0|7\r\n":          {"ana", "auth0|7"},
 		"\xff\xfea\x00\r\x00\n\x00\xeb\x00":            {"a", "ë"},
 		"\"#ops\"\nbo#7\nuser1\nida\n--x\nhttps://a/b": {"#ops", "bo#7", "user1", "ida", "--x", "https://a/b"},
+		"o'neil\n-7\n1.05\n\"'bo'\"":                   {"o'neil", "-7", "1.05", "'bo'"},
 		"\xfe\xff\x00a\x00\n":                          {"a"},
 		`"Lee, ""Al"" "` + "\n" + `"CORP\tom"`:         {`Lee, "Al" `, `CORP\tom`},
 	} {
@@ -26,6 +27,7 @@ func TestAListOfOwnersIsReadAsSavedOrRefused(t *testing.T) {
 		"owner": "title", `"user_id"`: "title", "Customer ID": "title", "userId": "title", "E-Mail": "title", "id": "title", "names": "title",
 		"# DSAR 7": "comment", "#bo": "comment", "// bo": "comment", "-- bo": "comment", "-------": "comment", "(3 rows)": "comment",
 		"bo # asked twice": "comment", "bo // DSAR 7": "comment",
+		"'bo'": "marks", "“bo”": "marks", "`bo`": "marks", "```csv": "marks", "- bo": "marks", "2. bo": "marks", "| bo |": "marks", "123.0": "marks", "1.23457e+17": "rounded",
 		"1.23457E+17": "rounded", "\x1b[32mbo": "control", strings.Repeat("b", 5000): "limit", strings.Repeat("b", 1<<17): "too long",
 	} {
 		got, err := ReadOwners(strings.NewReader("ana\n" + text + "\ndi\n"))

@@ -40,7 +40,7 @@ func Sign(key wire.SigningKey, statement []byte) string {
 // Verify returns what a proof says, if one of the keys has signed it. Unless erased is nil,
 // it must also be the proof of just that erase.
 func Verify(proof string, keys wire.ProofKeys, erased *memory.Name) (*wire.Statement, error) {
-	parts := strings.Split(strings.TrimSpace(proof), ".")
+	parts := strings.Split(strings.Join(strings.Fields(proof), ""), ".") // a mail may have wrapped it
 	if len(parts) != 3 {
 		return nil, invalid("this is not a proof; give what `lethe receipt --proof` prints")
 	}

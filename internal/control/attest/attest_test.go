@@ -16,7 +16,7 @@ func TestAProofHoldsOnlyAsSignedAndOnlyForItsErase(t *testing.T) {
 	statement := wire.Statement{State: "erased", Epoch: 3, Salt: memory.Hash{9}}
 	statement.Scope, statement.Subject = wire.Subject(statement.Salt, erased)
 	proof := attest.Sign(key, wire.JSON(statement))
-	if got, err := attest.Verify(proof+"\r\n", keys, &erased); err != nil || got.Epoch != 3 {
+	if got, err := attest.Verify(proof[:40]+"\r\n "+proof[40:]+"\r\n", keys, &erased); err != nil || got.Epoch != 3 {
 		t.Fatalf("got %v, %v", got, err)
 	}
 	if _, err := attest.Verify(proof, keys[:1], nil); err == nil {

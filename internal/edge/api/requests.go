@@ -200,6 +200,7 @@ type ListNamespaces struct {
 
 // ListOwners reads the owners that have a live memory.
 type ListOwners struct {
+	Prefix string `json:"prefix,omitzero"`
 	Limit  *int   `json:"limit,omitzero"`
 	Cursor string `json:"cursor,omitzero"`
 }

@@ -87,7 +87,7 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Na
 }
 
 func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
-	request := client.OwnersRequest{Limit: orZero(body.Limit), Cursor: body.Cursor}
+	request := client.OwnersRequest{Limit: orZero(body.Limit), Cursor: body.Cursor, Prefix: body.Prefix}
 	result, err := c.client.Owners(ctx, request, c.options()...)
 	same := func(a, b string) bool { return a == b }
 	c.rely(result.Validity, stillListed(result.Owners, same, func(ctx context.Context) ([]string, client.Validity, error) {

@@ -163,3 +163,19 @@ func TestAStatementSaysPurgedOnlyOfThisClustersDisks(t *testing.T) {
 		t.Errorf("of the lost cluster's erase it says %+v", s)
 	}
 }
+
+func TestStatsCountNoDeadRowBeforeItsSweep(t *testing.T) {
+	b := newBench(t)
+	for _, path := range []string{"a/kept", "a/erased", "b/erased"} {
+		b.ok("ana", put(path, "12", forever))
+	}
+	b.ok("ana", put("a/brief", "12", ttl(time.Second)))
+	b.ok("ana", on(wire.EraseKey, "a/erased"))
+	b.ok("ana", eraseNamespace("b"))
+	b.wait(time.Minute)
+	var stats wire.Stats
+	must(0, codec.Decode(b.ok("ana", wire.Op{Kind: wire.GetStats}).Report, &stats))
+	if want := (wire.Stats{Memories: 1, Bytes: uint64(len("kept12"))}); stats != want {
+		t.Errorf("got %+v, want %+v", stats, want)
+	}
+}

@@ -37,4 +37,29 @@ var feedBugs = []bug{
 		edits:   []edit{{"node/receipt.go", `len(report.Entries) == 0 {`, `len(report.Entries) >= 0 {`}},
 		test:    test{"node", "TestTheFeedShowsNoEraseThatARestoreWouldUndo"},
 	},
+	{
+		name: "tenant-erase-sees-one-layout", promise: check.Gone,
+		mistake: "A list of owners by prefix tries only the name of the caller's version.",
+		edits: []edit{{"store/shard/query/scan.go", `name, ok := r.shownAs(live.Name(), hasPrefix); ok`,
+			`name, _ := r.shownAs(live.Name(), func(memory.Name) bool { return true }); hasPrefix(name)`}},
+		test: test{"../cmd/lethe", "TestATenantsEraseTakesAnOwnerByEitherNameOfAnOpenRekey"},
+	},
+	{
+		name: "bulk-erase-skips-a-failure", promise: check.Gone,
+		mistake: "The number to go on from counts the erases that succeeded after a failed one.",
+		edits:   []edit{{"../cmd/lethe/erase_many.go", `printErr); failure == nil {`, `printErr); results[i].err == nil {`}},
+		test:    test{"../cmd/lethe", "TestAListIsErasedOnlyIfAllOfItCanBeReadAndSaysWhereToGoOn"},
+	},
+	{
+		name: "stats-count-the-dead", promise: check.Gone,
+		mistake: "An owner's count takes every row that no sweep has deleted yet.",
+		edits: []edit{{"store/shard/query/stats.go", `	result.Report = codec.Append(nil, &stats)`,
+			`	for row := range s.owner.Rows(s.view.Names.Reach(s.scope, false), s.walk.next) {
+		if _, live := s.visible(row); !live {
+			stats.Memories++
+		}
+	}
+	result.Report = codec.Append(nil, &stats)`}},
+		test: test{"store/shard", "TestStatsCountNoDeadRowBeforeItsSweep"},
+	},
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -294,19 +295,21 @@ func (s *selection) namespaces(result *wire.Result) *memory.Error {
 }
 
 // listOwners lists owners by place. A slow page ends early, with a cursor.
+// Those who lack the prefix count towards the limit, which so bounds the page's work.
 func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := checkCursor(op); err != nil {
 		return err
 	}
 	var from memory.Hash
 	copy(from[:], op.Cursor)
-	skip, started := op.Offset, false
+	skip, left, started := op.Offset, op.Limit, false
+	hasPrefix := func(n memory.Name) bool { return strings.HasPrefix(n.Owner, op.Key) }
 	owners := r.view.Holders
 	if !r.rules.Strict() || r.converting {
 		owners = r.view.Owners
 	}
 	for o := range owners(from) {
-		if result.Records.Len() == op.Limit || started && skip == 0 && r.slow != nil && r.slow() {
+		if left == 0 || started && skip == 0 && r.slow != nil && r.slow() {
 			place := o.Place()
 			result.Cursor = place[:]
 			return nil
@@ -319,8 +322,10 @@ func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 			}
 			if skip > 0 {
 				skip--
-			} else {
-				name, _ := r.shownAs(live.Name(), func(memory.Name) bool { return true })
+				break
+			}
+			left--
+			if name, ok := r.shownAs(live.Name(), hasPrefix); ok {
 				r.append(result, &memory.Record{Name: memory.Name{Owner: name.Owner}})
 			}
 			break
