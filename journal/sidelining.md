@@ -55,6 +55,10 @@ A leader whose processor had been slow gave way, as designed. But twice a leader
 That was the rule for shards by which a node that was sick lately leads no more than its share. It no longer holds for the control group.
 And when the preferred leader lost its seat, the newcomer inherited the lead, as in a shard. Now whoever leads keeps it.
 
+That alone made a rolling restart worse: a leader that stops handed over to the next voter, which was the next to stop. It now begins with the last voter.
+Seven real nodes, each away for 5 s in the order of their ids, had 4 changes of that leader at first, 6 with the first two changes, and 2 with all (one run each).
+Every node was a voter when its turn came, and lost its seat. Pauses of up to 1.2 s, fifteen in a run, sidelined nobody and moved no seat.
+
 ## Measured
 
 `.ci/outages`: six nodes with TLS, on three cores of a busy machine, with 1,800 calls a second. Each figure is the longest call of the Go or the Python client, over five runs.

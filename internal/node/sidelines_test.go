@@ -2,11 +2,14 @@ package node_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -110,4 +113,30 @@ func TestWhoeverHearsOfALiftKnowsTheGenerationThatRejoinedByTheOrder(t *testing.
 
 func (m *member) isSidelinedIn(holder *member) bool {
 	return holder.node.Sidelines().Of(m.id) != 0
+}
+
+// Each node is away for long enough to lose its seat.
+func TestTheControlGroupsLeadDoesNotRunAheadOfARollingRestart(t *testing.T) {
+	longtest.Mark(t)
+	c := newCurrentCluster(t, 7, func(cfg *node.Config) {
+		cfg.Shards = 7
+		for i := range cfg.Founders {
+			cfg.Founders[i].Zone = fmt.Sprint("zone", i%3)
+		}
+	})
+	c.wait(time.Second)
+	leader, changes := c.leaderOfControl(), 0
+	for _, m := range c.members {
+		c.until("it has handed over", m.node.HandOver)
+		m.kill()
+		c.wait(5 * time.Second)
+		m.start()
+		c.wait(4 * time.Second)
+		if next := c.leaderOfControl(); next != leader {
+			leader, changes = next, changes+1
+		}
+	}
+	if changes > 3 {
+		t.Errorf("its leader has changed %d times", changes)
+	}
 }

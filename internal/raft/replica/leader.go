@@ -322,6 +322,9 @@ func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
 	if r.leaving || r.sick() { // all of its node's shards go, and should not all go to the same few peers
 		first = bits.OnesCount64(uint64(r.Group) - 1)
 	}
+	if r.leaving && r.Group == wire.ControlGroup { // the next voter is likely the next to be restarted
+		first = len(l.followers) - 1
+	}
 	for i := range l.followers {
 		f := &l.followers[(first+i)%len(l.followers)]
 		// One that does not know that it votes would let the transfer hang.

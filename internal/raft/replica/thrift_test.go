@@ -148,6 +148,7 @@ func TestNoFollowerIsLeftFarBehind(t *testing.T) {
 func TestAHandoverDoesNotWaitForHeldAppends(t *testing.T) {
 	g := newPacedGroup(t, 10*step, 5*step)
 	g.write(1, "held for node 2")
+	g.members[1].Group = 1 // a shard, whose first choice is that node
 	g.members[1].Leave(g.now)
 	for range 50 {
 		g.pass()
