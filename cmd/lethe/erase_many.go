@@ -69,9 +69,9 @@ func (c *EraseCmd) eraseTenant(ctx context.Context, bulk *bulkErase) error {
 		case err != nil:
 			return fmt.Errorf("the tenant is erased only in part; run this again to go on. It stopped at %s", err.Error())
 		case bulk.done == 0:
-			return fmt.Errorf("no owner whose name begins with %+q has a live memory; unless this is a repeat, check the spelling", prefix)
+			return fmt.Errorf("no owner whose name begins with %+q has a live memory; unless this is a repeat, check the spelling, and that no re-key has renamed them", prefix)
 		case bulk.done == before || bulk.dryRun:
-			return nil
+			return bulk.checkNamesLive(ctx)
 		}
 	}
 	return errors.New("something still saves memories for this tenant; revoke its API keys, and run this again")
@@ -84,6 +84,7 @@ type bulkErase struct {
 	dryRun bool
 
 	done, missed, leftOpen int
+	first                  string // of those that are done
 }
 
 // An ownerErase is one of those lines.
@@ -106,6 +107,16 @@ func (b *bulkErase) eraseAllWith(ctx context.Context, prefix string) error {
 		}
 		request.Cursor = *page.Cursor
 	}
+}
+
+// checkNamesLive fails if a re-key has ended during the walks, and retired the tenant's names.
+// The owners who were still to come have then dropped out of the list, with their memories.
+func (b *bulkErase) checkNamesLive(ctx context.Context) error {
+	_, err := remote.Call[wire.Stats](ctx, b.out.Gateway, api.PathStats, &api.GetStats{Owner: b.first})
+	if err != nil {
+		return fmt.Errorf("the tenant may be erased only in part; run this again, with their new prefix if a re-key has ended meanwhile. A check of %+q got %s", b.first, err.Error())
+	}
+	return nil
 }
 
 // erase works on many owners at once, and begins no more after a failure. It returns how many came before that one.
@@ -152,6 +163,7 @@ func (b *bulkErase) eraseOne(ctx context.Context, owner string) ownerErase {
 func (b *bulkErase) count(result *ownerErase) {
 	if result.err == nil {
 		b.done++
+		b.first = cmp.Or(b.first, result.Owner)
 	}
 	if erased := result.Erased; erased != nil && erased.Missed() {
 		b.missed++

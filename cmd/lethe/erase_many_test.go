@@ -1,8 +1,16 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+
+	"github.com/lanternway/lethe/internal/edge/api"
 )
 
 func TestAListIsErasedOnlyIfAllOfItCanBeReadAndSaysWhereToGoOn(t *testing.T) {
@@ -45,4 +53,27 @@ func TestATenantsEraseTakesAnOwnerByEitherNameOfAnOpenRekey(t *testing.T) {
 	term.expect(0, "lethe erase --owner-prefix old:x: --all --protocol-version 2", "old:x:di\terased", "Erased 1 owner")
 	term.expect(0, "lethe erase --owner-prefix new: --all", "new:cy\terased", "new:in:ana\terased", "Erased 3 owners")
 	term.expect(0, "lethe stats -o old:bo", "0 memories")
+}
+
+func TestATenantsEraseFailsIfACommitTakesItsNamesMeanwhile(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	term.expect(0, "for o in $(seq -f old:%g 12); do lethe put -o $o -k k --ttl 1d --text tea --protocol-version 2; done")
+	term.expect(0, `lethe migrate start out --version 2 --from '{"owner":"old:{id}"}' --to '{"owner":"new:{id}"}' --wait && lethe floor raise 2 --wait`)
+
+	gateway, err := url.Parse(term.cluster.Endpoint())
+	if err != nil {
+		t.Fatal(err)
+	}
+	forward := httputil.NewSingleHostReverseProxy(gateway)
+	commit := sync.OnceValue(term.command(filepath.Join(term.dir, "lethe"), "migrate", "commit", "out", "--wait").Run)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathErase && commit() != nil {
+			t.Error(commit())
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	term.expect(1, "lethe erase --owner-prefix old: --all --protocol-version 2 --endpoint "+proxy.URL, "only in part", `use "new:`)
+	term.expect(0, "lethe erase --owner-prefix new: --all --protocol-version 2", "\terased")
 }
