@@ -183,7 +183,7 @@ func (s *Shipment) Send(b Bucket) error {
 		}
 		return err
 	}
-	put := func() error { return putJSON(b, s.runName(s.Shipped+1, s.Last.Note), s.Notes) }
+	put := func() error { return putOnReserve(b, s.runName(s.Shipped+1, s.Last.Note), s.Notes) }
 	identify := func() error { return CheckIdentity(b, s.Identity) }
 	children, err := s.children()
 	if err != nil {
@@ -241,7 +241,7 @@ func (j *Journal) runName(first, last uint64) string {
 // mark says how far a journal goes. Without it, one whose last run was lost
 // would look complete.
 func (j *Journal) mark(b Bucket, end Position) error {
-	return putJSON(b, journalPrefix(j.Stream.ID, end.Shard)+fmt.Sprintf(markFormat, end.Note), end)
+	return putOnReserve(b, journalPrefix(j.Stream.ID, end.Shard)+fmt.Sprintf(markFormat, end.Note), end)
 }
 
 // Tidy deletes the marks that the shipment's own has replaced. Marks are never

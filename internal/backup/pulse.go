@@ -45,7 +45,7 @@ func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 			return err
 		}
 	}
-	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys})
+	return putOnReserve(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys})
 }
 
 // catchUp takes the waiting policies from a revision that was made after the pulse.

@@ -71,6 +71,9 @@ func runTask(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result 
 			return result, err
 		}
 		result.KeysSaved, err = saveAPIKeys(b, e.Stream, e.APIKeys)
+		if e.Reserves {
+			_ = fillReserve(b) // the next pulse tries again
+		}
 		return result, cmp.Or(err, followKey(b, e), checkHas(b, e.Newest))
 	}
 }
@@ -328,7 +331,7 @@ func vacate(b Bucket, e *wire.Task) error {
 		return err
 	}
 	if l, err = readLineage(b); err == nil && len(l.Streams) == 0 {
-		err = b.Delete(pulseName)
+		err = errors.Join(b.Delete(pulseName), deleteFolder(b, reservePrefix))
 	}
 	return errors.Join(err, deleteStreams(b, l.Former))
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -152,6 +151,7 @@ func TestAGapIsReportedAndMendedByAPatch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, target := newClusterWithIncrements(t, 1)
+			c.wait(10 * time.Second) // until the reserve is whole
 			target.refuses = true
 			c.do(put("a", time.Hour))
 			objects := len(target.Bucket)
@@ -251,9 +251,6 @@ func TestAnErasedWriteLeavesTheTargetByTheDateOfItsReceipt(t *testing.T) {
 }
 
 func TestIncrementsLeaveEvidenceItsRoom(t *testing.T) {
-	if openbug.Reproduces(t, "no erase is acknowledged") {
-		return
-	}
 	c, target := newClusterWithBackup(t)
 	target.room += 10
 	for i := range 20 {
@@ -263,6 +260,13 @@ func TestIncrementsLeaveEvidenceItsRoom(t *testing.T) {
 	if _, acknowledged := c.leader().try(wire.Op{Kind: wire.EraseOwner}); !acknowledged {
 		t.Error("no erase is acknowledged")
 	}
+	c.until("the status gives the cause", func() bool { return strings.Contains(c.problem(), "its last room is kept for erases") })
+
+	target.room += 1000
+	c.do(put("later", time.Hour))
+	c.until("increments go on", func() bool { return c.problem() == "" })
+	c.wait(3 * time.Second)
+	c.restores(&parcelTarget{failingTarget: &failingTarget{Bucket: target.Bucket}}, 1)
 }
 
 func TestIncrementsCanBeSwitchedOffAndOn(t *testing.T) {

@@ -246,6 +246,7 @@ type Task struct {
 
 	APIKeys   *Keys  `json:"-"` // Pulse and Seal: for the target to keep
 	KeysSaved uint64 `json:"-"` // Pulse: the revision that it has had
+	Reserves  bool   `json:"-"` // Pulse: increments could fill the target, so it is to keep room for evidence
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim

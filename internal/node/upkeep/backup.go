@@ -79,7 +79,12 @@ func (job *copyJob) step(began time.Duration) {
 	var e *wire.Entry
 	var done bool
 	r.keeper.node.AtTarget(job.Location, r.shard.State().TargetIdentity(), func(b backup.Bucket) (err error) {
-		e, done, err = job.Step(b)
+		if job.Patches != 0 {
+			err = backup.CheckRoom(b)
+		}
+		if err == nil {
+			e, done, err = job.Step(b)
+		}
 		return err
 	}, func(err error, now time.Duration) {
 		switch {

@@ -177,6 +177,9 @@ func (k *Keeper) sendParcel(now time.Duration) {
 	s.sending, s.sendAt = present, now+lag-parcelTravel
 	nonce := k.cfg.Random.Uint64()
 	k.node.AtTarget(t.location, t.identity, func(b backup.Bucket) error {
+		if err := backup.CheckRoom(b); err != nil {
+			return err
+		}
 		for i := range parcel {
 			parcel[i].Changes = slices.Concat(changes[i]...)
 		}
