@@ -52,7 +52,7 @@ type Loader struct {
 	Version5 bool
 	// Trial is for a verification or a rehearsal, beside which the target's cluster may go on.
 	Trial bool
-	// MaxNotes bounds the evidence that it holds at once.
+	// MaxNotes bounds the evidence that it holds at once, and in proportion what it remembers of the changes.
 	MaxNotes int
 
 	plan    *wire.RestorePlan
@@ -86,6 +86,7 @@ type partReader struct {
 	// The increments are read anew for each sheaf, and before the snapshot.
 	rewind  rewind
 	changed map[memory.Hash]*owner
+	weight  int           // of those, until all changes are read
 	ahead   []memory.Hash // the places of those, in order, once all changes are read
 }
 
@@ -207,7 +208,7 @@ func (l *Loader) readNotes(from memory.Hash) error {
 	if len(p.legs) > 0 {
 		p.notes.reached = p.Until
 	}
-	p.rewind, p.changed = rewind{legs: slices.Clone(p.legs)}, map[memory.Hash]*owner{}
+	p.rewind, p.changed, p.weight = rewind{legs: slices.Clone(p.legs)}, map[memory.Hash]*owner{}, 0
 	if err := l.source.gather(p.index.After, &p.notes); err != nil {
 		return err
 	}
@@ -227,13 +228,30 @@ func (l *Loader) readNotes(from memory.Hash) error {
 func (l *Loader) nextChange(p *partReader) (err error) {
 	if len(p.rewind.changes) == 0 {
 		err = p.rewind.openLeg(l.source.bucket, func(place memory.Hash) bool { return p.notes.wants(place) && p.notes.covers(place) })
-	} else {
-		err = l.takeChange(p, new(p.rewind.next()))
+	} else if ch := p.rewind.next(); p.notes.covers(ch.item.place) {
+		err = l.takeChange(p, &ch)
+	}
+	if p.weight > weightPerNote*l.MaxNotes && len(p.changed) > 1 {
+		p.putOffOwners()
 	}
 	if p.rewind.done() {
 		p.ahead = slices.SortedFunc(maps.Keys(p.changed), memory.Hash.Compare)
 	}
 	return err
+}
+
+// weightPerNote keeps a shard's changed owners to about 50 MB.
+const weightPerNote = 4
+
+// putOffOwners leaves the highest quarter of the changed owners to the next sheaf. That loads some of their items again, which does no harm.
+func (p *partReader) putOffOwners() {
+	places := slices.SortedFunc(maps.Keys(p.changed), memory.Hash.Compare)
+	later := places[len(places)*3/4:]
+	p.notes.cut(later[0])
+	for _, place := range later {
+		p.weight -= p.changed[place].weight()
+		delete(p.changed, place)
+	}
 }
 
 func (l *Loader) takeChange(p *partReader, ch *change) (err error) {
@@ -244,7 +262,7 @@ func (l *Loader) takeChange(p *partReader, ch *change) (err error) {
 		if o, err = l.openOwner(it.place); err != nil {
 			return err
 		}
-		p.changed[it.place] = o
+		p.changed[it.place], p.weight = o, p.weight+o.weight()
 		for _, derived := range o.evidenceOfImports(l.Version5) { // what the changes have takes the place of some
 			l.sorter.add(&derived)
 		}
@@ -253,11 +271,13 @@ func (l *Loader) takeChange(p *partReader, ch *change) (err error) {
 		o.revision = it.record.Revision
 		l.sorter.add(&item{kind: ownerItem, place: it.place, epoch: o.lastEpoch, revision: o.revision})
 	}
+	before := o.weight()
 	if ch.kind != itemAdded {
 		o.later.take(ch, o.history)
 	} else if l.admit(o, it, ch.time, &o.tally) {
 		l.sorter.add(it)
 	}
+	p.weight += o.weight() - before
 	return nil
 }
 

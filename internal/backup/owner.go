@@ -24,6 +24,12 @@ type owner struct {
 	tally    wire.Tally // of the records that they have added
 }
 
+// weight is about the memory that it takes apart from its notes, in units of 100 bytes.
+func (o *owner) weight() int {
+	const bare = 8
+	return bare + len(o.chapters) + len(o.later.fates) + len(o.later.lifetimes) + len(o.later.imported)
+}
+
 // evidenceOfImports returns the items that the notes give rise to. The owner's own must be loaded after them.
 func (o *owner) evidenceOfImports(version5 bool) (items []item) {
 	if o.lost.UpdatedAt != 0 {

@@ -81,3 +81,32 @@ func TestARestoreLoadsTheSameHoweverFewNotesItHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreTakesManyChangedOwnersInParts(t *testing.T) {
+	k := newKept(t)
+	k.backUp()
+	for i := range 200 { // which leave no notes
+		k.keep(fmt.Sprint("owner", i%50), fmt.Sprint("a/", i%3))
+	}
+	k.ship()
+	target := k.withIncrements()
+	plan, _, err := backup.NewPlan(target, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	load := func(maxNotes int) backup.Checkpoint {
+		loader := backup.NewLoader(plan, wire.Everywhere, backup.Checkpoint{})
+		for loader.MaxNotes = maxNotes; ; {
+			if step := must(loader.Step(target)); step.Next.Done {
+				return step.Next
+			}
+		}
+	}
+	whole, inParts := load(1000), load(20)
+	if whole.Tally.Restored != 150 || inParts.Tally != whole.Tally {
+		t.Errorf("it counts %+v at once, and %+v in parts", whole.Tally, inParts.Tally)
+	}
+	if inParts.Replayed <= whole.Replayed {
+		t.Errorf("it has put no owner off, and replayed %d changes", inParts.Replayed)
+	}
+}

@@ -28,6 +28,18 @@ var incrementBugs = []bug{
 		sign:    writeNeverArrived,
 	},
 	{
+		name: "increments-take-the-reserve", promise: check.Available,
+		mistake: "Increments go on into the room that a full target has freed for evidence.",
+		edits:   []edit{{"backup/reserve.go", `if r.Spent {`, `if r.Spent && false {`}},
+		test:    test{"node", "TestIncrementsLeaveEvidenceItsRoom"},
+	},
+	{
+		name: "put-off-owners-are-forgotten", promise: check.Saved,
+		mistake: "A restore drops changed owners to keep within its memory, and never comes back to them.",
+		edits:   []edit{{"backup/load.go", `p.notes.cut(later[0])`, ``}},
+		test:    test{"store/shard", "TestARestoreTakesManyChangedOwnersInParts"},
+	},
+	{
 		name: "child-awaits-its-parents-notes", promise: check.Saved,
 		mistake: "The child of a split holds the changes that it inherits against its own journal, by the numbers of its parent's.",
 		edits:   []edit{{"node/upkeep/backlog.go", `child.runs[i].note = 1 `, `_ = i `}},
