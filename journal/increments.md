@@ -39,7 +39,7 @@ The price is that no status says "restorable until". A shard reports a problem o
 It reads the changes newest first, and the snapshot last. So each record is met after all that happened to it, and nothing that was replaced or erased is ever stored.
 A shard can take nothing back, so it first reads each bundle once for its checksum. Proven items are sorted by owner, 8 MB at a time.
 
-It holds about 100 bytes for each revision of the snapshot that was replaced, and a history for each owner with changes. A leader that changes during the replay of a range begins that range again.
+It holds about 100 bytes for each revision of the snapshot that was replaced, and a history for each owner with changes, up to [a bound](#many-owners). A leader that changes during the replay of a range begins that range again.
 
 One owner's notes cannot be read in parts, since each row is held against all of them. So plain erases are folded into 32 bytes each, and looked up in a sorted slice in place of a map.
 
@@ -75,6 +75,25 @@ The table that these replace was from commit `b0adaef`: three nodes on 16 busy c
 - A repair forks a shard's history: the target has writes of the lost leader, for which the survivor's evidence cannot speak. The repair now notes the fork before it serves, and a patch follows.
 - Each conditional write to a directory called `lstat` on all its neighbours, which a folder of parcels would have made dear.
 
+## A full target
+
+Parcels could fill a small target, and erases then waited for its retention. A failed backup gives its room back, but increments cannot.
+
+| Option | Verdict |
+|---|---|
+| Delete increments when evidence does not fit | Stores share no error for "full", and a wrong guess would destroy writes. Not built. |
+| Prove free room before each parcel | It writes several times the parcels. Not built. |
+| Filler that each node keeps | An idle node would hold the room that another needs. Not built. |
+| 8 MB of filler, which the pulse builds and failing evidence deletes | Built. A wrong guess stops increments for about 16 s. It costs a read for each parcel and each pulse. |
+
+The reserve is rebuilt to twice its size before increments go on, or they would take its room in turns. It only puts off the day on which erases wait.
+
+## Many owners
+
+The replay first held a history for every owner with changes. It now puts the highest quarter off to another reading whenever they pass about 50 MB.
+One shard with 400,000 owners of one record each was restored on a node with `--memory-mb 256`, once each, on busy cores. It peaked at 487 MB before and 217 MB after, and took 128 and 154 CPU-seconds.
+
 ## Left open
 
-Parcels can fill a small target, and erases then wait for its retention. A failed backup gives its room back, but increments cannot.
+Nobody vouches for a parcel or for the saved API keys, as voters do for evidence. So a node that sees a clone of the target sends them there, until some evidence shows the clone.
+Dropping all keys whenever the pulse is older than the last write would close a part of that, but would also cost every cluster that is lost zone by zone its keys.

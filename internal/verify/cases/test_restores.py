@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-from harness import DAY, SOON, Cluster, end, lost_at, name, outlast, restored, sh, spawn, until, within
+from harness import DAY, SOON, Cluster, end, losses, lost_at, name, outlast, restored, sh, spawn, until, within
 from mocks import spawn_ahead
-from verdict import promise
+from verdict import open_bug, promise
 
 
 def copy_at_rest(c: Cluster, commands: str) -> None:
@@ -55,6 +55,62 @@ def test_no_erase_is_confirmed_at_a_clone_of_the_target(tmp_path: Path) -> None:
     assert c.get("keeper", "secret")
     back = [owner for owner in confirmed if c.get(owner, "secret")]
     promise(not back, f"the restore undid {len(back)} of {len(confirmed)} confirmed erases")
+
+
+def lead_the_control_leader_to_a_clone(c: Cluster, target: Path) -> None:
+    c.cli("backup", target)
+    time.sleep(SOON / 4)  # until all evidence is there
+    sh("fsfreeze -f share && cp --sparse=always share.img clone.img; fsfreeze -u share")
+    logs = {node: Path(f"{c.folder(node)}.log").read_text() for node in c.nodes}
+    _, leader = max((int(term), node) for node in logs for term in re.findall(r"group=0 term=(\d+)", logs[node]))
+    sh(f"nsenter -t {c.nodes[leader].pid} --mount mount -o loop {Path.cwd()}/clone.img {target.parent}")
+
+
+def cluster_on_a_share() -> Cluster:
+    sh("truncate -s 64M share.img && mkfs.ext4 -q share.img && mkdir share && mount -o loop share.img share")
+    c = Cluster(nodes=3, shards=12, start=False)
+    c.under = {node: ["unshare", "--mount"] for node in c.addresses}
+    c.start()
+    return c
+
+
+def write_and_lose_power(c: Cluster) -> list[str]:
+    owners = [f"user{n}" for n in range(100)]
+    for owner in owners:
+        c.put(owner, "note")
+        time.sleep(0.2)
+    time.sleep(3)
+    c.cli("backup", "status")
+    losses.append(datetime.now(UTC))
+    for node in c.nodes.values():
+        node.kill()
+    return owners
+
+
+@open_bug
+def test_a_restore_names_the_writes_that_went_to_a_clone(tmp_path: Path) -> None:
+    c, target = cluster_on_a_share(), tmp_path / "share/target"
+    lead_the_control_leader_to_a_clone(c, target)
+    owners = write_and_lose_power(c)
+    c = Cluster()
+    said = c.cli("restore", target, lost_at())
+    missing = [owner for owner in owners[:50] if not c.get(owner, "note")]
+    promise(not missing or "lacks" in said, f"the restore lacks {len(missing)} of 50 older writes, and does not say so")
+
+
+@open_bug
+def test_a_key_that_was_revoked_at_a_clone_stays_revoked(tmp_path: Path) -> None:
+    c, target = cluster_on_a_share(), tmp_path / "share/target"
+    c.use_key(c.new_key("admin", "admin,read,write"))
+    leaked = c.new_key("leaked", "read")
+    lead_the_control_leader_to_a_clone(c, target)
+    c.cli("key", "revoke", leaked.split("_")[1])
+    write_and_lose_power(c)
+    c = Cluster()
+    c.use_key(c.new_key("admin", "admin,read,write"))
+    c.cli("restore", target, lost_at())
+    c.key = leaked
+    promise(c.insist("/v1/memories/get", {"owner": "user1", "key": "note"}).code != "ok", "the revoked key reads again")
 
 
 def test_a_target_that_is_put_back_undoes_no_erase(tmp_path: Path) -> None:
