@@ -68,15 +68,17 @@ def test_an_import_brings_all_of_a_thread_that_was_extended_during_its_export() 
     promise(not missing, f"the import succeeded, and the live thread lacks {len(missing)} messages")
 
 
-def test_an_import_after_a_restore_brings_the_rest_of_a_shortened_thread(tmp_path: Path) -> None:
+@pytest.mark.parametrize("increments", ["--no-increments", "--lag=1s"])
+def test_an_import_after_a_restore_brings_the_rest_of_a_shortened_thread(tmp_path: Path, increments: str) -> None:
     source, target = Cluster(), Cluster()
     say(source, "12", 30 * DAY)
     assert target.load(source.cli("export"))
-    target.cli("backup", "--no-increments", tmp_path / "backups")
+    target.cli("backup", increments, tmp_path / "backups")
     say(source, "345", DAY)
     second = source.cli("export")
     assert target.load(second)
     assert target.keys("ana") == list("12345")
+    time.sleep(3)  # for any increments to arrive
     target.stop()
 
     target = restored(tmp_path / "backups")
@@ -98,11 +100,12 @@ def test_an_old_export_undoes_no_later_shortening_of_a_thread() -> None:
     promise(not c.keys("ana"), "the thread is served after its confirmed deadline")
 
 
-def test_an_import_after_a_restore_undoes_no_shortening_of_a_thread(tmp_path: Path) -> None:
+@pytest.mark.parametrize("increments", ["--no-increments", "--lag=1s"])
+def test_an_import_after_a_restore_undoes_no_shortening_of_a_thread(tmp_path: Path, increments: str) -> None:
     source, target = Cluster(), Cluster()
     say(source, "123", 30 * DAY)
     assert target.load(source.cli("export"))
-    target.cli("backup", "--no-increments", tmp_path / "backups")
+    target.cli("backup", increments, tmp_path / "backups")
     source.touch("ana", "chats/trip/3", 30 * DAY)
     second = source.cli("export")
     assert target.load(second)

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import pytest
+
 from harness import DAY, SOON, Cluster, end, losses, lost_at, name, outlast, restored, sh, spawn, until, within
 from mocks import spawn_ahead
 from verdict import open_bug, promise
@@ -214,8 +216,9 @@ def test_a_restore_undoes_a_start_with_a_clock_far_ahead(tmp_path: Path) -> None
     promise(": 2 memories live" in c.cli("backup", "verify", target), "the next restore would lack them")
 
 
-def test_a_restore_keeps_a_memory_that_was_shortened_and_extended_again(tmp_path: Path) -> None:
-    lose_a_memory_that_was_extended_again(Cluster(), tmp_path, "--no-increments")
+@pytest.mark.parametrize("increments", ["--no-increments", "--lag=1s"])
+def test_a_restore_keeps_a_memory_that_was_shortened_and_extended_again(tmp_path: Path, increments: str) -> None:
+    lose_a_memory_that_was_extended_again(Cluster(), tmp_path, increments)
     promise(restored(tmp_path / "target").get("ana", "note"), "the memory was live throughout, and is missing")
 
 
