@@ -10,6 +10,7 @@ One machine of 32 cores can offer a third of the peak, and its nodes share one d
 | B | With ten times more data than memory, does read p99 hold through a purge, digests, a backup and a re-key, when each node has a disk of its own? | 3 nodes of 4 cores, and 2 load machines of 4 |
 | C | Does the control group keep its leader with 300 nodes and 27,000 shards, and survive its loss and a restart of all nodes? One machine could hold them idle, but not restart them. | 12 machines of 8 cores for the nodes, and 3 for 2,000 processes |
 | D | At a tenth of the size and of the peak: what do callers see in a roll from version 6, and when a zone is lost, another node reboots, and the zone returns? And with 30 ms between zones? | C's machines |
+| E | C again: can its 2,000 processes start at once, now that each fetches one packed map? Does the control group now keep its leader? | As C |
 
 ## A: where the time goes
 
