@@ -1,6 +1,6 @@
 # The peak on twelve machines
 
-The figures are in [docs/scale.md](../docs/scale.md).
+[The figures](#the-figures) are at the end.
 
 ## The question
 
@@ -70,3 +70,76 @@ The third was removed, since nothing showed its own gain. **Goodput past the net
 - A re-key's check and its move each end with a long tail, in which few nodes work.
 - A node took 3 to 17 s to open in the roll, mostly to replay its logs.
 - A failover takes over a second, since a promise lasts that long.
+
+## The figures
+
+These are virtual machines (AMD EPYC, 8 cores, 32 GiB) on shared hosts, in three zones, with `--memory-mb 16384` and without TLS. Each run had new ones.
+
+- All traffic of a machine goes through one thread of a tunnel. That is full at 26,000 to 50,000 calls a second, and the peak is 28,000 for each node.
+- The hosts took up to 6 of a machine's 8 cores at times. From run B on, the nodes got the 12 machines that had lost least in a trial. In C's steady minute they lost 0.3 cores on average.
+- The **echo** is 9 KB over plain TCP, between the same machines at the same time.
+
+| Run | Commit | Load machines | Loading took | Calls judged | Read back |
+|---|---|---|---|---|---|
+| A | `793d8a3a` | 18 | 135 s | 39 million | Its second part |
+| B | `f8dc7899` | 30 | 67 s | 129 million | Yes |
+| C | `018ccbb5` | 30 | 68 s | 158 million | No |
+| D | `09d7123c` | 25 | 246 s on store version 4; 118 s | 76 million | No |
+| E | `4a840a5d` with the change of `c7afe1d4` | 6 | 72 s | 24 million | Yes |
+
+### Without a fault
+
+| Calls a second | Run | Seconds | Failed | Read p50, p99, ms | The echo's | Put p99, ms | A node's cores |
+|---|---|---|---|---|---|---|---|
+| 167,000 | A | 35 | **51%** | 1,900; 10,000 | | 10,000 | |
+| 167,000 | B | 20 | 0 | 3.2; 18 | 3.0; 16 | 32 | 1.1 |
+| 250,000 | B | 20 | 0 | 3.8; 17 | 3.4; 16 | 33 | 1.3 |
+| 333,000 | B | 69 | **0.14%**, as a node lost half its cores | 6.0; 365 | 5.2; 72 | 586 | |
+| 333,000 | C | 60 | 0 | 6.0; 31 | 5.0; 26 | 64 | 1.6 |
+| 333,000 | D | 24 | **38%** | 3,000; 11,000 | | 11,000 | 3.1 |
+| 643,000, in `saturate` | B | 20 | 0 | 13; 168 | 12; 163 | 444 | 2.7 |
+
+In D two nodes had lost about half of their cores, and the other tunnels and most load machines were full. Past capacity, repeats and changes of leader take a share of
+the network, so the cluster serves less than it could until the load falls. A later trial on D's machines, with fewer repeats, still failed 33%.
+[One cause](bugs/full-links-serve-almost-nothing.md) has been fixed since. On one machine, overfull links now serve about three quarters of what they carry, where they served a sixth.
+
+### With faults
+
+Each fault hit one machine for 15 to 20 s. A cell has the calls that failed, and the longest call.
+
+| Fault | A: 83,000 a second | B: 233,000 | B: the peak | C: the peak |
+|---|---|---|---|---|
+| It is killed | 0; 2.4 s | 0; 1.8 s | **15%** | 0; 3.3 s |
+| It returns | 0; 1.0 s | 0; 0.4 s | **40%** | 0; 3.5 s |
+| It is cut off | 0; 1.9 s | 0; 1.8 s | | 0; 6.0 s |
+| It returns | 0; 0.6 s | 0; 0.5 s | | **1,034** |
+| It is paused | 0; 2.0 s | 0; 1.9 s | | **292** |
+| It returns | 0; 0.6 s | 0; 0.3 s | | **2.1%** |
+| Its disk does 20 operations a second | 0; 2.1 s | 0; 1.5 s | | **1.4%** |
+| It returns | 0; 0.4 s | 0; 0.2 s | | **1.5%** |
+
+- In A these calls went to 5 million of the 57 million records that the nodes held.
+- As B's machine was killed at the peak, two others had given up their shards because their hosts were busy.
+- From the end of C's cut, one load machine had lost 5 to 6 of its cores. The failures ended when it got them back, and the nodes refused no call as `overloaded` in the 85 s that were examined.
+  So they were most likely that machine's own, but the report did not yet say where calls failed.
+
+### An upgrade and a re-key
+
+D rolled from store version 4 to 5 at 83,000 calls a second, just after its load. That took 6 minutes, for 2 of which a script's mistake kept one node down. The store floor then rose in 2 s.
+Of 30 million calls, 110,000 failed, nearly all in two spells at nodes that still ran version 4. That version had failed 2,600 in the half minute before, while it was copying replicas. So let its moves end first.
+A roll from version 5 to version 6 [failed no call](bugs/upgrade-on-limited-links.md) on one machine, with limited links.
+
+These re-keys of every record ran at the pace `max`:
+
+| Run | Calls a second | The check | Rows moved a second | The move | The rollback | Failed | Read p99 in the move, ms |
+|---|---|---|---|---|---|---|---|
+| C | 333,000 | 163 s | 80,000 | Stopped after 46 s | | Only beside that load machine | 24 |
+| D | 167,000 | 81 s | 113,000 | Stopped after 68 s | | **16,760** in the check | 112 |
+| E | 40,000 | 37 s | 196,000 | 267 s | 287 s | 0, beside 10,000 erases | 23 to 38 |
+
+### On one machine
+
+At `793d8a3a`, six nodes on 14 cores held 21 million records, and 1,000 processes on 18 more cores made 100,000 calls a second, through a roll. None of 33 million calls failed or was wrong.
+The nodes used 9 to 10 cores. The processes used all of theirs, so read p99 was 24 to 280 ms. The run reached its time limit before its other acts and its read-back.
+
+Store version 4 ran once with 24 nodes, 1,020 shards and 2,000 processes on 17 cores, at `3c1fd22`. Of 1.3 million calls through a roll, a re-key and its rollback, 12 failed.

@@ -72,3 +72,82 @@ It also ran our processes at a lower priority than the tunnels, as they would be
 The second change did not raise the goodput of 60 processes on one overfull core: about 9,500 calls a second against 9,900, in one run each. That machine did not collapse either way, since its network cannot starve.
 
 Wrong guesses: that the refusals came from the skewed clocks, and that a task's wake-up without an event was their whole cause. A first local run showed none, since its nodes were 3 s old.
+
+## B: cold data beside the chores
+
+At `3b329b13`, three nodes held 17.5 million records, or 9.6 GB each. Another process took all of each machine's memory but about 0.9 GB, for the node's 512 MB and the kernel's cache.
+So each had ten times more data than memory, though the hosts may have cached its disk. The load was the customer's share of the peak, 3,000 calls a second. The target was SeaweedFS on a fourth machine, encrypted.
+It ran once. None of 3.5 million calls failed or was wrong.
+
+| Stretch | Seconds | Read p50, p99, ms | The echo's | Put p99 | A node's cores; disk reads a second |
+|---|---|---|---|---|---|
+| Calm | 40 | 2.7, 11.8 | 2.8, 10.6 | 21 | 0.22; 225 |
+| A backup of 6.2 GB | 215 | 3.5, 23 | 3.1, 21 | 33 | 0.45; 413 |
+| Increments | 40 | 2.9, 24 | 2.8, 21 | 29 | 0.27; 200 |
+| Each node restarts | 54 | 3.2, 29 | 2.9, 24 | 42 | 0.38; 331 |
+| A purge every 2 minutes, and digests at six times their rate | 181 | 3.0, 21 | 3.3, 20 | 28 | 0.26; 255 |
+| The re-key's check | 38 | 3.7, 32 | 4.8, 26 | 54 | 0.39; 777 |
+| The move of 765,000 rows | 125 | 3.8, 39 | 4.4, 32 | 71 | 0.70; 1,531 |
+| Its rollback | 132 | 3.6, 31 | 3.8, 26 | 57 | 0.68; 1,450 |
+| 15,000 calls a second | 40 | 5.7, 89 | 5.8, 52 | 146 | 0.99; 1,837 |
+
+Read p99 stayed within 7 ms of the echo's through every chore. It was never within 10 ms outright, and neither was the echo's.
+That stretch of purges had few erases behind it, and the disks read hardly more than in calm, so **it is not shown that digests ran in it.**
+
+| Phase | Half, s | 90% | All | The limit |
+|---|---|---|---|---|
+| The check | 2.9 | 37 | 38 | About 5 s, if the small owners went as fast as the first half |
+| The move | 44 | 103 | 125 | 85 s, at the default pace |
+| The rollback | 54 | 101 | 126 | The same |
+
+At seven times these rows, the customer's node would take 4.5 minutes for the check and 14 for the move, against a floor of 10. The nodes were idle for over half of the move.
+The load took 54,000 records a second and wrote 216 MB a second on each node, eight times the records' size. A quarter of a node's time went to Pebble's compactions, and bulk writes were held to a sixth of its time. That was not followed up.
+
+## C and E: the control group with 27,000 shards
+
+| | C, at `187e4c7c` | E, at `e15fc189` |
+|---|---|---|
+| 2,000 processes start at once, on 24 cores | **Ten served after 35 s,** and others gave up | All served after about 75 s, with those cores full |
+| They all restart | | 1,848 served after 60 s. Then one load machine stopped answering, perhaps for lack of memory, and the run was ended. |
+| The control leader changes, after the founding and outside faults | Several times in five minutes | Twice during the load, and then not for three minutes |
+
+C's other acts had 100 processes, and 3,000 calls a second:
+
+| Act | Result |
+|---|---|
+| Steady | The control leader took 0.28 cores, and all nodes 9.4. One or two shards were without a leader in most looks. |
+| The control leader is killed | Another led within 2 s. No call failed, and the longest took 0.33 s. |
+| All 300 nodes reboot at once | They opened within 12 s, 25 to a machine, and every shard had a leader after 15 s. 1,738 calls ran out of time, and no answer was wrong. |
+| The app floor rises | 3.1 s |
+
+The map has 2.5 MB of JSON. Without TLS a client fetched it once, and then from each of its three addresses, to see that they belong to one cluster. So three nodes owed 20 GB, and slow fetches were repeated.
+A client now asks each address only for the map's head, and fetches the rest once, compressed. With 400 shards a dial takes 9 KB.
+**A start still costs a process about half a second of CPU at this size,** which was not profiled. A binary map, or routes made on first use, are the leads.
+[Two rules that moved the control leader](sidelining.md) were taken out between C and E.
+
+One try of C counted 32,509 wrong answers. They were the stand-in's own: a crew that had outlived the failed start joined the next run with the old run's ledgers, and loaded nothing.
+All ten examples were of that crew's owners, and of records saved before the run began. A crew now refuses another run.
+
+## D: a roll and a lost zone, at a tenth of the size
+
+At `187e4c7c`, 36 nodes began on version 6, with 5.9 million records, 200 processes, 33,000 calls a second and clocks 450 ms off. These hosts took 0.2 cores of a machine.
+It ran once. None of 15.6 million calls failed or was wrong.
+
+| Stretch | Read p50, p99, ms | The echo's | The longest call, s |
+|---|---|---|---|
+| Calm, on version 6 | 3.5, 10.5 | 3.4, 10.1 | 0.08 |
+| The roll to version 7, a zone at a time | 4.0, 18 | 3.9, 15 | 0.27 |
+| The store floor rises, in 1.4 s | 4.0, 21 | 3.9, 21 | 0.14 |
+| A zone is cut off | 3.8, 264 | 3.5, 13 | 0.52 |
+| And a machine with three other nodes reboots | 3.6, 3,473 | 3.5, 23 | **4.9** |
+| The zone returns | 3.4, 13 | 3.3, 12 | 0.26 |
+| 30 ms between zones, with the leaders beside the callers | 4.1, 34 | | 0.10 |
+| The leaders' zone is cut off | 34, 512 | 32, 39 | 1.0 |
+| And a machine reboots | 33, 4,227 | 32, 45 | **6.5** |
+| The zone returns | 5.9, 53 | | 0.37 |
+| A re-key, and its rollback | 3.6 to 4.2, 11 to 18 | 3.4 to 3.8, 9 to 15 | 0.54 |
+
+**The floor of 2 s is missed where a node reboots beside a lost zone.** Its shards then have one replica, so none can serve until it is back. It took 2 s to open its store, and 0.3 s more to rejoin.
+The other 2.5 s hold the second for which a restarted replica keeps its promise, an election, and the callers' backoff. They were not timed apart.
+
+The rollback was half done in 1.6 s, and ended after **109 s**. The shard with the owner of a million rows restored 400 rows a second, on a machine that was nearly idle. Its move had taken 9 s.
