@@ -20,6 +20,12 @@ import (
 )
 
 func TestIngestedKeysLieAboveEarlierCommitsAndOutliveAPowerLoss(t *testing.T) {
+	for range 4 { // on a busy machine, Pebble's own flush may come before the power loss
+		ingestAndLosePower(t)
+	}
+}
+
+func ingestAndLosePower(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	store, want := open(t, fs), model{}
 	defer store.Close()
