@@ -42,3 +42,30 @@ Each was a false alarm, found by the simulator or by the sound in-memory store.
 A slow scan is ranked in one attempt and fetched in a second. The session returned the first's rows with the
 second's epoch, so a reply could show an erase and miss a put before it. With `if_epoch`, a summarizer would
 have trusted that epoch. It showed in 3 of the first 100 seeds, and only because reads are held to their epoch.
+
+## Its rules in store version 7
+
+| Matter | Rule |
+|---|---|
+| Names | An erase or a policy must cover what its [name means](../docs/reference/names.md), and nothing else. A re-key that gives a retired name to other records is a violation. No read may go by earlier names than one that ended before it. An erase's `conflict` is excused, and counted, only where the checker's own model gives the name a second meaning. So is each refusal of a policy or a re-key, by its cause. `shard.TestErasesAndPoliciesMeanWhatTheDocsSay` holds both to the same rules in random histories of odd patterns; `-oracle-first` and `-oracle-seeds` choose them. |
+| Expiry | A record's window opens 1 s before the put's start plus its lifetime, and closes 2 s after the put's end plus its lifetime. Inside it a read may hit or miss, but a miss is final. A policy that is in force moves the window earlier. |
+| Renewals | A read that renews must show a deadline a lifetime ahead, and the window opens no sooner. Any such read, answered or not, may have put off the close of any record in its scope. |
+| Walks | Pages are linked by their cursors. A walk that ends must have shown each record that was surely live and selected throughout, no revision twice, and no record three times. |
+| Imports | Beside the workload, one caller exports a new owner, and imports the lines again and again, there or under another name, between rewrites and erases. Each verdict and each read must be the one that a model gives. The run ends at its first failed call. |
+| Unknown outcomes | Such a write applies once or never, at any later time. A read that returns its value settles it, and so does an epoch that nothing else explains. |
+| Changes of names | Admin replies tell when a migration began and ended. A call that overlaps such a change must be right by the names before it or by those after it, as a whole. |
+| Searches | The results must be the nearest by cosine, in order, to within 0.0001. |
+
+## How the checker itself was measured
+
+`go test ./internal/verify/check` runs the workload on a small in-memory store, which must pass, and on that store
+with each of 50 flaws, which must fail under the right promise. It also compares verdicts with porcupine's
+search on small histories with one damaged read. With `-seeds 500`, as recorded at commit `94d8de9`:
+
+| 50,000 histories | False alarms | Not linearizable | Of those, passed |
+|---|---|---|---|
+| All outcomes known | 0 | 9,972 | 0 |
+| A quarter of the writes unknown | 0 | 8,790 | 33 |
+
+`go test ./internal/verify/check -run '^$' -bench Judge` then, on one core of a busy AMD EPYC machine, judged 2,000 calls in
+about 20 ms, and 300,000 calls on ten owners in about 2 s.

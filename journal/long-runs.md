@@ -113,3 +113,27 @@ such reads, before and after, so they seem to come from few seeds. The test now 
 | `TestEveryRoute`, again | A page of 6 MB got no answer in 10 s. Most likely each reply lapsed, so the test now reads again after an `unavailable` that took long enough for that. |
 | `TestBatchesThatReadAndWrite/slow_reads` | Its scans took over a minute, and a repeat lost their results. The test now sends ever more, until all are sent or a batch has taken over 10 s. |
 | `TestDocs`, the runbook | The status rightly showed an election. The test now waits for its end. |
+
+## On separate machines
+
+Three nodes and a load machine ran the drill, while the faults were made from outside. They were virtual
+machines (AMD EPYC, 4 vCPUs each) on a tunnelled network with round trips of about 2 ms. The binary was
+built from commit `954c509` with `CGO_ENABLED=0`.
+
+```sh
+lethe drill --nodes A:7500,B:7500,C:7500 --gateway http://127.0.0.1:7400 --duration 6m --rate 2000 --seed 11
+```
+
+| Fault | Times | Confirmed by |
+|---|---|---|
+| Power loss on one node, once while it was cut off | 2 | The process was gone, and a file written without a sync was lost. The witness was then deleted, as by a reboot. |
+| Power loss on all nodes; once the witnesses were kept | 3 | The same |
+| One node cut off from its peers, from everyone, or all from each other, for 8 s | 3 | Connections timed out |
+| One node unheard, or deaf, for 8 s | 2 | Connections timed out |
+| All clocks set back by 0.45 s | 1 | The wall clock against the monotonic one |
+| One clock set back by 30 s, forward by a day, or back by an hour across a power loss | 3 | The same |
+| One node paused for 8 s | 1 | It did not answer |
+
+All five promises held over 693,488 calls, of which 19 failed, all during faults. The longest that an owner went
+unserved was 8.8 s; one fault left no majority for 8 s. [The journal](earlier-figures.md#losing-a-node) has the loss of one node at
+high load.

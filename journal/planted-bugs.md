@@ -36,3 +36,36 @@ Seeds with only disk and network faults did not do the same for three bugs in re
   row in between, which matched only in the old layout, was skipped. The cursor now follows the last record returned.
 - Fuzzing found that `0000-01-01T00:00:00+01:00` could be read but not written. As an admin call's not-after time it
   made the control group's leader panic.
+
+## What they cover in store version 7
+
+| Breaks | Bugs | Where they are |
+|---|---|---|
+| P1 Saved | 101 | Syncs, the commit log, write-back and segments, old disks and the witness, rosters, splits, snapshots, missing lifetimes, a fast clock, late admin calls |
+| P2 Gone | 170 | The barrier, expiry and logged time, policies, the reply horizon, other names, derived records, purges, restores |
+| P3 Linearizable | 83 | Leader leases and the promises behind them, the caches and filters, retries, batches |
+| P4 Fenced | 19 | Close, drain, fence, the fence's horizon, the store floor, keys |
+| P5 Proven rollback | 12 | Erased and overwritten rows, new writes, the audit, the point of no return |
+| `live` | 106 | Refused reads, a replica that never catches up, a move that never ends, a lease that never lapses |
+
+The simulator catches about a fifth. Each of the others names an
+ordinary test, which must pass without the bug and fail with it. They are of four kinds:
+
+| Kind | Example |
+|---|---|
+| In a layer that the simulator lacks: Pebble, the commit log, TCP, keys | `flush-overtakes-log` |
+| Needs a store or a backup that was tampered with | `audit-ignores-gap` |
+| No call of the simulator's can tell | `expiry-not-indexed`, `dead-rows-sway-scores` |
+| Needs several coincidences, and so too many seeds | `match-by-length`, `empty-parent-replays` |
+
+Lethe exists to prevent three of the bugs. The drill on real processes fails on each too:
+
+```sh
+go run $(go run ./internal/verify/planted overlay reader-skips-barrier) ./cmd/lethe drill
+```
+
+| Bug | Violations in one drill, as recorded at commit `2e2aee6` |
+|---|---|
+| `reader-skips-barrier` | 1,079 of P2 |
+| `expiry-not-registered` | 3,202 of P2 |
+| `rollback-restores-erased` | 1,273 of P5 |
