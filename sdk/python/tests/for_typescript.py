@@ -20,8 +20,14 @@ graphs["sending"] = (
     .compile(checkpointer=saver, interrupt_before=["echo"])
 )
 
+
+def joining(defer):
+    builder = chat(lambda _: say("long"), lambda _: None).add_node("short", lambda _: None).add_edge(START, "short")
+    builder.add_node("both", lambda _: say("both"), defer=defer).add_edge(["n1", "short"], "both")
+    return builder.compile(checkpointer=saver, interrupt_before=["n1"])
+
+
 NAMES = {"saver": saver, "graphs": graphs, "on": on, "save": save, "say": say, "texts": texts, "Command": Command}
+NAMES |= {"joining": joining, "datetime": datetime, "uuid": uuid}
 for line in sys.stdin:
-    print(
-        json.dumps(eval(line, NAMES | vars(messages) | {"datetime": datetime, "uuid": uuid}), default=repr), flush=True
-    )
+    print(json.dumps(eval(line, NAMES | vars(messages)), default=repr), flush=True)

@@ -76,6 +76,23 @@ test("each carries out the other's Sends", async () => {
   assert.deepEqual(await python(`texts(graphs["sending"].invoke(None, on("${ours}")))`), ["go", "one", "two"]);
 });
 
+for (const defer of [false, true]) {
+  test(`they take turns in a graph with a join${defer ? " of a deferred node" : ""}`, async () => {
+    const graph = chat([() => say("long"), () => ({})])
+      .addNode("short", () => ({}))
+      .addNode("both", () => say("both"), { defer })
+      .addEdge(START, "short")
+      .addEdge(["n1", "short"], "both")
+      .compile({ checkpointer: saver, interruptBefore: ["n1"] });
+    const [id, joining] = [newId(), `joining(defer=${defer ? "True" : "False"})`];
+    await graph.invoke(say("one"), on(id));
+    assert.deepEqual(await python(`texts(${joining}.invoke(None, on("${id}")))`), ["one", "long", "both"]);
+    await python(`texts(${joining}.invoke(say("two"), on("${id}")))`);
+    assert.deepEqual(texts(await graph.invoke(null, on(id))).slice(3), ["two", "long", "both"]);
+    assert.equal(await python(`texts(${joining}.invoke(say("three"), on("${id}")))[-1]`), "long");
+  });
+}
+
 test("Python reads JavaScript's values", async () => {
   const [id, call] = [newId(), { id: "c", name: "book", args: { to: "Lisbon" } }];
   const messages = [
@@ -110,6 +127,13 @@ test("Python reads JavaScript's values", async () => {
       ["tool", "done", null],
     ],
   );
+});
+
+test("Python reads a tool's call without an id", async () => {
+  const [id, messages] = [newId(), [new AIMessage({ content: "", tool_calls: [{ name: "book", args: {} }] })]];
+  await saver.put(on(id), { ...emptyCheckpoint(), channel_values: { messages } }, {}, {});
+  const [{ tool_calls }] = await python(`next(saver.of("${id.split("/")[0]}").export())["messages"]`);
+  assert.deepEqual(tool_calls, [{ id: null, name: "book", args: {} }]);
 });
 
 test("JavaScript reads Python's values", async () => {

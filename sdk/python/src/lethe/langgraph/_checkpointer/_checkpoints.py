@@ -32,7 +32,7 @@ from .._templates import Labels
 from . import _clocks, _guesses, _transcripts, _values, _writes
 from ._chain import Parent, chain_of
 from ._fields import NEEDS, PRUNED, RUN, emptied, tagged
-from ._javascript import as_control
+from ._javascript import NO_VALUE, as_control
 from ._thread import PAGE, READS_AT_ONCE, SAVED, GoneError, Thread, between, gone
 from ._values import Value
 
@@ -209,7 +209,8 @@ def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]
     versions = dict(checkpoint["channel_versions"])
     chain.last = Parent(id, head.value["number"], versions, values, transcripts, head.revision)
     chain.note_writes(id, written)
-    loaded = {name: as_control(name, value.load(thread.codec)) for name, value in values.items()}
+    filled = {name: value for name, value in values.items() if value.entry["list"] or value.items != NO_VALUE}
+    loaded = {name: as_control(name, value.load(thread.codec)) for name, value in filled.items()}
     checkpoint["channel_values"] = loaded | transcripts
     return CheckpointTuple(
         config_of(thread, ns, id), checkpoint, metadata, parent and config_of(thread, ns, parent), writes

@@ -13,18 +13,26 @@ from ..._results import Json
 
 TYPE = "json"  # which Python's serializer no longer writes
 
-_MARKED = b'"lc":2'
+_MARKED, _CALLS = b'"lc":2', b'"tool_calls":[{'
 _UNDEFINED = {"lc": 2, "type": "undefined"}
+_JOIN = "join:"  # begins the name of a channel that waits for several nodes
+
+NO_VALUE = [(TYPE, b'{"lc":2,"type":"undefined"}')]
+"""The items of a channel that is empty. Python leaves such a one out, and None would be a value."""
 
 
 def load(serde: SerializerProtocol, data: bytes) -> Any:
-    if _MARKED not in data:
+    if _MARKED not in data and _CALLS not in data:
         return serde.loads_typed((TYPE, data))
-    defined = json.loads(data, object_hook=_without_undefined)  # first, since a message would refuse it as a field
+    defined = json.loads(data, object_hook=_acceptable)
     return _revived(serde.loads_typed((TYPE, json.dumps(defined).encode())))
 
 
-def _without_undefined(fields: Json) -> Json:
+def _acceptable(fields: Json) -> Json:
+    """A message refuses a field that is undefined, and a tool's call without an id."""
+    match fields:
+        case {"lc": 1, "kwargs": {"tool_calls": list(calls)}}:
+            calls[:] = [{"id": None} | call for call in calls]
     return {name: part for name, part in fields.items() if part != _UNDEFINED}
 
 
@@ -52,7 +60,9 @@ def _is_hashable(value: object) -> bool:
 
 
 def as_control(channel: str, value: Any) -> Any:
-    """Its Sends and interrupts are plain objects, which a graph would skip or fail on."""
+    """Its Sends, interrupts and joins are plain objects, which a graph would skip or fail on."""
+    if channel.startswith(_JOIN):
+        return _as_join(value)
     if channel not in (TASKS, INTERRUPT):
         return value
     from langgraph.types import Interrupt, Send  # only a graph writes to those channels
@@ -64,4 +74,13 @@ def as_control(channel: str, value: Any) -> Any:
             return Send(node, rest.get("args"))
         case {"id": str(id), **rest} if channel == INTERRUPT:
             return Interrupt(rest.get("value"), id)
+    return value
+
+
+def _as_join(value: Any) -> Any:
+    match value:
+        case [list(seen), bool(finished)]:  # of a deferred node
+            return [set(seen), finished]
+        case list() if all(isinstance(node, str) for node in value):
+            return set(value)
     return value
