@@ -10,9 +10,12 @@ from langgraph.graph import START
 from langgraph.types import Command, Send, interrupt
 from test_saver import answer, chat, on, save, saver_on, say, texts
 
+from lethe import ConflictError
+
 saver = saver_on(sys.argv[1])
 graphs = {kind: chat(channel=kind).compile(checkpointer=saver) for kind in ("plain", "delta", "transcript")}
 graphs["asking"] = chat(answer, lambda _: say(interrupt("where?"))).compile(checkpointer=saver)
+graphs["twice"] = chat(lambda _: say(interrupt("where?") + interrupt("when?"))).compile(checkpointer=saver)
 graphs["sending"] = (
     chat(lambda _: None)
     .add_node("echo", lambda text: say(text))
@@ -30,4 +33,8 @@ def joining(defer):
 NAMES = {"saver": saver, "graphs": graphs, "on": on, "save": save, "say": say, "texts": texts, "Command": Command}
 NAMES |= {"joining": joining, "datetime": datetime, "uuid": uuid}
 for line in sys.stdin:
-    print(json.dumps(eval(line, NAMES | vars(messages)), default=repr), flush=True)
+    try:
+        result = eval(line, NAMES | vars(messages))
+    except ConflictError as refusal:
+        result = refusal
+    print(json.dumps(result, default=repr), flush=True)

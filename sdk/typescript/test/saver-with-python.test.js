@@ -64,6 +64,28 @@ test("each answers the other's interrupt", async () => {
   assert.deepEqual(await python(`texts(graphs["asking"].invoke(Command(resume="Lisbon"), on("${ours}")))`), done);
 });
 
+test("a step's second answer never goes to its first question", async () => {
+  const graph = chat([() => say(interrupt("where?") + interrupt("when?"))]).compile({ checkpointer: saver });
+  const inJavaScript = {
+    ask: (id) => graph.invoke(say("book it"), on(id)),
+    answer: (id, resume) => graph.invoke(new Command({ resume }), on(id)).then(texts, String),
+  };
+  const inPython = {
+    ask: (id) => python(`texts(graphs["twice"].invoke(say("book it"), on("${id}")))`),
+    answer: (id, resume) => python(`texts(graphs["twice"].invoke(Command(resume="${resume}"), on("${id}")))`),
+  };
+  const both = [inJavaScript, inPython];
+  for (const asker of both) {
+    for (const [first, other] of [both, both.toReversed()]) {
+      const id = newId();
+      await asker.ask(id);
+      await first.answer(id, "Lisbon");
+      assert.match(String(await other.answer(id, " today")), /ConflictError.*earlier question/);
+      assert.deepEqual(await first.answer(id, " today"), ["book it", "Lisbon today"]);
+    }
+  }
+});
+
 test("each carries out the other's Sends", async () => {
   const graph = chat([() => ({})])
     .addNode("echo", (text) => say(text))

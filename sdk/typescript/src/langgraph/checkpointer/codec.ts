@@ -28,9 +28,13 @@ export class Codec {
     return [type, typeof data === "string" || data === value ? Buffer.from(data) : data];
   }
 
+  isPythons(type: string): boolean {
+    return this.isStock && PYTHON_TYPES.has(type);
+  }
+
   async load([type, data]: Typed): Promise<unknown> {
-    const fromPython = this.isStock && PYTHON_TYPES.get(type);
-    return fromPython ? fromPython(data) : ((await this.serde.loadsTyped(type, new Uint8Array(data))) as unknown);
+    if (this.isPythons(type)) return PYTHON_TYPES.get(type)!(data);
+    return (await this.serde.loadsTyped(type, new Uint8Array(data))) as unknown;
   }
 
   dumpAll(values: unknown[]): Promise<Typed[]> {

@@ -128,18 +128,19 @@ export class LetheSaver extends BaseCheckpointSaver {
     const call = currentCall();
     const begins = call?.begins();
     const { thread, ns, id, given } = await this.#place(config, call?.root?.owner);
+    const resumes = call?.purpose === "resume" && !ns && !given.__pregel_task_id;
     let head: Head | undefined, found: CheckpointTuple | false | undefined;
     while (!found && (head = await this.#find(thread, ns, id, call))) found = await load(thread, head);
     if (call && begins) thread.visit?.beginFor(call);
     if (call?.purpose === "state") await this.#checkNested(call, thread, head);
     if (head && found) {
       if (!(ns || id) || !thread.known.anchor) thread.known.anchor = nameIn(head.record);
+      if (begins && resumes && !id) await writes.checkAnsweredHere(thread, head.writes);
       return found;
     }
     await this.#template?.checkNoNamesake(this.client, thread.owner, thread.namespace);
     if (!(ns || id)) await checkNew(thread);
     // LangGraph would start the graph anew, with an old snapshot or the answer to a question that has gone.
-    const resumes = call?.purpose === "resume" && !ns && !given.__pregel_task_id;
     if (begins && call?.purpose !== "state" && (id || resumes))
       throw new StaleEpochError(
         "the checkpoint has been erased or has expired, so there is nothing to resume; start anew",

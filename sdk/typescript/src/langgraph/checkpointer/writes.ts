@@ -1,8 +1,13 @@
 // What tasks have written after a checkpoint.
 
 import { Buffer } from "node:buffer";
-import { type CheckpointPendingWrite, type PendingWrite, WRITES_IDX_MAP } from "@langchain/langgraph-checkpoint";
-import { StaleEpochError } from "../../errors.js";
+import {
+  type CheckpointPendingWrite,
+  type PendingWrite,
+  RESUME,
+  WRITES_IDX_MAP,
+} from "@langchain/langgraph-checkpoint";
+import { ConflictError, StaleEpochError } from "../../errors.js";
 import { RUN, type Stored } from "./fields.js";
 import { between, randomHex, type Records, type Reply, type Thread } from "./thread.js";
 
@@ -97,4 +102,11 @@ export async function load(thread: Thread, ns: string, id: string, records: Stor
     .sort((a, b) => byBytes(a.path, b.path) || byBytes(a.task, b.task) || a.write[0] - b.write[0]);
   const values = await thread.codec.loadAll(wanted.map(({ write }) => [write[2], write[3]]));
   return wanted.map(({ task, write }, i): CheckpointPendingWrite => [task, write[1], values[i]]);
+}
+
+/** Each language runs the other's unfinished step anew, and so would give a later answer to its first question. */
+export async function checkAnsweredHere(thread: Thread, records: Stored[] = []): Promise<void> {
+  const writes = (await thread.open<[...Task, Write[]]>(records)).flatMap(([, , each]) => each);
+  if (writes.some(([, channel, type]) => channel === RESUME && thread.codec.isPythons(type)))
+    throw new ConflictError("Python has answered an earlier question of this step; answer the rest there");
 }

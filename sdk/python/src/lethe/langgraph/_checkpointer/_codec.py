@@ -45,8 +45,11 @@ class Codec:
         quick = map(_messages.load, items) if self._is_stock else [None] * len(items)
         return [value or self._load_slowly(item) for value, item in zip(quick, items, strict=True)]
 
+    def is_javascripts(self, kind: str) -> bool:
+        return kind == _javascript.TYPE and isinstance(self._inner, JsonPlusSerializer)
+
     def _load_slowly(self, item: Typed) -> Any:
-        if item[0] == _javascript.TYPE and isinstance(self._inner, JsonPlusSerializer):
+        if self.is_javascripts(item[0]):
             return _javascript.load(self._inner, item[1])
         return self._inner.loads_typed(item)
 

@@ -175,6 +175,8 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
                 thread.anchor_at(head.record)
             if thread.run:
                 yield from _clocks.wait_past(head.record.key)
+            if found and not id and _graphs.continues(config):
+                yield from _writes.check_answered_here(thread, head.writes, found.pending_writes or [])
             return found
         yield from self._check_no_namesake(thread)
         if not (ns or id):

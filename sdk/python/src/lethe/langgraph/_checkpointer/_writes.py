@@ -5,8 +5,11 @@ from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 from langgraph.checkpoint.base import WRITES_IDX_MAP, PendingWrite, writes_sort_key
+from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
-from ..._operations import List, Put
+from ..._errors import ConflictError
+from ..._guard.notes import Name
+from ..._operations import Get, List, Put
 from ..._results import Json, Memory, Page
 from ..._session import Plan
 from ._fields import RUN, tagged
@@ -78,8 +81,23 @@ def load(
         for index, channel, kind, data in writes:
             if index < 0 or (task, index) not in kept:
                 kept[task, index] = writes_sort_key(path, task, index), task, channel, (kind, data)
+    asked = {
+        place: thread.codec.is_javascripts(kind) for place, (_, _, to, (kind, _)) in kept.items() if to == INTERRUPT
+    }
+    if not all(asked.values()):  # Python has run the step anew, and would count each question twice
+        kept = {place: write for place, write in kept.items() if not asked.get(place)}
     return [
         (task, channel, as_control(channel, thread.codec.load(value)))
         for _, task, channel, value in sorted(kept.values())
         if channels is None or channel in channels
     ]
+
+
+def check_answered_here(thread: Thread, names: Collection[Name], writes: list[PendingWrite]) -> Plan[None]:
+    """Each language runs the other's unfinished step anew, and so would give a later answer to its first question."""
+    if not any(channel == RESUME for _, channel, _ in writes):
+        return
+    for each in (yield from thread.gather([Get(*name) for name in names])).values():
+        _, _, written = yield from thread.open(each)
+        if any(channel == RESUME and thread.codec.is_javascripts(kind) for _, channel, kind, _ in written):
+            raise ConflictError("JavaScript has answered an earlier question of this step; answer the rest there")
