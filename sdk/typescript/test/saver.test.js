@@ -545,6 +545,28 @@ for (const durability of DURABILITIES) {
   });
 }
 
+test("nor does a graph whose saver comes in its config", async () => {
+  const { owner, trip } = newTrip({ durability: "exit" });
+  trip.configurable.__pregel_checkpointer = saver;
+  const graph = chat([() => saver.deleteThread(`${owner}/trip`)]).compile();
+  await assert.rejects(graph.invoke(say("secret"), trip), StaleEpochError);
+  assert.deepEqual(await stored(owner), []);
+});
+
+test("no input of a batch puts back a thread that another input has deleted", async () => {
+  const [graph, { owner, trip }] = [chat().compile({ checkpointer: saver }), newTrip()];
+  await graph.invoke(say("secret"), trip);
+  let read;
+  const isRead = new Promise((done) => (read = done));
+  const remove = () => isRead.then(() => saver.deleteThread(`${owner}/trip`));
+  const recall = () => graph.getState(trip).finally(read);
+  const chain = RunnableLambda.from(async (step) => (await step())?.values).pipe(async (values) => {
+    if (values) await graph.invoke(values, trip);
+  });
+  await assert.rejects(chain.batch([remove, recall]), StaleEpochError);
+  assert.deepEqual(await stored(owner), []);
+});
+
 test("a state with its subgraphs is never given in part", async () => {
   const { owner, trip } = newTrip();
   const builder = chat([chat([answer, () => interrupt("sure?")]).compile()]);

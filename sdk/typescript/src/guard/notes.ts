@@ -82,7 +82,11 @@ export class Run {
   readonly byId = new Map<string, Notes>();
   readonly #guards = new Map<Lethe, Guard>();
 
-  constructor(readonly start: Start) {}
+  constructor(
+    readonly start: Start,
+    /** It serves a whole batch, and cannot tell which input has made a call. */
+    readonly hasManyInputs = false,
+  ) {}
 
   through(client: Lethe): Guard {
     return this.#guards.get(client) ?? this.#guards.set(client, new Guard(this)).get(client)!;

@@ -53,6 +53,11 @@ storage.run = (trace: object | undefined, ...rest) =>
 
 const inRun = (call: () => unknown) => runs.run(currentRun(), call);
 
+function inOneRun(call: () => unknown, [inputs]: unknown[]): unknown {
+  const hasManyInputs = (inputs as unknown[]).length > 1;
+  return runs.run(runs.getStore() ?? new Run(currentStart(), hasManyInputs), call);
+}
+
 /** Each input of a batch is a run, and all begin at its call. What outlives the batch does not. */
 async function startingTogether(call: () => unknown): Promise<unknown> {
   const batch: { start?: Start } = { start: currentStart() };
@@ -125,7 +130,7 @@ export function follow(build: Build): void {
     build.RunnableRetry,
     build.RunnableWithMessageHistory,
   ])
-    wrap(kind.prototype, "batch", inRun);
+    wrap(kind.prototype, "batch", inOneRun);
   onGraphClass(build.Runnable.prototype, followGraphs);
 }
 

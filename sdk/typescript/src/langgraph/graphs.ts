@@ -56,7 +56,7 @@ type Input = { lg_name?: string; resume?: unknown } | null | undefined;
 export interface Graph {
   checkpointer?: unknown;
   /** Every run goes through it. In a chain that streams, none goes through `stream`. */
-  _streamIterator: (this: Graph, input: Input, ...rest: unknown[]) => AsyncGenerator;
+  _streamIterator: (this: Graph, input: Input, config?: RunnableConfig) => AsyncGenerator;
   bulkUpdateState: (this: Graph, ...args: unknown[]) => unknown;
   getState: (this: Graph, ...args: unknown[]) => Promise<Snapshot>;
   getStateHistory: (this: Graph, ...args: unknown[]) => AsyncIterable<Snapshot>;
@@ -65,11 +65,12 @@ export interface Graph {
 /** Wraps the prototype of LangGraph's graphs. */
 export function noteCalls(graphs: Graph): void {
   const { _streamIterator, bulkUpdateState, getState, getStateHistory } = graphs;
-  graphs._streamIterator = function (input, ...rest) {
+  graphs._streamIterator = function (input, config) {
     const call = new GraphCall(currentCall(), input?.lg_name === "Command" && input.resume != null ? "resume" : "run");
-    const readsNothing = !this.checkpointer && !call.outer;
+    const mayBeLent = !!call.outer || !!config?.configurable?.__pregel_checkpointer;
+    const readsNothing = this.checkpointer === false || (!this.checkpointer && !mayBeLent);
     if (readsNothing) call.begins();
-    return eachChunkIn(calls, call, _streamIterator.call(this, input, ...rest));
+    return eachChunkIn(calls, call, _streamIterator.call(this, input, config));
   };
   graphs.bulkUpdateState = function (...args) {
     return calls.run(new GraphCall(currentCall(), "update"), () => bulkUpdateState.apply(this, args));

@@ -4,11 +4,11 @@ import type { AsyncLocalStorage } from "node:async_hooks";
 
 export type Method = (this: unknown, ...args: unknown[]) => unknown;
 
-export function wrap(target: object, name: string, around: (call: () => unknown) => unknown): void {
+export function wrap(target: object, name: string, around: (call: () => unknown, args: unknown[]) => unknown): void {
   const methods = target as Record<string, Method>;
   const method = methods[name]!;
   methods[name] = function (...args) {
-    return around(() => method.apply(this, args));
+    return around(() => method.apply(this, args), args);
   };
 }
 

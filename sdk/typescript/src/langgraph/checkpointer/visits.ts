@@ -56,6 +56,7 @@ export class Visit {
    * within a graph on that thread, nor if another's delete came first, nor if the look fails.
    */
   async excuse(erased: t.Erased): Promise<boolean> {
+    if (this.guard.run.hasManyInputs) return false; // another input may hold what was deleted
     try {
       this.guard.read(this.owner, await this.client.get({ owner: this.owner, ...this.#name }), []);
       const notes = this.guard.owners.get(this.owner)!;
