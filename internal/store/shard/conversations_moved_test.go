@@ -141,6 +141,15 @@ func TestTheEraseOfAConversationLeavesNoMovedPartInSilence(t *testing.T) {
 	}
 }
 
+func TestAMovedMemoryIsNoPartOfAConversation(t *testing.T) {
+	b, plain := newBenchAt(t, memory.WholeConversations), saversPut("checkpoints", "model")
+	plain.Unindexed = false
+	b.ok("ana", plain, put("checkpoints/model/1", "1", forever))
+	b.rekey("checkpoints/{id}/heads>tips/{id}")
+	b.leadsTo("", "", "ana", wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace("checkpoints", "model")})
+	b.holds("ana", "tips/model/root/1")
+}
+
 func TestAtFloor6TheEraseOfAConversationLeavesNoMovedPartInSilence(t *testing.T) {
 	if openbug.Reproduces(t, `ana holds ["tips/{owner}/trip/root/1"]`) {
 		return

@@ -99,6 +99,7 @@ func (s prover) doubtPartLeft(req *wire.Request, op *wire.Op) []doubt {
 	}
 	left := s.searchMoved(op.Namespace, s.eraOf(req, op.Namespace))
 	moved := left.fits
+	left.inner = true
 	left.fits = func(r record) bool {
 		return moved(r) && !r[0].Namespace.InsideConversation() && s.wasInConversation(r[0])
 	}
