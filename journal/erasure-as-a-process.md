@@ -40,3 +40,7 @@ The store has no part in bulk erases. The command erases 128 owners at a time, a
 A file of receipts to resume from was rejected: one left from an earlier request would skip an owner who has come back.
 
 Counts are read in pages of 4 MB, so each fits a reply's validity whatever the owner's size. They are thus of one moment only for an owner who fits in a page.
+
+The command first filtered the list of owners itself. That list shows one layout, so an erase of `t:` reported success and left an owner whom an open re-key was renaming to `t:solo`.
+Refusing during a re-key would hold up an erase for days, and the command cannot map a sealed name. So the shards match the prefix against both names.
+A commit during the walk hid the remaining owners too: one of twelve was erased, with exit code 0. The command now checks at the end that its first owner's name is still live.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,4 +42,22 @@ func TestProofsOutliveTheirCluster(t *testing.T) {
 	term.expect(0, in+"lethe receipt --proof -o bo -n notes -k drink "+inEvidence+" > bo")
 	term.expect(0, in+"lethe proof verify --keys keys -o bo -n notes -k drink bo", "this key", "restored since", "may still be on disks")
 	term.expect(1, in+"lethe proof verify --keys old-keys bo", "none of these keys")
+}
+
+func TestAProofSaysThatItsNameHasPassedToAnotherOwner(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	prove := func(owner, erased string) string {
+		return term.expect(0, "lethe receipt --proof -o "+owner+` $(cut -d'"' -f4 `+erased+") | lethe proof verify --keys keys -o "+owner+" -", "holds").stdout
+	}
+	term.expect(0, "lethe proof keys > keys && lethe put -o old:bo -k k --ttl 1d --text tea")
+	term.expect(0, "lethe erase -o new:bo --all --json > bo && lethe erase -o old:cy --all --json > cy")
+	term.expect(0, `lethe migrate start in --version 2 --from '{"owner":"old:{id}"}' --to '{"owner":"new:{id}"}' --wait`)
+	term.expect(0, "lethe get -o new:bo -k k", "tea")
+	if said := prove("new:bo", "bo"); !strings.Contains(said, "another owner") {
+		t.Errorf("the proof for a name that shows an older memory says only: %s", said)
+	}
+	if said := prove("old:cy", "cy") + prove("new:cy", "cy"); strings.Contains(said, "another owner") {
+		t.Errorf("the proofs for an owner who was only renamed say: %s", said)
+	}
 }

@@ -26,6 +26,8 @@ type Statement struct {
 	Scope   EraseScope  `json:"scope,omitzero"`
 	Salt    memory.Hash `json:"salt,omitzero"`
 	Subject memory.Hash `json:"subject,omitzero"`
+	// FormerHolder says that a re-key has since given the name to another owner, whom this erase did not touch.
+	FormerHolder bool `json:"former_holder,omitzero"`
 }
 
 // Subject hashes what an erase has aimed at. Anyone can, since it takes no key.

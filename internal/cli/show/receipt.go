@@ -50,6 +50,9 @@ func Statement(w io.Writer, s *wire.Statement, named bool) {
 	} else {
 		line(w, "The proof holds for some erase of the owner with the id %s. Give --owner to check which.", s.OwnerID)
 	}
+	if s.FormerHolder {
+		line(w, "But a re-key has since given the name to another owner, whose memories this erase did not touch.")
+	}
 	line(w, "Unreadable since %s.", s.ErasedAt.Format(time.RFC3339))
 	purge(w, &s.PurgedAt, &s.BackupsUntil)
 	if s.Vouched {

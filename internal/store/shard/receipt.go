@@ -73,6 +73,7 @@ func (r *reading) statement(op *wire.Op, purge *wire.Purge) *wire.Statement {
 	if r.req.Owner != "" {
 		s.Salt = r.rules.Hasher.Text("salt:" + string(codec.Append(nil, &op.Row)))
 		s.Scope, s.Subject = wire.Subject(s.Salt, r.req.NameOf(op))
+		s.FormerHolder = r.Place(r.req.Owner) != op.Row.Place
 	}
 	return s
 }
