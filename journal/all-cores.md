@@ -78,3 +78,18 @@ and the old build's showed none. The cause was not traced.
 - **That only a hung disk would outlast the loop's patience of a second.** So does a job whose 128 entries take over 8 ms each. The loop then threw its work away,
   applied one entry, and began the same job again. A restarted follower, built with `-race` and on busy cores, applied 20 entries over twelve polls of its status, and stayed three splits behind.
   A job now commits what it has after 200 ms, and the same directory applied 415. In a thin profile, two thirds of a job's time went into finding request ids, whose filters a restart loses.
+
+## The rules in store version 7
+
+Writes that follow each other in a shard's log are applied as one **run**, with one commit. A run ends after 128 rows, 192 KiB or 200 ms.
+
+| Work | Runs |
+|---|---|
+| The first 15 small writes in a turn of the node's loop, if memory has all that they need and no long run is under way | On the loop, so a node that is not busy wakes no thread |
+| Any other run, a sweep or a migration's batch | In a **job** on another core. A shard has one job at a time, and only its own later entries wait for it. |
+| The writes behind one that waits for the disk | Up to 16 goroutines start their reads meanwhile, until that job ends. |
+| A batch that reads, at its leader | By itself, and its commit is on the loop |
+| Orders, splits and snapshots | On the loop, once the shard's job has ended or been called off |
+
+Followers have as many long jobs at once as the node has cores. A shard waits in line for one only while its next entry needs it.
+Writes and renewals also wait while write-back is far behind. Once one of a job's reads has taken a second, the loop does its work itself, so a node whose reads hang stops leading. An entry that is only slow holds up no other shard, unless a backup, a snapshot or a re-key's check calls its job off.

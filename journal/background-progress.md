@@ -38,3 +38,15 @@ Large buffers are now kept only while they are used, and chunks share one. That 
 as queued frames took the room. Of Go's limit of 46 MB, about 14 MB went to stacks, metadata and half-empty spans. The smallest nodes now get up to a sixth of their memory
 more for the heap, which was set aside for the binary's pages. The limit is then 56 MB of 64.
 In one run of each, side by side, marking and sweeping fell from 23% to 12% of the nodes' CPU, and their anonymous memory rose from 25–41 MB to 46–51 MB.
+
+## When sweeps run in store version 7
+
+| Work | When |
+|---|---|
+| Erased rows | At once. With 8 namespace erases of one owner waiting, a further one deletes its own first 64 rows, and twice as many for every 4 more waiting, up to 512. |
+| Expired rows that do not lapse | At the end of their bucket, which is about a thousandth of the lifetime wide: at least 4 s, 64 s for a day, at most 1,024 s |
+| A run of dead rows | When a read has stepped over 64 dead rows. It deletes that owner's dead rows from there down, without waiting for their turn. The leader also remembers the widest run of dead or deleted rows that a read crossed, for up to four namespaces of an owner, and later reads seek over those. |
+| Review of every row | After a change of policy, and when a migration activates or is rolled back while policies are in force. It deletes what ended policies hid and files the rest under their new deadlines. |
+| Keyed rows, which it packs | Once, after the store floor has risen to 3 |
+| Large values and embeddings that have keys, which it moves into annexes | Once, after the store floor has risen to 7 |
+| Request ids | 12 to 24 minutes after the write |

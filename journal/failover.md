@@ -67,3 +67,27 @@ The bound, the grace, the turns and the held calls were built together, and not 
 - **A story of a test went stale.** The election came so soon that the old leader heard of it, and the planted bug survived. The story now cuts that path.
 
 Not built: the control group's calls are not held, so a new process may wait 250 ms more for its lease. Erases still wait 750 ms after an election.
+
+## The rules in store version 7
+
+| Rule | Value |
+|---|---|
+| A heartbeat goes out every | 100 ms; 250 to 300 ms from a node that has been idle for 2 s; 500 ms if it claims nothing |
+| A follower that supports a claim refuses other candidates for the **bound** that it names | 170 ms; more from an idle node or over a slow link. 1 s at most, after a restart, and below store floor 7. |
+| The leader's lease runs from that heartbeat's send for | 90% of the bound |
+| The follower goes on refusing, unless its connection to the leader ends, for the **grace** | 250 ms, or six times the worst recent delay; 1.25 s at most with the bound |
+| Followers then campaign in turn, apart by | 10 ms. Of two pre-votes that cross, the better log wins, and then the lower id. |
+| A candidate asks for votes | once its term is synced |
+| A leader that hears from no majority stops asking for promises after | 1 s |
+| A leader hands over once its node is [sick](../docs/operate/operations.md#a-slow-node), or its sync has taken | 3 s |
+| A new leader assumes that its predecessor granted a validity of | 750 ms, unless that one has said what remains |
+
+A follower whose leader seems gone holds a call until it knows the winner (`internal/node/held.go`).
+A transfer of leadership ends the lease for the rest of the term; reads are then confirmed by quorum.
+A leader whose term ends tells the other replicas which validities have over 50 ms left, and grants its last reads no more than that.
+Each shard has a preferred leader, which gets the shard back after it has been well for 3 s, or later if it was sick. That waits up to 10 s more while the leader is committing over 1 MiB.
+
+While a node sends a peer bulk, and for 30 s after, heartbeats and votes take a second connection, so they wait behind no append.
+
+A sick follower campaigns after the others. One that was sick in about the last 10 minutes passes a shard that it wins to a voter that was sick for less than half as long, unless it is the preferred leader.
+A node without an [agreed time](../docs/internals/architecture.md#time) is handed no group. If it wins an election, it hands over to a follower that has one.

@@ -25,3 +25,11 @@ Every source only raises that one number: the node's bookmark, its shards' logge
 
 Clocks that are ahead by under an hour look like a stop of that length. A smaller bound would ask after every reboot of a lone node.
 A peer of version 6 takes any time, and bears it out. So do nodes that all have empty disks, if they agree before they hear any other.
+
+## The agreed time with few clocks
+
+Among four or more nodes, one that has just started waits 10 s for a third clock before it goes by two, and two do not overturn the time that a node has.
+
+With fewer than three fresh samples, a slightly wild clock or drift could carry the median away. The node then stamps by the earliest time that
+may be right, and ends each reply's validity by the latest. A read of a record in its last moments may then have to wait until it has expired,
+and a batch with such a read waits before it is logged. Every write and renewing read first waits for as long as the two times are apart, so that no lifetime begins before its call.

@@ -24,3 +24,23 @@ Truncating and trimming are one method, `DropEntries`, because both stores do th
 - The model test of the log interface lost an empty entry that lay at the very end of a file of the commit log, when that
   file was shed. Raft never writes an empty entry, so no node could have met this. It is fixed.
 - The tests that walk the repository checked no file in a linked git worktree. There `.git` is a file, and skipping it skipped the whole directory.
+
+## Keys of older versions
+
+Until it is converted, a row of store version 1 or 2 has keys too, and a value above 2 KiB lies apart:
+
+| Key | Value |
+|---|---|
+| `o` place `b` ^revision | The row |
+| `o` place `i` hash of name | Revision |
+| `o` place `n` hash of namespace, ^revision | Nothing. One key for each prefix of the row's namespace. |
+
+| Key | Value |
+|---|---|
+| `o` place `q` ^revision | A moved row as it was, if its migration began below store floor 5 |
+| `o` place `v` or `w`, ^revision | A value above 8 KiB, or an embedding. Store floor 7 moves both into [annexes](../docs/internals/rows.md#large-values-and-embeddings). |
+| `o` place `y` hash of name | The last line from elsewhere that an import saved under that name: its origin, its times, and whether a write here has replaced it. Store version 4 left some other keys here, which are no longer read. One more key has the owner's first and last import, and the clusters that those came through. Never deleted. |
+| `o` place `z` | The `former_owners` that imports brought at store floor 4, [sealed](../docs/reference/purge.md#owners-names) under the owner's name. An erase of the owner deletes it. |
+
+A migration that began below store floor 5 keeps a copy of each moved row in **quarantine**, also after the floor has risen. Deleting or overwriting the row deletes its copy.
+Commit drops the copies. Restore takes one only if it passes the same proof as its row, and deletes the rest.

@@ -26,3 +26,21 @@ refusal of the reads becomes `outcome_unknown`.
 **Evidence can go missing between Audit and Restore,** when the rollback can no longer be refused.
 Stopping would leave the migration half undone, and dropping the owner's rows would lose data. Restore
 then ignores that owner's quarantine and maps back only rows that are visible anyway.
+
+## The rules in store version 7
+
+A pass visits only the rows under the labels that `from` and `to` begin with, and only the owners that they select. The check adds the rows that may be in the way:
+those derived from such a name, and those that once had a new one. A pattern that begins with a variable, or has only a key, visits all rows. So does any re-key at store floor 6.
+
+The leader makes the check alone, on snapshots that leave its cache as it is, and logs only what it has found.
+A dead row must not lie under a new name, so at each one a batch goes through the log and deletes it.
+
+For an owner with many erases, Audit files the evidence by scope, so that a row's proof takes a few lookups. Each of those keys names the one
+before it, so a lost key shows as a lost piece of evidence does. If the proof finds either missing after Audit, that owner's visible rows
+are mapped back, and the report counts them as `mapped_back`, like those written meanwhile or restored from a backup meanwhile.
+An erased row that reaches its deadline before a sweep has deleted it may count as expired.
+
+An owner rename gives the new name the old name's place. Epochs belong to a place, so those that the new name had before
+do not carry over. Request ids stay at the former place too, so a write with an idempotency key is checked there first: by the shard, if it holds both
+places, and by the client for 30 minutes after the rename or, below store floor 5, after it hears of it. A key that is found there gets `outcome_unknown`.
+Any write that went unanswered before the client heard of the rename is checked in the same way, and sent again if it is not found.

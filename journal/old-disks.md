@@ -42,3 +42,17 @@ without it. Nodes 1 and 2 elect a leader and overwrite what node 3 has applied. 
 beyond its own synced log: whatever anyone knows to be committed is then in that node's answer
 (`TestOldDiskBesideALeaderThatHasNotSynced`). It costs nothing, since a leader applies only what it has synced.
 This was found by reading; the simulator had not met it.
+
+## The rules in store version 7
+
+| A replica that rejoins can do without | Because |
+|---|---|
+| A node that is [declared lost](../docs/operate/operations.md#a-node-that-will-not-return) | The operator vouches for the disks |
+| A minority, as a move's newcomer | It has never voted |
+| One of five voters (`absentee.go`) | Each majority that it was in has two other members |
+| A sidelined voter (`sideline.go`) | Both others have all commits, and count only each other |
+| Either voter, if it is sidelined itself | It has counted for nothing |
+
+A witness cannot know that its node has run from another directory. So each start without one begins a higher **generation** of the store.
+Peers sync it before they answer a rejoin, and all mail passes it on. An outranked store is refused, and rejoins as a new generation.
+A directory from [below the window](../docs/operate/upgrading.md#from-store-floor-1-to-5) always rejoins, since older binaries kept no generations. It begins once all its peers have answered, and can go back unchanged until then.

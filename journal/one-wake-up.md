@@ -63,3 +63,14 @@ Mail no longer needs a core set aside, because it has half of the workers' time 
 - **A time slice of 300 µs** by `sched_setattr`, so that the loop preempts a compaction: 355, 347 and 357, and the same p99.
 - **Not waking for the end of a leader's own sync.** It saved 0.35 switches a put and no CPU, with all three logs on one disk.
 - **Not tried, for their share of a profile:** the second copy of rows is 0.8% of a node, allocating the frame 0.4%, and the collector about 1% while the data fits in memory.
+
+## The rules in store version 7
+
+| When | Then |
+|---|---|
+| Calls would wait for more than 500 µs, or the node's turns have been long | More workers join, up to one for each core. |
+| Calls flood the node | Mail and the node's turns still get half of the time. |
+| A turn must wait for a slow client, or for the disk | Another worker takes over, unless the disk is quick and the loop calm. |
+| A turn stalls without saying so | Another worker takes over after 5 ms, and after 1 ms while that keeps happening. |
+
+A worker keeps its processor while it sleeps, so a node raises `GOMAXPROCS` by one. The node says when it next needs its timer, which on an idle one is every 250 ms. On macOS each connection has a goroutine instead.

@@ -60,3 +60,14 @@ At peak, Raft and the node's routing are under a tenth, and applying is 45%.
 
 The kernel's workers on the nodes' three cores took 0 to 14 µs a put in nearly all these runs, for every build alike. That leaves out any that ran on other cores. No option here moves work to them:
 the one that is kept makes two syncs where there were three.
+
+## The rules in store version 7
+
+| The other follower gets its entries | When |
+|---|---|
+| With the leader's next heartbeat | Within 100 ms |
+| In bulk | The leader holds 32 KiB for that node |
+| At once, and becomes the chosen one | The chosen follower has not answered in twice its usual time plus 3 ms |
+| At once | During a handover or a split |
+
+No message only announces a commit. Followers learn of commits from heartbeats, and from appends in steps of 16 entries.

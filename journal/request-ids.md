@@ -40,3 +40,14 @@ They took 554 MB of tables, with outcomes of zeros. The oldest was found in 0.2 
 The first version was 10 to 12% **slower** on a cluster, in two single runs. Its table was a Go map with keys of 49 bytes, its sort compared keys where they lay, and each
 lookup also asked Pebble's filter for what a snapshot might have brought. All three were misses of the processor's cache. An index of 8 bytes a slot, a sort on
 copied prefixes, and one number for the last window that a snapshot has touched took their place.
+
+## The steps in store version 7
+
+| Step | What happens |
+|---|---|
+| Commit | The outcome joins a table in memory, and that table's log. |
+| Seal | A full table is sorted, off the loop, and stored as a **run** of 4 KiB blocks. A table has a 32nd of the owners' memory, up to 8 MiB. |
+| Look for a repeat | Only tables and runs that span its not-after time can have it. The newest 64 runs have a Bloom filter, so a new request hardly ever reads the disk. |
+| Forget | A window's runs go once the node's last shard has forgotten it. |
+
+The attempts under an idempotency key share no time, so each such outcome has a key, behind [a filter](../docs/internals/disk.md#lookups).

@@ -111,3 +111,10 @@ An owner's writes now share one look, and the test keeps to its bound of one syn
 
 Rounds aligned among nodes, fewer settings of timers, the bare TCP acknowledgements on mail connections (16 µs a turn before rounds), less work in
 Raft's Ready, and the collector's settings.
+
+## Gathering in store version 7
+
+Under light load, leaders **gather**, so that more writes share a sync. A node invites them once it has been well for 2 s,
+with 200 requests a second or more, while it and its peers use under 0.4 cores each. A shard then prefers its voter with the lowest id, if that one invites.
+The node gives them back when it is sick or uses 0.8 cores; with one core both limits are halved, and a re-key may add a core, up to 40% of the machine's. It then invites none for 30 s, and for four times as long
+after each repeat, up to an hour. The loss of such a node pauses all the shards that it holds for one election, not a third of them.

@@ -95,3 +95,13 @@ The times of copies here come from their rate limit. No copy of a shard of that 
 
 One constant had been sized for shards of 512 MiB: a node fetched several copies at once from 2 GiB of room. Two copies of 4 GiB could then each
 take half of the room that one needs, be given up together, and begin again together. Now the first drops the others when they have taken its room.
+
+## The rules in store version 7
+
+A shard with nothing to do **sleeps**, and no tick or heartbeat visits it (`internal/node/sleep.go`). Its claim is still sent, but all that sleep towards one peer share one promise and one lease.
+A heartbeat renews those only after it has woken each sleeper that it does not name as expected. A write, a letter, a late heartbeat, a due chore or a new view also wakes a shard. A read does not.
+
+Each node checks in with the control group's leader, at once if it has news, and gets back lease time and what has changed.
+That is four times a second, and less often in a large cluster. A node that gets no answer also checks in through a neighbour.
+From store floor 7, it reports a shard only from a change until the leader answers that its state has it, and again every five minutes.
+Likewise, a session that gets no answer from that leader has another voter pass its call on (`internal/node/controller/relay.go`).

@@ -54,3 +54,9 @@ tenths of the shards measured.
 
 **Found on the way.** A list of owners took the end of each shard from the client's map, and so would have
 skipped a child. An inherited expiry cursor would have had the child sweep its parent's rows.
+
+## A replica that misses a split
+
+No two replicas on a node hold the same place. A snapshot waits while another replica there claims any of its range.
+A replica that passes a split by a snapshot deletes the child's rows with its own, and the child gets a snapshot too.
+The node remembers that it never served those places, so such a child needs no rejoin, also after a restart or once the parent has moved away.

@@ -57,3 +57,21 @@ The price is that lists by key of plain records scan their namespace.
 
 A touch could serve, but it makes a revision and moves the deadline. A read in the batch cannot, since reads run off the log, after the writes.
 So a check is a write that changes nothing.
+
+## How a lifetime is stored in store version 7
+
+The row of a [thread](../docs/guide/threads.md) names its lifetime by what `expires_with` was called before the [re-keys that carry lifetimes](../docs/guide/threads.md#re-keys). One that begins where another was carried away also has that re-key's number. The lifetime has one key, with its deadline, its last renewal,
+its first revision and the number of its rows. A row takes its deadline and its renewal from there as it is decoded. So the barrier, migrations, exports and backups
+see an ordinary row, which each put of another has renewed.
+
+| Case | Rule |
+|---|---|
+| A put after the deadline | Begins the lifetime anew at its own revision. Rows below that are dead. |
+| A put after a policy has run out | Notes that pause, by which the barrier goes on hiding the older rows that the policy covers |
+| A row comes due, and lives | It is filed anew in the expiry index, so once a lifetime at most. |
+| The lifetime is shortened | It gets an entry of its own in that index, whose sweep deletes its rows. The index of descendants lists those under the lifetime. If it began below store floor 6, the sweep reads all the owner's rows, once for all such threads that have ended. |
+| A row of store version 5 is [in doubt](../docs/guide/threads.md#mending-threads) | It gets a lifetime to itself, whose name marks the doubt. The index of descendants lists all such rows of an owner. |
+| Its last row is deleted | So is its key. |
+
+Each such row also has a **lead**: how many revisions back its key is the highest of its namespace. A list by key jumps over those once it has enough higher ones.
+After a re-key or a restore, each put extends the leads by 63 rows, up to 4 MiB for each request. Where leads do not help, the leader keeps the revisions in the order of their keys, beside its search indexes.
