@@ -97,3 +97,17 @@ Every read of an owner who had no memories took a snapshot. The barrier asks for
 It showed as a test in which 12,288 gets of such an owner overflowed its share of the node's memory: in 13 runs of 18, with six at a time on three cores.
 I first blamed the lanes' shedding, and then the test, and both were wrong. With the root cached, 24 of 216 still failed, for a second cause with the same message.
 The client let in 12,288 calls of one owner, but a lane that a stall had narrowed queued only 8,192. With room for all, none of 144 failed.
+
+## Lookups in store version 7
+
+A put with an idempotency key looks for [its id](../docs/internals/storage.md#request-ids), and mostly finds none. After four misses in a family of such keys, the
+family is read into a Bloom filter in memory, which answers from then on. It is read only once its
+misses have cost as much as reading it would. When the filter is full it starts again.
+
+The tables' own filters hold each name, but only one key for all of an owner's rows, and one for each of its namespaces.
+So a list reads only the levels in which the owner has rows.
+
+A short read that misses the cache runs where it arrives. While a node's reads wait for the disk over a quarter of the time, they run
+in 32 lanes instead, so that one connection can keep a disk busy. Replies of over 256 KiB do not count, since
+so many of them at once would outgrow a small node. A reply of over 2 MiB is made again in lanes that are as many as the node has
+memory for. So is one of over 256 KiB, while too many short reads are under way to allow each more.

@@ -63,3 +63,70 @@ On four shared cores, with other runs beside them. Each figure is the least free
 - One batch of touches passes whenever the loan has any room, however much it rewrites.
 - Touches and renewals can still take a needed node below its floor, by loan after loan.
 - A replica whose shard is larger than the room for a snapshot stays behind until it has a larger disk.
+
+## The rules in store version 7
+
+A store must write before it can free anything. So a node keeps back room for two things:
+
+- Its tails, its flushes and a compaction. With the default memory those take from 110 MB in an empty store to about 750 MB in a large one. They grow with Pebble's tables, of which a compaction counts an eighth.
+- A quarter of its packed rows, by which segments can grow while a mass erase is written back.
+
+What is free beyond that is **spare**, and `lethe_node_disk_spare_bytes` shows it. A node with none is **full**, as its log and `lethe status` (`disk_full`) say.
+
+| What | While a node is full |
+|---|---|
+| Reads, erases of records that exist or have descendants, expiry, splits | Go on |
+| Erases that find no record, and batches of checks alone | Store evidence or a result, and free nothing. They get `overloaded`, with the cause, once a needed node has used a quarter of what it keeps back. So does a batch with such an erase. |
+| Touches, renewals, a rollback, and the review after a change of policies | Go on as fast as the node [frees their garbage](../docs/internals/disk.md#rewrites) |
+| Puts, imports, and batches with a put | Get `overloaded` at once, with the cause, if the full node is needed. A repeat still gets its first result. |
+| A restore | Waits, if the full node is needed |
+| A re-key's move, and a conversion | Wait in each shard of which it has a replica. A commit goes on. |
+| A move of a replica to it | Waits until the copy fits twice in what it can spare |
+| A snapshot for a replica that it already has, or for a shard that needs its vote | Is taken if it fits in half of the free space, or in an eighth below the [floor](../docs/internals/disk.md#the-floor), as that was before any purge or start lowered it |
+| [Purges](../docs/reference/purge.md#how-it-works) | Follow each other without waiting for their schedule, so the space of an erase or an expiry is free after a minute or so, plus the pass's work. That begins once under 64 MiB are spare. Beside an open snapshot, a pass compacts no further until the tables that it has replaced are gone. |
+
+A full node is **needed** while one of its groups has no majority of nodes that are up and have room. All that waits goes on by itself once there is room.
+
+### What a leader counts
+
+Between two heartbeats a leader logs at most an eighth of what a replica can spare, so a large burst is refused somewhat earlier.
+A put may store more than it carries, such as the ancestors that it inherits through `derived_from`, `keep_sources` or a guard.
+
+| When | Such a put counts |
+|---|---|
+| Until it has applied | As the most that a put with long ancestors stores: 1.6 MiB, and in a batch 64 KiB for each after the fourth. Further ones wait while those in the logs come to an eighth of the spare room, or to 512 MiB. A batch that counts as over a quarter of that room gets `overloaded`, and must be sent in parts. If only the leader lacks the room, it hands the shard over instead. |
+| Afterwards | As what it has stored |
+
+### Its floor
+
+Replicas that have filled together free their garbage at different moments, so puts wait up to 45 s for the last, counted from when a majority of disks was last full. They do not wait for one that has stayed full while they went on for as long. Otherwise one full node beside a well majority holds up no put. It protects its own disk instead: its **floor** is half of what it keeps back.
+Below that it takes and applies no entries of the shards that can do without it, hands over those that it leads, and says so in its log. It still votes, writes back and purges, and catches up once it has room.
+If several replicas are full, only the fullest does this, and none does while it would leave the shard to a node that is behind. A node that is needed goes on, also in the parent of a shard whose split it has missed, but takes no backlog below a quarter of its floor.
+
+The erases that would free the disk may lie further on in those logs. So a purge that leaves the node full lowers the floor to half of what is then free, though not under a quarter of what it keeps back.
+A start lowers it likewise, without that limit. Entries go on taking room long after they arrive, so until the next purge they get only a quarter of the room that this opens.
+Each counts when it is appended, and again when it is applied. A node that stays at its floor needs a larger disk. Until it has one, its shards run on one replica fewer, and receipts wait for it.
+
+### The reserve
+
+Another program can still fill the disk to the end, and the node then stops. Each start deletes the
+reserve, and then removes the garbage that it finds. It takes a new reserve once twice that room is free. If live data has filled the disk, the node needs a larger one.
+The reserve needs a file system on which `fallocate` sets blocks aside, such as ext4 or XFS.
+
+A compaction frees nothing until it has written all its output. So with little free space, under about 700 MB at the default memory, each table keeps to a sixteenth of the owners' places,
+and ends where any table of 4 MiB begins. A compaction then fits in the reserve.
+
+### Rewrites
+
+A touch, a renewal, a rollback and a policy's review store rows again, and leave the old copies as garbage. A full node lends them an eighth of its free space.
+With under 1 GiB to spare, a leader reads the rows of a touch or a renewal first, to count their ancestors too.
+Once the loan is gone, the node writes its tails back, collects its segments and compacts its tables, and then lends anew.
+Renewals may slowly take another eighth meanwhile, so that other rewrites do not make records expire.
+After that only [small renewals](../docs/reference/limits.md#touches-and-renewals) pass, more slowly still, until an eighth is left.
+A renewing read that finds nothing stores only its id, and passes at that slow rate once erases of missing records are refused.
+
+| Who or what | Meanwhile |
+|---|---|
+| Touches and renewals | A leader that is that node, or needs it, takes only those renewals. Touches [wait for a while](../docs/reference/limits.md#touches-and-renewals). |
+| A rollback, and a review | Wait in each shard of which it has a replica. Sweeps wait with a review. |
+| An open snapshot | Keeps that garbage. So after 2 s without room, the node cancels its reads that have run for as long, with `unavailable`, and its backup once the chunk under way is written. That part starts again when there is room. `lethe backup status` says so, since on full disks no backup may finish. A replica that is being sent goes on. A full node collects no more segments while a snapshot keeps one that it has emptied. |

@@ -68,3 +68,27 @@ A filter of names in the root would spare that.
 - **Lending one buffer to every request id** corrupted them, since the batch kept its arguments. The test of runs and the simulator both caught it. The batch now copies.
 - **One planted bug survived the random histories.** A stub of a row that has lapsed changes no byte, only the counted work. It has a test of its own.
 - **Inlining cost an allocation for each decoded row.** `Namespace.Code` makes a generic call, which moved the caller's `Coder` to the heap once it was inlined in another package.
+
+## The rules in store version 7
+
+A put must know its owner's erase state, and the row that it replaces. The leader **looks** where the request arrives: in memory if it has just read
+that owner, and otherwise in a lane. It logs the put's **effect** beside the request: the owner's place and erase state, and for each
+name that it has no row, or that row without its name and content. A replica then reads nothing, also for an owner that it has not cached.
+
+The effect names the logged time of the state that the leader saw. Each replica remembers what its entries of the last second or two have changed, up to a few thousand names,
+and reads whatever the entries since that time may have outdated.
+
+| Between the look and the put | The replica reads |
+|---|---|
+| Nothing, or only other owners' writes | Nothing |
+| Puts of the same owner under other keys | The erase state, which those have just cached |
+| A put of the same key, or a touch, an erase, an import, a renewal, a sweep or a move of that owner | The erase state and the row |
+| An order, a split, or entries that it has forgotten or applied before a restart | The same |
+
+Fences, repeats, conditions and policies are checked as the entry applies, whichever way it takes.
+
+There is no effect for a request that also touches, erases or imports, or while the owner's erased rows wait for the sweeper.
+A row that is derived or shares a lifetime is always read. If all the names are new, every entry also says so, with the
+owner's last revision. A replica that must read then looks only among later revisions, unless a migration has begun or ended since.
+
+The outcome and the stored bytes are the same with or without the look. A third of the simulator's nodes ignore it, so that state hashes check it.

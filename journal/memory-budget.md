@@ -16,3 +16,14 @@ of half the size in every build with cgo, which is Go's default where a C compil
 
 A cgroup would have bounded the kernel's cache exactly, but needs root. The bench drops both systems' files from that cache ten
 times a second instead. The figures are in [Earlier figures](earlier-figures.md#disk-and-memory-with-a-key-for-each-row).
+
+## The shares in store version 7
+
+`--memory-mb` is divided as follows, after 48 MB for the program.
+
+| Share | For |
+|---|---|
+| An eighth | Pebble's blocks and memtables. A memtable is an eighth of that, at most 64 MiB; in a small node up to a quarter, from 2 to 8 MiB. |
+| 0.4% | That filter |
+| Two fifths | Owners: a third of it, up to 256 MiB, for their tails, up to a quarter for their roots and erase states, and the rest for cached values. A small node gives them less, so that the collector has room. |
+| The rest | Requests in hand, the index of Raft entries, and garbage |

@@ -38,3 +38,51 @@ The sizes (pages of 16 KiB, 24 rows a namespace, a fold at a third of the head) 
 
 **A wrong guess.** Once values no longer moved, an entry that is evaluated off the loop seemed to need no snapshot. But its tail and its root must be of one
 moment, and a batch's keys may be older than its tail. The test of drafts caught that before it was committed.
+
+## The rules in store version 7
+
+| Tier | Where | Holds |
+|---|---|---|
+| **Tail** | In memory, and in a log | The owner's writes and deletes since its last write-back |
+| **Recent** | One value, of up to 16 KiB or a third of the head, and a few [links](../docs/internals/rows.md#write-back) | Those since its last fold |
+| **Head** | One value | All other rows of an owner with up to 112 KiB. Of a larger one, the newest 24 of each namespace within 96 KiB, a table of its pages, and their index. |
+| **Pages** | Values of up to 16 KiB | The rest, by namespace and revision |
+
+From store floor 7, a namespace's pages stand on a **shelf** of their own, so a list or a re-key opens no other's. Past 20 shelves, or 8 under one first label, a namespace shares that label's shelf.
+Older pages stay mixed until a re-key rewrites them. [The journal](shelves.md) has the reasons.
+
+The index leads from the hash of a name or a namespace to its pages. Beyond 8,192 entries it is stored in parts, and the head has only the latest changes.
+
+The values lie in **segments**: files named `rows-*.seg`, which grow only at their end. Each value has a checksum, and none is compressed.
+One small key in Pebble, the owner's **root**, leads to its recent value and its head, and says how many of its bytes lie in which segment.
+
+A query opens a tier or a page only once that may hold its next row. From its third page in a row it reads up to 32 ahead, as a pass does with owners' heads.
+
+### Commits and readers
+
+Shards commit side by side. A commit locks only the 32nds of the places in which its owners lie, and the log for the time of one append.
+
+| Reader | Sees | Keeps |
+|---|---|---|
+| A snapshot | The store as it was when it began | The segments that its owners had then |
+| A batch | Each owner's tail, and then its latest root. Only its own shard changes those rows, and a write-back between the two leaves rows in both. | Every segment that a root leaves while it is open, also one that began later |
+| A job's batch, or one that reads ahead for it | The same, until the job commits or is called off. From then on it finds nothing. | The same |
+
+A reader fills a [directory](../docs/internals/rows.md#the-cache) only if no commit has changed that key since before its read.
+
+### Write-back
+
+A **write-back** merges an owner's tail into its recent value. Once that is large enough it is **folded** into the head, and what the head has no room
+for goes into pages. One job of about 512 KiB runs at a time. It reads 32 owners at once and appends, off the node's loop, and then commits the new roots as one batch.
+While write-back is behind and the disk has 4 GiB to spare, four goroutines share a job of four times that size.
+
+From store floor 7, new rows that lapse are stored apart, in **links**. The root lists those with their deadlines, and drops them unread once these have passed, so expiry leaves the head alone.
+A query reads every link. So an owner has at most 3, with 64 KiB, on a node that may well lead it, and 24, with 160 KiB, elsewhere. Past that count the newest are joined, and past those bytes all are folded.
+[The journal](links-apart.md) has the reasons.
+
+| What is written back | When |
+|---|---|
+| One owner | Its tail has 512 KiB, or a re-key has passed its last row. |
+| All owners, in order | The tails together are over their budget, or their log is twice that. The log is trimmed behind this round. |
+| Owners whose rows have all lapsed, as far as they ever do | Every ten minutes, or more seldom if looking takes over 3 s |
+| Owners with any lapsed, deleted or replaced row | In a [purge](../docs/reference/purge.md#how-it-works) |

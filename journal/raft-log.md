@@ -60,3 +60,32 @@ restart read several times all live entries. They go into Pebble instead, which 
 - **The shape of the tree.** A store alone took 1.6 million puts. As it is, that cost 20.9 µs and 2,249 bytes of tables a put. A base level of
   256 MB gave 20.2 and 2,076, but a third more sublevels in level 0; 1 GB gave 21.9 and 2,268; a 64 MB memtable 19.9 and 1,801; blob files 21.9 and 1,904.
   The cost follows the number of keys more than their bytes.
+
+## The commit log in store version 7
+
+Only the keys of a [snapshot](../docs/internals/snapshots.md) take another way. They are written as tables, named `ingest-*` until Pebble has them.
+
+The core appends, drops and reads Raft entries by group and index, through `kv.LogWriter` and `kv.LogReader`. They commit with
+the rest of their batch, but snapshots do not cover them.
+
+Raft entries stay in the commit log, where an index in memory finds them. Those of a busy group are trimmed there, so
+they are written once. A file has 8 to 32 MiB, by the node's memory. Once the log has more than 16 files, the live entries of the oldest move into Pebble, and the file
+is deleted after the next flush. Up to 40 files stay while they hold rows that wait for write-back, so that those reach Pebble only once.
+So they do while a thirty-second of the oldest is live entries, as it is when a [log is kept](../docs/reference/limits.md#the-log) for a replica that lags.
+No file is used again.
+
+A sync that lengthens a file must also write where its blocks lie. So the newest file has up to 512 KiB of zeros after its last frame, for the next
+frames to be written over. On Linux such a frame is one asynchronous, direct write to a descriptor opened with `O_DSYNC`, so no thread blocks for it. A frame that lengthens the file
+is written and then synced on a thread, and adds zeros only if no frame of over 64 KiB has come lately. It also bypasses the kernel's cache, unless it is over 4 MiB or the file system declines.
+
+What a start does with damage:
+
+| Found | Result |
+|---|---|
+| The last frame is torn or cut short, or the newest file is gone | It was never synced, or the disk is an old copy. The store opens without it. The node's [witness](../docs/operate/operations.md#restarts) may know better. |
+| A sound frame lies anywhere after a bad one | The store is corrupt, since a frame is begun only once the one before is durable. See [Operations](../docs/operate/operations.md). |
+| A file that is needed is missing, or the log does not reach the mark | The same |
+| The tables count fewer snapshots than the log, which counts each once its tables are durable | The same. A damaged manifest has dropped keys that no replay brings back. |
+| The manifest's first record is bad | The same. It was synced before the manifest came into use. |
+| Any record of the manifest is bad, below store floor 6, and the cluster has ever had a second node | The same. Older binaries did not count snapshots, so a torn last record cannot be told from a lost one. A manifest that was cut exactly between two records has no bad one, and passes below that floor. |
+| An entry, or a value in a segment, fails its checksum when it is read | The same, at once |

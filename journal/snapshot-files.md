@@ -94,3 +94,45 @@ version 4 held up only the leader's node. `TestASlowCopyHoldsUpNoFollowersPurge`
 ## Not done
 
 A copy does not outlive its sender's process, or its receiver's. Another replica has other pages, so it could go on only from an owner's start, and would need a state of the same index.
+
+## The rules in store version 7
+
+| Event | Result |
+|---|---|
+| Another replica becomes the leader | The copy goes on, from its first sender. All members keep the entries that follow it. |
+| A [purge](../docs/reference/purge.md#limits) has waited for it for a sixteenth of `--purge-within`, on a node that does not lead the shard | That node stops keeping the entries, and stops sending. If it was the sender or comes to lead, the copy begins anew. |
+| Its sender restarts, or no block comes for 5 s | The replica removes what it has written, and fetches a new copy. |
+| The receiver crashes before the switch | It has its old state. The first [census](../docs/internals/rows.md#freeing-space) removes the copy. |
+| It crashes after the switch | Its next start does the load again. |
+| The log grows by 64 MiB more than twice what has been fetched, or than a quarter of what the disk can spare | The members stop keeping it, and the leader has the copy begin anew. |
+| The replica catches up from a log after all | It drops the copy. |
+
+After the switch the leader keeps every entry that the receiver lacks until that has caught up, so a slow copy is not made twice. It stops only if the receiver falls back by
+another 64 MiB, or is silent or has a stalled disk for 30 s, or as few as 5 s under a short `--purge-within`.
+
+| What | Bound |
+|---|---|
+| A block | A 128th of the [owners' share](../docs/internals/disk.md#memory) of memory, at most 896 KiB, and one more value. On a slow link, a quarter of that. |
+| Copies that a node sends at once | 4, and 4 more for groups that can commit nothing |
+| Memory | About 12 blocks for each copy that it fetches, and 3 for each that it sends. Its cache does without them. A very large owner adds its tail and its table of pages. |
+| The receiver's disk | What is staged must fit once more in what it can [spare](../docs/internals/disk.md#a-full-disk), or, for a replica that has rows, in half of the free space. With under 2 GiB of that, it fetches one copy at a time. If the first runs out of room, the others are dropped and wait for it. |
+| The sender's disk | It keeps the segments and tables that the copy is read from, until that is whole or has stood still for 10 s. |
+
+### Measured on half a core
+
+A node with half a core returns to a shard with 400 MiB of values and embeddings, beside a light load. The time runs from its first answer to the end of the install.
+Three nodes shared three cores of an AMD EPYC virtual machine and a busy disk. The two versions ran alternately.
+
+| The shard has | MB a second, in three runs | With store version 4 |
+|---|---|---|
+| Values of 400 B | 137, 148, 160 | 17, 14, 13 |
+| The same, each with an embedding of 768 dimensions | 122, 89, 86 | 25, 26, 20 |
+
+Such a node, with `--memory-mb 256`, also took its 9 shards of a store of 700 or 900 MiB as it returned, and then 3 more while it led other shards. No call failed, and it used at most 103 MB.
+Beside the moves, the p99 of a put with a get rose from about 10 ms to between 40 and 66. During the return it was 7 to 57 ms in four runs, and 642 ms in a fifth.
+
+### Below store floor 5
+
+An older cluster can go back to its binary until [its floor has risen to 5](../docs/operate/upgrading.md#from-store-floor-1-to-5). So the earlier form is used until then, and for a node that has yet to hear of that floor.
+The leader sends the shard's [logical state](../docs/internals/rows.md#what-replicas-share) as mail, in chunks of 256 KiB. The replica stages them among its keys, and after the
+switch unpacks them into its tails, on its loop. Such a copy begins anew at each change of leader. The code is in `internal/node/chunks.go`.

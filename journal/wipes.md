@@ -50,3 +50,23 @@ Nearly all of that is the rewriting of recent values and heads that have a lapse
 A tier of their own for them would be the next step. Merely letting the recent value grow would cost each write-back of every owner whose rows all have a lifetime. [The tier came later](links-apart.md).
 
 A wipe frees only whole blocks, and the census still counts it as garbage. So a store now stays up to a twelfth larger after a purge, and a disk that cannot spare that has no wipes.
+
+## The rules in store version 7
+
+Each kind of value has segments of its own, and so have pages of rows that lapse. So most segments die whole or stay full. A segment
+takes 16 MiB, or a 512th of the node's data if that is more.
+
+After each twenty-fourth of the data has been appended, or 512 MiB, a **census** adds up what the roots say of each segment. It retires those that are empty. It then chooses the emptiest
+of the others, until garbage is a twelfth of the live bytes, and their owners are written back. A disk with 4 GiB to spare allows a quarter more, within an eighth of that room. No count is stored, so deleting a shard's roots frees its rows.
+
+One such **move** appends at most a sixteenth of the data and a quarter of the free space, but always empties one segment. Another census follows if needed.
+
+From store floor 7, each write-back notes the values that it drops, and a [purge](../docs/reference/purge.md#how-it-works) **wipes** just those: it writes zeros, or punches a hole.
+The segment's live, noted and wiped bytes must add up to its size, and each noted value must pass its checksum. Otherwise a move empties it,
+as it does if that is cheaper, half of it is dead, or the disk cannot spare a twelfth of the data.
+
+A pass owes only what was dead when it began. It judges lapses by the logged times of its first job, and goes through an owner's changes once, so no writer can hold it.
+
+A census leaves alone the segments of a snapshot that is still arriving.
+
+A retired segment is removed, and a dead value wiped, once the commits that left it are synced and no [reader](packed.md#commits-and-readers) keeps it.
