@@ -11,7 +11,7 @@ In both languages a thread's id had to name its owner, nothing listed a user's t
 |---|---|---|
 | Where does the format's logic live? | In each package, with tests in which the two take turns on one thread | A route in the gateway. The diff of a list needs the parent's items, so each step would send the whole state, or the gateway would keep content between calls. Not built. Prunes, copies and deletes of runs exist only in Python. |
 | Whose objects? | Each language writes with its own serializer, and reads the other's | One form for both would change what released savers read. A change of language stores the list once more. |
-| How does the saver know a graph's call? | An `AsyncLocalStorage` around `stream`, `bulkUpdateState` and `getState`. A bundle's class is found when its first graph is made. | A key in the config, as in `ca2e42d8`, reaches callers and remote graphs. |
+| How does the saver know a graph's call? | An `AsyncLocalStorage` around `_streamIterator`, `bulkUpdateState` and `getState`. A bundle's class is found when its first graph is made. | A key in the config, as in `ca2e42d8`, reaches callers and remote graphs. |
 | Which deleted threads stop a run? | All that it has read, with its own deletes excused | Python's visits spare more runs, for twice the code. |
 | How does the owner reach a subgraph's read? | From the root's head. The wrappers add it to the configs of a state's tasks. | An owner inside the returned `thread_id` would change the id that programs compare. |
 | How are threads listed? | By the mark `saved`, and by the latest head where an older saver left none. Each one that is listed is checked for a live head. | A record of its own misses a touch, as [the handle's did](user-handle.md#the-list-of-threads). |
@@ -20,6 +20,16 @@ A first version tied a graph to every thread that its nodes read, so a node that
 In a trial, it also opened and went on with the threads that the savers of store versions 5 and 6 had stored.
 
 Two things that only the tests across languages showed: Python's graph failed on JavaScript's interrupts, which are plain objects, and the MessagePack library refuses a key such as `constructor`, which any state may have.
+
+## What a review found
+
+| Mistake | Effect | Now |
+|---|---|---|
+| The hook was on a graph's `stream`, which a chain that streams never calls | A node's delete of its own thread was undone, and an answer to an erased question was saved | It is on `_streamIterator`, which every run goes through |
+| The inputs of a chain's `batch` share a run | One input put back the thread that another had deleted | Such a run's deletes are never excused. Nothing there tells the inputs apart, so none can start a thread over. |
+| A graph without a saver was taken to read nothing | With a saver in its config, its own delete was undone | The config counts |
+| JavaScript keeps a join as an array, and an empty channel as `undefined` | After one turn there, each turn in Python raised | Python converts both |
+| Tasks have other ids in each language | A step's second answer went to its first question | `ConflictError`. To translate the ids would copy each LangGraph's private hash. |
 
 ## Speed
 

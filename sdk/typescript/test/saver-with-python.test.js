@@ -151,8 +151,12 @@ test("Python reads JavaScript's values", async () => {
   );
 });
 
-test("Python reads a tool's call without an id", async () => {
-  const [id, messages] = [newId(), [new AIMessage({ content: "", tool_calls: [{ name: "book", args: {} }] })]];
+test("Python reads a tool's call without an id, and a null among the counts of tokens", async () => {
+  const counts = { input_tokens: 1, output_tokens: 1, total_tokens: 2, input_token_details: { cache_read: null } };
+  const [id, messages] = [
+    newId(),
+    [new AIMessage({ content: "", tool_calls: [{ name: "book", args: {} }], usage_metadata: counts })],
+  ];
   await saver.put(on(id), { ...emptyCheckpoint(), channel_values: { messages } }, {}, {});
   const [{ tool_calls }] = await python(`next(saver.of("${id.split("/")[0]}").export())["messages"]`);
   assert.deepEqual(tool_calls, [{ id: null, name: "book", args: {} }]);

@@ -13,7 +13,6 @@ from ..._results import Json
 
 TYPE = "json"  # which Python's serializer no longer writes
 
-_MARKED, _CALLS = b'"lc":2', b'"tool_calls":[{'
 _UNDEFINED = {"lc": 2, "type": "undefined"}
 _JOIN = "join:"  # begins the name of a channel that waits for several nodes
 
@@ -22,17 +21,19 @@ NO_VALUE = [(TYPE, b'{"lc":2,"type":"undefined"}')]
 
 
 def load(serde: SerializerProtocol, data: bytes) -> Any:
-    if _MARKED not in data and _CALLS not in data:
-        return serde.loads_typed((TYPE, data))
     defined = json.loads(data, object_hook=_acceptable)
     return _revived(serde.loads_typed((TYPE, json.dumps(defined).encode())))
 
 
 def _acceptable(fields: Json) -> Json:
-    """A message refuses a field that is undefined, and a tool's call without an id."""
+    """A message refuses a field that is undefined, a tool's call without an id, and a count of tokens that is null."""
     match fields:
         case {"lc": 1, "kwargs": {"tool_calls": list(calls)}}:
             calls[:] = [{"id": None} | call for call in calls]
+    match fields:
+        case {"lc": 1, "kwargs": {"usage_metadata": dict(usage)}}:
+            for name in usage.keys() & {"input_token_details", "output_token_details"}:
+                usage[name] = {kind: count for kind, count in (usage[name] or {}).items() if count is not None}
     return {name: part for name, part in fields.items() if part != _UNDEFINED}
 
 
