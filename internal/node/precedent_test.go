@@ -14,7 +14,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Each test here replays a public bug of another store. docs/internals/testing.md lists them.
+// Each test here replays a public bug of another store. journal/other-stores-bugs.md lists them.
 
 // outrun writes more than a log keeps, so that a node that is down needs a snapshot.
 func (c *cluster) outrun() {
