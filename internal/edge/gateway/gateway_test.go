@@ -20,7 +20,7 @@ import (
 func TestEveryRoute(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Lease: 2 * time.Second}).Addresses(), Doors: doors(t)})
-	for _, part := range []func(*testing.T, *caller){testValues, testEmbeddings, testReads, testWrites, testBatch, testImport, testErase, testClosing, testHeaders, testItems, testPages, testBackups, testAdmin, testGets, testTemplates, testKeys} {
+	for _, part := range []func(*testing.T, *caller){testValues, testEmbeddings, testReads, testWrites, testBatch, testImport, testErase, testEraseRequests, testClosing, testHeaders, testItems, testPages, testBackups, testAdmin, testGets, testTemplates, testKeys} {
 		part(t, c)
 	}
 	served := slices.Sorted(maps.Keys(routes))
@@ -129,6 +129,18 @@ func testErase(t *testing.T, c *caller) {
 	c.refused(409, memory.StaleEpoch, api.PathPut, `{"owner": "reads", "key": "k", "value": 1, "ttl_seconds": 60, "if_epoch": 2}`)
 	c.ok(api.PathList, `{"owner": "reads"}`).has(t, "memories", `[]`)
 	c.refused(400, memory.InvalidRequest, api.PathReceipt, `{"receipt": "forged"}`)
+}
+
+func testEraseRequests(t *testing.T, c *caller) {
+	c.ok(api.PathPut, `{"owner": "requests", "key": "k", "value": 1, "ttl_seconds": 600}`)
+	c.ok(api.PathStats, `{"owner": "requests"}`).has(t, "memories", "1")
+	receipt := c.ok(api.PathErase, `{"owner": "requests", "scope": "owner", "reference": "ticket 7"}`).Get("receipt").Raw
+	c.ok(api.PathStats, `{"owner": "requests"}`).has(t, "memories", "0")
+	c.ok(api.PathErasures, `{}`).has(t, `erasures.#(reference=="ticket 7").receipt`, receipt)
+	if proof := c.ok(api.PathProveErase, `{"receipt": `+receipt+`}`); strings.Count(proof.Get("proof").Str, ".") != 2 {
+		t.Errorf("the proof is %s", proof.Raw)
+	}
+	c.refused(400, memory.InvalidRequest, api.PathProveErase, `{"receipt": "forged"}`)
 }
 
 func testHeaders(t *testing.T, c *caller) {
