@@ -323,7 +323,7 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 		c.session.suspectMap(misroutedMapGap)
 		c.next = c.now
 	case memory.Unauthenticated: // one node may just not have heard of a new key
-		if c.next, c.disowned = c.now, c.disowned+1; c.disowned == 3 {
+		if c.next, c.disowned = c.now, c.disowned+1; c.disowned >= c.session.routes.Load().refusalsOfABadKey() {
 			c.fail(err)
 		}
 	case wire.RateLimited:

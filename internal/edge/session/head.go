@@ -9,7 +9,8 @@ import (
 // The Session then takes no other cluster's map, and asks for it packed if that is on offer.
 func (s *Session) FetchHead(wake func()) *Call { return new(s.newCall(mapJob{headOnly: true}, wake)) }
 
-func (s *Session) installHead(reply *wire.MapReply) error {
+// installHead has the same node asked for the map, since any other seed may be silent or a stranger's.
+func (s *Session) installHead(reply *wire.MapReply, from string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.routes.Load()
@@ -17,10 +18,22 @@ func (s *Session) installHead(reply *wire.MapReply) error {
 		return errOtherCluster
 	}
 	if old.Version == 0 {
-		s.routes.Store(newRoutes(&wire.Map{Hasher: reply.Delta.Hasher}, nil, old.seeds, nil, s.random()))
+		routes := newRoutes(&wire.Map{Hasher: reply.Delta.Hasher}, nil, old.seeds, nil, s.random())
+		routes.anyNode.answeredBy(from)
+		s.routes.Store(routes)
+		s.headFrom = from
 	}
 	s.packsMaps.Store(reply.Packs)
 	return nil
+}
+
+// refusalsOfABadKey is how often a key must be refused before that is believed. Until there is a map,
+// all seeds but one may be strangers', which know none of this cluster's keys.
+func (r *routes) refusalsOfABadKey() int {
+	if r.Version == 0 {
+		return max(3, len(r.seeds))
+	}
+	return 3
 }
 
 func (r *routes) isStranger(m *wire.Map) bool {

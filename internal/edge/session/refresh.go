@@ -44,7 +44,11 @@ func (s *Session) SetSeeds(seeds []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if old := s.routes.Load(); old != nil {
-		s.routes.Store(newRoutes(old.Map, old.history, slices.Clone(seeds), old, s.random()))
+		routes := newRoutes(old.Map, old.history, slices.Clone(seeds), old, s.random())
+		if old.Version == 0 {
+			routes.anyNode.answeredBy(s.headFrom)
+		}
+		s.routes.Store(routes)
 	} else {
 		s.routes.Store(newRoutes(&wire.Map{}, nil, slices.Clone(seeds), nil, s.random()))
 	}
@@ -130,15 +134,15 @@ func (j mapJob) receive(c *Call, f flight, data []byte) error {
 	}
 	// The time comes first: whoever finds a map may need it at once.
 	c.session.clock.observe(reply.Now, f.sent, c.now)
-	install := c.session.install
 	if j.headOnly {
-		install = c.session.installHead
-	}
-	if err := install(&reply); err != nil {
+		if err := c.session.installHead(&reply, f.address); err != nil {
+			return err
+		}
+	} else if err := c.session.install(&reply); err != nil {
 		return err
+	} else { // ask another node next time, in case this one is behind
+		f.group.point((slices.Index(f.group.addresses, f.address) + 1) % len(f.group.addresses))
 	}
-	// Ask another node next time, in case this one is behind.
-	f.group.point((slices.Index(f.group.addresses, f.address) + 1) % len(f.group.addresses))
 	c.end(nil)
 	return nil
 }

@@ -93,6 +93,7 @@ type Session struct {
 	refresh  refresh
 	ownCalls []*ownCall // changed only by Tick
 	onClosed func()
+	headFrom string // the address that answered FetchHead
 
 	packsMaps    atomic.Bool    // a node has offered that
 	storeFloor   memory.Version // zero until it has been asked for
