@@ -294,7 +294,7 @@ The clusters took 172 core-hours. What stands in the way of 3 is [measured](the-
 
 ### What the reviews found
 
-Each reviewer had written none of the code, and tried it on real processes for 29 to 33 minutes. The features were on main by then.
+Each reviewer had written none of the code, and tried it on real processes for 29 to 33 minutes, but the saver's for 25. The features were on main by then.
 
 | Subject | Found and fixed |
 |---|---|
@@ -303,7 +303,9 @@ Each reviewer had written none of the code, and tried it on real processes for 2
 | Certificates and shares | **An expired certificate gained a node's rights.** One busy key lost a quarter of its calls. A node that was catching up counted as stuck. |
 | Sidelining | No lost write. Three rules moved the control group's leader without need. |
 | Shelves and the cold path | No loss or wrong answer. A large owner's rollback cost the square of its size. |
-REVIEWS
+| The saver for LangGraph.js | **Three revivals:** through a chain that streams, one input of a batch, and a saver given in the config. After a change of language, an answer could go to the wrong question. |
+| Erasure as a process | **A tenant's erase reported success and left owners,** beside a re-key. It now checks only the first owner that it erased, so a re-key of part of a tenant can still escape it. A proof held for a reused name. |
+| The packed map | A dial could ask a silent or a stranger's address for the map. |
 
 ### Tests that were replaced
 
@@ -317,7 +319,7 @@ REVIEWS
 | A death and a reboot | Five nodes; the old scene stays an open bug | As strict |
 | Tests of lost writes in restores | They set no increments; three run both ways | Sound |
 | The directory of version 7 | Written again, since links changed their form | That form is not released |
-LATE
+| The simulator's check of increments, again | A backup from below floor 7 with no increments claims only itself. Seed 10000200636 had demanded later writes of one. | |
 
 ### Bad runs and wrong guesses
 
@@ -327,4 +329,3 @@ LATE
   Two planted bugs survived. `ingest-unflushed` lost a race with Pebble's own flush, so its test now tries four times. `restore-reads-void-notes` was caught in 30 of 30 runs after the review of repairs, and why it had survived is not known.
 - `TestSlice` once lacked its case "repairs that lost puts", on a tree that did not land. That case is rare, and any change that reshuffles the seeds can lose it.
 - The promise check raised two alarms, and both were its own mistakes. It caught seven of eight planted bugs, and missed a long lease on a short bound.
-FINAL

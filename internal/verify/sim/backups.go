@@ -47,8 +47,9 @@ type keeping struct {
 	epochsRead   map[memory.Hash]uint64 // by the last read, in a repair
 	epochs       map[memory.Hash]uint64 // of each owner's last acknowledged erase
 
-	written      []check.Written
-	lagChangedAt memory.Time
+	written       []check.Written
+	lagChangedAt  memory.Time
+	floorRaisedAt memory.Time // the store floor
 
 	listed []wire.Backup // by the control group, when it was last asked
 	gone   []memory.Time // listed once, and no longer

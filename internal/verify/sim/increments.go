@@ -49,6 +49,12 @@ func (w *world) hasIncrements(base memory.Time) bool {
 	return base.Add(-wire.ClockSlack) > w.lagChangedAt
 }
 
+// claimsAll reports whether a restore must have every write. One of a backup from below
+// store floor 7, to which it adds no increments, claims only that backup.
+func (w *world) claimsAll(r *restored, base memory.Time) bool {
+	return r.plan.Lacks == nil && (r.plan.Reach != nil || base > w.floorRaisedAt)
+}
+
 func (w *world) anyTimeSince(t memory.Time) memory.Time {
 	return t.Add(w.between(0, max(memory.Time(w.time()).Sub(t), time.Millisecond)))
 }
@@ -76,7 +82,7 @@ func (w *world) restoreUntil(base, until memory.Time, delivered bool) *restored 
 		err = r.checkEpochs()
 	}
 	if err == nil {
-		err = r.judge(w.written, until, delivered && r.plan.Lacks == nil && w.hasIncrements(base))
+		err = r.judge(w.written, until, delivered && w.hasIncrements(base) && w.claimsAll(r, base))
 	}
 	if err != nil {
 		w.fail("restore: backup %s with its increments until %s %w", base, until, err)
@@ -163,7 +169,7 @@ func (w *world) restoreEveryWrite(status *wire.Backups) (_ *restored, behind err
 	// The newest backup may have writes whose increments are still on their way.
 	backups := w.completeBackups()
 	if i := slices.IndexFunc(backups, func(b wire.Backup) bool { return w.hasIncrements(b.Time) }); i >= 0 {
-		if oldest := w.restoreUntil(backups[i].Time, backup.Latest, false); oldest != nil && oldest.plan.Lacks == nil {
+		if oldest := w.restoreUntil(backups[i].Time, backup.Latest, false); oldest != nil && w.claimsAll(oldest, backups[i].Time) {
 			if err := oldest.judge(w.written, backup.Latest, true); err != nil {
 				return nil, err
 			}

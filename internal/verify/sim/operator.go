@@ -191,6 +191,7 @@ func (w *world) raiseStoreFloor() {
 	w.storeRaiseAsked = true
 	w.raise(memory.StoreFleet, memory.StoreVersion)
 	w.count(storeFloorRaised)
+	w.floorRaisedAt = memory.Time(w.time())
 }
 
 // changePolicy sets or deletes one. A policy for the next version is left waiting.
