@@ -294,7 +294,7 @@ The clusters took 172 core-hours. What stands in the way of 3 is [measured](the-
 
 ### What the reviews found
 
-Each reviewer had written none of the code, and tried it on real processes for 29 to 33 minutes, but the saver's for 25. The features were on main by then.
+Each reviewer had written none of the code, and tried it on real processes for 29 to 33 minutes, but the saver's for 25 and the map's for 20. The features were on main by then.
 
 | Subject | Found and fixed |
 |---|---|
@@ -319,7 +319,10 @@ Each reviewer had written none of the code, and tried it on real processes for 2
 | A death and a reboot | Five nodes; the old scene stays an open bug | As strict |
 | Tests of lost writes in restores | They set no increments; three run both ways | Sound |
 | The directory of version 7 | Written again, since links changed their form | That form is not released |
-| The simulator's check of increments, again | A backup from below floor 7 with no increments claims only itself. Seed 10000200636 had demanded later writes of one. | |
+| The simulator's check of increments, again | A backup from below floor 7 with no increments claims only itself. Seed 10000200636 had demanded later writes of one. | The old check was wrong. **The new one is looser** for a finite `--until`: `claimsAll` should also hold where `until` is not `Latest`. Not yet mended. |
+| `TestAGapIsReportedAndMendedByAPatch` | It first waits for the target's reserve | **Slightly weaker.** It passes without the wait if objects under `reserve/` are not counted. Not yet mended. |
+| The planted bug `restore-forgets-a-doubt`, from part 2 | Two edits | **Weaker.** No short test fails if `isInDoubt` alone is disabled. Not yet mended. |
+| Part 2's other three late mends; the stand-in's, the ration's and the ingest's tests | | As strict, or stricter |
 
 ### Bad runs and wrong guesses
 
@@ -329,3 +332,8 @@ Each reviewer had written none of the code, and tried it on real processes for 2
   Two planted bugs survived. `ingest-unflushed` lost a race with Pebble's own flush, so its test now tries four times. `restore-reads-void-notes` was caught in 30 of 30 runs after the review of repairs, and why it had survived is not known.
 - `TestSlice` once lacked its case "repairs that lost puts", on a tree that did not land. That case is rare, and any change that reshuffles the seeds can lose it.
 - The promise check raised two alarms, and both were its own mistakes. It caught seven of eight planted bugs, and missed a long lease on a short bound.
+- About 2,860 new seeds ran at `5ce57e8b`, and one failed, by the fault of its check above. Some 3,000 more ran on earlier trees. The 10,000 are not reached.
+
+The whole of CI passed at `3017c7e0`, the last change to code, in 17:44 on 28 cores with an empty cache. All 749 planted bugs were caught.
+The promise check had no violation there, in 185,694 calls under 185 faults. It judged 111 of 300 promises, and none of S3, TypeScript, the frameworks, lost zones or certificates.
+The manual's changelog and internals went from 43,000 words to 16,000. Nobody else has checked that no fact was lost.
