@@ -78,6 +78,10 @@ func imports(file *ast.File) (paths []string) {
 	return paths
 }
 
+func inFolder(pkg, folder string) bool {
+	return pkg == folder || strings.HasPrefix(pkg, folder+"/")
+}
+
 func TestImportsPointUpTheTable(t *testing.T) {
 	table := documented(t)
 	eachSourceFile(t, func(path, pkg string, file *ast.File) {
@@ -92,6 +96,8 @@ func TestImportsPointUpTheTable(t *testing.T) {
 				t.Errorf("%s imports %s", path, dir)
 			case other == "store/shard/query" && pkg != "store/shard":
 				t.Errorf("%s imports %s, but a read must pass its shard's fences", path, dir)
+			case (pkg == "client" || inFolder(pkg, "session")) && inFolder(other, "edge"):
+				t.Errorf("%s imports %s, but the gateway is built on the client, not the client on the gateway", path, dir)
 			case pkg == "verify/check" && other != "base/memory" && other != "wire":
 				t.Errorf("%s imports %s, but the checker must share only words with the store", path, dir)
 			}

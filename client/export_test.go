@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/lanternway/lethe/internal/edge/session"
+	"github.com/lanternway/lethe/internal/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/io/certs"
+	"github.com/lanternway/lethe/internal/session"
 )
 
 const (

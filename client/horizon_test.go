@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/edge/session"
+	"github.com/lanternway/lethe/internal/session"
 )
 
 // afterDecode runs f whenever the client has a reply's results ready to return,

@@ -8,8 +8,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

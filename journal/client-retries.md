@@ -11,7 +11,7 @@ from silence.
 | **Never time out; after 250 ms also ask the other replicas** | Chosen. While the first node leads, the others only say `not_leader`. Ids make the extra attempts harmless. A late answer still counts, and lifts the doubt. |
 
 The price is two small messages every 250 ms for each slow call. None of this was measured against the others;
-the choice is argued, and `internal/edge/session`'s tests bound the lag after an election at 500 ms.
+the choice is argued, and `internal/session`'s tests bound the lag after an election at 500 ms.
 
 **Who does the work.** A call is a state machine that its own goroutine steps (`Call.Poll`). The connection's
 reader only drops bytes in a mailbox. So decoding takes no lock, the last validity check is in code that the

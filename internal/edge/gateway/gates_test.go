@@ -20,8 +20,8 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/io/ration"
+	"github.com/lanternway/lethe/internal/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

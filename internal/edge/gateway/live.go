@@ -8,8 +8,8 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/io/httpserver"
+	"github.com/lanternway/lethe/internal/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/edge/session"
+	"github.com/lanternway/lethe/internal/session"
 )
 
 func (c *call) put(ctx context.Context, body *api.Put) (any, error) {

@@ -24,8 +24,8 @@ var admissionBugs = []bug{
 	{
 		name: "full-link-unseen", promise: check.Available,
 		mistake: "A client goes only by the wait that a node reports, and not by replies that queue on its link.",
-		edits:   []edit{{"edge/session/lanes.go", `node[shortRead].path = new(path)`, ``}},
-		test:    test{"edge/session", "TestAFullLinkCarriesFewRepliesThatLapse"},
+		edits:   []edit{{"session/lanes.go", `node[shortRead].path = new(path)`, ``}},
+		test:    test{"session", "TestAFullLinkCarriesFewRepliesThatLapse"},
 	},
 	{
 		name: "busy-node-sheds-all", promise: check.Available,
@@ -36,14 +36,14 @@ var admissionBugs = []bug{
 	{
 		name: "lane-steered-by-latency", promise: check.Available,
 		mistake: "A session takes a slow link for a queue at the node.",
-		edits:   []edit{{"edge/session/lanes.go", `l.Observe(max(response.Waited, l.path.queued(took, now)))`, `l.Observe(took)`}},
-		test:    test{"edge/session", "TestAStallOrASlowLinkIsNoFlood"},
+		edits:   []edit{{"session/lanes.go", `l.Observe(max(response.Waited, l.path.queued(took, now)))`, `l.Observe(took)`}},
+		test:    test{"session", "TestAStallOrASlowLinkIsNoFlood"},
 	},
 	{
 		name: "owner-fills-a-lane", promise: check.Available,
 		mistake: "A gateway sends a node all of one owner's calls at once.",
-		edits:   []edit{{"edge/session/turn.go", `, Window: window}`, `}`}},
-		test:    test{"edge/session", "TestAGatewaySendsNoWaveOfOneOwnersCalls"},
+		edits:   []edit{{"session/turn.go", `, Window: window}`, `}`}},
+		test:    test{"session", "TestAGatewaySendsNoWaveOfOneOwnersCalls"},
 	},
 	{
 		name: "wavering-queue-never-stands", promise: check.Available,

@@ -39,8 +39,8 @@ var batchBugs = []bug{
 	{
 		name: "follow-up-keeps-old-deadlines", promise: check.Gone,
 		mistake: "A lapsed list gets a new validity, but shows deadlines that have passed.",
-		edits:   []edit{{"edge/session/ranking.go", `was.Outdated(present) {`, `was.Outdated(present) && r.followUp[i].Kind == wire.Get {`}},
-		test:    test{"edge/session", "TestALapsedReplyShowsItsOwnDeadlinesUnlessTheyHavePassed"},
+		edits:   []edit{{"session/ranking.go", `was.Outdated(present) {`, `was.Outdated(present) && r.followUp[i].Kind == wire.Get {`}},
+		test:    test{"session", "TestALapsedReplyShowsItsOwnDeadlinesUnlessTheyHavePassed"},
 	},
 	{
 		name: "repeat-overtakes-batch", promise: check.Gone,
@@ -57,8 +57,8 @@ var batchBugs = []bug{
 	{
 		name: "key-forgotten-by-rename", promise: check.Linearizable,
 		mistake: "A client does not ask whether an owner's former place remembers an idempotency key.",
-		edits:   []edit{{"edge/session/inquiry.go", `if !c.keyed ||`, `if true ||`}},
-		test:    test{"edge/session", "TestAKeyedWriteAsksItsOwnersFormerPlace"},
+		edits:   []edit{{"session/inquiry.go", `if !c.keyed ||`, `if true ||`}},
+		test:    test{"session", "TestAKeyedWriteAsksItsOwnersFormerPlace"},
 	},
 	{
 		name: "shard-forgets-former-place", promise: check.Linearizable,

@@ -14,14 +14,14 @@ var callingBugs = []bug{
 	{
 		name: "call-reused-too-soon", promise: check.Linearizable,
 		mistake: "A client reuses a call that has an attempt under way, so another call gets its reply.",
-		edits:   []edit{{"edge/session/reuse.go", ` || c.attempts != 1`, ``}},
-		test:    test{"edge/session", "TestALateReplyNeverReachesTheNextCall"},
+		edits:   []edit{{"session/reuse.go", ` || c.attempts != 1`, ``}},
+		test:    test{"session", "TestALateReplyNeverReachesTheNextCall"},
 	},
 	{
 		name: "large-write-copied-to-followers", promise: check.Available,
 		mistake: "A client copies a large write to the followers, whose links its append needs.",
-		edits:   []edit{{"edge/session/call.go", ` && !c.mustScout(address)`, ``}},
-		test:    test{"edge/session", "TestALargeWriteIsSentOnceWhileItsLeaderLeads"},
+		edits:   []edit{{"session/call.go", ` && !c.mustScout(address)`, ``}},
+		test:    test{"session", "TestALargeWriteIsSentOnceWhileItsLeaderLeads"},
 	},
 	{
 		name: "handover-amid-bulk", promise: check.Available,
@@ -62,14 +62,14 @@ var callingBugs = []bug{
 	{
 		name: "restarted-node-called-dead", promise: check.Available,
 		mistake: "A question to one node goes to a connection that its restart has ended, and is not asked again.",
-		edits:   []edit{{"edge/session/control.go", `return !c.Changes() && !toOneNode`, `return !c.Changes() || toOneNode`}},
+		edits:   []edit{{"session/control.go", `return !c.Changes() && !toOneNode`, `return !c.Changes() || toOneNode`}},
 		test:    test{"../client", "TestANodeThatHasRestartedAnswersTheFirstQuestion"},
 	},
 	{
 		name: "alarm-put-off-past-a-renewal", promise: check.Available,
 		mistake: "Calls that put off their session's alarm forget the renewal of its lease.",
-		edits:   []edit{{"edge/session/alarm.go", `s.setNextAlarm(now, s.chores)`, `s.setNextAlarm(now, never)`}},
-		test:    test{"edge/session", "TestAnAlarmIsNeverPutOffPastWhatIsDue"},
+		edits:   []edit{{"session/alarm.go", `s.setNextAlarm(now, s.chores)`, `s.setNextAlarm(now, never)`}},
+		test:    test{"session", "TestAnAlarmIsNeverPutOffPastWhatIsDue"},
 	},
 	{
 		name: "replaced-page-lapses-early", promise: check.Available,

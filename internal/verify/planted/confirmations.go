@@ -24,8 +24,8 @@ var confirmationBugs = []bug{
 	{
 		name: "late-read-renews", promise: check.Gone,
 		mistake: "A read renews however long it has waited in a gateway.",
-		edits:   []edit{{"edge/session/relay.go", `last = min(last, r.notAfter(c), c.session.clock.at(r.start).Add(wire.ReadRemembered-wire.ClockSlack))`, `last = max(last, r.notAfter(c))`}},
-		test:    test{"edge/session", "TestARelayedReadRenewsOnlyWhileAWriteCouldApply"},
+		edits:   []edit{{"session/relay.go", `last = min(last, r.notAfter(c), c.session.clock.at(r.start).Add(wire.ReadRemembered-wire.ClockSlack))`, `last = max(last, r.notAfter(c))`}},
+		test:    test{"session", "TestARelayedReadRenewsOnlyWhileAWriteCouldApply"},
 	},
 	{
 		name: "repeated-forget-looks-anew", promise: check.Linearizable,

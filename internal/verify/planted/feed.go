@@ -6,18 +6,18 @@ var feedBugs = []bug{
 	{
 		name: "feed-passes-a-shard", promise: check.Gone,
 		mistake: "A page of the feed ends beyond what one shard has vouched for.",
-		edits:   []edit{{"edge/feed/feed.go", `case s.through.Compare(end.After) < 0:`, `case false && s.through.Compare(end.After) < 0:`}},
+		edits:   []edit{{"session/feed/feed.go", `case s.through.Compare(end.After) < 0:`, `case false && s.through.Compare(end.After) < 0:`}},
 	},
 	{
 		name: "feed-misses-a-child", promise: check.Gone,
 		mistake: "A follower asks only the shards of its own map.",
-		edits:   []edit{{"edge/feed/feed.go", `if report.Range.Last < asked.Last {`, `if false {`}},
+		edits:   []edit{{"session/feed/feed.go", `if report.Range.Last < asked.Last {`, `if false {`}},
 	},
 	{
 		name: "feed-passes-a-repair", promise: check.Gone,
 		mistake: "A cursor stays good though a repair has lost entries after it.",
-		edits:   []edit{{"edge/feed/feed.go", `case !p.from.first:`, `case false:`}},
-		test:    test{"edge/feed", "TestACursorIsVoidOnceAShardMayLackALaterEntry"},
+		edits:   []edit{{"session/feed/feed.go", `case !p.from.first:`, `case false:`}},
+		test:    test{"session/feed", "TestACursorIsVoidOnceAShardMayLackALaterEntry"},
 	},
 	{
 		name: "feed-vouches-for-unlogged-time", promise: check.Gone,

@@ -8,7 +8,7 @@ var gatewayBugs = []bug{
 	{
 		name: "question-for-a-repeat-applies", promise: check.Saved,
 		mistake: "A put that only asks for its first result is saved, without an embedding.",
-		edits:   []edit{{"edge/session/request.go", `j.NotAfter = 1 //`, `j.NotAfter = 0 //`}},
+		edits:   []edit{{"session/request.go", `j.NotAfter = 1 //`, `j.NotAfter = 0 //`}},
 		test:    test{"edge/gateway", "TestARepeatGetsItsFirstResultThoughTheEmbedderIsDown"},
 	},
 	{
@@ -20,7 +20,7 @@ var gatewayBugs = []bug{
 	{
 		name: "late-copy-counts-from-now", promise: check.Gone,
 		mistake: "A write's time counts from when a gateway turns to it, however long it has waited.",
-		edits: []edit{{"edge/session/relay.go",
+		edits: []edit{{"session/relay.go",
 			`start = min(start, r.start)`,
 			`start = max(start, r.start)`}},
 	},
@@ -99,7 +99,7 @@ var gatewayBugs = []bug{
 	{
 		name: "first-versions-win", promise: check.Available,
 		mistake: "A gateway with too many leases refuses the newcomer.",
-		edits: []edit{{"edge/session/versions.go",
+		edits: []edit{{"session/versions.go",
 			`if len(candidates) == 0 {`,
 			`if true {`}},
 		test: test{"edge/gateway", "TestOneCallersVersionsLockNobodyOut"},

@@ -6,7 +6,7 @@ var growthBugs = []bug{
 	{
 		name: "dial-fetches-every-seeds-map", promise: check.Available,
 		mistake: "A client that starts fetches the whole map from each of its addresses.",
-		edits:   []edit{{"edge/session/refresh.go", `request.Since = wire.HeadOnly`, ``}},
+		edits:   []edit{{"session/refresh.go", `request.Since = wire.HeadOnly`, ``}},
 		test:    test{"../client", "TestADialFetchesLessThanOnePlainMap"},
 	},
 	{

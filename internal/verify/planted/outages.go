@@ -19,8 +19,8 @@ var outageBugs = []bug{
 	{
 		name: "budget-limits-a-write-in-doubt", promise: check.Saved,
 		mistake: "The retry budget ends a write whose outcome is unknown.",
-		edits:   []edit{{"edge/session/budget.go", `return c.inDoubt() || slices`, `return slices`}},
-		test:    test{"edge/session", "TestASpentBudgetStopsNoRepeatRedirectFailoverOrReRead"},
+		edits:   []edit{{"session/budget.go", `return c.inDoubt() || slices`, `return slices`}},
+		test:    test{"session", "TestASpentBudgetStopsNoRepeatRedirectFailoverOrReRead"},
 	},
 	{
 		name: "second-rename-keeps-the-first-date", promise: check.Linearizable,

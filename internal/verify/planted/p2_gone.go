@@ -152,14 +152,14 @@ var goneBugs = []bug{
 	{
 		name: "client-ignores-validity", promise: check.Gone,
 		mistake: "A client hands on a reply that has lapsed.",
-		edits: []edit{{"edge/session/validity.go",
+		edits: []edit{{"session/validity.go",
 			`c.now >= reply.ValidUntil {`,
 			`false {`}},
 	},
 	{
 		name: "validity-from-arrival", promise: check.Gone,
 		mistake: "A client counts a validity from the reply's arrival, not from its own send.",
-		edits: []edit{{"edge/session/validity.go",
+		edits: []edit{{"session/validity.go",
 			`f.sent + min(response.Validity`,
 			`c.now + min(response.Validity`}},
 	},

@@ -121,7 +121,7 @@ var linearizableBugs = []bug{
 	{
 		name: "doubt-reported-as-refusal", promise: check.Linearizable,
 		mistake: "A client says that a write failed, though it may have applied.",
-		edits: []edit{{"edge/session/call.go",
+		edits: []edit{{"session/call.go",
 			`return c.writes && (c.doubt || len(c.flights) > 0)`,
 			`return false`}},
 	},

@@ -6,7 +6,7 @@ var packageBugs = []bug{
 	{
 		name: "package-runs-at-the-gateways-version", promise: check.Fenced,
 		mistake: "A gateway serves an old package under the lease of its own store version.",
-		edits:   []edit{{"edge/session/lease.go", `cmp.Or(r.StoreVersion, s.config.Versions.Store)`, `s.config.Versions.Store`}},
+		edits:   []edit{{"session/lease.go", `cmp.Or(r.StoreVersion, s.config.Versions.Store)`, `s.config.Versions.Store`}},
 		test:    test{"edge/gateway", "TestTheStoreFloorFencesPackages"},
 	},
 	{

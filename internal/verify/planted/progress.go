@@ -63,8 +63,8 @@ var progressBugs = []bug{
 	{
 		name: "every-call-asks", promise: check.Available,
 		mistake: "Each call that waits for a failover goes on asking all replicas.",
-		edits:   []edit{{"edge/session/call.go", ` || !c.mayAsk(g)`, ``}},
-		test:    test{"edge/session", "TestCallsThatWaitForAFailoverDoNotAllAsk"},
+		edits:   []edit{{"session/call.go", ` || !c.mayAsk(g)`, ``}},
+		test:    test{"session", "TestCallsThatWaitForAFailoverDoNotAllAsk"},
 	},
 	{
 		name: "follower-sheds", promise: check.Available,

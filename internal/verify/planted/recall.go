@@ -33,7 +33,7 @@ var recallBugs = []bug{
 	{
 		name: "doubt-follows-rename", promise: check.Linearizable,
 		mistake: "A client sends an unanswered write to its owner's new place, although the former place remembers it.",
-		edits:   []edit{{"edge/session/inquiry.go", `case q.sent && remembered:`, "case q.sent:\ncase false:"}},
-		test:    test{"edge/session", "TestAWriteInDoubtFollowsItsOwnerOnlyIfTheFormerPlaceNeverHadIt"},
+		edits:   []edit{{"session/inquiry.go", `case q.sent && remembered:`, "case q.sent:\ncase false:"}},
+		test:    test{"session", "TestAWriteInDoubtFollowsItsOwnerOnlyIfTheFormerPlaceNeverHadIt"},
 	},
 }

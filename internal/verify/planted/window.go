@@ -30,7 +30,7 @@ var windowBugs = []bug{
 	{
 		name: "lease-below-the-window", promise: check.Fenced,
 		mistake: "A client calls nodes that would answer it by older rules.",
-		edits:   []edit{{"edge/session/lease.go", `case l.wanted && s.belowWindow():`, `case false:`}},
-		test:    test{"edge/session", "TestASessionTakesNoLeaseBelowItsWindow"},
+		edits:   []edit{{"session/lease.go", `case l.wanted && s.belowWindow():`, `case false:`}},
+		test:    test{"session", "TestASessionTakesNoLeaseBelowItsWindow"},
 	},
 }

@@ -5,8 +5,8 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/edge/feed"
-	"github.com/lanternway/lethe/internal/edge/session"
+	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/session/feed"
 	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/wire"
 )

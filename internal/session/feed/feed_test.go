@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/edge/feed"
+	"github.com/lanternway/lethe/internal/session/feed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
