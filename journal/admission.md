@@ -127,3 +127,131 @@ For 2 s it did little else.
 
 Holding connections back only moved their cost to after the burst. A thread waits at most a second for its turn, since all 64 may be stuck at one shard.
 In the run of 20%, the gateway was idle and Python sent nothing. I suspect that 16,000 threads on four cores fought for their interpreters' locks, but did not show it.
+
+## The rules at store version 7
+
+Whatever is scarce has a **gate**. Work enters while there is room, and otherwise waits. A gate that is under a quarter full costs a call two atomic operations.
+
+**Who holds and asks least goes next:** among classes by weight, then among keys, then among a key's owners. Slow or large work holds more for
+longer, and so pays for itself. Whoever is passed over earns credit, so nobody starves.
+A write beside a flood of erases earns a third of their cost. So it waits for erases of up to three times its own cost, or until its deadline. What its touches only may store does not count there.
+
+| A call that waits | When |
+|---|---|
+| Goes on waiting | The queue is what a burst, a stall or a failover has left, and shrinks. Control and bulk work always go on waiting. |
+| Is refused at once, or within 50 ms | Its key's queue **stands**: it is 400 ms old, and has not lost one call in 16 turns during half a second. That ends a second after the last refusal. At `cpu` it also ends once the queue has been empty for 400 ms in all, with no 250 ms on end in which it was not. An owner with less in the queue than most still joins it. |
+| Is refused | Its deadline has come |
+| Is refused at once | 16,384 calls wait at the gate, or eight ninths of that for its key, or half for its owner. That half shrinks as the key's other owners queue. |
+
+A call's deadline is its context's in Go, and the header `Lethe-Timeout-Ms` over HTTP. It travels on to the node.
+
+### In a gateway
+
+A request passes its key's rate and the first two gates before its body is decoded. Sizes are parts of `--memory-mb`.
+
+| Gate | Holds | A call takes | For how long |
+|---|---|---|---|
+| `cpu` | 48 for each core. In each class, a key gets half. | 1, and 1 more for each 4 KiB or four operations, up to 12 | One **round**, which ends when a core has run out of work. So a call that waits for a node keeps nobody out. |
+| `requests` | An eighth. In each class, an owner gets an eighth of that and a key five eighths, beyond the first quarter. Bulk gets half. | A 4,096th of the gate, its body, and 512 bytes for each operation | Until its reply is ready |
+| `replies` | A quarter | 256 KiB, and 512 bytes for each record that it asks for. Once half is taken, a read first tries without. | Until the reply is being sent, also through MCP |
+| `embeddings` | A sixteenth | The embeddings that the gateway computes for it, if over 64 KiB. It waits up to 30 s. | Until its reply is ready |
+
+A **stall** is 200 ms in which no call arrives, 250 ms in which a node answers none, or a leap in the waits: 32 calls end together that took over 400 ms, and 200 ms longer than those just before.
+For 3 s after one, and always at `requests`, a call with over a second left has a **grace**: it is shed only once its queue has stood for 1.5 s.
+Outside those 3 s, a call without `Lethe-Timeout-Ms` has no grace, here or in the lanes below. It is also refused while its key has 1,024 calls for each core waiting at `cpu`.
+
+Once `requests` is half full, calls to a shard that has been silent for 250 ms wait before the gates, and leave the rest to other shards.
+They get `overloaded` only if waiting calls have three quarters of the connections, or of the room for bodies like theirs.
+
+New connections take turns at `cpu` too, the oldest and the newest alternately. So do the reading of bodies over 64 KiB, and the closing of those whose caller has hung up, which a gateway notices within 200 ms.
+A gateway lets a key spend its rate once for each node of the cluster, so it refuses only what the nodes would.
+
+### On the way to a node
+
+Each gateway and Go client has four **lanes** to each node, which are gates of 8,192 in the units of `cpu`. Every attempt waits for its turn, unless it only asks another replica while the first is silent.
+
+| Lane | Carries | Its limit |
+|---|---|---|
+| `node_reads` | Gets and plain lists of up to 256 records | Falls while all of 50 ms of replies report a wait of over 15 ms at the node. It stays at 128 or more unless those waits pass 120 ms. |
+| `node_writes` | Writes, and reads that renew | The same |
+| `node_bulk` | Imports, writes of over 64 KiB, and batches of over ten puts. It has a connection of its own. | The same |
+| `node_lengthy` | Erases, searches and other long reads | Stays |
+
+In a gateway, an owner holds at most 64 of `node_reads` and of `node_writes`, and up to 64 more of an idle lane. So each gateway gives one owner about 64 small puts for each commit,
+and 64 gets for each round trip to the node. With 50 ms between the nodes, 500 callers got 1,100 puts a second for one owner, and 4,600 over 200 owners. Batches carry more, and the Go client has no such window.
+
+A node cannot see replies that queue on its own link. So a short read also counts as having waited if it takes 250 ms longer than the last minute's quickest.
+Otherwise a slow link or disk narrows no lane. Calls that have waited take their lane's limit along to their shard's next leader.
+A lane's queue may stand for 3 s before it is shed, which gives a node that has taken over shards the time to give some away. New calls go first meanwhile, and those with under a second left are shed all the same.
+
+| A call is also refused, unsent | When |
+|---|---|
+| `overloaded` | The process has 16,384 calls under way, or 12,288 of one owner, or 14,336 of one key |
+| `unavailable` | Its shard has served nothing for 4 s although it was asked, and 256 calls wait for it, or 512 for all such shards. Older calls past those numbers end too. |
+
+### In a node
+
+A node drops a call whose deadline has passed, and stops a scan at it. A write that is in the log is never shed.
+
+A short read from memory passes no gate, so a flood of them queues in the node's sockets. Once calls have waited there for over 50 ms throughout 400 ms,
+the node refuses such reads and writes of the keys that send most. If one owner sends most of a key's, only that owner is refused. One who sends under half of the owners' average never is.
+Calls with over a second left are spared for the first 3 s, as in the lanes.
+
+| Gate | Holds | A call takes |
+|---|---|---|
+| `memory` | 16,384 requests that are not answered at once, and fewer below about 220 MB of memory, down to 2,048 | Its size, of three eighths of the owners' share. Bulk takes at most half of what is free. |
+| `log` | 256 KiB to 16 MiB of erases and small writes. That falls while they all queue in the logs for over 25 ms, as behind slow followers or a late write-back. | Its bytes, 1 KiB for each operation, and what its touches may store |
+| `bulk_log` | 256 KiB to 16 MiB of bulk writes, by the time that is spare. One of any size can enter. | The same |
+| `disk_reads` | 32 short reads that wait for the disk | One **lane**. An owner gets half of a gate's lanes. |
+| `long_reads` | A search for each core, less one and those below | One lane |
+| `costly_reads` | A costly read for every fourth core | One lane |
+| `large_replies` | A reply of over 2 MiB for each 300 MiB of memory | One lane |
+| `batch_reads` | The short reads of 4 to 32 batches that write, by the node's memory | One lane |
+| `waiting_replies` | A sixth of the owners' share, for the replies of such batches. One that finds no room is read again in its turn. | Its size, up to half of the gate |
+| `renewing_replies` | Half as much, for the replies of reads that renew | The same |
+
+Nothing waits for `memory`, since a request that has arrived is in memory already. Beyond the first quarter, a call is refused if, in its class:
+
+| Its | Holds |
+|---|---|
+| Class, if that is bulk | Eight times what is still free |
+| Shard | Twice what is still free |
+| Key, in that shard | Half of what other keys leave of the shard's share |
+| Owner | An eighth of what other owners leave of the key's share. If they hold any, the call itself counts too, unless it is the owner's only one. |
+
+Large calls of several owners can use up the share of their key or their shard. So each shard has a reserve of an eighth of what is free, for bulk calls of owners who have
+no other there. Such a call may take half of what is left of the reserve, and counts against neither share.
+
+A shard is **stuck** while its oldest entry has waited 100 ms, plus four times as long as the node's quickest commits take.
+It then leaves the two log gates for one of its own, of 1 MiB, so that other shards lose nothing by it.
+
+### Background work
+
+Sweeps and conversions, re-keys, purges, backups and restores, digests, and the copies for moves share the time that a node's requests can spare.
+Ten times a second, the node halves that part if any of these holds. Otherwise it all comes back within 2 s.
+
+- Over one call in 50 has waited 5 ms for the node, or 25 ms in a log. Bulk calls do not count.
+- A sync takes over 20 ms, and the node has calls.
+- Write-back is behind.
+
+| Each kind of work | Gets |
+|---|---|
+| Usually | An equal part of what is spare. |
+| On a busy node | An eighth of the time. Where commits queue, its batches grow up to eightfold to reach that. |
+| With a deadline, as sweeps and purges have | At least as great a part as it has used of its time |
+| A sweep that is late | Twice as much of its shard's log as all else, up to 100 ms of work or 16,384 rows at once |
+
+A shard whose batch queues for 25 ms holds up no other shard's. A voter that lags slows only its own shards.
+
+### A re-key's pace
+
+By default a node moves rows as fast as it can once it has had no call for 10 s. Beside calls it moves 3,200 a second, or two for every five calls if that is more.
+The check reads 32 times as many. `lethe migrate throttle` sets a fixed pace, and `max` removes the limit. Where leaders have gathered, their node has the others' pace too.
+
+At any pace it takes at most half of a node's cores beyond two, and one of a small node's. It gives way sooner than other work, down to an eighth of that:
+
+- Over one call in 100 has waited 2 ms for the node.
+- On Linux, the node's threads wait 0.2 ms for a core, on average.
+
+A row costs each replica alike, so every node tells its shards' leaders what it can spare. A busy node slows only the shards that it holds.
+While moved rows wait for its write-back, each leader sends it one batch a second.

@@ -73,3 +73,26 @@ the repeat erased that owner.
 A client that had just started could not tell an old rename from a new one, and so depended on the former place's shard. From store floor 5 the map dates the last rename.
 
 Clients and leaders of store version 2 neither ask nor answer, so the gap stays until they are gone.
+
+## The Go client at store version 7
+
+A batch of gets and plain lists is a **small read** if it asks for at most 256 records in all. A larger one, or one with a
+search or a filter, waits its turn among the node's long reads.
+
+The client never holds a call back to wait for others. Calls that goroutines issue at the same moment mostly leave in one write.
+An owner's gets and first pages of plain lists then leave as one request, unless they have options. Each still gets the answer, or the error, that it would have got alone.
+
+- A scan that outlasts its validity ranks first and fetches the content in a second, short read. The answer,
+  epoch and deadlines included, is the state that the scan saw. If one of its records changed in between, or its deadline passed, the client tries again, mostly without a new scan.
+
+Before a write leaves, the client asks the kernel whether its connection has ended, and dials again if it has. A node
+that has just been killed keeps its sockets open until the kernel has cleared it away, so a write in that moment is still in doubt.
+
+A refused or broken connection sends the call to the next replica at once. A node that is silent for 250 ms keeps
+its attempt while the call asks the other replicas too, and the first good answer wins. A replica holds an attempt during
+an election, so the call is served as soon as that ends, and a slow erase or search is never cut short. While a node serves
+the client's other calls it is not silent, and a late call waits there for a second or more before it asks again.
+So it does once a follower has confirmed that leader. While a shard answers nothing, one call keeps asking for all that wait.
+
+A write of over 64 KiB is not copied to the other replicas, whose links it needs for its own replication. The call asks them
+with a small read, and sends the write to one that has become the leader. A silent node gets it again after a second, and one more for each megabyte.

@@ -50,3 +50,10 @@ The simulator then found that a shard which was still being founded answered `ne
 drill found that a refusal often overtook the session's attempt at a second replica, and so became `outcome_unknown`. The
 session now waits for that attempt. After a lost reply the doubt is real, since no shard can remember the id of a request
 that it may not log.
+
+## The rules at store version 7
+
+The row holds its ancestors, by the names that they had before any re-key. An erase is the same small entry as ever. It
+deletes the first descendants itself, found through an index of ancestors and their namespaces, and leaves a note in the owner's erase state for the
+rest. The barrier holds each derived row against those notes until the sweeper is done. The code is in
+`internal/store/shard/derive.go` and `internal/store/barrier/{lineage,cascade,descendants}.go`.

@@ -31,3 +31,15 @@ multiply the load, and a passing one would shorten an embedding.
 
 A LangGraph try must end in 5 s, or its retries leave the minute in which the shard knows them. So the try still ends, and its request to the endpoint stays open.
 Only one does at a time, which bounds what a hanging endpoint can make the gateway hold.
+
+## The rules at store version 7
+
+| The endpoint | The gateway |
+|---|---|
+| Answers 400, 413 or 422, or a 500 that speaks of length | Halves the batch, which starts at 32 texts, and then embeds half of the one text. The memory is saved whole. If 128 bytes are refused too, the request gets `invalid_request`. |
+| Answers 401, 404 or another status that a retry cannot change | Gives `invalid_request`, with the setting to check |
+| Sends `Retry-After` | Sends it nothing until then, for at most a minute. Requests wait if they have the time. |
+| Loads its model for longer than callers wait | Keeps one request open for up to 2 minutes, so that the load ends |
+| Gives all zeros | Saves or searches without an embedding |
+| Answers one text with a 500 that speaks of `NaN` | The same, for that text alone. If a plain word fails too, the request gets `unavailable`. |
+| Gives no `index` | Takes the embeddings in order |

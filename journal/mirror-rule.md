@@ -103,3 +103,70 @@ Measured with `lethe dev`, three nodes and 12 shards on three cores, without a b
 |---|---|---|
 | 50,000 lines of 500 owners into a new cluster, three runs in turn | 4.7, 4.6 and 4.5 s | 4.9, 3.9 and 3.7 s |
 | One line of a new series, which waits for its mark | | 0.40 to 0.46 s |
+
+## The rules at store version 7
+
+> A line that would bring in content gets `conflict` if it was born no later than the mark of another series on its path.
+
+Whatever has been here came in some series, and was born by that one's mark. So a line that passes is new, or has the name that it had here.
+A first import from a source meets no mark, and is whole.
+
+| Term | Meaning |
+|---|---|
+| Mark | The latest `exported_at` that was taken from a series, rounded up to the next minute |
+| Birth | The earliest time at which the content can have been put. It is zero for a derived line, a line of version 2, and a line without a pedigree whose owner has had imports. |
+| Pedigree | The part of `origin` that says when the content was put, and where it has been. What was last rewritten or imported below store floor 4 has none. |
+| Path | The clusters that the content, or what it was made of, may have been in. A line of version 2 names none, but shows whether a given cluster exported it. Its own mark is on every path. |
+
+One case needs no series. A line is **first-named** if it comes straight from the cluster where it was put, and its pedigree shows that no re-key has touched
+its owner, its name or its ancestors. The marks of such lines do not count against each other.
+
+### Series
+
+| An export from | Is in one series with |
+|---|---|
+| Store floor 5 or later | All exports of that cluster, until its next re-key |
+| An older floor | Only itself |
+
+`lethe import` names an older file by a hash of its bytes, and a pipe at random. Give `--file NAME` to make the parts or edited copies of one export count as one file.
+If an import fails part of the way, it prints the name that it used. A name is your word that its lines are of one export, so give each export another.
+`lethe import` stops if a line shows that a second older export has begun in its input, as after `cat monday tuesday`. Import each by itself.
+
+Over HTTP, give `file` in each request, and in Go `Line.File`. Without it, each request counts as a file of its own.
+
+### Where marks come from
+
+- A shard takes a line only once every shard has its mark, and the backup target too. So the first lines of a series wait, and so does
+  a running export once a minute. They get `unavailable` for as long as any shard or the target is down.
+- The raise to store floor 5 marks each cluster that any owner has had lines from, up to their last import. If the cluster began below floor 3, it marks every source up to the time when it left that floor.
+- A restore keeps all marks. If its backup is from below floor 5, it marks every source up to the time of the restore, since such imports left no trace at the target.
+- The mark of a confined key counts for other tenants too, since a source can rename any owner. From store floor 6, one from a file of version 2, which names no source, does not count against their first-named lines.
+- The cluster keeps 128 marks, however many series come. Beyond that, the older half of the tenant with the most lose their series, and then their source. If over 128 tenants have marks, the older half count against all. New marks are ordered one round at a time,
+  and a round costs each shard two log entries of at most 40 KB, and one note at the target.
+
+### When a first import is not whole
+
+A file imports whole into a cluster that has taken nothing from its source. In these cases the cluster cannot know that, so it refuses the lines that may be older.
+`--same-names` tells it.
+
+| Case | Why it cannot know |
+|---|---|
+| It began below store floor 3, and had memories at the raise to 5 | An import was a plain put then. |
+| It was restored from a backup below floor 5, so take one after the raise | Imports since that backup left no trace at the target. Nor does such a backup say whether its cluster had been restored before, or began below floor 3. |
+| An import of another series from that source waited for its mark, and gave up or ran at the same time | A mark is raised before any line is taken. |
+| It has taken a file of version 1 or 2 | That file did not name its source, which may be the next file's. |
+| The line's owner has had such a file elsewhere, and this cluster has any mark, or had memories at the raise to 5 | That source may be any cluster. Below floor 5 it also hid the owner's later sources, and this cluster may be one. |
+| The line is derived, and its owner has had more than 14 sources | They are too many to list, so it may be made of this cluster's own memories. |
+
+- Two older exports under one `file` are such a source. So are two in one input, up to the first line that shows it: a write of the first 16,384 lines
+  that comes again. Without a pedigree, a write that was touched or whose owner was renamed looks like another, and one export could have had the same bytes.
+
+### Threads
+
+A thread has the deadline that was given last: by a put, a touch or an edited line here, or by a line from its source, as of its `renewed_at` or `updated_at`.
+A later line moves the whole thread, and ends it if its deadline has passed. An earlier line takes the thread's deadline in place of its own. Only an end of the thread keeps lines out:
+
+| The thread ended here by a deadline | Lines | Those that have been here | Others |
+|---|---|---|---|
+| That a write here gave | Put before that end | `changed` | `conflict` |
+| That a line gave | Older than that line | `changed`, or `conflict` once a later file has brought the thread back | The same, unless that file shows that the thread never ended at its source |

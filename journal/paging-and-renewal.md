@@ -80,3 +80,16 @@ It costs a second reading, and a refusal beside a writer that never rests for th
 | 20,000, 2 | 2 of 5 wrong | All right | All right | All 5 refused |
 
 So Python now refuses searches that it got right in this run. Its miss showed only once a proxy put one swap between two pages.
+
+## The rules at store version 7
+
+A page first looks through the owner's writes since the page before. The rewritten records must be sorted, and the shard's leader keeps that order for the
+pages that follow, at 16 bytes a record. If it has no room, or the leader changes, a page sorts them again.
+
+A page that takes over 250 ms to find, as a filter over a very large owner can, is not scanned again if one of its own records is rewritten in that time:
+the next try looks only at what the first one found, and at the writes since. The same holds for a search, a listing of namespaces, a list by key, and a page with an offset,
+if the offset and the limit together are at most 1,000. A search, a listing or a list by key does scan again if something that it had left out may now belong in its result.
+
+A page by `"-key"`, or with a `start`, in a thread whose keys rise looks only at its own records and those with higher keys. So the latest costs three rows in a thread of any length.
+Any other page scans its namespace. Once two such pages have each passed over 256 rows, the node keeps the keys' order in memory while it has room, and later pages cost about their own records.
+While a re-key of the namespace is open, a page with a `start` or an `end` looks at all rows.

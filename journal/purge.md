@@ -47,3 +47,24 @@ nothing for 5 s, so the node seemed to have left before the pass. The receipt sh
 | Let any empty replica deny every absence | One stuck move would hold up the receipts of other shards. |
 | Deny it if the shard, or one that it split from, had an empty or new replica since the pass began | Done. |
 | Deny it until the node's map has the move that the leader's roster has reached | Done, from store floor 3, since older nodes cannot read the longer question. Otherwise a late map and a deposed leader could still fill a node that was cleared. |
+
+## The rules at store version 7
+
+| Step | Where | When |
+|---|---|---|
+| Sweeps delete dead rows, with all that belongs to them, and log the time at which none is left. | Each shard's log | At once, and at least 16 times a period |
+| A pass notes that time for each replica, and trims its Raft log to there. It trims the control group's log too. | Each node | Every third to half of the period, and sooner if its disk is full |
+| The node writes all tails back, packs anew the owners that have dead rows, and wipes each dead value, or empties and removes its segment. | Each node | It is paced, and late after a sixteenth of the period. |
+| The store empties its commit log, pushes every older table down to the last level, and waits until the old files are unlinked. | Each node | Likewise, with another sixteenth |
+| The leader asks each node that has held the shard, and logs the answers. | Each shard's log | While an erase is unconfirmed |
+
+A former replica confirms once it has heard of the move that took the shard away, and a pass has begun since it deleted its replica.
+
+A snapshot carries no dead row, and a replica takes only one that is ahead of it. A pass that begins while one arrives confirms nothing for its shard.
+
+One pass serves all erases since the last. Keys are hashes, so the manifest has no names. Search's indexes are only in memory, and a pass drops them.
+The code is in `internal/store/purge`, `internal/node/upkeep/purge.go`, `internal/store/packed` and `internal/io/disk/purge.go`.
+
+A node tells its stores apart by `disk.json` in its directory. No receipt waits for a store that `lethe node discard` has deleted, for the original of a copied directory, or, with `--peers`, for a disk that last ran below floor 6.
+
+- A leader's pass also waits until the receiver of an earlier snapshot has the entries that it would trim, and so do that shard's confirmations. The shard's other nodes wait for a sixteenth of the period at most. If the leader changes after that, the copy begins anew.

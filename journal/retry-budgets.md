@@ -48,3 +48,33 @@ Goodput is worst in a burst's second and third seconds, and was 42 to 87% in its
 | Python, 3,000 gathered and 100 more a second later | 0 | 2,109 | 0 |
 | TypeScript, the same | Not run | 1,969 | 0 |
 | Python, 3,000 from 200 threads | 0 | 2,178 | 0 |
+
+## The rules at store version 7
+
+A refusal opens an account for its scope, which closes a second after the last one.
+
+| Event | The account |
+|---|---|
+| It opens | Holds 32 attempts |
+| An attempt is sent | Pays 1 |
+| That attempt is not refused | Gets 1.1 |
+| It is refused | Gets nothing, and keeps at most 32 |
+| A call finds it empty | Gives it a place in line. One call leaves the line every 20 ms, for free. |
+| 64 calls are in line | The call fails with `overloaded`, unsent. The line then has 5 places, until none has failed so for a second. |
+
+So a client sends about a tenth more than is served, plus 50 attempts a second. Once the refusals end, what it may send grows with every round trip.
+
+- **Patient callers are only slowed.** Up to 64 that each wait for their answer always find a place. `lethe import` keeps trying for a minute in any case.
+- **A key's rate only slows.** Its line has room for all, and nobody waits in it for over 1.3 s. The Go client does not retry such a refusal.
+- **An owner's or a shard's refusals fail no other's calls.** Those of a tenant or a server hold back that key's calls to that gateway or node alone.
+- **Reads, scans and writes have accounts of their own,** so full disks hold back no read.
+- **These are never held back:** an erase, the repeat of a write in doubt, a redirect, a failover, the repeat of a read that has lapsed, and a lease's renewal.
+
+An event loop in Python or TypeScript runs 64 calls at once, and the others wait their turn in order, erases too. While an account is open, other than for a key's rate, one of its calls
+fails if 64 others have joined that queue over 150 ms after it. Any number of calls that are started together just wait.
+The threads of a blocking Python client take turns likewise, but go ahead without one after a second, or a tenth of their timeout if that is less.
+
+A refusal without a scope counts as its owner's alone.
+
+`sdk/python/bench/burst.py` sends two or four times a gateway's capacity for 5 s. With 16 Python processes and a gateway on a quarter of a core,
+80 to 98% of the next second's turns were served within 1 s, and all from then on. The journal has the runs and the reasons.

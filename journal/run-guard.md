@@ -145,3 +145,51 @@ and a run that is still in doubt sends the last that it began with. That is the 
 |---|---|---|
 | The 50 ms after an owner's erase | 55 ms, or 7 ms without | Without it, 1 of 213 runs that followed another process's erase at once was refused; with it, 0 of 203. Owners are seldom erased, so it stays. From store floor 7 it counts from the erase, so it overlaps the wait for earlier replies: the node tells how long it held its answer. The time since the call began would not do, since a slow commit would use the margin up. |
 | The get before a run's first put to an unread owner | 3.8 ms for a run with one put, and 2.0 ms for a put outside any run | A first put could go with `if_owner_epoch=0` instead. That adds a logged refusal for each returning user, and a second path, to save 2 ms beside a model's seconds. Not built. |
+
+## The rules at store version 7
+
+To follow runs, importing the store wraps some methods:
+
+| In | It wraps |
+|---|---|
+| Python | The callback managers' `get_child` and their events, a runnable's `batch` and `astream_events`, a retriever's `invoke`, the calls of a passthrough and of a `RunnableWithMessageHistory`, `Thread.start`, `ThreadPoolExecutor.submit` and `Future.add_done_callback`. It wraps a graph's streams too, and `LetheSaver` wraps its updates and reads of state. If LangMem is installed, it imports that, and wraps the calls of its manager and executor. If gevent is installed, it imports that, and adds a spawn callback. |
+| TypeScript | The `run` of LangChain's `AsyncLocalStorage`, its callback manager's events, its runnables' `invoke`, `batch` and `transform`, and a binding's streams, in both the ES and the CommonJS build. It wraps a graph's streams, updates and reads of state too. It loads `langchain` if installed, and wraps its agents' calls. In a bundle, load LangChain and the store in the same way, and call an agent from a `RunnableLambda`. |
+
+It refuses where it cannot tell:
+
+| Case | The put gets | What works |
+|---|---|---|
+| The run has read over 8,192 items of one owner, or fewer after many re-keys, and a re-key of namespaces or keys has been open meanwhile | `TooLargeError` | Shorter runs |
+| It puts an item that it has deleted over 8,192 times. Or it has read and deleted the item, and others have made about 32,000 erases of that owner since the read. | `TooLargeError` | Shorter runs |
+| It has read in over 8,192 namespaces of one owner | `TooLargeError` | Shorter runs |
+| An item that it read, or a source of that, has gone, and a re-key has since given the name to another | `StaleEpochError` | The next run |
+| It knows a derived item only from a search, deletes it and puts it afresh, and since the search the owner has had an erase that is not the run's delete of an item | `StaleEpochError` | A `get` of the item before its delete |
+| It reads an item, deletes it and puts it afresh, and between the read and the delete another's erase took a derived item of that owner | `StaleEpochError` | The delete and the put in one batch |
+| Its key may write but not read, the run has not read the owner with another key, and they have ever been erased | `StaleEpochError` | A key that may read |
+| It began just after an erase of the owner or of its conversation that another process made, and eight gets in a row left the order in doubt | `StaleEpochError` | The next run |
+
+### Derived items
+
+A put keeps the sources that another client gave the item, so a changed item still goes with them. To start it afresh, delete it first. That does not help once another has erased a source since the run read the item.
+
+| Since the run read a derived item | Its put |
+|---|---|
+| The item has kept all its sources, whoever has changed it | Saves it with them |
+| It has lost a source, and the run had got it under the name that it puts | Saves it with the sources that were read and the present ones, unless one of those that were read has been erased, even by the put's own batch |
+| It has lost a source, and the run knew it only from a search, which shows no sources, or by its other name | Raises `StaleEpochError`. A new run can put it. |
+| It has gone with a source, expired or been deleted by another, even if it has been saved anew and the run has read that | Raises `StaleEpochError` |
+
+A plain item that has expired may be put back, unless an erase since took a derived item: it may then have gone with a source.
+
+Each derived row knows the revision since which it has lost no ancestor. An erase takes every row that has an ancestor in its scope. So if the memory is live, and that revision is no later than the one that was read,
+none of the ancestors that were read has been erased. The put then applies, and keeps the memory's ancestors. Otherwise:
+
+| The memory | The put |
+|---|---|
+| Has gone, or been saved anew | Gets `stale_epoch`. If it was plain when it was read, that takes an erase since then: of its own key, or one that took a derived memory. |
+| Has lost an ancestor, and the guard names those that were read | Gets them back, or gets `stale_epoch` if an erase has covered one since |
+| Has lost an ancestor, and the guard names none | Gets `stale_epoch` |
+
+| `deletes`, each with the `epoch` and `era` of its reply | Never by itself. The put of that memory starts it afresh, without the sources that were read. An erase earlier in the batch counts too. From store floor 7 a delete excuses only itself: every erase that is not listed counts as another's, and fails the put if it was of that memory or of a source that was read. So list each delete. If a `derived` read has no `ancestors`, any such erase may have been of a source, and fails the put, unless the batch itself deletes the memory with all its sources still in place. An erase that took any derived memory between the read and the delete fails the put too, unless the batch itself deletes the very memory that was read. |
+
+| The run itself deletes a thread from outside it, as a scratch thread or to start over | The graphs that had begun there fail, with all that they call. The rest of the run goes on with what it holds, until another deletes the thread too, and a graph that it calls there later starts empty. It fails if another had deleted the thread since the run read it, which takes one more get if the owner has had another erase meanwhile. The delete by another input of a `batch` counts as another run's. |

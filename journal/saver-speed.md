@@ -44,3 +44,13 @@ So the format stays, and [is written down](../docs/reference/conversation-format
 - Every put into a thread asks whether its owner has had an import, which sends its apply off the node's loop. A build that skipped the question committed 100 to 300 µs sooner.
   It needs that answer, and the thread's lifetime, kept with the owner's cached state.
 - The client's profile is now flat. Writing each message anew at every step is its largest part, a tenth, and is needed since nodes change messages in place.
+
+## What the saver stores at store version 7
+
+- A step saves only the channels that it has changed.
+- Of a list, such as `messages`, it saves only the new or changed items. So a thread grows with its length, where others grow with the square of that.
+  A message lies in the list's changes, once more in a summary of every 16 of those, and in the writes or the input that brought it.
+
+A prune empties the older records. Each then holds only names, in a few hundred bytes, until the deadline that the thread had at the prune. A prune does not prolong a thread.
+
+A turn takes six requests, and one more if the client has not seen the thread before.

@@ -70,3 +70,21 @@ The price is a build for an owner who searches only once. The builder takes only
 - After an erase, a search passes over all rows: 64 ms in place of 8 over 100,000. The evidence names no revision.
 - A search by embedding over 3,000 spends about half its time on fetching some fifteen embeddings from Pebble. Over 100,000 it waits for 38 MB of memory.
 - The scan stays, since only it takes bounded memory whatever the owner's size. It is also what the tests hold the index against.
+
+## The rules at store version 7
+
+The first search of a **selection**, which is an owner, a namespace and a filter, scans it. The shard's leader then makes an **index** of
+it in memory, in the background if it has over 512 memories, and otherwise at the second search. That holds its words, and its embeddings rounded to a byte a dimension. The rounding only says which few embeddings to fetch, so the results are the scan's.
+A search with a new filter reads the rows to apply it, and ranks by the index of no filter. A listing of namespaces makes its index at once.
+
+No write touches an index. Each search first brings it to its own snapshot, through the barrier:
+
+| Since the last search | It reads |
+|---|---|
+| Puts and touches | Their rows |
+| Deadlines have come | Those rows |
+| An erase, a write that shortened a lifetime, a policy, a phase of a re-key or a split | Every row of the selection, but splits no text and rounds no embedding again |
+| A restart, a change of leader, a purge, or ten minutes without a search | Everything, as a first search does |
+
+A brief search by text runs where it arrives. Others take turns by owner. If a result of one is rewritten before it can be sent, the search goes on from its results
+and the writes since. It then scores text by the statistics of its first try.

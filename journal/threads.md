@@ -70,7 +70,7 @@ see an ordinary row, which each put of another has renewed.
 | A put after a policy has run out | Notes that pause, by which the barrier goes on hiding the older rows that the policy covers |
 | A row comes due, and lives | It is filed anew in the expiry index, so once a lifetime at most. |
 | The lifetime is shortened | It gets an entry of its own in that index, whose sweep deletes its rows. The index of descendants lists those under the lifetime. If it began below store floor 6, the sweep reads all the owner's rows, once for all such threads that have ended. |
-| A row of store version 5 is [in doubt](../docs/guide/threads.md#mending-threads) | It gets a lifetime to itself, whose name marks the doubt. The index of descendants lists all such rows of an owner. |
+| A row of store version 5 is [in doubt](../docs/operate/upgrading-old-data.md#mending-threads) | It gets a lifetime to itself, whose name marks the doubt. The index of descendants lists all such rows of an owner. |
 | Its last row is deleted | So is its key. |
 
 Each such row also has a **lead**: how many revisions back its key is the highest of its namespace. A list by key jumps over those once it has enough higher ones.
