@@ -34,7 +34,7 @@ var loads = map[string]load{
 	"one-owner-floats":    {10_000, 1, 1536},
 }
 
-// runTransfers times `lethe import` and `lethe export` beside psql's \copy; docs/reference/imports.md has the method.
+// runTransfers times `lethe import` and `lethe export` beside psql's \copy; journal/feature-figures.md has the method.
 func (o *options) runTransfers(ctx context.Context) (failures error) {
 	if slices.Equal(o.Transfer, []string{"all"}) {
 		o.Transfer = slices.Sorted(maps.Keys(loads))

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// The Python and TypeScript clients have the same values. docs/reference/retries.md explains them.
+// The Python and TypeScript clients have the same values. journal/retry-budgets.md explains them.
 const (
 	fullBalance = 32  // attempts
 	earned      = 1.1 // by an attempt that is not refused, so ten of them pay for one that is

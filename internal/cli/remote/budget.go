@@ -22,7 +22,7 @@ const (
 	longestRest      = time.Second
 )
 
-// exchangeInBudget asks again while it is refused for overload, by the rule in docs/reference/retries.md.
+// exchangeInBudget asks again while it is refused for overload, by the rule in journal/retry-budgets.md.
 func (g *Gateway) exchangeInBudget(ctx context.Context, req Request) (reply, error) {
 	budget, accounts, end := &g.retries, req.accounts(), host.Elapsed()+timeLeft(ctx, overloadPatience)
 	if req.InDoubt || req.erases() || req.administers() {

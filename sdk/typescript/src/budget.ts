@@ -1,4 +1,4 @@
-// What a client may send while it is being refused. docs/reference/retries.md has the rule, which all clients share.
+// What a client may send while it is being refused. journal/retry-budgets.md has the rule, which all clients share.
 
 import { OverloadedError } from "./errors.js";
 
