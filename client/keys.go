@@ -61,6 +61,11 @@ func (c *Client) CreateKey(ctx context.Context, spec KeySpec) (secret string, _ 
 	if !utf8.ValidString(spec.Owner) || !utf8.ValidString(spec.OwnerPrefix) {
 		return "", nil, memory.Errorf(ErrInvalidRequest, "the owner or its prefix is not valid UTF-8")
 	}
+	if spec.BytesPerSecond != 0 { // an older leader would make the key without it
+		if err := c.checkStoreFloor(ctx, memory.ByteRates, wire.ErrByteRateNeedsFloor); err != nil {
+			return "", nil, err
+		}
+	}
 	var credential wire.Credential
 	host.Random(credential[:])
 	status, err := c.changeKey(ctx, wire.CreateKey, &wire.Key{ID: credential.ID(), KeySpec: spec, Digest: credential.Digest()})

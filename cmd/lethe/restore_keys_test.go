@@ -32,7 +32,7 @@ func TestAClusterWithTLSIsRestoredWithItsLiveKeys(t *testing.T) {
 	term.restartWithKeys(term.cluster.Nodes, "key")
 
 	newKey := func() (id, asHolder string) {
-		key := strings.TrimSpace(term.expect(0, admin+"lethe key create app --roles read --owner ana").stdout)
+		key := strings.TrimSpace(term.expect(0, admin+"lethe key create app --roles read --owner ana --bytes-per-second 123456").stdout)
 		return strings.Split(key, "_")[1], "LETHE_API_KEY=" + key + " lethe get -o ana -k drink"
 	}
 	_, before := newKey()
@@ -60,6 +60,7 @@ func TestAClusterWithTLSIsRestoredWithItsLiveKeys(t *testing.T) {
 	admin = term.useSecureCluster()
 	term.restartWithKeys(term.cluster.Nodes, "key")
 	term.expect(0, admin+restore, "brought back 3 API keys")
+	term.expect(0, admin+"lethe key list | grep -cw 123456 | grep -x 2")
 	for _, get := range []string{before, after} {
 		term.expect(0, admin+get, "green tea")
 	}

@@ -95,7 +95,7 @@ func (m *Machine) argumentsOf(call wire.Call) []byte {
 	if k := call.Key; k != nil {
 		call.Key = &wire.Key{ID: k.ID, KeySpec: wire.KeySpec{Name: k.Name, Roles: k.Roles}}
 		if m.floors.Store.Fence() >= memory.WholeVersion {
-			call.Key.Rate = k.Rate
+			call.Key.Rate, call.Key.BytesPerSecond = k.Rate, k.BytesPerSecond
 			if k.Owner != "" {
 				call.Key.Owner = unnamed
 			}

@@ -22,6 +22,11 @@ const (
 	defaultRate         = 200_000
 	defaultConfinedRate = 2_000
 	maxRate             = 100_000_000
+	// Its rate in bytes. The default follows the other rate, and pays for the largest request in two seconds at most.
+	defaultBytesPerOperation = 8 << 10
+	leastDefaultByteRate     = 4 << 20
+	minByteRate              = 1_000 // a smaller number was meant in some other unit
+	maxByteRate              = 1_000_000_000_000
 )
 
 func checkKey(call *wire.Call) *memory.Error {
@@ -37,6 +42,8 @@ func checkKey(call *wire.Call) *memory.Error {
 		return invalid("roles must be one or more of %v", wire.Roles)
 	case k.Rate < 0 || k.Rate > maxRate:
 		return invalid("rate must be from 1 to %d", maxRate)
+	case k.BytesPerSecond != 0 && (k.BytesPerSecond < minByteRate || k.BytesPerSecond > maxByteRate):
+		return invalid("bytes_per_second must be from %d to %d", minByteRate, int64(maxByteRate))
 	case k.Owner != "" && k.OwnerPrefix != "":
 		return invalid("give owner or owner_prefix, not both")
 	case k.Owner+k.OwnerPrefix == "":
@@ -46,6 +53,16 @@ func checkKey(call *wire.Call) *memory.Error {
 	}
 	return memory.CheckText("the owner or its prefix", k.Owner+k.OwnerPrefix)
 }
+
+// checkByteRate keeps such a rate out of a log that an older binary may apply.
+func (m *Machine) checkByteRate(k *wire.Key) *memory.Error {
+	if k != nil && k.BytesPerSecond != 0 && !m.hasByteRates() {
+		return wire.ErrByteRateNeedsFloor
+	}
+	return nil
+}
+
+func (m *Machine) hasByteRates() bool { return m.floors.Store.Version >= memory.ByteRates }
 
 func administers(k wire.Key) bool { return slices.Contains(k.Roles, wire.AdminRole) }
 
@@ -125,6 +142,9 @@ func (m *Machine) createKey(k wire.Key) *memory.Error {
 		k.Rate = cmp.Or(k.Rate, defaultConfinedRate)
 	}
 	k.Rate = cmp.Or(k.Rate, defaultRate)
+	if m.hasByteRates() {
+		k.BytesPerSecond = cmp.Or(k.BytesPerSecond, max(int64(k.Rate)*defaultBytesPerOperation, leastDefaultByteRate))
+	}
 	m.save(layout.APIKey(k.ID), k)
 	m.reviseKeys(slices.Insert(slices.Clone(m.keys.Live), at, k))
 	return nil

@@ -30,6 +30,9 @@ func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
 	if err := m.checkAnswers(call.Backup); err != nil {
 		return nil, err
 	}
+	if err := m.checkByteRate(call.Key); err != nil {
+		return nil, err
+	}
 	if err := m.checkIncrements(call.Backup); err != nil {
 		return nil, err
 	}

@@ -38,8 +38,10 @@ func (s *sender) admit(req *request, binary memory.Version) (err *memory.Error) 
 	if err := req.decode(binary); err != nil {
 		return err
 	}
-	req.Permit, err = s.Permit(req.wire(), req.Arrived)
-	return err
+	if req.Permit, err = s.Permit(req.wire(), req.Arrived); err != nil {
+		return err
+	}
+	return s.SpendBytes(req.wire(), len(req.body), req.Arrived)
 }
 
 // callCost is how many operations a call that is JSON counts for. Each takes the loop.

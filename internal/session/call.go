@@ -327,6 +327,11 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 			c.fail(err)
 		}
 	case wire.RateLimited:
+		if err.Scope == memory.KeyRate && c.inDoubt() { // the earlier attempt may be what has used up the rate
+			c.rest()
+			c.next += err.RetryAfter
+			break
+		}
 		c.fail(&memory.Error{Code: memory.Overloaded, Message: err.Message, Scope: err.Scope, RetryAfter: err.RetryAfter})
 	case memory.Overloaded, wire.LeaseLapsed:
 		c.rest()

@@ -12,6 +12,7 @@ import (
 func TestWhatBecomesOfAWrite(t *testing.T) {
 	const unknown = memory.OutcomeUnknown
 	garbage := outcome{reply: []byte{0xff}}
+	pastRate := outcome{reply: &wire.Response{Err: &memory.Error{Code: wire.RateLimited, Scope: memory.KeyRate, RetryAfter: 500 * ms}, Timed: true}}
 	for _, test := range []struct {
 		name   string
 		script []outcome
@@ -28,11 +29,14 @@ func TestWhatBecomesOfAWrite(t *testing.T) {
 		{"always overloaded", []outcome{refusal(memory.Overloaded)}, memory.Overloaded},
 		{"refused", []outcome{refusal(memory.ExpiryRequired)}, memory.ExpiryRequired},
 		{"refused after attempts that did not apply", []outcome{refusedDial, redirect(3), refusal(memory.BelowFloor)}, memory.BelowFloor},
+		{"past its key's rate", []outcome{pastRate, served}, memory.Overloaded},
 		{"too late by default", []outcome{refusal(wire.TooLate)}, memory.Unavailable},
 
 		{"doubt, then the remembered result", []outcome{brokenConn, refusal(unknown), silence, garbage, served}, ""},
 		{"doubt, then the remembered refusal", []outcome{brokenConn, settled(memory.RevisionMismatch)}, memory.RevisionMismatch},
 		{"doubt, then a refusal that every attempt gets", []outcome{brokenConn, refusal(memory.ExpiryRequired)}, memory.ExpiryRequired},
+		{"doubt, then past its key's rate for a while", []outcome{brokenConn, pastRate, served}, ""},
+		{"doubt, then past its key's rate for good", []outcome{brokenConn, pastRate}, unknown},
 		{"doubt, then no node", []outcome{brokenConn, refusedDial}, unknown},
 		{"doubt, then fenced", []outcome{brokenConn, refusal(memory.BelowFloor)}, unknown},
 		{"doubt, then too late", []outcome{brokenConn, refusal(wire.TooLate)}, unknown},

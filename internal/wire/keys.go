@@ -86,7 +86,14 @@ type KeySpec struct {
 	OwnerPrefix string `json:"owner_prefix,omitempty"`
 	// Rate is the operations a second that each node takes from it. Zero asks for the default.
 	Rate int `json:"rate,omitempty"`
+	// BytesPerSecond is the same for the bytes of its requests that save records. Zero asks for the
+	// default. A key that was made below store floor 7 keeps zero, and has no such limit.
+	BytesPerSecond int64 `json:"bytes_per_second,omitempty"`
 }
+
+// ErrByteRateNeedsFloor refuses a limit that an older node would drop.
+var ErrByteRateNeedsFloor = memory.Errorf(memory.NeedsFloor,
+	"a key has a rate in bytes only from store floor %d; raise the floor, or leave that rate out", memory.ByteRates)
 
 // A Key is what the cluster keeps of an API key.
 type Key struct {

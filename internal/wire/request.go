@@ -47,6 +47,11 @@ func (r *Request) Writes() bool {
 	return r.has(func(op *Op) bool { return op.Kind.Writes() })
 }
 
+// Saves reports whether the request brings records to store.
+func (r *Request) Saves() bool {
+	return r.has(func(op *Op) bool { return op.Kind == Put })
+}
+
 // Reads reports whether the response may hold content, and so can lapse.
 func (r *Request) Reads() bool {
 	return r.has(func(op *Op) bool { return !op.Kind.Writes() })

@@ -124,6 +124,9 @@ const (
 	// RestoredKeys keeps the API keys at the backup target, and has a revocation wait for that.
 	RestoredKeys = CertainVersion
 
+	// ByteRates gives each new API key a rate in bytes.
+	ByteRates = CertainVersion
+
 	// LinkedRows lets a node keep its rows in forms that store version 6 cannot read.
 	LinkedRows = CertainVersion
 

@@ -24,9 +24,13 @@ func Keys(w io.Writer, all *api.Keys) {
 		} else if k.OwnerPrefix != "" {
 			owners = "prefix " + k.OwnerPrefix
 		}
-		rows = append(rows, []any{k.ID, k.Name, strings.Trim(fmt.Sprint(k.Roles), "[]"), owners, k.Rate, k.CreatedAt.UTC().Format(time.RFC3339)})
+		var bytes any = k.BytesPerSecond
+		if k.BytesPerSecond == 0 {
+			bytes = "unlimited"
+		}
+		rows = append(rows, []any{k.ID, k.Name, strings.Trim(fmt.Sprint(k.Roles), "[]"), owners, k.Rate, bytes, k.CreatedAt.UTC().Format(time.RFC3339)})
 	}
-	table(w, "ID\tNAME\tROLES\tOWNERS\tRATE\tCREATED", rows)
+	table(w, "ID\tNAME\tROLES\tOWNERS\tRATE\tBYTES/S\tCREATED", rows)
 }
 
 // Key says how far a change of a key has come.

@@ -20,6 +20,7 @@ type key struct {
 	wire.Key
 	paidUntil    atomic.Int64 // the elapsed time at which its use so far is within its rate
 	relayedUntil atomic.Int64 // the same at a gateway, for all nodes together
+	savedUntil   atomic.Int64 // the same for its rate in bytes
 }
 
 // With returns the keyring at another revision. Keys keep what they have used.
@@ -54,11 +55,23 @@ func (c Caller) Spend(operations int, now time.Duration) *memory.Error {
 		return nil
 	}
 	if excess := charge(&k.paidUntil, c.TimeFor(operations), now); excess > 0 {
-		refusal := memory.Errorf(wire.RateLimited, "key %s is past its %d operations a second on this node; slow down, or use a key with a higher rate", k.ID, k.Rate)
-		refusal.Scope, refusal.RetryAfter = memory.KeyRate, excess+time.Millisecond
-		return refusal
+		return pastRate(wire.RateLimited, excess, "key %s is past its %d operations a second on this node", k.ID, k.Rate)
 	}
 	return nil
+}
+
+// SpendBytes counts a request of that size against the caller's rate in bytes, or refuses it.
+// Only a request that saves records counts, so that a key which is past that rate can still read and erase.
+func (c Caller) SpendBytes(req *wire.Request, size int, now time.Duration) *memory.Error {
+	k := c.key
+	if k == nil || k.BytesPerSecond == 0 || !req.Saves() {
+		return nil
+	}
+	excess := charge(&k.savedUntil, time.Duration(size)*time.Second/time.Duration(k.BytesPerSecond), now)
+	if excess == 0 {
+		return nil
+	}
+	return pastRate(wire.RateLimited, excess, "key %s is past its %d bytes a second on this node", k.ID, k.BytesPerSecond)
 }
 
 // SpendOver is Spend at a gateway, for a cluster of so many nodes.
@@ -71,7 +84,11 @@ func (c Caller) SpendOver(nodes, operations int, now time.Duration) *memory.Erro
 	if excess == 0 {
 		return nil
 	}
-	refusal := memory.Errorf(memory.Overloaded, "key %s is past its %d operations a second on each node; slow down, or use a key with a higher rate", k.ID, k.Rate)
+	return pastRate(memory.Overloaded, excess, "key %s is past its %d operations a second on each node", k.ID, k.Rate)
+}
+
+func pastRate(code memory.Code, excess time.Duration, format string, args ...any) *memory.Error {
+	refusal := memory.Errorf(code, format+"; slow down, or use a key with a higher rate", args...)
 	refusal.Scope, refusal.RetryAfter = memory.KeyRate, excess+time.Millisecond
 	return refusal
 }

@@ -16,11 +16,12 @@ const (
 
 // CreateKey makes a key.
 type CreateKey struct {
-	Name        string      `json:"name"`
-	Roles       []wire.Role `json:"roles"`
-	Owner       *string     `json:"owner,omitzero"`
-	OwnerPrefix *string     `json:"owner_prefix,omitzero"`
-	Rate        int         `json:"rate,omitzero"`
+	Name           string      `json:"name"`
+	Roles          []wire.Role `json:"roles"`
+	Owner          *string     `json:"owner,omitzero"`
+	OwnerPrefix    *string     `json:"owner_prefix,omitzero"`
+	Rate           int         `json:"rate,omitzero"`
+	BytesPerSecond int64       `json:"bytes_per_second,omitzero"`
 }
 
 // Check refuses an empty owner, so that a variable that was not set makes no key to all.
@@ -33,7 +34,7 @@ func (k *CreateKey) Check() *memory.Error {
 
 // Spec converts a request that has passed Check.
 func (k *CreateKey) Spec() wire.KeySpec {
-	spec := wire.KeySpec{Name: k.Name, Roles: k.Roles, Rate: k.Rate}
+	spec := wire.KeySpec{Name: k.Name, Roles: k.Roles, Rate: k.Rate, BytesPerSecond: k.BytesPerSecond}
 	if k.Owner != nil {
 		spec.Owner = *k.Owner
 	}

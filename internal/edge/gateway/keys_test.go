@@ -183,3 +183,28 @@ func TestAGatewayThatReachesNoNodeCallsNoKeyWrong(t *testing.T) {
 	c.refused(http.StatusServiceUnavailable, memory.Unavailable, api.PathList, `{"owner": "ana"}`, "Authorization: Bearer "+newer)
 	c.refused(http.StatusUnauthorized, memory.Unauthenticated, api.PathList, `{"owner": "ana"}`)
 }
+
+func TestAKeyPastItsBytesStillReadsAndErases(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Shards: 1})
+	c := serve(t, Options{Nodes: cluster.Addresses()})
+	admin := bearer(c.ok(api.PathKeyCreate, `{"name": "root", "roles": ["admin", "write"]}`).Get("key").Str)
+	const spec = `{"name": "slow", "roles": ["read", "write", "erase"], "bytes_per_second": `
+	for _, bad := range []string{"-1", "10", "1000000000001"} {
+		c.refused(400, memory.InvalidRequest, api.PathKeyCreate, spec+bad+"}", admin)
+	}
+	slow := bearer(c.ok(api.PathKeyCreate, spec+"1000}", admin).has(t, "bytes_per_second", "1000").Get("key").Str)
+
+	put := func(key, value string) string {
+		return `{"owner": "ada", "key": "` + key + `", "value": "` + value + `", "ttl_seconds": 600}`
+	}
+	c.ok(api.PathPut, put("large", strings.Repeat("x", 500_000)), slow) // which takes 500 s to pay for
+	refusal := c.do(http.MethodPost, api.PathPut, put("small", "x"), slow).has(t, "error.code", `"overloaded"`).has(t, "error.scope", `"rate"`)
+	if wait := refusal.Get("error.retry_after_ms").Int(); wait < 300_000 || wait > 501_000 {
+		t.Errorf("told to come back after %d ms", wait)
+	}
+	c.ok(api.PathList, `{"owner": "ada"}`, slow).has(t, "memories.#.key", `["large"]`)
+	c.ok(api.PathTouch, `{"owner": "ada", "key": "large", "ttl_seconds": 900}`, slow)
+	c.ok(api.PathErase, `{"owner": "ada", "scope": "key", "namespace": [], "key": "large"}`, slow)
+	c.ok(api.PathPut, put("another's", "x"), admin)
+}

@@ -19,4 +19,16 @@ var accessBugs = []bug{
 			`s != Stranger`}},
 		test: test{"node", "TestOnlyANodeMayMail"},
 	},
+	{
+		name: "byte-rate-below-its-floor", promise: check.Fenced,
+		mistake: "A key gets a rate in bytes while older replicas, which drop it, apply the same log.",
+		edits:   []edit{{"control/keys.go", `m.floors.Store.Version >= memory.ByteRates`, `true`}},
+		test:    test{"control", "TestAKeyHasARateInBytesOnlyFromItsFloor"},
+	},
+	{
+		name: "byte-rate-holds-up-erases", promise: check.Gone,
+		mistake: "A key that has saved too much is refused every write, and so its erases too.",
+		edits:   []edit{{"control/access/keyring.go", `!req.Saves()`, `!req.Writes()`}},
+		test:    test{"edge/gateway", "TestAKeyPastItsBytesStillReadsAndErases"},
+	},
 }

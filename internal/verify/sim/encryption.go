@@ -63,7 +63,11 @@ func (w *world) changeBackupKey() {
 
 // revokeAPIKey wants a restore to lack a key from the moment at which that is called revoked, and to have the one made before.
 func (w *world) revokeAPIKey() {
-	kept := w.createKey(wire.KeySpec{Roles: []wire.Role{wire.AdminRole}})
+	spec := wire.KeySpec{Roles: []wire.Role{wire.AdminRole}}
+	if w.FoundedAt >= memory.ByteRates {
+		spec.BytesPerSecond = 123_456
+	}
+	kept := w.createKey(spec)
 	key := w.createKey(wire.KeySpec{Roles: []wire.Role{wire.ReadRole}})
 	w.sleep(w.withinStorm(w.between(0, time.Second)))
 	w.insist(wire.Call{Verb: wire.RevokeKey, Key: key})
@@ -90,6 +94,11 @@ func (w *world) revokeAPIKey() {
 	}
 	if w.StoreFloor >= memory.RestoredKeys && w.FoundedAt == w.StoreFloor && !has(kept) {
 		w.fail("restore: it lacks the live key %s", kept.ID)
+	}
+	for _, k := range saved.Live {
+		if k.ID == kept.ID && spec.BytesPerSecond != 0 && k.BytesPerSecond != spec.BytesPerSecond {
+			w.fail("restore: key %s has lost its rate in bytes", k.ID)
+		}
 	}
 	w.count(revocationChecked)
 }
