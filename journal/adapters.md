@@ -48,6 +48,6 @@ Three cases hand over a later snapshot in which an event has moved. In two, a re
 
 ## The speed
 
-[The figures](../docs/client-speed.md#agent-frameworks) meet the floor of PostgreSQL's wait, and miss the goal of half. With no store at all, the frameworks take 0.17 to 0.23 of it.
+[The figures](../docs/performance.md#agent-frameworks) meet the floor of PostgreSQL's wait, and miss the goal of half. With no store at all, the frameworks take 0.17 to 0.23 of it.
 A turn of the OpenAI SDK is one read and two commits in a row, which the framework orders. Under a profiler, the adapter and the client took 3 ms of a turn's 25, so most of the rest is the wait for those requests.
 With 300 turns of 1,000 characters, one run on two busy cores gave 0.80 for the OpenAI SDK, 0.75 for ADK and 0.58 for mem0.

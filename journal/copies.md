@@ -47,3 +47,16 @@ which shows a restore the gap, and a new backup begins. `TestAnAdoptedCopyBrings
 
 A copy marks its original before it opens, so one whose start then fails has still locked the original out. Marking later would leave a moment in which
 the copy has changed and neither is marked. The copy then holds all that the original does, and the refusal says how to go back.
+
+## A clone that keeps its identity
+
+A snapshot of a whole disk or bucket keeps its identity, and so does a target that is put back to an earlier state. Store version 7 tells them by what they lack.
+
+| If | Then |
+|---|---|
+| Only a shard's leader sees the clone | It confirms no erase, since most of the shard's replicas must find the evidence, each at its own target. |
+| A replica's target lacks evidence that was confirmed | The replica marks it. No erase is confirmed there, and a restore from it is refused for the gap. A node looks for its latest evidence every 2 s, and for each shard's every 2 minutes. |
+| All replicas of a shard see the clone | They confirm erases there. But each tells one other node every 2 s, in turn, and a node whose target lacks that evidence marks it likewise. |
+| All running nodes see the clone | No node can tell, and they confirm erases there. The target gets no more writes, so a restore from it is refused, since the time of the loss is later. |
+| The target is put back across a change of its key | No erase is confirmed there, but it is not marked. Only the time of the loss refuses a restore. |
+| The control group's leader misses the newest backup | The status says so within 2 s. |

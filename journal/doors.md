@@ -1,7 +1,7 @@
 # The turn from Python and TypeScript
 
 **Problem.** Most assistants are written in these languages, and from there a turn cost 1.2 to 2.6 times the CPU of plain SQL on a replicated PostgreSQL.
-`compare --doors` showed it. The client alone took 2.7 times as much as psycopg, and 3.5 times as much as `pg`. [The clients' speed](../docs/client-speed.md) has the outcome.
+`compare --doors` showed it. The client alone took 2.7 times as much as psycopg, and 3.5 times as much as `pg`. [The clients' speed](../docs/performance.md#from-python-and-typescript) has the outcome.
 
 The figures here are the client's CPU for one turn, in µs, on a shared virtual machine. Those in one table were taken in alternation; two tables cannot be compared.
 
@@ -85,3 +85,16 @@ and on both sides of a raise of the floor, or a write could apply twice. It was 
 
 PostgreSQL is asked for two columns, and a memory has eight fields. A page in columns, with numbers for times, would save the client about 170 µs a turn in either language, by trials of the decoding alone.
 The gateway spends 6% of the servers' CPU on encoding. Together that is under a tenth of the turn, for a second form of every read. It was not built.
+
+## The parts of a turn at commit `1b9559c3`
+
+Milliseconds, **Lethe / PostgreSQL**, with gateways inside the nodes. A run has only 720 turns, so its p99 is rough.
+
+| Door | Client's CPU | Servers' CPU | Wait for the reads | p99 wait |
+|---|---|---|---|---|
+| Python, ten calls | 1.6 / 1.5 | 2.5 / 2.1 | 3.0 / 2.4 | 7.4 / 5.5 |
+| Python, reads in a `batch` | 0.8 / 0.7 | 1.6 / 1.6 | 1.0 / 0.9 | 4.4 / 3.4 |
+| Python, reads in `asyncio.gather` | 1.3 / 1.9 | 1.5 / 2.1 | 1.5 / 1.6 | 6.9 / 6.6 |
+| `LetheStore`, ten calls | 2.1 / 3.6 | 2.4 / 4.7 | 3.3 / 8.2 | 8.1 / 16.4 |
+| TypeScript, ten calls | 1.7 / 1.4 | 2.2 / 2.0 | 2.7 / 2.2 | 9.2 / 5.0 |
+| TypeScript, reads in `Promise.all` | 1.1 / 1.0 | 1.6 / 1.7 | 1.1 / 0.8 | 8.3 / 5.7 |

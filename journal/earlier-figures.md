@@ -273,7 +273,7 @@ Both systems loaded at the same time, and each was then measured for 15 s with t
 | PostgreSQL | **183** (183; 154†; 190) | 1,323, 4,153 | 2.10, 7.66 | 1.61, 6.00 | 4.51, 13.1 | 31.9 | 720, 149 | 1.55 | 82 (82; 986; 80) |
 
 The search for PostgreSQL's highest rate is unreliable: in the two runs that ended near 80, it had just served 333 turns a second within 10 ms. The verdict below uses its best run.
-[The cases for one node](../docs/performance.md#one-nodes-figures) ran at the same commit, with `expiry` on one half of the machine and `change,memory,restart` on the other.
+[The cases for one node](ruler.md#the-other-shapes-cases-and-peers) ran at the same commit, with `expiry` on one half of the machine and `change,memory,restart` on the other.
 
 These are **single runs**, at commit `ab424d5` on an 8-vCPU virtual machine:
 
@@ -452,3 +452,31 @@ Mass expiry, a restart, search, TLS and an idle node were last measured with `co
 `lethe dev --shards 1` under `lethe bench --rate 1000 --duration 40s` ended with 8 and 7 shards in two runs, and every
 call was answered rightly. A child had its leader 9 to 23 ms after the split was applied, and the slowest call took
 95 ms. That was recorded at commit `6380df0`, on store version 1, on an AMD EPYC machine that was busy with other work.
+
+## Store version 4 beside commit `f5ff3f32`
+
+These are runs of `.ci/spiral`, and then of `.ci/spiral change`.
+
+| In three runs | Store version 4 | Commit `f5ff3f32` |
+|---|---|---|
+| Calls that failed with no fault, of 400,000 | 13,320; 7,426; 23,050 | 0 |
+| In the cut, of 300,000 | 29,335; 31,752; 12,402 | 0 |
+| In the 20 s after it | 4,689; 13,219; 1,028 | 0 |
+| Beside the slow disk | 3,170; 6,423; 4,919 | 0 |
+| Snapshots installed | 15; 22; 16 | 0 |
+| The longest call in the cut | Over 10 s | 1.7 to 2.1 s |
+| Put p99 beside the slow disk | 5.7 to 10 s | 0.52 to 0.60 s |
+| The load, which now waits for the slow node | 50; 55; 66 s | 86; 81; 86 s |
+
+At half the size (`-owners 6500 -shard-mb 40`) no call failed in either of two runs.
+
+| | Store version 4, 0.9 million rows | Commit `f5ff3f32`, the same | The same, 3.8 million |
+|---|---|---|---|
+| Calls that failed | 1,216 | 0 | 0 |
+| Rows a second per node: the check | 13,200 | 37,700 | 34,900 |
+| The move, at a pace of 15,000 and at `max` | 1,700; 2,500 | 4,600; 3,700 | 4,900; 5,200 |
+| The rollback, at `max` | 2,400 | 1,800 | 4,100 |
+| Read p99, ms: in calm, and at worst in the re-key | 32; 848 | 28; 41 | 22; 15 |
+| Erase p99, ms: at worst in the re-key | 3,156 | 188 | 56 |
+| In the rollout | 548 | 70 | 252 |
+| Bytes written for a moved row, on three replicas | 12,000 to 13,000 | 2,600 to 2,700 | 2,400 |

@@ -6,7 +6,7 @@ A profile gave the kernel 11% of it, and had no peak. As [before](doors.md), the
 **Roofline.** In Python, decoding a turn's replies takes about 450 µs and its system calls about 400, of 2,400. So no client of this protocol gets below 0.35 of the old one.
 
 Each figure is the client's CPU for one turn, over the old client's. The versions took turns against one cluster, 200 times each, with a pause before every turn, and the figure is of the medians.
-The machine was busy, so differences under 3% are unsure. [The clients' speed](../docs/client-speed.md) has the whole turn beside PostgreSQL.
+The machine was busy, so differences under 3% are unsure. [The clients' speed](../docs/performance.md#from-python-and-typescript) has the whole turn beside PostgreSQL.
 
 ## One place for validity
 

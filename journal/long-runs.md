@@ -114,6 +114,17 @@ such reads, before and after, so they seem to come from few seeds. The test now 
 | `TestBatchesThatReadAndWrite/slow_reads` | Its scans took over a minute, and a repeat lost their results. The test now sends ever more, until all are sent or a batch has taken over 10 s. |
 | `TestDocs`, the runbook | The status rightly showed an election. The test now waits for its end. |
 
+## Later runs
+
+These ran on one busy virtual machine (AMD EPYC).
+
+| Command | Commit | Size | Result |
+|---|---|---|---|
+| `lethesim`, on 10,000 new plain seeds from 11,000,000 | `3049465` | 10 million calls | Three failed a limit of the simulator's own, which is corrected. |
+| `lethesim`, on 10,000 new harsh seeds from 1,005,000,000 | `9b90516` | 6.7 million calls | Two failed. Both bugs are fixed. One was a refusal beside a flood. |
+| `lethesim`, on 3,000 new harsh seeds from 1,006,000,000 | `1a71ce1` | 2 million calls | One had such a refusal. |
+| `lethe drill --faults all --duration 20m --nodes 5` | `c8f4258` | 731,000 calls | Passed |
+
 ## On separate machines
 
 Three nodes and a load machine ran the drill, while the faults were made from outside. They were virtual

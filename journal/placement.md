@@ -63,3 +63,31 @@ With zones in different regions, leaders should be near the callers. Each node c
 map's first replica would no longer be the preferred leader, on which clients, balance and stalled moves all rely. So the plan orders that voter to the
 front, which copies nothing. It stays there while its zone is out, so the shard returns by the usual rule. Leaders gather only within the zone.
 `.ci/outages calm --round-trip 30`, twice each: the median read took 31.1 to 31.4 ms, and 1.0 with `--leader-zone a`. The median put took 61.3 to 61.6, and then 31.1 to 31.2.
+
+## The rules in store version 7
+
+The control group's leader plans once a second, in this order:
+
+| Rule | Detail |
+|---|---|
+| Replace voters that are lost, draining or away | In another zone than the other voters, if one has a node up. A node that is slow or behind is chosen last. |
+| Size the control group | Five voters in a cluster of five nodes or more, otherwise three |
+| Spread a group over zones | As when a zone comes back |
+| Lead from the leader zone | If there is one. Leaders are then evened out only within it. |
+| Even out replicas | By count and bytes. A move must narrow a gap by more than 10% of the mean load. |
+| Even out leaders | By their shards' ranges, and by the requests served in the last minutes, with a margin of 25%. No data moves. |
+
+Nothing is evened out while a node is slow or behind, or within a minute of any split. After `--replace-after` of that, the plan goes on, since more
+room may be the cure. Even then it gives a node that is slow or behind neither replicas nor leaders.
+But above 1,000 requests a second for each shard, a node that leads for a slow or dead one passes some of its own shards on after 5 s.
+
+| Limit | Value |
+|---|---|
+| Moves that the plan has a node send or receive at once | 2. Snapshots for laggards come on top. |
+| The rate at which a node fetches them | 128 MiB a second, one copy at a time |
+| A node's peers through shards | 10; up to 14 for new nodes' sake; more only if a repair has no other way |
+| A shard is left alone for balance after a move, and all after a new control leader | 1 minute; 15 s. Not on a node with twice the mean load. |
+| A newcomer that falls silent loses its place after | 30 s |
+| So does one that is cut from a node of its group, if another is not. Such a node is then chosen last for | 5 minutes |
+
+None of those waits is longer than `--replace-after`.

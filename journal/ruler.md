@@ -382,3 +382,42 @@ put p99, ms lethe (27.42) v (24.98) v3 (20.30)
 servers' whole cores, µs a turn lethe (353) v (278) v3 (266)
 all kernel threads, µs a turn lethe (11.55) v (13.70) v3 (18.47)
 ```
+
+## The other shapes, cases and peers
+
+| Shape | Processes | A turn's nine reads | Turns a second | Data |
+|---|---|---|---|---|
+| `single` | 1 | At once | 1,000 | As in `concurrent` |
+| `light` | 20 | One after another | 333 | As in `concurrent` |
+| `batch` | 48 | As one request | 1,000 | As in `concurrent` |
+| `busy` | 16 | At once | 70% of each system's highest | As in `concurrent` |
+| `churn` | 16 | None: a turn is one put | 15,000 | 500 owners and 1.4 million records |
+
+Each command takes `--systems lethe`. Cases can share a run, as in `--case idle,change,memory,restart`.
+
+| Command | Measures |
+|---|---|
+| `compare --shape concurrent --case change` | Turns per CPU-second and read p99 during a rollout, a re-key and 100 erases a second, against quiet |
+| `compare --shape concurrent --case expiry` | List p99 and put latency in the minute in which a million unread rows expire, against quiet |
+| `compare --shape churn --case turn` | The servers' CPU for a put on each replica, with expiry, write-back and compaction |
+| `compare --shape concurrent --case restart` | The time from killing all nodes, with full write buffers, until every shard has served a put and a list. Their files stay in the kernel's cache. |
+| `compare --shape concurrent --case idle` | A loaded node's share of a core, with one silent client and nothing expiring |
+| `compare --shape concurrent --case rate,puts,memory` | The largest node's peak resident memory since its start, against `--memory-mb` |
+| `compare --shape cold --owners 117000` | `cold` with 70 times more data than memory. It needs about 65 GB of disk. |
+
+A write is acknowledged once two of three replicas have synced it. The last column follows from each system's design and these settings, and was not tested.
+
+| Peer | Configuration | Does not give |
+|---|---|---|
+| `valkey`: Valkey 9.1, valkey-go | Whole records in a sorted set for each namespace, which each put trims of expired ones. `appendfsync always`. Reads are pipelined on one raw socket. All processes send their writes at the same instants, every 8 ms, behind one `WAITAOF 1 1`. | Consensus, failover or fenced reads. A write can be read before it is replicated. The client tests deadlines. |
+| `valkey-sharded` | The same, with owners spread over three primaries, each with two replicas | The same |
+| `postgres`: PostgreSQL 18, pgx, pgvector 0.8 | Raw sockets and prepared statements. Reads that are under way together go as one pipeline. `ANY 1` of two standbys, with a commit delay of 2 ms from 1,000 turns a second, and of 5 ms where memory is short. Buffers are 4 GB, or a quarter of the memory limit. Expired rows are deleted every second. One vacuum falls in each measurement, and skips the indexes where memory is short. Spread checkpoints follow each other, at least 30 s apart. | Failover or fenced reads. Only the primary serves reads. |
+| `etcd`: 3.7.5 | Linearizable reads from all members, one lease for each second's puts, `GOGC=400` | Exact expiry: here the client tests deadlines. Old revisions stay readable until compaction. |
+| `mongodb`: 8.3 | `w=majority`, `j=true`, majority reads, a clustered `_id`, a TTL index and a filter | Linearizable lists, or fenced reads |
+
+The peers are also spared revisions, erase epochs and request ids: a record's key is its rank, so one index serves lists and gets.
+Every driver takes replies as raw as its client allows. A raw socket makes its system calls without telling Go's scheduler, as Lethe's client does.
+The peers' puts wait for each other, and so do those of `lethe-unhurried`.
+
+Every system's clients have `GOGC=400`, a 32 MB heap and, where there are several, `GOMAXPROCS=1`. For `etcd`, build `go.etcd.io/etcd/server/v3` in the module of `compare`.
+In `day`, two things count against Lethe: its purge also clears what the load left, and the short day multiplies a chore's fixed cost for each shard.

@@ -42,3 +42,13 @@ The changes were not timed one by one. Three nodes ran with SeaweedFS 4.18 behin
 | 20 erases in a row of one owner | 367, 371, 366 | 106, 106, 106 |
 
 One run of version 7 on a plain target had medians of 107, and one erase of 873 ms, which was not traced. An erase makes two more reads than before, one by each voter.
+
+## What the requests cost
+
+The prices are $5 for a million writes or listings, and $0.40 for a million reads.
+
+| Evidence and its checks | Requests | A month |
+|---|---|---|
+| Three idle nodes, counted | 26 writes, 81 listings and 159 reads a minute, and a read every 2 s for the reserve | $27 |
+| Each further node, computed | Every 2 s two listings and two reads, and one of each for each replica every 2 minutes | $14, and $0.12 for each replica |
+| An erase, counted; those that gather in a shard share them | 2 writes, 5.5 listings, 10.5 reads and a delete | $250 for 200,000 a day |

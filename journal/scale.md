@@ -104,3 +104,15 @@ In the restart the control leader used 0.66 cores, and the slowest process had i
 
 The control leader has a connection from every process and node, so **give the control group's nodes the [memory and
 descriptors](../docs/reference/limits.md#connections-and-memory) for that many**. Short of them, it turns processes away, and their leases lapse.
+
+## The check can fail
+
+On three local nodes, with `--owners 100 --processes 4 --rate 100 --erases 300 --rekey-one-in 1 --acts steady,rekey --hold 8s`,
+it caught each of the four planted bugs that were tried, as recorded at commit `ad4a9ea`:
+
+| Bug | Violations |
+|---|---|
+| `follower-serves` | 22 of P3 |
+| `erase-skips-horizon` | 94 of P2 |
+| `expiry-waits-for-log` | 2, in the read-back |
+| `rollback-restores-erased` | 421 of P2, 44 of P5 |

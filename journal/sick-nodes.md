@@ -78,3 +78,31 @@ sick one saw no successor; it now blames its own end. And a trip of a second cou
 
 With a probation of 10 s it had 6 elections in the first minute and 6 in the next four, where the old trial allowed 4 and none. A longer probation would idle a node after any hiccup.
 So the 5 minutes now bind only the pair of a node and another's shard that it led while sick, and the old bound holds again.
+
+## The rules in store version 7
+
+Each node compares five waits with those of its peers, the nodes that share a group with it. It is **sick** while one is long, and also four times as
+long as at most of them. So a cluster that is slow everywhere changes no leader.
+
+| The wait | Is long at | For | `lethe status` names |
+|---|---|---|---|
+| For a sync | 100 ms | 0.7 s | The `disk` |
+| For the answer to a heartbeat, from the median peer | 20 ms more than twice the distance | 3 s, or 1 s if it takes 500 ms | The `network`, or the `processor` if the node's own timers are late |
+| For single answers that are 80 ms later than usual, as on a link that loses packets | More than three in about 30 s | | The same |
+| Until a committed entry is applied, in a shard that it leads | 250 ms | 5 s | The `disk` |
+| Until it has applied what a leader has | 2 s | | The shards in which it is `behind` |
+
+The others, but for the last, are averages over a second or two. A sick node hands each group that it leads to a voter that is well. If its disk is slow, any voter will do that a majority without it would elect.
+If it hears them too late for a hand-over, it stops leading, and they elect one of themselves.
+It goes on voting. Meanwhile the status says `wait`, and lists each shard's replicas that are `not_current`.
+
+A busy node, which uses over 0.4 cores, may only have too much to do. It is sick after 1 s of a wait that is four times the limit. Unless its disk is slow, it then gives up
+a quarter of its shards each second, for as long as that wait stays long.
+
+The node takes its groups back, two a second, once every wait has been under half its limit, or near its peers', for 13 s. A relapse within 10 minutes makes that 43 s, then 163 s, and then 5 minutes.
+Until it has them all, the status calls it `recovering`, and it is given no new replica.
+
+The **distance** to a peer is the quickest round trip of the last 2 to 4 minutes. So a node in a far region is well, and leads its share. A link that becomes
+longer for good makes its node sick for at most that long. Round trips must stay under 200 ms, or the node has no agreed time.
+
+A node that falls sick while it leads another's shard is not handed that one again for 5 minutes. So a shard that slows any leader goes round once, and then stays.

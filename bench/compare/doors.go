@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// doorOptions are for the turn from Python and TypeScript; docs/client-speed.md has the method.
+// doorOptions are for the turn from Python and TypeScript; docs/performance.md has the method.
 type doorOptions struct {
 	Doors     []string `placeholder:"NAME" help:"Measure these in place of the shapes: all, or of python, python-batch, python-asyncio, langgraph, typescript and typescript-at-once."`
 	Checkout  string   `default:"." type:"existingdir" help:"The repository, which has the doors' programs."`
@@ -274,7 +274,7 @@ func (c *caller) ask(order, answer any) error {
 		err = c.answers.Decode(answer)
 	}
 	if err != nil {
-		return fmt.Errorf("a caller has failed; docs/client-speed.md says what it needs: %w", err)
+		return fmt.Errorf("a caller has failed; docs/performance.md says what it needs: %w", err)
 	}
 	return nil
 }

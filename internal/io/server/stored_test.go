@@ -43,7 +43,7 @@ func TestDirectoryOfEveryStoreVersionOpens(t *testing.T) {
 func unpack(t *testing.T, path, into string) {
 	archive, err := zip.OpenReader(path)
 	if err != nil {
-		t.Fatalf("%v; docs/operate/upgrading.md says how to add it", err)
+		t.Fatalf("%v; docs/internals/versions.md says how to add it", err)
 	}
 	defer archive.Close()
 	if err := os.CopyFS(into, archive); err != nil {

@@ -1,5 +1,3 @@
-// Package bench drives assistant turns against a store, from one process or many,
-// checks every answer, and reports latencies and correct turns per CPU-second.
 package bench
 
 import (

@@ -1,10 +1,3 @@
-// Package drill runs Lethe's main job on real processes and judges the outcome.
-//
-// A drill starts a cluster and a fleet of reader/writer processes, and plays
-// rounds on them: the story of a release, random releases under faults, or damage
-// to a stopped cluster. Every call goes into a ledger, which package check judges
-// when the round ends. Each round has owners of its own, so a long drill keeps
-// only one round's calls in memory.
 package drill
 
 import (

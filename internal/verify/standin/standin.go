@@ -1,10 +1,3 @@
-// Package standin runs a customer's week against a cluster of any size, from many
-// machines, and checks every answer.
-//
-// A director tells the story. Each load machine has a crew, which starts that
-// machine's reader/writer processes, the workers. Any worker calls on any owner,
-// and notes what it saw. Each owner is judged by one crew, which is sent all
-// that anyone saw of it, and which alone loads and erases its records.
 package standin
 
 import (
