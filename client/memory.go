@@ -187,6 +187,7 @@ type OwnersRequest struct {
 	Limit  int    // 100 if zero; at most MaxLimit
 	Cursor string // from the previous page
 	// Prefix narrows it to those whose name begins so, in either layout of an open re-key. It needs store floor 7.
+	// A page gets Conflict if a re-key may have renamed owners into or out of it since the page before.
 	Prefix string
 }
 

@@ -60,10 +60,10 @@ func (c *Client) Owners(ctx context.Context, r OwnersRequest, options ...CallOpt
 }
 
 func (c *Client) ownersOfShard(ctx context.Context, r OwnersRequest, options []CallOption) (OwnersResult, error) {
-	// The cursor is the place at which the page begins, whichever shard has it now.
+	// The cursor begins with the place at which the page does, whichever shard has it now.
 	var place memory.Hash
 	cursor, err := decodeCursor(r.Cursor)
-	if err != nil || len(cursor) != 0 && len(cursor) != len(place) {
+	if err != nil || len(cursor) != 0 && len(cursor) < len(place) {
 		return OwnersResult{}, errBadCursor
 	}
 	copy(place[:], cursor)

@@ -49,6 +49,7 @@ func (c *EraseCmd) eraseListed(ctx context.Context, bulk *bulkErase) error {
 }
 
 // eraseTenant walks through all the cluster's owners, until a walk finds none that has the prefix.
+// A walk that a re-key could make miss an owner gets a conflict, and an erase reaches an owner by a retired name too.
 func (c *EraseCmd) eraseTenant(ctx context.Context, bulk *bulkErase) error {
 	const mostWalks = 3
 	prefix := *c.OwnerPrefix
@@ -63,15 +64,18 @@ func (c *EraseCmd) eraseTenant(ctx context.Context, bulk *bulkErase) error {
 	for range mostWalks {
 		before := bulk.done
 		err := bulk.eraseAllWith(ctx, prefix)
+		refusal, _ := errors.AsType[*memory.Error](err)
 		switch {
-		case err != nil && bulk.done == 0:
+		case refusal != nil && refusal.Code == memory.Conflict && !bulk.dryRun:
+			return fmt.Errorf("the tenant may be erased only in part; run this again, and also with the new prefix of any owners who were renamed. It stopped at %s", err.Error())
+		case err != nil && (bulk.done == 0 || bulk.dryRun):
 			return err
 		case err != nil:
 			return fmt.Errorf("the tenant is erased only in part; run this again to go on. It stopped at %s", err.Error())
 		case bulk.done == 0:
 			return fmt.Errorf("no owner whose name begins with %+q has a live memory; unless this is a repeat, check the spelling, and that no re-key has renamed them", prefix)
 		case bulk.done == before || bulk.dryRun:
-			return bulk.checkNamesLive(ctx)
+			return nil
 		}
 	}
 	return errors.New("something still saves memories for this tenant; revoke its API keys, and run this again")
@@ -84,7 +88,6 @@ type bulkErase struct {
 	dryRun bool
 
 	done, missed, leftOpen int
-	first                  string // of those that are done
 }
 
 // An ownerErase is one of those lines.
@@ -107,16 +110,6 @@ func (b *bulkErase) eraseAllWith(ctx context.Context, prefix string) error {
 		}
 		request.Cursor = *page.Cursor
 	}
-}
-
-// checkNamesLive fails if a re-key has ended during the walks, and retired the tenant's names.
-// The owners who were still to come have then dropped out of the list, with their memories.
-func (b *bulkErase) checkNamesLive(ctx context.Context) error {
-	_, err := remote.Call[wire.Stats](ctx, b.out.Gateway, api.PathStats, &api.GetStats{Owner: b.first})
-	if err != nil {
-		return fmt.Errorf("the tenant may be erased only in part; run this again, with their new prefix if a re-key has ended meanwhile. A check of %+q got %s", b.first, err.Error())
-	}
-	return nil
 }
 
 // erase works on many owners at once, and begins no more after a failure. It returns how many came before that one.
@@ -163,7 +156,6 @@ func (b *bulkErase) eraseOne(ctx context.Context, owner string) ownerErase {
 func (b *bulkErase) count(result *ownerErase) {
 	if result.err == nil {
 		b.done++
-		b.first = cmp.Or(b.first, result.Owner)
 	}
 	if erased := result.Erased; erased != nil && erased.Missed() {
 		b.missed++

@@ -5,9 +5,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -55,25 +55,68 @@ func TestATenantsEraseTakesAnOwnerByEitherNameOfAnOpenRekey(t *testing.T) {
 	term.expect(0, "lethe stats -o old:bo", "0 memories")
 }
 
-func TestATenantsEraseFailsIfACommitTakesItsNamesMeanwhile(t *testing.T) {
-	t.Parallel()
-	term := newTerminal(t)
-	term.expect(0, "for o in $(seq -f old:%g 12); do lethe put -o $o -k k --ttl 1d --text tea --protocol-version 2; done")
-	term.expect(0, `lethe migrate start out --version 2 --from '{"owner":"old:{id}"}' --to '{"owner":"new:{id}"}' --wait && lethe floor raise 2 --wait`)
-
+// interposed returns the flag of an endpoint that runs a command before the nth call of a path, and holds later ones until then.
+func (term *terminal) interposed(path string, nth int32, command string) string {
 	gateway, err := url.Parse(term.cluster.Endpoint())
 	if err != nil {
-		t.Fatal(err)
+		term.t.Fatal(err)
 	}
 	forward := httputil.NewSingleHostReverseProxy(gateway)
-	commit := sync.OnceValue(term.command(filepath.Join(term.dir, "lethe"), "migrate", "commit", "out", "--wait").Run)
+	run := sync.OnceValue(term.command("bash", "-c", command).Run)
+	var calls atomic.Int32
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == api.PathErase && commit() != nil {
-			t.Error(commit())
+		if r.URL.Path == path && calls.Add(1) >= nth && run() != nil {
+			term.t.Errorf("%s: %v", command, run())
 		}
 		forward.ServeHTTP(w, r)
 	}))
-	defer proxy.Close()
-	term.expect(1, "lethe erase --owner-prefix old: --all --protocol-version 2 --endpoint "+proxy.URL, "only in part", `use "new:`)
-	term.expect(0, "lethe erase --owner-prefix new: --all --protocol-version 2", "\terased")
+	term.t.Cleanup(proxy.Close)
+	return " --endpoint " + proxy.URL
+}
+
+// rekeyedTenant has 24 owners that stay in acme:, and 12 with an open re-key. Its new names need version 2.
+func rekeyedTenant(t *testing.T, from, to string) *terminal {
+	term := newTerminal(t)
+	term.expect(0, "for o in $(seq -f acme:us:%g 24; seq -f "+from+"%g 12); do lethe put -o $o -k k --ttl 1d --text tea; done")
+	term.expect(0, `lethe migrate start move --version 2 --from '{"owner":"`+from+`{id}"}' --to '{"owner":"`+to+`{id}"}' --wait`)
+	return term
+}
+
+const commitMove = "lethe floor raise 2 --wait && lethe migrate commit move --wait"
+
+func TestATenantsEraseFailsIfARekeyTakesSomeOfItsOwnersMeanwhile(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ from, to, meanwhile, version string }{
+		"commit":   {"acme:eu:", "globex:", commitMove, "2"},
+		"rollback": {"globex:", "acme:eu:", "lethe migrate rollback move --evict --wait", "1"},
+	} {
+		for _, flag := range []string{"", " --dry-run"} {
+			t.Run(name+flag, func(t *testing.T) {
+				t.Parallel()
+				term := rekeyedTenant(t, c.from, c.to)
+				erase := "lethe erase --all --protocol-version " + c.version + " --owner-prefix "
+				term.expect(1, erase+"acme:"+flag+term.interposed(api.PathOwners, 2, c.meanwhile), `migration "move" may have renamed owners`)
+				term.expect(0, erase+"acme:", "\terased")
+				term.expect(0, erase+"globex:", "\terased")
+			})
+		}
+	}
+}
+
+func TestATenantsEraseGoesOnBesideARekeyThatKeepsItsOwners(t *testing.T) {
+	t.Parallel()
+	term := rekeyedTenant(t, "acme:eu:", "acme:de:")
+	term.expect(0, "lethe erase --all --protocol-version 2 --owner-prefix acme:"+term.interposed(api.PathErase, 1, commitMove), "Erased 36 owners")
+	term.expect(0, "lethe export --protocol-version 2 | wc -l | grep -x 0")
+}
+
+func TestAListsEraseReachesOwnersWhoAreRenamedMeanwhile(t *testing.T) {
+	t.Parallel()
+	term := rekeyedTenant(t, "acme:eu:", "globex:")
+	erased := term.expect(0, "seq -f acme:eu:%g 12 | lethe erase --all --protocol-version 2 --owners -"+term.interposed(api.PathErase, 1, commitMove), "Erased 12 owners")
+	if strings.Contains(erased.stderr, "Warning") {
+		t.Error(erased.stderr)
+	}
+	term.expect(1, "lethe erase --all --protocol-version 2 --owner-prefix globex:", "no owner")
+	term.expect(1, "lethe put -o globex:3 -k k --ttl 1d --text tea --protocol-version 2", "owner_closed")
 }

@@ -2,11 +2,13 @@ package transfer
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -19,6 +21,7 @@ import (
 // name would succeed in vain, so a line that could be read in two ways must be quoted, as in CSV.
 func ReadOwners(text io.Reader) (owners []string, _ error) {
 	lines, number := bufio.NewScanner(api.UTF8(text)), 1
+	firstLine := 0
 	for ; lines.Scan(); number++ {
 		line := strings.TrimPrefix(lines.Text(), "\uFEFF") // files may have been joined
 		if strings.TrimSpace(line) == "" || line == `""` {
@@ -28,12 +31,26 @@ func ReadOwners(text io.Reader) (owners []string, _ error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", number, err)
 		}
-		owners = append(owners, owner)
+		owners, firstLine = append(owners, owner), cmp.Or(firstLine, number)
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {
 		return nil, fmt.Errorf("line %d: it is too long; put each owner on a line of its own", number)
 	}
+	if len(owners) > 1 && mayBeTitle(owners[0], owners[1:]) {
+		return nil, fmt.Errorf("line %d: %.80q is unlike the names below it, and may be a column's title; remove the line, or move it down if it is an owner", firstLine, owners[0])
+	}
 	return owners, lines.Err()
+}
+
+// mayBeTitle notices a title that is none of the usual ones, by how it differs from the names below it.
+func mayBeTitle(first string, rest []string) bool {
+	if !onlyWords.MatchString(first) {
+		return false
+	}
+	if field.MatchString(first) {
+		return !slices.ContainsFunc(rest, field.MatchString)
+	}
+	return len(rest) > 1 && !slices.ContainsFunc(rest, onlyWords.MatchString)
 }
 
 // These are what editors, spreadsheets and databases put around a list of names.
@@ -43,6 +60,11 @@ var (
 	dressed = regexp.MustCompile(`^['‘“„«\x60].*['’‘”“»\x60]$|^\x60{3}|^([-*•]|\d+[.)])\s|^\|.*\|$|^\d+\.0$`)
 	title   = regexp.MustCompile(`(?i)^((owner|user|customer|account|member|tenant|subject)s?|` +
 		`(owner|user|customer|account|member|tenant|subject|external)?[ _-]?(u?u?id|name|e-?mail([ _-]?address)?)s?)$`)
+)
+
+var (
+	onlyWords = regexp.MustCompile(`^[\pL\pM _.'()?-]+$`)
+	field     = regexp.MustCompile(`(?i:(^|[ _.-])(id|uu?id|guid|name|key|e?mail|number|ref|login|handle|sub)s?)$|\p{Ll}(ID|Id|Name|Key|Email|Number|Ref)s?$`)
 )
 
 func ownerOn(line string) (owner string, _ error) {

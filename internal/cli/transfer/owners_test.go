@@ -36,3 +36,16 @@ func TestAListOfOwnersIsReadAsSavedOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstLineThatIsUnlikeTheRestMayBeATitle(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"client_id\nana": true, "patientNumber\n7": true, `"Person ID"` + "\n\"bo\"": true, "login\nana\nbo": true,
+		"Kunde\n1001\n1002": true, "to be erased\na@x.org\nb@x.org": true, "?column?\nacme:ana\nacme:bo": true, "顧客\nu1\nu2": true,
+		"u1\nKunde\nu2": false, "ana\nbo\nu7": false, "david\nastrid": false, "ana_id\nbo_id": false, "ana": false,
+	} {
+		got, err := ReadOwners(strings.NewReader("\n" + text))
+		if refused != (err != nil) || refused && (got != nil || !strings.HasPrefix(err.Error(), "line 2: ") || !strings.Contains(err.Error(), "title")) {
+			t.Errorf("%q gives %q and %v", text, got, err)
+		}
+	}
+}

@@ -40,7 +40,7 @@ var feedBugs = []bug{
 	{
 		name: "tenant-erase-sees-one-layout", promise: check.Gone,
 		mistake: "A list of owners by prefix tries only the name of the caller's version.",
-		edits: []edit{{"store/shard/query/scan.go", `name, ok := r.shownAs(live.Name(), hasPrefix); ok`,
+		edits: []edit{{"store/shard/query/owners.go", `name, ok := r.shownAs(live.Name(), hasPrefix); ok`,
 			`name, _ := r.shownAs(live.Name(), func(memory.Name) bool { return true }); hasPrefix(name)`}},
 		test: test{"../cmd/lethe", "TestATenantsEraseTakesAnOwnerByEitherNameOfAnOpenRekey"},
 	},

@@ -126,7 +126,7 @@ var growthBugs = []bug{
 	{
 		name: "owners-list-skips-keyed-rows", promise: check.Linearizable,
 		mistake: "A list of owners leaves out those whose rows have yet to be converted.",
-		edits:   []edit{{"store/shard/query/scan.go", ` || r.converting {`, ` {`}},
+		edits:   []edit{{"store/shard/query/owners.go", ` || r.converting {`, ` {`}},
 		test:    test{"store/shard", "TestOwnersAreListedBeforeTheirRowsAreConverted"},
 	},
 	{

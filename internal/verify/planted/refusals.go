@@ -22,6 +22,12 @@ var refusalBugs = []bug{
 		test:    test{"store/shard", "TestAWalkByKeyDoesNotGoOnUnderItsNamespacesOtherName"},
 	},
 	{
+		name: "walk-by-prefix-outlasts-a-rekey", promise: check.Gone,
+		mistake: "A walk through a tenant's owners goes on after a re-key has taken some out of the prefix, so its erase misses them.",
+		edits:   []edit{{"store/rekey/owners.go", `enters && s.rolledBack() || leaves && s.committed()`, `enters && s.rolledBack() && leaves`}},
+		test:    test{"store/rekey", "TestARekeyCrossesAPrefixWhenItsOwnersMayChange"},
+	},
+	{
 		name: "models-are-compared", promise: check.Linearizable,
 		mistake: "A scan ranks embeddings of another model.",
 		edits:   []edit{{"store/search/nearest.go", `if n.IsOtherModel(string(model)) {`, `if false {`}},

@@ -2,10 +2,8 @@ package query
 
 import (
 	"bytes"
-	"encoding/binary"
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -290,51 +288,6 @@ func (s *selection) namespaces(result *wire.Result) *memory.Error {
 		result.Report = s.namespacesCursor(cursor, all)
 	} else if hold && !cursor.first {
 		result.ConfirmEarlierPages()
-	}
-	return nil
-}
-
-// listOwners lists owners by place. A slow page ends early, with a cursor.
-// Those who lack the prefix count towards the limit, which so bounds the page's work.
-func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
-	if err := checkCursor(op); err != nil {
-		return err
-	}
-	var from memory.Hash
-	copy(from[:], op.Cursor)
-	skip, left, started := op.Offset, op.Limit, false
-	hasPrefix := func(n memory.Name) bool { return strings.HasPrefix(n.Owner, op.Key) }
-	owners := r.view.Holders
-	if !r.rules.Strict() || r.converting {
-		owners = r.view.Owners
-	}
-	for o := range owners(from) {
-		if left == 0 || started && skip == 0 && r.slow != nil && r.slow() {
-			place := o.Place()
-			result.Cursor = place[:]
-			return nil
-		}
-		started = true
-		for row := range o.Rows(barrier.Anywhere, barrier.Newest) {
-			live, fate := o.Judge(row)
-			if fate != barrier.Alive {
-				continue
-			}
-			if skip > 0 {
-				skip--
-				break
-			}
-			left--
-			if name, ok := r.shownAs(live.Name(), hasPrefix); ok {
-				r.append(result, &memory.Record{Name: memory.Name{Owner: name.Owner}})
-			}
-			break
-		}
-	}
-	// Only the shard knows where it ends: the caller's map may not show a split yet.
-	if last := r.rules.Range.Last; last < wire.Everywhere.Last {
-		result.Cursor = make([]byte, len(from))
-		binary.BigEndian.PutUint32(result.Cursor, last+1)
 	}
 	return nil
 }

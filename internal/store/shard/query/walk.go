@@ -206,7 +206,7 @@ func checkCursor(op *wire.Op) (err *memory.Error) {
 		_, err = parseWalk(op.Cursor)
 	case op.Kind == wire.ListNamespaces:
 		_, err = parseNamespaceCursor(op.Cursor)
-	case op.Kind != wire.ListOwners || len(op.Cursor) != len(memory.Hash{}):
+	case op.Kind != wire.ListOwners || len(op.Cursor) != ownersCursorBytes(op):
 		err = errBadCursor
 	}
 	return err
