@@ -8,7 +8,7 @@ and [writes that are no puts](bugs/writes-that-free-nothing-fill-full-disks.md).
 
 ## The rule
 
-1. Below half of what it keeps back, a node sits out of each shard that has a majority of roomier replicas (`node/floor.go`). To its peers it is a slow follower.
+1. Below half of what it keeps back, a node sits out of each shard that has a majority of roomier replicas (`node/space/reserve.go`). To its peers it is a slow follower.
 2. A node that cannot sit out says that it is needed, once a quarter of what it keeps back is gone. Leaders then log only what frees room, or is paid from a loan.
 3. A put counts as the most that it may store until it has applied, and then as what it did store.
    Touches and renewals count their rows' ancestors, which the leader reads once a replica has under 1 GiB to spare.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"time"
 	"unsafe"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/lanternway/lethe/internal/node/gates"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/write"
-	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -205,38 +203,8 @@ func (s *shardGroup) Admit(w *write.Write, now time.Duration) write.Verdict {
 		return write.Wait
 	}
 	req.loggedAt = now
-	s.node.space.logged += int64(len(w.Body))
+	s.node.space.NoteLogged(len(w.Body))
 	return write.Next
-}
-
-// checkSpace refuses a write that would take room for good, where the disks have none.
-func (s *shardGroup) checkSpace(w *write.Write, now time.Duration) *memory.Error {
-	switch puts := slices.ContainsFunc(w.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }); {
-	case puts && s.OutOfSpace(now):
-		return errDisksFull
-	case puts && s.sitsOut:
-		return errSitsOut
-	case w.Uncarried > 0 && s.votersLackRoomFor(w.Uncarried, sparePerEntry, now):
-		return errTooLargeForDisks
-	case s.node.space.cannotLead(w.Uncarried, sparePerEntry):
-		s.tooLarge = w.Uncarried
-		return errSitsOut
-	case !puts && (s.sitsOut || s.needsNodeAtItsEnd()):
-		return s.checkFrees(w)
-	}
-	return nil
-}
-
-func (s *shardGroup) checkFrees(w *write.Write) *memory.Error {
-	var grows bool
-	s.readRows(w.Place, func(rows packed.Reader) { grows = s.state.OnlyGrows(rows, &w.Request.Request) })
-	switch {
-	case !grows:
-		return nil
-	case s.needsNodeAtItsEnd() || s.OutOfSpace(s.node.turnAt):
-		return errFreesNothing
-	}
-	return errSitsOut
 }
 
 func (s *shardGroup) enterLog(w *write.Write, req *request) (entered bool) {

@@ -16,7 +16,7 @@ import (
 // Prepare implements replica.Env.
 func (g *group) Prepare(entries []*raftpb.Entry) bool {
 	s, isShard := g.machine.(*shardGroup)
-	if g.sitsOut && !g.replica.Leading() {
+	if g.space.SitsOut() && !g.replica.Leading() {
 		g.Settle()
 		return false
 	}
@@ -101,8 +101,9 @@ func (s *shardGroup) apply(raw *raftpb.Entry, mark func(kv.Batch)) (applied, err
 
 func (s *shardGroup) noteApplied(result *apply.Result) {
 	n := s.node
-	if n.noteTaken(result.Carried, result.Uncarried); s.term != 0 {
-		n.space.logged += int64(result.Uncarried)
+	n.space.NoteTaken(result.Carried, result.Uncarried, n.turnAt)
+	if s.term != 0 {
+		n.space.NoteLogged(result.Uncarried)
 	}
 	if n.rest.resting = false; result.ErasedOwner || result.ErasedNamespace {
 		n.eraseAges.applied(ownerErase{result.Response.Place, result.Response.Results[0].ExpiresAt}, n.host.Elapsed())

@@ -110,7 +110,7 @@ func (g *group) hasWorkingMajority(now time.Duration) bool {
 			working++
 		}
 	}
-	return g.isMajority(working)
+	return working > len(g.replica.Voters)/2
 }
 
 func (g *group) findOffer(is func(*offer) bool) *offer {
@@ -262,20 +262,13 @@ func (t *transfers) Room(id wire.GroupID) uint64 {
 	return 0
 }
 
-// roomForSnapshot bounds the bytes that are staged, so that the disk can also install them.
-// A replica that has rows learns only by the snapshot which of them to free, so it need spare nothing.
-// Nor need an empty one without which its shard has no majority.
+// roomForSnapshot bounds the bytes that are staged.
 func (g *group) roomForSnapshot() uint64 {
-	_, needed := g.node.standingAmong(g.replica.Voters, g.node.host.Elapsed())
-	switch s, isShard := g.machine.(*shardGroup); {
-	case !isShard:
-		return math.MaxUint64
-	case s.state.Founded() && (g.sitsOut || g.spared && g.node.space.rationed()):
-		return g.node.space.free / freePerLent
-	case s.state.Founded(), needed && g.replica.Votes(g.node.cfg.ID):
-		return max(g.node.space.spare, g.node.space.free/2)
+	now := g.node.host.Elapsed()
+	if s, isShard := g.machine.(*shardGroup); isShard {
+		return g.space.RoomForSnapshot(s.state.Founded(), now)
 	}
-	return g.node.space.spare
+	return math.MaxUint64
 }
 
 func (g *group) takeApproval(approval *wire.Approval, now time.Duration) {

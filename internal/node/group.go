@@ -1,6 +1,7 @@
 package node
 
 import (
+	"iter"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -8,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/space"
 	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/replica"
@@ -37,15 +39,9 @@ type group struct {
 	// Until then it asks not to be handed the group, which is not its own and may have made it sick.
 	shunnedUntil time.Duration
 
-	sitsOut    bool          // for lack of space: see floor.go
-	tookPartAt time.Duration // when it last did not
-	spared     bool          // the node nears its floor, and the group can do without it
-	tooLarge   int           // a write that only this node has no room for, so that another should lead
-
-	filling filling
-
 	snapshots snapshots
 	upkeep    *upkeep.Replica
+	space     *space.Replica
 }
 
 // A machine is a group's state: a shard's or the control group's.
@@ -102,7 +98,19 @@ func (n *Node) newGroup(id wire.GroupID, m machine) *group {
 	g := &group{node: n, id: id, machine: m, proposed: n.random.Uint64()}
 	asShard, _ := m.(upkeep.Shard)
 	g.upkeep = n.keeper.NewReplica(id, g, asShard)
+	g.space = n.space.NewReplica(id, spaceGroup{g})
 	return g
+}
+
+// partsOf yields the same part of each group.
+func partsOf[T any](groups []*group, part func(*group) T) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for _, g := range groups {
+			if !yield(part(g)) {
+				return
+			}
+		}
+	}
 }
 
 // start loads the group from the store, and adds it to its node.

@@ -28,8 +28,8 @@ type kept struct{ n *Node }
 func (k kept) Map() *wire.Map                   { return k.n.knownMap() }
 func (k kept) Load(key []byte, value any) error { return k.n.loadJSON(key, value) }
 func (k kept) Save(key []byte, value any) error { return k.n.save(key, wire.JSON(value)) }
-func (k kept) UseSpace(bytes int)               { k.n.space.logged += int64(bytes) }
-func (k kept) Purged()                          { k.n.space.purged() }
+func (k kept) UseSpace(bytes int)               { k.n.space.NoteLogged(bytes) }
+func (k kept) Purged()                          { k.n.space.Purged() }
 func (k kept) AfterSync(then func())            { k.n.syncer.AfterSync(true, then) }
 
 func (k kept) Migration() *wire.MigrationOrder {
@@ -51,7 +51,7 @@ func (k kept) Send(to wire.NodeID, topic wire.Topic, group wire.GroupID, body co
 }
 
 func (k kept) Space() upkeep.Space {
-	return upkeep.Space{Spare: k.n.space.spare, Cramped: k.n.space.cramped(), NeedsRoom: k.n.reads.NeedsRoom.Load()}
+	return upkeep.Space{Spare: k.n.space.Spare(), OverBudget: k.n.space.OverBudget(), NeedsRoom: k.n.reads.NeedsRoom.Load()}
 }
 
 func (k kept) Scrub(now, mayTake time.Duration, done func()) {

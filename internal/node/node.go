@@ -30,6 +30,7 @@ import (
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/rounds"
 	"github.com/lanternway/lethe/internal/node/sched"
+	"github.com/lanternway/lethe/internal/node/space"
 	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/node/write"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
@@ -154,42 +155,43 @@ type Node struct {
 	reach     targetReach
 	vaults    vault.Keeper
 
-	writes        write.Server
-	identity      identity
-	syncer        *durable.Syncer
-	stalled       bool // the disk was, at the last tick
-	health        health
-	appliers      apply.Pool
-	mail          *peers.Office
-	peers         neighbourhood
-	thrift        replica.Thrift
-	round         rounds.Round
-	inRound       []*group // whose proposals wait for its end
-	hosting       rounds.Host
-	budget        *replica.Budget
-	inbox         inbox
-	lateAt        time.Duration // when a follower that writes wait for will be late
-	checkIn       checkIn
-	sidelines     sidelines
-	relay         controller.Relay
-	deltas        deltas
-	rest          rest
-	keeper        *upkeep.Keeper
-	transfers     transfers
-	writer        writer
-	space         space
-	installs      uint64         // snapshots that it has switched to
-	control       *controlGroup  // nil unless this node votes there
-	groups        []*group       // by id
-	ids           []wire.GroupID // theirs, for searches
-	sleep         sleep
-	reports       reports
-	dirty         []*group      // those that may have work for Flush
-	turnAt        time.Duration // when the work on the loop began
-	entryRoom     [4 << 10]byte
-	beatAt        time.Duration
-	latestPresent memory.Time // that a read may have had, though the clock has since gone back
-	err           error
+	writes         write.Server
+	identity       identity
+	syncer         *durable.Syncer
+	stalled        bool // the disk was, at the last tick
+	health         health
+	appliers       apply.Pool
+	mail           *peers.Office
+	peers          neighbourhood
+	thrift         replica.Thrift
+	round          rounds.Round
+	inRound        []*group // whose proposals wait for its end
+	hosting        rounds.Host
+	budget         *replica.Budget
+	inbox          inbox
+	lateAt         time.Duration // when a follower that writes wait for will be late
+	checkIn        checkIn
+	sidelines      sidelines
+	relay          controller.Relay
+	deltas         deltas
+	rest           rest
+	keeper         *upkeep.Keeper
+	transfers      transfers
+	writer         writer
+	space          *space.Guard
+	waitingReplies int            // bytes, of the reads that wait for room to renew
+	installs       uint64         // snapshots that it has switched to
+	control        *controlGroup  // nil unless this node votes there
+	groups         []*group       // by id
+	ids            []wire.GroupID // theirs, for searches
+	sleep          sleep
+	reports        reports
+	dirty          []*group      // those that may have work for Flush
+	turnAt         time.Duration // when the work on the loop began
+	entryRoom      [4 << 10]byte
+	beatAt         time.Duration
+	latestPresent  memory.Time // that a read may have had, though the clock has since gone back
+	err            error
 }
 
 // Open loads a node from its store, which may be empty or an old copy.
@@ -219,7 +221,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	n.openGates()
 	n.pacer = admit.NewPacer()
 	n.openKeeper()
-	n.openSpace()
+	n.space = newSpaceGuard(n)
 	n.openTransfers()
 	n.budget = replica.NewBudget(n.replicationBytes())
 	n.keyring.Store(new(access.Keyring))
@@ -264,7 +266,9 @@ func (n *Node) Tick() {
 		n.judgeHealth(now)
 		n.wakeForTick(now)
 		n.tellReplicas(now)
-		n.giveWayIfFull(now)
+		for _, g := range n.sleep.awake {
+			g.giveWayIfFull(now)
+		}
 		n.giveWayIfCutFromTarget(now)
 		n.gatherLeaders(now)
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
@@ -279,7 +283,7 @@ func (n *Node) Tick() {
 		n.dropReplicas(now)
 		n.beatAll(now)
 		n.keeper.Tick(now)
-		n.measureSpace(now)
+		n.space.Tick(now)
 		n.tellPacer(now)
 		n.tickGates(now)
 		n.checkInIfDue(now)

@@ -44,7 +44,7 @@ func (n *Node) tellPacer(now time.Duration) {
 
 // tellLag answers a heartbeat. It says nothing if the disk is stalled or full, since waiting would not help.
 func (n *Node) tellLag(to wire.NodeID, now time.Duration) {
-	if lag := n.overdue(false, now); lag > admit.ToleratedLag && !n.stalled && !n.space.full() {
+	if lag := n.overdue(false, now); lag > admit.ToleratedLag && !n.stalled && !n.space.Full() {
 		n.send(to, wire.LaggingTopic, 0, &wire.Lagging{By: lag})
 	}
 }

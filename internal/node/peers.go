@@ -134,7 +134,7 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		p := &n.peer(from).health
 		decoded(letter, func(said *wire.Health) { p.said, p.toldAt = *said, now })
 	case wire.SpareTopic:
-		decoded(letter, func(spare *wire.Spare) { n.noteSpare(from, spare, now) })
+		decoded(letter, func(spare *wire.Spare) { n.space.NoteReport(from, spare, now) })
 	case wire.CheckInTopic:
 		decoded(letter, func(in *wire.CheckIn) { n.send(from, wire.BriefingTopic, 0, n.brief(from, in, now)) })
 		n.mail.PassOnDetours(from)

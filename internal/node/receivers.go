@@ -52,7 +52,7 @@ func (g *group) keepLogForCopy(id wire.NodeID, index uint64, now time.Duration) 
 // never catch up, or so long that the disk cannot spare it.
 func (g *group) outruns(copying *wire.Copying) bool {
 	_, after := g.replica.Log().Size(copying.At.Index, g.replica.Log().Applied())
-	return copying.Stage == wire.CopyFetching && uint64(after) > lostGroundBytes+min(2*copying.Bytes, g.node.space.spare/upkeep.SparePerLongLog)
+	return copying.Stage == wire.CopyFetching && uint64(after) > lostGroundBytes+min(2*copying.Bytes, g.node.space.Spare()/upkeep.SparePerLongLog)
 }
 
 func (g *group) forgetCopy(id wire.NodeID, index uint64) {

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/gates"
+	"github.com/lanternway/lethe/internal/node/space"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -69,14 +70,14 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 		done(nil)
 	case !s.replica.Leading():
 		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
-	case s.lends(renewalOf(bytes), bytes, now):
+	case s.space.AdmitRenewal(bytes, now):
 		s.admitRenewal(req, renewal, bytes, now, done)
-	case now >= req.Arrived+renewalPatience || n.space.waitingReplies > n.replicationBytes():
-		done(wire.Refusal(errNoLeeway))
+	case now >= req.Arrived+renewalPatience || n.waitingReplies > n.replicationBytes():
+		done(wire.Refusal(space.ErrOverBudget))
 	default:
-		n.space.waitingReplies += renewal.ReplyBytes()
+		n.waitingReplies += renewal.ReplyBytes()
 		n.loop.At(now+TickEvery, func(now time.Duration) {
-			n.space.waitingReplies -= renewal.ReplyBytes()
+			n.waitingReplies -= renewal.ReplyBytes()
 			s.renew(req, renewal, now, done)
 		})
 	}

@@ -39,8 +39,7 @@ type sleep struct {
 func (n *Node) atEase(now time.Duration) bool {
 	h := &n.health
 	healthy := h.state == replica.Well && now >= h.backBy && !n.reach.cutOff && n.syncer.SyncingFor(now) < replica.SlowSync
-	roomy := n.space.sitsOut == 0 && !slices.ContainsFunc(n.peers.neighbours, n.space.lacks) && !n.space.lacks(n.cfg.ID)
-	return healthy && roomy && n.leaveBy == 0 && n.clock.Present(now) != 0
+	return healthy && n.space.AtEase(n.peers.neighbours) && n.leaveBy == 0 && n.clock.Present(now) != 0
 }
 
 // wakeForTick comes before the tick's work on the groups.
@@ -123,7 +122,7 @@ func (s *shardGroup) idleUntil(now time.Duration) time.Duration {
 	copies := &s.snapshots
 	copying := copies.incoming != nil || len(copies.offers) > 0 || len(copies.outgoing) > 0 || len(copies.receivers) > 0
 	staying := s.listed != nil && s.listed.Holds(s.node.cfg.ID) && s.listed.Move == nil && s.listed.Split == nil
-	if copying || !staying || s.sitsOut || s.tooLarge > 0 {
+	if copying || !staying || !s.space.AtEase() {
 		return now
 	}
 	leads := s.replica.Leading()

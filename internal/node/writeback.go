@@ -56,7 +56,7 @@ func (n *Node) writeBack(now time.Duration) {
 	if n.store.Pause(now < w.resumeAt); w.job != nil || !n.store.HasJob() {
 		return
 	}
-	n.store.SetAmple(n.space.spare >= ampleBytes)
+	n.store.SetAmple(n.space.Ample())
 	job := n.nextJob()
 	w.job = job
 	for range job.Helpers() {

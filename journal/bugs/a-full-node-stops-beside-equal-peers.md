@@ -9,5 +9,5 @@ A tester of the listed issues showed the same end for a follower under large tou
 
 **Fix.** Below a floor of free bytes, a node appends and applies nothing in the shards that can do without it. [The decision](../disk-floor.md) has what failed, and the cost.
 
-**Tests.** `TestANodeBelowItsFloorTakesNoWritesUntilItHasRoom` and its neighbours in `internal/node/floor_test.go`.
+**Tests.** `TestANodeBelowItsFloorTakesNoWritesUntilItHasRoom` and its neighbours in `internal/node/reserve_test.go`.
 The floor alone was not enough: [the design](../disk-floor.md) says why puts also wait for the last replica, as `TestReplicasThatFilledTogetherWaitAWhileForTheLast` demands.

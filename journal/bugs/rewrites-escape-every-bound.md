@@ -11,7 +11,7 @@ Up to all three nodes stopped, and most could not start again. On roomy disks, t
 
 **Fix.** No entry's effect or stored form changes. The message about spare room, which is not yet released, has one more field.
 
-- A full node lends such work an eighth of its free space. Then leaders log no more, it applies none as a follower, and it frees its garbage at once (`node/leeway.go`).
+- A full node lends such work an eighth of its free space. Then leaders log no more, it applies none as a follower, and it frees its garbage at once (`node/space/rewrites.go`).
   What that does not bring back was no garbage, so it lends an eighth of the rest, and the work never waits for good.
 - Touches and renewals are weighed by the most that they may write, and wait before the log, where owners take turns (`node/rewrites.go`).
 - A node drafts touches within one budget, and reads none ahead (`node/drafts.go`).

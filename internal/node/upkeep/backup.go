@@ -43,7 +43,7 @@ func (r *Replica) startPatch(now time.Duration) {
 
 func (r *Replica) startJob(now time.Duration, newJob func(*shard.State, packed.Reader, uint64) *shard.Job) {
 	k, restoring := r.keeper, r.shard.State().Closed()
-	if r.copying || now < r.copyAt || k.copying >= restoringAtOnce || !restoring && (k.copying > 0 || k.node.Space().Cramped) {
+	if r.copying || now < r.copyAt || k.copying >= restoringAtOnce || !restoring && (k.copying > 0 || k.node.Space().OverBudget) {
 		return
 	}
 	job := &copyJob{of: r}
@@ -72,7 +72,7 @@ func (job *copyJob) step(began time.Duration) {
 		job.end(job.Failed(errNeedsRoom), began, job.discard)
 		return
 	}
-	if job.snapshot == nil && r.shard.OutOfSpace(began) || r.shard.State().AwaitsEvidence(job.Job) {
+	if job.snapshot == nil && r.shard.Space().OutOfSpace(began) || r.shard.State().AwaitsEvidence(job.Job) {
 		r.keeper.cfg.Loop.At(began+moment, job.step)
 		return
 	}

@@ -72,7 +72,7 @@ func (r *Replica) NoteRoom(of wire.NodeID, said *wire.Room, now time.Duration) {
 func (r *Replica) mayConvert(now time.Duration) bool {
 	c := &r.conversion
 	// A replica that is too full to apply entries may not know of the conversion.
-	return r.shard.State().Converting() && !r.shard.AnyLacksSpace() && c.rooms[r.keeper.cfg.ID].enough && !slices.ContainsFunc(r.group.Replica().Voters, func(id wire.NodeID) bool {
+	return r.shard.State().Converting() && !r.shard.Space().AnyLacksSpace() && c.rooms[r.keeper.cfg.ID].enough && !slices.ContainsFunc(r.group.Replica().Voters, func(id wire.NodeID) bool {
 		return !c.rooms[id].enough && now-max(c.rooms[id].heardAt, c.began) < roomLasts
 	})
 }

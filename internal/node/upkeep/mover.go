@@ -84,7 +84,7 @@ func (k *Keeper) moveRows(now time.Duration) {
 		case r.shard.State().Inspects() && (!r.atDeadRow || !m.ahead[r.id].Clears(r.shard.State())):
 			r.inspect(rate*inspectedPerRow, now)
 			return true
-		case order.Phase == wire.Move && r.shard.AnyLacksSpace(), order.Phase == wire.Restore && r.shard.AnyIsCramped():
+		case order.Phase == wire.Move && r.shard.Space().AnyLacksSpace(), order.Phase == wire.Restore && r.shard.Space().AnyOverBudget():
 		case now < allowedAt:
 			soonest = min(soonest, allowedAt)
 		case order.Phase == wire.Move, order.Phase == wire.Restore:

@@ -92,7 +92,7 @@ func (r *Replica) sweepLag(now time.Duration) time.Duration {
 // sweepRows deletes dead rows in batches.
 func (k *Keeper) sweepRows(now time.Duration) {
 	k.sweeper.next(k, now, func(r *Replica) bool {
-		if r.shard.State().Reviewing() && r.shard.AnyIsCramped() {
+		if r.shard.State().Reviewing() && r.shard.Space().AnyOverBudget() {
 			return false
 		}
 		urgency := admit.UrgencyOf(r.sweepLag(now), k.purgeShare(sweepsWithin))
@@ -140,7 +140,7 @@ func (r *Replica) nextSweep(allowed int, now time.Duration) (batch []*wire.Entry
 
 // logsCleanEvery is short while a replica needs room, since rows lapse only by the logged time.
 func (r *Replica) logsCleanEvery() time.Duration {
-	if r.shard.AnyLacksSpace() {
+	if r.shard.Space().AnyLacksSpace() {
 		return min(r.keeper.purgeShare(sweepsEvery), fullPassRest/2)
 	}
 	return r.keeper.purgeShare(sweepsEvery)

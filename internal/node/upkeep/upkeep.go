@@ -19,6 +19,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/sched"
+	"github.com/lanternway/lethe/internal/node/space"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -90,9 +91,9 @@ type Peer struct {
 
 // Space is the state of a node's disk.
 type Space struct {
-	Spare     uint64 // zero if it is full
-	Cramped   bool   // rewrites wait for room
-	NeedsRoom bool   // and have done so for a while
+	Spare      uint64 // zero if it is full
+	OverBudget bool   // rewrites wait for room
+	NeedsRoom  bool   // and have done so for a while
 }
 
 // A Group is what upkeep asks of any Raft group.
@@ -123,11 +124,8 @@ type Shard interface {
 	// Log proposes an entry, unless it is nil or cannot be committed now. Done gets nil
 	// if the term ends first, and otherwise how long the entry took to evaluate.
 	Log(e *wire.Entry, now time.Duration, done func(_ *shard.Outcome, work time.Duration)) bool
-	// These tell whether some voter's disk has no room for more rows, or even for rewrites.
-	AnyLacksSpace() bool
-	AnyIsCramped() bool
-	// OutOfSpace tells whether more rows could stop a node that some group needs.
-	OutOfSpace(now time.Duration) bool
+	// Space tells whether the voters' disks have room.
+	Space() *space.Replica
 }
 
 // A Keeper is one node's upkeep.
