@@ -46,7 +46,7 @@ func (n *Node) openGates() {
 func (n *Node) tickGates(now time.Duration) {
 	var trip time.Duration
 	for _, id := range n.peers.neighbours {
-		trip = max(trip, n.peer(id).health.distance.quickest)
+		trip = max(trip, n.health.Peer(id).QuickestTrip())
 	}
 	n.admission.logs.Tick(2*max(n.syncWait(now), 0)+trip, n.pacer.Spare())
 	n.reads.Tick(now)

@@ -17,7 +17,7 @@ func (n *Node) beatAll(now time.Duration) {
 	n.mail.Tick()
 	for _, id := range n.peers.neighbours {
 		p, claims := n.peer(id), n.claims(id)
-		p.punctuality.note(n.health.lastLate, n.health.lastLate, now)
+		p.punctuality.note(n.health.LastLate(), n.health.LastLate(), now)
 		if now-p.beatAt+replica.BeatEvery/2 >= n.beatPeriod(p, len(claims) > 0, now) {
 			n.beat(id, claims, now)
 		}
@@ -101,19 +101,20 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 	if n.stalled {
 		n.send(from, wire.StalledTopic, 0, &wire.Stalled{})
 	}
-	if n.tellLag(from, now); n.speaksPlain(from) {
-		n.send(from, wire.HealthTopic, 0, &wire.Health{
-			Waits: n.health.waits, Link: n.peer(from).health.link, SickFor: n.health.sickFor, Mood: n.hosting.Mood(), Allowance: uint32(n.keeper.Allowance(from, now)),
-		})
+	n.tellLag(from, now)
+	if n.speaksPlain(from) {
+		report := n.health.Report(from)
+		report.Mood, report.Allowance = n.hosting.Mood(), uint32(n.keeper.Allowance(from, now))
+		n.send(from, wire.HealthTopic, 0, report)
 	}
 	n.sendList(from, wire.BeatBackTopic, len(back.Supports), back)
 }
 
 func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Duration) {
-	p := n.peer(from)
-	p.beatPending, p.heardAt, p.health.lastTrip = false, now, now-back.SentAt
-	p.health.distance.note(p.health.lastTrip, now)
-	p.punctuality.note(p.health.lastTrip, p.health.distance.excess(p.health.lastTrip), now)
+	p, trip := n.peer(from), now-back.SentAt
+	p.beatPending, p.heardAt = false, now
+	excess := n.health.Peer(from).NoteTrip(trip, now)
+	p.punctuality.note(trip, excess, now)
 	n.clock.Observe(from, back.Wall, back.SentAt, now)
 	n.sleep.sleepers.Supported(from, back, now, func(support wire.Support) {
 		if g := n.group(support.Group); g != nil {

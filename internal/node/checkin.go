@@ -61,8 +61,8 @@ func (n *Node) checkInIfDue(now time.Duration) {
 	in, report := n.describe(now)
 	report.Unbriefed = to != n.cfg.ID && now-c.heardAt > patience
 	if n.speaksPlain(to) {
-		report.Slow, report.Behind = n.health.slowPart(now), n.shardsBehind(now)
-		report.Recovering = now < n.health.backBy
+		report.Slow, report.Behind = n.health.Slow(now), n.health.ShardsBehind(now)
+		report.Recovering = n.health.Recovering(now)
 		if report.Slow == "" && n.reach.cutOff {
 			report.Slow = wire.BackupTarget
 		}

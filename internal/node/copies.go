@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/node/health"
 	"github.com/lanternway/lethe/internal/node/transfer"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
@@ -106,7 +107,7 @@ func (g *group) repeatOffer(o *offer, now time.Duration) bool {
 func (g *group) hasWorkingMajority(now time.Duration) bool {
 	working := 0
 	for _, id := range g.replica.Voters {
-		if has, heardAt, _ := g.replica.Follower(id); id == g.node.cfg.ID || has >= g.replica.Log().Base() && now-heardAt < silentAfter/2 {
+		if has, heardAt, _ := g.replica.Follower(id); id == g.node.cfg.ID || has >= g.replica.Log().Base() && now-heardAt < health.SilentAfter/2 {
 			working++
 		}
 	}

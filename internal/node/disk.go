@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/durable"
+	"github.com/lanternway/lethe/internal/node/health"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -95,8 +96,8 @@ func (n *Node) noteStall() {
 
 // syncWait returns how long syncs take now, unless there has been none for a while.
 func (n *Node) syncWait(now time.Duration) time.Duration {
-	if wait, known := n.syncer.Wait(now-silentAfter, now); known {
+	if wait, known := n.syncer.Wait(now-health.SilentAfter, now); known {
 		return wait
 	}
-	return unknown
+	return health.Unknown
 }

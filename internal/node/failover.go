@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/health"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -43,7 +44,7 @@ type punctuality struct {
 // note takes a wait, of which the peer's distance does not explain the excess.
 func (p *punctuality) note(wait, excess, now time.Duration) {
 	switch {
-	case wait >= longestTrip:
+	case wait >= health.LongestTrip:
 		p.downAt = now
 	case now-wait >= p.downAt: // the others had queued up meanwhile, and say nothing of the link as it is
 		p.trip.note(wait, tripFades, now)

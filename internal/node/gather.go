@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/node/rounds"
 	"github.com/lanternway/lethe/internal/node/write"
-	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -45,7 +44,7 @@ func (n *Node) endRound() {
 // gatherLeaders runs at each tick.
 func (n *Node) gatherLeaders(now time.Duration) {
 	if n.cfg.CPU != nil && n.view.Load() != nil {
-		sample := rounds.Sample{At: now, CPU: n.cfg.CPU(), Well: n.health.state == replica.Well && !n.stalled && n.leaveBy == 0}
+		sample := rounds.Sample{At: now, CPU: n.cfg.CPU(), Well: n.health.Well() && !n.stalled && n.leaveBy == 0}
 		sample.Requests = n.keeper.Served()
 		sample.Rekeying = slices.ContainsFunc(n.sleep.awake, (*group).rekeys)
 		sample.PeerBusy = slices.ContainsFunc(n.peers.neighbours, func(id wire.NodeID) bool { return n.moodOf(id, now) == wire.Busy })
@@ -87,8 +86,8 @@ func (n *Node) moodOf(id wire.NodeID, now time.Duration) wire.Mood {
 	if id == n.cfg.ID {
 		return n.hosting.Mood()
 	}
-	if p := &n.peer(id).health; p.fresh(now) {
-		return p.said.Mood
+	if said, fresh := n.health.Peer(id).Said(now); fresh {
+		return said.Mood
 	}
 	return wire.Content
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/health"
 	"github.com/lanternway/lethe/internal/node/space"
 	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/node/write"
@@ -36,10 +37,9 @@ type group struct {
 	heldCalls []heldCall
 	alarmAt   time.Duration // see setAlarm
 	proposed  uint64
-	// Until then it asks not to be handed the group, which is not its own and may have made it sick.
-	shunnedUntil time.Duration
 
 	snapshots snapshots
+	health    health.Replica
 	upkeep    *upkeep.Replica
 	space     *space.Replica
 }
@@ -129,6 +129,7 @@ func (g *group) start(roster wire.Roster, diskCurrent bool) (err error) {
 	if g.replica, err = replica.Open(cfg, g, n.keys, n.startedAt); err != nil {
 		return err
 	}
+	g.health.Replica = g.replica
 	n.addGroup(g)
 	return nil
 }

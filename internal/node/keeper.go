@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/node/health"
 	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -41,7 +42,7 @@ func (k kept) Migration() *wire.MigrationOrder {
 
 func (k kept) Peer(id wire.NodeID, now time.Duration) upkeep.Peer {
 	p := k.n.peer(id)
-	return upkeep.Peer{HeardAt: p.heardAt, MailAt: k.n.mail.LastMail(id), Silent: now-p.heardAt > silentAfter, MayLag: p.health.mayLag(now)}
+	return upkeep.Peer{HeardAt: p.heardAt, MailAt: k.n.mail.LastMail(id), Silent: now-p.heardAt > health.SilentAfter, MayLag: k.n.health.Peer(id).MayLag(now)}
 }
 
 func (k kept) Lost(id wire.NodeID) bool { return k.n.isLost(id) }

@@ -26,6 +26,7 @@ import (
 	"github.com/lanternway/lethe/internal/node/controller"
 	"github.com/lanternway/lethe/internal/node/durable"
 	"github.com/lanternway/lethe/internal/node/evidence"
+	"github.com/lanternway/lethe/internal/node/health"
 	"github.com/lanternway/lethe/internal/node/peers"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/rounds"
@@ -159,7 +160,7 @@ type Node struct {
 	identity       identity
 	syncer         *durable.Syncer
 	stalled        bool // the disk was, at the last tick
-	health         health
+	health         *health.Monitor
 	appliers       apply.Pool
 	mail           *peers.Office
 	peers          neighbourhood
@@ -218,6 +219,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	n.reads.SortsEagerly = cfg.SortsEagerly
 	n.appliers = apply.Pool{Loop: n.loop, Store: store, LongRun: cmp.Or(cfg.LongRun, apply.LongRun), Jobs: max(cfg.Cores, 2), AlwaysLooks: cfg.AlwaysLooks}
 	n.writes = write.Server{Loop: n.loop, Clock: &n.clock, Store: store, Reads: n.reads}
+	n.health = health.NewMonitor(healthNode{n}, cfg.Logger)
 	n.openGates()
 	n.pacer = admit.NewPacer()
 	n.openKeeper()
@@ -263,9 +265,10 @@ func (n *Node) Tick() {
 		if now < n.beatAt {
 			return
 		}
+		n.noteStall()
 		n.judgeHealth(now)
 		n.wakeForTick(now)
-		n.tellReplicas(now)
+		n.health.Advise(n.sleep.allowed, n.syncer.SyncingFor(now), now)
 		for _, g := range n.sleep.awake {
 			g.giveWayIfFull(now)
 		}

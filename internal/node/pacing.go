@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/node/health"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -34,17 +35,17 @@ func (n *Node) tellPacer(now time.Duration) {
 		n.host.Go(func() { d.coreWait.Store(int64(n.cfg.CoreWait())) })
 	}
 	for _, id := range n.peers.neighbours {
-		if p := n.peer(id); now-p.heardAt > silentAfter {
+		if now-n.peer(id).heardAt > health.SilentAfter {
 			n.pacer.Forget(id)
-		} else if p.health.fresh(now) {
-			n.pacer.Allows(id, admit.Allowance(p.health.said.Allowance))
+		} else if said, fresh := n.health.Peer(id).Said(now); fresh {
+			n.pacer.Allows(id, admit.Allowance(said.Allowance))
 		}
 	}
 }
 
 // tellLag answers a heartbeat. It says nothing if the disk is stalled or full, since waiting would not help.
 func (n *Node) tellLag(to wire.NodeID, now time.Duration) {
-	if lag := n.overdue(false, now); lag > admit.ToleratedLag && !n.stalled && !n.space.Full() {
+	if lag := n.health.Lag(now); lag > admit.ToleratedLag && !n.stalled && !n.space.Full() {
 		n.send(to, wire.LaggingTopic, 0, &wire.Lagging{By: lag})
 	}
 }

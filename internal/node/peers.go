@@ -40,7 +40,6 @@ type peer struct {
 	askedAt     time.Duration // when the first of those that are pending was sent
 	heardAt     time.Duration // when it last answered one
 	stalledAt   time.Duration // when it last said that its disk has stalled
-	health      peerHealth
 	punctuality punctuality
 }
 
@@ -100,7 +99,7 @@ func (n *Node) sendRaft(group wire.GroupID, m *raftpb.Message) {
 }
 
 func (n *Node) flushMail(now time.Duration) {
-	n.health.mailLeft(now)
+	n.health.MailLeft(now)
 	n.beatForReads(now)
 	n.releaseIfAnswered(now)
 	n.mail.Flush(now)
@@ -131,8 +130,7 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	case wire.LaggingTopic:
 		decoded(letter, func(said *wire.Lagging) { n.noteLag(from, said, now) })
 	case wire.HealthTopic:
-		p := &n.peer(from).health
-		decoded(letter, func(said *wire.Health) { p.said, p.toldAt = *said, now })
+		decoded(letter, func(said *wire.Health) { n.health.Peer(from).NoteReport(said, now) })
 	case wire.SpareTopic:
 		decoded(letter, func(spare *wire.Spare) { n.space.NoteReport(from, spare, now) })
 	case wire.CheckInTopic:
@@ -217,6 +215,11 @@ func decoded[T any, P interface {
 	if body := P(new(T)); codec.Decode(letter.Body, body) == nil {
 		handle(body)
 	}
+}
+
+// speaksPlain reports whether both this node and a peer know the words of store version 5.
+func (n *Node) speaksPlain(id wire.NodeID) bool {
+	return n.cfg.StoreVersion >= memory.PlainVersion && (id == n.cfg.ID || n.peer(id).binary >= memory.PlainVersion)
 }
 
 // peerStalled reports whether a peer has lately said so of its own disk.

@@ -37,8 +37,7 @@ type sleep struct {
 
 // atEase reports whether the node has nothing to tell its replicas at a tick.
 func (n *Node) atEase(now time.Duration) bool {
-	h := &n.health
-	healthy := h.state == replica.Well && now >= h.backBy && !n.reach.cutOff && n.syncer.SyncingFor(now) < replica.SlowSync
+	healthy := n.health.Well() && !n.health.Recovering(now) && !n.reach.cutOff && n.syncer.SyncingFor(now) < replica.SlowSync
 	return healthy && n.space.AtEase(n.peers.neighbours) && n.leaveBy == 0 && n.clock.Present(now) != 0
 }
 

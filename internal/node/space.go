@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/health"
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/node/space"
 	"github.com/lanternway/lethe/internal/node/write"
@@ -19,7 +20,7 @@ import (
 // This file joins package space to the node.
 
 func newSpaceGuard(n *Node) *space.Guard {
-	cfg := space.Config{ID: n.cfg.ID, Loop: n.loop, Disk: n.keys, Store: n.store, Logger: n.cfg.Logger, SilentAfter: silentAfter}
+	cfg := space.Config{ID: n.cfg.ID, Loop: n.loop, Disk: n.keys, Store: n.store, Logger: n.cfg.Logger, SilentAfter: health.SilentAfter}
 	return space.NewGuard(cfg, spaceNode{n}, n.startedAt)
 }
 
@@ -27,15 +28,12 @@ func newSpaceGuard(n *Node) *space.Guard {
 type spaceNode struct{ n *Node }
 
 func (s spaceNode) HeardAt(id wire.NodeID) time.Duration { return s.n.peer(id).heardAt }
+func (s spaceNode) IsBehind(id wire.NodeID) bool         { return s.n.health.Peer(id).IsBehind() }
 func (s spaceNode) BytesInHand() int64                   { return s.n.admission.memory.Held() }
 func (s spaceNode) Stop(err error)                       { s.n.stop(err) }
 
 func (s spaceNode) Replicas() iter.Seq[*space.Replica] {
 	return partsOf(s.n.groups, func(g *group) *space.Replica { return g.space })
-}
-
-func (s spaceNode) IsBehind(id wire.NodeID) bool {
-	return s.n.peer(id).health.said.Waits[wire.LagSign] >= replica.NearTime
 }
 
 func (s spaceNode) MovesRows() bool { return slices.ContainsFunc(s.n.sleep.awake, (*group).movesRows) }

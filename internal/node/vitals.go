@@ -56,7 +56,7 @@ func (n *Node) Vitals(done func(*Vitals)) {
 	n.loop.Post(func(now time.Duration) {
 		v := &Vitals{Present: n.clock.Present(now), Replicas: len(n.groups), PurgeWithin: n.cfg.PurgeWithin, Obstacle: n.obstacle(now)}
 		v.SpareBytes, v.SpareTime, v.SnapshotsInstalled = n.space.Spare(), n.pacer.Spare(), n.installs
-		v.Slow, v.ShardsBehind = n.health.slowPart(now), len(n.shardsBehind(now))
+		v.Slow, v.ShardsBehind = n.health.Slow(now), len(n.health.ShardsBehind(now))
 		v.ClockOffset = n.host.Wall().Sub(n.clock.Present(n.host.Elapsed()))
 		n.stop(n.loadJSON(layout.NodeLastPurge.Key(), &v.LastPurge))
 		for _, g := range n.groups {

@@ -30,7 +30,7 @@ var admissionBugs = []bug{
 	{
 		name: "busy-node-sheds-all", promise: check.Available,
 		mistake: "A node that has a little too much to do gives all its shards to its peers.",
-		edits:   []edit{{"node/health.go", `h.keeps-h.part, now`, `0, now`}},
+		edits:   []edit{{"node/health/replicas.go", `s.keeps-s.part, now`, `0, now`}},
 		test:    test{"node", "TestABusyNodeGivesUpOnlyWhatItCannotCarry"},
 	},
 	{

@@ -87,19 +87,19 @@ var progressBugs = []bug{
 	{
 		name: "all-are-sick", promise: check.Available,
 		mistake: "A node judges its waits without its peers', so a slow cluster changes leaders in vain.",
-		edits:   []edit{{"node/health.go", ` && h.waits[sign] >= sickTimes*usual`, ``}},
+		edits:   []edit{{"node/health/health.go", ` && wait >= sickTimes*usual`, ``}},
 		test:    test{"node", "TestNoLeaderChangesWhereAllAreSlow"},
 	},
 	{
 		name: "far-node-is-sick", promise: check.Available,
 		mistake: "A node's distance from its peers counts as a slow link, so no release may go on.",
-		edits:   []edit{{"node/trips.go", `tripPerDistance = 2`, `tripPerDistance = 0`}},
+		edits:   []edit{{"node/health/peer.go", `tripPerDistance = 2`, `tripPerDistance = 0`}},
 		test:    test{"node", "TestANodeThatIsFarAwayIsNotSick"},
 	},
 	{
 		name: "hot-shard-goes-round", promise: check.Available,
 		mistake: "A node soon takes again another's shard that has made it sick.",
-		edits:   []edit{{"node/health.go", `g.shunnedUntil = now + longestProbation`, `g.shunnedUntil = now`}},
+		edits:   []edit{{"node/health/replicas.go", `r.shunnedUntil = now + longestProbation`, `r.shunnedUntil = now`}},
 		test:    test{"node", "TestAShardThatSlowsAnyLeaderChangesHandsEverMoreSeldom"},
 	},
 	{
