@@ -7,10 +7,19 @@ import (
 )
 
 // A restore brings back the API keys that the last cluster had at its end, whichever backup it loads. Each stream keeps
-// them in one object, whose revision only rises. A revocation is confirmed as an erase is: once it is at the target,
-// and no restore had claimed that by then. In any doubt a restore brings back no key.
+// them in one object, whose revision only rises. A revocation is confirmed as an erase is: once most voters have it at
+// the target, and no restore had claimed that by then. In any doubt a restore brings back no key.
 
 func apiKeysName(stream uint64) string { return streamPrefix(stream) + "api-keys" }
+
+// SaveAPIKeys is a voter's share of a revocation.
+func SaveAPIKeys(b Bucket, e *wire.Task) error {
+	err := checkOwner(b, e.Stream)
+	if err == nil {
+		_, err = saveAPIKeys(b, e.Stream, e.APIKeys)
+	}
+	return err
+}
 
 // saveAPIKeys returns the revision that no restore can fall behind.
 func saveAPIKeys(b Bucket, stream uint64, keys *wire.Keys) (uint64, error) {

@@ -86,10 +86,19 @@ func (t Tray) prefix() string {
 	return incrementsPrefix(t.Backup, t.Stream) + fmt.Sprintf(trayFormat, t.Node)
 }
 
+// Dispatch describes the parcel that Send would put there, and whose oldest change is of the given time.
+func (t Tray) Dispatch(present memory.Time, nonce uint64, oldest memory.Time) wire.Dispatch {
+	return wire.Dispatch{Stream: t.Stream, Backup: t.Backup, Name: t.parcelName(present, nonce), Since: oldest}
+}
+
+func (t Tray) parcelName(present memory.Time, nonce uint64) string {
+	return fmt.Sprintf(trayFormat+parcelFormat, t.Node, int64(present), nonce)
+}
+
 // Send puts a parcel there, unless the backup has been deleted: no later one needs its increments.
 // The nonce is random.
 func (t Tray) Send(b Bucket, parcel []Increment, present memory.Time, nonce uint64) error {
-	name := t.prefix() + fmt.Sprintf(parcelFormat, int64(present), nonce)
+	name := incrementsPrefix(t.Backup, t.Stream) + t.parcelName(present, nonce)
 	err := fence{t.Stream, t.Backup, nonce}.create(b, name, increments(parcel).pack(name))
 	switch {
 	case err == nil, errors.Is(err, errDeleted):
@@ -170,7 +179,12 @@ func (t Tray) Bundle(b Bucket, before memory.Time, nonce uint64) (more bool, err
 // Publish makes a finished part a patch: a new start for its range, whose increments have a gap before it.
 // The target must have the evidence that the part reflects.
 func (w *Writer) Publish(b Bucket) error {
+	name := incrementsPrefix(w.Part.Backup, w.fence.stream) + w.Dispatch().Name
+	return w.fence.create(b, name, pack(name, wire.JSON(w.Part)))
+}
+
+// Dispatch describes that patch.
+func (w *Writer) Dispatch() wire.Dispatch {
 	p := w.Part
-	name := incrementsPrefix(p.Backup, w.fence.stream) + fmt.Sprintf(patchFormat, p.Range.First, p.Range.Last, p.Shard, int64(p.Time), p.Repairs)
-	return w.fence.create(b, name, pack(name, wire.JSON(p)))
+	return wire.Dispatch{Stream: w.fence.stream, Backup: p.Backup, Name: fmt.Sprintf(patchFormat, p.Range.First, p.Range.Last, p.Shard, int64(p.Time), p.Repairs)}
 }

@@ -72,6 +72,9 @@ func (s *source) planReach(plan *wire.RestorePlan, q *search) error {
 	}
 	until := q.until
 	q.forks = plan.Forks
+	if err := s.addLapse(plan, until); err != nil {
+		return err
+	}
 	for _, damage := range q.damaged {
 		plan.AddLack(fmt.Sprint("any writes that only this parcel holds: ", damage))
 	}

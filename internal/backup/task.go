@@ -74,7 +74,7 @@ func runTask(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result 
 		if e.Reserves {
 			_ = fillReserve(b) // the next pulse tries again
 		}
-		return result, cmp.Or(err, followKey(b, e), checkHas(b, e.Newest))
+		return result, cmp.Or(err, followKey(b, e), checkHas(b, e.Newest), checkLapses(b, e))
 	}
 }
 

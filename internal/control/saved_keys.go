@@ -24,6 +24,21 @@ func (m *Machine) owesKeys() bool {
 	return b.Order.Stream.ID != 0 && b.State != "" && m.keysToSave() != nil && b.KeysSaved < m.keys.Revision
 }
 
+// KeysWanted returns what each voter is to have saved, which may be nothing, and whether a revocation waits for that.
+func (m *Machine) KeysWanted() (_ wire.KeysSaved, owed bool) {
+	b := &m.backups
+	if b.State != wire.TargetActive || m.floors.Store.Version < memory.RestoredKeys {
+		return wire.KeysSaved{}, false
+	}
+	return wire.KeysSaved{Stream: b.Stream, Adoptions: b.Order.Adoptions, Revision: m.keys.Revision}, b.KeysSaved < m.keys.Revision
+}
+
+// KeysTask returns the work of saving that.
+func (m *Machine) KeysTask() *wire.Task {
+	b := &m.backups
+	return &wire.Task{Target: b.Target, Stream: b.Stream, Identity: b.Order.Identity, APIKeys: m.keysToSave()}
+}
+
 // inheritKeys adds the lost cluster's keys to this one's own.
 func (m *Machine) inheritKeys(saved *wire.SavedKeys) {
 	if saved == nil {

@@ -106,6 +106,12 @@ func (c *controlGroup) AtTarget(task *wire.Task, work func(backup.Bucket) error,
 	c.node.atTarget(task.Target.Location, task.Identity, work, done)
 }
 
+func (c *controlGroup) Voters() []wire.NodeID { return c.replica.Voters }
+
+func (c *controlGroup) TellKeysSaved(leader wire.NodeID, saved *wire.KeysSaved) {
+	c.node.send(leader, wire.KeysSavedTopic, wire.ControlGroup, saved)
+}
+
 func (c *controlGroup) NewSigningKey() wire.SigningKey {
 	key := make(wire.SigningKey, wire.SigningKeyBytes)
 	c.node.host.Random(key)

@@ -45,6 +45,8 @@ func (k kept) Peer(id wire.NodeID, now time.Duration) upkeep.Peer {
 	return upkeep.Peer{HeardAt: p.heardAt, MailAt: k.n.mail.LastMail(id), Silent: now-p.heardAt > health.SilentAfter, MayLag: k.n.health.Peer(id).MayLag(now)}
 }
 
+func (k kept) Neighbours() []wire.NodeID { return k.n.peers.neighbours }
+
 func (k kept) Lost(id wire.NodeID) bool { return k.n.isLost(id) }
 
 func (k kept) Send(to wire.NodeID, topic wire.Topic, group wire.GroupID, body codec.Codable) {

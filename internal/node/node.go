@@ -273,6 +273,7 @@ func (n *Node) Tick() {
 			g.giveWayIfFull(now)
 		}
 		n.giveWayIfCutFromTarget(now)
+		n.saveKeys(now)
 		n.gatherLeaders(now)
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
 		n.keepTime(now)

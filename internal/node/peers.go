@@ -156,7 +156,8 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(r *wire.RelayedPurge) { n.keeper.TakeRelayedPurge(from, letter.Group, r, now) })
 	case wire.PurgeClaimTopic:
 		decoded(letter, func(claim *wire.PurgeClaim) { n.keeper.PurgeClaimed(from, letter.Group, claim, now) })
-	case wire.SightAskTopic, wire.SightingTopic, wire.ShippedTopic, wire.ProbeAskTopic, wire.ProbedTopic, wire.DeliveriesTopic:
+	case wire.SightAskTopic, wire.SightingTopic, wire.ShippedTopic, wire.ProbeAskTopic, wire.ProbedTopic,
+		wire.DeliveriesTopic, wire.DispatchTopic, wire.WitnessTopic, wire.KeysSavedTopic:
 		n.openSighting(from, letter, now)
 	case wire.BarredTopic:
 		n.stop(ErrDeclaredLost)

@@ -65,6 +65,22 @@ func (n *Node) lookAsOutsider(shard wire.GroupID, said *wire.Sighting) {
 	})
 }
 
+func (n *Node) witness(from wire.NodeID, sent *wire.Dispatch) {
+	if view := n.view.Load(); view != nil {
+		n.keeper.Witness(from, sent, &view.Orders.Backup, func() {
+			if n.control != nil {
+				n.control.controller.DoubtSavedKeys()
+			}
+		})
+	}
+}
+
+func (n *Node) saveKeys(now time.Duration) {
+	if n.control != nil {
+		n.control.controller.SaveKeys(now)
+	}
+}
+
 // openSighting takes a letter about the target.
 func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	switch letter.Topic {
@@ -82,6 +98,14 @@ func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Durat
 		decoded(letter, func(said *wire.Sighting) { n.takeProbeWord(letter.Topic, said, now) })
 	case wire.DeliveriesTopic:
 		decoded(letter, func(told *wire.Deliveries) { n.keeper.TakeDeliveries(from, *told) })
+	case wire.DispatchTopic:
+		decoded(letter, func(sent *wire.Dispatch) { n.witness(from, sent) })
+	case wire.WitnessTopic:
+		decoded(letter, func(said *wire.Dispatch) { n.keeper.TakeWitness(from, said, now) })
+	case wire.KeysSavedTopic:
+		if n.control != nil {
+			decoded(letter, func(said *wire.KeysSaved) { n.control.controller.TakeKeysSaved(from, said) })
+		}
 	case wire.ShippedTopic:
 		decoded(letter, func(said *wire.Sighting) { n.lookAsOutsider(letter.Group, said) })
 	default:

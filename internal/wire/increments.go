@@ -100,3 +100,22 @@ func (all *Deliveries) Code(c *codec.Coder) {
 		codec.Bool(c, &d.Asks)
 	})
 }
+
+// A Dispatch asks a peer whether the target that it sees has a parcel or a patch, or answers that.
+type Dispatch struct {
+	Stream uint64
+	Backup memory.Time
+	Name   string      // among that backup's increments
+	Since  memory.Time // a target that lacks it may lack the writes from then on
+	Again  bool        // the peer has missed it before, and notes a second miss at its target
+	Found  bool        // in the answer
+}
+
+// Code is the binary form.
+func (d *Dispatch) Code(c *codec.Coder) {
+	codec.Word(c, &d.Stream)
+	codec.Word(c, &d.Backup)
+	codec.String(c, &d.Name)
+	codec.Word(c, &d.Since)
+	codec.Bools(c, &d.Again, &d.Found)
+}

@@ -85,6 +85,9 @@ const (
 	RulingTopic                         // Ruling
 	SettlingTopic                       // Settling
 	DeliveriesTopic                     // Deliveries
+	DispatchTopic                       // Dispatch
+	WitnessTopic                        // Dispatch
+	KeysSavedTopic                      // KeysSaved
 )
 
 // A Letter is one message in a Mail.

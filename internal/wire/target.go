@@ -16,6 +16,12 @@ type TargetIdentity struct {
 // OfAnyCopy returns what every copy of the target shares, however old.
 func (id TargetIdentity) OfAnyCopy() TargetIdentity { return TargetIdentity{Encrypted: id.Encrypted} }
 
+// Unchecked leaves out the parts that take a request to compare.
+func (id TargetIdentity) Unchecked() TargetIdentity {
+	id.Inode, id.Born = 0, 0
+	return id
+}
+
 // TargetKeys are the ids of the keys of an encrypted target.
 type TargetKeys struct {
 	Operator string `json:"operator"` // opens the target
@@ -54,4 +60,15 @@ func (s *Sighting) Code(c *codec.Coder) {
 	if codec.Tail(c, s.First != 0) {
 		codec.Uint(c, &s.First)
 	}
+}
+
+// KeysSaved says that a voter of the control group has saved a revision of the API keys at the target that it sees.
+// It is of store version 7.
+type KeysSaved struct{ Stream, Adoptions, Revision uint64 }
+
+// Code is the binary form.
+func (k *KeysSaved) Code(c *codec.Coder) {
+	codec.Word(c, &k.Stream)
+	codec.Uint(c, &k.Adoptions)
+	codec.Uint(c, &k.Revision)
 }

@@ -22,6 +22,7 @@ type Group interface {
 	// Ready reports whether it leads, and has applied all that earlier leaders committed.
 	Ready() bool
 	Leader(now time.Duration) wire.NodeID
+	Voters() []wire.NodeID
 	// LeadsSince returns when a leader took over.
 	LeadsSince() time.Duration
 	// NoteTerm ends the commands of a term that is over.
@@ -41,6 +42,7 @@ type Group interface {
 	Nonce() uint64
 	// AtTarget runs work off the loop, and then done on it.
 	AtTarget(task *wire.Task, work func(backup.Bucket) error, done func(err error, now time.Duration))
+	TellKeysSaved(leader wire.NodeID, saved *wire.KeysSaved)
 }
 
 // Config is what a Controller needs of its node.
@@ -83,6 +85,7 @@ type Controller struct {
 	naming   []waitingCall // the first is having its turn
 
 	tasks, pulses runner
+	savedKeys     savedKeys
 
 	questions []question
 	returns   map[wire.NodeID]comeback
@@ -106,6 +109,7 @@ func New(cfg Config, group Group) *Controller {
 		heardAt: map[wire.NodeID]time.Duration{}, wellAt: map[wire.NodeID]time.Duration{}, reports: map[wire.NodeID]wire.NodeReport{},
 		leaders: map[wire.GroupID]wire.NodeID{}, leading: map[wire.NodeID][]wire.GroupID{}, loads: map[wire.GroupID]wire.ShardLoad{},
 		keys: map[wire.NodeID]uint64{}, backupKeys: map[wire.NodeID]keyReport{}, returns: map[wire.NodeID]comeback{},
+		savedKeys: savedKeys{others: map[wire.NodeID]wire.KeysSaved{}},
 	}
 }
 

@@ -47,7 +47,7 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 	if task == nil || present == 0 {
 		return
 	}
-	hasNewKeys := task.APIKeys != nil && task.APIKeys.Revision > r.keys // a revocation waits for them
+	hasNewKeys := task.APIKeys != nil && task.APIKeys.Revision > r.keys && c.mostHaveSaved(task.APIKeys.Revision) // a revocation waits for them
 	if task.Kind == r.last && now < r.nextAt && !hasNewKeys {
 		return
 	}
@@ -67,6 +67,9 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 		r.busy, r.nextAt, r.heard, result.Task = false, now+every, result.Heard, *task
 		if err != nil {
 			result.Problem = err.Error()
+		}
+		if result.KeysSaved != 0 && !c.mostHaveSaved(result.KeysSaved) {
+			result.KeysSaved = 0
 		}
 		if !r.triesAgain(task, err) && c.group.Leading() && c.state.TaskNews(&result) {
 			result.Plan = c.state.SealPlan(result.Plan)

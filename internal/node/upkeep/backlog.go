@@ -13,6 +13,7 @@ import (
 // loss of a leader leaves no gap. All its times are the logged ones of changes.
 type backlog struct {
 	delivered memory.Time // the target has every change up to this one, or a patch in their place
+	witnessed memory.Time // and up to this one another node has seen that, so it may be told
 	seenAfter memory.Time // the replica has seen every later change,
 	heldAfter memory.Time // holds those after this one, and has sent the rest
 	last      memory.Time

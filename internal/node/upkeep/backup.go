@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/admit"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/evidence"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -92,8 +93,10 @@ func (job *copyJob) step(began time.Duration) {
 			job.end(job.Failed(err), now, job.discard)
 		case done:
 			if job.Patches != 0 {
+				patch := job.Dispatch()
+				patch.Since = r.owing.witnessed
 				r.owing.arrived(job.Patches)
-				r.tellDelivery(false)
+				r.keeper.awaitWitness(patch, memory.LastTime, []*Replica{r}, now)
 			}
 			job.end(e, now, job.release)
 		case e == nil:

@@ -47,6 +47,9 @@ func (k *Keeper) bundle(now time.Duration) {
 	t := b.trays[i].tray
 	b.trays, b.busy = slices.Delete(b.trays, i, i+1), true
 	before, nonce := cmp.Or(k.sender.sending, k.cfg.Clock.Present(now)), k.cfg.Random.Uint64()
+	for _, unwitnessed := range k.witnesses.waiting {
+		before = min(before, unwitnessed.sentAt)
+	}
 	k.node.AtTarget(t.location, t.identity, func(target backup.Bucket) (err error) {
 		for more := true; more && err == nil; {
 			more, err = t.Bundle(target, before, nonce)

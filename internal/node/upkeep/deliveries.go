@@ -23,7 +23,7 @@ type deliveries struct {
 }
 
 func (r *Replica) delivery() wire.Delivery {
-	return wire.Delivery{Shard: r.id, Last: r.shard.State().Range().Last, UpTo: r.owing.delivered}
+	return wire.Delivery{Shard: r.id, Last: r.shard.State().Range().Last, UpTo: r.owing.witnessed}
 }
 
 // tellDelivery tells the shard's other replicas.
@@ -54,7 +54,7 @@ func (k *Keeper) TakeDeliveries(from wire.NodeID, told wire.Deliveries) {
 		if r == nil || r.shard == nil || !r.shard.State().Recording().On() {
 			continue
 		}
-		if r.takeDelivery(d); d.Asks && r.owing.delivered > d.UpTo {
+		if r.takeDelivery(d); d.Asks && r.owing.witnessed > d.UpTo {
 			k.deliveries.tell(from, r.delivery())
 		}
 	}
@@ -62,7 +62,8 @@ func (k *Keeper) TakeDeliveries(from wire.NodeID, told wire.Deliveries) {
 
 // takeDelivery ignores word from beyond a split that the replica has yet to apply. That does not hold for the child.
 func (r *Replica) takeDelivery(d wire.Delivery) {
-	if d.Last >= r.shard.State().Range().Last && d.UpTo > r.owing.delivered {
+	if d.Last >= r.shard.State().Range().Last && d.UpTo > r.owing.witnessed {
+		r.owing.witnessed = d.UpTo
 		r.owing.arrived(d.UpTo)
 		r.keeper.deliveries.news = true
 	}

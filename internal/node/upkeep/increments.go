@@ -84,6 +84,7 @@ func (k *Keeper) tickIncrements(now time.Duration) {
 		}
 	}
 	k.sendParcel(now)
+	k.askWitness(now)
 	k.bundle(now)
 	k.tellDeliveries(now)
 }
@@ -176,6 +177,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 	}
 	s.sending, s.sendAt = present, now+lag-parcelTravel
 	nonce := k.cfg.Random.Uint64()
+	sent := t.Dispatch(present, nonce, due[0].owing.runs[0].to)
 	k.node.AtTarget(t.location, t.identity, func(b backup.Bucket) error {
 		if err := backup.CheckRoom(b); err != nil {
 			return err
@@ -194,8 +196,8 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		k.bundler.count(t, bytes)
 		for i, r := range members {
 			r.owing.sent(parcel[i].Span)
-			r.tellDelivery(false)
 		}
+		k.awaitWitness(sent, present, members, now)
 		if more {
 			s.sendAt = now
 			k.sendParcel(now)
@@ -213,8 +215,11 @@ func (r *Replica) WritesLate(now time.Duration) string {
 	if o.lacks() && o.lackingSince != 0 {
 		since, cause = min(since, o.lackingSince), "they have a gap, and the shard is being backed up anew"
 	}
-	if now-since < r.lag()+reportPatience || !r.group.Replica().Leading() {
+	if !r.group.Replica().Leading() {
 		return ""
+	}
+	if now-since < r.lag()+reportPatience {
+		return r.disputed()
 	}
 	if failure := r.keeper.sender.failure; failure != nil {
 		cause = failure.Error()

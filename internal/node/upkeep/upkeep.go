@@ -57,6 +57,7 @@ type Node interface {
 	Map() *wire.Map
 	Migration() *wire.MigrationOrder // or nil
 	Lost(wire.NodeID) bool
+	Neighbours() []wire.NodeID // that share a group with it
 	Peer(id wire.NodeID, now time.Duration) Peer
 	Send(to wire.NodeID, topic wire.Topic, group wire.GroupID, body codec.Codable)
 
@@ -143,6 +144,7 @@ type Keeper struct {
 	gauges  gauges
 
 	sender     sender
+	witnesses  witnesses
 	bundler    bundler
 	deliveries deliveries
 

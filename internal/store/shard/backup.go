@@ -268,6 +268,9 @@ func (job *Job) Step(b backup.Bucket) (_ *wire.Entry, done bool, _ error) {
 	return change.entry(), true, err
 }
 
+// Dispatch describes a patch that is done.
+func (job *Job) Dispatch() wire.Dispatch { return job.writer.Dispatch() }
+
 // Failed returns the entry that tells the operator why the job has failed, or nil
 // if that is no news. A part is named by the logged time, so once a try has used
 // its name, the entry is needed to move that on.

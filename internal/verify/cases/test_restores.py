@@ -11,7 +11,7 @@ import pytest
 
 from harness import DAY, SOON, Cluster, end, losses, lost_at, name, outlast, restored, sh, spawn, until, within
 from mocks import spawn_ahead
-from verdict import open_bug, promise
+from verdict import promise
 
 
 def copy_at_rest(c: Cluster, commands: str) -> None:
@@ -82,14 +82,13 @@ def write_and_lose_power(c: Cluster) -> list[str]:
         c.put(owner, "note")
         time.sleep(0.2)
     time.sleep(3)
-    c.cli("backup", "status")
+    promise("clone" in c.try_cli("backup", "status").stdout, "the status names no clone")
     losses.append(datetime.now(UTC))
     for node in c.nodes.values():
         node.kill()
     return owners
 
 
-@open_bug
 def test_a_restore_names_the_writes_that_went_to_a_clone(tmp_path: Path) -> None:
     c, target = cluster_on_a_share(), tmp_path / "share/target"
     lead_the_control_leader_to_a_clone(c, target)
@@ -100,7 +99,6 @@ def test_a_restore_names_the_writes_that_went_to_a_clone(tmp_path: Path) -> None
     promise(not missing or "lacks" in said, f"the restore lacks {len(missing)} of 50 older writes, and does not say so")
 
 
-@open_bug
 def test_a_key_that_was_revoked_at_a_clone_stays_revoked(tmp_path: Path) -> None:
     c, target = cluster_on_a_share(), tmp_path / "share/target"
     c.use_key(c.new_key("admin", "admin,read,write"))

@@ -28,6 +28,26 @@ var incrementBugs = []bug{
 		sign:    writeNeverArrived,
 	},
 	{
+		name: "parcel-needs-no-witness", promise: check.Saved,
+		mistake: "A node tells its followers that the target has what it has sent to a clone.",
+		edits: []edit{{"node/upkeep/witnesses.go", `if len(peers) == 0 {
+		k.endDispatch(`, `if true {
+		k.endDispatch(`}},
+		test: test{"node", "TestFollowersSendTheWritesThatTheirLeaderHasSentToAClone"},
+	},
+	{
+		name: "later-word-covers-a-missed-parcel", promise: check.Saved,
+		mistake: "A node that is back from a clone tells of its next parcel before the followers have sent the last.",
+		edits:   []edit{{"node/upkeep/witnesses.go", `trusted := now >= w.trustAt`, `trusted := true`}},
+		test:    test{"node", "TestACloneThatIsSeenForOneParcelLeavesNoGap"},
+	},
+	{
+		name: "restore-ignores-a-lapse", promise: check.Saved,
+		mistake: "A restore does not say that writes went to a clone.",
+		edits:   []edit{{"backup/lapses.go", `case since != 0 && since <= until:`, `case since > until:`}},
+		test:    test{"node", "TestARestoreNamesTheWritesThatAllReplicasHaveSentToOneClone"},
+	},
+	{
 		name: "increments-take-the-reserve", promise: check.Available,
 		mistake: "Increments go on into the room that a full target has freed for evidence.",
 		edits:   []edit{{"backup/reserve.go", `if r.Spent {`, `if r.Spent && false {`}},

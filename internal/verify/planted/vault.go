@@ -44,6 +44,12 @@ var vaultBugs = []bug{
 		sign:    sign{"a restore had a revoked key", "brings back the revoked key"},
 	},
 	{
+		name: "leader-alone-saves-the-keys", promise: check.Fenced,
+		mistake: "A revocation is confirmed once the control group's leader has saved it, perhaps at a clone.",
+		edits:   []edit{{"node/controller/saved_keys.go", `return agreed > len(voters)/2`, `return agreed > 0`}},
+		test:    test{"node", "TestNoRevocationIsConfirmedAtACloneAlone"},
+	},
+	{
 		name: "revocation-ignores-a-claim", promise: check.Fenced,
 		mistake: "Survivors confirm a revocation that a restore has missed.",
 		edits:   []edit{{"backup/api_keys.go", `err = checkOwner(b, stream)`, `err = nil`}},

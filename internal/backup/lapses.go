@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A node may see a clone of the target, so a peer looks for each of its parcels and patches. A peer that misses
+// one notes a lapse at its own target. The status and a restore from there then say so, until a newer backup.
+
+// A lapse is a time from which the target may lack the increments of a backup.
+type lapse struct {
+	Backup memory.Time `json:"backup"`
+	Since  memory.Time `json:"since"`
+}
+
+// maxLapses bounds those of a stream. The oldest then stands for those before it too.
+const maxLapses = 16
+
+func lapsesName(stream uint64) string { return streamPrefix(stream) + "lapses" }
+
+// Witness reports whether the target has what a peer has sent, or no longer needs it. It checks
+// the identity only after a miss, since the sender has checked that of the target which has the object.
+func Witness(b Bucket, known wire.TargetIdentity, sent *wire.Dispatch) (found bool, _ error) {
+	object, err := b.Get(incrementsPrefix(sent.Backup, sent.Stream) + sent.Name)
+	if err != nil || object[0] != nil && !isPlaceholder(object[0]) {
+		return err == nil, err
+	}
+	if err := CheckIdentity(b, known); err != nil {
+		return false, err
+	}
+	if err := (fence{stream: sent.Stream, backup: sent.Backup}).check(b); errors.Is(err, errDeleted) {
+		return true, nil
+	} else if err != nil || !sent.Again {
+		return false, err
+	}
+	return false, noteLapse(b, sent.Stream, lapse{sent.Backup, sent.Since})
+}
+
+func noteLapse(b Bucket, stream uint64, found lapse) error {
+	err := update(b, lapsesName(stream), func(all *[]lapse) error {
+		at, known := slices.BinarySearchFunc(*all, found, func(a, b lapse) int { return cmp.Compare(a.Backup, b.Backup) })
+		if !known {
+			*all = slices.Insert(*all, at, found)
+		}
+		if (*all)[at].Since = min((*all)[at].Since, found.Since); len(*all) > maxLapses {
+			(*all)[1].Since = min((*all)[0].Since, (*all)[1].Since)
+			*all = (*all)[1:]
+		}
+		return nil
+	})
+	if errors.Is(err, ErrDamaged) {
+		return replaceDamaged(b, lapsesName(stream), []lapse{{found.Backup, 1}})
+	}
+	return err
+}
+
+// lapseAfter returns the time from which a restore of a backup may lack writes, or zero.
+func lapseAfter(b Bucket, stream uint64, backup memory.Time) (since memory.Time, _ error) {
+	all, err := getOrZero[[]lapse](b, lapsesName(stream))
+	for _, l := range all {
+		if l.Backup >= backup && (since == 0 || l.Since < since) {
+			since = max(l.Since, backup)
+		}
+	}
+	return since, err
+}
+
+// checkLapses is the pulse's. No newer backup would mend a damaged object, so it leaves that to the restore to name.
+func checkLapses(b Bucket, e *wire.Task) error {
+	if !e.Reserves || e.Newest == 0 {
+		return nil
+	}
+	since, err := lapseAfter(b, e.Stream, e.Newest)
+	if since == 0 || err != nil {
+		return nil
+	}
+	return fmt.Errorf("a restore may lack writes after %s, since a node has sent some to a clone of the target; "+
+		"lead every node to the same target, and then run `lethe backup`", since)
+}
+
+// addLapse names the writes that a plan may lack, though its increments show no gap.
+func (s *source) addLapse(plan *wire.RestorePlan, until memory.Time) error {
+	switch since, err := lapseAfter(s.bucket, s.Stream, plan.Backup); {
+	case errors.Is(err, ErrDamaged):
+		plan.AddLack(fmt.Sprint("any writes after the backup that went only to a clone of the target: ", err))
+	case err != nil:
+		return err
+	case since != 0 && since <= until:
+		plan.AddLack(fmt.Sprintf("any writes after %s that went only to a clone of the target, which a node saw in its place", since))
+	}
+	return nil
+}

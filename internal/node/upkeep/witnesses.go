@@ -1,0 +1,186 @@
+package upkeep
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A node cannot tell the target from a clone. So it tells of a parcel or a patch only once a witness has found that too,
+// and its neighbours are witnesses in turn. Without that word each replica sends the changes to the target that it sees.
+
+const (
+	witnessPatience = time.Second // then the next one is asked
+	maxUnwitnessed  = 64
+	maxLooks        = 8 // that a node takes at once for others
+)
+
+// A dispatch is a parcel or a patch that waits for a witness.
+type dispatch struct {
+	wire.Dispatch
+	sentAt     memory.Time
+	deliveries wire.Deliveries // that it proves
+}
+
+type witnesses struct {
+	waiting []dispatch // oldest first, and only that one is being looked for
+	turn    int
+	askAt   time.Duration
+	// agreed has the oldest change in the last dispatch that each peer has found.
+	agreed map[wire.NodeID]memory.Time
+
+	dissenter wire.NodeID // has missed one, and is asked first until trustAt
+	disputed  memory.Time // the backup of that one
+	trustAt   time.Duration
+
+	looks int
+}
+
+// awaitWitness follows an object that has reached this node's target.
+func (k *Keeper) awaitWitness(sent wire.Dispatch, sentAt memory.Time, of []*Replica, now time.Duration) {
+	w, d := &k.witnesses, dispatch{Dispatch: sent, sentAt: sentAt}
+	for _, r := range of {
+		delivery := r.delivery()
+		delivery.UpTo = r.owing.delivered
+		d.deliveries = append(d.deliveries, delivery)
+	}
+	w.waiting = slices.DeleteFunc(w.waiting, func(other dispatch) bool { return other.Stream != sent.Stream })
+	if len(w.waiting) >= maxUnwitnessed { // the followers have sent the next one's changes long since
+		w.waiting[2].Since = min(w.waiting[1].Since, w.waiting[2].Since)
+		w.waiting = slices.Delete(w.waiting, 1, 2)
+	}
+	w.waiting = append(w.waiting, d)
+	k.askWitness(now)
+}
+
+// askWitness runs on each tick too, since mail may be lost, and a peer that cannot use the target does not answer.
+func (k *Keeper) askWitness(now time.Duration) {
+	w := &k.witnesses
+	if len(w.waiting) == 0 || now < w.askAt {
+		return
+	}
+	if !slices.ContainsFunc(w.waiting, k.isWanted) {
+		w.waiting = nil
+		return
+	}
+	peers := k.node.Neighbours()
+	if len(peers) == 0 {
+		k.endDispatch(true, now)
+		return
+	}
+	peers = slices.DeleteFunc(slices.Clone(peers), func(id wire.NodeID) bool { return k.node.Peer(id, now).Silent })
+	if len(peers) == 0 {
+		return
+	}
+	w.turn++
+	witness := peers[(int(k.cfg.ID)+w.turn)%len(peers)]
+	if now < w.trustAt && slices.Contains(peers, w.dissenter) {
+		witness = w.dissenter
+	}
+	k.ask(witness, false, now)
+}
+
+// isWanted reports whether any of a dispatch's shards still sends to its stream.
+func (k *Keeper) isWanted(sent dispatch) bool {
+	return slices.ContainsFunc(sent.deliveries, func(d wire.Delivery) bool {
+		r := k.replica(d.Shard)
+		return r != nil && r.shard.State().Journal().Stream.ID == sent.Stream
+	})
+}
+
+// ask dates a lapse from what that witness has last found, since those between may share this node's clone.
+func (k *Keeper) ask(witness wire.NodeID, again bool, now time.Duration) {
+	w := &k.witnesses
+	question := w.waiting[0].Dispatch
+	question.Since, question.Again = min(question.Since, w.agreed[witness]), again
+	w.askAt = now + witnessPatience
+	k.node.Send(witness, wire.DispatchTopic, 0, &question)
+}
+
+// TakeWitness takes an answer. A first miss leaves no lapse, since a question may be so late that its parcel has been bundled.
+func (k *Keeper) TakeWitness(from wire.NodeID, said *wire.Dispatch, now time.Duration) {
+	w := &k.witnesses
+	if len(w.waiting) == 0 || w.waiting[0].Name != said.Name {
+		return
+	}
+	if !said.Found {
+		k.dispute(from, now)
+		if said.Again {
+			k.endDispatch(false, now)
+		} else {
+			k.ask(from, true, now)
+		}
+		return
+	}
+	if w.agreed == nil {
+		w.agreed = map[wire.NodeID]memory.Time{}
+	}
+	w.agreed[from] = w.waiting[0].Since
+	trusted := now >= w.trustAt
+	if trusted || from == w.dissenter {
+		w.dissenter = 0
+	}
+	k.endDispatch(trusted, now)
+}
+
+// dispute holds back all word until the followers have sent what was missed, since later word would cover that too.
+func (k *Keeper) dispute(by wire.NodeID, now time.Duration) {
+	w := &k.witnesses
+	if w.dissenter == 0 {
+		k.cfg.Logger.Warn("a peer misses the writes that this node has sent to the backup target, so one of the two sees a clone", "peer", by)
+	}
+	w.dissenter, w.disputed = by, w.waiting[0].Backup
+	for _, d := range w.waiting[0].deliveries {
+		if r := k.replica(d.Shard); r != nil {
+			w.trustAt = max(w.trustAt, now+2*r.lag()+2*followerPatience)
+			r.group.Replica().Wake() // to report it
+		}
+	}
+}
+
+func (k *Keeper) endDispatch(witnessed bool, now time.Duration) {
+	w := &k.witnesses
+	for _, d := range w.waiting[0].deliveries {
+		if r := k.replica(d.Shard); r != nil && witnessed {
+			r.takeDelivery(d)
+			r.tellDelivery(false)
+		}
+	}
+	w.waiting, w.askAt = slices.Delete(w.waiting, 0, 1), now
+	k.askWitness(now)
+}
+
+// disputed says that a witness has missed a dispatch, until one finds another or a new backup begins.
+func (r *Replica) disputed() string {
+	w := &r.keeper.witnesses
+	if w.dissenter == 0 || w.disputed != r.shard.State().Recording().Backup {
+		return ""
+	}
+	return fmt.Sprintf("node %d misses the writes that node %d has sent to the target, so one of the two sees a clone; "+
+		"lead every node to the same target, and then run `lethe backup`", w.dissenter, r.keeper.cfg.ID)
+}
+
+// Witness looks for a peer's dispatch at the target of an order, and calls lapsed if it has noted a lapse there.
+func (k *Keeper) Witness(from wire.NodeID, sent *wire.Dispatch, order *wire.BackupOrder, lapsed func()) {
+	w, known := &k.witnesses, order.Identity
+	if w.looks >= maxLooks || sent.Stream != order.Stream.ID {
+		return
+	}
+	w.looks++
+	k.node.AtTarget(order.Stream.Location, known.Unchecked(), func(b backup.Bucket) (err error) {
+		sent.Found, err = backup.Witness(b, known, sent)
+		return err
+	}, func(err error, _ time.Duration) {
+		if w.looks--; err != nil {
+			return
+		}
+		k.node.Send(from, wire.WitnessTopic, 0, sent)
+		if sent.Again && !sent.Found {
+			lapsed()
+		}
+	})
+}

@@ -1,0 +1,140 @@
+package node_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// restoreOf returns how many records a restore would have, and what it would say it lacks.
+func (c *cluster) restoreOf(target backup.Bucket) (records uint64, lacks string) {
+	c.Helper()
+	plan, _, err := backup.NewPlan(target, 0)
+	if err != nil {
+		c.Fatal(err)
+	}
+	tally, err := backup.Verify(target, plan, dawn.Add(c.now), func(wire.Tally) {})
+	if err != nil {
+		c.Fatal(err)
+	}
+	return tally.Restored, strings.Join(plan.Lacks, "; ")
+}
+
+func (c *cluster) putEachSecond(prefix string, count int) {
+	for i := range count {
+		c.do(put(fmt.Sprint(prefix, i), time.Hour))
+		c.wait(time.Second)
+	}
+}
+
+// mendsLapse leads all nodes back to the target, and takes the backup that the status asks for.
+func (c *cluster) mendsLapse(target backup.Bucket, mounts map[wire.NodeID]backup.Bucket, records uint64) {
+	c.Helper()
+	clear(mounts)
+	c.upgrade()
+	if c.wait(20 * time.Second); !strings.Contains(c.problem(), "run `lethe backup`") {
+		c.Errorf("after a restart at the target the problem is %q", c.problem())
+	}
+	c.call(wire.Call{Verb: wire.TakeBackup})
+	c.wait(10 * time.Second)
+	if has, lacks := c.restoreOf(target); has != records || lacks != "" || c.problem() != "" {
+		c.Errorf("after a backup a restore has %d of %d records and lacks %q, and the problem is %q", has, records, lacks, c.problem())
+	}
+}
+
+func TestFollowersSendTheWritesThatTheirLeaderHasSentToAClone(t *testing.T) {
+	for _, writes := range []int{1, 10} {
+		c, target, mounts := newClusterWithMounts(t, 3)
+		c.putEachSecond("before", 3)
+		mounts[c.leader().id] = target.cloned()
+		c.putEachSecond("after", writes)
+		if c.wait(3 * time.Second); !strings.Contains(c.problem(), "clone") {
+			t.Errorf("the status has the problem %q", c.problem())
+		}
+		c.wait(3 * time.Second)
+		if has, _ := c.restoreOf(target); has != uint64(4+writes) {
+			t.Errorf("a restore has %d of %d records", has, 4+writes)
+		}
+		c.mendsLapse(target, mounts, uint64(4+writes))
+	}
+}
+
+func TestACloneThatIsSeenForOneParcelLeavesNoGap(t *testing.T) {
+	c, target, mounts := newClusterWithMounts(t, 3)
+	mounts[c.leader().id] = target.cloned()
+	c.putEachSecond("there", 1)
+	clear(mounts)
+	c.putEachSecond("back", 15)
+	c.wait(2 * time.Second)
+	if has, lacks := c.restoreOf(target); has != 17 {
+		t.Errorf("a restore has %d of 17 records, and lacks %q", has, lacks)
+	}
+}
+
+func TestARestoreNamesTheWritesThatAllReplicasHaveSentToOneClone(t *testing.T) {
+	c, target, _, mounts := cloneForReplicas(t)
+	c.putEachSecond("there", 8)
+	if has, lacks := c.restoreOf(target); has != 1 || !strings.Contains(lacks, "clone") || !strings.Contains(c.problem(), "clone") {
+		t.Errorf("a restore has %d records and lacks %q, and the problem is %q", has, lacks, c.problem())
+	}
+	c.mendsLapse(target, mounts, 9)
+}
+
+func TestARestoreNamesTheWritesOfAPatchThatWentToAClone(t *testing.T) {
+	c, target, mounts := newClusterWithMounts(t, 3)
+	for _, m := range c.members {
+		mounts[m.id] = unreadable{target}
+	}
+	c.do(put("unsent", time.Hour))
+	c.wait(12 * time.Second) // so that no node applies it again
+	clear(mounts)
+	c.upgrade()
+	c.wait(4 * time.Second)
+	mounts[c.leader().id] = target.cloned()
+	c.wait(15 * time.Second)
+	if has, lacks := c.restoreOf(target); has != 1 || !strings.Contains(lacks, "clone") || !strings.Contains(c.problem(), "clone") {
+		t.Errorf("a restore has %d records and lacks %q, and the problem is %q", has, lacks, c.problem())
+	}
+}
+
+func TestNoRevocationIsConfirmedAtACloneAlone(t *testing.T) {
+	c, target, mounts := newClusterWithMounts(t, 3)
+	admin, leaked := wire.Credential{1}, wire.Credential{2}
+	stateAfter := func(verb wire.Verb, of wire.Credential, by *wire.Credential) wire.KeyState {
+		c.wait(5 * time.Second)
+		key := &wire.Key{ID: of.ID(), Digest: of.Digest(), KeySpec: wire.KeySpec{Name: "admin", Roles: wire.Roles}}
+		frame := wire.JSONFrame(wire.ControlFrame, wire.Call{Cluster: c.id, Verb: verb, Key: key})
+		if by != nil {
+			frame = wire.Keyed(by, frame)
+		}
+		var reply wire.Reply
+		c.until("the control group answers", func() bool {
+			return slices.ContainsFunc(c.members, func(m *member) bool { return json.Unmarshal(m.exchange(frame), &reply) == nil && reply.Key != nil })
+		})
+		return reply.Key.State
+	}
+	leader := c.controlLeader().id
+	stateAfter(wire.CreateKey, admin, nil)
+	stateAfter(wire.CreateKey, leaked, &admin)
+	c.wait(5 * time.Second)
+	for _, m := range c.members {
+		mounts[m.id] = unreadable{target}
+	}
+	mounts[leader] = target.cloned()
+	stateAfter(wire.RevokeKey, leaked, &admin)
+	if state := stateAfter(wire.GetKey, leaked, &admin); state != wire.KeyWaiting {
+		t.Fatalf("only a clone has the revocation, and the state is %s", state)
+	}
+	delete(mounts, leader%3+1)
+	state := stateAfter(wire.GetKey, leaked, &admin)
+	saved, err := backup.APIKeys(target, c.restorePlan())
+	if err != nil || state != wire.KeyRevoked || len(saved.Live) != 1 || saved.Live[0].ID != admin.ID() {
+		t.Errorf("the state is %s, and a restore has the keys %s: %v", state, wire.JSON(saved), err)
+	}
+}
