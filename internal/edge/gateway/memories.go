@@ -118,6 +118,10 @@ func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
 	}
 	if err == nil && body.Scope != api.KeyScope {
 		time.Sleep(eraseMargin - heldBack)
+		heldBack = max(heldBack, eraseMargin)
+	}
+	if c.exchange != nil {
+		c.exchange.WaitedForHorizon(heldBack)
 	}
 	reply := erased(&result)
 	if body.Scope == api.OwnerScope {

@@ -24,6 +24,10 @@ func undeclaredStoreVersion(r *http.Request) memory.Version {
 	return memory.StoreVersion
 }
 
+func isFromPackage(r *http.Request) bool {
+	return r.Header[api.HeaderStoreVersion] != nil || undeclaredStoreVersion(r) == lastUndeclared
+}
+
 // isTypeScriptPackage looks for a package that gave no name. It always sent two optional headers
 // of ours and a bare content type, and none of the headers that HTTP libraries add by themselves.
 func isTypeScriptPackage(h http.Header) bool {

@@ -96,6 +96,7 @@ var routes = map[string]route{
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start := host.Elapsed()
+	traceRequest(w, r, start)
 	path, status := r.URL.Path, 0
 	route, known := routeAt(path)
 	if !known {
@@ -132,6 +133,19 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		outcome = string(refusal.Code)
 	}
 	g.metrics.observe(path, outcome, host.Elapsed()-start)
+}
+
+// traceRequest leaves the times out for our own packages, unless the request has an id.
+// They know a reply's head again by its bytes, and would have to parse each one.
+func traceRequest(w http.ResponseWriter, r *http.Request, start time.Duration) {
+	x, connected := w.(*httpserver.Exchange)
+	if !connected {
+		return
+	}
+	hasID := x.EchoRequestID()
+	if hasID || !isFromPackage(r) {
+		x.TellTimes(start)
+	}
 }
 
 // refusalOf takes an error without a code for the one that promises nothing.

@@ -18,6 +18,7 @@ type Exchange struct {
 	body              requestBody
 	forStart, forBody *ration.Share
 	reply             reply
+	trace             trace
 	stopping          <-chan struct{} // the server is
 	vouched           bool
 	yields            bool // its connection ends after it, to make room for other keys
@@ -62,7 +63,10 @@ func (x *Exchange) KeepsOthersOut(waiting int64) bool {
 }
 
 // Admitted says that the handler now accounts for a body of up to ration.SmallBytes.
-func (x *Exchange) Admitted() { x.forStart.Release() }
+func (x *Exchange) Admitted() {
+	x.forStart.Release()
+	x.trace.noteAdmission()
+}
 
 // SendWhile asks mayShow just before each system call that sends some of what write
 // writes. Once that says no, the connection ends, and its client finds the reply cut short.

@@ -75,7 +75,7 @@ func (x *Exchange) WriteHeader(status int) {
 	}
 
 	r.add("HTTP/1.1 ", strconv.Itoa(status), " ", http.StatusText(status), "\r\n")
-	r.out().Write(r.appendTo(r.out().AvailableBuffer()))
+	r.out().Write(r.appendTo(x.trace.appendTo(r.out().AvailableBuffer())))
 	r.add("\r\n")
 }
 
