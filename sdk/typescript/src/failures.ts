@@ -61,6 +61,10 @@ export function errorFor({ code, message }: { code: string; message: string }): 
   return Object.assign(new (BY_CODE.get(code) ?? LetheError)(message), { code });
 }
 
+/** An unknown refusal's code is a stranger's text. */
+export const knownCodeOf = (error: unknown) =>
+  error instanceof LetheError && BY_CODE.has(error.code) ? error.code : undefined;
+
 function refusalIn(body: string): errors.LetheError | undefined {
   try {
     const { code, message } = (JSON.parse(body) as { error: { code: unknown; message: string } }).error;

@@ -15,6 +15,7 @@ import { adviceIn, type Failure, final, foreign, isWrongPath, judge, lapseError,
 import { parse, stringify } from "./json.js";
 import { Leaders } from "./leaders.js";
 import { type QuickRead, Together } from "./together.js";
+import { type CallSpan, startSpan } from "./tracing.js";
 import { Turns } from "./turns.js";
 import type { CallOptions, ClientOptions } from "./types.js";
 import { type Decode, type Json, StrayReply } from "./wire.js";
@@ -162,8 +163,10 @@ export class Session {
       overtaken = this.#arrivals[this.#calls % CALLS_AT_ONCE]! - began.start > OVERTAKEN_AFTER_MS;
       began = new Stopwatch();
     }
+    let span: CallSpan | undefined;
     try {
-      const call = this.#begin(body, decode, kind, options, began);
+      span = startSpan(path, data);
+      const call = this.#begin(body, span?.endingIn(decode) ?? decode, kind, options, began);
       const wait = this.#budget.inUse && this.#pay(call, overtaken);
       if (wait) await this.#waitForBudget(call, wait);
       const gateway = this.#gateways[call.gateway]!;
@@ -172,11 +175,15 @@ export class Session {
       let reply = share || (await gateway.post(path, call.headers, data, call.timeout - call.sent.ms, signal));
       let misses: Misses | undefined;
       for (;;) {
+        if (span) span.attempts++;
         const outcome = this.#accept(call, reply);
         if (!(outcome instanceof Miss)) return outcome;
         await this.#prepareRetry(call, (misses ??= new Misses()), reply, outcome);
         reply = await this.#gateways[call.gateway]!.post(path, call.headers, data, call.timeout, signal);
       }
+    } catch (error) {
+      span?.fail(error, signal);
+      throw error;
     } finally {
       this.#turns.give();
     }

@@ -76,6 +76,7 @@ class Runner(Session):
             result: T = end.value
             return result
         finally:
+            plan.close()  # if it was interrupted, its span ends now
             if has_turn:
                 pool.end_turn()
 
@@ -85,18 +86,19 @@ class Runner(Session):
         pool.arrivals.append(arrival := elapsed())
         async with pool.turn:
             advance = _overtaken(plan) if pool.arrivals[0] - arrival > _OVERTAKEN_AFTER else plan.send
-            while True:
-                try:
-                    step = advance(outcome)
-                except StopIteration as end:
-                    result: T = end.value
-                    return result
-                if not isinstance(step, Request):
-                    await asyncio.sleep(step)
-                elif step.quick:
-                    outcome = await pool.together.send(step, step.quick)
-                else:
-                    outcome = await (self._send_beside_loop(step) if step.urgent else pool.send(step))
+            try:
+                while True:
+                    if not isinstance(step := advance(outcome), Request):
+                        await asyncio.sleep(step)
+                    elif step.quick:
+                        outcome = await pool.together.send(step, step.quick)
+                    else:
+                        outcome = await (self._send_beside_loop(step) if step.urgent else pool.send(step))
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            finally:
+                plan.close()  # if it was cancelled, its span ends now
 
     async def _send_beside_loop(self, request: Request) -> Reply | NoReply:
         """Takes one turn of the loop, where the pool takes two or more, which may outlast any validity."""

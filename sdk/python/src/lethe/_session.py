@@ -33,6 +33,7 @@ from ._json import Json, encode
 from ._leaders import Leaders
 from ._messages import DATE, ROUTE, VALID_FOR, NoReply, QuickRead, Reply, Request
 from ._together import is_crowded_out
+from ._tracing import CallSpan, find_tracer
 
 T = TypeVar("T")
 
@@ -157,6 +158,14 @@ class Session:
         return self._send(path, str(body.get("owner", "")), encode(body), decode, options)
 
     def _send(
+        self, path: str, owner: str, data: bytes, decode: Callable[[bytes, Validity], T], options: Options
+    ) -> Plan[T]:
+        if (tracer := find_tracer()) is None:
+            return self._attempt(path, owner, data, decode, options)
+        span = CallSpan(tracer, path, len(data))
+        return span.around(self._attempt(path, owner, data, span.ending_in(decode), options))
+
+    def _attempt(
         self, path: str, owner: str, data: bytes, decode: Callable[[bytes, Validity], T], options: Options
     ) -> Plan[T]:
         """Makes the first attempt. Most calls end with it, so all that a retry needs is made only after a failure."""
