@@ -73,9 +73,13 @@ func (j *dataJob) insists(c *Call) bool {
 // process leaves the retries to that, or each layer would multiply them.
 func (j *dataJob) yields(c *Call, err *memory.Error) bool {
 	switch {
-	case len(c.flights) > 0 || j.insists(c):
+	case len(c.flights) > 0:
 		return false
-	case err.RetryAfter >= c.budget, j.relay.relayed && (c.writes || c.attempts == 1):
+	case err.RetryAfter >= c.budget:
+		return true
+	case j.insists(c):
+		return false
+	case j.relay.relayed && (c.writes || c.attempts == 1):
 		return true
 	}
 	return !c.writes && c.now > j.overloadedUntil

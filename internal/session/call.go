@@ -327,7 +327,8 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 			c.fail(err)
 		}
 	case wire.RateLimited:
-		if err.Scope == memory.KeyRate && c.inDoubt() { // the earlier attempt may be what has used up the rate
+		mayLearnMore := len(c.flights) > 0 || err.RetryAfter < c.budget
+		if err.Scope == memory.KeyRate && c.inDoubt() && mayLearnMore { // the earlier attempt may be what has used up the rate
 			c.rest()
 			c.next += err.RetryAfter
 			break

@@ -37,7 +37,7 @@ func (g *Gateway) exchangeInBudget(ctx context.Context, req Request) (reply, err
 			return reply{}, ctx.Err()
 		}
 		answer, err := g.exchangeAboveFloor(ctx, req)
-		if refusal, _ = errors.AsType[*memory.Error](err); refusal == nil || refusal.Code != memory.Overloaded {
+		if refusal, _ = errors.AsType[*memory.Error](err); refusal == nil || refusal.Code != memory.Overloaded && !answer.proxyBusy {
 			budget.Served(host.Elapsed(), accounts...)
 			return answer, err
 		}

@@ -24,6 +24,7 @@ type reply struct {
 	lapses     bool
 	validUntil time.Duration // on host.Elapsed
 	date       time.Time
+	proxyBusy  bool // it comes with an error, and the call may be tried again
 }
 
 func (r *reply) lapsed() bool { return r.lapses && host.Elapsed() >= r.validUntil }
@@ -66,10 +67,16 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 		if bytes.HasPrefix(body, []byte("Client sent an HTTP request to an HTTPS server")) {
 			return reply{}, memory.Errorf(memory.InvalidRequest, "%s has TLS; write https:// in --endpoint, and name the cluster's ca.crt in LETHE_TLS", g.Endpoint)
 		}
-		return reply{}, g.unanswered(ctx, req, fmt.Errorf("its reply (%s) is not a Lethe gateway's", response.Status))
+		cause := fmt.Errorf("its reply (%s) is not a Lethe gateway's", response.Status)
+		if !isProxysRefusal(response) {
+			return reply{}, g.unanswered(ctx, req, cause)
+		}
+		refusal := g.noAnswer(memory.Unavailable, cause)
+		refusal.RetryAfter = retryAfter(response.Header, body)
+		return reply{proxyBusy: response.StatusCode == http.StatusTooManyRequests}, refusal
 	}
 	validFor, err := strconv.Atoi(response.Header.Get(api.HeaderValidFor))
-	return reply{body, err == nil, sent + time.Duration(validFor)*time.Millisecond, date}, nil
+	return reply{body: body, lapses: err == nil, validUntil: sent + time.Duration(validFor)*time.Millisecond, date: date}, nil
 }
 
 func (g *Gateway) newRequest(ctx context.Context, req Request, version memory.Version) (*http.Request, error) {
@@ -131,6 +138,10 @@ func (g *Gateway) unanswered(ctx context.Context, req Request, cause error) erro
 	} else if req.writes() || req.administers() {
 		code = memory.OutcomeUnknown
 	}
+	return g.noAnswer(code, cause)
+}
+
+func (g *Gateway) noAnswer(code memory.Code, cause error) *memory.Error {
 	return memory.Errorf(code, "no answer from %s: %v. Start a cluster with `lethe dev`, or name its gateway with --endpoint", g.Endpoint, cause)
 }
 

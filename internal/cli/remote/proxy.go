@@ -26,6 +26,12 @@ func mayHideACopy(refusal error, header http.Header) bool {
 		(Passing(refusal) || errors.Is(refusal, memory.BelowFloor) || errors.Is(refusal, memory.Unauthenticated))
 }
 
+// isProxysRefusal reports whether a reply that is not a gateway's shows that the request went no further.
+func isProxysRefusal(response *http.Response) bool {
+	redirected := response.Request.Response != nil
+	return response.StatusCode >= http.StatusBadRequest && response.StatusCode < http.StatusInternalServerError && !redirected
+}
+
 // afterHiddenCopy returns the error of a write that has had such a refusal.
 func afterHiddenCopy(last error) error {
 	switch memory.CodeOf(last) {

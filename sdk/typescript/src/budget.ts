@@ -5,8 +5,10 @@ import { OverloadedError } from "./errors.js";
 const FULL = 32; // attempts
 const EARNED = 1.1; // by an attempt that is not refused, so ten of them pay for one that is
 const PACE_MS = 20; // between the attempts that have nothing to pay with
-const LINE_MS = 64 * PACE_MS; // so many callers that wait for their answers always find a place
-const FLOODED_LINE_MS = 5 * PACE_MS; // in a flood that line would never shrink, and would only make every call late
+const ROUNDING_MS = 1e-3; // or a sum of paces could overshoot the last place
+const LINE_MS = 64 * PACE_MS + ROUNDING_MS; // so many callers that wait for their answers always find a place
+// In a flood that line would never shrink, and would only make every call late.
+const FLOODED_LINE_MS = 5 * PACE_MS + ROUNDING_MS;
 const MEMORY_MS = 1000; // after which a refusal is forgotten
 
 interface Account {

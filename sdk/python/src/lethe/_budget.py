@@ -8,8 +8,9 @@ from ._errors import OverloadedError
 _FULL = 32.0  # attempts
 _EARNED = 1.1  # by an attempt that is not refused, so ten of them pay for one that is
 _PACE = 0.02  # seconds between the attempts that have nothing to pay with
-_LINE = 64 * _PACE  # so many callers that wait for their answers always find a place
-_FLOODED_LINE = 5 * _PACE  # in a flood that line would never shrink, and would only make every call late
+_ROUNDING = 1e-6  # or a sum of paces could overshoot the last place
+_LINE = 64 * _PACE + _ROUNDING  # so many callers that wait for their answers always find a place
+_FLOODED_LINE = 5 * _PACE + _ROUNDING  # in a flood that line would never shrink, and would only make every call late
 _MEMORY = 1.0  # seconds after which a refusal is forgotten
 
 
