@@ -9,7 +9,7 @@ import (
 )
 
 // A debt is where a call stands with the retry budget, which counts only a first attempt and
-// one that follows a refusal for overload. Redirects, failovers and re-reads are free.
+// one that follows a refusal for overload. Redirects, failovers, re-reads and a sequel's first attempt are free.
 type debt uint8
 
 const (
@@ -22,6 +22,10 @@ const (
 func (c *Call) affords(address string) bool {
 	j, data := c.job.(*dataJob)
 	if !data || j.debt != owing {
+		return true
+	}
+	if c.attempts == 0 && c.claimSequel(address) {
+		j.debt = settledUp
 		return true
 	}
 	if j.debt = paid; c.session.retries.Calm(c.now) || j.insists(c) {

@@ -67,6 +67,7 @@ type Call struct {
 	keyed    bool // an earlier request may have had its id
 	demand   demand
 	place    memory.Hash // the owner's, at the latest attempt
+	follows  kind        // of the read whose sequel it is, if any
 	seat     seat
 	counted  admit.Ticket // among all of the process
 	stranded admit.Ticket // while its shard has stopped

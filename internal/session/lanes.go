@@ -40,6 +40,7 @@ type lane struct {
 	path    *path
 	heard   lately
 	took    atomic.Int64 // by a call that was served then
+	waited  atomic.Int64 // of that, in the node's queue
 }
 
 // lately is when something last happened. It is coarse, so that calls seldom write to it.
@@ -80,6 +81,7 @@ func (s *Session) laneTo(address string, k kind) *lane {
 func (l *lane) answered(response *wire.Response, took, now time.Duration) {
 	if response.Err == nil && l.heard.note(now) {
 		l.took.Store(int64(took))
+		l.waited.Store(int64(response.Waited))
 	}
 	switch {
 	case !l.steered || !response.Timed:

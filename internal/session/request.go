@@ -279,7 +279,7 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	}
 	c.session.clock.observe(response.Now, f.sent, c.now)
 	if f.address == c.seat.address {
-		c.seat.lane.answered(response, c.now-f.sent, c.now)
+		c.gauge(response, c.now-f.sent)
 	}
 	switch j.account(c, f, response.Err); {
 	case response.Err != nil:
@@ -298,6 +298,7 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		c.noteAnswer(f.group)
 	}
 	if j.attempt.Reads() && j.Ops[0].Kind != wire.GetPurge { // a receipt holds nothing that can lapse
+		c.allowSequel()
 		return j.receiveContent(c, f, response)
 	}
 	if j.HeldBack != nil {

@@ -75,6 +75,8 @@ type Session struct {
 	link     linkSpeed
 	lanes    lanes
 	retries  admit.Budget
+	sequels  sequels
+	queued   lately // a call, for its turn in a lane
 	calls    *admit.Gate
 	stranded *admit.Gate // for the calls to shards that have stopped
 	closed   atomic.Bool

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"sync/atomic"
@@ -67,7 +68,7 @@ func (c *Call) seated(address string) bool {
 func (c *Call) takeSeat(address string) (taken bool) {
 	s := &c.seat
 	former := s.lane
-	if s.lane, s.address = c.session.laneTo(address, c.demand.kind), address; s.waited && former != s.lane {
+	if s.lane, s.address = c.session.laneTo(address, cmp.Or(c.follows, c.demand.kind)), address; s.waited && former != s.lane {
 		s.lane.takeQueueOf(former)
 	}
 	cost := min(c.demand.cost, s.lane.Limit()/2) // or it would have a narrow lane to itself
@@ -84,9 +85,13 @@ func (c *Call) takeSeat(address string) (taken bool) {
 	if c.inDoubt() && work.Class != admit.Bulk { // to shed it would leave it so
 		work.Class = admit.Control
 	}
+	if c.follows != ungated { // it goes first, and is not shed
+		work.Class = admit.Control
+	}
 	if s.ticket, taken = s.lane.TryEnter(work); taken {
 		return true
 	}
+	c.session.queued.note(c.now)
 	t, session := new(turn), c.session
 	s.turn, s.waited = t, true
 	t.waiter = s.lane.Wait(work, func(ticket admit.Ticket, refusal *admit.Refusal) {

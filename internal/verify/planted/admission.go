@@ -40,6 +40,12 @@ var admissionBugs = []bug{
 		test:    test{"session", "TestAStallOrASlowLinkIsNoFlood"},
 	},
 	{
+		name: "sequel-is-shed", promise: check.Available,
+		mistake: "A flooded client serves a turn's read, and then refuses its put.",
+		edits:   []edit{{"session/turn.go", `if c.follows != ungated {`, `if false {`}},
+		test:    test{"session", "TestAFloodOfTurnsWastesNoReads"},
+	},
+	{
 		name: "owner-fills-a-lane", promise: check.Available,
 		mistake: "A gateway sends a node all of one owner's calls at once.",
 		edits:   []edit{{"session/turn.go", `, Window: window}`, `}`}},
