@@ -37,7 +37,7 @@ type Config struct {
 
 	// MaxWaiting bounds the queue, of which an owner gets half, and a tenant eight ninths. Zero is 16,384.
 	MaxWaiting int
-	// MaxImpatient, if set, is the longest queue of its tenant that Impatient work joins, standing or not.
+	// MaxImpatient, if set, is the longest queue of its tenant that Impatient work joins, standing or not. The work's own Stalls lift it too.
 	MaxImpatient int
 }
 

@@ -141,7 +141,7 @@ func (g *Gate) refuseSurplus(w *Work) *Refusal {
 		return nil
 	case now < t.standsTo && tenant.waiting >= t.room && !t.spares(w, now):
 		t.standsTo = t.served + standsFor
-	case !w.Impatient || g.config.MaxImpatient == 0 || tenant.waiting < g.config.MaxImpatient || g.config.Stalls.Lately(now):
+	case !w.Impatient || g.config.MaxImpatient == 0 || tenant.waiting < g.config.MaxImpatient || g.config.Stalls.Lately(now) || w.Stalls.Lately(now):
 		return nil
 	}
 	g.stats[w.Class].Refused++

@@ -17,7 +17,7 @@ const (
 // no work came, or in which much that had entered was held up. Waits then leap, where in a flood they creep.
 // The zero value is ready, and safe for concurrent use.
 type Stalls struct {
-	arrived, ended atomic.Int64
+	arrived, ended, shedsUntil atomic.Int64
 
 	mu              sync.Mutex
 	began           time.Duration // this moment
@@ -52,10 +52,14 @@ func (s *Stalls) Served(entered, now time.Duration) {
 	}
 	if waited <= s.usual+stallGap {
 		s.creeping = max(s.creeping, waited)
-	} else if s.leaps++; s.leaps >= freedTogether {
+	} else if s.leaps++; s.leaps >= freedTogether && int64(now) >= s.shedsUntil.Load() {
 		s.Note(now)
 	}
 }
+
+// Shed takes in that work which had entered was refused further on. A queue that is shed serves new work
+// first and old work when there is a gap, so waits then leap without any stall.
+func (s *Stalls) Shed(now time.Duration) { s.shedsUntil.Store(int64(now + standsFor)) }
 
 // Note takes in a stall that has lasted until now.
 func (s *Stalls) Note(now time.Duration) { s.ended.Store(int64(now)) }

@@ -45,3 +45,17 @@ func TestWorkThatNamesStallsHasAGraceOnlyAfterOne(t *testing.T) {
 		}
 	}
 }
+
+func TestOldWorkThatEndsAmidSheddingIsNoStall(t *testing.T) {
+	for shedAgo, stall := range map[time.Duration]bool{moment: false, standsFor: true} {
+		var s Stalls
+		const now = time.Hour
+		s.Shed(now - shedAgo)
+		for range freedTogether {
+			s.Served(now-time.Second, now)
+		}
+		if s.Lately(now) != stall {
+			t.Errorf("%v after a refusal, it counts as a stall: %v", shedAgo, !stall)
+		}
+	}
+}

@@ -31,7 +31,7 @@ type call struct {
 	client    *client.Client // at the caller's version
 	owner     string         // empty unless it is about one
 	arrived   time.Duration  // on host.Elapsed
-	entered   time.Duration  // a round
+	entered   time.Duration  // the gates
 
 	gates                             *gates
 	demand                            demand
@@ -81,7 +81,6 @@ func (c *call) enter(ctx context.Context) (err error) {
 	if c.forCPU, err = c.gates.cpu.enter(ctx, &c.demand); err != nil {
 		return err
 	}
-	c.entered = c.demand.deadline - c.timeLeft()
 	cost := c.gates.leanBytes + c.demand.decodedBytes()
 	var entered bool
 	if c.forRequest, entered = c.gates.requests.EnterIdle(c.demand.class, cost); !entered {
@@ -89,11 +88,17 @@ func (c *call) enter(ctx context.Context) (err error) {
 		defer cancel()
 		c.forRequest, err = enter(ctx, c.gates.requests, c.demand.work(c.demand.class, cost))
 	}
+	c.entered = c.demand.deadline - c.timeLeft()
 	return err
 }
 
-func (c *call) served() {
-	if c.demand.class == admit.Read || c.demand.class == admit.Write {
+// ended looks out for a stall.
+func (c *call) ended(err error) {
+	switch {
+	case c.demand.class != admit.Read && c.demand.class != admit.Write:
+	case errors.Is(err, memory.Overloaded):
+		c.gates.cpu.stalls.Shed(host.Elapsed())
+	default:
 		c.gates.cpu.stalls.Served(c.entered, host.Elapsed())
 	}
 }
@@ -170,8 +175,9 @@ func door[Body, Reply any](
 		c.client, c.owner = cluster.As(c.version, c.process).OfPackage(c.storeVersion), needs.Owner
 		c.part = saysPart(body)
 		return g.explainFloor(r, c, g.respond(ctx, w, c, buffer, func() (any, error) {
-			defer c.served()
-			return handle(c, ctx, body)
+			reply, err := handle(c, ctx, body)
+			c.ended(err)
+			return reply, err
 		}))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -209,6 +210,27 @@ func TestAGatewayRefusesAtOnceOnlyWhatWouldJoinAStandingQueue(t *testing.T) {
 	} {
 		if w, refused := shed(path, body); refused {
 			t.Errorf("%s %s is refused too: %s", path, body, w.Body)
+		}
+	}
+}
+
+// Each call that waits for slow nodes takes a connection, and thousands would pile up before their queue was seen to stand.
+func TestCallersWithoutATimeoutJoinALongQueueOfRequestsOnlyAfterAStall(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for _, stalled := range []bool{false, true} {
+		all, refused := newGates(1<<30), 0
+		all.cpu.stalls.Note(host.Elapsed() - time.Minute)
+		if stalled {
+			all.cpu.stalls.Note(host.Elapsed())
+		}
+		all.requests.SetLimit(0)
+		for i := range maxImpatient + 100 {
+			d := demandFor(fmt.Sprint(i))
+			d.impatient, d.stalls = true, &all.cpu.stalls
+			all.requests.Wait(d.work(admit.Write, 1), func(admit.Ticket, *admit.Refusal) { refused++ })
+		}
+		if (refused == 0) != stalled {
+			t.Errorf("after a stall: %v; %d are refused", stalled, refused)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +33,10 @@ func newGates(memoryBytes int64) *gates {
 	return &gates{
 		cpu: newRounds(),
 		// Requests stay for as long as a node is silent.
-		requests:   admit.NewGate(admit.Config{Now: host.Elapsed, Limit: memoryBytes / 8, OwnerShare: 1.0 / 8, TenantShare: 5.0 / 8, BulkShare: 1.0 / 2, Grace: grace}),
+		requests: admit.NewGate(admit.Config{
+			Now: host.Elapsed, Limit: memoryBytes / 8, OwnerShare: 1.0 / 8, TenantShare: 5.0 / 8, BulkShare: 1.0 / 2,
+			Grace: grace, MaxImpatient: maxImpatient * runtime.GOMAXPROCS(0),
+		}),
 		replies:    admit.NewGate(admit.Config{Now: host.Elapsed, Limit: memoryBytes / 4}),
 		embeddings: admit.NewGate(admit.Config{Now: host.Elapsed, Limit: max(memoryBytes/16, api.MaxBodyBytes)}),
 		leanBytes:  min(memoryBytes/8/maxRequests, int64(replySizes[0])),
