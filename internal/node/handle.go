@@ -117,7 +117,7 @@ func (n *Node) answerMap(from sender, req *wire.MapRequest, now time.Duration, r
 		}
 		packs := view.Orders.Fences.Store >= memory.PackedMaps
 		if rest.Packs = packs && req.Since == wire.HeadOnly; packs && req.Packed && req.Since == 0 {
-			rest.Packed = n.deltas.packedWhole(view.Map)
+			rest.Delta, rest.Packed = n.deltas.pack(view.Map)
 			reply(rest)
 			return
 		}

@@ -117,23 +117,31 @@ func (n *Node) useView(view *wire.View) error {
 type deltas struct {
 	version uint64
 	since   map[uint64][]byte
-	packed  []byte // the whole map
+	packed  []byte // all shards
 }
 
-func (d *deltas) encoded(m *wire.Map, since uint64) []byte {
+func (d *deltas) follow(m *wire.Map) {
 	const kept = 8
 	if d.version != m.Version || len(d.since) > kept {
 		*d = deltas{version: m.Version, since: map[uint64][]byte{}}
 	}
+}
+
+func (d *deltas) encoded(m *wire.Map, since uint64) []byte {
+	d.follow(m)
 	if d.since[since] == nil {
 		d.since[since] = wire.JSON(m.Since(since))
 	}
 	return d.since[since]
 }
 
-func (d *deltas) packedWhole(m *wire.Map) []byte {
-	if whole := d.encoded(m, 0); d.packed == nil {
-		d.packed = wire.PackMap(whole)
+// pack returns the map without its shards, and those apart.
+func (d *deltas) pack(m *wire.Map) (rest *wire.Map, shards []byte) {
+	d.follow(m)
+	if d.packed == nil {
+		d.packed = wire.PackShards(m.Shards)
 	}
-	return d.packed
+	rest = new(*m)
+	rest.Shards = nil
+	return rest, d.packed
 }

@@ -19,7 +19,7 @@ type routes struct {
 	seeds     []string
 	renamedAt time.Duration // when the session heard of the latest rename of owners
 
-	shards  []*group // in the order of Map.Shards
+	shards  []atomic.Pointer[group] // in the order of Map.Shards, each from its first use
 	control *group
 	anyNode *group // the seeds and the members
 }
@@ -38,9 +38,7 @@ type group struct {
 // together are often in one zone, and fail together.
 func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes, random uint64) *routes {
 	r := &routes{Map: m, cluster: m.Cluster(), history: history, seeds: seeds, control: newGroup(m, wire.ControlGroup, m.ControlGroup().Holders())}
-	for _, shard := range m.Shards {
-		r.shards = append(r.shards, newGroup(m, shard.ID, shard.Holders()))
-	}
+	r.shards = make([]atomic.Pointer[group], len(m.Shards))
 
 	addresses := slices.Clone(seeds)
 	for _, member := range m.Members {
@@ -56,11 +54,31 @@ func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes,
 	if old != nil && old.Version > 0 {
 		r.renamedAt = old.renamedAt
 		r.control.follow(old.control)
-		for i, shard := range m.Shards {
-			r.shards[i].follow(old.shards[old.IndexAt(shard.Range.First)])
-		}
+		r.inherit(old)
 	}
 	return r
+}
+
+// inherit keeps the groups that are unchanged, and passes the others' hints to the shards that now have their ranges.
+func (r *routes) inherit(old *routes) {
+	sameMembers := slices.Equal(r.Members, old.Members)
+	for i := range r.Shards {
+		now, was := &r.Shards[i], old.IndexAt(r.Shards[i].Range.First)
+		switch used := old.shards[was].Load(); {
+		case used == nil:
+		case sameMembers && used.id == now.ID && slices.Equal(now.Holders(), used.nodes):
+			r.shards[i].Store(used)
+		default:
+			r.shard(i).follow(used)
+		}
+	}
+}
+
+func (r *routes) shard(i int) *group {
+	if r.shards[i].Load() == nil {
+		r.shards[i].CompareAndSwap(nil, newGroup(r.Map, r.Shards[i].ID, r.Shards[i].Holders()))
+	}
+	return r.shards[i].Load()
 }
 
 func newGroup(m *wire.Map, id wire.GroupID, nodes []wire.NodeID) *group {
@@ -75,7 +93,7 @@ func newGroup(m *wire.Map, id wire.GroupID, nodes []wire.NodeID) *group {
 
 func (r *routes) placeOf(owner string) memory.Hash { return r.Placer().Owner(r.history.Root(owner)) }
 
-func (r *routes) shardOf(place memory.Hash) *group { return r.shards[r.IndexAt(place.Point())] }
+func (r *routes) shardOf(place memory.Hash) *group { return r.shard(r.IndexAt(place.Point())) }
 
 // first returns the first usable address, starting from the likely leader.
 func (g *group) first(usable func(address string) bool) (string, bool) {

@@ -158,7 +158,11 @@ func changedSince[T any](all []T, changed func(T) bool) (some []T) {
 }
 
 // merge joins two sorted lists. Where keys are equal, newer wins.
-func merge[T any](older, newer []T, key func(T) uint64) (all []T) {
+func merge[T any](older, newer []T, key func(T) uint64) []T {
+	if len(newer) == 0 {
+		return older
+	}
+	all := make([]T, 0, len(older)+len(newer))
 	for _, item := range newer {
 		for ; len(older) > 0 && key(older[0]) <= key(item); older = older[1:] {
 			if key(older[0]) < key(item) {
@@ -185,7 +189,7 @@ type MapReply struct {
 	Now   memory.Time   `json:"now"`
 	// ControlLeader is a hint, or zero.
 	ControlLeader NodeID `json:"control_leader,omitempty"`
-	// From store floor 7, Packs offers to send Packed in place of Delta.
+	// From store floor 7, Packs offers to send Packed in place of Delta's shards.
 	Packs  bool   `json:"packs,omitempty"`
 	Packed []byte `json:"packed,omitempty"`
 }

@@ -2,35 +2,29 @@ package wire
 
 import (
 	"bytes"
-	"compress/gzip"
-	"encoding/json"
-	"io"
+	"encoding/gob"
+	"errors"
 	"math"
 )
 
 // HeadOnly is the Since of a MapRequest that asks for the map without its members and shards.
 const HeadOnly = math.MaxUint64
 
-// maxMapBytes is the JSON of about a million shards.
-const maxMapBytes = 128 << 20
-
-// PackMap compresses a delta's JSON, for MapReply.Packed.
-func PackMap(delta []byte) []byte {
+// PackShards encodes a map's shards for MapReply.Packed. A whole fleet reads them as it starts,
+// and as JSON they would take each process many times longer.
+func PackShards(shards []Shard) []byte {
 	var packed bytes.Buffer
-	w, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
-	_, _ = w.Write(delta)                                // a buffer takes all
-	_ = w.Close()
+	_ = gob.NewEncoder(&packed).Encode(shards) // a buffer takes all, and a test tries every field
 	return packed.Bytes()
 }
 
-// Unpack fills in Delta, if the reply has it packed.
+// Unpack fills in the shards of Delta, if the reply has them packed.
 func (r *MapReply) Unpack() error {
-	if r.Packed == nil {
+	switch {
+	case r.Packed == nil:
 		return nil
+	case r.Delta == nil:
+		return errors.New("the shards came without their map")
 	}
-	plain, err := gzip.NewReader(bytes.NewReader(r.Packed))
-	if err != nil {
-		return err
-	}
-	return json.NewDecoder(io.LimitReader(plain, maxMapBytes)).Decode(&r.Delta)
+	return gob.NewDecoder(bytes.NewReader(r.Packed)).Decode(&r.Delta.Shards)
 }
