@@ -24,8 +24,8 @@ const maxLapses = 16
 
 func lapsesName(stream uint64) string { return streamPrefix(stream) + "lapses" }
 
-// Witness reports whether the target has what a peer has sent, or no longer needs it. It checks
-// the identity only after a miss, since the sender has checked that of the target which has the object.
+// Witness reports whether the target has what a peer has sent, or no longer needs it.
+// It checks the identity only after a miss, which at a copy says nothing about the target.
 func Witness(b Bucket, known wire.TargetIdentity, sent *wire.Dispatch) (found bool, _ error) {
 	object, err := b.Get(incrementsPrefix(sent.Backup, sent.Stream) + sent.Name)
 	if err != nil || object[0] != nil && !isPlaceholder(object[0]) {
@@ -40,6 +40,34 @@ func Witness(b Bucket, known wire.TargetIdentity, sent *wire.Dispatch) (found bo
 		return false, err
 	}
 	return false, noteLapse(b, sent.Stream, lapse{sent.Backup, sent.Since})
+}
+
+// A Bookmark is how far a node has sent its parcels. It keeps the time at the target too, since
+// no witness can tell if the target is put back, or if all nodes are led to one clone and back.
+type Bookmark struct {
+	Stream uint64      `json:"stream"`
+	Backup memory.Time `json:"backup"`
+	Sent   memory.Time `json:"sent"` // the oldest change in its last parcel
+}
+
+// Move raises a node's bookmark at the target to a time. It notes a lapse if the target has fallen behind this one.
+func (m Bookmark) Move(b Bucket, node wire.NodeID, to memory.Time) (lapsed bool, _ error) {
+	name := fmt.Sprint(streamPrefix(m.Stream), "sent-", node)
+	err := update(b, name, func(found *memory.Time) error {
+		if *found >= to {
+			return nil
+		}
+		err := checkOwner(b, m.Stream)
+		if err == nil && *found < m.Sent {
+			lapsed, err = true, noteLapse(b, m.Stream, lapse{m.Backup, *found})
+		}
+		*found = to
+		return err
+	})
+	if errors.Is(err, ErrDamaged) {
+		err = replaceDamaged(b, name, to)
+	}
+	return lapsed, err
 }
 
 func noteLapse(b Bucket, stream uint64, found lapse) error {
@@ -80,7 +108,7 @@ func checkLapses(b Bucket, e *wire.Task) error {
 	if since == 0 || err != nil {
 		return nil
 	}
-	return fmt.Errorf("a restore may lack writes after %s, since a node has sent some to a clone of the target; "+
+	return fmt.Errorf("a restore may lack writes after %s, since the target was put back, or a node has sent some to a clone of it; "+
 		"lead every node to the same target, and then run `lethe backup`", since)
 }
 
@@ -92,7 +120,7 @@ func (s *source) addLapse(plan *wire.RestorePlan, until memory.Time) error {
 	case err != nil:
 		return err
 	case since != 0 && since <= until:
-		plan.AddLack(fmt.Sprintf("any writes after %s that went only to a clone of the target, which a node saw in its place", since))
+		plan.AddLack(fmt.Sprintf("any writes after %s that went only to a clone of the target, or that it lost when it was put back", since))
 	}
 	return nil
 }

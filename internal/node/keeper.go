@@ -82,6 +82,21 @@ func (k kept) AtTarget(location string, known wire.TargetIdentity, work func(bac
 	k.n.atTarget(location, known, work, done)
 }
 
+func (k kept) BackupOrder() *wire.BackupOrder {
+	if view := k.n.view.Load(); view != nil {
+		return &view.Orders.Backup
+	}
+	return new(wire.BackupOrder)
+}
+
+func (k kept) IdentifiedAt() time.Duration { return k.n.reach.identifiedAt }
+
+func (k kept) Lapsed() {
+	if k.n.control != nil {
+		k.n.control.controller.DoubtSavedKeys()
+	}
+}
+
 func (k kept) Stop(err error) bool {
 	k.n.stop(err)
 	return k.n.err != nil

@@ -43,6 +43,9 @@ func (n *Node) visitTarget(location string, known wire.TargetIdentity, work func
 		}
 		n.loop.Post(func(now time.Duration) {
 			n.reach.endVisit(err, now)
+			if err == nil && known != known.Unchecked() {
+				n.reach.identifiedAt = now
+			}
 			done(err, now)
 		})
 	})
@@ -63,16 +66,6 @@ func (n *Node) lookAsOutsider(shard wire.GroupID, said *wire.Sighting) {
 			}
 		}
 	})
-}
-
-func (n *Node) witness(from wire.NodeID, sent *wire.Dispatch) {
-	if view := n.view.Load(); view != nil {
-		n.keeper.Witness(from, sent, &view.Orders.Backup, func() {
-			if n.control != nil {
-				n.control.controller.DoubtSavedKeys()
-			}
-		})
-	}
 }
 
 func (n *Node) saveKeys(now time.Duration) {
@@ -99,7 +92,7 @@ func (n *Node) openSighting(from wire.NodeID, letter wire.Letter, now time.Durat
 	case wire.DeliveriesTopic:
 		decoded(letter, func(told *wire.Deliveries) { n.keeper.TakeDeliveries(from, *told) })
 	case wire.DispatchTopic:
-		decoded(letter, func(sent *wire.Dispatch) { n.witness(from, sent) })
+		decoded(letter, func(sent *wire.Dispatch) { n.keeper.Witness(from, sent) })
 	case wire.WitnessTopic:
 		decoded(letter, func(said *wire.Dispatch) { n.keeper.TakeWitness(from, said, now) })
 	case wire.KeysSavedTopic:

@@ -18,12 +18,15 @@ type targetReach struct {
 	probing bool
 	failure error // of the last probe
 	cutOff  bool
+
+	identifiedAt time.Duration // when a visit last found no copy, or zero after a failure
 }
 
 func (r *targetReach) beginVisit() { r.visits++ }
 
 func (r *targetReach) endVisit(err error, now time.Duration) {
 	if r.visits, r.endedAt = r.visits-1, now; err != nil {
+		r.identifiedAt = 0
 		r.Doubt()
 	}
 }

@@ -138,3 +138,23 @@ func TestNoRevocationIsConfirmedAtACloneAlone(t *testing.T) {
 		t.Errorf("the state is %s, and a restore has the keys %s: %v", state, wire.JSON(saved), err)
 	}
 }
+
+func TestARestoreNamesTheWritesThatATargetHasLostWhenItWasPutBack(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		for _, restarts := range []bool{false, true} {
+			c, target, mounts := newClusterWithMounts(t, nodes)
+			c.putEachSecond("before", 2)
+			earlier := target.cloned()
+			c.putEachSecond("lost", 12)
+			c.wait(2 * time.Second)
+			if c.bucket = earlier; restarts {
+				c.upgrade()
+			}
+			c.wait(8 * time.Second)
+			if has, lacks := c.restoreOf(earlier); has > 3 || !strings.Contains(lacks, "put back") || !strings.Contains(c.problem(), "put back") {
+				t.Errorf("a restore has %d records and lacks %q, and the problem is %q", has, lacks, c.problem())
+			}
+			c.mendsLapse(earlier, mounts, 15)
+		}
+	}
+}

@@ -47,11 +47,19 @@ func (all *deliveries) tell(to wire.NodeID, d wire.Delivery) {
 	all.untold[to] = append(all.untold[to], d)
 }
 
+// recording returns the node's replica of a shard that has increments, or nil.
+func (k *Keeper) recording(id wire.GroupID) *Replica {
+	if r := k.replica(id); r != nil && r.shard != nil && r.shard.State().Recording().On() {
+		return r
+	}
+	return nil
+}
+
 // TakeDeliveries takes a peer's letter.
 func (k *Keeper) TakeDeliveries(from wire.NodeID, told wire.Deliveries) {
 	for _, d := range told {
-		r := k.replica(d.Shard)
-		if r == nil || r.shard == nil || !r.shard.State().Recording().On() {
+		r := k.recording(d.Shard)
+		if r == nil {
 			continue
 		}
 		if r.takeDelivery(d); d.Asks && r.owing.witnessed > d.UpTo {

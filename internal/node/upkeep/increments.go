@@ -27,6 +27,8 @@ const (
 	// and so long for the target before it reports a problem.
 	reportPatience = 8 * time.Second
 
+	identityLasts = 2500 * time.Millisecond // a node looks at its evidence every 2 s
+
 	minBacklogBytes = 32 << 20
 )
 
@@ -85,6 +87,7 @@ func (k *Keeper) tickIncrements(now time.Duration) {
 	}
 	k.sendParcel(now)
 	k.askWitness(now)
+	k.moveBookmark(now)
 	k.bundle(now)
 	k.tellDeliveries(now)
 }
@@ -178,7 +181,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 	s.sending, s.sendAt = present, now+lag-parcelTravel
 	nonce := k.cfg.Random.Uint64()
 	sent := t.Dispatch(present, nonce, due[0].owing.runs[0].to)
-	k.node.AtTarget(t.location, t.identity, func(b backup.Bucket) error {
+	k.node.AtTarget(t.location, k.toCheck(t.identity, now), func(b backup.Bucket) error {
 		if err := backup.CheckRoom(b); err != nil {
 			return err
 		}
@@ -197,12 +200,21 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		for i, r := range members {
 			r.owing.sent(parcel[i].Span)
 		}
+		k.bookmark.latest = backup.Bookmark{Stream: sent.Stream, Backup: sent.Backup, Sent: sent.Since}
 		k.awaitWitness(sent, present, members, now)
 		if more {
 			s.sendAt = now
 			k.sendParcel(now)
 		}
 	})
+}
+
+// toCheck spares a request if other work has just checked the identity. Until the next check a copy is as a clone, which a witness finds.
+func (k *Keeper) toCheck(known wire.TargetIdentity, now time.Duration) wire.TargetIdentity {
+	if at := k.node.IdentifiedAt(); at != 0 && now-at < identityLasts && len(k.node.Neighbours()) > 0 {
+		return known.Unchecked()
+	}
+	return known
 }
 
 // WritesLate says why a restore would lack more of a leader's writes than it should, or is empty.

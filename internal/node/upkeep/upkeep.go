@@ -79,6 +79,11 @@ type Node interface {
 	KeepCopies(worth func(group wire.GroupID, openedAt time.Duration) bool)
 	// AtTarget runs work off the loop, and then done on it.
 	AtTarget(location string, known wire.TargetIdentity, work func(backup.Bucket) error, done func(err error, now time.Duration))
+	BackupOrder() *wire.BackupOrder
+	// IdentifiedAt returns when such work last found that the target is no copy, or zero if any has failed since.
+	IdentifiedAt() time.Duration
+	// Lapsed says that the target has turned out to lack increments.
+	Lapsed()
 	// Stop ends the node if err is not nil, and reports whether it has ended.
 	Stop(err error) bool
 }
@@ -145,6 +150,7 @@ type Keeper struct {
 
 	sender     sender
 	witnesses  witnesses
+	bookmark   bookmark
 	bundler    bundler
 	deliveries deliveries
 

@@ -44,9 +44,11 @@ type witnesses struct {
 func (k *Keeper) awaitWitness(sent wire.Dispatch, sentAt memory.Time, of []*Replica, now time.Duration) {
 	w, d := &k.witnesses, dispatch{Dispatch: sent, sentAt: sentAt}
 	for _, r := range of {
-		delivery := r.delivery()
-		delivery.UpTo = r.owing.delivered
-		d.deliveries = append(d.deliveries, delivery)
+		if k.recording(r.id) == r { // or it has been deleted meanwhile
+			delivery := r.delivery()
+			delivery.UpTo = r.owing.delivered
+			d.deliveries = append(d.deliveries, delivery)
+		}
 	}
 	w.waiting = slices.DeleteFunc(w.waiting, func(other dispatch) bool { return other.Stream != sent.Stream })
 	if len(w.waiting) >= maxUnwitnessed { // the followers have sent the next one's changes long since
@@ -87,7 +89,7 @@ func (k *Keeper) askWitness(now time.Duration) {
 // isWanted reports whether any of a dispatch's shards still sends to its stream.
 func (k *Keeper) isWanted(sent dispatch) bool {
 	return slices.ContainsFunc(sent.deliveries, func(d wire.Delivery) bool {
-		r := k.replica(d.Shard)
+		r := k.recording(d.Shard)
 		return r != nil && r.shard.State().Journal().Stream.ID == sent.Stream
 	})
 }
@@ -135,7 +137,7 @@ func (k *Keeper) dispute(by wire.NodeID, now time.Duration) {
 	}
 	w.dissenter, w.disputed = by, w.waiting[0].Backup
 	for _, d := range w.waiting[0].deliveries {
-		if r := k.replica(d.Shard); r != nil {
+		if r := k.recording(d.Shard); r != nil {
 			w.trustAt = max(w.trustAt, now+2*r.lag()+2*followerPatience)
 			r.group.Replica().Wake() // to report it
 		}
@@ -145,7 +147,7 @@ func (k *Keeper) dispute(by wire.NodeID, now time.Duration) {
 func (k *Keeper) endDispatch(witnessed bool, now time.Duration) {
 	w := &k.witnesses
 	for _, d := range w.waiting[0].deliveries {
-		if r := k.replica(d.Shard); r != nil && witnessed {
+		if r := k.recording(d.Shard); r != nil && witnessed {
 			r.takeDelivery(d)
 			r.tellDelivery(false)
 		}
@@ -164,9 +166,10 @@ func (r *Replica) disputed() string {
 		"lead every node to the same target, and then run `lethe backup`", w.dissenter, r.keeper.cfg.ID)
 }
 
-// Witness looks for a peer's dispatch at the target of an order, and calls lapsed if it has noted a lapse there.
-func (k *Keeper) Witness(from wire.NodeID, sent *wire.Dispatch, order *wire.BackupOrder, lapsed func()) {
-	w, known := &k.witnesses, order.Identity
+// Witness looks for a peer's dispatch at the target that this node sees.
+func (k *Keeper) Witness(from wire.NodeID, sent *wire.Dispatch) {
+	w, order := &k.witnesses, k.node.BackupOrder()
+	known := order.Identity
 	if w.looks >= maxLooks || sent.Stream != order.Stream.ID {
 		return
 	}
@@ -180,7 +183,7 @@ func (k *Keeper) Witness(from wire.NodeID, sent *wire.Dispatch, order *wire.Back
 		}
 		k.node.Send(from, wire.WitnessTopic, 0, sent)
 		if sent.Again && !sent.Found {
-			lapsed()
+			k.node.Lapsed()
 		}
 	})
 }

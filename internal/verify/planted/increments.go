@@ -48,6 +48,12 @@ var incrementBugs = []bug{
 		test:    test{"node", "TestARestoreNamesTheWritesThatAllReplicasHaveSentToOneClone"},
 	},
 	{
+		name: "lost-bookmark-is-put-back-in-silence", promise: check.Saved,
+		mistake: "A node finds that the target has lost its parcels, and notes no lapse.",
+		edits:   []edit{{"backup/lapses.go", `if err == nil && *found < m.Sent {`, `if false {`}},
+		test:    test{"node", "TestARestoreNamesTheWritesThatATargetHasLostWhenItWasPutBack"},
+	},
+	{
 		name: "increments-take-the-reserve", promise: check.Available,
 		mistake: "Increments go on into the room that a full target has freed for evidence.",
 		edits:   []edit{{"backup/reserve.go", `if r.Spent {`, `if r.Spent && false {`}},

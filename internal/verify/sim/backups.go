@@ -43,6 +43,8 @@ type keeping struct {
 	objects      membucket.Bucket
 	backupKeys   vault.Keys
 	targetBackAt time.Duration
+	clone        *clone // while a node sees one
+	wasCloned    bool
 	lastRead     []sighting
 	epochsRead   map[memory.Hash]uint64 // by the last read, in a repair
 	epochs       map[memory.Hash]uint64 // of each owner's last acknowledged erase
@@ -74,6 +76,9 @@ func (w *world) keepBackups() {
 	}
 	if w.Tenants {
 		w.after(nil, 0, func() { w.repeatInStorm(w.revokeAPIKey) })
+	}
+	if w.Workload.Seed%3 == 0 {
+		w.after(nil, 0, func() { w.repeatInStorm(w.cloneTarget) })
 	}
 	outlive := func() { w.inTurn(w.outliveBackup) }
 	w.repeatInStorm(func() {

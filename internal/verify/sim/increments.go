@@ -26,7 +26,7 @@ const (
 	gapNamed           Case = "restores that named a gap in the increments"
 )
 
-var incrementCases = []Case{restoredUntil, restoredLastWrites, bundleRestored, patchRestored, gapNamed}
+var incrementCases = []Case{restoredUntil, restoredLastWrites, bundleRestored, patchRestored, gapNamed, clonedTarget}
 
 // clockError is more than a shard's logged time may be off the true one.
 const clockError = check.Time(wire.ClockSlack / time.Microsecond)
@@ -136,6 +136,7 @@ func (w *world) compareIncrements() {
 		if status != nil && status.LagSeconds == 0 {
 			return
 		}
+		w.mendLapse(status)
 		var behind error
 		if whole, behind = w.restoreEveryWrite(status); behind != nil && w.now > due {
 			w.fail("restore: the target has had its time, and a restore %w", behind)
@@ -167,12 +168,15 @@ func (w *world) restoreEveryWrite(status *wire.Backups) (_ *restored, behind err
 		return nil, err
 	}
 	// The newest backup may have writes whose increments are still on their way.
-	backups := w.completeBackups()
-	if i := slices.IndexFunc(backups, func(b wire.Backup) bool { return w.hasIncrements(b.Time) }); i >= 0 {
-		if oldest := w.restoreUntil(backups[i].Time, backup.Latest, false); oldest != nil && w.claimsAll(oldest, backups[i].Time) {
+	for _, b := range w.completeBackups() {
+		if !w.hasIncrements(b.Time) {
+			continue
+		}
+		if oldest := w.restoreUntil(b.Time, backup.Latest, false); oldest != nil && w.claimsAll(oldest, b.Time) {
 			if err := oldest.judge(w.written, backup.Latest, true); err != nil {
 				return nil, err
 			}
+			break
 		}
 	}
 	// Only a read shows a renewal.

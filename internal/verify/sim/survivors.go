@@ -33,14 +33,14 @@ func (w *world) restoreBeside() {
 	plan := wire.Task{Kind: wire.PlanTask, Stream: w.Uint64() | 1}
 	w.during(claimedTarget, func() bool {
 		if w.oneIn(2) { // a deposed leader's attempt, which may come after the refusal
-			w.after(nil, w.spell(), func() { _, _ = w.runTask(target{w}, plan) })
+			w.after(nil, w.spell(), func() { _, _ = w.runTask(target{world: w}, plan) })
 		}
-		if result, err := w.runTask(target{w}, plan); err == nil {
+		if result, err := w.runTask(target{world: w}, plan); err == nil {
 			w.sleep(w.withinStorm(w.between(0, 4*time.Second)))
 			w.loadBeside(result.Plan)
 		}
 		for {
-			if _, err := w.runTask(target{w}, wire.Task{Kind: wire.ReleaseTask, Stream: plan.Stream}); err == nil {
+			if _, err := w.runTask(target{world: w}, wire.Task{Kind: wire.ReleaseTask, Stream: plan.Stream}); err == nil {
 				w.count(claimGivenBack)
 				return true
 			}
@@ -81,7 +81,7 @@ func (t watched) Swap(name string, _, _ []byte) error { return t.refuse(name) }
 func (t watched) Delete(names ...string) error        { return t.refuse(names...) }
 
 func (w *world) rehearse() {
-	if _, err := w.runTask(watched{target{w}}, wire.Task{Kind: wire.PlanTask, Stream: w.Uint64() | 1, Rehearsal: true}); err == nil {
+	if _, err := w.runTask(watched{target{world: w}}, wire.Task{Kind: wire.PlanTask, Stream: w.Uint64() | 1, Rehearsal: true}); err == nil {
 		w.count(rehearsed)
 	}
 }

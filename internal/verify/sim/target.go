@@ -12,11 +12,21 @@ import (
 const targetLocation = "/backups"
 
 // A target is the objects as a node reaches them: slowly, or not at all.
-type target struct{ *world }
+type target struct {
+	*world
+	clone *clone // or nil
+}
 
 var errTarget = errors.New("injected outage of the backup target")
 
-func (w *world) openTarget(string) (backup.Bucket, error) { return target{w}, nil }
+func (w *world) targetOf(m *machine) func(string) (backup.Bucket, error) {
+	return func(string) (backup.Bucket, error) {
+		if w.clone != nil && w.clone.seenBy == m {
+			return target{w, w.clone}, nil
+		}
+		return target{world: w}, nil
+	}
+}
 
 // call fails in an outage. The work may be done all the same, even long after.
 func (t target) call(work func()) error {
@@ -37,7 +47,7 @@ func (t target) Put(name string, data []byte) error {
 	t.checkEncrypted(name, data)
 	t.holdWriter(name)
 	return t.call(func() {
-		_ = t.objects.Put(name, data)
+		_ = t.holderOf(name).Put(name, data)
 		t.targetChanged(name)
 	})
 }
@@ -46,7 +56,7 @@ func (t target) Swap(name string, old, data []byte) (outcome error) {
 	t.checkEncrypted(name, data)
 	t.holdWriter(name)
 	swap := func() {
-		outcome = t.objects.Swap(name, old, data)
+		outcome = t.holderOf(name).Swap(name, old, data)
 		t.targetChanged(name)
 	}
 	if old == nil && t.now < t.calmAt && t.oneIn(20) { // a store's other failures that pass are hidden by its client
@@ -80,7 +90,12 @@ func (t target) Delete(names ...string) error {
 }
 
 func (t target) Get(names ...string) (found [][]byte, _ error) {
-	err := t.call(func() { found, _ = t.objects.Get(names...) })
+	err := t.call(func() {
+		for _, name := range names {
+			object, _ := t.holderOf(name).Get(name)
+			found = append(found, object[0])
+		}
+	})
 	return found, err
 }
 

@@ -15,6 +15,7 @@ const (
 	NodeLossVote   NodePart = 'L' // its vote on accepting a loss
 	nodeMapPart             = 'M' // the map of the last view; see Map
 	NodeStartCount NodePart = 'S' // what the witness said at the last start that it vouched for
+	NodeBookmark   NodePart = 'b' // how far it has sent its parcels to the backup target
 	stagedPart              = 'c' // group, sequence number: a chunk of a snapshot on its way in
 	NodeDeliveries NodePart = 'd' // how far the backup target has each shard's changes
 	NodeIdentity   NodePart = 'i' // who it is, and of which cluster

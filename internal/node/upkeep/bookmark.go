@@ -1,0 +1,54 @@
+package upkeep
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+)
+
+// A node that has sent parcels looks so often whether the target still has its backup.Bookmark, and moves that on half as often.
+const lookForBookmarkEvery = 5 * time.Second
+
+type bookmark struct {
+	left   *backup.Bookmark // at the target, and saved here; nil until it is first needed
+	latest backup.Bookmark  // of the last parcel
+	busy   bool
+	lookAt time.Duration
+	moveAt time.Duration
+}
+
+func (k *Keeper) moveBookmark(now time.Duration) {
+	m, order := &k.bookmark, k.node.BackupOrder()
+	if m.busy || order.Increments.Backup == 0 {
+		return
+	}
+	if m.left == nil {
+		m.left = new(backup.Bookmark)
+		k.node.Stop(k.node.Load(layout.NodeBookmark.Key(), m.left))
+	}
+	left := *m.left
+	if left.Stream != order.Stream.ID {
+		left = backup.Bookmark{Stream: order.Stream.ID}
+	}
+	next := left
+	if m.latest.Stream == left.Stream && m.latest.Sent > left.Sent && now >= m.moveAt {
+		next, m.moveAt = m.latest, now+2*lookForBookmarkEvery
+	} else if left.Sent == 0 || now < m.lookAt {
+		return
+	}
+	m.busy, m.lookAt = true, now+lookForBookmarkEvery
+	var lapsed bool
+	k.node.AtTarget(order.Stream.Location, k.toCheck(order.Identity, now), func(b backup.Bucket) (err error) {
+		lapsed, err = left.Move(b, k.cfg.ID, next.Sent)
+		return err
+	}, func(err error, _ time.Duration) {
+		if m.busy = false; lapsed {
+			k.node.Lapsed()
+		}
+		if err == nil && next != *m.left {
+			*m.left = next
+			k.node.Stop(k.node.Save(layout.NodeBookmark.Key(), next))
+		}
+	})
+}
