@@ -142,7 +142,7 @@ func (s *shardGroup) Leads() bool { return s.replica.Leading() }
 func (s *shardGroup) Crowded() bool {
 	crowded := s.node.store.Crowded()
 	if crowded {
-		s.node.writer.awaitedBy(s.group)
+		s.node.writer.NotifyOfRoom(s.group)
 	}
 	return crowded
 }

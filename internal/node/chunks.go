@@ -260,7 +260,7 @@ func (n *Node) recoverInstall(id wire.GroupID) error {
 	})
 	for left := layout.StagedChunks(id); err == nil && !finished; {
 		finished, err = n.unpackChunk(id, &left)
-		n.awaitRoom()
+		n.writer.AwaitRoom()
 	}
 	if err != nil {
 		return err

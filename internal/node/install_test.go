@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/node/writeback"
 	"github.com/lanternway/lethe/internal/store/packed"
 )
 
@@ -79,6 +80,7 @@ func TestUnpackingScansNoDeletedChunk(t *testing.T) {
 	const chunks = 5
 	store := &watchedStore{Store: memkv.New()}
 	n, b := &Node{keys: store, store: openPacked(t, store)}, store.Batch()
+	n.writer = writeback.New(nil, n.store, writerNode{n})
 	store.scans = nil
 	for seq := range uint64(chunks) {
 		c, key := codec.Encoder(nil), []byte(kv.In(layout.OwnerSpace).Uint64(seq))

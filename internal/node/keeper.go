@@ -58,7 +58,7 @@ func (k kept) Space() upkeep.Space {
 }
 
 func (k kept) Scrub(now, mayTake time.Duration, done func()) {
-	k.n.scrub(now, mayTake, func() {
+	k.n.writer.Scrub(now, mayTake, func() {
 		k.n.reads.Purge()
 		done()
 	})

@@ -34,6 +34,7 @@ import (
 	"github.com/lanternway/lethe/internal/node/space"
 	"github.com/lanternway/lethe/internal/node/upkeep"
 	"github.com/lanternway/lethe/internal/node/write"
+	"github.com/lanternway/lethe/internal/node/writeback"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/packed"
@@ -178,7 +179,7 @@ type Node struct {
 	rest           rest
 	keeper         *upkeep.Keeper
 	transfers      transfers
-	writer         writer
+	writer         *writeback.Writer
 	space          *space.Guard
 	waitingReplies int            // bytes, of the reads that wait for room to renew
 	installs       uint64         // snapshots that it has switched to
@@ -224,6 +225,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	n.pacer = admit.NewPacer()
 	n.openKeeper()
 	n.space = newSpaceGuard(n)
+	n.writer = writeback.New(n.loop, store, writerNode{n})
 	n.openTransfers()
 	n.budget = replica.NewBudget(n.replicationBytes())
 	n.keyring.Store(new(access.Keyring))
@@ -306,7 +308,7 @@ func (n *Node) Flush() error {
 		for more := true; more && n.err == nil; more = len(n.dirty) > 0 {
 			for i := 0; i < len(n.dirty) && n.err == nil; i++ {
 				n.dirty[i].advance(now)
-				n.awaitRoom()
+				n.writer.AwaitRoom()
 			}
 			n.dirty = n.dirty[:0]
 			n.loop.Fire(now)
@@ -314,8 +316,8 @@ func (n *Node) Flush() error {
 			n.budget.CatchUp(now, func(id wire.GroupID) { n.group(id).touch() })
 		}
 		if n.err == nil {
-			n.awaitRoom()
-			n.writeBack(now)
+			n.writer.AwaitRoom()
+			n.writer.Turn(now)
 			n.lateAt = n.thrift.Release(now)
 			n.flushMail(now)
 			n.lull(now)

@@ -274,7 +274,7 @@ var tierBugs = []bug{
 	{
 		name: "purge-skips-scrub", promise: check.Gone,
 		mistake: "A purge rewrites the files, though tails and pages still have the erased rows.",
-		edits:   []edit{{"node/writeback.go", `n.store.Scrub()`, ``}},
+		edits:   []edit{{"node/writeback/writeback.go", `w.store.Scrub()`, ``}},
 		test:    test{"io/server", "TestAPurgeReachesEveryTier"},
 	},
 	{
@@ -316,7 +316,7 @@ var tierBugs = []bug{
 	{
 		name: "rows-lapse-by-the-wall-clock", promise: check.Saved,
 		mistake: "A write-back drops rows by its node's clock, and not by the logged time.",
-		edits:   []edit{{"node/writeback.go", `logged{s.state.Range(), s.state.Time()}`, `logged{s.state.Range(), n.host.Wall()}`}},
+		edits:   []edit{{"node/writeback.go", `Time: s.state.Time()`, `Time: w.n.host.Wall()`}},
 		sign:    diverged,
 	},
 
