@@ -158,3 +158,21 @@ func (m *Machine) policyStatus(p wire.Policy, state wire.PolicyState) *wire.Poli
 	}
 	return status
 }
+
+// rebind applies what the leader has decided for a policy, if anything, and reports whether that is news.
+func (ps *policies) rebind(b *wire.Binding) bool {
+	if b == nil {
+		return false
+	}
+	if old := ps.Ordered.BindingOf(b.Namespace); old != nil && *old == *b {
+		return false
+	}
+	ps.unbind(b.Namespace)
+	ps.Ordered.Bindings = append(ps.Ordered.Bindings, *b)
+	return true
+}
+
+func (ps *policies) unbind(ns memory.Namespace) {
+	ps.Ordered.Bindings = slices.DeleteFunc(slices.Clone(ps.Ordered.Bindings), func(b wire.Binding) bool { return b.Namespace == ns })
+	ps.Kept = slices.DeleteFunc(ps.Kept, func(other memory.Namespace) bool { return other == ns })
+}

@@ -5,7 +5,7 @@ After the raise a third put was accepted, and the first two kept their old deadl
 
 **Cause.** [The fix](../threads-in-version-6.md) gave such a put another lifetime than the release had, and left the older rows in theirs, or gave each its own.
 
-**Fix.** The pass after the raise finds the `expires_with` from which the release got a row's lifetime, and moves the row into that thread (`barrier/regroup.go`). A restore runs the pass too, if a re-key had key patterns.
+**Fix.** The pass after the raise finds the `expires_with` from which the release got a row's lifetime, and moves the row into that thread (`barrier/legacy_regroup.go`). A restore runs the pass too, if a re-key had key patterns.
 A row joins if the thread is new, has the same deadline, or was prolonged since the pass began. Its old revision can lower the lifetime's first, which would revive ended rows in between.
 So the pass deletes or lists each row of a thread that it meets, and no row joins across a listed one.
 
@@ -18,7 +18,7 @@ So the pass deletes or lists each row of a thread that it meets, and no row join
 | Join them under the deadline that was given last | They may be two threads that a re-key gave one name. The raise would then end or prolong one of them, without any write. |
 | Each put also moves the lifetime that the release would have given it | That can be another namespace's sound thread, which merges them again. |
 
-What was built is the second option, for lifetimes that are no thread's own (`rekey/thread_parts.go`). A put or a touch also moves one that has lost its name to the thread's,
+What was built is the second option, for lifetimes that are no thread's own (`rekey/legacy_thread_parts.go`). A put or a touch also moves one that has lost its name to the thread's,
 and one that is left under a retired name, if the key has its id. A row in another thread's lifetime is first moved by the pass into a spare one of its own thread, with its deadline.
 So the raise still changes no deadline. After a re-key with key patterns, each put into a thread costs a lookup or two more. Nothing was timed.
 

@@ -1,7 +1,6 @@
 package barrier
 
 import (
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/store/packed"
 )
@@ -54,30 +53,4 @@ func (o *Owner) deleteBody(kind bodyKind, revision uint64) {
 	if o.mayHaveLooseBodies() {
 		o.batch.Delete(o.key(kind.part, revision))
 	}
-}
-
-// amongValues marks the cursor of AnnexBodies while that has yet to reach the embeddings.
-const amongValues = 1 << 63
-
-// AnnexBodies moves the owner's loose bodies while the batch lasts. It is a visit of a Pass.
-func (o *Owner) AnnexBodies(from uint64) (next uint64) {
-	if from&amongValues != 0 {
-		if next = o.annexFrom(valueBody, from&^amongValues); next != 0 {
-			return next | amongValues
-		}
-		from = Newest
-	}
-	return o.annexFrom(embeddingBody, from)
-}
-
-func (o *Owner) annexFrom(kind bodyKind, from uint64) (next uint64) {
-	for key, body := range o.reader.Scan(kv.Span{Start: o.key(kind.part, from), End: o.key(kind.part, 0)}) {
-		if o.spent() {
-			return layout.RevisionIn(key)
-		}
-		o.setBody(kind, layout.RevisionIn(key), body)
-		o.budget.rows++
-		o.budget.bytes += len(body)
-	}
-	return 0
 }

@@ -3,13 +3,14 @@ package barrier
 import (
 	"iter"
 
+	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // This file finds an owner's rows, dead or alive, and decides nothing. From store version 3
 // on they are packed (packed.go). Those up to the revision that the erase state calls Keyed
-// are older, and still have keys of their own (keyed.go).
+// are older, and still have keys of their own (legacy_keyed.go).
 
 // Anywhere is the scope of a scan that wants all of an owner's rows.
 var Anywhere = []memory.Namespace{{}}
@@ -89,5 +90,20 @@ func (o *Owner) remove(row *Row) {
 		o.batch.Delete(o.key(layout.RowPart, row.revision))
 	} else {
 		o.batch.DeleteRow(o.place, row.revision)
+	}
+}
+
+// scan yields the rows of one part, from one revision down to just above another.
+func (o *Owner) scan(part layout.RevisionPart, from, above uint64) iter.Seq[*Row] {
+	return func(yield func(*Row) bool) {
+		if from <= above {
+			return
+		}
+		var row Row
+		for key, stored := range o.reader.Scan(kv.Span{Start: o.key(part, from), End: o.key(part, above)}) {
+			if !o.decode(&row, layout.RevisionIn(key), stored) || !yield(&row) {
+				return
+			}
+		}
 	}
 }

@@ -55,16 +55,6 @@ func Sweep(rows int) *wire.Entry { return wire.JSONEntry(wire.SweepEntry, sweepB
 // Reviewing reports whether sweeps file the rows anew, after a change of policies.
 func (s *State) Reviewing() bool { return s.work.Reviewing }
 
-// Converting reports whether the shard may have rows or bodies in a form from below its store floor.
-func (s *State) Converting() bool { return s.hasOldForms() && !s.Closed() }
-
-func (s *State) hasOldForms() bool { return s.work.Converting || s.Founded() && s.rules.LooseBodies }
-
-// Convert returns a Sweep that also converts some of those. It is for the leader to see that there is room.
-func Convert(rows int) *wire.Entry {
-	return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: rows, Convert: true})
-}
-
 // SweepDeadRun returns the entry that deletes the dead rows at the top of a run of them.
 func SweepDeadRun(deadRun wire.RowRef, rows int) *wire.Entry {
 	return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: rows, DeadRun: &deadRun})

@@ -98,13 +98,13 @@ var importBugs = []bug{
 	{
 		name: "upgrade-sets-no-marks", promise: check.Gone,
 		mistake: "The raise to store floor 5 overlooks the imports from before it.",
-		edits:   []edit{{"store/shard/marks.go", `return st.wantMarks(found...)`, `return st.wantMarks(found[:0]...)`}},
+		edits:   []edit{{"store/shard/legacy_survey.go", `return st.wantMarks(found...)`, `return st.wantMarks(found[:0]...)`}},
 		test:    test{"store/shard", "TestTheRaiseToFloor5MarksEveryOwnersSources"},
 	},
 	{
 		name: "upgrade-overlooks-floor-2", promise: check.Gone,
 		mistake: "The raise to store floor 5 goes by evidence alone, of which an import below floor 3 left none.",
-		edits:   []edit{{"store/shard/marks.go", `since := st.rules.StrictSince; since != 0`, `since := st.rules.StrictSince; false`}},
+		edits:   []edit{{"store/shard/legacy_survey.go", `since := st.rules.StrictSince; since != 0`, `since := st.rules.StrictSince; false`}},
 		test:    test{"store/shard", "TestACopyThatCameBelowFloor3StaysOut"},
 	},
 	{

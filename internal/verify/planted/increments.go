@@ -98,7 +98,7 @@ var incrementBugs = []bug{
 	{
 		name: "replay-forgets-doubts", promise: check.Gone,
 		mistake: "No increment says that a record was set apart from its thread, so in a restore it follows that thread.",
-		edits:   []edit{{"store/barrier/thread_proof.go", `o.observeAmended(after.revision, &after)`, ``}},
+		edits:   []edit{{"store/barrier/legacy_thread_proof.go", `o.observeAmended(after.revision, &after)`, ``}},
 		test:    test{"store/shard", "TestIncrementsFollowThePassThatProvesThreads"},
 	},
 	{

@@ -131,7 +131,7 @@ var nameBugs = []bug{
 	{
 		name: "upgrade-drops-a-waiting-policy", promise: check.Gone,
 		mistake: "The restatement of an older policy takes away the one that waits to replace it.",
-		edits:   []edit{{"control/old_policies.go", `if p.Namespace == ns {`, `if p.Namespace == ns && (slices.Contains(ps.Ordered.Active, p) || !slices.ContainsFunc(ps.Ordered.Active, in(ns))) {`}},
+		edits:   []edit{{"control/legacy_policies.go", `if p.Namespace == ns {`, `if p.Namespace == ns && (slices.Contains(ps.Ordered.Active, p) || !slices.ContainsFunc(ps.Ordered.Active, in(ns))) {`}},
 		test:    test{"control", "TestAnUpgradeLeavesPoliciesWaitingForTheirFloor"},
 	},
 	{

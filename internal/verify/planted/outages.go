@@ -13,7 +13,7 @@ var outageBugs = []bug{
 	{
 		name: "confirmed-policy-keeps-its-rule", promise: check.Saved,
 		mistake: "A policy that store version 5 has confirmed goes on capping bare prefixes.",
-		edits:   []edit{{"control/old_policies.go", `slices.Concat(m.policies.unsettled(), m.policies.Kept)`, `m.policies.unsettled()`}},
+		edits:   []edit{{"control/legacy_policies.go", `slices.Concat(m.policies.unsettled(), m.policies.Kept)`, `m.policies.unsettled()`}},
 		test:    test{"control", "TestAConfirmedPolicyGetsTodaysFormAndKeepsItsReach"},
 	},
 	{

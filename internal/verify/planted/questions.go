@@ -31,13 +31,13 @@ var questionBugs = []bug{
 	{
 		name: "policy-ignores-its-answer", promise: check.Gone,
 		mistake: "A restored policy lets go of the memories that the operator has said it follows.",
-		edits:   []edit{{"control/old_policies.go", `slices.Contains(m.answers().Follows, ns)`, `false`}},
+		edits:   []edit{{"control/legacy_policies.go", `slices.Contains(m.answers().Follows, ns)`, `false`}},
 		test:    test{"control", "TestARestoredPolicyReachesAsFarAsTheOperatorSays"},
 	},
 	{
 		name: "old-line-goes-unasked", promise: check.Gone,
 		mistake: "An import takes a line from before the end of store floor 5 without asking.",
-		edits:   []edit{{"store/shard/imports/untraced.go", `if until == 0 ||`, `if until >= 0 ||`}},
+		edits:   []edit{{"store/shard/imports/legacy_untraced.go", `if until == 0 ||`, `if until >= 0 ||`}},
 		test:    test{"store/shard", "TestNoThreadThatEndedAtFloor5ComesBackUnasked"},
 	},
 	{

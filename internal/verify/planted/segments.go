@@ -32,7 +32,7 @@ var segmentBugs = []bug{
 	{
 		name: "conversion-skips-embeddings", promise: check.Saved,
 		mistake: "A conversion goes on among the embeddings from where it had last paused among the values.",
-		edits:   []edit{{"store/barrier/bodies.go", `from = Newest`, `from &^= amongValues`}},
+		edits:   []edit{{"store/barrier/legacy_bodies.go", `from = Newest`, `from &^= amongValues`}},
 		test:    bodyConversion,
 	},
 	{

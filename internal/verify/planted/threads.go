@@ -82,31 +82,31 @@ var threadBugs = []bug{
 	{
 		name: "regrouping-leaves-no-evidence", promise: check.Gone,
 		mistake: "A restore has a record follow the lifetime out of which the raise to store floor 6 took it.",
-		edits:   []edit{{"store/shard/threads.go", `st.work.Journal.Record(st.batch, &notes)`, ``}},
+		edits:   []edit{{"store/shard/legacy_regroup.go", `st.work.Journal.Record(st.batch, &notes)`, ``}},
 		test:    test{"store/shard", "TestARestoreKnowsThatTheRaiseHasPartedARecord"},
 	},
 	{
 		name: "regrouping-revives-a-thread", promise: check.Gone,
 		mistake: "An old row joins a lifetime that has begun anew, which then reaches back over its ended rows.",
-		edits:   []edit{{"store/barrier/regroup.go", `lastEnded = s.first - 1`, `lastEnded = 0`}},
+		edits:   []edit{{"store/barrier/legacy_regroup.go", `lastEnded = s.first - 1`, `lastEnded = 0`}},
 		test:    test{"store/shard", "TestTheRaisesPassRevivesNoPartOfAThreadThatEndsMeanwhile"},
 	},
 	{
 		name: "pass-guesses-a-thread", promise: check.Saved,
 		mistake: "The raise to store floor 7 takes a record for proven though its lifetime fits two threads.",
-		edits:   []edit{{"store/rekey/thread_doubts.go", `if fits != (with == thread) {`, `if !fits && with == thread {`}},
+		edits:   []edit{{"store/rekey/legacy_thread_doubts.go", `if fits != (with == thread) {`, `if !fits && with == thread {`}},
 		test:    test{"store/shard", "TestAfterTheRaiseAWriteMovesJustItsThreadOrIsRefused"},
 	},
 	{
 		name: "later-re-key-ends-a-doubt", promise: check.Saved,
 		mistake: "The raise to store floor 7 judges a record by its present name alone.",
-		edits:   []edit{{"store/rekey/thread_doubts.go", `most = max(most, fitting)`, `most = min(most, fitting)`}},
+		edits:   []edit{{"store/rekey/legacy_thread_doubts.go", `most = max(most, fitting)`, `most = min(most, fitting)`}},
 		test:    test{"store/shard", "TestALaterReKeyProvesNoThread"},
 	},
 	{
 		name: "pass-trusts-a-guess", promise: check.Saved,
 		mistake: "The raise to store floor 7 takes a thread for proven that version 6's pass has guessed.",
-		edits:   []edit{{"store/shard/thread_proof.go", `, LeftFloor5: order.LeftFloor5}`, `}`}},
+		edits:   []edit{{"store/shard/legacy_thread_proof.go", `, LeftFloor5: order.LeftFloor5}`, `}`}},
 		test:    test{"store/shard", "TestAThreadThatVersion6HasGuessedIsInDoubtUnlessItWasPutAgain"},
 	},
 	{
@@ -133,12 +133,12 @@ var threadBugs = []bug{
 	{
 		name: "thread-takes-a-put-beside-a-doubt", promise: check.Saved,
 		mistake: "A thread takes a new record, though some that may be its own cannot follow its lifetime.",
-		edits:   []edit{{"store/shard/thread_proof.go", `revision := o.DoubtIn(thread); revision != 0`, `revision := o.DoubtIn(thread); revision != 0 && false`}},
+		edits:   []edit{{"store/shard/legacy_thread_proof.go", `revision := o.DoubtIn(thread); revision != 0`, `revision := o.DoubtIn(thread); revision != 0 && false`}},
 	},
 	{
 		name: "pass-runs-beside-a-re-key", promise: check.Saved,
 		mistake: "The raise to store floor 7 judges a thread before its re-key has ended.",
-		edits:   []edit{{"store/shard/thread_proof.go", `return threads.UnderWay() || `, `return `}},
+		edits:   []edit{{"store/shard/legacy_thread_proof.go", `return threads.UnderWay() || `, `return `}},
 		test:    test{"store/shard", "TestThePassWaitsForAnOpenReKey"},
 	},
 	{

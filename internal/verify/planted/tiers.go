@@ -349,24 +349,24 @@ var tierBugs = []bug{
 	{
 		name: "conversion-forgets-its-cursor", promise: check.Saved,
 		mistake: "A conversion does not store how far it has come among an owner's rows.",
-		edits:   []edit{{"store/barrier/convert.go", `o.Save()`, ``}},
+		edits:   []edit{{"store/barrier/legacy_keyed.go", `o.Save()`, ``}},
 	},
 	{
 		name: "conversion-leaves-keys", promise: check.Gone,
 		mistake: "A converted row also stays under its old key, where no erase reaches it.",
-		edits:   []edit{{"store/barrier/convert.go", `o.remove(row)`, ``}},
+		edits:   []edit{{"store/barrier/legacy_keyed.go", `o.remove(row)`, ``}},
 		test:    test{"store/shard", "TestAConversionChangesNoAnswerAndLeavesNoKeyedRow"},
 	},
 	{
 		name: "conversion-ignores-followers-room", promise: check.Available,
 		mistake: "A conversion goes on though a follower's disk is nearly full.",
-		edits:   []edit{{"node/upkeep/convert.go", `return !c.rooms[id].enough &&`, `return false &&`}},
+		edits:   []edit{{"node/upkeep/legacy_room.go", `return !c.rooms[id].enough &&`, `return false &&`}},
 		test:    test{"node", "TestAConversionWaitsForRoomOnEveryReplica"},
 	},
 	{
 		name: "conversion-waits-for-the-dead", promise: check.Available,
 		mistake: "A conversion waits for ever for the room of a replica that has died.",
-		edits:   []edit{{"node/upkeep/convert.go", `c.began) < roomLasts`, `c.began) >= 0`}},
+		edits:   []edit{{"node/upkeep/legacy_room.go", `c.began) < roomLasts`, `c.began) >= 0`}},
 		test:    test{"node", "TestADeadReplicaHoldsUpNoConversion"},
 	},
 	{

@@ -2,7 +2,6 @@ package barrier
 
 import (
 	"encoding/binary"
-	"iter"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -68,21 +67,6 @@ func (o *Owner) byIndex(scope []memory.Namespace, from uint64, yield func(*Row) 
 	}
 }
 
-// scan yields the rows of one part, from one revision down to just above another.
-func (o *Owner) scan(part layout.RevisionPart, from, above uint64) iter.Seq[*Row] {
-	return func(yield func(*Row) bool) {
-		if from <= above {
-			return
-		}
-		var row Row
-		for key, stored := range o.reader.Scan(kv.Span{Start: o.key(part, from), End: o.key(part, above)}) {
-			if !o.decode(&row, layout.RevisionIn(key), stored) || !yield(&row) {
-				return
-			}
-		}
-	}
-}
-
 func (o *Owner) keyedNamed(name memory.Name) *Row {
 	stored := o.reader.Get(o.nameKey(name))
 	if stored == nil {
@@ -123,4 +107,24 @@ func (o *Owner) nameKey(name memory.Name) []byte { return layout.Name(o.place, o
 
 func (o *Owner) namespaceKey(ns memory.Namespace, revision uint64) []byte {
 	return layout.Namespace(o.place, o.Hasher.Namespace(o.place, ns), revision)
+}
+
+// Convert packs the owner's keyed rows, newest first, while the batch lasts. It returns
+// what Visit does. The erase state has the cursor, so each row is in one layout at any time.
+func (o *Owner) Convert() (next uint64) {
+	if o.state.Keyed() == 0 {
+		return 0
+	}
+	o.state.BeginPacking()
+	next = o.Visit(o.scan(layout.RowPart, o.state.Keyed(), 0), func(row *Row) {
+		if live, alive := o.Reap(row); alive {
+			o.remove(row)
+			o.state.Unpacked = row.revision - 1
+			o.schedule(row, live.expiresAt)
+			o.store(row)
+		}
+	})
+	o.state.Unpacked = next
+	o.Save()
+	return next
 }
