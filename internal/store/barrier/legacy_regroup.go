@@ -14,15 +14,7 @@ import (
 // Regroup is that pass, from a revision down. It tells of each row that it has changed, and returns what Visit does.
 func (o *Owner) Regroup(from uint64, began memory.Time, changed func(before, after Live)) (next uint64) {
 	wentByKeys := o.Threads().WentByKeys()
-	return o.Visit(o.All(from), func(row *Row) {
-		if row.sharing == nil {
-			o.Skip()
-			return
-		}
-		live, alive := o.Reap(row)
-		if !alive {
-			return
-		}
+	return o.visitShared(from, func(row *Row, live Live) {
 		after := *row
 		homes := live.homes()
 		switch at := slices.IndexFunc(homes, func(home memory.Namespace) bool { return o.takesIn(o.lifetime(home), row, began) }); {
@@ -40,6 +32,17 @@ func (o *Owner) Regroup(from uint64, began memory.Time, changed func(before, aft
 		changed(live, Live{owner: o, row: &after})
 		o.reschedule(&after, o.deadline(&after))
 		o.observeAmended(after.revision, &after)
+	})
+}
+
+// visitShared is Visit for the live rows that share a lifetime.
+func (o *Owner) visitShared(from uint64, visit func(*Row, Live)) (next uint64) {
+	return o.Visit(o.All(from), func(row *Row) {
+		if row.sharing == nil {
+			o.Skip()
+		} else if live, alive := o.Reap(row); alive {
+			visit(row, live)
+		}
 	})
 }
 

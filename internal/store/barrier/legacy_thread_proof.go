@@ -90,15 +90,7 @@ func (o *Owner) ProveThreads(from uint64, p ThreadProof, rekeying bool, found *F
 	if from == Newest && o.AwaitsRekey() {
 		o.batch.Delete(o.waitingKey())
 	}
-	return o.Visit(o.All(from), func(row *Row) {
-		if row.sharing == nil {
-			o.Skip()
-			return
-		}
-		live, alive := o.Reap(row)
-		if !alive {
-			return
-		}
+	return o.visitShared(from, func(row *Row, live Live) {
 		stands := p.standingOf(live)
 		if rekeying && (stands == astray || stands == unproven) {
 			o.batch.Set(o.waitingKey(), nil)

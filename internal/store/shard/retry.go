@@ -99,19 +99,10 @@ func (ws *windows) find(r kv.Reader, place, id memory.Hash, now memory.Time) []b
 	return nil
 }
 
-func (ws *windows) spans(r wire.Range) (spans []kv.Span) {
+func (ws *windows) spans(r wire.Range, of func(window uint64, r wire.Range) kv.Span) (spans []kv.Span) {
 	for _, w := range ws {
 		if w != 0 {
-			spans = append(spans, layout.Requests(uint64(w), r))
-		}
-	}
-	return spans
-}
-
-func (ws *windows) datedSpans(r wire.Range) (spans []kv.Span) {
-	for _, w := range ws {
-		if w != 0 {
-			spans = append(spans, layout.DatedRequests(uint64(w), r))
+			spans = append(spans, of(uint64(w), r))
 		}
 	}
 	return spans

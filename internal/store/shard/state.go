@@ -171,8 +171,8 @@ func (s *State) Spans(r kv.Reader) []kv.Span {
 	if !s.Founded() {
 		return []kv.Span{layout.Shard(s.id)}
 	}
-	spans := append(s.work.Windows.spans(s.rules.Range), s.work.Reads.spans(s.rules.Range)...)
-	spans = append(spans, s.work.Windows.datedSpans(s.rules.Range)...)
+	spans := append(s.work.Windows.spans(s.rules.Range, layout.Requests), s.work.Reads.spans(s.rules.Range, layout.Requests)...)
+	spans = append(spans, s.work.Windows.spans(s.rules.Range, layout.DatedRequests)...)
 	spans = append(spans, layout.Owners(s.rules.Range), layout.PendingOwners(s.rules.Range))
 	if s.strict() {
 		spans = append(spans, layout.PackedRows(s.rules.Range))

@@ -145,7 +145,6 @@ func TestParsersUndoConstructors(t *testing.T) {
 		"ShardIn":      {layout.ShardIn(layout.Purge(group, number)), wire.GroupID(group)},
 		"ForShard":     {layout.ForShard(9, layout.Purge(group, number)), layout.Purge(9, number)},
 		"GroupIn":      {layout.GroupIn(layout.LogHeader(group)), wire.GroupID(group)},
-		"EntryGroup":   {layout.EntryGroup(layout.Entry(group, number)), wire.GroupID(group)},
 		"IsEntry":      {[]bool{layout.IsEntry(layout.Entry(group, 1)), layout.IsEntry(layout.LogApplied(group))}, []bool{true, false}},
 	} {
 		if !cmp.Equal(c.got, c.want) {

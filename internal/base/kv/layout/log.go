@@ -1,8 +1,6 @@
 package layout
 
 import (
-	"encoding/binary"
-
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -52,6 +50,3 @@ func Logs() kv.Span { return kv.Under(kv.In(LogSpace)) }
 
 // IsEntry picks the Entry keys.
 func IsEntry(key []byte) bool { return len(key) == EntryKeyBytes && key[0] == LogSpace }
-
-// EntryGroup returns the group in an Entry key.
-func EntryGroup(key []byte) wire.GroupID { return wire.GroupID(binary.BigEndian.Uint64(key[1:])) }
