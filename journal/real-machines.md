@@ -152,3 +152,61 @@ It ran once. None of 15.6 million calls failed or was wrong.
 The other 2.5 s hold the second for which a restarted replica keeps its promise, an election, and the callers' backoff. They were not timed apart.
 
 The rollback was half done in 1.6 s, and ended after **109 s**. The shard with the owner of a million rows restored 400 rows a second, on a machine that was nearly idle. Its move had taken 9 s.
+
+## F: the whole story at the peak
+
+At `d7b5a949`, 300 nodes began on version 6, with 52 million records, 2,000 processes and clocks 500 ms off, without TLS or a target. Every act ran at 333,000 calls a second.
+It ran once, and took 135 core-hours with a second try of the reboot. **Of 190 million calls none was wrong,** and all 70 million records were read back. These hosts took only 0.1 cores of a machine.
+
+| Stretch | Read p50, p99, ms | The echo's | Put p99 | Failed | The longest, s |
+|---|---|---|---|---|---|
+| The processes start, on version 6 | 7.6, 305 | 3.1, 55 | 430 | 1,702 | 2.4 |
+| Calm, on version 6 | 4.2, 92 | 2.7, 28 | 179 | 0 | 1.9 |
+| The roll to version 7, a zone at a time | 4.4, 287 | 2.8, 38 | 522 | 0 | 4.1 |
+| The store floor rises, in 1.8 s | 3.6, 73 | 2.6, 22 | 168 | 0 | 1.5 |
+| A zone is cut off | 5.1, 285 | 2.8, 23 | 348 | 0 | 2.1 |
+| And a machine with five other nodes reboots | 5.8, 10,027 | 2.9, 73 | 10,027 | **155,314** | 20 |
+| The zone returns | 3.6, 1,958 | 2.7, 42 | 2,359 | 8,908 | 10 |
+| 30 ms between zones; the callers are near all three | 3.3, 257 | 2.8, 19 | 307 | 0 | 1.0 |
+| The zone with most leaders is cut off | **253**, 549 | 3.0, 34 | 651 | 0 | 2.2 |
+| And a machine reboots | 15, 10,027 | 3.1, 91 | 10,027 | **146,862** | 20 |
+| The zone returns | 3.6, 643 | 2.7, 34 | 1,344 | 416 | 10 |
+| Calm, on version 7 | 2.9, 41 | 2.5, 26 | 84 | 0 | 0.9 |
+| The processes roll, with a straggler | 3.8, 47 | 2.7, 26 | 114 | 0 | 0.6 |
+| The re-key's check | 3.5, 55 | 2.5, 21 | 151 | 0 | 4.4 |
+| Its move at the default pace; then the largest owners' | 7.5, 631; 2.9, 32 | 2.7, 25; 2.5, 16 | 860; 103 | **8,562** | 5.0 |
+| Its rollback | 3.5, 250 | 2.6, 21 | 537 | 0 | 6.2 |
+| A closed loop: 737,000 calls a second | 11, 105 | 7.3, 53 | 309 | 0 | 1.2 |
+
+| Phase | Half, s | 90% | All | The limit, as in A | A storage machine: computing, sending, taken by the host, idle | Its disk: busy; MB/s written |
+|---|---|---|---|---|---|---|
+| The load | 20 | 21 | 39 | 6 s, on 60 disks | 36%, 6%, 1%, 59% | 16%; 118 |
+| The check | 0.9 | 6.9 | **36** | 0.1 s | 38%, 12%, 3%, 47% | 21%; 13 |
+| The move | 11 | 12 | 29 | 0.3 s | 62%, 11%, 7%, 21% | 28%; 99 |
+| The rollback | 6.2 | 6.2 | 14 | 0.3 s | 51%, 12%, 4%, 33% | 28%; 44 |
+| The read-back | 4.5 | 4.7 | 7.7 | 5 s | 23%, 6%, 1%, 71% | 2%; 14 |
+
+Each tail is a shard with an owner of a million rows. The move's and the rollback's shares are of their first 13 and 14 s.
+In the closed loop the machines were about 78% full, and a turn cost the nodes 1,160 µs.
+
+### What it found
+
+- **A reboot beside a lost zone collapsed.** Sidelining worked, and the shards had leaders again after 7 to 12 s. But their waiting callers' retries and dials filled the two machines that held them.
+  Heartbeats took 300 to 420 ms, the leaders kept losing their leases, and those shards served little until the zone was back. At a tenth of the peak, D had shown none of that.
+- **Each process learned of dead leaders by itself,** at 250 ms a time. One that meets a shard once a minute never catches up.
+- **The move at its default pace filled the machines,** and calls were refused.
+- The rebooted nodes took 5 to 7 s to open, for about 1.2 s of CPU each, since the dials left them a fifth of a core.
+  On one machine, a node with a nearly full commit log opens in 2.6 to 2.8 s. Half of that reads and indexes the log, and a quarter replays the rows that wait for write-back.
+  Reading ahead on a second thread might save a third. That would not reach the floor of 2 s, since a restarted replica also gives no vote for a second, and it was not built.
+
+## The map of 27,000 shards
+
+`go test ./internal/session -bench ALargeMap`, once each on one core of a busy machine:
+
+| | Before | Now | By |
+|---|---|---|---|
+| Reading the map | 168 ms; 650 KB | 26 ms; 920 KB | Go's `gob` for the shards, in place of compressed JSON |
+| Making its routes | 33 ms | 0.1 ms | Each is made on first use |
+| Each change of the map, once every shard has been used | 56 ms; 23 MB | 7 ms; 2.6 MB | Unchanged routes are kept |
+
+The last had not been suspected: one split cost a fleet of 2,000 processes 110 CPU-seconds.
