@@ -37,10 +37,12 @@ func TestProofsOutliveTheirCluster(t *testing.T) {
 
 	term.cluster = devtest.Start(t, dev.Config{Nodes: 1, Shards: 3, Gateways: 1, Lease: 2 * time.Second})
 	term.expect(1, "lethe receipt --proof "+inBackup, "not_found")
+	term.expect(1, "lethe receipt --proof --wait "+inBackup, "not_found")
 	term.expect(0, in+"lethe restore $PWD/backups --lost-at "+lostAt+" && lethe proof keys > keys")
 	term.expect(0, in+"lethe proof verify --keys keys -o ana ana")
 	term.expect(0, in+"lethe receipt --proof -o bo -n notes -k drink "+inEvidence+" > bo")
 	term.expect(0, in+"lethe proof verify --keys keys -o bo -n notes -k drink bo", "this key", "restored since", "may still be on disks")
+	term.expect(0, in+"lethe receipt --proof --wait "+inEvidence+" | lethe proof verify --keys keys -", "restored since", "may still be on disks")
 	term.expect(1, in+"lethe proof verify --keys old-keys bo", "none of these keys")
 }
 

@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"regexp"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -52,10 +54,13 @@ func receiptLast(args []string) []string {
 func (c *ReceiptCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
 		body := &api.GetReceipt{Receipt: c.Receipt, Erase: c.erase()}
-		if c.Proof && !c.Wait { // which a restored cluster can do for the lost one
+		if c.Proof && !c.Wait {
 			return printProof(ctx, out, body)
 		}
 		receipt, err := remote.Call[api.Receipt](ctx, out.Gateway, api.PathReceipt, body)
+		if refusal, ok := errors.AsType[*memory.Error](err); ok && refusal.Code == memory.NotFound && c.Proof {
+			return printProof(ctx, out, body) // a restored cluster proves the lost one's erases, and has no purge to wait for
+		}
 		if err == nil && c.Wait {
 			receipt, err = follow(ctx, out, receipt, api.PathReceipt, body, func(r *api.Receipt) bool { return r.PurgedAt != nil }, show.Receipt)
 		}
