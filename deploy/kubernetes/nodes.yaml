@@ -64,6 +64,7 @@ spec:
             - --dir=/var/lib/lethe/node
             - --witness-dir=/witness
             - --tls=/etc/lethe/node
+            - --backup-key=/etc/lethe/backup/backup.key
             - --listen=:7500
             - --metrics-listen=:7501
             - --memory-mb=1024
@@ -102,6 +103,7 @@ spec:
             - {name: data, mountPath: /var/lib/lethe}
             - {name: witness, mountPath: /witness}
             - {name: tls, mountPath: /etc/lethe/node, readOnly: true}
+            - {name: backup-key, mountPath: /etc/lethe/backup, readOnly: true}
       volumes:
         # It outlives a container, but not the pod. On the data volume it would be restored
         # with a snapshot, and on a host it could be stale when the pod returns there.
@@ -109,6 +111,8 @@ spec:
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: tls
           secret: {secretName: lethe-node, defaultMode: 0440}
+        - name: backup-key
+          secret: {secretName: lethe-backup-key, defaultMode: 0440}
   volumeClaimTemplates:
     - metadata:
         name: data
