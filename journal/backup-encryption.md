@@ -42,5 +42,5 @@ A restored cluster had none, so every caller needed a new one. They cannot come 
 
 A revocation is confirmed as an erase is: write, and then read the claim. Making a key does not wait, since a lost key is only a lost write.
 The pulse names the revision that has been saved, so an object that was put back or deleted shows, and the restore then brings back no key.
-Unlike an erase, a revocation rests on the control group's leader alone. If that node sees a clone, so does its pulse, and the restore's question about the time of the loss shows it.
+A revocation first rested on the control group's leader alone, since the restore's question about the time of the loss would show a clone. The other nodes' parcels hid that, so [most voters now save the keys](increments.md#clones).
 A rehearsal gets no keys, since no later revocation would reach it.

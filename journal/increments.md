@@ -93,7 +93,43 @@ The reserve is rebuilt to twice its size before increments go on, or they would 
 The replay first held a history for every owner with changes. It now puts the highest quarter off to another reading whenever they pass about 50 MB.
 One shard with 400,000 owners of one record each was restored on a node with `--memory-mb 256`, once each, on busy cores. It peaked at 487 MB before and 217 MB after, and took 128 and 154 CPU-seconds.
 
+## Clones
+
+Nobody vouched for a parcel or for the saved API keys, as voters do for evidence. A node that saw a clone of the target sent them there, and told its followers that they had arrived.
+A restore lacked 36 of 100 writes in silence, and a revoked key came back.
+
+| Option | Verdict |
+|---|---|
+| Compare the pulse with the control group's word | It speaks of the pulse, and not of a parcel: a node can see a clone between two pulses. Nor does it say which side is the clone. Not built. |
+| Most voters find each parcel | A parcel holds dozens of shards, so in a large cluster that is a read by most nodes. Not built. |
+| One peer lists the tray every 5 s | The followers have dropped those changes by then, so it could only name the loss. Not built. |
+| A parcel that a witness misses counts as failed | With one node dead and one at a clone, nobody would get beyond the first parcel. Not built. |
+| One witness, in turn, reads each parcel or patch, and only then are the followers told | Built. |
+
+No node has to find out which target is the true one. Without word, each replica sends the changes itself after 4 s, as it does for a dead leader. So every target that a replica sees gets all writes.
+A witness that misses a parcel twice notes a **lapse** at its own target, which covers the shards whose replicas all see one clone. The pulse reads the lapses for the status, and a restore names them.
+
+- The first miss notes nothing, since a late question may find its parcel bundled.
+- After a miss the node tells nothing for 8 s. Word of the next parcel would cover the missed one.
+- Only the next backup ends a lapse. It does not start by itself, since one that is written to two targets can never be sealed.
+- A lapse errs towards saying too much. With one node at a clone, the restore has every write, and still says that it may lack some.
+
+No witness can tell a target that is put back. So each node leaves a **bookmark** there every 10 s while it sends, saves it, and looks for it every 5 s.
+A count in the pulse would be cheaper, but would note a lapse whenever an idle leader came back from a clone.
+
+Each voter of the control group saves the API keys at its own target, and a revocation is confirmed once most have. They write where voters of evidence only look, so a leader at a clone delays nothing.
+Dropping all keys whenever the pulse is older than the last write would have cost every cluster that is lost zone by zone its keys.
+
+A parcel no longer reads the identity if other work has within 2.5 s, which pays for the witness. Bookmarks and lapses are extra. These are counted on three simulated nodes with one shard. The CPU was not measured again.
+
+| Requests in 120 s | Before | Now |
+|---|---|---|
+| Five puts a second | 1,140 | 1,248 |
+| Idle afterwards | 666 | 752 |
+
+The first version panicked if a replica was deleted while its parcel was on the way. The simulator's usual seeds passed, and the 69th that had a clone found it.
+
 ## Left open
 
-Nobody vouches for a parcel or for the saved API keys, as voters do for evidence. So a node that sees a clone of the target sends them there, until some evidence shows the clone.
-Dropping all keys whenever the pulse is older than the last write would close a part of that, but would also cost every cluster that is lost zone by zone its keys.
+- A target that is put back by under 10 s can lose those puts in silence, as can one whose cluster is lost within 5 s of that.
+- A node at a clone goes unnoticed while nothing is written. Nothing is at stake then.

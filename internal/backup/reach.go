@@ -82,7 +82,7 @@ func (s *source) planReach(plan *wire.RestorePlan, q *search) error {
 		if until == Latest || until == s.end() {
 			return nil
 		}
-		plan.AddLack("any writes after the backup: the target has no increments of it")
+		plan.AddLack("any writes after the backup, if there were some: the target has no increments of it")
 		return nil
 	}
 	ends := s.endsOfRanges(q)
