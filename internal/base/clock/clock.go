@@ -59,6 +59,8 @@ type Agreement struct {
 	settled   memory.Time            // its origin, as far as that has lasted
 	step      *step                  // or nil
 	start     start
+	refused   sample        // the latest agreement, if it was not believed
+	undoneAt  time.Duration // when a clock was last seen to leave such an agreement
 	twoDoFrom time.Duration // zero unless two clocks agree and it waits for others
 
 	origin  atomic.Int64 // zero while there is no present
@@ -70,9 +72,10 @@ type Agreement struct {
 
 // Observe notes a peer's clock, which it read between sentAt and now.
 func (a *Agreement) Observe(peer wire.NodeID, wall memory.Time, sentAt, now time.Duration) {
-	if now-sentAt > maxRoundTrip {
+	if now-sentAt > maxRoundTrip || sentAt < a.undoneAt {
 		return
 	}
+	a.noteUndoing(peer, wall.Add(-now), now)
 	if a.samples == nil {
 		a.samples = map[wire.NodeID]sample{}
 	}
@@ -108,6 +111,7 @@ func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Ti
 	refusal := errNoMajority
 	if origin != 0 {
 		refusal = a.checkStep(origin, len(clocks), now)
+		a.refused = sample{origin, now} // until it is believed, below
 	}
 	if refusal != nil {
 		a.refusal.Store(refusal)
@@ -115,7 +119,7 @@ func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Ti
 		return
 	}
 	atLeast, atMost := a.bounds(heard, now)
-	a.last = sample{min(max(origin, atLeast), atMost), now}
+	a.last, a.refused = sample{min(max(origin, atLeast), atMost), now}, sample{}
 	a.latest.Store(int64(max(a.last.origin, atLeast)))
 	a.unsure.Store(int64(max(atLeast.Sub(a.last.origin), 0)))
 	a.origin.Store(int64(a.last.origin))

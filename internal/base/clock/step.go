@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Clocks that go wrong together, as those of one machine or one time server do,
@@ -58,6 +59,17 @@ func (a *Agreement) checkStep(origin memory.Time, clocks int, now time.Duration)
 	}
 	a.step, a.settled = nil, origin
 	return nil
+}
+
+// noteUndoing forgets the earlier samples if a clock has left an agreement that was refused. They are from
+// while most clocks were wrong, so two of them may be wild, and the median would then be the nearer of those.
+func (a *Agreement) noteUndoing(id wire.NodeID, origin memory.Time, now time.Duration) {
+	previous, heard := a.samples[id]
+	wasRefused := heard && a.refused.origin != 0 && !a.refused.apart(previous.origin, MaxSpread, now)
+	if wasRefused && previous.apart(origin, MaxSpread, now) {
+		maps.DeleteFunc(a.samples, func(_ wire.NodeID, s sample) bool { return s.takenAt < now })
+		a.undoneAt = now
+	}
 }
 
 // contradiction holds a node's first agreement against the last ones of its peers.

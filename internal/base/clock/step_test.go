@@ -54,3 +54,25 @@ func TestASoleClockStepsNoFurtherThanASoundOne(t *testing.T) {
 		}
 	}
 }
+
+// Clock 2 is a little wild while the others are far ahead. Then all are set right, and node 1 sees its own first.
+func TestNoSampleOutlastsTheUndoingOfAStep(t *testing.T) {
+	for name, begin := range map[string]func(*clock.Agreement){
+		"at a start":    func(a *clock.Agreement) { a.NoteReached(epoch, 0) },
+		"while it runs": func(a *clock.Agreement) { look(a, 0, all(0)) },
+	} {
+		a := new(clock.Agreement)
+		begin(a)
+		look(a, time.Second, errors{1: year, 2: 1400 * ms, 3: year})
+		if off, agreed := look(a, 1100*ms, errors{1: 500 * ms}); agreed {
+			t.Errorf("%s: the old samples give a present that is off by %v", name, off)
+		}
+		a.Observe(2, epoch.Add(1090*ms+1400*ms), 1080*ms, 1110*ms)
+		if off, agreed := look(a, 1120*ms, errors{1: 500 * ms}); agreed {
+			t.Errorf("%s: a reply that was on its way gives a present that is off by %v", name, off)
+		}
+		if off, agreed := look(a, 1200*ms, errors{1: 500 * ms, 2: 0, 3: 100 * ms}); !agreed || off != 100*ms {
+			t.Errorf("%s: with new samples it is off by %v, and agreed %v", name, off, agreed)
+		}
+	}
+}

@@ -10,6 +10,12 @@ var startBugs = []bug{
 		edits:   []edit{{"base/clock/start.go", `borneOut || s.trusting`, `borneOut || true`}},
 	},
 	{
+		name: "samples-outlast-an-undone-step", promise: check.Saved,
+		mistake: "Once the clocks are set right, a node takes its time from samples of two that were wrong.",
+		edits:   []edit{{"base/clock/step.go", `wasRefused && previous`, `wasRefused && false && previous`}},
+		test:    test{"base/clock", "TestNoSampleOutlastsTheUndoingOfAStep"},
+	},
+	{
 		name: "empty-node-bears-out-the-time", promise: check.Saved,
 		mistake: "A node with an empty disk takes clocks that are far ahead, and its peers then take them from it.",
 		edits:   []edit{{"node/beat.go", `n.tellReached(from, beat, now)`, ``}},
