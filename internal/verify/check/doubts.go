@@ -13,14 +13,19 @@ import (
 
 // excuseDoubts excuses and counts those among an owner's calls.
 func (o *owner) excuseDoubts(calls []*Call) {
+	asked := map[string]Time{} // a repeat gets the refusal of its first attempt
 	for _, call := range calls {
+		if _, repeats := asked[call.ID]; !repeats || call.ID == "" {
+			asked[call.ID] = call.Start
+		}
 		during := o.erasOf(call.Start, call.End)
 		doubtful := func(op Op) bool {
 			for e := during.first; op.Kind.Erases() && e <= during.last; e++ {
 				standing := o.rowMeaning(memory.Name{Namespace: op.Namespace, Key: cmp.Or(op.Key, probeText)}, e).standing
 				if standing > retired ||
 					op.Kind == wire.EraseKey && o.passedOnSinceRetired(scopeOf(call, &op), e) ||
-					op.Kind == wire.EraseNamespace && (o.isLive(op.Namespace, e) && o.withdrawnFromAny(op.Namespace, e) || o.inDoubt(op.Namespace, e) || o.outdated(call, op.Namespace, e)) {
+					op.Kind == wire.EraseNamespace && (o.isLive(op.Namespace, e) && o.withdrawnFromAny(op.Namespace, e) || o.inDoubt(op.Namespace, e) || o.outdated(call, op.Namespace, e)) ||
+					op.Kind == wire.EraseNamespace && o.mayLeaveOnlyMovedKeys(op.Namespace, e, call.Version, span{asked[call.ID], call.End}) {
 					return true
 				}
 			}
@@ -31,6 +36,29 @@ func (o *owner) excuseDoubts(calls []*Call) {
 			o.count(EraseRefused)
 		}
 	}
+}
+
+// mayLeaveOnlyMovedKeys reports whether an erase may find nothing in a namespace, while a record
+// lives on that the commit of a key pattern has taken out of it.
+func (o *owner) mayLeaveOnlyMovedKeys(ns memory.Namespace, e era, version memory.Version, during span) (left bool) {
+	aim := o.lastLive(ns, e, version)
+	commits := slices.DeleteFunc(o.touching(ns, e), func(open era) bool {
+		return o.wasUndone(open) || open == e || o.migrationOf(open).From.Key == nil
+	})
+	covered := func(r *record) bool { return o.shows(ns, r, aim) || o.shows(ns, r, e) }
+	hasMoved := func(t target) bool {
+		return !covered(t.record) && slices.ContainsFunc(commits, func(open era) bool { return o.shows(ns, t.record, open) })
+	}
+	for _, r := range o.requests {
+		for _, w := range r.writes {
+			if w.end < during.from && w.lastSeen != nil && w.lastSeen.Start > during.until && covered(w.record) {
+				return false
+			}
+			erased := w.firstAcked != nil && w.firstAcked.end < during.from
+			left = left || w.op.Kind == wire.Put && w.start <= during.until && !erased && slices.ContainsFunc(w.targets, hasMoved)
+		}
+	}
+	return left
 }
 
 // passedOnSinceRetired reports whether a migration has given out a key since its owner's name was last live,

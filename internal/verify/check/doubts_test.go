@@ -70,6 +70,12 @@ func TestAnEraseIsExcusedItsConflictOnlyIfItsNameIsInDoubt(t *testing.T) {
 		{"a/b>c a>d", "a/b", wire.EraseNamespace, "o", "a/b", 0},
 		{"a<a/b", "a", wire.EraseNamespace, "o", "a/b", 0},
 		{"a<b a>b", "a", wire.EraseKey, "o", "b", 0},
+		{"a#{id}>b#x:{id} b#x:{id}>a#{id}", "a", wire.EraseNamespace, "o", "b", 1},
+		{"a#{id}>b#x:{id} b#x:{id}>a#{id}", "a/below", wire.EraseNamespace, "o", "b", 1},
+		{"a#{id}>b#x:{id} b#x:{id}>a#{id}", "c", wire.EraseNamespace, "o", "b", 0},
+		{"a#{id}>b#x:{id} b#x:{id}>a#{id}", "a", wire.EraseNamespace, "o", "a", 0},
+		{"a#{id}>b#x:{id} b#x:{id}<a#{id}", "a", wire.EraseNamespace, "o", "b", 0},
+		{"a#{id}>b#x:{id}", "a", wire.EraseNamespace, "o", "a", 0},
 	} {
 		put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, path(c.saved).Labels()...)
 		erase := callOn(c.kind, 20_000*ms, 20_001*ms, check.Result{}, path(c.ns).Labels()...)
@@ -80,6 +86,21 @@ func TestAnEraseIsExcusedItsConflictOnlyIfItsNameIsInDoubt(t *testing.T) {
 		report := check.Judge(&history, check.Options{MinServed: 1})
 		if report.Hard[check.EraseRefused] != c.excused || report.Broken[check.Available] != 1-c.excused {
 			t.Errorf("%+v: %d refusals are excused, and %v is broken", c, report.Hard[check.EraseRefused], report.Broken)
+		}
+	}
+}
+
+func TestKeysThatHaveLeftExcuseNoEraseWhichWouldTakeOthers(t *testing.T) {
+	row := check.Result{Revision: 1, ExpiresAt: check.Never}
+	moved, stays := callOn(wire.Put, 0, ms, row, "b"), callOn(wire.Put, 2*ms, 3*ms, check.Result{Revision: 2, ExpiresAt: check.Never}, "b")
+	moved.Ops[0].Key = "x:k"
+	erase := callOn(wire.EraseNamespace, 20_000*ms, 20_001*ms, check.Result{}, "b")
+	erase.Ops[0].Key, erase.Results, erase.Err = "", nil, memory.Conflict
+	seen := callOn(wire.Get, 20_002*ms, 20_003*ms, check.Result{Rows: []check.Row{{Revision: 2, ExpiresAt: check.Never}}}, "b")
+	for excused, calls := range [][]check.Call{{moved, stays, erase, seen}, {moved, erase}} {
+		history := check.History{Steps: script(told("b#x:{id}>a#{id}")...), Calls: calls}
+		if report := check.Judge(&history, check.Options{}); report.Hard[check.EraseRefused] != excused {
+			t.Errorf("%d refusals are excused, want %d: %v", report.Hard[check.EraseRefused], excused, report.Violations)
 		}
 	}
 }

@@ -96,6 +96,11 @@ func anyFaceWithin(faces []face, ns memory.Namespace) bool {
 	return slices.ContainsFunc(faces, func(f face) bool { return ns.Covers(f.Namespace) })
 }
 
+// shows reports whether a namespace has a record, which may be nil, in an era.
+func (o *owner) shows(ns memory.Namespace, r *record, e era) bool {
+	return r != nil && anyFaceWithin(o.namesOf(r, e).live, ns)
+}
+
 // An aim is what the erases of one scope mean, during some eras.
 type aim struct {
 	scope
@@ -259,16 +264,15 @@ func (o *owner) missedBy(erase *write) *write {
 		o.lastLive(ns, e, erase.call.Version) != e || !o.withdrawnFromAny(ns, e) {
 		return nil
 	}
-	shownIn := func(r *record, e era) bool { return r != nil && anyFaceWithin(o.namesOf(r, e).live, ns) }
 	var missed *write
 	for _, r := range o.requests {
 		for _, w := range r.writes {
-			if w.op.Kind == wire.Put && w.start <= erase.end && slices.ContainsFunc(w.targets, func(t target) bool { return shownIn(t.record, e) }) {
+			if w.op.Kind == wire.Put && w.start <= erase.end && slices.ContainsFunc(w.targets, func(t target) bool { return o.shows(ns, t.record, e) }) {
 				return nil
 			}
 			if w.end < erase.start && w.lastSeen != nil && w.lastSeen.Start > erase.end && slices.ContainsFunc(o.active, func(m *migration) bool {
 				theirs := o.withdrawn(ns, e, m.Version)
-				return theirs > 0 && shownIn(w.record, theirs)
+				return theirs > 0 && o.shows(ns, w.record, theirs)
 			}) {
 				missed = w
 			}
