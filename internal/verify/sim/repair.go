@@ -62,11 +62,7 @@ func (w *world) loseTwoDisks() {
 		w.setTarget()
 	}
 
-	var trio []*machine
-	for _, id := range pick(w.dice, cluster.Shards...).Replicas {
-		trio = append(trio, w.machines[id-1])
-	}
-	w.Shuffle(len(trio), func(i, j int) { trio[i], trio[j] = trio[j], trio[i] })
+	trio := w.pickTrio(cluster)
 	survivor, lost := trio[0], trio[1:]
 	before := w.leaveBehind(survivor, cluster)
 	w.beginChange(trio)
@@ -84,6 +80,25 @@ func (w *world) loseTwoDisks() {
 	}
 }
 
+// pickTrio returns the nodes of a shard, its survivor first. Most blind picks would test little: a shard
+// without records can lose no put, and a repair is refused if the control group has lost its majority too.
+func (w *world) pickTrio(cluster *wire.Map) (trio []*machine) {
+	for range pick(w.dice, 1, 20, 20, 20, 20) {
+		shard := pick(w.dice, cluster.Shards...)
+		trio = nil
+		for _, id := range shard.Replicas {
+			trio = append(trio, w.machines[id-1])
+		}
+		w.Shuffle(len(trio), func(i, j int) { trio[i], trio[j] = trio[j], trio[i] })
+		hasRecords := slices.ContainsFunc(w.lastRead, func(s sighting) bool { return shard.Range.Contains(s.place) })
+		sparesControl := slices.ContainsFunc(trio[1:], func(m *machine) bool { return !slices.Contains(cluster.Control, m.id) })
+		if hasRecords && sparesControl {
+			break
+		}
+	}
+	return trio
+}
+
 func (w *world) anyLiveNode() wire.NodeID {
 	return w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.server != nil && m != w.lost && !m.barred })].id
 }
@@ -93,7 +108,7 @@ func (w *world) leaveBehind(survivor *machine, cluster *wire.Map) reading {
 	w.callFor(w.between(0, 2*time.Second))
 	survivor.keepImage()
 	survivor.held++
-	if w.oneIn(4) {
+	if w.oneIn(8) {
 		return w.readEverything()
 	}
 	w.callFor(w.between(0, time.Second))
@@ -102,7 +117,11 @@ func (w *world) leaveBehind(survivor *machine, cluster *wire.Map) reading {
 	if !slices.Contains(cluster.Control, survivor.id) && w.ReplaceAfter == 0 || w.oneIn(8) {
 		survivor.witness, survivor.disk = witness{}, pick(w.dice, survivor.disk, survivor.image)
 	}
-	w.callFor(w.anyScale(100*time.Millisecond, 3*time.Second))
+	// A busy app leaves puts to lose. In a longer absence the survivor would be replaced, or a backup would overtake it.
+	think := w.Think
+	w.Think /= 20
+	w.callFor(w.between(100*time.Millisecond, 3*time.Second))
+	w.Think = think
 	return w.readEverything()
 }
 
