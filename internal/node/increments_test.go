@@ -103,6 +103,17 @@ func (c *cluster) setLag(seconds int64) {
 	c.wait(time.Second)
 }
 
+func TestARestoreUntilATimeSaysThatItHasNoIncrements(t *testing.T) {
+	c, target := newClusterWithIncrements(t, 1)
+	c.setLag(wire.NoIncrements)
+	c.do(put("a", time.Hour))
+	c.wait(5 * time.Second)
+	plan, _, err := backup.NewPlanUntil(target.Bucket, 0, dawn.Add(c.now))
+	if err != nil || !strings.Contains(fmt.Sprint(plan.Lacks), "the target has no increments of it") {
+		t.Errorf("the plan is %s: %v", wire.JSON(plan), err)
+	}
+}
+
 func TestAnotherReplicaSendsWhatALeaderHadNot(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		c, target := newClusterWithIncrements(t, 3)
@@ -151,12 +162,12 @@ func TestAGapIsReportedAndMendedByAPatch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, target := newClusterWithIncrements(t, 1)
-			c.wait(10 * time.Second) // until the reserve is whole
 			target.refuses = true
 			c.do(put("a", time.Hour))
-			objects := len(target.Bucket)
-			if c.wait(12 * time.Second); !strings.Contains(c.problem(), "would lack its latest writes") || len(target.Bucket) > objects {
-				t.Fatalf("in the outage the problem is %q, and the target has got %d objects", c.problem(), len(target.Bucket)-objects)
+			objects := func() int { return len(target.Bucket) - target.count("reserve/") } // the reserve is still growing
+			before := objects()
+			if c.wait(12 * time.Second); !strings.Contains(c.problem(), "would lack its latest writes") || objects() > before {
+				t.Fatalf("in the outage the problem is %q, and the target has got %d objects", c.problem(), objects()-before)
 			}
 			lose(c)
 			c.wait(3 * time.Second)

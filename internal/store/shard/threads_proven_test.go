@@ -117,6 +117,27 @@ func TestARestoreKeepsTheDoubtOfARecordThatLookedProven(t *testing.T) {
 	}
 }
 
+// The restored cluster's own pass has not run here, so only the load can have set the records apart.
+func TestARestoreLoadsARecordInDoubtApartFromItsThread(t *testing.T) {
+	for name, lose := range map[string]func(*kept){
+		"a note says so": func(k *kept) {
+			k.stopAtFloor6()
+			k.backUp()
+			k.fenceStore(memory.ProvenThreads).sweep()
+		},
+		"the pass was still to come": func(k *kept) {
+			k.backUp()
+			k.fenceStore(memory.ProvenThreads)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := twoThreadsFit(t)
+			lose(k)
+			k.restored().doubts(say("talks/trip/n:3", forever), touchFor("talks/trip/n:1", forever))
+		})
+	}
+}
+
 // Under its new name the record fits just one thread, but its put is from before.
 func TestALaterReKeyProvesNoThread(t *testing.T) {
 	commit, rollBack := []wire.Phase{wire.Commit}, []wire.Phase{wire.Audit, wire.Restore}

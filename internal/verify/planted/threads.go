@@ -112,11 +112,14 @@ var threadBugs = []bug{
 	{
 		name: "restore-forgets-a-doubt", promise: check.Saved,
 		mistake: "A restore takes a record for proven that was set apart after its backup.",
-		edits: []edit{ // each of the two ways keeps this doubt by itself
-			{"backup/spares.go", `return noted || judgeable && `, `return false && judgeable && `},
-			{"backup/plan.go", `.With(unmendedIn(idx.Rules, note))`, `.With(wire.Unmended{})`},
-		},
-		test: test{"store/shard", "TestARestoreKeepsTheDoubtOfARecordThatLookedProven"},
+		edits:   []edit{{"backup/spares.go", `return noted || judgeable && `, `return judgeable && `}},
+		test:    test{"store/shard", "TestARestoreLoadsARecordInDoubtApartFromItsThread"},
+	},
+	{
+		name: "restore-foresees-no-doubt", promise: check.Saved,
+		mistake: "A restore takes a record for proven that the lost cluster had yet to set apart.",
+		edits:   []edit{{"backup/spares.go", `return noted || judgeable && `, `return noted || false && judgeable && `}},
+		test:    test{"store/shard", "TestARestoreLoadsARecordInDoubtApartFromItsThread"},
 	},
 	{
 		name: "backup-forgets-the-mending", promise: check.Saved,

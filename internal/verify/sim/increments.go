@@ -50,9 +50,9 @@ func (w *world) hasIncrements(base memory.Time) bool {
 }
 
 // claimsAll reports whether a restore must have every write. One of a backup from below
-// store floor 7, to which it adds no increments, claims only that backup.
-func (w *world) claimsAll(r *restored, base memory.Time) bool {
-	return r.plan.Lacks == nil && (r.plan.Reach != nil || base > w.floorRaisedAt)
+// store floor 7, to which it adds no increments, claims only that backup, unless it was given a time.
+func (w *world) claimsAll(r *restored, base, until memory.Time) bool {
+	return r.plan.Lacks == nil && (r.plan.Reach != nil || base > w.floorRaisedAt || until != backup.Latest)
 }
 
 func (w *world) anyTimeSince(t memory.Time) memory.Time {
@@ -82,7 +82,7 @@ func (w *world) restoreUntil(base, until memory.Time, delivered bool) *restored 
 		err = r.checkEpochs()
 	}
 	if err == nil {
-		err = r.judge(w.written, until, delivered && w.hasIncrements(base) && w.claimsAll(r, base))
+		err = r.judge(w.written, until, delivered && w.hasIncrements(base) && w.claimsAll(r, base, until))
 	}
 	if err != nil {
 		w.fail("restore: backup %s with its increments until %s %w", base, until, err)
@@ -172,7 +172,7 @@ func (w *world) restoreEveryWrite(status *wire.Backups) (_ *restored, behind err
 		if !w.hasIncrements(b.Time) {
 			continue
 		}
-		if oldest := w.restoreUntil(b.Time, backup.Latest, false); oldest != nil && w.claimsAll(oldest, b.Time) {
+		if oldest := w.restoreUntil(b.Time, backup.Latest, false); oldest != nil && w.claimsAll(oldest, b.Time, backup.Latest) {
 			if err := oldest.judge(w.written, backup.Latest, true); err != nil {
 				return nil, err
 			}
