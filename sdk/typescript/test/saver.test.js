@@ -518,6 +518,20 @@ test("a run may delete a thread from outside it and start over, unless another h
   }
 });
 
+test("a run may delete a thread several times at once, and those hide no delete of another's", async () => {
+  for (const byAnother of [false, true]) {
+    const [graph, { owner, trip }] = [chat().compile({ checkpointer: saver }), newTrip()];
+    const compact = RunnableLambda.from(async () => {
+      await graph.invoke(say("long"), trip);
+      if (byAnother) await other.eraseNamespace({ owner, namespace: ["checkpoints", "{owner}/trip"] });
+      await Promise.all(Array.from({ length: 8 }, () => saver.deleteThread(`${owner}/trip`)));
+      return texts(await graph.invoke(say("summary"), trip))[0];
+    }).invoke({});
+    if (byAnother) await assert.rejects(compact, StaleEpochError);
+    else assert.equal(await compact, "summary");
+  }
+});
+
 test("a graph that had begun ends at its run's own delete, also before its first save", async () => {
   for (const isInside of [false, true]) {
     const { owner, trip } = newTrip({ durability: "exit" });

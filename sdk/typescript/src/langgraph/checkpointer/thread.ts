@@ -65,6 +65,8 @@ class Known {
 }
 
 const knownByRun = new WeakMap<Guard, Map<string, Known>>();
+/** The latest of each thread. */
+const deletesByRun = new WeakMap<Guard, Map<string, Promise<void>>>();
 
 export interface Settings {
   client: Lethe;
@@ -200,7 +202,17 @@ export class Thread {
     return results.at(-1 - mark.length)!.revision;
   }
 
-  async erase(): Promise<void> {
+  /** A run's deletes of one thread take turns, or each would take the other for a stranger's. */
+  erase(): Promise<void> {
+    const guard = this.visit?.guard;
+    if (!guard) return this.#erase();
+    const deletes = deletesByRun.get(guard) ?? new Map<string, Promise<void>>();
+    const turn = Promise.allSettled([deletes.get(this.key)]).then(() => this.#erase());
+    deletesByRun.set(guard, deletes.set(this.key, turn));
+    return turn;
+  }
+
+  async #erase(): Promise<void> {
     const erased = await this.client.eraseNamespace({ owner: this.owner, namespace: this.namespace });
     if (await this.visit?.excuse(erased)) knownByRun.get(this.visit!.guard)?.delete(this.key);
   }
