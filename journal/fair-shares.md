@@ -28,6 +28,10 @@ These are single runs of `lethe bench --http` with one key and TLS, at a gateway
 
 Beyond the limit, one key now fares worse than under version 6. That is the price of letting another in.
 
+One cure was tried and dropped: each newcomer that showed a key had later ones wait outside for a free place, and not put out a stranger. With 1,000 callers of gets,
+88% of calls were answered with it and without, and 51 to 53% when all shared two cores. The callers' own cores were full either way.
+The guess is that Go's transport dials for each call that finds no idle connection, so that every connection which yields brings more dials.
+
 ## Confined keys
 
 The map holds the key of the hashes, and a client cannot route without it. So from store floor 7 a confined key gets none.
