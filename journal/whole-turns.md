@@ -1,14 +1,14 @@
 # A flood should be refused by whole turns
 
 **Problem.** A turn is a read and then a put. Each had a lane and a retry budget of its own, so a flooded Go client served reads and then refused their puts.
-In one flood of `.ci/overload`'s part `nodes`, 7,000 to 10,500 reads a second were served for 3,800 to 6,100 puts. Both lanes narrow by the same wait at the node,
+In one flood of `.ci/overload`'s part `nodes`, 6,100 to 10,500 reads a second were served for 3,800 to 6,100 puts. Both lanes narrow by the same wait at the node,
 but a put holds its place for longer, so the reads won. The budget for writes then refused most of the puts unsent.
 
 | Option | Outcome |
 |---|---|
 | Each refused put has one read refused | Not built. The lane of reads is full anyway, so another read takes the place. |
 | The lane of reads narrows while puts queue | Not built. A flood of puts alone would then cost other callers their reads. |
-| **A put that follows a served read of its owner goes first, in that read's lane, and owes the budget nothing** | Chosen. One limit then bounds whole turns. In the same flood, 97% of the served reads had their put. |
+| **A put that follows a served read of its owner goes first, in that read's lane, and owes the budget nothing** | Chosen. One limit then bounds whole turns. With its first version, 94% of the reads that such a flood had served had their put. |
 
 Such a put is a *sequel*. Reads are remembered for 30 s or more, since a model thinks between the two calls. They are remembered only within a second of a refusal
 or of a wait in a lane. A calm call pays for that with two atomic loads. A gateway's own calls to the nodes have sequels too.
