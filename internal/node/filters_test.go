@@ -14,10 +14,12 @@ func TestAWideFilterNeedsItsFloor(t *testing.T) {
 		c := newClusterAt(t, floor, floor, floor)
 		c.do(put("k", time.Hour))
 		for filter, want := range map[string]memory.Code{
-			`{"$or":[{"a":1}]}`:            want,
-			`{"\u0024not":{"a":1}}`:        want,
-			`{"a":{"b":{"$exists":true}}}`: want,
-			`{"a":{"$eq":{"$or":1}}}`:      "",
+			`{"$or":[{"a":1}]}`:                    want,
+			`{"\u0024not":{"a":1}}`:                want,
+			`{"a":{"b":{"$exists":true}}}`:         want,
+			`{"$updated_at":{"$lt":"2030-01-31"}}`: want,
+			`{"a":{"$lt":{"$date":"2030-01-31"}}}`: want,
+			`{"a":{"$eq":{"$or":1}}}`:              "",
 		} {
 			list := wire.Op{Kind: wire.List, Limit: 1, Filter: []byte(filter)}
 			for _, ops := range [][]wire.Op{{list}, {list, put("k", time.Hour)}} {

@@ -94,7 +94,7 @@ const (
 	// NarrowRekeys has the passes of a re-key visit only the rows that it concerns.
 	NarrowRekeys = CertainVersion
 
-	// WideFilters lets a filter have $or, $not, $exists, $contains and $icontains.
+	// WideFilters lets a filter have $or, $not, $exists, $contains, $icontains and conditions on times.
 	WideFilters = CertainVersion
 
 	// RestoresAsk refuses a restore until the operator has said what its target cannot show.

@@ -108,18 +108,37 @@ func (t *Toolbox) newKey(in saveInput) string {
 	return strings.ToLower(text[:12])
 }
 
-func (t *Toolbox) selection(namespace []string, limit int) api.Selection {
-	return api.Selection{Owner: t.Owner, Namespace: namespace, Limit: new(min(cmp.Or(limit, defaultLimit), maxLimit))}
+func (t *Toolbox) selection(namespace []string, limit int, saved period) api.Selection {
+	return api.Selection{Owner: t.Owner, Namespace: namespace, Filter: saved.filter(), Limit: new(min(cmp.Or(limit, defaultLimit), maxLimit))}
+}
+
+// A period bounds the saved_at that a model is shown.
+type period struct {
+	Since  string `json:"saved_since,omitempty" jsonschema:"only what was saved at or after this date or time, such as 2030-01-31 (UTC unless it has a zone)"`
+	Before string `json:"saved_before,omitempty" jsonschema:"only what was saved before this date or time"`
+}
+
+func (p period) filter() json.RawMessage {
+	if p == (period{}) {
+		return nil
+	}
+	bounds := struct {
+		Since  string `json:"$gte,omitempty"`
+		Before string `json:"$lt,omitempty"`
+	}(p)
+	filter, _ := json.Marshal(map[string]any{"$updated_at": bounds}) // two strings
+	return filter
 }
 
 type searchInput struct {
 	Query     string   `json:"query" jsonschema:"a question, or words that the memory may hold"`
 	Namespace []string `json:"namespace,omitempty" jsonschema:"look only here and below"`
 	Limit     int      `json:"limit,omitempty" jsonschema:"how many, up to 50 (default: 10)"`
+	period
 }
 
 func (t *Toolbox) search(ctx context.Context, in searchInput) (string, error) {
-	search := &api.Search{Selection: t.selection(in.Namespace, in.Limit), Query: api.QueryWithinLimit(in.Query)}
+	search := &api.Search{Selection: t.selection(in.Namespace, in.Limit, in.period), Query: api.QueryWithinLimit(in.Query)}
 	return ask(ctx, t, api.PathSearch, search, func(hits *api.Hits) any { return showAll(hits.Memories, nil) })
 }
 
@@ -127,10 +146,11 @@ type listInput struct {
 	Namespace []string `json:"namespace,omitempty" jsonschema:"list only here and below"`
 	Limit     int      `json:"limit,omitempty" jsonschema:"how many, up to 50 (default: 10)"`
 	Cursor    string   `json:"cursor,omitempty" jsonschema:"from the previous page"`
+	period
 }
 
 func (t *Toolbox) list(ctx context.Context, in listInput) (string, error) {
-	list := &api.List{Selection: t.selection(in.Namespace, in.Limit), Cursor: in.Cursor}
+	list := &api.List{Selection: t.selection(in.Namespace, in.Limit, in.period), Cursor: in.Cursor}
 	return t.listMemories(ctx, list)
 }
 

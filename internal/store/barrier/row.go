@@ -187,6 +187,12 @@ func (l Live) Revision() uint64 { return l.row.revision }
 // First is the revision that it was created with.
 func (l Live) First() uint64 { return l.row.First() }
 
+// CreatedAt is when the record was first put.
+func (l Live) CreatedAt() memory.Time { return l.row.createdAt }
+
+// UpdatedAt is when it was last put or touched.
+func (l Live) UpdatedAt() memory.Time { return l.row.updatedAt }
+
 // Derived reports whether the record has ancestors.
 func (l Live) Derived() bool { return l.row.flags&derived != 0 }
 

@@ -20,7 +20,7 @@ const (
 	operators     = "$eq, $ne, $gt, $gte, $lt, $lte, $in, $nin, $exists, $contains and $icontains"
 )
 
-// A Filter is conditions on the fields of a value, all of which must hold.
+// A Filter is conditions on the fields of a record's value and on its Times, all of which must hold.
 //
 // Values of different JSON types are unequal and have no order, and a missing
 // field equals nothing, not even null. So $ne and $nin hold for both, and no
@@ -35,6 +35,8 @@ type Filter struct {
 type tally struct {
 	count int            // of conditions, and of nested filters
 	needs memory.Version // zero if every store floor has its operators
+
+	readsValues bool
 }
 
 // A dialect is the filter language of a store version.
@@ -45,11 +47,12 @@ type dialect struct {
 }
 
 // A condition holds if a field at its path passes the test or, when negated, if none does.
-// With alternatives, it asks instead whether the value matches any of those.
+// With alternatives, it asks instead whether the value matches any of those, and with admits, whether the record's times do.
 type condition struct {
 	path         string
 	passes       test
 	alternatives []*Filter
+	admits       func(Times) bool
 	negated      bool
 }
 
@@ -94,13 +97,18 @@ func (f *Filter) Needs() memory.Version {
 	return f.needs
 }
 
+// ReadsValues reports whether the filter has a condition on a field.
+func (f *Filter) ReadsValues() bool { return f.readsValues }
+
 func (f *Filter) addAll(object outline) (err *memory.Error) {
 	for field, wanted := range object.fields {
 		switch {
 		case (field == "$or" || field == "$not") && !f.verbatim:
 			err = f.addConnective(field, wanted)
+		case (field == "$created_at" || field == "$updated_at") && !f.verbatim:
+			err = f.addOwnTime(field, wanted)
 		case strings.HasPrefix(field, "$"):
-			err = invalid("filter has the operator %q in place of a field; each field takes a literal or %s, and all must hold", field, operators)
+			err = invalid("filter has the operator %q in place of a field, where only $or, $not, $created_at and $updated_at may stand; each field takes a literal or %s, and all must hold", field, operators)
 		case hasHugeExponent(wanted):
 			err = invalid("filter on %q has a number with an exponent beyond %d", field, maxExponent)
 		default:
@@ -167,16 +175,17 @@ func (f *Filter) addOperator(path, operator string, operand outline) *memory.Err
 		}
 		c.passes = f.orAMember(f.oneOf(slices.Collect(operand.parts)...))
 	case "$gt", "$gte", "$lt", "$lte":
-		if operand.Type != gjson.Number && operand.Type != gjson.String {
-			return invalid("filter on %q: %s takes a number or a string", path, operator)
+		if operand.Type == gjson.Number || operand.Type == gjson.String {
+			c.passes = f.beyond(operand.Result, orders[operator])
+		} else if err := f.setDateTest(&c, operator, operand); err != nil {
+			return err
 		}
-		c.passes = f.beyond(operand.Result, strings.HasPrefix(operator, "$gt"), strings.HasSuffix(operator, "e"))
 	default:
 		if err := f.setWideTest(&c, operator, operand); err != nil {
 			return err
 		}
 	}
-	f.conditions = append(f.conditions, c)
+	f.conditions, f.readsValues = append(f.conditions, c), true
 	return f.countOne()
 }
 
@@ -212,16 +221,18 @@ func (d dialect) orAMember(passes test) test {
 	}
 }
 
+// orders say which outcomes of a comparison with its bound each operator accepts.
+var orders = map[string]func(order int) bool{
+	"$gt":  func(order int) bool { return order > 0 },
+	"$gte": func(order int) bool { return order >= 0 },
+	"$lt":  func(order int) bool { return order < 0 },
+	"$lte": func(order int) bool { return order <= 0 },
+}
+
 // beyond tests for a field above or below a bound, which is a number or a string.
-func (d dialect) beyond(bound gjson.Result, above, orEqual bool) test {
+func (d dialect) beyond(bound gjson.Result, accepts func(order int) bool) test {
 	compare := d.compareWith(bound)
-	return func(field gjson.Result) bool {
-		if field.Type != bound.Type {
-			return false
-		}
-		order := compare(field)
-		return order == 0 && orEqual || order != 0 && order > 0 == above
-	}
+	return func(field gjson.Result) bool { return field.Type == bound.Type && accepts(compare(field)) }
 }
 
 // A Pace is told of each stretch of a read's work beforehand, in bytes to look at. Once it
@@ -234,24 +245,27 @@ func (p Pace) Allows(bytes int) bool { return p == nil || p(bytes) }
 // testWeight is how much more it costs to test a field than to pass over it.
 const testWeight = 8
 
-// Match reports whether a value, which is valid JSON, meets every condition.
-func (f *Filter) Match(value []byte) bool { return f.MatchAt(nil, value) }
+// Match reports whether a value, which is valid JSON, meets every condition. It is for filters without conditions on Times.
+func (f *Filter) Match(value []byte) bool { return f.MatchAt(nil, value, Times{}) }
 
-// MatchAt is Match at a pace. Each condition passes over the value once for each level of its path.
-func (f *Filter) MatchAt(pace Pace, value []byte) bool {
+// MatchAt is Match for a record, and at a pace. Each condition passes over the value once for each level of its path.
+func (f *Filter) MatchAt(pace Pace, value []byte, times Times) bool {
 	if f == nil {
 		return true
 	}
-	return f.matches(pace, gjson.Parse(unsafe.String(unsafe.SliceData(value), len(value))))
+	return f.matches(pace, gjson.Parse(unsafe.String(unsafe.SliceData(value), len(value))), times)
 }
 
-func (f *Filter) matches(pace Pace, root gjson.Result) bool {
+func (f *Filter) matches(pace Pace, root gjson.Result, times Times) bool {
 	for _, c := range f.conditions {
 		var found bool
-		if c.passes != nil {
+		switch {
+		case c.passes != nil:
 			found = f.anyAt(pace, root, c.path, c.passes)
-		} else {
-			found = slices.ContainsFunc(c.alternatives, func(each *Filter) bool { return each.matches(pace, root) })
+		case c.admits != nil:
+			found = c.admits(times)
+		default:
+			found = slices.ContainsFunc(c.alternatives, func(each *Filter) bool { return each.matches(pace, root, times) })
 		}
 		if found == c.negated {
 			return false

@@ -74,7 +74,7 @@ type Op struct {
 	IfOwnerEpoch   *uint64 `json:"if_owner_epoch,omitempty"`
 	IfSourcesEpoch *uint64 `json:"if_sources_epoch,omitempty"`
 
-	Filter string    `json:"filter,omitempty"` // top-level fields to literals; of the operators only $or, $not and $exists are modelled
+	Filter string    `json:"filter,omitempty"` // top-level fields to literals; of the operators only those that passes knows
 	Limit  int       `json:"limit,omitempty"`
 	Renew  bool      `json:"renew,omitempty"`
 	Order  *KeyOrder `json:"order,omitempty"`

@@ -175,7 +175,7 @@ func (h *hearing) checkRow(row *Row) {
 		h.find(h.blame(v, h.Call, Linearizable), "a record was returned by a name that it does not have here", v)
 	case v.source.render(v.source.layout, f.layout).hash != row.Value:
 		h.find(h.blame(v, h.Call, Linearizable), "a record was returned with another value, or in the wrong layout", v)
-	case !h.selects(v, f):
+	case h.selects(v, f) == fails:
 		h.find([]Promise{Linearizable}, "a record was returned that the read leaves out", v)
 	case !v.shown.has(row.ExpiresAt):
 		h.find(h.blame(v, h.Call, Saved), "a record was returned with "+h.describeExpiry(row.ExpiresAt, v), v)
@@ -243,13 +243,16 @@ func (h *hearing) explainStranger(row *Row, holder *write) {
 	}
 }
 
-// selects reports whether a live write in scope passes the read's filter and, in a search, can be ranked.
-func (h *hearing) selects(v *write, f *face) bool {
+// selects tells whether a live write in scope passes the read's filter and, in a search, can be ranked.
+func (h *hearing) selects(v *write, f *face) verdict {
 	put := v.source
 	if h.op.Kind == wire.Search && (put.op.Unindexed || math.IsNaN(h.score(v))) {
-		return false
+		return fails
 	}
-	return h.op.Filter == "" || passes(h.op.Filter, put.render(put.layout, f.layout).text)
+	if h.op.Filter == "" {
+		return surelyPasses
+	}
+	return passes(h.op.Filter, put.render(put.layout, f.layout).text, v.updatedAt(h.End))
 }
 
 func (h *hearing) score(v *write) float64 { return similarity(h.op.Embedding, v.source.op.Embedding) }
@@ -315,5 +318,5 @@ func (h *hearing) surelySelects(v *write, f *face) bool {
 	if h.op.Kind != wire.Search && h.op.Filter == "" {
 		return true
 	}
-	return v.source != nil && v.source.record != nil && h.selects(v, f)
+	return v.source != nil && v.source.record != nil && h.selects(v, f) == surelyPasses
 }

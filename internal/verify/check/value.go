@@ -86,22 +86,28 @@ func (w *write) render(from, to *layout) *rendering {
 	return &w.renderings[i]
 }
 
-// passes reports whether a value has each of the filter's fields, with an equal literal. It knows $or, $not and $exists too.
-func passes(filter, value string) bool {
-	all := true
+// passes tells whether a value has each of the filter's fields, with an equal literal.
+// It knows $or, $not and $exists too, and a lower bound of $updated_at.
+func passes(filter, value string, updatedAt span) verdict {
+	all := surelyPasses
 	gjson.Parse(filter).ForEach(func(field, want gjson.Result) bool {
-		got := gjson.Get(value, field.Str)
+		got, this := gjson.Get(value, field.Str), fails
 		switch {
 		case field.Str == "$or":
-			all = slices.ContainsFunc(want.Array(), func(each gjson.Result) bool { return passes(each.Raw, value) })
+			for _, each := range want.Array() {
+				this = max(this, passes(each.Raw, value, updatedAt))
+			}
 		case field.Str == "$not":
-			all = !passes(want.Raw, value)
+			this = surelyPasses - passes(want.Raw, value, updatedAt)
+		case field.Str == "$updated_at":
+			this = updatedAt.isAtLeast(want)
 		case want.IsObject():
-			all = got.Exists() == want.Get("$exists").Bool()
+			this = verdictOf(got.Exists() == want.Get("$exists").Bool())
 		default:
-			all = got.Exists() && got.Type == want.Type && got.Str == want.Str && got.Num == want.Num
+			this = verdictOf(got.Exists() && got.Type == want.Type && got.Str == want.Str && got.Num == want.Num)
 		}
-		return all
+		all = min(all, this)
+		return all != fails
 	})
 	return all
 }

@@ -22,6 +22,11 @@ var selectionBugs = []bug{
 		test:    test{"node", "TestAWideFilterNeedsItsFloor"},
 	},
 	{
+		name: "updated-is-created", promise: check.Linearizable,
+		mistake: "A filter on $updated_at goes by a record's first put.",
+		edits:   []edit{{"store/shard/query/scan.go", `Updated: h.UpdatedAt()`, `Updated: h.CreatedAt()`}},
+	},
+	{
 		name: "times-compare-as-bytes", promise: check.Linearizable,
 		mistake: "A filter orders times in different zones by their text.",
 		edits:   []edit{{"store/search/compare.go", `if isTime {`, `if isTime && false {`}},

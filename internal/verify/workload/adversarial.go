@@ -128,7 +128,7 @@ func (p *Process) op(kind wire.OpKind, record Record, name alias, now check.Time
 	case wire.List, wire.Search:
 		op.Namespace, op.Limit = p.scope(name), [...]int{2, 5, 100}[p.rng.IntN(3)]
 		if p.oneIn(5) {
-			op.Filter = p.filter(rankField+name.fields, p.rng.IntN(ranks))
+			op.Filter = p.filter(rankField+name.fields, p.rng.IntN(ranks), now)
 		}
 		if kind == wire.Search {
 			op.Embedding = p.embedding(record)
@@ -178,9 +178,17 @@ func (p *Process) condition(op *wire.Op, name alias) {
 	}
 }
 
-// filter selects one rank. A wide one selects all others, and the values that have the field under another name.
-func (p *Process) filter(field string, rank int) []byte {
-	if p.WideFilters && rank%2 == 0 {
+// filter selects one rank. A wide one selects all others, and the values that have the field under another name,
+// or else what was written in the last seconds, or before them.
+func (p *Process) filter(field string, rank int, now check.Time) []byte {
+	recent := fmt.Appendf(nil, `{"$updated_at":{"$gte":"%s"}}`, memory.Time(now).Add(-4*time.Second))
+	switch {
+	case !p.WideFilters || rank == 1:
+	case p.drawn%4 == 0:
+		return recent
+	case p.drawn%4 == 1:
+		return fmt.Appendf(nil, `{"$not":%s}`, recent)
+	default:
 		return fmt.Appendf(nil, `{"$or":[{%[1]q:{"$exists":false}},{"$not":{%[1]q:%[2]d}}]}`, field, rank)
 	}
 	return fmt.Appendf(nil, `{%q:%d}`, field, rank)

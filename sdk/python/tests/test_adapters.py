@@ -398,6 +398,20 @@ def test_mem0s_filters(mem0):
         assert texts(mem0().get_all(filters=filters)) == expected, filters
 
 
+def test_mem0s_filters_on_times(mem0):
+    for text, due in {"tea": "2030-01-30T23:00:00-02:00", "run": "2030-01-31", "cat": "2030-01-31T01:00+02:00"}.items():
+        mem0().add(f"likes {text}", user_id="ana", metadata={"due": due}, infer=False)
+    newest = mem0().get_all(filters={"user_id": "ana"})["results"][0]
+    for wanted, filters in [
+        ("run tea", {"due": {"gte": "2030-01-31"}}),
+        ("cat run", {"due": {"lt": "2030-01-31 00:30"}}),
+        ("cat", {"created_at": {"gte": datetime.fromisoformat(newest["created_at"])}}),
+    ]:
+        expected, filters = [f"likes {each}" for each in wanted.split()], {"user_id": "ana", **filters}
+        assert texts(mem0().search("likes", filters=filters)) == expected, filters
+        assert texts(mem0().get_all(filters=filters)) == expected, filters
+
+
 def test_mem0s_delete_takes_a_memorys_history_messages_and_entities(mem0, other, owner, monkeypatch):
     monkeypatch.setattr("mem0.memory.main.extract_entities_batch", lambda all: [[("NOUN", t.split()[-1])] for t in all])
     mem0("Likes tea").add("I like tea", user_id="ana")

@@ -28,7 +28,10 @@ export interface CallOptions {
 
 export type Namespace = readonly string[];
 export type Embedding = readonly number[] | Float32Array | Float64Array;
-/** Maps fields of the value, `a.b` for nested ones, to a literal or to operators such as `$gt`. It may have `$or` and `$not`. */
+/**
+ * Maps fields of the value, `a.b` for nested ones, to a literal or to operators such as `$gt`.
+ * It may have `$or` and `$not`, and bounds of `$created_at` and `$updated_at`, such as `{ $gte: new Date(...) }`.
+ */
 export type Filter = Readonly<Record<string, unknown>>;
 
 export interface Owned {

@@ -193,8 +193,10 @@ func (s *selection) match(row *barrier.Row) (h hit, ok bool) {
 	if !ok || s.filter == nil {
 		return h, ok
 	}
-	h.value = s.owner.ValueAs(h.Live, h.name)
-	return h, s.filter.MatchAt(s.pace, h.value)
+	if s.filter.ReadsValues() {
+		h.value = s.owner.ValueAs(h.Live, h.name)
+	}
+	return h, s.filter.MatchAt(s.pace, h.value, search.Times{Created: h.CreatedAt(), Updated: h.UpdatedAt()})
 }
 
 func (s *selection) fits(n memory.Name) bool {

@@ -4,7 +4,7 @@ import base64
 import struct
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
-from datetime import datetime, timedelta
+from datetime import date, datetime, timedelta
 from typing import Any, ClassVar, Literal
 
 from . import _decoding
@@ -29,6 +29,19 @@ def _labels(namespace: Namespace) -> list[str]:
 def _if_set(**fields: object) -> Json:
     """Keeps the rare fields out of most requests, since each costs both ends time."""
     return {name: value for name, value in fields.items() if value is not None}
+
+
+def _condition(part: Any, depth: int = 0) -> Any:
+    """Writes the dates and times in a filter as text. What is nested too deep is left for the encoder to refuse."""
+    if isinstance(part, datetime) and part.utcoffset() is None:
+        raise InvalidRequestError("a time in the filter has no time zone; give it one, as in datetime.now(UTC)")
+    if isinstance(part, date):
+        return part.isoformat()
+    if depth < 100 and isinstance(part, Mapping):
+        return {name: _condition(each, depth + 1) for name, each in part.items()}
+    if depth < 100 and isinstance(part, list):
+        return [_condition(each, depth + 1) for each in part]
+    return part
 
 
 def _vector(embedding: Collection[float] | None) -> str | None:
@@ -78,7 +91,7 @@ class _Selection:
     def selection(self) -> Json:
         body: Json = {"namespace": _labels(self.namespace), "limit": self.limit}
         if self.filter is not None or self.offset != 0:
-            body |= {"filter": self.filter, "offset": self.offset}
+            body |= {"filter": _condition(self.filter), "offset": self.offset}
         if self.with_embeddings or self.refresh_ttl:
             body |= {"with_embeddings": self.with_embeddings, "refresh_ttl": self.refresh_ttl}
         return body

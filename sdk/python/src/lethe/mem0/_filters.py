@@ -1,9 +1,13 @@
 """From mem0's filters to Lethe's."""
 
+import re
 from collections.abc import Mapping
+from datetime import date
 from typing import Any
 
 from .._json import Json
+
+_DATE = re.compile(r"\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d+)?)?(Z|[+-]\d\d:?\d\d)?)?")
 
 
 def filter_of(filters: Mapping[str, Any] | None) -> Json:
@@ -28,5 +32,11 @@ def _test_of(wanted: Any) -> Any:
     if wanted == "*":
         return {"$exists": True}
     if isinstance(wanted, Mapping):
-        return {"$" + operator: operand for operator, operand in wanted.items()}
+        return {"$" + operator: _operand_of(operator, operand) for operator, operand in wanted.items()}
     return {"$in": wanted} if isinstance(wanted, list) else wanted
+
+
+def _operand_of(operator: str, operand: Any) -> Any:
+    """As in mem0's default store, a bound that looks like a date compares as one, in UTC unless it has a zone."""
+    is_date = isinstance(operand, date) or (isinstance(operand, str) and _DATE.fullmatch(operand))
+    return {"$date": operand} if is_date and operator in ("gt", "gte", "lt", "lte") else operand
