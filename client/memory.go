@@ -136,8 +136,10 @@ type ListResult struct {
 type SearchRequest struct {
 	Owner          string
 	Embedding      []float32
-	EmbeddingModel string // if set, the search is refused if it selects a record whose put named another
-	Query          string // text, looked for in the strings and numbers of values
+	EmbeddingModel string        // if set, the search is refused if it selects a record whose put named another
+	Query          string        // text, looked for in the strings and numbers of values
+	Fields         []string      // keeps the Query to these, with dots for nested ones; needs store floor 7
+	HalfLife       time.Duration // halves a score for each such span of age; needs store floor 7
 	Namespace      []string
 	Filter         json.RawMessage
 	Limit          int // 10 if zero; at most MaxLimit

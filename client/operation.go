@@ -61,7 +61,10 @@ func (r SearchRequest) fill(op *wire.Op) (string, *Error) {
 	op.Embedding, op.Query = memory.VectorOf(r.Embedding).Of(r.EmbeddingModel), r.Query
 	op.Limit, op.Offset = cmp.Or(r.Limit, 10), r.Offset
 	op.WithEmbeddings, op.Renew = r.WithEmbeddings, r.RefreshTTL
-	return r.Owner, memory.CheckModel(r.EmbeddingModel)
+	if len(r.Fields) > 0 || r.HalfLife != 0 {
+		op.Ranking = &wire.Ranking{Fields: r.Fields, HalfLife: r.HalfLife}
+	}
+	return r.Owner, cmp.Or(memory.CheckModel(r.EmbeddingModel), op.Ranking.Check(r.Query))
 }
 
 func (r PutRequest) fill(op *wire.Op) (string, *Error) {

@@ -36,7 +36,7 @@ func (c *GetCmd) Run(ctx context.Context) error {
 // SelectionFlags are what list and search share.
 type SelectionFlags struct {
 	ScopeFlags
-	Filter decodedFlag[json.RawMessage] `placeholder:"JSON" help:"Conditions on fields of the value, such as '{\"kind\": \"fact\"}'."`
+	Filter decodedFlag[json.RawMessage] `placeholder:"JSON" help:"Conditions on fields of the value, $created_at or $updated_at, such as '{\"kind\": \"fact\"}'."`
 	Limit  *int                         `placeholder:"N" help:"At most this many, up to 1000 (default: 20 in a list, 10 in a search)."`
 }
 
@@ -62,6 +62,8 @@ type SearchCmd struct {
 	Query     string                 `short:"q" placeholder:"TEXT" help:"The words to look for. With --embedding, both count."`
 	Words     []string               `arg:"" optional:"" help:"The same as --query."`
 	Embedding decodedFlag[[]float32] `placeholder:"JSON" help:"The list of numbers to compare with."`
+	Fields    []string               `placeholder:"NAME" help:"Look for the words only in these fields of the value, such as text,meta.title."`
+	HalfLife  *secondsFlag           `placeholder:"30d" help:"Halve a memory's score for each such span of its age."`
 	Offset    int                    `placeholder:"N" help:"Skip this many of the best."`
 	RemoteFlags
 }
@@ -70,5 +72,6 @@ type SearchCmd struct {
 func (c *SearchCmd) Run(ctx context.Context) error {
 	query := strings.TrimSpace(c.Query + " " + strings.Join(c.Words, " "))
 	search := &api.Search{Selection: c.selection(), Query: query, Embedding: c.Embedding.value, Offset: c.Offset}
+	search.Fields, search.HalfLife = c.Fields, (*float64)(c.HalfLife)
 	return askOnce(ctx, &c.RemoteFlags, api.PathSearch, search, func(w io.Writer, hits *api.Hits) { show.Memories(w, hits.Memories) })
 }

@@ -133,6 +133,11 @@ func checkSize(r *Request) *memory.Error {
 	for i := range r.Ops {
 		op := &r.Ops[i]
 		size += len(op.Key) + len(op.Value) + len(op.Embedding) + len(op.Query) + len(op.Filter) + len(op.Cursor)
+		if op.Ranking != nil {
+			for _, field := range op.Ranking.Fields {
+				size += len(field)
+			}
+		}
 		if op.Kind == wire.Put && len(op.Value) > memory.MaxValueBytes {
 			return wire.InOp(memory.CheckJSON("value", op.Value), i, len(r.Ops))
 		}

@@ -73,7 +73,7 @@ func (op *Op) check(owner string) *memory.Error {
 	case List:
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Order.check())
 	case Search:
-		return cmp.Or(op.checkScope(owner), op.checkScan(), op.checkQuery())
+		return cmp.Or(op.checkScope(owner), op.checkScan(), op.checkQuery(), op.Ranking.Check(op.Query))
 	case ListNamespaces:
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Prefix.Check(), op.Suffix.Check())
 	case ListOwners:

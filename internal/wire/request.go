@@ -124,6 +124,8 @@ func (r *Request) Needs() memory.Version {
 			return memory.OwnerStats
 		case op.Kind == ListOwners && op.Key != "":
 			return memory.OwnersByPrefix
+		case op.Ranking != nil:
+			return memory.Rankings
 		case op.ErasedWithin > 0:
 			return memory.WholeVersion
 		}
@@ -284,6 +286,7 @@ type Op struct {
 	Query          string
 	Filter         []byte    // JSON
 	Order          *KeyOrder // of a List, or nil
+	Ranking        *Ranking  // of a Search, or nil
 	Limit          int
 	Offset         int
 	Cursor         []byte           // from the previous page's Result
@@ -341,29 +344,23 @@ func (op *Op) Code(c *codec.Coder) {
 		}
 	case List, ListOwners:
 		codec.Bytes(c, &op.Cursor)
-		byKey := op.Order != nil
-		if op.codeScan(c, &op.Renew, &byKey); byKey {
+		byKey, unknown := op.Order != nil, false
+		if op.codeScan(c, &op.Renew, &byKey, &unknown); byKey {
 			op.codeOrder(c)
 		}
-		c.Require(op.Kind == List || !op.Renew && !byKey)
+		c.Require(!unknown && (op.Kind == List || !op.Renew && !byKey))
 	case Search:
-		codec.String(c, &op.Query)
-		codec.Bytes(c, &op.Embedding)
-		resumes := len(op.Cursor) > 0
-		if op.codeScan(c, &op.Renew, &resumes); resumes {
-			codec.Bytes(c, &op.Cursor)
-			c.Require(len(op.Cursor) > 0)
-		}
+		op.codeSearch(c)
 	case ListNamespaces:
 		op.Prefix.Code(c)
 		op.Suffix.Code(c)
 		codec.Int(c, &op.MaxDepth)
-		resumes, unknown := len(op.Cursor) > 0, false
-		if op.codeScan(c, &resumes, &unknown); resumes {
+		resumes, third, fourth := len(op.Cursor) > 0, false, false
+		if op.codeScan(c, &resumes, &third, &fourth); resumes {
 			codec.Bytes(c, &op.Cursor)
 			c.Require(len(op.Cursor) > 0)
 		}
-		c.Require(!unknown)
+		c.Require(!third && !fourth)
 	case Locate, GetTraces, Recall, ListRevisions, GetStats:
 		op.Row.Code(c)
 	case GetPurge:
@@ -440,12 +437,25 @@ func (op *Op) codeKind(c *codec.Coder) {
 	}
 }
 
-// codeScan codes two more flags, which store version 2 does not know.
-func (op *Op) codeScan(c *codec.Coder, second, third *bool) {
+func (op *Op) codeSearch(c *codec.Coder) {
+	codec.String(c, &op.Query)
+	codec.Bytes(c, &op.Embedding)
+	resumes, ranks := len(op.Cursor) > 0, op.Ranking != nil
+	if op.codeScan(c, &op.Renew, &resumes, &ranks); resumes {
+		codec.Bytes(c, &op.Cursor)
+		c.Require(len(op.Cursor) > 0)
+	}
+	if ranks {
+		op.codeRanking(c)
+	}
+}
+
+// codeScan codes three more flags. Store version 2 knows none of them, and version 6 not the last.
+func (op *Op) codeScan(c *codec.Coder, second, third, fourth *bool) {
 	codec.Bytes(c, &op.Filter)
 	codec.Int(c, &op.Limit)
 	codec.Int(c, &op.Offset)
-	codec.Bools(c, &op.WithEmbeddings, second, third)
+	codec.Bools(c, &op.WithEmbeddings, second, third, fourth)
 	codec.Each(c, &op.Only, func(revision *uint64, c *codec.Coder) {
 		c.Require(len(op.Only) <= MaxLimit)
 		codec.Uint(c, revision)

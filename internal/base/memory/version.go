@@ -97,6 +97,9 @@ const (
 	// WideFilters lets a filter have $or, $not, $exists, $contains, $icontains and conditions on times.
 	WideFilters = CertainVersion
 
+	// Rankings lets a search keep to some fields, and weigh its scores by age.
+	Rankings = CertainVersion
+
 	// RestoresAsk refuses a restore until the operator has said what its target cannot show.
 	RestoresAsk = CertainVersion
 

@@ -85,6 +85,12 @@ func (l *List) check() *memory.Error {
 }
 
 func (s *Search) check() *memory.Error {
+	switch {
+	case s.Fields != nil && len(s.Fields) == 0:
+		return invalid("fields is empty, so nothing could match; leave it out to search the whole value")
+	case s.HalfLife != nil && !(*s.HalfLife >= 1 && *s.HalfLife <= MaxTTLSeconds):
+		return invalid("half_life_seconds must be from 1 to %d, which is 100 years", int64(MaxTTLSeconds))
+	}
 	return cmp.Or(s.Selection.check(), checkEmbedding(s.Embedding))
 }
 

@@ -124,6 +124,8 @@ type Search struct {
 	Query          string    `json:"query,omitzero"`
 	Embedding      []float32 `json:"embedding,omitzero"`
 	EmbeddingModel string    `json:"embedding_model,omitzero"`
+	Fields         []string  `json:"fields,omitzero"`
+	HalfLife       *float64  `json:"half_life_seconds,omitzero"`
 	Offset         int       `json:"offset,omitzero"`
 }
 

@@ -80,6 +80,7 @@ func (c *call) searchRequest(s *api.Search) client.SearchRequest {
 	return client.SearchRequest{
 		Owner: s.Owner, Namespace: s.Namespace, Filter: s.Filter, Limit: orZero(s.Limit), WithEmbeddings: s.WithEmbeddings,
 		Query: s.Query, Embedding: s.Embedding, EmbeddingModel: s.EmbeddingModel, Offset: s.Offset, RefreshTTL: s.RefreshTTL,
+		Fields: s.Fields, HalfLife: time.Duration(orZero(s.HalfLife) * float64(time.Second)),
 	}
 }
 

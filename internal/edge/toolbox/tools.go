@@ -134,11 +134,12 @@ type searchInput struct {
 	Query     string   `json:"query" jsonschema:"a question, or words that the memory may hold"`
 	Namespace []string `json:"namespace,omitempty" jsonschema:"look only here and below"`
 	Limit     int      `json:"limit,omitempty" jsonschema:"how many, up to 50 (default: 10)"`
+	HalfLife  *float64 `json:"half_life_seconds,omitempty" jsonschema:"prefer recent memories: one that is this many seconds older must match twice as well"`
 	period
 }
 
 func (t *Toolbox) search(ctx context.Context, in searchInput) (string, error) {
-	search := &api.Search{Selection: t.selection(in.Namespace, in.Limit, in.period), Query: api.QueryWithinLimit(in.Query)}
+	search := &api.Search{Selection: t.selection(in.Namespace, in.Limit, in.period), Query: api.QueryWithinLimit(in.Query), HalfLife: in.HalfLife}
 	return ask(ctx, t, api.PathSearch, search, func(hits *api.Hits) any { return showAll(hits.Memories, nil) })
 }
 

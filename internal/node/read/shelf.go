@@ -103,7 +103,7 @@ func (s *shelf) hasWords(of scope) bool {
 
 func (s *shelf) add(of scope, now time.Duration) {
 	of.Owner, of.Namespace, of.Filter = strings.Clone(of.Owner), of.Namespace.Clone(), strings.Clone(of.Filter)
-	b := &book{scope: of, overhead: bookBytes + len(of.Owner) + len(of.Namespace.String()) + len(of.Filter), usedAt: now}
+	b := &book{scope: of, overhead: bookBytes + len(of.Owner) + len(of.Namespace.String()) + len(of.Filter) + len(of.Fields), usedAt: now}
 	if b.overhead <= s.limit/4 && s.makeRoom(s.limit-b.overhead, now) {
 		s.books[of], b.element = b, s.byUse.PushFront(b)
 		s.take(b.overhead)

@@ -9,6 +9,7 @@ package index
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/search"
@@ -37,6 +38,7 @@ type Span struct{ Above, UpTo uint64 }
 type Row struct {
 	Revision, First, Previous uint64
 	Deadline                  memory.Time      // zero unless it is selected
+	UpdatedAt                 memory.Time      // likewise
 	Namespace                 memory.Namespace // that it is shown in; valid until the next Row
 }
 
@@ -181,6 +183,7 @@ func (u *update) aside(stamp Stamp) *View {
 		return nil
 	}
 	u.revisions, u.firsts, u.deadlines = slices.Clip(u.revisions), slices.Clip(u.firsts), slices.Clone(u.deadlines)
+	u.updatedAt = slices.Clip(u.updatedAt)
 	n := &u.namespaces
 	n.of, n.names, n.numbers = slices.Clip(n.of), slices.Clip(n.names), nil
 	most := 2*u.bytes() + 1<<20
@@ -244,15 +247,20 @@ func (u *update) compact() {
 type Ranking struct {
 	Best   []search.Hit
 	Scale  search.Scale
+	Decay  search.Decay
 	Misfit search.Misfit
 }
 
-// Search ranks the records by a query, an embedding or both. It returns nil if a scan takes less memory.
-func (v *View) Search(query string, embedding memory.Vector, keep int) *Ranking {
+// Search ranks the records by a query, an embedding or both, and by age unless the half-life is zero.
+// It returns nil if a scan takes less memory.
+func (v *View) Search(query string, embedding memory.Vector, halfLife time.Duration, keep int) *Ranking {
 	r := takeRanker(v)
 	defer r.release()
 	if query != "" && !r.scoreText(query) {
 		return nil
+	}
+	if halfLife != 0 {
+		r.Decay = search.Decay{HalfLife: halfLife, Newest: v.newest()}
 	}
 	switch {
 	case embedding == nil:

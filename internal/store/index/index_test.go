@@ -49,9 +49,9 @@ func (l *log) Rows(in Span) iter.Seq[Row] {
 		column(l, in, func(n uint64) Row {
 			ns := memory.NewNamespace(fmt.Sprint(n / 3))
 			if l.window == 0 || n <= l.window {
-				return Row{n, n, 0, memory.UntilErased, ns}
+				return Row{n, n, 0, memory.UntilErased, memory.Time(n), ns}
 			}
-			return Row{n, (n-1)%l.window + 1, n - l.window, memory.UntilErased, ns}
+			return Row{n, (n-1)%l.window + 1, n - l.window, memory.UntilErased, memory.Time(n), ns}
 		})(func(_ uint64, row Row) bool { return yield(row) })
 	}
 }
@@ -130,7 +130,7 @@ func TestRoundedEmbeddingsChangeNoResult(t *testing.T) {
 			for i := range l.records {
 				l.records[i].embedding = vector(dimensions, draw)
 			}
-			got := new(Index).Open(l, Wants{Embeddings: true}, anyRoom).Search("", query, 5).Best
+			got := new(Index).Open(l, Wants{Embeddings: true}, anyRoom).Search("", query, 0, 5).Best
 			if want := l.scan("", query, 5); !slices.Equal(got, want) {
 				t.Errorf("%s, %d dimensions: got %v, want %v", name, dimensions, got, want)
 			}
@@ -160,7 +160,7 @@ func TestAnIndexKeepsToItsRoom(t *testing.T) {
 			for range 6 {
 				x.Extend(l, Wants{true, true, true}, fits)
 			}
-			got := x.Open(l, Wants{true, true, true}, fits).Search("w1 w50", records[0].embedding, 5).Best
+			got := x.Open(l, Wants{true, true, true}, fits).Search("w1 w50", records[0].embedding, 0, 5).Best
 			if n%2000 != 0 {
 				continue
 			}
@@ -189,7 +189,7 @@ func TestViewsAreSearchedBesideUpdates(t *testing.T) {
 				view := x.Open(l, Wants{true, true, true}, anyRoom)
 				turn.Unlock()
 				want := l.scan("w1 w9", records[0].embedding, 5)
-				if got := view.Search("w1 w9", records[0].embedding, 5).Best; !slices.Equal(got, want) {
+				if got := view.Search("w1 w9", records[0].embedding, 0, 5).Best; !slices.Equal(got, want) {
 					t.Errorf("got %v, want %v", got, want)
 				}
 			}
@@ -217,7 +217,7 @@ func BenchmarkIndex(b *testing.B) {
 					} else if !wants.Embeddings {
 						embedding = nil
 					}
-					x.Open(l, wants, anyRoom).Search(query, embedding, 10)
+					x.Open(l, wants, anyRoom).Search(query, embedding, 0, 10)
 				}
 			})
 		}
@@ -238,7 +238,7 @@ func TestAnIndexKnowsEachRecordsModel(t *testing.T) {
 		for range 4 {
 			view = x.Open(l, Wants{Embeddings: true}, anyRoom)
 		}
-		return view.Search("", along.Of(model), 1).Misfit.Model
+		return view.Search("", along.Of(model), 0, 1).Misfit.Model
 	}
 	save(2, "small")
 	save(38, "", "large")

@@ -48,7 +48,11 @@ func (r *ranker) release() {
 	spareRankers.Put(r)
 }
 
-// best returns the records with the highest scores. It works out only those that their bounds leave a chance.
+func (r *ranker) weigh(score float64, record int) float64 {
+	return r.Decay.Weigh(score, r.updatedAt[record])
+}
+
+// best returns the records with the highest scores, once those are weighed. It works out only those that their bounds leave a chance.
 func (r *ranker) best(keep int, score func(record int) float64) []search.Hit {
 	var hopeful []search.Hit
 	assured := search.Leaders{Keep: keep}
@@ -56,8 +60,10 @@ func (r *ranker) best(keep int, score func(record int) float64) []search.Hit {
 		if assured.Beat(b.high) || b == unranked {
 			continue
 		}
-		hopeful = append(hopeful, search.Hit{ID: uint64(record), Score: b.high})
-		assured.Offer(search.Hit{ID: uint64(record), Score: b.low})
+		if high := r.weigh(b.high, record); !assured.Beat(high) {
+			hopeful = append(hopeful, search.Hit{ID: uint64(record), Score: high})
+			assured.Offer(search.Hit{ID: uint64(record), Score: r.weigh(b.low, record)})
+		}
 	}
 	assured.Best()
 	hopeful = slices.DeleteFunc(hopeful, func(h search.Hit) bool { return assured.Beat(h.Score) })
@@ -71,7 +77,7 @@ func (r *ranker) best(keep int, score func(record int) float64) []search.Hit {
 		if top.Beat(h.Score) || !r.source.Allows(0) {
 			break
 		}
-		if h.Score = score(int(h.ID)); h.Score != unranked.high {
+		if h.Score = r.weigh(score(int(h.ID)), int(h.ID)); h.Score != unranked.high {
 			top.Offer(h)
 		}
 	}
@@ -110,9 +116,11 @@ func (r *ranker) scanCosines(from int) {
 
 // bestFused needs the scores by text, and the bounds of the cosines.
 func (r *ranker) bestFused(keep int) []search.Hit {
-	for _, best := range r.bestByText(1) {
-		r.Scale.LearnText(best.Score)
+	bestText := 0.0
+	for _, record := range r.matches {
+		bestText = max(bestText, r.text[record])
 	}
+	r.Scale.LearnText(bestText)
 	r.learnCosines()
 	for record, b := range r.bounds {
 		if text := r.text[record]; b != unranked || text > 0 {

@@ -141,9 +141,9 @@ func (r *ranker) scoreText(query string) bool {
 
 func (r *ranker) bestByText(keep int) []search.Hit {
 	top := search.Leaders{Keep: keep}
-	for _, record := range r.matches {
+	for _, record := range slices.Backward(r.matches) { // the newer first, so that few older ones need weighing
 		if score := r.text[record]; !top.Beat(score) {
-			top.Offer(search.Hit{ID: uint64(record), Score: score})
+			top.Offer(search.Hit{ID: uint64(record), Score: r.weigh(score, int(record))})
 		}
 	}
 	return top.Best()

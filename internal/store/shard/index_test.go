@@ -141,6 +141,18 @@ func (s *sceptic) ask(r *replica, req *wire.Request) {
 	}
 }
 
+// askRanked asks some searches again, by age, in one field or with both.
+func (s *sceptic) askRanked(b *bench, owner string, op wire.Op) {
+	if op.Kind != wire.Search || s.oneIn(2) {
+		return
+	}
+	op.Ranking = &wire.Ranking{HalfLife: pick(s.dice, []time.Duration{0, time.Second, time.Minute})}
+	if op.Query != "" && !s.oneIn(3) {
+		op.Ranking.Fields = []string{pick(s.dice, fields)}
+	}
+	s.ask(b.replica, b.request(owner, op))
+}
+
 func TestIndexesMatchScansThroughReleases(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
@@ -221,6 +233,7 @@ func (s *sceptic) live(b *bench, events int) {
 		for range 8 {
 			name, op := draw(wire.Search, wire.ListNamespaces)
 			s.ask(b.replica, b.request(name.Owner, op))
+			s.askRanked(b, name.Owner, op)
 		}
 	}
 }
@@ -267,6 +280,7 @@ func TestIndexesMatchScansThroughWrites(t *testing.T) {
 						op.Filter = []byte(`{"n":1}`)
 					}
 					s.ask(b.replica, b.request("ana", op))
+					s.askRanked(b, "ana", op)
 				}
 			}
 			if s.found < 5000 {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/longtest"
@@ -24,6 +25,7 @@ func scans(offset, limit int) map[string]wire.Op {
 		"text":       {Kind: wire.Search, Query: "tea", Offset: offset, Limit: limit},
 		"embedding":  {Kind: wire.Search, Embedding: toward, Offset: offset, Limit: limit},
 		"fused":      {Kind: wire.Search, Query: "tea", Embedding: toward, Offset: offset, Limit: limit},
+		"by age":     {Kind: wire.Search, Embedding: toward, Ranking: &wire.Ranking{HalfLife: time.Second}, Offset: offset, Limit: limit},
 		"namespaces": {Kind: wire.ListNamespaces, Offset: offset, Limit: limit},
 		"offset":     {Kind: wire.List, Filter: []byte(`{"text":"tea"}`), Offset: offset, Limit: limit},
 	}

@@ -159,6 +159,8 @@ func (j *judge) describeOp(op *Op) string {
 	add(op.KeepSources, "keep_sources %t", func() any { return true })
 	add(op.derives(), "derived from %v", func() any { return op.Sources })
 	add(op.Filter != "", "filter %s", func() any { return op.Filter })
+	add(op.Query != "", "query %q", func() any { return op.Query })
+	add(op.Ranking != nil, "%+v", func() any { return *op.Ranking })
 	add(op.Renew, "%s", func() any { return "renewing" })
 	add(op.Limit != 0, "limit %d", func() any { return op.Limit })
 	add(op.After != 0, "after revision %d", func() any { return op.After })

@@ -216,7 +216,7 @@ func (j *judge) checkFence(call *Call) {
 // checkNeedsFloor holds a get of the last erase to the store floor. No other call may be refused for that.
 func (j *judge) checkNeedsFloor(call *Call) {
 	var needs memory.Version
-	if slices.ContainsFunc(call.Ops, func(op Op) bool { return strings.Contains(op.Filter, `"$`) }) {
+	if slices.ContainsFunc(call.Ops, func(op Op) bool { return strings.Contains(op.Filter, `"$`) || op.Ranking != nil }) {
 		needs = memory.WideFilters
 	} else if slices.ContainsFunc(call.Ops, func(op Op) bool { return op.ErasedWithin > 0 }) {
 		needs = memory.WholeVersion

@@ -74,11 +74,14 @@ type Op struct {
 	IfOwnerEpoch   *uint64 `json:"if_owner_epoch,omitempty"`
 	IfSourcesEpoch *uint64 `json:"if_sources_epoch,omitempty"`
 
-	Filter string    `json:"filter,omitempty"` // top-level fields to literals; of the operators only those that passes knows
-	Limit  int       `json:"limit,omitempty"`
-	Renew  bool      `json:"renew,omitempty"`
-	Order  *KeyOrder `json:"order,omitempty"`
-	Cursor []byte    `json:"cursor,omitempty"`
+	Filter string `json:"filter,omitempty"` // top-level fields to literals; of the operators only those that passes knows
+	Limit  int    `json:"limit,omitempty"`
+	// A Query is modelled only as one word, which is looked for in one field that holds one word.
+	Query   string        `json:"query,omitempty"`
+	Ranking *wire.Ranking `json:"ranking,omitempty"`
+	Renew   bool          `json:"renew,omitempty"`
+	Order   *KeyOrder     `json:"order,omitempty"`
+	Cursor  []byte        `json:"cursor,omitempty"`
 	// After goes with a cursor. The pages before have shown the list down to this revision.
 	After uint64 `json:"after,omitempty"`
 	// ErasedWithin makes a get need store floor 6. The erase that it finds is not recorded.

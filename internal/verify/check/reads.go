@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -246,7 +248,7 @@ func (h *hearing) explainStranger(row *Row, holder *write) {
 // selects tells whether a live write in scope passes the read's filter and, in a search, can be ranked.
 func (h *hearing) selects(v *write, f *face) verdict {
 	put := v.source
-	if h.op.Kind == wire.Search && (put.op.Unindexed || math.IsNaN(h.score(v))) {
+	if h.op.Kind == wire.Search && (put.op.Unindexed || math.IsNaN(h.score(v, f))) {
 		return fails
 	}
 	if h.op.Filter == "" {
@@ -255,7 +257,17 @@ func (h *hearing) selects(v *write, f *face) verdict {
 	return passes(h.op.Filter, put.render(put.layout, f.layout).text, v.updatedAt(h.End))
 }
 
-func (h *hearing) score(v *write) float64 { return similarity(h.op.Embedding, v.source.op.Embedding) }
+// score is NaN if the search cannot rank the write. All that a query finds score alike.
+func (h *hearing) score(v *write, f *face) float64 {
+	put := v.source
+	switch {
+	case h.op.Query == "":
+		return similarity(h.op.Embedding, put.op.Embedding)
+	case gjson.Get(put.render(put.layout, f.layout).text, h.op.Ranking.Fields[0]).Raw == h.op.Query:
+		return 1
+	}
+	return math.NaN()
+}
 
 func (h *hearing) checkGet() {
 	meaning := h.meaning(h.scope, h.era)

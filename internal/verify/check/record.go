@@ -15,6 +15,7 @@ func OpOf(op *wire.Op) Op {
 		Embedding: op.Embedding, Unindexed: op.Unindexed, IfRevision: op.IfRevision, IfEpoch: op.IfEpoch,
 		Filter: string(op.Filter), Limit: op.Limit, Sources: op.Sources, Renew: op.Renew, Cursor: op.Cursor, Order: (*KeyOrder)(op.Order),
 		KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch, ErasedWithin: op.ErasedWithin,
+		Query: op.Query, Ranking: op.Ranking,
 	}
 	if op.Kind == wire.ListNamespaces {
 		recorded.Namespace = op.Prefix

@@ -100,15 +100,39 @@ func (h *hearing) size() (bytes int) {
 // scoreError allows for a store that ranks in 32-bit floats.
 const scoreError = 1e-4
 
+// weighed encloses a score after its weight by age. Any time to count ages from gives the same order.
+func (h *hearing) weighed(v *write, f *face) (low, high float64) {
+	score := h.score(v, f)
+	low, high = score, score+scoreError
+	if h.op.Ranking == nil || h.op.Ranking.HalfLife == 0 {
+		return low, high
+	}
+	weight := func(at Time) float64 {
+		return math.Exp2(float64(at-h.End) / float64(h.op.Ranking.HalfLife.Microseconds()))
+	}
+	written := v.updatedAt(h.End)
+	if low > 0 {
+		low *= weight(written.from)
+	}
+	if high > 0 {
+		high *= weight(written.until)
+	}
+	return low, high
+}
+
 func (h *hearing) checkSearch() {
 	worst := math.Inf(1)
 	for _, v := range h.returned {
-		score := h.score(v)
-		if score > worst+scoreError || len(h.returned) > h.op.Limit {
+		f := h.faceIn(v.record, h.scope, h.era, h.Version)
+		if f == nil {
+			return // checkRow has found that
+		}
+		low, high := h.weighed(v, f)
+		if low > worst || len(h.returned) > h.op.Limit {
 			h.find([]Promise{Linearizable}, "a search is not in the order of similarity, or is over its limit", v)
 			return
 		}
-		worst = score
+		worst = high
 	}
 	if len(h.returned) > 0 {
 		h.note(Linearizable, Searched)
@@ -117,7 +141,13 @@ func (h *hearing) checkSearch() {
 		worst = math.Inf(-1)
 	}
 	for v, f := range h.candidates() {
-		ranks := func(w *write) bool { return h.surelySelects(w, f) && h.score(w) > worst+scoreError }
+		ranks := func(w *write) bool {
+			if !h.surelySelects(w, f) {
+				return false
+			}
+			low, _ := h.weighed(w, f)
+			return low > worst
+		}
 		if v.record.met != h.stamp && ranks(v) {
 			h.checkMiss(v, func(w *write) bool { return !ranks(w) })
 		}

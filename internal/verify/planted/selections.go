@@ -27,6 +27,28 @@ var selectionBugs = []bug{
 		edits:   []edit{{"store/shard/query/scan.go", `Updated: h.UpdatedAt()`, `Updated: h.CreatedAt()`}},
 	},
 	{
+		name: "fields-in-stored-layout", promise: check.Linearizable,
+		mistake: "During a re-key, a search looks for its fields by the names that a value is stored with.",
+		edits:   []edit{{"store/shard/query/search.go", `s.owner.ValueIn(&s.mapped, h.Live, h.name)`, `h.Value()`}},
+	},
+	{
+		name: "index-of-fields-outlives-a-rekey", promise: check.Linearizable,
+		mistake: "The index of some fields keeps their words after a re-key has renamed them.",
+		edits:   []edit{{"store/shard/query/indexed.go", `s.fields), s.naming()`, `s.fields), naming{}`}},
+		test:    test{"store/shard", "TestIndexesMatchScansThroughReleases"},
+	},
+	{
+		name: "index-ignores-age", promise: check.Linearizable,
+		mistake: "A search that goes by an index gives no weight to age.",
+		edits:   []edit{{"store/index/index.go", `if halfLife != 0 {`, `if halfLife < 0 {`}},
+	},
+	{
+		name: "ranking-before-its-floor", promise: check.Fenced,
+		mistake: "A batch with a search by age is logged while a replica of the version before may have to read it.",
+		edits:   []edit{{"wire/request.go", `case op.Ranking != nil:`, `case op.Ranking != nil && i == 0:`}},
+		test:    test{"node", "TestARankingNeedsItsFloor"},
+	},
+	{
 		name: "times-compare-as-bytes", promise: check.Linearizable,
 		mistake: "A filter orders times in different zones by their text.",
 		edits:   []edit{{"store/search/compare.go", `if isTime {`, `if isTime && false {`}},

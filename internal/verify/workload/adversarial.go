@@ -132,6 +132,7 @@ func (p *Process) op(kind wire.OpKind, record Record, name alias, now check.Time
 		}
 		if kind == wire.Search {
 			op.Embedding = p.embedding(record)
+			p.rank(&op, rankField+name.fields)
 		} else if p.Guards && p.oneIn(5) {
 			op.Order = p.keyOrder(name.Key)
 		}
@@ -175,6 +176,21 @@ func (p *Process) condition(op *wire.Op, name alias) {
 	}
 	if p.oneIn(10) {
 		op.IfEpoch = new(p.epochs[name.Owner])
+	}
+}
+
+// rank has some searches weigh by age, and some look for a rank's number in its field. Tags have such numbers too.
+func (p *Process) rank(search *wire.Op, field string) {
+	byAge, byField := p.drawn%2 == 0, p.drawn%3 == 0
+	if !p.WideFilters || !byAge && !byField {
+		return
+	}
+	search.Ranking = new(wire.Ranking)
+	if byAge {
+		search.Ranking.HalfLife = 2 * time.Second
+	}
+	if byField {
+		search.Query, search.Embedding, search.Ranking.Fields = fmt.Sprint(p.drawn/3%ranks), nil, []string{field}
 	}
 }
 

@@ -48,7 +48,7 @@ type Process struct {
 	Guards  bool           // some of its writes have a guard and some of its lists an order, which take store version 5
 
 	AsksErases  bool // some of its gets ask for the last erase, which takes store version 6
-	WideFilters bool // some of its filters have $or, $not, $exists and $updated_at, which take store version 7
+	WideFilters bool // some of its filters have $or, $not, $exists and $updated_at, and some searches a Ranking, which take store version 7
 
 	world *World
 	rng   *rand.Rand

@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import pickle
+from datetime import datetime
 
 import pytest
 from turns import SECRET, Model, example, mem0_memories, run_adk
@@ -410,6 +411,19 @@ def test_mem0s_filters_on_times(mem0):
         expected, filters = [f"likes {each}" for each in wanted.split()], {"user_id": "ana", **filters}
         assert texts(mem0().search("likes", filters=filters)) == expected, filters
         assert texts(mem0().get_all(filters=filters)) == expected, filters
+
+
+def test_mem0s_search_by_keywords_and_age(mem0, other, owner):
+    mem0().add("likes tea", user_id="ana", metadata={"topic": "drinks"}, infer=False)
+    mem0().add("likes tea", user_id="ana", infer=False)
+    assert not mem0().vector_store.keyword_search("drinks")
+    by_age = mem0_memories().of(other.user(owner, ttl=600), user_id="ana", half_life=1)
+    usual, weighed = (
+        [each["score"] for each in memory.search("likes tea", filters={"user_id": "ana"}, threshold=0)["results"]]
+        for memory in (mem0(), by_age)
+    )
+    assert weighed[1] < weighed[0] == usual[0] == usual[1]
+    assert by_age.vector_store.half_life is None
 
 
 def test_mem0s_delete_takes_a_memorys_history_messages_and_entities(mem0, other, owner, monkeypatch):

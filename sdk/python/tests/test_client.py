@@ -6,7 +6,7 @@ import os
 import re
 import socket
 from collections import OrderedDict
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 from urllib.request import urlopen
@@ -118,6 +118,26 @@ def test_search(lethe, owner):
     assert keys(lethe.search(owner, query="drinking")) == ["tea"]
     hits = lethe.search(owner, embedding=[0, 2], with_embeddings=True)
     assert [(hit.score, hit.embedding) for hit in hits] == [(1, [0, 1]), (0, [1, 0])]
+
+
+def test_times_fields_and_age(lethe, owner):
+    lethe.put(owner, [], "old", {"title": "tea", "due": "2030-01-31"}, ttl=60, embedding=[1, 0])
+    lethe.put(owner, [], "new", {"body": "tea"}, ttl=60, embedding=[1, 0])
+    new, old = lethe.list(owner)
+    assert keys(lethe.list(owner, filter={"$created_at": {"$gte": new.created_at}})) == ["new"]
+    assert keys(lethe.list(owner, filter={"due": {"$gte": {"$date": date(2030, 1, 31)}}})) == ["old"]
+    assert keys(lethe.search(owner, query="tea", fields=["title"])) == ["old"]
+    weight = 0.5 ** (new.updated_at - old.updated_at).total_seconds()
+    hits = lethe.search(owner, embedding=[1, 0], half_life=timedelta(seconds=1))
+    assert [hit.score for hit in hits] == pytest.approx([1, weight], rel=1e-9)
+    for cause, wrong in {
+        "no time zone": {"filter": {"$updated_at": {"$lt": datetime(2030, 1, 31)}}},
+        "fields must be a list": {"fields": "title"},
+        "fields is empty": {"fields": []},
+        "half_life_seconds must be from 1": {"half_life": 0},
+    }.items():
+        with pytest.raises(InvalidRequestError, match=cause):
+            lethe.search(owner, query="tea", **wrong)
 
 
 def test_a_batch_reads_before_it_writes(lethe, owner):

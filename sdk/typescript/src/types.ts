@@ -152,6 +152,10 @@ export interface List extends Selection {
 
 export interface Search extends Selection {
   query?: string;
+  /** Keeps the query to these fields of the value, `a.b` for nested ones. */
+  fields?: readonly string[];
+  /** Halves a score for each such span of the memory's age. */
+  halfLifeSeconds?: number;
   embedding?: Embedding;
   /** If set, the search is refused if it selects a memory whose put named another. */
   embeddingModel?: string;

@@ -33,6 +33,18 @@ test("a thread has one lifetime, an order by key, and checks", async () => {
   assert.deepEqual((await lethe.get({ owner, namespace, key: "b" })).memory.expiresWith, namespace);
 });
 
+test("a search takes times, fields and a half-life", async () => {
+  const owner = newOwner();
+  const since = new Date(Date.now() - 60_000);
+  await lethe.batch({ owner, operations: [put([], "title", { title: "tea" })] });
+  await lethe.batch({ owner, operations: [put([], "body", { body: "tea" })] });
+  const search = async (options) => (await lethe.search({ owner, query: "tea", ...options })).memories;
+  assert.deepEqual(keys(await search({ fields: ["title"], filter: { $updated_at: { $gte: since } } })), ["title"]);
+  assert.deepEqual(await search({ filter: { $created_at: { $lt: since } } }), []);
+  const [newer, older] = await search({ halfLifeSeconds: 1 });
+  assert.ok(older.key === "title" && older.score < newer.score);
+});
+
 test("a name may be made of what JSON turns into strings", async () => {
   const [owner, key] = [newOwner(), new Date()];
   const place = { owner: { toJSON: () => owner }, namespace: ["a", new URL("lethe:label")] };

@@ -1,8 +1,10 @@
 package query
 
 import (
+	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -10,15 +12,17 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A Subject is all that decides, beside the shard's state, which records a read selects.
+// A Subject is all that decides, beside the shard's state, which records a read selects, and what their text is.
 type Subject struct {
 	Place     memory.Hash
 	Owner     string
 	Namespace memory.Namespace
 	Filter    string
-	NewNames  bool // the caller is shown those of the open migration
-	Listing   bool // of namespaces, which unlike a search takes in unindexed records
-	ByKey     bool // the index holds the order of their keys, and nothing else
+	Fields    string // that its words are taken from, if not from the whole value
+	Naming    naming // with Fields, since a re-key may put other words there
+	NewNames  bool   // the caller is shown those of the open migration
+	Listing   bool   // of namespaces, which unlike a search takes in unindexed records
+	ByKey     bool   // the index holds the order of their keys, and nothing else
 }
 
 // Indexes calls use with a Subject's index, unless it should have none. Nobody else has that meanwhile.
@@ -29,7 +33,10 @@ func (s *selection) subject(listing bool) Subject {
 	if s.filter != nil {
 		subject.Filter = string(s.op.Filter)
 	}
-	if (listing || s.filter != nil) && s.view.Names.Open() != nil {
+	if len(s.fields) > 0 {
+		subject.Fields, subject.Naming = fmt.Sprintf("%q", s.fields), s.naming()
+	}
+	if (listing || s.filter != nil || len(s.fields) > 0) && s.view.Names.Open() != nil {
 		subject.NewNames = s.req.Lease.Versions.App >= s.rules.Migration.Version
 	}
 	return subject
@@ -55,6 +62,12 @@ func (s *selection) noteLackedIndex() {
 	}
 	if s.op.Query != "" {
 		op.Query = "any"
+	}
+	if len(s.fields) > 0 {
+		op.Ranking = new(wire.Ranking)
+		for _, field := range s.fields {
+			op.Ranking.Fields = append(op.Ranking.Fields, strings.Clone(field))
+		}
 	}
 	if s.op.Embedding != nil {
 		op.Embedding = memory.VectorOf([]float32{1})
@@ -117,7 +130,7 @@ func (s source) Rows(in index.Span) iter.Seq[index.Row] {
 		s.each(in, func(row *barrier.Row) bool {
 			found := index.Row{Revision: row.Revision(), First: row.First(), Previous: row.Previous()}
 			if h, ok := s.selects(row); ok {
-				found.Deadline, found.Namespace = h.ExpiresAt(), h.name.Namespace
+				found.Deadline, found.UpdatedAt, found.Namespace = h.ExpiresAt(), h.UpdatedAt(), h.name.Namespace
 			}
 			return yield(found)
 		})

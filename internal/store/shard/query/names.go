@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -21,6 +22,14 @@ func (r *reading) layout() []byte {
 	sum := r.rules.Hasher.Text(fmt.Sprint("layout ", count, " ", last))
 	return sum[:]
 }
+
+// A naming changes whenever a row may have got another name or layout without a write.
+type naming struct {
+	names    erase.Moment
+	restored uint64
+}
+
+func (r *reading) naming() naming { return naming{r.view.Names.Moment(0), r.rules.RevisionBase} }
 
 // shownAs picks which of a record's live names a scan shows: the one that fits
 // what was asked for or, if both do, the one of the caller's version.

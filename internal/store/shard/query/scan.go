@@ -19,6 +19,8 @@ type selection struct {
 	op     *wire.Op
 	scope  memory.Namespace
 	filter *search.Filter
+	fields search.Fields
+	decay  search.Decay
 	walk   walk
 	leads  []hit // that a ranking has fetched one by one
 	misfit search.Misfit
@@ -45,6 +47,9 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	}
 	s := &r.selection
 	*s = selection{reading: r, op: op, scope: op.Namespace, walk: walk{next: barrier.Newest}}
+	if op.Ranking != nil {
+		s.fields, s.decay.HalfLife = op.Ranking.Fields, op.Ranking.HalfLife
+	}
 	parse := search.ParseFilter
 	if r.rehearsal {
 		parse = search.ParseLoggedFilter

@@ -76,22 +76,31 @@ func (s *selection) empty() bool {
 func (s *selection) rank(scale *search.Scale) []search.Hit {
 	op, keep := s.op, s.op.Offset+s.op.Limit
 	if view := s.indexed(s.columns()); view != nil {
-		if r := view.Search(op.Query, op.Embedding, keep); r != nil {
-			*scale, s.misfit = r.Scale, r.Misfit
+		if r := view.Search(op.Query, op.Embedding, s.decay.HalfLife, keep); r != nil {
+			*scale, s.decay, s.misfit = r.Scale, r.Decay, r.Misfit
 			return r.Best
 		}
 	}
 	switch {
-	case op.Query == "":
-		return s.byEmbedding(s.hits(), keep).Best()
-	case op.Only != nil:
+	case op.Only != nil && (op.Query != "" || s.decay.HalfLife != 0):
 		// These scores depend on the records that were not asked for. The session has them.
 		hits := make([]search.Hit, min(len(op.Only), keep))
 		for i := range hits {
 			hits[i].ID = op.Only[i]
 		}
 		return hits
-	case op.Embedding == nil:
+	case s.decay.HalfLife != 0:
+		return s.byAge(scale, keep)
+	}
+	return s.byMatch(scale, keep)
+}
+
+// byMatch ranks a scan by the query, the embedding or both.
+func (s *selection) byMatch(scale *search.Scale, keep int) []search.Hit {
+	switch {
+	case s.op.Query == "":
+		return s.byEmbedding(s.hits(), keep).Best()
+	case s.op.Embedding == nil:
 		return s.byText(scale, s.hits(), keep)
 	}
 	return s.byBoth(scale, keep)
@@ -162,13 +171,21 @@ func (s *selection) byText(scale *search.Scale, hits iter.Seq[hit], keep int) []
 	return scale.TextAt(s.pace, s.op.Query, s.valuesOf(hits), keep)
 }
 
-// valuesOf takes each value in its stored layout: another differs only in the names of fields.
+// valuesOf yields the text of each record, which is valid until the next.
+// It takes a whole value in its stored layout, since another differs only in the names of fields.
 func (s *selection) valuesOf(hits iter.Seq[hit]) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		offer := func(revision uint64, value []byte) bool {
-			s.valuesRead++
-			return s.pace.Allows(len(value)) && yield(revision, value)
-		}
-		hits(func(h hit) bool { return h.Unindexed() || offer(h.Revision(), h.Value()) })
+		var text []byte
+		hits(func(h hit) bool {
+			if h.Unindexed() {
+				return true
+			}
+			if s.valuesRead++; len(s.fields) == 0 {
+				text = h.Value()
+			} else {
+				text = s.fields.Append(text[:0], s.pace, s.owner.ValueIn(&s.mapped, h.Live, h.name))
+			}
+			return s.pace.Allows(len(text)) && yield(h.Revision(), text)
+		})
 	}
 }

@@ -58,19 +58,39 @@ func (s *selection) narrowTo(l *shortlist, try func() bool) bool {
 	return try()
 }
 
+// A searchShortlist also says what the ages were counted from, if the search has a Decay.
+type searchShortlist struct {
+	shortlist
+	newest memory.Time
+}
+
+// Code is the binary form.
+func (l *searchShortlist) Code(c *codec.Coder) {
+	l.shortlist.Code(c)
+	if codec.Tail(c, l.newest != 0) {
+		codec.Word(c, &l.newest)
+	}
+}
+
 // rankAgain is rank, from the shortlist in the Op's cursor if that is enough.
 func (s *selection) rankAgain() (best []search.Hit, _ *search.Scale) {
 	keep := s.op.Offset + s.op.Limit
 	if len(s.op.Cursor) > 0 {
-		l := new(shortlist)
-		if codec.Decode(s.op.Cursor, l) == nil && l.scale.Fits(s.op.Query) && s.narrowTo(l, func() bool {
+		l := new(searchShortlist)
+		if codec.Decode(s.op.Cursor, l) == nil && l.scale.Fits(s.op.Query) && s.narrowTo(&l.shortlist, func() bool {
+			s.decay.Newest = l.newest
 			best = s.rank(&l.scale)
+			if s.decay.Newest > l.newest && l.last.Score > 0 { // all that it left out have aged alike, but for rounding
+				const rounding = 1 - 1e-12
+				l.last.Score = s.decay.Weigh(l.last.Score*rounding, l.newest)
+			}
 			return len(best) > 0 && (l.last.ID == 0 || len(best) == keep && search.ByRank(best[keep-1], l.last) <= 0)
 		}) {
 			return best, &l.scale
 		}
 	}
 	scale := new(search.Scale)
+	s.decay.Newest = 0
 	return s.rank(scale), scale
 }
 
@@ -87,7 +107,7 @@ func (s *selection) searchCursor(best []search.Hit, scale *search.Scale) []byte 
 	if l.scale = *scale; len(best) == s.op.Offset+s.op.Limit {
 		l.last = best[len(best)-1]
 	}
-	return codec.Append(nil, l)
+	return codec.Append(nil, &searchShortlist{*l, s.decay.Newest})
 }
 
 // A namespaceCursor is the last namespace of the page before. One that finds a slow page

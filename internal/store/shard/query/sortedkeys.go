@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/index"
 	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
@@ -74,12 +73,8 @@ var ascending = new(wire.KeyOrder)
 
 // Stamp implements index.KeySource. No other rule brings a row into a selection, or renames it.
 func (s keySource) Stamp() index.Stamp {
-	type naming struct {
-		names    erase.Moment
-		restored uint64
-	}
 	stamp := s.source.Stamp()
-	stamp.Rules = naming{s.view.Names.Moment(0), s.rules.RevisionBase}
+	stamp.Rules = s.naming()
 	return stamp
 }
 

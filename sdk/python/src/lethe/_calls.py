@@ -256,6 +256,8 @@ def search(
     query: str | None = None,
     embedding: Collection[float] | None = None,
     embedding_model: str | None = None,
+    fields: tuple[str, ...] | list[str] | None = None,
+    half_life: float | timedelta | None = None,
     filter: Mapping[str, Any] | None = None,
     limit: int = 10,
     offset: int = 0,
@@ -263,12 +265,17 @@ def search(
     refresh_ttl: bool = False,
     valid_for: float | None = None,
 ) -> Plan[Page]:
-    """Reads the memories that best match a text, an embedding or both."""
+    """Reads the memories that best match a text, an embedding or both.
+
+    `fields` keeps the text to those of the value. Each `half_life` of a memory's age, in seconds, halves its score.
+    """
     op = Search(
         namespace,
         query=query,
         embedding=embedding,
         embedding_model=embedding_model,
+        fields=fields,
+        half_life=half_life,
         filter=filter,
         limit=limit,
         offset=offset,

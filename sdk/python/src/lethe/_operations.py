@@ -121,12 +121,15 @@ class Search(_Selection):
     query: str | None = None
     embedding: Collection[float] | None = None
     embedding_model: str | None = None
+    fields: tuple[str, ...] | list[str] | None = None
+    half_life: float | timedelta | None = None
 
     verb: ClassVar = "search"
 
     def body(self) -> Json:
         body = self.selection() | {"query": self.query, "embedding": _vector(self.embedding)}
-        return body | _if_set(embedding_model=self.embedding_model)
+        half_life = self.half_life.total_seconds() if isinstance(self.half_life, timedelta) else self.half_life
+        return body | _if_set(embedding_model=self.embedding_model, fields=self.fields, half_life_seconds=half_life)
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,5 +1,6 @@
 """mem0 has no hook for its stores, and its get, update and delete name no user. So each user gets a Memory."""
 
+from datetime import timedelta
 from typing import Any, Self
 
 from mem0 import Memory
@@ -27,26 +28,35 @@ class LetheMemory:
     def from_config(cls, config: dict[str, Any], *, collection: str = "mem0") -> Self:
         return cls(MemoryConfig(**config), collection=collection)
 
-    def of(self, user: User, *, user_id: str | None = None) -> Memory:
+    def of(self, user: User, *, user_id: str | None = None, half_life: float | timedelta | None = None) -> Memory:
         """Gives mem0's Memory for one request, under that handle's guard.
 
         Its calls must name this user_id, which by default is the handle's owner.
+        With a half_life, in seconds, its `search` weighs memories by their age.
         """
         if not isinstance(user, User):
             raise TypeError("mem0's Memory blocks, so give a handle of Lethe, and not of AsyncLethe")
-        return _UsersMemory(self, user, user_id or user.owner)
+        return _UsersMemory(self, user, user_id or user.owner, half_life)
 
 
 class _UsersMemory(Memory):  # type: ignore[misc]  # mem0 has no types
-    def __init__(self, shared: LetheMemory, user: User, user_id: str) -> None:
+    def __init__(self, shared: LetheMemory, user: User, user_id: str, half_life: float | timedelta | None) -> None:
         """Sets all that mem0's would, which opens a vector store and a file."""
         self.config, self.collection_name = shared.config, shared.collection
         self.api_version, self.custom_instructions = shared.config.version, shared.config.custom_instructions
         self.llm, self.embedding_model, self.reranker = shared.llm, shared.embedding_model, shared.reranker
-        self._user, self._root = user, (shared.collection,)
+        self._user, self._root, self._half_life = user, (shared.collection,), half_life
         self.vector_store = memories = Vectors(user, user_id, (*self._root, "memories"))
         self._entity_store = Vectors(user, user_id, (*self._root, "entities"), memories.namespace)
         self.db = History(user, self._root, memories)
+
+    def search(self, *args: Any, **options: Any) -> Any:
+        """Only this weighs by age. An add searches too, and must find an old memory that it would repeat."""
+        self.vector_store.half_life = self._half_life
+        try:
+            return super().search(*args, **options)
+        finally:
+            self.vector_store.half_life = None
 
     def delete_all(
         self, user_id: str | None = None, agent_id: str | None = None, run_id: str | None = None

@@ -5,7 +5,7 @@ import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 from .._errors import NotFoundError
@@ -20,6 +20,7 @@ from ._filters import filter_of
 Filters = Mapping[str, Any] | None
 
 _MOST_SOURCES = 256  # of a record
+_TEXTS = ("data", "text_lemmatized")  # the other fields are ids, times and the metadata
 
 
 @dataclass(slots=True)
@@ -49,6 +50,7 @@ class Vectors:
         self.namespace, self._user, self._user_id, self._memories = namespace, user, user_id, memories
         self.inserted: builtins.list[Name] = []
         self.found: builtins.list[Name] = []  # by the last search
+        self.half_life: float | timedelta | None = None
 
     def insert(self, vectors: Sequence[Any], payloads: Sequence[Json], ids: Sequence[str]) -> None:
         for payload in payloads:
@@ -86,14 +88,20 @@ class Vectors:
         self, queries: Sequence[str], vectors_list: Sequence[Any], top_k: int = 1, filters: Filters = None
     ) -> builtins.list[builtins.list[Row]]:
         where, limit = self.filter(filters), max(1, min(top_k, MOST))
-        searches = [Search(self.namespace, embedding=vector, filter=where, limit=limit) for vector in vectors_list]
+        searches = [
+            Search(self.namespace, embedding=vector, filter=where, limit=limit, half_life=self.half_life)
+            for vector in vectors_list
+        ]
         return [_rows(page)[:top_k] for page in self._user.batch(searches)]
 
     def keyword_search(self, query: str, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
         if not query.strip():
             return []
         where, limit = self.filter(filters), max(1, min(top_k, MOST))
-        return _rows(self._user.search(self.namespace, query=query[:QUERY_CHARACTERS], filter=where, limit=limit))
+        text, half_life = query[:QUERY_CHARACTERS], self.half_life
+        return _rows(
+            self._user.search(self.namespace, query=text, fields=_TEXTS, filter=where, limit=limit, half_life=half_life)
+        )
 
     def filter(self, filters: Filters) -> Json | None:
         """All its records have the user's id."""
