@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/search"
 )
 
 // A catalog is the records that were selected at its stamp, and some that had been before, by revision.
@@ -11,7 +12,7 @@ type catalog struct {
 	stamp     Stamp
 	revisions []uint64
 	firsts    []uint64
-	updatedAt []memory.Time
+	times     []search.Times
 	deadlines []memory.Time // a renewal may have put one off since
 	dead      []uint64      // a bit for each; it may end early
 	live      int
@@ -19,7 +20,7 @@ type catalog struct {
 }
 
 // entryBytes allows for the deadlines and the bits of earlier versions.
-const entryBytes = 40
+const entryBytes = 48
 
 func (c *catalog) len() int   { return len(c.revisions) }
 func (c *catalog) bytes() int { return entryBytes * cap(c.revisions) }
@@ -37,9 +38,9 @@ func (c *catalog) find(revision uint64) (record int, ok bool) {
 
 // newest is when the last of the live records was written. An import keeps its times, so that may be any of them.
 func (c *catalog) newest() (newest memory.Time) {
-	for record, at := range slices.Backward(c.updatedAt) {
-		if at > newest && c.lives(record) {
-			newest = at
+	for record, times := range slices.Backward(c.times) {
+		if times.Updated > newest && c.lives(record) {
+			newest = times.Updated
 		}
 	}
 	return newest
@@ -51,7 +52,7 @@ func (c *catalog) span(from, to int) Span { return Span{c.revisions[from] - 1, c
 func (c *catalog) compacted() catalog {
 	return catalog{
 		stamp: c.stamp, live: c.live, due: c.due,
-		revisions: ofLive(c, c.revisions), firsts: ofLive(c, c.firsts), updatedAt: ofLive(c, c.updatedAt), deadlines: ofLive(c, c.deadlines),
+		revisions: ofLive(c, c.revisions), firsts: ofLive(c, c.firsts), times: ofLive(c, c.times), deadlines: ofLive(c, c.deadlines),
 	}
 }
 
@@ -185,7 +186,7 @@ func (u *update) add(written Span) bool {
 			return false
 		}
 		u.revisions, u.firsts, u.deadlines = append(u.revisions, row.Revision), append(u.firsts, row.First), append(u.deadlines, row.Deadline)
-		u.updatedAt = append(u.updatedAt, row.UpdatedAt)
+		u.times = append(u.times, row.Times)
 		u.live, u.due = u.live+1, min(u.due, row.Deadline)
 	}
 	slices.Reverse(u.revisions[old.len():])
@@ -193,7 +194,7 @@ func (u *update) add(written Span) bool {
 		slices.Reverse(u.namespaces.of[old.len():])
 	}
 	slices.Reverse(u.firsts[old.len():])
-	slices.Reverse(u.updatedAt[old.len():])
+	slices.Reverse(u.times[old.len():])
 	slices.Reverse(u.deadlines[old.len():])
 	if len(rewritten) > 0 && !u.source.Allows(2*old.len()) {
 		return false

@@ -38,7 +38,7 @@ type Span struct{ Above, UpTo uint64 }
 type Row struct {
 	Revision, First, Previous uint64
 	Deadline                  memory.Time      // zero unless it is selected
-	UpdatedAt                 memory.Time      // likewise
+	Times                     search.Times     // likewise
 	Namespace                 memory.Namespace // that it is shown in; valid until the next Row
 }
 
@@ -165,6 +165,22 @@ func (v *View) Narrowed(to Source) *View {
 	return nil
 }
 
+// Within is Narrowed for a Source whose filter asks only about times. It reads no row.
+func (v *View) Within(to Source, filter *search.Filter) *View {
+	u := &update{View: View{v.contents, to}}
+	var outside []int
+	for record, times := range u.times {
+		if record%StepRecords == 0 && !to.Allows(StepRecords*filter.Conditions()) {
+			return nil
+		}
+		if !filter.MatchAt(nil, nil, times) {
+			outside = append(outside, record)
+		}
+	}
+	u.bury(outside)
+	return &u.View
+}
+
 // An update makes the next contents.
 type update struct {
 	View
@@ -183,7 +199,7 @@ func (u *update) aside(stamp Stamp) *View {
 		return nil
 	}
 	u.revisions, u.firsts, u.deadlines = slices.Clip(u.revisions), slices.Clip(u.firsts), slices.Clone(u.deadlines)
-	u.updatedAt = slices.Clip(u.updatedAt)
+	u.times = slices.Clip(u.times)
 	n := &u.namespaces
 	n.of, n.names, n.numbers = slices.Clip(n.of), slices.Clip(n.names), nil
 	most := 2*u.bytes() + 1<<20

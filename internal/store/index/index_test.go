@@ -49,9 +49,9 @@ func (l *log) Rows(in Span) iter.Seq[Row] {
 		column(l, in, func(n uint64) Row {
 			ns := memory.NewNamespace(fmt.Sprint(n / 3))
 			if l.window == 0 || n <= l.window {
-				return Row{n, n, 0, memory.UntilErased, memory.Time(n), ns}
+				return Row{n, n, 0, memory.UntilErased, search.Times{}, ns}
 			}
-			return Row{n, (n-1)%l.window + 1, n - l.window, memory.UntilErased, memory.Time(n), ns}
+			return Row{n, (n-1)%l.window + 1, n - l.window, memory.UntilErased, search.Times{}, ns}
 		})(func(_ uint64, row Row) bool { return yield(row) })
 	}
 }

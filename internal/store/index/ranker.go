@@ -49,7 +49,7 @@ func (r *ranker) release() {
 }
 
 func (r *ranker) weigh(score float64, record int) float64 {
-	return r.Decay.Weigh(score, r.updatedAt[record])
+	return r.Decay.Weigh(score, r.times[record].Updated)
 }
 
 // best returns the records with the highest scores, once those are weighed. It works out only those that their bounds leave a chance.

@@ -97,6 +97,9 @@ func (f *Filter) Needs() memory.Version {
 	return f.needs
 }
 
+// Conditions counts them, with the nested filters.
+func (f *Filter) Conditions() int { return f.count }
+
 // ReadsValues reports whether the filter has a condition on a field.
 func (f *Filter) ReadsValues() bool { return f.readsValues }
 

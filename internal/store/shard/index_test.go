@@ -141,7 +141,7 @@ func (s *sceptic) ask(r *replica, req *wire.Request) {
 	}
 }
 
-// askRanked asks some searches again, by age, in one field or with both.
+// askRanked asks some searches again, by age, in one field or within some times.
 func (s *sceptic) askRanked(b *bench, owner string, op wire.Op) {
 	if op.Kind != wire.Search || s.oneIn(2) {
 		return
@@ -149,6 +149,10 @@ func (s *sceptic) askRanked(b *bench, owner string, op wire.Op) {
 	op.Ranking = &wire.Ranking{HalfLife: pick(s.dice, []time.Duration{0, time.Second, time.Minute})}
 	if op.Query != "" && !s.oneIn(3) {
 		op.Ranking.Fields = []string{pick(s.dice, fields)}
+	}
+	if s.oneIn(3) {
+		bound := b.now.Add(-time.Millisecond << s.IntN(14))
+		op.Filter = fmt.Appendf(nil, `{%q:{%q:"%s"}}`, pick(s.dice, []string{"$created_at", "$updated_at"}), pick(s.dice, []string{"$gte", "$lt"}), bound)
 	}
 	s.ask(b.replica, b.request(owner, op))
 }

@@ -43,6 +43,12 @@ var selectionBugs = []bug{
 		edits:   []edit{{"store/index/index.go", `if halfLife != 0 {`, `if halfLife < 0 {`}},
 	},
 	{
+		name: "index-ignores-times", promise: check.Linearizable,
+		mistake: "A search that goes by an index ranks the records outside its filter's times, and so comes back short.",
+		edits:   []edit{{"store/index/index.go", `u.bury(outside)`, `u.bury(outside[:0])`}},
+		test:    test{"store/shard", "TestIndexesMatchScansThroughWrites"},
+	},
+	{
 		name: "ranking-before-its-floor", promise: check.Fenced,
 		mistake: "A batch with a search by age is logged while a replica of the version before may have to read it.",
 		edits:   []edit{{"wire/request.go", `case op.Ranking != nil:`, `case op.Ranking != nil && i == 0:`}},

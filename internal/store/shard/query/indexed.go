@@ -89,16 +89,28 @@ func (s *selection) indexed(wants index.Wants) (view *index.View) {
 		return nil
 	}
 	subject := s.subject(wants.Namespaces)
+	mayNarrow := s.filter != nil && !subject.Listing
+	if mayNarrow && !s.filter.ReadsValues() { // every index has its records' times
+		if view = s.unfiltered(wants); view != nil {
+			view = view.Within(source{s}, s.filter)
+		}
+		return view
+	}
 	s.indexes(subject, func(x *index.Index, room index.Room) { view = x.Open(source{s}, wants, room) })
 	s.filterHasIndex = view != nil && s.filter != nil
-	if filter := s.filter; view == nil && filter != nil && !subject.Listing { // it may be another each time
-		s.filter = nil
-		view = s.indexed(wants)
-		if s.filter = filter; view != nil {
+	if view == nil && mayNarrow { // the filter may be another each time
+		if view = s.unfiltered(wants); view != nil {
 			view = view.Narrowed(source{s})
 		}
 	}
 	return view
+}
+
+func (s *selection) unfiltered(wants index.Wants) *index.View {
+	filter := s.filter
+	defer func() { s.filter = filter }()
+	s.filter = nil
+	return s.indexed(wants)
 }
 
 // A source shows an index what passes the barrier and is selected.
@@ -130,7 +142,7 @@ func (s source) Rows(in index.Span) iter.Seq[index.Row] {
 		s.each(in, func(row *barrier.Row) bool {
 			found := index.Row{Revision: row.Revision(), First: row.First(), Previous: row.Previous()}
 			if h, ok := s.selects(row); ok {
-				found.Deadline, found.UpdatedAt, found.Namespace = h.ExpiresAt(), h.UpdatedAt(), h.name.Namespace
+				found.Deadline, found.Times, found.Namespace = h.ExpiresAt(), h.times(), h.name.Namespace
 			}
 			return yield(found)
 		})

@@ -201,7 +201,11 @@ func (s *selection) match(row *barrier.Row) (h hit, ok bool) {
 	if s.filter.ReadsValues() {
 		h.value = s.owner.ValueAs(h.Live, h.name)
 	}
-	return h, s.filter.MatchAt(s.pace, h.value, search.Times{Created: h.CreatedAt(), Updated: h.UpdatedAt()})
+	return h, s.filter.MatchAt(s.pace, h.value, h.times())
+}
+
+func (h *hit) times() search.Times {
+	return search.Times{Created: h.CreatedAt(), Updated: h.UpdatedAt()}
 }
 
 func (s *selection) fits(n memory.Name) bool {
