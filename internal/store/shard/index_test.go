@@ -148,7 +148,7 @@ func (s *sceptic) askRanked(b *bench, owner string, op wire.Op) {
 	}
 	op.Ranking = &wire.Ranking{HalfLife: pick(s.dice, []time.Duration{0, time.Second, time.Minute})}
 	if op.Query != "" && !s.oneIn(3) {
-		op.Ranking.Fields = []string{pick(s.dice, fields)}
+		op.Ranking.Fields, op.Query = []string{pick(s.dice, fields)}, op.Query+" "+marker
 	}
 	if s.oneIn(3) {
 		bound := b.now.Add(-time.Millisecond << s.IntN(14))
