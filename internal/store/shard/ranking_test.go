@@ -113,3 +113,27 @@ func TestASearchByAgeThatIsFoundAgainHasTheOrderOfAFreshOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIndexOfFieldsFollowsTheirRenaming(t *testing.T) {
+	b, indexes := newBench(t), newLibrary()
+	b.ok("ana", put("notes/k", `{"text":"tea"}`, forever))
+	findsIn := func(version memory.Version, shown string) {
+		t.Helper()
+		snapshot := b.store.Snapshot()
+		defer snapshot.Close()
+		b.version = version
+		for _, field := range []string{"text", "content"} {
+			search := wire.Op{Kind: wire.Search, Query: "tea", Limit: 2, Ranking: &wire.Ranking{Fields: []string{field}}}
+			if found := indexes.check(t, standpoint{b.state, snapshot}, b.request("ana", search), 0) > 0; found != (field == shown) {
+				t.Errorf("version %d is shown the field %s, and in %s it finds: %t", version, shown, field, found)
+			}
+		}
+	}
+	m := notesToEpisodic
+	findsIn(2, "text")
+	b.run(m, wire.Check, wire.Move)
+	findsIn(1, "text")
+	findsIn(2, "content")
+	b.run(m, wire.Commit)
+	findsIn(2, "content")
+}

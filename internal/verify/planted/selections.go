@@ -35,7 +35,7 @@ var selectionBugs = []bug{
 		name: "index-of-fields-outlives-a-rekey", promise: check.Linearizable,
 		mistake: "The index of some fields keeps their words after a re-key has renamed them.",
 		edits:   []edit{{"store/shard/query/indexed.go", `s.fields), s.naming()`, `s.fields), naming{}`}},
-		test:    test{"store/shard", "TestIndexesMatchScansThroughReleases"},
+		test:    test{"store/shard", "TestAnIndexOfFieldsFollowsTheirRenaming"},
 	},
 	{
 		name: "index-ignores-age", promise: check.Linearizable,
