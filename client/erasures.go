@@ -21,7 +21,7 @@ func Reference(text string) CallOption {
 	return func(r *session.Request) {
 		for i := range r.Ops {
 			if op := &r.Ops[i]; op.Kind.Erases() && text != "" {
-				op.Reference = text
+				op.Reference = &text
 			}
 		}
 	}

@@ -22,7 +22,7 @@ func (r *Request) Check() *memory.Error {
 	}
 	for i := range r.Ops {
 		op := &r.Ops[i]
-		if err := cmp.Or(op.check(r.Owner), CheckReference(op.Reference, r.Owner)); err != nil {
+		if err := cmp.Or(op.check(r.Owner), CheckReference(op.ReferenceText(), r.Owner)); err != nil {
 			return InOp(err, i, len(r.Ops))
 		}
 		switch op.Kind {

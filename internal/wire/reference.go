@@ -10,7 +10,15 @@ import (
 // MaxReferenceBytes bounds Op.Reference.
 const MaxReferenceBytes = 128
 
-func (op *Op) hasReference() bool { return op.Kind.Erases() && op.Reference != "" }
+// ReferenceText is empty if the Op has no Reference.
+func (op *Op) ReferenceText() string {
+	if op.Reference == nil {
+		return ""
+	}
+	return *op.Reference
+}
+
+func (op *Op) hasReference() bool { return op.Kind.Erases() && op.ReferenceText() != "" }
 
 // CheckReference refuses one that has the owner's name, since the ledger keeps it beyond the purge.
 func CheckReference(reference, owner string) *memory.Error {

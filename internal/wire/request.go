@@ -281,7 +281,7 @@ type Op struct {
 
 	Line *Line // makes a Put a line of an import
 
-	Reference string // of an erase, for the ledger
+	Reference *string // of an erase, for the ledger; few have one, and a pointer is half the size
 
 	Query          string
 	Filter         []byte    // JSON
@@ -432,7 +432,10 @@ func (op *Op) codeKind(c *codec.Coder) {
 		c.Require(kind&(withProof|withList) == 0 || op.Kind == GetPurge && op.Proves != op.Lists)
 	}
 	if kind&withReference != 0 {
-		codec.String(c, &op.Reference)
+		if c.Decoding() {
+			op.Reference = new(string)
+		}
+		codec.String(c, op.Reference)
 		c.Require(op.hasReference())
 	}
 }

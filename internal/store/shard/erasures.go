@@ -26,7 +26,7 @@ func (w *writing) enterErases(results []wire.Result) {
 			continue
 		}
 		e := wire.Erasure{ID: wire.ErasureID{Time: w.time, Place: w.owner.Place(), Epoch: results[i].Epoch}}
-		e.ErasureFacts = wire.ErasureFacts{Scope: op.Kind.EraseScope(), Reference: op.Reference, Key: w.look.Key}
+		e.ErasureFacts = wire.ErasureFacts{Scope: op.Kind.EraseScope(), Reference: op.ReferenceText(), Key: w.look.Key}
 		if status == rekey.Gone {
 			e.Scope = wire.NoScope // and the place may be a living owner's
 		}

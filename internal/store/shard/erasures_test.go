@@ -31,7 +31,7 @@ func (b *bench) erasuresAfter(after wire.ErasureID) (all []wire.Erasure) {
 
 // eraseAs returns the entry that the erase should have.
 func (b *bench) eraseAs(reference, owner string, op wire.Op) wire.Erasure {
-	op.Reference = reference
+	op.Reference = &reference
 	result := b.ok(owner, op)
 	e := wire.Erasure{ID: wire.ErasureID{Time: result.ExpiresAt, Place: b.state.Place(owner), Epoch: result.Epoch}}
 	e.Scope, e.Reference = op.Kind.EraseScope(), reference
@@ -55,7 +55,7 @@ func TestTheLedgerHasEachEraseThatAppliedOnce(t *testing.T) {
 	}
 	b.ok("ana", put("k", "1", forever))
 	b.refused(memory.NotFound, b.request("ana", on(wire.EraseKey, "k"), on(wire.CheckKey, "missing")))
-	b.refused(memory.TooLarge, b.request("ana", wire.Op{Kind: wire.EraseOwner, Reference: strings.Repeat("x", wire.MaxReferenceBytes+1)}))
+	b.refused(memory.TooLarge, b.request("ana", wire.Op{Kind: wire.EraseOwner, Reference: new(strings.Repeat("x", wire.MaxReferenceBytes+1))}))
 	b.ledgerAfterIs(wire.ErasureID{}, key, namespace)
 	b.ledgerAfterIs(key.ID, namespace)
 
@@ -132,7 +132,7 @@ func TestTheLedgerDropsEntriesAfterTheirRetention(t *testing.T) {
 func TestAReferenceWithTheOwnersNameIsRefused(t *testing.T) {
 	b := newBench(t)
 	for owner, reference := range map[string]string{"ana": "Ana's request", "bo@example.com": "mail from BO@example.com", "4711": "DSAR-4711"} {
-		b.refused(memory.InvalidRequest, b.request(owner, wire.Op{Kind: wire.EraseOwner, Reference: reference}))
+		b.refused(memory.InvalidRequest, b.request(owner, wire.Op{Kind: wire.EraseOwner, Reference: &reference}))
 	}
 	b.ledgerAfterIs(wire.ErasureID{}, b.eraseAs("banana-4711", "ana", wholeOwner), b.eraseAs("DSAR-4711", "47", wholeOwner))
 }

@@ -27,7 +27,7 @@ func (w *world) followsErases() bool { return w.seed%4 == 1 }
 func (w *world) referTo(ops []wire.Op, idempotencyKey string) {
 	for i := range ops {
 		if ops[i].Kind.Erases() && w.followsErases() && w.FoundedAt >= memory.EraseFeed {
-			ops[i].Reference = idempotencyKey
+			ops[i].Reference = &idempotencyKey
 		}
 	}
 }
@@ -36,7 +36,7 @@ func (w *world) acknowledged(ops []wire.Op, resp *wire.Response) {
 	for i := range ops {
 		if op, result := &ops[i], &resp.Results[i]; op.Kind.Erases() && w.isInLedger(resp.Place, result.ExpiresAt) {
 			e := wire.Erasure{ID: wire.ErasureID{Time: result.ExpiresAt, Place: resp.Place, Epoch: result.Epoch}}
-			e.Scope, e.Reference = op.Kind.EraseScope(), op.Reference
+			e.Scope, e.Reference = op.Kind.EraseScope(), op.ReferenceText()
 			w.follower.Acknowledged = append(w.follower.Acknowledged, check.Acknowledged{Erasure: e, At: w.time()})
 		}
 	}
