@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -17,6 +18,17 @@ type parcelTarget struct {
 	*failingTarget
 	refuses bool
 	writes  int
+
+	beforeGet func(name string)
+}
+
+func (p *parcelTarget) Get(names ...string) ([][]byte, error) {
+	for _, name := range names {
+		if p.beforeGet != nil {
+			p.beforeGet(name)
+		}
+	}
+	return p.failingTarget.Get(names...)
 }
 
 func (p *parcelTarget) Swap(name string, old, data []byte) error {
@@ -181,6 +193,33 @@ func TestAGapIsReportedAndMendedByAPatch(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A disk's failure looks like the end of the rows, until the snapshot is closed.
+func TestAPatchThatAFailedReadHasCutShortIsNotPublished(t *testing.T) {
+	c, target := newClusterWithIncrements(t, 1)
+	target.refuses = true
+	c.do(put("a", time.Hour))
+	c.upgrade() // which leaves a gap
+	c.wait(3 * time.Second)
+
+	m, errDisk, before := c.members[0], errors.New("injected"), target.writes
+	m.mayStop, target.refuses = true, false
+	target.beforeGet = func(name string) {
+		if strings.Contains(name, "reserve/") {
+			m.disk.Fail(memkv.Reads, errDisk)
+		}
+	}
+	c.until("the node stops", func() bool { return errors.Is(m.stopped, errDisk) })
+	target.beforeGet = nil
+	if target.writes > before {
+		t.Fatal("the node has published a patch")
+	}
+
+	m.mayStop = false
+	m.start()
+	c.wait(8 * time.Second)
+	c.restores(target, 1)
 }
 
 func TestNoRestoreTakesTheWritesThatARepairHasLost(t *testing.T) {

@@ -91,13 +91,11 @@ func (job *copyJob) step(began time.Duration) {
 		switch {
 		case err != nil:
 			job.end(job.Failed(err), now, job.discard)
-		case done:
-			if job.Patches != 0 {
-				patch := job.Dispatch()
-				patch.Since = r.owing.witnessed
-				r.owing.arrived(job.Patches)
-				r.keeper.awaitWitness(patch, memory.LastTime, []*Replica{r}, now)
+		case done && job.Patches != 0:
+			if job.closeSnapshot() {
+				job.publish()
 			}
+		case done:
 			job.end(e, now, job.release)
 		case e == nil:
 			r.keeper.cfg.Loop.At(r.keeper.cfg.Pacer.Worked(admit.Backup, admit.Unhurried, began, now), job.step)
@@ -106,6 +104,21 @@ func (job *copyJob) step(began time.Duration) {
 			next := r.keeper.cfg.Pacer.Worked(admit.Backup, admit.Unhurried, began, now)
 			job.log(e, now, func(time.Duration) { r.keeper.cfg.Loop.At(next, job.step) })
 		}
+	})
+}
+
+func (job *copyJob) publish() {
+	r := job.of
+	r.keeper.node.AtTarget(job.Location, r.shard.State().TargetIdentity(), job.Publish, func(err error, now time.Duration) {
+		if err != nil {
+			job.log(job.Failed(err), now, job.discard)
+			return
+		}
+		patch := job.Dispatch()
+		patch.Since = r.owing.witnessed
+		r.owing.arrived(job.Patches)
+		r.keeper.awaitWitness(patch, memory.LastTime, []*Replica{r}, now)
+		job.release(now)
 	})
 }
 
@@ -126,13 +139,18 @@ func (job *copyJob) log(e *wire.Entry, now time.Duration, next func(time.Duratio
 
 // end logs the job's last entry, which may be nil, unless the disk has failed a read.
 func (job *copyJob) end(e *wire.Entry, now time.Duration, next func(time.Duration)) {
+	if job.closeSnapshot() {
+		job.log(e, now, next)
+	}
+}
+
+// closeSnapshot stops the node, and reports false, if a read has failed. Until then that looked like the end of the rows.
+func (job *copyJob) closeSnapshot() bool {
 	var err error
 	if job.snapshot != nil {
 		err = job.snapshot.Close()
 	}
-	if !job.of.keeper.node.Stop(err) {
-		job.log(e, now, next)
-	}
+	return !job.of.keeper.node.Stop(err)
 }
 
 // discard frees the room of a failed try, which evidence may need. If that fails too,

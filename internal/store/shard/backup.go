@@ -255,18 +255,15 @@ func (job *Job) Step(b backup.Bucket) (_ *wire.Entry, done bool, _ error) {
 		return change.entry(), load.Next.Done, err
 	}
 	done, err := job.writer.Step(b)
-	if !done {
-		return nil, false, err
-	}
-	if job.Patches != 0 {
-		if err == nil {
-			err = job.writer.Publish(b)
-		}
-		return nil, true, err
+	if !done || job.Patches != 0 {
+		return nil, done, err
 	}
 	change.Part, change.After = &job.writer.Part, job.after
 	return change.entry(), true, err
 }
+
+// Publish lets restores begin from a patch that is done. Its snapshot must have closed without an error.
+func (job *Job) Publish(b backup.Bucket) error { return job.writer.Publish(b) }
 
 // Dispatch describes a patch that is done.
 func (job *Job) Dispatch() wire.Dispatch { return job.writer.Dispatch() }

@@ -122,6 +122,9 @@ func (k *kept) patch() {
 			for done := false; !done && err == nil; {
 				_, done, err = job.Step(b)
 			}
+			if err == nil {
+				err = job.Publish(b)
+			}
 			return err
 		}))
 	})

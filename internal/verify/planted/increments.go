@@ -22,6 +22,13 @@ var incrementBugs = []bug{
 		test:    test{"node", "TestAWriteIsNotSentAheadOfTheEvidenceBeforeIt"},
 	},
 	{
+		name: "short-patch-is-published", promise: check.Saved,
+		mistake: "A leader publishes a patch before it knows that the disk has served all its reads.",
+		edits:   []edit{{"node/upkeep/backup.go", `if job.closeSnapshot() {
+				job.publish()`, `if job.publish(); job.closeSnapshot() {`}},
+		test: test{"node", "TestAPatchThatAFailedReadHasCutShortIsNotPublished"},
+	},
+	{
 		name: "gap-gets-no-patch", promise: check.Saved,
 		mistake: "A leader that lacks some changes takes them for delivered.",
 		edits:   []edit{{"node/upkeep/increments.go", `r.startPatch(now)`, `o.arrived(o.seenAfter)`}},
