@@ -12,6 +12,7 @@ One machine of 32 cores can offer a third of the peak, and its nodes share one d
 | D | At a tenth of the size and of the peak: what do callers see in a roll from version 6, and when a zone is lost, another node reboots, and the zone returns? And with 30 ms between zones? | C's machines |
 | E | C again: can its 2,000 processes start at once, now that each fetches one packed map? Does the control group now keep its leader? | As C |
 | F | A again, with all its acts at the full peak: A's load machines were too few, and its store is older. What do callers see in a roll from version 6, and when a zone is lost and a node reboots, also with 30 ms between zones? With twice the tunnels, how near is 900,000 calls a second? | 60 machines of 4 cores for the nodes, and 71 of 4 for the load |
+| G | E again, with a map that is quick to read: do 2,000 processes start, restart, and outlive the control leader's death and a reboot of all nodes? | As C |
 
 ## A: where the time goes
 
