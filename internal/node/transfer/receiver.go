@@ -86,6 +86,9 @@ func (r *Receiver) Offered(group wire.GroupID, from wire.NodeID, said *wire.Offe
 	} else if newcomer {
 		o.need = forNewcomer
 	}
+	if c := r.copyOf(group); c != nil && said.Urgent && c.from != from && r.standsStill(c, now) {
+		r.drop(c)
+	}
 	if c := r.copyOf(group); c != nil {
 		c.need = o.need
 	} else if i := slices.IndexFunc(r.offers, func(o offer) bool { return o.group == group }); i >= 0 {
@@ -94,6 +97,12 @@ func (r *Receiver) Offered(group wire.GroupID, from wire.NodeID, said *wire.Offe
 		r.offers = append(r.offers, o)
 	}
 	r.host.Post(r.begin) // after the other offers of this mail
+}
+
+func (r *Receiver) standsStill(c *Copy, now time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !c.fetched && now-c.movedAt >= urgentPatience
 }
 
 func (r *Receiver) copyOf(group wire.GroupID) *Copy {

@@ -32,6 +32,7 @@ type pair struct {
 	sender   *transfer.Sender
 	receiver *transfer.Receiver
 	room     uint64
+	dead     wire.NodeID
 
 	fetched map[wire.GroupID]int // bytes
 	whole   []wire.GroupID
@@ -79,7 +80,10 @@ func (p *pair) Open(wire.GroupID, uint64) (*packed.Departure, wire.Label) {
 	return p.from.Depart(wire.Everywhere, 1, spans), wire.Label{At: wire.LogPosition{Term: 1, Index: 9}}
 }
 
-func (p *pair) Call(_ wire.NodeID, frame []byte, done func([]byte, error)) {
+func (p *pair) Call(to wire.NodeID, frame []byte, done func([]byte, error)) {
+	if to == p.dead {
+		return
+	}
 	fetch := new(wire.Fetch)
 	p.Fail(codec.Decode(frame[1:], fetch))
 	p.sender.Serve(fetch, func(reply []byte) {
@@ -126,6 +130,21 @@ func TestCopiesGoByNeed(t *testing.T) {
 	}
 	if p.wait(time.Second); fmt.Sprint(p.whole) != "[3 2 1]" {
 		t.Errorf("they became whole in the order %v", p.whole)
+	}
+}
+
+func TestACopyFromADeadNodeGivesWayToAnUrgentOffer(t *testing.T) {
+	p := newPair(t)
+	p.dead = 1
+	p.offer(1, false, false)
+	for range 4 {
+		p.wait(transfer.RepeatEvery)
+		if len(p.whole) == 0 {
+			p.receiver.Offered(1, 2, &wire.Offer{Transfer: 7, Index: 9, Range: wire.Everywhere, Urgent: true}, false, p.now)
+		}
+	}
+	if len(p.whole) == 0 {
+		t.Fatal("after 2 s, the group still has no majority")
 	}
 }
 

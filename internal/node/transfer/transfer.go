@@ -27,6 +27,8 @@ const (
 	RepeatEvery = 500 * time.Millisecond
 	// A Receiver gives up a copy that has stood still for patience. A Sender waits twice as long.
 	patience = 5 * time.Second
+	// A copy whose Sender seems dead gives way sooner to a new leader's, if the group has no majority without it.
+	urgentPatience = time.Second
 	// A Fetch that has had no answer for this long is made again.
 	askAgainAfter = 2 * time.Second
 )
