@@ -19,12 +19,14 @@ from datetime import datetime
 from pathlib import Path
 
 from churn import Churn
+from crowd import SHARDS, Crowd
 from harness import Json, binary, cpu_seconds, processes, until
 from zones import ZONES, Network, ZonedCluster, zone
 
 DOWN_FOR = 3  # seconds
 # The node that returns takes its shards back, and its peers' links to it become ordinary again.
 REST_FOR = 6
+SLOW_BOOT = 6
 RESEATED_AFTER = 8  # the control group has replaced a voter that is silent
 
 
@@ -219,6 +221,29 @@ class Scenes:
         )
         print(f"each shard has three replicas again after {time.monotonic() - began:.0f} s", flush=True)
 
+    def crowd(self) -> None:
+        """A crowd of processes loses a zone, and then a node reboots slowly. Each run has a new cluster."""
+        cluster, cut, rebooted = self._cluster, [node for node in self._cluster.nodes if zone(node) == "c"], 2
+        crowd = Crowd(cluster, self._rate)
+        with crowd.stretch("all is well"):
+            crowd.narrow_links(measuring_for=5)
+        with crowd.stretch("a zone is cut off"):
+            cluster.network.pull_out(*cut)
+            time.sleep(4)
+        with crowd.stretch("it stays away"):
+            time.sleep(RESEATED_AFTER - 2)
+        with crowd.stretch(f"a node is down for {SLOW_BOOT} s"):
+            cluster.kill(rebooted)
+            shutil.rmtree(cluster.folder / f"witness-{rebooted}")
+            time.sleep(SLOW_BOOT)
+        with crowd.stretch("it is back"):
+            cluster.start(rebooted)
+            time.sleep(12)
+        with crowd.stretch("the zone is back"):
+            cluster.network.plug_in(*cut)
+            time.sleep(10)
+        crowd.report()
+
     def busy(self) -> None:
         """No fault, but all cores are full. Each election is needless."""
         before = self._cluster.elections()
@@ -260,8 +285,9 @@ def main() -> None:
             network = Network(args.nodes, args.round_trip)
             for scene in args.scenes:
                 print(f"== {scene}: {args.nodes} nodes, {args.round_trip:g} ms between zones", flush=True)
-                for runs in [1] * args.runs if scene == "disks" else [args.runs]:
-                    cluster = ZonedCluster(lethe, network, folder / f"{scene}-{time.monotonic_ns()}")
+                for runs in [1] * args.runs if scene in ("disks", "crowd") else [args.runs]:
+                    flags = [f"--shards={SHARDS}"] if scene == "crowd" else []
+                    cluster = ZonedCluster(lethe, network, folder / f"{scene}-{time.monotonic_ns()}", *flags)
                     if args.leader_zone:
                         cluster.lead_from(args.leader_zone)
                     for _ in range(runs):

@@ -57,8 +57,8 @@ class Network:
 
 
 class ZonedCluster:
-    def __init__(self, binary: str, network: Network, folder: Path) -> None:
-        self.binary, self.network, self.folder = binary, network, folder
+    def __init__(self, binary: str, network: Network, folder: Path, *node_flags: str) -> None:
+        self.binary, self.network, self.folder, self.node_flags = binary, network, folder, node_flags
         self.nodes: dict[int, Process] = {}
         self.addresses = ",".join(f"{host(node)}:7500" for node in network.nodes)
         self.peers = ",".join(f"{node}={host(node)}:7500@{zone(node)}" for node in network.nodes)
@@ -87,7 +87,7 @@ class ZonedCluster:
             witness = self.folder / f"witness-{node}"
             witness.mkdir(exist_ok=True)
             flags = [f"--id={node}", f"--dir={self.folder}/node-{node}", f"--witness-dir={witness}", *self.as_node]
-            flags.append(f"--backup-key={self.folder}/backup.key")
+            flags += [f"--backup-key={self.folder}/backup.key", *self.node_flags]
             command = ["ip", "netns", "exec", f"n{node}", self.binary, "node", f"--peers={self.peers}", *flags]
             self.nodes[node] = spawn(f"{self.folder}/node-{node}", command)
 
