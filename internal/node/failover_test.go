@@ -86,6 +86,42 @@ func TestACallIsHeldOnlyWhileThatCanHelp(t *testing.T) {
 	}
 }
 
+func TestAPatientCallIsHeldUntilALeaderCanBeNamed(t *testing.T) {
+	for _, survivor := range []string{"leader", "follower"} {
+		t.Run(survivor, func(t *testing.T) {
+			c := newCluster(t, 3)
+			left := c.awaitLead()
+			if c.keepBusy(2 * time.Second); survivor == "follower" {
+				left = c.members[int(left.id)%3]
+			}
+			dead := []*member{c.members[int(left.id)%3], c.members[int(left.id+1)%3]}
+			dead[0].kill()
+			dead[1].kill()
+			since := c.now
+			c.until("it knows of no leader", func() bool { return c.now-since > 2*time.Second })
+			ask := func(timeout time.Duration) (held time.Duration, named wire.NodeID) {
+				sent, frame := c.now, c.timed(timeout, get("k"))
+				frame[0] = byte(wire.PatientFrame)
+				var resp wire.Response
+				if codec.Decode(left.exchange(frame), &resp) != nil || resp.Err == nil || resp.Err.Code != wire.NotLeader {
+					t.Fatalf("it answers %+v", resp)
+				}
+				return c.now - sent, resp.Leader
+			}
+			if held, named := ask(time.Minute); named != 0 || held < wire.PatientHold || held > wire.PatientHold+200*time.Millisecond {
+				t.Errorf("with no majority, it named %d after %v", named, held)
+			}
+			if held, _ := ask(time.Second); held >= time.Second {
+				t.Errorf("a call with a second was held for %v", held)
+			}
+			dead[0].start()
+			if held, named := ask(time.Minute); named == 0 || held >= wire.PatientHold {
+				t.Errorf("with a majority, it named %d after %v", named, held)
+			}
+		})
+	}
+}
+
 func TestBelowItsFloorNoClaimNamesABound(t *testing.T) {
 	const old = memory.NamedBounds - 1
 	c := newClusterAt(t, old, old, old)

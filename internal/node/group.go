@@ -34,6 +34,7 @@ type group struct {
 	tookOver  time.Duration // when it last began to
 	proposals []proposal    // of that term, in log order and with consecutive ids
 	waiting   []waitingRead
+	destroyed bool // so it holds no call
 	heldCalls []heldCall
 	alarmAt   time.Duration // see setAlarm
 	proposed  uint64

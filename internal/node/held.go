@@ -35,7 +35,7 @@ func (g *group) releaseCalls(now time.Duration) {
 	}
 	var over []heldCall
 	g.heldCalls = slices.DeleteFunc(g.heldCalls, func(call heldCall) bool {
-		goes := now >= call.until || call.isOver(now)
+		goes := now >= call.until || g.destroyed || call.isOver(now)
 		if goes {
 			over = append(over, call)
 		}
@@ -53,10 +53,26 @@ func (s *shardGroup) redirectFollowing(req *request, sign replica.Sign) {
 		req.redirectBy(sign)
 		return
 	}
+	s.redirectOnce(req, until, func(now time.Duration) bool { return now >= s.sign(now).ElectsUntil })
+}
+
+// holdForLeader answers a patient request, which has its room, when there is a leader to name.
+func (s *shardGroup) holdForLeader(req *request) {
+	s.redirectOnce(req, holdUntil(req.Arrived+wire.PatientHold, req.Deadline), func(now time.Duration) bool {
+		sign := s.sign(now)
+		return sign.Leader != 0 && now >= sign.ElectsUntil
+	})
+}
+
+func (s *shardGroup) redirectOnce(req *request, until time.Duration, isOver func(now time.Duration) bool) {
 	s.node.loop.Post(func(time.Duration) {
+		if s.destroyed {
+			req.refuse(errNoReplica)
+			return
+		}
 		s.heldCalls = append(s.heldCalls, heldCall{
 			until:  until,
-			isOver: func(now time.Duration) bool { return now >= s.sign(now).ElectsUntil },
+			isOver: isOver,
 			// It names even this node, and serves nothing itself, since a read's validity has mostly passed by now.
 			release: func(now time.Duration) { req.redirectBy(s.sign(now)) },
 		})

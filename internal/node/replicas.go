@@ -111,6 +111,7 @@ func (g *group) destroy(now time.Duration) error {
 	n.transfers.receiver.Overtake(g.id, math.MaxUint64)
 	g.dropIncoming()
 	g.replica.Close()
+	g.destroyed = true
 	g.advance(now) // answers those who wait
 
 	n.removeGroup(g)

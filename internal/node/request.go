@@ -85,6 +85,8 @@ func (n *Node) route(from sender, req *request) {
 		s.onLoop(req, func(now time.Duration) { s.takeBelowWindow(req, now) })
 	case req.Present == 0:
 		req.refuse(n.clock.Refusal())
+	case req.Patient && !s.replica.ServesAt(req.Arrived) && n.holdIfIdle(req):
+		s.holdForLeader(req)
 	case follows:
 		s.redirectFollowing(req, sign)
 	case req.Writes() && s.isAheadOf(req):

@@ -12,7 +12,7 @@ const (
 	// A shard that has answered within atWorkFor may be asked by any call.
 	atWorkFor = 50 * time.Millisecond
 	// The asker may be refused for reasons of its own. So a call leaves it to that one
-	// for only as long as it has waited already, or for leastDeferral.
+	// for only as long as it has waited already, or for leastDeferral, unless the shard has no leader.
 	leastDeferral = time.Second
 )
 
@@ -33,8 +33,8 @@ type deferral struct {
 
 // mayAsk has the call wait unless it reports true.
 func (c *Call) mayAsk(g *group) bool {
-	d := &c.deferral
-	if !d.rested || g.pulse == nil || c.demand.kind != shortRead && c.demand.kind != write {
+	d, leaderless := &c.deferral, c.lacksLeader(g)
+	if !leaderless && (!d.rested || !c.mayDefer(g)) {
 		d.waits = false
 		return true
 	}
@@ -43,10 +43,17 @@ func (c *Call) mayAsk(g *group) bool {
 		d.to, d.waits = &g.pulse.asking, false
 	}
 	if !d.waits {
-		d.since, d.until = c.now, c.now+max(c.spent, leastDeferral)
+		d.since = c.now
+	}
+	if !d.waits || leaderless {
+		d.until = c.now + max(c.spent, leastDeferral)
+	}
+	if leaderless {
+		c.awaitLeader()
 	}
 	quiet := func() bool { return d.to.answered.ago(d.since) > atWorkFor }
-	if d.waits = c.now < d.until && quiet() && !d.to.asker.CompareAndSwap(nil, c) && d.to.asker.Load() != c; d.waits {
+	asks := func() bool { return d.to.asker.CompareAndSwap(nil, c) || d.to.asker.Load() == c }
+	if d.waits = c.now < d.until && quiet() && (!asks() || leaderless && c.isHeld()); d.waits {
 		d.to.awaited.Store(true)
 		d.waits = quiet() // an answer may just have missed that
 	}
@@ -57,6 +64,10 @@ func (c *Call) mayAsk(g *group) bool {
 	return !d.waits
 }
 
+func (c *Call) mayDefer(g *group) bool {
+	return g.pulse != nil && (c.demand.kind == shortRead || c.demand.kind == write)
+}
+
 func (c *Call) stopAsking() {
 	if shard := c.deferral.to; shard != nil {
 		shard.asker.CompareAndSwap(c, nil)
@@ -65,7 +76,11 @@ func (c *Call) stopAsking() {
 
 // noteAnswer is for a reply that has results, or ends its call.
 func (c *Call) noteAnswer(g *group) {
-	if p, s := g.pulse, c.session; p != nil && p.answered.note(c.now) && p.awaited.Swap(false) {
+	p, s := g.pulse, c.session
+	if p == nil {
+		return
+	}
+	if p.vacancy.fill(); p.answered.note(c.now) && p.awaited.Swap(false) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.news.Add(1)

@@ -51,6 +51,7 @@ type flight struct {
 	address  string
 	sent     time.Duration
 	resendAt time.Duration
+	patient  bool
 }
 
 // A Call is one request and all its attempts. Only one goroutine at a time may
@@ -89,6 +90,7 @@ type Call struct {
 	flights  []flight
 	scouting scouting
 	deferral deferral
+	arrears  arrears
 	tried    []string // in this round
 	failover failover
 	doubt    bool          // an attempt that is no longer in flight may have applied
@@ -99,7 +101,8 @@ type Call struct {
 	reply Reply
 }
 
-func (s *Session) newCall(j job, wake func()) (c Call) {
+func (s *Session) newCall(j job, wake func()) *Call {
+	c := new(Call)
 	c.prepare(s, j, wake)
 	return c
 }
@@ -134,12 +137,12 @@ func (c *Call) Poll() (done bool) {
 		if c.done {
 			break
 		}
-		switch {
+		switch c.timePlace(); {
 		case s.closed.Load() && !c.ownCall:
 			c.fail(memory.Errorf(memory.Unavailable, "the client has been closed"))
 		case c.budget <= 0:
 			c.giveUp()
-		case c.now >= c.next || c.waiting || c.seat.hasItsTurn():
+		case c.now >= c.next || c.waiting || c.seat.hasItsTurn() || c.arrears.hasItsTurn():
 			c.attempt()
 		}
 		if !c.done && s.sleep(c, min(c.next, c.now+min(c.budget, longestGap)), c.waiting, news) {
@@ -203,7 +206,7 @@ func (c *Call) attempt() {
 		c.rest()
 		return
 	}
-	if !c.mayWaitFor(g) || !c.mayAsk(g) || !c.affords(address) || !c.seated(address) {
+	if !c.mayWaitFor(g) || !c.mayAsk(g) || !c.mayCatchUp(g) || !c.affords(address) || !c.seated(address) {
 		return
 	}
 	resend := c.resend
@@ -212,6 +215,9 @@ func (c *Call) attempt() {
 			resend *= 2
 		}
 	}
+	if c.failover.patient = c.mayBeHeld(g, address); c.failover.patient {
+		resend += wire.PatientHold
+	}
 
 	c.attempts++
 	frame, done := c.nextAttempt()
@@ -219,7 +225,7 @@ func (c *Call) attempt() {
 	if c.scouting.needed, c.scouting.found = data && c.writes && len(frame) > largeBytes, ""; c.scouting.needed {
 		resend += time.Duration(len(frame)) * resendPerByte
 	}
-	c.flights = append(c.flights, flight{c.attempts, g, address, c.now, c.now + resend})
+	c.flights = append(c.flights, flight{c.attempts, g, address, c.now, c.now + resend, c.failover.patient})
 	c.tried, c.deferral.rested = append(c.tried, address), true
 	c.next = c.now + patience + time.Duration(len(frame))*patiencePerByte
 	c.leaveSeatIfHeld(g, address)
@@ -285,6 +291,9 @@ func (c *Call) receiveAll() {
 		}
 		f := c.flights[i]
 		c.flights, c.deferral.rested = slices.Delete(c.flights, i, i+1), false
+		if a.err == nil && f.address == c.failover.broken {
+			c.failover.broken = ""
+		}
 		if a.err == nil {
 			a.err = c.job.receive(c, f, a.reply)
 		}
@@ -305,6 +314,7 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 	switch err.Code {
 	case wire.NotLeader:
 		promised := err.RetryAfter
+		c.noteLeader(f, leader)
 		if f.group.hint(leader); leader != 0 && !slices.Contains(f.group.nodes, leader) {
 			c.session.suspectMap(misroutedMapGap) // the group has moved
 		}
@@ -403,6 +413,7 @@ func mayFollowSuccess(code memory.Code) bool {
 func (c *Call) end(err *memory.Error) {
 	c.seat.leave()
 	c.stopAsking()
+	c.leaveBacklog()
 	c.stranded.Leave()
 	c.counted.Leave()
 	c.done, c.err = true, err

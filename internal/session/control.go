@@ -13,7 +13,7 @@ import (
 func (s *Session) Control(call *wire.Call, reply *wire.Reply, wake func()) *Call {
 	c := s.newCall(&controlJob{call: *call, reply: reply}, wake)
 	c.writes = !call.Verb.Reads()
-	return &c
+	return c
 }
 
 type controlJob struct {
@@ -87,7 +87,7 @@ func isPassing(code memory.Code) bool {
 func (s *Session) AskNode(address string, call *wire.NodeCall, reply *wire.NodeReply, wake func()) *Call {
 	c := s.newCall(&nodeJob{&group{addresses: []string{address}}, wire.JSONFrame(wire.NodeFrame, call), reply}, wake)
 	c.writes = call.DeclareLost != 0
-	return &c
+	return c
 }
 
 // Repeatable reports whether an attempt that is lost costs only time. It leaves a change

@@ -13,6 +13,9 @@ import (
 type failover struct {
 	broken   string // the last address to which a connection failed
 	wentBack bool   // to a node that it had tried in this round
+
+	leaderless []string // the addresses that have known of no leader
+	patient    bool     // the latest attempt is
 }
 
 // followWinner lets the call go straight to a leader that it had tried before that one won. It does so
@@ -27,10 +30,10 @@ func (c *Call) followWinner(g *group, leader wire.NodeID) {
 	}
 }
 
-// leaveSeatIfHeld is for an attempt that may be held, as the leader's connection has failed.
+// leaveSeatIfHeld is for an attempt that may be held, as it is patient, or the leader's connection has failed.
 // It is no work for the follower, and must not keep calls from the shards which that one leads.
 func (c *Call) leaveSeatIfHeld(g *group, address string) {
-	if broken := c.failover.broken; broken != "" && address != broken && g.addresses[g.leader.Load()] == broken {
+	if broken := c.failover.broken; c.failover.patient || broken != "" && address != broken && g.addresses[g.leader.Load()] == broken {
 		c.seat.leave()
 	}
 }

@@ -7,7 +7,7 @@ import (
 // FetchHead returns a call that ends once some node has said whose it is. The whole map may
 // have megabytes, which a fleet that starts at once could not fetch from each of its seeds.
 // The Session then takes no other cluster's map, and asks for it packed if that is on offer.
-func (s *Session) FetchHead(wake func()) *Call { return new(s.newCall(mapJob{headOnly: true}, wake)) }
+func (s *Session) FetchHead(wake func()) *Call { return s.newCall(mapJob{headOnly: true}, wake) }
 
 // installHead has the same node asked for the map, since any other seed may be silent or a stranger's.
 func (s *Session) installHead(reply *wire.MapReply, from string) error {

@@ -18,7 +18,7 @@ func (c *Call) As(key *wire.Credential) *Call {
 // FetchKeys returns a call that asks some node for the digests of the cluster's
 // keys. It sets keys to nil if that has none newer than the revision.
 func (s *Session) FetchKeys(since uint64, keys **wire.Keys, wake func()) *Call {
-	return new(s.newCall(&keysJob{since: since, keys: keys}, wake))
+	return s.newCall(&keysJob{since: since, keys: keys}, wake)
 }
 
 type keysJob struct {

@@ -56,7 +56,7 @@ func (s *Session) SetSeeds(seeds []string) {
 
 // FetchMap returns a call that ends once some node has sent its map. Other calls
 // fetch the map by themselves when they need to.
-func (s *Session) FetchMap(wake func()) *Call { return new(s.newCall(mapJob{}, wake)) }
+func (s *Session) FetchMap(wake func()) *Call { return s.newCall(mapJob{}, wake) }
 
 // mappedRoutes returns the routes, or nil if the call must wait for the first map.
 func (c *Call) mappedRoutes() *routes {
@@ -142,6 +142,7 @@ func (j mapJob) receive(c *Call, f flight, data []byte) error {
 		return err
 	} else { // ask another node next time, in case this one is behind
 		f.group.point((slices.Index(f.group.addresses, f.address) + 1) % len(f.group.addresses))
+		f.group.passSidelined()
 	}
 	c.end(nil)
 	return nil

@@ -259,10 +259,14 @@ func (j *dataJob) appendFrame(buf []byte, c *Call) []byte {
 	if l := c.seat.lane; c.demand.kind == shortRead && j.Validity == 0 && l != nil && l.Limit() < laneLimit { // it is congested
 		j.attempt.Validity = max(j.attempt.Validity, min(2*l.lastTook(c.now), wire.MaxValidity))
 	}
+	if c.demand.kind == shortRead && j.Validity == 0 {
+		j.attempt.Validity = max(j.attempt.Validity, c.lateValidity())
+	}
 	if j.attempt.Timeout = c.budget; c.timeout != 0 {
 		j.attempt.Timeout = max(min(c.budget, c.started+c.timeout-c.now), 1)
 	}
 	j.attempt.Unhurried = j.Unhurried && c.writes && c.session.StoreFloor() >= memory.UnhurriedWrites
+	j.attempt.Patient = c.failover.patient
 	return j.attempt.AppendFrame(buf, &j.coder)
 }
 
@@ -297,6 +301,9 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	case c.writes && j.NotAfter == 0 && response.Now > j.attempt.NotAfter && j.attempt.Renews():
 		c.end(errLateRepeat)
 		return nil
+	}
+	if slices.ContainsFunc(c.flights, func(other flight) bool { return other.address != f.address }) {
+		c.session.suspectMap(unreachableMapGap) // it names all the nodes that have gone silent
 	}
 	if f.group.answeredBy(f.address); f.group.pulse != nil {
 		f.group.pulse.served.note(c.now)

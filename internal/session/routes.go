@@ -29,6 +29,7 @@ type group struct {
 	id        wire.GroupID
 	nodes     []wire.NodeID // empty where nodes are known only by address
 	addresses []string
+	sidelined []string     // of those; they are likely to be silent
 	leader    atomic.Int32 // an index
 	pulse     *pulse       // nil unless it is a group of the map
 }
@@ -41,15 +42,20 @@ func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes,
 	r.shards = make([]atomic.Pointer[group], len(m.Shards))
 
 	addresses := slices.Clone(seeds)
+	var sidelined []string
 	for _, member := range m.Members {
 		if !member.Lost {
 			addresses = append(addresses, member.Address)
+		}
+		if member.Sidelined != 0 {
+			sidelined = append(sidelined, member.Address)
 		}
 	}
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
 	rand.New(rand.NewPCG(random, 0)).Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	r.anyNode = &group{addresses: addresses}
+	r.anyNode = &group{addresses: addresses, sidelined: sidelined}
+	r.anyNode.passSidelined()
 
 	if old != nil && old.Version > 0 {
 		r.renamedAt = old.renamedAt
@@ -86,8 +92,12 @@ func newGroup(m *wire.Map, id wire.GroupID, nodes []wire.NodeID) *group {
 	for _, node := range nodes {
 		if member := m.Member(node); member != nil && !member.Lost {
 			g.nodes, g.addresses = append(g.nodes, node), append(g.addresses, member.Address)
+			if member.Sidelined != 0 {
+				g.sidelined = append(g.sidelined, member.Address)
+			}
 		}
 	}
+	g.passSidelined()
 	return g
 }
 
@@ -95,15 +105,29 @@ func (r *routes) placeOf(owner string) memory.Hash { return r.Placer().Owner(r.h
 
 func (r *routes) shardOf(place memory.Hash) *group { return r.shard(r.IndexAt(place.Point())) }
 
-// first returns the first usable address, starting from the likely leader.
-func (g *group) first(usable func(address string) bool) (string, bool) {
+// first returns the first usable address, starting from the likely leader. Others that are sidelined come last.
+func (g *group) first(usable func(address string) bool) (last string, ok bool) {
 	leader := int(g.leader.Load())
 	for i := range g.addresses {
-		if address := g.addresses[(leader+i)%len(g.addresses)]; usable(address) {
+		switch address := g.addresses[(leader+i)%len(g.addresses)]; {
+		case !usable(address):
+		case i == 0 || !slices.Contains(g.sidelined, address):
 			return address, true
+		case !ok:
+			last, ok = address, true
 		}
 	}
-	return "", false
+	return last, ok
+}
+
+// passSidelined moves the hint on from such a node. If that one leads after all, the next will say so.
+func (g *group) passSidelined() {
+	if len(g.sidelined) == 0 {
+		return
+	}
+	if address, ok := g.first(func(address string) bool { return !slices.Contains(g.sidelined, address) }); ok {
+		g.answeredBy(address)
+	}
 }
 
 func (g *group) hint(leader wire.NodeID) { g.point(slices.Index(g.nodes, leader)) }
@@ -116,6 +140,7 @@ func (g *group) follow(old *group) {
 	}
 	if len(old.nodes) > 0 {
 		g.hint(old.nodes[old.leader.Load()])
+		g.passSidelined()
 	}
 }
 

@@ -76,6 +76,7 @@ type Session struct {
 	lanes    lanes
 	retries  admit.Budget
 	sequels  sequels
+	backlog  backlog
 	queued   lately // a call, for its turn in a lane
 	calls    *admit.Gate
 	stranded *admit.Gate // for the calls to shards that have stopped

@@ -132,7 +132,7 @@ func (s *seat) hasItsTurn() bool { return s.turn != nil && s.turn.over.Load() }
 // queued reports whether the call has an attempt with a node that is slow but at
 // work. More attempts would then only feed the queue, and keep it going for ever.
 func (c *Call) queued() bool {
-	i := slices.IndexFunc(c.flights, func(f flight) bool { return f.address == c.seat.address })
+	i := slices.IndexFunc(c.flights, func(f flight) bool { return f.address == c.seat.address && !f.patient })
 	if i < 0 {
 		return false
 	}
@@ -180,12 +180,13 @@ type pulse struct {
 	served, stopped lately
 	missed          lately // by a call that had waited out its patience
 	probed          lately
+	vacancy         vacancy
 	asking
 }
 
 // waitsInVain reports whether the call has gone unserved for so long, other than because it takes its time.
 func (c *Call) waitsInVain(since time.Duration) bool {
-	return c.attempts > 0 && c.spent >= since && (c.demand.kind != lengthy || len(c.flights) == 0)
+	return (c.attempts > 0 || c.deferral.waits) && c.spent >= since && (c.demand.kind != lengthy || len(c.flights) == 0)
 }
 
 func (c *Call) noteMissed(g *group) {

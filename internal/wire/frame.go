@@ -27,6 +27,7 @@ const (
 	FetchFrame                     // Fetch, answered by Block; the node that has made the Offer
 	TimedFrame                     // a timeout, and then a DataFrame's Request; from store floor 5
 	UnhurriedFrame                 // a TimedFrame whose write may wait for others; from store floor 7
+	PatientFrame                   // a TimedFrame that may be held until its shard has a leader; from store floor 7
 )
 
 // JSONFrame returns a frame of one of the kinds that are JSON.

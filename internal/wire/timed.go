@@ -15,7 +15,13 @@ type Head struct {
 	// Unhurried lets a write wait a moment for others, to share their sync.
 	// It may be set from memory.UnhurriedWrites, and needs a Timeout.
 	Unhurried bool
+	// Patient lets a replica that knows of no leader answer only when it can name one, or after PatientHold.
+	// It may be set from memory.PatientAttempts, needs a Timeout, and takes the place of Unhurried.
+	Patient bool
 }
+
+// PatientHold is the longest that a Patient attempt is held.
+const PatientHold = 2 * time.Second
 
 // maxTimeout keeps a deadline from overflowing.
 const maxTimeout = 24 * time.Hour
@@ -25,7 +31,9 @@ func (h Head) appendHead(buf []byte) []byte {
 		return append(buf, byte(DataFrame))
 	}
 	kind := TimedFrame
-	if h.Unhurried {
+	if h.Patient {
+		kind = PatientFrame
+	} else if h.Unhurried {
 		kind = UnhurriedFrame
 	}
 	milliseconds := (min(h.Timeout, maxTimeout) + time.Millisecond - 1) / time.Millisecond
@@ -35,7 +43,7 @@ func (h Head) appendHead(buf []byte) []byte {
 // Open splits a frame that is not empty, and has no key. It gives every frame with a Request as a DataFrame.
 func Open(frame []byte) (kind Kind, head Head, body []byte) {
 	kind, body = Kind(frame[0]), frame[1:]
-	if kind != TimedFrame && kind != UnhurriedFrame {
+	if kind != TimedFrame && kind != UnhurriedFrame && kind != PatientFrame {
 		return kind, head, body
 	}
 	milliseconds, size := binary.Uvarint(body)
@@ -43,7 +51,7 @@ func Open(frame []byte) (kind Kind, head Head, body []byte) {
 		return DataFrame, head, nil
 	}
 	timeout := time.Duration(min(milliseconds, uint64(maxTimeout/time.Millisecond))) * time.Millisecond
-	return DataFrame, Head{Timeout: timeout, Unhurried: kind == UnhurriedFrame}, body[size:]
+	return DataFrame, Head{Timeout: timeout, Unhurried: kind == UnhurriedFrame, Patient: kind == PatientFrame}, body[size:]
 }
 
 // codeGates codes the end of a Timed response.

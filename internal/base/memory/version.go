@@ -112,6 +112,9 @@ const (
 	// UnhurriedWrites lets a request's frame say that its write may wait for others.
 	UnhurriedWrites = CertainVersion
 
+	// PatientAttempts lets a request's frame ask to be held until its shard has a leader.
+	PatientAttempts = CertainVersion
+
 	// ErasesTellTheirWait has the reply to an erase say how long it was held back.
 	ErasesTellTheirWait = CertainVersion
 

@@ -46,6 +46,24 @@ var failoverBugs = []bug{
 		test:    test{"node", "TestANewLeaderHoldsAWriteUntilItsFirstEntryHasApplied"},
 	},
 	{
+		name: "patient-below-its-floor", promise: check.Available,
+		mistake: "A client asks to be held by a binary that cannot read such a frame.",
+		edits:   []edit{{"session/leaderless.go", ` && c.session.StoreFloor() >= memory.PatientAttempts`, ``}},
+		test:    test{"session", "TestBelowItsFloorNoAttemptIsPatient"},
+	},
+	{
+		name: "dead-node-holds-the-asker", promise: check.Available,
+		mistake: "A call waits for a node that has never answered it to name a leader.",
+		edits:   []edit{{"session/leaderless.go", ` && slices.Contains(c.failover.leaderless, address)`, ``}},
+		test:    test{"session", "TestAHeldAskerGoesToTheLeaderAtOnce"},
+	},
+	{
+		name: "backlog-leaves-at-once", promise: check.Available,
+		mistake: "All the calls that have waited for a leader go to it together, and their replies lapse.",
+		edits:   []edit{{"session/backlog.go", `if !a.joined && c.spent >= backlogAfter {`, `if false {`}},
+		test:    test{"session", "TestAFleetsBacklogDrainsAtTheLinksRate"},
+	},
+	{
 		name: "stall-deposes-the-leader", promise: check.Available,
 		mistake: "Followers that have been stalled themselves campaign before they read their mail.",
 		edits:   []edit{{"node/failover.go", `g.replica.Overslept(now)`, ``}},
