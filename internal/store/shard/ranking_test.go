@@ -80,6 +80,20 @@ func TestEachHalfLifeHalvesAScore(t *testing.T) {
 	}
 }
 
+func TestScoresKeepTheirOrderAfterThousandsOfHalfLives(t *testing.T) {
+	b := newBench(t)
+	b.ok("ana", put("best", `"tea tea"`, forever))
+	b.ok("ana", put("worse", `"tea and much else"`, forever))
+	b.wait(5000 * time.Hour)
+	b.ok("ana", put("newest", `"coffee"`, forever))
+
+	search := wire.Op{Kind: wire.Search, Query: "tea", Limit: 2, Ranking: &wire.Ranking{HalfLife: time.Hour}}
+	found := records(b.ok("ana", search))
+	if len(found) != 2 || found[0].Key != "best" || found[0].Score <= found[1].Score || found[1].Score <= 0 {
+		t.Errorf("found %+v", found)
+	}
+}
+
 func TestASearchByAgeThatIsFoundAgainHasTheOrderOfAFreshOne(t *testing.T) {
 	for seed := range uint64(200) {
 		b, random := newBench(t), rand.New(rand.NewPCG(seed, 0))
