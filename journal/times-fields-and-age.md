@@ -40,7 +40,17 @@ Now every index holds its records' two times, for 16 bytes each, and such a filt
 | A new bound each time | 86 | 10.9 |
 | The same bound | 1.6, with a second index | 10.9 |
 
-A filter that also names a field still reads every row when it is new, as `$date` does.
+A filter that also names a field still reads every row when it is new, as `$date` does. The rows are the cost, and not the dates.
+Over 140,000 memories, on busy cores, the best of nine searches took 227 ms with a new `$date`, 189 with a new bound on a number, and 16 with one on `$updated_at`.
+To close that gap an index would have to hold the field's values, which was not built.
+
+## What the review changed
+
+- **Scores rounded to zero.** The newest selected memory need not match the query. With a half-life of a day, matches from 2010, 2015 and 2020 all scored 0, and came in the order of their revisions.
+  Below 2^-900 a score now falls as 1/(1+n) with n more halvings, which keeps the order.
+- **mem0's threshold hid old memories.** It applies to the cosine, which the store had weighed. At the default of 0.1, even a perfect match was gone after 3.4 half-lives.
+  The adapter now weighs mem0's final scores. The price is that only the best 100 matches compete.
+- **mem0's search failed at floor 6** because of `fields`. It now searches the whole value there.
 
 ## Tests
 

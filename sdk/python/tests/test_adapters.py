@@ -2,8 +2,10 @@
 
 import asyncio
 import copy
+import json
 import pickle
-from datetime import datetime
+from datetime import datetime, timedelta
+from urllib.request import urlopen
 
 import pytest
 from turns import SECRET, Model, example, mem0_memories, run_adk
@@ -423,7 +425,25 @@ def test_mem0s_search_by_keywords_and_age(mem0, other, owner):
         for memory in (mem0(), by_age)
     )
     assert weighed[1] < weighed[0] == usual[0] == usual[1]
-    assert by_age.vector_store.half_life is None
+
+
+def test_mem0s_threshold_hides_no_memory_for_its_age(mem0, endpoint, other, owner):
+    mem0().add("likes tea", user_id="ana", infer=False)
+    [new] = other.list(owner, ["mem0", "memories"], with_embeddings=True)
+    for year in (2020, 2010, 2015):
+        line = {"owner": owner, "namespace": new.namespace, "key": str(year), "value": new.value}
+        line |= {"embedding": new.embedding, "updated_at": f"{year}-01-01T00:00:00Z", "keep_until_erased": True}
+        urlopen(f"{endpoint}/v1/memories/put", json.dumps(line).encode()).close()
+    by_age = mem0_memories().of(other.user(owner, ttl=600), user_id="ana", half_life=timedelta(days=1))
+    found = by_age.search("likes tea", filters={"user_id": "ana"}, top_k=3)["results"]
+    assert [each["id"] for each in found] == [new.key, "2020", "2015"]
+
+
+def test_mem0_searches_at_floor_6(endpoint_at_floor_6, owner):
+    with Lethe(endpoint_at_floor_6, version=2) as lethe:
+        memory = mem0_memories().of(lethe.user(owner, ttl=600), user_id="ana", half_life=60)
+        memory.add("likes tea", user_id="ana", infer=False)
+        assert texts(memory.search("likes tea", filters={"user_id": "ana"})) == ["likes tea"]
 
 
 def test_mem0s_delete_takes_a_memorys_history_messages_and_entities(mem0, other, owner, monkeypatch):

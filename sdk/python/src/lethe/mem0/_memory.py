@@ -1,6 +1,7 @@
 """mem0 has no hook for its stores, and its get, update and delete name no user. So each user gets a Memory."""
 
-from datetime import timedelta
+import math
+from datetime import datetime, timedelta
 from typing import Any, Self
 
 from mem0 import Memory
@@ -8,10 +9,13 @@ from mem0.configs.base import MemoryConfig
 from mem0.memory.main import _validate_and_trim_entity_id
 from mem0.utils.factory import EmbedderFactory, LlmFactory, RerankerFactory
 
+from .._json import Json
 from .._operations import EraseKey
 from .._user.handles import User
 from .._user.reading import MOST
 from ._stores import History, Vectors
+
+_WEIGHED = 100  # of the best matches; mem0 reads four times as many
 
 
 class LetheMemory:
@@ -36,11 +40,26 @@ class LetheMemory:
         """
         if not isinstance(user, User):
             raise TypeError("mem0's Memory blocks, so give a handle of Lethe, and not of AsyncLethe")
+        if half_life is not None and not isinstance(half_life, timedelta):
+            half_life = timedelta(seconds=half_life)
+        if half_life is not None and half_life < timedelta(seconds=1):
+            raise ValueError("the half-life must be at least a second")
         return _UsersMemory(self, user, user_id or user.owner, half_life)
 
 
+def _by_age(matches: list[Json], written: dict[str, datetime], half_life: timedelta) -> list[Json]:
+    """Ages count from the newest match. The order goes by logarithms, since an old score may round to zero."""
+    newest = max((written[match["id"]] for match in matches), default=datetime.min)
+
+    def halvings(match: Json) -> float:
+        return (newest - written[match["id"]]) / half_life
+
+    ranked = sorted(matches, key=lambda match: halvings(match) - math.log2(match["score"] or math.ulp(0)))
+    return [match | {"score": match["score"] * 0.5 ** halvings(match)} for match in ranked]
+
+
 class _UsersMemory(Memory):  # type: ignore[misc]  # mem0 has no types
-    def __init__(self, shared: LetheMemory, user: User, user_id: str, half_life: float | timedelta | None) -> None:
+    def __init__(self, shared: LetheMemory, user: User, user_id: str, half_life: timedelta | None) -> None:
         """Sets all that mem0's would, which opens a vector store and a file."""
         self.config, self.collection_name = shared.config, shared.collection
         self.api_version, self.custom_instructions = shared.config.version, shared.config.custom_instructions
@@ -50,13 +69,13 @@ class _UsersMemory(Memory):  # type: ignore[misc]  # mem0 has no types
         self._entity_store = Vectors(user, user_id, (*self._root, "entities"), memories.namespace)
         self.db = History(user, self._root, memories)
 
-    def search(self, *args: Any, **options: Any) -> Any:
-        """Only this weighs by age. An add searches too, and must find an old memory that it would repeat."""
-        self.vector_store.half_life = self._half_life
-        try:
-            return super().search(*args, **options)
-        finally:
-            self.vector_store.half_life = None
+    def _search_vector_store(self, query: str, filters: Json, limit: int, *args: Any, **options: Any) -> list[Json]:
+        """Weighs by age only after mem0's threshold, which would otherwise hide every memory of a few half-lives."""
+        if self._half_life is None:
+            return list(super()._search_vector_store(query, filters, limit, *args, **options))
+        matches = super()._search_vector_store(query, filters, max(limit, _WEIGHED), *args, **options)
+        written = {id: at for (_, id), at in self.vector_store.found.items()}
+        return _by_age(matches, written, self._half_life)[:limit]
 
     def delete_all(
         self, user_id: str | None = None, agent_id: str | None = None, run_id: str | None = None

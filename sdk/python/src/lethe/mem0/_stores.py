@@ -5,10 +5,11 @@ import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
+from functools import partial
 from typing import Any
 
-from .._errors import NotFoundError
+from .._errors import NeedsFloorError, NotFoundError
 from .._guard.notes import Labels, Name
 from .._json import Json
 from .._operations import Get, List, Put, Search
@@ -28,10 +29,11 @@ class Row:
     id: str
     payload: Json
     score: float | None
+    updated_at: datetime
 
 
 def _rows(memories: Iterable[Memory]) -> list[Row]:
-    return [Row(each.key, each.value, each.score) for each in memories]
+    return [Row(each.key, each.value, each.score, each.updated_at) for each in memories]
 
 
 def read_all(user: User, op: List, number: int = ALL) -> list[Memory]:
@@ -49,8 +51,7 @@ class Vectors:
     def __init__(self, user: User, user_id: str, namespace: Labels, memories: Labels | None = None) -> None:
         self.namespace, self._user, self._user_id, self._memories = namespace, user, user_id, memories
         self.inserted: builtins.list[Name] = []
-        self.found: builtins.list[Name] = []  # by the last search
-        self.half_life: float | timedelta | None = None
+        self.found: dict[Name, datetime] = {}  # by the last search, with when each was written
 
     def insert(self, vectors: Sequence[Any], payloads: Sequence[Json], ids: Sequence[str]) -> None:
         for payload in payloads:
@@ -81,27 +82,25 @@ class Vectors:
 
     def search(self, query: str, vectors: Any, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
         rows = self.search_batch([query], [vectors], top_k, filters)[0]
-        self.found = [(self.namespace, row.id) for row in rows]
+        self.found = {(self.namespace, row.id): row.updated_at for row in rows}
         return rows
 
     def search_batch(
         self, queries: Sequence[str], vectors_list: Sequence[Any], top_k: int = 1, filters: Filters = None
     ) -> builtins.list[builtins.list[Row]]:
         where, limit = self.filter(filters), max(1, min(top_k, MOST))
-        searches = [
-            Search(self.namespace, embedding=vector, filter=where, limit=limit, half_life=self.half_life)
-            for vector in vectors_list
-        ]
+        searches = [Search(self.namespace, embedding=vector, filter=where, limit=limit) for vector in vectors_list]
         return [_rows(page)[:top_k] for page in self._user.batch(searches)]
 
     def keyword_search(self, query: str, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
         if not query.strip():
             return []
         where, limit = self.filter(filters), max(1, min(top_k, MOST))
-        text, half_life = query[:QUERY_CHARACTERS], self.half_life
-        return _rows(
-            self._user.search(self.namespace, query=text, fields=_TEXTS, filter=where, limit=limit, half_life=half_life)
-        )
+        search = partial(self._user.search, self.namespace, query=query[:QUERY_CHARACTERS], filter=where, limit=limit)
+        try:
+            return _rows(search(fields=_TEXTS))
+        except NeedsFloorError:  # during an upgrade the metadata counts too, which is better than no search
+            return _rows(search())
 
     def filter(self, filters: Filters) -> Json | None:
         """All its records have the user's id."""
