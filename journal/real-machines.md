@@ -211,3 +211,16 @@ In the closed loop the machines were about 78% full, and a turn cost the nodes 1
 | Each change of the map, once every shard has been used | 56 ms; 23 MB | 7 ms; 2.6 MB | Unchanged routes are kept |
 
 The last had not been suspected: one split cost a fleet of 2,000 processes 110 CPU-seconds.
+
+## G: the control group again
+
+At `98711c4e`, on E's machines, with 27,000 shards, 2,000 processes and 3,000 calls a second. It ran once, and took 11 core-hours. None of 544,000 calls failed or was wrong.
+
+| Act | Result |
+|---|---|
+| 2,000 processes start at once, on 24 cores | All served after about 22 s, where E took 75 |
+| They all restart | All served again within 15 s |
+| The control leader is killed | The longest call took 0.25 s |
+| All 300 nodes reboot at once | They opened within 5.3 s. The longest call took 7.1 s, and none ran out of time. |
+| The control leader's cores | 0.33 in calm, with 2,000 leases, and 0.52 as the processes restart |
+| It changes outside the faults | Six times in the 27 s after the founding, once in the next two minutes, and five times in the 31 s after the reboot. The hosts took up to 4.7 of a machine's 8 cores, and 25 nodes shared the rest. |

@@ -24,7 +24,7 @@ var incrementBugs = []bug{
 	{
 		name: "short-patch-is-published", promise: check.Saved,
 		mistake: "A leader publishes a patch before it knows that the disk has served all its reads.",
-		edits:   []edit{{"node/upkeep/backup.go", `e, done, err = job.Step(b)`, `if e, done, err = job.Step(b); done && job.Patches != 0 {
+		edits: []edit{{"node/upkeep/backup.go", `e, done, err = job.Step(b)`, `if e, done, err = job.Step(b); done && job.Patches != 0 {
 				err = job.Publish(b)
 			}`}},
 		test: test{"node", "TestAPatchThatAFailedReadHasCutShortIsNotPublished"},
