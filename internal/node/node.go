@@ -94,6 +94,8 @@ type Config struct {
 	Secure     bool       // the cluster has TLS, so a new target is plain only on request
 	// CPU returns the processor time that the node has used. Without it, the node gathers no leaders.
 	CPU func() time.Duration
+	// CPUOf runs work, and returns its processor time. Without it, that is all the time that the work has taken.
+	CPUOf func(work func()) time.Duration
 	// CoreWait may be nil. It returns how long the node's threads have had to wait for a core, on average since its last call.
 	CoreWait func() time.Duration
 	// Certificates is nil without TLS. It returns those in use, and must not block.

@@ -4,6 +4,7 @@ package host
 
 import (
 	"crypto/rand"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,15 @@ func Wall() memory.Time { return memory.TimeOf(time.Now()) }
 
 // CPUSeconds returns the user and system time that this process has used.
 func CPUSeconds() float64 { return read(unix.CLOCK_PROCESS_CPUTIME_ID).Seconds() }
+
+// CPUOf runs some work, and returns the processor time that it took: none of its waits for a core or a disk.
+func CPUOf(work func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	before := read(unix.CLOCK_THREAD_CPUTIME_ID)
+	work()
+	return read(unix.CLOCK_THREAD_CPUTIME_ID) - before
+}
 
 // Random fills b with bytes that no one can predict.
 func Random(b []byte) { _, _ = rand.Read(b) } // it never fails

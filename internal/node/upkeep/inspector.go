@@ -16,6 +16,8 @@ const (
 	inspectionRows = 512
 	// An inspection logs what it has after this long, and so lets go of its snapshot.
 	inspectionLasts = 250 * time.Millisecond
+	// At its least share, a check thus leaves the disk alone for half of the time.
+	waitsPerWork = 8
 )
 
 // An inspector takes one shard.Inspection through its steps, off the loop. Its snapshot leaves the cache alone.
@@ -47,10 +49,12 @@ func (in *inspector) step(time.Duration) {
 	// It works on one core, so with a claim to several it rests less, unless calls are in trouble.
 	cores := max(k.rekeyCores()*max(k.mover.portion, 1)*k.cfg.Pacer.Spare(), 1)
 	k.cfg.Loop.Go(func() {
+		var more bool
+		var err error
 		began := k.cfg.Loop.Now()
-		rows, more, err := in.Step(rows)
+		work := k.costOf(func() { rows, more, err = in.Step(rows) })
 		ended := k.cfg.Loop.Now()
-		restUntil := k.cfg.Pacer.Worked(admit.Rekey, admit.Unhurried, ended-time.Duration(float64(ended-began)/cores), ended)
+		restUntil := k.cfg.Pacer.Worked(admit.Rekey, admit.Unhurried, ended-time.Duration(float64(work)/cores), ended)
 		k.cfg.Loop.Post(func(now time.Duration) {
 			k.mover.begin(began)
 			k.mover.charge(rows, in.rate)
@@ -62,6 +66,19 @@ func (in *inspector) step(time.Duration) {
 			}
 		})
 	})
+}
+
+// costOf runs a step, and returns the time that it is to rest for. Its waits for a core or for the disk took
+// little from anyone, and a check that paid for them in full would crawl on just the nodes that are slowest anyway.
+func (k *Keeper) costOf(step func()) time.Duration {
+	began := k.cfg.Loop.Now()
+	if k.cfg.CPUOf == nil {
+		step()
+		return k.cfg.Loop.Now() - began
+	}
+	computed := k.cfg.CPUOf(step)
+	waited := max(k.cfg.Loop.Now()-began-computed, 0)
+	return computed + waited/waitsPerWork
 }
 
 func (in *inspector) end(err error, now time.Duration) {

@@ -36,7 +36,8 @@ type Config struct {
 	LogEntries, Cores                      int
 	CacheBytes                             int64
 	Disk, ShardBytes                       uint64
-	NewDisk                                bool // as in node.Config
+	NewDisk                                bool                            // as in node.Config
+	CPUOf                                  func(work func()) time.Duration // likewise
 
 	Loop   sched.Loop
 	Clock  Clock
