@@ -117,6 +117,9 @@ func (s *shardGroup) noteApplied(result *apply.Result) {
 func (s *shardGroup) Applied(next *shard.State, results []apply.Result) {
 	s.adopted(next)
 	s.replica.NoteApplied(len(results))
+	if !s.replica.Leading() {
+		s.node.delays.followed += uint64(len(results))
+	}
 	for i := range results {
 		result := &results[i]
 		s.noteApplied(result)

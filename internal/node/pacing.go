@@ -13,9 +13,10 @@ import (
 
 // delays counts the requests that have waited for longer than the pacer tolerates.
 type delays struct {
-	count   atomic.Uint64
-	noticed atomic.Uint64
-	served  uint64 // by all shards, when the pacer was last told
+	count    atomic.Uint64
+	noticed  atomic.Uint64
+	served   uint64 // by all shards, when the pacer was last told
+	followed uint64 // writes, since then
 
 	coreWait atomic.Int64
 }
@@ -28,10 +29,11 @@ func (n *Node) tellPacer(now time.Duration) {
 	d := &n.delays
 	n.pacer.Observe(admit.Signs{
 		Requests: served - min(d.served, served), Delayed: d.count.Swap(0), Sync: n.syncWait(now), DiskBehind: n.store.Crowded(),
-		Noticed: d.noticed.Swap(0), CoreWait: time.Duration(d.coreWait.Swap(0)),
+		Rekeying: n.keeper.Rekeying(), Noticed: d.noticed.Swap(0), Followed: d.followed, CoreWait: time.Duration(d.coreWait.Swap(0)),
 		MovedBehind: n.keeper.Rekeying() && n.store.Rewriting() > min(n.cfg.CacheBytes/8, mostRewriting),
 	}, now)
-	if d.served = served; n.cfg.CoreWait != nil && n.keeper.Rekeying() {
+	d.served, d.followed = served, 0
+	if n.cfg.CoreWait != nil && n.keeper.Rekeying() {
 		n.host.Go(func() { d.coreWait.Store(int64(n.cfg.CoreWait())) })
 	}
 	for _, id := range n.peers.neighbours {

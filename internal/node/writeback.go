@@ -30,5 +30,9 @@ func (w writerNode) RestAfter(jobBegan, jobEnded, lasted, mayTake time.Duration)
 	return w.n.pacer.Worked(admit.Purge, w.n.keeper.UrgencyOfFreeing(lasted, mayTake), jobBegan, jobEnded)
 }
 
+func (w writerNode) RestAfterRewrite(took time.Duration) time.Duration {
+	return w.n.pacer.RestAfterWriteBack(took)
+}
+
 // LookForRoom implements writeback.Waiter.
 func (g *group) LookForRoom() { g.touch() }

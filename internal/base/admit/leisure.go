@@ -70,13 +70,31 @@ func (p *Pacer) AllowedAt(voters []wire.NodeID) (at time.Duration) {
 	return at
 }
 
-// Charge takes note of such a batch.
+// AllowedRows returns the most that one batch may have. A rest has its limit, so more would outrun some voter's Allowance.
+func (p *Pacer) AllowedRows(voters []wire.NodeID) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	least := Allowance(wholeAllowance)
+	for _, id := range voters {
+		if v, told := p.voters[id]; told {
+			least = min(least, v.allowance)
+		}
+	}
+	return int(scale(LongestRest, float64(least)/wholeAllowance) / max(p.workOf(1), 1))
+}
+
+// workOf is what so many rows cost each voter.
+func (p *Pacer) workOf(rows int) time.Duration {
+	return writtenBack * time.Duration(rows) * p.chores[Rekey].leastPerRow
+}
+
+// Charge takes note of a batch.
 func (p *Pacer) Charge(voters []wire.NodeID, rows int, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, id := range voters {
 		if v, told := p.voters[id]; told {
-			p.voters[id] = voter{v.allowance, now, writtenBack * time.Duration(rows) * p.chores[Rekey].leastPerRow}
+			p.voters[id] = voter{v.allowance, now, p.workOf(rows)}
 		}
 	}
 }

@@ -24,7 +24,7 @@ const (
 
 // A Pacer shares out the time that a node's requests can spare. Each chore works in steps, and
 // rests for as long as keeps it to its share. That is an equal part of what is spare, but never
-// less than leastShare, or than its Urgency. A Pacer is safe for concurrent use.
+// less than leastShare, or than its Urgency. A re-key has a foothold in their place. A Pacer is safe for concurrent use.
 type Pacer struct {
 	mu       sync.Mutex
 	spare    float64
@@ -32,7 +32,8 @@ type Pacer struct {
 	chores   [Chores]chore
 	laggards map[wire.NodeID]*laggard
 
-	leisure     float64       // what is spare for a re-key
+	leisure     float64 // what is spare for a re-key
+	foothold    foothold
 	requestRate float64       // a second, between the last two Observes
 	idleFrom    time.Duration // unless another request comes
 	movedBehind bool
@@ -63,7 +64,7 @@ type chore struct {
 
 // NewPacer returns the Pacer of a node that has all its time to spare.
 func NewPacer() *Pacer {
-	return &Pacer{spare: 1, leisure: 1, laggards: map[wire.NodeID]*laggard{}, voters: map[wire.NodeID]voter{}}
+	return &Pacer{spare: 1, leisure: 1, foothold: foothold{share: leastShare}, laggards: map[wire.NodeID]*laggard{}, voters: map[wire.NodeID]voter{}}
 }
 
 // Signs are what a node has seen since it last told its Pacer.
@@ -73,7 +74,9 @@ type Signs struct {
 	DiskBehind        bool          // writes wait for write-back
 
 	// Only a re-key gives way to these.
+	Rekeying    bool          // some shard here has work left
 	Noticed     uint64        // requests that waited for over NoticedWait
+	Followed    uint64        // writes that it has applied for other leaders
 	CoreWait    time.Duration // of a thread that is ready to run, on average
 	MovedBehind bool          // many rows that it has moved wait for write-back
 }
@@ -97,7 +100,8 @@ func (p *Pacer) Observe(s Signs, now time.Duration) {
 		return min(part+float64(now-p.judgedAt)/float64(recoversIn), 1)
 	}
 	strained := s.DiskBehind || s.Delayed*delayedPart > s.Requests || s.Requests > 0 && s.Sync > toleratedSync
-	p.spare, p.leisure = judge(p.spare, strained), judge(p.leisure, strained || s.noticed())
+	p.foothold.observe(&s, now-p.judgedAt)
+	p.spare, p.leisure = judge(p.spare, strained), judge(p.leisure, strained || p.foothold.feels(uneasy) || s.noticed())
 	p.noteRequests(s.Requests, now)
 	p.judgedAt, p.movedBehind = now, s.MovedBehind
 }
@@ -130,11 +134,10 @@ func (p *Pacer) share(c Chore, u Urgency, now time.Duration) float64 {
 			active++
 		}
 	}
-	spare := p.spare
 	if c == Rekey {
-		spare = p.leisure
+		return max(p.leisure/active, p.foothold.share)
 	}
-	return max(spare/active, leastShare, float64(u))
+	return max(p.spare/active, leastShare, float64(u))
 }
 
 // Spare returns the part of the time that requests leave to all chores.
@@ -150,7 +153,8 @@ func (p *Pacer) Worked(c Chore, u Urgency, began, now time.Duration) (next time.
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	ch := &p.chores[c]
-	rest := min(scale(now-began, 1/p.share(c, u, now)-1), LongestRest)
+	share := max(p.share(c, u, now), leastShare) // a re-key's check is one node's work, and writes nothing back
+	rest := min(scale(now-began, 1/share-1), LongestRest)
 	if next = now; rest > 0 {
 		next = max(ch.nextAt, now) + rest
 		ch.nextAt = next

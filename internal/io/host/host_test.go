@@ -5,6 +5,13 @@ import (
 	"time"
 )
 
+func TestCPUOfLeavesOutWaits(t *testing.T) {
+	const wait = 200 * time.Millisecond
+	if took := CPUOf(func() { time.Sleep(wait) }); took < 0 || took >= wait {
+		t.Errorf("a sleep of %v has computed for %v", wait, took)
+	}
+}
+
 func TestElapsedCountsTimeSpentAsleep(t *testing.T) {
 	const nap = 20 * time.Millisecond
 	before := Elapsed()

@@ -115,7 +115,7 @@ func (r *Replica) logBatch(rows, rate int, now time.Duration) bool {
 	k, m, voters := r.keeper, &r.keeper.mover, r.group.Replica().Voters
 	least := rows
 	if k.cfg.Pacer.Drag(now, voters...) == 0 {
-		rows = k.cfg.Pacer.RekeyRows(rows, now)
+		rows = min(k.cfg.Pacer.RekeyRows(rows, now), max(k.cfg.Pacer.AllowedRows(voters), least))
 	}
 	if rate > 0 {
 		rows = min(rows, max(least, int(float64(rate)*max(m.took, batchSpans).Seconds())), max(rate, barrier.RowsBeforeProof+1))

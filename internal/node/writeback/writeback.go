@@ -29,6 +29,8 @@ type Node interface {
 	Ample() bool
 	// RestAfter returns when a pass may go on after a job. The pass has lasted so long, of the time that it may take.
 	RestAfter(jobBegan, jobEnded, lasted, mayTake time.Duration) time.Duration
+	// RestAfterRewrite returns how long a re-key's rows wait, after a job that has taken so long to write some back.
+	RestAfterRewrite(took time.Duration) time.Duration
 	// Stop ends the node if err is not nil.
 	Stop(err error)
 	Stopped() bool
@@ -59,6 +61,7 @@ type Writer struct {
 	afterPass         func() // nil unless a pass is under way
 	passMayTake       time.Duration
 	resumeAt          time.Duration // the end of its rest
+	rewriteAt         time.Duration // likewise, of a re-key's rows
 	removing, sealing bool
 }
 
@@ -77,6 +80,7 @@ func (w *Writer) Turn(now time.Duration) {
 		w.tidy(&w.sealing, outcomes.Seal)
 	}
 	w.store.Pause(now < w.resumeAt)
+	w.store.PauseRewrites(now < w.rewriteAt)
 	if w.job == nil && w.store.HasJob() {
 		w.startJob(now)
 	}
@@ -130,6 +134,10 @@ func (w *Writer) startJob(now time.Duration) {
 			if job.OfPass() {
 				w.resumeAt = w.node.RestAfter(now, ended, ended-w.passBegan, w.passMayTake)
 				sched.Wake(w.loop, w.resumeAt)
+			}
+			if job.OfRekey() {
+				w.rewriteAt = ended + w.node.RestAfterRewrite(ended-now)
+				sched.Wake(w.loop, w.rewriteAt)
 			}
 		})
 	})

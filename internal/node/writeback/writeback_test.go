@@ -32,6 +32,7 @@ func newRig(t *testing.T) *rig {
 func (r *rig) Shards() []Shard                                      { return nil }
 func (r *rig) Ample() bool                                          { return true }
 func (r *rig) RestAfter(_, ended, _, _ time.Duration) time.Duration { return ended }
+func (r *rig) RestAfterRewrite(time.Duration) time.Duration         { return 0 }
 func (r *rig) Stopped() bool                                        { return false }
 func (r *rig) LookForRoom()                                         { r.looks++ }
 

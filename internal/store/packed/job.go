@@ -27,6 +27,7 @@ type Job struct {
 	tails   [][]run
 	before  uint64
 	ofRound bool
+	ofRekey bool
 	helpers int
 	// or a stretch of a pass.
 	pass     *pass
@@ -59,6 +60,9 @@ type result struct {
 
 // OfPass reports whether the Job is one that Pause would hold back.
 func (j *Job) OfPass() bool { return j.cursor.asked }
+
+// OfRekey reports whether the Job is one that PauseRewrites would hold back.
+func (j *Job) OfRekey() bool { return j.ofRekey }
 
 func (j *Job) spent() bool {
 	return j.bytes >= (1+j.helpers)*maxJobPages*j.store.sizes.page || j.err != nil

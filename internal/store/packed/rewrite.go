@@ -119,6 +119,9 @@ func (s *Store) Rewriting() (bytes int64) {
 	return bytes
 }
 
+// PauseRewrites holds those back while some are a re-key's, or lets them go on. The budget of the tails still holds.
+func (s *Store) PauseRewrites(paused bool) { s.writeBack.resting = paused }
+
 // SetRekeying says whether one owner after another is being rewritten. That empties the old segments by
 // itself, so meanwhile none is copied for its garbage, unless the disk needs the room.
 func (s *Store) SetRekeying(rekeying bool) {

@@ -91,6 +91,41 @@ func TestARekeyWritesEachRowOnce(t *testing.T) {
 	}
 }
 
+func TestMovedRowsMayWaitAlsoAfterTheirRekeyButNotPastTheBudget(t *testing.T) {
+	s := must(Open(memkv.New(), Options{PageBytes: 4 << 10, MemoryBytes: 4 << 20}))
+	write := func(owner, rows int) {
+		b, place := s.Batch(), memory.Hash{byte(owner), 1}
+		for revision := 1; revision <= rows; revision++ {
+			b.SetRow(place, rowOf(uint64(revision), memory.UntilErased, memory.Name{Owner: "o", Key: fmt.Sprint(revision)}, revision, 400))
+		}
+		b.Rewritten(place, true)
+		must(0, b.Commit())
+	}
+	s.SetRekeying(true)
+	write(0, 10)
+	settle(s)
+
+	s.PauseRewrites(true)
+	write(1, 10)
+	s.SetRekeying(false)
+	if settle(s) > 0 {
+		t.Error("moved rows were written back in a pause")
+	}
+	for owner := range 100 {
+		write(2+owner, 100)
+	}
+	if settle(s); s.overBudget(s.sizes.tails) {
+		t.Error("a pause has kept the tails over their budget")
+	}
+
+	s.PauseRewrites(false)
+	settle(s)
+	s.PauseRewrites(true)
+	if write(200, 10); settle(s) == 0 {
+		t.Error("a pause has held back rows that no re-key has moved")
+	}
+}
+
 // BenchmarkRekey rewrites 100,000 rows of 400 bytes, and reports what that appends to segments.
 func BenchmarkRekey(b *testing.B) {
 	const rows, batchRows = 100_000, 1000

@@ -23,6 +23,9 @@ type writeBack struct {
 	drops    uint64 // of ranges, which void the Job under way
 	ample    bool
 	led      []wire.Range
+
+	rewriting bool // long has owners of a re-key, which may have ended
+	resting   bool // so they wait, unless a round takes them
 }
 
 // A round goes through the tails stripe by stripe.
@@ -48,6 +51,11 @@ func (w *writeBack) hurry(place memory.Hash) {
 	if !w.listed[place] {
 		w.listed[place], w.long = true, append(w.long, place)
 	}
+}
+
+func (w *writeBack) wantsLong() bool {
+	paused := w.rewriting && w.resting
+	return len(w.long) > 0 && !paused
 }
 
 // followDrop sees that no Job takes those owners any more. It would delete the roots that an Arrival brings meanwhile.
@@ -82,7 +90,7 @@ func (s *Store) wantsRound() bool {
 func (s *Store) HasJob() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.writeBack.long) > 0 || s.wantsRound() || s.wantsPass()
+	return s.writeBack.wantsLong() || s.wantsRound() || s.wantsPass()
 }
 
 // maxJobOwners and maxJobPages keep a Job's commit short.
@@ -109,8 +117,9 @@ func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 	}
 	for range 3 {
 		switch w.nextKind = (w.nextKind + 1) % 3; {
-		case w.nextKind == 0 && len(w.long) > 0:
+		case w.nextKind == 0 && w.wantsLong():
 			job.takeLong()
+			job.ofRekey = w.rewriting
 		case w.nextKind == 1 && s.wantsRound():
 			job.helpers, job.ofRound = s.helpersNeeded(), true
 			job.places = s.nextOfRound(job.mostOwners())
@@ -195,6 +204,7 @@ func (s *Store) advance(job *Job) {
 	for _, place := range job.unfinished {
 		w.hurry(place)
 	}
+	w.rewriting = s.passes.rekeying || w.rewriting && len(w.long) > 0
 	s.weights.follow(job)
 	s.measureLog()
 }

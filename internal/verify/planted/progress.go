@@ -115,6 +115,12 @@ var progressBugs = []bug{
 		test:    test{"node", "TestARekeyKeepsItsShareOfASaturatedCluster"},
 	},
 	{
+		name: "resting-rekey-holds-all-write-back", promise: check.Available,
+		mistake: "While a re-key's rows wait to be written back, so do all others, though the tails are over their budget.",
+		edits:   []edit{{"store/packed/writeback.go", `s.writeBack.wantsLong() || s.wantsRound()`, `s.writeBack.wantsLong() || !s.writeBack.resting && s.wantsRound()`}},
+		test:    test{"store/packed", "TestMovedRowsMayWaitAlsoAfterTheirRekeyButNotPastTheBudget"},
+	},
+	{
 		name: "sweep-starves", promise: check.Available,
 		mistake: "A sweep deletes one small batch for each commit, however long commits queue.",
 		edits:   []edit{{"node/upkeep/sweeper.go", `k.cfg.Pacer.Rows(admit.Sweep, urgency, shard.SweepRows, now)`, `shard.SweepRows`}},
