@@ -55,7 +55,8 @@ To close that gap an index would have to hold the field's values, which was not 
 ## Tests
 
 The checker knows when a version was written only to within its call and the clocks' error. So its verdict on `$updated_at` has three values, and a weighed score is an interval.
-It models a query as one number in one field, which is enough to see a wrong layout during a re-key. `$created_at` and `$date` are left to unit tests.
+It models a query as one number in one field, which is enough to see a wrong layout during a re-key. `$created_at` and `$date` have a range of seeds of their own, so that the runs of all others stayed as they were.
+The checker bounds a `created_at` only by the put whose value a version holds, and by that put's `if_revision`.
 
 A scan by age of over 131,072 records goes a part at a time. That path was run once against the index, with the constant set to 16.
 

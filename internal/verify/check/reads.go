@@ -254,7 +254,7 @@ func (h *hearing) selects(v *write, f *face) verdict {
 	if h.op.Filter == "" {
 		return surelyPasses
 	}
-	return passes(h.op.Filter, put.render(put.layout, f.layout).text, v.updatedAt(h.End))
+	return passes(h.op.Filter, put.render(put.layout, f.layout).text, times{put.createdAt(h.End), v.updatedAt(h.End)})
 }
 
 // score is NaN if the search cannot rank the write. All that a query finds score alike.

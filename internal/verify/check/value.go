@@ -87,20 +87,24 @@ func (w *write) render(from, to *layout) *rendering {
 }
 
 // passes tells whether a value has each of the filter's fields, with an equal literal.
-// It knows $or, $not and $exists too, and a lower bound of $updated_at.
-func passes(filter, value string, updatedAt span) verdict {
+// It knows $or, $not and $exists too, and lower bounds of $created_at, $updated_at and dates.
+func passes(filter, value string, own times) verdict {
 	all := surelyPasses
 	gjson.Parse(filter).ForEach(func(field, want gjson.Result) bool {
 		got, this := gjson.Get(value, field.Str), fails
 		switch {
 		case field.Str == "$or":
 			for _, each := range want.Array() {
-				this = max(this, passes(each.Raw, value, updatedAt))
+				this = max(this, passes(each.Raw, value, own))
 			}
 		case field.Str == "$not":
-			this = surelyPasses - passes(want.Raw, value, updatedAt)
+			this = surelyPasses - passes(want.Raw, value, own)
 		case field.Str == "$updated_at":
-			this = updatedAt.isAtLeast(want)
+			this = own.updated.isAtLeast(want)
+		case field.Str == "$created_at":
+			this = own.created.isAtLeast(want)
+		case want.Get("$gte").IsObject():
+			this = verdictOf(isDatedFrom(got, want.Get("$gte.$date")))
 		case want.IsObject():
 			this = verdictOf(got.Exists() == want.Get("$exists").Bool())
 		default:

@@ -1,6 +1,9 @@
 package main
 
-import "github.com/lanternway/lethe/internal/verify/check"
+import (
+	"github.com/lanternway/lethe/internal/verify/check"
+	"github.com/lanternway/lethe/internal/verify/sim"
+)
 
 var selectionBugs = []bug{
 	{
@@ -27,6 +30,16 @@ var selectionBugs = []bug{
 		edits:   []edit{{"store/shard/query/scan.go", `Updated: h.UpdatedAt()`, `Updated: h.CreatedAt()`}},
 	},
 	{
+		name: "created-is-updated", promise: check.Linearizable, seeds: sim.FirstDatedSeed,
+		mistake: "A filter on $created_at goes by a record's last put or touch.",
+		edits:   []edit{{"store/shard/query/scan.go", `Created: h.CreatedAt()`, `Created: h.UpdatedAt()`}},
+	},
+	{
+		name: "date-loses-its-zone", promise: check.Linearizable, seeds: sim.FirstDatedSeed,
+		mistake: "A bound with $date takes every time for one in UTC.",
+		edits:   []edit{{"store/search/times.go", `return memory.ParseInstant(text)`, `return memory.ParseInstant(text[:len(time.DateTime)] + "Z")`}},
+	},
+	{
 		name: "fields-in-stored-layout", promise: check.Linearizable,
 		mistake: "During a re-key, a search looks for its fields by the names that a value is stored with.",
 		edits:   []edit{{"store/shard/query/search.go", `s.owner.ValueIn(&s.mapped, h.Live, h.name)`, `h.Value()`}},
@@ -36,6 +49,12 @@ var selectionBugs = []bug{
 		mistake: "The index of some fields keeps their words after a re-key has renamed them.",
 		edits:   []edit{{"store/shard/query/indexed.go", `s.fields), s.naming()`, `s.fields), naming{}`}},
 		test:    test{"store/shard", "TestAnIndexOfFieldsFollowsTheirRenaming"},
+	},
+	{
+		name: "old-scores-round-to-zero", promise: check.Linearizable,
+		mistake: "Scores halve without end, so those of old records are all equal.",
+		edits:   []edit{{"store/search/decay.go", `weighed >= faint {`, `weighed >= 0 {`}},
+		test:    test{"store/shard", "TestScoresKeepTheirOrderAfterThousandsOfHalfLives"},
 	},
 	{
 		name: "index-ignores-age", promise: check.Linearizable,

@@ -107,6 +107,9 @@ func (w *world) startApp(version memory.Version, gateway *client) *app {
 	return a
 }
 
+// FirstDatedSeed begins the seeds whose values and filters have dates. They end where the harsh ones begin.
+const FirstDatedSeed = 500_000_000
+
 func (w *world) newApp(version memory.Version, gateway *client) *app {
 	a := &app{client: gateway, shared: gateway != nil, releases: w.releases}
 	if !a.shared {
@@ -116,6 +119,7 @@ func (w *world) newApp(version memory.Version, gateway *client) *app {
 	a.Derives, a.Renews, a.Guards = true, true, a.client.versions.Store >= memory.PlainVersion
 	a.AsksErases = a.client.versions.Store >= memory.WholeVersion
 	a.WideFilters = a.client.versions.Store >= memory.WideFilters
+	a.Dates = w.seed >= FirstDatedSeed && w.seed < FirstHarshSeed
 	w.tracef(a.Name, "starts at version %d on %s", version, a.client.name)
 	return a
 }

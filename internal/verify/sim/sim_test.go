@@ -44,6 +44,11 @@ func TestSlice(t *testing.T) {
 
 func TestAFewSeeds(t *testing.T) { sweep(t, sim.Seeds(241, 24)) }
 
+func TestDates(t *testing.T) {
+	longtest.Mark(t)
+	sweep(t, sim.Seeds(sim.FirstDatedSeed, 30))
+}
+
 func TestChangedAddresses(t *testing.T) {
 	longtest.Mark(t)
 	sweep(t, sim.Seeds(sim.FirstMovingSeed, 30))

@@ -200,6 +200,8 @@ func (p *Process) filter(field string, rank int, now check.Time) []byte {
 	recent := fmt.Appendf(nil, `{"$updated_at":{"$gte":"%s"}}`, memory.Time(now).Add(-4*time.Second))
 	switch {
 	case !p.WideFilters || rank == 1:
+	case p.Dates && p.oneIn(2):
+		return p.dateFilter(now)
 	case p.drawn%4 == 0:
 		return recent
 	case p.drawn%4 == 1:

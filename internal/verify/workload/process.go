@@ -49,6 +49,7 @@ type Process struct {
 
 	AsksErases  bool // some of its gets ask for the last erase, which takes store version 6
 	WideFilters bool // some of its filters have $or, $not, $exists and $updated_at, and some searches a Ranking, which take store version 7
+	Dates       bool // its values have a date, and half of its wide filters bound that or $created_at
 
 	world *World
 	rng   *rand.Rand
@@ -225,6 +226,9 @@ func (p *Process) put(record Record, name alias, lifetime memory.Lifetime) wire.
 	op := keyed(wire.Put, name)
 	op.Value = fmt.Appendf(nil, `{"tag":%q, "%s%s":%d,"%s%s":%s}`,
 		p.unique(), rankField, name.fields, p.rng.IntN(ranks), textField, name.fields, text)
+	if p.Dates {
+		op.Value = fmt.Appendf(op.Value[:len(op.Value)-1], `,%q:%q}`, dateField, p.date())
+	}
 	// A row without an embedding expires in another way, by lapsing.
 	if op.Lifetime = lifetime; record.Embedding != nil || p.oneIn(2) {
 		op.Embedding = p.embedding(record)
