@@ -532,6 +532,23 @@ test("a run may delete a thread several times at once, and those hide no delete 
   }
 });
 
+test("a run may delete a thread through another client, unless somebody else has deleted it", async () => {
+  const second = saverOn(endpoints[1]);
+  for (const deleters of [[second], [saver, second, saver, second]]) {
+    for (const byAnother of [false, true]) {
+      const [graph, { owner, trip }] = [chat().compile({ checkpointer: saver }), newTrip()];
+      const compact = RunnableLambda.from(async () => {
+        await graph.invoke(say("long"), trip);
+        if (byAnother) await other.eraseNamespace({ owner, namespace: ["checkpoints", "{owner}/trip"] });
+        await Promise.all(deleters.map((each) => each.deleteThread(`${owner}/trip`)));
+        return texts(await graph.invoke(say("summary"), trip))[0];
+      }).invoke({});
+      if (byAnother) await assert.rejects(compact, StaleEpochError);
+      else assert.equal(await compact, "summary");
+    }
+  }
+});
+
 test("a graph that had begun ends at its run's own delete, also before its first save", async () => {
   for (const isInside of [false, true]) {
     const { owner, trip } = newTrip({ durability: "exit" });

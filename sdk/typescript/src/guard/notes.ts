@@ -91,6 +91,11 @@ export class Run {
   through(client: Lethe): Guard {
     return this.#guards.get(client) ?? this.#guards.set(client, new Guard(this)).get(client)!;
   }
+
+  /** Gives the guards of the clients to which a name means the same owner as to this one. */
+  sharing(owner: string, guard: Guard): Guard[] {
+    return [...this.#guards.values()].filter((each) => each.owners.get(owner) === guard.owners.get(owner));
+  }
 }
 
 /** A run as one client sees it. Another may lead to another cluster, so they share owners by id, not by name. */

@@ -5,7 +5,7 @@ import type { RunnableConfig } from "@langchain/core/runnables";
 import type { ChannelVersions } from "@langchain/langgraph-checkpoint";
 import type { Lethe } from "../../client.js";
 import { NotFoundError, RevisionMismatchError, StaleEpochError } from "../../errors.js";
-import { type Guard, memoriesOf, nameOf } from "../../guard/notes.js";
+import { type Guard, memoriesOf, nameOf, type Run } from "../../guard/notes.js";
 import { Sender } from "../../guard/sender.js";
 import type * as t from "../../types.js";
 import { currentGuard } from "../current.js";
@@ -66,7 +66,7 @@ class Known {
 
 const knownByRun = new WeakMap<Guard, Map<string, Known>>();
 /** The latest of each thread. */
-const deletesByRun = new WeakMap<Guard, Map<string, Promise<void>>>();
+const deletesByRun = new WeakMap<Run, Map<string, Promise<void>>>();
 
 export interface Settings {
   client: Lethe;
@@ -204,17 +204,19 @@ export class Thread {
 
   /** A run's deletes of one thread take turns, or each would take the other for a stranger's. */
   erase(): Promise<void> {
-    const guard = this.visit?.guard;
-    if (!guard) return this.#erase();
-    const deletes = deletesByRun.get(guard) ?? new Map<string, Promise<void>>();
+    const run = this.visit?.guard.run;
+    if (!run) return this.#erase();
+    const deletes = deletesByRun.get(run) ?? new Map<string, Promise<void>>();
     const turn = Promise.allSettled([deletes.get(this.key)]).then(() => this.#erase());
-    deletesByRun.set(guard, deletes.set(this.key, turn));
+    deletesByRun.set(run, deletes.set(this.key, turn));
     return turn;
   }
 
   async #erase(): Promise<void> {
     const erased = await this.client.eraseNamespace({ owner: this.owner, namespace: this.namespace });
-    if (await this.visit?.excuse(erased)) knownByRun.get(this.visit!.guard)?.delete(this.key);
+    if (!(await this.visit?.excuse(erased))) return;
+    const { guard } = this.visit!;
+    for (const each of guard.run.sharing(this.owner, guard)) knownByRun.get(each)?.delete(this.key);
   }
 
   async #send(puts: Put[], given: t.Check[]): Promise<t.Written[]> {
