@@ -13,6 +13,8 @@ One machine of 32 cores can offer a third of the peak, and its nodes share one d
 | E | C again: can its 2,000 processes start at once, now that each fetches one packed map? Does the control group now keep its leader? | As C |
 | F | A again, with all its acts at the full peak: A's load machines were too few, and its store is older. What do callers see in a roll from version 6, and when a zone is lost and a node reboots, also with 30 ms between zones? With twice the tunnels, how near is 900,000 calls a second? | 60 machines of 4 cores for the nodes, and 71 of 4 for the load |
 | G | E again, with a map that is quick to read: do 2,000 processes start, restart, and outlive the control leader's death and a reboot of all nodes? | As C |
+| H | B again: does read p99 hold while digests are seen to run, and how long does the re-key take now that its share follows the calls? | As B, without the target |
+| I | F again, after the changes that it led to: does a reboot beside a lost zone still collapse, and does the re-key still fail calls? | As F |
 
 ## A: where the time goes
 
