@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -62,22 +63,34 @@ func (im *Importer) send(ctx context.Context, b *batch) ([]api.Judged, error) {
 		}
 	}
 	var reply api.Results[api.Judged]
-	err := im.post(ctx, remote.Request{Path: api.PathImport, Body: body, IdempotencyKey: b.key}, &reply)
+	err := repeat(ctx, func(inDoubt bool) error {
+		request := remote.Request{Path: api.PathImport, Body: body, IdempotencyKey: b.key, InDoubt: inDoubt}
+		return im.Gateway.Send(ctx, request, func(data []byte) error { return json.Unmarshal(data, &reply) })
+	})
 	if err == nil && len(reply.Results) != len(b.lines) {
 		err = fmt.Errorf("%s gave %d verdicts for %d lines", im.Gateway.Endpoint, len(reply.Results), len(b.lines))
 	}
 	return reply.Results, err
 }
 
-// post repeats a request until it has an answer.
-func (im *Importer) post(ctx context.Context, request remote.Request, reply any) error {
-	for start, pause := time.Now(), firstPause; ; pause = min(2*pause, longestPause) {
-		err := im.Gateway.Send(ctx, request, func(data []byte) error { return json.Unmarshal(data, reply) })
-		if !remote.Passing(err) || time.Since(start) > patience {
+// repeat makes attempts at a batch until one has an answer.
+//
+// A key's rate is no trouble of the cluster's, and is waited out however long that takes: a new import would
+// only spend the rate on the same first lines again. A batch in doubt cannot, since its key would be forgotten.
+func repeat(ctx context.Context, attempt func(inDoubt bool) error) error {
+	giveUpAt, inDoubt := time.Now().Add(patience), false
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		err := attempt(inDoubt)
+		inDoubt = inDoubt || memory.CodeOf(err) == memory.OutcomeUnknown
+		wait := pause
+		if refusal, _ := errors.AsType[*memory.Error](err); refusal != nil && refusal.Scope == memory.KeyRate && !inDoubt {
+			wait += refusal.RetryAfter
+			giveUpAt = time.Now().Add(wait + patience)
+		}
+		if !remote.Passing(err) || time.Now().After(giveUpAt) {
 			return err
 		}
-		request.InDoubt = request.InDoubt || memory.CodeOf(err) == memory.OutcomeUnknown
-		if err := host.Sleep(ctx, pause); err != nil {
+		if err := host.Sleep(ctx, wait); err != nil {
 			return err
 		}
 	}
