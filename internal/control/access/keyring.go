@@ -1,7 +1,6 @@
 package access
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -18,9 +17,9 @@ type Keyring struct {
 
 type key struct {
 	wire.Key
-	paidUntil    atomic.Int64 // the elapsed time at which its use so far is within its rate
-	relayedUntil atomic.Int64 // the same at a gateway, for all nodes together
-	savedUntil   atomic.Int64 // the same for its rate in bytes
+	operations meter
+	relayed    meter // its operations at a gateway, for all nodes together
+	bytes      meter
 }
 
 // With returns the keyring at another revision. Keys keep what they have used.
@@ -37,9 +36,6 @@ func (r *Keyring) With(keys *wire.Keys) *Keyring {
 	return next
 }
 
-// burst is how far a key may run ahead of its rate.
-const burst = time.Second
-
 // TimeFor returns how long the caller's rate takes to pay for so many operations.
 func (c Caller) TimeFor(operations int) time.Duration {
 	if c.key == nil {
@@ -54,7 +50,7 @@ func (c Caller) Spend(operations int, now time.Duration) *memory.Error {
 	if k == nil {
 		return nil
 	}
-	if excess := charge(&k.paidUntil, c.TimeFor(operations), now); excess > 0 {
+	if excess := k.operations.charge(c.TimeFor(operations), now); excess > 0 {
 		return pastRate(wire.RateLimited, excess, "key %s is past its %d operations a second on this node", k.ID, k.Rate)
 	}
 	return nil
@@ -67,7 +63,7 @@ func (c Caller) SpendBytes(req *wire.Request, size int, now time.Duration) *memo
 	if k == nil || k.BytesPerSecond == 0 || !req.Saves() {
 		return nil
 	}
-	excess := charge(&k.savedUntil, time.Duration(size)*time.Second/time.Duration(k.BytesPerSecond), now)
+	excess := k.bytes.charge(time.Duration(size)*time.Second/time.Duration(k.BytesPerSecond), now)
 	if excess == 0 {
 		return nil
 	}
@@ -80,7 +76,7 @@ func (c Caller) SpendOver(nodes, operations int, now time.Duration) *memory.Erro
 	if k == nil {
 		return nil
 	}
-	excess := charge(&k.relayedUntil, c.TimeFor(operations)/time.Duration(nodes), now)
+	excess := k.relayed.charge(c.TimeFor(operations)/time.Duration(nodes), now)
 	if excess == 0 {
 		return nil
 	}
@@ -91,18 +87,4 @@ func pastRate(code memory.Code, excess time.Duration, format string, args ...any
 	refusal := memory.Errorf(code, format+"; slow down, or use a key with a higher rate", args...)
 	refusal.Scope, refusal.RetryAfter = memory.KeyRate, excess+time.Millisecond
 	return refusal
-}
-
-// charge returns zero, or else by how much the use so far is too far ahead to add to.
-func charge(paidUntil *atomic.Int64, cost, now time.Duration) (excess time.Duration) {
-	for {
-		paid := paidUntil.Load()
-		from := max(time.Duration(paid), now)
-		if from > now+burst {
-			return from - now - burst
-		}
-		if paidUntil.CompareAndSwap(paid, int64(from+cost)) {
-			return 0
-		}
-	}
 }
