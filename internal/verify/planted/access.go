@@ -1,6 +1,9 @@
 package main
 
-import "github.com/lanternway/lethe/internal/verify/check"
+import (
+	"github.com/lanternway/lethe/internal/verify/check"
+	"github.com/lanternway/lethe/internal/verify/sim"
+)
 
 var accessBugs = []bug{
 	{
@@ -30,5 +33,14 @@ var accessBugs = []bug{
 		mistake: "A key that has saved too much is refused every write, and so its erases too.",
 		edits:   []edit{{"control/access/keyring.go", `!req.Saves()`, `!req.Writes()`}},
 		test:    test{"edge/gateway", "TestAKeyPastItsBytesStillReadsAndErases"},
+	},
+	{
+		name: "byte-rate-lifts-a-doubt", promise: check.Linearizable,
+		mistake: "A write whose resend is past its key's rate is called refused, though its first attempt may have applied.",
+		edits: []edit{
+			{"session/call.go", `err.Scope == memory.KeyRate && c.inDoubt() && mayLearnMore`, `false && mayLearnMore`},
+			{"session/call.go", `case c.inDoubt():`, `case c.inDoubt() && err.Scope != memory.KeyRate:`},
+		},
+		seeds: sim.FirstRatedSeed,
 	},
 }

@@ -199,7 +199,7 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 	if request.Guard = call.Guard(); a.shared {
 		request.Version, request.Caller = a.Version, a.Name
 	}
-	ended := a.client.await(func(wake func()) *session.Call { return a.client.Start(request, wake) })
+	ended := a.client.await(func(wake func()) *session.Call { return a.client.Start(request, wake).As(w.ratedKey) })
 
 	event := &w.history.Calls[at]
 	if len(w.lastRead) > 0 && ended.Err() == nil && writes(event) {
@@ -208,6 +208,7 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 	if err := ended.Err(); err != nil {
 		*event = a.Finish(call, start, w.time(), nil, err)
 		w.unconfirmed(err)
+		w.checkRate(request, err)
 	} else {
 		*event = a.FinishResponse(call, start, w.time(), ended.Reply().Response)
 		w.wrote(event, ended.Reply().Place)

@@ -54,6 +54,13 @@ func TestChangedAddresses(t *testing.T) {
 	sweep(t, sim.Seeds(sim.FirstMovingSeed, 30))
 }
 
+func TestAKeyPastItsRateInBytes(t *testing.T) {
+	longtest.Mark(t)
+	if total := sweep(t, sim.Seeds(sim.FirstRatedSeed, 24)); total.Cases[sim.PastByteRate] == 0 {
+		t.Errorf("there was no case of: %s", sim.PastByteRate)
+	}
+}
+
 func TestSeedsThatOnceFailed(t *testing.T) {
 	longtest.Mark(t)
 	text, err := os.ReadFile("testdata/failed-seeds.txt")

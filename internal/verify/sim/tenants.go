@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Some clusters have API keys. No caller presents one, since all pass for nodes, but a re-key must heed them.
+// Some clusters have API keys. Few callers present one, since all pass for nodes, but a re-key must heed them.
 
 const (
 	handOverRefused Case = "re-keys refused for handing owners to a tenant's key"
@@ -57,11 +57,15 @@ func (w *world) createKey(spec wire.KeySpec) *wire.Key {
 	spec.Name = w.newName("key")
 	key := &wire.Key{ID: wire.KeyID(fmt.Sprintf("%016x", w.named)), KeySpec: spec}
 	w.fill(key.Digest[:])
+	w.register(key)
+	return key
+}
+
+func (w *world) register(key *wire.Key) {
 	// An earlier try may have made it.
 	if err := w.insist(wire.Call{Verb: wire.CreateKey, Key: key}).Err; err != nil && !strings.Contains(err.Message, "has this id already") {
 		w.fail("no key was made: %w", err)
 	}
-	return key
 }
 
 // insist is ask for a call that the checker knows nothing of.
