@@ -1,4 +1,4 @@
-"""A provider can be set only once in a process, so most of these tests put theirs where the API keeps it."""
+"""A provider can be set only once in a process, so most of these tests replace the API's getter."""
 
 import asyncio
 import inspect
@@ -27,7 +27,7 @@ class Recorder(SpanProcessor):
 def recorder(monkeypatch):
     provider, recorder = TracerProvider(shutdown_on_exit=False), Recorder()
     provider.add_span_processor(recorder)
-    monkeypatch.setattr(trace, "_TRACER_PROVIDER", provider)
+    monkeypatch.setattr(trace, "get_tracer_provider", lambda: provider)
     return recorder
 
 

@@ -25,18 +25,12 @@ def find_tracer() -> Any:
     """Gives None if nothing would be recorded. A program that has a provider has loaded the API, so this never does."""
     if _API not in sys.modules:
         return None
-    api = _api()
-    # With no provider, the getter reads the environment on each call. Should this name go, only that time is lost.
-    if getattr(api, "_TRACER_PROVIDER", True) is None:
-        return None
-    return _tracer_of(api.get_tracer_provider())
+    return _tracer_of(_api().get_tracer_provider())
 
 
 @functools.cache
 def _api() -> Any:
-    api = import_module(_API)  # it waits for another thread that is still loading it
-    api.get_tracer_provider()  # which loads one that the environment names
-    return api
+    return import_module(_API)  # it waits for another thread that is still loading it
 
 
 @functools.lru_cache(1)
