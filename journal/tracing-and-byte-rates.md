@@ -16,6 +16,11 @@ It is no quota. Each node counts by itself, in memory, and counts an attempt bef
 The Go client sends a slow write again, and failed at once on a key's rate. So the first attempt's bytes could get the second refused, and a write that
 was about to succeed would end as `outcome_unknown`. It now waits out the rate while a write is in doubt.
 
+Two more faults showed later, and both are older than the rate in bytes:
+
+- `lethe import` gave up on a batch that the rate had held up for a minute. Four lines of 600 KB at 20 KB a second stopped at the third, and a new import begins with the first. It now waits, unless the batch is in doubt.
+- Once simulated calls presented a key, reads were refused as past 200,000 operations a second. Each had paused for over a second after reading the clock, so the use since then seemed to lie ahead. A meter now goes by the latest time that it has been told.
+
 ## The gateway's headers
 
 Both go straight into the reply's head: 359 ns with an id, and no allocation (`BenchmarkTrace`, on a busy Xeon). Under `lethe bench --http`, six alternating runs on a shared
@@ -36,11 +41,12 @@ Each package has a test whose exporter erases the memory.
 | Added to a call | Python | TypeScript |
 |---|---|---|
 | The API is not loaded | 80 ns for the look | 16 ns |
-| It is loaded, with no provider | 190 to 250 ns | The same code |
+| It is loaded, with no provider | 2.8 µs | The same code |
 | A provider without an exporter | About 57 µs | 0 to 12 µs, in noisy runs |
 
-A get took Python 45 µs of CPU at best. The first try asked the API's getter on each call, which reads the environment while no provider is set: 2 to 3 µs.
-Many frameworks load the API, so that case is common. Now a look at the API's own variable comes first, and the getter decides if that name ever goes.
+A get took Python 45 µs of CPU at best. The API's getter reads the environment on each call while no provider is set, and many frameworks load the API.
+A look at its private variable first (`2c508f70`) took 0.27 µs. Over ten alternating runs a get then took 178 µs in place of 187, and 63 µs of CPU in place of 71.
+No user waits for that, so only the public getter is left.
 
 Neither package imports the API. Python finds it among the loaded modules, and TypeScript under the global symbol that all its copies share.
 

@@ -23,6 +23,10 @@ What went wrong on the way:
   So there are none while a node's commits take over 250 ms. All 100 are then served.
 - **Slow commits were first told by comparing the two lanes' latest times.** That left 751 turns of 1,000. Now the node's own wait is taken off a put's time.
 
+**What it costs others.** A read now waits for a place that a put holds until its commit. One key flooded a gateway with turns that put 20 KB, with three nodes on one core, and another key read 50 times a second.
+In four alternating pairs of runs, that key's median read took 162, 163, 162 and 101 ms with sequels, and 32, 84, 66 and 73 ms without. Its p99 was 0.5 to 1.4 s either way, and 2 and 1 of about 2,280 reads failed.
+The flood finished no more turns for it. With puts of 3 KB, one pair had medians of 73 and 85 ms. A share of the lane that one key's sequels cannot take was not tried.
+
 ## Plain callers behind slow nodes
 
 The part `relayed` failed in two runs whose capacity was 8,400 and 10,500 puts a second: the flood used up its 10,000 connections, and 11 and 20% of its calls were late.
