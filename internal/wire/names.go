@@ -72,7 +72,7 @@ type Naming struct {
 	Confirm bool `json:"confirm,omitzero"`
 }
 
-// SetLayout has the Result of a scan say how far the shard's migrations had come. A read has no other use for a Revision.
+// SetLayout has the Result of a scan say how far the shard's migrations had come. It takes the Revision, so a GetStats has none.
 func (r *Result) SetLayout(renames int, open bool) {
 	if r.Revision = 2 * uint64(renames); open {
 		r.Revision--

@@ -179,3 +179,15 @@ func TestStatsCountNoDeadRowBeforeItsSweep(t *testing.T) {
 		t.Errorf("got %+v, want %+v", stats, want)
 	}
 }
+
+// A client asks for pages until one names no next.
+func TestTheLastPageOfStatsNamesNoNextAfterAReKeyOfFields(t *testing.T) {
+	b := newBench(t)
+	b.ok("ada", put("notes/1", `{"text": "tea"}`, forever))
+	for _, phases := range [][]wire.Phase{{wire.Check, wire.Move}, {wire.Commit}} {
+		b.run(notesToEpisodic, phases...)
+		if next := b.ok("ada", wire.Op{Kind: wire.GetStats}).Revision; next != 0 {
+			t.Errorf("after %v, the only page says to go on at %d", phases, next)
+		}
+	}
+}

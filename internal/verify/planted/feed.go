@@ -62,4 +62,11 @@ var feedBugs = []bug{
 	result.Report = codec.Append(nil, &stats)`}},
 		test: test{"store/shard", "TestStatsCountNoDeadRowBeforeItsSweep"},
 	},
+	{
+		name: "stats-tell-a-layout", promise: check.Linearizable,
+		mistake: "After a re-key of fields, a count's last page has the layout where the next page belongs, so the count never ends.",
+		edits: []edit{{"store/shard/query/stats.go", `	var stats wire.Stats`, `	var stats wire.Stats
+	result.SetLayout(len(s.rules.Renames), false)`}},
+		test: test{"store/shard", "TestTheLastPageOfStatsNamesNoNextAfterAReKeyOfFields"},
+	},
 }

@@ -57,6 +57,9 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	if s.filter, err = parse(op.Filter); err != nil {
 		return err
 	}
+	if op.Kind == wire.GetStats {
+		return s.stats(result) // whose Revision names the next page, and so has no room for a layout
+	}
 	// What a scan has found still matches, unless a re-key has renamed its fields since. A caller
 	// who is told the layout sees to that, and sends no filter with the fetch.
 	if renamed := slices.ContainsFunc(r.rules.Renames, renamesFields); !renamed && op.Only != nil && !r.rehearsal {
@@ -71,8 +74,6 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 		}
 	case wire.Search:
 		return s.search(result)
-	case wire.GetStats:
-		return s.stats(result)
 	case wire.ListRevisions:
 		s.revisions(result)
 	default:
