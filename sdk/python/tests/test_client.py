@@ -192,7 +192,9 @@ def test_bad_input(lethe, owner, change, error, cause):
         lethe.put(**{"owner": owner, "namespace": [], "key": "k", "value": 1, "ttl": 60} | change)
 
 
-@pytest.mark.parametrize("url", ["localhost:1", "", [], "http://me:secret@localhost:1"])
+@pytest.mark.parametrize(
+    "url", ["localhost:1", "", [], "http://me:secret@localhost:1", "http://a:1,http://b:1", "http://a,http://b"]
+)
 def test_a_bad_endpoint(url):
     with pytest.raises(ValueError, match="endpoint"):
         Lethe(url)

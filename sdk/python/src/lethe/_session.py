@@ -414,6 +414,8 @@ def _trusting(path: str | os.PathLike[str]) -> ssl.SSLContext:
 
 def _check_url(url: str) -> str:
     parts = urlsplit(url)
+    if "," in parts.netloc:
+        raise ValueError("endpoint and LETHE_ENDPOINT take no commas; give several gateways as a list in endpoint")
     if (
         parts.scheme not in ("http", "https")
         or not parts.hostname
