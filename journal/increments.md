@@ -106,12 +106,14 @@ A restore lacked 36 of 100 writes in silence, and a revoked key came back.
 | A parcel that a witness misses counts as failed | With one node dead and one at a clone, nobody would get beyond the first parcel. Not built. |
 | One witness, in turn, reads each parcel or patch, and only then are the followers told | Built. |
 
-No node has to find out which target is the true one. Without word, each replica sends the changes itself after 4 s, as it does for a dead leader. So every target that a replica sees gets all writes.
+No node has to find out which target is the true one. Without word, each replica sends the changes itself after 4 s, as it does for a dead leader. So with one node at a clone, the target gets all writes.
+Two at one clone can witness each other's first parcels. The target then has a gap, which is named and gets no patch: after 15 s of that, a restore lacked 733 of 2,075 writes, and said so.
 A witness that misses a parcel twice notes a **lapse** at its own target, which covers the shards whose replicas all see one clone. The pulse reads the lapses for the status, and a restore names them.
 
 - The first miss notes nothing, since a late question may find its parcel bundled.
 - After a miss the node tells nothing for 8 s. Word of the next parcel would cover the missed one.
 - Only the next backup ends a lapse. It does not start by itself, since one that is written to two targets can never be sealed.
+  Such a backup at first stayed under way for ever, and `lethe backup` waited for it. That command now replaces one whose seal has failed.
 - A lapse errs towards saying too much. With one node at a clone, the restore has every write, and still says that it may lack some.
 
 No witness can tell a target that is put back. So each node leaves a **bookmark** there every 10 s while it sends, saves it, and looks for it every 5 s.

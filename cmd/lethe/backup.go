@@ -92,12 +92,10 @@ func (c *BackupTakeCmd) Run(ctx context.Context) error {
 		}
 		status, err := c.setTarget(ctx, out, before)
 		if err == nil {
-			status, err = awaitBackup(ctx, out, status)
+			status, err = endBackupUnderWay(ctx, out, status)
 		}
 		if err == nil && before.Target != nil { // a new target's first backup starts by itself
-			if status, err = remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsTake, struct{}{}); err == nil {
-				status, err = awaitBackup(ctx, out, status)
-			}
+			status, err = takeBackup(ctx, out)
 		}
 		if err != nil {
 			return err
@@ -126,6 +124,22 @@ func (c *BackupTakeCmd) setTarget(ctx context.Context, out console, status *wire
 		body.LagSeconds = wire.NoIncrements
 	}
 	return remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsSet, &body)
+}
+
+// endBackupUnderWay asks for one if the last is failing, since the cluster then replaces it if it cannot be sealed.
+func endBackupUnderWay(ctx context.Context, out console, status *wire.Backups) (*wire.Backups, error) {
+	if status.State == wire.TargetActive && status.Problem != nil && !backupEnded(status)(status) {
+		return takeBackup(ctx, out)
+	}
+	return awaitBackup(ctx, out, status)
+}
+
+func takeBackup(ctx context.Context, out console) (*wire.Backups, error) {
+	status, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsTake, struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	return awaitBackup(ctx, out, status)
 }
 
 // backupEnded tells when the newest backup of a status, or a later one, is complete. The next may begin in the same moment.

@@ -110,9 +110,13 @@ func (m *Machine) answerBackups(call *wire.Call) wire.Reply {
 		}
 	case b.State != wire.TargetActive:
 		err = memory.Errorf(memory.Conflict, "the cluster has no backup target; give one, as in `lethe backup /mnt/backups`")
-	case b.Order.Take == 0 && len(b.Kept) >= maxKept:
+	case b.Order.Take != 0 && !m.sealFails(): // the one under way will do
+	case len(b.Kept) >= maxKept:
 		err = memory.Errorf(memory.TooLarge, "there are %d backups, which is the limit; shorten the retention", maxKept)
-	case b.Order.Take == 0:
+	default:
+		if m.sealFails() {
+			b.Problem = ""
+		}
 		m.takeBackup()
 	}
 	if err != nil {
@@ -281,6 +285,15 @@ func (m *Machine) sealTask() *wire.Task {
 	return e
 }
 
+// sealFails reports whether the backup under way may never end. A part that went to a clone of the target is not written again.
+func (m *Machine) sealFails() bool {
+	if m.floors.Store.Version < memory.BackupsBeginAnew || m.backups.Problem == "" {
+		return false
+	}
+	task := m.Task()
+	return task != nil && task.Kind == wire.SealTask
+}
+
 // lastIfDue returns the last complete backup if its retention has ended, or else zero.
 func (b *backups) lastIfDue() memory.Time {
 	if last := b.lastComplete(); last <= b.Prune {
@@ -406,6 +419,9 @@ func (m *Machine) backupsStatus() *wire.Backups {
 	problem := cmp.Or(b.Problem, b.Silence)
 	if problem == "" && b.State != "" && len(problems) > 0 {
 		problem = problems[0]
+	}
+	if m.sealFails() {
+		problem += "; if that lasts, see that no node has a clone of the target, and then run `lethe backup` to begin anew"
 	}
 	if problem != "" {
 		status.Problem = &problem

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -157,4 +158,25 @@ func TestARestoreNamesTheWritesThatATargetHasLostWhenItWasPutBack(t *testing.T) 
 			c.mendsLapse(earlier, mounts, 15)
 		}
 	}
+}
+
+// An unsealing target takes a backup's parts, but not its manifest.
+type unsealing struct{ directory }
+
+func (u unsealing) Swap(name string, old, data []byte) error {
+	if strings.HasSuffix(name, "/manifest") {
+		return errors.New("injected")
+	}
+	return u.directory.Swap(name, old, data)
+}
+
+func TestABackupThatWentInPartToACloneGivesWayToTheNext(t *testing.T) {
+	c, target, mounts := newClusterWithMounts(t, 3)
+	mounts[c.leader().id] = unsealing{target.cloned()}
+	c.call(wire.Call{Verb: wire.TakeBackup})
+	c.putEachSecond("there", 3)
+	if kept := c.call(wire.Call{Verb: wire.GetBackups}).Backups.Kept; len(kept) != 2 || kept[1].Complete || kept[1].Rows == 0 {
+		t.Fatalf("the backups are %s", wire.JSON(kept))
+	}
+	c.mendsLapse(target, mounts, 4)
 }

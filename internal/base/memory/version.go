@@ -106,7 +106,7 @@ const (
 	// ImportsAsk refuses a line that an import below store floor 6 may have had, until the operator accepts it.
 	ImportsAsk = CertainVersion
 
-	// PackedMaps lets a client ask for the shard map compressed.
+	// PackedMaps lets a client ask for the shard map in a form that is quick to read.
 	PackedMaps = CertainVersion
 
 	// UnhurriedWrites lets a request's frame say that its write may wait for others.
@@ -129,6 +129,9 @@ const (
 
 	// RestoredKeys keeps the API keys at the backup target, and has a revocation wait for that.
 	RestoredKeys = CertainVersion
+
+	// BackupsBeginAnew lets an operator's backup take the place of one that cannot be sealed.
+	BackupsBeginAnew = CertainVersion
 
 	// ByteRates gives each new API key a rate in bytes.
 	ByteRates = CertainVersion

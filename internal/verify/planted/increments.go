@@ -30,6 +30,12 @@ var incrementBugs = []bug{
 		test: test{"node", "TestAPatchThatAFailedReadHasCutShortIsNotPublished"},
 	},
 	{
+		name: "split-backup-stays-for-ever", promise: check.Saved,
+		mistake: "A backup of which a part went to a clone keeps any other from beginning.",
+		edits:   []edit{{"control/backups.go", `case b.Order.Take != 0 && !m.sealFails():`, `case b.Order.Take != 0:`}},
+		test:    test{"node", "TestABackupThatWentInPartToACloneGivesWayToTheNext"},
+	},
+	{
 		name: "gap-gets-no-patch", promise: check.Saved,
 		mistake: "A leader that lacks some changes takes them for delivered.",
 		edits:   []edit{{"node/upkeep/increments.go", `r.startPatch(now)`, `o.arrived(o.seenAfter)`}},
