@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
@@ -142,5 +144,32 @@ func TestALargeIndexIsMadeAfterTheFirstSearchAndBesideLaterOnes(t *testing.T) {
 		if c.wait(time.Second); len(got) != 3 || slices.Contains(got, "7") || m.node.ShelfBytes() > built*11/10 {
 			t.Errorf("%s: after an erase it finds %v, and has grown from %d to %d bytes", name, got, built, m.node.ShelfBytes())
 		}
+	}
+}
+
+// A failed read looks like the end of the rows, and a search on memory alone closes no snapshot that would report it.
+func TestNoSearchIsAnsweredFromAnIndexThatAFailedReadHasCutShort(t *testing.T) {
+	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.CacheBytes = 64 << 20 })
+	m := c.members[0]
+	for first := 0; first < 3000; first += 500 {
+		var puts []wire.Op
+		for i := first; i < first+500; i++ {
+			op := put(fmt.Sprint(i), time.Hour)
+			op.Value = fmt.Appendf(nil, `"w%d"`, i)
+			puts = append(puts, op)
+		}
+		c.do(get("k"))
+		m.submit(c.request(puts...))
+		c.wait(time.Second)
+	}
+	search := wire.Op{Kind: wire.Search, Query: "w7", Limit: 3}
+	c.do(search)
+	c.do(search)
+	c.wait(time.Second)
+	m.mayStop = true
+	m.disk.Fail(memkv.Reads, errors.New("injected"))
+	resp := m.submit(c.request(search))
+	if c.wait(time.Second); resp.Results != nil {
+		t.Error("a search was answered from an index, after a read had failed")
 	}
 }

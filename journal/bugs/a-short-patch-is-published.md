@@ -10,4 +10,7 @@ The refusal was luck. Without an erase on each side of the patch, the restore wo
 
 **Fix.** Publishing is a step of its own, after the snapshot has closed well. `TestAPatchThatAFailedReadHasCutShortIsNotPublished` failed before, and catches the planted bug `short-patch-is-published`.
 
+**Others of its kind.** Transfers, digests, re-keys, looks and replies all close their snapshot first. But an index goes back on its shelf before that, and a search on memory alone
+has no snapshot to close. It could have used a short index until the process ended, so it now asks the store whether any read has failed. No short answer was seen.
+
 **Wrong guess.** The erase came 0.1 s after the backup, so the first suspect was a note that had been left out by its time.

@@ -43,6 +43,8 @@ type Store interface {
 	KeptBack() uint64
 	// Behind reports whether more commits would soon have to wait for the disk. It is quick.
 	Behind() bool
+	// Err returns the failure of any read so far, which lasts. It is as quick.
+	Err() error
 }
 
 // A Place is the hash under which an owner's keys lie.

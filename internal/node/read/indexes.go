@@ -64,6 +64,9 @@ func (s *Shard) readIndexed(t *try) (found shard.Found, hit bool) {
 	}
 	reader := &countedReader{rows, func() bool { return allows(keyBytes) }}
 	found = t.admission.WithPace(allows).WithIndexes(lend).Read(s.server.replyBytes(t), reader, t.Present, s.slow(t))
+	if err := s.server.store.Err(); err != nil { // the read that failed may have left a short index
+		return shard.Found{Corrupt: err}, true
+	}
 	return found, allows(0)
 }
 

@@ -166,6 +166,9 @@ func Open(keys kv.Store, opts Options) (*Store, error) {
 // Until the call, which each start must make anew, the Store adds nothing that those cannot read.
 func (s *Store) UseNewForms() { s.newForms.Store(true) }
 
+// Err returns the failure of any read so far.
+func (s *Store) Err() error { return s.keys.Err() }
+
 // Lend has the cache do without some bytes, or take them back if they are negative.
 func (s *Store) Lend(bytes int64) { s.values.lend(bytes) }
 

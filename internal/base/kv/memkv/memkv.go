@@ -124,7 +124,8 @@ func (s *Store) Fail(ops Op, err error) {
 	s.failing, s.failure = ops, err
 }
 
-func (s *Store) readFailure() error {
+// Err implements kv.Store.
+func (s *Store) Err() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failing&Reads != 0 {

@@ -62,7 +62,7 @@ func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
 		read = copy(into, p.value[min(int(offset-start), len(p.value)):])
 		return false
 	})
-	if err := s.readFailure(); err != nil || read == len(into) {
+	if err := s.Err(); err != nil || read == len(into) {
 		return err
 	}
 	return fmt.Errorf("segment %d lacks %d bytes at %d", id, len(into), offset)

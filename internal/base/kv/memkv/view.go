@@ -15,7 +15,7 @@ type snapshot struct {
 
 func (s *snapshot) failed() bool {
 	if s.err == nil {
-		s.err = s.store.readFailure()
+		s.err = s.store.Err()
 	}
 	return s.err != nil
 }
