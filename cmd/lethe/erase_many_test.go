@@ -103,6 +103,13 @@ func TestATenantsEraseFailsIfARekeyTakesSomeOfItsOwnersMeanwhile(t *testing.T) {
 	}
 }
 
+func TestATenantsEraseMissesNobodyInSilenceIfACommitComesAfterItsListing(t *testing.T) {
+	t.Parallel()
+	term := rekeyedTenant(t, "old:", "new:")
+	term.expect(1, "lethe erase --all --protocol-version 2 --owner-prefix old:"+term.interposed(api.PathErase, 1, commitMove), "only in part")
+	term.expect(0, "lethe erase --all --protocol-version 2 --owner-prefix new:", "\terased")
+}
+
 func TestATenantsEraseGoesOnBesideARekeyThatKeepsItsOwners(t *testing.T) {
 	t.Parallel()
 	term := rekeyedTenant(t, "acme:eu:", "acme:de:")

@@ -10,7 +10,6 @@ Its erase would have succeeded and taken nothing, while the memories that its ca
 
 **Wrong guess.** That the repeats were at fault, since they do not name the cause. They rightly get the first attempt's refusal.
 
-**Fix.** The checker excuses the refusal only if a put may have left a record that such a commit took out of the namespace, no erase had surely ended that record, and no record surely lived in the namespace.
-It does not ask whether the moved record had expired.
+**Fix.** The checker excuses the refusal only if a put may have left a record that such a commit took out of the namespace, no erase or deadline had surely ended that record, and no record surely lived in the namespace.
 
 **Tests.** `TestAnEraseIsExcusedItsConflictOnlyIfItsNameIsInDoubt`, `TestKeysThatHaveLeftExcuseNoEraseWhichWouldTakeOthers`.

@@ -82,7 +82,8 @@ def write_and_lose_power(c: Cluster) -> list[str]:
         c.put(owner, "note")
         time.sleep(0.2)
     time.sleep(3)
-    promise("clone" in c.try_cli("backup", "status").stdout, "the status names no clone")
+    status = c.try_cli("backup", "status")
+    promise(status.returncode == 1 and "a clone" in status.stdout, "the status does not fail for the clone")
     losses.append(datetime.now(UTC))
     for node in c.nodes.values():
         node.kill()
@@ -96,7 +97,8 @@ def test_a_restore_names_the_writes_that_went_to_a_clone(tmp_path: Path) -> None
     c = Cluster()
     said = c.cli("restore", target, lost_at())
     missing = [owner for owner in owners[:50] if not c.get(owner, "note")]
-    promise(not missing or "lacks" in said, f"the restore lacks {len(missing)} of 50 older writes, and does not say so")
+    promise(not missing, f"the restore lacks {len(missing)} of 50 older writes, though most replicas saw the target")
+    promise("a clone" in said, "the restore does not name the clone")
 
 
 def test_a_key_that_was_revoked_at_a_clone_stays_revoked(tmp_path: Path) -> None:

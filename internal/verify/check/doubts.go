@@ -55,7 +55,10 @@ func (o *owner) mayLeaveOnlyMovedKeys(ns memory.Namespace, e era, version memory
 				return false
 			}
 			erased := w.firstAcked != nil && w.firstAcked.end < during.from
-			left = left || w.op.Kind == wire.Put && w.start <= during.until && !erased && slices.ContainsFunc(w.targets, hasMoved)
+			expired := w.closes != 0 && w.record != nil && o.keptUntil(w.record, w.closes, during.until) < during.from
+			keepsAlive := w.op.Kind == wire.Put || w.op.Kind == wire.Touch && w.closes != 0
+			mayLive := keepsAlive && w.start <= during.until && !erased && !expired
+			left = left || mayLive && slices.ContainsFunc(w.targets, hasMoved)
 		}
 	}
 	return left

@@ -196,3 +196,16 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysThatHaveLeftExcuseNoEraseOnceTheyHaveExpired(t *testing.T) {
+	for excused, deadline := range []check.Time{10_000 * ms, 19_000 * ms} {
+		moved := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: deadline}, "b")
+		moved.Ops[0].Key, moved.Ops[0].Deadline = "x:k", deadline
+		erase := callOn(wire.EraseNamespace, 20_000*ms, 20_001*ms, check.Result{}, "b")
+		erase.Ops[0].Key, erase.Results, erase.Err = "", nil, memory.Conflict
+		history := check.History{Steps: script(told("b#x:{id}>a#{id}")...), Calls: []check.Call{moved, erase}}
+		if report := check.Judge(&history, check.Options{}); report.Hard[check.EraseRefused] != excused {
+			t.Errorf("%d refusals are excused, want %d: %v", report.Hard[check.EraseRefused], excused, report.Violations)
+		}
+	}
+}
