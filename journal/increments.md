@@ -117,9 +117,12 @@ A witness that misses a parcel twice notes a **lapse** at its own target, which 
 - A lapse errs towards saying too much. With one node at a clone, the restore has every write, and still says that it may lack some.
 
 No witness can tell a target that is put back. So each node leaves a **bookmark** there every 10 s while it sends, saves it, and looks for it every 5 s.
+That missed a loss of 3 s on real nodes. The status stayed sound, and a restore lacked every later write too, since none can be used after a gap.
+So after each parcel a node also reads its previous one, which any target that was put back since has lost. That is one more read for each parcel, which the figures here leave out.
 A count in the pulse would be cheaper, but would note a lapse whenever an idle leader came back from a clone.
 
 Each voter of the control group saves the API keys at its own target, and a revocation is confirmed once most have. They write where voters of evidence only look, so a leader at a clone delays nothing.
+Each also looks once a minute, since an idle cluster whose target had been put back showed no lapse, and its restore brought back no key.
 Dropping all keys whenever the pulse is older than the last write would have cost every cluster that is lost zone by zone its keys.
 
 A parcel no longer reads the identity if other work has within 2.5 s, which pays for the witness. Bookmarks and lapses are extra. These are counted on three simulated nodes with one shard. The CPU was not measured again.
@@ -133,5 +136,5 @@ The first version panicked if a replica was deleted while its parcel was on the 
 
 ## Left open
 
-- A target that is put back by under 10 s can lose those puts in silence, as can one whose cluster is lost within 5 s of that.
+- A target that is put back by under 10 s can lose those puts in silence, if the nodes that sent them send no other before they stop. So can one whose cluster is lost within 5 s of that.
 - A node at a clone goes unnoticed while nothing is written. Nothing is at stake then.

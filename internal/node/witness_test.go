@@ -104,36 +104,53 @@ func TestARestoreNamesTheWritesOfAPatchThatWentToAClone(t *testing.T) {
 	}
 }
 
+func (c *cluster) keyStateAfter(verb wire.Verb, of wire.Credential, by *wire.Credential) wire.KeyState {
+	c.wait(5 * time.Second)
+	key := &wire.Key{ID: of.ID(), Digest: of.Digest(), KeySpec: wire.KeySpec{Name: "admin", Roles: wire.Roles}}
+	frame := wire.JSONFrame(wire.ControlFrame, wire.Call{Cluster: c.id, Verb: verb, Key: key})
+	if by != nil {
+		frame = wire.Keyed(by, frame)
+	}
+	var reply wire.Reply
+	c.until("the control group answers", func() bool {
+		return slices.ContainsFunc(c.members, func(m *member) bool { return json.Unmarshal(m.exchange(frame), &reply) == nil && reply.Key != nil })
+	})
+	return reply.Key.State
+}
+
+func TestAnIdleClusterSavesItsKeysAgainAtATargetThatWasPutBack(t *testing.T) {
+	c, target, _ := newClusterWithMounts(t, 3)
+	admin, later := wire.Credential{1}, wire.Credential{2}
+	c.keyStateAfter(wire.CreateKey, admin, nil)
+	c.wait(5 * time.Second)
+	earlier := target.cloned()
+	c.keyStateAfter(wire.CreateKey, later, &admin)
+	c.wait(5 * time.Second)
+	c.bucket = earlier
+	c.wait(35 * time.Second)
+	c.wait(35 * time.Second)
+	if saved, err := backup.APIKeys(earlier, c.restorePlan()); err != nil || len(saved.Live) != 2 {
+		t.Errorf("a restore has the keys %s: %v", wire.JSON(saved), err)
+	}
+}
+
 func TestNoRevocationIsConfirmedAtACloneAlone(t *testing.T) {
 	c, target, mounts := newClusterWithMounts(t, 3)
 	admin, leaked := wire.Credential{1}, wire.Credential{2}
-	stateAfter := func(verb wire.Verb, of wire.Credential, by *wire.Credential) wire.KeyState {
-		c.wait(5 * time.Second)
-		key := &wire.Key{ID: of.ID(), Digest: of.Digest(), KeySpec: wire.KeySpec{Name: "admin", Roles: wire.Roles}}
-		frame := wire.JSONFrame(wire.ControlFrame, wire.Call{Cluster: c.id, Verb: verb, Key: key})
-		if by != nil {
-			frame = wire.Keyed(by, frame)
-		}
-		var reply wire.Reply
-		c.until("the control group answers", func() bool {
-			return slices.ContainsFunc(c.members, func(m *member) bool { return json.Unmarshal(m.exchange(frame), &reply) == nil && reply.Key != nil })
-		})
-		return reply.Key.State
-	}
 	leader := c.controlLeader().id
-	stateAfter(wire.CreateKey, admin, nil)
-	stateAfter(wire.CreateKey, leaked, &admin)
+	c.keyStateAfter(wire.CreateKey, admin, nil)
+	c.keyStateAfter(wire.CreateKey, leaked, &admin)
 	c.wait(5 * time.Second)
 	for _, m := range c.members {
 		mounts[m.id] = unreadable{target}
 	}
 	mounts[leader] = target.cloned()
-	stateAfter(wire.RevokeKey, leaked, &admin)
-	if state := stateAfter(wire.GetKey, leaked, &admin); state != wire.KeyWaiting {
+	c.keyStateAfter(wire.RevokeKey, leaked, &admin)
+	if state := c.keyStateAfter(wire.GetKey, leaked, &admin); state != wire.KeyWaiting {
 		t.Fatalf("only a clone has the revocation, and the state is %s", state)
 	}
 	delete(mounts, leader%3+1)
-	state := stateAfter(wire.GetKey, leaked, &admin)
+	state := c.keyStateAfter(wire.GetKey, leaked, &admin)
 	saved, err := backup.APIKeys(target, c.restorePlan())
 	if err != nil || state != wire.KeyRevoked || len(saved.Live) != 1 || saved.Live[0].ID != admin.ID() {
 		t.Errorf("the state is %s, and a restore has the keys %s: %v", state, wire.JSON(saved), err)
@@ -179,4 +196,22 @@ func TestABackupThatWentInPartToACloneGivesWayToTheNext(t *testing.T) {
 		t.Fatalf("the backups are %s", wire.JSON(kept))
 	}
 	c.mendsLapse(target, mounts, 4)
+}
+
+// A restore cannot use the parcels after a gap, so even a short one costs all writes until the next backup.
+func TestTheStatusNamesTheLossOfOneParcelBetweenTwoBookmarks(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		c, target, mounts := newClusterWithMounts(t, nodes)
+		c.putEachSecond("before", 1)
+		c.wait(time.Second)
+		earlier := target.cloned()
+		c.putEachSecond("lost", 1)
+		c.wait(time.Second)
+		c.bucket = earlier
+		c.putEachSecond("after", 1)
+		if c.wait(8 * time.Second); !strings.Contains(c.problem(), "put back") {
+			t.Errorf("with %d nodes the problem is %q", nodes, c.problem())
+		}
+		c.mendsLapse(earlier, mounts, 4)
+	}
 }

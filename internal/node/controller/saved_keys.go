@@ -11,13 +11,17 @@ import (
 // The leader may see a clone of the backup target. So each voter saves the API keys at the target
 // that it sees, and the pulse confirms a revocation only once most of them have.
 
+// A target that is put back while nothing is written shows no lapse, so a voter also looks now and then.
+const checkKeysEvery = time.Minute
+
 // savedKeys is that work.
 type savedKeys struct {
-	own    wire.KeysSaved
-	saving bool
-	saveAt time.Duration
-	tellAt time.Duration
-	others map[wire.NodeID]wire.KeysSaved
+	own     wire.KeysSaved
+	saving  bool
+	saveAt  time.Duration
+	checkAt time.Duration
+	tellAt  time.Duration
+	others  map[wire.NodeID]wire.KeysSaved
 }
 
 // SaveKeys runs on each beat of every voter.
@@ -27,7 +31,7 @@ func (c *Controller) SaveKeys(now time.Duration) {
 	if wanted.Revision == 0 || s.saving {
 		return
 	}
-	if s.own == wanted {
+	if s.own == wanted && (owed || now < s.checkAt) {
 		if leader := c.group.Leader(now); owed && leader != 0 && leader != c.Self && now >= s.tellAt { // mail may be lost
 			s.tellAt = now + evidence.Retry
 			c.group.TellKeysSaved(leader, &s.own)
@@ -44,7 +48,7 @@ func (c *Controller) SaveKeys(now time.Duration) {
 			s.saveAt = now + evidence.Retry
 			return
 		}
-		s.own, s.tellAt = wanted, now
+		s.own, s.tellAt, s.checkAt = wanted, now, now+checkKeysEvery
 		c.SaveKeys(now)
 	})
 }

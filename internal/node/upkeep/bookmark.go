@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A node that has sent parcels looks so often whether the target still has its backup.Bookmark, and moves that on half as often.
@@ -16,6 +17,15 @@ type bookmark struct {
 	busy   bool
 	lookAt time.Duration
 	moveAt time.Duration
+}
+
+// hasLost looks for a node's previous parcel, and notes a lapse if that is gone. A bookmark misses a short loss,
+// which would still keep a restore from using any later parcel. A failed look does not hold up the parcels.
+func hasLost(b backup.Bucket, known wire.TargetIdentity, previous wire.Dispatch) bool {
+	previous.Again = true
+	previous.Since = previous.Since.Add(-4 * lookForBookmarkEvery) // the bookmark speaks for earlier ones
+	found, err := backup.Witness(b, known, &previous)
+	return !found && err == nil
 }
 
 func (k *Keeper) moveBookmark(now time.Duration) {

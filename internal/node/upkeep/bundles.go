@@ -46,7 +46,7 @@ func (k *Keeper) bundle(now time.Duration) {
 	}
 	t := b.trays[i].tray
 	b.trays, b.busy = slices.Delete(b.trays, i, i+1), true
-	before, nonce := cmp.Or(k.sender.sending, k.cfg.Clock.Present(now)), k.cfg.Random.Uint64()
+	before, nonce := min(k.sender.arrivedAt, cmp.Or(k.sender.sending, k.cfg.Clock.Present(now))), k.cfg.Random.Uint64()
 	for _, unwitnessed := range k.witnesses.waiting {
 		before = min(before, unwitnessed.sentAt)
 	}

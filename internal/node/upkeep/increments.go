@@ -38,6 +38,9 @@ type sender struct {
 	sendAt  time.Duration
 	sending memory.Time // the present that names the parcel on its way, or zero
 	failure error       // of the last
+
+	arrived   wire.Dispatch // the last parcel that did, which stays unbundled
+	arrivedAt memory.Time
 }
 
 // owing is a replica's share of that.
@@ -181,6 +184,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 	s.sending, s.sendAt = present, now+lag-parcelTravel
 	nonce := k.cfg.Random.Uint64()
 	sent := t.Dispatch(present, nonce, due[0].owing.runs[0].to)
+	previous, lapsed := s.arrived, false
 	k.node.AtTarget(t.location, k.toCheck(t.identity, now), func(b backup.Bucket) error {
 		if err := backup.CheckRoom(b); err != nil {
 			return err
@@ -188,7 +192,9 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		for i := range parcel {
 			parcel[i].Changes = slices.Concat(changes[i]...)
 		}
-		return t.Send(b, parcel, present, nonce)
+		err := t.Send(b, parcel, present, nonce)
+		lapsed = err == nil && previous.Stream == t.Stream && hasLost(b, t.identity, previous)
+		return err
 	}, func(err error, now time.Duration) {
 		if err != nil && s.failure == nil {
 			k.cfg.Logger.Warn("writes cannot reach the backup target, so a restore would lack them", "error", err)
@@ -196,6 +202,10 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		if s.sending, s.failure = 0, err; err != nil {
 			return
 		}
+		if lapsed {
+			k.node.Lapsed()
+		}
+		s.arrived, s.arrivedAt = sent, present
 		k.bundler.count(t, bytes)
 		for i, r := range members {
 			r.owing.sent(parcel[i].Span)

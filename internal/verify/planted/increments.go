@@ -36,6 +36,12 @@ var incrementBugs = []bug{
 		test:    test{"node", "TestABackupThatWentInPartToACloneGivesWayToTheNext"},
 	},
 	{
+		name: "short-loss-goes-unnoticed", promise: check.Saved,
+		mistake: "A node does not look for its previous parcel, so the status stays sound beside a gap.",
+		edits:   []edit{{"node/upkeep/increments.go", `lapsed = err == nil && previous`, `lapsed = false && previous`}},
+		test:    test{"node", "TestTheStatusNamesTheLossOfOneParcelBetweenTwoBookmarks"},
+	},
+	{
 		name: "gap-gets-no-patch", promise: check.Saved,
 		mistake: "A leader that lacks some changes takes them for delivered.",
 		edits:   []edit{{"node/upkeep/increments.go", `r.startPatch(now)`, `o.arrived(o.seenAfter)`}},
