@@ -22,6 +22,8 @@ const (
 	backlogAfter = 2 * backlogSpan
 	// A call that takes longer gives up its place in the window.
 	backlogPlaceLasts = wire.MaxValidity
+	// With so little time left, a call goes without one. Calls come to that no faster than they were made.
+	lastChance = time.Second
 )
 
 // A backlog is the calls of a Session that have waited out their shard's lack of a leader.
@@ -52,9 +54,12 @@ func (c *Call) mayCatchUp(g *group) bool {
 		c.timePlace()
 	}
 	if a.joined && !a.placed.Load() {
-		c.seat.leave()
-		c.next = c.nextLook()
-		return false
+		if spare := c.timeLeft() - lastChance; spare > 0 {
+			c.seat.leave()
+			c.next = min(c.nextLook(), c.now+spare)
+			return false
+		}
+		c.leaveBacklog()
 	}
 	a.due = false
 	return true

@@ -129,3 +129,29 @@ func TestCallsThatHangGiveUpTheirPlacesInTheBacklog(t *testing.T) {
 		t.Errorf("the read ended %v after the election", w.now-electedAt)
 	}
 }
+
+// Slow answers never widen the window. These calls came in a burst, so it is narrow too.
+func TestNoCallRunsOutOfTimeInTheBacklog(t *testing.T) {
+	for _, outage := range []time.Duration{3 * time.Second, 6 * time.Second, 8500 * ms} {
+		w, _ := newOutage(t, memory.PatientAttempts, outage, 200*ms)
+		w.callUntil(w.now+200*ms, ms)()
+	}
+}
+
+func TestNoCallOutwaitsItsCallerInTheBacklog(t *testing.T) {
+	const timeout = 3 * time.Second
+	w, _ := newOutage(t, memory.PatientAttempts, 2*time.Second, 200*ms)
+	var calls []*Call
+	for range 200 {
+		calls = append(calls, w.begin(func(wake func()) *Call {
+			c := w.session.Start(new(request(wire.Put)), wake)
+			c.Within(timeout)
+			return c
+		}))
+	}
+	for _, c := range calls {
+		if w.ends(c, ""); c.now-c.started > timeout {
+			t.Fatalf("a call took %v", c.now-c.started)
+		}
+	}
+}

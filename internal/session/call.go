@@ -121,6 +121,13 @@ func (c *Call) Through(sender Sender) *Call {
 // Within tells nodes that the caller stops waiting after so long. It must come before the first Poll.
 func (c *Call) Within(timeout time.Duration) { c.timeout = max(timeout, 1) }
 
+func (c *Call) timeLeft() time.Duration {
+	if c.timeout == 0 {
+		return c.budget
+	}
+	return max(min(c.budget, c.started+c.timeout-c.now), 1)
+}
+
 // Poll takes the call as far as it can go, and reports whether it has ended. If
 // not, wake will be called when there is more to do. Polling early does no harm.
 //
@@ -270,7 +277,7 @@ func (c *Call) rest() {
 	}
 	jitter := time.Duration(c.session.random() % uint64(c.backoff/2))
 	c.tried, c.next, c.deferral.rested = c.tried[:0], c.now+c.backoff-jitter, true
-	c.failover.wentBack = false
+	c.failover.wentBack, c.failover.toldOfOne = false, false
 }
 
 // startOver sends a changed request at once, and forgets the attempts at the old one.
@@ -346,6 +353,7 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 		}
 		c.fail(&memory.Error{Code: memory.Overloaded, Message: err.Message, Scope: err.Scope, RetryAfter: err.RetryAfter})
 	case memory.Overloaded, wire.LeaseLapsed:
+		c.noteRefuser(f, err)
 		c.rest()
 		c.next += err.RetryAfter
 	case memory.NeedsFloor:

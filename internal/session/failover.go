@@ -15,6 +15,7 @@ type failover struct {
 	wentBack bool   // to a node that it had tried in this round
 
 	leaderless []string // the addresses that have known of no leader
+	toldOfOne  bool     // by some replica, in this round
 	patient    bool     // the latest attempt is
 }
 

@@ -32,14 +32,23 @@ func (c *Call) noteLeader(f flight, leader wire.NodeID) {
 	switch p := f.group.pulse; {
 	case p == nil:
 	case leader != 0:
+		c.failover.toldOfOne = true
 		if p.vacancy.fill(); f.patient && c.now-f.sent >= minBackoff { // what this round has found is out of date
 			c.tried = c.tried[:0]
 		}
-	default:
+	case !c.failover.toldOfOne: // or this replica may be merely cut off
 		p.vacancy.toldAt.note(c.now)
 		if p.vacancy.open.Store(true); !slices.Contains(c.failover.leaderless, f.address) {
 			c.failover.leaderless = append(c.failover.leaderless, f.address)
 		}
+	}
+}
+
+// noteRefuser ends the others' wait if a leader has shed the asker, since only that call may be too much for it.
+func (c *Call) noteRefuser(f flight, err *memory.Error) {
+	if err.Code == memory.Overloaded && c.lacksLeader(f.group) {
+		f.group.answeredBy(f.address)
+		c.noteAnswer(f.group)
 	}
 }
 

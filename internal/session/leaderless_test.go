@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -84,27 +85,34 @@ func TestBelowItsFloorNoAttemptIsPatient(t *testing.T) {
 	}
 }
 
-// The replica that is asked second is cut off from its peers. The leader refuses writes, for reasons of their own.
+// One replica is cut off from its peers. The leader refuses writes, for reasons of their own.
 func TestOneReplicaThatKnowsNoLeaderHoldsUpNoRead(t *testing.T) {
-	w := newWorld(t)
-	w.grantedFloor = memory.PatientAttempts
-	w.data = func(a attempt) outcome {
-		switch {
-		case a.address == "n2":
-			return untilElected(a, never, 0)
-		case a.address == "n3":
-			return redirect(1)
-		case a.Writes():
-			return refusal(memory.Unavailable)
-		}
-		return serve(a, "fresh")
-	}
-	w.start(request(wire.Put))
-	for range 100 {
-		w.runFor(73 * ms)
-		sent := w.now
-		if w.expect(request(wire.Get), ""); w.now-sent > leastDeferral+2*patience {
-			t.Fatalf("a read took %v", w.now-sent)
+	for _, code := range []memory.Code{memory.Unavailable, memory.Overloaded} {
+		for _, nodes := range [][2]wire.NodeID{{1, 2}, {1, 3}, {2, 1}, {2, 3}, {3, 1}, {3, 2}} {
+			leader, cutOff := nodes[0], nodes[1]
+			t.Run(fmt.Sprint(code, nodes), func(t *testing.T) {
+				w := newWorld(t)
+				w.grantedFloor = memory.PatientAttempts
+				w.data = func(a attempt) outcome {
+					switch {
+					case a.address == fmt.Sprint("n", cutOff):
+						return untilElected(a, never, 0)
+					case a.address != fmt.Sprint("n", leader):
+						return redirect(leader)
+					case a.Writes():
+						return refusal(code)
+					}
+					return serve(a, "fresh")
+				}
+				w.start(request(wire.Put))
+				for range 100 {
+					w.runFor(73 * ms)
+					sent := w.now
+					if w.expect(request(wire.Get), ""); w.now-sent > leastDeferral+2*patience {
+						t.Fatalf("a read took %v", w.now-sent)
+					}
+				}
+			})
 		}
 	}
 }
@@ -140,5 +148,22 @@ func TestASidelinedNodeThatLeadsIsStillFound(t *testing.T) {
 			w.expect(request(wire.Get), "")
 			equal(w, "attempts of the next call", len(w.attempts), 1)
 		})
+	}
+}
+
+// The only replica that holds the asker dies silently, and the two others return.
+func TestAHolderThatFallsSilentCostsOneHold(t *testing.T) {
+	for length := time.Second; length < 6*time.Second; length += 370 * ms {
+		w, electedAt := newOutage(t, memory.PatientAttempts, length, ms)
+		healthy := w.data
+		w.data = func(a attempt) outcome {
+			if a.address == "n2" && (a.at >= electedAt || a.Patient && a.at+wire.PatientHold >= electedAt) {
+				return silence
+			}
+			return healthy(a)
+		}
+		if w.expect(request(wire.Put), ""); w.now-electedAt > wire.PatientHold+firstResend+2*patience {
+			t.Errorf("after %v without a leader, the call took %v more", length, w.now-electedAt)
+		}
 	}
 }

@@ -262,9 +262,7 @@ func (j *dataJob) appendFrame(buf []byte, c *Call) []byte {
 	if c.demand.kind == shortRead && j.Validity == 0 {
 		j.attempt.Validity = max(j.attempt.Validity, c.lateValidity())
 	}
-	if j.attempt.Timeout = c.budget; c.timeout != 0 {
-		j.attempt.Timeout = max(min(c.budget, c.started+c.timeout-c.now), 1)
-	}
+	j.attempt.Timeout = c.timeLeft()
 	j.attempt.Unhurried = j.Unhurried && c.writes && c.session.StoreFloor() >= memory.UnhurriedWrites
 	j.attempt.Patient = c.failover.patient
 	return j.attempt.AppendFrame(buf, &j.coder)

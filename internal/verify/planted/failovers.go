@@ -58,6 +58,12 @@ var failoverBugs = []bug{
 		test:    test{"session", "TestAHeldAskerGoesToTheLeaderAtOnce"},
 	},
 	{
+		name: "refused-asker-holds-the-shard", promise: check.Available,
+		mistake: "A replica that is cut off has all calls wait for one that the leader refuses.",
+		edits:   []edit{{"session/leaderless.go", `case !c.failover.toldOfOne:`, `default:`}},
+		test:    test{"session", "TestOneReplicaThatKnowsNoLeaderHoldsUpNoRead"},
+	},
+	{
 		name: "backlog-leaves-at-once", promise: check.Available,
 		mistake: "All the calls that have waited for a leader go to it together, and their replies lapse.",
 		edits:   []edit{{"session/backlog.go", `if !a.joined && c.spent >= backlogAfter {`, `if false {`}},
