@@ -207,3 +207,37 @@ func TestAPledgeCoversItsLink(t *testing.T) {
 		}
 	}
 }
+
+func TestAHandOverToANodeThatHasDiedSoonEnds(t *testing.T) {
+	for name, within := range map[string]time.Duration{"killed": replica.BeatEvery, "silent": 5 * replica.BeatEvery} {
+		t.Run(name, func(t *testing.T) {
+			g := newQuickGroup(t)
+			g.run(replica.SettleFor)
+			leader := g.members[1]
+			leader.Preferred, g.members[2].paused = 2, true
+			if g.run(replica.BeatEvery); leader.Leader(g.now) != 2 {
+				t.Fatal("no hand-over has begun")
+			}
+			if name == "killed" {
+				leader.Doubt(2, g.now)
+			}
+			if g.run(within); !g.write(1, "put") {
+				t.Fatalf("after %v, the leader still takes no write", within)
+			}
+		})
+	}
+}
+
+func TestNoHandOverBeginsToANodeWhoseConnectionHasEnded(t *testing.T) {
+	g := newQuickGroup(t)
+	g.run(replica.SettleFor)
+	leader := g.members[1]
+	leader.Preferred, g.members[2].paused = 2, true
+	leader.Doubt(2, g.now)
+	if g.run(replica.BeatEvery); !g.write(1, "put") {
+		t.Fatal("the leader takes no write")
+	}
+	g.members[2].paused = false
+	g.run(5 * replica.BeatEvery)
+	g.wantServing(2)
+}

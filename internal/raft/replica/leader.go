@@ -23,6 +23,8 @@ const (
 	timedFor = time.Second
 	// The preferred leader waits up to answersFor more for a moment when the leader is not Answering, and commits no bulk.
 	answersFor = 10 * time.Second
+	// A transfer ends once its successor has been silent for so long.
+	successorGoneAfter = 4 * BeatEvery
 )
 
 // leadership is one term as its leader.
@@ -53,6 +55,7 @@ type follower struct {
 	id            wire.NodeID
 	votes         bool
 	offered       bool // to lead, in its last answer
+	doubted       bool // a connection to it has ended since then
 	commit        uint64
 	heardAt       time.Duration
 	confirmedAt   time.Duration // it was in this term at some time after this
@@ -230,7 +233,7 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 	case f.wellSince == never || now-f.heardAt > outOfTouchAfter:
 		f.wellSince = now
 	}
-	f.heardAt, f.confirmedAt, f.offered = now, max(f.confirmedAt, sentAt), support.CanLead
+	f.heardAt, f.confirmedAt, f.offered, f.doubted = now, max(f.confirmedAt, sentAt), support.CanLead, false
 	if f.commit = support.Commit; support.Promised {
 		f.leasedUntil = max(f.leasedUntil, sentAt+leaseOf(support.Bound))
 	}
@@ -258,6 +261,10 @@ func (r *Replica) tickLeader(now time.Duration) {
 	}
 	if now < l.resumesAt { // a probe would end a campaign
 		return
+	}
+	// Raft would drop writes for a second, waiting for a successor that has died.
+	if f := l.follower(l.successor); f != nil && (f.doubted || now-f.heardAt > successorGoneAfter) {
+		r.raft.TransferLeader(uint64(r.Self)) // calls it off
 	}
 	if l.mustProbe || l.successor != 0 {
 		l.mustProbe = false
@@ -343,7 +350,7 @@ func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
 func (r *Replica) fit(f *follower, now time.Duration) bool {
 	const nearEntries = 256
 	l := r.leader
-	if f.wellSince == never || now-f.heardAt > 3*BeatEvery {
+	if f.wellSince == never || f.doubted || now-f.heardAt > 3*BeatEvery {
 		return false
 	}
 	progress := r.progress(f.id)

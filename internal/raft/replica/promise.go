@@ -71,10 +71,16 @@ func (r *Replica) endPromiseAt(until time.Duration) {
 	r.turnSignpost()
 }
 
-// Doubt is for a peer to which a connection has ended. That proves nothing, so it ends only the grace.
+// Doubt is for a peer to which a connection has ended. That proves nothing, so it ends only the grace, or a transfer.
 func (r *Replica) Doubt(peer wire.NodeID, now time.Duration) {
+	if l := r.leader; l != nil {
+		if f := l.follower(peer); f != nil {
+			f.doubted = true
+		}
+		return
+	}
 	e := &r.election
-	if r.leader != nil || e.promisedTo != peer {
+	if e.promisedTo != peer {
 		return
 	}
 	r.Wake()
