@@ -42,6 +42,7 @@ var backupCases = []Case{
 type keeping struct {
 	objects      membucket.Bucket
 	backupKeys   vault.Keys
+	formerKeys   vault.Keys
 	targetBackAt time.Duration
 	clone        *clone // while a node sees one
 	wasCloned    bool

@@ -26,12 +26,12 @@ func (w *world) nodeKeys() vault.Keys {
 	return w.backupKeys
 }
 
-// unlocked returns a target as an operator sees it who has just those keys.
-func (w *world) unlocked(b backup.Bucket) backup.Bucket {
+// unlocked returns a target as an operator sees it who has just those keys, and any that are given.
+func (w *world) unlocked(b backup.Bucket, more ...vault.Key) backup.Bucket {
 	if !w.Encrypted {
 		return b
 	}
-	return (&vault.Keeper{Keys: w.nodeKeys(), Random: w.fill}).Wrap(b, wire.TargetIdentity{})
+	return (&vault.Keeper{Keys: slices.Concat(w.nodeKeys(), more), Random: w.fill}).Wrap(b, wire.TargetIdentity{})
 }
 
 func (w *world) checkEncrypted(name string, data []byte) {
@@ -56,6 +56,7 @@ func (w *world) changeBackupKey() {
 		status := w.askBackups(wire.Call{Verb: wire.GetBackups})
 		return status != nil && status.Key == wanted.String()
 	}) {
+		w.formerKeys = append(w.formerKeys, w.backupKeys[1:]...)
 		w.backupKeys = vault.Keys{wanted}
 		w.count(backupKeyChanged)
 	}

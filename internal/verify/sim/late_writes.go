@@ -150,7 +150,8 @@ func (w *world) targetChanged(names ...string) {
 		if !w.isGone(name) {
 			continue
 		}
-		if found, err := w.unlocked(w.objects).Get(name); err != nil || bytes.HasPrefix(found[0], []byte("lethe backup")) {
+		// A writer that was paused may still put its placeholder, under a key that has been dropped since.
+		if found, err := w.unlocked(w.objects, w.formerKeys...).Get(name); err != nil || bytes.HasPrefix(found[0], []byte("lethe backup")) {
 			w.fail("backup: the target holds %s, though receipts say that its backup is gone", name)
 		}
 	}
