@@ -226,3 +226,55 @@ At `98711c4e`, on E's machines, with 27,000 shards, 2,000 processes and 3,000 ca
 | All 300 nodes reboot at once | They opened within 5.3 s. The longest call took 7.1 s, and none ran out of time. |
 | The control leader's cores | 0.33 in calm, with 2,000 leases, and 0.52 as the processes restart |
 | It changes outside the faults | Six times in the 27 s after the founding, once in the next two minutes, and five times in the 31 s after the reboot. The hosts took up to 4.7 of a machine's 8 cores, and 25 nodes shared the rest. |
+
+## H: cold data again
+
+At `96f99f35`, three nodes held 17.1 million records, or 8.7 GB each, in about 1 GB of memory. They compared digests every 4 minutes and purged about every two. The load was 3,000 calls a second.
+It ran once. None of 2.5 million calls failed or was wrong. Its hosts took up to 2.3 cores of 4.
+
+| Stretch | Seconds | Read p50, p99, ms | The echo's | Put p99 |
+|---|---|---|---|---|
+| After the load, while the memory is taken away | 141 | 5.6, 45 | 4.7, 31 | 75 |
+| Digests and purges | 235 | 5.1, 29 | 4.9, 29 | 39 |
+| The same | 40 | 6.8, 35 | 6.0, 26 | 51 |
+| The re-key's check | 7.2 | 3.5, 14 | 3.2, 12 | 19 |
+| The move of 739,000 rows, beside 1,000 erases | 89 | 5.1, **91** | 4.5, 32 | 140 |
+| Its rollback | 88 | 6.4, 40 | 5.9, 34 | 72 |
+| Digests, and the purges of those erases | 231 | 4.3, 30 | 3.9, 23 | 50 |
+
+This time digests are shown. They were in nearly every 20 s profile of each node, with up to 2 s of CPU, and the disks read 20 to 90 MB a second.
+The move's p99 is worse than B's 39 ms. Its [share now rises](rekey-foothold.md) where calls allow it, and the hosts took most in that stretch. The two were not told apart.
+The check is five times quicker than in B, and the move keeps its pace. For the customer's node that is 0.8 minutes, and 10.4 each way.
+
+## I: the story again, on starved hosts
+
+At `4ee543e0`, on machines like F's. **These hosts took 0.4 to 0.9 cores of a machine on average, and up to 2.7 of 4,** where F's took 0.1. So the two runs do not compare the code. With H it took 208 core-hours.
+Of 137 million calls none was wrong, but 1.07% failed. It was stopped in the processes' roll, which waited for one starved load machine, so its records were not read back.
+
+| Stretch, at the peak | Read p50, p99, ms | The echo's p99 | Failed |
+|---|---|---|---|
+| Calm, on version 6 | 11, 340; 10, 137 | 140; 90 | 56; 0 |
+| The roll to version 7 | 17, 4,456 | 194 | 45,385 |
+| A zone is cut off; a machine reboots; the zone returns | 12, 573; 14, 10,027; 10, 10,027 | 113; 211; 270 | 5,453; 140,093; 191,901 |
+| With 30 ms between zones: calm, and then the same three | 12 to 16; 3,097 to 38,797 | 190 to 471 | 7,612; 256,231; 590,275; 111,607 |
+| Calm again | 7, 55,312 | 102 | 116,871, all on one load machine |
+
+With the zone that had most leaders cut off, the median read took 16 ms, where F's took 253. That is the one gain which shows through the noise.
+The one load machine had 1.4 cores left. It took in half as much again as the others, presumably replies that had lapsed, and did not recover in the 140 s until the run was stopped. That is not traced.
+
+Three short runs followed on the same nodes, at 250,000 calls a second and without the six worst load machines. None had a wrong answer.
+
+| A zone is cut off, and a machine reboots | The client of `d44ceb14` | [The new client](herds.md) |
+|---|---|---|
+| In the cut: calls over 1 s; read p99 | 46,915; 1,270 ms | 11,769; 471 ms |
+| Packets a second to the machine while its nodes open, against 4,000 in calm | 40,000 to 53,000 | 10,000 to 28,000 |
+| Its nodes open after | 10 to 14 s | 14 to 19 s |
+| Failed calls | 60,752 | **111,395** |
+| The machine is calm again, after the last has opened | About 2 s | About 2 s |
+
+**This pair does not show that the collapse is cured, since the old client did not collapse either.** The new one ran first, when the machine had 3.3 GB of commit logs to read from its disk. The old one's reboot read 1.4 GB.
+So the failed calls follow the time to open, which is now what stands in the way. A shorter commit log would cut it, and would write more rows twice. Nobody has measured that trade.
+
+The third run loaded 52 million new records, and went through the processes' roll, a re-key beside 10,000 erases, and its rollback. All 57 million records were read back.
+Of 55 million calls 10 failed, in the rollback. Read p99 was 155 ms in the move and 262 in the rollback, against an echo's 91 and 109. The check took 10.5 s, the move 54 and the rollback 51.
+Its pages were of version 7, and F's of version 6.
