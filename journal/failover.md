@@ -68,6 +68,16 @@ The bound, the grace, the turns and the held calls were built together, and not 
 
 Not built: the control group's calls are not held, so a new process may wait 250 ms more for its lease. Erases still wait 750 ms after an election.
 
+## A successor that dies
+
+The first kill on a new cluster took 1.06 to 1.10 s in three runs of five, though the elections were as quick as ever. Leaders gather in those seconds,
+and Raft drops writes for ten ticks while it waits for a successor. A node that died just after `lethe node leader-zone` showed the same: 1.09 s if killed, and 1.43 s if silent.
+
+A leader now calls a hand-over off when its connection to the successor ends, or after 400 ms of silence. It gives up its lease as before. Ten first kills then took 0.07 to 0.25 s.
+
+Silences still depend on the machine. Five took 0.36 to 0.49 s before that change, and eight more 0.33 to 0.46. After it, five took 0.39 to 1.44 s beside a storm of connections on other cores,
+and eight 0.31 to 0.92 s while the host stole time. In the slowest two of those eight, all followers campaigned late together, which points to the grace.
+
 ## The rules in store version 7
 
 | Rule | Value |

@@ -73,3 +73,15 @@ With 30 ms between zones it took 0.72 to 0.84 s, and for a reboot beside a lost 
 
 - A replica that moved away never answered the calls that it held. Longer holds made that common.
 - A follower whose leader died while sending it a snapshot ignored the next leader's offer for 5 s, though the shard had no majority without it. It now gives way after 1 s.
+
+## What a review found
+
+| Fault | Fix |
+|---|---|
+| With one replica cut off from its peers, all of a shard's calls waited up to 10 s for an asker that the leader kept refusing. It depended on the replicas' order, and the test had tried one. | "No leader" counts only if no replica has named one in that round. A leader's `overloaded` ends the wait. |
+| Answers of 200 ms never widen the window. A burst of calls then ran out of time in the backlog, untried. | A call needs no place in its last second. The fleet's test gives the same figures. |
+
+The kill of 1.04 s was [no fault of the load](failover.md#a-successor-that-dies).
+
+**Left as it is.** If the only replica that holds the asker falls silent, and both others return, the call loses up to 3.3 s. That takes a fault of all three.
+With two nodes of six down for 2.5 s, 3,000 HTTP calls a second in an open loop took up to 20 s, and thousands failed. The load, the gateway and the nodes shared three cores. The cause was not traced.
