@@ -4,6 +4,7 @@ import asyncio
 import copy
 import json
 import pickle
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 from urllib.request import urlopen
 
@@ -437,6 +438,23 @@ def test_mem0s_threshold_hides_no_memory_for_its_age(mem0, endpoint, other, owne
     by_age = mem0_memories().of(other.user(owner, ttl=600), user_id="ana", half_life=timedelta(days=1))
     found = by_age.search("likes tea", filters={"user_id": "ana"}, top_k=3)["results"]
     assert [each["id"] for each in found] == [new.key, "2020", "2015"]
+
+
+def test_mem0s_searches_by_age_may_overlap(mem0, other, owner, monkeypatch):
+    for drink in "tea", "milk":
+        mem0().add(f"likes {drink}", user_id="ana", metadata={"drink": drink}, infer=False)
+    by_age = mem0_memories().of(other.user(owner, ttl=600), user_id="ana", half_life=60)
+
+    def search(drink):
+        return texts(by_age.search(f"likes {drink}", filters={"user_id": "ana", "drink": drink}))
+
+    def meanwhile(**_):  # as a parallel tool call would
+        monkeypatch.undo()
+        with ThreadPoolExecutor() as pool:
+            assert pool.submit(search, "milk").result() == ["likes milk"]
+
+    monkeypatch.setattr(by_age.vector_store, "keyword_search", meanwhile)
+    assert search("tea") == ["likes tea"]
 
 
 def test_mem0_searches_at_floor_6(endpoint_at_floor_6, owner):

@@ -74,7 +74,7 @@ class _UsersMemory(Memory):  # type: ignore[misc]  # mem0 has no types
         if self._half_life is None:
             return list(super()._search_vector_store(query, filters, limit, *args, **options))
         matches = super()._search_vector_store(query, filters, max(limit, _WEIGHED), *args, **options)
-        written = {id: at for (_, id), at in self.vector_store.found.items()}
+        written = {id: at for (_, id), at in self.vector_store.last_search.found.items()}
         return _by_age(matches, written, self._half_life)[:limit]
 
     def delete_all(

@@ -1,6 +1,7 @@
 """What mem0 keeps in a vector store and in SQLite, for one user. All else is derived from the memories."""
 
 import builtins
+import threading
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -45,13 +46,20 @@ def read_all(user: User, op: List, number: int = ALL) -> list[Memory]:
     return [*{(each.namespace, each.key): each for each in memories}.values()][:number]
 
 
+class _LastSearch(threading.local):
+    """Each thread has its own, since a request's tools may run at once."""
+
+    def __init__(self) -> None:
+        self.found: dict[Name, datetime] = {}  # with when each was written
+
+
 class Vectors:
     """The memories, or the entities that link to them."""
 
     def __init__(self, user: User, user_id: str, namespace: Labels, memories: Labels | None = None) -> None:
         self.namespace, self._user, self._user_id, self._memories = namespace, user, user_id, memories
         self.inserted: builtins.list[Name] = []
-        self.found: dict[Name, datetime] = {}  # by the last search, with when each was written
+        self.last_search = _LastSearch()
 
     def insert(self, vectors: Sequence[Any], payloads: Sequence[Json], ids: Sequence[str]) -> None:
         for payload in payloads:
@@ -82,7 +90,7 @@ class Vectors:
 
     def search(self, query: str, vectors: Any, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
         rows = self.search_batch([query], [vectors], top_k, filters)[0]
-        self.found = {(self.namespace, row.id): row.updated_at for row in rows}
+        self.last_search.found = {(self.namespace, row.id): row.updated_at for row in rows}
         return rows
 
     def search_batch(
@@ -153,7 +161,7 @@ class History:
 
         The model draws none that it was shown as known, so they go with those too.
         """
-        sources = [*self._memories.found, *self._memories.inserted][-_MOST_SOURCES:]
+        sources = [*self._memories.last_search.found, *self._memories.inserted][-_MOST_SOURCES:]
         place, now = (*self._root, "messages", session_scope), datetime.now(UTC).isoformat()
         kept = [{name: each.get(name) for name in ("role", "content", "name")} for each in messages[-10:]]
         if puts := [
