@@ -53,7 +53,8 @@ Three clusters ran side by side, each on one core, and changed cores for each of
 | Encrypted increments to a directory | 514; 493; 516 | 0.2%; 2.8%; 3.0% |
 | The same to SeaweedFS, which shared those cores | 481; 486; 491 | 6.6%; 4.1%; 7.7% |
 
-That is 33 turns a second for each node, and the cost goes by the node. So the goal of 3% is met on a directory, and missed on S3, where a parcel takes four requests.
+That is 33 turns a second for each node, and the cost goes by the node. So the goal of 3% was met on a directory, and missed on S3, where a parcel took four requests.
+**With the reads that guard against a clone, the floor of 8% is missed on S3.** By the same method at `b70e3550`, no increments gave 500, 527 and 542. A directory cost 5.0%, 0.6% and 1.3%, and SeaweedFS 11.2%, 5.9% and 8.5%.
 The fence needs them: a placeholder, two reads and a swap. The cost of encryption alone was not measured.
 
 | 300,000 records, on three replicas | µs for each |

@@ -50,15 +50,17 @@ func TestOneKeyKeepsAConnectionForEach320KiB(t *testing.T) {
 }
 
 func TestAnIdleConnectionGoesBeforeABusyOneYields(t *testing.T) {
-	room, putOut := ration.NewRoom(320), 0
-	shares := connect(room, "only", 320, func() { putOut++ })
+	const size = 256 // a larger room looks for the slowest in a random sample
+	room, putOut := ration.NewRoom(size), 0
+	shares := connect(room, "only", size, func() { putOut++ })
 	shares[0].Await(time.Hour)
-	shares[319].Await(time.Hour) // it has yielded, so its end opens no further place
+	time.Sleep(time.Millisecond)
+	shares[size-1].Await(time.Hour) // it has yielded, so its end opens no further place
 	time.Sleep(ration.Patience)
-	if shares[318].Vouch("only") || putOut != 1 {
+	if shares[size-2].Vouch("only") || putOut != 1 {
 		t.Errorf("the busy one yields, or %d are put out", putOut)
 	}
-	if !shares[317].Vouch("only") {
+	if !shares[size-3].Vouch("only") {
 		t.Error("a connection that had yielded has made room twice")
 	}
 }
