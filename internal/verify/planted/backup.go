@@ -54,7 +54,7 @@ var backupBugs = []bug{
 		edits: []edit{{"store/shard/journal/journal.go",
 			`if held := j.Held; held != nil {`,
 			`if held := j.Held; false {`}},
-		sign: unruled,
+		sign: unruled, seeds: 260,
 	},
 	{
 		name: "shortened-deadline-leaves-no-evidence", promise: check.Gone,

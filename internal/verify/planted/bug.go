@@ -24,7 +24,7 @@ type bug struct {
 	sign sign // a check of the simulator's own, which may end the run first
 	test test // for a bug that no simulated run can show
 
-	seeds uint64 // is added to each, for a bug that needs the faults of a later range
+	seeds uint64 // is added to each, for a bug that needs the faults of a later range, or that no early seed shows
 }
 
 // An edit replaces text that occurs exactly once in a file under internal/.

@@ -16,7 +16,7 @@ var savedBugs = []bug{
 		edits: []edit{{"node/durable/syncer.go",
 			`case s.needed:`,
 			`case s.needed && !s.running:`}},
-		sign: lostLog,
+		sign: lostLog, seeds: 780,
 	},
 	{
 		name: "vote-asked-before-sync", promise: check.Saved,

@@ -41,7 +41,7 @@ var vaultBugs = []bug{
 		name: "revocation-skips-the-target", promise: check.Fenced,
 		mistake: "An API key is called revoked while a restore would bring it back.",
 		edits:   []edit{{"control/keys.go", `wire.KeyRevoked && m.owesKeys():`, `wire.KeyRevoked && false:`}},
-		sign:    sign{"a restore had a revoked key", "brings back the revoked key"},
+		test:    test{"node", "TestNoRevocationIsConfirmedAtACloneAlone"},
 	},
 	{
 		name: "leader-alone-saves-the-keys", promise: check.Fenced,
