@@ -99,6 +99,45 @@ It was not repeated. `fleet` has not changed, and its floor of 0.95 held in the 
 
 A run of `day` is too short to use up the larger allowance of garbage, so it sees fewer moves than a long one would. In the 14 minutes above, a turn wrote about 24 KB at the end, against 22 in these runs.
 
+## Version 6 against version 7
+
+`390c69e1` and version 7 ran in turn on 32 vCPUs (AMD EPYC), under version 7's `compare`, each with its own Go, Python and TypeScript clients. No answer was wrong.
+Version 7 is `4d9d7970` in `day` and `cold`, where one run of PostgreSQL lay between the two and serves both. Elsewhere it is `0936d1bb`.
+
+| | Version 6 | Version 7 |
+|---|---|---|
+| `day` over PostgreSQL | 1.28; 1.56; 1.67 | **0.69; 0.67; 0.71** |
+| µs a turn in all. PostgreSQL's were 3,360; 3,294; 3,436. | 2,619; 2,112; 2,053 | 4,836; 4,919; 4,842 |
+| Of that, turns and expiry | 1,910; 1,565; 1,538 | 5,118; 5,230; 5,184 |
+| Digests | 215; 123; 67 | -325; -341; -382 |
+| Purges | 451; 383; 405 | 31; 24; 30 |
+| `cold` over PostgreSQL | 2.22; 1.99; 2.08 | 2.34; 2.06; 2.30 |
+| Its median put, ms | 4.4; 4.4; 4.9 | 1.0; 1.1; 0.9 |
+| `concurrent` over Valkey, where puts wait | 1.12; 1.12; 1.21 | 1.18; 1.16; 1.13 |
+| `fleet` over Valkey, where puts wait | 0.99; 0; 0.98 | 1.02; 1.01; 1.10 |
+| Median put by default in `concurrent`, ms | 4.5; 4.7; 5.4 | 1.0; 1.8; 1.1 |
+| Python's ten calls: wait over SQL's, with gateways in the nodes | 1.58; 1.24; 1.07 | 1.12; 1.33; 1.13 |
+| TypeScript's | 1.60; cut off; 1.62 | 1.20; 1.17; 1.36 |
+| `LetheStore` over `PostgresStore` | 0.77; 0.93; 0.76 | 0.46; 0.50; 0.51 |
+| The saver over `PostgresSaver`, at 50 turns | 1.11; 1.08; 1.14 | 0.92; 0.88; 0.89 |
+| At 500 turns | Not run | 0.56; 0.57; 0.57 |
+
+From `concurrent` down, the machine's CPUs waited 0, 329 and 45 s for the host's in version 6's runs, and 0, 48 and 9 s in version 7's. So version 6's later runs say little.
+A limit of 170 s on the doors cut off that run of TypeScript, and all three of `Promise.all`. In `day`, only version 6's first run waited: 23 s.
+
+**`day` no longer measures the plain turn.** It kills all nodes to pause the digests, warms up for 4 s, and takes the next 7.5 s as the turn's cost for the whole day.
+With increments on, the nodes are then copying their shards to the target: the turn read about 400 KB and wrote 240. Every chore is set against that stretch, so all of version 7's figures for `day` are off.
+
+One more run, with profiles and cut off in its purge, had both settings side by side. In that stretch `backup.(*Writer).Step` was 46% of a node with increments, and did not show without.
+
+| Turns per CPU-second | Increments on | Off |
+|---|---|---|
+| Before the kill, with digests 24 times a day | 341 | 338 |
+| After it | 179 | 528 |
+
+So the increments themselves cost little, and the day's true figure is probably near the earlier 1.8. That was not measured.
+Two things are open: `day` should wait for the copies to end, and why a restart of all nodes brings them on was not looked for.
+
 ## What stands in the way
 
 **With all its data in memory, a turn at this rate still costs 1,500 µs,** as the last table shows. So no design of the cold path can reach 1,070. That is the Xeon's figure; the turn that costs 1,820 there costs 1,580 on the EPYC.
