@@ -91,6 +91,10 @@ func (s *servers) nodeMB() int {
 
 // restartNodes kills all nodes at once, and returns when they serve again.
 func (s *servers) restartNodes(ctx context.Context) error {
+	// Nodes that all die before they have noted their last increments copy their shards to the target again. That is no part of a day.
+	if _, err := os.Stat(s.backups()); err == nil {
+		time.Sleep(12 * time.Second)
+	}
 	for _, p := range s.nodes.Nodes {
 		p.Kill()
 	}
