@@ -22,3 +22,18 @@ Where each packet was charged 7,500 bytes, as in a tunnel, the old client served
 **Cost.** A node that takes over from a congested one gets its own calls more slowly for a moment.
 
 **Tests.** `TestAQueueTakesItsLimitToTheNextLeader`, `TestAClusterGoesOnServingPastItsLinksCapacity`
+
+## The test is near its limit
+
+It demands 200 calls a second, and a run of CI at `e053dd1c` served 199. Its limit is unchanged. These runs followed, many at once on a busy machine:
+
+| Build | Runs | Mean; least |
+|---|---|---|
+| `d7b5a949` | 12 | 289; 226 |
+| `e053dd1c` | 8 | 265; 245 |
+| Without the call-off of a silent hand-over; the backlog's window; the wait for a leader | 4 each | 239, 256 and 262; **163** |
+| Without [sequels](../whole-turns.md) | 6, and 6 more | 304; 262, and then 257; 204 |
+| With no sequels while reads are slow: over 250 ms; over 60 ms | 12; 10 | 262 and 271; 208 |
+
+Sequels seemed to be the cause, until their second six. The newer code may serve a tenth less, but the runs differ as much by the minute. Nothing was changed.
+All of these are far below the 390 that the fix first gave, on a quieter machine.
