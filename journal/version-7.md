@@ -388,7 +388,7 @@ A figure marked (2) or (3) is from that part, and was not measured again. "Busy"
 | A node is dead, and another reboots | 5 s after it is back | 1.18 to 1.68 s in all | Met |
 | A shard is served after `repair` (3) | 60 s | 9.3 to 9.9 | Met |
 | `.ci/overload`, busy | Passes | Seven runs of ten | **Missed** |
-| New seeds | 10,000 | SEEDFIGURE | |
+| New seeds | 10,000 | 10,000 passed on the final product. A third of them mix versions 6 and 7. | Met, but not all mixed |
 | **Backups** | | | |
 | Confirmed writes that a restore lacks (3) | 10 s | 0.9 to 1.5 s. Beside a clone it can be more, which the restore says. | Met |
 | Erases that it undoes | None | None | Met |
@@ -399,12 +399,12 @@ A figure marked (2) or (3) is from that part, and was not measured again. "Busy"
 | **The manual** | | | |
 | The README; the manual with the changelog | About 900; 60,000 words | WORDFIGURE | Met; **a tenth over** |
 | An independent reader's app, install, release, re-key and restore | They succeed | They did, on one machine without systemd. Eight stumbles and two bugs were mended. | Met |
-| CI, three times in a row | 20 minutes | CIFIGURE | **Missed** |
+| CI, three times in a row | 20 minutes | Two runs failed, each on a test that fails now and then. The second took 21:06, beside the first's leftovers. | **Missed** |
 | **Real machines** | | | |
 | Cold data beside the chores | Read p99 holds | Within 13 ms of an echo's, but 91 against 32 in a re-key's move | In part |
 | A zone is lost at the peak | No failed call, none over 2 s | None failed; 2.1 s, and 2.2 with 30 ms. On starved hosts 0.08 and 3.8% failed. | **Missed** |
 | And another node reboots | The same | 60,000 to 590,000 calls failed, in each of seven tries | **Missed** |
-| The stand-in: wrong answers; answered; read p99 over an echo's | None; 99.9%; 10 ms | None in 420 million calls; 99.83%, and 98.9% on starved hosts; 14 ms at best in calm | Met; **missed; missed** |
+| The stand-in: wrong answers; answered; read p99 over an echo's | None; 99.9%; 10 ms | None in 448 million calls; 99.83%, and 98.9% on starved hosts; 14 ms at best in calm | Met; **missed; missed** |
 | The control group with 27,000 shards | Keeps its leader, and survives | No call failed through its leader's death, the fleet's restart and a reboot of all nodes. Its leader changed once in two calm minutes. | In part |
 
 The clusters took 354 core-hours in this part, and 526 in all. The promise check held at `e053dd1c`, the last change to the product: 199,991 calls under 214 faults, and 131 of 318 promises.
