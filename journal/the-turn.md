@@ -125,7 +125,7 @@ Version 7 is `4d9d7970` in `day` and `cold`, where one run of PostgreSQL lay bet
 From `concurrent` down, the machine's CPUs waited 0, 329 and 45 s for the host's in version 6's runs, and 0, 48 and 9 s in version 7's. So version 6's later runs say little.
 A limit of 170 s on the doors cut off that run of TypeScript, and all three of `Promise.all`. In `day`, only version 6's first run waited: 23 s.
 
-**`day` no longer measures the plain turn.** It kills all nodes to pause the digests, warms up for 4 s, and takes the next 7.5 s as the turn's cost for the whole day.
+**Those runs of `day` did not measure the plain turn.** It kills all nodes to pause the digests, warms up for 4 s, and takes the next 7.5 s as the turn's cost for the whole day.
 With increments on, the nodes are then copying their shards to the target: the turn read about 400 KB and wrote 240. Every chore is set against that stretch, so all of version 7's figures for `day` are off.
 
 One more run, with profiles and cut off in its purge, had both settings side by side. In that stretch `backup.(*Writer).Step` was 46% of a node with increments, and did not show without.
@@ -135,8 +135,9 @@ One more run, with profiles and cut off in its purge, had both settings side by 
 | Before the kill, with digests 24 times a day | 341 | 338 |
 | After it | 179 | 528 |
 
-So the increments themselves cost little, and the day's true figure is probably near the earlier 1.8. That was not measured.
-Two things are open: `day` should wait for the copies to end, and why a restart of all nodes brings them on was not looked for.
+So the increments themselves cost little. The copies are [patches](increments.md): nodes note every 5 s how far the target has their writes, and after a kill of all three nobody holds the rest.
+`compare` now lets them rest for 12 s before a kill. With that, `e64d0676` made **2.09, 1.29 and 1.77** times PostgreSQL's turns, at 1,996, 3,063 and 2,119 µs. The CPUs waited 2, 20 and 4 s for the host's.
+Version 6 was not run again beside those. PostgreSQL cost about a fifth more on that machine than on the one before, and Lethe's best run an eighth more than at `ff6d3c5d`. So the 2.09 shows no gain.
 
 ## What stands in the way
 

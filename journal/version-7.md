@@ -364,7 +364,7 @@ A figure marked (2) or (3) is from that part, and was not measured again. "Busy"
 | | Floor | Figure | |
 |---|---|---|---|
 | **The turn** | | | |
-| Turns per CPU-second over PostgreSQL in `day` | 3 | DAYFIGURE | **Missed** |
+| Turns per CPU-second over PostgreSQL in `day` | 3 | 2.09, 1.29, 1.77. Version 6, on another machine: 1.28, 1.56, 1.67. | **Missed** |
 | The same in `cold` | 3 | 2.34, 2.06, 2.30. Version 6: 2.22, 1.99, 2.08. | **Missed** |
 | Over Valkey, where puts wait: `concurrent`; `fleet` | 1.0; 0.95 | 1.18, 1.16, 1.13; 1.02, 1.01, 1.10 | Met |
 | The median put | 1.2 ms | 1.0, 1.8, 1.1. Version 6: 4.5 to 5.4. | Two runs of three |
@@ -397,7 +397,7 @@ A figure marked (2) or (3) is from that part, and was not measured again. "Busy"
 | **Frameworks** | | | |
 | An adapter's turn over its framework's on PostgreSQL (2, 3) | 1.0 | 0.55 to 0.71. The LangGraph.js saver: 1.04 to 1.18 at 10 turns, and 0.35 to 0.89 later. | Met, but for short threads in JavaScript |
 | **The manual** | | | |
-| The README; the manual with the changelog | About 900; 60,000 words | WORDFIGURE | Met; **a tenth over** |
+| The README; the manual with the changelog | About 900; 60,000 words | 862; 66,546 | Met; **a tenth over** |
 | An independent reader's app, install, release, re-key and restore | They succeed | They did, on one machine without systemd. Eight stumbles and two bugs were mended. | Met |
 | CI, three times in a row | 20 minutes | Two runs failed, each on a test that fails now and then. The second took 21:06, beside the first's leftovers. | **Missed** |
 | **Real machines** | | | |
@@ -412,7 +412,7 @@ The clusters took 354 core-hours in this part, and 526 in all. The promise check
 
 ### What is open
 
-- **The main job** is at about 0.6 to 0.75 of its floor. [The profile](the-turn.md#what-stands-in-the-way) is flat. Cheaper request ids, mail on one connection and the saver's new format were not built.
+- **The main job** is at about 0.6 of its floor in `day`, and 0.75 in `cold`. [The profile](the-turn.md#what-stands-in-the-way) is flat. Cheaper request ids, mail on one connection and the saver's new format were not built.
 - **A reboot beside a lost zone** fails calls for as long as the node replays its commit log, which took 5 to 19 s on busy machines. Callers still dial it all that time.
   The cure for the collapse after that is shown only in a seeded test, and it makes a fourth to a third more calls wait over a second.
 - The stand-in has not run whole on the final code, nor with TLS or a target.
@@ -457,7 +457,7 @@ The features were on main before their reviews.
 
 - The first whole run of CI began 23 minutes before the second hour, and failed on the flaky test above. Its search for one planted bug did not end, and it was stopped.
   Its searches outlived it, and slowed the second run for five minutes. That one failed [a test of full links](bugs/full-links-serve-almost-nothing.md) by 199 to 200.
-- `day` first read 0.69, 0.67 and 0.71. `compare` killed all nodes just before it timed the plain turn, and their patches counted as running all day.
+- `day` first read 0.69, 0.67 and 0.71. `compare` killed all nodes just before it timed the plain turn, and their patches counted as running all day. It now lets them rest first, which nobody has reviewed.
 - The second run on 300 nodes met starved hosts, cost 208 core-hours, and could not compare the code.
 - The first run of the promise check broke its limit on recovery, on cores that a build was using. The same seed held on a later commit.
 - A test of mine for the short patch failed before the fix for a wrong reason, and its first planted bug survived. That was on main for a minute.
