@@ -87,7 +87,7 @@ func (m *Machine) checkMajorities(target memory.Version) *memory.Error {
 		behind := slices.DeleteFunc(slices.Clone(voters), func(id wire.NodeID) bool {
 			return m.binaries[id] >= target && !m.cluster.Member(id).Lost
 		})
-		if 2*len(behind) < len(voters) {
+		if wire.HasMajority(voters, wire.Besides(behind)) {
 			return nil
 		}
 		return memory.Errorf(memory.Conflict,

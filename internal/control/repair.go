@@ -74,9 +74,9 @@ func (m *Machine) checkRepair(call *wire.RepairCall) *memory.Error {
 		}
 	}
 	for group := range m.cluster.Groups {
-		left := slices.DeleteFunc(slices.Clone(group.Replicas), isLost)
+		survives := wire.HasMajority(group.Replicas, func(id wire.NodeID) bool { return !isLost(id) })
 		// Only its replicas know the roster of a group that moves.
-		if !ordered[group.ID] && group.Move == nil && 2*len(left) <= len(group.Replicas) {
+		if !ordered[group.ID] && group.Move == nil && !survives {
 			return errRepairOutdated
 		}
 	}

@@ -105,13 +105,10 @@ func (g *group) repeatOffer(o *offer, now time.Duration) bool {
 
 // hasWorkingMajority reports whether a leader can commit with the voters that answer and need no snapshot.
 func (g *group) hasWorkingMajority(now time.Duration) bool {
-	working := 0
-	for _, id := range g.replica.Voters {
-		if has, heardAt, _ := g.replica.Follower(id); id == g.node.cfg.ID || has >= g.replica.Log().Base() && now-heardAt < health.SilentAfter/2 {
-			working++
-		}
-	}
-	return working > len(g.replica.Voters)/2
+	return g.replica.HasQuorum(func(id wire.NodeID) bool {
+		has, heardAt, _ := g.replica.Follower(id)
+		return id == g.node.cfg.ID || has >= g.replica.Log().Base() && now-heardAt < health.SilentAfter/2
+	})
 }
 
 func (g *group) findOffer(is func(*offer) bool) *offer {

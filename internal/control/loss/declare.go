@@ -152,7 +152,7 @@ func (d *Declaration) findElectors() {
 	}
 }
 
-func (d *Declaration) majority() int { return len(d.electors)/2 + 1 }
+func (d *Declaration) majority() int { return wire.Majority(len(d.electors)) }
 
 var errJustJoined = memory.Errorf(memory.Unavailable, "it has only just joined")
 

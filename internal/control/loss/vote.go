@@ -45,13 +45,7 @@ func Obeys(vote wire.LossVote, id wire.NodeID, call *wire.LossCall) bool {
 // Confirmed reports whether a majority have barred a node. One node's word is not
 // enough, since it may have obeyed a key that the others know to be revoked.
 func Confirmed(cluster *wire.Map, bars func(wire.NodeID) bool) bool {
-	all, barring := electors(cluster), 0
-	for id := range all {
-		if bars(id) {
-			barring++
-		}
-	}
-	return 2*barring > len(all)
+	return wire.HasMajority(slices.Sorted(maps.Keys(electors(cluster))), bars)
 }
 
 // electors leaves out the nodes that hold nothing. One that is drained may be
@@ -87,9 +81,10 @@ func Check(id wire.NodeID, others []wire.NodeID, cluster *wire.Map, replicas []w
 		}
 	}
 	for _, group := range slices.Sorted(maps.Keys(rosters)) {
-		voters := rosters[group].Voters
+		roster := rosters[group]
+		voters := roster.Voters
 		gone := slices.DeleteFunc(slices.Clone(voters), func(v wire.NodeID) bool { return v != id && !slices.Contains(others, v) })
-		if slices.Contains(voters, id) && 2*len(gone) >= len(voters) {
+		if roster.Votes(id) && !roster.HasQuorum(wire.Besides(gone)) {
 			return memory.Errorf(memory.Conflict, "group %d could never have a majority again: of its voters %v, nodes %v would be lost, "+
 				"counting any whose declaration is unfinished; start node %d instead, or run `lethe repair` with all those nodes", group, voters, gone, id)
 		}

@@ -222,7 +222,7 @@ func (p *plan) active(held team) team {
 	})
 }
 
-func (g *group) hasMajority() bool { return 2*len(g.active) > len(g.held) }
+func (g *group) hasMajority() bool { return len(g.active) >= wire.Majority(len(g.held)) }
 
 // open reports whether the group can take an order from this plan.
 func (p *plan) open(g *group) bool {

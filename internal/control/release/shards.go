@@ -37,7 +37,7 @@ func (j *judge) shards() {
 		switch down, awaited := absent(shard, nodes); {
 		case len(shard.MovingTo) == 1 || len(shard.Replicas) == 1 && len(j.Nodes) > 1 && len(down) == 0:
 			repairing.add(shard.ID, nil)
-		case len(down) > 0 && 2*len(down) >= len(shard.Replicas):
+		case len(down) > 0 && !wire.HasMajority(shard.Replicas, wire.Besides(down)):
 			outnumbered.add(shard.ID, down)
 		case len(awaited) > 0:
 			rejoining.add(shard.ID, awaited)

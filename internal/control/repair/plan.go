@@ -83,9 +83,7 @@ func (p *Plan) isLost(id wire.NodeID) bool {
 	return p.cluster.IsLost(id) || slices.Contains(p.Call.Lost, id)
 }
 
-func (p *Plan) keepMajority(voters []wire.NodeID) bool {
-	return 2*len(slices.DeleteFunc(slices.Clone(voters), p.isLost)) > len(voters)
-}
+func (p *Plan) survives(id wire.NodeID) bool { return !p.isLost(id) }
 
 // meet finds who answers, and the newest map.
 func (p *Plan) meet(nodes []wire.Member) error {
@@ -159,7 +157,7 @@ func (p *Plan) checkControl() error {
 		waitsInVain := r != nil && !spared && slices.ContainsFunc(r.WaitsFor, p.isLost)
 		return !p.isLost(id) && !waitsInVain
 	})
-	if 2*len(unable) < len(voters) {
+	if roster.HasQuorum(wire.Besides(unable)) {
 		return nil
 	}
 	remedy := restoreInstead
@@ -193,16 +191,16 @@ func (p *Plan) roster(group *wire.Shard) wire.Roster {
 }
 
 func (p *Plan) isBroken(shard *wire.Shard) bool {
-	voters := p.roster(shard).Voters
+	roster := p.roster(shard)
 	if shard.UnderRepair() {
-		voters = shard.Move.Voters
+		roster = wire.Roster{Voters: shard.Move.Voters}
 	}
-	if len(voters) > 1 {
-		return !p.keepMajority(voters)
+	if len(roster.Voters) > 1 {
+		return !roster.HasQuorum(p.survives)
 	}
-	r := replica(p.accounts[voters[0]], shard.ID)
+	r := replica(p.accounts[roster.Voters[0]], shard.ID)
 	if r == nil || r.Repair == nil {
-		return p.isLost(voters[0])
+		return p.isLost(roster.Voters[0])
 	}
 	awaitsOrder := shard.UnderRepair() && r.Roster.Version < wire.After(shard.Move.ID)
 	return r.Repair.Stranded && !awaitsOrder || r.Repair.Problem != ""
@@ -212,9 +210,9 @@ func (p *Plan) isBroken(shard *wire.Shard) bool {
 func (p *Plan) checkUnnamed() error {
 	for i := range p.cluster.Shards {
 		shard := &p.cluster.Shards[i]
-		voters := p.roster(shard).Voters
-		silent := slices.DeleteFunc(slices.Clone(voters), func(id wire.NodeID) bool { return p.accounts[id] != nil })
-		if 2*len(silent) >= len(voters) {
+		roster := p.roster(shard)
+		silent := slices.DeleteFunc(slices.Clone(roster.Voters), func(id wire.NodeID) bool { return p.accounts[id] != nil })
+		if !roster.HasQuorum(wire.Besides(silent)) {
 			return memory.Errorf(memory.Unavailable, "shard %d has no majority, as nodes %v do not answer; start them, or name all whose disks are gone", shard.ID, silent)
 		}
 	}

@@ -64,12 +64,8 @@ func (c *Controller) TakeKeysSaved(from wire.NodeID, said *wire.KeysSaved) {
 // mostHaveSaved reports whether enough followers have saved a revision to make a majority with the leader.
 func (c *Controller) mostHaveSaved(revision uint64) bool {
 	wanted, _ := c.state.KeysWanted()
-	voters, agreed := c.group.Voters(), 0
-	for _, id := range voters {
+	return wire.HasMajority(c.group.Voters(), func(id wire.NodeID) bool {
 		said := c.savedKeys.others[id]
-		if id == c.Self || said.Stream == wanted.Stream && said.Adoptions == wanted.Adoptions && said.Revision >= revision {
-			agreed++
-		}
-	}
-	return agreed > len(voters)/2
+		return id == c.Self || said.Stream == wanted.Stream && said.Adoptions == wanted.Adoptions && said.Revision >= revision
+	})
 }

@@ -178,4 +178,4 @@ func (g *Guard) hears(id wire.NodeID, now time.Duration) bool {
 	return id == g.cfg.ID || now-g.node.HeardAt(id) <= g.cfg.SilentAfter
 }
 
-func isMajority(count int, voters []wire.NodeID) bool { return count > len(voters)/2 }
+func isMajority(count int, voters []wire.NodeID) bool { return count >= wire.Majority(len(voters)) }

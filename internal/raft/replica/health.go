@@ -79,17 +79,16 @@ const (
 
 // standsBack runs at each tick of a leader.
 func (r *Replica) standsBack(now time.Duration) bool {
-	l, able := r.leader, 0
+	l := r.leader
 	confirmedAt := l.majority(func(f *follower) time.Duration { return f.confirmedAt })
 	if now-max(confirmedAt, l.since) <= outOfTouchAfter/2 {
 		l.heardWellAt = now
 	}
-	for i := range l.followers {
-		if f := &l.followers[i]; f.votes && f.offered && now-f.heardAt < standsBackFor && now >= f.strainedUntil {
-			able++
-		}
+	able := func(id wire.NodeID) bool {
+		f := l.follower(id)
+		return f != nil && f.offered && now-f.heardAt < standsBackFor && now >= f.strainedUntil
 	}
-	if confirmedAt >= l.resumesAt && r.Health == Overworked && now-l.heardWellAt >= deafFor && 2*able > len(r.Voters) {
+	if confirmedAt >= l.resumesAt && r.Health == Overworked && now-l.heardWellAt >= deafFor && r.HasQuorum(able) {
 		l.resumesAt = now + standsBackFor
 	}
 	return confirmedAt < l.resumesAt
@@ -119,13 +118,8 @@ func (r *Replica) TakeStraw(from wire.NodeID, straw *wire.Straw, now time.Durati
 			r.backers = map[wire.NodeID]time.Duration{}
 		}
 		r.backers[from] = now + strawLasts
-		votes := 0
-		for _, id := range r.Voters {
-			if id == r.Self || now < r.backers[id] {
-				votes++
-			}
-		}
-		if 2*votes > len(r.Voters) && leader != 0 && leader != r.Self {
+		wins := r.HasQuorum(func(id wire.NodeID) bool { return id == r.Self || now < r.backers[id] })
+		if wins && leader != 0 && leader != r.Self {
 			r.env.AfterSync(true, func() { r.sendStraw(leader, wire.WouldWin) })
 		}
 	case wire.Strained:

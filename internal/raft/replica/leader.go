@@ -197,7 +197,7 @@ func (l *leadership) majority(timeOf func(*follower) time.Duration) time.Duratio
 		}
 	}
 	slices.Sort(times)
-	return times[(len(times)-1)/2]
+	return times[len(times)-wire.Majority(len(times))]
 }
 
 // Claim returns what the next heartbeat says for this group.

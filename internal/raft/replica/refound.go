@@ -59,11 +59,5 @@ func (r *Replica) Stranded() bool {
 	if len(r.Voters) == 1 {
 		return r.Version > 0
 	}
-	lost := 0
-	for _, id := range r.Voters {
-		if r.env.Lost(id) {
-			lost++
-		}
-	}
-	return 2*lost >= len(r.Voters)
+	return !r.HasQuorum(func(id wire.NodeID) bool { return !r.env.Lost(id) })
 }

@@ -175,13 +175,10 @@ func (r *Replica) neverVoted() bool {
 
 // answeredByMajority reports whether most voters have answered, with no higher term.
 func (r *Replica) answeredByMajority(term uint64) bool {
-	count := 0
-	for _, id := range r.Voters {
-		if answer, ok := r.rejoin.answers[id]; ok && answer.Term <= term {
-			count++
-		}
-	}
-	return 2*count > len(r.Voters)
+	return r.HasQuorum(func(id wire.NodeID) bool {
+		answer, answered := r.rejoin.answers[id]
+		return answered && answer.Term <= term
+	})
 }
 
 func (r *Replica) closeRound(now time.Duration) error {

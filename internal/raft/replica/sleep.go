@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A replica with nothing to do sleeps: it gets no Tick, and heartbeats do not visit it. Its claim, or the
@@ -144,7 +146,7 @@ func (r *Replica) servesAsleepAt(arrived time.Duration) bool {
 		}
 	}
 	// Once it has woken, those leases go on without it.
-	return 2*votes > len(n.links)+1 && r.nap.Load() == n
+	return votes >= wire.Majority(len(n.links)+1) && r.nap.Load() == n
 }
 
 // promisedUntil is safe for concurrent use.

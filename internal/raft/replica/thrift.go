@@ -216,7 +216,7 @@ func (r *Replica) feedMajority(now time.Duration) (next time.Duration) {
 	}
 	for {
 		var quickest *follower
-		next, needed := never, len(r.Voters)/2
+		next, needed := never, wire.Majority(len(r.Voters))-1
 		for i := range l.followers {
 			switch f := &l.followers[i]; {
 			case !f.votes || !f.steady:
