@@ -15,6 +15,9 @@ const WORTH_COMPRESSING = 2048;
 
 const [encoder, utf8] = [new Encoder(), new TextDecoder("utf-8", { ignoreBOM: true })];
 
+/** JSON has no text for a function or a symbol. Within a whole checkpoint, LangGraph leaves such a value out. */
+const isNothing = (type: string, data: Uint8Array | string) => type === "json" && data.length === 0;
+
 export class Codec {
   /** Only with LangGraph's own serializer does it know what the bytes mean. */
   constructor(
@@ -24,6 +27,7 @@ export class Codec {
 
   async dump(value: unknown): Promise<Typed> {
     const [type, data] = await this.serde.dumpsTyped(value);
+    if (isNothing(type, data) && value !== undefined) return this.dump(undefined);
     // Bytes are their own serialization, and may yet change.
     return [type, typeof data === "string" || data === value ? Buffer.from(data) : data];
   }
@@ -33,6 +37,7 @@ export class Codec {
   }
 
   async load([type, data]: Typed): Promise<unknown> {
+    if (isNothing(type, data)) return undefined; // as an older saver stored it
     if (this.isPythons(type)) return PYTHON_TYPES.get(type)!(data);
     return (await this.serde.loadsTyped(type, new Uint8Array(data))) as unknown;
   }

@@ -6,7 +6,7 @@ import { nameOf } from "../../guard/notes.js";
 import type * as t from "../../types.js";
 import { emptied, NEEDS, RUN, type Stored, type StoredHead } from "./fields.js";
 import { type Head, nsOf, whileItLives } from "./heads.js";
-import { asParent, load, openHead } from "./loading.js";
+import { asParent, deltasOf, load, openHead } from "./loading.js";
 import { between, gone, GoneError, PAGE, type Thread } from "./thread.js";
 import * as values from "./values.js";
 import * as writes from "./writes.js";
@@ -126,13 +126,21 @@ async function replayed(thread: Thread, head: StoredHead, channels: string[]) {
     }
     const record = known.get(id) as StoredHead | undefined;
     if (!record || emptied(record)) {
-      // A channel without a version has yet to be written.
-      const versions = (await openHead(thread, child)).checkpoint.channel_versions;
-      if (names.some((name) => Object.hasOwn(versions, name) && !fills(child, name))) throw new GoneError();
+      if (await needsParent(thread, child, names)) throw new GoneError();
       break;
     }
     ancestors.push({ record, child, names });
     [child, names] = [record, names.filter((name) => !fills(record, name))];
   }
   return ancestors;
+}
+
+/**
+ * LangGraph also asks for the history of a channel whose reducer has given undefined. That was empty at this head, so
+ * only a DeltaChannel needs the parent. One without a version has yet to be written.
+ */
+async function needsParent(thread: Thread, head: StoredHead, channels: string[]): Promise<boolean> {
+  const { checkpoint, metadata } = await openHead(thread, head);
+  const isUnfilled = (name: string) => Object.hasOwn(checkpoint.channel_versions, name) && !fills(head, name);
+  return deltasOf(metadata).some((name) => channels.includes(name) && isUnfilled(name));
 }

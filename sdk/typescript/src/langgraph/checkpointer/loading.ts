@@ -1,7 +1,6 @@
 // Loads a checkpoint. A head's content is the checkpoint without its values, the metadata, and the values that are inline.
 
 import {
-  type ChannelVersions,
   type Checkpoint,
   type CheckpointMetadata,
   type CheckpointTuple,
@@ -38,14 +37,23 @@ export async function openHead(thread: Thread, head: StoredHead): Promise<Opened
     throw new TypeError("the thread has a TranscriptChannel, so only Python's saver can read it");
   const [bare, about, inline] = (await thread.open<[Typed, Typed, Opened["inline"]]>([head]))[0]!;
   const [checkpoint, metadata] = (await thread.codec.loadAll([bare, about])) as [Checkpoint, CheckpointMetadata];
-  for (const versions of [checkpoint.channel_versions, ...Object.values(checkpoint.versions_seen ?? {})])
-    padShort(versions);
+  padVersions(checkpoint, !!thread.visit);
   return { checkpoint, metadata, inline };
 }
 
-function padShort(versions: ChannelVersions): void {
-  for (const [name, version] of Object.entries(versions))
-    if (SHORT_VERSION.test(String(version))) versions[name] = "0".repeat(VERSION_DIGITS - 10) + version;
+/**
+ * A graph triggers a node by comparing versions, so all must have the form that `nextVersion` gives. A checkpoint that
+ * was copied from another saver may have only numbers. Outside a run it gets no new versions, and keeps those.
+ */
+function padVersions(checkpoint: Checkpoint, isInRun: boolean): void {
+  const all = [checkpoint.channel_versions, ...Object.values(checkpoint.versions_seen ?? {})];
+  const hasTexts = Object.values(checkpoint.channel_versions).some((version) => typeof version === "string");
+  if (!isInRun && !hasTexts) return;
+  for (const versions of all)
+    for (const [name, version] of Object.entries(versions)) {
+      if (typeof version === "number") versions[name] = String(version).padStart(VERSION_DIGITS, "0");
+      else if (SHORT_VERSION.test(version)) versions[name] = "0".repeat(VERSION_DIGITS - 10) + version;
+    }
 }
 
 async function assemble(

@@ -32,7 +32,7 @@ from .._templates import Labels
 from . import _clocks, _guesses, _transcripts, _values, _writes
 from ._chain import Parent, chain_of
 from ._fields import NEEDS, PRUNED, RUN, emptied, tagged
-from ._javascript import NO_VALUE, as_control
+from ._javascript import NO_VALUES, as_control
 from ._thread import PAGE, READS_AT_ONCE, SAVED, GoneError, Thread, between, gone
 from ._values import Value
 
@@ -209,7 +209,7 @@ def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]
     versions = dict(checkpoint["channel_versions"])
     chain.last = Parent(id, head.value["number"], versions, values, transcripts, head.revision)
     chain.note_writes(id, written)
-    filled = {name: value for name, value in values.items() if value.entry["list"] or value.items != NO_VALUE}
+    filled = {name: value for name, value in values.items() if value.entry["list"] or value.items not in NO_VALUES}
     loaded = {name: as_control(name, value.load(thread.codec)) for name, value in filled.items()}
     checkpoint["channel_values"] = loaded | transcripts
     return CheckpointTuple(
@@ -220,11 +220,25 @@ def load(thread: Thread, top: Head, wanted: Callable[[CheckpointMetadata], bool]
 def open_head(thread: Thread, head: Memory) -> Plan[tuple[Checkpoint, CheckpointMetadata, Json]]:
     packed, metadata, inline = yield from thread.open(head)
     checkpoint = thread.codec.load(tuple(packed))
+    _pad_versions(checkpoint, is_in_run=bool(thread.run))
+    return checkpoint, thread.codec.load(tuple(metadata)), inline
+
+
+def _pad_versions(checkpoint: Checkpoint, *, is_in_run: bool) -> None:
+    """A graph triggers a node by comparing versions, so all must have the form that get_next_version gives.
+
+    A checkpoint that was copied from another saver may have only numbers. Outside a run it gets no new versions, and
+    keeps those.
+    """
+    has_texts = any(isinstance(version, str) for version in checkpoint["channel_versions"].values())
+    if not (is_in_run or has_texts):
+        return
     for versions in checkpoint["channel_versions"], *checkpoint.get("versions_seen", {}).values():
         for name, version in versions.items():
-            if isinstance(version, str) and _SHORT_VERSION.fullmatch(version):
+            if isinstance(version, int):
+                versions[name] = f"{version:0{VERSION_DIGITS}}"
+            elif isinstance(version, str) and _SHORT_VERSION.fullmatch(version):
                 versions[name] = "0" * (VERSION_DIGITS - 10) + version
-    return checkpoint, thread.codec.load(tuple(metadata)), inline
 
 
 def deltas_of(metadata: CheckpointMetadata) -> Collection[str]:

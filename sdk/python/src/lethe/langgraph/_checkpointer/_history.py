@@ -186,9 +186,13 @@ def replayed(thread: Thread, head: Memory, channels: Sequence[str]) -> Plan[list
 
 
 def unfilled(thread: Thread, head: Memory, channels: Collection[str]) -> Plan[set[str]]:
-    """Gives those of the channels that it needs its parent for. One without a version has yet to be written."""
-    checkpoint, _, _ = yield from _checkpoints.open_head(thread, head)
-    return (checkpoint["channel_versions"].keys() & channels) - _filled(head)
+    """Gives those of the channels that it needs its parent for: the written DeltaChannels of the graph that saved it.
+
+    Any other channel that has no value was empty there.
+    """
+    checkpoint, metadata, _ = yield from _checkpoints.open_head(thread, head)
+    written = checkpoint["channel_versions"].keys() & _checkpoints.deltas_of(metadata)
+    return written.intersection(channels) - _filled(head)
 
 
 def _filled(head: Memory) -> set[str]:

@@ -16,12 +16,12 @@ TYPE = "json"  # which Python's serializer no longer writes
 _UNDEFINED = {"lc": 2, "type": "undefined"}
 _JOIN = "join:"  # begins the name of a channel that waits for several nodes
 
-NO_VALUE = [(TYPE, b'{"lc":2,"type":"undefined"}')]
+NO_VALUES = [(TYPE, b'{"lc":2,"type":"undefined"}')], [(TYPE, b"")]
 """The items of a channel that is empty. Python leaves such a one out, and None would be a value."""
 
 
 def load(serde: SerializerProtocol, data: bytes) -> Any:
-    defined = json.loads(data, object_hook=_acceptable)
+    defined = json.loads(data or "null", object_hook=_acceptable)  # an older saver stored a function as no text
     return _revived(serde.loads_typed((TYPE, json.dumps(defined).encode())))
 
 
