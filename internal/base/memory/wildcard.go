@@ -10,8 +10,26 @@ import (
 var wildcard = regexp.MustCompile(`\*+|\$?\{+[\w-]+\}+`)
 
 // HasWildcard reports whether a label or a key looks like a pattern. OwnerLabel is none.
+// A node's loop asks this of each erase in a batch, for which the regular expression is too slow.
 func HasWildcard(text string) bool {
-	return strings.ContainsAny(text, "*{") && text != OwnerLabel && wildcard.MatchString(text)
+	if strings.Contains(text, "*") {
+		return true
+	}
+	for rest := text; text != OwnerLabel; {
+		_, inside, opens := strings.Cut(rest, "{")
+		if !opens {
+			break
+		}
+		rest = strings.TrimLeftFunc(inside, isInPlaceholder)
+		if len(rest) < len(inside) && strings.HasPrefix(rest, "}") {
+			return true
+		}
+	}
+	return false
+}
+
+func isInPlaceholder(r rune) bool {
+	return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '_' || r == '-'
 }
 
 // Wildcard returns the first label that HasWildcard, or nothing.

@@ -161,18 +161,50 @@ func endsOfID(labels []string) []int {
 	return slices.Compact([]int{afterOne, end})
 }
 
+// maxPlaces is how many of the owner's names in one id are tried in other spellings. Each spelling is a copy of the whole id.
+const maxPlaces = memory.MaxLabels
+
 // spellings returns an id as it is, and with each of the names in place of any one of them.
 func spellings(parts, names []string) []string {
 	ids := []string{strings.Join(parts, "/")}
-	for at, part := range parts {
-		if !slices.Contains(names, part) {
-			continue
-		}
+	places, _ := placesOf(names, parts)
+	for _, at := range places {
 		for _, name := range names {
-			if name != part {
+			if name != parts[at] {
 				ids = append(ids, strings.Join(slices.Concat(parts[:at], []string{name}, parts[at+1:]), "/"))
 			}
 		}
 	}
 	return ids
 }
+
+// placesOf returns the first maxPlaces at which an id has any of some names, and reports whether those are all.
+func placesOf(names, parts []string) (places []int, all bool) {
+	for at, part := range parts {
+		if !slices.Contains(names, part) {
+			continue
+		}
+		if len(places) == maxPlaces {
+			return places, false
+		}
+		places = append(places, at)
+	}
+	return places, true
+}
+
+// doubtUntriedSpellings refuses an erase in a thread that has nothing, if its id has too many spellings to show that it misses nothing.
+func (s prover) doubtUntriedSpellings(req *wire.Request, op *wire.Op) []doubt {
+	if !mayMissConversation(*op) {
+		return nil
+	}
+	labels := op.Namespace.Labels()
+	thread := memory.NewNamespace(labels[:slices.Max(endsOfID(labels))]...)
+	if _, all := placesOf(s.namesInIDs(req.Owner), thread.ConversationID()); all {
+		return nil
+	}
+	unless := s.searchCovered(thread, s.eraOf(req, thread))
+	return []doubt{{unless: unless, stands: true, refusal: func(record) *memory.Error { return errTooManySpellings }}}
+}
+
+var errTooManySpellings = memory.Errorf(memory.TooLarge, "no conversation has this id, and it has the owner's name more than %d times, "+
+	"which is past the limit for trying its other spellings; nothing was erased. Give the id as a list of the owner's namespaces shows it", maxPlaces)

@@ -29,8 +29,11 @@ type Proof struct {
 	req    *wire.Request
 	basis  basis
 	begun  bool
-	doubts []doubt
+	nextOp int       // the first that has yet to be looked at
+	puts   []record  // before that one
+	doubts []doubt   // that are left of the erase before that one
 	era    rekey.Era // at which an erase of a namespace is aimed
+	budget budget
 }
 
 // A basis is all in the rules that decides what an erase covers.
@@ -40,9 +43,6 @@ type basis struct {
 }
 
 func basisOf(r *rules.Rules) basis { return basis{r.Names().Moment(0), r.StoreFence()} }
-
-// proofSlice is how many rows one call of Prove looks at.
-const proofSlice = 512
 
 // A prover has the patterns and the searches that some rules call for.
 type prover struct{ rules *rules.Rules }
@@ -68,56 +68,64 @@ func (p *Proof) Stands(r *rules.Rules) bool { return r != nil && p.basis == basi
 
 // ByPatterns ends a proof that needs no row, and reports whether it has.
 func (p *Proof) ByPatterns(r *rules.Rules) bool {
-	if trial, s := *p, (prover{r}); !p.begun {
-		if trial.raiseDoubts(s); len(trial.doubts) == 0 {
-			p.era, p.begun, p.Done = trial.era, true, true
-		}
+	if !p.begun {
+		p.raiseNextDoubts(prover{r})
+		p.Done = len(p.doubts) == 0
 	}
 	return p.Done
 }
 
 // Prove makes the next slice of a proof that Stands. A repeat needs none, since it gets its first result.
 func (p *Proof) Prove(r *rules.Rules, o *barrier.Owner, isRepeat func() bool) error {
-	s := prover{r}
-	if !p.begun && !isRepeat() {
-		p.raiseDoubts(s)
+	p.Done = p.Done || !p.begun && isRepeat()
+	p.begun, p.budget.inSlice = true, 0
+	for !p.Done && !p.budget.sliceIsOver() {
+		p.step(prover{r}, o)
 	}
-	p.begun = true
-	for budget := proofSlice; p.Refusal == nil && len(p.doubts) > 0 && budget > 0; {
-		d := &p.doubts[0]
-		switch settled, refusal := d.settle(o, &budget, p.Blind); {
-		case refusal != nil:
-			p.Refusal = wire.InOp(refusal, d.op, len(p.req.Ops))
-		case settled:
-			p.doubts = p.doubts[1:]
-		}
-	}
-	p.Done = p.Refusal != nil || len(p.doubts) == 0
 	return o.Err()
 }
 
-func (p *Proof) raiseDoubts(s prover) {
-	var puts []record
-	for i := range p.req.Ops {
-		op := &p.req.Ops[i]
-		if !op.Kind.Erases() {
-			// With a retired name the log refuses it, and says why.
-			retired := func(name memory.Name) bool { return s.rules.CheckName(name) != nil }
-			if op.Kind == wire.Put && !slices.ContainsFunc(recordOf(p.req, op), retired) {
-				puts = append(puts, recordOf(p.req, op))
-			}
-			continue
+func (p *Proof) step(s prover, o *barrier.Owner) {
+	p.raiseNextDoubts(s)
+	isBatch := len(p.req.Ops) > 1 // a lone erase is never too large, so that every record can be erased
+	switch {
+	case len(p.doubts) == 0:
+		p.Done = true
+	case isBatch && p.budget.forRequest > maxBatchSteps:
+		p.Done, p.Refusal = true, errTooMuchProof
+	default:
+		settled, refusal := p.doubts[0].settle(o, &p.budget, p.Blind)
+		if refusal != nil {
+			p.Done, p.Refusal = true, wire.InOp(refusal, p.nextOp-1, len(p.req.Ops))
+		} else if settled {
+			p.doubts = p.doubts[1:]
 		}
-		for _, d := range slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtConversation(p.req, op), s.doubtSpellings(p.req, op), s.doubtMovedConversation(p.req, op), s.doubtWildcard(p, op)) {
-			d.op, d.unless.puts, d.against.puts = i, puts, puts
-			p.doubts = append(p.doubts, d)
+	}
+}
+
+// raiseNextDoubts goes on to the next erase that has any, once none is left. Those of all erases would not fit in memory.
+func (p *Proof) raiseNextDoubts(s prover) {
+	for ; len(p.doubts) == 0 && p.nextOp < len(p.req.Ops); p.nextOp++ {
+		switch op := &p.req.Ops[p.nextOp]; {
+		case op.Kind == wire.Put:
+			put := recordOf(p.req, op)
+			retired := func(name memory.Name) bool { return s.rules.CheckName(name) != nil }
+			if !slices.ContainsFunc(put, retired) { // with a retired name the log refuses it, and says why
+				p.puts = append(p.puts, put)
+			}
+		case op.Kind.Erases():
+			p.doubts = slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtConversation(p.req, op),
+				s.doubtSpellings(p.req, op), s.doubtUntriedSpellings(p.req, op), s.doubtMovedConversation(p.req, op), s.doubtWildcard(p, op))
+			for i := range p.doubts {
+				p.doubts[i].unless.puts, p.doubts[i].against.puts = p.puts, p.puts
+			}
+			p.budget.spendOnDoubts(len(p.doubts), op)
 		}
 	}
 }
 
 // A doubt is a way in which an erase may be wrong, and the records that would show it.
 type doubt struct {
-	op      int
 	unless  rowSearch // for a record that clears the erase
 	cleared func()    // is called if there is one, unless it is nil
 	against rowSearch // for one that refuses it
@@ -125,7 +133,7 @@ type doubt struct {
 	refusal func(found record) *memory.Error
 }
 
-func (d *doubt) settle(o *barrier.Owner, budget *int, blind bool) (settled bool, _ *memory.Error) {
+func (d *doubt) settle(o *barrier.Owner, budget *budget, blind bool) (settled bool, _ *memory.Error) {
 	if found, done := d.unless.next(o, budget); found != nil || !done {
 		if found != nil && d.cleared != nil {
 			d.cleared()
@@ -167,24 +175,32 @@ type rowSearch struct {
 // rows yields some of an owner's, newest first from a revision down.
 type rows func(o *barrier.Owner, from uint64) iter.Seq[*barrier.Row]
 
-func (s *rowSearch) next(o *barrier.Owner, budget *int) (found record, done bool) {
+func (s *rowSearch) next(o *barrier.Owner, budget *budget) (found record, done bool) {
 	if s.fits == nil {
 		return nil, true
 	}
-	if at := slices.IndexFunc(s.puts, s.fits); at >= 0 && !s.inner {
-		return s.puts[at], true
+	for ; len(s.puts) > 0 && !s.inner; s.puts = s.puts[1:] {
+		if budget.sliceIsOver() {
+			return nil, false
+		}
+		budget.spendOnPut(s.puts[0])
+		if s.fits(s.puts[0]) {
+			return s.puts[0], true
+		}
 	}
 	for ; len(s.among) > 0; s.among, s.from = s.among[1:], 0 {
 		for row := range s.among[0](o, cmp.Or(s.from, barrier.Newest)) {
-			if *budget == 0 {
+			if budget.sliceIsOver() {
 				s.from = row.Revision()
 				return nil, false
 			}
-			*budget--
+			var names record
 			if live, fate := o.Judge(row); fate == barrier.Alive && (live.Unindexed() || !s.inner) {
-				if names := append(record{live.Name()}, live.Ancestors()...); s.fits(names) {
-					return record{live.Name().Clone()}, true // the row's memory is used again
-				}
+				names = append(record{live.Name()}, live.Ancestors()...)
+			}
+			budget.spendOnRow(names)
+			if names != nil && s.fits(names) {
+				return record{names[0].Clone()}, true // the row's memory is used again
 			}
 		}
 	}

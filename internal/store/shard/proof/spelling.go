@@ -46,19 +46,20 @@ func (s prover) doubtOwnerLabel(req *wire.Request, op *wire.Op) (doubts []doubt)
 
 // conversationsMeant returns the other namespaces that the saver may have for the id which an erase spells.
 func conversationsMeant(req *wire.Request, op *wire.Op) []memory.Namespace {
-	parts := op.Namespace.ConversationID()
-	if op.Kind == wire.EraseKey || parts == nil {
+	if op.Kind == wire.EraseKey || !mayMissConversation(*op) {
 		return nil
 	}
+	parts := op.Namespace.ConversationID()
 	meant := []memory.Namespace{memory.Conversation(parts)}
-	for at, part := range parts {
+	places, _ := placesOf([]string{memory.OwnerLabel, req.Owner}, parts)
+	for _, at := range places {
 		with := func(other string) memory.Namespace {
 			return memory.Conversation(slices.Concat(parts[:at], []string{other}, parts[at+1:]))
 		}
 		switch {
-		case part == memory.OwnerLabel: // a saver without a template keeps the name
+		case parts[at] == memory.OwnerLabel: // a saver without a template keeps the name
 			meant = append(meant, with(req.Owner))
-		case part == req.Owner && !slices.Contains(parts, memory.OwnerLabel):
+		case !slices.Contains(parts, memory.OwnerLabel):
 			meant = append(meant, with(memory.OwnerLabel))
 		}
 	}
