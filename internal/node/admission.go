@@ -125,7 +125,7 @@ func (n *Node) hold(req *request) bool {
 
 // holdIfIdle takes only room that nobody needs, and refuses nothing.
 func (n *Node) holdIfIdle(req *request) bool {
-	a, size := &n.admission, int64(len(req.body)+len(req.Ops)*decodedOpBytes)
+	a, size := &n.admission, int64(len(req.body)+len(req.Ops)*decodedOpBytes+wire.CountItems(req.Ops, req.Guard)*wire.ItemBytes)
 	req.claim = admit.Claim{Class: gates.Classify(req.Ops, len(req.body)), Shard: req.Shard, Tenant: req.Permit.KeyID(), Owner: req.Owner, Cost: max(size, a.leastCost)}
 	if !a.memory.TakeIdle(&req.claim) {
 		return false

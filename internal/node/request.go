@@ -93,6 +93,35 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(errLogAhead(s.Shown().Time(), req.Present))
 	case shed != nil:
 		req.refuse(shed)
+	case req.HasLongFilters():
+		s.parseInLane(req, doubt)
+	default:
+		s.takeParsed(req, req.ParseFilters(), doubt)
+	}
+}
+
+// parseInLane keeps long filters off the connection, which a gateway's tenants share.
+func (s *shardGroup) parseInLane(req *request, doubt time.Duration) {
+	n := s.node
+	if !n.hold(req) {
+		return
+	}
+	n.reads.ParseInLane(&req.Request, func(refusal *memory.Error) {
+		n.loop.Post(func(time.Duration) {
+			if s.destroyed {
+				refusal = errNoReplica
+			}
+			s.takeParsed(req, refusal, doubt)
+		})
+	})
+}
+
+// takeParsed goes on with a request unless the parsing of its filters has ended in a refusal.
+func (s *shardGroup) takeParsed(req *request, refusal *memory.Error, doubt time.Duration) {
+	req.needs = max(req.needs, req.Filters.Needs())
+	switch {
+	case refusal != nil:
+		req.refuse(refusal)
 	case doubt > 0 && (req.Writes() || req.Renews()):
 		s.awaitDoubt(req, doubt)
 	default:
@@ -145,7 +174,7 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 		}
 		return memory.Errorf(memory.InvalidRequest, "the request is malformed, or has more than %d operations", wire.MaxOps)
 	}
-	req.needs = shard.Needs(req.wire())
+	req.needs = req.Needs()
 	if req.Validity <= 0 {
 		req.Validity = wire.DefaultValidity
 	}

@@ -45,9 +45,8 @@ func newRanking(ops []wire.Op, response *wire.Response) *ranking {
 				op.Only = append(op.Only, found.Revision)
 			}
 		}
-		if op.Offset, op.Cursor = 0, nil; result.Layout() != 0 {
-			op.Filter = nil // what it has found still matches, if the follow-up has the same layout
-		}
+		op.Offset, op.Cursor = 0, nil
+		op.Filter = nil // what it has found still matches, if the follow-up has the same layout
 	}
 	return r
 }
@@ -65,7 +64,7 @@ func (r *ranking) refreshed(followUp *wire.Response, present memory.Time) *wire.
 			result.Report = nil // that was for the first validity
 		}
 		switch {
-		case result.Layout() != 0 && result.Layout() != fetched.Layout():
+		case result.Layout() != fetched.Layout():
 			return nil
 		case count == 0:
 			continue

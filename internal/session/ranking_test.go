@@ -94,6 +94,20 @@ func TestAnotherOwnersRecordsConfirmNoScan(t *testing.T) {
 }
 
 func TestAFetchHasNoFilterAndCountsOnlyInTheLayoutOfItsScan(t *testing.T) {
+	t.Run("a re-key ends", func(t *testing.T) {
+		testLayouts(t, func(first bool, result *wire.Result) { result.SetLayout(1, first) })
+	})
+	t.Run("the first re-key begins", func(t *testing.T) {
+		testLayouts(t, func(first bool, result *wire.Result) {
+			if !first {
+				result.SetLayout(1, true)
+			}
+		})
+	})
+}
+
+// testLayouts has the layout change after the first scan.
+func testLayouts(t *testing.T, setLayout func(first bool, result *wire.Result)) {
 	w := newWorld(t)
 	w.data = func(a attempt) outcome {
 		result := wire.Result{Ranked: []uint64{1}}
@@ -102,7 +116,7 @@ func TestAFetchHasNoFilterAndCountsOnlyInTheLayoutOfItsScan(t *testing.T) {
 			result = wire.Result{}
 			result.Records.Add(&memory.Record{Revision: 1, Value: fmt.Append(nil, len(w.attempts))})
 		}
-		result.SetLayout(1, len(w.attempts) == 1) // the re-key ends after the first scan
+		setLayout(len(w.attempts) == 1, &result)
 		return answer(a, result)
 	}
 	req := request(wire.List)

@@ -154,7 +154,7 @@ func checkSize(r *Request) *memory.Error {
 	if r.Validity < 0 {
 		return memory.Errorf(memory.InvalidRequest, "the validity must be positive")
 	}
-	return wire.CheckOpCount(len(r.Ops))
+	return cmp.Or(wire.CheckOpCount(len(r.Ops)), wire.CheckItems(r.Ops, r.Guard))
 }
 
 func (j *dataJob) route(c *Call) *group {

@@ -11,7 +11,7 @@ import (
 // Check refuses a request that is wrong whatever the store holds. The storage
 // node calls it on every request, whatever the sender has checked.
 func (r *Request) Check() *memory.Error {
-	if err := CheckOpCount(len(r.Ops)); err != nil {
+	if err := cmp.Or(CheckOpCount(len(r.Ops)), CheckItems(r.Ops, r.Guard)); err != nil {
 		return err
 	}
 	if r.Writes() && (r.ID == memory.Hash{} || r.NotAfter == 0) {

@@ -3,6 +3,7 @@ package memory
 import (
 	"iter"
 	"strings"
+	"unsafe"
 )
 
 // EndOfString returns the index after the JSON string that starts at the given one.
@@ -18,6 +19,20 @@ func EndOfString(value string, start int) int {
 			return end
 		}
 	}
+}
+
+// CountItems returns how many members and fields some JSON has, at all depths. An empty list or object counts as if it had one.
+func CountItems(text []byte) (items int) {
+	value := unsafe.String(unsafe.SliceData(text), len(text))
+	for i := 0; i < len(value); i++ {
+		switch value[i] {
+		case '[', '{', ',':
+			items++
+		case '"':
+			i = EndOfString(value, i) - 1
+		}
+	}
+	return items
 }
 
 // FieldsOf yields the names of an object's own fields as they are written, each

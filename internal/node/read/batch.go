@@ -32,7 +32,7 @@ func (s *Server) complete(req *Request, state *shard.State, snapshot packed.Snap
 				indexes = p.lendIndex
 			}
 		}
-		resp, corrupt := state.Complete(most, from, spend, indexes, &req.Request, outcome)
+		resp, corrupt := state.Complete(most, from, spend, indexes, req.Filters, &req.Request, outcome)
 		again := func() {
 			if most > usualReplyBytes {
 				// It waits however long the line is, since a refusal would lose its reads.

@@ -52,6 +52,7 @@ func (s *Shard) BuildIndex(from *Request, resp *wire.Response) {
 	}
 	req := &Request{Permit: from.Permit}
 	req.Lease, req.Shard, req.Owner, req.Ops = from.Lease, from.Shard, owner, []wire.Op{*resp.LackedIndex}
+	req.Filters = from.Filters.Of(resp.LackedIndex)
 	s.build(req)
 }
 
@@ -83,7 +84,7 @@ func (s *Shard) buildStep(req *Request, p *pace) (more bool) {
 	lend := func(of shard.Subject, use func(*index.Index, index.Room)) {
 		s.server.shelf.lendIndex(of, unnoticed, func() bool { return p.spend(hugeBytes) }, use)
 	}
-	found := admission.WithPace(p.spend).WithIndexes(lend).Building().Read(math.MaxInt32, p.reader(snapshot), 0, nil)
+	found := admission.WithFilters(req.Filters).WithPace(p.spend).WithIndexes(lend).Building().Read(math.MaxInt32, p.reader(snapshot), 0, nil)
 	found, good := settle(found, p.overrun, snapshot)
 	return good && found.Response != nil && found.Response.LackedIndex != nil
 }

@@ -58,11 +58,19 @@ func forWrite(owner string) admit.Work {
 
 // work returns what the request's reads ask of a gate.
 func (s *Server) work(req *Request, gate *admit.Gate) admit.Work {
-	w := forWrite(req.Owner)
-	if w.Tenant = req.Permit.KeyID(); req.Writes() {
-		return w
+	if !req.Writes() {
+		return s.readWork(req, gate)
 	}
-	if w.Class = admit.Read; gate == s.lanes[huge] || gate == s.bulky {
+	w := forWrite(req.Owner)
+	w.Tenant = req.Permit.KeyID()
+	return w
+}
+
+// readWork may be refused.
+func (s *Server) readWork(req *Request, gate *admit.Gate) admit.Work {
+	w := forWrite(req.Owner)
+	w.Tenant, w.Class = req.Permit.KeyID(), admit.Read
+	if gate == s.lanes[huge] || gate == s.bulky {
 		w.Class = admit.Bulk
 	}
 	w.Deadline = min(req.Arrived+longestRead, cmp.Or(req.Deadline, math.MaxInt64))

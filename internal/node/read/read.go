@@ -29,6 +29,7 @@ import (
 type Request struct {
 	wire.Request
 	Permit   access.Permit
+	Filters  shard.Filters // see ParseFilters
 	Arrived  time.Duration
 	Present  memory.Time   // the agreed time at arrival
 	Deadline time.Duration // when its caller gives up, or zero
@@ -105,7 +106,7 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 		req.Node.Finish(refusal)
 		return
 	}
-	t := try{Request: req, admission: admission, grant: s.grant(req, leads, admission), pace: p}
+	t := try{Request: req, admission: admission.WithFilters(req.Filters), grant: s.grant(req, leads, admission), pace: p}
 	var found shard.Found
 	var hit bool
 	switch {

@@ -4,6 +4,7 @@
 package search
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"unsafe"
@@ -168,7 +169,7 @@ func (f *Filter) addOperator(path, operator string, operand outline) *memory.Err
 	c := condition{path: path, negated: operator == "$ne" || operator == "$nin"}
 	switch operator {
 	case "$eq", "$ne":
-		c.passes = f.oneOf(operand)
+		c.passes = f.oneOf(slices.Values([]outline{operand}))
 	case "$in", "$nin":
 		if !operand.IsArray() {
 			return invalid("filter on %q: %s takes a list", path, operator)
@@ -176,7 +177,7 @@ func (f *Filter) addOperator(path, operator string, operand outline) *memory.Err
 		if operand.Get("#").Int() > maxChoices {
 			return memory.Errorf(memory.TooLarge, "filter on %q: %s has more than %d values", path, operator, maxChoices)
 		}
-		c.passes = f.orAMember(f.oneOf(slices.Collect(operand.parts)...))
+		c.passes = f.orAMember(f.oneOf(operand.parts))
 	case "$gt", "$gte", "$lt", "$lte":
 		if operand.Type == gjson.Number || operand.Type == gjson.String {
 			c.passes = f.beyond(operand.Result, orders[operator])
@@ -203,11 +204,13 @@ func invalid(format string, args ...any) *memory.Error {
 	return memory.Errorf(memory.InvalidRequest, format, args...)
 }
 
-func (d dialect) oneOf(literals ...outline) test {
+func (d dialect) oneOf(literals iter.Seq[outline]) test {
 	var types [gjson.JSON + 1]bool
-	set := make(map[string]bool, len(literals))
-	for _, literal := range literals {
-		types[literal.Type], set[string(d.appendCanonical(nil, literal))] = true, true
+	var form []byte
+	set := map[string]bool{}
+	for literal := range literals {
+		form = d.appendCanonical(form[:0], literal)
+		types[literal.Type], set[string(form)] = true, true
 	}
 	return func(field gjson.Result) bool {
 		return types[field.Type] && set[string(d.appendCanonical(nil, outlineOf(field)))]

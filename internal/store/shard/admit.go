@@ -20,16 +20,16 @@ func Check(req *wire.Request) *memory.Error {
 		if op := &req.Ops[i]; op.ErasedWithin > 0 && (len(req.Ops) > 1 || op.Renew) {
 			return memory.Errorf(memory.InvalidRequest, "a get that asks for the last erase cannot renew, or go with other operations; send it by itself")
 		}
-		if err := query.Check(&req.Ops[i]); err != nil {
+		if err := query.CheckCursor(&req.Ops[i]); err != nil {
 			return wire.InOp(err, i, len(req.Ops))
 		}
 	}
 	return nil
 }
 
-// Needs returns the store floor that an arriving request takes. Its filters count only then, since
-// the log of store version 2 may have a literal that looks like an operator.
-func Needs(req *wire.Request) memory.Version { return max(req.Needs(), query.Needs(req.Ops)) }
+// ParseFilters is the rest of Check, which may take long. Only on arrival do filters count towards the floor that
+// a request needs, since the log of store version 2 may have a literal that looks like an operator.
+func ParseFilters(req *wire.Request) (Filters, *memory.Error) { return query.ParseFilters(req.Ops) }
 
 // admit refuses a request that this shard must not serve as it stands, and
 // otherwise returns the place that it is about.

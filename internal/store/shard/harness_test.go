@@ -106,6 +106,10 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 	if err := shard.Check(req); err != nil {
 		return wire.Refusal(err), false
 	}
+	filters, invalid := shard.ParseFilters(req)
+	if invalid != nil {
+		return wire.Refusal(invalid), false
+	}
 	if !req.Writes() {
 		if resp = r.read(r.state, req, present, slow); resp == nil {
 			r.apply(present, &wire.Entry{Kind: wire.TimeEntry})
@@ -126,7 +130,7 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 		outcome.Response.Err = refusal
 	}
 	if resp = outcome.Response; resp.Err == nil && req.Reads() {
-		resp = must(before.Complete(wire.MaxRecordsBytes, snapshot, nil, nil, req, &outcome))
+		resp = must(before.Complete(wire.MaxRecordsBytes, snapshot, nil, nil, filters, req, &outcome))
 	}
 	if err := snapshot.Close(); err != nil {
 		r.Fatal(err)

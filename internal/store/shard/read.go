@@ -25,6 +25,8 @@ type (
 	Subject = query.Subject
 	// Indexes lends a read the index of a Subject.
 	Indexes = query.Indexes
+	// Filters are those of a request, parsed.
+	Filters = query.Filters
 )
 
 // ErrBulky is the refusal of a reply whose records have passed the bytes allowed.
@@ -45,6 +47,7 @@ type Admission struct {
 	rewrites *Rewrites
 	pace     search.Pace
 	indexes  Indexes
+	filters  Filters
 	builds   bool
 	eager    bool
 }
@@ -52,6 +55,12 @@ type Admission struct {
 // WithIndexes has the read's searches use them.
 func (a Admission) WithIndexes(indexes Indexes) Admission {
 	a.indexes = indexes
+	return a
+}
+
+// WithFilters spares the read from parsing them.
+func (a Admission) WithFilters(filters Filters) Admission {
+	a.filters = filters
 	return a
 }
 
@@ -100,7 +109,7 @@ func (s *State) Naming() any { return s.names() }
 
 // Read runs the request's reads on the rows that go with the State. See query.Options.
 func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow func() bool) Found {
-	options := query.Options{Most: most, Present: present, Slow: slow, Pace: a.pace, Rewrites: a.rewrites, Indexes: a.indexes, Builds: a.builds, SortsEagerly: a.eager}
+	options := query.Options{Most: most, Present: present, Slow: slow, Pace: a.pace, Rewrites: a.rewrites, Indexes: a.indexes, Filters: a.filters, Builds: a.builds, SortsEagerly: a.eager}
 	kind := a.req.Ops[0].Kind
 	if a.req.Ops[0].Lists {
 		return a.state.listErasures(r, &a.req.Ops[0], present)
@@ -145,8 +154,8 @@ func (r *reading) report(o *barrier.Owner, op *wire.Op, result *wire.Result) (re
 // Complete returns the response to a request whose writes have been applied, with
 // the Results of its reads. The State and the reader are from just before its entry.
 // Like Admission.Read, it may refuse with ErrBulky.
-func (s *State) Complete(most int, r packed.Reader, pace search.Pace, indexes Indexes, req *wire.Request, applied *Outcome) (*wire.Response, error) {
-	return s.queried().Complete(r, req, applied.Response, applied.repeat, query.Options{Most: most, Pace: pace, Indexes: indexes})
+func (s *State) Complete(most int, r packed.Reader, pace search.Pace, indexes Indexes, filters Filters, req *wire.Request, applied *Outcome) (*wire.Response, error) {
+	return s.queried().Complete(r, req, applied.Response, applied.repeat, query.Options{Most: most, Pace: pace, Indexes: indexes, Filters: filters})
 }
 
 // StillHolds reports whether a batch's response, which was completed on an earlier State, may be handed

@@ -21,7 +21,7 @@ var selectionBugs = []bug{
 	{
 		name: "wide-filter-before-its-floor", promise: check.Fenced,
 		mistake: "A filter with $or is taken while a node of the version before may still get its repeat or its next page.",
-		edits:   []edit{{"store/shard/admit.go", `query.Needs(req.Ops))`, `query.Needs(nil))`}},
+		edits:   []edit{{"store/shard/query/filters.go", `max(needs, filter.Needs())`, `min(needs, filter.Needs())`}},
 		test:    test{"node", "TestAWideFilterNeedsItsFloor"},
 	},
 	{

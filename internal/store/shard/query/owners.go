@@ -13,7 +13,7 @@ import (
 // listOwners lists owners by place. A slow page ends early, with a cursor.
 // Those who lack the prefix count towards the limit, which so bounds the page's work.
 func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
-	if err := checkCursor(op); err != nil {
+	if err := CheckCursor(op); err != nil {
 		return err
 	}
 	crossings := r.view.Names.Crossings(op.Key)

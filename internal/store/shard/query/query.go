@@ -35,6 +35,7 @@ type Options struct {
 	Pace     search.Pace
 	Rewrites *Rewrites
 	Indexes  Indexes
+	Filters  Filters
 	// SortsEagerly has lists by key use their Indexes however short the namespace is.
 	SortsEagerly bool
 	// Builds has a search find nothing, and take a step on its index instead. While more are left, it has a LackedIndex.
@@ -100,6 +101,7 @@ type reading struct {
 	present    memory.Time
 	slow       func() bool
 	pace       search.Pace
+	filters    Filters
 	bytes      int // of the records so far
 	most       int
 
@@ -131,7 +133,7 @@ func (r *reading) begin(s Shard, o *barrier.Owner, req *wire.Request, options Op
 	r.threads = s.Threads
 	r.most, r.slow, r.pace, r.rewrites, r.report = options.Most, options.Slow, options.Pace, options.Rewrites, options.Report
 	r.present, r.indexes, r.builds = options.Present, options.Indexes, options.Builds
-	r.sortsEagerly = options.SortsEagerly
+	r.sortsEagerly, r.filters = options.SortsEagerly, options.Filters
 }
 
 // A readingMemory is what a read needs only while it runs.

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"bytes"
 	"iter"
 	"slices"
 
@@ -50,11 +49,7 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	if op.Ranking != nil {
 		s.fields, s.decay.HalfLife = op.Ranking.Fields, op.Ranking.HalfLife
 	}
-	parse := search.ParseFilter
-	if r.rehearsal {
-		parse = search.ParseLoggedFilter
-	}
-	if s.filter, err = parse(op.Filter); err != nil {
+	if s.filter, err = r.filterOf(op); err != nil {
 		return err
 	}
 	if op.Kind == wire.GetStats {
@@ -302,23 +297,4 @@ func (s *selection) namespaces(result *wire.Result) *memory.Error {
 		result.ConfirmEarlierPages()
 	}
 	return nil
-}
-
-// Needs returns the store floor that the operators of some filters take. A filter that Check refuses takes none.
-func Needs(ops []wire.Op) (needs memory.Version) {
-	for i := range ops {
-		if bytes.ContainsAny(ops[i].Filter, `$\`) { // which spares the plain ones a parse
-			filter, _ := search.ParseFilter(ops[i].Filter)
-			needs = max(needs, filter.Needs())
-		}
-	}
-	return needs
-}
-
-// Check refuses a filter or a cursor that is wrong whatever the shard holds.
-func Check(op *wire.Op) *memory.Error {
-	if _, err := search.ParseFilter(op.Filter); err != nil {
-		return err
-	}
-	return checkCursor(op)
 }

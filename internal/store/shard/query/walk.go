@@ -197,8 +197,8 @@ func (w *walk) pass(h barrier.Live) {
 	}
 }
 
-// checkCursor refuses what no page of this kind can have returned.
-func checkCursor(op *wire.Op) (err *memory.Error) {
+// CheckCursor refuses what no page of this kind can have returned.
+func CheckCursor(op *wire.Op) (err *memory.Error) {
 	switch {
 	case len(op.Cursor) == 0, op.Kind == wire.Search: // which can do without its cursor
 	case op.Order != nil, op.Lists: // which is read with its page
