@@ -33,19 +33,20 @@ func Decode(data []byte, body any) *memory.Error { return DecodeAs("the body", d
 
 // DecodeAs is Decode for JSON that its errors should call by another name.
 func DecodeAs(subject string, data []byte, body any) *memory.Error {
-	return decoder{bounded: true}.decodeAll(subject, data, body)
+	return (&decoder{bounded: true}).decodeAll(subject, data, body)
 }
 
 // DecodeReport is DecodeAs for what a cluster has printed, whose lists grow with the cluster.
 func DecodeReport(subject string, data []byte, report any) *memory.Error {
-	return decoder{}.decodeAll(subject, data, report)
+	return new(decoder).decodeAll(subject, data, report)
 }
 
 type decoder struct {
-	bounded bool // lists are held to mostItems
+	bounded bool // lists are held to mostItems, and all of them together to MaxObjects
+	objects int  // in lists so far
 }
 
-func (d decoder) decodeAll(subject string, data []byte, body any) *memory.Error {
+func (d *decoder) decodeAll(subject string, data []byte, body any) *memory.Error {
 	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	if err := checkSyntax(subject, data); err != nil {
 		return err
@@ -101,7 +102,7 @@ func excerpt(text string) string {
 
 var rawType, stringType = reflect.TypeFor[json.RawMessage](), reflect.TypeFor[string]()
 
-func (d decoder) decode(in gjson.Result, out reflect.Value) *fault {
+func (d *decoder) decode(in gjson.Result, out reflect.Value) *fault {
 	if out.Type() == stringType { // most are, and are spared the search for a method
 		return decodeString(in, out)
 	}
@@ -171,7 +172,7 @@ func repeated(name string) *fault {
 	return &fault{problem: fmt.Sprintf("has the field %q twice", excerpt(name))}
 }
 
-func (d decoder) decodeStruct(in gjson.Result, out reflect.Value) *fault {
+func (d *decoder) decodeStruct(in gjson.Result, out reflect.Value) *fault {
 	fields := fieldsOf(out.Type())
 	seen := make([]bool, len(fields))
 	return eachMember(in, func(name string, member gjson.Result) *fault {
@@ -206,7 +207,7 @@ func unknownField(name string, fields []field) *fault {
 	return &fault{problem: problem + "its fields are " + strings.Join(known, ", ")}
 }
 
-func (d decoder) decodeMap(in gjson.Result, out reflect.Value) *fault {
+func (d *decoder) decodeMap(in gjson.Result, out reflect.Value) *fault {
 	out.Set(reflect.MakeMap(out.Type()))
 	return eachMember(in, func(name string, member gjson.Result) *fault {
 		if out.MapIndex(reflect.ValueOf(name)).IsValid() {
@@ -218,6 +219,9 @@ func (d decoder) decodeMap(in gjson.Result, out reflect.Value) *fault {
 		return err.under(name)
 	})
 }
+
+// MaxObjects is how many the lists of one request may hold together.
+const MaxObjects = wire.MaxOps + wire.MaxItems
 
 // mostItems is as many as any list of a type may hold. It keeps a small body of
 // empty items from becoming a large structure.
@@ -237,7 +241,7 @@ func mostItems(list reflect.Type) int {
 	return wire.MaxOps
 }
 
-func (d decoder) decodeSlice(in gjson.Result, out reflect.Value) (err *fault) {
+func (d *decoder) decodeSlice(in gjson.Result, out reflect.Value) (err *fault) {
 	if !in.IsArray() {
 		return mismatch("a list", in)
 	}
@@ -248,6 +252,13 @@ func (d decoder) decodeSlice(in gjson.Result, out reflect.Value) (err *fault) {
 		i := out.Len()
 		if d.bounded && i == most {
 			err = &fault{problem: fmt.Sprintf("has more than %d items, which is past the limit; send fewer", most), code: memory.TooLarge}
+			return false
+		}
+		if item.IsObject() {
+			d.objects++
+		}
+		if d.bounded && d.objects > MaxObjects {
+			err = &fault{problem: fmt.Sprintf("takes the request past its limit of %d names in all; send fewer at a time", wire.MaxItems), code: memory.TooLarge}
 			return false
 		}
 		out.Grow(1)

@@ -17,11 +17,13 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
+// MaxTextBytes of a text are embedded. They are fewer than the tokens that OpenAI's models take.
+const MaxTextBytes = 8000
+
 const (
-	maxTextBytes  = 8000 // fewer than the tokens that OpenAI's models take
-	minTextBytes  = 128  // fewer than the tokens that any model takes
-	batchSize     = 32   // the most that some servers take by default
-	parallel      = 4    // requests for one call
+	minTextBytes  = 128 // fewer than the tokens that any model takes
+	batchSize     = 32  // the most that some servers take by default
+	parallel      = 4   // requests for one call
 	maxReplyBytes = batchSize * memory.MaxDimensions * 32
 	timeout       = 30 * time.Second
 	loadTimeout   = 2 * time.Minute
@@ -71,7 +73,7 @@ func (e *Endpoint) Embed(ctx context.Context, texts []string) ([][]float32, erro
 	embeddings := make([][]float32, len(texts))
 	for start := 0; start < len(texts); start += batchSize {
 		end := min(start+batchSize, len(texts))
-		group.Go(func() error { return e.fill(ctx, embeddings[start:end], texts[start:end], maxTextBytes) })
+		group.Go(func() error { return e.fill(ctx, embeddings[start:end], texts[start:end], MaxTextBytes) })
 	}
 	err := group.Wait()
 	if err != nil && memory.CodeOf(err) == "" {

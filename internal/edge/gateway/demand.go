@@ -19,6 +19,9 @@ import (
 // decodedRecordBytes is what a record or an operation takes on its way through a gateway, beside its content.
 const decodedRecordBytes = 512
 
+// decodedNameBytes is the same for a name in a list, which is held in three forms.
+const decodedNameBytes = 2 * wire.ItemBytes
+
 // A demand is what a glance tells of a request that has yet to be decoded. It decides
 // only whose turn the request takes within its tenant, and what it is charged.
 type demand struct {
@@ -63,7 +66,10 @@ func (d *demand) glance(kind any) {
 // cpuCost is in small puts.
 func (d *demand) cpuCost() int64 { return int64(1 + len(d.body)>>12 + d.operations/4) }
 
-func (d *demand) decodedBytes() int64 { return int64(len(d.body) + decodedRecordBytes*d.operations) }
+func (d *demand) decodedBytes() int64 {
+	names := min(bytes.Count(d.body, []byte("{")), api.MaxObjects) // at most
+	return int64(len(d.body) + decodedRecordBytes*d.operations + decodedNameBytes*names)
+}
 
 var ownerSeed = maphash.MakeSeed()
 

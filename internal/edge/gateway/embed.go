@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/admit"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/edge/embed"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/httpserver"
 	"github.com/lanternway/lethe/internal/wire"
@@ -76,7 +77,10 @@ func (c *call) toEmbed(operations []api.Operation) (texts []string, targets []em
 	for _, op := range operations {
 		switch {
 		case op.Put != nil && op.Put.Embedding == nil && len(op.Put.MoreEmbeddings) == 0 && !op.Put.Unindexed() && (op.Put.Embed == nil || *op.Put.Embed):
-			want(embeddingTarget{&op.Put.Embedding, &op.Put.EmbeddingModel}, strings.Join(appendStrings(nil, gjson.ParseBytes(op.Put.Value)), "\n"))
+			if memory.CheckJSON("value", op.Put.Value) != nil {
+				return nil, nil // the request will be refused for that
+			}
+			want(embeddingTarget{&op.Put.Embedding, &op.Put.EmbeddingModel}, textOf(op.Put.Value))
 		case op.Search != nil && op.Search.Embedding == nil:
 			want(embeddingTarget{&op.Search.Embedding, &op.Search.EmbeddingModel}, op.Search.Query)
 		}
@@ -137,15 +141,23 @@ func (c *call) failUnembedded(operations []api.Operation, results []client.Opera
 	}
 }
 
-func appendStrings(all []string, value gjson.Result) []string {
-	switch value.Type {
-	case gjson.String:
-		all = append(all, value.Str)
-	case gjson.JSON:
-		for _, member := range value.ForEach {
-			all = appendStrings(all, member)
+// textOf returns the strings of a valid value, one on each line, as far as the endpoint gets them. It makes one pass.
+func textOf(value []byte) string {
+	var lines []string
+	rest, size := string(value), 0
+	for size <= embed.MaxTextBytes {
+		start := strings.IndexByte(rest, '"')
+		if start < 0 {
+			break
 		}
-	default:
+		end := memory.EndOfString(rest, start)
+		literal := rest[start:end]
+		rest = strings.TrimLeft(rest[end:], " \t\r\n")
+		if isFieldName := strings.HasPrefix(rest, ":"); !isFieldName {
+			line := gjson.Parse(literal).Str
+			lines, size = append(lines, line), size+len(line)+1
+		}
 	}
-	return all
+	text := strings.Join(lines, "\n")
+	return strings.Clone(text[:min(len(text), embed.MaxTextBytes)])
 }

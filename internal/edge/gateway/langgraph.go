@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -118,7 +117,7 @@ func (c *call) itemNamespaces(ctx context.Context, body *api.ListItemNamespaces)
 		return c.namespacesEndingInOwner(ctx, h, body)
 	}
 	list := api.ListNamespaces{Owner: h.owner, Prefix: h.namespace, Suffix: body.Suffix, MaxDepth: body.MaxDepth, Offset: body.Offset}
-	stored, err := c.allNamespaces(ctx, list, cmp.Or(orZero(body.Limit), usualLimit))
+	stored, err := c.allNamespaces(ctx, list, cmp.Or(orZero(body.Limit), usualLimit), nil)
 	reply := new(api.ItemNamespaces)
 	for _, namespace := range stored {
 		reply.Namespaces = append(reply.Namespaces, h.outside(namespace))
@@ -126,23 +125,25 @@ func (c *call) itemNamespaces(ctx context.Context, body *api.ListItemNamespaces)
 	return reply, err
 }
 
-// namespacesEndingInOwner matches here a suffix that may reach back to the
-// owner's label, which the store does not hold.
+// namespacesEndingInOwner matches here a suffix that may reach back to the owner's label, which the
+// store does not hold. All namespaces under the prefix have that label in one place, so they keep their order.
 func (c *call) namespacesEndingInOwner(ctx context.Context, h home, body *api.ListItemNamespaces) (*api.ItemNamespaces, error) {
-	stored, err := c.allNamespaces(ctx, api.ListNamespaces{Owner: h.owner, Prefix: h.namespace}, math.MaxInt)
-	if err != nil {
-		return nil, err
+	query := search.NamespaceQuery{MaxDepth: orZero(body.MaxDepth)}
+	shown := func(stored []string) []string { return query.CutLabels(h.outside(stored)) }
+	var last []string
+	found := 0
+	isOnPage := func(stored []string) bool {
+		if !search.EndsIn(h.outside(stored), body.Suffix) || slices.Equal(shown(stored), last) {
+			return false
+		}
+		last, found = shown(stored), found+1
+		return found > body.Offset
 	}
-	limit := min(cmp.Or(orZero(body.Limit), usualLimit), len(stored))
-	query := search.NamespaceQuery{Suffix: memory.NewNamespace(body.Suffix...), MaxDepth: orZero(body.MaxDepth), Limit: limit, Offset: body.Offset}
-	outside := func(i uint64) memory.Namespace { return memory.NewNamespace(h.outside(stored[i])...) }
-	listing := search.NewNamespaces(query, func(i uint64) (memory.Namespace, bool) { return outside(i), true })
-	for i := range uint64(len(stored)) {
-		listing.Offer(i, outside(i))
+	list := api.ListNamespaces{Owner: h.owner, Prefix: h.namespace}
+	stored, err := c.allNamespaces(ctx, list, cmp.Or(orZero(body.Limit), usualLimit), isOnPage)
+	reply := new(api.ItemNamespaces)
+	for _, namespace := range stored {
+		reply.Namespaces = append(reply.Namespaces, shown(namespace))
 	}
-	reply, all := new(api.ItemNamespaces), listing.IDs()
-	for _, i := range all[min(body.Offset, len(all)):] {
-		reply.Namespaces = append(reply.Namespaces, query.Cut(outside(i)).Labels())
-	}
-	return reply, nil
+	return reply, err
 }

@@ -54,6 +54,11 @@ func (c *call) searchEmbedded(ctx context.Context, body *api.Search) (*hitsReply
 }
 
 func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Namespaces, error) {
+	return c.someNamespaces(ctx, body, nil)
+}
+
+// someNamespaces holds on to only those that keep accepts, unless that is nil.
+func (c *call) someNamespaces(ctx context.Context, body *api.ListNamespaces, keep func(labels []string) bool) (api.Namespaces, error) {
 	request := client.NamespacesRequest{
 		Owner: body.Owner, Prefix: body.Prefix, Suffix: body.Suffix,
 		MaxDepth: orZero(body.MaxDepth), Limit: orZero(body.Limit), Cursor: body.Cursor, Offset: body.Offset,
@@ -61,6 +66,9 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Na
 	result, err := c.client.Namespaces(ctx, request, c.options()...)
 	if err != nil {
 		return api.Namespaces{}, err // the call may go on, and must not rely on this
+	}
+	if keep != nil {
+		result.Namespaces = copiesOf(result.Namespaces, keep)
 	}
 	if result.ConfirmsEarlierPages {
 		c.validity = nil // a call that lists namespaces relies on nothing but those pages

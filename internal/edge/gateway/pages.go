@@ -7,11 +7,14 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/store/search"
 )
 
 // LangGraph's callers have no cursor, and take a short page for the last. So one reply may hold many of the store's pages.
 
 const maxPageBytes = 24 << 20
+
+var errReplyTooLarge = memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; lower the limit", maxPageBytes)
 
 type unpackedPage = api.PageOf[[]memory.Record]
 
@@ -57,7 +60,7 @@ func (c *call) readPages(ctx context.Context, read *api.Search, count int) (r re
 			return r, nil
 		}
 		if size > maxPageBytes {
-			return reading{}, memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; lower the limit", maxPageBytes)
+			return reading{}, errReplyTooLarge
 		}
 		if cursor = *page.Cursor; !c.awaitPages(ctx, len(r.pages)) {
 			return reading{}, errNoRoomForReply
@@ -85,13 +88,13 @@ func (c *call) nextPage(ctx context.Context, read *api.Search, cursor string, pa
 		listed, err := c.list(ctx, list)
 		return &unpackedPage{Memories: unpack(listed.Memories.Records), Cursor: listed.Cursor, OwnerID: listed.OwnerID, Era: listed.Era}, err
 	}
-	search := *read
-	search.Offset, search.Limit = read.Offset+passed, &count
-	hits, err := c.search(ctx, &search)
+	next := *read
+	next.Offset, next.Limit = read.Offset+passed, &count
+	hits, err := c.search(ctx, &next)
 	if err != nil {
 		return nil, err
 	}
-	read.Embedding, read.EmbeddingModel = search.Embedding, search.EmbeddingModel // computed anew, it could rank otherwise
+	read.Embedding, read.EmbeddingModel = next.Embedding, next.EmbeddingModel // computed anew, it could rank otherwise
 	page := &unpackedPage{Memories: unpack(hits.Memories.Records), OwnerID: hits.OwnerID, Era: hits.Era}
 	if len(page.Memories) == count {
 		page.Cursor = new("")
@@ -124,13 +127,38 @@ func (c *call) relyOnPages(ctx context.Context, of api.Selection, pages []*unpac
 	return nil // if one has gone, the reply lapses, and is read anew
 }
 
-func (c *call) allNamespaces(ctx context.Context, list api.ListNamespaces, limit int) (all [][]string, _ error) {
-	for {
-		list.Limit = new(min(limit-len(all), client.MaxLimit))
-		page, err := c.namespaces(ctx, &list)
-		if all = append(all, page.Namespaces...); err != nil || page.Cursor == nil || len(all) == limit {
-			return all, err
+// allNamespaces lists until it has so many. If keep is not nil, it is asked of each in order, and only those that it accepts count.
+func (c *call) allNamespaces(ctx context.Context, list api.ListNamespaces, limit int, keep func(labels []string) bool) (all [][]string, _ error) {
+	for pages, size := 1, 0; ; pages++ {
+		list.Limit = new(client.MaxLimit)
+		if keep == nil {
+			list.Limit = new(min(limit-len(all), client.MaxLimit))
+		}
+		page, err := c.someNamespaces(ctx, &list, keep)
+		if err != nil {
+			return nil, err
+		}
+		for _, labels := range page.Namespaces[:min(len(page.Namespaces), limit-len(all))] {
+			all, size = append(all, labels), size+search.LabelBytes(labels)
+		}
+		switch {
+		case size > maxPageBytes:
+			return nil, errReplyTooLarge
+		case page.Cursor == nil || len(all) == limit:
+			return all, nil
+		case !c.awaitPages(ctx, pages):
+			return nil, errNoRoomForReply
 		}
 		list.Cursor, list.Offset = *page.Cursor, 0
 	}
+}
+
+// copiesOf returns the namespaces that keep accepts. They share no memory with their page.
+func copiesOf(page [][]string, keep func(labels []string) bool) (kept [][]string) {
+	for _, labels := range page {
+		if keep(labels) {
+			kept = append(kept, memory.NewNamespace(labels...).Labels())
+		}
+	}
+	return kept
 }

@@ -17,10 +17,11 @@ type NamespaceQuery struct {
 
 // Cut returns a record's namespace as it is listed.
 func (q NamespaceQuery) Cut(ns memory.Namespace) memory.Namespace {
-	return memory.NewNamespace(q.cut(ns.Labels())...)
+	return memory.NewNamespace(q.CutLabels(ns.Labels())...)
 }
 
-func (q NamespaceQuery) cut(labels []string) []string {
+// CutLabels is Cut for labels.
+func (q NamespaceQuery) CutLabels(labels []string) []string {
 	if q.MaxDepth > 0 {
 		return labels[:min(len(labels), q.MaxDepth)]
 	}
@@ -42,10 +43,10 @@ func NewNamespaces(query NamespaceQuery, of func(id uint64) (memory.Namespace, b
 	n.first = NewLeast(query.Offset+query.Limit, Order[[]string]{
 		Compare: slices.Compare[[]string],
 		Clone:   func(labels []string) []string { return memory.NewNamespace(labels...).Labels() },
-		Bytes:   labelBytes,
+		Bytes:   LabelBytes,
 		Of: func(id uint64) ([]string, bool) {
 			ns, ok := of(id)
-			return query.cut(ns.Labels()), ok
+			return query.CutLabels(ns.Labels()), ok
 		},
 	})
 	if query.After != nil {
@@ -58,19 +59,27 @@ func NewNamespaces(query NamespaceQuery, of func(id uint64) (memory.Namespace, b
 func (n *Namespaces) Offer(id uint64, ns memory.Namespace) {
 	n.scratch = slices.AppendSeq(n.scratch[:0], ns.All())
 	labels := n.scratch
-	if len(labels) < max(len(n.prefix), len(n.suffix)) ||
-		!slices.EqualFunc(n.prefix, labels[:len(n.prefix)], labelFits) ||
-		!slices.EqualFunc(n.suffix, labels[len(labels)-len(n.suffix):], labelFits) {
+	if !beginsWith(labels, n.prefix) || !EndsIn(labels, n.suffix) {
 		return
 	}
-	if labels = n.query.cut(labels); n.query.After == nil || slices.Compare(labels, n.after) > 0 {
+	if labels = n.query.CutLabels(labels); n.query.After == nil || slices.Compare(labels, n.after) > 0 {
 		n.first.Offer(id, labels)
 	}
 }
 
+func beginsWith(labels, prefix []string) bool {
+	return len(labels) >= len(prefix) && slices.EqualFunc(prefix, labels[:len(prefix)], labelFits)
+}
+
+// EndsIn reports whether some labels fit a NamespaceQuery's suffix.
+func EndsIn(labels, suffix []string) bool {
+	return len(labels) >= len(suffix) && slices.EqualFunc(suffix, labels[len(labels)-len(suffix):], labelFits)
+}
+
 func labelFits(pattern, label string) bool { return pattern == "*" || pattern == label }
 
-func labelBytes(labels []string) (bytes int) {
+// LabelBytes is what they take in memory.
+func LabelBytes(labels []string) (bytes int) {
 	const header = 16
 	for _, label := range labels {
 		bytes += header + len(label)
