@@ -10,14 +10,13 @@ import (
 
 // ControlSize returns how many voters the control group of so many nodes has.
 func ControlSize(nodes int) int {
-	if nodes >= 5 {
-		return 5
+	if nodes >= mostSeats {
+		return mostSeats
 	}
 	return min(nodes, Replication)
 }
 
-// size returns how many voters a group should have. The control group grows with
-// the nodes that are up, and shrinks with those that stay, but not below three.
+// size returns how many voters a group should have.
 func (p *plan) size(g *group) int {
 	if g.Repairs > 0 {
 		return Replication
@@ -25,7 +24,7 @@ func (p *plan) size(g *group) int {
 	if g.ID != wire.ControlGroup || len(g.held) < Replication {
 		return len(g.held)
 	}
-	return max(Replication, ControlSize(len(p.usable)), min(len(g.voters), ControlSize(p.staying)))
+	return p.seats(g)
 }
 
 // keeps reports whether a voter, or a newcomer that is to become one, may stay.
@@ -75,6 +74,9 @@ func (p *plan) mend(g *group) {
 		return
 	}
 	voters := slices.DeleteFunc(slices.Clone(g.voters), func(n *node) bool { return !p.keeps(g, n) })
+	if g.ID == wire.ControlGroup {
+		voters = p.seated(g, voters)
+	}
 	for len(voters) > size {
 		worst := slices.MaxFunc(voters, func(a, b *node) int {
 			return cmp.Or(cmp.Compare(a.silent, b.silent), voters.inZone(a.Zone)-voters.inZone(b.Zone), cmp.Compare(a.ID, b.ID))
@@ -99,9 +101,10 @@ func (p *plan) mend(g *group) {
 				voters = append(voters, n)
 			}
 		}
-		if len(voters) == len(g.voters) && len(voters.less(g.voters)) == 0 {
-			return
-		}
+		voters = voters[:min(len(voters), places)]
+	}
+	if len(voters) == len(g.voters) && len(voters.less(g.voters)) == 0 {
+		return
 	}
 	if heir := p.heir(g, voters, kept); heir < len(voters) && !voters.has(g.voters[0]) {
 		voters[0], voters[heir] = voters[heir], voters[0]
@@ -170,14 +173,14 @@ func (p *plan) recruit(g *group, voters team) *node { return p.recruitBesides(g,
 
 func (p *plan) recruitBesides(g *group, voters team, excluded *node) *node {
 	type rank struct {
-		full, crowding, ails, busy, copies, excessPeers int
-		load                                            float64
-		cut                                             time.Duration
+		full, crowding, passing, ails, busy, copies, excessPeers int
+		load                                                     float64
+		cut                                                      time.Duration
 	}
 	var best *node
 	var lowest rank
 	trial := append(slices.Clone(voters), nil)
-	for _, n := range p.usable {
+	for _, n := range p.recruitable(g, voters) {
 		r := rank{cut: min(p.cutFor(g, n), GiveUpAfter), crowding: voters.inZone(n.Zone), load: n.replicas}
 		if !g.fitsOn(n) {
 			r.full = 1
@@ -191,11 +194,14 @@ func (p *plan) recruitBesides(g *group, voters team, excluded *node) *node {
 		if n.ails {
 			r.ails = 1
 		}
+		if g.ID == wire.ControlGroup {
+			r.passing = g.held.less(voters).inZone(n.Zone) // a leaver votes until its successor does
+		}
 		if trial[len(voters)] = n; g.ID != wire.ControlGroup {
 			r.excessPeers = max(trial.mostPeers()-maxPeers, 0)
 		}
-		if best == nil || cmp.Or(cmp.Compare(r.cut, lowest.cut), r.full-lowest.full, r.crowding-lowest.crowding, r.copies-lowest.copies, r.ails-lowest.ails,
-			r.excessPeers-lowest.excessPeers, r.busy-lowest.busy, cmp.Compare(r.load, lowest.load)) < 0 {
+		if best == nil || cmp.Or(cmp.Compare(r.cut, lowest.cut), r.full-lowest.full, r.crowding-lowest.crowding, r.copies-lowest.copies,
+			r.passing-lowest.passing, r.ails-lowest.ails, r.excessPeers-lowest.excessPeers, r.busy-lowest.busy, cmp.Compare(r.load, lowest.load)) < 0 {
 			best, lowest = n, r
 		}
 	}

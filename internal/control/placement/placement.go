@@ -18,6 +18,8 @@ import (
 const (
 	// Replication is how many nodes hold a shard.
 	Replication = 3
+	// mostSeats is how many voters the control group of a large cluster has.
+	mostSeats = 5
 	// A node sends or receives at most movesPerNode replicas at once.
 	movesPerNode = 2
 	// maxOrders bounds one plan's work, and the size of its log entry.
@@ -76,12 +78,14 @@ func Plan(facts Facts) []wire.MoveOrder {
 // A plan is the cluster as it will be once all moves are done.
 type plan struct {
 	Facts
-	random  *rand.Rand
-	groups  []*group // the control group first
-	usable  []*node  // those that may take replicas, by id
-	zones   int      // of those
-	staying int      // nodes that are not on their way out, up or not
-	orders  []wire.MoveOrder
+	random *rand.Rand
+	groups []*group // the control group first
+	orders []wire.MoveOrder
+
+	usable       team // the nodes that may take replicas, by id
+	zones        int  // of those
+	staying      team // the nodes that are not on their way out, up or not
+	stayingZones int
 }
 
 type node struct {
@@ -119,7 +123,7 @@ type group struct {
 
 func survey(facts Facts) *plan {
 	p := &plan{Facts: facts, random: rand.New(rand.NewPCG(facts.Seed, 0))}
-	nodes, zones := map[wire.NodeID]*node{}, map[string]bool{}
+	nodes := map[wire.NodeID]*node{}
 	for i := range facts.Map.Members {
 		n := &node{Member: &facts.Map.Members[i]}
 		n.up, n.silent = facts.Health(n.ID)
@@ -127,13 +131,13 @@ func survey(facts Facts) *plan {
 		n.aside = !n.up && !n.Lost && slices.Contains(facts.Aside, n.ID)
 		n.ails, n.full = slices.Contains(facts.Ailing, n.ID), slices.Contains(facts.Full, n.ID)
 		if nodes[n.ID] = n; n.stays() {
-			p.staying++
+			p.staying = append(p.staying, n)
 		}
 		if n.usable() {
-			p.usable, zones[n.Zone] = append(p.usable, n), true
+			p.usable = append(p.usable, n)
 		}
 	}
-	p.zones = len(zones)
+	p.zones, p.stayingZones = p.usable.zones(), p.staying.zones()
 
 	teamOf := func(ids []wire.NodeID) team {
 		t := make(team, len(ids))

@@ -1,6 +1,8 @@
 package placement_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -46,5 +48,85 @@ func TestTheControlGroupKeepsItsLeaderWhenThePreferredOneLosesItsSeat(t *testing
 	c.settle()
 	if slices.Contains(c.Control, 1) || c.Control[0] != c.planner {
 		t.Errorf("node %d leads the control group, which is ordered to nodes %v", c.planner, c.Control)
+	}
+}
+
+// outlivesEachZone reports whether some voters have a majority outside any one zone.
+func (c *cluster) outlivesEachZone(voters []wire.NodeID) bool {
+	return !slices.ContainsFunc(c.Members, func(lost wire.Member) bool {
+		return !wire.HasMajority(voters, func(id wire.NodeID) bool { return c.Member(id).Zone != lost.Zone })
+	})
+}
+
+func (c *cluster) joinZone(zone int) {
+	c.join(1)
+	c.Members[len(c.Members)-1].Zone = fmt.Sprint("zone", zone)
+}
+
+func TestTheControlGroupHasFiveVotersOnlyIfTheyOutliveEachZone(t *testing.T) {
+	c := newCluster(t, 3, 3, 3)
+	for _, step := range []struct{ zone, voters int }{{0, 3}, {0, 3}, {0, 3}, {1, 5}} {
+		c.joinZone(step.zone)
+		if c.settle(); len(c.Control) != step.voters || !c.outlivesEachZone(c.Control) {
+			t.Fatalf("among %d nodes, the control group is on nodes %v", len(c.Members), c.Control)
+		}
+	}
+	c.Member(7).Draining = true
+	if c.settle(); len(c.Control) != 3 || !c.outlivesEachZone(c.Control) {
+		t.Fatalf("without the second node of zone1, the control group is on nodes %v", c.Control)
+	}
+
+	c.Control = []wire.NodeID{1, 2, 3, 4, 5} // as founders in these zones begin
+	if c.settle(); len(c.Control) != 3 || !c.outlivesEachZone(c.Control) {
+		t.Fatalf("a control group with three voters in one zone has gone on to nodes %v", c.Control)
+	}
+}
+
+func TestNoZoneHoldsHalfOfTheControlGroupWhileSeatsMove(t *testing.T) {
+	for _, leavers := range [][]wire.NodeID{{1}, {2}, {3}, {4}, {5}, {1, 2}, {1, 4}, {2, 3}, {1, 2, 3}} {
+		c := newCluster(t, 12, 3, 12)
+		for _, id := range leavers {
+			c.Member(id).Draining = true
+		}
+		for range 20 {
+			before := c.Control
+			c.round()
+			during := slices.Compact(slices.Sorted(slices.Values(slices.Concat(before, c.Control))))
+			if len(during) > 6 || !c.outlivesEachZone(during) || !c.outlivesEachZone(c.Control) {
+				t.Fatalf("nodes %v drain, and the control group goes from nodes %v to %v", leavers, before, c.Control)
+			}
+		}
+		if slices.ContainsFunc(leavers, func(id wire.NodeID) bool { return slices.Contains(c.Control, id) }) {
+			t.Errorf("nodes %v drain, and the control group stays on nodes %v", leavers, c.Control)
+		}
+	}
+}
+
+func TestASilentVoterYieldsNoSeatToItsOwnZone(t *testing.T) {
+	c := newCluster(t, 5, 3, 5)
+	c.joinZone(0)
+	c.silent[1], c.Member(1).Sidelined = 4*time.Second, 1
+	if c.settle(); !slices.Contains(c.Control, 1) {
+		t.Fatalf("the control group has gone to nodes %v, by way of three in zone0", c.Control)
+	}
+}
+
+func TestEveryOrderOfTheControlGroupOutlivesEachZone(t *testing.T) {
+	for seed := range uint64(200) {
+		random, c := rand.New(rand.NewPCG(seed, 0)), newCluster(t, 3, 3, 3)
+		for range 40 {
+			switch m := &c.Members[random.IntN(len(c.Members))]; random.IntN(4) {
+			case 0:
+				c.joinZone(random.IntN(3))
+			case 1:
+				m.Draining = m.ID > 3 && !m.Draining // each zone keeps its founder
+			case 2:
+				c.silent[m.ID] = time.Minute - c.silent[m.ID]
+			}
+			c.Shards = nil
+			if c.round(); len(c.Control)%2 == 0 || !c.outlivesEachZone(c.Control) {
+				t.Fatalf("seed %d: the control group is on nodes %v of %s", seed, c.Control, wire.JSON(c.Members))
+			}
+		}
 	}
 }

@@ -36,6 +36,15 @@ func (t team) inZone(zone string) (count int) {
 	return count
 }
 
+// zones counts the zones of its nodes.
+func (t team) zones() int {
+	zones := map[string]bool{}
+	for _, n := range t {
+		zones[n.Zone] = true
+	}
+	return len(zones)
+}
+
 // crowding counts the pairs of its nodes that share a zone.
 func (t team) crowding() (pairs int) {
 	for i, n := range t {

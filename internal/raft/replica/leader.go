@@ -40,6 +40,7 @@ type leadership struct {
 	inTouch   bool
 	changing  bool   // it has logged a roster that it has yet to apply
 	changedAt uint64 // the index of the last that it has applied
+	due       dueStep
 	// gaveUpLease is set by a transfer. The successor may campaign at any later
 	// time and gets votes despite promises, so it holds for the rest of the term.
 	gaveUpLease   bool

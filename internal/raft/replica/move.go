@@ -24,7 +24,10 @@ func (r *Replica) Pursue(move *wire.Relocation, present memory.Time, now time.Du
 	if !r.mayChange() || r.Version >= wire.After(move.ID) {
 		return
 	}
-	next, possible := step(r.Roster, move, func(id wire.NodeID) bool { return r.leader.keepsMajorityWithout(id, now) })
+	if due := &r.leader.due; due.move != move.ID || due.from != r.Version {
+		*due = dueStep{move.ID, r.Version, now}
+	}
+	next, possible := step(r.Roster, move, func(id wire.NodeID) bool { return r.keepsMajorityWithout(id, now) })
 	switch {
 	case !possible:
 	case !next.Votes(r.Self):
@@ -62,26 +65,24 @@ func step(from wire.Roster, move *wire.Relocation, mayLeave func(wire.NodeID) bo
 	return next, true
 }
 
-// keepsMajorityWithout reports whether most of the other voters answer. Three of five
-// are a majority, but if one of those leaves, the four can never take another step.
-func (l *leadership) keepsMajorityWithout(leaver wire.NodeID, now time.Duration) bool {
-	voters, answering := 1, 1 // the leader
-	for i := range l.followers {
-		if f := &l.followers[i]; f.votes {
-			if voters++; f.answers(now) {
-				answering++
-			}
-		}
-	}
-	if f := l.follower(leaver); f == nil || f.answers(now) {
-		answering--
-	}
-	return 2*answering > voters-1
+// A dueStep is since when a leader has had a move's next step to take.
+type dueStep struct {
+	move  wire.MoveID
+	from  wire.RosterVersion
+	since time.Duration
 }
 
-// answers does not go by heardAt alone, which a new leader sets on trust.
-func (f *follower) answers(now time.Duration) bool {
-	return f.confirmedAt != longAgo && now-f.heardAt < outOfTouchAfter
+// keepsMajorityWithout reports whether most of the other voters are up. Three of five are a majority, but if one
+// of those leaves, the four can never take another step. So only answers from after the step came due count.
+// In an even roster the step's own commit shows it, and a wait would only prolong the time in which half can stop the group.
+func (r *Replica) keepsMajorityWithout(leaver wire.NodeID, now time.Duration) bool {
+	l := r.leader
+	answers := func(id wire.NodeID) bool {
+		f := l.follower(id)
+		return id == r.Self || f.confirmedAt >= l.due.since && !f.doubted && now-f.heardAt < outOfTouchAfter
+	}
+	rest := slices.DeleteFunc(slices.Clone(r.Voters), func(id wire.NodeID) bool { return id == leaver })
+	return len(r.Voters)%2 == 0 || wire.HasMajority(rest, answers)
 }
 
 func (r *Replica) applyChange(entry *raftpb.Entry, mark func(kv.Batch), now time.Duration) error {

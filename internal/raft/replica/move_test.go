@@ -328,3 +328,21 @@ func TestAFrailLeaderPassesNoGroupToAReplicaThatIsLeaving(t *testing.T) {
 		t.Errorf("the move has taken %d elections", g.members[2].Term()-term)
 	}
 }
+
+func TestALiveVoterStaysIfTwoOthersHaveJustDied(t *testing.T) {
+	g := newGroup(t)
+	g.order(1, 4, 2, 3, 5)
+	g.finish()
+	g.isolate(2)
+	g.isolate(5)
+	g.order(1, 3, 5)
+	for range 30 {
+		g.run(replica.BeatEvery)
+		if roster := g.members[1].Roster; !roster.HasQuorum(wire.Besides([]wire.NodeID{2, 5})) {
+			t.Fatalf("nodes 2 and 5 are dead, and the group has gone on to %+v", roster)
+		}
+	}
+	if g.members[1].Version != wire.After(g.move.ID) {
+		t.Fatalf("the move has stopped at %+v", g.members[1].Roster)
+	}
+}

@@ -80,6 +80,12 @@ var moveBugs = []bug{
 		test:    test{"node", "TestLeadersGatherOnlyWithinTheLeaderZone"},
 	},
 	{
+		name: "control-group-crowds-a-zone", promise: check.Available,
+		mistake: "The control group takes five voters though three of them share a zone.",
+		edits:   []edit{{"control/placement/seats.go", `p.stayingZones < Replication ||`, `true ||`}},
+		sign:    sign{"a zone has half of a group", "zone"},
+	},
+	{
 		name: "lost-zone-is-copied", promise: check.Available,
 		mistake: "The shards of a zone that is out are rebuilt elsewhere as soon as one node's would be.",
 		edits:   []edit{{"control/placement/mend.go", `if p.awaits(g, n) {`, `if false {`}},

@@ -41,7 +41,7 @@ func required() []Case {
 	cases := []Case{
 		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, largeSnapshotInstalled, installResumed, digestsMatched, writesDropped,
 		forgetfulCaughtUp, absenteeSpared, falseHangUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
-		nodeJoined, nodeRemoved, leaderZoneSet, certificatesBarred, barRefused, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
+		nodeJoined, nodeRemoved, leaderZoneSet, certificatesBarred, barRefused, shardMoved, controlMoved, zonesJudged, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitBesideLaggard, splitReplayed, splitFollowed, parentProbed,
 		purgeSearched, patternsSearched, purgeHeldUp, receiptForged, feedMetSplit, proofVerified,
 		lateCopySent, floodQueued, eraseFollowedElection,

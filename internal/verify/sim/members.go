@@ -47,7 +47,7 @@ func (w *world) joinNodes() {
 	for _, m := range w.machines[len(w.founders):] {
 		w.sleep(w.withinStorm(w.between(0, stormFor/4)))
 		for {
-			member := &wire.Member{Address: m.name, Zone: m.zone(), Ticket: uint64(m.id)}
+			member := &wire.Member{Address: m.name, Zone: m.zone, Ticket: uint64(m.id)}
 			node, err := w.manage(wire.Call{Verb: wire.JoinNode, Node: member, Version: m.binary})
 			if err == nil {
 				if node.ID != m.id {
@@ -61,13 +61,11 @@ func (w *world) joinNodes() {
 			w.sleep(pollEvery)
 		}
 		w.count(nodeJoined)
-		m.joined = true
+		m.joined, m.steadyFrom = true, w.now
 		m.held--
 		w.boot(m)
 	}
 }
-
-func (m *machine) zone() string { return fmt.Sprint("zone", (m.id-1)%3) }
 
 // membership tells a node where it belongs: among the founders, or whom to ask. A founder
 // that has lost its disk is started like a later node if the others may be gone.
@@ -93,6 +91,7 @@ func (w *world) drainNodes() {
 	for w.sleep(w.between(0, w.DrainEvery)); w.now < w.calmAt; w.sleep(w.between(0, w.DrainEvery)) {
 		m := w.anyMachine()
 		about := func(verb wire.Verb) wire.Call { return wire.Call{Verb: verb, Node: &wire.Member{ID: m.id}} }
+		m.steadyFrom = never
 		if _, err := w.manage(about(wire.DrainNode)); err != nil && err.Code != memory.OutcomeUnknown {
 			continue
 		}
@@ -104,7 +103,9 @@ func (w *world) drainNodes() {
 			}
 		}
 		if w.now < w.calmAt {
-			_, _ = w.manage(about(wire.UndrainNode)) // or it stays drained
+			if _, err := w.manage(about(wire.UndrainNode)); err == nil { // or it stays drained
+				m.steadyFrom = w.now
+			}
 		}
 	}
 }
@@ -122,6 +123,7 @@ func (w *world) rosterLogged(m *machine, attrs []slog.Attr) {
 		return
 	}
 	w.rosters[group] = append(known, roster)
+	w.judgeZones(group, roster.Voters)
 	if len(known) == 0 {
 		return
 	}
@@ -190,6 +192,8 @@ func (w *world) misplaced(reply *wire.NodeReply, m *machine) string {
 		switch {
 		case w.staying(reply.Map) >= placement.Replication && (group.Move != nil || slices.ContainsFunc(group.Replicas, leaving)):
 			return fmt.Sprintf("a move of %s", wire.JSON(group))
+		case w.stayingZones(reply.Map) >= placement.Replication && !w.outlivesEachZone(group.Replicas):
+			return fmt.Sprintf("%s to spread over the zones", wire.JSON(group))
 		case has != group.Holds(m.id):
 			return fmt.Sprintf("%s to follow %s", m.name, wire.JSON(group))
 		}
@@ -215,7 +219,7 @@ func (p *profile) drawMembers(d dice) {
 // moveLeaderZone has an operator choose another now and then, all through the storm. That is no fault either.
 func (w *world) moveLeaderZone() {
 	for w.sleep(w.spell()); w.now < w.calmAt; w.sleep(w.between(time.Second, stormFor/2)) {
-		zone := pick(w.dice, "", w.anyMachine().zone(), w.anyMachine().zone())
+		zone := pick(w.dice, "", w.anyMachine().zone, w.anyMachine().zone)
 		if w.tryCall(wire.Call{Verb: wire.SetLeaderZone, Name: zone}).Err == nil && zone != "" {
 			w.count(leaderZoneSet)
 		}

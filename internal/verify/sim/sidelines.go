@@ -263,7 +263,7 @@ func (w *world) rebootBesideLostZone(a, b, _ *machine) {
 // zoneOf returns only the machine itself among five, which have no other voter for the control group.
 func (w *world) zoneOf(m *machine) []*machine {
 	return slices.DeleteFunc(slices.Clone(w.machines), func(other *machine) bool {
-		return other != m && (other.zone() != m.zone() || w.Nodes <= placement.ControlSize(w.Nodes))
+		return other != m && (other.zone != m.zone || w.Nodes <= placement.ControlSize(w.Nodes))
 	})
 }
 

@@ -1,0 +1,20 @@
+# The control group grew to five voters, three of them in one zone
+
+**Found by** a tester of replication and membership.
+
+**How it showed.** Two nodes joined one zone of a cluster of three, and that zone was lost. No new process was served, and only a restore helped.
+
+**Cause.** The group's size went by the count of nodes alone, and zones only ranked the newcomers.
+
+**Fix.** One rule in `placement/seats.go`: while the nodes that stay are in three zones or more, no order gives a zone half of the seats.
+The size, the voters that stay and the newcomers all go by it. A group that was founded or grown wrongly shrinks to three.
+`ControlSize` is as it was, since each founder and each emptied disk works out the first voters alone.
+
+**Tried first.** Counting the seats only for the size left a hole: with the spare of one zone down, a drain gave its seat to a third node of another.
+A group that was to grow beside busy nodes could also be ordered to four voters, and stay so.
+
+**Cost.** A drain or a replacement of a voter waits while the only nodes in a suitable zone are down, for `--replace-after` at most, or cut off.
+
+**Tests.** `TestTheControlGroupHasFiveVotersOnlyIfTheyOutliveEachZone` and `TestEveryOrderOfTheControlGroupOutlivesEachZone`.
+The simulator now has uneven zones in one seed of five, judges the voters of each move that was ordered in quiet, and demands that all groups end up spread.
+Its first form judged a move when it ended, and so failed seed 108 for an order that was given nine seconds before, beside a dead node.
