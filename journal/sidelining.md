@@ -17,6 +17,8 @@ In that model each shard logs the order and reports, and the control group recor
 So a lost zone costs the control group one entry, and its return one for each node at most. While a silent node cannot be sidelined, because a fellow is,
 the leader looks at the map ten times a second: 0.9 ms each with 27,000 shards (`go test ./internal/control -bench DueSidelines`).
 
+The test for an order [has since become](bugs/half-alive-node-was-never-sidelined.md) the planner's test for a node that is well.
+
 ## What the model lacked
 
 | Matter | Rule |

@@ -8,51 +8,103 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The map says which silent nodes are sidelined, so that their shards can rejoin without them (package replica).
+// The map says which nodes are sidelined, so that their shards can rejoin without them (package replica).
 // That takes one change of a member to order and one to lift. Shards settle it among themselves, and report nothing.
+
+// A Condition is how a node is, as the control group's leader hears it.
+type Condition int
+
+// The conditions.
+const (
+	Well      Condition = iota
+	Unreached           // it is heard, but only through others, or the leader's answers miss it
+	Stalled             // it is heard, and its disk hangs
+	Silent
+)
 
 // A Listener tells what the control group's leader has heard lately.
 type Listener interface {
-	Silent(id wire.NodeID) bool
+	Condition(id wire.NodeID) Condition
 	// Misses reports whether a node has said that another does not answer it. Nothing is known unless it is up.
 	Misses(id, other wire.NodeID) (misses, known bool)
 }
 
-// DueSidelines returns the silent nodes to sideline now, at most one in each shard. Their fellow
-// replicas must miss them too, since a node that still answers one may be serving.
-func (m *Machine) DueSidelines(heard Listener) (due []wire.NodeID) {
+// A part is what a node that is not well does for its shards.
+type part struct {
+	condition Condition
+	fellows   []wire.NodeID
+	out       bool // some shard gets nothing from it, and so could not bear a reboot
+	needed    bool // some shard may be serving only with its help
+}
+
+// DueSidelines returns the nodes to sideline now, at most one in each shard: those that are not
+// well, are out of one shard, and are needed in none. It also returns the sidelined ones
+// that are not well either, but fail that test by now.
+func (m *Machine) DueSidelines(heard Listener) (due, recalled []wire.NodeID) {
 	// Among three nodes, the control group would itself wait for the silent one.
 	if !m.sidelines() || len(m.cluster.Members) <= placement.Replication {
-		return nil
+		return nil, nil
 	}
-	sidelined, fellows := map[wire.NodeID]bool{}, map[wire.NodeID][]wire.NodeID{}
+	sidelined, parts := map[wire.NodeID]bool{}, map[wire.NodeID]*part{}
 	for _, member := range m.cluster.Members {
-		if member.Sidelined != 0 {
-			sidelined[member.ID] = true
-		} else if !member.Lost && heard.Silent(member.ID) {
-			fellows[member.ID] = nil
+		sidelined[member.ID] = member.Sidelined != 0
+		// One that can take no write is of too little use to be recalled.
+		condition := heard.Condition(member.ID)
+		if !member.Lost && (condition == Unreached || condition != Well && member.Sidelined == 0) {
+			parts[member.ID] = &part{condition: condition}
 		}
 	}
-	for i := 0; i < len(m.cluster.Shards) && len(fellows) > 0; i++ {
+	for i := 0; i < len(m.cluster.Shards) && len(parts) > 0; i++ {
 		replicas := m.cluster.Shards[i].Replicas
 		for _, id := range replicas {
-			if known, isSilent := fellows[id]; isSilent {
-				fellows[id] = append(known, replicas...)
+			if p := parts[id]; p != nil {
+				p.addShard(id, replicas, heard)
 			}
 		}
 	}
 	for _, member := range m.cluster.Members {
-		missed, spared := false, false
-		for _, fellow := range fellows[member.ID] {
-			misses, known := heard.Misses(fellow, member.ID)
-			missed = missed || known && misses
-			spared = spared || known && !misses || sidelined[fellow]
+		p := parts[member.ID]
+		if p == nil {
+			continue
 		}
-		if missed && !spared {
+		switch dispensable := p.out && !p.needed; {
+		case member.Sidelined != 0 && !dispensable:
+			recalled = append(recalled, member.ID)
+		case member.Sidelined == 0 && dispensable && !slices.ContainsFunc(p.fellows, func(id wire.NodeID) bool { return sidelined[id] }):
 			due, sidelined[member.ID] = append(due, member.ID), true
 		}
 	}
-	return due
+	return due, recalled
+}
+
+func (p *part) addShard(id wire.NodeID, replicas []wire.NodeID, heard Listener) {
+	first := len(p.fellows)
+	for _, other := range replicas {
+		if other != id {
+			p.fellows = append(p.fellows, other)
+		}
+	}
+	fellows, missed, answers := p.fellows[first:], false, false
+	for _, fellow := range fellows {
+		misses, known := heard.Misses(fellow, id)
+		missed, answers = missed || known && misses, answers || known && !misses
+	}
+	p.out = p.out || p.condition == Stalled || missed && !answers
+	p.needed = p.needed || answers && !serveTogether(fellows, heard)
+}
+
+// serveTogether reports whether some nodes are all well, and answer each other.
+func serveTogether(nodes []wire.NodeID, heard Listener) bool {
+	for _, id := range nodes {
+		misses := func(other wire.NodeID) bool {
+			misses, _ := heard.Misses(id, other)
+			return misses
+		}
+		if heard.Condition(id) != Well || slices.ContainsFunc(nodes, misses) {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *Machine) sidelines() bool {
@@ -60,12 +112,12 @@ func (m *Machine) sidelines() bool {
 }
 
 // changeSidelines lifts orders and gives others, in one version of the map.
-func (m *Machine) changeSidelines(lifts []wire.Sideline, silent []wire.NodeID) {
+func (m *Machine) changeSidelines(lifts []wire.Sideline, due []wire.NodeID) {
 	stands := func(lift wire.Sideline) bool {
 		member := m.cluster.Member(lift.Node)
 		return member != nil && member.Sidelined == lift.Order
 	}
-	if len(silent) == 0 && !slices.ContainsFunc(lifts, stands) || !m.sidelines() {
+	if len(due) == 0 && !slices.ContainsFunc(lifts, stands) || !m.sidelines() {
 		return
 	}
 	m.changeMap(func(next *wire.Map) {
@@ -74,7 +126,7 @@ func (m *Machine) changeSidelines(lifts []wire.Sideline, silent []wire.NodeID) {
 				member.Sidelined, member.Changed = 0, next.Version
 			}
 		}
-		for _, id := range silent {
+		for _, id := range due {
 			if member := next.Member(id); member != nil && member.Sidelined == 0 && !member.Lost {
 				member.Sidelined, member.Changed = next.Version, next.Version
 			}

@@ -5,16 +5,27 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A silence is some nodes that nobody hears.
 type silence []wire.NodeID
 
-func (s silence) Silent(id wire.NodeID) bool { return slices.Contains(s, id) }
+func (s silence) Condition(id wire.NodeID) control.Condition {
+	if slices.Contains(s, id) {
+		return control.Silent
+	}
+	return control.Well
+}
 
 func (s silence) Misses(id, other wire.NodeID) (misses, known bool) {
-	return s.Silent(other), !s.Silent(id)
+	return slices.Contains(s, other), !slices.Contains(s, id)
+}
+
+func (c *cluster) dueSidelines(heard control.Listener) []wire.NodeID {
+	due, _ := c.DueSidelines(heard)
+	return due
 }
 
 func foundInZones(t testing.TB, version memory.Version, nodes, shards int) *cluster {
@@ -35,12 +46,12 @@ func firstZone(c *cluster) (nodes silence) {
 func TestAZoneIsSidelinedByOneChangeOfItsMembers(t *testing.T) {
 	c := foundInZones(t, memory.Sidelines, 300, 3000)
 	before, zone := c.View().Map.Version, firstZone(c)
-	c.apply(wire.Command{Sidelines: c.DueSidelines(zone)})
+	c.apply(wire.Command{Sidelines: c.dueSidelines(zone)})
 	delta := c.View().Map.Since(before)
 	if len(delta.Sidelines().Orders) != len(zone) || len(delta.Shards) > 0 || delta.Version != before+1 {
 		t.Fatalf("%d nodes are silent, and the map has changed by %.300s", len(zone), wire.JSON(delta))
 	}
-	if due := c.DueSidelines(zone); due != nil {
+	if due := c.dueSidelines(zone); due != nil {
 		t.Errorf("nodes %v are due again", due)
 	}
 }
@@ -49,14 +60,14 @@ func TestAShardHasOneSidelinedNodeAtMost(t *testing.T) {
 	c := foundInZones(t, memory.Sidelines, 6, 6)
 	pair := silence(slices.Sorted(slices.Values(c.View().Map.Shards[0].Replicas[:2])))
 	for range 2 {
-		c.apply(wire.Command{Sidelines: c.DueSidelines(pair)})
+		c.apply(wire.Command{Sidelines: c.dueSidelines(pair)})
 	}
 	first := c.View().Map.Sidelines().Orders
 	if len(first) != 1 || first[0].Node != pair[0] {
 		t.Fatalf("nodes %v are silent, and the orders are %v", pair, first)
 	}
 	c.apply(wire.Command{Lifts: first})
-	if due := c.DueSidelines(pair[1:]); !slices.Equal(due, pair[1:]) {
+	if due := c.dueSidelines(pair[1:]); !slices.Equal(due, pair[1:]) {
 		t.Errorf("with node %d back, nodes %v are due", pair[0], due)
 	}
 }
@@ -74,11 +85,11 @@ func TestALateLiftLeavesALaterOrder(t *testing.T) {
 
 func TestNobodyIsSidelinedInVain(t *testing.T) {
 	for name, c := range map[string]*cluster{"below the floor": foundInZones(t, memory.Sidelines-1, 6, 6), "among three": foundInZones(t, memory.Sidelines, 3, 3)} {
-		if due := c.DueSidelines(silence{3}); due != nil {
+		if due := c.dueSidelines(silence{3}); due != nil {
 			t.Errorf("%s, nodes %v are due", name, due)
 		}
 	}
-	if due := foundInZones(t, memory.Sidelines, 6, 6).DueSidelines(silence{1, 2, 3, 4, 5, 6}); due != nil {
+	if due := foundInZones(t, memory.Sidelines, 6, 6).dueSidelines(silence{1, 2, 3, 4, 5, 6}); due != nil {
 		t.Errorf("a leader that hears nobody would sideline nodes %v", due)
 	}
 }
@@ -89,6 +100,6 @@ func BenchmarkDueSidelines(b *testing.B) {
 	zone := firstZone(c)
 	c.apply(wire.Command{Sidelines: zone})
 	for b.Loop() {
-		c.DueSidelines(silence{300})
+		c.dueSidelines(silence{300})
 	}
 }

@@ -73,11 +73,11 @@ func (n *Node) unansweredFor(d, now time.Duration) (silent []wire.NodeID) {
 	return silent
 }
 
-// unproven adds those that have yet to answer this process, on which no planned stop may rely.
+// unproven adds those that have yet to answer this process, or are sidelined. No planned stop may rely on them.
 func (n *Node) unproven(now time.Duration) []wire.NodeID {
 	silent := n.unreached(now)
 	return slices.DeleteFunc(slices.Clone(n.peers.neighbours), func(id wire.NodeID) bool {
-		return n.peer(id).heardAt != 0 && !slices.Contains(silent, id)
+		return n.peer(id).heardAt != 0 && !slices.Contains(silent, id) && n.sidelines.standing.Of(id) == 0
 	})
 }
 

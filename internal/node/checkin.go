@@ -109,7 +109,7 @@ func (n *Node) checkInBeside(leader wire.NodeID, in *wire.CheckIn, unreached []w
 // takePassedCheckIn is for one that another node has answered.
 func (n *Node) takePassedCheckIn(passed *wire.PassedCheckIn, now time.Duration) {
 	if n.control != nil && n.control.replica.Ready() && !n.isLost(passed.Node) {
-		n.control.controller.CheckedIn(passed.Node, &passed.CheckIn, now)
+		n.control.controller.CheckedInBeside(passed.Node, &passed.CheckIn, now)
 	}
 }
 
@@ -149,7 +149,6 @@ func (n *Node) brief(from wire.NodeID, in *wire.CheckIn, now time.Duration) *wir
 	switch leader := n.controlLeader(now); {
 	case n.control != nil && n.control.replica.Ready():
 		briefing.Noted = n.control.controller.CheckedIn(from, in, now)
-		n.control.controller.NoteWell(from, now)
 	case leader != 0 && leader != n.cfg.ID && leader != from:
 		n.send(leader, wire.PassedCheckInTopic, 0, &wire.PassedCheckIn{Node: from, CheckIn: *in})
 	}

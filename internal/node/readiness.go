@@ -24,7 +24,7 @@ func (n *Node) obstacle(now time.Duration) string {
 	case n.belowWindow():
 		return n.errBelowWindow().Message
 	case n.sidelines.standing.Of(n.cfg.ID) != 0:
-		return "it was silent, and is sidelined until the control group hears from it"
+		return "it is sidelined until the control group finds it well"
 	}
 	for listed := range view.Map.Groups {
 		g := n.group(listed.ID)

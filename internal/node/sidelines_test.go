@@ -3,12 +3,17 @@ package node_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/verify/longtest"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -101,6 +106,11 @@ func TestWhoeverHearsOfALiftKnowsTheGenerationThatRejoinedByTheOrder(t *testing.
 	}
 
 	ruler.kill()
+	// Only a leader that it reaches finds it well.
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+		m, err := raftlog.ParseMessage(letter.Body)
+		return from == rebooted.id && letter.Topic == wire.RaftTopic && err == nil && m.GetType() == raftpb.MsgPreVote
+	}
 	c.severed = func(from, to wire.NodeID) bool {
 		return from == exile.id && to == rebooted.id || from == rebooted.id && to == exile.id
 	}
@@ -139,4 +149,72 @@ func TestTheControlGroupsLeadDoesNotRunAheadOfARollingRestart(t *testing.T) {
 	if changes > 3 {
 		t.Errorf("its leader has changed %d times", changes)
 	}
+}
+
+// zonedCluster has six nodes in three zones. Its shards have one node of each, and nodes 4 and 5 share some.
+func zonedCluster(t *testing.T) *cluster {
+	c := newCurrentCluster(t, 6, func(cfg *node.Config) {
+		cfg.Shards, cfg.Founders = 12, slices.Clone(cfg.Founders)
+		for i := range cfg.Founders {
+			cfg.Founders[i].Zone = fmt.Sprint(i % 3)
+		}
+	})
+	c.wait(time.Second)
+	return c
+}
+
+func reachesOnly(id, other wire.NodeID) func(from, to wire.NodeID) bool {
+	return func(from, to wire.NodeID) bool { return from == id && to != other || to == id && from != other }
+}
+
+func TestShardsServeAfterARebootBesideANodeThatIsHalfAlive(t *testing.T) {
+	for fault, inject := range map[string]func(c *cluster){
+		"closed port": func(c *cluster) { c.severed = func(_, to wire.NodeID) bool { return to == 4 } },
+		"one link":    func(c *cluster) { c.severed = reachesOnly(4, 5) },
+		"hung disk":   func(c *cluster) { c.members[3].stalls = func() bool { return true } },
+	} {
+		t.Run(fault, func(t *testing.T) {
+			c := zonedCluster(t)
+			inject(c)
+			c.wait(8 * time.Second)
+			order := c.members[0].node.Sidelines().Of(4)
+			c.members[1].reboot()
+			c.wait(5 * time.Second)
+			if stopped := c.leaderless(); stopped != nil || order == 0 || c.members[0].node.Sidelines().Of(4) != order {
+				t.Fatalf("node 4 had order %d; now nodes %v are sidelined, and shards %v have no leader", order, c.sidelined(), stopped)
+			}
+			c.severed = nil
+			c.members[3].reboot()
+			c.until("the order is lifted", func() bool { return c.members[0].node.Sidelines().Of(4) == 0 })
+		})
+	}
+}
+
+func TestASidelinedNodeIsRecalledForAShardThatItCanServe(t *testing.T) {
+	c := zonedCluster(t)
+	c.severed = reachesOnly(4, 5)
+	c.until("node 4 is sidelined", func() bool { return c.members[0].node.Sidelines().Of(4) != 0 })
+	c.wait(time.Second)
+	c.members[5].kill()
+	c.wait(6 * time.Second)
+	shards := slices.DeleteFunc(c.members[4].groups(), func(g wire.GroupState) bool { return !g.Roster.Votes(4) || !g.Roster.Votes(6) })
+	if len(shards) == 0 || slices.ContainsFunc(shards, func(g wire.GroupState) bool { return g.Leader != 4 && g.Leader != 5 }) {
+		t.Fatalf("nodes 4 and 5 reach each other, and node 5 has %s", wire.JSON(shards))
+	}
+}
+
+func TestANodeMayNotStopBesideASidelinedOne(t *testing.T) {
+	c := zonedCluster(t)
+	c.severed = reachesOnly(4, 0)
+	c.until("node 4 is sidelined", func() bool { return c.members[4].node.Sidelines().Of(4) != 0 })
+	c.severed = nil
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+		return from == 4 && letter.Topic == wire.CheckInTopic
+	}
+	c.wait(3 * time.Second)
+	if hazards := c.stopHazards(5); len(hazards) == 0 || !strings.Contains(hazards[0], "sidelined") {
+		t.Fatalf("nodes %v are sidelined, and the hazards of stopping node 5 are %q", c.sidelined(), hazards)
+	}
+	c.loses = nil
+	c.until("node 5 may stop", func() bool { return len(c.stopHazards(5)) == 0 })
 }

@@ -232,7 +232,7 @@ type NodeReply struct {
 	Map    *Map          `json:"map,omitempty"`
 	// ClockFault says why Clock is false.
 	ClockFault string `json:"clock_fault,omitempty"`
-	// Unreached are the neighbours that do not answer it, or have yet to, from store version 4.
+	// Unreached are the neighbours that do not answer it, have yet to, or are sidelined, from store version 4.
 	Unreached []NodeID `json:"unreached,omitempty"`
 	// Loss, Granted and StoreFence answer a LossCall, from store version 3.
 	StoreFence memory.Version `json:"store_fence,omitempty"`

@@ -38,7 +38,7 @@ type NodeStatus struct {
 	Groups       int            `json:"groups"`               // that it holds or is about to, the control group included
 	OwesPurges   int            `json:"owes_purges"`          // shards that have moved off it, and whose rows its files may still hold
 	FormerDisk   bool           `json:"former_disk,omitzero"` // receipts wait for a disk that it had before
-	Sidelined    bool           `json:"sidelined,omitzero"`   // it fell silent, and its shards do not count it until it is back
+	Sidelined    bool           `json:"sidelined,omitzero"`   // it is not well, and its shards do not count it until it is back
 	Control      bool           `json:"control"`              // it votes in the control group
 	LeadsControl bool           `json:"control_leader"`       // filled in by the node that answers
 	Up           bool           `json:"up"`                   // likewise

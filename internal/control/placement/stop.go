@@ -52,12 +52,14 @@ func stopHazard(id wire.NodeID, group *wire.Shard, cluster *wire.Map, accounts m
 			return fmt.Sprintf("node %d is lost, and has not been replaced yet", voter)
 		case accounts[voter] == nil:
 			return fmt.Sprintf("node %d does not answer", voter)
+		case leader.Sidelined == voter:
+			return fmt.Sprintf("node %d is sidelined until the control group finds it well", voter)
 		case !accounts[voter].Clock:
 			return fmt.Sprintf("node %d does not know the time", voter)
 		case replica == nil || replica.Rejoining || replica.Behind || replica.Applied+wire.NearEntries < leader.Applied:
 			return fmt.Sprintf("node %d is still catching up", voter)
 		case slices.ContainsFunc(accounts[voter].Unreached, stays):
-			return fmt.Sprintf("node %d gets no answers from another node that would stay", voter)
+			return fmt.Sprintf("node %d gets no answers from another node that would stay, or takes it for sidelined", voter)
 		}
 	}
 	return ""

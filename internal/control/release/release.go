@@ -116,7 +116,7 @@ func (j *judge) nodes() {
 	}
 	if len(sidelined) > 0 {
 		j.find(wire.Wait, about(sidelined, "Node %s is sidelined.", "%d nodes are sidelined: %s."),
-			"Shards do not count a node that fell silent, so another's reboot need not wait for it. That ends by itself when it is back.")
+			"Shards do not count a node that is silent, cut off or stalled, so another's reboot need not wait for it. That ends by itself when it is back.")
 	}
 }
 

@@ -89,6 +89,7 @@ type Controller struct {
 
 	questions []question
 	returns   map[wire.NodeID]comeback
+	recalled  map[wire.NodeID]time.Duration // since when each has been due for a lift, though it is not well
 
 	// What only the leader knows, from check-ins.
 	heardAt map[wire.NodeID]time.Duration
@@ -96,7 +97,7 @@ type Controller struct {
 	leading map[wire.NodeID][]wire.GroupID // at each node's last check-in
 	loads   map[wire.GroupID]wire.ShardLoad
 	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses, troubles and certificates
-	wellAt  map[wire.NodeID]time.Duration   // see NoteWell
+	wellAt  map[wire.NodeID]time.Duration   // see noteWell
 	keys    map[wire.NodeID]uint64          // the revision that each has
 
 	backupKeys map[wire.NodeID]keyReport
@@ -109,7 +110,7 @@ func New(cfg Config, group Group) *Controller {
 		heardAt: map[wire.NodeID]time.Duration{}, wellAt: map[wire.NodeID]time.Duration{}, reports: map[wire.NodeID]wire.NodeReport{},
 		leaders: map[wire.GroupID]wire.NodeID{}, leading: map[wire.NodeID][]wire.GroupID{}, loads: map[wire.GroupID]wire.ShardLoad{},
 		keys: map[wire.NodeID]uint64{}, backupKeys: map[wire.NodeID]keyReport{}, returns: map[wire.NodeID]comeback{},
-		savedKeys: savedKeys{others: map[wire.NodeID]wire.KeysSaved{}},
+		recalled: map[wire.NodeID]time.Duration{}, savedKeys: savedKeys{others: map[wire.NodeID]wire.KeysSaved{}},
 	}
 }
 

@@ -12,8 +12,22 @@ import (
 // UpFor is how long a node counts as up after it checks in.
 const UpFor = 2 * time.Second
 
-// CheckedIn takes a node's heartbeat, and logs its report if that holds news.
-func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Duration) (noted wire.Acknowledgement) {
+// CheckedIn takes a heartbeat that a node has sent to this leader.
+func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Duration) wire.Acknowledgement {
+	noted := c.takeCheckIn(from, in, now)
+	c.noteWell(from, now)
+	c.followSidelines(from, in, now)
+	return noted
+}
+
+// CheckedInBeside takes one that another node has passed on.
+func (c *Controller) CheckedInBeside(from wire.NodeID, in *wire.CheckIn, now time.Duration) {
+	c.takeCheckIn(from, in, now)
+	c.followSidelines(from, in, now)
+}
+
+// takeCheckIn logs its report if that holds news.
+func (c *Controller) takeCheckIn(from wire.NodeID, in *wire.CheckIn, now time.Duration) (noted wire.Acknowledgement) {
 	c.heardAt[from], c.leading[from], c.keys[from] = now, in.Leading, in.Keys
 	for _, id := range in.Leading {
 		c.leaders[id] = from
@@ -21,7 +35,6 @@ func (c *Controller) CheckedIn(from wire.NodeID, in *wire.CheckIn, now time.Dura
 	for _, load := range in.Loads {
 		c.loads[load.Shard] = load
 	}
-	c.followSidelines(from, in, now)
 	var report *wire.NodeReport
 	if json.Unmarshal(in.Report, &report) != nil || report == nil || c.state.View() == nil {
 		return noted
@@ -63,9 +76,9 @@ func (c *Controller) behind(now time.Duration) map[wire.NodeID][]wire.GroupID {
 	return shards
 }
 
-// NoteWell follows a check-in that came directly. A node is well, and so is not
-// replaced, while the answers to those reach it and its disk works.
-func (c *Controller) NoteWell(id wire.NodeID, now time.Duration) {
+// noteWell follows a check-in that came directly. A node is well, and so is neither
+// sidelined nor replaced, while the answers to those reach it and its disk works.
+func (c *Controller) noteWell(id wire.NodeID, now time.Duration) {
 	if report := c.reports[id]; !report.DiskStalled && !report.Unbriefed {
 		c.wellAt[id] = now
 	}

@@ -1,14 +1,16 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 const (
-	// SidelineAfter is how long a node must have been silent. A reboot that comes sooner after a death must wait.
+	// SidelineAfter is how long a node must have been unwell. A reboot that comes sooner after a death must wait.
 	SidelineAfter = 1500 * time.Millisecond
 	// A new leader takes the word of that node's fellow replicas for the time before. It waits up to listensFor for all of them.
 	listensFor = time.Second
@@ -25,7 +27,9 @@ func (c *Controller) orderSidelines(now time.Duration) {
 	if c.state.View() == nil {
 		return
 	}
-	c.next.Sidelines = c.state.DueSidelines(listener{c, now})
+	due, recalled := c.state.DueSidelines(listener{c, now})
+	c.next.Sidelines = due
+	c.noteRecalled(recalled, now)
 	if len(c.next.Sidelines) > 0 {
 		c.Logger.Warn("sidelining silent nodes", "nodes", c.next.Sidelines)
 		c.urgent = true
@@ -37,19 +41,39 @@ func (c *Controller) orderSidelines(now time.Duration) {
 	}
 }
 
+func (c *Controller) noteRecalled(nodes []wire.NodeID, now time.Duration) {
+	maps.DeleteFunc(c.recalled, func(id wire.NodeID, _ time.Duration) bool { return !slices.Contains(nodes, id) })
+	for _, id := range nodes {
+		if _, known := c.recalled[id]; !known {
+			c.recalled[id] = now
+		}
+	}
+}
+
 type listener struct {
 	c   *Controller
 	now time.Duration
 }
 
-func (l listener) Silent(id wire.NodeID) bool {
-	heardAt, heard := l.c.heardAt[id]
-	return !heard || l.now-heardAt >= SidelineAfter
+func (l listener) Condition(id wire.NodeID) control.Condition {
+	lately := func(times map[wire.NodeID]time.Duration) bool {
+		at, ever := times[id]
+		return ever && l.now-at < SidelineAfter
+	}
+	switch {
+	case lately(l.c.wellAt):
+		return control.Well
+	case !lately(l.c.heardAt):
+		return control.Silent
+	case l.c.reports[id].DiskStalled:
+		return control.Stalled
+	}
+	return control.Unreached
 }
 
 func (l listener) Misses(id, other wire.NodeID) (misses, known bool) {
 	since := l.c.group.LeadsSince()
-	if id != other && l.c.heardAt[id] < since && l.now-since < listensFor {
+	if l.c.heardAt[id] < since && l.now-since < listensFor {
 		return false, true // until it says otherwise
 	}
 	return slices.Contains(l.c.reports[id].Misses, other), l.c.up(id, l.now)
@@ -66,12 +90,19 @@ func (c *Controller) followSidelines(from wire.NodeID, in *wire.CheckIn, now tim
 		c.questions = append(c.questions, question{from, in.Question})
 		c.urgent = c.urgent || len(view.Map.Sidelines().Orders) > 0
 	}
-	if member := view.Map.Member(from); member != nil && c.mayLift(member, in, now) {
+	if member := view.Map.Member(from); member != nil && c.mayLift(member, in, now) && c.isWanted(from, now) {
 		c.lift(member)
 	}
 	if c.urgent {
 		c.submit(now)
 	}
+}
+
+// isWanted reports whether a sidelined node has ceased to pass the test by which it was sidelined.
+// A recall must last, since a fellow that has just started misses nobody yet.
+func (c *Controller) isWanted(id wire.NodeID, now time.Duration) bool {
+	since, recalled := c.recalled[id]
+	return listener{c, now}.Condition(id) == control.Well || recalled && now-since >= UpFor
 }
 
 // mayLift lets a node that has rebooted get its ruling first, with which it rejoins even if a fellow has died meanwhile.

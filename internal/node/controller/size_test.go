@@ -91,7 +91,6 @@ func BenchmarkASecondOfALargeCluster(b *testing.B) {
 						var in wire.CheckIn
 						if turn := (tick + i) % 10; turn%3 == 0 && turn < 9 && codec.Decode(letters[turn/3], &in) == nil {
 							c.CheckedIn(wire.NodeID(i+1), &in, loop.Now())
-							c.NoteWell(wire.NodeID(i+1), loop.Now())
 						}
 					}
 					lead()
