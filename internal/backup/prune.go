@@ -36,6 +36,7 @@ func pruneButLast(b Bucket, e *wire.Task, nonce uint64) error {
 func abandonedName(stream uint64) string { return streamPrefix(stream) + "abandoned" }
 
 // deleteAbandoned deletes the due backups after the spared one that have not been sealed.
+// The increments and patches in their folders stay, since a restore of the spared one needs them.
 func deleteAbandoned(b Bucket, e *wire.Task, spared memory.Time) error {
 	if e.Backup == spared {
 		return nil
@@ -48,31 +49,63 @@ func deleteAbandoned(b Bucket, e *wire.Task, spared memory.Time) error {
 	if err != nil {
 		return err
 	}
-	return eachAbandoned(b, e, spared, deleteBackup)
+	return eachAbandoned(b, e, spared, deleteSnapshots)
 }
 
-func eachAbandoned(b Bucket, e *wire.Task, spared memory.Time, visit func(Bucket, memory.Time) error) error {
+func eachAbandoned(b Bucket, e *wire.Task, spared memory.Time, visit func(b Bucket, backup memory.Time, parts []string) error) error {
 	times, err := backupTimes(b)
 	if err == nil { // after the listing, as in deleteFolders
 		err = checkOwner(b, e.Stream)
 	}
 	for _, backup := range times {
-		if err == nil && spared < backup && backup <= e.Backup {
-			if err = checkSealed(b, backup); unusable(err) {
-				err = visit(b, backup)
-			}
+		if err != nil || backup <= spared || backup > e.Backup {
+			continue
+		}
+		if err = checkSealed(b, backup); !unusable(err) {
+			continue
+		}
+		var parts []string
+		if parts, err = partFolders(b, backup, e.Stream); err == nil {
+			err = visit(b, backup, parts)
 		}
 	}
 	return err
 }
 
+// partFolders returns the folders of a backup's own parts.
+func partFolders(b Bucket, backup memory.Time, stream uint64) ([]string, error) {
+	names, err := b.List(backupPrefix(backup))
+	if err != nil {
+		return nil, err
+	}
+	needed := []string{incrementsPrefix(backup, stream)}
+	err = eachNamed(b, needed[0], func(name string) error {
+		if patch, ok := parsePatch(backup, name); ok {
+			needed = append(needed, partPrefix(patch))
+		}
+		return nil
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, "/") || slices.Contains(needed, name) }), err
+}
+
+// deleteSnapshots takes the manifest first, as deleteBackup does.
+func deleteSnapshots(b Bucket, backup memory.Time, parts []string) error {
+	err := b.Delete(backupPrefix(backup) + manifestName)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		err = deleteFolder(b, parts[i])
+	}
+	if err != nil {
+		return err
+	}
+	return b.Delete(backupPrefix(backup)) // if it is empty
+}
+
 // deleteUnmarked needs no room. A seal names only parts that had their index before the backup was given up, so the others
 // can go. For the rest, deleting the object wantedName does what the mark would have done.
-func deleteUnmarked(b Bucket, backup memory.Time) error {
-	names, err := b.List(backupPrefix(backup))
-	for _, part := range names {
-		if err != nil || !strings.HasSuffix(part, "/") {
-			continue
+func deleteUnmarked(b Bucket, backup memory.Time, parts []string) (err error) {
+	for _, part := range parts {
+		if err != nil {
+			break
 		}
 		var idx index
 		if idx, err = getOne[index](b, part+indexName); err == nil && idx.Wanted {

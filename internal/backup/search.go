@@ -63,10 +63,10 @@ func (q *search) in(b Bucket, t Tray) error {
 		return err
 	}
 	return eachNamed(b, prefix, func(name string) error {
-		patch, places := wire.Part{Backup: t.Backup}, wire.Range{}
-		if parses(name, patchFormat, &patch.Range.First, &patch.Range.Last, &patch.Shard, (*int64)(&patch.Time), &patch.Repairs) {
+		if patch, ok := parsePatch(t.Backup, name); ok {
 			q.patches = append(q.patches, patch)
 		}
+		var places wire.Range
 		if !parses(name, bundlesFormat, &places.First, &places.Last) || !places.Overlaps(q.places) {
 			return nil
 		}
@@ -102,6 +102,13 @@ func eachNamed(b Bucket, folder string, visit func(name string) error) error {
 		err = visit(names[i][len(folder):])
 	}
 	return err
+}
+
+// parsePatch takes a name among a backup's increments.
+func parsePatch(backup memory.Time, name string) (patch wire.Part, ok bool) {
+	patch.Backup = backup
+	ok = parses(name, patchFormat, &patch.Range.First, &patch.Range.Last, &patch.Shard, (*int64)(&patch.Time), &patch.Repairs)
+	return patch, ok
 }
 
 func parses(name, format string, numbers ...any) bool {
