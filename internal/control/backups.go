@@ -411,7 +411,7 @@ func (m *Machine) backupsStatus() *wire.Backups {
 	}
 	var problems []string
 	for i := range m.shards {
-		if s := &m.shards[i]; s.Backup.Problem != "" && s.Backup.Step == b.Order.Step && len(problems) < maxLines {
+		if s := &m.shards[i]; s.Backup.Problem != "" && len(problems) < maxLines {
 			problems = append(problems, fmt.Sprintf("shard %d, which fails and tries again: %s", s.Shard, s.Backup.Problem))
 		}
 	}

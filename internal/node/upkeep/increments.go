@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node/sched"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -19,6 +20,7 @@ const (
 	// A parcel leaves so long before its first change would pass the target's lag, or at once if it is full.
 	parcelTravel = 500 * time.Millisecond
 	parcelBytes  = 4 << 20
+	parcelRetry  = 1500 * time.Millisecond
 
 	// Beyond the lag, a follower waits so long for word of a change before it sends it itself,
 	followerPatience = 2 * time.Second
@@ -35,9 +37,10 @@ const (
 type sender struct {
 	owing []*Replica // whose backlogs owe anything
 
-	sendAt  time.Duration
-	sending memory.Time // the present that names the parcel on its way, or zero
-	failure error       // of the last
+	sending memory.Time   // the present that names the parcel on its way, or zero
+	sentAt  time.Duration // of the last, or zero if the next need not wait
+	failure error         // of the last
+	leaving bool          // the node is about to stop
 
 	arrived   wire.Dispatch // the last parcel that did, which stays unbundled
 	arrivedAt memory.Time
@@ -47,6 +50,7 @@ type sender struct {
 type owing struct {
 	backlog
 	listed       bool
+	led          memory.Time // the last change that it has had as the leader
 	lackingSince time.Duration
 	askAt        time.Duration
 }
@@ -55,6 +59,7 @@ type owing struct {
 func (r *Replica) Adopted(next *shard.State) {
 	if next.LastChange() != r.owing.last {
 		r.owing.adopt(next, r.keeper.cfg.Loop.Now())
+		r.noteLead()
 		r.enlist()
 	}
 }
@@ -63,6 +68,12 @@ func (r *Replica) Adopted(next *shard.State) {
 func (r *Replica) Inherit(parent *Replica) {
 	r.owing.backlog = parent.owing.forChild()
 	r.enlist()
+}
+
+func (r *Replica) noteLead() {
+	if term, _ := r.shard.Tenure(); term != 0 {
+		r.owing.led = r.owing.last
+	}
 }
 
 func (r *Replica) enlist() {
@@ -83,10 +94,8 @@ func (k *Keeper) tickIncrements(now time.Duration) {
 	})
 	k.boundBacklogs()
 	for _, r := range s.owing {
+		r.noteLead()
 		r.mendLack(now)
-		if r.WritesLate(now) != "" {
-			r.group.Replica().Wake() // to report it
-		}
 	}
 	k.sendParcel(now)
 	k.askWitness(now)
@@ -110,6 +119,7 @@ func (k *Keeper) boundBacklogs() {
 			if excess > 0 && r.owing.bytes > 0 && r.group.Replica().Leading() == leading {
 				excess -= r.owing.bytes
 				r.owing.forget()
+				r.group.Replica().Wake() // to report it
 			}
 		}
 	}
@@ -139,18 +149,44 @@ func (r *Replica) mendLack(now time.Duration) {
 // sends reports whether the replica has changes for the next parcel.
 func (r *Replica) sends(now time.Duration) bool {
 	o := &r.owing
-	return o.ready(0, r.shard.State()) && (r.group.Replica().Leading() || now-o.runs[0].madeAt >= r.lag()+followerPatience)
+	if !o.ready(0, r.shard.State()) {
+		return false
+	}
+	oldest := o.runs[0]
+	return oldest.to <= o.led || now-oldest.madeAt >= r.lag()+followerPatience
+}
+
+// hurries reports whether those changes cannot wait for the node's usual time. A new leader's may be nearly
+// due, and a former leader may soon stop or be deleted, while its successor may never have had them.
+func (r *Replica) hurries(now time.Duration) bool {
+	oldest := r.owing.runs[0]
+	if r.group.Replica().Leading() {
+		return now-oldest.madeAt >= r.lag()-parcelTravel
+	}
+	return oldest.to <= r.owing.led
+}
+
+// Leave sends what the node owes as a leader at once. It reports whether that has ended, or failed.
+func (k *Keeper) Leave(now time.Duration) (done bool) {
+	s := &k.sender
+	s.leaving = true
+	k.sendParcel(now)
+	return s.sending == 0 || s.failure != nil
 }
 
 // due returns the replicas for a parcel, by their oldest changes, or nil if it is too soon for one.
 func (s *sender) due(now time.Duration) (due []*Replica) {
-	bytes := 0
+	bytes, usual, hurried := 0, false, s.leaving
 	for _, r := range s.owing {
 		if r.sends(now) {
 			bytes += r.owing.bytes
+			usual = usual || s.sentAt == 0 || now-s.sentAt >= r.lag()-parcelTravel
+			hurried = hurried || r.hurries(now)
 		}
 	}
-	if bytes == 0 || now < s.sendAt && (bytes < parcelBytes || s.failure != nil) {
+	rested := s.failure == nil || now-s.sentAt >= parcelRetry
+	early := (hurried || bytes >= parcelBytes) && rested
+	if bytes == 0 || !usual && !early {
 		return nil
 	}
 	due = slices.DeleteFunc(slices.Clone(s.owing), func(r *Replica) bool { return !r.sends(now) })
@@ -167,7 +203,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 	if due == nil {
 		return
 	}
-	t, lag := k.trayOf(due[0]), due[0].lag()
+	t := k.trayOf(due[0])
 	var members []*Replica
 	var parcel []backup.Increment
 	var changes [][][]byte
@@ -181,7 +217,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		members, parcel, changes, bytes = append(members, r), append(parcel, backup.Increment{Span: span}), append(changes, some), bytes+size
 		more = more || r.owing.ready(len(some), r.shard.State())
 	}
-	s.sending, s.sendAt = present, now+lag-parcelTravel
+	s.sending, s.sentAt = present, now
 	nonce := k.cfg.Random.Uint64()
 	sent := t.Dispatch(present, nonce, due[0].owing.runs[0].to)
 	previous, lapsed := s.arrived, false
@@ -213,7 +249,7 @@ func (k *Keeper) sendParcel(now time.Duration) {
 		k.bookmark.latest = backup.Bookmark{Stream: sent.Stream, Backup: sent.Backup, Sent: sent.Since}
 		k.awaitWitness(sent, present, members, now)
 		if more {
-			s.sendAt = now
+			s.sentAt = 0
 			k.sendParcel(now)
 		}
 	})
@@ -227,21 +263,30 @@ func (k *Keeper) toCheck(known wire.TargetIdentity, now time.Duration) wire.Targ
 	return known
 }
 
-// WritesLate says why a restore would lack more of a leader's writes than it should, or is empty.
-func (r *Replica) WritesLate(now time.Duration) string {
-	o, cause := &r.owing, "it is slow to answer"
-	since := now
+// lateAt is when a leader is to report that the target lacks its writes, or sched.Never.
+func (r *Replica) lateAt() time.Duration {
+	o, patience := &r.owing, r.lag()+reportPatience
+	at := sched.Never
 	if len(o.runs) > 0 {
-		since = o.runs[0].madeAt
+		at = o.runs[0].madeAt + patience
 	}
 	if o.lacks() && o.lackingSince != 0 {
-		since, cause = min(since, o.lackingSince), "they have a gap, and the shard is being backed up anew"
+		at = min(at, o.lackingSince+patience)
 	}
+	return at
+}
+
+// WritesLate says why a restore would lack more of a leader's writes than it should, or is empty.
+func (r *Replica) WritesLate(now time.Duration) string {
 	if !r.group.Replica().Leading() {
 		return ""
 	}
-	if now-since < r.lag()+reportPatience {
+	if now < r.lateAt() {
 		return r.disputed()
+	}
+	cause := "it is slow to answer"
+	if r.owing.lacks() {
+		cause = "they have a gap, and the shard is being backed up anew"
 	}
 	if failure := r.keeper.sender.failure; failure != nil {
 		cause = failure.Error()

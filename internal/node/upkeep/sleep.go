@@ -22,13 +22,13 @@ func (r *Replica) IdleUntil(now time.Duration) time.Duration {
 	if !r.group.Replica().Ready() {
 		return until
 	}
-	if state.HasJob() {
+	if state.HasJob() || r.owing.lacks() || r.disputed() != "" {
 		return now
 	}
 	if state.OwedPurges() != nil {
 		until = min(until, r.askAboutPurgesAt)
 	}
-	return min(until, r.nextSweepAt(now), r.nextDigestAt())
+	return min(until, r.nextSweepAt(now), r.nextDigestAt(), r.lateAt())
 }
 
 // Wake follows the end of a replica's sleep.

@@ -139,6 +139,10 @@ func (k *Keeper) dispute(by wire.NodeID, now time.Duration) {
 	for _, d := range w.waiting[0].deliveries {
 		if r := k.recording(d.Shard); r != nil {
 			w.trustAt = max(w.trustAt, now+2*r.lag()+2*followerPatience)
+		}
+	}
+	for r := range shardsAmong(k.replicas) {
+		if r.group.Replica().Leading() {
 			r.group.Replica().Wake() // to report it
 		}
 	}
