@@ -43,22 +43,14 @@ The walk up stops at a scheduler's greenlet, since a hub's parent is the main gr
 A review found two more that need no patch. A program's own subclass of `greenlet` was taken for a scheduler's, and now only gevent's and eventlet's classes are.
 `spawn_raw` calls no hook, so there `spawning_greenlet` is used after all. It may hold such a greenlet to its spawner's later run, which costs a refusal and never a revival.
 
-## What stays a limit
+## Three proofs that were wrong
 
-Each needs one more patch of another library. Every such patch so far has had a way around it, and the explicit guard has none. A closing stops them all. An independent review has agreed to these proofs.
+We once listed three cases as limits, each with a proof that no check could tell it from harmless work. Each proof held only for the methods that were wrapped then.
 
-**A chain's stream, in Python.** `RunnableSequence.stream` is a generator function, like most of LangChain's streams. Its call makes a generator and runs no code, not even a profiler's hook.
-A test pins that. Take two programs. One calls the stream, a clearing comes, and it reads the stream. In the other the clearing comes before the call, and the input is new.
-All code of ours sees the same events in both. The second must be saved, so no check can refuse the first. A graph's `__ror__` could return a sequence of our own, but that is a patch, and misses `RunnableSequence(a, graph)`.
+| Case | The proof said | What it missed |
+|---|---|---|
+| [A chain's stream, in Python](bugs/a-chains-stream-began-its-run-when-it-was-read.md) | The call of a generator function runs no code. | A wrapper can run code at the call, and still pass for a generator function. |
+| [The node cache, in TypeScript](bugs/the-node-cache-served-what-had-gone.md) | No wrapped entry reaches the graph or its cache. | The saver has since wrapped the graph's own methods. |
+| [Work that a hub starts](bugs/work-that-a-hub-started-had-no-guard.md) | It looks like a new request, which must be saved. | A new request may be refused while a run from before the erase is under way. |
 
-**The node cache, in TypeScript.** LangGraph keeps the cache in the graph and in its loop. No config of a node has it, and `invoke` and `stream` of a graph are not wrapped there.
-The wrapped entries get only a config and the graph's `toJSON()`, which has no fields. A hit starts no runnable, so no callback fires.
-The review walked all that those entries and a node are given, in a miss and in a hit, and reached neither the graph nor its cache.
-A hit can leave a gap in the steps' numbers, but not if another node runs in the same step. The store then sees what it sees in a graph that lacks the cached node, and whose value is new.
-
-One thing does work through the present wraps: a forged config around each run, with a `cache` that never hits. It takes the place of the graph's own, and cannot reach that.
-It must be set before anything shows whether the graph uses the store, so it would switch off the cache of every graph in the process. That is a larger patch than a wrap of `Pregel.stream`, which would allow Python's design.
-
-**Work that a hub starts, in Python.** eventlet's `spawn` makes a greenlet whose parent is the hub, keeps no spawner, and calls no hook. `greenlet.settrace` sees only the hub's switch to it.
-The hub also starts a callback of gevent's `link`, and gevent's pools of threads have a `submit` of their own. Take a put from such work that a run has asked for, and one from a server's new request that was started in the same way.
-Both come with an empty context while some run is under way. The second must be saved, so no check can refuse the first. A plain or raw greenlet is the same once its run has ended, since its parent shows only what it does now.
+What a hub starts after its run has ended is like a queued job, and needs the guard handed to it.

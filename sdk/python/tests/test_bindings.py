@@ -7,7 +7,7 @@ import pytest
 from langchain_core.chat_history import InMemoryChatMessageHistory
 from langchain_core.runnables import RunnableBinding, RunnableLambda, RunnableWithMessageHistory
 
-from lethe import OwnerClosedError, StaleEpochError
+from lethe import StaleEpochError
 from lethe.langgraph import LetheStore
 
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::PendingDeprecationWarning")
@@ -72,6 +72,28 @@ def test_a_run_saves_nothing_for_an_owner_erased_during_its_config_factories(sto
         other.erase_owner(owner)
         return {}
 
-    with pytest.raises(OwnerClosedError):
-        RunnableBinding(bound=saving(store, owner), config_factories=[factory]).invoke("hi")
+    bound = RunnableLambda(lambda _: store.put((owner,), "k", {}))
+    with pytest.raises(StaleEpochError):
+        RunnableBinding(bound=bound, config_factories=[factory]).invoke("hi")
     assert not store.get((owner,), "k")
+
+
+@pytest.mark.parametrize("scope", ["owner", "namespace"])
+@pytest.mark.parametrize("call", CALLS.values(), ids=CALLS)
+def test_a_run_begins_before_its_config_factories(store, other, owner, call, scope):
+    erases = [lambda: other.clear_owner(owner) if scope == "owner" else other.erase_namespace(owner, ["{owner}"])]
+    is_batch = any(each is call for name, each in CALLS.items() if "batch" in name)
+    merges = iter([False] * is_batch + [True])  # it goes once every input has read it
+
+    def factory(_):
+        store.get((owner,), "k")
+        if erases and next(merges):
+            erases.pop()()
+        return {}
+
+    store.put((owner,), "k", {})
+    chain = RunnableBinding(bound=saving(store, owner), config_factories=[factory])
+    call(chain, {})
+    assert not store.get((owner,), "k")
+    call(chain, {})
+    assert store.get((owner,), "k")

@@ -1,7 +1,7 @@
 """The edges of a run: the node cache, greenlets, and a stream that is read late."""
 
 import asyncio
-import sys
+import inspect
 from concurrent.futures import Future
 from typing import TypedDict
 
@@ -9,14 +9,15 @@ import gevent
 import gevent.event
 import greenlet
 import pytest
-from langchain_core.runnables import RunnableLambda
+from langchain_core.runnables import Runnable, RunnableLambda, RunnableParallel
 from langgraph.cache.memory import InMemoryCache
 from langgraph.func import entrypoint, task
 from langgraph.graph import START, StateGraph
 from langgraph.types import CachePolicy
+from test_run_streams import drain
 from test_saver import on
 
-from lethe import OwnerClosedError, StaleEpochError
+from lethe import StaleEpochError
 from lethe.langgraph import LetheStore
 
 
@@ -188,6 +189,8 @@ SPAWNS = {
     "gevent": lambda work: gevent.spawn(work).get(),
     "gevent later": lambda work: gevent.spawn_later(0.001, work).get(),
     "gevent twice": lambda work: gevent.spawn(lambda: gevent.spawn(work).get()).get(),
+    "link": waiting_for(lambda run: gevent.spawn(int).link(run)),
+    "pool of threads": lambda work: gevent.get_hub().threadpool.apply(work),
 }
 
 
@@ -205,13 +208,23 @@ def test_a_greenlet_that_a_run_spawns_brings_no_erased_item_back(store, other, o
     spawn(lambda: store.put((owner,), "k", {}))
 
 
-OUT_OF_REACH = {
-    "link": waiting_for(lambda run: gevent.spawn(int).link(run)),
-    "pool of threads": lambda work: gevent.get_hub().threadpool.apply(work),
-}
+OF_THE_HUB = {name: SPAWNS[name] for name in ("link", "pool of threads")}
 
 
-@pytest.mark.parametrize("spawn", OUT_OF_REACH.values(), ids=OUT_OF_REACH)
+@pytest.mark.parametrize("spawn", OF_THE_HUB.values(), ids=OF_THE_HUB)
+def test_work_that_gevents_hub_starts_cannot_save_the_input_of_a_cleared_run(store, other, owner, spawn):
+    def node(text):
+        spawn(lambda: store.put((owner,), "before", text))
+        other.clear_owner(owner)
+        spawn(lambda: store.put((f"{owner}-2",), "k", {}))
+        with pytest.raises(StaleEpochError):
+            spawn(lambda: store.put((owner,), "k", text))
+
+    RunnableLambda(node).invoke({"text": "secret"})
+    assert not store.get((owner,), "k")
+
+
+@pytest.mark.parametrize("spawn", OF_THE_HUB.values(), ids=OF_THE_HUB)
 def test_work_that_gevents_hub_starts_is_held_to_a_resumed_guard(store, other, owner, spawn):
     def node(_):
         item, guard = store.get((owner,), "k"), store.guard_for(owner)
@@ -253,16 +266,65 @@ def chain(store, owner):
     return RunnableLambda(lambda input: input) | saving(store, owner).add_edge(START, "save").compile()
 
 
-def test_nothing_runs_at_the_call_of_a_chains_stream(chain):
-    """That is why no guard can begin there. If LangChain changes it, the limit may go."""
-    events, before = [], sys.getprofile()
-    sys.setprofile(lambda frame, event, _: event == "call" and events.append(frame.f_code.co_name))
-    try:
-        stream = chain.stream({})
-    finally:
-        sys.setprofile(before)
-    stream.close()
-    assert events == []
+class Forwarding(Runnable):
+    """A program's own class, which is made after the store's import."""
+
+    def __init__(self, graph):
+        self.graph = graph
+
+    def invoke(self, input, config=None):
+        return self.graph.invoke(input)
+
+    def stream(self, input, config=None):
+        yield self.graph.invoke(input)
+
+    async def astream(self, input, config=None):
+        yield await self.graph.ainvoke(input)
+
+
+AROUND = {
+    "sequence": lambda graph: RunnableLambda(lambda input: input) | graph,
+    "binding": lambda graph: graph.bind(),
+    "retry": lambda graph: graph.with_retry(stop_after_attempt=1),
+    "fallbacks": lambda graph: graph.with_fallbacks([graph]),
+    "parallel": lambda graph: RunnableParallel(only=graph),
+    "lambda": lambda graph: RunnableLambda(lambda _: graph),
+    "own class": Forwarding,
+}
+STREAMS = {
+    "stream": lambda chain, input: chain.stream(input),
+    "astream": lambda chain, input: chain.astream(input),
+    "astream_events": lambda chain, input: chain.astream_events(input),
+    "batch_as_completed": lambda chain, input: chain.batch_as_completed([input]),
+}
+
+
+@pytest.mark.parametrize("stream", STREAMS.values(), ids=STREAMS)
+@pytest.mark.parametrize("around", AROUND.values(), ids=AROUND)
+def test_a_chains_stream_begins_its_run_at_the_call(store, other, owner, around, stream):
+    chain = around(saving(store, owner).add_edge(START, "save").compile())
+    early = stream(chain, {"text": "secret"})
+    store.client.clear_owner(owner)
+    late = stream(chain, {"text": "new"})
+    with pytest.raises(StaleEpochError):
+        drain(early)
+    assert not store.get((owner,), "k")
+    drain(late)
+    assert store.get((owner,), "k").value == {"text": "new"}
+
+
+def test_a_chains_stream_that_a_run_returns_stays_in_that_run(store, other, owner, chain):
+    stream = RunnableLambda(lambda _: [chain.stream(store.get((owner,), "k").value)]).invoke(None)[0]
+    ERASES["namespace"](other, owner)
+    with pytest.raises(StaleEpochError):
+        list(stream)
+
+
+def test_the_streams_of_chains_and_graphs_stay_generator_functions(chain):
+    for runnable in chain, chain.last:
+        assert inspect.isgeneratorfunction(runnable.stream)
+        assert inspect.isasyncgenfunction(runnable.astream)
+        assert "config" in inspect.signature(runnable.stream).parameters
 
 
 @each_erase
@@ -278,6 +340,6 @@ def test_a_chains_stream_that_is_read_late_is_held_to_a_resumed_guard(store, oth
 def test_a_closing_stops_a_chains_stream_that_is_read_late(store, other, owner, chain):
     stream = chain.stream(store.get((owner,), "k").value)
     other.erase_owner(owner)
-    with pytest.raises(OwnerClosedError):
+    with pytest.raises(StaleEpochError):
         list(stream)
     assert not store.get((owner,), "k")

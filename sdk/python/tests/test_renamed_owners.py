@@ -68,7 +68,7 @@ def test_deletes_and_other_owners_fail_no_put(store, homes, owner):
     stranger = ("memories", owner)
 
     def node():
-        store.search(first)
+        store.get(first, "b")
         store.delete(second, "absent")
         elsewhere(store.delete, first, "a")
         store.put(second, "summary", {})

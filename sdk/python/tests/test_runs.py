@@ -744,7 +744,7 @@ def test_ordinary_deletes_fail_no_put(store, home):
             store.delete(home, item.key)
         store.put(home, "a", {"text": "all in one"})
 
-    nodes = [lambda: store.search(home), lambda: elsewhere(store.delete, home, "a"), lambda: store.put(home, "c", {})]
+    nodes = [lambda: store.get(home, "b"), lambda: elsewhere(store.delete, home, "a"), lambda: store.put(home, "c", {})]
     chain(*nodes, store=store).invoke({})
     assert keys(store, home) == ["b", "c"]
     chain(consolidate, store=store).invoke({})
@@ -821,8 +821,8 @@ def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, so
     def node():
         [item] = store.search(home, filter={"n": 1}) if by_search else [store.get(home, "fact")]
         store.get(home, "a")
-        store.client.erase_key(*source)
         store.put(home, "a", {"text": "coffee"})
+        store.client.erase_key(*source)
         with pytest.raises(StaleEpochError):
             store.put(home, "fact", item.value | {"n": 2})
 
@@ -1008,7 +1008,7 @@ def test_a_run_saves_a_hit_that_another_has_changed(store, home, owner, source):
         for n in 2, 3:
             store.search(home, query="tea")
             elsewhere(store.put, home, "fact", {"n": 0})
-            elsewhere(store.delete, home, "b")
+            elsewhere(store.delete, home, "absent")
             store.put(home, "fact", {"n": n})
 
     chain(node).invoke({})
@@ -1144,8 +1144,8 @@ def test_a_run_that_has_read_many_derived_items_puts_them_under_their_other_name
         elsewhere(store.delete, (owner,), "absent")
         store.batch(copies)
         assert len(store.search((owner, "new"), filter={"copy": True}, limit=1000)) == len(copies)
-        store.client.erase_key(owner, ["chat"], "1")
         store.put((owner,), "summary", {})
+        store.client.erase_key(owner, ["chat"], "1")
         with pytest.raises(StaleEpochError):
             store.put((owner, "new"), "7", {})
 

@@ -30,6 +30,11 @@ export class Lethe {
     this.#session = new Session(typeof options === "string" ? { endpoint: options } : options);
   }
 
+  /** The URLs of its gateways. */
+  get endpoints(): readonly string[] {
+    return this.#session.endpoints;
+  }
+
   /** Gives a handle that saves nothing once the owner, or anything that it has read, is erased. */
   user(owner: string, options?: UserOptions): User {
     return new User(this, owner, options);

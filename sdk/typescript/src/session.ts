@@ -115,6 +115,7 @@ class Miss {
 
 /** A client's settings, and what it has learned of its gateways. */
 export class Session {
+  readonly endpoints: readonly string[];
   readonly #gateways: Gateway[];
   readonly #leaders: Leaders;
   readonly #together = new Together();
@@ -142,7 +143,8 @@ export class Session {
       headers["lethe-protocol-version"] = checkHeader("version", String(options.version));
     const apiKey = options.apiKey || process.env.LETHE_API_KEY;
     if (apiKey) headers.authorization = "Bearer " + checkHeader("apiKey", apiKey.trim());
-    this.#gateways = [endpoint].flat().map((url) => new Gateway(url, headers, ca));
+    this.endpoints = [endpoint].flat();
+    this.#gateways = this.endpoints.map((url) => new Gateway(url, headers, ca));
     if (this.#gateways.length === 0) throw new TypeError("endpoint is an empty list; give at least one gateway's URL");
     this.#leaders = new Leaders(this.#gateways.length);
     this.#limits = new Limits(this.#timeoutMs, this.#gateways.length);

@@ -334,8 +334,8 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     await store.put(home, "fact", { ...(await store.get(home, "fact")).value, n: 2 });
     const node = async (given) => {
       await read(given);
-      await lethe.eraseKey({ owner, ...source });
       await given.put(home, "a", { text: "coffee" });
+      await lethe.eraseKey({ owner, ...source });
       await assert.rejects(given.put(home, "fact", { n: 3 }), StaleEpochError);
     };
     await chain([node], { store }).invoke({});

@@ -24,6 +24,18 @@ export async function liveAmong(
   return { ...live, revisions: revisionsIn(live) };
 }
 
+/** Gives the reads whose records have expired or been erased since, even if their names have new ones. */
+export async function notLivedOn(client: Lethe, owner: string, reads: t.Seen[]): Promise<t.Seen[]> {
+  if (reads.length === 0) return [];
+  const { revisions } = await liveAmong(client, owner, reads);
+  const gone = [];
+  for (const read of reads.filter(({ revision }) => !revisions.has(revision))) {
+    const { memory } = await client.get({ owner, namespace: read.namespace, key: read.key });
+    if (!isRewrite(memory, read.revision)) gone.push(read);
+  }
+  return gone;
+}
+
 export function revisionsIn({ runs }: t.Revisions): Set<number> {
   const revisions = new Set<number>();
   for (const [first, last] of runs) for (let each = first; each <= last; each++) revisions.add(each);

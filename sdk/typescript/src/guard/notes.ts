@@ -12,6 +12,9 @@ export const MANY_READS = 1024;
 
 export const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
 
+/** A read of this name and revision stands for one of a conversation, whatever that holds. */
+export const isOfThread = ({ key, revision }: t.Seen) => key === "-" && revision === 1;
+
 const byAge = (a: t.Seen, b: t.Seen) => a.epoch - b.epoch || a.revision - b.revision;
 
 /** Gives the first in each namespace. Most reads share the very array with others, and so need no text made of it. */
@@ -42,6 +45,12 @@ export class Notes {
   readonly reads = new Map<string, t.Seen>();
   /** All of the run's, by the epoch that each made. The shard would take a missing one for another's. */
   readonly deletes = new Map<number, t.Dated>();
+  /** A record of each thread that it has read, which expires with the thread. */
+  readonly witnesses = new Map<string, t.Seen>();
+  /** An epoch up to which no other has erased a read's item. */
+  readonly cleared = new WeakMap<t.Seen, number>();
+  /** The epoch of the earliest guard that it has resumed. */
+  handedAt = Infinity;
 
   constructor(
     readonly ownerId: string,
@@ -49,26 +58,26 @@ export class Notes {
     public epoch: number,
     /** Likewise. */
     public era: number,
-    private readonly start: Start,
+    private readonly run: Run,
   ) {}
 
   /** The epoch after which an erase of the owner counts. In doubt, it is one that surely preceded the run. */
   since(): number {
-    return this.unerased ? this.epoch : Math.min(this.epoch, this.start.epochOf(this.ownerId));
+    return this.unerased ? this.epoch : Math.min(this.epoch, this.run.start.epochOf(this.ownerId));
   }
 
   /** The earliest first. */
-  allReads(more: t.Seen[] = []): t.Seen[] {
-    return [...new Set([...this.reads.values(), ...more])].sort(byAge);
+  allReads(): t.Seen[] {
+    return [...new Set([...this.reads.values(), ...this.run.heldByCaller(this.ownerId)])].sort(byAge);
   }
 
-  guard(puts: t.Name[], whole: boolean, moreReads?: t.Seen[]): t.Guard {
+  guard(puts: t.Name[], whole: boolean): t.Guard {
     const names = new Set(puts.map(nameOf));
     // As they are sent: a key may be a Date, for example.
     const keys = new Set([...names].map((name) => (JSON.parse(name) as unknown[])[1]));
     const mayBePut = (key: unknown) => typeof key !== "string" || keys.has(key);
     const isPut = (name: t.Name) => mayBePut(name.key) && names.has(nameOf(name));
-    let [reads, deletes] = [this.allReads(moreReads), [...this.deletes.values()]];
+    let [reads, deletes] = [this.allReads(), [...this.deletes.values()]];
     const isBetweenRekeys = this.era % 2 === 1;
     const partial = !whole && Math.max(reads.length, deletes.length) > (isBetweenRekeys ? FEW_READS : MANY_READS);
     if (partial) [reads, deletes] = [[...new Set([...firsts(reads), ...reads.filter(isPut)])], deletes.filter(isPut)];
@@ -80,21 +89,25 @@ export class Notes {
 /** Its nodes may use it through several clients. */
 export class Run {
   readonly byId = new Map<string, Notes>();
-  readonly #guards = new Map<Lethe, Guard>();
+  readonly guards = new Map<Lethe, Guard>();
+  /** The senders whose deletes of items are under way. */
+  readonly deleting = new Set<object>();
 
   constructor(
     readonly start: Start,
     /** It serves a whole batch, and cannot tell which input has made a call. */
     readonly hasManyInputs = false,
+    /** Gives the reads that still count for the part that calls, though the run has since deleted what they saw. */
+    readonly heldByCaller: (ownerId: string) => t.Seen[] = () => [],
   ) {}
 
   through(client: Lethe): Guard {
-    return this.#guards.get(client) ?? this.#guards.set(client, new Guard(this)).get(client)!;
+    return this.guards.get(client) ?? this.guards.set(client, new Guard(this)).get(client)!;
   }
 
   /** Gives the guards of the clients to which a name means the same owner as to this one. */
   sharing(owner: string, guard: Guard): Guard[] {
-    return [...this.#guards.values()].filter((each) => each.owners.get(owner) === guard.owners.get(owner));
+    return [...this.guards.values()].filter((each) => each.owners.get(owner) === guard.owners.get(owner));
   }
 }
 
@@ -106,7 +119,7 @@ export class Guard {
   constructor(readonly run: Run) {}
 
   read(owner: string, { ownerId, epoch, era = 0, ownerErasedSecondsAgo }: t.Read, memories: t.Memory[]): void {
-    const notes = this.run.byId.get(ownerId) ?? new Notes(ownerId, epoch, era, this.run.start);
+    const notes = this.run.byId.get(ownerId) ?? new Notes(ownerId, epoch, era, this.run);
     this.run.byId.set(ownerId, notes);
     this.owners.set(owner, notes);
     notes.epoch = Math.min(notes.epoch, epoch);

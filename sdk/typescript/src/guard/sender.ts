@@ -9,12 +9,10 @@ export const LOOKS = 8;
 /** Sends one owner's batch under the guard of its run. Without one, as outside any run, it only sends. */
 export class Sender {
   constructor(
-    private readonly client: Lethe,
-    private readonly guard: Guard | undefined,
-    private readonly owner: string,
+    protected readonly client: Lethe,
+    protected readonly guard: Guard | undefined,
+    protected readonly owner: string,
     private readonly validForMs?: number,
-    /** They count beside those of the run. */
-    private readonly moreReads?: t.Seen[],
   ) {}
 
   /** A read that has failed beside the writes has its error for a result. */
@@ -34,7 +32,7 @@ export class Sender {
   async #put(guard: Guard, operations: t.Operation[], puts: t.Name[]): Promise<unknown[]> {
     const attempt = async (again: boolean) => {
       if (again) await this.#look(guard, puts[0]!);
-      return this.#batch(operations, (await this.notes(guard, puts[0]!)).guard(puts, again, this.moreReads));
+      return this.attempt(await this.notes(guard, puts[0]!), operations, puts, again);
     };
     return (
       attempt(false)
@@ -42,6 +40,10 @@ export class Sender {
         .catch(on(ConflictError, () => attempt(true)))
         .catch(on(ForbiddenError, () => this.#putBlindly(guard, operations, puts)))
     );
+  }
+
+  protected attempt(notes: Notes, operations: t.Operation[], puts: t.Name[], whole: boolean): Promise<unknown[]> {
+    return this.#batch(operations, notes.guard(puts, whole));
   }
 
   /** A run's input may be its user's data, so an erase counts from its start, whatever it has read. */
@@ -59,9 +61,7 @@ export class Sender {
   /** The key cannot ask who the owner is, but the run may have read them with another. */
   async #putBlindly(guard: Guard, operations: t.Operation[], puts: t.Name[]): Promise<unknown[]> {
     for (const notes of [...guard.run.byId.values()].reverse()) {
-      const results = await this.#batch(operations, notes.guard(puts, true, this.moreReads)).catch(
-        on(ConflictError, () => {}),
-      );
+      const results = await this.attempt(notes, operations, puts, true).catch(on(ConflictError, () => {}));
       if (!results) continue; // they are another owner's
       guard.owners.set(this.owner, notes);
       return results;

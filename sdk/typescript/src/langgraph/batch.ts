@@ -12,7 +12,7 @@ import { lapseError } from "../failures.js";
 import { BodyTooLargeError } from "../session.js";
 import { stringify } from "../json.js";
 import type * as t from "../types.js";
-import { Sender } from "../guard/sender.js";
+import { MemorySender } from "../guard/forgotten.js";
 import { MAX_LIMIT } from "./ranking.js";
 import { type Guard, memoriesOf } from "../guard/notes.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
@@ -230,7 +230,7 @@ export class Batch {
   async #sendWhole(owner: string, operations: t.Operation[]): Promise<unknown[]> {
     const validForMs =
       operations.some(isWrite) && !operations.every(isWrite) ? BESIDE_WRITES_MS : this.#call.validForMs;
-    const results = await new Sender(this.settings.client, this.guard, owner, validForMs)
+    const results = await new MemorySender(this.settings.client, this.guard, owner, validForMs)
       .send(operations)
       .catch((error: unknown) => {
         this.#mayHaveWritten ||= error instanceof OutcomeUnknownError;

@@ -13,8 +13,10 @@ import * as runnables from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
 import * as tools from "@langchain/core/tools";
 import type { Lethe } from "../client.js";
-import { type Graph, noteCalls, onGraphClass } from "./graphs.js";
+import { type Graph, heldByGraphs, noteCalls, onGraphClass } from "./graphs.js";
 import { takeOver } from "./handover.js";
+import { guardCaches } from "./node-cache.js";
+import { makingUpRunId, notingRunId } from "./run-ids.js";
 import { eachChunkIn, type Method, wrap } from "./wrapping.js";
 import { type Guard, Run, Start } from "../guard/notes.js";
 
@@ -23,15 +25,17 @@ const batches = new AsyncLocalStorage<{ start?: Start }>();
 
 const currentStart = () => batches.getStore()?.start ?? new Start();
 
+const newRun = (hasManyInputs = false, start = currentStart()) => new Run(start, hasManyInputs, heldByGraphs);
+
 /** A call outside any run holds nothing from before it, and needs none. */
 export const currentGuard = (client: Lethe): Guard | undefined => runs.getStore()?.through(client);
 
-export const currentRun = (): Run => runs.getStore() ?? new Run(currentStart());
+export const currentRun = (): Run => runs.getStore() ?? newRun();
 
 /** Within a run, the guard joins that. Otherwise the work is a run of its own. */
 export function resuming<T>(guard: string, work: () => T): T {
   const around = runs.getStore();
-  const run = around ?? new Run(new Start());
+  const run = around ?? newRun(false, new Start());
   takeOver(run, guard, !around);
   return runs.run(run, work);
 }
@@ -45,9 +49,7 @@ provider.initializeGlobalInstance(new AsyncLocalStorage());
 const storage = provider.getInstance();
 const enter = storage.run.bind(storage);
 storage.run = (trace: object | undefined, ...rest) =>
-  runs.getStore() || !isRunnable(trace)
-    ? enter(trace, ...rest)
-    : runs.run(new Run(currentStart()), () => enter(trace, ...rest));
+  runs.getStore() || !isRunnable(trace) ? enter(trace, ...rest) : runs.run(newRun(), () => enter(trace, ...rest));
 
 // Many runnables enter it for each of their parts, or for each chunk, and never as a whole. So their calls begin the run too.
 
@@ -55,7 +57,7 @@ const inRun = (call: () => unknown) => runs.run(currentRun(), call);
 
 function inOneRun(call: () => unknown, [inputs]: unknown[]): unknown {
   const hasManyInputs = (inputs as unknown[]).length > 1;
-  return runs.run(runs.getStore() ?? new Run(currentStart(), hasManyInputs), call);
+  return runs.run(runs.getStore() ?? newRun(hasManyInputs), call);
 }
 
 /** Each input of a batch is a run, and all begin at its call. What outlives the batch does not. */
@@ -103,6 +105,11 @@ function bindHandlers(methods: Record<string, Method>): void {
   }
 }
 
+function noteRunIds(prototype: object): void {
+  for (const name of ["invoke", "stream"]) if (Object.hasOwn(prototype, name)) wrap(prototype, name, notingRunId);
+  if (Object.hasOwn(prototype, "streamEvents")) wrap(prototype, "streamEvents", makingUpRunId);
+}
+
 const followed = new WeakSet<object>();
 
 type Build = typeof managers & typeof retrievers & typeof runnables & typeof tools;
@@ -115,6 +122,7 @@ export function follow(build: Build): void {
     const prototype = (kind as { prototype?: object }).prototype ?? {};
     if (kind !== build.Runnable && !(prototype instanceof build.Runnable)) continue;
     if (Object.hasOwn(prototype, "invoke")) wrap(prototype, "invoke", inRun);
+    noteRunIds(prototype);
     if (Object.hasOwn(prototype, "transform")) wrap(prototype, "transform", eachChunkInRun);
   }
   wrap(build.Runnable.prototype, "_callWithConfig", inRun); // which a program's own runnables use
@@ -138,6 +146,8 @@ function followGraphs(graphs: object): void {
   if (followed.has(graphs)) return;
   followed.add(graphs);
   noteCalls(graphs as Graph);
+  noteRunIds(graphs);
+  guardCaches(graphs, currentRun);
   // These read or save a checkpoint before any part enters a run, or call their graph only once they are read.
   for (const name of ["stream", "bulkUpdateState", "streamEvents"]) wrap(graphs, name, inRun);
   wrap(graphs, "streamLog", eachChunkInRun);

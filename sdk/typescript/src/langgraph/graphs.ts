@@ -2,7 +2,9 @@
 
 import { AsyncLocalStorage } from "node:async_hooks";
 import type { RunnableConfig } from "@langchain/core/runnables";
+import { Lethe } from "../client.js";
 import type * as t from "../types.js";
+import { runIdOf } from "./run-ids.js";
 import { eachChunkIn } from "./wrapping.js";
 
 /** One call of a graph or a subgraph. */
@@ -11,11 +13,14 @@ export class GraphCall {
   visit?: { ownerId: string; read: t.Seen };
   /** In a read of a state, the checkpoint that it began from. Those of subgraphs count only while that lives. */
   root?: t.Memory;
+  /** It updates a subgraph by a task that the root no longer has, so only a checkpoint that is there will do. */
+  isForEndedTask = false;
   #hasBegun = false;
 
   constructor(
     readonly outer: GraphCall | undefined,
     readonly purpose: "run" | "resume" | "update" | "state",
+    readonly runId?: string,
   ) {}
 
   /** Tells whether a read is the one that the call starts from. */
@@ -35,20 +40,39 @@ const calls = new AsyncLocalStorage<GraphCall>();
 
 export const currentCall = () => calls.getStore();
 
+/** Gives the first reads of the graphs that the caller is in. The run may have deleted those threads since. */
+export const heldByGraphs = (ownerId: string): t.Seen[] =>
+  (currentCall()?.chain() ?? []).flatMap(({ visit }) => (visit?.ownerId === ownerId ? [visit.read] : []));
+
 /** The keys of a config that savers take their owners from. */
 export const ownerKeys = new Set<string>();
 
 interface Snapshot {
   config: RunnableConfig;
-  tasks: { state?: RunnableConfig | Snapshot }[];
+  tasks: { id: string; name: string; state?: RunnableConfig | Snapshot }[];
 }
 
 /** LangGraph builds the configs of a state's subgraphs from the thread's id alone. */
 function withOwners(snapshot: Snapshot): Snapshot {
   const owners = Object.entries(snapshot.config.configurable ?? {}).filter(([key]) => ownerKeys.has(key));
-  for (const { state } of snapshot.tasks)
-    if (state && "configurable" in state) Object.assign(state.configurable!, Object.fromEntries(owners));
+  for (const { state } of snapshot.tasks) {
+    if (!state) continue;
+    const config = "tasks" in state ? state.config : state;
+    Object.assign(config.configurable!, Object.fromEntries(owners));
+    if ("tasks" in state) withOwners(state);
+  }
   return snapshot;
+}
+
+/** A subgraph's config without a checkpoint's id names only a task of the root, which may be of a former conversation. */
+async function namesEndedTask(graph: Graph, config: RunnableConfig | undefined): Promise<boolean> {
+  const given = config?.configurable ?? {};
+  const isOurs = (graph.checkpointer as { client?: unknown } | undefined)?.client instanceof Lethe;
+  const isOfTask = !!given.checkpoint_ns && !given.checkpoint_id;
+  if (!isOurs || !isOfTask || given.__pregel_checkpointer) return false; // which a root hands down
+  const [outermost] = String(given.checkpoint_ns).split("|");
+  const root = await graph.getState({ ...config, configurable: { ...given, checkpoint_ns: "" } });
+  return !root.tasks.some(({ id, name }) => outermost === name || outermost === `${name}:${id}`);
 }
 
 type Input = { lg_name?: string; resume?: unknown } | null | undefined;
@@ -57,7 +81,7 @@ export interface Graph {
   checkpointer?: unknown;
   /** Every run goes through it. In a chain that streams, none goes through `stream`. */
   _streamIterator: (this: Graph, input: Input, config?: RunnableConfig) => AsyncGenerator;
-  bulkUpdateState: (this: Graph, ...args: unknown[]) => unknown;
+  bulkUpdateState: (this: Graph, config?: RunnableConfig, ...args: unknown[]) => unknown;
   getState: (this: Graph, ...args: unknown[]) => Promise<Snapshot>;
   getStateHistory: (this: Graph, ...args: unknown[]) => AsyncIterable<Snapshot>;
 }
@@ -66,14 +90,18 @@ export interface Graph {
 export function noteCalls(graphs: Graph): void {
   const { _streamIterator, bulkUpdateState, getState, getStateHistory } = graphs;
   graphs._streamIterator = function (input, config) {
-    const call = new GraphCall(currentCall(), input?.lg_name === "Command" && input.resume != null ? "resume" : "run");
+    const purpose = input?.lg_name === "Command" && input.resume != null ? "resume" : "run";
+    const call = new GraphCall(currentCall(), purpose, runIdOf(config) ?? currentCall()?.runId);
     const mayBeLent = !!call.outer || !!config?.configurable?.__pregel_checkpointer;
     const readsNothing = this.checkpointer === false || (!this.checkpointer && !mayBeLent);
     if (readsNothing) call.begins();
     return eachChunkIn(calls, call, _streamIterator.call(this, input, config));
   };
-  graphs.bulkUpdateState = function (...args) {
-    return calls.run(new GraphCall(currentCall(), "update"), () => bulkUpdateState.apply(this, args));
+  graphs.bulkUpdateState = async function (config, ...args) {
+    const outer = currentCall();
+    const call = new GraphCall(outer, "update", runIdOf(config) ?? outer?.runId);
+    call.isForEndedTask = outer?.isForEndedTask || (await namesEndedTask(this, config));
+    return calls.run(call, () => bulkUpdateState.call(this, config, ...args));
   };
   graphs.getState = function (...args) {
     const outer = currentCall();

@@ -31,11 +31,12 @@ export async function handOver(client: Lethe, run: Run, owner: string): Promise<
 /** Adds a guard to what the run knows. A run that is not new may have begun before the guard did. */
 export function takeOver(run: Run, text: string, isNew: boolean): void {
   const { owner_id: ownerId, epoch, era = 0, reads, deletes } = parse(text);
-  const notes = run.byId.get(ownerId) ?? new Notes(ownerId, epoch, era, run.start);
+  const notes = run.byId.get(ownerId) ?? new Notes(ownerId, epoch, era, run);
   run.byId.set(ownerId, notes);
   notes.unerased ||= isNew;
   notes.epoch = Math.min(notes.epoch, epoch);
   notes.era = Math.min(notes.era, era);
+  notes.handedAt = Math.min(notes.handedAt, epoch);
   for (const read of reads) notes.reads.set(JSON.stringify(read), read);
   for (const deleted of deletes) notes.deletes.set(deleted.epoch, deleted);
 }

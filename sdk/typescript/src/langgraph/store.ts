@@ -14,6 +14,7 @@ import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
 import { currentGuard, currentRun, resuming } from "./current.js";
 import { indexesAll, leftOut, textsAt } from "./fields.js";
 import { handOver } from "./handover.js";
+import { noteClient } from "./node-cache.js";
 import { type Embedder, embedderOf, type IndexOptions, refuseOthers, refuseUnless, TTL_OPTIONS } from "./options.js";
 import { Registration } from "./registry.js";
 import { Templates } from "./templates.js";
@@ -72,6 +73,7 @@ export class LetheStore extends BaseStore {
     refuseOthers("LetheStore", others);
     refuseOthers("ttl", ttl, TTL_OPTIONS);
     this.client = typeof client === "object" ? client : new Lethe(client);
+    noteClient(this.client);
     this.#settings = {
       client: this.client,
       templates: new Templates(owner),

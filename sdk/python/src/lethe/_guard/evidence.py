@@ -3,13 +3,13 @@
 from collections.abc import Collection
 from typing import NamedTuple
 
-from .. import _decoding
+from .. import _calls, _decoding
 from .._clock import MAX_VALIDITY, Validity
 from .._json import Json, parse
 from .._operations import Namespace
 from .._results import Memory
 from .._session import Options, Plan, Session
-from .notes import Labels, Name, as_json
+from .notes import Labels, Name, Read, as_json
 
 
 class Live(NamedTuple):
@@ -37,6 +37,20 @@ def live_revisions(session: Session, owner: str, namespace: Namespace, oldest: i
 
     body = {"owner": owner, "namespace": namespace, "from": oldest}
     return session._call("/v1/revisions/list", body, decode, Options(reads=True, scans=True, valid_for=MAX_VALIDITY))
+
+
+def not_lived_on(session: Session, owner: str, reads: Collection[Read]) -> Plan[list[Read]]:
+    """Gives those whose records have expired or been erased since, even if their names have new ones."""
+    if not reads:
+        return []
+    scope, oldest = around({read.name[0] for read in reads}), min(read.revision for read in reads)
+    live = yield from live_revisions(session, owner, scope, oldest)
+    gone = []
+    for read in reads:
+        if read.revision not in live.revisions:
+            now = yield from _calls.get(session, owner, *read.name)
+            gone += [] if is_rewrite(now.memory, read.revision) else [read]
+    return gone
 
 
 def last_erase(

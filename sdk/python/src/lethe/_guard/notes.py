@@ -37,6 +37,14 @@ class Read(NamedTuple):
     ancestors: tuple[Name, ...]  # only a get shows them
     era: int
 
+    @classmethod
+    def of_thread(cls, thread: Labels, epoch: int, era: int) -> "Read":
+        """Stands for an item in a conversation, whatever that holds."""
+        return cls((thread, "-"), epoch, 1, False, (), era)
+
+    def is_of_thread(self) -> bool:
+        return self.name[1] == "-" and self.revision == 1
+
 
 @dataclass(frozen=True, slots=True)
 class Start:
@@ -62,6 +70,9 @@ class Notes:
     unerased: bool = False  # a read has shown that the owner was not erased since the run began
     reads: dict[object, Read] = field(default_factory=dict)  # the first of each item, in each form that it was seen in
     threads: dict[Visit, Read] = field(default_factory=dict)  # the first read of each
+    witnesses: dict[Labels, Read] = field(default_factory=dict)  # a record of each thread, which expires with it
+    cleared: dict[Read, int] = field(default_factory=dict)  # an epoch up to which no other has erased a read's item
+    handed_at: int | None = None  # the epoch of the earliest guard that it has resumed
     deletes: set[Delete] = field(default_factory=set)  # all of the run's, or the shard would take one for another's
     lock: threading.Lock = field(default_factory=threading.Lock)
 
@@ -81,13 +92,11 @@ class Notes:
             self.deletes.add((read.name, read.epoch, read.era))
             self.reads[read] = read
 
-    def all_reads(self, threads: Collection[Visit] = ()) -> list[Read]:
-        """The earliest first. Of visits the given ones count, or else all, each since the run's own last delete."""
+    def all_reads(self, within: Collection[Visit]) -> list[Read]:
+        """The earliest first. The run's own deletes excuse its visits, except those that the caller is within."""
         with self.lock:
-            if threads:
-                watched = [read for visit, read in self.threads.items() if visit in threads]
-            else:
-                watched = [self._since_own_delete(visit, read) for visit, read in self.threads.items()]
+            visits = self.threads.items()
+            watched = [read if visit in within else self._since_own_delete(visit, read) for visit, read in visits]
             return sorted([*self.reads.values(), *watched], key=_AGE)
 
     def _since_own_delete(self, visit: Visit, read: Read) -> Read:
@@ -95,8 +104,8 @@ class Notes:
         own = self.own_deletes.last_after(visit, self.owner_id)
         return read._replace(epoch=own.epoch, era=own.era) if own else read
 
-    def guard(self, puts: Sequence[Put], threads: Collection[Visit], *, whole: bool) -> Json:
-        names, reads = {name_of(put) for put in puts}, self.all_reads(threads)
+    def guard(self, puts: Sequence[Put], within: Collection[Visit], *, whole: bool) -> Json:
+        names, reads = {name_of(put) for put in puts}, self.all_reads(within)
         with self.lock:
             deletes = sorted(self.deletes)
         is_between_rekeys = self.era % 2 == 1
@@ -106,9 +115,10 @@ class Notes:
             deletes = [delete for delete in deletes if delete[0] in names]
         return self._as_json(reads, deletes, names) | {"partial": partial}
 
-    def whole_guard(self, threads: Collection[Visit]) -> Json:
-        """Serves for any later put."""
-        reads = self.all_reads(threads)
+    def whole_guard(self, within: Collection[Visit]) -> Json:
+        """Serves for any later put, and for a graph on a thread that the run has started over."""
+        started_over = self.own_deletes.latest_by_thread(self.owner_id).items()
+        reads = self.all_reads(within) + [Read.of_thread(name, own.epoch, own.era) for name, own in started_over]
         with self.lock:
             deletes = sorted(self.deletes)
         return self._as_json(reads, deletes, {read.name for read in reads})
@@ -146,6 +156,7 @@ class Run:
         self.chains: dict[object, Any] = {}  # what the saver keeps of each graph's checkpoints
         self.anchors: dict[object, Sequence[Check]] = {}  # and of each thread
         self.own_deletes = OwnDeletes()
+        self.deleting: set[object] = set()  # the senders whose deletes of items are under way
         self.outermost: object = None  # stands for its outermost chain or resume block, while that is under way
         self.guards: dict[Session, Guard] = {}
 
@@ -194,8 +205,11 @@ class Guard:
         """Counts a reply as the read of an item in a conversation at an epoch, whatever it holds."""
         self.read(owner, reply, ())
         notes = self.owners[owner]
-        read = Read((thread, "-"), epoch, 1, False, (), reply.era)
+        read = Read.of_thread(thread, epoch, reply.era)
+        seen = reply.memory if isinstance(reply, Found) else next(iter(reply.memories), None)
         with notes.lock:
+            if seen and thread not in notes.witnesses:
+                notes.witnesses[thread] = Read(name_of(seen), reply.epoch, seen.revision, False, (), reply.era)
             notes.threads[visit] = min(read, notes.threads.get(visit, read))
 
     def note(self, owner: str, op: Operation, result: Any) -> None:

@@ -23,10 +23,10 @@ class Sender:
         guard: Guard | None,
         owner: str,
         valid_for: float | None,
-        threads: Collection[Visit] = (),
+        within: Collection[Visit] = (),
     ) -> None:
-        """A delete of one of the threads ends its puts. Without any, all that the run has visited count."""
-        self._threads = threads
+        """Another's delete of any thread that the run has read ends its puts. So does its own of those within."""
+        self._within = within
         self._session, self._guard, self._owner, self._valid_for = session, guard, owner, valid_for
 
     def send(self, ops: list[Operation]) -> Plan[list[Any]]:
@@ -90,7 +90,7 @@ class Sender:
     def _attempt(
         self, guard: Guard, notes: Notes, ops: list[Operation], puts: list[Put], *, again: bool
     ) -> Plan[list[Any]]:
-        return (yield from self._batch(ops, notes.guard(puts, self._threads, whole=again)))
+        return (yield from self._batch(ops, notes.guard(puts, self._within, whole=again)))
 
     def _batch(self, ops: list[Operation], guard: Json | None = None) -> Plan[list[Any]]:
         if len(ops) == 1 and not ops[0].writes:  # it may then travel with other tasks' reads

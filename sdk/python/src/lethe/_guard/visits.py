@@ -20,12 +20,14 @@ class OwnDeletes:
     def __init__(self) -> None:
         self._made: dict[tuple[str, str], list[Erased]] = {}
         self._waiting: dict[tuple[str, str, str, int], Erased] = {}  # by the epoch of the delete before
+        self._namespaces: dict[tuple[str, str], tuple[str, ...]] = {}  # by the thread's id and the owner's
         self._lock = threading.Lock()
 
-    def note(self, thread_id: str, input: str, erased: Erased, after: int | None) -> None:
+    def note(self, thread_id: str, namespace: tuple[str, ...], input: str, erased: Erased, after: int | None) -> None:
         """A delete that came after another counts only once that does. Their replies may come in any order."""
         with self._lock:
             made, owner_id = self._made.setdefault((thread_id, input), []), erased.owner_id
+            self._namespaces[thread_id, owner_id] = namespace
             if after and not any((each.owner_id, each.epoch) == (owner_id, after) for each in made):
                 self._waiting[thread_id, input, owner_id, after] = erased
                 return
@@ -44,6 +46,12 @@ class OwnDeletes:
         """Gives the latest of the deletes since the visit began. No delete by another lies between."""
         later = (each for each in self._of(visit)[visit.deletes :] if each.owner_id == owner_id)
         return max(later, key=lambda each: each.epoch, default=None)
+
+    def latest_by_thread(self, owner_id: str) -> dict[tuple[str, ...], Erased]:
+        with self._lock:
+            made = [(id, each) for (id, _), all in self._made.items() for each in all if each.owner_id == owner_id]
+            made.sort(key=lambda pair: pair[1].epoch)
+            return {self._namespaces[id, owner_id]: each for id, each in made}
 
     def _of(self, visit: Visit) -> list[Erased]:
         return self._made.get((visit.thread_id, visit.input), [])

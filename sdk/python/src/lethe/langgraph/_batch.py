@@ -12,8 +12,8 @@ from .. import _calls
 from .._clock import MAX_VALIDITY, Validity, elapsed
 from .._errors import InvalidRequestError, LetheError, NotRepeatableError, OutcomeUnknownError, TooLargeError
 from .._failures import lapse_error
+from .._guard.forgotten import MemorySender
 from .._guard.notes import Guard
-from .._guard.sender import Sender
 from .._json import BodyTooLargeError
 from .._operations import Get, List, Operation, Put, Search
 from .._results import Found, Memory, Page
@@ -194,7 +194,7 @@ class Batch:
 
     def _send_whole(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         valid_for = _BESIDE_WRITES if ops[-1].writes and not ops[0].writes else self.valid_for
-        results = yield from Sender(self.session, self.guard, owner, valid_for, threads_around()).send(ops)
+        results = yield from MemorySender(self.session, self.guard, owner, valid_for, threads_around()).send(ops)
         if written := [(op, result) for op, result in zip(ops, results, strict=True) if op.writes]:
             self._has_written = True
             self._written.setdefault(owner, []).extend(written)

@@ -5,7 +5,7 @@ manager may serve many runs, and a tool's own config replaces the one that it wo
 callbacks from get_child of the run above it, so this module wraps that method. Some things call the store
 without those callbacks, and are wrapped too: a sequence's batch, a retriever, and LangMem's manager and executor.
 
-A run may wait before it has any part, for its checkpoint or for its turn in a batch. So its start is noted sooner.
+A run may wait before it has any part, for its checkpoint, its reader or its turn. So _starts notes its start sooner.
 """
 
 import contextlib
@@ -14,9 +14,8 @@ import functools
 import inspect
 import threading
 import uuid
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextvars import ContextVar
 from typing import Any, cast
 from weakref import WeakSet, WeakValueDictionary
 
@@ -32,6 +31,7 @@ from langchain_core.callbacks import (
 )
 from langchain_core.retrievers import BaseRetriever
 from langchain_core.runnables import Runnable, RunnableConfig, RunnablePassthrough, RunnableSequence
+from langchain_core.runnables.base import RunnableBindingBase
 from langchain_core.runnables.history import RunnableWithMessageHistory
 from langchain_core.tracers import event_stream
 
@@ -57,6 +57,9 @@ from ._runs import (
     threads_around,
     wrapped_run,
 )
+from ._starts import current_start
+from ._strays import guard_of_stray, under_way
+from ._wrapping import wrap
 
 _START = "_lethe_start"
 _AROUND = "_lethe_around"
@@ -66,17 +69,12 @@ _CARRIER = "_lethe_carrier"
 
 _managers: WeakValueDictionary[object, BaseRunManager] = WeakValueDictionary()  # by their run_id
 _made_up_ids: WeakSet[object] = WeakSet()
-_batch_start: ContextVar[list[Start] | None] = ContextVar("lethe_start", default=None)  # emptied at the batch's end
 
 
 def current_guard(client: Lethe) -> Guard | None:
-    """A call outside any run holds nothing from before it, and needs none."""
+    """A call that is surely outside any run holds nothing from before it, and needs none."""
     run = enclosing_run() or (mine.run if (mine := current_errand()) else None)
-    return run.through(client) if run else None
-
-
-def _start() -> Start:
-    return next(iter(_batch_start.get() or ()), None) or Start()
+    return run.through(client) if run else guard_of_stray(client)
 
 
 def run_if_any(given: object) -> Run | None:
@@ -87,7 +85,7 @@ def run_if_any(given: object) -> Run | None:
 
 def current_run(given: object = None, start: Start | None = None) -> Run:
     """A call that belongs to none begins one."""
-    return run_if_any(given) or Run(start or _start())
+    return run_if_any(given) or Run(start or current_start())
 
 
 @contextlib.contextmanager
@@ -99,6 +97,7 @@ def resuming(guard: str) -> Iterator[None]:
     token = resumed_run.set(run)
     if not around:
         run.outermost = token  # so the threads that the block starts are part of it
+        under_way[id(run)] = run
     try:
         yield
     finally:
@@ -152,6 +151,7 @@ def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
             is_chain = isinstance(parent, CallbackManagerForChainRun | AsyncCallbackManagerForChainRun)
             if is_chain and _START in vars(parent) and _ENDED not in vars(parent):
                 carrier.run.outermost = carrier.run.outermost or parent.run_id
+                under_way[id(carrier.run)] = carrier.run
         if not inherited:
             child.add_handler(carrier)
         elif (carrier.around, carrier.run_id) != (inherited.around, inherited.run_id):
@@ -179,7 +179,7 @@ def _noting_the_start(on_start: Callable[..., Any]) -> Callable[..., Any]:
     def notes(callbacks: BaseCallbackManager, run_id: object) -> dict[str, object]:
         """A config of its own lacks what is around it."""
         run_id = if_given(run_id) or run_id_around({"callbacks": callbacks})
-        return {_START: _start(), _AROUND: threads_around(), _RUN_ID: run_id}
+        return {_START: current_start(), _AROUND: threads_around(), _RUN_ID: run_id}
 
     def noted(notes: dict[str, object], manager: BaseRunManager) -> BaseRunManager:
         vars(manager).update(notes)
@@ -222,63 +222,9 @@ def _handled_in_its_run(on_event: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _wrap_events(kind: type[object]) -> None:
-    _wrap(kind, _handled_in_its_run, *(name for name in vars(kind) if name.startswith("on_")))
+    wrap(kind, _handled_in_its_run, *(name for name in vars(kind) if name.startswith("on_")))
     for each in kind.__subclasses__():
         _wrap_events(each)
-
-
-@contextlib.contextmanager
-def _in_batch(start: list[Start]) -> Iterator[None]:
-    token = _batch_start.set(start)
-    try:
-        yield
-    finally:
-        _batch_start.reset(token)
-
-
-def _starting_together(method: Callable[..., Any]) -> Callable[..., Any]:
-    """Each input of a batch is a run, and all begin at its call. What outlives the batch does not."""
-
-    @contextlib.contextmanager
-    def lasting() -> Iterator[list[Start]]:
-        start = [_start()]
-        try:
-            yield start
-        finally:
-            start.clear()
-
-    def called(*args: Any, **kwargs: Any) -> Any:
-        with lasting() as start, _in_batch(start):
-            return method(*args, **kwargs)
-
-    async def awaited(*args: Any, **kwargs: Any) -> Any:
-        with lasting() as start, _in_batch(start):
-            return await method(*args, **kwargs)
-
-    # These hand out all their inputs before the first result, and whoever takes that is outside the batch.
-
-    def iterated(*args: Any, **kwargs: Any) -> Iterator[Any]:
-        with lasting() as start, contextlib.closing(method(*args, **kwargs)) as results:
-            with _in_batch(start):
-                first = next(results, None)
-            if first:
-                yield first
-                yield from results
-
-    async def streamed(*args: Any, **kwargs: Any) -> AsyncIterator[Any]:
-        with lasting() as start:
-            async with contextlib.aclosing(method(*args, **kwargs)) as results:
-                with _in_batch(start):
-                    result = await anext(results, None)
-                while result:
-                    yield result
-                    result = await anext(results, None)
-
-    if inspect.isgeneratorfunction(method):
-        return functools.wraps(method)(iterated)
-    if inspect.isasyncgenfunction(method):
-        return functools.wraps(method)(streamed)
-    return functools.wraps(method)(awaited if inspect.iscoroutinefunction(method) else called)
 
 
 @contextlib.contextmanager
@@ -304,10 +250,12 @@ def _as_one_run(method: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _merging_in_a_run(merge_configs: Callable[..., Any]) -> Callable[..., Any]:
-    """A message history is fetched as the config is merged, which is before any chain starts."""
+    """A message history is fetched as the config is merged, before any chain starts. Its factories run then too."""
 
     @functools.wraps(merge_configs)
-    def wrapper(binding: object, *configs: RunnableConfig | None) -> Any:
+    def wrapper(binding: Any, *configs: RunnableConfig | None) -> Any:
+        if not (binding.config_factories or isinstance(binding, RunnableWithMessageHistory)):
+            return merge_configs(binding, *configs)
         with _in_run((binding, None, *configs), {}):
             run, config = current_run(), merge_configs(binding, *configs)
         return config if run_if_any(config) else carrying(config, run)
@@ -346,11 +294,6 @@ def _passing_through_in_a_run(method: Callable[..., Any]) -> Callable[..., Any]:
     return functools.wraps(method)(awaited if inspect.iscoroutinefunction(method) else called)
 
 
-def _wrap(kind: type, wrapper: Callable[[Callable[..., Any]], Callable[..., Any]], *names: str) -> None:
-    for name in names:
-        setattr(kind, name, wrapper(getattr(kind, name)))
-
-
 def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(submit)
     def wrapper(executor: Any, payload: Any, /, config: RunnableConfig | None = None, **kwargs: Any) -> Any:
@@ -364,33 +307,32 @@ def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
 with contextlib.suppress(ImportError):
     import langgraph.callbacks  # noqa: F401  # so that its managers are wrapped too
 
-_wrap(ParentRunManager, _handing_down, "get_child")
-_wrap(AsyncParentRunManager, _handing_down, "get_child")
+wrap(ParentRunManager, _handing_down, "get_child")
+wrap(AsyncParentRunManager, _handing_down, "get_child")
 _wrap_events(BaseCallbackManager)
 _wrap_events(BaseRunManager)
-_wrap(CallbackManager, _noting_the_start, "on_chain_start", "on_tool_start")
-_wrap(AsyncCallbackManager, _noting_the_start, "on_chain_start", "on_tool_start")
-_wrap(CallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
-_wrap(AsyncCallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
-_wrap(ThreadPoolExecutor, _errands.submitting, "submit")
-_wrap(Future, _errands.calling_back, "add_done_callback")
-_wrap(threading.Thread, _errands.starting, "start")
-_wrap(Runnable, _starting_together, "batch", "abatch", "batch_as_completed", "abatch_as_completed")
-_wrap(Runnable, _making_up_an_id, "astream_events")
-_wrap(RunnablePassthrough, _passing_through_in_a_run, "invoke", "ainvoke", "transform", "atransform")
-_wrap(RunnableSequence, _as_one_run, "batch", "abatch")
-_wrap(RunnableWithMessageHistory, _merging_in_a_run, "_merge_configs")
-_wrap(RunnableWithMessageHistory, _as_one_run, "batch", "abatch")  # which are those of a sequence
-_wrap(RunnableWithMessageHistory, _starting_together, "batch_as_completed", "abatch_as_completed")
-_wrap(BaseRetriever, _as_one_run, "invoke", "ainvoke")
+wrap(CallbackManager, _noting_the_start, "on_chain_start", "on_tool_start")
+wrap(AsyncCallbackManager, _noting_the_start, "on_chain_start", "on_tool_start")
+wrap(CallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
+wrap(AsyncCallbackManagerForChainRun, _noting_the_end, "on_chain_end", "on_chain_error")
+wrap(ThreadPoolExecutor, _errands.submitting, "submit")
+wrap(Future, _errands.calling_back, "add_done_callback")
+wrap(threading.Thread, _errands.starting, "start")
+wrap(Runnable, _making_up_an_id, "astream_events")
+wrap(RunnablePassthrough, _passing_through_in_a_run, "invoke", "ainvoke", "transform", "atransform")
+wrap(RunnableSequence, _as_one_run, "batch", "abatch")
+wrap(RunnableBindingBase, _merging_in_a_run, "_merge_configs")
+wrap(RunnableWithMessageHistory, _merging_in_a_run, "_merge_configs")
+wrap(RunnableWithMessageHistory, _as_one_run, "batch", "abatch")  # which are those of a sequence
+wrap(BaseRetriever, _as_one_run, "invoke", "ainvoke")
 
 with contextlib.suppress(ImportError):
     from langmem.knowledge.extraction import MemoryStoreManager  # type: ignore[import-untyped]
     from langmem.reflection import LocalReflectionExecutor  # type: ignore[import-untyped]
 
-    _wrap(MemoryStoreManager, functools.partial(deleting_last, current_run), "invoke", "ainvoke")
-    _wrap(MemoryStoreManager, _as_one_run, "invoke", "ainvoke")
-    _wrap(LocalReflectionExecutor, _giving_jobs_the_run, "submit")
+    wrap(MemoryStoreManager, functools.partial(deleting_last, current_run), "invoke", "ainvoke")
+    wrap(MemoryStoreManager, _as_one_run, "invoke", "ainvoke")
+    wrap(LocalReflectionExecutor, _giving_jobs_the_run, "submit")
 
 with contextlib.suppress(ImportError):
     from gevent import Greenlet  # type: ignore[import-untyped]

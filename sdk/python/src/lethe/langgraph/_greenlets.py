@@ -18,9 +18,27 @@ def waiting_contexts() -> Iterator[Context]:
             yield child.gr_context.copy()  # the original may be entered
 
 
+def is_stray() -> bool:
+    """Tells whether a scheduler has started this work without a word of who asked for it.
+
+    That is a greenlet of eventlet, and a callback of gevent's link or a job in its pools of threads.
+    """
+    if not (module := sys.modules.get("greenlet")):
+        return False
+    first = module.getcurrent()
+    while (waiter := _waiter_of(first)) is not None:
+        first = waiter
+    is_announced = isinstance(first, getattr(sys.modules.get("gevent"), "Greenlet", ()))  # by its spawn callback
+    return _is_scheduled(first) and not is_announced
+
+
+def _is_scheduled(child: Any) -> bool:
+    return any(kind.__module__.startswith(_SCHEDULERS) for kind in type(child).__mro__)
+
+
 def _waiter_of(child: Any) -> Any:
     """That is its parent, unless a scheduler runs it. The parent is then the hub, which serves everyone."""
-    if not any(kind.__module__.startswith(_SCHEDULERS) for kind in type(child).__mro__):
+    if not _is_scheduled(child):
         return child.parent
     if type(child).__name__ == "TrackedRawGreenlet":  # of gevent's spawn_raw, which calls no spawn callback
         return child.spawning_greenlet()

@@ -33,6 +33,7 @@ def take_over(run: Run, text: str, *, is_new: bool) -> None:
     with notes.lock:
         notes.epoch, notes.era = min(notes.epoch, first.epoch), min(notes.era, first.era)
         notes.deletes |= deletes
+        notes.handed_at = first.epoch if notes.handed_at is None else min(notes.handed_at, first.epoch)
     notes.add(reads)
 
 

@@ -121,8 +121,13 @@ class _Merge:
             raise self._error
         client, embed = self._store.client, self._store.embeddings is None
         merged = self._by_owner([name for name in self._merged if name not in self._deleted])
-        for owner, deleted in self._by_owner(self._deleted).items():
-            yield from _delete_around(client, run.through(client), owner, merged.get(owner, []), deleted, embed=embed)
+        guard = run.through(client)
+        run.deleting.add(self)
+        try:
+            for owner, deleted in self._by_owner(self._deleted).items():
+                yield from _delete_around(client, guard, owner, merged.get(owner, []), deleted, embed=embed)
+        finally:
+            run.deleting.discard(self)
 
     def _by_owner(self, names: list[Name]) -> dict[str, list[Name]]:
         stored: dict[str, list[Name]] = {}

@@ -1,7 +1,8 @@
 """LangGraph's node cache hands a run what an earlier one had read, and calls neither the node nor the store.
 
 So a graph sees its cache through a view. Each entry keeps what its run had read. It is a miss once any of those owners
-has had an erase. Otherwise the reads become those of the run that hits it, whose guard covers them from then on.
+has had an erase, or any of it has expired. Otherwise the reads become those of the run that hits it, whose guard covers
+them from then on.
 """
 
 import copy
@@ -15,6 +16,7 @@ from langgraph.cache.base import BaseCache, FullKey, Namespace
 from .. import _calls
 from .._client import Lethe
 from .._errors import LetheError
+from .._guard.evidence import is_rewrite, not_lived_on
 from .._guard.notes import Read, Run
 from .._operations import Get
 from .._results import Found
@@ -37,6 +39,7 @@ class _Held(msgspec.Struct):
     era: int
     reads: list[Read]
     threads: list[Read]
+    witnesses: list[Read] = []  # an older package has kept none
 
 
 class _Guarded(BaseCache[Any]):
@@ -76,7 +79,10 @@ class _Guarded(BaseCache[Any]):
             for owner, notes in guard.owners.copy().items():
                 with notes.lock:
                     reads, threads = list(notes.reads.values()), list(notes.threads.values())
-                    held.append(_Held(client._endpoints, owner, notes.owner_id, notes.epoch, notes.era, reads, threads))
+                    whose = client._endpoints, owner, notes.owner_id
+                    held.append(_Held(*whose, notes.epoch, notes.era, reads, threads, list(notes.witnesses.values())))
+        if self._run.by_id.keys() - {each.owner_id for each in held}:
+            return {}  # a guard that was handed over has no owner's name, so no hit could be checked
         text = msgspec.json.encode(held).decode()
         return {_marked(key): ([value, text], ttl) for key, (value, ttl) in pairs.items()}
 
@@ -87,6 +93,11 @@ class _Guarded(BaseCache[Any]):
         gets = [Get((), "-"), *(Get(*name) for name in derived)]
         try:
             replies: list[Found] = yield from _calls.batch(client, held.owner, gets)
+            items = [read for read in held.reads if not read.is_of_thread()]
+            gone = yield from not_lived_on(client, held.owner, items)
+            for witness in held.witnesses:
+                found = yield from _calls.get(client, held.owner, *witness.name)
+                gone += [] if is_rewrite(found.memory, witness.revision) else [witness]
         except LetheError:
             return False
         now = replies[0]
@@ -94,13 +105,15 @@ class _Guarded(BaseCache[Any]):
         times = {(held.epoch, held.era), *((read.epoch, read.era) for read in (*held.reads, *held.threads))}
         is_unerased = times == {(now.epoch, now.era)}
         revisions = [reply.memory and reply.memory.revision for reply in replies[1:]]
-        if not (is_same_owner and is_unerased and revisions == list(derived.values())):
+        if gone or not (is_same_owner and is_unerased and revisions == list(derived.values())):
             return False
         guard = self._run.through(client)
         guard.read(held.owner, now, ())
         notes = guard.owners[held.owner]
         own_threads = {read.name for read in notes.threads.copy().values()}  # which the run may delete, and go on
         notes.add([*held.reads, *(read for read in held.threads if read.name not in own_threads)])
+        with notes.lock:
+            notes.witnesses |= {witness.name[0]: witness for witness in held.witnesses}
         return True
 
 

@@ -7,7 +7,8 @@ from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 
-from ._current import _wrap, carrying, current_run, run_if_any
+from ._current import carrying, current_run, run_if_any
+from ._wrapping import wrap
 
 
 def later(stream: Callable[..., Any], begin: Callable[[], Any]) -> Any:
@@ -53,5 +54,5 @@ with contextlib.suppress(ImportError):
 
     from ._node_cache import with_guarded_cache
 
-    _wrap(Pregel, _beginning_at_the_call, "stream", "transform")
-    _wrap(Pregel, _beginning_at_the_call, "astream", "atransform", "astream_events", "astream_log")
+    wrap(Pregel, _beginning_at_the_call, "stream", "transform")
+    wrap(Pregel, _beginning_at_the_call, "astream", "atransform", "astream_events", "astream_log")

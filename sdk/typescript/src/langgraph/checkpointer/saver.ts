@@ -19,6 +19,7 @@ import type * as t from "../../types.js";
 import { checkNumber } from "../../user/thread.js";
 import type { ThreadInfo } from "../../user/user.js";
 import { currentCall, type GraphCall, ownerKeys } from "../graphs.js";
+import { noteClient } from "../node-cache.js";
 import { refuseOthers, TTL_OPTIONS } from "../options.js";
 import { Registration } from "../registry.js";
 import { labelsOf, latestThreads, type Listed } from "./catalog.js";
@@ -85,6 +86,7 @@ export class LetheSaver extends BaseCheckpointSaver {
         'threads need a lifetime: give ttl: { defaultTtl: minutes }; Infinity means "until erased"',
       );
     this.client = typeof client === "object" ? client : new Lethe(client);
+    noteClient(this.client);
     this.#options = { ...options, client: this.client };
     this.#stockSerde = options.serde ? undefined : this.serde;
     this.#template = typeof owner === "string" ? new IdTemplate(owner) : undefined;
@@ -141,7 +143,7 @@ export class LetheSaver extends BaseCheckpointSaver {
     await this.#template?.checkNoNamesake(this.client, thread.owner, thread.namespace);
     if (!(ns || id)) await checkNew(thread);
     // LangGraph would start the graph anew, with an old snapshot or the answer to a question that has gone.
-    if (begins && call?.purpose !== "state" && (id || resumes))
+    if (begins && call?.purpose !== "state" && (id || resumes || call?.isForEndedTask))
       throw new StaleEpochError(
         "the checkpoint has been erased or has expired, so there is nothing to resume; start anew",
       );
@@ -305,7 +307,7 @@ export class LetheSaver extends BaseCheckpointSaver {
 }
 
 function tagOf(config: RunnableConfig, metadata: object = {}): string | null {
-  const id = (Reflect.get(metadata, "run_id") ?? config.metadata?.run_id ?? config.configurable?.run_id) as
-    string | undefined;
+  const named: unknown = Reflect.get(metadata, "run_id") ?? config.metadata?.run_id ?? config.configurable?.run_id;
+  const id = (named as string | undefined) ?? currentCall()?.runId;
   return runTag(id == null ? undefined : String(id));
 }

@@ -220,7 +220,7 @@ export class Thread {
   }
 
   async #send(puts: Put[], given: t.Check[]): Promise<t.Written[]> {
-    const sender = new Sender(this.client, this.visit?.guard, this.owner, undefined, this.visit?.heldByGraphs());
+    const sender = new Sender(this.client, this.visit?.guard, this.owner);
     for (;;) {
       const { anchor } = this.known;
       const checks = given.length > 0 || !anchor ? given : [anchor];

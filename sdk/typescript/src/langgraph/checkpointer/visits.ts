@@ -2,10 +2,10 @@
 
 import type { Lethe } from "../../client.js";
 import { LetheError } from "../../errors.js";
-import { type Guard, nameOf, type Notes } from "../../guard/notes.js";
+import { type Guard, memoriesOf, nameOf, type Notes } from "../../guard/notes.js";
 import { LOOKS } from "../../guard/sender.js";
 import type * as t from "../../types.js";
-import { currentCall, type GraphCall } from "../graphs.js";
+import { type GraphCall, heldByGraphs } from "../graphs.js";
 
 // In seconds.
 const CLOCKS_DIFFER = 2;
@@ -27,11 +27,16 @@ export class Visit {
   }
 
   /** Counts a reply as the read of an item in the thread, whatever it holds. */
-  async note(reply: t.Read): Promise<void> {
+  async note(reply: t.Found | t.Page): Promise<void> {
     this.guard.read(this.owner, reply, []);
     const notes = this.guard.owners.get(this.owner)!;
+    const [seen] = memoriesOf(reply);
+    if (seen && !notes.witnesses.has(this.#key)) {
+      const { namespace, key, revision } = seen;
+      notes.witnesses.set(this.#key, { namespace, key, revision, epoch: reply.epoch });
+    }
     if (!notes.reads.has(this.#key)) {
-      const epoch = await this.#epochToGuardFrom(reply);
+      const epoch = Math.min(this.#handedEpoch(notes), await this.#epochToGuardFrom(reply));
       if (epoch < (notes.reads.get(this.#key)?.epoch ?? Infinity)) this.#watchFrom(notes, { ...reply, epoch });
     }
   }
@@ -43,14 +48,6 @@ export class Visit {
     if (notes && read) call.visit = { ownerId: notes.ownerId, read };
   }
 
-  /** Gives the first reads of the graphs that the caller is in. The run may have deleted those threads since. */
-  heldByGraphs(): t.Seen[] {
-    const visits = (currentCall()?.chain() ?? []).flatMap(({ visit }) => visit ?? []);
-    return visits
-      .filter(({ ownerId }) => ownerId === this.guard.owners.get(this.owner)?.ownerId)
-      .map(({ read }) => read);
-  }
-
   /**
    * Notes the run's own delete, and tells whether the run may go on with what it has read there. It may not from
    * within a graph on that thread, nor if another's delete came first, nor if the look fails.
@@ -60,7 +57,7 @@ export class Visit {
     try {
       this.guard.read(this.owner, await this.client.get({ owner: this.owner, ...this.#name }), []);
       const notes = this.guard.owners.get(this.owner)!;
-      if (this.heldByGraphs().some((read) => nameOf(read) === nameOf(this.#name))) return false;
+      if (heldByGraphs(notes.ownerId).some((read) => nameOf(read) === nameOf(this.#name))) return false;
       const since = notes.reads.get(this.#key)?.epoch ?? erased.epoch;
       const before = erased.epoch > since + 1 && (await this.#lastErase(WITH_RETRIES, erased.epoch));
       if (before && before.epoch > since) return false;
@@ -74,6 +71,13 @@ export class Visit {
 
   #watchFrom(notes: Notes, { epoch, era }: t.Read | t.Erased): void {
     notes.reads.set(this.#key, { ...this.#name, epoch, era: era ?? 0, revision: 1 });
+  }
+
+  /** A resumed run began with the one that gave the guard, or where that last knew the thread to be undeleted. */
+  #handedEpoch(notes: Notes): number {
+    if (notes.handedAt === Infinity) return Infinity;
+    const known = [...notes.reads.values()].filter((read) => nameOf(read) === nameOf(this.#name));
+    return Math.max(notes.handedAt, ...known.map(({ epoch }) => epoch));
   }
 
   /** Gives that of the first read, or one from before a delete that may have come during the run. */

@@ -3,7 +3,7 @@
 from ..._client import Lethe
 from ..._clock import elapsed
 from ..._guard.evidence import last_erase
-from ..._guard.notes import LOOKS, Run
+from ..._guard.notes import LOOKS, Notes, Run
 from ..._guard.visits import Visit
 from ..._results import Erased, Found, Page
 from ..._session import Plan
@@ -18,16 +18,27 @@ def epoch_to_guard_from(
     client: Lethe, run: Run, owner: str, thread: Labels, visit: Visit, first: Found | Page
 ) -> Plan[int]:
     """Gives that of the first read, or the one before a delete that may have come during the run."""
-    surely_before = max(run.start.epoch_of(first.owner_id), run.own_deletes.epoch_before(visit, first.owner_id))
-    if first.epoch <= surely_before:
-        return first.epoch
+    own = run.own_deletes.epoch_before(visit, first.owner_id)
+    surely_before = max(run.start.epoch_of(first.owner_id), own)
+    handed = _handed_epoch(run.by_id.get(first.owner_id), thread)
+    epoch = first.epoch if handed is None else min(first.epoch, max(handed, own))
+    if epoch <= surely_before:
+        return epoch
     for _ in range(LOOKS):
         within = _age(run) + _ON_THE_WAY
         last = yield from last_erase(client, owner, (thread, "-"), within + _CLOCKS_DIFFER)
         age = _age(run)
         if (last.epoch <= surely_before or last.seconds_ago > age) if last else within > age:
-            return first.epoch
+            return epoch
     return surely_before
+
+
+def _handed_epoch(notes: Notes | None, thread: Labels) -> int | None:
+    """A resumed run began with the one that gave the guard, or where that last knew the thread to be undeleted."""
+    if not notes or notes.handed_at is None:
+        return None
+    known = [read.epoch for read in notes.reads.copy().values() if read.name == (thread, "-")]
+    return max([notes.handed_at, *known])
 
 
 def delete_since_read(

@@ -5,21 +5,24 @@ import functools
 import inspect
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, cast
 
 from langchain_core.runnables import RunnableConfig
 from langchain_core.runnables.config import CONFIG_KEYS, var_child_runnable_config
 from langgraph.checkpoint.base import CheckpointMetadata
 
+from ..._client import Lethe
 from ..._guard.notes import Run
-from .._current import _wrap, carrying, current_run, if_given, run_if_any, visit_to
+from .._current import carrying, current_run, if_given, run_if_any, visit_to
 from .._private import PrivateKey
 from .._runs import THREADS, run_id_around, threads_around, visits_in
 from .._streams import later
+from .._wrapping import wrap
 from ._checkpoints import Head
 
 _CONTINUES = PrivateKey("continues")
 _UPDATES = PrivateKey("updates")
+_TASK_HAS_ENDED = PrivateKey("task_has_ended")
 _COLLECTS = PrivateKey("collects")
 _RUN_ID = PrivateKey("run_id")
 
@@ -31,10 +34,12 @@ owner_keys: set[str] = set()
 
 
 def continues(config: RunnableConfig) -> bool:
-    """Tells whether a graph is reading the checkpoint that its caller has named, or whose interrupt it answers."""
+    """Tells whether a graph is reading the checkpoint that must be there, since its caller has named or answers it."""
     given = config["configurable"]
     ns, id, nested = given.get("checkpoint_ns"), given.get("checkpoint_id"), given.get("__pregel_task_id")
     if id and (updates(config) or (ns and nested and given.get("checkpoint_map", {}).get(ns) == id)):
+        return True
+    if _TASK_HAS_ENDED.get(given):
         return True
     return bool(_CONTINUES.get(given)) and not ns and not nested
 
@@ -108,22 +113,56 @@ def _streaming_in_a_run(stream: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
+def _root_to_check(graph: Any, config: RunnableConfig) -> RunnableConfig | None:
+    """A subgraph's config without a checkpoint's id names only a task of the root. For such, it gives the root's."""
+    place = _place(config)
+    is_ours = isinstance(getattr(graph.checkpointer, "client", None), Lethe)
+    is_of_a_task = place.get("checkpoint_ns") and not place.get("checkpoint_id")
+    if not (is_ours and is_of_a_task) or place.get("__pregel_checkpointer"):  # which a root hands down
+        return None
+    rest = {name: value for name, value in config.items() if name in CONFIG_KEYS}
+    return cast(RunnableConfig, rest | {"configurable": place | {"checkpoint_ns": ""}})
+
+
+def _noting_the_task(config: RunnableConfig, root: Any) -> RunnableConfig:
+    """Only a task that the root still has may get its first checkpoint by an update."""
+    outermost = _place(config)["checkpoint_ns"].partition("|")[0]
+    is_due = any(outermost in (task.name, f"{task.name}:{task.id}") for task in root.tasks)
+    return config if is_due else _TASK_HAS_ENDED.added_to(config, True)
+
+
 def _updating_in_a_run(update: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(update)
-    def wrapper(graph: object, config: RunnableConfig, *args: Any, **options: Any) -> Any:
+    def in_a_run(config: RunnableConfig) -> RunnableConfig:
         config = _in_a_run(_with_run_id(config, _place(config)))
-        config = _visiting(config, _place(config).get("thread_id"), run_if_any(config))
+        return _visiting(config, _place(config).get("thread_id"), run_if_any(config))
+
+    def called(graph: Any, config: RunnableConfig, *args: Any, **options: Any) -> Any:
+        config = in_a_run(config)
+        if root := _root_to_check(graph, config):
+            config = _noting_the_task(config, graph.get_state(root))
         return update(graph, _UPDATES.added_to(config, True), *args, **options)
 
-    return wrapper
+    async def checked(graph: Any, config: RunnableConfig, *args: Any, **options: Any) -> Any:
+        if root := _root_to_check(graph, config):
+            config = _noting_the_task(config, await graph.aget_state(root))
+        return await update(graph, _UPDATES.added_to(config, True), *args, **options)
+
+    def awaited(graph: Any, config: RunnableConfig, *args: Any, **options: Any) -> Any:
+        return checked(graph, in_a_run(config), *args, **options)  # so the run begins at the call
+
+    return functools.wraps(update)(awaited if inspect.iscoroutinefunction(update) else called)
 
 
 def _with_owners(snapshot: Any) -> Any:
     """LangGraph builds the configs of a state's subgraphs from the thread's id alone."""
     given = _configurable(snapshot.config)
     for task in snapshot.tasks:
-        if isinstance(task.state, dict):
-            task.state["configurable"].update({key: given[key] for key in given.keys() & owner_keys})
+        if task.state is not None:
+            is_config = isinstance(task.state, dict)
+            config = task.state if is_config else task.state.config
+            config["configurable"].update({key: given[key] for key in given.keys() & owner_keys})
+            if not is_config:
+                _with_owners(task.state)
     return snapshot
 
 
@@ -164,7 +203,7 @@ with contextlib.suppress(ImportError):
     from langgraph.pregel import Pregel
     from langgraph.types import Command
 
-    _wrap(Pregel, _streaming_in_a_run, "stream", "astream")
-    _wrap(Pregel, _updating_in_a_run, "bulk_update_state", "abulk_update_state")
-    _wrap(Pregel, _as_one_read, "get_state", "aget_state")
-    _wrap(Pregel, _collecting, "get_state_history", "aget_state_history")
+    wrap(Pregel, _streaming_in_a_run, "stream", "astream")
+    wrap(Pregel, _updating_in_a_run, "bulk_update_state", "abulk_update_state")
+    wrap(Pregel, _as_one_read, "get_state", "aget_state")
+    wrap(Pregel, _collecting, "get_state_history", "aget_state_history")

@@ -139,7 +139,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
     def _latest_threads(self, limit: int | None, offset: int) -> Plan[builtins.list[tuple[Thread, datetime]]]:
         if (owner := self._only) is None:
             raise InvalidRequestError("the call names no user; use saver.of(user)")
-        page, thread_at = page_of(limit, offset), partial(self._stored_thread, owner)
+        page, thread_at = page_of(limit, offset), partial(self._stored_thread, run_if_any(None), owner)
         return (yield from _catalog.latest_threads(self.client, owner, page.stop, thread_at))[page]
 
     def _codec(self) -> Codec:
@@ -264,7 +264,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         if config and "thread_id" in given:
             threads = [self._place(config)[0]]
         else:
-            threads = yield from self._all_threads(given.get(self._owner_from or ""))
+            threads = yield from self._all_threads(run_if_any(config), given.get(self._owner_from or ""))
         below = [] if given.get("checkpoint_ns") is None else [given["checkpoint_ns"]]
         id = given.get("checkpoint_id")
         ends = [end for end in (id and id + "\0", get_checkpoint_id(before) if before else None) if end]
@@ -386,7 +386,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         if run:  # it may start over with what it has read, unless another's delete came first or the look fails
             with contextlib.suppress(LetheError):
                 after = yield from delete_since_read(self.client, run, thread.owner, thread.namespace, visit, erased)
-                run.own_deletes.note(thread.id, current_input(), erased, after)
+                run.own_deletes.note(thread.id, thread.namespace, current_input(), erased, after)
 
     def delete_for_runs(self, run_ids: Sequence[str]) -> None:
         self._run(self._delete_for_runs(run_ids))
@@ -398,7 +398,7 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
         tags = {run_tag(id) for id in _ids("run_ids", run_ids)}
         for _ in range(_upkeep.TRIES):  # a copy or a late write may have come meanwhile
             doomed = []
-            for thread in (yield from self._all_threads()) if tags else []:
+            for thread in (yield from self._all_threads(None)) if tags else []:  # its caller is shown nothing of them
                 doomed += [thread] if (yield from _upkeep.has_runs(thread, tags)) else []
             if not doomed:
                 return
@@ -474,12 +474,12 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
     def _naming(self, owner: str, given: object = None) -> Json:
         return {self._owner_from: owner if given is None else given} if self._owner_from else {}
 
-    def _all_threads(self, named: object = None) -> Plan[builtins.list[Thread]]:
+    def _all_threads(self, run: Run | None, named: object = None) -> Plan[builtins.list[Thread]]:
         is_one = named is not None or self._only is not None
         threads = []
         for owner in [self._checked(self._named(named))] if is_one else (yield from self._all_owners()):
             threads += [
-                self._stored_thread(owner, each) for each in (yield from _catalog.labels_of(self.client, owner))
+                self._stored_thread(run, owner, each) for each in (yield from _catalog.labels_of(self.client, owner))
             ]
         return threads
 
@@ -495,12 +495,12 @@ class LetheSaver(Connected, BaseCheckpointSaver[str]):
             )
         return owners
 
-    def _stored_thread(self, owner: str, label: str) -> Thread:
+    def _stored_thread(self, run: Run | None, owner: str, label: str) -> Thread:
         id = label
         if isinstance(self._owner, Templates):
             id = "/".join(self._owner.shown(escaped(owner), tuple(label.split("/"))))
-        visit, named = visit_to(id, None, ()), self._naming(owner)
-        return Thread(self.client, self._codec(), visit, owner, (ROOT, label), self._ttl, None, named=named)
+        visit, named = visit_to(id, run, within := threads_around()), self._naming(owner)
+        return Thread(self.client, self._codec(), visit, owner, (ROOT, label), self._ttl, run, within, named)
 
 
 def _save_after_checkpoint(thread: Thread, puts: list[Put], checkpoint: Check) -> Plan[None]:

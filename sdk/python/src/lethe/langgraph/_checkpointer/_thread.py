@@ -3,7 +3,7 @@
 import json
 import secrets
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from typing import Any, TypeVar
 
 from ... import _calls
@@ -50,8 +50,8 @@ class Thread:
     namespace: Labels
     ttl: float | None  # None means "until erased"
     run: Run | None
-    within: tuple[Visit, ...] = ()  # its saves end with those too
-    named: Json = field(default_factory=dict)  # what a config needs beside the id, to name its owner
+    within: tuple[Visit, ...]  # even the run's own delete of those ends its saves
+    named: Json  # what a config needs beside the id, to name its owner
 
     @property
     def id(self) -> str:
