@@ -23,3 +23,13 @@ func TestDeployedCommandsParse(t *testing.T) {
 		}
 	}
 }
+
+// Credentials are copies that systemd makes once, at the start.
+func TestTheUnitsReadTheCertificatesThatAreRenewed(t *testing.T) {
+	for _, role := range []string{"node", "gateway"} {
+		unit, err := os.ReadFile(filepath.Join("..", "..", "deploy", "systemd", "lethe-"+role+".service"))
+		if !regexp.MustCompile(`(?m)^ExecStart=.* --tls /etc/lethe/` + role + `$`).Match(unit) {
+			t.Errorf("the %s does not read the files that the install guide copies: %v", role, err)
+		}
+	}
+}
