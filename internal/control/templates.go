@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/templates"
@@ -26,6 +28,19 @@ func (m *Machine) answerTemplates(call *wire.Call) wire.Reply {
 		m.save(layout.ControlTemplates.Key(), next)
 	}
 	return m.templatesReply(call.Verb)
+}
+
+// AnswerUnlogged answers a registration that would add no list, and reports false for any other call.
+// Any key that writes may repeat one, and logged repeats would flush the audit trail.
+func (m *Machine) AnswerUnlogged(call *wire.Call) (_ wire.Reply, answered bool) {
+	if call.Verb != wire.RegisterTemplates {
+		return wire.Reply{}, false
+	}
+	refusal := cmp.Or(m.checkTemplates(call), m.mayAnswer(call))
+	if refusal == nil {
+		_, refusal = m.templatesAfter(call)
+	}
+	return wire.Reply{Err: refusal, Unlogged: refusal != nil}, refusal != nil || m.templates.Has(m.listIn(call))
 }
 
 func (m *Machine) templatesReply(verb wire.Verb) wire.Reply {
@@ -59,14 +74,18 @@ func (m *Machine) carryTemplates(spec wire.Migration) {
 	}
 }
 
-func (m *Machine) templatesAfter(call *wire.Call) (templates.Registry, *memory.Error) {
-	var list templates.List
+func (m *Machine) listIn(call *wire.Call) (list templates.List) {
 	if call.Templates != nil {
 		list = *call.Templates
 	}
 	if call.Verb == wire.RegisterTemplates {
 		list.Confinement = m.confinementOf(call.By)
 	}
+	return list
+}
+
+func (m *Machine) templatesAfter(call *wire.Call) (templates.Registry, *memory.Error) {
+	list := m.listIn(call)
 	if err := templates.Check(list); err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func (c *Controller) Call(call *wire.Call, now time.Duration, reply func(wire.Re
 		})
 	case call.Verb == wire.RaiseCertificateFloor:
 		c.raiseCertificateFloor(call, now, reply)
-	case control.BearsOnNames(call.Verb):
+	case control.BearsOnNames(call.Verb), call.Verb == wire.RegisterTemplates:
 		c.awaitTurn(waitingCall{call, reply}, now)
 	default:
 		c.enqueue(call, now, reply)

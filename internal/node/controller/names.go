@@ -6,7 +6,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The control group's leader checks a call that bears on names against its applied state.
+// The control group's leader checks a call that bears on names, or registers templates, against its applied state.
 // So such calls take turns, and each finds all earlier ones applied.
 
 type waitingCall struct {
@@ -31,10 +31,12 @@ func (c *Controller) takeTurn(now time.Duration) {
 		})
 	}
 	c.group.Confirm(now, func(confirmed bool) {
-		if confirmed {
-			c.enqueue(call.Call, now, end)
-		} else {
+		if !confirmed {
 			c.redirect(now, end)
+		} else if reply, answered := c.state.AnswerUnlogged(call.Call); answered {
+			end(reply)
+		} else {
+			c.enqueue(call.Call, now, end)
 		}
 	})
 }

@@ -1,0 +1,12 @@
+# Keys that only write could flush the audit trail
+
+**Found by** a tester of mixed versions, certificates and keys.
+
+**How it showed.** Three such keys registered a known list of templates in turn. After 64,000 calls, no admin's action was left in the trail.
+
+**Cause.** Every registration was logged, and so audited. The trail guards only against one key alone.
+
+**Fix.** The leader answers a known or a refused list from its state, without the log. Registrations take turns, as calls that bear on names do, so a burst of one new list is logged once.
+What remains is an entry for each new list, and the registry holds 2,304 at most. Leaving those out changes what an entry does, and so needs a new store version.
+
+**Test.** `TestOnlyANewListOfTemplatesEntersTheAuditTrail`.
