@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
@@ -53,10 +51,9 @@ func (c *EraseCmd) eraseListed(ctx context.Context, bulk *bulkErase) error {
 func (c *EraseCmd) eraseTenant(ctx context.Context, bulk *bulkErase) error {
 	const mostWalks = 3
 	prefix := *c.OwnerPrefix
-	last, _ := utf8.DecodeLastRuneInString(prefix)
-	switch {
-	case prefix == "" || unicode.IsLetter(last) || unicode.IsDigit(last):
-		return wrongUsage("--owner-prefix must end with a separator, as acme: does, since acme would cover acme2 too")
+	switch refusal := memory.CheckTenantPrefix(prefix); {
+	case refusal != nil:
+		return wrongUsage("--owner-prefix: %s", refusal.Message)
 	case bulk.each.Scope != api.OwnerScope:
 		return wrongUsage("--owner-prefix erases whole owners, and so takes --all alone")
 	}

@@ -34,7 +34,7 @@ type KeyCreateCmd struct {
 	Name           string      `arg:"" help:"Who or what it is for. The audit trail shows it."`
 	Roles          []wire.Role `required:"" enum:"read,write,erase,admin" help:"What it may do: any of ${enum}. None implies another."`
 	Owner          *string     `xor:"owners" help:"Confine it to this owner."`
-	OwnerPrefix    *string     `xor:"owners" placeholder:"TEXT" help:"Confine it to the owners whose names start so."`
+	OwnerPrefix    *string     `xor:"owners" placeholder:"TEXT" help:"Confine it to the owners whose names start so. It ends with a separator, as acme: does."`
 	Rate           int         `placeholder:"N" help:"Operations a second that each node takes from it (default: 200000, or 2000 if it is confined)."`
 	BytesPerSecond int64       `placeholder:"N" help:"Bytes a second that it may save on each node (default: 8 KiB for each operation of its rate, and at least 4 MiB)."`
 	Nodes          []string    `placeholder:"HOST:PORT" help:"Ask these storage nodes, not a gateway. With the nodes' own --tls directory, that takes no key."`

@@ -54,6 +54,14 @@ func checkKey(call *wire.Call) *memory.Error {
 	return memory.CheckText("the owner or its prefix", k.Owner+k.OwnerPrefix)
 }
 
+// checkKeysPrefix is no part of checkKey, since earlier entries and restored keys may have any prefix.
+func checkKeysPrefix(k *wire.Key) *memory.Error {
+	if k == nil || k.OwnerPrefix == "" {
+		return nil
+	}
+	return memory.CheckTenantPrefix(k.OwnerPrefix)
+}
+
 // checkByteRate keeps such a rate out of a log that an older binary may apply.
 func (m *Machine) checkByteRate(k *wire.Key) *memory.Error {
 	if k != nil && k.BytesPerSecond != 0 && !m.hasByteRates() {

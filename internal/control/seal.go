@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+
 	"encoding/json"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -30,7 +32,7 @@ func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
 	if err := m.checkAnswers(call.Backup); err != nil {
 		return nil, err
 	}
-	if err := m.checkByteRate(call.Key); err != nil {
+	if err := cmp.Or(m.checkByteRate(call.Key), checkKeysPrefix(call.Key)); err != nil {
 		return nil, err
 	}
 	if err := m.checkIncrements(call.Backup); err != nil {

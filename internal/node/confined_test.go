@@ -119,10 +119,10 @@ func TestAWriteThatARollbackOvertakesIsToldNoName(t *testing.T) {
 
 func TestAConfinedKeyReadsOnlyItsOwnersTraces(t *testing.T) {
 	c := newCluster(t, 1)
-	_, eve := c.confine("eve")
-	for owner, served := range map[string]bool{"eve": true, "ana": false} {
+	_, eve := c.confine("acme:")
+	for owner, served := range map[string]bool{"acme:eve": true, "ana": false} {
 		traces := wire.Op{Kind: wire.GetTraces, Row: wire.RowRef{Place: c.hasher.Owner(owner)}}
-		if resp := c.sendWith(eve, c.keyed(1, "eve", traces)); (resp.Err == nil) != served {
+		if resp := c.sendWith(eve, c.keyed(1, "acme:eve", traces)); (resp.Err == nil) != served {
 			t.Errorf("asking for those of %s got %v", owner, resp.Err)
 		}
 	}

@@ -33,8 +33,19 @@ func CheckReference(reference, owner string) *memory.Error {
 	return memory.CheckText("reference", reference)
 }
 
-// words returns a text's runs of letters and digits, in lower case, with one space between them.
+// words returns a text's words in lower case, with one space between them.
+// In a script without spaces, a name may begin and end at any character.
 func words(text string) string {
-	isBreak := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
-	return strings.Join(strings.FieldsFunc(strings.ToLower(text), isBreak), " ")
+	var spaced strings.Builder
+	for _, r := range strings.ToLower(text) {
+		switch {
+		case memory.IsSeparator(r):
+			spaced.WriteByte(' ')
+		case memory.IsUnspaced(r):
+			spaced.WriteString(" " + string(r) + " ")
+		case !unicode.In(r, unicode.Cf, unicode.Variation_Selector): // which do not show
+			spaced.WriteRune(r)
+		}
+	}
+	return strings.Join(strings.Fields(spaced.String()), " ")
 }

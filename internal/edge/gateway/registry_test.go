@@ -58,7 +58,7 @@ func TestAKeyRegistersTemplatesOnlyForThoseItSavesFor(t *testing.T) {
 	c := serve(t, Options{Nodes: cluster.Addresses()})
 	admin := bearer(c.ok(api.PathKeyCreate, `{"name": "root", "roles": ["admin", "write"]}`).Get("key").Str)
 	c.ok(api.PathTemplatesCheck, `{"templates": ["acme/{owner}"]}`, admin)
-	for _, spec := range []string{`"roles": ["read"]`, `"roles": ["write"], "owner": "ana"`, `"roles": ["write"], "owner_prefix": "b"`} {
+	for _, spec := range []string{`"roles": ["read"]`, `"roles": ["write"], "owner": "ana"`, `"roles": ["write"], "owner_prefix": "b:"`} {
 		key := bearer(c.ok(api.PathKeyCreate, `{"name": "k", `+spec+`}`, admin).Get("key").Str)
 		c.ok(api.PathTemplatesCheck, `{"templates": ["notes/{owner}"]}`, key).has(t, "checked", "true")
 		r := c.do(http.MethodPost, api.PathTemplatesCheck, `{"templates": ["{owner}"]}`, key)
@@ -68,7 +68,7 @@ func TestAKeyRegistersTemplatesOnlyForThoseItSavesFor(t *testing.T) {
 		c.refused(403, memory.Forbidden, api.PathTemplatesList, `{}`, key)
 	}
 	c.ok(api.PathTemplatesList, `{}`, admin).has(t, "lists", `[{"templates":["acme/{owner}"]},`+
-		`{"templates":["notes/{owner}"],"owner":"ana"},{"templates":["notes/{owner}"],"owner_prefix":"b"}]`)
+		`{"templates":["notes/{owner}"],"owner":"ana"},{"templates":["notes/{owner}"],"owner_prefix":"b:"}]`)
 }
 
 func TestATenantsTemplatesBindItAndNoOtherTenant(t *testing.T) {

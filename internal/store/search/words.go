@@ -13,6 +13,8 @@ import (
 	"github.com/blevesearch/snowballstem/russian"
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // A kind is the part that a character plays in text.
@@ -38,8 +40,7 @@ func classify(r rune) kind {
 		return mark
 	case !unicode.IsLetter(r) && !unicode.IsNumber(r):
 		return separator
-	case r == 'ー', r == 'ｰ', unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul,
-		unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar):
+	case memory.IsUnspaced(r):
 		return unspaced
 	}
 	return spaced

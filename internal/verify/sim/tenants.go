@@ -29,7 +29,7 @@ func (w *world) startHandingOver(call wire.Call) bool {
 	if !w.Tenants || to == nil {
 		return w.start(call)
 	}
-	prefix, renamesAll := strings.CutSuffix(*to, ":{owner}")
+	prefix, renamesAll := strings.CutSuffix(*to, "all:{owner}")
 	if !renamesAll || strings.HasPrefix(*from, prefix) {
 		return w.start(call)
 	}

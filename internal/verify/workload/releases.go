@@ -87,7 +87,7 @@ func (w *World) DrawRekey(r *Releases, rng *rand.Rand, version memory.Version, a
 		owner := r.aliases(w.record(rng.IntN(w.HotOwners), 0).Name, version).usual.Owner
 		k.Shelf, k.From, k.To, k.Literal = -1, Layout{Owner: owner}, Layout{Owner: owner + "~" + fresh}, true
 	case form == Owners:
-		k.Shelf, k.From, k.To = -1, Layout{Owner: r.ownerPrefix()}, Layout{Owner: fresh + ":"}
+		k.Shelf, k.From, k.To = -1, Layout{Owner: r.ownerPrefix()}, Layout{Owner: fresh + ":all:"}
 	case form == Keys || k.From.Namespace.IsRoot():
 		k.To.Key = fresh + ":"
 	case form == Reclaim && len(vacant) > 0:
