@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/verify/longtest"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -200,6 +201,22 @@ func TestASidelinedNodeIsRecalledForAShardThatItCanServe(t *testing.T) {
 	shards := slices.DeleteFunc(c.members[4].groups(), func(g wire.GroupState) bool { return !g.Roster.Votes(4) || !g.Roster.Votes(6) })
 	if len(shards) == 0 || slices.ContainsFunc(shards, func(g wire.GroupState) bool { return g.Leader != 4 && g.Leader != 5 }) {
 		t.Fatalf("nodes 4 and 5 reach each other, and node 5 has %s", wire.JSON(shards))
+	}
+}
+
+func TestShardsServeAfterARebootBesideThePeerThatACutNodeReaches(t *testing.T) {
+	if openbug.Reproduces(t, "have no leader") {
+		return
+	}
+	c := zonedCluster(t)
+	c.severed = reachesOnly(4, 5)
+	c.wait(5 * time.Second)
+	c.members[5].crash()
+	c.wait(10 * time.Second)
+	c.members[5].reboot()
+	c.wait(10 * time.Second)
+	if stopped := c.leaderless(); stopped != nil {
+		t.Errorf("shards %v have no leader", stopped)
 	}
 }
 

@@ -13,6 +13,6 @@ It is lifted once it is well, or has failed that test for 2 s.
 To lift at once undoes the order at the very reboot that it is for, since a fellow that has just started misses nobody yet.
 
 **Left open.** An order is about a node, and not about one shard. So if the node that reboots shares a shard with the one peer that is still reached,
-the order is lifted for that shard's sake, and the others wait as before.
+the order is lifted for that shard's sake, and the others wait as before. `TestShardsServeAfterARebootBesideThePeerThatACutNodeReaches` is expected to fail.
 
 **Tests.** `TestShardsServeAfterARebootBesideANodeThatIsHalfAlive` and `TestASidelinedNodeIsRecalledForAShardThatItCanServe`.
