@@ -62,6 +62,6 @@ def test_what_was_erased_is_in_neither_the_store_nor_the_next_prompt(outcome, ho
 
 
 def test_without_the_guard_it_comes_back(outcome, monkeypatch):
-    monkeypatch.setattr(Work, "_send", lambda work, ops: _calls.batch(work.client, work.owner, ops))
+    monkeypatch.setattr(Work, "_send", lambda work, ops, _: _calls.batch(work.client, work.owner, ops))
     in_store, _ = outcome("keys", "during")
     assert in_store

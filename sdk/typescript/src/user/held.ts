@@ -105,6 +105,17 @@ export class Held {
     if (this.#lateReplies === lateReplies) this.soundAt = epoch;
   }
 
+  /** By another, after that epoch. An erase of the handle's own excuses only itself. */
+  async wasErased(name: t.Name, since: number): Promise<boolean> {
+    const request = { owner: this.owner, ...name, erasedWithinSeconds: this.#age.ms / 1000 + SLACK_SECONDS };
+    let last = await this.client.lastErase(request);
+    while (last !== null && last.epoch > since) {
+      if (!this.#ownErases.has(last.epoch)) return true;
+      last = await this.client.lastErase({ ...request, erasedBeforeEpoch: last.epoch });
+    }
+    return false;
+  }
+
   #madeAll(after: number, upTo: number): boolean {
     for (let epoch = after + 1; epoch <= upTo; epoch++) if (!this.#ownErases.has(epoch)) return false;
     return true;
@@ -121,19 +132,9 @@ export class Held {
       if (gone.length === 0) continue;
       const name = { namespace: gone[0]!.namespace, key: gone[0]!.key };
       const firstRead = gone.reduce((least, { epoch }) => Math.min(least, epoch), Infinity);
-      await this.#checkName(name, Math.max(soundAt, firstRead));
-      await this.#checkSources(name, gone);
-    }
-  }
-
-  /** An erase of the handle's own excuses only itself, and not another's before or after it. */
-  async #checkName(name: t.Name, since: number): Promise<void> {
-    const request = { owner: this.owner, ...name, erasedWithinSeconds: this.#age.ms / 1000 + SLACK_SECONDS };
-    let last = await this.client.lastErase(request);
-    while (last !== null && last.epoch > since) {
-      if (!this.#ownErases.has(last.epoch))
+      if (await this.wasErased(name, Math.max(soundAt, firstRead)))
         throw stale("something that this handle has read or saved was erased since");
-      last = await this.client.lastErase({ ...request, erasedBeforeEpoch: last.epoch });
+      await this.#checkSources(name, gone);
     }
   }
 

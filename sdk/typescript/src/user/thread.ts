@@ -1,4 +1,4 @@
-// Every write of a thread replaces its head as it was read, which puts all writers in one order.
+// Every write of a thread depends on its head as it was read, which puts all writers in one order.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { Stopwatch } from "../clock.js";
@@ -18,6 +18,14 @@ interface Head {
   revision: number;
   /** The position of the next message. */
   next: number;
+}
+
+/** A thread as it was read. */
+interface View {
+  found: t.Found;
+  head: Head;
+  /** Oldest first. */
+  messages: Message[];
 }
 
 export function checkNumber(given: number): number {
@@ -44,72 +52,96 @@ export class Thread<M = unknown> {
 
   /** Gives all messages, or so many of the latest, oldest first. */
   async messages(limit = Infinity): Promise<M[]> {
-    return (await this.#read(checkNumber(limit))).messages.map(({ content }) => content as M);
+    const view = await this.#peek(checkNumber(limit));
+    this.#hold(view, view.messages);
+    return view.messages.map(({ content }) => content as M);
   }
 
   /** Saves all of these JSON values in a row, or none, and starts the thread's lifetime over. */
   async append(...messages: M[]): Promise<void> {
     if (messages.length === 0) return;
-    await this.#race(async () => this.#advance(this.#head ?? (await this.#read(0)).head, messages, []));
+    await this.#race(async () => {
+      if (!this.#head) await this.messages(0);
+      await this.#advance(this.#head!, messages);
+    });
   }
 
-  /** Erases the latest message and gives it, or undefined if there is none. */
+  /** Erases the latest message and gives it, or undefined if there is none. The thread keeps its deadline. */
   pop(): Promise<M | undefined> {
     return this.#race(async () => {
-      const { head, messages } = await this.#read(1);
-      const [last] = messages;
+      const view = await this.#peek(1);
+      this.#hold(view, []);
+      const [last] = view.messages;
       if (!last) return undefined;
+      await this.#work.vouch();
       const name = { namespace: this.namespace, key: last.key };
-      await this.#advance(head, [], [{ check: { ...name, ifRevision: last.revision } }, { erase: name }]);
+      const isLatest = { check: { ...name, key: HEAD, ifRevision: view.head.revision } };
+      await this.#work.batch([isLatest, { check: { ...name, ifRevision: last.revision } }, { erase: name }]);
+      this.#hold(view, [{ key: last.key, revision: NO_REVISION }]);
       return last.content as M;
     });
   }
 
   /** Erases the thread. Of the handles that have read it, only this one can save again. */
   clear(): Promise<t.Erased> {
-    return this.#work.inTurn(() => this.#work.eraseNamespace(this.namespace).finally(() => (this.#head = undefined)));
+    return this.#work.inTurn(() => this.#erase().finally(() => (this.#head = undefined)));
   }
 
-  async #read(number: number): Promise<{ head: Head; messages: Message[] }> {
+  /** The store refuses the erase of an empty namespace that looks like a pattern. But an id is always plain text. */
+  async #erase(): Promise<t.Erased> {
+    const { namespace } = this;
+    try {
+      return await this.#work.eraseNamespace(namespace);
+    } catch (error) {
+      if (!(error instanceof InvalidRequestError) || !/[*{]/.test(this.id)) throw error;
+    }
+    const { client, owner } = this.#work;
+    await client.put({ owner, namespace, key: "-", value: {}, ttlSeconds: 60, index: false });
+    return { ...(await this.#work.eraseNamespace(namespace)), found: false };
+  }
+
+  /** Holds nothing. It reads at least one message, since the next position must lie beyond that. */
+  async #peek(number: number): Promise<View> {
     const { namespace } = this;
     const { client, owner } = this.#work;
-    const name = { namespace, key: HEAD };
     const wanted = layout.latest(namespace, Math.max(number, 1));
-    const { found, records, messages } = await readWhole(client, owner, name, wanted, (found, listed) => {
+    const view = await readWhole(client, owner, { namespace, key: HEAD }, wanted, (found, listed): View => {
       const records = layout.own(namespace, listed);
-      return { found, records, messages: layout.messagesIn(records).slice(0, number).reverse() };
+      const stored = found.memory as t.Memory<{ next: number }> | null;
+      const next = Math.max(stored?.value.next ?? 0, layout.positionAfter(records));
+      const head = { revision: stored?.revision ?? NO_REVISION, next };
+      return { found, head, messages: layout.messagesIn(records).slice(0, number).reverse() };
     });
-    const stored = found.memory as t.Memory<{ next: number }> | null;
-    const revision = stored?.revision ?? NO_REVISION;
-    this.#head = { revision, next: Math.max(stored?.value.next ?? 0, layout.positionAfter(records)) };
-    // A piece is derived only from its message, which is held too.
-    const held = [...records, { key: HEAD, revision }].map(({ key, revision }): Version => ({
-      namespace,
-      key,
-      revision,
-      kind: "sourceless",
-    }));
-    this.#work.hold(found, held);
-    return { head: this.#head, messages };
+    this.#head = view.head;
+    return view;
   }
 
-  async #advance(head: Head, messages: unknown[], more: UserOperation[]): Promise<void> {
+  /** The head is held too, so that the clear of an empty thread counts. */
+  #hold({ found, head }: View, records: { key: string; revision: number }[]): void {
+    const { namespace } = this;
+    const held = [...records, { key: HEAD, revision: head.revision }];
+    this.#work.hold(
+      found,
+      held.map(({ key, revision }): Version => ({ namespace, key, revision, kind: "sourceless" })),
+    );
+  }
+
+  async #advance(head: Head, messages: unknown[]): Promise<void> {
     const { namespace } = this;
     const next = head.next + messages.length;
     const put = (record: Omit<UserPut, "namespace">) => ({
       put: { namespace, expiresWith: namespace, index: false, ...record } as UserPut,
     });
     const operations: UserOperation[] = [put({ key: HEAD, value: { next }, ifRevision: head.revision })];
-    const unheld: UserOperation[] = [];
     messages.forEach((message, i) => {
       const [record, ...pieces] = layout.recordsOf(message, head.next + i);
       operations.push(put({ ...record!, ifRevision: 0 }));
-      unheld.push(...pieces.map((piece) => put({ ...piece, derivedFrom: [{ namespace, key: record!.key }] })));
+      operations.push(...pieces.map((piece) => put({ ...piece, derivedFrom: [{ namespace, key: record!.key }] })));
     });
-    const count = operations.length + more.length + unheld.length;
+    const count = operations.length;
     if (count > MOST)
       throw new TooLargeError(`the append takes ${count} records, and may take ${MOST}; append fewer at a time`);
-    const [written] = await this.#work.batch([...operations, ...more], unheld, "sourceless");
+    const [written] = await this.#work.batch(operations, "sourceless");
     this.#head = { revision: (written as t.Written).revision, next };
   }
 

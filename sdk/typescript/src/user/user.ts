@@ -9,7 +9,7 @@ import { isRead, type UserOperation, type UserOptions, type UserPut, Work } from
 /** A thread in a user's list. */
 export interface ThreadInfo {
   id: string;
-  /** Of its last write. */
+  /** Of its last append. */
   updatedAt: Date;
 }
 
@@ -71,7 +71,7 @@ export class User {
     return new Thread<M>(this.#work, rootOf(options), id);
   }
 
-  /** Gives the last written first: 20, unless there is a limit. Infinity gives all. */
+  /** Gives the last appended to first: 20, unless there is a limit. Infinity gives all. */
   async threads({ limit = 20, offset = 0, ...where }: Under & { limit?: number; offset?: number } = {}) {
     const [list, end] = [heads(rootOf(where)), checkNumber(offset) + checkNumber(limit)];
     const name = { namespace: list.namespace, key: HEAD };

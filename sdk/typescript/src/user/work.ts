@@ -7,9 +7,11 @@ import { isWithin } from "../guard/evidence.js";
 import { Guard, memoriesOf, Run, Start } from "../guard/notes.js";
 import { Sender } from "../guard/sender.js";
 import type * as t from "../types.js";
-import { Held, type Kind, type Version } from "./held.js";
+import { Held, type Kind, NO_REVISION, type Version } from "./held.js";
 
 const PATIENCE_MS = 10_000;
+/** Only an erase of the whole owner covers it. */
+const NOWHERE: t.Name = { namespace: [], key: "-" };
 
 /** That of a user's threads, and of the puts that give none. */
 export type UserOptions =
@@ -51,6 +53,9 @@ function versionOf({ namespace, key, revision, derived }: t.Memory): Version {
   return { namespace, key, revision, kind: derived ? "derived" : "plain" };
 }
 
+/** A piece of a thread's message is derived only from that message, which is held too. */
+const kindOf = (put: UserPut, kind: Kind): Kind => (put.derivedFrom?.length && kind === "plain" ? "derived" : kind);
+
 /** One piece of work for one owner. Its guard begins now. */
 export class Work {
   readonly #guard = new Lineage(new Run(new Start()));
@@ -82,13 +87,13 @@ export class Work {
     this.#held.read(reply.epoch, records);
   }
 
-  /** The unheld puts come last. They go with records that are held, so their own going does not count. */
-  async batch(
-    operations: readonly UserOperation[],
-    unheld: readonly UserOperation[] = [],
-    kind: Kind = "plain",
-  ): Promise<unknown[]> {
-    const results = await this.#send([...operations, ...unheld].map((op) => this.#withLifetime(op)));
+  async batch(operations: readonly UserOperation[], kind: Kind = "plain"): Promise<unknown[]> {
+    const epoch = this.#held.latest;
+    const results = await this.#send(operations.map((op) => this.#withLifetime(op))).catch((error: unknown) => {
+      const wasRefused = error instanceof LetheError && !(error instanceof OutcomeUnknownError);
+      if (!wasRefused) this.#holdUnanswered(operations, epoch, kind);
+      throw error;
+    });
     this.#note(operations, results, kind);
     const failure = results.find((result) => result instanceof LetheError);
     if (!failure) return results;
@@ -96,11 +101,19 @@ export class Work {
     throw Object.assign(error, { results });
   }
 
+  /** Throws StaleEpochError if a put would have been refused at the latest epoch that it has seen. */
+  async vouch(): Promise<void> {
+    const notes = await this.#sender.notes(this.#guard, NOWHERE);
+    if (!notes.unerased && (await this.#held.wasErased(NOWHERE, notes.since())))
+      throw new StaleEpochError("the owner was erased since this handle was made; begin again with a new handle");
+    await this.#held.catchUp();
+  }
+
   /** A stale handle erases nothing, since it could not save what it means to keep. */
   async eraseNamespace(namespace: t.Namespace): Promise<t.Erased> {
     if (this.#held.soundAt !== undefined) {
       await this.#look({ namespace, key: "-" });
-      await this.#held.catchUp();
+      await this.vouch();
     }
     const erased = await this.client.eraseNamespace({ owner: this.owner, namespace });
     this.#held.erased(erased.epoch, namespace);
@@ -151,6 +164,17 @@ export class Work {
     this.hold(await this.client.get({ owner: this.owner, namespace, key }), []);
   }
 
+  /** The puts may have been applied. If one is then erased, its repeat must not bring it back. */
+  #holdUnanswered(operations: readonly UserOperation[], epoch: number, kind: Kind): void {
+    const notes = this.#guard.owners.get(this.owner);
+    if (!notes) return; // no put is sent before the first read
+    for (const op of operations) {
+      if (!("put" in op)) continue;
+      const heldAs = kindOf(op.put, kind) === "derived" ? "derived" : "sourceless";
+      this.#held.read(Math.max(epoch, notes.epoch), [{ ...op.put, revision: NO_REVISION, kind: heldAs }]);
+    }
+  }
+
   /** A batch's reads see the state before its writes. */
   #note(operations: readonly UserOperation[], results: unknown[], kind: Kind): void {
     operations.forEach((op, i) => {
@@ -160,8 +184,7 @@ export class Work {
     operations.forEach((op, i) => {
       const { epoch, revision } = results[i] as t.Written;
       if ("erase" in op) this.#held.erased(epoch, op.erase.namespace, op.erase.key);
-      if ("put" in op)
-        this.#held.saved(epoch, { ...op.put, revision, kind: op.put.derivedFrom?.length ? "derived" : kind });
+      if ("put" in op) this.#held.saved(epoch, { ...op.put, revision, kind: kindOf(op.put, kind) });
     });
   }
 }

@@ -38,7 +38,7 @@ class Thread(_ThreadBase):
         self._log.work.run(self._log.append(messages), writes=True)
 
     def pop(self) -> Any:
-        """Erases the latest message and gives it, or None if there is none."""
+        """Erases the latest message and gives it, or None if there is none. The thread keeps its deadline."""
         return self._log.work.run(self._log.pop(), writes=True)
 
     def clear(self) -> Erased:
@@ -111,7 +111,7 @@ class User(_UserBase):
         return Thread(Log(self._work, _root(under), id))
 
     def threads(self, limit: int | None = 20, *, offset: int = 0, under: Namespace = ROOT) -> builtins.list[ThreadInfo]:
-        """Gives the last written first. A limit of None gives all."""
+        """Gives the last appended to first. A limit of None gives all."""
         return self._work.run(threads_of(self._work, _root(under), limit, offset), writes=False)
 
     def export(self, *, under: Namespace = ROOT) -> Iterator[Json]:

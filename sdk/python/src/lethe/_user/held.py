@@ -104,11 +104,23 @@ class Held:
         for name, versions in held.items():
             if gone := {revision: version for revision, version in versions.items() if revision not in live}:
                 since = max(sound_at, min(version.epoch for version in gone.values()))
-                yield from self._check_name(name, since)
+                if (yield from self.was_erased(name, since)):
+                    raise _stale("something that this handle has read or saved was erased since")
                 yield from self._check_sources(name, gone)
         with self._lock:
             if self._late_replies == late_replies:
                 self.sound_at = epoch
+
+    def was_erased(self, name: Name, since: int) -> Plan[bool]:
+        """By another, after that epoch. An erase of the handle's own excuses only itself."""
+        within, before = elapsed() - self._began + _SLACK, None
+        while True:
+            last = yield from last_erase(self._session, self._owner, name, within, before)
+            if last is None or last.epoch <= since:
+                return False
+            if last.epoch not in self._own_erases:
+                return True
+            before = last.epoch
 
     def _made_all(self, after: int, up_to: int) -> bool:
         return all(epoch in self._own_erases for epoch in range(after + 1, up_to + 1))
@@ -119,17 +131,6 @@ class Held:
             return set()
         scope = around({namespace for namespace, _ in held})
         return (yield from live_revisions(self._session, self._owner, scope, min(revisions))).revisions
-
-    def _check_name(self, name: Name, since: int) -> Plan[None]:
-        """An erase of the handle's own excuses only itself, and not another's before or after it."""
-        within, before = elapsed() - self._began + _SLACK, None
-        while True:
-            last = yield from last_erase(self._session, self._owner, name, within, before)
-            if last is None or last.epoch <= since:
-                return
-            if last.epoch not in self._own_erases:
-                raise _stale("something that this handle has read or saved was erased since")
-            before = last.epoch
 
     def _check_sources(self, name: Name, gone: dict[int, _Version]) -> Plan[None]:
         if _any_derived(gone.values()):

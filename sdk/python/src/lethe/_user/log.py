@@ -1,18 +1,19 @@
-"""A thread's calls, as plans. Every write replaces the head as it was read, which puts all writers in one order."""
+"""A thread's calls, as plans. Every write depends on the head as it was read, which puts all writers in one order."""
 
+import dataclasses
 import random
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, NamedTuple, TypeVar
 
+from .. import _calls
 from .._clock import elapsed
 from .._errors import ConflictError, InvalidRequestError, RevisionMismatchError, TooLargeError
-from .._guard.notes import Labels
+from .._guard.notes import Labels, Name, name_of
 from .._json import Json
 from .._operations import Check, EraseKey, Get, List, Operation, Put
-from .._results import Erased, Memory
+from .._results import Erased, Found, Memory
 from .._session import Plan
 from . import layout
 from .held import NO_REVISION, Kind
@@ -26,30 +27,31 @@ _PATIENCE = 10.0  # seconds
 _LONGEST_REST = 0.25
 
 
-@dataclass(frozen=True, slots=True)
+@dataclasses.dataclass(frozen=True, slots=True)
 class ThreadInfo:
     """A thread in a user's list."""
 
     id: str
     updated_at: datetime
-    """Of its last write."""
+    """Of its last append."""
 
     def with_messages(self, messages: list[Any]) -> Json:
         """Gives the thread as an export has it."""
         return {"id": self.id, "updated_at": self.updated_at.isoformat(), "messages": messages}
 
 
-class View(NamedTuple):
-    """A thread as it was read."""
-
-    head: Json | None
-    messages: list[Message]  # oldest first
-    others: list[Memory]
-
-
 class Head(NamedTuple):
     revision: int  # 0 if there is none
     next: int  # the position of the next message
+
+
+class View(NamedTuple):
+    """A thread as it was read."""
+
+    found: Found  # the head's record
+    head: Head
+    messages: list[Message]  # oldest first
+    others: list[Memory]
 
 
 def threads_of(work: Work, root: Labels, limit: int | None, offset: int = 0) -> Plan[list[ThreadInfo]]:
@@ -78,19 +80,10 @@ class Log:
         self.head: Head | None = None  # as it was last seen, which spares most appends a read
 
     def read(self, limit: int | None, build: Callable[[View], T], others: Sequence[List] = ()) -> Plan[T]:
-        """Reads so many of the latest messages, and all that some other lists find."""
-        number = _number(limit)
-
-        def view(snapshot: Snapshot) -> tuple[Snapshot, list[Memory], T]:
-            records, head = layout.own(self.namespace, snapshot.lists[0]), snapshot.found.memory
-            rest = [record for each in snapshot.lists[1:] for record in each]
-            messages = layout.messages_in(records)[:number][::-1]
-            return snapshot, records, build(View(head.value if head else None, messages, rest))
-
-        wanted = [layout.latest(self.namespace, max(number, 1)), *map(Wanted, others)]
-        get = Get(self.namespace, HEAD)
-        snapshot, records, result = yield from read_whole(self.work.client, self.work.owner, get, wanted, view)
-        self._saw(snapshot, records)
+        """Reads and holds so many of the latest messages, and all that some other lists find."""
+        view, result = yield from self._peek(limit, build, others)
+        messages = [((self.namespace, each.key), each.revision) for each in view.messages]
+        self._hold(view, [*messages, *((name_of(each), each.revision) for each in view.others)])
         return result
 
     def messages(self, limit: int | None) -> Plan[list[Any]]:
@@ -109,35 +102,66 @@ class Log:
                 return
             self.head = None
 
-    def pop(self) -> Plan[Any]:
+    def pop(self, check: Callable[[Any], None] | None = None) -> Plan[Any]:
+        """Puts nothing, so the thread keeps its deadline. If `check` raises for the message, that stays."""
         for rest in race():
             if rest:
                 yield rest
-            if not (latest := (yield from self.read(1, lambda view: view.messages))):
+            view, _ = yield from self._peek(1, lambda _: None)
+            self._hold(view, [])
+            if not view.messages:
                 return None
-            name = self.namespace, latest[0].key
+            [latest] = view.messages
+            if check:
+                check(latest.content)
+            yield from self.work.vouch()
+            name = self.namespace, latest.key
+            is_latest = Check(self.namespace, HEAD, if_revision=view.head.revision)
             with suppress(RevisionMismatchError):
-                yield from self.advance((), [Check(*name, if_revision=latest[0].revision), EraseKey(*name)])
-                return latest[0].content
+                yield from self.work.batch([is_latest, Check(*name, if_revision=latest.revision), EraseKey(*name)])
+                self._hold(view, [(name, NO_REVISION)])
+                return latest.content
+
+    def replace(self, head: Head, old: Sequence[Message], messages: Sequence[Any]) -> Plan[bool]:
+        """Appends the messages and erases the old ones. Does neither if the thread has changed since it had that head.
+
+        That is one batch if it fits. Otherwise the new messages are saved first, so a fault can only leave too many.
+        """
+        end = head.next + len(messages)
+        ops: list[Operation] = [self.put(self.namespace, HEAD, {"next": end}, if_revision=head.revision)]
+        ops += (Check(self.namespace, each.key, if_revision=each.revision) for each in old[-1:])  # it was not popped
+        ops += self._puts_of(messages, head.next)
+        ops += (EraseKey(self.namespace, each.key) for each in reversed(old))
+        try:
+            written, *_ = yield from self.work.batch(ops[:MOST], kind=Kind.SOURCELESS)
+        except RevisionMismatchError:
+            return False
+        self.head = Head(written.revision, end)
+        for at in range(MOST, len(ops), MOST):
+            yield from self.work.batch(ops[at : at + MOST], kind=Kind.SOURCELESS)
+        return True
 
     def clear(self) -> Plan[Erased]:
-        erased = yield from self.work.erase_namespace(self.namespace)
+        """The store refuses to erase an empty namespace that looks like a pattern, but an id is plain text."""
         self.head = None
-        return erased
+        try:
+            return (yield from self.work.erase_namespace(self.namespace))
+        except InvalidRequestError:
+            if "*" not in self.id and "{" not in self.id:
+                raise
+        filler = Put(self.namespace, "-", {}, ttl=60, index=False)
+        yield from _calls.single(self.work.client, self.work.owner, filler)
+        return dataclasses.replace((yield from self.work.erase_namespace(self.namespace)), found=False)
 
     def advance(self, messages: Sequence[Any], more: Sequence[Operation] = (), **fields: Any) -> Plan[list[str]]:
         """Writes after the head as it was last seen, or raises RevisionMismatchError. Gives the messages' keys."""
         revision, first = self.head or Head(0, 0)
         end = first + len(messages)
         ops: list[Operation] = [self.put(self.namespace, HEAD, {"next": end, **fields}, if_revision=revision)]
-        unheld: list[Put] = []
-        for position, message in enumerate(messages, first):
-            (key, value), *pieces = layout.records_of(message, position).items()
-            ops.append(self.put(self.namespace, key, value, if_revision=0))
-            unheld += (self.put(self.namespace, *piece, derived_from=[(self.namespace, key)]) for piece in pieces)
-        if (count := len(ops) + len(more) + len(unheld)) > MOST:
-            raise TooLargeError(f"the append takes {count} records, and may take {MOST}; append fewer at a time")
-        written, *_ = yield from self.work.batch([*ops, *more], unheld=unheld, kind=Kind.SOURCELESS)
+        ops += *self._puts_of(messages, first), *more
+        if len(ops) > MOST:
+            raise TooLargeError(f"the append takes {len(ops)} records, and may take {MOST}; append fewer at a time")
+        written, *_ = yield from self.work.batch(ops, kind=Kind.SOURCELESS)
         self.head = Head(written.revision, end)
         return [layout.key_of(position) for position in range(first, end)]
 
@@ -145,13 +169,36 @@ class Log:
         """Of a record that shares the thread's lifetime."""
         return Put(namespace, key, value, expires_with=self.namespace, index=False, **options)
 
-    def _saw(self, snapshot: Snapshot, records: list[Memory]) -> None:
-        head, end = snapshot.found.memory, layout.position_after(records)
-        self.head = Head(head.revision, max(head.value["next"], end)) if head else Head(0, end)
-        # A piece is derived only from its message, which is held too.
-        kind = Kind.SOURCELESS
-        held = [((each.namespace, each.key), each.revision, kind) for part in snapshot.lists for each in part]
-        self.work.hold(snapshot.found, [*held, ((self.namespace, HEAD), head.revision if head else NO_REVISION, kind)])
+    def _puts_of(self, messages: Sequence[Any], first: int) -> Iterator[Put]:
+        for position, message in enumerate(messages, first):
+            (key, value), *pieces = layout.records_of(message, position).items()
+            yield self.put(self.namespace, key, value, if_revision=0)
+            for piece in pieces:
+                yield self.put(self.namespace, *piece, derived_from=[(self.namespace, key)])
+
+    def _peek(self, limit: int | None, build: Callable[[View], T], others: Sequence[List] = ()) -> Plan[tuple[View, T]]:
+        """Holds nothing. It reads at least one message, since the next position must lie beyond that."""
+        number = _number(limit)
+
+        def built(snapshot: Snapshot) -> tuple[View, T]:
+            records, stored = layout.own(self.namespace, snapshot.lists[0]), snapshot.found.memory
+            end = layout.position_after(records)
+            head = Head(stored.revision, max(stored.value["next"], end)) if stored else Head(NO_REVISION, end)
+            rest = [record for each in snapshot.lists[1:] for record in each]
+            view = View(snapshot.found, head, layout.messages_in(records)[:number][::-1], rest)
+            return view, build(view)
+
+        wanted = [layout.latest(self.namespace, max(number, 1)), *map(Wanted, others)]
+        view, result = yield from read_whole(
+            self.work.client, self.work.owner, Get(self.namespace, HEAD), wanted, built
+        )
+        self.head = view.head
+        return view, result
+
+    def _hold(self, view: View, records: Sequence[tuple[Name, int]]) -> None:
+        """The head is held too, so that the clear of an empty thread counts."""
+        held = [*records, ((self.namespace, HEAD), view.head.revision)]
+        self.work.hold(view.found, [(name, revision, Kind.SOURCELESS) for name, revision in held])
 
 
 def _number(limit: int | None) -> int:

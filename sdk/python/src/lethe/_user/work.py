@@ -17,7 +17,7 @@ from .._guard.sender import Sender
 from .._operations import EraseKey, Get, Operation, Put
 from .._results import Erased, Found, Memory, Namespaces, Page, Written
 from .._session import Plan
-from .held import Held, Kind
+from .held import NO_REVISION, Held, Kind
 
 if TYPE_CHECKING:
     from .._client import Runner
@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 _PATIENCE = 10.0  # seconds
+_NOWHERE: Name = (), "-"  # only an erase of the whole owner covers it
 
 
 def lifetime_of(ttl: float | timedelta | None, keep_until_erased: bool) -> dict[str, Any]:
@@ -95,11 +96,25 @@ class Work:
         self._held.read(reply.epoch, _versions(memories))
 
     def batch(
-        self, operations: Iterable[Operation], *, unheld: Sequence[Put] = (), kind: Kind = Kind.PLAIN
+        self,
+        operations: Iterable[Operation],
+        *,
+        unheld: Sequence[Put] = (),
+        kind: Kind = Kind.PLAIN,
+        beside: Sequence["Work"] = (),
     ) -> Plan[list[Any]]:
-        """The unheld puts come last. They go with records that are held, so their own going does not count."""
-        ops = list(operations)
-        results = yield from self._send([self._with_lifetime(op) for op in (*ops, *unheld)])
+        """The unheld puts come last. They go with records that are held, so their own going does not count.
+
+        The puts must also pass the guards of the works beside it, which are of the same owner.
+        """
+        ops, epoch = list(operations), self._held.latest
+        try:
+            results = yield from self._send([self._with_lifetime(op) for op in (*ops, *unheld)], beside)
+        except BaseException as cause:  # a cancellation too
+            was_refused = isinstance(cause, LetheError) and not isinstance(cause, OutcomeUnknownError)
+            if not was_refused:
+                self._hold_unanswered(ops, epoch, kind)
+            raise
         self._note(ops, results[: len(ops)], kind)
         if failure := next((result for result in results if isinstance(result, LetheError)), None):
             error = OutcomeUnknownError(f"the batch's writes were applied, but a read failed: {failure}")
@@ -107,11 +122,20 @@ class Work:
             raise error
         return results
 
+    def vouch(self) -> Plan[int]:
+        """Gives the latest epoch that it has seen, or raises StaleEpochError if a put would have been refused then."""
+        notes = yield from self._sender.notes(self._guard, Get(*_NOWHERE))
+        epoch = self._held.latest
+        if not notes.unerased and (yield from self._held.was_erased(_NOWHERE, notes.since())):
+            raise StaleEpochError("the owner was erased since this handle was made; begin again with a new handle")
+        yield from self._held.catch_up()
+        return epoch
+
     def erase_namespace(self, namespace: Labels) -> Plan[Erased]:
         """A stale handle erases nothing, since it could not save what it means to keep."""
         if self._held.sound_at is not None:
             yield from self._look((namespace, "-"))
-            yield from self._held.catch_up()
+            yield from self.vouch()
         erased = yield from _calls.erase_namespace(self.client, self.owner, namespace)
         self._held.erased(erased.epoch, namespace)
         self._guard.forget(self.owner, namespace)
@@ -122,7 +146,7 @@ class Work:
             return op
         return replace(op, ttl=self._ttl, keep_until_erased=self._keep_until_erased)
 
-    def _send(self, ops: list[Operation]) -> Plan[list[Any]]:
+    def _send(self, ops: list[Operation], beside: Sequence["Work"]) -> Plan[list[Any]]:
         at, put = next(((at, op) for at, op in enumerate(ops) if isinstance(op, Put)), (0, None))
         if put is None:
             yield from self._catch_up_before_erases(ops)
@@ -130,7 +154,11 @@ class Work:
         deadline = elapsed() + _PATIENCE
         while elapsed() < deadline:
             yield from self._held.catch_up()
-            if (epoch := self._held.sound_at) is None:
+            epochs = [] if self._held.sound_at is None else [self._held.sound_at]
+            for other in beside:
+                yield from other._look(name_of(put))
+                epochs.append((yield from other.vouch()))
+            if (epoch := min(epochs, default=None)) is None:
                 return (yield from self._sender.send(ops))
             ops[at] = replace(put, if_epoch=epoch if put.if_epoch is None else min(epoch, put.if_epoch))
             try:
@@ -152,6 +180,14 @@ class Work:
     def _look(self, name: Name) -> Plan[None]:
         self.hold((yield from _calls.single(self.client, self.owner, Get(*name))), ())
 
+    def _hold_unanswered(self, ops: list[Operation], epoch: int, kind: Kind) -> None:
+        """The puts may have been applied. If one is then erased, its repeat must not bring it back."""
+        if not (notes := self._guard.owners.get(self.owner)):
+            return  # no put is sent before the first read
+        for put in (op for op in ops if isinstance(op, Put)):
+            held_as = Kind.DERIVED if _kind_of(put, kind) is Kind.DERIVED else Kind.SOURCELESS
+            self._held.read(max(epoch, notes.epoch), [(name_of(put), NO_REVISION, held_as)])
+
     def _note(self, ops: list[Operation], results: list[Any], kind: Kind) -> None:
         """A batch's reads see the state before its writes."""
         for result in results:
@@ -162,7 +198,12 @@ class Work:
             if isinstance(op, EraseKey) and isinstance(result, Erased):
                 self._held.erased(result.epoch, *name_of(op))
             elif isinstance(op, Put) and isinstance(result, Written):
-                self._held.saved(result.epoch, name_of(op), result.revision, Kind.DERIVED if op.derived_from else kind)
+                self._held.saved(result.epoch, name_of(op), result.revision, _kind_of(op, kind))
+
+
+def _kind_of(put: Put, kind: Kind) -> Kind:
+    """A piece of a thread's message is derived only from that message, which is held too."""
+    return Kind.DERIVED if put.derived_from and kind is Kind.PLAIN else kind
 
 
 def _versions(memories: Sequence[Memory]) -> list[tuple[Name, int, Kind]]:

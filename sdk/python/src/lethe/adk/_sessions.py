@@ -66,7 +66,7 @@ class LetheSessionService(BaseSessionService):
         app_state = await self._app_state(app_name)
         view = await self._client._arun(visit.log.read(0, lambda view: view, [List(_state.shared(app_name))]))
         exists = AlreadyExistsError(f"the session {visit.log.id} exists already")
-        if view.head:
+        if view.found:
             raise exists
         visit.created, state = now, app_state | _state.in_records(view.others) | delta
         session = Session(app_name=app_name, user_id=user_id, id=visit.log.id, state=state)
@@ -140,10 +140,10 @@ class LetheSessionService(BaseSessionService):
         app_state = await self._app_state(visit.app_name)
 
         def build(view: View) -> Session | None:
-            if not view.head:
+            if not (head := view.found.memory):
                 return None
-            visit.created, visit.keys = view.head["created"], {each.content["id"]: each.key for each in view.messages}
-            session = _session(visit.app_name, user_id, log.id, app_state | _state.in_records(view.others), view.head)
+            visit.created, visit.keys = head.value["created"], {each.content["id"]: each.key for each in view.messages}
+            session = _session(visit.app_name, user_id, log.id, app_state | _state.in_records(view.others), head.value)
             events = [each.content for each in view.messages if since is None or each.content["timestamp"] >= since]
             session.events = [Event.model_validate(each) for each in events[::-1][:limit][::-1]]
             return session
