@@ -1,9 +1,11 @@
 """ADK's long-term memory: a record for each event that has text, derived from that event's."""
 
+import gc
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime, timedelta
+from functools import partial
 from typing import Any
 
 from google.adk.errors.session_not_found_error import SessionNotFoundError
@@ -25,10 +27,10 @@ from .._user.layout import HEAD
 from .._user.log import race
 from .._user.reading import QUERY_CHARACTERS
 from .._user.work import Work, lifetime_of
-from . import _state
+from . import _deleted, _state
 from ._progress import Progress
 from ._sessions import LetheSessionService
-from ._visits import Visit, as_stale, current, stale, turns
+from ._visits import Visit, as_stale, current, possible_callers, stale
 
 _AT_ONCE = 12  # memories in a batch, which may have 8 MiB
 _MOST_CHARACTERS = 100_000  # of an event's memory, so that it fits in a record
@@ -60,7 +62,9 @@ class LetheMemoryService(BaseMemoryService):
         metadata = dict(custom_metadata or {})
         if not session_id:
             entries = [entry for event in get_active_events([*events]) if (entry := _entry_of(event, metadata))]
-            return await self.add_memory(app_name=app_name, user_id=user_id, memories=entries)
+            puts = [self._put(app_name, entry, keep_sources=True) for entry in entries]
+            work = self._work(app_name, user_id)
+            return await self._save(work, app_name, user_id, partial(_put_undeleted, work, app_name, puts))
         visit = self._current(app_name, user_id)
         if visit is None or visit.log.id != session_id or visit.created is None:
             visit = self._sessions._visit(app_name, user_id, session_id)
@@ -81,9 +85,7 @@ class LetheMemoryService(BaseMemoryService):
         shared = dict(custom_metadata or {})
         entries = [each.model_copy(update={"custom_metadata": shared | each.custom_metadata}) for each in memories]
         puts = [self._put(app_name, entry) for entry in entries]
-        with as_stale(StaleEpochError, OwnerClosedError):
-            for at in range(0, len(puts), _AT_ONCE):
-                await work.arun(work.batch(puts[at : at + _AT_ONCE]), writes=True)
+        await self._save(work, app_name, user_id, partial(_put_all, work, puts))
 
     async def search_memory(self, *, app_name: str, user_id: str, query: str) -> SearchMemoryResponse:
         if not query.strip():
@@ -91,15 +93,18 @@ class LetheMemoryService(BaseMemoryService):
         work = self._work(app_name, user_id)
         search = Search(_memories(app_name), query=query[:QUERY_CHARACTERS])  # it may be a user's whole message
         [page] = await work.arun(work.batch([search]), writes=False)
-        for turn in turns.get():
-            if turn.log.work is not work and self._sessions._is_for(turn, app_name, user_id):
-                with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
-                    turn.log.work.hold_memories(page, page.memories)
+        for visit in self._callers_beside(work, app_name, user_id):
+            with suppress(StaleEpochError):  # it is from before a re-key, and can save nothing
+                visit.log.work.hold_memories(page, page.memories)
         return SearchMemoryResponse(memories=[_entry_in(each.key, each.value) for each in page])
 
     async def delete_memory(self, *, app_name: str, user_id: str, memory_id: str | None = None) -> None:
-        if memory_id:
-            work = self._work(app_name, user_id)
+        if not memory_id:
+            return
+        work = self._work(app_name, user_id)
+        try:
+            await work.arun(_deleted.mark(work, app_name, memory_id), writes=True)
+        finally:  # an erase may work where a put does not, as on a full disk
             await work.arun(work.batch([EraseKey(_memories(app_name), memory_id)]), writes=True)
 
     def _current(self, app_name: str, user_id: str) -> Visit | None:
@@ -110,6 +115,26 @@ class LetheMemoryService(BaseMemoryService):
         """That of the turn which calls, so that what it recalls is under its session's guard."""
         visit = self._current(app_name, user_id)
         return visit.log.work if visit else self._sessions._work(app_name, user_id)
+
+    def _callers_beside(self, work: Work, app_name: str, user_id: str) -> list[Visit]:
+        callers = possible_callers(lambda visit: self._sessions._is_for(visit, app_name, user_id))
+        return [visit for visit in callers if visit.log.work is not work]
+
+    async def _save(self, work: Work, app_name: str, user_id: str, plan: Callable[[list[Work]], Plan[None]]) -> None:
+        """Carries out the plan under the guard of every turn that may have made the call."""
+
+        def turns() -> list[Work]:
+            return [visit.log.work for visit in self._callers_beside(work, app_name, user_id) if visit.appended_at]
+
+        with as_stale(StaleEpochError, OwnerClosedError, NotFoundError):
+            beside = turns()
+            try:
+                return await work.arun(plan(beside), writes=True)
+            except StaleEpochError:
+                if not beside:
+                    raise
+            gc.collect()  # a turn may have ended, and its Session be garbage in a cycle
+            await work.arun(plan(turns()), writes=True)
 
     def _put(self, app_name: str, entry: MemoryEntry, **options: Any) -> Put:
         return Put(_memories(app_name), entry.id or str(uuid.uuid4()), _value_of(entry), **self._lifetime, **options)
@@ -130,11 +155,18 @@ class LetheMemoryService(BaseMemoryService):
         changes |= {event.id: event for event in events if event.id in active}
         live_turns = {event.invocation_id for event in history if event.id in active}
         rewound_turns = {event.invocation_id for event in history} - live_turns - {""}
-        with as_stale(StaleEpochError, OwnerClosedError, NotFoundError):
-            await visit.log.work.arun(self._apply(visit, changes, rewound_turns, metadata), writes=True)
+        apply = partial(self._apply, visit, changes, rewound_turns, metadata)
+        # The session's own guard covers the events that it has, whoever calls.
+        are_stored = all(event.id in visit.keys for event in events)
+        await self._save(visit.log.work, visit.app_name, user_id, lambda turns: apply([] if are_stored else turns))
 
     def _apply(
-        self, visit: Visit, changes: dict[str, Event | None], rewound_turns: set[str], metadata: Json
+        self,
+        visit: Visit,
+        changes: dict[str, Event | None],
+        rewound_turns: set[str],
+        metadata: Json,
+        beside: list[Work],
     ) -> Plan[None]:
         """None stands for an event that was rewound."""
         for rest in race():
@@ -146,7 +178,9 @@ class LetheMemoryService(BaseMemoryService):
             ops = [op for id, event in due.items() if (op := self._operation(visit, id, event, metadata))]
             with suppress(RevisionMismatchError):
                 for at in range(0, len(ops), _AT_ONCE):
-                    yield from progress.save_with(ops[at : at + _AT_ONCE], due)
+                    some = ops[at : at + _AT_ONCE]
+                    sent = yield from _deleted.without_marked(visit.log.work, visit.app_name, some)
+                    yield from progress.save_with(sent, {op.key: due[op.key] for op in some}, beside)
                 return
 
     def _operation(self, visit: Visit, id: str, event: Event | None, metadata: Json) -> Put | EraseKey | None:
@@ -154,7 +188,24 @@ class LetheMemoryService(BaseMemoryService):
             return EraseKey(_memories(visit.app_name), id)
         if not (entry := _entry_of(event, metadata)):
             return None
-        return self._put(visit.app_name, entry, derived_from=[(visit.log.namespace, visit.keys.get(id, HEAD))])
+        source = visit.log.namespace, visit.keys.get(id, HEAD)
+        return self._put(visit.app_name, entry, derived_from=[source], keep_sources=True)  # a branch has the event too
+
+
+def _put_all(work: Work, puts: list[Put], beside: list[Work]) -> Plan[None]:
+    for at in range(0, len(puts), _AT_ONCE):
+        yield from work.batch(puts[at : at + _AT_ONCE], beside=beside)
+
+
+def _put_undeleted(work: Work, app_name: str, puts: list[Put], beside: list[Work]) -> Plan[None]:
+    for at in range(0, len(puts), _AT_ONCE):
+        for rest in race():
+            if rest:
+                yield rest
+            with suppress(RevisionMismatchError):
+                if ops := (yield from _deleted.without_marked(work, app_name, puts[at : at + _AT_ONCE])):
+                    yield from work.batch(ops, beside=beside)
+                break
 
 
 def _memories(app_name: str) -> Labels:

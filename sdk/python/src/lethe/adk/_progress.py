@@ -10,19 +10,20 @@ from typing import Self
 from google.adk.events import Event
 
 from .. import _calls
-from .._operations import EraseKey, Get, Put
+from .._operations import Check, Get, Operation
 from .._results import Memory
 from .._session import Plan
 from .._user.layout import HEAD
-from . import _state
+from .._user.work import Work
+from ._deadline import deadline_of
 from ._visits import Visit, stale
 
 _KEY = "-remembered"
 
 
 class Progress:
-    def __init__(self, visit: Visit, stored: Memory | None) -> None:
-        self._visit, self._revision = visit, stored.revision if stored else 0
+    def __init__(self, visit: Visit, head: Memory, stored: Memory | None) -> None:
+        self._visit, self._head, self._revision = visit, head, stored.revision if stored else 0
         known = stored.value if stored else {}
         self._taken = _positions_in(known.get("taken", ()))
         self._rewound = _positions_in(known.get("rewound", ()))
@@ -35,7 +36,7 @@ class Progress:
         head, stored = yield from _calls.batch(work.client, work.owner, [Get(thread, HEAD), Get(thread, _KEY)])
         if not head.memory or head.memory.value["created"] != visit.created:  # a later session has other positions
             raise stale()
-        return cls(visit, stored.memory)
+        return cls(visit, head.memory, stored.memory)
 
     def has(self, event_id: str, *, is_rewound: bool) -> bool:
         if event_id in self._unstored:
@@ -46,15 +47,18 @@ class Progress:
     def unstored_of(self, turns: Collection[str]) -> list[str]:
         return [id for id, turn in self._unstored.items() if turn in turns]
 
-    def save_with(self, ops: Sequence[Put | EraseKey], events: Mapping[str, Event | None]) -> Plan[None]:
-        """Sends them in one batch with the new progress, or raises RevisionMismatchError."""
+    def save_with(
+        self, ops: Sequence[Operation], events: Mapping[str, Event | None], beside: Sequence[Work]
+    ) -> Plan[None]:
+        """Sends them in one batch with the new progress, or raises RevisionMismatchError. The deadline stays."""
         log = self._visit.log
-        for op in ops:
-            self._note(op.key, events[op.key])
+        for id, event in events.items():
+            self._note(id, event)
         value = {"taken": _runs_of(self._taken), "rewound": _runs_of(self._rewound), "unstored": self._unstored}
-        put = log.put(log.namespace, _KEY, value, if_revision=self._revision)
-        renewals = _state.puts_of_user(log, self._visit.app_name, {})  # they last as the thread does
-        self._revision = (yield from log.work.batch(ops, unheld=[*renewals, put]))[-1].revision
+        put = log.put(log.namespace, _KEY, value, if_revision=self._revision, **deadline_of(self._head))
+        has_that_deadline = Check(log.namespace, HEAD, if_revision=self._head.revision)
+        results = yield from log.work.batch([has_that_deadline, *ops], unheld=[put], beside=beside)
+        self._revision = results[-1].revision
 
     def _note(self, id: str, event: Event | None) -> None:
         """None stands for an event that was rewound."""

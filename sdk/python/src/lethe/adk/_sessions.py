@@ -29,10 +29,11 @@ from .._operations import Get, List
 from .._results import Memory
 from .._session import Plan
 from .._user.layout import HEAD
-from .._user.log import Log, View
+from .._user.log import Log, View, race
 from .._user.reading import Snapshot, Wanted, read_whole
 from .._user.work import Work, lifetime_of
 from . import _state
+from ._deadline import UserDeadline
 from ._visits import Visit, as_stale, current, mark, marker_of, note_append, stale
 
 _APP_USER = "adk-app:"  # before an app's name, it stands in for the user whose owner has the app's state
@@ -68,6 +69,7 @@ class LetheSessionService(BaseSessionService):
         exists = AlreadyExistsError(f"the session {visit.log.id} exists already")
         if view.found:
             raise exists
+        visit.user_deadline.see(view.others)
         visit.created, state = now, app_state | _state.in_records(view.others) | delta
         session = Session(app_name=app_name, user_id=user_id, id=visit.log.id, state=state)
         try:
@@ -126,14 +128,21 @@ class LetheSessionService(BaseSessionService):
     async def _append(self, session: Session, given: Sequence[Event]) -> None:
         if not (events := [event for event in given if not event.partial]):
             return
-        visit, stored = await self._visit_of(session), [_as_json(event) for event in events]
-        delta = {key: value for each in stored for key, value in each["actions"]["state_delta"].items()}
+        visit = await self._visit_of(session)
         note_append(visit)
-        with as_stale(RevisionMismatchError, StaleEpochError, OwnerClosedError):
-            await visit.log.work.arun(_save(visit, session, stored, delta, events[-1].timestamp), writes=True)
-        for event in events:
+        stored = [_as_json(event) for event in events]
+        # The caller may repeat an append whose second write has failed, as ADK's buffer does.
+        if new := [event for event in events if event.id not in visit.unfinished]:
+            unsaved = [each for each in stored if each["id"] not in visit.unfinished]
+            save = _save(visit, session, unsaved, _delta_of(unsaved), new[-1].timestamp)
+            with as_stale(RevisionMismatchError, StaleEpochError, OwnerClosedError):
+                await visit.log.work.arun(save, writes=True)
+        ids = {event.id for event in events}
+        visit.unfinished |= ids
+        for event in new:
             await super().append_event(session, event)
-        await self._save_app_state(session.app_name, delta)
+        await self._save_app_state(session.app_name, _delta_of(stored))
+        visit.unfinished -= ids
 
     async def _read(self, visit: Visit, user_id: str, config: GetSessionConfig) -> Session | None:
         since, limit, log = config.after_timestamp, config.num_recent_events, visit.log
@@ -142,6 +151,7 @@ class LetheSessionService(BaseSessionService):
         def build(view: View) -> Session | None:
             if not (head := view.found.memory):
                 return None
+            visit.user_deadline.see(view.others)
             visit.created, visit.keys = head.value["created"], {each.content["id"]: each.key for each in view.messages}
             session = _session(visit.app_name, user_id, log.id, app_state | _state.in_records(view.others), head.value)
             events = [each.content for each in view.messages if since is None or each.content["timestamp"] >= since]
@@ -174,7 +184,8 @@ class LetheSessionService(BaseSessionService):
         return (work.client, work.owner, visit.app_name) == (self._client, self._owner(app_name, user_id), app_name)
 
     def _visit(self, app_name: str, user_id: str, session_id: str) -> Visit:
-        return Visit(Log(self._work(app_name, user_id), _state.root(app_name), session_id), app_name)
+        log = Log(self._work(app_name, user_id), _state.root(app_name), session_id)
+        return Visit(log, app_name, UserDeadline(_state.shared(app_name), self._lifetime["ttl"]))
 
     def _work(self, app_name: str, user_id: str) -> Work:
         return Work(self._client, self._owner(app_name, user_id), **self._lifetime)
@@ -203,18 +214,41 @@ def _save(visit: Visit, session: Session, events: Sequence[Json], delta: Json, u
     """Copies of a Session share its visit, but each has seen its own head."""
     if marker := marker_of(session):
         visit.log.head = marker.head
-    puts = _state.puts_of_user(visit.log, visit.app_name, delta)
-    keys = yield from visit.log.advance(events, puts, created=visit.created, updated=updated)
+    keys = yield from _advance(visit, events, delta, updated)
     visit.keys |= zip((event["id"] for event in events), keys, strict=True)
     session.last_update_time = updated
     mark(session, visit)
+
+
+def _advance(visit: Visit, events: Sequence[Json], delta: Json, updated: float) -> Plan[list[str]]:
+    """Raises RevisionMismatchError if the session has changed, and tries again if only the "user:" state has."""
+    log, deadline = visit.log, visit.user_deadline
+    of_user, of_session = _state.puts_of_user(log, visit.app_name, delta)
+    rests = race()
+    while True:
+        if rest := next(rests):
+            yield rest
+        try:
+            ops = [*deadline.writes(of_user), *of_session]
+            return (yield from log.advance(events, ops, created=visit.created, updated=updated))
+        except RevisionMismatchError:
+            gets = [Get(log.namespace, HEAD), *deadline.gets()]
+            head, *others = yield from _calls.batch(log.work.client, log.work.owner, gets)
+            if not log.head or log.head.revision != (head.memory.revision if head else 0):
+                raise
+            deadline.see(each.memory for each in others if each)
 
 
 def _session(app_name: str, user_id: str, id: str, state: Json, head: Json) -> Session:
     return Session(app_name=app_name, user_id=user_id, id=id, state=state, last_update_time=head["updated"])
 
 
+def _delta_of(events: Sequence[Json]) -> Json:
+    return {key: value for each in events for key, value in each["actions"]["state_delta"].items()}
+
+
 def _as_json(event: Event) -> Json:
-    stored = event.model_dump(mode="json", exclude_none=True)
-    stored["actions"]["state_delta"] = _state.lasting(stored["actions"]["state_delta"])
+    """The state is written apart, since it must keep its fields that are None."""
+    stored = event.model_dump(mode="json", exclude_none=True, exclude={"actions": {"state_delta"}})
+    stored["actions"]["state_delta"] = _state.as_json(event.actions.state_delta)
     return stored

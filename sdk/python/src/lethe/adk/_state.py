@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable
 
-from google.adk.events import EventActions
 from google.adk.sessions import State
+from google.adk.sessions._session_util import make_json_safe_state
 
 from .._errors import TooLargeError
 from .._guard.notes import Labels
@@ -32,14 +32,9 @@ def own(thread: Labels) -> Labels:
     return *thread, "state"
 
 
-def lasting(delta: Json) -> Json:
-    return {key: value for key, value in delta.items() if not key.startswith(State.TEMP_PREFIX)}
-
-
 def as_json(state: Json) -> Json:
-    """As ADK writes the state of an event."""
-    delta: Json = EventActions(state_delta=lasting(state)).model_dump(mode="json")["state_delta"]
-    return delta
+    """As ADK's own stores write it, without what is temporary."""
+    return make_json_safe_state({key: value for key, value in state.items() if not key.startswith(State.TEMP_PREFIX)})
 
 
 def in_records(records: Iterable[Memory]) -> Json:
@@ -52,19 +47,19 @@ def read_shared(client: Session, owner: str, app_name: str) -> Plan[Json]:
     return read_whole(client, owner, get, [wanted], lambda snapshot: in_records(snapshot.lists[0]))
 
 
-def puts_of_user(log: Log, app_name: str, delta: Json) -> list[Put]:
-    """The first renews the "user:" state, which so lives as long as the user's last session."""
+def puts_of_user(log: Log, app_name: str, delta: Json) -> tuple[list[Put], list[Put]]:
+    """Gives those of the "user:" state, and those of the session's own."""
     users = shared(app_name)
-    puts = [Put(users, HEAD, {}, expires_with=users, index=False)]
+    of_user, of_session = [], []
     for key, value in delta.items():
         record = _PREFIX + key, {"value": value}
         if key.startswith(State.USER_PREFIX):
-            puts.append(Put(users, *record, expires_with=users, index=False))
+            of_user.append(Put(users, *record, expires_with=users, index=False))
         elif not key.startswith(State.APP_PREFIX):
-            puts.append(log.put(own(log.namespace), *record))
+            of_session.append(log.put(own(log.namespace), *record))
         elif len(encode(record[1])) > _MAX_VALUE:  # the store would refuse it only after the events are saved
             raise TooLargeError(f"the state's {key!r} has over 1 MiB as JSON; keep it as an artifact")
-    return puts
+    return of_user, of_session
 
 
 def puts_of_app(app_name: str, delta: Json) -> list[Put]:

@@ -1,41 +1,78 @@
-"""How a handle reaches ADK's later calls, which name only a Session or a user."""
+"""How a handle reaches ADK's later calls, which name only a Session or a user.
 
-from collections.abc import Iterator
+The memory service finds its turn in context variables. An app can lose those, as by taking each event in a task of its
+own. So a call also belongs to each of the user's turns in this process that its context is too old to know of.
+"""
+
+import math
+import threading
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Self
+from weakref import WeakValueDictionary
 
 from google.adk.errors import StaleSessionError
 from google.adk.sessions import Session
 
+from .._clock import elapsed
 from .._errors import LetheError
 from .._user.log import Head, Log
+from ._deadline import UserDeadline
+
+_MOST_TURNS = 8
+_LONGEST_SILENCE = 3600.0  # seconds; ADK gives no sign of a turn's end, and an app may keep a Session for ever
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Visit:
-    """One reading of a session, and all that is then done with it."""
+    """One reading of a session, and all that is then done with it. It is a turn once it has been appended to."""
 
     log: Log
     app_name: str
+    user_deadline: UserDeadline
     created: float | None = None  # which tells it from an earlier session of that id; None if there is no session
     keys: dict[str, str] = field(default_factory=dict)  # of its events' records, by their ids
+    unfinished: set[str] = field(default_factory=set)  # the events that are saved, but perhaps not their "app:" state
+    began: float = field(default_factory=elapsed)
+    appended_at: float | None = None
+
+
+class _Presence:
+    """Lives as long as any Session of a visit. The visit itself may live on in any context that was copied."""
 
 
 current: ContextVar[Visit | None] = ContextVar("lethe_visit", default=None)
 """The visit that this task, or the one that started it, has last begun or appended to."""
 
-turns: ContextVar[tuple[Visit, ...]] = ContextVar("lethe_turns", default=())
+_turns: ContextVar[tuple[Visit, ...]] = ContextVar("lethe_turns", default=())
 """The last few that it has appended to. Their turns may go on, though a callback has turned to another session."""
 
-_MOST_TURNS = 8
+_present: WeakValueDictionary[Visit, _Presence] = WeakValueDictionary()
+_present_lock = threading.Lock()
 
 
 def note_append(visit: Visit) -> None:
+    visit.appended_at = elapsed()
     current.set(visit)
-    others = [each for each in turns.get() if each is not visit]
-    turns.set((*others, visit)[-_MOST_TURNS:])
+    others = [each for each in _turns.get() if _session_of(each) != _session_of(visit)]  # it has overtaken the rest
+    _turns.set((*others, visit)[-_MOST_TURNS:])
+
+
+def _session_of(visit: Visit) -> object:
+    return visit.log.work.owner, visit.log.namespace
+
+
+def possible_callers(is_of_user: Callable[[Visit], bool]) -> list[Visit]:
+    """Gives the visits on whose behalf this call may be made."""
+    known = [each for each in (*_turns.get(), current.get()) if each and is_of_user(each)]
+    known_until = max((each.appended_at for each in known if each.appended_at), default=-math.inf)
+    with _present_lock:
+        present = [*_present]
+    recent = elapsed() - _LONGEST_SILENCE
+    under_way = (each for each in present if (each.appended_at or each.began) > recent)
+    return [each for each in under_way if each in known or (each.began > known_until and is_of_user(each))]
 
 
 class _Marker(str):
@@ -43,6 +80,7 @@ class _Marker(str):
 
     visit: Visit
     head: Head | None
+    presence: _Presence
 
     def __deepcopy__(self, _: object) -> Self:
         return self
@@ -54,6 +92,8 @@ class _Marker(str):
 def mark(session: Session, visit: Visit) -> None:
     marker = session._storage_update_marker = _Marker(visit.log.head)
     marker.visit, marker.head = visit, visit.log.head
+    with _present_lock:
+        marker.presence = _present.setdefault(visit, _Presence())
 
 
 def marker_of(session: Session) -> _Marker | None:

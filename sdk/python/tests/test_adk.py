@@ -1,0 +1,282 @@
+"""ADK's turns where their context is lost, its state, and its deleted memories. ADK is imported late."""
+
+import asyncio
+import contextvars
+import random
+from contextlib import nullcontext
+from datetime import UTC, datetime
+
+import pytest
+from test_adapters import Adk, on_a_loop, stored
+from turns import SECRET, Model, run_adk
+
+from lethe import AsyncLethe, InvalidRequestError, OutcomeUnknownError
+
+
+def entry(text, id=None):
+    from google.adk.memory.memory_entry import MemoryEntry
+    from google.genai import types
+
+    return MemoryEntry(id=id, content=types.UserContent(text))
+
+
+def without_context(call):
+    """As when an app takes each event in a task of its own."""
+    return asyncio.get_running_loop().create_task(call, context=contextvars.Context())
+
+
+@pytest.mark.parametrize("erase", ["owner", "memory", "unread"])
+@pytest.mark.parametrize("way", ["lost context", "another read", "another turn"])
+def test_the_memory_service_is_under_the_guard_of_the_turn_that_calls(endpoint, other, owner, way, erase):
+    from google.adk.errors import StaleSessionError
+    from google.adk.events import Event
+
+    async def turn(lethe, other, owner):
+        adk = Adk(lethe, owner)
+        call = without_context if way == "lost context" else lambda call: call
+        await adk.memory.add_memory(**adk.user, memories=[entry(SECRET, "memory")])
+        await adk.say(trip := await adk.create(), "Hello")
+        assert await call(adk.recall(SECRET))
+        if way == "another turn":
+            await adk.say(await adk.create("log"), "A turn has begun")
+        if erase == "owner":
+            other.clear_owner(adk.owner)
+        else:
+            other.erase_key(adk.owner, ["adk", "app", "memories"], erase)
+        if way == "another read":
+            await adk.get()
+        event = Event(author="a", content=entry(SECRET).content)
+        for save in (
+            lambda: call(adk.memory.add_memory(**adk.user, memories=[entry(SECRET)])),
+            lambda: call(adk.memory.add_events_to_memory(**adk.user, events=[event])),
+            lambda: adk.say(trip, SECRET),
+        ):
+            with nullcontext() if erase == "unread" else pytest.raises(StaleSessionError):
+                await save()
+        assert (SECRET in stored(other, adk.owner)) == (erase == "unread")
+
+    on_a_loop(turn)(endpoint, other, owner)
+
+
+@on_a_loop
+async def test_a_turn_behind_the_buffer_holds_what_it_recalls_after_another_read(lethe, other, owner):
+    from google.adk.sessions import BufferedSessionService
+    from google.adk.tools.preload_memory_tool import preload_memory_tool
+
+    adk = Adk(lethe, owner)
+    await adk.memory.add_memory(**adk.user, memories=[entry(f"My health: {SECRET}", "health")])
+    await adk.create("earlier")
+    buffered = BufferedSessionService(adk.sessions)
+
+    async def look(callback_context):
+        await adk.get("earlier")
+
+    async def turn():
+        options = {"before_agent_callback": look, "tools": [preload_memory_tool]}
+        await run_adk(buffered, "ana", "trip", "My health?", model, adk.memory, **options)
+        await buffered.flush()
+
+    model = Model(lambda _: other.erase_key(adk.owner, ["adk", "app", "memories"], "health"))
+    [error] = await asyncio.gather(turn(), return_exceptions=True)
+    assert type(error).__name__ in ("StaleSessionError", "SessionPersistenceError")
+    assert SECRET in model.prompts
+    assert SECRET not in stored(other, adk.owner)
+
+
+@on_a_loop
+async def test_a_turn_that_has_ended_stops_no_later_save(lethe, other, owner):
+    adk = Adk(lethe, owner)
+
+    async def replace_the_memory(callback_context):
+        for found in (await callback_context.search_memory("fly")).memories:
+            await callback_context.delete_memory(found.id)
+        await callback_context.add_memory(memories=[entry("I fly")])
+
+    def turn(id):
+        options = {"before_agent_callback": replace_the_memory}
+        return run_adk(adk.sessions, "ana", id, "Hello", Model(lambda _: None), adk.memory, **options)
+
+    await adk.say(kept := await adk.create("a"), "The app keeps this Session")
+    for id in "a", "b":
+        await turn(id)
+    other.clear_owner(adk.owner)
+    await turn("c")
+    assert await adk.recall("fly") == ["I fly"]
+    del kept
+    other.clear_owner(adk.owner)
+    await without_context(adk.memory.add_memory(**adk.user, memories=[entry("I fly again")]))
+    assert await adk.recall("fly") == ["I fly again"]
+
+
+@pytest.mark.parametrize("is_deleted_meanwhile", [False, True])
+@pytest.mark.parametrize("way", ["branch", "no session"])
+def test_a_deleted_memory_stays_out_whichever_way_its_event_comes(
+    endpoint, other, owner, monkeypatch, way, is_deleted_meanwhile
+):
+    from lethe.adk import _deleted
+
+    async def calls(lethe, other, owner):
+        adk, elsewhere = Adk(lethe, owner), Adk(other, owner)
+        event = await adk.say(trip := await adk.create(), f"I fly with {SECRET}")
+        await adk.memory.add_session_to_memory(trip)
+        await adk.say(trip, "I fly to Faro")
+        await adk.sessions.append_events(branch := await adk.create("branch"), trip.events)
+        without_marked = _deleted.without_marked
+
+        def then_delete(*args):
+            ops = yield from without_marked(*args)
+            monkeypatch.undo()
+            yield from _deleted.mark(elsewhere.sessions._work(**adk.user), "app", event.id)
+            other.erase_key(adk.owner, ["adk", "app", "memories"], event.id)
+            return ops
+
+        if is_deleted_meanwhile:
+            monkeypatch.setattr(_deleted, "without_marked", then_delete)
+        else:
+            await adk.memory.delete_memory(**adk.user, memory_id=event.id)
+        events = trip.events
+        del trip  # its turn has ended
+        if way == "branch":
+            await adk.memory.add_session_to_memory(branch)
+        else:
+            await adk.memory.add_events_to_memory(**adk.user, events=events)
+        assert await adk.recall("fly") == ["I fly to Faro"]
+
+    on_a_loop(calls)(endpoint, other, owner)
+
+
+@on_a_loop
+async def test_a_memory_goes_with_each_session_that_it_was_taken_from(lethe, other, owner):
+    adk = Adk(lethe, owner)
+    await adk.say(trip := await adk.create(), SECRET)
+    await adk.sessions.append_events(branch := await adk.create("branch"), trip.events)
+    for session in trip, branch:
+        await adk.memory.add_session_to_memory(session)
+    await adk.memory.add_events_to_memory(**adk.user, events=trip.events)
+    await adk.sessions.delete_session(**adk.user, session_id="trip")
+    assert await adk.recall(SECRET) == []
+
+
+def seconds_left(other, adk, *namespace):
+    [deadline] = {each.expires_at for each in other.list(adk.owner, ["adk", "app", *namespace])}
+    return round((deadline - datetime.now(UTC)).total_seconds(), -3)
+
+
+@on_a_loop
+async def test_user_state_lasts_as_long_as_the_last_session_whoever_writes(lethe, other, owner):
+    brief, lasting, longest = (Adk(lethe, owner, ttl) for ttl in (1000, 5000, 9000))
+    temporary = await brief.create("temporary", **{"user:a": 1})
+    assert seconds_left(other, brief, "state") == 1000
+    trip = await lasting.create()
+    await brief.say(temporary, "It has not seen the lasting session")
+    await brief.say(temporary, None, state_delta={"user:b": 2})
+    assert seconds_left(other, brief, "state") == 5000
+    await longest.create("longest")
+    await brief.say(temporary, None, state_delta={"user:c": 3})
+    await lasting.say(trip, "Hello")
+    assert seconds_left(other, brief, "state") == 9000
+    assert await brief.sessions.get_user_state(**brief.user) == {"a": 1, "b": 2, "c": 3}
+    other.touch(brief.owner, ["adk", "app", "state"], "-head", ttl=10)  # as if the others had all but ended
+    await brief.say(await brief.get("temporary"), "Hello")
+    assert seconds_left(other, brief, "state") == 1000
+
+
+@on_a_loop
+async def test_the_memory_leaves_a_session_its_deadline(lethe, other, owner):
+    brief, lasting = Adk(lethe, owner, 1000), Adk(lethe, owner, 5000)
+    await lasting.say(await lasting.create(), "Hello")
+    await brief.memory.add_session_to_memory(await brief.get())
+    assert (seconds_left(other, brief, "messages"), seconds_left(other, brief, "state")) == (5000, 5000)
+
+
+def test_a_users_sessions_append_at_once_with_one_request_each(proxy, other, owner):
+    async def appends(lethe, other, owner):
+        adk = Adk(lethe, owner)
+        await adk.create("first")
+        sessions = [await adk.create(id) for id in "abc"]
+        proxy.seen.clear()
+        await asyncio.gather(*(adk.say(each, None, state_delta={"user:last": each.id}) for each in sessions))
+        assert sum(b'"put"' in body for _, body in proxy.seen) == len(sessions)
+
+    on_a_loop(appends)(proxy.url, other, owner)
+
+
+@on_a_loop
+async def test_state_comes_back_as_it_was_saved(lethe, other, owner):
+    import pydantic
+
+    class Settings(pydantic.BaseModel):
+        newsletter: str | None = pydantic.Field("weekly", alias="letter")
+
+    adk, state = Adk(lethe, owner), {"user:settings": Settings(letter=None), "data": b"text"}
+    await adk.create("created", **state)
+    await adk.say(trip := await adk.create(), None, state_delta=state)
+    with pytest.raises(InvalidRequestError):
+        await adk.say(trip, None, state_delta={"app:budget": float("inf")})
+    expected = {"user:settings": {"letter": None}, "data": "text"}
+    assert (await adk.get("created")).state == (read := await adk.get()).state == expected
+    assert [each.actions.state_delta for each in read.events] == [expected]
+
+
+def test_the_repeat_of_an_append_whose_app_state_failed_saves_only_that(proxy, other, owner):
+    from google.adk.events import Event, EventActions
+
+    async def appends(*_):
+        async with AsyncLethe(proxy.url, timeout=2) as lethe:
+            adk = Adk(lethe, owner)
+            await adk.create()
+            trip, event = await adk.get(), Event(author="user", actions=EventActions(state_delta={"app:paid": 1}))
+            proxy.faults += [lambda forward: forward(), *[lambda _: None] * 1000]
+            with pytest.raises(OutcomeUnknownError, match="app:"):
+                await adk.sessions.append_events(trip, [event])
+            proxy.faults.clear()
+            await adk.sessions.append_events(trip, events := [event, Event(author="user")])
+            for session in trip, await adk.get():
+                assert [each.id for each in session.events] == [each.id for each in events]
+                assert session.state == {"app:paid": 1}
+
+    asyncio.run(appends())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_calls_give_what_adks_own_services_give(endpoint, other, owner, seed):
+    from google.adk.memory import InMemoryMemoryService
+    from google.adk.sessions import InMemorySessionService
+    from google.adk.sessions.base_session_service import GetSessionConfig
+
+    def shown(session):
+        return session.id, session.state, [each.content.model_dump() for each in session.events]
+
+    async def call(adk, rng, word):
+        id, delta = rng.choice("abc"), {rng.choice(["own", "user:a", "app:a", "temp:a"]): rng.choice([1, None, {}])}
+        if not (session := await adk.get(id)):
+            return shown(await adk.create(id, **delta)) if "temp:a" not in delta else None
+        match rng.choice(["say", "say", "get", "list", "remember", "remember apart", "forget", "branch"]):
+            case "say":
+                await adk.say(session, word, word, state_delta=delta)
+                return shown(session)
+            case "get":
+                return shown(await adk.get(id, config=GetSessionConfig(num_recent_events=rng.randrange(3))))
+            case "list":
+                return sorted(shown(each) for each in (await adk.sessions.list_sessions(**adk.user)).sessions)
+            case "remember":
+                await adk.memory.add_session_to_memory(session)
+            case "remember apart":
+                await adk.memory.add_events_to_memory(**adk.user, events=session.events[-2:])
+            case "forget" if session.events:
+                text = rng.choice(session.events).content.parts[0].text
+                for found in (await adk.memory.search_memory(**adk.user, query=text)).memories:
+                    await adk.memory.delete_memory(**adk.user, memory_id=found.id)
+            case "branch":
+                await adk.sessions.append_events(branch := await adk.create(word), session.events)
+                await adk.memory.add_session_to_memory(branch)
+        return [{*await adk.recall(each.content.parts[0].text)} for each in session.events]
+
+    async def calls(lethe, other, owner):
+        adk, reference = Adk(lethe, owner), Adk(lethe, owner)
+        reference.sessions, reference.memory = InMemorySessionService(), InMemoryMemoryService()
+        ours, theirs = random.Random(seed), random.Random(seed)
+        for step in range(80):
+            assert await call(adk, ours, f"word{step}") == await call(reference, theirs, f"word{step}")
+
+    on_a_loop(calls)(endpoint, other, owner)
