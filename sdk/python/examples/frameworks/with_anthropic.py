@@ -34,7 +34,8 @@ class LetheMemoryTool(BetaAbstractMemoryTool):
         return "\n".join(lines[max(first, 1) - 1 : None if last == -1 else last])
 
     def create(self, command: beta.BetaMemoryTool20250818CreateCommand) -> str:
-        self._write(Put(*name_of(labels_of(command.path)), command.file_text))
+        self._refuse_folder(labels := labels_of(command.path))
+        self._write(Put(*name_of(labels), command.file_text, if_revision=0))
         return "Created."
 
     def str_replace(self, command: beta.BetaMemoryTool20250818StrReplaceCommand) -> str:
@@ -57,6 +58,7 @@ class LetheMemoryTool(BetaAbstractMemoryTool):
 
     def rename(self, command: beta.BetaMemoryTool20250818RenameCommand) -> str:
         old, new = labels_of(command.old_path), labels_of(command.new_path)
+        self._refuse_folder(new)
         ops: list[Check | Put | EraseKey] = []
         for file in self._files(old):
             name, moved = (file.namespace, file.key), name_of(new + (*file.namespace, file.key)[len(old) :])
@@ -79,6 +81,10 @@ class LetheMemoryTool(BetaAbstractMemoryTool):
         if not page and len(labels) > 1:
             raise ToolError("There is no such file or folder.")
         return page.memories
+
+    def _refuse_folder(self, labels: tuple[str, ...]) -> None:
+        if self._user.list(labels, limit=1):
+            raise ToolError("A folder has that name.")
 
     def _edit(self, file: Memory, text: str) -> str:
         self._write(Put(file.namespace, file.key, text, if_revision=file.revision))

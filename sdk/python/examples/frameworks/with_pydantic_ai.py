@@ -14,7 +14,7 @@ from pydantic_ai.conversation_store import (
 )
 from pydantic_ai.models.function import AgentInfo, FunctionModel
 
-from lethe import AsyncLethe, AsyncThread, AsyncUser, RevisionMismatchError
+from lethe import AsyncLethe, AsyncThread, AsyncUser, Memory, RevisionMismatchError
 
 RECORD, ENTRY = TypeAdapter(ConversationRecord), TypeAdapter(ConversationEntry)
 UNDER = ["pydantic-ai"]
@@ -35,9 +35,14 @@ class LetheStore(ConversationStore):
         return (await self._stored(conversation_id))[0]
 
     async def read_records(self, *, scope: str | None = None, limit: int | None = None) -> list[ConversationRecord]:
-        threads = await self._user.threads(limit if scope is None else None, under=UNDER)
-        records = await asyncio.gather(*(self.read_record(thread.id) for thread in threads))
-        wanted = [record for record in records if record and scope in (None, record.scope)]
+        records: list[ConversationRecord] = []
+        cursor = None
+        while True:  # by their records, since a thread exists only from its first message
+            page = await self._user.list(UNDER, order="key", start="record", end="record ", cursor=cursor, limit=1000)
+            records += (self._opened(memory) for memory in page)
+            if not (cursor := page.cursor):
+                break
+        wanted = [record for record in records if scope in (None, record.scope)]
         return sorted(wanted, key=lambda record: record.updated_at, reverse=True)[:limit]
 
     async def read_history(self, head_id: str | None, *, limit: int | None = None) -> list[ConversationEntry]:
@@ -86,9 +91,12 @@ class LetheStore(ConversationStore):
         if not (memory := (await self._user.get(thread.namespace, "record")).memory):
             await thread.messages(0)  # so that the erase of the thread stops its first turn too
             return None, 0
+        return self._opened(memory), memory.revision
+
+    def _opened(self, memory: Memory) -> ConversationRecord:
         record = RECORD.validate_python(memory.value)
-        self._homes |= dict.fromkeys([record.head_id, *record.branches], thread)
-        return record, memory.revision
+        self._homes |= dict.fromkeys([record.head_id, *record.branches], self._thread(record.conversation_id))
+        return record
 
     async def _revision(self, id: str, expected: str | None) -> int:
         record, revision = await self._stored(id)
