@@ -1,0 +1,14 @@
+# mem0 gave one user_id another's memories
+
+**Seen.** A tester of the adapters gave one owner two `user_id`s. Each found the other's memories, and `delete_all` erased both.
+
+**Cause.** The adapter took the `user_id` out of every filter, as if an owner had only one.
+
+**Fix.** Every filter has it, and a call by id checks it. `delete_all` erases the keys of its scope, messages and entities too, until it finds none. It stays one erase of the namespace where the owner is named as the `user_id` and has no other.
+That last look is not atomic: the very first `add` of a second `user_id` can fall between it and the erase.
+
+**Tried or weighed first.** A namespace for each `user_id` would hide what released packages stored.
+
+**Cost.** Every search has a filter, and `delete_all` reads the collection.
+
+**Test.** `test_a_user_id_never_gets_or_erases_anothers_memory` and `test_a_delete_by_a_scope_takes_its_messages_too`.

@@ -1,0 +1,12 @@
+# mem0's filters and pages missed memories
+
+**Seen.** A tester of the adapters filtered by a tag in a list and found nothing, while `NOT` let it through. A `top_k` of 1,200 gave 1,000.
+
+**Cause.** Equality compared the whole list, and a search was cut to one page. mem0 also drops memories past their `expiration_date` only after it has read a page.
+
+**Fix.** Equality is sent as `$in`, and `ne` as `$nin` of a field that exists. A bound is refused if the field has a list in one of the user's memories. A search reads its pages in one batch, and both lists and searches read on past expired memories.
+Two differences from the default store are kept, and the guide has them: `"*"` needs the field, and `ne` leaves out a list that has the value beside others.
+
+**Cost.** One more list for each field with a bound.
+
+**Test.** `test_filters_look_into_lists_or_are_refused`, `test_a_search_goes_beyond_one_page`, `test_expired_memories_crowd_out_no_other`, and random calls beside the default store.
