@@ -124,6 +124,7 @@ type Search struct {
 	Query          string    `json:"query,omitzero"`
 	Embedding      []float32 `json:"embedding,omitzero"`
 	EmbeddingModel string    `json:"embedding_model,omitzero"`
+	Embed          *bool     `json:"embed,omitzero"` // false: the gateway computes none
 	Fields         []string  `json:"fields,omitzero"`
 	HalfLife       *float64  `json:"half_life_seconds,omitzero"`
 	Offset         int       `json:"offset,omitzero"`

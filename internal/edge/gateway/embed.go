@@ -81,7 +81,7 @@ func (c *call) toEmbed(operations []api.Operation) (texts []string, targets []em
 				return nil, nil // the request will be refused for that
 			}
 			want(embeddingTarget{&op.Put.Embedding, &op.Put.EmbeddingModel}, textOf(op.Put.Value))
-		case op.Search != nil && op.Search.Embedding == nil:
+		case op.Search != nil && op.Search.Embedding == nil && (op.Search.Embed == nil || *op.Search.Embed):
 			want(embeddingTarget{&op.Search.Embedding, &op.Search.EmbeddingModel}, op.Search.Query)
 		}
 	}

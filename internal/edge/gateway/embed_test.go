@@ -71,6 +71,7 @@ func TestTheGatewayEmbedsText(t *testing.T) {
 		]}`, api.HeaderIdempotencyKey+": once").has(t, "results.0.revision", "1")
 	}
 	c.refused(400, memory.InvalidRequest, api.PathSearch, `{"owner": "ana", "query": "any pets?"}`) // one has kept its own size
+	c.ok(api.PathSearch, `{"owner": "ana", "query": "a dog", "embed": false}`).has(t, "memories.#.key", `["dog"]`)
 	c.ok(api.PathPut, `{"owner": "ana", "key": "own", "value": "outage", "embed": false, "ttl_seconds": 600}`)
 	c.ok(api.PathSearch, `{"owner": "ana", "query": "any pets?"}`).has(t, "memories.#.key", `["dog","car"]`)
 	for _, text := range []string{"outage", "nonsense"} {

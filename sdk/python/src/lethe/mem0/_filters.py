@@ -1,19 +1,22 @@
 """From mem0's filters to Lethe's."""
 
 import re
-from collections.abc import Mapping
+import sys
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import date
 from typing import Any
 
 from .._json import Json
 
 _DATE = re.compile(r"\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d+)?)?(Z|[+-]\d\d:?\d\d)?)?")
+_BOUNDS = ("gt", "gte", "lt", "lte")
+_JOINS = ("AND", "OR", "$or", "NOT", "$not")
 
 
-def filter_of(filters: Mapping[str, Any] | None) -> Json:
+def filter_of(filters: Mapping[str, Any]) -> Json:
     """A search hands its store "$or" and "$not", but get_all passes on what its caller wrote."""
     conditions: list[Json] = []
-    for field, wanted in (filters or {}).items():
+    for field, wanted in filters.items():
         if field == "AND":
             conditions += map(filter_of, wanted)
         elif field in ("OR", "$or"):
@@ -21,22 +24,51 @@ def filter_of(filters: Mapping[str, Any] | None) -> Json:
         elif field in ("NOT", "$not"):
             conditions.append({"$not": {"$or": [*map(filter_of, wanted)]}})
         else:
-            conditions.append({field: _test_of(wanted)})
+            conditions += ({field: test} for test in _tests_of(wanted))
+    return all_of(conditions)
+
+
+def all_of(conditions: Sequence[Json]) -> Json:
     merged = {field: test for each in conditions for field, test in each.items()}
     if len(merged) == sum(map(len, conditions)):
         return merged
     return {"$not": {"$or": [{"$not": each} for each in conditions]}}  # an object can name a field only once
 
 
-def _test_of(wanted: Any) -> Any:
+def bounded_fields(filters: Mapping[str, Any]) -> Iterator[str]:
+    for field, wanted in filters.items():
+        if field in _JOINS:
+            for each in wanted:
+                yield from bounded_fields(each)
+        elif isinstance(wanted, Mapping) and any(operator in _BOUNDS for operator in wanted):
+            yield field
+
+
+def has_list_in(field: str) -> Json:
+    """No filter asks for a type. So this matches what is no string, number, boolean or null, and an object too."""
+    plain = [{"$gte": ""}, {"$gte": -sys.float_info.max}, *({"$eq": each} for each in (True, False, None))]
+    return {field: {"$exists": True}, "$not": {"$or": [{field: test} for test in plain]}}
+
+
+def _tests_of(wanted: Any) -> list[Json]:
+    """In mem0's default store a list matches if one of its items does, as it does here for "$in"."""
     if wanted == "*":
-        return {"$exists": True}
-    if isinstance(wanted, Mapping):
-        return {"$" + operator: _operand_of(operator, operand) for operator, operand in wanted.items()}
-    return {"$in": wanted} if isinstance(wanted, list) else wanted
+        return [{"$exists": True}]
+    if not isinstance(wanted, Mapping):
+        return [{"$in": wanted if isinstance(wanted, list) else [wanted]}]
+    tests: list[Json] = []
+    others: Json = {}
+    for operator, operand in wanted.items():
+        if operator == "eq":
+            tests.append({"$in": [operand]})
+        elif operator in ("ne", "nin"):
+            tests.append({"$exists": True, "$nin": [operand] if operator == "ne" else operand})
+        else:
+            others["$" + operator] = _operand_of(operator, operand)
+    return [*tests, others] if others or not tests else tests
 
 
 def _operand_of(operator: str, operand: Any) -> Any:
     """As in mem0's default store, a bound that looks like a date compares as one, in UTC unless it has a zone."""
     is_date = isinstance(operand, date) or (isinstance(operand, str) and _DATE.fullmatch(operand))
-    return {"$date": operand} if is_date and operator in ("gt", "gte", "lt", "lte") else operand
+    return {"$date": operand} if is_date and operator in _BOUNDS else operand

@@ -10,9 +10,8 @@ from mem0.memory.main import _validate_and_trim_entity_id
 from mem0.utils.factory import EmbedderFactory, LlmFactory, RerankerFactory
 
 from .._json import Json
-from .._operations import EraseKey
 from .._user.handles import User
-from .._user.reading import MOST
+from ._scopes import erase_scope
 from ._stores import History, Vectors
 
 _WEIGHED = 100  # of the best matches; mem0 reads four times as many
@@ -64,36 +63,37 @@ class _UsersMemory(Memory):  # type: ignore[misc]  # mem0 has no types
         self.config, self.collection_name = shared.config, shared.collection
         self.api_version, self.custom_instructions = shared.config.version, shared.config.custom_instructions
         self.llm, self.embedding_model, self.reranker = shared.llm, shared.embedding_model, shared.reranker
-        self._user, self._root, self._half_life = user, (shared.collection,), half_life
+        self._user, self._user_id, self._root, self._half_life = user, user_id, (shared.collection,), half_life
         self.vector_store = memories = Vectors(user, user_id, (*self._root, "memories"))
         self._entity_store = Vectors(user, user_id, (*self._root, "entities"), memories.namespace)
         self.db = History(user, self._root, memories)
 
     def _search_vector_store(self, query: str, filters: Json, limit: int, *args: Any, **options: Any) -> list[Json]:
         """Weighs by age only after mem0's threshold, which would otherwise hide every memory of a few half-lives."""
+        wanted = number = limit if self._half_life is None else max(limit, _WEIGHED)
+        recent = self.vector_store.recent
+        while True:
+            matches: list[Json] = super()._search_vector_store(query, filters, number, *args, **options)[:wanted]
+            if len(matches) == wanted or recent.shown >= wanted:
+                break
+            number *= 4  # memories past their "expiration_date" have crowded out the others
         if self._half_life is None:
-            return list(super()._search_vector_store(query, filters, limit, *args, **options))
-        matches = super()._search_vector_store(query, filters, max(limit, _WEIGHED), *args, **options)
-        written = {id: at for (_, id), at in self.vector_store.last_search.found.items()}
+            return matches
+        written = {id: at for (_, id), at in recent.found.items()}
         return _by_age(matches, written, self._half_life)[:limit]
 
     def delete_all(
         self, user_id: str | None = None, agent_id: str | None = None, run_id: str | None = None
     ) -> dict[str, str]:
-        """mem0's own would wait for one erase after another."""
+        """mem0's own would wait for one erase after another, and leave the messages."""
         given = {"user_id": user_id, "agent_id": agent_id, "run_id": run_id}
         filters = {name: _validate_and_trim_entity_id(id, name) for name, id in given.items() if id is not None}
         if not filters:
             raise ValueError("give a user_id, an agent_id or a run_id")
-        if self.vector_store.filter(filters) is None:
-            self.reset()
-        else:
-            erases = [EraseKey(self.vector_store.namespace, row.id) for row in self.vector_store.list(filters)[0]]
-            for at in range(0, len(erases), MOST):
-                self._user.batch(erases[at : at + MOST])
+        self.vector_store.check(filters.setdefault("user_id", self._user_id))
+        erase_scope(self._user, self._root, filters)
         return {"message": "Memories deleted successfully!"}
 
     def reset(self) -> None:
         """Erases all of this user's collection."""
-        work = self._user._work
-        work.run(work.erase_namespace(self._root), writes=True)
+        self.delete_all(self._user_id)

@@ -5,24 +5,28 @@ import threading
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
-from functools import partial
 from typing import Any
 
-from .._errors import NeedsFloorError, NotFoundError
+from mem0.memory.main import _payload_is_expired
+from pydantic_core import to_jsonable_python
+
+from .. import _calls
+from .._errors import InvalidRequestError, NeedsFloorError, NotFoundError
 from .._guard.notes import Labels, Name
 from .._json import Json
 from .._operations import Get, List, Put, Search
 from .._results import Memory
 from .._user.handles import User
 from .._user.reading import ALL, MOST, QUERY_CHARACTERS, Wanted, read_whole
-from ._filters import filter_of
+from ._filters import all_of, bounded_fields, filter_of, has_list_in
 
 Filters = Mapping[str, Any] | None
 
 _MOST_SOURCES = 256  # of a record
 _TEXTS = ("data", "text_lemmatized")  # the other fields are ids, times and the metadata
+_MOST_CHARACTERS = 100_000  # of a message, so that it fits in a record; the model sees only its beginning
 
 
 @dataclass(slots=True)
@@ -37,20 +41,38 @@ def _rows(memories: Iterable[Memory]) -> list[Row]:
     return [Row(each.key, each.value, each.score, each.updated_at) for each in memories]
 
 
-def read_all(user: User, op: List, number: int = ALL) -> list[Memory]:
-    """Reads so many, under the handle's guard. One that is rewritten between two pages comes once."""
+def _is_shown(memory: Memory) -> bool:
+    """mem0 leaves out those whose "expiration_date" has passed, but only after it has read a page."""
+    return not _payload_is_expired(memory.value)
+
+
+def _cut(value: Any) -> Any:
+    return value[:_MOST_CHARACTERS] if isinstance(value, str) else value
+
+
+def read_all(user: User, wanted: Wanted) -> list[Memory]:
+    """Reads at least so many, under the handle's guard. One that is rewritten between two pages comes once."""
     work = user._work
-    plan = read_whole(work.client, work.owner, Get(op.namespace, "-"), [Wanted(op, number)], lambda read: read)
+    plan = read_whole(work.client, work.owner, Get(wanted.list.namespace, "-"), [wanted], lambda read: read)
     found, [memories] = work.run(plan, writes=False)
     work.hold_memories(found, memories)
-    return [*{(each.namespace, each.key): each for each in memories}.values()][:number]
+    return [*{(each.namespace, each.key): each for each in memories}.values()]
 
 
-class _LastSearch(threading.local):
+class _TextSearch(Search):
+    """A gateway that embeds queries leaves this one alone. Its model is not mem0's."""
+
+    def body(self) -> Json:
+        return super().body() | {"embed": False}
+
+
+class _Recent(threading.local):
     """Each thread has its own, since a request's tools may run at once."""
 
     def __init__(self) -> None:
-        self.found: dict[Name, datetime] = {}  # with when each was written
+        self.inserted: list[Name] = []  # by the add that is under way
+        self.found: dict[Name, datetime] = {}  # by the last search, with when each was written
+        self.shown = ALL  # how many of those mem0 may show, or ALL if there were no more to find
 
 
 class Vectors:
@@ -58,65 +80,95 @@ class Vectors:
 
     def __init__(self, user: User, user_id: str, namespace: Labels, memories: Labels | None = None) -> None:
         self.namespace, self._user, self._user_id, self._memories = namespace, user, user_id, memories
-        self.inserted: builtins.list[Name] = []
-        self.last_search = _LastSearch()
+        self.recent = _Recent()
 
     def insert(self, vectors: Sequence[Any], payloads: Sequence[Json], ids: Sequence[str]) -> None:
         for payload in payloads:
-            self._check(payload.get("user_id"))
+            self.check(payload.get("user_id"))
         puts = [
-            Put(self.namespace, id, payload, embedding=vector, derived_from=self._sources(payload))
+            Put(self.namespace, id, to_jsonable_python(payload), embedding=vector, derived_from=self._sources(payload))
             for id, payload, vector in zip(ids, payloads, vectors, strict=True)
         ]
         self._user.batch(puts)
-        self.inserted += ((self.namespace, id) for id in ids)
+        self.recent.inserted += ((self.namespace, id) for id in ids)
 
     def update(self, vector_id: str, vector: Any = None, payload: Json | None = None) -> None:
-        if not (old := self._user.get(self.namespace, vector_id, with_embeddings=vector is None).memory):
+        if not (old := self._own(vector_id, with_embeddings=vector is None)):
             raise ValueError(f"there is no memory {vector_id}")
-        value, embedding = old.value if payload is None else payload, old.embedding if vector is None else vector
+        value = old.value if payload is None else to_jsonable_python(payload)
+        embedding = old.embedding if vector is None else vector
         self._user.put(self.namespace, vector_id, value, embedding=embedding, if_revision=old.revision)
 
     def delete(self, vector_id: str) -> None:
         self._user.erase_key(self.namespace, vector_id)
 
     def get(self, vector_id: str) -> Row | None:
-        memory = self._user.get(self.namespace, vector_id).memory
+        memory = self._own(vector_id)
         return _rows([memory])[0] if memory else None
 
     def list(self, filters: Filters = None, top_k: int | None = None) -> builtins.list[builtins.list[Row]]:
-        op = List(self.namespace, filter=self.filter(filters))
-        return [_rows(read_all(self._user, op, ALL if top_k is None else top_k)) if top_k != 0 else []]
+        wanted = Wanted(List(self.namespace, filter=self._filter(filters)), ALL if top_k is None else top_k, _is_shown)
+        return [_rows(read_all(self._user, wanted)) if top_k != 0 else []]
 
     def search(self, query: str, vectors: Any, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
-        rows = self.search_batch([query], [vectors], top_k, filters)[0]
-        self.last_search.found = {(self.namespace, row.id): row.updated_at for row in rows}
-        return rows
+        memories = self._best(Search(self.namespace, embedding=vectors, filter=self._filter(filters)), top_k)
+        self.recent.found = {(self.namespace, each.key): each.updated_at for each in memories}
+        self.recent.shown = sum(map(_is_shown, memories)) if len(memories) == top_k else ALL
+        return _rows(memories)
 
     def search_batch(
         self, queries: Sequence[str], vectors_list: Sequence[Any], top_k: int = 1, filters: Filters = None
     ) -> builtins.list[builtins.list[Row]]:
-        where, limit = self.filter(filters), max(1, min(top_k, MOST))
-        searches = [Search(self.namespace, embedding=vector, filter=where, limit=limit) for vector in vectors_list]
-        return [_rows(page)[:top_k] for page in self._user.batch(searches)]
+        where = self._filter(filters)
+        searches = [Search(self.namespace, embedding=vector, filter=where, limit=top_k) for vector in vectors_list]
+        return [_rows(page) for page in self._user.batch(searches)]
 
     def keyword_search(self, query: str, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
         if not query.strip():
             return []
-        where, limit = self.filter(filters), max(1, min(top_k, MOST))
-        search = partial(self._user.search, self.namespace, query=query[:QUERY_CHARACTERS], filter=where, limit=limit)
+        text, where = query[:QUERY_CHARACTERS], self._filter(filters)
         try:
-            return _rows(search(fields=_TEXTS))
+            return self._by_texts(_TextSearch(self.namespace, query=text, filter=where), top_k)
+        except InvalidRequestError:  # a gateway of an earlier release knows no "embed" in a search
+            return self._by_texts(Search(self.namespace, query=text, filter=where), top_k)
+
+    def _by_texts(self, search: Search, top_k: int) -> builtins.list[Row]:
+        try:
+            return _rows(self._best(replace(search, fields=_TEXTS), top_k))
         except NeedsFloorError:  # during an upgrade the metadata counts too, which is better than no search
-            return _rows(search())
+            return _rows(self._best(search, top_k))
 
-    def filter(self, filters: Filters) -> Json | None:
-        """All its records have the user's id."""
+    def _best(self, search: Search, top_k: int) -> builtins.list[Memory]:
+        """The pages are read in one batch, so that no write shifts them. Most often the first is enough."""
+        number = max(1, min(top_k, MOST))
+        while True:
+            pages = [replace(search, offset=at, limit=min(number - at, MOST)) for at in range(0, number, MOST)]
+            memories = [memory for page in self._user.batch(pages) for memory in page]
+            if len(memories) < number or number >= top_k:
+                return memories[:top_k]
+            number = min(4 * number, top_k)
+
+    def _own(self, id: str, *, with_embeddings: bool = False) -> Memory | None:
+        memory = self._user.get(self.namespace, id, with_embeddings=with_embeddings).memory
+        return memory if memory and memory.value.get("user_id") == self._user_id else None
+
+    def _filter(self, filters: Filters) -> Json:
+        """An owner, such as an account, may have the memories of several user_ids."""
         rest = dict(filters or {})
-        self._check(rest.pop("user_id", self._user_id))
-        return filter_of(rest) or None
+        self.check(rest.pop("user_id", self._user_id))
+        of_user = {"user_id": self._user_id}
+        for field in {*bounded_fields(rest)}:
+            self._refuse_lists(field, of_user)
+        return all_of([of_user, filter_of(rest)])
 
-    def _check(self, user_id: object) -> None:
+    def _refuse_lists(self, field: str, of_user: Json) -> None:
+        """mem0 holds a bound against each item of a list, which no filter here can."""
+        work = self._user._work
+        op = List(self.namespace, filter=all_of([of_user, has_list_in(field)]), limit=1)
+        if work.run(_calls.single(work.client, work.owner, op), writes=False):
+            raise InvalidRequestError(f'a bound needs single values, and {field!r} has a list or an object; use "in"')
+
+    def check(self, user_id: object) -> None:
         """Another user's memory would lie where their erase does not reach."""
         if user_id != self._user_id:
             raise ValueError(f"this Memory is of the user_id {self._user_id!r}; give that, or make another with of()")
@@ -146,7 +198,7 @@ class History:
             self.add_history(**record)
 
     def get_history(self, memory_id: str) -> list[Json]:
-        rows = read_all(self._user, List((*self._root, "history", memory_id)))
+        rows = read_all(self._user, Wanted(List((*self._root, "history", memory_id))))
         if not (memory := self._memories.get(memory_id)):
             return []
         updates, now = [{"id": row.key, **row.value} for row in reversed(rows)], memory.payload
@@ -161,9 +213,9 @@ class History:
 
         The model draws none that it was shown as known, so they go with those too.
         """
-        sources = [*self._memories.last_search.found, *self._memories.inserted][-_MOST_SOURCES:]
+        sources = [*self._memories.recent.found, *self._memories.recent.inserted][-_MOST_SOURCES:]
         place, now = (*self._root, "messages", session_scope), datetime.now(UTC).isoformat()
-        kept = [{name: each.get(name) for name in ("role", "content", "name")} for each in messages[-10:]]
+        kept = [{name: _cut(each.get(name)) for name in ("role", "content", "name")} for each in messages[-10:]]
         if puts := [
             Put(place, str(uuid.uuid4()), each | {"created_at": now}, index=False, derived_from=sources)
             for each in kept
@@ -173,7 +225,7 @@ class History:
 
     def get_last_messages(self, session_scope: str, limit: int = 10) -> list[Json]:
         """Each add that saves messages begins here."""
-        self._memories.inserted.clear()
+        self._memories.recent.inserted.clear()
         return [each.value for each in self._user.list((*self._root, "messages", session_scope), limit=limit)][::-1]
 
     def close(self) -> None:

@@ -1,0 +1,184 @@
+"""mem0 beside its default store, and with several user_ids in one owner. mem0 is imported late."""
+
+import copy
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from http.server import ThreadingHTTPServer
+
+import pytest
+from conftest import dev
+from test_adapters import stored, texts
+from turns import SECRET, example, mem0_memories
+
+from lethe import InvalidRequestError, Lethe
+
+
+@pytest.fixture
+def mem0(other, owner):
+    """Gives a new Memory whose model extracts these facts."""
+
+    def make(*facts, user_id="ana"):
+        memories = copy.copy(mem0_memories())
+        memories.llm = example("mem0").Scripted(*facts)
+        return memories.of(other.user(owner, ttl=600), user_id=user_id)
+
+    return make
+
+
+@pytest.mark.parametrize("bo", ["bo", "*", "the owner"])
+def test_a_user_id_never_gets_or_erases_anothers_memory(mem0, other, owner, bo):
+    bo = owner if bo == "the owner" else bo
+    [added] = mem0(f"Has {SECRET}").add(f"I have {SECRET}", user_id="ana")["results"]
+    before, memory = stored(other, owner), mem0("Has a bike", user_id=bo)
+    memory.add("What do I have?", user_id=bo)
+    assert SECRET not in memory.llm.prompt
+    filters = {"user_id": bo}
+    assert texts(memory.search("Has", filters=filters)) == texts(memory.get_all(filters=filters)) == ["Has a bike"]
+    assert (memory.get(added["id"]), memory.history(added["id"])) == (None, [])
+    for call in memory.delete, lambda id: memory.update(id, "Is well"):
+        with pytest.raises(ValueError, match="not found"):
+            call(added["id"])
+    memory.delete_all(user_id=bo)
+    memory.reset()
+    assert stored(other, owner) == before
+
+
+def test_a_delete_by_a_scope_takes_its_messages_too(mem0, other, owner):
+    for run_id, text in ("a", SECRET), ("a&b", "kept"):
+        assert not mem0().add(text, user_id="ana", agent_id="planner", run_id=run_id)["results"]
+    mem0().delete_all(run_id="a")
+    assert [each.value["content"] for each in other.list(owner)] == ["kept"]
+
+
+def test_the_only_user_id_of_its_owner_is_deleted_by_one_erase(mem0, other, owner):
+    mem0("One", "Two", user_id=owner).add("Hello", user_id=owner)
+    epoch = other.list(owner).epoch
+    mem0(user_id=owner).delete_all(user_id=owner)
+    assert ((page := other.list(owner)).memories, page.epoch) == ([], epoch + 1)
+
+
+def test_filters_look_into_lists_or_are_refused(mem0):
+    for text, tags in {"private": ["private", "old"], "sport": ["sport"]}.items():
+        mem0().add(text, user_id="ana", metadata={"tags": tags, "years": [2020]}, infer=False)
+    for wanted, filters in [
+        (["private"], {"tags": "private"}),
+        (["private"], {"tags": {"eq": "private", "in": ["old"]}}),
+        (["sport"], {"NOT": [{"tags": "private"}]}),
+        (["sport"], {"tags": {"ne": "private"}}),
+        ([], {"missing": {"ne": "private"}}),
+    ]:
+        assert texts(mem0().get_all(filters={"user_id": "ana", **filters})) == wanted, filters
+    with pytest.raises(InvalidRequestError, match="years"):
+        mem0().get_all(filters={"user_id": "ana", "NOT": [{"years": {"gte": 2000}}]})
+
+
+def test_a_search_goes_beyond_one_page(mem0):
+    for run in "ab":
+        mem0(*(f"likes tea {run} {n}" for n in range(600))).add("Hello", user_id="ana")
+    found = mem0().search("likes tea", filters={"user_id": "ana"}, top_k=100_000, threshold=0)
+    assert len({*texts(found)}) == 1200
+
+
+def test_expired_memories_crowd_out_no_other(mem0):
+    mem0("likes green tea and cake").add("Hello", user_id="ana")
+    mem0(*(f"likes tea{'!' * n}" for n in range(70))).add("Hello", user_id="ana", expiration_date="2020-01-01")
+    options = {"filters": {"user_id": "ana"}, "top_k": 1}
+    found = mem0().search("likes tea", threshold=0, **options)
+    assert texts(found) == texts(mem0().get_all(**options)) == ["likes green tea and cake"]
+
+
+def test_the_message_of_an_add_goes_with_its_memory_though_another_add_overlaps(mem0, other, owner, monkeypatch):
+    memory = mem0(f"Has {SECRET}")
+
+    def add_meanwhile(texts):  # as a parallel tool call would
+        monkeypatch.undo()
+        memory.llm = example("mem0").Scripted()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(memory.add, "Hello", user_id="ana").result()
+        return [[] for _ in texts]
+
+    monkeypatch.setattr("mem0.memory.main.extract_entities_batch", add_meanwhile)
+    [added] = memory.add(f"I have {SECRET}", user_id="ana")["results"]
+    mem0().delete(added["id"])
+    assert SECRET not in stored(other, owner)
+
+
+def test_the_search_by_keywords_goes_by_text_alone(tmp_path, owner):
+    from test_store import WideModel
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), WideModel) as model:
+        threading.Thread(target=model.serve_forever, args=[0.01], daemon=True).start()
+        embedding = f"--embed-url=http://127.0.0.1:{model.server_port}", "--embed-model=wide"
+        with dev(tmp_path, "--nodes=1", "--shards=1", *embedding) as cluster, Lethe(cluster.endpoints[0]) as lethe:
+            memory = mem0_memories().of(lethe.user(owner, ttl=600))
+            for text in "likes tea", "owns a bike":
+                memory.add(text, user_id=owner, infer=False)
+            assert [row.payload["data"] for row in memory.vector_store.keyword_search("tea")] == ["likes tea"]
+        model.shutdown()
+
+
+def test_the_search_by_keywords_works_through_a_gateway_that_knows_no_embed(mem0, proxy, owner):
+    def as_an_earlier_release(forward):
+        if b'"embed"' not in proxy.seen[-1][1]:
+            return forward()
+        return 400, {}, b'{"error": {"code": "invalid_request", "message": "an unknown field"}}'
+
+    mem0().add("likes tea", user_id="ana", infer=False)
+    proxy.faults += [as_an_earlier_release] * 9
+    with Lethe(proxy.url) as lethe:
+        assert mem0_memories().of(lethe.user(owner), user_id="ana").vector_store.keyword_search("tea")
+
+
+def test_an_add_takes_a_long_message_and_a_time(mem0):
+    metadata = {"at": datetime(2030, 1, 31, tzinfo=UTC)}
+    [added] = mem0("Writes a lot").add("😀" * 300_000, user_id="ana", metadata=metadata)["results"]
+    assert mem0().get(added["id"])["metadata"] == {"at": "2030-01-31T00:00:00Z"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_calls_give_what_mem0s_default_store_gives(mem0, tmp_path, seed):
+    from mem0 import Memory
+
+    code = example("mem0")
+    size = len(code.Scripted().embed("word", "add"))
+    store = {"provider": "qdrant", "config": {"path": str(tmp_path), "embedding_model_dims": size}}
+    reference = Memory.from_config({**code.CONFIG, "vector_store": store, "history_db_path": ":memory:"})
+    reference.embedding_model = code.Scripted()
+
+    def call(of, rng, text):
+        user_id, run_id, tag, n = rng.choice(["ana", "bo"]), rng.choice("ab"), rng.choice("xyz"), rng.randrange(4)
+        memory, mine = of(user_id), {"user_id": user_id}
+        conditions = [{"run_id": run_id}, {"tags": tag}, {"tags": {"in": [tag, "x"]}}, {"NOT": [{"tags": tag}]}]
+        conditions += [{"n": {"ne": n}}, {"n": {"gte": n}}, {"OR": [{"n": n}, {"tags": {"eq": tag}}]}]
+        filters = mine | rng.choice(conditions)
+        ids = [each["id"] for each in sorted(memory.get_all(filters=mine, top_k=99)["results"], key=text_of)]
+        match rng.choice(["add", "add", "add", "list", "search", "update", "delete", "delete_all"]):
+            case "add":
+                metadata = rng.choice([{"n": n}, {"tags": tag}, {"n": n, "tags": [tag, "z"]}])
+                memory.add(text, **mine, run_id=run_id, metadata=metadata, infer=False)
+            case "list":
+                return texts(memory.get_all(filters=filters, top_k=99))
+            case "search":
+                return texts(memory.search("likes", filters=filters, top_k=99, threshold=0))
+            case "update" if ids:
+                memory.update(id := rng.choice(ids), text)
+                return [(each["event"], each["old_memory"], each["new_memory"]) for each in memory.history(id)]
+            case "delete" if ids:
+                memory.delete(rng.choice(ids))
+            case "delete_all":
+                memory.delete_all(**mine, run_id=rng.choice([run_id, run_id, None]))
+        return [texts(of(each).get_all(filters={"user_id": each}, top_k=99)) for each in ("ana", "bo")]
+
+    def text_of(result):
+        return result["memory"]
+
+    ours, theirs = random.Random(seed), random.Random(seed)
+    try:
+        for step in range(100):
+            text = f"likes {step}"
+            assert call(lambda user_id: mem0(user_id=user_id), ours, text) == call(lambda _: reference, theirs, text)
+    finally:
+        reference.vector_store.client.close()
+        reference.db.close()
