@@ -18,11 +18,19 @@ func (m *Machine) RaiseIntoWindow() *wire.Call {
 	if m.cluster == nil || f.Version >= m.binary.OldestFloor() || len(m.oldNodes(m.binary)) > 0 || m.restoring() {
 		return nil
 	}
-	if f.Raise != nil { // an operator's comes first
-		target = f.Target()
-	}
-	if f.Raise != nil && f.Raise.Evict || m.checkMajorities(target) != nil {
+	mustEndFirst := f.Raise != nil && (f.Raise.Evict || f.Target() != target)
+	if mustEndFirst || m.checkMajorities(target) != nil {
 		return nil
 	}
 	return &wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: target, Evict: true, By: theUpgrade}
+}
+
+// WithdrawLowerRaise returns the call that gives up an operator's raise which would stop short of that one, or nil.
+func (m *Machine) WithdrawLowerRaise() *wire.Call {
+	f := &m.floors.Store
+	stopsShort := f.State() == wire.Draining && f.Target() < m.binary.EntryFloor()
+	if !stopsShort || f.Version >= m.binary.OldestFloor() || m.restoring() {
+		return nil
+	}
+	return &wire.Call{Verb: wire.WithdrawRaise, Fleet: memory.StoreFleet, By: theUpgrade}
 }

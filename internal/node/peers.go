@@ -101,7 +101,7 @@ func (n *Node) sendRaft(group wire.GroupID, m *raftpb.Message) {
 func (n *Node) flushMail(now time.Duration) {
 	n.health.MailLeft(now)
 	n.beatForReads(now)
-	n.releaseIfAnswered(now)
+	n.releaseIfPeersAreUp(now)
 	n.mail.Flush(now)
 	n.peers.bodies = spare.Emptied(n.peers.bodies)
 }

@@ -25,10 +25,13 @@ func (n *Node) inWindow(view *wire.View) bool { return view.Orders.Fences.Store 
 // sign of a run from another directory. But that binary would keep to a rejoin once it had begun. So
 // the node holds its replicas as they were until it can end, and going back costs nothing until then.
 
-func (n *Node) releaseIfAnswered(now time.Duration) {
+// releaseIfPeersAreUp waits for nodes, and not for their replicas' answers. A peer that has
+// missed a split can answer for the child only once the parent is released.
+func (n *Node) releaseIfPeersAreUp(now time.Duration) {
+	isAway := func(id wire.NodeID) bool { return n.peer(id).binary < n.oldestFloor() }
 	waits := func(g *group) bool {
 		_, silent := g.replica.Rejoining()
-		return len(silent) > 0
+		return slices.ContainsFunc(silent, isAway)
 	}
 	if n.held && !slices.ContainsFunc(n.groups, waits) {
 		n.stop(n.release(now))

@@ -96,6 +96,43 @@ func TestAnOldProcessThatKeepsRenewingHoldsUpNoUpgrade(t *testing.T) {
 	c.expectOldRecords()
 }
 
+func TestAnUpgradeEndsThoughANodeHasMissedASplit(t *testing.T) {
+	c := newOldCluster(t, 5)
+	c.members[0].kill()
+	c.expectOldRecords()
+	c.orderSplit()
+	c.target = child
+	c.until("the child is born, and no map shows it yet", func() bool {
+		return c.members[1].shard().Group == child && c.members[2].shard().Group == child
+	})
+	c.upgrade()
+	c.expectOldRecords()
+	c.until("the floor has risen", func() bool { return c.storeFloor().Floor == memory.StoreVersion })
+}
+
+// The raise waits for a lease, or for a node whose first report on the new binary would end its drain.
+func TestAnUpgradeGoesPastALowerRaiseThatDrains(t *testing.T) {
+	for _, upgraded := range []int{3, 2} {
+		c := newOldCluster(t, 5)
+		for _, m := range c.members[:upgraded] {
+			m.restartOn(6)
+		}
+		c.wait(5 * time.Second)
+		if upgraded == len(c.members) {
+			c.call(wire.Call{Verb: wire.GrantLease, Lease: &wire.LeaseRequest{Process: "old", Versions: memory.Versions{App: 1, Store: 5}}})
+		}
+		if raise := c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: 6}); raise.Floor.State != wire.Draining {
+			t.Fatalf("the raise to 6 is %s", raise.Floor.State)
+		}
+		c.upgrade()
+		c.expectOldRecords()
+		c.until("the raise has ended", func() bool { return c.storeFloor().State == wire.Raised })
+		if got := c.storeFloor(); got.Floor != memory.StoreVersion || got.Proof.From != 5 {
+			t.Errorf("with %d nodes at version 6 the floor has become %s", upgraded, wire.JSON(got))
+		}
+	}
+}
+
 func TestBelowItsWindowAMajorityServesNothingAndCanGoBack(t *testing.T) {
 	c := newOldCluster(t, 3)
 	for _, m := range c.members {
@@ -262,4 +299,22 @@ func TestAnUpgradeEndsOrGoesBackThroughKills(t *testing.T) {
 			c.do(put("later", time.Hour))
 		})
 	}
+}
+
+func TestAClusterRestoresNoBackupFromAboveItsFloor(t *testing.T) {
+	lost, target := newClusterWithDirectory(t)
+	loss := dawn.Add(lost.now)
+	c := newClusterAt(t, oldestFloor)
+	c.upgrade()
+	c.stopFor(lost.now + time.Minute - c.now)
+	if refusal := c.refusalOfRestore(target, wire.BackupCall{}); !strings.Contains(refusal, "lethe floor raise") {
+		t.Fatalf("at floor %d the restore gets %q", oldestFloor, refusal)
+	}
+	c.until("the floor has risen", func() bool {
+		return c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.StoreVersion}).Floor.State == wire.Raised
+	})
+	if refusal := c.refusalOfRestore(target, lostAt(loss)); refusal != "" {
+		t.Fatalf("after the raise it gets %q", refusal)
+	}
+	c.expect("drink", 1)
 }

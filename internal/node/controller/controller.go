@@ -155,7 +155,7 @@ func (c *Controller) Lead(now time.Duration) {
 }
 
 func (c *Controller) submit(now time.Duration) {
-	if c.inFlight || !c.urgent && c.group.Leading() {
+	if c.inFlight || !c.urgent && c.group.Leading() || c.withdrawLowerRaise(now) {
 		return
 	}
 	replies := c.queue.Fill(&c.next, c.state)

@@ -62,6 +62,9 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 	nonce := c.group.Nonce()
 	c.group.AtTarget(task, func(b backup.Bucket) (err error) {
 		result, err = backup.Run(b, task, present, nonce)
+		if err == nil {
+			result, err = refuseNewerBackup(task, result)
+		}
 		return err
 	}, func(err error, now time.Duration) {
 		r.busy, r.nextAt, r.heard, result.Task = false, now+every, result.Heard, *task

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,4 +27,29 @@ func (c *Controller) raiseIntoWindow(now time.Duration) {
 		c.Logger.Warn("every node runs this binary, so the store floor rises; there is no way back", "from", c.state.StoreFloor(), "to", call.Version)
 		c.enqueue(call, now, func(wire.Reply) { c.raising = false })
 	}
+}
+
+// withdrawLowerRaise reports whether it has logged that withdrawal. It goes first and alone,
+// since any tick or report may end the raise's drain, after which its fence cannot be undone.
+func (c *Controller) withdrawLowerRaise(now time.Duration) bool {
+	call := c.state.WithdrawLowerRaise()
+	if call == nil {
+		return false
+	}
+	e := wire.JSONEntry(wire.CommandEntry, wire.Command{Calls: []wire.Call{*call}})
+	e.Time = c.group.Present(now)
+	c.inFlight = c.group.Log(e, now, func([]wire.Reply, bool) {
+		c.inFlight = false
+		c.Loop.At(now, c.submitNext)
+	})
+	return c.inFlight
+}
+
+// refuseNewerBackup drops the plan for a backup from above the store floor, since it was made and checked by the rules of this floor.
+func refuseNewerBackup(task *wire.Task, result wire.TaskResult) (wire.TaskResult, error) {
+	if result.Plan == nil || result.Plan.Fences.Store <= task.Floor {
+		return result, nil
+	}
+	return wire.TaskResult{}, fmt.Errorf("the backup's cluster had a store floor of %[1]d, and this one has %[2]d; upgrade every node, "+
+		"run `lethe floor raise --fleet store %[1]d`, and restore again", result.Plan.Fences.Store, task.Floor)
 }
