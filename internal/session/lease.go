@@ -184,7 +184,9 @@ func (s *Session) ask(l *lease, verb wire.Verb, now time.Duration) {
 		call.leisure = l.period / 8
 	}
 	s.run(call, func(err *memory.Error) {
-		s.noteGrant(reply.Lease)
+		if reply.Lease != nil {
+			s.noteFloor(reply.Lease.StoreFloor)
+		}
 		l.settle(verb, reply.Lease, err)
 		s.own.Store(nil)
 		s.announce()

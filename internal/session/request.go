@@ -183,8 +183,8 @@ func (j *dataJob) route(c *Call) *group {
 		}
 	}
 	if c.attempts == 0 {
-		if j.attempt.NamesModels() && c.session.StoreFloor() < memory.NamedModels {
-			j.dropModels()
+		if !j.fitFloor(c) {
+			return nil
 		}
 		j.attempt.Validity = j.firstValidity(c)
 		if c.writes {
@@ -197,15 +197,6 @@ func (j *dataJob) route(c *Call) *group {
 		return c.job.route(c)
 	}
 	return shard
-}
-
-// dropModels leaves the caller's operations as they are.
-func (j *dataJob) dropModels() {
-	j.Ops = slices.Clone(j.Ops)
-	for i := range j.Ops {
-		j.Ops[i].Embedding = j.Ops[i].Embedding.Floats()
-	}
-	j.attempt.Ops = j.Ops
 }
 
 func (j *dataJob) place(routes *routes) memory.Hash {

@@ -114,7 +114,7 @@ func TestMisroutedFetchesADelta(t *testing.T) {
 	equal(w, "the map was asked for since", w.mapFetches[1].Since, 1)
 
 	w.script(served)
-	w.expect(request(wire.ListOwners), "")
+	w.expect(Request{Ops: []wire.Op{{Kind: wire.ListOwners, Limit: 5}}}, "")
 	equal(w, "the shard at the first place", w.last().Shard, 1)
 	locate := request(wire.Locate)
 	locate.Owner, locate.Ops[0].Row.Place = "", memory.Hash{0xff, 0xff, 0xff, 0xff}

@@ -100,7 +100,8 @@ type Session struct {
 
 	packsMaps    atomic.Bool    // a node has offered that
 	storeFloor   memory.Version // zero until it has been asked for
-	grantedFloor atomic.Uint32  // the highest store floor that a lease has come with
+	reachedFloor atomic.Uint32  // the highest store floor that the control group has told of
+	floorQuery   floorQuery
 }
 
 // New returns a Session that has sent nothing yet.
@@ -148,6 +149,7 @@ func (s *Session) Tick() {
 
 	for {
 		next := min(s.tendLeases(now), s.tendMap(now))
+		s.tendFloorQuery(now)
 		i := slices.IndexFunc(s.ownCalls, func(e *ownCall) bool { return !e.call.asleep() })
 		if i < 0 {
 			s.setNextAlarm(now, next)

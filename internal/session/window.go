@@ -40,13 +40,3 @@ func (s *Session) whyNoLease() *memory.Error {
 	return memory.Errorf(memory.Unavailable, "this process has store version %d, and the cluster's store floor is %d; "+
 		"upgrade the nodes first, so that it reaches %d; `lethe status` says what that waits for", own, s.storeFloor, own.OldestFloor())
 }
-
-// StoreFloor returns a store floor that every shard has reached, or zero if that is below 7 or no lease has come yet.
-func (s *Session) StoreFloor() memory.Version { return memory.Version(s.grantedFloor.Load()) }
-
-// noteGrant is called with the lock held.
-func (s *Session) noteGrant(grant *wire.Grant) {
-	if grant != nil && grant.StoreFloor > s.StoreFloor() {
-		s.grantedFloor.Store(uint32(grant.StoreFloor))
-	}
-}

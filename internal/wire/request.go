@@ -149,6 +149,12 @@ func (r *Request) Needs() memory.Version {
 	return needs
 }
 
+// ErrNeedsFloor refuses a request that Needs a version above the store floor.
+func ErrNeedsFloor(needs memory.Version) *memory.Error {
+	return memory.Errorf(memory.NeedsFloor, "the request uses a feature of store version %[1]d, and the cluster's store floor is lower; "+
+		"upgrade every node, gateway and Go client, then run `lethe floor raise --fleet store %[1]d`", needs)
+}
+
 // Code is the binary form.
 func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Lease.Versions.Store) // first, so that every later version can read it

@@ -26,8 +26,7 @@ func (r *Rules) CheckNeeds(version memory.Version) *memory.Error {
 	if version <= r.StoreFence() {
 		return nil
 	}
-	return memory.Errorf(memory.NeedsFloor, "the request uses a feature of store version %[1]d, and the cluster's store floor is lower; "+
-		"upgrade every node, gateway and Go client, then run `lethe floor raise --fleet store %[1]d`", version)
+	return wire.ErrNeedsFloor(version)
 }
 
 var errOldKeys = memory.Errorf(memory.Unavailable, "the node has yet to hear of the latest change of API keys")

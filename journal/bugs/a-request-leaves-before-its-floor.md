@@ -1,0 +1,15 @@
+# Requests went by a guess at the store floor
+
+**How it showed.** A tester of mixed versions listed the owners with the prefix `acme:` during a rolling restart, and got those of `globex:` too.
+A tester of re-keys and search put embeddings just after the raise to 7 had ended. For up to 2.4 s they were saved without their model's name.
+
+**Cause.** The prefix travels in a field that version 6 decodes and ignores, and only a new node asked `Request.Needs`. The model's name was dropped by the floor that the last lease had come with.
+
+**Fix.** One rule in the session, through which every request goes. A request that needs more than the floor known to be reached waits for a fresh answer from the control group. Calls share that question.
+If the floor is still too low, a model's name is dropped, and anything else gets `needs_floor` without being sent.
+
+**Not chosen.** Sending the name, and dropping it after a refusal. Version 6 calls it `invalid_request`, on any replica, so an evicted node that has not heard of the raise would have had it dropped.
+
+**Cost.** Only at floor 6: a request that names a model takes one more round trip, and gets `unavailable` while the control group has no leader.
+
+**Tests.** `TestNoRequestLeavesBeforeTheFloorThatItNeeds`, `TestAPutKeepsItsModelFromTheMomentOfTheRaise`, `TestNoModelIsDroppedWhileTheFloorIsUnknown`.
