@@ -40,6 +40,9 @@ func (j *dataJob) fitFloor(c *Call) bool {
 	if floor >= memory.StoreVersion || floor >= j.attempt.Needs() {
 		return true
 	}
+	if j.attempt.Reopens() { // no old node can decode that, and a shard closes owners even before the raise has ended
+		return true
+	}
 	floor, known := c.session.floorSinceStart(c)
 	if !known {
 		return false

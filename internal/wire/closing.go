@@ -10,7 +10,8 @@ func ClosingErase() Op { return Op{Kind: EraseOwner, Key: closingKey} }
 // Closes reports whether the operation is a ClosingErase.
 func (op *Op) Closes() bool { return op.Kind == EraseOwner && op.Key == closingKey }
 
-func (r *Request) reopens() bool {
+// Reopens reports whether the request reopens its owner.
+func (r *Request) Reopens() bool {
 	return r.has(func(op *Op) bool { return op.Kind == ReopenOwner })
 }
 

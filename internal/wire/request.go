@@ -108,7 +108,7 @@ func (r *Request) Needs() memory.Version {
 	if r.NamesModels() {
 		return memory.NamedModels
 	}
-	if r.reopens() {
+	if r.Reopens() {
 		return memory.ClosedOwners
 	}
 	if r.mayRevive() {

@@ -8,6 +8,8 @@ A tester of re-keys and search put embeddings just after the raise to 7 had ende
 **Fix.** One rule in the session, through which every request goes. A request that needs more than the floor known to be reached waits for a fresh answer from the control group. Calls share that question.
 If the floor is still too low, a model's name is dropped, and anything else gets `needs_floor` without being sent.
 
+**What failed first.** The simulator found an owner who was closed and could not be reopened, since a shard has its fence before the raise ends. A reopening, which no old node can decode, now goes to its shard at once.
+
 **Not chosen.** Sending the name, and dropping it after a refusal. Version 6 calls it `invalid_request`, on any replica, so an evicted node that has not heard of the raise would have had it dropped.
 
 **Cost.** Only at floor 6: a request that names a model takes one more round trip, and gets `unavailable` while the control group has no leader.
