@@ -8,7 +8,7 @@ Every release of a package was 0.1.0, so `pip install --upgrade` kept the old on
 A package sends `Lethe-Store-Version`, and the gateway takes a lease at that version, as it does for app versions. The drain, its proof and the shards' fence then work unchanged.
 
 Released packages send no version. Python's has a `User-Agent`. TypeScript's has none, so it is known by what it lacks: it sends `Lethe-Process` and `Lethe-Timeout-Ms`, a content type without a charset, and nothing that an HTTP library adds.
-A hand-written client with just those headers is taken for it, and the refusal tells it to send a `User-Agent`. A proxy that adds `Accept-Encoding` hides an old TypeScript package, which has no saver.
+A hand-written client with just those headers is taken for it, and the refusal tells it to send a `User-Agent`. That missed the packages before version 5, and those behind proxies, so [the test has changed](bugs/older-packages-pass-the-floor.md).
 To fence every caller without the header would have broken curl and LangGraph's stock clients.
 
 A prune asks for floor 7 by a field of a batch. A header would not do, since a gateway of version 6 ignores unknown headers, but refuses unknown fields.

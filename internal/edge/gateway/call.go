@@ -172,6 +172,9 @@ func door[Body, Reply any](
 		}
 		ctx, cancel := c.exchange.EndWithin(c.dated(r.Context(), body), c.timeLeft())
 		defer cancel()
+		if isOldForgetAll(r, body) {
+			c.storeVersion = lastUndeclared
+		}
 		c.client, c.owner = cluster.As(c.version, c.process).OfPackage(c.storeVersion), needs.Owner
 		c.part = saysPart(body)
 		return g.explainFloor(r, c, g.respond(ctx, w, c, buffer, func() (any, error) {

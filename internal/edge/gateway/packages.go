@@ -18,25 +18,39 @@ const lastUndeclared = memory.WholeVersion
 
 // undeclaredStoreVersion knows such a package by its headers. Any other caller is never fenced.
 func undeclaredStoreVersion(r *http.Request) memory.Version {
-	if r.UserAgent() == "lethe-python" || isTypeScriptPackage(r.Header) {
+	if isUndeclaredPackage(r) {
 		return lastUndeclared
 	}
 	return memory.StoreVersion
 }
 
 func isFromPackage(r *http.Request) bool {
-	return r.Header[api.HeaderStoreVersion] != nil || undeclaredStoreVersion(r) == lastUndeclared
+	return r.Header[api.HeaderStoreVersion] != nil || isUndeclaredPackage(r)
 }
 
-// isTypeScriptPackage looks for a package that gave no name. It always sent two optional headers
-// of ours and a bare content type, and none of the headers that HTTP libraries add by themselves.
-func isTypeScriptPackage(h http.Header) bool {
-	hasOurs := h[api.HeaderProcess] != nil && h[api.HeaderTimeout] != nil
-	connection := h.Get("Connection")
-	ownConnection := connection == "" || strings.Contains(connection, "lethe-direct")
-	ownType := h.Get("Content-Type") == "application/json"
-	ofLibrary := h["User-Agent"] != nil || h["Accept"] != nil || h["Accept-Encoding"] != nil
-	return hasOurs && ownConnection && ownType && !ofLibrary
+// isUndeclaredPackage goes only by what a proxy passes on as it is. Every package has named its process, and sent a bare
+// content type. TypeScript's had no user agent, and before store version 5 Python's had that of urllib3 or aiohttp.
+func isUndeclaredPackage(r *http.Request) bool {
+	agent := r.UserAgent()
+	if agent == "lethe-python" {
+		return true
+	}
+	if r.Header[api.HeaderProcess] == nil || r.Header.Get("Content-Type") != "application/json" {
+		return false
+	}
+	return agent == "" || strings.HasPrefix(agent, "python-urllib3/") || strings.Contains(agent, " aiohttp/")
+}
+
+// isOldForgetAll knows the forget_all_memories of a `lethe mcp` before store version 7, which means to clear its owner
+// and would now close them. Such a binary declares no store version, but only `lethe mcp` dates its writes,
+// and from version 7 on it says that it does not close. Before version 5 no command sent a timeout.
+func isOldForgetAll(r *http.Request, body any) bool {
+	erase, ok := body.(*api.Erase)
+	if !ok || erase.Scope != api.OwnerScope || erase.Close != nil {
+		return false
+	}
+	mayBeMCP := r.Header[api.HeaderNotAfter] != nil || r.Header[api.HeaderTimeout] == nil
+	return mayBeMCP && strings.HasPrefix(r.Header.Get(api.HeaderProcess), "lethe-cli@")
 }
 
 // explainOldPackage returns nil unless the store floor has refused the caller's package.
@@ -48,8 +62,8 @@ func (c *call) explainOldPackage(err error) error {
 	if !strings.Contains(message, "store version") { // the app floor has refused it
 		return nil
 	}
-	return memory.Errorf(memory.BelowFloor, "%s. That is the version of its Python or TypeScript package: install version 0.%d. "+
-		"A caller that uses neither package must send a User-Agent of its own", message, memory.StoreVersion)
+	return memory.Errorf(memory.BelowFloor, "%s. That is the version of its Python or TypeScript package, or of its lethe binary: install version 0.%d. "+
+		"Any other caller must send a User-Agent of its own, and not that of urllib3 or aiohttp", message, memory.StoreVersion)
 }
 
 // saysPart reports whether each erase of a part of a conversation in a request's body says so.

@@ -13,16 +13,17 @@ import (
 )
 
 func TestAnOldPackageIsKnownByItsHeaders(t *testing.T) {
-	const ours = "Lethe-Process: web-1|Lethe-Timeout-Ms: 100|Content-Type: application/json"
+	const ours = "Lethe-Process: web-1|Content-Type: application/json"
 	for headers, want := range map[string]memory.Version{
-		"User-Agent: lethe-python": 6,
-		ours:                       6,
-		ours + "|Connection: keep-alive, lethe-direct": 6,
-		ours + "|Connection: keep-alive":               memory.StoreVersion, // Node's http
-		ours + "|Accept-Encoding: identity":            memory.StoreVersion, // Python's http.client
-		ours + "; charset=utf-8":                       memory.StoreVersion, // a library that adds no header of its own
-		ours + "|User-Agent: curl/8.5.0":               memory.StoreVersion,
-		"Lethe-Process: web-1":                         memory.StoreVersion,
+		"User-Agent: lethe-python":      6,
+		ours:                            6,
+		ours + "|Accept-Encoding: gzip": 6, // behind a proxy
+		ours + "|User-Agent: python-urllib3/2.5.0":                        6,
+		ours + "|User-Agent: Python/3.11 aiohttp/3.12.15":                 6,
+		"User-Agent: python-urllib3/2.5.0|Content-Type: application/json": memory.StoreVersion,
+		ours + "; charset=utf-8":                                          memory.StoreVersion, // a library that adds no header of its own
+		ours + "|User-Agent: curl/8.5.0":                                  memory.StoreVersion,
+		"Lethe-Process: web-1":                                            memory.StoreVersion,
 	} {
 		r := &http.Request{Header: http.Header{}}
 		for header := range strings.SplitSeq(headers, "|") {

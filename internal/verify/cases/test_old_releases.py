@@ -1,0 +1,146 @@
+"""What the packages and binaries of older releases can do to a cluster at store floor 7."""
+
+import http.client
+import http.server
+import json
+import re
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+
+from harness import ENV, ROOT, Cluster, binary, end, record
+from verdict import promise
+
+OLD_VERSIONS = [1, 2, 3, 4, 5, 6]
+
+PYTHON = """
+import sys, lethe
+try:
+    print(lethe.Lethe(sys.argv[1], version=1).get("ana", [], "note").memory.value)
+except lethe.LetheError as error:
+    print(type(error).__name__)
+"""
+
+TYPESCRIPT = """
+import { Lethe } from "./dist/index.js";
+const client = new Lethe({ endpoint: process.argv[1], version: 1 });
+const got = client.get({ owner: "ana", namespace: [], key: "note" });
+console.log(await got.then(({ memory }) => memory.value, (error) => error.constructor.name));
+process.exit(0);
+"""
+
+
+def unpack_packages(version: int) -> Path:
+    releases = (ROOT / "docs/operate/upgrading.md").read_text()
+    commit = re.findall(rf"^\| {version} \| `(\w+)`", releases, re.MULTILINE)[0]
+    archive = subprocess.check_output(["git", "archive", commit, "sdk"], cwd=ROOT)
+    sources = Path(f"release-{version}").absolute()
+    sources.mkdir()
+    subprocess.run(["tar", "-x", "-C", sources], input=archive, check=True)
+    typescript = sources / "sdk/typescript"
+    (typescript / "node_modules").symlink_to(ROOT / "sdk/typescript/node_modules")
+    subprocess.run(["node_modules/.bin/tsc", "--noCheck", "--declaration", "false", "--noResolve"], cwd=typescript)
+    return sources / "sdk"
+
+
+def proxy_to(c: Cluster) -> str:
+    """Adds the headers that proxies do."""
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            added = {"Accept": "*/*", "Accept-Encoding": "gzip", "Connection": "close", "X-Forwarded-For": "10.0.0.1"}
+            kept = {name.title(): value for name, value in self.headers.items()}
+            gateway = http.client.HTTPConnection("127.0.0.1", c.port)
+            gateway.request("POST", self.path, body, kept | added)
+            reply = gateway.getresponse()
+            self.send_response_only(reply.status)
+            for header in reply.getheaders():
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(reply.read())
+
+    proxy = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
+    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    return f"http://127.0.0.1:{proxy.server_port}"
+
+
+def gets(sdk: Path, url: str) -> list[str]:
+    """Returns what Python's client and TypeScript's get."""
+    python = [sys.executable, "-c", PYTHON, url]
+    node = ["node", "--input-type=module", "-e", TYPESCRIPT, url]
+    said = subprocess.check_output(python, env={**ENV, "PYTHONPATH": str(sdk / "python/src")}, text=True)
+    said += subprocess.check_output(node, cwd=sdk / "typescript", env=ENV, text=True)
+    return said.split()
+
+
+@pytest.mark.parametrize("version", [*OLD_VERSIONS, 7])
+def test_the_store_floor_fences_just_the_older_packages(version: int) -> None:
+    c = Cluster()
+    c.put("ana", "note", "private")
+    sdk = unpack_packages(version)
+    want = "BelowFloorError" if version in OLD_VERSIONS else "private"
+    for url in c.url, proxy_to(c):
+        got = gets(sdk, url)
+        promise(got == [want, want], f"the packages of version {version} got {got} from {url}")
+
+
+def forget_all(c: Cluster, version: int) -> str:
+    command = [binary(version), "mcp", "--owner=ana", "--forget-all", f"--endpoint={c.url}"]
+    hello = {"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": {"name": "test", "version": "1"}}
+    with subprocess.Popen(command, env=ENV, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as mcp:
+        assert mcp.stdin
+        assert mcp.stdout
+        for message in (
+            {"id": 1, "method": "initialize", "params": hello},
+            {"method": "notifications/initialized"},
+            {"id": 2, "method": "tools/call", "params": {"name": "forget_all_memories", "arguments": {}}},
+        ):
+            print(json.dumps({"jsonrpc": "2.0", **message}), file=mcp.stdin, flush=True)
+            if "id" in message:
+                answer = mcp.stdout.readline()
+    return answer
+
+
+def test_no_released_mcp_closes_its_owner() -> None:
+    c = Cluster()
+    for version in *OLD_VERSIONS, 7:
+        c.put("ana", "note")
+        answer = forget_all(c, version)
+        forgotten = c.get("ana", "note") is None
+        promise(forgotten == (version == 7), f"version {version} answers {answer}")
+        assert forgotten or "install version 0.7" in answer
+    c.put("ana", "note")
+
+    c.binary = binary(7)
+    c.cli("erase", "--owner=ana", "--all")
+    assert c.insist("/v1/memories/put", {"owner": "ana", **record("note")}).code == "owner_closed"
+
+
+def test_an_older_binary_with_less_memory_does_a_store_no_harm() -> None:
+    c = Cluster("--memory-mb=1024")
+    values = {(f"user-{owner}", f"k{key}"): f"{owner}/{key}" + "x" * 9000 for owner in range(120) for key in range(30)}
+    for owner in sorted({owner for owner, _ in values}):
+        c.put_all(owner, (record(key, value) for (its, key), value in values.items() if its == owner))
+    c.stop()
+    segments = sorted(c.folder(1).glob("store/*.seg"))
+    assert not segments, "an owner was written back, whose root would stop the older binary"
+
+    for version in OLD_VERSIONS:
+        c.binary, c.node_flags = binary(version), ("--memory-mb=128",)
+        c.start_node(1)
+        assert c.nodes[1].wait(60) != 0
+        promise(not list(c.folder(1).glob("store/*.seg")), f"version {version} has written rows")
+
+        c.binary, c.node_flags = binary(), ("--memory-mb=1024",)
+        c.start(wait=False)
+        while not c.serves():
+            promise(c.nodes[1].poll() is None, f"after version {version} this one refuses the store")
+        end(c.gateway)
+        end(c.nodes[1])
+
+    c.start()
+    promise(all(c.get(owner, key)["value"] == value for (owner, key), value in values.items()), "a value has changed")
