@@ -36,7 +36,7 @@ type DrillCmd struct {
 	Duration  time.Duration `default:"1m" help:"The least time to spend on --faults, or on a running cluster."`
 	Round     time.Duration `default:"1m" help:"How much of that time is judged at once."`
 	Tamper    []string      `placeholder:"all|NAME" help:"Afterwards, damage the stopped cluster and ask for a rollback."`
-	OldBinary string        `type:"existingfile" placeholder:"PATH" help:"In place of the story, upgrade from this lethe binary, of an earlier store version. --faults strike between the steps."`
+	OldBinary string        `type:"existingfile" placeholder:"PATH" help:"In place of the story, upgrade from this lethe binary, of this store version or the one before. --faults strike between the steps."`
 	Disaster  bool          `help:"Play only the end of the story: the loss of every node, and a restore. With --faults, play it after them."`
 	Target    locationArg   `placeholder:"LOCATION" help:"In place of the story, back up to this empty target, lose every node under load, and restore to three times."`
 }

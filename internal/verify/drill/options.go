@@ -13,7 +13,7 @@ import (
 // Options shape a drill. With no Faults and no Addresses it tells the story.
 type Options struct {
 	Binary string // the lethe binary, for nodes, gateways and workers
-	// OldBinary, if set, has the store version before Binary's. The drill then plays the upgrade.
+	// OldBinary, if set, has Binary's store version or the one before. The drill then plays the upgrade.
 	OldBinary string
 	Dir       string // where the drill makes its directory; the system's temporary one if empty
 	Keep      bool   // keep that directory even if the drill passes

@@ -39,8 +39,14 @@ func (d *drill) playUpgrade(ctx context.Context) error {
 	u.faults = &schedule{kinds: slices.DeleteFunc(d.chosenFaults(), unfit), rng: rand.New(rand.NewPCG(d.Seed, 1))}
 	d.say("Everything runs the old binary, at store version %d.", d.storeFloor)
 	rolls := func(ctx context.Context) error { return u.amidReleases(ctx, u.rollThrice) }
+	if u.keepsFloor() {
+		return inOrder(ctx, d.load, d.staff, rolls, d.calm, d.fleet.retire, d.epilogue, u.checkLogs)
+	}
 	return inOrder(ctx, d.load, d.staff, rolls, u.leaveBehind, d.calm, u.refuseOldBinary, d.fleet.retire, d.epilogue, u.checkLogs)
 }
+
+// keepsFloor reports whether the old binary is an earlier release of this store version.
+func (u *upgrade) keepsFloor() bool { return u.storeFloor == memory.StoreVersion }
 
 // amidReleases plays releases for as long as a step takes, and at least those that open every history.
 func (u *upgrade) amidReleases(ctx context.Context, step func(context.Context) error) error {
@@ -183,8 +189,8 @@ func (d *drill) learnStoreFloor(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if d.storeFloor = status.Floors.Store; d.OldBinary != "" && d.storeFloor != memory.StoreVersion.OldestFloor() {
-		return errors.Join(errUnfit, fmt.Errorf("--old-binary has store version %d; only version %d can run beside this one", d.storeFloor, memory.StoreVersion.OldestFloor()))
+	if d.storeFloor = status.Floors.Store; d.OldBinary != "" && d.storeFloor < memory.StoreVersion.OldestFloor() {
+		return errors.Join(errUnfit, fmt.Errorf("--old-binary has store version %d; none before version %d can run beside this one", d.storeFloor, memory.StoreVersion.OldestFloor()))
 	}
 	return nil
 }
