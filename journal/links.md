@@ -26,7 +26,7 @@ A pass that must rewrite a head leaves the links alone, so working memories are 
 The nodes' CPU for a turn was 982 µs before and 976 after, side by side. A follower's root grows by about 15 bytes a link, so its directory holds fewer owners.
 
 **An old binary must refuse such a directory, and not call it damaged.** Store version 6 replays the tails' log before it checks the floor, and a patch there makes it read a root.
-So from floor 7 a patch begins with a zero, which has that version pass over it. Started with far less memory than the log was written with, it still reads roots, and takes them for damage.
+So from floor 7 a patch begins with a zero, which has that version pass over it. Started with far less memory than the log was written with, it still reads roots, and takes them for damage, [which version 7 lifts](bugs/an-old-binary-harms-a-newer-store.md).
 
 ## Compressing lasting pages lost
 

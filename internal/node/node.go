@@ -205,7 +205,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness durable.Witness) (*Node,
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 5*time.Minute)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 128<<20)
-	store, err := packed.Open(keys, packed.Options{MemoryBytes: cfg.CacheBytes, PageBytes: cfg.PageBytes})
+	store, err := openRows(cfg, keys)
 	if err != nil {
 		return nil, err
 	}

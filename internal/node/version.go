@@ -1,10 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -21,11 +26,40 @@ func (n *Node) storeFence() memory.Version {
 
 // checkBinary stops a node as soon as it hears that it is below the floor, which
 // may be long before its logs say so.
-func (n *Node) checkBinary(view *wire.View) error {
-	if fence := view.Orders.Fences.Store; n.cfg.StoreVersion < fence {
-		return fmt.Errorf("this lethe binary has store version %d, below the cluster's store floor of %d; run a newer binary", n.cfg.StoreVersion, fence)
+func checkBinary(binary, fence memory.Version) error {
+	if binary < fence {
+		return fmt.Errorf("this lethe binary has store version %d, below the cluster's store floor of %d; run a newer binary", binary, fence)
 	}
 	return nil
+}
+
+// openRows reads the store floor first, since to open the rows may rewrite them.
+func openRows(cfg Config, keys kv.Store) (*packed.Store, error) {
+	fence, err := storedFence(keys)
+	if err = cmp.Or(err, checkBinary(cfg.StoreVersion, fence)); err != nil {
+		return nil, err
+	}
+	store, err := packed.Open(keys, packed.Options{MemoryBytes: cfg.CacheBytes, PageBytes: cfg.PageBytes})
+	if err != nil || fence < memory.AnnexedBodies {
+		return store, err
+	}
+	mended, err := store.MendAnnexes(barrier.ValuesInUse)
+	if mended > 0 {
+		cfg.Logger.Warn("an older binary has written to this store above its floor; its large values and embeddings are mended", "annexes", mended)
+	}
+	return store, err
+}
+
+// storedFence decodes nothing else of the saved view, whose form may be a later version's.
+func storedFence(keys kv.Store) (memory.Version, error) {
+	var view struct {
+		Orders struct {
+			Fences memory.Versions `json:"fences"`
+		} `json:"orders"`
+	}
+	snapshot := keys.Snapshot()
+	err := readJSON(snapshot, layout.NodeView.Key(), &view)
+	return view.Orders.Fences.Store, cmp.Or(snapshot.Close(), err)
 }
 
 // heeds reports whether a letter counts. A node below the floor has no vote and no

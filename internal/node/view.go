@@ -82,10 +82,13 @@ func (n *Node) learn(tick wire.Tick, view *wire.View) error {
 
 // useView bars the nodes that a view calls lost, and opens the shards that it puts here.
 func (n *Node) useView(view *wire.View) error {
-	if err := n.checkBinary(view); err != nil {
+	if err := checkBinary(n.cfg.StoreVersion, view.Orders.Fences.Store); err != nil {
 		return err
 	}
 	if view.Orders.Fences.Store >= memory.LinkedRows { // the view is stored, so no older binary gets past that check
+		if err := n.store.Latch(); err != nil {
+			return err
+		}
 		n.store.UseNewForms()
 	}
 	n.keyring.Store(n.keyring.Load().With(view.Keys))

@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -317,4 +319,16 @@ func TestAClusterRestoresNoBackupFromAboveItsFloor(t *testing.T) {
 		t.Fatalf("after the raise it gets %q", refusal)
 	}
 	c.expect("drink", 1)
+}
+
+func TestANodeReadsTheFloorBeforeItWritesToItsStore(t *testing.T) {
+	c := newCluster(t, 1)
+	c.do(put("kept", time.Hour))
+	m := c.members[0]
+	m.kill()
+	m.disk.Fail(memkv.Commits, errors.New("it has written"))
+	m.binary, m.mayStop = oldestFloor, true
+	if m.start(); m.stopped == nil || !strings.Contains(m.stopped.Error(), "run a newer binary") {
+		t.Errorf("the start ends with %v", m.stopped)
+	}
 }

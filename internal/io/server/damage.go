@@ -7,15 +7,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/witness"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/node/upkeep"
+	"github.com/lanternway/lethe/internal/store/packed"
 )
 
 // StoreDir returns where in a node's directory its store is.
@@ -117,16 +120,38 @@ func behind(cfg Config) error {
 
 func refuseDamaged(cfg Config) error {
 	dir := cfg.Dir
-	if _, found, err := readNote(behindFile(dir)); err != nil {
+	switch _, found, err := readNote(behindFile(dir)); {
+	case errors.Is(err, syscall.EISDIR):
+		return errLaterStore
+	case err != nil:
 		return err
-	} else if found {
+	case found:
 		return behind(cfg)
 	}
 	cause, found, err := readNote(damageFile(dir))
-	if !found {
+	if !found || unreadableRoot.MatchString(cause) {
 		return err
 	}
 	return damaged(dir, fmt.Errorf("the node last stopped because %s", cause))
+}
+
+// errLaterStore is for a store with a folder in place of that file. Older releases stop there too, before any write.
+var errLaterStore = fmt.Errorf("this lethe binary has store version %d, below the store floor of this directory; run a newer binary", memory.StoreVersion)
+
+// unreadableRoot is also what a binary below store version 7 records of a sound store that is above its floor.
+var unreadableRoot = regexp.MustCompile(`^the store is corrupt: the root of place \w+(: malformed encoding| is missing or cannot be decoded)$`)
+
+// retryDamaged checks the one verdict that refuseDamaged lets pass, and lifts it if it was wrong.
+func retryDamaged(cfg Config, store *disk.Store) error {
+	_, found, err := readNote(damageFile(cfg.Dir))
+	if !found {
+		return err
+	}
+	if err := packed.CheckRoots(store); err != nil {
+		return err
+	}
+	cfg.Node.Logger.Warn("an older binary has taken this store for damaged, and it is not")
+	return errors.Join(os.Remove(damageFile(cfg.Dir)), host.Sync(cfg.Dir))
 }
 
 // readNote reads a small file that need not be there.

@@ -96,3 +96,15 @@ func TestAStartLeavesAStrangersFilesAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartWritesNothingToAStoreOfALaterVersion(t *testing.T) {
+	d, dir := diary{T: t}, t.TempDir()
+	d.must(os.MkdirAll(filepath.Join(server.StoreDir(dir), "behind"), 0o700))
+	err := server.Run(t.Context(), server.Config{Dir: dir, WitnessDir: t.TempDir(), Listen: "127.0.0.1:0"})
+	if err == nil || !strings.Contains(err.Error(), "run a newer binary") {
+		t.Errorf("the start ends with %v", err)
+	}
+	if files, err := os.ReadDir(server.StoreDir(dir)); len(files) != 1 {
+		t.Errorf("the store has %v: %v", files, err)
+	}
+}

@@ -50,16 +50,7 @@ func (r *Row) codeUnsent(c *codec.Coder) {
 // unpack points the Row into the stored bytes.
 func (o *Owner) unpack(row *Row, stored packed.Row) bool {
 	o.budget.bytes += len(stored.Bytes)
-	var record memory.Record
-	size := record.DecodePlain(stored.Bytes)
-	c := codec.Decoder(stored.Bytes[size:])
-	if size == 0 {
-		record.Code(&c)
-	}
-	row.encoded, row.packedBytes = stored.Bytes[:len(stored.Bytes)-len(c.Buffer())], uint32(len(stored.Bytes))
-	row.stored, row.revision, row.name, row.inline = stored, stored.Revision, record.Name, record.Value
-	row.createdAt, row.updatedAt, row.deadline = record.CreatedAt, record.UpdatedAt, record.ExpiresAt
-	if row.codeUnsent(&c); c.Finish() != nil || record.Revision != stored.Revision {
+	if !row.unpack(stored) {
 		o.Corrupt(stored.Revision, "cannot be decoded")
 		return false
 	}
@@ -67,6 +58,20 @@ func (o *Owner) unpack(row *Row, stored packed.Row) bool {
 		o.share(row)
 	}
 	return true
+}
+
+func (r *Row) unpack(stored packed.Row) (whole bool) {
+	var record memory.Record
+	size := record.DecodePlain(stored.Bytes)
+	c := codec.Decoder(stored.Bytes[size:])
+	if size == 0 {
+		record.Code(&c)
+	}
+	r.encoded, r.packedBytes = stored.Bytes[:len(stored.Bytes)-len(c.Buffer())], uint32(len(stored.Bytes))
+	r.stored, r.revision, r.name, r.inline = stored, stored.Revision, record.Name, record.Value
+	r.createdAt, r.updatedAt, r.deadline = record.CreatedAt, record.UpdatedAt, record.ExpiresAt
+	r.codeUnsent(&c)
+	return c.Finish() == nil && record.Revision == stored.Revision
 }
 
 // packedRows reports whether more are wanted.

@@ -164,6 +164,9 @@ func (b *batch) DeleteRow(place memory.Hash, revision uint64) {
 
 func (b *batch) DropRows(places wire.Range) {
 	b.Batch.DeleteSpan(layout.Roots(places))
+	if b.source.store.latched.Load() {
+		setLatch(b.Batch)
+	}
 	b.drops = append(b.drops, rangeDrop{places, len(b.rows)})
 	b.record.add(&change{kind: rangeDropped, places: places})
 }

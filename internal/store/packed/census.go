@@ -48,8 +48,8 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 	c, a := &census{live: map[uint32]int64{}, lapsed: map[uint32]int64{}, cost: map[uint32]int64{}}, &j.store.appender
 	for key, value := range keys.Scan(layout.RootsFrom(memory.Hash{})) {
 		var r root
-		if err := codec.Decode(value, &r); err != nil {
-			return fmt.Errorf("%w: the root of place %s: %w", kv.ErrCorrupt, layout.PlaceIn(key), err)
+		if err := r.decode(key, value); err != nil {
+			return err
 		}
 		if c.count(&r); len(r.links) > 0 {
 			c.countLinks(r.links, j.now(layout.PlaceIn(key)))
@@ -77,6 +77,13 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 		a.seal(segment)
 	}
 	a.limit, j.census = j.store.segmentLimit(c.total), c
+	return nil
+}
+
+func (r *root) decode(key, value []byte) error {
+	if err := codec.Decode(value, r); err != nil {
+		return fmt.Errorf("%w: the root of place %s: %w", kv.ErrCorrupt, layout.PlaceIn(key), err)
+	}
 	return nil
 }
 

@@ -208,7 +208,7 @@ func (f *folding) ration(changes []entry) (taken, left []entry) {
 				left = append(left, e)
 				continue
 			}
-			if page != s.lastChanged && !f.root.ofLargeValues() { // whose pages are not read
+			if page != s.lastChanged && !f.hasOneValuePerPage() { // such pages are not read
 				touched, s.lastChanged, lastCounts = touched+lastCounts, page, f.rewritesFor(s.pages.at(page))
 			}
 			if touched > most {

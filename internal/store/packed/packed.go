@@ -100,6 +100,7 @@ type Store struct {
 	keys     kv.Store
 	sizes    sizes
 	newForms atomic.Bool
+	latched  atomic.Bool // see older.go
 
 	committing stripeLocks
 	outcomes   *outcomes.Store
@@ -146,7 +147,7 @@ func Open(keys kv.Store, opts Options) (*Store, error) {
 	s.writeBack.listed, s.retired.pins, s.appender.limit = map[memory.Hash]bool{}, map[*pin]bool{}, int64(s.sizes.segment)
 	sizes, err := keys.ListSegments()
 	if err == nil {
-		err = s.finishArrivals()
+		err = cmp.Or(s.findLatch(), s.finishArrivals())
 	}
 	if err == nil {
 		err = s.openOutcomes(int(table))

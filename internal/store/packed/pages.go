@@ -5,7 +5,7 @@ package packed
 func (f *folding) rewritePages(old *shelf, changes []entry) shelf {
 	next := old.emptied()
 	next.pages = make(pageTable, 0, len(old.pages)+(2+2*sizeOf(changes)/f.sizes.page)*pageRefBytes)
-	if f.root.ofLargeValues() {
+	if f.hasOneValuePerPage() {
 		f.rewriteValuePages(&next, old, changes)
 		return next
 	}
@@ -40,6 +40,10 @@ func (f *folding) takePage(s *shelf, i int, changes []entry) []entry {
 	f.toggles = append(f.toggles, postingsOf(f.place, rows)...)
 	f.drop(s.pages.at(i).at)
 	return f.withoutLapsed(overlay(changes, rows), 0)
+}
+
+func (f *folding) hasOneValuePerPage() bool {
+	return f.root.ofLargeValues() && !f.head.hasSharedPages()
 }
 
 // rewriteValuePages is rewritePages for large values. Each has a page to itself, which only a move need read.

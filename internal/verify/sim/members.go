@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -202,7 +203,9 @@ func (w *world) misplaced(reply *wire.NodeReply, m *machine) string {
 		disk := m.disk.Snapshot()
 		defer disk.Close()
 		for key := range disk.Scan(layout.Replicated()) {
-			return fmt.Sprintf("%s, which holds nothing, to delete the key %q", m.name, key)
+			if !bytes.Equal(key, layout.Latch()) {
+				return fmt.Sprintf("%s, which holds nothing, to delete the key %q", m.name, key)
+			}
 		}
 	}
 	return ""

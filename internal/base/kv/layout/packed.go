@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -40,6 +41,9 @@ func RangeOfRows(span kv.Span) (_ wire.Range, ok bool) {
 
 // Root leads to an owner's rows there.
 func Root(place memory.Hash) []byte { return kv.In(RootSpace).Bytes(place[:]) }
+
+// Latch is the Root of a place that no owner has. It is the node's own, and keeps older binaries from writing rows.
+func Latch() []byte { return Root(memory.Hash(bytes.Repeat([]byte{0xff}, len(memory.Hash{})))) }
 
 // Annexes are the places of an owner's embeddings and large values. They differ from the owner's only in
 // a byte by which no range, stripe or slot is chosen, so the three move, lock and snapshot as one.
