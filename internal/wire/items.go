@@ -2,7 +2,7 @@ package wire
 
 import "github.com/lanternway/lethe/internal/base/memory"
 
-// An item is a name of a source, an ancestor or a basis, a name in a guard, or a value in a filter.
+// An item is a name of a source, an ancestor or a basis, a name in a guard, or a field's name or a value in a filter.
 // It may take two bytes to send, but ItemBytes to hold, and the work on a request grows with its items.
 // Each list has a limit of its own, but a request may have thousands of lists.
 const (

@@ -21,12 +21,12 @@ func EndOfString(value string, start int) int {
 	}
 }
 
-// CountItems returns how many members and fields some JSON has, at all depths. An empty list or object counts as if it had one.
+// CountItems returns how many values and names of fields lie inside some JSON. An empty list or object counts as if it had one.
 func CountItems(text []byte) (items int) {
 	value := unsafe.String(unsafe.SliceData(text), len(text))
 	for i := 0; i < len(value); i++ {
 		switch value[i] {
-		case '[', '{', ',':
+		case '[', '{', ',', ':':
 			items++
 		case '"':
 			i = EndOfString(value, i) - 1

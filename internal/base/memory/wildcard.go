@@ -12,24 +12,25 @@ var wildcard = regexp.MustCompile(`\*+|\$?\{+[\w-]+\}+`)
 // HasWildcard reports whether a label or a key looks like a pattern. OwnerLabel is none.
 // A node's loop asks this of each erase in a batch, for which the regular expression is too slow.
 func HasWildcard(text string) bool {
-	if strings.Contains(text, "*") {
-		return true
-	}
-	for rest := text; text != OwnerLabel; {
-		_, inside, opens := strings.Cut(rest, "{")
-		if !opens {
-			break
-		}
-		rest = strings.TrimLeftFunc(inside, isInPlaceholder)
-		if len(rest) < len(inside) && strings.HasPrefix(rest, "}") {
-			return true
+	const outside = -1
+	inBraces := outside // how many bytes of a placeholder's name have passed
+	for _, c := range []byte(text) {
+		switch {
+		case c == '*', c == '}' && inBraces > 0:
+			return text != OwnerLabel
+		case c == '{':
+			inBraces = 0
+		case inBraces != outside && isInPlaceholder(c):
+			inBraces++
+		default:
+			inBraces = outside
 		}
 	}
 	return false
 }
 
-func isInPlaceholder(r rune) bool {
-	return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '_' || r == '-'
+func isInPlaceholder(c byte) bool {
+	return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '_' || c == '-'
 }
 
 // Wildcard returns the first label that HasWildcard, or nothing.

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/control/templates"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/edge/embed"
+	"github.com/lanternway/lethe/internal/verify/longtest"
 )
 
 func TestAValuePastItsLimitsIsNotEmbedded(t *testing.T) {
@@ -57,6 +58,7 @@ func TestABodysNamesAreBoundedAndChargedTogether(t *testing.T) {
 }
 
 func TestAListingOfItemsNamespacesIsBounded(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	var template Template
 	if err := template.UnmarshalText([]byte("{owner}")); err != nil {
@@ -65,10 +67,10 @@ func TestAListingOfItemsNamespacesIsBounded(t *testing.T) {
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: Doors{Templates: Templates{template}}})
 	c.ok(api.PathItemNamespaces, `{"prefix": ["ana"]}`)
 	const batches, size = 13, 500
-	for batch := range batches {
+	for batch := batches - 1; batch >= 0; batch-- { // a scan that meets them in order is quicker
 		puts := make([]string, size)
 		for i := range puts {
-			n := size*batch + i
+			n := size*(batch+1) - 1 - i
 			last := strings.Repeat("x", 4000)
 			if n%size < 2 {
 				last = "ana"

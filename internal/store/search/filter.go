@@ -169,7 +169,7 @@ func (f *Filter) addOperator(path, operator string, operand outline) *memory.Err
 	c := condition{path: path, negated: operator == "$ne" || operator == "$nin"}
 	switch operator {
 	case "$eq", "$ne":
-		c.passes = f.oneOf(slices.Values([]outline{operand}))
+		c.passes = f.equalTo(operand)
 	case "$in", "$nin":
 		if !operand.IsArray() {
 			return invalid("filter on %q: %s takes a list", path, operator)
@@ -202,6 +202,14 @@ func (t *tally) countOne() *memory.Error {
 
 func invalid(format string, args ...any) *memory.Error {
 	return memory.Errorf(memory.InvalidRequest, format, args...)
+}
+
+// equalTo is oneOf without a map, which would take most of a condition's memory.
+func (d dialect) equalTo(literal outline) test {
+	kind, form := literal.Type, string(d.appendCanonical(nil, literal))
+	return func(field gjson.Result) bool {
+		return field.Type == kind && string(d.appendCanonical(nil, outlineOf(field))) == form
+	}
 }
 
 func (d dialect) oneOf(literals iter.Seq[outline]) test {

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -34,5 +35,16 @@ func TestNoSpellingOfAConversationErasesNothingInSilence(t *testing.T) {
 			b.leadsTo("", "", test.owner, erase)
 		}
 		b.holds(test.owner)
+	}
+}
+
+func TestAPruneDoesNotSearchItsThread(t *testing.T) {
+	const thread = "checkpoints/{owner}"
+	b := newBench(t)
+	b.fill("ana", thread, 3000, forever)
+	b.ok("ana", eraseNamespace(thread)) // most of its rows await the sweeper
+	erases := slices.Repeat([]wire.Op{on(wire.EraseKey, thread+"/k")}, 100)
+	if refusal, count := b.proveInSlices(b.request("ana", erases...)); refusal != nil || count > 2 {
+		t.Errorf("got %v after %d slices", refusal, count)
 	}
 }

@@ -6,15 +6,15 @@ import (
 )
 
 // A proof holds a lane and a snapshot during each slice, and its owner's turn throughout. Its work grows with
-// the product of a batch's erases, their doubts and the names that it puts, so all of that is counted.
+// the product of a batch's erases, their doubts and the names that they are held against, so all of that is counted.
 // A step is about what it takes to compare one short name.
 const (
 	bytesPerStep = 64  // of a longer name
 	doubtSteps   = 256 // to raise one, beside a step for each byte of the erase's name
-	rowSteps     = 512 // to read a stored row, beside its names
+	rowSteps     = 16  // to judge a live row, beside its names
+	diskSteps    = 512 // to read any row
 
-	sliceSteps = 512 * rowSteps
-	// maxBatchSteps leaves out stored rows, of which an owner may have any number.
+	sliceSteps    = 512 * diskSteps
 	maxBatchSteps = 16 << 20
 )
 
@@ -23,23 +23,21 @@ var errTooMuchProof = memory.Errorf(memory.TooLarge, "to check the batch's erase
 
 // A budget counts a proof's steps.
 type budget struct {
-	inSlice    int
-	forRequest int // in all slices, on what the request itself brings
+	inSlice int
+	inAll   int // but for diskSteps, or dead rows that await the sweeper could get an ordinary batch refused
 }
 
 func (b *budget) sliceIsOver() bool { return b.inSlice >= sliceSteps }
 
-func (b *budget) spendOnRow(names record) { b.inSlice += rowSteps + names.steps() }
-
-func (b *budget) spendOnPut(names record) { b.spendOnRequest(names.steps()) }
-
-func (b *budget) spendOnDoubts(count int, erase *wire.Op) {
-	b.spendOnRequest(count * (doubtSteps + erase.Namespace.Size() + len(erase.Key)))
+func (b *budget) spend(steps int) {
+	b.inSlice += steps
+	b.inAll += steps
 }
 
-func (b *budget) spendOnRequest(steps int) {
-	b.inSlice += steps
-	b.forRequest += steps
+func (b *budget) spendOnDisk() { b.inSlice += diskSteps }
+
+func (b *budget) spendOnDoubts(count int, erase *wire.Op) {
+	b.spend(count * (doubtSteps + erase.Namespace.Size() + len(erase.Key)))
 }
 
 func (r record) steps() (steps int) {

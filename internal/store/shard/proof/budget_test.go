@@ -82,6 +82,24 @@ func TestAnEraseMissesNoSpellingThatIsTooFarIntoAnID(t *testing.T) {
 	}
 }
 
+func TestABatchSearchesItsOwnersRowsOnlySoOften(t *testing.T) {
+	o := rulestest.New(t, 1)
+	for i := range 1000 {
+		o.Add(rulestest.Name("notes", fmt.Sprint(i)), time.Hour)
+	}
+	for count, want := range map[int]memory.Code{10: "", wire.MaxOps: memory.TooLarge} {
+		p := proof.New(o.Rules, rulestest.Request(erasesIn(memory.NewNamespace("drafts-*"), count)...))
+		for !p.Done {
+			if err := p.Prove(o.Rules, o.Owner, func() bool { return false }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if refused := p.Refusal != nil; refused != (want != "") || refused && p.Refusal.Code != want {
+			t.Errorf("%d erases got %v, want %q", count, p.Refusal, want)
+		}
+	}
+}
+
 func TestABatchsOwnPutsCountTowardsItsProof(t *testing.T) {
 	notes := memory.NewNamespace("notes")
 	saved := memory.NewNamespace(memory.Conversations, memory.OwnerLabel+"/"+strings.Repeat("x", 200), "heads", "root")

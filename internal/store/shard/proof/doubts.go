@@ -95,7 +95,7 @@ var errMeantByRelease = memory.Errorf(memory.Conflict, "this version's migration
 // searchNamed is for the record with a live name.
 func (s prover) searchNamed(live memory.Name) rowSearch {
 	origin := s.names().Origin(live)
-	return rowSearch{among: []rows{called(live)}, fits: func(r record) bool { return s.names().Origin(r[0]) == origin }}
+	return rowSearch{among: []rows{called(live)}, isLookup: true, fits: func(r record) bool { return s.names().Origin(r[0]) == origin }}
 }
 
 // searchReached is for a record that an erase of any of some live names would cover.

@@ -91,7 +91,7 @@ func (p *Proof) step(s prover, o *barrier.Owner) {
 	switch {
 	case len(p.doubts) == 0:
 		p.Done = true
-	case isBatch && p.budget.forRequest > maxBatchSteps:
+	case isBatch && p.budget.inAll > maxBatchSteps:
 		p.Done, p.Refusal = true, errTooMuchProof
 	default:
 		settled, refusal := p.doubts[0].settle(o, &p.budget, p.Blind)
@@ -134,6 +134,13 @@ type doubt struct {
 }
 
 func (d *doubt) settle(o *barrier.Owner, budget *budget, blind bool) (settled bool, _ *memory.Error) {
+	// One lookup spares each erase of a saver's prune the search of its thread.
+	if d.against.isLookup && !d.stands && d.cleared == nil {
+		if found, done := d.against.next(o, budget); found == nil {
+			return done, nil
+		}
+		d.against.isLookup = false
+	}
 	if found, done := d.unless.next(o, budget); found != nil || !done {
 		if found != nil && d.cleared != nil {
 			d.cleared()
@@ -165,11 +172,13 @@ func recordOf(req *wire.Request, put *wire.Op) record {
 
 // A rowSearch looks for a live record that fits. The zero one finds none.
 type rowSearch struct {
-	fits  func(record) bool
-	inner bool     // only what is not indexed, like the saver's records
-	puts  []record // that come before the erase in its own request
-	among []rows
-	from  uint64 // the next revision in the first of those, or zero for its newest
+	fits     func(record) bool
+	patterns int      // that fits holds against each name, if it does more than compare them
+	isLookup bool     // it reads at most one row
+	inner    bool     // only what is not indexed, like the saver's records
+	puts     []record // that come before the erase in its own request
+	among    []rows
+	from     uint64 // the next revision in the first of those, or zero for its newest
 }
 
 // rows yields some of an owner's, newest first from a revision down.
@@ -183,8 +192,7 @@ func (s *rowSearch) next(o *barrier.Owner, budget *budget) (found record, done b
 		if budget.sliceIsOver() {
 			return nil, false
 		}
-		budget.spendOnPut(s.puts[0])
-		if s.fits(s.puts[0]) {
+		if s.try(s.puts[0], budget) {
 			return s.puts[0], true
 		}
 	}
@@ -194,17 +202,23 @@ func (s *rowSearch) next(o *barrier.Owner, budget *budget) (found record, done b
 				s.from = row.Revision()
 				return nil, false
 			}
-			var names record
-			if live, fate := o.Judge(row); fate == barrier.Alive && (live.Unindexed() || !s.inner) {
-				names = append(record{live.Name()}, live.Ancestors()...)
+			budget.spendOnDisk()
+			live, fate := o.Judge(row)
+			if fate != barrier.Alive {
+				continue
 			}
-			budget.spendOnRow(names)
-			if names != nil && s.fits(names) {
-				return record{names[0].Clone()}, true // the row's memory is used again
+			budget.spend(rowSteps)
+			if (live.Unindexed() || !s.inner) && s.try(append(record{live.Name()}, live.Ancestors()...), budget) {
+				return record{live.Name().Clone()}, true // the row's memory is used again
 			}
 		}
 	}
 	return nil, true
+}
+
+func (s *rowSearch) try(names record, budget *budget) (fits bool) {
+	budget.spend(names.steps() * (1 + s.patterns))
+	return s.fits(names)
 }
 
 func storedUnder(scope []memory.Namespace) rows {
