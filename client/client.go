@@ -139,6 +139,10 @@ func (c *Client) OfPackage(storeVersion Version) *Client {
 
 // Ping returns once some node has answered with the shard map.
 func (c *Client) Ping(ctx context.Context) error {
+	// A gateway inside a node reaches that node without its certificate, but no other.
+	if err := c.link.bundle.CheckOwnFloor(); err != nil {
+		return memory.Errorf(ErrUnavailable, "this process cannot reach the nodes: %v", err)
+	}
 	fetchAs := func(key *wire.Credential) error {
 		return c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.FetchMap(wake).As(key) })
 	}

@@ -62,6 +62,9 @@ func runWithGateway(ctx context.Context, node server.Config, address string, opt
 	opened := make(chan transport.Receiver, 1)
 	node.MemoryBytes -= options.MemoryBytes
 	node.Gateway = server.Gateway{HeapBytes: gatewayHeapBytes(options.MemoryBytes), Opened: opened}
+	if options.TLS != "" {
+		node.Gateway.TLS = options.Certificates[0]
+	}
 	options.Nodes, options.Logger = []string{node.Node.Address}, node.Node.Logger
 
 	running, stopNode := context.WithCancelCause(context.WithoutCancel(ctx))

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
@@ -37,6 +38,42 @@ func TestANodeLendsItsGatewaysCallersNoStanding(t *testing.T) {
 	}
 	expect("unauthenticated")
 	expect("epoch", "X-Api-Key: "+key)
+}
+
+func TestABarredGatewayInsideANodeIsNotReady(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Nodes: 1, GatewaysInNodes: true, Secure: true})
+	bundle, err := certs.Load(cluster.Certs("ca.crt"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: bundle.ToGateways()}}
+	term := &terminal{t, cluster, t.TempDir()}
+	await := func(what string, answer func() string) {
+		t.Helper()
+		for ctx := devtest.Context(t); !strings.Contains(answer(), what); time.Sleep(100 * time.Millisecond) {
+			if ctx.Err() != nil {
+				t.Fatalf("the answer is %s, want %s", answer(), what)
+			}
+		}
+	}
+	readiness := func() string { return request(t, web, http.MethodGet, cluster.Endpoint()+"/readyz", "") }
+	raise := func(flags ...string) func() string {
+		return func() string {
+			args := []string{"certs", "floor", "renewed", "--tls", "renewed/node", "--nodes", cluster.Addresses()[0]}
+			result := term.exec("", devtest.Binary(t), append(args, flags...)...)
+			return result.stdout + result.stderr
+		}
+	}
+
+	time.Sleep(time.Second) // certificates are dated to the second
+	term.expect(0, fmt.Sprintf("cp -r %s renewed && %s certs renewed && cp -r renewed/node %[1]s", cluster.Certs(""), devtest.Binary(t)))
+	await("a gateway on", raise())
+	await("are barred", raise("--evict"))
+	await("has barred it", readiness)
+	term.expect(0, "cp -r renewed/gateway "+cluster.Certs(""))
+	await(`"ok":true`, readiness)
 }
 
 func TestANodeKeepsItsGatewayWithinItsMemory(t *testing.T) {

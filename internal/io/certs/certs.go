@@ -100,6 +100,14 @@ func (b *Bundle) CheckExpiry() error {
 	return m.verifyFrom(m.own, time.Now())
 }
 
+// Chain returns the holder's certificates, or nil if it has none.
+func (b *Bundle) Chain() []*x509.Certificate {
+	if b == nil {
+		return nil
+	}
+	return b.current.Load().own
+}
+
 // Expiry returns when the holder's certificate ends, or zero if it has none.
 func (b *Bundle) Expiry() time.Time {
 	if m := b.current.Load(); m.own != nil {

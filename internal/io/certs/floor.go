@@ -21,6 +21,14 @@ func (b *Bundle) Heed(floor func() memory.Time) {
 	}
 }
 
+// CheckOwnFloor refuses the holder's own certificate, if it has one that is barred.
+func (b *Bundle) CheckOwnFloor() error {
+	if own := b.Chain(); own != nil {
+		return b.checkFloor(own)
+	}
+	return nil
+}
+
 func (b *Bundle) checkFloor(c chain) error {
 	floor := b.floor.Load()
 	if floor == nil || memory.TimeOf(c[0].NotBefore) >= (*floor)() {

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"log/slog"
 	"net"
 	"sync"
@@ -54,7 +55,8 @@ func (m *machine) certificatesInUse() (used wire.NodeCertificates) {
 
 // followCertificates runs until ctx ends. When the files or the floor change, it ends
 // the incoming connections that they rule out, and makes the outgoing ones anew.
-func (m *machine) followCertificates(ctx context.Context, n *node.Node, calls *transport.Server, logger *slog.Logger) {
+func (m *machine) followCertificates(ctx context.Context, n *node.Node, calls *transport.Server, cfg Config) {
+	logger := cfg.Node.Logger
 	floor, stale := n.CertificateFloor(), 0
 	warn := sync.OnceFunc(func() {
 		logger.Warn("this node stays out, since its peers' certificates have expired by this machine's clock; set that clock right, or renew them")
@@ -74,7 +76,7 @@ func (m *machine) followCertificates(ctx context.Context, n *node.Node, calls *t
 			stale--
 			m.cutOffDisowned(callers)
 		}
-		m.gateways.Store(oldestGateway(callers))
+		m.gateways.Store(oldestGateway(callers, cfg.Gateway.TLS, cfg.Node.Address))
 	})
 }
 
@@ -91,18 +93,22 @@ func (m *machine) cutOffDisowned(callers []*transport.Caller) {
 	}
 }
 
-// oldestGateway breaks ties by the host, so that the node's report stays the same.
-func oldestGateway(callers []*transport.Caller) *wire.NodeCertificates {
+// oldestGateway breaks ties by the host, so that the node's report stays the same. The node's own gateway may have no connection.
+func oldestGateway(callers []*transport.Caller, inside *certs.Bundle, address string) *wire.NodeCertificates {
 	oldest := new(wire.NodeCertificates)
-	for _, caller := range callers {
-		if !certs.IsGateway(caller.Chain[0]) {
-			continue
+	consider := func(chain []*x509.Certificate, address string) {
+		if len(chain) == 0 || !certs.IsGateway(chain[0]) {
+			return
 		}
-		dates := certs.DatesOf(caller.Chain[0])
-		host, _, _ := net.SplitHostPort(caller.Address.String())
+		dates := certs.DatesOf(chain[0])
+		host, _, _ := net.SplitHostPort(address)
 		if oldest.GatewayHost == "" || cmp.Or(cmp.Compare(dates.From, oldest.Gateway.From), cmp.Compare(host, oldest.GatewayHost)) < 0 {
 			oldest.Gateway, oldest.GatewayHost = dates, host
 		}
+	}
+	consider(inside.Chain(), address)
+	for _, caller := range callers {
+		consider(caller.Chain, caller.Address.String())
 	}
 	return oldest
 }
