@@ -4,7 +4,8 @@
 
 **Cause.** Such an agent is no runnable, and awaits `getState` before it calls its graph. The run began with the graph.
 
-**Fix.** The store wraps the agents' `invoke`, `stream` and `streamEvents`, in both builds of `langchain`. Loading those took the store's import from 0.7 s to 1.1 s, in one run on a busy machine.
-A plain `import("langchain")` was not used, since a bundler fails on a package that is not installed. So a bundle still has the bug, and the README's row on untraced runnables names it.
+**Fix.** A run that follows a `getState` at once, with the same `configurable`, takes that read's call as its start.
 
-**Test:** "an agent's run begins at its invoke", and its five siblings.
+**What failed.** The store first wrapped the agents' own methods, in both builds of `langchain`. That took its import from 0.7 s to 1.1 s, in one run on a busy machine, and left the bug in bundles, which cannot load a package by its name.
+
+**Test:** "an agent's run begins at its invoke", its five siblings, and "a run that follows a read of its state at once begins with it".

@@ -320,6 +320,21 @@ def test_a_chains_stream_that_a_run_returns_stays_in_that_run(store, other, owne
         list(stream)
 
 
+def test_a_programs_own_stream_gets_what_its_reader_sends_and_throws():
+    class Echo(Forwarding):
+        def stream(self, input, config=None):
+            try:
+                yield (yield input)
+            except ValueError:
+                yield "caught"
+            return "done"
+
+    stream = Echo(None).stream("first")
+    assert [next(stream), stream.send("sent"), stream.throw(ValueError())] == ["first", "sent", "caught"]
+    with pytest.raises(StopIteration, match="done"):
+        next(stream)
+
+
 def test_the_streams_of_chains_and_graphs_stay_generator_functions(chain):
     for runnable in chain, chain.last:
         assert inspect.isgeneratorfunction(runnable.stream)

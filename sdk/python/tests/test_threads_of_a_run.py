@@ -79,11 +79,24 @@ def test_a_handed_guard_knows_of_the_delete_of_a_thread(saver, store, graph, oth
 
     before, after = (part.split() for part in order.split("guard"))
     guard = RunnableLambda(request).invoke(before)
+    for name in set(after) - {"ours"}:  # while the job is queued
+        steps[name]()
     with store.resume(guard), pytest.raises(StaleEpochError) if "theirs" in order else contextlib.nullcontext():
-        for name in after:
-            steps[name]()
+        if "ours" in after:
+            steps["ours"]()
         graph.invoke(say("queued"), on(f"{owner}/trip"))
     assert ("queued" in texts(graph.get_state(on(f"{owner}/trip")).values)) == ("theirs" not in order)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no request gives an owner's epoch at an earlier time")
+def test_a_handed_guard_knows_of_a_delete_before_its_runs_first_read(store, graph, other, owner):
+    def request(_):
+        delete_elsewhere(other, owner)
+        return store.guard_for(owner)
+
+    with store.resume(RunnableLambda(request).invoke(None)), contextlib.suppress(StaleEpochError):
+        graph.invoke(say("queued"), on(f"{owner}/trip"))
+    assert not graph.get_state(on(f"{owner}/trip")).values
 
 
 def caching(recall, calls):

@@ -6,6 +6,7 @@ import { execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { RunnableLambda } from "@langchain/core/runnables";
 import { interrupt } from "@langchain/langgraph";
 import { StaleEpochError } from "@lanternway/lethe";
@@ -37,14 +38,32 @@ for (const order of ["guard theirs", "theirs guard", "ours guard", "guard ours",
       await before?.(owner);
       return store.guardFor(owner);
     }
-    const job = store.resume(await RunnableLambda.from(request).invoke(0), async () => {
-      await later?.(owner);
+    const guard = await RunnableLambda.from(request).invoke(0);
+    if (later !== STEPS.ours) await later?.(owner); // while the job is queued
+    const job = store.resume(guard, async () => {
+      if (later === STEPS.ours) await later(owner);
       await graph.invoke(say("queued"), trip(owner));
     });
     await (order.includes("theirs") ? assert.rejects(job, StaleEpochError) : job);
     assert.equal((await said(trip(owner))).includes("queued"), !order.includes("theirs"));
   });
 }
+
+test("a run that follows a read of its state at once begins with it, as an agent's does in a bundle", async (t) => {
+  const owner = newOwner();
+  const [config, read] = [trip(owner), saver.getTuple.bind(saver)];
+  const clearDuringNextRead = () => {
+    const clearing = (given) => store.client.clearOwner({ owner }).then(() => read(given));
+    t.mock.method(saver, "getTuple", clearing, { times: 1 });
+  };
+  clearDuringNextRead();
+  await graph.getState(config);
+  await assert.rejects(graph.invoke(say("secret"), config), StaleEpochError);
+  clearDuringNextRead();
+  await graph.getState(config);
+  await sleep(5);
+  assert.equal(texts(await graph.invoke(say("new"), config))[0], "new");
+});
 
 const SAVES = {
   put: (owner) => store.put([owner], "summary", {}),

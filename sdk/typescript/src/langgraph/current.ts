@@ -6,6 +6,7 @@
 
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createRequire } from "node:module";
+import { setImmediate } from "node:timers";
 import { fileURLToPath } from "node:url";
 import * as managers from "@langchain/core/callbacks/manager";
 import * as retrievers from "@langchain/core/retrievers";
@@ -68,6 +69,30 @@ async function startingTogether(call: () => unknown): Promise<unknown> {
   } finally {
     delete batch.start;
   }
+}
+
+/** When each read of a state was called that has just ended, by the `configurable` of its config. */
+const reads = new WeakMap<object, Start>();
+
+const configurableOf = (config: unknown): object => (config as runnables.RunnableConfig)?.configurable ?? {};
+
+/** An agent is no runnable, and with middleware it reads its state before it calls its graph with the same config. */
+async function notingTheRead(call: () => unknown, [config]: unknown[]): Promise<unknown> {
+  if (runs.getStore()) return call();
+  const [start, configurable] = [currentStart(), configurableOf(config)];
+  try {
+    return await call();
+  } finally {
+    reads.set(configurable, start);
+    setImmediate(() => reads.delete(configurable));
+  }
+}
+
+/** A run that follows such a read at once begins with it. */
+function inRunFromItsRead(call: () => unknown, [, config]: unknown[]): unknown {
+  const start = reads.get(configurableOf(config));
+  reads.delete(configurableOf(config));
+  return runs.run(runs.getStore() ?? newRun(false, start), call);
 }
 
 const eachChunkInRun = (call: () => unknown) => eachChunkIn(runs, currentRun(), call() as AsyncGenerator);
@@ -149,7 +174,9 @@ function followGraphs(graphs: object): void {
   noteRunIds(graphs);
   guardCaches(graphs, currentRun);
   // These read or save a checkpoint before any part enters a run, or call their graph only once they are read.
-  for (const name of ["stream", "bulkUpdateState", "streamEvents"]) wrap(graphs, name, inRun);
+  for (const name of ["invoke", "stream", "streamEvents"]) wrap(graphs, name, inRunFromItsRead);
+  wrap(graphs, "bulkUpdateState", inRun);
+  wrap(graphs, "getState", notingTheRead);
   wrap(graphs, "streamLog", eachChunkInRun);
 }
 
@@ -165,23 +192,12 @@ try {
   // A bundle cannot load that build.
 }
 
-/** An agent is no runnable, and with middleware it reads its checkpoint before it calls its graph. */
-function followAgents({ createAgent }: { createAgent: (options: object) => object }): void {
-  const agents = Object.getPrototypeOf(createAgent({ model: "unused", tools: [] })) as object; // its class is not exported
-  for (const name of ["invoke", "stream", "streamEvents"]) wrap(agents, name, inRun);
-}
-
-function followEachBuild(name: string, followOne: (build: never) => void): void {
-  for (const build of [() => name, () => fileURLToPath(import.meta.resolve(name))]) {
-    try {
-      followOne(createRequire(import.meta.url)(build()) as never);
-    } catch {
-      // It is not installed, or this is a bundle.
-    }
+// A bundle finds that class only as its first graph is made.
+const PREGEL = "@langchain/langgraph/pregel";
+for (const build of [() => PREGEL, () => fileURLToPath(import.meta.resolve(PREGEL))]) {
+  try {
+    followGraphs((createRequire(import.meta.url)(build()) as { Pregel: { prototype: object } }).Pregel.prototype);
+  } catch {
+    // It is not installed, or this is a bundle.
   }
 }
-
-followEachBuild("langchain", followAgents);
-followEachBuild("@langchain/langgraph/pregel", ({ Pregel }: { Pregel: { prototype: object } }) =>
-  followGraphs(Pregel.prototype),
-);

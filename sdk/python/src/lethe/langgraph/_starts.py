@@ -17,7 +17,6 @@ from ._runs import Errand, current_errand, enclosing_run, errand, threads_around
 from ._wrapping import Method, wrap
 
 _STREAMS = "stream", "transform", "stream_events", "stream_log", "batch_as_completed"
-_NONE = object()
 
 _outermost: ContextVar["_Call | None"] = ContextVar("lethe_call", default=None)
 
@@ -78,24 +77,37 @@ def _dating_a_stream(method: Method) -> Method:
     return wrapper
 
 
+# These two hand on all that their readers send or throw, as the streams of a program's own class may expect.
+
+
 def _iterated(call: _Call, chunks: Generator[Any, Any, Any]) -> Generator[Any, Any, Any]:
     with call.lasting(), contextlib.closing(chunks):
-        with call.entered():
-            first = next(chunks, _NONE)
-        if first is not _NONE:
-            yield first
-            yield from chunks
+        try:
+            with call.entered():
+                chunk = next(chunks)
+            while True:
+                try:
+                    sent = yield chunk
+                except Exception as error:
+                    chunk = chunks.throw(error)
+                else:
+                    chunk = chunks.send(sent)
+        except StopIteration as end:
+            return end.value
 
 
 async def _streamed(call: _Call, chunks: AsyncGenerator[Any, Any]) -> AsyncGenerator[Any, Any]:
-    with call.lasting():
+    with call.lasting(), contextlib.suppress(StopAsyncIteration):
         async with contextlib.aclosing(chunks):
             with call.entered():
-                first = await anext(chunks, _NONE)
-            if first is not _NONE:
-                yield first
-                async for chunk in chunks:
-                    yield chunk
+                chunk = await anext(chunks)
+            while True:
+                try:
+                    sent = yield chunk
+                except Exception as error:
+                    chunk = await chunks.athrow(error)
+                else:
+                    chunk = await chunks.asend(sent)
 
 
 def _date_calls(kind: type) -> None:
