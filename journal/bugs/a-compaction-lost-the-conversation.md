@@ -10,6 +10,6 @@ A compaction by hand gets no snapshot from the SDK, so it depends on the head th
 **Tried or weighed first.** A first position in the head would make any length atomic, but released handles would show the replaced messages.
 
 **Cost.** An erase for each old message, where there was one for the thread. The hooks are inner names, so the package now allows only 0.33 of the SDK.
-The SDK still clears and adds, with its own sessions too, for a subclass that transforms items, and for a compaction by hand around an `EncryptedSession`.
+The SDK still clears and adds, with its own sessions too, for a subclass that overrides `clear_session`, and for a compaction by hand around an `EncryptedSession`. That is a known issue.
 
 **Test.** `test_whatever_comes_between_a_compactions_requests_loses_no_turn` and its neighbours in `test_openai_session.py`. One compares the hooks with those of `SQLiteSession`.

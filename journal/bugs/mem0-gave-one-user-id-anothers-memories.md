@@ -4,11 +4,11 @@
 
 **Cause.** The adapter took the `user_id` out of every filter, as if an owner had only one.
 
-**Fix.** Every filter has it, and a call by id checks it. `delete_all` erases the keys of its scope, messages and entities too, until it finds none. It stays one erase of the namespace where the owner is named as the `user_id` and has no other.
-That last look is not atomic: the very first `add` of a second `user_id` can fall between it and the erase.
+**Fix.** Every filter has it, and a call by id checks it. `delete_all` erases the keys of its scope, messages and entities too, until it finds none.
 
 **Tried or weighed first.** A namespace for each `user_id` would hide what released packages stored.
+The first fix kept one erase of the namespace if it saw no other `user_id`. But the first `add` of another could fall between that look and the erase.
 
-**Cost.** Every search has a filter, and `delete_all` reads the collection.
+**Cost.** Every search has a filter, and `delete_all` reads the collection twice and makes an erase for each record.
 
 **Test.** `test_a_user_id_never_gets_or_erases_anothers_memory` and `test_a_delete_by_a_scope_takes_its_messages_too`.

@@ -7,6 +7,6 @@
 **Fix.** Equality is sent as `$in`, and `ne` as `$nin` of a field that exists. A bound is refused if the field has a list in one of the user's memories. A search reads its pages in one batch, and both lists and searches read on past expired memories.
 Two differences from the default store are kept, and the guide has them: `"*"` needs the field, and `ne` leaves out a list that has the value beside others.
 
-**Cost.** One more list for each field with a bound.
+**Cost.** One more list for each field with a bound. A filter on metadata now needs store floor 7. At first one on `run_id` did too, which a test at floor 6 showed.
 
 **Test.** `test_filters_look_into_lists_or_are_refused`, `test_a_search_goes_beyond_one_page`, `test_expired_memories_crowd_out_no_other`, and random calls beside the default store.

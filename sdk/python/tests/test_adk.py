@@ -10,7 +10,7 @@ import pytest
 from test_adapters import Adk, on_a_loop, stored
 from turns import SECRET, Model, run_adk
 
-from lethe import AsyncLethe, InvalidRequestError, OutcomeUnknownError
+from lethe import AsyncLethe, InvalidRequestError, Lethe, OutcomeUnknownError
 
 
 def entry(text, id=None):
@@ -155,6 +155,18 @@ async def test_a_memory_goes_with_each_session_that_it_was_taken_from(lethe, oth
     await adk.memory.add_events_to_memory(**adk.user, events=trip.events)
     await adk.sessions.delete_session(**adk.user, session_id="trip")
     assert await adk.recall(SECRET) == []
+
+
+def test_sessions_and_memories_work_at_floor_6(endpoint_at_floor_6, owner):
+    async def calls(adk):
+        event = await adk.say(trip := await adk.create(), "I fly to Porto", state_delta={"user:name": "Ana"})
+        await adk.say(trip, "I fly to Faro")
+        await adk.memory.add_session_to_memory(trip)
+        await adk.memory.delete_memory(**adk.user, memory_id=event.id)
+        assert ((await adk.get()).state, await adk.recall("fly")) == ({"user:name": "Ana"}, ["I fly to Faro"])
+
+    with Lethe(endpoint_at_floor_6, version=2) as lethe:
+        asyncio.run(calls(Adk(lethe, owner)))
 
 
 def seconds_left(other, adk, *namespace):

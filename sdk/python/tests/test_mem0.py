@@ -52,11 +52,23 @@ def test_a_delete_by_a_scope_takes_its_messages_too(mem0, other, owner):
     assert [each.value["content"] for each in other.list(owner)] == ["kept"]
 
 
-def test_the_only_user_id_of_its_owner_is_deleted_by_one_erase(mem0, other, owner):
-    mem0("One", "Two", user_id=owner).add("Hello", user_id=owner)
-    epoch = other.list(owner).epoch
-    mem0(user_id=owner).delete_all(user_id=owner)
-    assert ((page := other.list(owner)).memories, page.epoch) == ([], epoch + 1)
+def test_a_delete_takes_the_history_that_has_outlived_its_memory(mem0, other, owner):
+    [added] = mem0().add(SECRET, user_id="ana", infer=False)["results"]
+    mem0().update(added["id"], "Is well")
+    other.touch(owner, ["mem0", "memories"], added["id"], ttl=0.01)
+    while other.get(owner, ["mem0", "memories"], added["id"]):
+        pass
+    mem0().reset()
+    assert not other.list(owner)
+
+
+def test_the_ids_select_at_floor_6(endpoint_at_floor_6, owner):
+    with Lethe(endpoint_at_floor_6, version=2) as lethe:
+        memory = mem0_memories().of(lethe.user(owner, ttl=600), user_id="ana")
+        memory.add("likes tea", user_id="ana", run_id="a", infer=False)
+        assert texts(memory.search("likes tea", filters={"user_id": "ana", "run_id": "a"})) == ["likes tea"]
+        memory.delete_all(run_id="a")
+        assert not lethe.list(owner)
 
 
 def test_filters_look_into_lists_or_are_refused(mem0):

@@ -45,9 +45,21 @@ def compacting(session, meanwhile=lambda: None):
     return OpenAIResponsesCompactionSession("trip", session, **options)
 
 
-@pytest.mark.parametrize("by_hand", [False, True])
+def subclass(thread):
+    from lethe.openai_agents import LetheSession
+
+    class Marking(LetheSession):
+        async def add_items(self, items):
+            await super().add_items(
+                [each | {"id": "marked"} if "encrypted_content" in each else each for each in items]
+            )
+
+    return Marking(thread)
+
+
+@pytest.mark.parametrize(("by_hand", "is_subclass"), [(False, False), (True, False), (False, True)])
 @pytest.mark.parametrize("event", ["outage", "erase", "append"])
-def test_whatever_comes_between_a_compactions_requests_loses_no_turn(proxy, other, owner, event, by_hand):
+def test_whatever_comes_between_a_compactions_requests_loses_no_turn(proxy, other, owner, event, by_hand, is_subclass):
     from lethe.openai_agents import LetheSession
 
     async def attempt(lethe, owner, passed):
@@ -69,14 +81,18 @@ def test_whatever_comes_between_a_compactions_requests_loses_no_turn(proxy, othe
         ana = lethe.user(owner, ttl=600)
         await ana.get(["facts"], "seat")
         faults = [*[lambda forward: forward()] * passed, fault]
-        session = compacting(LetheSession(ana.thread("trip")), lambda: proxy.faults.extend(faults))
+        session = compacting(
+            (subclass if is_subclass else LetheSession)(ana.thread("trip")), lambda: proxy.faults.extend(faults)
+        )
         with suppress(LetheError):
             await (session.run_compaction({"force": True}) if by_hand else turn(session, "second"))
         proxy.faults.clear()
         messages = other.user(owner).thread("trip").messages()
         assert "first" in str(messages)
         if not happened:
-            assert [each["type"] for each in messages] == ["compaction"]
+            assert [(each["type"], each["id"]) for each in messages] == [
+                ("compaction", "marked" if is_subclass else "1")
+            ]
         elif event == "append":
             assert messages[-1:] == said("another's")
         return happened
@@ -130,9 +146,43 @@ async def test_a_pop_with_the_wrong_key_erases_nothing(lethe, other, owner):
     assert [await encrypted("right").pop_item() for _ in range(3)] == [*said(2, 1), None]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the SDK clears, and then adds")
+def test_a_compaction_by_hand_around_an_encrypted_session_loses_no_turn(endpoint, other, owner):
+    from agents.extensions.memory.encrypt_session import EncryptedSession
+
+    from lethe.openai_agents import LetheSession
+
+    class ErasingBetween(LetheSession):
+        async def add_items(self, items):
+            other.erase_key(owner, ["facts"], "seat")
+            await super().add_items(items)
+
+    async def compact(lethe, other, owner):
+        await EncryptedSession("trip", session_of(lethe, owner), encryption_key="key").add_items(said("first"))
+        other.put(owner, ["facts"], "seat", "window", ttl=600)
+        ana = lethe.user(owner, ttl=600)
+        await ana.get(["facts"], "seat")
+        session = compacting(EncryptedSession("trip", ErasingBetween(ana.thread("trip")), encryption_key="key"))
+        with pytest.raises(StaleEpochError):
+            await session.run_compaction({"force": True})
+        assert await session_of(lethe, owner).get_items()
+
+    on_a_loop(compact)(endpoint, other, owner)
+
+
 @pytest.mark.parametrize("is_cleared", [False, True])
 def test_a_turn_that_waited_for_approval_does_not_undo_a_clearing(endpoint, other, owner, is_cleared):
+    resume_after_approval(endpoint, other, owner, is_cleared=is_cleared, is_encrypted=False)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an encrypted item shows no call")
+def test_an_encrypted_turn_that_waited_for_approval_does_not_undo_a_clearing(endpoint, other, owner):
+    resume_after_approval(endpoint, other, owner, is_cleared=True, is_encrypted=True)
+
+
+def resume_after_approval(endpoint, other, owner, *, is_cleared, is_encrypted):
     from agents import Agent, Runner, RunState, function_tool
+    from agents.extensions.memory.encrypt_session import EncryptedSession
     from agents.testing import ScriptedModel, assistant_message, function_call
 
     @function_tool(needs_approval=True)
@@ -140,15 +190,19 @@ def test_a_turn_that_waited_for_approval_does_not_undo_a_clearing(endpoint, othe
         return f"Booked: {note}"
 
     async def requests(lethe, other, owner):
+        def session():
+            plain = session_of(lethe, owner, session_settings={"limit": 0})
+            return EncryptedSession("trip", plain, encryption_key="key") if is_encrypted else plain
+
         steps = [function_call("book", {"note": SECRET}, call_id="1")], [assistant_message(SECRET)]
         agent = Agent(name="a", model=ScriptedModel([*steps]), tools=[book])
-        paused = await Runner.run(agent, "Book it", session=session_of(lethe, owner))
+        paused = await Runner.run(agent, "Book it", session=session())
         if is_cleared:
             other.clear_owner(owner)
         state = await RunState.from_json(agent, paused.to_state().to_json())
         state.approve(state.get_interruptions()[0])
         with pytest.raises(StaleEpochError) if is_cleared else nullcontext():
-            await Runner.run(agent, state, session=session_of(lethe, owner, session_settings={"limit": 0}))
+            await Runner.run(agent, state, session=session())
 
     on_a_loop(requests)(endpoint, other, owner)
     assert (SECRET in stored(other, owner), "Booked" in stored(other, owner)) == (not is_cleared, not is_cleared)

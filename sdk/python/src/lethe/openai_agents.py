@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable
+from contextvars import ContextVar
 from itertools import takewhile
 from typing import Any
 
@@ -22,6 +23,9 @@ from ._user.layout import Message
 from ._user.log import Head, View
 
 __all__ = ["LetheSession"]
+
+_compacting: ContextVar["LetheSession | None"] = ContextVar("lethe_compacting", default=None)
+"""The session whose next add_items brings a summary."""
 
 
 class LetheSession(SessionABC):
@@ -50,8 +54,12 @@ class LetheSession(SessionABC):
     # As in the SDK's own sessions, a cancelled write is settled first, so the runner can read what became of it.
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
-        await self._require_calls_of(items)
-        await await_session_mutation(self._add(items))
+        if _compacting.get() is self:
+            _compacting.set(None)
+            await await_session_mutation(self._replace_all(items))
+        else:
+            await self._require_calls_of(items)
+            await await_session_mutation(self._add(items))
         self._calls |= _calls_in(items)
 
     async def pop_item(self) -> TResponseInputItem | None:
@@ -77,7 +85,7 @@ class LetheSession(SessionABC):
         self, limit: int, *, prune_prefix: Callable[[TResponseInputItem], bool] | None = None
     ) -> _CompactionSnapshot | None:
         """Serves a run's compaction. `prune_prefix` tells which of the oldest items have expired, and go too."""
-        if self._transforms_items():
+        if self._overrides("get_items", "add_items", "clear_session"):  # the SDK then replaces the whole history
             return None
         view = await self._read(None if prune_prefix else limit)
         older, window = view.messages[:-limit], view.messages[-limit:]
@@ -94,19 +102,25 @@ class LetheSession(SessionABC):
         return _CompactionSnapshot([each.content for each in window], len(view.messages) < limit, replace_suffix)
 
     async def _atomic_replace_items(self, items: list[TResponseInputItem]) -> bool:
-        """Serves `run_compaction`, which reads before and after its model's call. The summary is of the first read."""
-        if self._transforms_items():
+        """Serves a compaction that has no snapshot. False makes the SDK clear the session, and then add."""
+        if self._overrides("clear_session"):
             return False
-        view = await self._read(None)
-        summed_up = self._heads[0] if self._heads else view.head
-        if not await self._replace(summed_up, view.messages, items):  # False would make the SDK clear the session
-            raise ConflictError("another request wrote to the session during its compaction, which changed nothing")
+        token = _compacting.set(self)
+        try:
+            await self.add_items(items)  # so that a subclass sees them, and may change them
+        finally:
+            _compacting.reset(token)
         return True
 
-    def _transforms_items(self) -> bool:
-        """A subclass with its own way to read or write must see each item, so the SDK has to use those calls."""
-        calls = "get_items", "add_items", "clear_session"
+    def _overrides(self, *calls: str) -> bool:
         return any(getattr(type(self), name) is not getattr(LetheSession, name) for name in calls)
+
+    async def _replace_all(self, items: list[TResponseInputItem]) -> None:
+        """The SDK reads before and after its model's call. The summary is of the first read."""
+        view = await self._read(None)
+        summed_up = self._heads[0] if self._heads else view.head
+        if not await self._replace(summed_up, view.messages, items):
+            raise ConflictError("another request wrote to the session during its compaction, which changed nothing")
 
     async def _read(self, limit: int | None) -> View:
         view = await self._log.work.arun(self._log.read(limit, lambda view: view), writes=False)

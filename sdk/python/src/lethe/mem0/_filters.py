@@ -10,6 +10,7 @@ from .._json import Json
 
 _DATE = re.compile(r"\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d+)?)?(Z|[+-]\d\d:?\d\d)?)?")
 _BOUNDS = ("gt", "gte", "lt", "lte")
+_IDS = ("user_id", "agent_id", "run_id")
 _JOINS = ("AND", "OR", "$or", "NOT", "$not")
 
 
@@ -23,6 +24,8 @@ def filter_of(filters: Mapping[str, Any]) -> Json:
             conditions.append({"$or": [*map(filter_of, wanted)]})
         elif field in ("NOT", "$not"):
             conditions.append({"$not": {"$or": [*map(filter_of, wanted)]}})
+        elif field in _IDS and isinstance(wanted, str) and wanted != "*":
+            conditions.append({field: wanted})  # no id is a list, and this needs no store floor
         else:
             conditions += ({field: test} for test in _tests_of(wanted))
     return all_of(conditions)
@@ -40,6 +43,8 @@ def bounded_fields(filters: Mapping[str, Any]) -> Iterator[str]:
         if field in _JOINS:
             for each in wanted:
                 yield from bounded_fields(each)
+        elif field.startswith("$"):  # a time of the record itself
+            continue
         elif isinstance(wanted, Mapping) and any(operator in _BOUNDS for operator in wanted):
             yield field
 
