@@ -62,17 +62,15 @@ func (c *call) readPages(ctx context.Context, read *api.Search, count int) (r re
 		if size > maxPageBytes {
 			return reading{}, errReplyTooLarge
 		}
-		if cursor = *page.Cursor; !c.awaitPages(ctx, len(r.pages)) {
+		cursor = *page.Cursor
+		if len(r.pages) == 2 && !c.awaitPages(ctx) {
 			return reading{}, errNoRoomForReply
 		}
 	}
 }
 
 // awaitPages lets only a few calls at a time hold many pages. It reports whether this one may go on.
-func (c *call) awaitPages(ctx context.Context, held int) bool {
-	if held != 2 {
-		return true
-	}
+func (c *call) awaitPages(ctx context.Context) bool {
 	c.room.ticket.Leave()
 	c.room.lean = false
 	return c.awaitBulk(ctx, c.gates.replies, &c.room.ticket, min(maxPageBytes, c.gates.replies.Limit()/4), replyPatience)
@@ -127,9 +125,12 @@ func (c *call) relyOnPages(ctx context.Context, of api.Selection, pages []*unpac
 	return nil // if one has gone, the reply lapses, and is read anew
 }
 
+// fewNamespacesBytes need no room of their own. Most pages of namespaces are small, and a suffix may keep little of many.
+const fewNamespacesBytes = 1 << 20
+
 // allNamespaces lists until it has so many. If keep is not nil, it is asked of each in order, and only those that it accepts count.
 func (c *call) allNamespaces(ctx context.Context, list api.ListNamespaces, limit int, keep func(labels []string) bool) (all [][]string, _ error) {
-	for pages, size := 1, 0; ; pages++ {
+	for size := 0; ; {
 		list.Limit = new(client.MaxLimit)
 		if keep == nil {
 			list.Limit = new(min(limit-len(all), client.MaxLimit))
@@ -138,6 +139,7 @@ func (c *call) allNamespaces(ctx context.Context, list api.ListNamespaces, limit
 		if err != nil {
 			return nil, err
 		}
+		heldFew := size <= fewNamespacesBytes
 		for _, labels := range page.Namespaces[:min(len(page.Namespaces), limit-len(all))] {
 			all, size = append(all, labels), size+search.LabelBytes(labels)
 		}
@@ -146,7 +148,7 @@ func (c *call) allNamespaces(ctx context.Context, list api.ListNamespaces, limit
 			return nil, errReplyTooLarge
 		case page.Cursor == nil || len(all) == limit:
 			return all, nil
-		case !c.awaitPages(ctx, pages):
+		case heldFew && size > fewNamespacesBytes && !c.awaitPages(ctx):
 			return nil, errNoRoomForReply
 		}
 		list.Cursor, list.Offset = *page.Cursor, 0
