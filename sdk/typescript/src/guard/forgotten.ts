@@ -4,6 +4,7 @@
 // to which none of them was erased. Only if the owner has had an erase since does the run look at what that took.
 
 import { setTimeout as sleep } from "node:timers/promises";
+import type { Lethe } from "../client.js";
 import { Stopwatch } from "../clock.js";
 import { ConflictError, ForbiddenError, StaleEpochError } from "../errors.js";
 import type * as t from "../types.js";
@@ -13,10 +14,19 @@ import { Sender } from "./sender.js";
 
 const PATIENCE_MS = 10_000;
 const PAUSE_MS = 5;
+/** In that refusal. Any other is the guard's, and final. */
+const OF_THE_EPOCH = "the owner is at epoch";
 /** A guard that was handed over may have any age. */
 const EVER_SECONDS = 10 * 365 * 86400;
 
 const stale = (cause: string) => new StaleEpochError(`${cause}; redo the work in a new run`);
+
+interface Reader {
+  client: Lethe;
+  owner: string;
+  /** That it has just seen. */
+  epoch: number;
+}
 
 /** For a run's puts to the store. Its checkpoints go without this rule, or housekeeping would drop turns. */
 export class MemorySender extends Sender {
@@ -38,16 +48,29 @@ export class MemorySender extends Sender {
       try {
         return await super.attempt(notes, held, puts, whole);
       } catch (error) {
-        if (!(error instanceof StaleEpochError)) throw error;
-        const { epoch } = await this.client.get({ owner: this.owner, namespace: [], key: "-" }).catch((failure) => {
-          throw failure instanceof ForbiddenError ? error : failure;
-        });
-        if (epoch <= ifEpoch) throw error; // so it was the shard's own check of the guard
+        if (!(error instanceof StaleEpochError && error.message.includes(OF_THE_EPOCH))) throw error;
+        const reader = await this.#reader(notes);
+        if (!reader) throw error;
         await this.#awaitOwnDeletes(waited);
-        await this.#clear(notes, epoch);
+        await clear(reader, notes);
       }
     }
     throw new ConflictError("others kept erasing the owner's memories, and this put changed nothing; try again");
+  }
+
+  /** This key may be unable to read. Then the run has read the owner with another. */
+  async #reader(notes: Notes): Promise<Reader | undefined> {
+    const others = [...this.guard!.run.guards].flatMap(([client, { owners }]) =>
+      [...owners].flatMap(([owner, of]) => (of === notes && client !== this.client ? [{ client, owner }] : [])),
+    );
+    for (const { client, owner } of [{ client: this.client, owner: this.owner }, ...others]) {
+      try {
+        return { client, owner, epoch: (await client.get({ owner, namespace: [], key: "-" })).epoch };
+      } catch (error) {
+        if (!(error instanceof ForbiddenError)) throw error;
+      }
+    }
+    return undefined;
   }
 
   /** Until its reply comes, the delete of a parallel task looks like another's. */
@@ -57,30 +80,30 @@ export class MemorySender extends Sender {
     while (deleting.size > 0 && waited.ms < PATIENCE_MS) await sleep(PAUSE_MS);
     if (deletesToo) deleting.add(this);
   }
+}
 
-  /** Notes that no other has erased the items that were read up to the epoch, or throws. */
-  async #clear(notes: Notes, epoch: number): Promise<void> {
-    const doubtful = [...unerasedUntil(notes)].flatMap(([read, until]) => (until < epoch ? [read] : []));
-    for (const read of await notLivedOn(this.client, this.owner, doubtful)) {
-      if (await this.#erasedByAnother(notes, read))
-        throw stale("an item has gone since the run read it, as another has erased it");
-      const takesIt = (deleted: t.Dated) => deleted.epoch > read.epoch && nameOf(deleted) === nameOf(read);
-      if (read.derived && ![...notes.deletes.values()].some(takesIt))
-        throw stale("an item has gone since the run read it, and may have gone with a source");
-    }
-    for (const read of doubtful) notes.cleared.set(read, epoch);
+/** Notes that no other has erased the items that were read up to the reader's epoch, or throws. */
+async function clear(reader: Reader, notes: Notes): Promise<void> {
+  const doubtful = [...unerasedUntil(notes)].flatMap(([read, until]) => (until < reader.epoch ? [read] : []));
+  for (const read of await notLivedOn(reader.client, reader.owner, doubtful)) {
+    if (await erasedByAnother(reader, notes, read))
+      throw stale("an item has gone since the run read it, as another has erased it");
+    const takesIt = (deleted: t.Dated) => deleted.epoch > read.epoch && nameOf(deleted) === nameOf(read);
+    if (read.derived && ![...notes.deletes.values()].some(takesIt))
+      throw stale("an item has gone since the run read it, and may have gone with a source");
   }
+  for (const read of doubtful) notes.cleared.set(read, reader.epoch);
+}
 
-  /** The run's own delete excuses only itself. */
-  async #erasedByAnother(notes: Notes, { namespace, key, epoch }: t.Seen): Promise<boolean> {
-    const request = { owner: this.owner, namespace, key, erasedWithinSeconds: EVER_SECONDS };
-    let last = await this.client.lastErase(request);
-    while (last && last.epoch > epoch) {
-      if (!notes.deletes.has(last.epoch)) return true;
-      last = await this.client.lastErase({ ...request, erasedBeforeEpoch: last.epoch });
-    }
-    return false;
+/** The run's own delete excuses only itself. */
+async function erasedByAnother({ client, owner }: Reader, notes: Notes, read: t.Seen): Promise<boolean> {
+  const request = { owner, namespace: read.namespace, key: read.key, erasedWithinSeconds: EVER_SECONDS };
+  let last = await client.lastErase(request);
+  while (last && last.epoch > read.epoch) {
+    if (!notes.deletes.has(last.epoch)) return true;
+    last = await client.lastErase({ ...request, erasedBeforeEpoch: last.epoch });
   }
+  return false;
 }
 
 /** Gives, for each read of an item, the last epoch up to which surely no other has erased it. */
