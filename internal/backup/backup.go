@@ -20,6 +20,7 @@
 //	evidence/STREAM/base                 the backup that it was restored from
 //	evidence/STREAM/base-parts           when each part of that was taken
 //	evidence/STREAM/deleted              the time up to which it deletes backups
+//	evidence/STREAM/watermarks-NODE      up to when the node's shards have sent all their writes
 //	backups/TIME/SHARD-TIME/NUMBER       a chunk of a shard's snapshot
 //	backups/TIME/SHARD-TIME/wanted       goes first if the backup is given up on a full target
 //	backups/TIME/SHARD-TIME/index        written after its chunks

@@ -54,6 +54,14 @@ func (ch *change) Code(c *codec.Coder) {
 	}
 }
 
+// TimeOfFirst returns the logged time of the first of a Recorder's changes.
+func TimeOfFirst(changes []byte) memory.Time {
+	var first change
+	c := codec.Decoder(changes)
+	first.Code(&c)
+	return first.time
+}
+
 // A Recorder encodes the changes of a run of entries. The zero Recorder is ready.
 type Recorder struct {
 	coder codec.Coder

@@ -11,7 +11,7 @@ import (
 )
 
 // A node may see a clone of the target, so a peer looks for each of its parcels and patches. A peer that misses
-// one notes a lapse at its own target. The status and a restore from there then say so, until a newer backup.
+// one notes a lapse at its own target. The pulse finds that, and the cluster takes a new backup.
 
 // A lapse is a time from which the target may lack the increments of a backup.
 type lapse struct {
@@ -99,7 +99,10 @@ func lapseAfter(b Bucket, stream uint64, backup memory.Time) (since memory.Time,
 	return since, err
 }
 
-// checkLapses is the pulse's. No newer backup would mend a damaged object, so it leaves that to the restore to name.
+// ErrLapsed means that only a new backup lets a restore have the latest writes.
+var ErrLapsed = errors.New("the target was put back, or a node has sent writes to a clone of it")
+
+// checkLapses is the pulse's. No newer backup would mend a damaged object, so it passes over that.
 func checkLapses(b Bucket, e *wire.Task) error {
 	if !e.Reserves || e.Newest == 0 {
 		return nil
@@ -108,11 +111,10 @@ func checkLapses(b Bucket, e *wire.Task) error {
 	if since == 0 || err != nil {
 		return nil
 	}
-	return fmt.Errorf("a restore may lack writes after %s, since the target was put back, or a node has sent some to a clone of it; "+
-		"lead every node to the same target, and then run `lethe backup`", since)
+	return fmt.Errorf("%w, so a restore may lack those after %s; the cluster takes a new backup, and if this lasts, lead every node to the same target", ErrLapsed, since)
 }
 
-// addLapse names the writes that a plan may lack, though its increments show no gap.
+// addLapse gives the cause of what a plan may lack, which its watermarks cannot tell.
 func (s *source) addLapse(plan *wire.RestorePlan, until memory.Time) error {
 	switch since, err := lapseAfter(s.bucket, s.Stream, plan.Backup); {
 	case errors.Is(err, ErrDamaged):

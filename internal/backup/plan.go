@@ -185,6 +185,7 @@ func Verify(b Bucket, plan *wire.RestorePlan, at memory.Time, progress func(wire
 		load, err := loader.Step(b)
 		if err != nil || load.Next.Done {
 			plan.AddLack(load.Next.Lack)
+			plan.FallBack(load.Next.Lack, plan.Backup)
 			return load.Next.Tally, err
 		}
 		progress(load.Next.Tally)

@@ -48,6 +48,17 @@ func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 	return putOnReserve(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered, e.Stream, e.Tick, e.Leaps, e.Templates, e.KeysSaved, e.ProofKeys})
 }
 
+var errNoPulse = errors.New("its peers miss what it has sent to the target, and their pulse does not arrive there, so it sees a clone; lead it to the same target")
+
+// CheckPulse returns nil if the target has had a pulse after a time.
+func CheckPulse(b Bucket, after memory.Time) error {
+	last, err := getOne[pulse](b, pulseName)
+	if err == nil && last.Time <= after {
+		return errNoPulse
+	}
+	return err
+}
+
 // catchUp takes the waiting policies from a revision that was made after the pulse.
 func (p *pulse) catchUp(logged wire.Policies) {
 	if waiting := logged.Waiting; waiting != nil && logged.Revision > p.Ordered.Revision {

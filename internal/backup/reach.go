@@ -54,7 +54,7 @@ func (m *manifest) end() (end memory.Time) {
 
 // findIncrements returns nil for a time of zero. It comes before the evidence is read,
 // since an increment is sent only once the target has the evidence up to its end.
-func (s *source) findIncrements(backup, until memory.Time) (*search, error) {
+func (s *source) findIncrements(backup, until memory.Time) (*proof, error) {
 	if until == 0 {
 		return nil, nil
 	}
@@ -62,30 +62,30 @@ func (s *source) findIncrements(backup, until memory.Time) (*search, error) {
 		return nil, fmt.Errorf("backup %s has writes up to %s; restore until a later time, or from an older backup", backup, s.end())
 	}
 	q := &search{until: until, places: wire.Everywhere, nodes: func(wire.NodeID) bool { return true }}
-	return q, q.run(s)
+	p, err := newProof(s, q)
+	if err != nil {
+		return nil, err
+	}
+	return p, q.run(s)
 }
 
-// planReach takes each range as near to the search's time as its increments go.
-func (s *source) planReach(plan *wire.RestorePlan, q *search) error {
-	if q == nil {
+// planReach takes each range as near to the search's time as its increments go, and says how far all are whole.
+func (s *source) planReach(plan *wire.RestorePlan, p *proof) error {
+	if p == nil {
 		return nil
 	}
-	until := q.until
+	q, until := p.search, p.search.until
 	q.forks = plan.Forks
+	if plan.Fences.Store < memory.Increments && until == Latest { // older binaries may store this plan, and know no Extent
+		return nil
+	}
 	if err := s.addLapse(plan, until); err != nil {
 		return err
 	}
 	for _, damage := range q.damaged {
 		plan.AddLack(fmt.Sprint("any writes that only this parcel holds: ", damage))
 	}
-	if len(q.links)+len(q.patches) == 0 {
-		if until == Latest || until == s.end() {
-			return nil
-		}
-		plan.AddLack("any writes after the backup, if there were some: the target has no increments of it")
-		return nil
-	}
-	ends := s.endsOfRanges(q)
+	ends := s.endsOfRanges(q, p.watermarks)
 	for _, part := range s.Parts {
 		for _, places := range cutAt(part.Range, ends) {
 			limit := max(min(until, s.limitOf(places)), part.Time)
@@ -93,14 +93,21 @@ func (s *source) planReach(plan *wire.RestorePlan, q *search) error {
 			if err != nil {
 				return err
 			}
-			if plan.AddLack(r.lack(limit)); r.Until == limit && limit < until && r.beyond {
-				plan.AddLack(describeLack(r.Reach, "an earlier restore went no further, so nothing shows which of them have ended in its cluster"))
+			lack := r.lack(limit)
+			if r.Until == limit && limit < until && r.beyond {
+				lack = describeLack(r.Reach, "an earlier restore went no further, so nothing shows which of them have ended in its cluster")
 			}
-			plan.Reach = append(plan.Reach, wire.PlannedReach{Reach: r.Reach, Nodes: nodesOf(q.linksOf(places))})
-			plan.LastWrite = max(plan.LastWrite, r.Until)
+			plan.AddLack(lack)
+			if err := p.add(r, part, lack != ""); err != nil {
+				return err
+			}
+			if len(q.links)+len(q.patches) > 0 {
+				plan.Reach = append(plan.Reach, wire.PlannedReach{Reach: r.Reach, Nodes: nodesOf(q.linksOf(places))})
+				plan.Time = max(plan.Time, r.Until)
+			}
 		}
 	}
-	plan.Time = max(plan.Time, plan.LastWrite)
+	p.report(&plan.Extent)
 	return nil
 }
 
@@ -121,7 +128,7 @@ func nodesOf(links []link) (nodes []wire.NodeID) {
 }
 
 // endsOfRanges returns, in order, the points after which some split or restore has cut the places.
-func (s *source) endsOfRanges(q *search) []uint32 {
+func (s *source) endsOfRanges(q *search, marks []Watermark) []uint32 {
 	ends := map[uint32]bool{}
 	add := func(r wire.Range) { ends[r.First-1], ends[r.Last] = true, true }
 	for r := range q.links {
@@ -129,6 +136,9 @@ func (s *source) endsOfRanges(q *search) []uint32 {
 	}
 	for _, patch := range q.patches {
 		add(patch.Range)
+	}
+	for _, mark := range marks {
+		add(mark.Range)
 	}
 	for _, fork := range q.forks {
 		add(fork.Range)

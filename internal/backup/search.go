@@ -27,18 +27,21 @@ type search struct {
 	links   map[wire.Range][]link
 	patches []wire.Part
 	damaged []error // parcels, whose ranges and spans are unknown
+	leftOut []Tray  // of the backups whose increments are all too late
 }
 
 func (q *search) run(s *source) error {
 	times, err := backupTimes(s.bucket)
 	q.links = map[wire.Range][]link{}
+	passed := false
 	for _, backup := range times {
-		if err == nil && backup >= s.Parts[0].Backup {
-			err = q.in(s.bucket, Tray{Stream: s.Stream, Backup: backup})
+		t := Tray{Stream: s.Stream, Backup: backup}
+		if passed {
+			q.leftOut = append(q.leftOut, t)
+		} else if err == nil && backup >= s.Parts[0].Backup {
+			err = q.in(s.bucket, t)
 		}
-		if backup.Add(-wire.ClockSlack) > q.until { // this one could only show a gap
-			break
-		}
+		passed = backup.Add(-wire.ClockSlack) > q.until // this one could only show a gap
 	}
 	return err
 }

@@ -96,7 +96,8 @@ func (w *Watch) flagBehind(b Bucket, found tail) error {
 	return errors.Join(ErrBehind, err)
 }
 
-var errUnseen = errors.New("the evidence is not at the target that it sees, so one of the two nodes sees a clone; lead every node to the same target")
+// ErrUnseen is a voter's answer to a leader, which knows it by its text.
+var ErrUnseen = errors.New("the evidence is not at the target that it sees, so one of the two nodes sees a clone; lead every node to the same target")
 
 // Sees returns nil if the target has the notes up to one, which another replica has shipped.
 // If that has said where their run begins, their mark may still be on its way.
@@ -126,7 +127,7 @@ func (w *Watch) seesMark(b Bucket, note uint64) error {
 	case end.repairs > w.Repairs:
 		return errRepaired
 	case end.mark < note:
-		return errUnseen
+		return ErrUnseen
 	}
 	return nil
 }

@@ -110,11 +110,11 @@ func (m *Machine) answerBackups(call *wire.Call) wire.Reply {
 		}
 	case b.State != wire.TargetActive:
 		err = memory.Errorf(memory.Conflict, "the cluster has no backup target; give one, as in `lethe backup /mnt/backups`")
-	case b.Order.Take != 0 && !m.sealFails(): // the one under way will do
+	case b.Order.Take != 0 && !m.SealFails(): // the one under way will do
 	case len(b.Kept) >= maxKept:
 		err = memory.Errorf(memory.TooLarge, "there are %d backups, which is the limit; shorten the retention", maxKept)
 	default:
-		if m.sealFails() {
+		if m.SealFails() {
 			b.Problem = ""
 		}
 		m.takeBackup()
@@ -285,13 +285,19 @@ func (m *Machine) sealTask() *wire.Task {
 	return e
 }
 
-// sealFails reports whether the backup under way may never end. A part that went to a clone of the target is not written again.
-func (m *Machine) sealFails() bool {
+// SealFails reports whether the backup under way may never end. A part that went to a clone of the target is not written again.
+func (m *Machine) SealFails() bool {
 	if m.floors.Store.Version < memory.BackupsBeginAnew || m.backups.Problem == "" {
 		return false
 	}
 	task := m.Task()
 	return task != nil && task.Kind == wire.SealTask
+}
+
+// RestsOn reports whether a backup is the last to have begun.
+func (m *Machine) RestsOn(backup memory.Time) bool {
+	kept := m.backups.Kept
+	return len(kept) > 0 && kept[len(kept)-1].Time == backup
 }
 
 // lastIfDue returns the last complete backup if its retention has ended, or else zero.
@@ -420,7 +426,7 @@ func (m *Machine) backupsStatus() *wire.Backups {
 	if problem == "" && b.State != "" && len(problems) > 0 {
 		problem = problems[0]
 	}
-	if m.sealFails() {
+	if m.SealFails() {
 		problem += "; if that lasts, see that no node has a clone of the target, and then run `lethe backup` to begin anew"
 	}
 	if problem != "" {

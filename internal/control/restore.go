@@ -234,6 +234,9 @@ func (m *Machine) addProgress(status *wire.RestoreStatus) {
 func (m *Machine) describeRestore(status *wire.Backups) {
 	b := &m.backups
 	status.Restore = new(b.Restore.RestoreStatus)
+	for i := range m.shards {
+		status.Restore.FallBack(m.shards[i].Backup.Lack, b.Restore.Backup)
+	}
 	switch b.Restore.State {
 	case wire.RestoreClosing:
 		status.WaitingFor = m.waitForShards(b.obeyed, "close")

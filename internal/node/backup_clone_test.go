@@ -74,9 +74,11 @@ func TestATargetThatIsPutBackIsRefusedUntilItIsAdopted(t *testing.T) {
 	for range 2 { // an adoption does not cover the next time
 		c.do(wire.Op{Kind: wire.EraseOwner})
 		target = earlier.cloned()
-		c.bucket = target
+		c.bucket = partless{target}
 		c.wait(8 * time.Second)
 		c.expectGap(target)
+		c.bucket = target
+		c.wait(5 * time.Second) // a backup that the cluster takes is no adoption
 		for _, m := range c.members {
 			m.restart()
 		}
@@ -118,10 +120,12 @@ func TestATargetThatHasLostOnlyABackupIsNoticed(t *testing.T) {
 	earlier := target.cloned()
 	c.call(wire.Call{Verb: wire.TakeBackup})
 	c.until("the second backup is complete", func() bool { return c.backups()[1].Complete })
-	c.bucket = earlier
+	c.bucket = partless{earlier}
 	if c.wait(5 * time.Second); !strings.Contains(c.problem(), "lethe backup adopt") {
 		t.Errorf("the status has the problem %q", c.problem())
 	}
+	c.bucket = earlier
+	c.mendsItself(earlier, 1)
 }
 
 func TestATargetShowsALoneNodeThatItsStoreIsStale(t *testing.T) {

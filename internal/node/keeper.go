@@ -97,6 +97,8 @@ func (k kept) Lapsed() {
 	}
 }
 
+func (k kept) Outvoted() { k.n.suspectClone() }
+
 func (k kept) Stop(err error) bool {
 	k.n.stop(err)
 	return k.n.err != nil

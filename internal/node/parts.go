@@ -27,6 +27,9 @@ func (g *group) TookOver() time.Duration { return g.tookOver }
 // WritesLate implements evidence.Shard.
 func (g *group) WritesLate(now time.Duration) string { return g.upkeep.WritesLate(now) }
 
+// Outvoted implements evidence.Shard.
+func (g *group) Outvoted() { g.node.suspectClone() }
+
 // Stop ends the node if err is not nil.
 func (g *group) Stop(err error) { g.node.stop(err) }
 

@@ -16,8 +16,13 @@ type targetReach struct {
 	visits  int           // under way
 	endedAt time.Duration // the last of them, or when there last were none
 	probing bool
+	asked   bool  // by a peer, since the last probe ended
 	failure error // of the last probe
 	cutOff  bool
+
+	// A clone takes any probe. So a node that its peers have outvoted must also find a pulse
+	// from after this time, which is zero otherwise.
+	suspectAt memory.Time
 
 	identifiedAt time.Duration // when a visit last found no copy, or zero after a failure
 }
@@ -31,6 +36,12 @@ func (r *targetReach) endVisit(err error, now time.Duration) {
 	}
 }
 
+// suspectClone has the node give way, unless it finds that another writes to its target.
+func (n *Node) suspectClone() {
+	n.reach.suspectAt = max(n.reach.suspectAt, n.clock.Present(n.loop.Now()))
+	n.reach.Doubt()
+}
+
 // giveWayIfCutFromTarget follows judgeHealth.
 func (n *Node) giveWayIfCutFromTarget(now time.Duration) {
 	r, view := &n.reach, n.view.Load()
@@ -40,13 +51,17 @@ func (n *Node) giveWayIfCutFromTarget(now time.Duration) {
 		r.Doubt()
 	}
 	if view == nil || view.Orders.Backup.Stream.ID == 0 || len(n.peers.neighbours) == 0 {
+		r.suspectAt = 0
 		r.Clear()
+	}
+	if r.suspectAt != 0 && n.control != nil && n.control.replica.Leading() { // its own pulse shows nothing
+		n.suspectClone()
 	}
 	if r.ProbeDue(now) {
 		if r.probing || r.failure != nil {
 			n.tellNeighbours(wire.ProbeAskTopic, &view.Orders.Backup)
 		}
-		n.probeTarget(&view.Orders.Backup, func(time.Duration) {})
+		n.probeTarget(&view.Orders.Backup)
 	}
 	if was := r.cutOff; was != r.CutOff(now) {
 		r.cutOff = !was
@@ -68,35 +83,42 @@ func (n *Node) tellNeighbours(topic wire.Topic, order *wire.BackupOrder) {
 	}
 }
 
-func (n *Node) probeTarget(order *wire.BackupOrder, succeeded func(now time.Duration)) {
+func (n *Node) probeTarget(order *wire.BackupOrder) {
 	r := &n.reach
 	if r.probing {
 		return
 	}
 	r.probing = true
-	began := n.loop.Now()
+	began, suspectAt := n.loop.Now(), r.suspectAt
 	n.atTarget(order.Stream.Location, order.Identity, func(b backup.Bucket) error {
-		return backup.Probe(b, order.Stream.ID, n.cfg.ID)
+		err := backup.Probe(b, order.Stream.ID, n.cfg.ID)
+		if err == nil && suspectAt != 0 {
+			err = backup.CheckPulse(b, suspectAt.Add(wire.ClockSlack))
+		}
+		return err
 	}, func(err error, now time.Duration) {
-		stillSlow := r.cutOff && now-began >= evidence.SlowVisit // or it would take its shards back after each probe
-		if r.probing, r.failure = false, err; err == nil && !stillSlow {
-			r.Clear()
-			succeeded(now)
+		slow, asked := now-began >= evidence.SlowVisit, r.asked
+		r.probing, r.asked, r.failure = false, false, err
+		stillSlow := r.cutOff && slow // or it would take its shards back after each probe
+		if err != nil || stillSlow || r.suspectAt != suspectAt {
+			return
+		}
+		r.suspectAt = 0
+		r.Clear()
+		if asked && !slow {
+			n.tellNeighbours(wire.ProbedTopic, order) // others may have asked meanwhile
 		}
 	})
 }
 
 // takeProbeWord takes a peer's question, or its answer.
-func (n *Node) takeProbeWord(topic wire.Topic, said *wire.Sighting, asked time.Duration) {
+func (n *Node) takeProbeWord(topic wire.Topic, said *wire.Sighting, now time.Duration) {
 	switch view := n.view.Load(); {
 	case view == nil || said.Stream != view.Orders.Backup.Stream.ID || said.Adoptions != view.Orders.Backup.Adoptions:
 	case topic == wire.ProbedTopic:
-		n.reach.PeerReaches(asked)
+		n.reach.PeerReaches(now)
 	default:
-		n.probeTarget(&view.Orders.Backup, func(now time.Duration) {
-			if now-asked < evidence.SlowVisit {
-				n.tellNeighbours(wire.ProbedTopic, &view.Orders.Backup) // others may have asked meanwhile
-			}
-		})
+		n.reach.asked = true
+		n.probeTarget(&view.Orders.Backup)
 	}
 }

@@ -34,19 +34,13 @@ func (c *cluster) putEachSecond(prefix string, count int) {
 	}
 }
 
-// mendsLapse leads all nodes back to the target, and takes the backup that the status asks for.
+// mendsLapse leads all nodes back to the target.
 func (c *cluster) mendsLapse(target backup.Bucket, mounts map[wire.NodeID]backup.Bucket, records uint64) {
 	c.Helper()
 	clear(mounts)
+	c.bucket = target
 	c.upgrade()
-	if c.wait(20 * time.Second); !strings.Contains(c.problem(), "run `lethe backup`") {
-		c.Errorf("after a restart at the target the problem is %q", c.problem())
-	}
-	c.call(wire.Call{Verb: wire.TakeBackup})
-	c.wait(10 * time.Second)
-	if has, lacks := c.restoreOf(target); has != records || lacks != "" || c.problem() != "" {
-		c.Errorf("after a backup a restore has %d of %d records and lacks %q, and the problem is %q", has, records, lacks, c.problem())
-	}
+	c.mendsItself(target, records)
 }
 
 func TestFollowersSendTheWritesThatTheirLeaderHasSentToAClone(t *testing.T) {
@@ -157,6 +151,16 @@ func TestNoRevocationIsConfirmedAtACloneAlone(t *testing.T) {
 	}
 }
 
+// A partless target holds up the backup that would mend it.
+type partless struct{ directory }
+
+func (p partless) Swap(name string, old, data []byte) error {
+	if strings.HasSuffix(name, "/index") {
+		return errors.New("injected")
+	}
+	return p.directory.Swap(name, old, data)
+}
+
 func TestARestoreNamesTheWritesThatATargetHasLostWhenItWasPutBack(t *testing.T) {
 	for _, nodes := range []int{1, 3} {
 		for _, restarts := range []bool{false, true} {
@@ -165,7 +169,7 @@ func TestARestoreNamesTheWritesThatATargetHasLostWhenItWasPutBack(t *testing.T) 
 			earlier := target.cloned()
 			c.putEachSecond("lost", 12)
 			c.wait(2 * time.Second)
-			if c.bucket = earlier; restarts {
+			if c.bucket = (partless{earlier}); restarts {
 				c.upgrade()
 			}
 			c.wait(8 * time.Second)
@@ -207,7 +211,7 @@ func TestTheStatusNamesTheLossOfOneParcelBetweenTwoBookmarks(t *testing.T) {
 		earlier := target.cloned()
 		c.putEachSecond("lost", 1)
 		c.wait(time.Second)
-		c.bucket = earlier
+		c.bucket = partless{earlier}
 		c.putEachSecond("after", 1)
 		if c.wait(8 * time.Second); !strings.Contains(c.problem(), "put back") {
 			t.Errorf("with %d nodes the problem is %q", nodes, c.problem())

@@ -60,7 +60,8 @@ type Fork struct {
 
 // An Extent is how far a restore goes beyond its backup.
 type Extent struct {
-	LastWrite memory.Time `json:"last_write,omitzero"` // it has none after this
+	// LastWrite is the time before which it has every confirmed write, of every owner. It may have later ones too.
+	LastWrite memory.Time `json:"last_write,omitzero"`
 	// Lacks says which writes it cannot have, and why.
 	Lacks []string `json:"lacks,omitempty"`
 }
@@ -76,6 +77,13 @@ func (e *Extent) AddLack(lack string) {
 		e.Lacks = append(e.Lacks, lack)
 	case len(e.Lacks) == maxLacks:
 		e.Lacks = append(e.Lacks, "the writes of further gaps")
+	}
+}
+
+// FallBack takes the lack of a shard that has found damage only as it loaded, unless that is empty. Then just the backup is sure to be whole.
+func (e *Extent) FallBack(lack string, backup memory.Time) {
+	if lack != "" {
+		e.LastWrite = min(e.LastWrite, backup)
 	}
 }
 

@@ -80,7 +80,7 @@ func restore(w io.Writer, r *wire.RestoreStatus) {
 // Extent says which writes a restore has beyond its backup, and which it lacks.
 func Extent(w io.Writer, e wire.Extent) {
 	if e.LastWrite != 0 {
-		line(w, "Its last write is of %s.", e.LastWrite)
+		line(w, "It has every write that was confirmed before %s.", e.LastWrite)
 	}
 	for _, lack := range e.Lacks {
 		line(w, "It lacks %s.", lack)

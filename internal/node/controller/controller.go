@@ -85,6 +85,7 @@ type Controller struct {
 	naming   []waitingCall // the first is having its turn
 
 	tasks, pulses runner
+	retakes       retakes
 	savedKeys     savedKeys
 
 	questions []question

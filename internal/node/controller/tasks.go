@@ -79,5 +79,6 @@ func (c *Controller) run(r *runner, next func() *wire.Task, every, now time.Dura
 			c.next.Tasks, c.urgent = append(c.next.Tasks, result), true
 			c.submit(now)
 		}
+		c.retakeIfLapsed(task, err, now)
 	})
 }

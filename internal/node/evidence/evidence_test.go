@@ -41,6 +41,7 @@ func newLeader(t *testing.T) *leader {
 }
 
 func (l *leader) Shown() *shard.State                    { return l.State() }
+func (*leader) Outvoted()                                {}
 func (*leader) WritesLate(time.Duration) string          { return "" }
 func (*leader) TookOver() time.Duration                  { return 0 }
 func (*leader) ShipperOf(wire.GroupID) *evidence.Shipper { return nil }

@@ -35,6 +35,8 @@ type Shard interface {
 	TookOver() time.Duration
 	// WritesLate says why the target lacks its increments, or is empty.
 	WritesLate(now time.Duration) string
+	// Outvoted says that most voters miss what this node has sent to the target.
+	Outvoted()
 	// Chore logs an entry, and keeps busy set until it is over.
 	Chore(e *wire.Entry, now time.Duration, busy *bool, over func())
 	// AtTarget runs work off the loop, and then done on it.

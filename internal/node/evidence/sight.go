@@ -35,6 +35,7 @@ type canvass struct {
 	*backup.Shipment
 	finished bool          // by the leader, which must have read the claim too
 	seenBy   []wire.NodeID // of the others
+	missedBy []wire.NodeID // of those that have looked; silence or a failure says nothing of this node's target
 	doubt    error         // a voter's last answer, if that was no
 	endsAt   time.Duration // if one has said no; a slow answer must still find the canvass
 }
@@ -82,6 +83,9 @@ func (s *Shipper) endCanvass(now time.Duration) (ended bool) {
 	} else if (now < c.endsAt || errors.Is(c.doubt, errUnanswered)) && c.Stream == s.journal().Stream {
 		return false
 	}
+	if c.doubt != nil && len(c.missedBy) >= wire.Majority(len(voters)) {
+		s.shard.Outvoted()
+	}
 	s.canvass = nil
 	s.shipmentEnded(c.Shipment, c.doubt, now)
 	return true
@@ -117,6 +121,9 @@ func (s *Shipper) Told(from wire.NodeID, said *wire.Sighting, now time.Duration)
 	case c == nil || c.Stream.ID != said.Stream || c.Last.Note != said.Note:
 	case said.Problem != "":
 		c.doubt = fmt.Errorf("node %d cannot confirm it: %s", from, said.Problem)
+		if said.Problem == backup.ErrUnseen.Error() && !slices.Contains(c.missedBy, from) {
+			c.missedBy = append(c.missedBy, from)
+		}
 	default:
 		c.seenBy = append(c.seenBy, from)
 		s.endCanvass(now)

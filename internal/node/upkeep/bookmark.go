@@ -8,7 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A node that has sent parcels looks so often whether the target still has its backup.Bookmark, and moves that on half as often.
+// A node that has sent parcels looks so often whether the target still has the last and its backup.Bookmark, and moves that on half as often.
 const lookForBookmarkEvery = 5 * time.Second
 
 type bookmark struct {
@@ -48,13 +48,15 @@ func (k *Keeper) moveBookmark(now time.Duration) {
 		return
 	}
 	m.busy, m.lookAt = true, now+lookForBookmarkEvery
-	var lapsed bool
+	last, lapsed := k.sender.arrived, false
 	k.node.AtTarget(order.Stream.Location, k.toCheck(order.Identity, now), func(b backup.Bucket) (err error) {
 		lapsed, err = left.Move(b, k.cfg.ID, next.Sent)
+		lapsed = lapsed || err == nil && last.Stream == left.Stream && hasLost(b, order.Identity, last)
 		return err
 	}, func(err error, _ time.Duration) {
 		if m.busy = false; lapsed {
 			k.node.Lapsed()
+			k.sender.forget(last)
 		}
 		if err == nil && next != *m.left {
 			*m.left = next

@@ -41,7 +41,8 @@ func (b *bundler) count(t tray, bytes int) {
 func (k *Keeper) bundle(now time.Duration) {
 	b := &k.bundler
 	i := slices.IndexFunc(b.trays, func(t *filledTray) bool { return t.due })
-	if b.busy || k.sender.failure != nil || i < 0 {
+	looking := k.bookmark.busy // for a parcel that would then seem lost
+	if b.busy || looking || k.sender.failure != nil || i < 0 {
 		return
 	}
 	t := b.trays[i].tray

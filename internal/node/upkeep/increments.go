@@ -100,6 +100,7 @@ func (k *Keeper) tickIncrements(now time.Duration) {
 	k.sendParcel(now)
 	k.askWitness(now)
 	k.moveBookmark(now)
+	k.putWatermarks(now)
 	k.bundle(now)
 	k.tellDeliveries(now)
 }
@@ -253,6 +254,13 @@ func (k *Keeper) sendParcel(now time.Duration) {
 			k.sendParcel(now)
 		}
 	})
+}
+
+// forget ends the looks for a parcel whose loss has been noted.
+func (s *sender) forget(lost wire.Dispatch) {
+	if s.arrived == lost {
+		s.arrived = wire.Dispatch{}
+	}
 }
 
 // toCheck spares a request if other work has just checked the identity. Until the next check a copy is as a clone, which a witness finds.

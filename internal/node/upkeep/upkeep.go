@@ -85,6 +85,8 @@ type Node interface {
 	IdentifiedAt() time.Duration
 	// Lapsed says that the target has turned out to lack increments.
 	Lapsed()
+	// Outvoted says that most nodes miss what this one has sent to the target.
+	Outvoted()
 	// Stop ends the node if err is not nil, and reports whether it has ended.
 	Stop(err error) bool
 }
@@ -152,6 +154,7 @@ type Keeper struct {
 	sender     sender
 	witnesses  witnesses
 	bookmark   bookmark
+	watermarks watermarks
 	bundler    bundler
 	deliveries deliveries
 
@@ -184,6 +187,7 @@ type Replica struct {
 	copying          bool
 	copyAt           time.Duration
 	owing            owing
+	watermark        watermark
 }
 
 // NewReplica returns one that is left alone until Add.

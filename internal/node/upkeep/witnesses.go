@@ -36,6 +36,7 @@ type witnesses struct {
 	dissenter wire.NodeID // has missed one, and is asked first until trustAt
 	disputed  memory.Time // the backup of that one
 	trustAt   time.Duration
+	missedBy  []wire.NodeID // since any peer last found one
 
 	looks int
 }
@@ -79,11 +80,31 @@ func (k *Keeper) askWitness(now time.Duration) {
 		return
 	}
 	w.turn++
-	witness := peers[(int(k.cfg.ID)+w.turn)%len(peers)]
-	if now < w.trustAt && slices.Contains(peers, w.dissenter) {
-		witness = w.dissenter
+	k.ask(w.choose(peers, int(k.cfg.ID)+w.turn, now), false, now)
+}
+
+// choose has the others say whether a dissenter is right, until one of them contradicts it.
+func (w *witnesses) choose(peers []wire.NodeID, turn int, now time.Duration) wire.NodeID {
+	others := slices.DeleteFunc(slices.Clone(peers), func(id wire.NodeID) bool { return slices.Contains(w.missedBy, id) })
+	switch {
+	case len(w.missedBy) > 0 && len(others) > 0:
+		return others[turn%len(others)]
+	case now < w.trustAt && slices.Contains(peers, w.dissenter):
+		return w.dissenter
 	}
-	k.ask(witness, false, now)
+	return peers[turn%len(peers)]
+}
+
+// countMiss follows a witness's second.
+func (k *Keeper) countMiss(by wire.NodeID) {
+	w := &k.witnesses
+	if !slices.Contains(w.missedBy, by) {
+		w.missedBy = append(w.missedBy, by)
+	}
+	if len(w.missedBy) >= wire.Majority(len(k.node.Neighbours())+1) {
+		w.missedBy = nil
+		k.node.Outvoted()
+	}
 }
 
 // isWanted reports whether any of a dispatch's shards still sends to its stream.
@@ -112,6 +133,7 @@ func (k *Keeper) TakeWitness(from wire.NodeID, said *wire.Dispatch, now time.Dur
 	if !said.Found {
 		k.dispute(from, now)
 		if said.Again {
+			k.countMiss(from)
 			k.endDispatch(false, now)
 		} else {
 			k.ask(from, true, now)
@@ -121,7 +143,7 @@ func (k *Keeper) TakeWitness(from wire.NodeID, said *wire.Dispatch, now time.Dur
 	if w.agreed == nil {
 		w.agreed = map[wire.NodeID]memory.Time{}
 	}
-	w.agreed[from] = w.waiting[0].Since
+	w.agreed[from], w.missedBy = w.waiting[0].Since, nil
 	trusted := now >= w.trustAt
 	if trusted || from == w.dissenter {
 		w.dissenter = 0
@@ -167,7 +189,7 @@ func (r *Replica) disputed() string {
 		return ""
 	}
 	return fmt.Sprintf("node %d misses the writes that node %d has sent to the target, so one of the two sees a clone; "+
-		"lead every node to the same target, and then run `lethe backup`", w.dissenter, r.keeper.cfg.ID)
+		"lead every node to the same target", w.dissenter, r.keeper.cfg.ID)
 }
 
 // Witness looks for a peer's dispatch at the target that this node sees.

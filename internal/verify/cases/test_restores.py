@@ -90,15 +90,16 @@ def write_and_lose_power(c: Cluster) -> list[str]:
     return owners
 
 
-def test_a_restore_names_the_writes_that_went_to_a_clone(tmp_path: Path) -> None:
+def test_a_restore_has_the_writes_of_a_leader_that_saw_a_clone(tmp_path: Path) -> None:
     c, target = cluster_on_a_share(), tmp_path / "share/target"
     lead_the_control_leader_to_a_clone(c, target)
+    with ThreadPoolExecutor(40) as pool:  # the later writes of a shard wait for its erases
+        list(pool.map(lambda n: c.attempt("/v1/erase", {"owner": f"gone{n}", "scope": "owner"}), range(40)))
     owners = write_and_lose_power(c)
     c = Cluster()
-    said = c.cli("restore", target, lost_at())
-    missing = [owner for owner in owners[:50] if not c.get(owner, "note")]
-    promise(not missing, f"the restore lacks {len(missing)} of 50 older writes, though most replicas saw the target")
-    promise("a clone" in said, "the restore does not name the clone")
+    c.cli("restore", target, lost_at())
+    missing = [owner for owner in owners if not c.get(owner, "note")]
+    promise(not missing, f"the restore lacks {len(missing)} of 100 writes, though most replicas saw the target")
 
 
 def test_a_key_that_was_revoked_at_a_clone_stays_revoked(tmp_path: Path) -> None:

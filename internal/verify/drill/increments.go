@@ -165,7 +165,7 @@ func (l *loss) restore(ctx context.Context, options client.RestoreOptions, reach
 	if _, err := l.readBack(ctx); err != nil {
 		return 0, err
 	}
-	return l.judgeScribes(ctx, reach-clockError, until+clockError)
+	return l.judgeScribes(ctx, max(reach, check.Time(restore.LastWrite))-clockError, until+clockError)
 }
 
 func (l *loss) judgeScribes(ctx context.Context, reach, until check.Time) (lostFrom check.Time, _ error) {

@@ -32,7 +32,7 @@ var incrementBugs = []bug{
 	{
 		name: "split-backup-stays-for-ever", promise: check.Saved,
 		mistake: "A backup of which a part went to a clone keeps any other from beginning.",
-		edits:   []edit{{"control/backups.go", `case b.Order.Take != 0 && !m.sealFails():`, `case b.Order.Take != 0:`}},
+		edits:   []edit{{"control/backups.go", `case b.Order.Take != 0 && !m.SealFails():`, `case b.Order.Take != 0:`}},
 		test:    test{"node", "TestABackupThatWentInPartToACloneGivesWayToTheNext"},
 	},
 	{
@@ -66,6 +66,18 @@ var incrementBugs = []bug{
 		mistake: "A restore does not say that writes went to a clone.",
 		edits:   []edit{{"backup/lapses.go", `case since != 0 && since <= until:`, `case since > until:`}},
 		test:    test{"node", "TestARestoreNamesTheWritesThatAllReplicasHaveSentToOneClone"},
+	},
+	{
+		name: "restore-takes-silence-for-rest", promise: check.Saved,
+		mistake: "A restore believes a watermark though it lacks the changes before it.",
+		edits:   []edit{{"backup/proof.go", `case mark.Sent <= r.Until:`, `case true:`}},
+		test:    test{"node", "TestARestoreNoticesThatTheLastIncrementsAreGone"},
+	},
+	{
+		name: "watermark-covers-unsent-writes", promise: check.Saved,
+		mistake: "A leader says that the target has all its writes, though some still wait.",
+		edits:   []edit{{"node/upkeep/watermarks.go", `if len(o.runs) > 0 {`, `if false {`}},
+		sign:    sign{"a restore lacks a write from before the time that it reports", "lacks revision"},
 	},
 	{
 		name: "lost-bookmark-is-put-back-in-silence", promise: check.Saved,

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/lanternway/lethe/internal/backup/membucket"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 // For a spell one node sees a clone of the target's increments and API keys. It shares the rest, since
@@ -35,17 +34,21 @@ func (w *world) cloneTarget() {
 // holderOf returns where a node finds an object. It lists and bundles the shared parcels, so it must find those of its own too.
 func (t target) holderOf(name string) membucket.Bucket {
 	has := func(part string) bool { return strings.Contains(name, part) }
-	if t.clone == nil || !slices.ContainsFunc([]string{"/node-", "/patch-", "/api-keys", "/lapses", "/sent-"}, has) ||
+	if t.clone == nil || !slices.ContainsFunc([]string{"/node-", "/patch-", "/api-keys", "/lapses", "/sent-", "/watermarks-"}, has) ||
 		has(fmt.Sprintf("/node-%d/", t.clone.seenBy.id)) && t.objects[name] != nil {
 		return t.objects
 	}
 	return t.clone.objects
 }
 
-// mendLapse does as the status says. Without a clone no lapse is excused.
-func (w *world) mendLapse(status *wire.Backups) {
-	if w.wasCloned && status != nil && status.Problem != nil && strings.Contains(*status.Problem, "then run `lethe backup`") {
-		w.askBackups(wire.Call{Verb: wire.TakeBackup})
-		w.count(lapseMended)
+// checkLapses finds one that no clone explains. Each costs a backup.
+func (w *world) checkLapses() {
+	for name := range w.objects {
+		if !strings.HasSuffix(name, "/lapses") {
+			continue
+		}
+		if w.count(lapseMended); !w.wasCloned {
+			w.fail("restore: the nodes have noted a lapse, though all have seen one target")
+		}
 	}
 }

@@ -37,6 +37,13 @@ func (w *world) wrote(call *check.Call, place memory.Hash) {
 	}
 }
 
+// excuseWrites is for those from one on, which a repair may lose. No restore need have what its cluster has lost.
+func (w *world) excuseWrites(from int) {
+	for i := from; i < len(w.written); i++ {
+		w.written[i].End = check.Time(memory.LastTime)
+	}
+}
+
 // changeLag tries once, since below store floor 7 it is refused.
 func (w *world) changeLag() {
 	target := wire.Target{Location: targetLocation, LagSeconds: pick[int64](w.dice, 1, 2, 5, wire.NoIncrements)}
@@ -97,7 +104,7 @@ func (w *world) restoreUntil(base, until memory.Time, delivered bool) *restored 
 	return r
 }
 
-// judge holds the restore against the acknowledged writes.
+// judge holds the restore against the acknowledged writes. Whatever has happened, it has those before the time that it reports.
 func (r *restored) judge(written []check.Written, until memory.Time, hasAll bool) error {
 	revisions := map[memory.Hash]uint64{}
 	promise := check.Restore{Until: check.Time(until), Slack: clockError, Revision: func(place memory.Hash) uint64 {
@@ -106,6 +113,7 @@ func (r *restored) judge(written []check.Written, until memory.Time, hasAll bool
 		}
 		return revisions[place]
 	}}
+	promise.Reach = check.Time(r.plan.LastWrite)
 	if hasAll {
 		promise.Reach = promise.Until
 	}
@@ -136,7 +144,6 @@ func (w *world) compareIncrements() {
 		if status != nil && status.LagSeconds == 0 {
 			return
 		}
-		w.mendLapse(status)
 		var behind error
 		if whole, behind = w.restoreEveryWrite(status); behind != nil && w.now > due {
 			w.fail("restore: the target has had its time, and a restore %w", behind)
@@ -144,6 +151,7 @@ func (w *world) compareIncrements() {
 		}
 	}
 	w.count(restoredLastWrites)
+	w.checkLapses()
 	for range 3 {
 		base := pick(w.dice, w.completeBackups()...).Time
 		w.compareRestored(w.restoreUntil(base, pick(w.dice, backup.Latest, w.anyTimeSince(base), w.anyTimeSince(base)), true))
@@ -161,8 +169,11 @@ func (w *world) restoreEveryWrite(status *wire.Backups) (_ *restored, behind err
 		return nil, fmt.Errorf("has no backup: %s", wire.JSON(status))
 	}
 	r := w.restoreUntil(0, backup.Latest, false)
-	if r == nil || r.plan.Lacks != nil {
-		return nil, fmt.Errorf("has a gap: %s", wire.JSON(status))
+	if r == nil {
+		return nil, fmt.Errorf("is refused: %s", wire.JSON(status))
+	}
+	if r.plan.Lacks != nil {
+		return nil, fmt.Errorf("lacks %q: %s", r.plan.Lacks, wire.JSON(status))
 	}
 	if err := r.judge(w.written, backup.Latest, true); err != nil {
 		return nil, err

@@ -64,7 +64,9 @@ func (w *world) loseTwoDisks() {
 
 	trio := w.pickTrio(cluster)
 	survivor, lost := trio[0], trio[1:]
+	safe := len(w.written)
 	before := w.leaveBehind(survivor, cluster)
+	w.excuseWrites(safe)
 	w.beginChange(trio)
 	for _, m := range lost {
 		w.tracef(m.name, "FAULT loses its disk")
