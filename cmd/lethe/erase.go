@@ -22,8 +22,7 @@ type EraseCmd struct {
 	Part     bool `help:"Erase it though it is only a part of a LangGraph conversation, which may leave the rest unreadable or wrong."`
 
 	Reference string `help:"A ticket's number, which the feed of erases shows. It should name nobody."`
-	Skip      uint   `placeholder:"N" help:"With --owners: go on after the first N, which an earlier run has erased."`
-	DryRun    bool   `help:"With --owners or --owner-prefix: only print the owners."`
+	DryRun    bool   `help:"With --owners or --owner-prefix: only print the owners, as a list for --owners."`
 	RemoteFlags
 }
 
@@ -41,15 +40,13 @@ func (c *EraseCmd) Run(ctx context.Context) error {
 		erase.Close = new(false)
 	}
 	switch {
-	case c.Skip > 0 && c.Owners == nil:
-		return wrongUsage("--skip goes with --owners")
 	case c.Owners != nil:
 		return c.with(func(out console) error {
-			return c.eraseListed(ctx, &bulkErase{out: out, each: *erase, dryRun: c.DryRun})
+			return c.eraseListed(ctx, newBulkErase(out, erase))
 		})
 	case c.OwnerPrefix != nil:
 		return c.with(func(out console) error {
-			return c.eraseTenant(ctx, &bulkErase{out: out, each: *erase, dryRun: c.DryRun})
+			return c.eraseTenant(ctx, newBulkErase(out, erase))
 		})
 	case c.DryRun:
 		return wrongUsage("--dry-run goes with --owners or --owner-prefix")

@@ -2,19 +2,14 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"slices"
 	"strings"
-	"sync"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
-	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/cli/transfer"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/wire"
@@ -30,26 +25,24 @@ func (c *EraseCmd) eraseListed(ctx context.Context, bulk *bulkErase) error {
 	if err != nil {
 		return fmt.Errorf("%w. Nothing was erased", err)
 	}
-	if c.Skip >= uint(len(owners)) {
-		return fmt.Errorf("the list has %s, which leaves nobody to erase", show.Count(len(owners), "owner", "owners"))
+	if len(owners) == 0 {
+		return errors.New("the list is empty, which leaves nobody to erase")
 	}
 	for _, owner := range owners {
 		if refusal := wire.CheckReference(c.Reference, owner); refusal != nil {
 			return fmt.Errorf("%w. That was for %+q. Nothing was erased", refusal, owner)
 		}
 	}
-	done, err := bulk.erase(ctx, owners[c.Skip:])
-	if bulk.sumUp(); err != nil {
-		done += int(c.Skip)
-		return fmt.Errorf("the first %d of the %d owners are erased; go on with --skip %d. The next got %s", done, len(owners), done, err.Error())
+	if c.DryRun {
+		return bulk.preview(owners)
 	}
-	return nil
+	defer bulk.sumUp()
+	return bulk.erase(ctx, owners)
 }
 
-// eraseTenant walks through all the cluster's owners, until a walk finds none that has the prefix.
-// A walk that a re-key could make miss an owner gets a conflict, and an erase reaches an owner by a retired name too.
+// eraseTenant lists all of a tenant's owners before it erases any, since a later listing would miss those whose erase is in doubt.
+// A listing that a re-key could make miss an owner gets a conflict, and an erase reaches an owner by a retired name too.
 func (c *EraseCmd) eraseTenant(ctx context.Context, bulk *bulkErase) error {
-	const mostWalks = 3
 	prefix := *c.OwnerPrefix
 	switch refusal := memory.CheckTenantPrefix(prefix); {
 	case refusal != nil:
@@ -57,134 +50,61 @@ func (c *EraseCmd) eraseTenant(ctx context.Context, bulk *bulkErase) error {
 	case bulk.each.Scope != api.OwnerScope:
 		return wrongUsage("--owner-prefix erases whole owners, and so takes --all alone")
 	}
+	owners, err := ownersWith(ctx, bulk.out.Gateway, prefix)
+	switch {
+	case errors.Is(err, memory.Conflict):
+		return fmt.Errorf("%w. Nothing was erased; %s", err, afterRenames)
+	case err != nil:
+		return err
+	case len(owners) == 0:
+		return fmt.Errorf("no owner whose name begins with %+q has a live memory; unless this is a repeat, check the spelling, and that no re-key has renamed them", prefix)
+	case c.DryRun:
+		return bulk.preview(owners)
+	case c.KeepOpen: // what is saved from here on is meant to stay
+		defer bulk.sumUp()
+		return bulk.erase(ctx, owners)
+	}
+	defer fmt.Fprintln(os.Stderr, "An owner with this prefix who had no live memory is not closed, nor is a new one. Revoke the tenant's API keys, or give all its users to --owners.")
 	defer bulk.sumUp()
-	for range mostWalks {
-		before := bulk.done
-		err := bulk.eraseAllWith(ctx, prefix)
-		refusal, _ := errors.AsType[*memory.Error](err)
-		switch {
-		case refusal != nil && refusal.Code == memory.Conflict && !bulk.dryRun:
-			return fmt.Errorf("the tenant may be erased only in part; run this again, and also with the new prefix of any owners who were renamed. It stopped at %s", err.Error())
-		case err != nil && (bulk.done == 0 || bulk.dryRun):
-			return err
-		case err != nil:
-			return fmt.Errorf("the tenant is erased only in part; run this again to go on. It stopped at %s", err.Error())
-		case bulk.done == 0:
-			return fmt.Errorf("no owner whose name begins with %+q has a live memory; unless this is a repeat, check the spelling, and that no re-key has renamed them", prefix)
-		case bulk.done == before || bulk.dryRun:
+	return bulk.closeTenant(ctx, prefix, owners)
+}
+
+// closeTenant erases the owners, and then those who have come meanwhile.
+func (b *bulkErase) closeTenant(ctx context.Context, prefix string, owners []string) (err error) {
+	const mostRounds = 3
+	for range mostRounds {
+		if err := b.erase(ctx, owners); err != nil {
+			return fmt.Errorf("%w\nThen run this command again, for owners who have come meanwhile", err)
+		}
+		owners, err = ownersWith(ctx, b.out.Gateway, prefix)
+		if err != nil {
+			return fmt.Errorf("the tenant may be erased only in part; %s. It stopped at %s", afterRenames, err.Error())
+		}
+		if len(owners) == 0 {
 			return nil
 		}
 	}
 	return errors.New("something still saves memories for this tenant; revoke its API keys, and run this again")
 }
 
-// A bulkErase repeats one erase for many owners, and prints a line for each.
-type bulkErase struct {
-	out    console
-	each   api.Erase
-	dryRun bool
+const afterRenames = "run this again, and also with the new prefix of any owners who were renamed"
 
-	done, missed, leftOpen int
-}
-
-// An ownerErase is one of those lines.
-type ownerErase struct {
-	Owner  string        `json:"owner"`
-	Erased *api.Erased   `json:"erased,omitzero"`
-	Error  *memory.Error `json:"error,omitzero"`
-
-	err error
-}
-
-func (b *bulkErase) eraseAllWith(ctx context.Context, prefix string) error {
-	for request := (api.ListOwners{Prefix: prefix, Limit: new(wire.MaxLimit)}); ; {
-		page, err := remote.Call[api.Owners](ctx, b.out.Gateway, api.PathOwners, &request)
-		if err == nil { // a gateway that ignored the prefix must not cost everybody their memories
-			_, err = b.erase(ctx, slices.DeleteFunc(page.Owners, func(owner string) bool { return !strings.HasPrefix(owner, prefix) }))
+// ownersWith lists the owners who have a prefix and a live memory.
+func ownersWith(ctx context.Context, gateway *remote.Gateway, prefix string) (owners []string, _ error) {
+	request := api.ListOwners{Prefix: prefix, Limit: new(wire.MaxLimit)}
+	for {
+		page, err := remote.Call[api.Owners](ctx, gateway, api.PathOwners, &request)
+		if err != nil {
+			return nil, err
 		}
-		if err != nil || page.Cursor == nil {
-			return err
-		}
-		request.Cursor = *page.Cursor
-	}
-}
-
-// erase works on many owners at once, and begins no more after a failure. It returns how many came before that one.
-func (b *bulkErase) erase(ctx context.Context, owners []string) (confirmed int, failure error) {
-	const atOnce = 128
-	for some := range slices.Chunk(owners, atOnce) {
-		results := make([]ownerErase, len(some))
-		var running sync.WaitGroup
-		for i, owner := range some {
-			running.Go(func() { results[i] = b.eraseOne(ctx, owner) })
-		}
-		running.Wait()
-		for i := range results {
-			b.count(&results[i])
-			printErr := b.out.print(&results[i], results[i].describe)
-			if failure = cmp.Or(failure, results[i].err, printErr); failure == nil {
-				confirmed++
+		for _, owner := range page.Owners {
+			if strings.HasPrefix(owner, prefix) { // a gateway that ignored the prefix must not cost everybody their memories
+				owners = append(owners, owner)
 			}
 		}
-		if failure != nil {
-			break
+		if page.Cursor == nil {
+			return owners, nil
 		}
-	}
-	return confirmed, failure
-}
-
-func (b *bulkErase) eraseOne(ctx context.Context, owner string) ownerErase {
-	if b.dryRun {
-		return ownerErase{Owner: owner}
-	}
-	body := b.each
-	body.Owner = owner
-	erased, err := remote.Call[api.Erased](ctx, b.out.Gateway, api.PathErase, &body)
-	if err != nil {
-		refusal, ok := errors.AsType[*memory.Error](err)
-		if !ok {
-			refusal = memory.Errorf(memory.OutcomeUnknown, "%v", err)
-		}
-		return ownerErase{Owner: owner, Error: refusal, err: err}
-	}
-	return ownerErase{Owner: owner, Erased: erased}
-}
-
-func (b *bulkErase) count(result *ownerErase) {
-	if result.err == nil {
-		b.done++
-	}
-	if erased := result.Erased; erased != nil && erased.Missed() {
-		b.missed++
-	}
-	if erased := result.Erased; erased != nil && b.each.Closes() && !erased.LeftClosed() {
-		b.leftOpen++
-	}
-}
-
-func (b *bulkErase) sumUp() {
-	if b.dryRun {
-		fmt.Fprintf(os.Stderr, "It would erase %s.\n", show.Count(b.done, "owner", "owners"))
-		return
-	}
-	fmt.Fprintf(os.Stderr, "Erased %s.\n", show.Count(b.done, "owner", "owners"))
-	if b.missed > 0 {
-		fmt.Fprintf(os.Stderr, "Warning: %d of them had no live memory in the erase's scope. Unless it is a repeat, check the spelling.\n", b.missed)
-	}
-	if b.leftOpen > 0 {
-		fmt.Fprintf(os.Stderr, "Warning: %d of them could not be closed. %s\n", b.leftOpen, closingNeeds)
-	}
-}
-
-func (e *ownerErase) describe(w io.Writer) {
-	switch owner := show.Safe(e.Owner); {
-	case e.Error != nil:
-		fmt.Fprintf(w, "%s\tfailed\t%s\n", owner, show.Safe(e.Error.Error()))
-	case e.Erased == nil:
-		fmt.Fprintln(w, owner)
-	case e.Erased.Missed():
-		fmt.Fprintf(w, "%s\tempty\t%s\n", owner, e.Erased.Receipt)
-	default:
-		fmt.Fprintf(w, "%s\terased\t%s\n", owner, e.Erased.Receipt)
+		request.Cursor = *page.Cursor
 	}
 }

@@ -26,8 +26,9 @@ func TestAListIsErasedOnlyIfAllOfItCanBeReadAndSaysWhereToGoOn(t *testing.T) {
 	admin := " --api-key " + strings.TrimSpace(term.expect(0, "lethe key create root --roles admin,erase").stdout)
 	tenant := " --api-key " + strings.TrimSpace(term.expect(0, "lethe key create a --roles erase --owner-prefix a:"+admin).stdout)
 	const eraseList = "(seq -f a:%g 200; echo b:1; seq -f a:%g 201 400) | lethe erase --all --owners - --reference T-9"
-	term.expect(1, eraseList+tenant, "a:7\terased\t", "a:8\tempty\t", "b:1\tfailed\tforbidden", "Erased 255 owners", "first 200 of the 401", "--skip 200")
-	term.expect(0, eraseList+" --skip 200"+admin, "b:1\tempty", "a:400\tempty", "Erased 201 owners")
+	term.expect(1, eraseList+" --keep-open"+tenant, "a:7\terased\t", "a:8\tempty\t", "b:1\tfailed\tforbidden", "Erased 255 owners", "146 owners have no receipt", "--owners ./owners-left-")
+	term.expect(0, "lethe erase --all --keep-open --reference T-9 --owners owners-left-*"+admin, "b:1\tempty", "a:400\tempty", "Erased 146 owners")
+	term.expect(0, "lethe erasures"+admin+" | grep -c T-9", "401")
 	term.expect(0, "lethe erasures"+admin+" | grep T-9 | cut -f2 | sort -u | wc -l", "401")
 }
 
@@ -39,10 +40,30 @@ func TestATenantIsErasedByItsPrefixAndNobodyElse(t *testing.T) {
 		term.expect(2, "lethe erase "+flags)
 	}
 	term.expect(0, "lethe erase --owner-prefix acme: --all --dry-run", "acme:bo\n", "would erase 2 owners")
-	term.expect(0, "lethe erase --owner-prefix acme: --all", "acme:ana\terased", "Erased 2 owners")
+	term.expect(0, "lethe erase --owner-prefix acme: --all", "acme:ana\terased", "Erased 2 owners", "no live memory is not closed")
 	term.expect(1, "lethe erase --owner-prefix acme: --all", "check the spelling")
 	term.expect(1, "lethe put -o acme:bo -k k --ttl 1d --text tea", "owner_closed")
 	term.expect(0, "lethe get -o acme2:cy -k k && lethe get -o di -k k", "tea")
+}
+
+func TestAClearingTakesEachOwnerOnce(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	term.expect(0, `printf 'a:1\na:1\n' | lethe erase --all --keep-open --owners -`, "Erased 1 owner.")
+	term.expect(0, fillTenant)
+	talk := "for o in $(lethe erase --all --dry-run --owner-prefix acme: | cat - owners | sort | uniq -u); do lethe put -o $o -k new --ttl 1d 1; done"
+	term.expect(0, "lethe erase --all --keep-open --owner-prefix acme:"+term.interposed(api.PathErase, 129, talk), "Erased 130 owners")
+	term.expect(0, "lethe export", "Exported 128 memories")
+}
+
+const fillTenant = `seq -f acme:%g 130 | tee owners | sed 's/.*/{"owner":"&","namespace":[],"key":"k","value":1,"ttl_seconds":3600}/' | lethe import -`
+
+func TestOwnersWhoAreErasedWithoutAReceiptAreLeftForTheNextRun(t *testing.T) {
+	t.Parallel()
+	term := newTerminal(t)
+	term.expect(0, fillTenant)
+	term.expect(1, "lethe erase --all --owner-prefix acme: 1< owners", "130 owners have no receipt, though 128 of them may be erased")
+	term.expect(0, "lethe erase --all --owners owners-left-* | cut -f1 | sort | cmp - <(sort owners)")
 }
 
 func TestATenantsEraseTakesAnOwnerByEitherNameOfAnOpenRekey(t *testing.T) {
@@ -106,8 +127,9 @@ func TestATenantsEraseFailsIfARekeyTakesSomeOfItsOwnersMeanwhile(t *testing.T) {
 func TestATenantsEraseMissesNobodyInSilenceIfACommitComesAfterItsListing(t *testing.T) {
 	t.Parallel()
 	term := rekeyedTenant(t, "old:", "new:")
-	term.expect(1, "lethe erase --all --protocol-version 2 --owner-prefix old:"+term.interposed(api.PathErase, 1, commitMove), "only in part")
-	term.expect(0, "lethe erase --all --protocol-version 2 --owner-prefix new:", "\terased")
+	term.expect(0, "lethe erase --all --protocol-version 2 --owner-prefix old:"+term.interposed(api.PathErase, 1, commitMove), "Erased 12 owners")
+	term.expect(1, "lethe erase --all --protocol-version 2 --owner-prefix new:", "no owner")
+	term.expect(0, "lethe export --protocol-version 2", "24 memories of 24 owners")
 }
 
 func TestATenantsEraseGoesOnBesideARekeyThatKeepsItsOwners(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 func TestAListOfOwnersIsReadAsSavedOrRefused(t *testing.T) {
 	for text, want := range map[string][]string{
-		"ana\n\"\"\nbo b\nzoë":                         {"ana", "bo b", "zoë"},
+		"ana\n\"\"\n\"bo b\"\nzoë":                     {"ana", "bo b", "zoë"},
 		"\uFEFFana\r\n \r\n\uFEFFauth0|7\r\n":          {"ana", "auth0|7"},
 		"\xff\xfea\x00\r\x00\n\x00\xeb\x00":            {"a", "ë"},
 		"\"#ops\"\nbo#7\nuser1\nida\n--x\nhttps://a/b": {"#ops", "bo#7", "user1", "ida", "--x", "https://a/b"},
@@ -28,6 +28,9 @@ func TestAListOfOwnersIsReadAsSavedOrRefused(t *testing.T) {
 		"# DSAR 7": "comment", "#bo": "comment", "// bo": "comment", "-- bo": "comment", "-------": "comment", "(3 rows)": "comment",
 		"bo # asked twice": "comment", "bo // DSAR 7": "comment",
 		"'bo'": "marks", "“bo”": "marks", "`bo`": "marks", "```csv": "marks", "- bo": "marks", "2. bo": "marks", "| bo |": "marks", "123.0": "marks", "1.23457e+17": "rounded",
+		"bo    7": "plain", "bo 2027-01-01": "plain", "bo\uFEFFcy": "plain", "bo|DSAR-7": "plain", "<bo@x.org>": "plain", "owner=bo": "plain", "'007": "plain",
+		"bo.": "plain", "mailto:bo@x.org": "plain", "bo%40x.org": "plain", "bo\uFE0F": "plain", "bo\u00a07": "plain", `"bo""cy"`: "quotes",
+		`{"owner":"bo","key":"k"}`: "JSON", `{"owner":""}`: "owner",
 		"1.23457E+17": "rounded", "\x1b[32mbo": "control", strings.Repeat("b", 5000): "limit", strings.Repeat("b", 1<<17): "too long",
 	} {
 		got, err := ReadOwners(strings.NewReader("ana\n" + text + "\ndi\n"))
@@ -46,6 +49,30 @@ func TestAFirstLineThatIsUnlikeTheRestMayBeATitle(t *testing.T) {
 		got, err := ReadOwners(strings.NewReader("\n" + text))
 		if refused != (err != nil) || refused && (got != nil || !strings.HasPrefix(err.Error(), "line 2: ") || !strings.Contains(err.Error(), "title")) {
 			t.Errorf("%q gives %q and %v", text, got, err)
+		}
+	}
+}
+
+func TestTwoNamesOnOneLineAreNoticed(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"u-1\nu-22u-333": true, "user7\nuser12user9": true, "a@x.org\nb@x.orgc@y.org": true, "1001\n10021003\n1004": true, "acme:al\nacme:boacme:cy": true,
+		"u-1\n\"u-22u-333\"": false, "1\n2\n10": false, "anna\nberthold\ncleo": false, "acme:al\nacme:eu:bo": false,
+	} {
+		_, err := ReadOwners(strings.NewReader(text))
+		if refused != (err != nil) || refused && !strings.Contains(err.Error(), "two names") {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
+
+func TestAListThatWasWrittenIsReadBack(t *testing.T) {
+	for _, owners := range [][]string{{"ana", "bo"}, {"Kunde", "1", "2"}, {"user"}, {"a\nb", " c", `"d"`, "e,f", "\x1b", `{"owner":"g"}`, "\uFEFFh", "\uFFFD"}} {
+		for _, asJSON := range []bool{false, true} {
+			list := ListOfOwners(owners, asJSON)
+			got, err := ReadOwners(strings.NewReader(list))
+			if err != nil || !slices.Equal(got, owners) || strings.Contains(list, "\x1b") {
+				t.Errorf("%q gives %q and %v", list, got, err)
+			}
 		}
 	}
 }
