@@ -18,7 +18,7 @@ type ProofKeys = wire.ProofKeys
 // any cluster. Unless erase is nil, it also shows what was erased. It takes the receipts of a cluster from which this
 // one was restored too, and needs store floor 7.
 func (c *Client) ProveErase(ctx context.Context, receipt string, erase *Erase, options ...CallOption) (string, error) {
-	r, err := parseReceipt(receipt) // the seal may be a lost cluster's, and the shard goes by its evidence anyway
+	r, err := parseReceipt(receipt)
 	if erase == nil {
 		erase = new(Erase)
 	} else if err == nil {
@@ -26,7 +26,20 @@ func (c *Client) ProveErase(ctx context.Context, receipt string, erase *Erase, o
 	}
 	op := r.question(*erase)
 	op.Proves = true
-	return one(ctx, c, operation{owner: erase.Owner, Op: op, err: err}, options, func(a answer) (string, error) { return string(a.Report), nil })
+	proof, failure := one(ctx, c, operation{owner: erase.Owner, Op: op, err: err}, options, func(a answer) (string, error) { return string(a.Report), nil })
+	if failure != nil {
+		return "", failure
+	}
+	statement, failure := attest.Unverified(proof)
+	if failure != nil {
+		return "", failure
+	}
+	if !statement.Restored { // or else the seal is the lost cluster's
+		if _, err := openReceipt(receipt, c.link.session.Map().Hasher); err != nil {
+			return "", err
+		}
+	}
+	return proof, nil
 }
 
 // VerifyErase returns what a proof says, if one of the keys has signed it. Unless erase is nil, the proof

@@ -63,10 +63,6 @@ func (c *ProofVerifyCmd) Run() error {
 	if json.Unmarshal(keys, &set) != nil || len(set.Keys) == 0 {
 		return fmt.Errorf("%s is not a JSON Web Key Set; give what `lethe proof keys` prints", c.Keys)
 	}
-	var reply api.EraseProof
-	if json.Unmarshal(proof, &reply) != nil { // it was printed without --json
-		reply.Proof = string(proof)
-	}
 	var erase *client.Erase
 	if e := c.erase(); e != nil {
 		erase = &client.Erase{Owner: e.Owner, Namespace: e.Namespace}
@@ -76,7 +72,7 @@ func (c *ProofVerifyCmd) Run() error {
 			}
 		}
 	}
-	statement, err := client.VerifyErase(reply.Proof, set.Keys, erase)
+	statement, err := client.VerifyErase(string(proof), set.Keys, erase)
 	if err == nil {
 		show.Statement(os.Stdout, statement, erase != nil)
 	}

@@ -25,6 +25,8 @@ func TestProofsOutliveTheirCluster(t *testing.T) {
 	term.expect(0, in+"lethe backup $PWD/backups")
 	inEvidence := erase("-o bo -n notes -k drink")
 	term.expect(1, "lethe receipt --proof -o bo "+inEvidence, "not_found")
+	swapped := inBackup[:len(inBackup)-9] + inEvidence[len(inEvidence)-9:] // a part of the seal
+	term.expect(1, "lethe receipt --proof --wait "+swapped, "not_found")
 	term.expect(0, in+"lethe proof keys > old-keys && lethe receipt --proof -o ana "+inBackup+" > ana && lethe receipt --proof --json "+inBackup+" > unnamed")
 	for _, p := range term.cluster.Processes() {
 		p.Kill()

@@ -2,6 +2,7 @@ package attest_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -34,6 +35,23 @@ func TestAProofHoldsOnlyAsSignedAndOnlyForItsErase(t *testing.T) {
 	} {
 		if _, err := attest.Verify(proof, keys, &name); err == nil {
 			t.Errorf("it holds for %v", name)
+		}
+	}
+}
+
+func TestAProofThatWasPassedOnHoldsOrGetsTheTrueCause(t *testing.T) {
+	key := bytes.Repeat([]byte{1}, wire.SigningKeyBytes)
+	proof := attest.Sign(key, wire.JSON(wire.Statement{State: "erased"}))
+	wrapped := func(lineBreak string) string { return proof[:20] + lineBreak + proof[20:90] + lineBreak + proof[90:] }
+	for text, cause := range map[string]string{
+		`"` + proof + `"`: "", `{"proof": "` + proof + `"}`: "", wrapped("=\r\n"): "", wrapped("\u200b"): "",
+		"Dear Sir. Here it is:\n> " + wrapped("\n> > ") + "\n\nRegards, A. N.": "",
+
+		proof[:len(proof)-1]: "cut short", proof + "\n" + proof: "several", proof[:50] + proof[54:]: "damaged", "a.b.c": "not a proof",
+	} {
+		_, err := attest.Verify(text, wire.ProofKeys{attest.PublicKey(key)}, nil)
+		if (err != nil) != (cause != "") || err != nil && !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q got %v", text, err)
 		}
 	}
 }
