@@ -11,6 +11,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"syscall"
 
 	"github.com/lanternway/lethe/internal/io/host"
@@ -26,6 +28,8 @@ type home struct {
 	Name  string `json:"name"` // random
 	Dir   string `json:"dir"`  // the node's, which has the lock
 	Store string `json:"store"`
+	// Originals are the stores that it was copied from. No erase reaches them.
+	Originals []string `json:"originals,omitempty"`
 }
 
 // Files in a store's folder.
@@ -62,8 +66,9 @@ func settleHome(cfg Config, last home) (left bool, err error) {
 	if err = cmp.Or(dirErr, err); err != nil {
 		return false, err
 	}
-	here := home{cmp.Or(last.Name, rand.Text()), dir, store}
+	here := home{cmp.Or(last.Name, rand.Text()), dir, store, last.Originals}
 	if last.Name != "" && last.Store != here.Store {
+		here.Originals = append(slices.Clone(last.Originals), last.Store)
 		if err := lookBack(cfg, last, here); errors.Is(err, errUnmarked) {
 			return false, fmt.Errorf("%w\nIf the original were started, it would lack this copy's writes and erases. Make %s writable, or delete it. "+
 				"If you can do neither, delete %s, and see to it that the original never starts", err, last.Store, filepath.Join(store, homeName))
@@ -72,7 +77,8 @@ func settleHome(cfg Config, last home) (left bool, err error) {
 				"Start the node again. If that disk has failed for good, delete %s first", last.Store, err, filepath.Join(store, homeName))
 		}
 	}
-	if last != here {
+	here.Originals = here.remainingOriginals()
+	if !reflect.DeepEqual(last, here) {
 		if err := writeHome(store, here); err != nil {
 			return false, err
 		}
