@@ -181,3 +181,12 @@ func TestAClientKnowsASilentMemberByAnotherName(t *testing.T) {
 	}
 	_ = c.Close()
 }
+
+func TestADialThatIsCancelledAmongSeveralNodesSaysSo(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := client.Dial(ctx, client.Options{Nodes: []string{"127.0.0.1:1", "127.0.0.1:2"}}); !errors.Is(err, context.Canceled) {
+		t.Error(err)
+	}
+}

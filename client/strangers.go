@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -38,6 +39,7 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 	}
 	v := &canvass{Options: options, answers: map[string]*Client{}, patient: true, ips: map[string][]string{}}
 	v.Nodes = slices.Compact(slices.Sorted(slices.Values(v.Nodes)))
+	callers := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	answers := make(chan answer, len(v.Nodes))
 	for _, address := range v.Nodes {
@@ -77,6 +79,9 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 		if c != found {
 			c.link.close()
 		}
+	}
+	if found == nil && callers.Err() != nil {
+		return nil, fmt.Errorf("%w (%w)", v.failure(), callers.Err())
 	}
 	if found == nil {
 		return nil, v.failure()

@@ -38,6 +38,7 @@ type tally struct {
 	needs memory.Version // zero if every store floor has its operators
 
 	readsValues bool
+	equalsDate  string // a field that is tested for equality with a {"$date": ...}
 }
 
 // A dialect is the filter language of a store version.
@@ -170,6 +171,7 @@ func (f *Filter) addOperator(path, operator string, operand outline) *memory.Err
 	switch operator {
 	case "$eq", "$ne":
 		c.passes = f.equalTo(operand)
+		f.noteDate(path, operand)
 	case "$in", "$nin":
 		if !operand.IsArray() {
 			return invalid("filter on %q: %s takes a list", path, operator)
@@ -178,6 +180,9 @@ func (f *Filter) addOperator(path, operator string, operand outline) *memory.Err
 			return memory.Errorf(memory.TooLarge, "filter on %q: %s has more than %d values", path, operator, maxChoices)
 		}
 		c.passes = f.orAMember(f.oneOf(operand.parts))
+		for choice := range operand.parts {
+			f.noteDate(path, choice)
+		}
 	case "$gt", "$gte", "$lt", "$lte":
 		if operand.Type == gjson.Number || operand.Type == gjson.String {
 			c.passes = f.beyond(operand.Result, orders[operator])

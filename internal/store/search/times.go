@@ -65,6 +65,22 @@ func (f *Filter) setDateTest(c *condition, operator string, operand outline) *me
 	return nil
 }
 
+func (t *tally) noteDate(path string, literal outline) {
+	if _, isDate := dateIn(literal); isDate {
+		t.equalsDate = path
+	}
+}
+
+// CheckDates refuses a test for equality with a $date, which is a literal there and so matches no time.
+// It is for a request's arrival, since a log may hold such a filter.
+func (f *Filter) CheckDates() *memory.Error {
+	if f == nil || f.equalsDate == "" {
+		return nil
+	}
+	return invalid(`filter on %q: only $gt, $gte, $lt and $lte read $date. Give both $gte and $lte for one instant, `+
+		`or filter on %q for a value that has a field $date`, f.equalsDate, f.equalsDate+".$date")
+}
+
 // dateIn reads {"$date": time}.
 func dateIn(operand outline) (at time.Time, ok bool) {
 	for name, inner := range operand.fields {

@@ -17,6 +17,9 @@ func ParseFilters(ops []wire.Op) (filters Filters, _ *memory.Error) {
 			continue
 		}
 		filter, err := search.ParseFilter(text)
+		if err == nil {
+			err = filter.CheckDates()
+		}
 		if err != nil {
 			return nil, wire.InOp(err, i, len(ops))
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/lanternway/lethe/internal/base/clock"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -201,7 +202,8 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 			r.add(op, result, &hit{Live: live, name: name})
 		}
 		if op.ErasedWithin > 0 {
-			result.Epoch, result.ExpiresAt = r.owner.LastErase(name, max(r.present, r.owner.Now).Add(-op.ErasedWithin), op.ErasedBefore)
+			since := max(r.present, r.owner.Now).Add(-op.ErasedWithin).Add(-clock.MaxSpread) // a slow clock may have stamped it
+			result.Epoch, result.ExpiresAt = r.owner.LastErase(name, since, op.ErasedBefore)
 		}
 	case wire.Locate:
 		if live, ok := r.visible(r.owner.Row(op.Row.Revision)); ok {

@@ -6,8 +6,8 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// statsPageBytes keeps a page well within a reply's validity. A record counts for statsRowBytes more than it has.
-const statsPageBytes, statsRowBytes = 4 << 20, 512
+// These keep a page well within a reply's validity. Only a count that fits one page is exact beside writes.
+const statsPageBytes, statsPageMemories = 4 << 20, 8192
 
 // stats runs a GetStats. It counts what a list would show the caller.
 func (s *selection) stats(result *wire.Result) *memory.Error {
@@ -16,7 +16,7 @@ func (s *selection) stats(result *wire.Result) *memory.Error {
 		s.walk.next = from
 	}
 	for h := range s.hits() {
-		if stats.Bytes+stats.Memories*statsRowBytes >= statsPageBytes {
+		if stats.Bytes >= statsPageBytes || stats.Memories >= statsPageMemories {
 			result.Revision = h.Revision()
 			break
 		}
