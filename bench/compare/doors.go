@@ -131,7 +131,9 @@ func (t *trial) tryDoors(ctx context.Context, sdk string, seed uint64) error {
 	if err != nil {
 		return err
 	}
-	where := destination{"lethe", to.Endpoint, []string{"LETHE_TLS=" + to.TLS, "LETHE_API_KEY=" + to.Key}}
+	access := []string{"LETHE_TLS=" + to.TLS, "LETHE_API_KEY=" + to.Key}
+	access = slices.DeleteFunc(access, func(variable string) bool { return strings.HasSuffix(variable, "=") })
+	where := destination{"lethe", to.Endpoint, access}
 	if peer, ok := t.store.(*postgres); ok {
 		where = destination{system: "postgres", address: postgresURL(to)}
 		if _, err := peer.writers.Exec(ctx, `alter table memories alter value type json using null`); err != nil {

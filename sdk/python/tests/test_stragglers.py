@@ -27,3 +27,18 @@ def test_a_gateway_that_still_serves_is_asked_again_after_a_lost_reply(connect, 
     proxy.faults = [FENCED, lose]
     assert not connect([proxy.url, proxy.url]).get(owner, [], "k")
     assert len(proxy.seen) == 3
+
+
+def test_a_proxy_that_says_503_hides_no_floor(connect, proxy, owner):
+    proxy.faults = [FENCED, *[lambda _: (503, {}, b"no healthy upstream")] * 2]
+    with pytest.raises(BelowFloorError):
+        connect([proxy.url, proxy.url]).get(owner, [], "k")
+
+
+def test_a_gateway_that_is_unavailable_gets_its_time_and_hides_no_floor(connect, proxy, owner):
+    unavailable = refuse(503, "unavailable")
+    proxy.faults = [FENCED, unavailable, unavailable]
+    assert not connect([proxy.url, proxy.url]).get(owner, [], "k")
+    proxy.faults = [FENCED, *[unavailable] * 100]
+    with pytest.raises(BelowFloorError):
+        connect([proxy.url, proxy.url], timeout=2).get(owner, [], "k")

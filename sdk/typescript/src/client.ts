@@ -3,6 +3,7 @@ import { noteErase } from "./erases.js";
 import { MAX_VALIDITY_MS } from "./clock.js";
 import { ConflictError, LetheError, OutcomeUnknownError } from "./errors.js";
 import { errorFor } from "./failures.js";
+import { checkOptions, USER_OPTIONS } from "./options.js";
 import { type Kind, Session } from "./session.js";
 import { MAX_RECORDS, type QuickRead } from "./together.js";
 import type * as t from "./types.js";
@@ -22,12 +23,15 @@ const placeOf = ({ key, namespace }: t.Memory) =>
 /** A call never throws, but an async method would put more steps between a result's last check and its caller. */
 const rejection = (error: unknown) => Promise.reject(error as Error);
 
+const isEndpoint = (given: unknown): given is string | readonly string[] =>
+  typeof given === "string" || Array.isArray(given);
+
 /** A client. A process needs one, and it opens no connection before the first call. */
 export class Lethe {
   readonly #session: Session;
 
-  constructor(options: t.ClientOptions | string = {}) {
-    this.#session = new Session(typeof options === "string" ? { endpoint: options } : options);
+  constructor(options: t.ClientOptions | string | readonly string[] = {}) {
+    this.#session = new Session(isEndpoint(options) ? { endpoint: options } : options);
   }
 
   /** The URLs of its gateways. */
@@ -37,6 +41,7 @@ export class Lethe {
 
   /** Gives a handle that saves nothing once the owner, or anything that it has read, is erased. */
   user(owner: string, options?: UserOptions): User {
+    checkOptions(options, USER_OPTIONS);
     return new User(this, owner, options);
   }
 

@@ -65,7 +65,7 @@ export function errorFor({ code, message }: { code: string; message: string }): 
 export const knownCodeOf = (error: unknown) =>
   error instanceof LetheError && BY_CODE.has(error.code) ? error.code : undefined;
 
-function refusalIn(body: string): errors.LetheError | undefined {
+export function refusalIn(body: string): errors.LetheError | undefined {
   try {
     const { code, message } = (JSON.parse(body) as { error: { code: unknown; message: string } }).error;
     if (typeof code === "string") return errorFor({ code, message });

@@ -11,9 +11,20 @@ import { Budget } from "./budget.js";
 import { ClusterClock, MAX_VALIDITY_MS, Stopwatch, Validity } from "./clock.js";
 import * as errors from "./errors.js";
 import { Gateway, type Headers, type NoReply, type Reply } from "./http.js";
-import { adviceIn, type Failure, final, foreign, isWrongPath, judge, lapseError, unknownAfter } from "./failures.js";
+import {
+  adviceIn,
+  type Failure,
+  final,
+  foreign,
+  isWrongPath,
+  judge,
+  lapseError,
+  refusalIn,
+  unknownAfter,
+} from "./failures.js";
 import { parse, stringify } from "./json.js";
 import { Leaders } from "./leaders.js";
+import { CALL_OPTIONS, checkOptions, CLIENT_OPTIONS, setting } from "./options.js";
 import { type QuickRead, Together } from "./together.js";
 import { type CallSpan, startSpan } from "./tracing.js";
 import { Turns } from "./turns.js";
@@ -34,7 +45,7 @@ const MAX_TIMEOUT_MS = 300_000; // well inside the ten minutes for which the clu
 const STORE_VERSION = 7; // a cluster with a higher store floor refuses this package
 const CLOCK_SLACK_MS = 2000; // a Date header is cut to whole seconds
 
-const PROXY_GOT_NO_REPLY = new Set([502, 504]);
+const NO_VERDICT = new Set([502, 503, 504]);
 const SHARED_SCOPES = new Set<unknown>(["tenant", "rate", "server"]); // any other refusal holds back only its own owner's calls
 
 /** The request as a whole is over the limit, and was not sent. */
@@ -130,7 +141,8 @@ export class Session {
   #current = 0; // of the gateways
 
   constructor(options: ClientOptions) {
-    const endpoint = options.endpoint ?? (process.env.LETHE_ENDPOINT || "http://127.0.0.1:7400");
+    checkOptions(options, CLIENT_OPTIONS);
+    const endpoint = options.endpoint ?? setting("LETHE_ENDPOINT") ?? "http://127.0.0.1:7400";
     const ca = options.ca ?? authorityFromEnvironment();
     this.#timeoutMs = options.timeoutMs ?? 10_000;
     if (!(this.#timeoutMs > 0 && this.#timeoutMs <= MAX_TIMEOUT_MS)) {
@@ -141,8 +153,8 @@ export class Session {
     headers["lethe-process"] = checkHeader("process", options.process ?? `${program}:${process.pid}`);
     if (options.version !== undefined)
       headers["lethe-protocol-version"] = checkHeader("version", String(options.version));
-    const apiKey = options.apiKey || process.env.LETHE_API_KEY;
-    if (apiKey) headers.authorization = "Bearer " + checkHeader("apiKey", apiKey.trim());
+    const apiKey = options.apiKey ?? setting("LETHE_API_KEY");
+    if (apiKey !== undefined) headers.authorization = "Bearer " + checkHeader("apiKey", apiKey.trim());
     this.endpoints = [endpoint].flat();
     this.#gateways = this.endpoints.map((url) => new Gateway(url, headers, ca));
     if (this.#gateways.length === 0) throw new TypeError("endpoint is an empty list; give at least one gateway's URL");
@@ -153,6 +165,7 @@ export class Session {
 
   /** Most calls end with their first attempt, so all that a retry needs is made only after a miss. */
   async call<T>(path: string, body: Json, decode: Decode<T>, kind: Kind, options: CallOptions): Promise<T> {
+    checkOptions(options, CALL_OPTIONS);
     const data = serialize(body);
     const { signal } = options;
     let began = new Stopwatch();
@@ -384,8 +397,10 @@ function learn(call: Call<unknown>, misses: Misses, reply: Reply | NoReply, fail
   }
   if (error instanceof errors.BelowFloorError) {
     misses.fenced = error;
-  } else if ("cause" in reply || PROXY_GOT_NO_REPLY.has(reply.status)) {
-    misses.silences.push(call.gateway);
+  } else if ("cause" in reply || NO_VERDICT.has(reply.status)) {
+    // A gateway that says "unavailable" itself may still hold a lease, and serve the call after an election.
+    const isAlive = !("cause" in reply) && refusalIn(reply.body)?.code === "unavailable";
+    if (!isAlive) misses.silences.push(call.gateway);
     error = misses.fenced ?? error;
   }
   misses.inDoubt ||= writes && failure.unsure;
@@ -411,7 +426,7 @@ function serialize(body: Json): string {
 const wholeMs = (validity: number) => String(Math.ceil(Math.min(validity, MAX_VALIDITY_MS)));
 
 function authorityFromEnvironment(): Uint8Array | undefined {
-  const path = process.env.LETHE_TLS;
+  const path = setting("LETHE_TLS");
   try {
     return path ? readFileSync(statSync(path).isDirectory() ? join(path, "ca.crt") : path) : undefined;
   } catch (cause) {

@@ -66,6 +66,13 @@ def may_hide_a_copy(reply: Reply | NoReply, error: LetheError) -> bool:
     return error.code in _OF_ONE_COPY and not proxys_own
 
 
+def says_unavailable(reply: Reply | NoReply) -> bool:
+    """Whether a gateway has said so itself, and not a proxy in its place."""
+    with suppress(KeyError, TypeError, ValueError):
+        return isinstance(reply, Reply) and json.loads(reply.body)["error"]["code"] == "unavailable"
+    return False
+
+
 def is_wrong_path(error: LetheError) -> bool:
     """Every release of the gateway says so, under the code that also means that a memory is missing."""
     return error.code == "not_found" and str(error).startswith("there is no such path")

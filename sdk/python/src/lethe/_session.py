@@ -28,7 +28,17 @@ from ._errors import (
     OverloadedError,
     UnavailableError,
 )
-from ._failures import Fault, advice, final, foreign, is_wrong_path, judge, lapse_error, may_hide_a_copy
+from ._failures import (
+    Fault,
+    advice,
+    final,
+    foreign,
+    is_wrong_path,
+    judge,
+    lapse_error,
+    may_hide_a_copy,
+    says_unavailable,
+)
 from ._json import Json, encode
 from ._leaders import Leaders
 from ._messages import DATE, ROUTE, VALID_FOR, NoReply, QuickRead, Reply, Request
@@ -44,7 +54,7 @@ _LEAST_ATTEMPT = 0.1  # seconds; a shorter one would mostly turn a refused write
 _MAX_TIMEOUT = 300  # well inside the ten minutes for which the cluster remembers a write's id
 _CLOCK_SLACK = 2  # seconds; a Date header is cut to whole ones
 _TIMEOUT = "Lethe-Timeout-Ms"
-_PROXY_GOT_NO_REPLY = (502, 504)
+_NO_VERDICT = (502, 503, 504)
 _SHARED_SCOPES = ("tenant", "rate", "server")  # any other refusal holds back only its own owner's calls
 
 overtaken = ContextVar("overtaken", default=False)
@@ -122,14 +132,14 @@ class Session:
             timeout: For how many seconds a call keeps trying. Scans get six times as long.
         """
         if endpoint is None:
-            endpoint = os.environ.get("LETHE_ENDPOINT") or "http://127.0.0.1:7400"
+            endpoint = _setting("LETHE_ENDPOINT") or "http://127.0.0.1:7400"
         self._endpoints = [_check_url(url) for url in ([endpoint] if isinstance(endpoint, str) else endpoint)]
         if not self._endpoints:
             raise ValueError("endpoint is an empty list; give at least one gateway's URL")
         if not 0 < timeout <= _MAX_TIMEOUT:
             raise ValueError(f"timeout must be more than 0 and at most {_MAX_TIMEOUT} seconds")
         self._timeout = timeout
-        if ca is None and (path := os.environ.get("LETHE_TLS")):
+        if ca is None and (path := _setting("LETHE_TLS")):
             ca = Path(path, "ca.crt") if Path(path).is_dir() else path
         self._tls = ca if ca is None or isinstance(ca, ssl.SSLContext) else _trusting(ca)
         self._process = None if process is None else _check_header("process", process)
@@ -144,7 +154,9 @@ class Session:
         }
         if version is not None:
             self._headers["Lethe-Protocol-Version"] = str(version)
-        if api_key := api_key or os.environ.get("LETHE_API_KEY"):
+        if api_key is None:
+            api_key = _setting("LETHE_API_KEY")
+        if api_key is not None:
             self._headers["Authorization"] = "Bearer " + _check_header("api_key", api_key.strip())
         self._limits = _Limits(timeout, len(self._endpoints))
         self._scan_limits = _Limits(timeout * _SCAN_FACTOR, len(self._endpoints))
@@ -352,8 +364,10 @@ class _Retries:
             self.ruled_out.add(self.endpoint)
         if error.code == "below_floor":
             self.fenced = error
-        elif isinstance(reply, NoReply) or reply.status in _PROXY_GOT_NO_REPLY:
-            self.silences.append(self.endpoint)
+        elif isinstance(reply, NoReply) or reply.status in _NO_VERDICT:
+            # A gateway that says "unavailable" itself may still hold a lease, and serve the call after an election.
+            if not says_unavailable(reply):
+                self.silences.append(self.endpoint)
             error = self.fenced or error
         if error is self.fenced:
             # A straggler should exit, and not wait for a dead gateway. One silence may be that of an idle connection.
@@ -410,6 +424,14 @@ def _trusting(path: str | os.PathLike[str]) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=path)
     except OSError as error:  # which does not name the file
         raise ValueError(f"cannot read {path}: {error.strerror}; set ca or LETHE_TLS to the cluster's ca.crt") from None
+
+
+def _setting(variable: str) -> str | None:
+    """An empty variable is what a failed lookup gives, so it never stands for the default."""
+    value = os.environ.get(variable)
+    if value == "":
+        raise ValueError(f"{variable} is empty; give it a value, or unset it")
+    return value
 
 
 def _check_url(url: str) -> str:
