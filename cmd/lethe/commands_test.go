@@ -13,7 +13,7 @@ import (
 func TestMemoryCommands(t *testing.T) {
 	t.Parallel()
 	term := newTerminal(t)
-	term.expect(0, `lethe put -o ana -n a/b -k 1 --ttl 30d 1 && lethe put -o ana -n a -k 2 --ttl 90 2 && lethe put -o ana -k 3 --ttl 1h 3`)
+	term.expect(0, `lethe put -o ana -n a/b -k 1 --ttl 30d 1 && lethe put -o ana -n a -k 2 --ttl 90s 2 && lethe put -o ana -k 3 --ttl 1h 3`)
 
 	// Each of these is refused with the way out, and changes nothing.
 	term.expect(1, `lethe put -o ana -k 4 4`, "expiry_required", "--ttl")
@@ -27,7 +27,7 @@ func TestMemoryCommands(t *testing.T) {
 	term.expect(2, `lethe erase -o ana -n a`, "--all")
 	term.expect(1, `lethe erase -o ana -n a -k ''`, "key is missing")
 	term.expect(2, `lethe erase -o ana -n '' --all`, "empty label")
-	term.expect(1, `lethe export -o ''`, "owner is missing")
+	term.expect(2, `lethe export -o ''`, "--owner is empty")
 	term.expect(0, `lethe export`, "Exported 3 memories of 1 owner.")
 
 	term.expect(0, `lethe list -o ana --limit 2 | sed -n 's/For more, add //p' | xargs lethe list -o ana`, "a/b")
@@ -56,7 +56,7 @@ func TestMemoryCommands(t *testing.T) {
 		term.expect(1, receiptOf(`-o cy -n a/b -k 1`)+other, "not that of this erase")
 	}
 	term.expect(1, receiptOf(`-o cy -k 1`)+`-k 1`, "owner is missing")
-	term.expect(1, receiptOf(`-o cy --all`)+`-o ''`, "owner is missing")
+	term.expect(2, receiptOf(`-o cy --all`)+`-o ''`, "--owner is empty")
 	term.expect(1, receiptOf(`-o cy --all`)+`-n '[]'`, "owner is missing")
 	term.expect(0, `lethe node status`, "node 3 at")
 

@@ -47,25 +47,23 @@ type policyWatch func(change *wire.PolicyStatus, status *wire.Status) (*wire.Pol
 
 // change waits by watching the status. To repeat the call for hours would undo what
 // another operator has done since.
-func (f *PolicyFlags) change(ctx context.Context, path string, body any, watch policyWatch) error {
-	return f.with(func(out console) error {
-		policy, err := remote.Call[wire.PolicyStatus](ctx, out.Gateway, path, body)
-		if err != nil {
-			return err
+func (f *PolicyFlags) change(ctx context.Context, out console, path string, body any, watch policyWatch) error {
+	policy, err := remote.Call[wire.PolicyStatus](ctx, out.Gateway, path, body)
+	if err != nil {
+		return err
+	}
+	var overtaken error
+	settled := func(status *wire.Status) bool {
+		if status != nil {
+			policy, overtaken = watch(policy, status)
 		}
-		var overtaken error
-		settled := func(status *wire.Status) bool {
-			if status != nil {
-				policy, overtaken = watch(policy, status)
-			}
-			return !f.Wait || overtaken != nil || policy.State != wire.PolicyWaiting
-		}
-		progress := func(w io.Writer, _ *wire.Status) { show.Policy(w, policy) }
-		if _, err = follow(ctx, out, nil, api.PathStatus, struct{}{}, settled, progress); err != nil || overtaken != nil {
-			return cmp.Or(err, overtaken)
-		}
-		return out.print(policy, func(w io.Writer) { show.Policy(w, policy) })
-	})
+		return !f.Wait || overtaken != nil || policy.State != wire.PolicyWaiting
+	}
+	progress := func(w io.Writer, _ *wire.Status) { show.Policy(w, policy) }
+	if _, err = follow(ctx, out, nil, api.PathStatus, struct{}{}, settled, progress); err != nil || overtaken != nil {
+		return cmp.Or(err, overtaken)
+	}
+	return out.print(policy, func(w io.Writer) { show.Policy(w, policy) })
 }
 
 func watchSet(set *wire.PolicyStatus, status *wire.Status) (*wire.PolicyStatus, error) {
@@ -103,10 +101,11 @@ func (c *PolicySetCmd) Run(ctx context.Context) error {
 	if _, fraction := math.Modf(float64(c.MaxTTL)); fraction != 0 {
 		return wrongUsage("--max-ttl must be a whole number of seconds")
 	}
-	return c.change(ctx, api.PathPolicySet, &api.SetPolicy{
+	set := &api.SetPolicy{
 		Policy: api.Policy{Namespace: c.Namespace.labels}, MaxTTLSeconds: int64(c.MaxTTL), Version: c.Version,
 		CurrentNames: c.CurrentNames, Confirm: c.Confirm,
-	}, watchSet)
+	}
+	return c.with(func(out console) error { return c.change(ctx, out, api.PathPolicySet, set, watchSet) })
 }
 
 // PolicyDeleteCmd is `lethe policy delete`.
@@ -114,5 +113,23 @@ type PolicyDeleteCmd struct{ PolicyFlags }
 
 // Run deletes a policy, or reports on it.
 func (c *PolicyDeleteCmd) Run(ctx context.Context) error {
-	return c.change(ctx, api.PathPolicyDelete, &api.Policy{Namespace: c.Namespace.labels}, watchDelete)
+	return c.with(func(out console) error {
+		status, err := remote.Call[wire.Status](ctx, out.Gateway, api.PathStatus, struct{}{})
+		if err != nil {
+			return err
+		}
+		if err := checkPolicyExists(status, memory.NewNamespace(c.Namespace.labels...)); err != nil {
+			return err
+		}
+		return c.change(ctx, out, api.PathPolicyDelete, &api.Policy{Namespace: c.Namespace.labels}, watchDelete)
+	})
+}
+
+// checkPolicyExists catches a misspelt name. The cluster calls any absent policy deleted, so that callers can poll.
+func checkPolicyExists(status *wire.Status, namespace memory.Namespace) error {
+	named := func(p wire.PolicyStatus) bool { return p.Namespace == namespace }
+	if slices.ContainsFunc(status.Policies, named) || slices.ContainsFunc(status.Deleting, named) {
+		return nil
+	}
+	return memory.Errorf(memory.NotFound, "there is no policy on %s; unless it is deleted already, check the name with `lethe policy list`", show.Namespace(namespace.Labels()))
 }

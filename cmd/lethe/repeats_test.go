@@ -25,3 +25,15 @@ func TestAFlagThatTakesOneValueIsGivenOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortFlagStandsApartFromItsValue(t *testing.T) {
+	for args, refused := range map[string]bool{
+		"stats -o=ana": true, "stats -owner=ana": true, "search -owner ana": true, "get -o ana -k=1": true, "list -o ana -n=a": true,
+		"stats -o =ana": false, "stats --owner=-ops": false, "put -o ana -k k --text -- -ok": false,
+	} {
+		_, err := newParser(&CLI{}).Parse(strings.Fields(args))
+		if refused != (err != nil) {
+			t.Errorf("lethe %s got %v", args, err)
+		}
+	}
+}

@@ -11,5 +11,5 @@ func TestStatsCountOnlyWhatLives(t *testing.T) {
 	term.expect(0, `lethe erase -o ana -n b --all && lethe stats -o ana --json`, `{"memories":1,"bytes":4}`)
 	term.expect(0, `lethe erase -o ana --all && lethe stats -o ana`, "0 memories, 0 bytes.")
 	term.expect(0, `lethe stats -o bo`, "1 memory, 2 bytes.")
-	term.expect(1, `lethe stats -o '' --json`, "invalid_request")
+	term.expect(1, `lethe stats -o $(printf %05000d 1) --json`, `{"error":{"code":`)
 }

@@ -42,14 +42,15 @@ type comparer interface{ compareWays() }
 
 // AfterApply keeps a command to the cluster that is named for it most closely.
 func (*CLI) AfterApply(parsed *kong.Context) error {
+	if err := refuseEmpty(parsed); err != nil {
+		return err
+	}
 	flags := map[string]*kong.Flag{}
 	for _, flag := range parsed.Flags() {
 		if !slices.Contains(clusterFlags, flag.Name) || flag.Target.Kind() == reflect.Pointer { // a number of nodes
 			continue
 		}
-		if flags[flag.Name] = flag; sourceOf(parsed, flag) == fromCommandLine && flag.Target.Len() == 0 {
-			return fmt.Errorf("--%s is empty; give it a value, or leave it out", flag.Name)
-		}
+		flags[flag.Name] = flag
 	}
 	for name, flag := range flags {
 		rival := flags[rivals[name]]

@@ -25,18 +25,15 @@ func ParseNamespace(text string) (labels []string, err error) {
 	return labels, nil
 }
 
-// ParseSeconds reads a length of time: 90s, 1h30m, 30d, or bare seconds.
+// ParseSeconds reads a length of time such as 90s, 1h30m or 30d. It needs a unit, since 7 may be meant as days.
 func ParseSeconds(text string) (float64, error) {
 	if d, err := time.ParseDuration(text); err == nil {
 		return d.Seconds(), nil
 	}
 	digits, inDays := strings.CutSuffix(text, "d")
-	n, err := strconv.ParseUint(digits, 10, 48)
-	if err != nil {
-		return 0, fmt.Errorf("%q is not a length of time such as 90s, 24h or 30d", text)
+	days, err := strconv.ParseUint(digits, 10, 48)
+	if err != nil || !inDays {
+		return 0, fmt.Errorf("%q is not a length of time with a unit, such as 90s, 24h or 30d", text)
 	}
-	if inDays {
-		return float64(n) * 24 * 60 * 60, nil
-	}
-	return float64(n), nil
+	return float64(days) * 24 * 60 * 60, nil
 }

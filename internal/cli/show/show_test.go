@@ -23,7 +23,7 @@ func TestANamespaceReadsBackAsItIsShown(t *testing.T) {
 }
 
 func TestParseSeconds(t *testing.T) {
-	for text, want := range map[string]float64{"90": 90, "1h30m": 5400, "500ms": 0.5, "30d": 2592000, "d": -1, "1w": -1, "": -1} {
+	for text, want := range map[string]float64{"90": -1, "90s": 90, "1h30m": 5400, "500ms": 0.5, "30d": 2592000, "d": -1, "1w": -1, "": -1} {
 		if got, err := ParseSeconds(text); (err != nil) != (want < 0) || err == nil && got != want {
 			t.Errorf("%q: got %v, %v", text, got, err)
 		}

@@ -134,6 +134,9 @@ func leasesByVersion(leases []wire.Holder) (rows [][]any) {
 func Policy(w io.Writer, p *wire.PolicyStatus) {
 	line(w, "The policy on %s is %s.", Namespace(p.Namespace.Labels()), p.State)
 	waitingFor(w, p.WaitingFor)
+	if p.MaxTTLSeconds > 0 {
+		line(w, "It ends each memory there %s after its last write.", lifetime(p.MaxTTLSeconds))
+	}
 }
 
 // Policies writes a table.

@@ -2,6 +2,8 @@ package standin
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/client"
 )
@@ -18,5 +20,6 @@ func (a Access) dial(ctx context.Context, options client.Options) (*client.Clien
 
 // environment passes the access on to a worker, where other users cannot see it.
 func (a Access) environment() []string {
-	return []string{"LETHE_API_KEY=" + a.APIKey, "LETHE_TLS=" + a.TLS}
+	variables := []string{"LETHE_API_KEY=" + a.APIKey, "LETHE_TLS=" + a.TLS}
+	return slices.DeleteFunc(variables, func(variable string) bool { return strings.HasSuffix(variable, "=") })
 }
