@@ -46,8 +46,8 @@ var feedBugs = []bug{
 	},
 	{
 		name: "bulk-erase-skips-a-failure", promise: check.Gone,
-		mistake: "The number to go on from counts the erases that succeeded after a failed one.",
-		edits:   []edit{{"../cmd/lethe/erase_many.go", `printErr); failure == nil {`, `printErr); results[i].err == nil {`}},
+		mistake: "The owners to go on with lack the one whose erase has failed.",
+		edits:   []edit{{"../cmd/lethe/erase_bulk.go", `return result.Error`, `b.receipted[result.Owner] = true; return result.Error`}},
 		test:    test{"../cmd/lethe", "TestAListIsErasedOnlyIfAllOfItCanBeReadAndSaysWhereToGoOn"},
 	},
 	{
