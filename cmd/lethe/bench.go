@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -55,6 +57,9 @@ func (b *BenchCmd) Run(ctx context.Context) error {
 		}
 		defer closeStore()
 		report, err := bench.Run(ctx, store, cfg, os.Stderr)
+		if b.Rekey && errors.Is(err, context.Canceled) { // only such an interruption has its words printed
+			return fmt.Errorf("%w: %w", memory.Errorf(memory.OutcomeUnknown, "a migration may be left open"), err)
+		}
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/client"
@@ -24,6 +27,7 @@ type CertsMakeCmd struct {
 
 // Run makes the certificates.
 func (c *CertsMakeCmd) Run() error {
+	former := certs.Hosts(c.Dir)
 	expiry, err := certs.Make(c.Dir, c.Hosts)
 	if err != nil {
 		return err
@@ -35,6 +39,12 @@ func (c *CertsMakeCmd) Run() error {
 		{"ca.key", "for renewing; keep it off the cluster's machines"},
 	} {
 		fmt.Printf("%s: %s\n", filepath.Join(c.Dir, file[0]), file[1])
+	}
+	hosts := certs.Hosts(c.Dir)
+	fmt.Printf("The gateways' certificate is for %s.\n", strings.Join(hosts, ", "))
+	dropped := slices.DeleteFunc(former, func(host string) bool { return slices.Contains(hosts, host) })
+	if len(dropped) > 0 {
+		fmt.Fprintf(os.Stderr, "Warning: it is no longer for %s. To keep them, run this again with all hosts in --hosts.\n", strings.Join(dropped, ", "))
 	}
 	fmt.Printf("Before %s, run this again and copy the files over the old ones. No process needs a restart.\n", expiry.Format(time.DateOnly))
 	return nil

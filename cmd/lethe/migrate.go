@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
@@ -43,7 +44,7 @@ type MigrateStartCmd struct {
 	Version memory.Version            `required:"" placeholder:"N" help:"The first app version that uses the new names."`
 	From    decodedFlag[wire.Pattern] `required:"" placeholder:"JSON" help:"The old names, such as '{\"namespace\": [\"notes\"], \"key\": \"{id}\"}'."`
 	To      decodedFlag[wire.Pattern] `required:"" placeholder:"JSON" help:"The new names, with the same variables."`
-	Field   map[string]string         `placeholder:"OLD=NEW" mapsep:"none" help:"Rename a field in the values of those rows. May be repeated."`
+	Field   []string                  `placeholder:"OLD=NEW" sep:"none" help:"Rename a field in the values of those rows. May be repeated."`
 	Rate    *rateFlag                 `placeholder:"N" help:"Rows a second per node, or max."`
 	HandTo  []string                  `placeholder:"PREFIX" sep:"none" help:"Let the keys that are confined to this prefix of owners gain the renamed owners. May be repeated."`
 	DryRun  bool                      `help:"Change nothing; count what would move and what collides."`
@@ -53,13 +54,43 @@ type MigrateStartCmd struct {
 // Run starts a migration. It always waits for the check for collisions, so that
 // a refusal fails the command.
 func (c *MigrateStartCmd) Run(ctx context.Context) error {
+	fields, err := c.fields()
+	if err != nil {
+		return err
+	}
 	start := &api.StartMigration{
-		Migration: wire.Migration{Name: c.Name, Version: c.Version, From: c.From.value, To: c.To.value, Fields: c.Field},
+		Migration: wire.Migration{Name: c.Name, Version: c.Version, From: c.From.value, To: c.To.value, Fields: fields},
 		DryRun:    c.DryRun, RowsPerSecond: (*int)(c.Rate), HandTo: c.HandTo,
 	}
 	return c.drive(ctx, api.PathMigrationStart, start, func(m *wire.MigrationStatus) bool {
 		return m.State == wire.Preparing || c.Wait && m.State == wire.Moving
 	})
+}
+
+func (c *MigrateStartCmd) fields() (map[string]string, error) {
+	if len(c.Field) == 0 {
+		return nil, nil
+	}
+	fields := map[string]string{}
+	for _, pair := range c.Field {
+		old, renamed, isPair := strings.Cut(pair, "=")
+		if !isPair {
+			return nil, wrongUsage("--field %q is not OLD=NEW", pair)
+		}
+		if _, twice := fields[old]; twice {
+			return nil, wrongUsage("--field renames %q twice; give each field one new name", old)
+		}
+		fields[old] = renamed
+	}
+	return fields, nil
+}
+
+// warnIfFinal tells of a migration whose version the floor has reached. A key that cannot see the floor goes without.
+func warnIfFinal(ctx context.Context, out console, m *wire.MigrationStatus) {
+	floor, err := remote.Call[wire.FloorStatus](ctx, out.Gateway, api.PathFloorGet, &api.Fleet{Fleet: memory.AppFleet})
+	if err == nil && floor.Floor >= m.Version {
+		fmt.Fprintf(os.Stderr, "Warning: the app floor is already %d, so a migration for version %d cannot be rolled back.\n", floor.Floor, m.Version)
+	}
 }
 
 // MigrateCommitCmd is `lethe migrate commit`.
@@ -102,6 +133,7 @@ func (f *MigrationFlags) drive(ctx context.Context, path string, body any, pendi
 		starts := path == api.PathMigrationStart
 		if starts { // repeating a start would run a refused one again
 			path, body = api.PathMigrationGet, f.migration()
+			warnIfFinal(ctx, out, m)
 		}
 		if m, err = watch(ctx, out, m, path, body, pending); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -167,6 +168,8 @@ func (s *NodeCanStopCmd) Run(ctx context.Context) error {
 			switch hazards, err := c.StopHazards(ctx, s.ID); {
 			case err != nil:
 				return err
+			case slices.ContainsFunc(c.Members(), func(m client.Member) bool { return m.ID == s.ID && m.Lost }):
+				return fmt.Errorf("node %d is no longer a member, and a machine that has replaced it has another id; see `lethe status`", s.ID)
 			case len(hazards) == 0:
 				fmt.Printf("Node %d may be stopped.\n", s.ID)
 				return nil

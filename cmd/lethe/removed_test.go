@@ -15,6 +15,9 @@ func TestSystemdDoesNotRestartARemovedNode(t *testing.T) {
 	if got := term.exec("", devtest.Binary(t), "node", "remove", "4"); got.code != 0 {
 		t.Fatalf("%+v", got)
 	}
+	if got := term.exec("", devtest.Binary(t), "node", "can-stop", "4"); got.code != 1 || !strings.Contains(got.stderr, "no longer a member") {
+		t.Errorf("can-stop vouches for whatever machine had that id: %+v", got)
+	}
 	removed := term.cluster.Nodes[3]
 	removed.Kill()
 	if got := term.exec("", removed.Argv[0], removed.Argv[1:]...); got.code != 2 || !strings.Contains(got.stderr, "barred") {

@@ -17,6 +17,6 @@ type ReopenCmd struct {
 // Run ends the closing that an erase gave an owner.
 func (c *ReopenCmd) Run(ctx context.Context) error {
 	return askOnce(ctx, &c.RemoteFlags, api.PathReopen, &api.Reopen{Owner: c.Owner}, func(w io.Writer, _ *struct{}) {
-		fmt.Fprintln(w, "The owner is open.")
+		fmt.Fprintf(w, "The owner is open. That is also so for a name that was never closed, so check the spelling of %+q.\n", c.Owner)
 	})
 }

@@ -18,8 +18,9 @@ import (
 // RestoreCmd is `lethe restore`.
 type RestoreCmd struct {
 	Target locationArg `arg:"" help:"The lost cluster's backup target, which this cluster takes over."`
-	Backup *time.Time  `placeholder:"TIME" help:"The backup, as listed (default: the newest that is complete)."`
+	Backup *time.Time  `placeholder:"TIME" help:"The backup, as listed. No later restore gets a newer one (default: the newest that is complete)."`
 	Until  *time.Time  `placeholder:"TIME" help:"Restore the writes up to this time, and every erase (default: the last write, or none beyond a --backup)."`
+	Yes    bool        `help:"With --until: accept that no later restore can get the writes after that time."`
 	// Tries a backup while its cluster runs; the gain was not measured. It is off because a copy that takes no claim on the target
 	// (journal/backup-fencing.md) keeps what is erased later. Turn it on for a trial, and delete the copy afterwards.
 	Rehearsal bool `help:"Only read the target, and leave it to its cluster. Later erases there do not reach this copy."`
@@ -42,6 +43,9 @@ func (RestoreCmd) Help() string {
 
 // Run returns once the cluster serves, or the restore is refused.
 func (c *RestoreCmd) Run(ctx context.Context) error {
+	if c.Until != nil && !c.Yes && !c.Rehearsal && !c.ClocksWereAhead { // the cluster refuses the last with --until
+		return c.askForConsent()
+	}
 	return c.with(func(out console) error {
 		body := api.Restore{
 			Location: string(c.Target), Backup: c.Backup, Until: c.Until, Rehearsal: c.Rehearsal, ClocksWereAhead: c.ClocksWereAhead,
@@ -68,6 +72,16 @@ func (c *RestoreCmd) Run(ctx context.Context) error {
 	})
 }
 
+// askForConsent comes before any call, since a restore that has begun cannot be called off.
+func (c *RestoreCmd) askForConsent() error {
+	until, span := c.Until.UTC().Format(time.RFC3339Nano), ""
+	if c.LostAt != nil {
+		span = fmt.Sprintf(", which is %s before the loss", c.LostAt.Sub(*c.Until).Round(time.Second))
+	}
+	return wrongUsage("this gives up for good all writes after %s%s: it cannot be stopped, and no later restore gets them.\n"+
+		"See what it would restore with `lethe backup verify TARGET --until %[1]s`, and then add --yes. Nothing was restored", until, span)
+}
+
 func labelsOf(flags []labelsFlag) (lists [][]string) {
 	for _, flag := range flags {
 		lists = append(lists, flag.labels)
@@ -86,7 +100,7 @@ func (c *RestoreCmd) repeated(out console, status *wire.Backups) error {
 	}
 	since := slices.DeleteFunc(slices.Clone(status.Kept), func(b wire.Backup) bool { return b.Time < r.StartedAt }) // the first began at its end
 	if len(since) != 1 || time.Since(since[0].Time.UTC()) > followsWithin {
-		return memory.Errorf(memory.Conflict, "nothing was restored: this cluster has been in use since its restore of %s; restore into a new one", r.StartedAt)
+		return memory.Errorf(memory.Conflict, "nothing was restored: this cluster has been in use since its restore of %s; restore into a new one. No restore gets the writes that an earlier one has left out", r.StartedAt)
 	}
 	return out.print(status, func(w io.Writer) {
 		fmt.Fprintf(w, "Nothing was restored anew. The restore of %s had finished, with this result:\n", r.StartedAt)

@@ -26,7 +26,8 @@ func TestARestoreUntilATimeUndoesABadWriteAndNoErase(t *testing.T) {
 	restore := "lethe restore " + dir + lose(lost.Processes())
 	term.expect(1, restore+until+" --clocks-were-ahead", "no time to restore until")
 	term.expect(1, restore+" --rehearsal --until 2001-01-01T00:00:00Z", "the earliest time")
-	term.expect(0, restore+until, "1 memory live", "It has every write that was confirmed before")
+	term.expect(2, restore+until, "for good", "before the loss", "--yes")
+	term.expect(0, restore+until+" --yes", "1 memory live", "It has every write that was confirmed before")
 	term.expect(0, "lethe get -o ana -k drink", "tea")
 	term.expect(1, "lethe get -o bo -k drink")
 }

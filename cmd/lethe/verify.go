@@ -73,5 +73,6 @@ func verifyFile[T any](path, noun, source string, verify func(*T) error, claim f
 		}
 		fmt.Printf("The %s holds: %s.\n", noun, show.Safe(claim(item)))
 	}
+	fmt.Printf("A %s is not signed, so this shows only that its parts agree. To rule out an edit, compare it with `%s`.\n", noun, source)
 	return nil
 }

@@ -63,10 +63,13 @@ func Status(w io.Writer, s *wire.Status) {
 	}
 	section(w, "NODE\tADDRESS\tZONE\tSTATE\tSTORE VERSION\tSHARDS\tLEADS\tCONTROL", nodes)
 	for _, n := range s.Nodes {
-		if n.FormerDisk && n.Lost {
+		switch {
+		case n.FormerDisk && n.Lost:
 			line(w, "Receipts wait for the last disk of node %d, and a former one. Destroy both, then run: lethe node declare-destroyed %[1]d", n.ID)
-		} else if n.FormerDisk {
+		case n.FormerDisk:
 			line(w, "Receipts wait for the former disk of node %d. Destroy it, then run: lethe node declare-destroyed %[1]d", n.ID)
+		case n.Lost && n.OwesPurges > 0:
+			line(w, "Receipts wait for the disk of node %d. Destroy it, then run: lethe node declare-destroyed %[1]d", n.ID)
 		}
 	}
 	section(w, "APP VERSION\tLEASES\tHELD BY", leasesByVersion(s.Leases))

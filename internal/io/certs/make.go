@@ -44,7 +44,7 @@ func Make(dir string, hosts []string) (expiry time.Time, err error) {
 	}
 	gateway := leaf(gatewayName)
 	if len(hosts) == 0 {
-		hosts = hostsOf(leafIn(filepath.Join(dir, "gateway")))
+		hosts = Hosts(dir)
 	}
 	for _, host := range slices.Compact(slices.Sorted(slices.Values(append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)))) {
 		switch ip := net.ParseIP(host); {
@@ -75,6 +75,9 @@ func validFrom(dir string, now time.Time) time.Time {
 	}
 	return from
 }
+
+// Hosts returns those that the gateway's certificate in dir is for.
+func Hosts(dir string) []string { return hostsOf(leafIn(filepath.Join(dir, "gateway"))) }
 
 // hostsOf returns none for nil.
 func hostsOf(certificate *x509.Certificate) (hosts []string) {
