@@ -11,4 +11,6 @@ The first fix kept one erase of the namespace if it saw no other `user_id`. But 
 
 **Cost.** Every search has a filter, and `delete_all` reads the collection twice and makes an erase for each record.
 
+**Later.** This fix [lost memories in a re-key](mem0-lost-its-memories-in-a-re-key.md), and [its delete could run for ever](mem0s-delete-by-keys-never-ended.md).
+
 **Test.** `test_a_user_id_never_gets_or_erases_anothers_memory` and `test_a_delete_by_a_scope_takes_its_messages_too`.

@@ -3,16 +3,18 @@
 import copy
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from datetime import UTC, datetime
 from http.server import ThreadingHTTPServer
 
 import pytest
-from conftest import dev
+from conftest import dev, rename
 from test_adapters import stored, texts
 from turns import SECRET, example, mem0_memories
 
-from lethe import InvalidRequestError, Lethe
+from lethe import ConflictError, InvalidRequestError, Lethe
 
 
 @pytest.fixture
@@ -45,6 +47,91 @@ def test_a_user_id_never_gets_or_erases_anothers_memory(mem0, other, owner, bo):
     assert stored(other, owner) == before
 
 
+@pytest.mark.parametrize("new_id", ["new-ana", "old-ana"])
+def test_the_memories_follow_a_re_key_of_their_owner(tmp_path, new_id):
+    memories = copy.copy(mem0_memories())
+    memories.llm = example("mem0").Scripted(f"Has {SECRET}")
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster, Lethe(cluster.endpoints[0], version=2) as lethe:
+        [added] = memories.of(lethe.user("old-ana", ttl=600)).add(SECRET, user_id="old-ana", run_id="a")["results"]
+        rename(cluster.endpoints[0], "owners", "old-{id}", "new-{id}")
+        old, new = (
+            memories.of(lethe.user("old-ana")),
+            memories.of(lethe.user("new-ana", ttl=600), user_id=new_id),
+        )
+        new.add("Has a bike", user_id=new_id, infer=False)
+        for memory, user_id in (old, "old-ana"), (new, new_id):
+            assert texts(memory.search("Has", filters={"user_id": user_id})) == ["Has a bike", f"Has {SECRET}"]
+            assert not any(each.get("metadata") for each in memory.get_all(filters={"user_id": user_id})["results"])
+        assert new.get(added["id"])["user_id"] == new_id
+        new.delete_all(run_id="a")
+        assert SECRET not in stored(lethe, "new-ana")
+        memories.of(lethe.user("old-ana")).reset()
+        assert not lethe.list("new-ana")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the owner's from before a re-key")
+def test_the_owner_gets_no_unmarked_memory_of_another_user_id(mem0, other, owner):
+    other.put(owner, ["mem0", "memories"], "1", {"data": SECRET, "user_id": "bo"}, ttl=600)
+    assert not mem0(user_id=None).get_all(filters={"user_id": owner})["results"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no list shows an expired key")
+def test_a_delete_by_keys_takes_what_was_derived_from_an_expired_memory(mem0, other, owner):
+    derive_from_an_expired(other, owner, mem0().add("Hello", user_id="ana", run_id="a", infer=False))
+    mem0().delete_all(run_id="a")
+    assert not other.list(owner)
+
+
+def derive_from_an_expired(other, owner, added):
+    name = ["mem0", "memories"], added["results"][0]["id"]
+    other.put(owner, ["profile"], "health", SECRET, ttl=600, derived_from=[name])
+    other.touch(owner, *name, ttl=0.01)
+    while other.get(owner, *name):
+        pass
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+@pytest.mark.parametrize("user_id", ["ana", None])
+def test_a_reset_takes_what_was_derived_from_an_expired_memory(mem0, other, owner, user_id, is_stale):
+    memory = mem0("Has a bike", user_id=user_id)
+    derive_from_an_expired(other, owner, memory.add("Hello", user_id=user_id or owner))
+    if is_stale:
+        other.erase_namespace(owner, ["mem0", "messages"])
+    memory.reset()
+    assert not other.list(owner)
+
+
+@pytest.mark.parametrize("before_request", range(4))
+@pytest.mark.parametrize("user_id", ["ana", None])
+def test_a_reset_spares_the_first_add_of_another_user_id(mem0, proxy, other, owner, user_id, before_request):
+    def add_meanwhile(forward):
+        adds.append(pool.submit(mem0(user_id="bo").add, "Has a bike", user_id="bo", infer=False))
+        time.sleep(0.3)  # the add passes meanwhile, unless it must wait
+        return forward()
+
+    mem0(user_id=user_id).add(SECRET, user_id=user_id or owner, infer=False)
+    adds = []
+    proxy.faults += [*[lambda forward: forward()] * before_request, add_meanwhile]
+    with ThreadPoolExecutor() as pool, Lethe(proxy.url) as lethe:
+        mem0_memories().of(lethe.user(owner), user_id=user_id).reset()
+        adds[0].result()
+    assert [each.value["data"] for each in other.list(owner)] == ["Has a bike"]
+
+
+@pytest.mark.parametrize("run_id", [None, "a"])
+def test_a_delete_ends_beside_steady_adds(mem0, proxy, other, owner, run_id):
+    def add_first(forward):
+        mem0().add("likes tea", user_id="ana", run_id="a", infer=False)
+        return forward()
+
+    mem0().add(SECRET, user_id="ana", run_id="a", infer=False)
+    proxy.faults += [add_first] * 400
+    with Lethe(proxy.url) as lethe, pytest.raises(ConflictError) if run_id else nullcontext():
+        mem0_memories().of(lethe.user(owner), user_id="ana").delete_all(user_id="ana", run_id=run_id)
+    assert proxy.faults
+    assert SECRET not in stored(other, owner)
+
+
 def test_a_delete_by_a_scope_takes_its_messages_too(mem0, other, owner):
     for run_id, text in ("a", SECRET), ("a&b", "kept"):
         assert not mem0().add(text, user_id="ana", agent_id="planner", run_id=run_id)["results"]
@@ -62,11 +149,13 @@ def test_a_delete_takes_the_history_that_has_outlived_its_memory(mem0, other, ow
     assert not other.list(owner)
 
 
-def test_the_ids_select_at_floor_6(endpoint_at_floor_6, owner):
+@pytest.mark.parametrize("user_id", ["ana", None])
+def test_the_ids_select_at_floor_6(endpoint_at_floor_6, owner, user_id):
+    ids = {"user_id": user_id or owner, "run_id": "a"}
     with Lethe(endpoint_at_floor_6, version=2) as lethe:
-        memory = mem0_memories().of(lethe.user(owner, ttl=600), user_id="ana")
-        memory.add("likes tea", user_id="ana", run_id="a", infer=False)
-        assert texts(memory.search("likes tea", filters={"user_id": "ana", "run_id": "a"})) == ["likes tea"]
+        memory = mem0_memories().of(lethe.user(owner, ttl=600), user_id=user_id)
+        memory.add("likes tea", **ids, infer=False)
+        assert texts(memory.search("likes tea", filters=ids)) == texts(memory.get_all(filters=ids)) == ["likes tea"]
         memory.delete_all(run_id="a")
         assert not lethe.list(owner)
 

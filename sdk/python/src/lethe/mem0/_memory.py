@@ -11,7 +11,7 @@ from mem0.utils.factory import EmbedderFactory, LlmFactory, RerankerFactory
 
 from .._json import Json
 from .._user.handles import User
-from ._scopes import erase_scope
+from ._scopes import Scope
 from ._stores import History, Vectors
 
 _WEIGHED = 100  # of the best matches; mem0 reads four times as many
@@ -63,10 +63,10 @@ class _UsersMemory(Memory):  # type: ignore[misc]  # mem0 has no types
         self.config, self.collection_name = shared.config, shared.collection
         self.api_version, self.custom_instructions = shared.config.version, shared.config.custom_instructions
         self.llm, self.embedding_model, self.reranker = shared.llm, shared.embedding_model, shared.reranker
-        self._user, self._user_id, self._root, self._half_life = user, user_id, (shared.collection,), half_life
-        self.vector_store = memories = Vectors(user, user_id, (*self._root, "memories"))
-        self._entity_store = Vectors(user, user_id, (*self._root, "entities"), memories.namespace)
-        self.db = History(user, self._root, memories)
+        self._scope, self._half_life = Scope(user, (shared.collection,), user_id), half_life
+        self.vector_store = memories = Vectors(self._scope, "memories")
+        self._entity_store = Vectors(self._scope, "entities", memories.namespace)
+        self.db = History(self._scope, memories)
 
     def _search_vector_store(self, query: str, filters: Json, limit: int, *args: Any, **options: Any) -> list[Json]:
         """Weighs by age only after mem0's threshold, which would otherwise hide every memory of a few half-lives."""
@@ -90,10 +90,10 @@ class _UsersMemory(Memory):  # type: ignore[misc]  # mem0 has no types
         filters = {name: _validate_and_trim_entity_id(id, name) for name, id in given.items() if id is not None}
         if not filters:
             raise ValueError("give a user_id, an agent_id or a run_id")
-        self.vector_store.check(filters.setdefault("user_id", self._user_id))
-        erase_scope(self._user, self._root, filters)
+        self.vector_store.check(filters.pop("user_id", self._scope.user_id))
+        self._scope.erase(filters)
         return {"message": "Memories deleted successfully!"}
 
     def reset(self) -> None:
         """Erases all of this user's collection."""
-        self.delete_all(self._user_id)
+        self._scope.erase({})

@@ -3,11 +3,11 @@
 import builtins
 import threading
 import uuid
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
-from typing import Any
+from typing import Any, TypeVar
 
 from mem0.memory.main import _payload_is_expired
 from pydantic_core import to_jsonable_python
@@ -17,11 +17,13 @@ from .._errors import InvalidRequestError, NeedsFloorError, NotFoundError
 from .._guard.notes import Labels, Name
 from .._json import Json
 from .._operations import Get, List, Put, Search
-from .._results import Memory
+from .._results import Memory, Page
 from .._user.handles import User
 from .._user.reading import ALL, MOST, QUERY_CHARACTERS, Wanted, read_whole
 from ._filters import all_of, bounded_fields, filter_of, has_list_in
+from ._scopes import Scope
 
+T = TypeVar("T")
 Filters = Mapping[str, Any] | None
 
 _MOST_SOURCES = 256  # of a record
@@ -35,10 +37,6 @@ class Row:
     payload: Json
     score: float | None
     updated_at: datetime
-
-
-def _rows(memories: Iterable[Memory]) -> list[Row]:
-    return [Row(each.key, each.value, each.score, each.updated_at) for each in memories]
 
 
 def _is_shown(memory: Memory) -> bool:
@@ -78,24 +76,24 @@ class _Recent(threading.local):
 class Vectors:
     """The memories, or the entities that link to them."""
 
-    def __init__(self, user: User, user_id: str, namespace: Labels, memories: Labels | None = None) -> None:
-        self.namespace, self._user, self._user_id, self._memories = namespace, user, user_id, memories
+    def __init__(self, scope: Scope, kind: str, memories: Labels | None = None) -> None:
+        self.namespace, self._scope, self._user, self._memories = (*scope.root, kind), scope, scope.user, memories
         self.recent = _Recent()
 
     def insert(self, vectors: Sequence[Any], payloads: Sequence[Json], ids: Sequence[str]) -> None:
         for payload in payloads:
             self.check(payload.get("user_id"))
         puts = [
-            Put(self.namespace, id, to_jsonable_python(payload), embedding=vector, derived_from=self._sources(payload))
+            Put(self.namespace, id, self._stored(payload), embedding=vector, derived_from=self._sources(payload))
             for id, payload, vector in zip(ids, payloads, vectors, strict=True)
         ]
-        self._user.batch(puts)
+        self._scope.save_new(puts)
         self.recent.inserted += ((self.namespace, id) for id in ids)
 
     def update(self, vector_id: str, vector: Any = None, payload: Json | None = None) -> None:
         if not (old := self._own(vector_id, with_embeddings=vector is None)):
             raise ValueError(f"there is no memory {vector_id}")
-        value = old.value if payload is None else to_jsonable_python(payload)
+        value = old.value if payload is None else self._stored(payload)
         embedding = old.embedding if vector is None else vector
         self._user.put(self.namespace, vector_id, value, embedding=embedding, if_revision=old.revision)
 
@@ -104,74 +102,87 @@ class Vectors:
 
     def get(self, vector_id: str) -> Row | None:
         memory = self._own(vector_id)
-        return _rows([memory])[0] if memory else None
+        return self._rows([memory])[0] if memory else None
 
     def list(self, filters: Filters = None, top_k: int | None = None) -> builtins.list[builtins.list[Row]]:
-        wanted = Wanted(List(self.namespace, filter=self._filter(filters)), ALL if top_k is None else top_k, _is_shown)
-        return [_rows(read_all(self._user, wanted)) if top_k != 0 else []]
+        def read(where: Json) -> builtins.list[Memory]:
+            wanted = Wanted(List(self.namespace, filter=where), ALL if top_k is None else top_k, _is_shown)
+            return read_all(self._user, wanted) if top_k != 0 else []
+
+        return [self._rows(self._filtered(filters, read))]
 
     def search(self, query: str, vectors: Any, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
-        memories = self._best(Search(self.namespace, embedding=vectors, filter=self._filter(filters)), top_k)
+        memories = self._best(Search(self.namespace, embedding=vectors), top_k, filters)
         self.recent.found = {(self.namespace, each.key): each.updated_at for each in memories}
         self.recent.shown = sum(map(_is_shown, memories)) if len(memories) == top_k else ALL
-        return _rows(memories)
+        return self._rows(memories)
 
     def search_batch(
         self, queries: Sequence[str], vectors_list: Sequence[Any], top_k: int = 1, filters: Filters = None
     ) -> builtins.list[builtins.list[Row]]:
-        where = self._filter(filters)
-        searches = [Search(self.namespace, embedding=vector, filter=where, limit=top_k) for vector in vectors_list]
-        return [_rows(page) for page in self._user.batch(searches)]
+        searches = [Search(self.namespace, embedding=vector, limit=top_k) for vector in vectors_list]
+        return [self._rows(page) for page in self._pages(searches, filters)]
 
     def keyword_search(self, query: str, top_k: int = 5, filters: Filters = None) -> builtins.list[Row]:
         if not query.strip():
             return []
-        text, where = query[:QUERY_CHARACTERS], self._filter(filters)
+        text = query[:QUERY_CHARACTERS]
         try:
-            return self._by_texts(_TextSearch(self.namespace, query=text, filter=where), top_k)
+            return self._by_texts(_TextSearch(self.namespace, query=text), top_k, filters)
         except InvalidRequestError:  # a gateway of an earlier release knows no "embed" in a search
-            return self._by_texts(Search(self.namespace, query=text, filter=where), top_k)
+            return self._by_texts(Search(self.namespace, query=text), top_k, filters)
 
-    def _by_texts(self, search: Search, top_k: int) -> builtins.list[Row]:
+    def _by_texts(self, search: Search, top_k: int, filters: Filters) -> builtins.list[Row]:
         try:
-            return _rows(self._best(replace(search, fields=_TEXTS), top_k))
+            return self._rows(self._best(replace(search, fields=_TEXTS), top_k, filters))
         except NeedsFloorError:  # during an upgrade the metadata counts too, which is better than no search
-            return _rows(self._best(search, top_k))
+            return self._rows(self._best(search, top_k, filters))
 
-    def _best(self, search: Search, top_k: int) -> builtins.list[Memory]:
+    def _best(self, search: Search, top_k: int, filters: Filters) -> builtins.list[Memory]:
         """The pages are read in one batch, so that no write shifts them. Most often the first is enough."""
         number = max(1, min(top_k, MOST))
         while True:
             pages = [replace(search, offset=at, limit=min(number - at, MOST)) for at in range(0, number, MOST)]
-            memories = [memory for page in self._user.batch(pages) for memory in page]
+            memories = [memory for page in self._pages(pages, filters) for memory in page]
             if len(memories) < number or number >= top_k:
                 return memories[:top_k]
             number = min(4 * number, top_k)
 
+    def _pages(self, searches: Sequence[Search], filters: Filters) -> builtins.list[Page]:
+        return self._filtered(filters, lambda where: self._user.batch(replace(each, filter=where) for each in searches))
+
+    def _rows(self, memories: Iterable[Memory]) -> builtins.list[Row]:
+        return [Row(each.key, self._scope.as_read(each.value), each.score, each.updated_at) for each in memories]
+
+    def _stored(self, payload: Json) -> Json:
+        return self._scope.as_stored(to_jsonable_python(payload))
+
     def _own(self, id: str, *, with_embeddings: bool = False) -> Memory | None:
         memory = self._user.get(self.namespace, id, with_embeddings=with_embeddings).memory
-        return memory if memory and memory.value.get("user_id") == self._user_id else None
+        return memory if memory and self._scope.has(memory.value) else None
 
-    def _filter(self, filters: Filters) -> Json:
+    def _filtered(self, filters: Filters, read: Callable[[Json], T]) -> T:
         """An owner, such as an account, may have the memories of several user_ids."""
         rest = dict(filters or {})
-        self.check(rest.pop("user_id", self._user_id))
-        of_user = {"user_id": self._user_id}
+        self.check(rest.pop("user_id", self._scope.user_id))
         for field in {*bounded_fields(rest)}:
-            self._refuse_lists(field, of_user)
-        return all_of([of_user, filter_of(rest)])
+            self._refuse_lists(field)
+        try:
+            return read(all_of([self._scope.filter(), filter_of(rest)]))
+        except NeedsFloorError:
+            return read(all_of([self._scope.filter(at_floor_6=True), filter_of(rest)]))
 
-    def _refuse_lists(self, field: str, of_user: Json) -> None:
+    def _refuse_lists(self, field: str) -> None:
         """mem0 holds a bound against each item of a list, which no filter here can."""
         work = self._user._work
-        op = List(self.namespace, filter=all_of([of_user, has_list_in(field)]), limit=1)
+        op = List(self.namespace, filter=all_of([self._scope.filter(), has_list_in(field)]), limit=1)
         if work.run(_calls.single(work.client, work.owner, op), writes=False):
             raise InvalidRequestError(f'a bound needs single values, and {field!r} has a list or an object; use "in"')
 
     def check(self, user_id: object) -> None:
         """Another user's memory would lie where their erase does not reach."""
-        if user_id != self._user_id:
-            raise ValueError(f"this Memory is of the user_id {self._user_id!r}; give that, or make another with of()")
+        if user_id != (own := self._scope.user_id):
+            raise ValueError(f"this Memory is of the user_id {own!r}; give that, or make another with of()")
 
     def _sources(self, payload: Json) -> builtins.list[Name]:
         """An entity's text comes from the first memory that named it."""
@@ -181,8 +192,8 @@ class Vectors:
 class History:
     """Stands in for mem0's SQLite file."""
 
-    def __init__(self, user: User, root: Labels, memories: Vectors) -> None:
-        self._user, self._root, self._memories = user, root, memories
+    def __init__(self, scope: Scope, memories: Vectors) -> None:
+        self._scope, self._user, self._root, self._memories = scope, scope.user, scope.root, memories
 
     def add_history(
         self, memory_id: str, old_memory: str | None, new_memory: str | None, event: str, **more: Any
@@ -216,12 +227,10 @@ class History:
         sources = [*self._memories.recent.found, *self._memories.recent.inserted][-_MOST_SOURCES:]
         place, now = (*self._root, "messages", session_scope), datetime.now(UTC).isoformat()
         kept = [{name: _cut(each.get(name)) for name in ("role", "content", "name")} for each in messages[-10:]]
-        if puts := [
-            Put(place, str(uuid.uuid4()), each | {"created_at": now}, index=False, derived_from=sources)
-            for each in kept
-        ]:
+        values = [self._scope.as_stored(each | {"created_at": now}) for each in kept]
+        if puts := [Put(place, str(uuid.uuid4()), value, index=False, derived_from=sources) for value in values]:
             with suppress(NotFoundError):  # a source has just expired, and they are only context for the next add
-                self._user.batch(puts)
+                self._scope.save_new(puts)
 
     def get_last_messages(self, session_scope: str, limit: int = 10) -> list[Json]:
         """Each add that saves messages begins here."""
