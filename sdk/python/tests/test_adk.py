@@ -2,11 +2,14 @@
 
 import asyncio
 import contextvars
+import json
 import random
+import subprocess
 from contextlib import nullcontext
 from datetime import UTC, datetime
 
 import pytest
+from conftest import dev, migrate
 from test_adapters import Adk, on_a_loop, stored
 from turns import SECRET, Model, run_adk
 
@@ -292,3 +295,158 @@ def test_random_calls_give_what_adks_own_services_give(endpoint, other, owner, s
             assert await call(adk, ours, f"word{step}") == await call(reference, theirs, f"word{step}")
 
     on_a_loop(calls)(endpoint, other, owner)
+
+
+@pytest.mark.parametrize("has_recalled", [False, True])
+def test_a_turn_replaces_a_memory_beside_a_parallel_one(endpoint, other, owner, has_recalled):
+    replace_beside_a_parallel_turn(endpoint, other, owner, has_recalled, lambda append: append)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="either turn may have made the search")
+def test_a_turn_replaces_a_memory_beside_one_that_appends_in_other_tasks(endpoint, other, owner):
+    replace_beside_a_parallel_turn(endpoint, other, owner, False, asyncio.create_task)
+
+
+def replace_beside_a_parallel_turn(endpoint, other, owner, has_recalled, carry_out):
+    from google.adk.errors import StaleSessionError
+
+    async def turns(lethe, other, owner):
+        adk, has_begun, is_replaced = Adk(lethe, owner), asyncio.Event(), asyncio.Event()
+
+        async def parallel():
+            await carry_out(adk.say(session := await adk.create("weather"), "Is it sunny?"))
+            if has_recalled:
+                await adk.recall("home")
+            has_begun.set()
+            await is_replaced.wait()
+            with pytest.raises(StaleSessionError) if has_recalled else nullcontext():
+                await adk.say(session, "It is")
+
+        await adk.memory.add_memory(**adk.user, memories=[entry("My home is Lisbon", "old")])
+        await adk.say(trip := await adk.create(), "I have moved")
+        task = without_context(parallel())
+        await has_begun.wait()
+        assert await adk.recall("home")
+        await adk.memory.delete_memory(**adk.user, memory_id="old")
+        await adk.memory.add_memory(**adk.user, memories=[entry("My home is Faro")])
+        await adk.say(trip, "Noted")
+        is_replaced.set()
+        await task
+
+    on_a_loop(turns)(endpoint, other, owner)
+
+
+@on_a_loop
+async def test_a_turn_without_its_context_is_guarded_though_the_caller_knows_an_older_one(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    async def begin():
+        await adk.say(session := await adk.create(), "Hello")
+        return session
+
+    adk = Adk(lethe, owner)
+    await adk.memory.add_memory(**adk.user, memories=[entry(SECRET, "health")])
+    await adk.say(_older := await adk.create("older"), "Hello")
+    trip = await asyncio.create_task(begin())
+    assert await asyncio.create_task(adk.recall(SECRET))
+    other.erase_key(adk.owner, ["adk", "app", "memories"], "health")
+    with pytest.raises(StaleSessionError):
+        await adk.say(trip, SECRET)
+
+
+@on_a_loop
+async def test_an_event_outside_the_window_that_was_read_is_taken_once(lethe, other, owner):
+    from google.adk.sessions.base_session_service import GetSessionConfig
+
+    adk = Adk(lethe, owner)
+    trip = await adk.create()
+    events = [await adk.say(trip, text) for text in (f"I fly with {SECRET}", "I fly to Faro")]
+    await adk.memory.add_session_to_memory(trip)
+    del trip  # its turn has ended
+    other.erase_namespace(adk.owner, ["adk", "app", "memories"])
+    await adk.get(config=GetSessionConfig(num_recent_events=1))
+    await adk.memory.add_events_to_memory(**adk.user, session_id="trip", events=events)
+    assert not await adk.recall("fly")
+
+
+@on_a_loop
+async def test_an_erase_keeps_a_memory_out_without_the_puts_that_a_restore_undoes(lethe, other, owner):
+    adk = Adk(lethe, owner)
+    other.clear_owner(adk.owner)
+    event = await adk.say(trip := await adk.create(), f"I fly with {SECRET}")
+    await adk.say(trip, "I fly to Faro")
+    other.erase_key(adk.owner, ["adk", "app", "memories"], event.id)  # all that is left of its memory and its delete
+    await adk.memory.add_session_to_memory(trip)
+    assert await adk.recall("fly") == ["I fly to Faro"]
+
+
+def test_threads_and_sessions_outlast_a_re_key_of_their_fields(tmp_path):
+    names = "text", "message", "pieces", "next", "created", "updated", "value", "seconds", "taken", "unstored"
+    patterns = f"--from={json.dumps({'owner': 'old:{id}'})}", f"--to={json.dumps({'owner': 'new:{id}'})}"
+    messages = [5, "x" * 1_100_000]
+
+    async def before(lethe):
+        adk = Adk(lethe, "old")
+        lethe.user(adk.owner, ttl=600).thread("notes").append(*messages)
+        await adk.say(trip := await adk.create(**{"own": 1, "user:name": "Ana"}), "I fly to Faro")
+        await adk.memory.add_session_to_memory(trip)
+        lethe.erase_namespace(adk.owner, ["adk", "app", "memories"])
+
+    async def after(lethe):
+        adk = Adk(lethe, "new")
+        (notes := lethe.user(adk.owner, ttl=600).thread("notes")).append("bye")
+        assert notes.messages() == [*messages, "bye"]
+        trip = await adk.get()
+        assert trip.state == {"own": 1, "user:name": "Ana"}
+        await adk.say(trip, "I fly back")
+        await adk.memory.add_session_to_memory(trip)
+        assert await adk.recall("fly") == ["I fly back"]
+
+    with dev(tmp_path, "--nodes=1", "--shards=1") as cluster:
+        url = cluster.endpoints[0]
+        with Lethe(url, version=2) as lethe:
+            asyncio.run(before(lethe))
+        migrate(url, "start", "owners", "--version=4", *patterns, *(f"--field={name}=a_{name}" for name in names))
+        subprocess.run(["lethe", "floor", "raise", "4", "--wait", "--evict", f"--endpoint={url}"], check=True)
+        migrate(url, "commit", "owners")
+        with Lethe(url, version=4) as lethe:
+            asyncio.run(after(lethe))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each read of a session has a handle of its own")
+@on_a_loop
+async def test_a_turn_holds_what_it_reads_from_another_session(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    adk = Adk(lethe, owner)
+    await adk.say(await adk.create("health"), SECRET)
+    await adk.say(trip := await adk.create(), "What did I tell you?")
+    [event] = (await adk.get("health")).events
+    other.erase_namespace(adk.owner, ["adk", "app", "messages", "health"])
+    with pytest.raises(StaleSessionError):
+        await adk.say(trip, event.content.parts[0].text)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing tells it from the task of a later turn")
+@on_a_loop
+async def test_a_task_that_outlives_its_turn_stays_under_its_guard(lethe, other, owner):
+    from google.adk.errors import StaleSessionError
+
+    async def sum_up():
+        other.clear_owner(adk.owner)
+        await adk.get()
+        await adk.memory.add_memory(**adk.user, memories=[entry(SECRET)])
+
+    adk = Adk(lethe, owner)
+    await adk.say(trip := await adk.create(), SECRET)
+    task = asyncio.create_task(sum_up())
+    del trip  # its turn has ended
+    with pytest.raises(StaleSessionError):
+        await task
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="the store takes only Unicode")
+@on_a_loop
+async def test_an_event_may_have_a_lone_surrogate(lethe, other, owner):
+    adk = Adk(lethe, owner)
+    await adk.say(await adk.create(), "cut at \ud83d")

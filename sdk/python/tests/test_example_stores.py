@@ -68,3 +68,32 @@ def test_random_calls_give_what_pydantic_ais_own_store_gives(endpoint, other, ow
             assert await call(store, ours) == await call(reference, theirs)
 
     on_a_loop(calls)(endpoint, other, owner)
+
+
+@on_a_loop
+async def test_pydantic_ais_delete_takes_no_newer_turn(lethe, other, owner):
+    from pydantic_ai import Agent
+    from pydantic_ai.conversation import Conversation
+    from pydantic_ai.conversation_store import ConversationConflict
+    from pydantic_ai.models.test import TestModel
+
+    def store():
+        return example("pydantic_ai").LetheStore(lethe.user(owner, ttl=600))
+
+    async def turn():
+        mine = store()
+        conversation = await mine.load("trip") or Conversation(conversation_id="trip")
+        await mine.save(await Agent(TestModel()).run("Hi", conversation=conversation))
+
+    async def clear_after_a_turn():
+        with pytest.raises(ConversationConflict):
+            await turn()
+        assert not await store().list_conversations()
+        await clear()
+
+    await turn()
+    thread = (deleter := store())._thread("trip")
+    clear, thread.clear = thread.clear, clear_after_a_turn
+    await deleter.delete("trip")
+    assert not other.list(owner)
+    await turn()

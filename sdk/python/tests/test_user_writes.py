@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from lethe import AsyncLethe, Lethe, OutcomeUnknownError, StaleEpochError
+from lethe import AsyncLethe, Lethe, OutcomeUnknownError, StaleEpochError, TooLargeError
 
 FACTS = ["facts"]
 
@@ -85,3 +85,15 @@ def test_the_repeat_of_an_unanswered_put_does_not_undo_its_erase(proxy, other, o
     else:
         asyncio.run(work())
     assert bool(other.get(owner, FACTS, "health")) == (erased != "health")
+
+
+def test_records_below_a_thread_hide_none_of_its_messages(user):
+    (trip := user().thread("trip")).append("a", "b", "c")
+    user().thread("helper", under=trip.namespace).append(*range(20))
+    assert user().thread("trip").messages(2) == ["b", "c"]
+    assert user().thread("trip").pop() == "c"
+
+
+@pytest.mark.xfail(strict=True, raises=TooLargeError, reason="a piece is JSON within JSON")
+def test_a_message_of_5_mb_may_be_all_quotes(user):
+    user().thread("trip").append('"' * 2_500_000)

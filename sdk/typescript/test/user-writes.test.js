@@ -74,3 +74,23 @@ for (const erased of ["health", "unread"])
     const repeat = ana.put({ ...name, value: "diabetes" });
     await (erased === "health" ? assert.rejects(repeat, StaleEpochError) : repeat);
   });
+
+test("records below a thread hide none of its messages", async () => {
+  const owner = newOwner();
+  await thread(owner).append("a", "b", "c");
+  const helper = lethe.user(owner, { ttlSeconds: 600 }).thread("helper", { under: thread(owner).namespace });
+  await helper.append(...Array(20).keys());
+  assert.deepEqual(await thread(owner).messages(2), ["b", "c"]);
+  assert.equal(await thread(owner).pop(), "c");
+});
+
+test("a thread is read as before once its fields have other names", async () => {
+  const [owner, messages] = [newOwner(), [5, "x".repeat(1_100_000), "popped"]];
+  await thread(owner).append(...messages);
+  await thread(owner).pop();
+  for (const { namespace, key, value } of (await lethe.list({ owner })).memories)
+    await lethe.put({ owner, namespace, key, value: { renamed: Object.values(value)[0] }, ttlSeconds: 600 });
+  await thread(owner).append("bye");
+  assert.deepEqual(await thread(owner).messages(), [...messages.slice(0, 2), "bye"]);
+  assert.ok((await lethe.get({ owner, namespace: thread(owner).namespace, key: "000000000003" })).memory);
+});

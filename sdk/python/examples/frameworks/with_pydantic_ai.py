@@ -18,6 +18,7 @@ from lethe import AsyncLethe, AsyncThread, AsyncUser, Memory, RevisionMismatchEr
 
 RECORD, ENTRY = TypeAdapter(ConversationRecord), TypeAdapter(ConversationEntry)
 UNDER = ["pydantic-ai"]
+DELETED = "deleted"  # stands in for a record until its thread is cleared
 
 
 class LetheStore(ConversationStore):
@@ -39,7 +40,7 @@ class LetheStore(ConversationStore):
         cursor = None
         while True:  # by their records, since a thread exists only from its first message
             page = await self._user.list(UNDER, order="key", start="record", end="record ", cursor=cursor, limit=1000)
-            records += (self._opened(memory) for memory in page)
+            records += (self._opened(memory) for memory in page if memory.value != DELETED)
             if not (cursor := page.cursor):
                 break
         wanted = [record for record in records if scope in (None, record.scope)]
@@ -73,15 +74,20 @@ class LetheStore(ConversationStore):
             new_entries = [*await self.read_history(record.forked_at), *new_entries]
         for at in range(0, len(new_entries), 500):
             await thread.append(*(ENTRY.dump_python(entry, mode="json") for entry in new_entries[at : at + 500]))
-        value, place = RECORD.dump_python(record, mode="json"), thread.namespace
-        try:  # if it fails, no history leads to the new entries
-            await self._user.put(place, "record", value, if_revision=revision, expires_with=place, index=False)
-        except RevisionMismatchError:
-            raise ConversationConflict(record.conversation_id) from None
+        # If this fails, no history leads to the new entries.
+        await self._put(record.conversation_id, RECORD.dump_python(record, mode="json"), revision)
 
     async def delete_record(self, conversation_id: str, *, expected_revision: str) -> None:
-        await self._revision(conversation_id, expected_revision)
+        """An erase takes no condition, so a put first keeps out later turns. If the erase fails, the thread expires."""
+        await self._put(conversation_id, DELETED, await self._revision(conversation_id, expected_revision), ttl=60)
         await self._thread(conversation_id).clear()
+
+    async def _put(self, id: str, value: object, revision: int, ttl: float | None = None) -> None:
+        place = self._thread(id).namespace
+        try:
+            await self._user.put(place, "record", value, if_revision=revision, expires_with=place, index=False, ttl=ttl)
+        except RevisionMismatchError:
+            raise ConversationConflict(id) from None
 
     def _thread(self, id: str) -> AsyncThread:
         return self._threads.setdefault(id, self._user.thread(id, under=UNDER))
@@ -91,6 +97,8 @@ class LetheStore(ConversationStore):
         if not (memory := (await self._user.get(thread.namespace, "record")).memory):
             await thread.messages(0)  # so that the erase of the thread stops its first turn too
             return None, 0
+        if memory.value == DELETED:
+            return None, memory.revision
         return self._opened(memory), memory.revision
 
     def _opened(self, memory: Memory) -> ConversationRecord:
@@ -100,7 +108,8 @@ class LetheStore(ConversationStore):
 
     async def _revision(self, id: str, expected: str | None) -> int:
         record, revision = await self._stored(id)
-        if (record.revision if record else None) != expected:
+        is_being_deleted = revision and not record
+        if is_being_deleted or (record.revision if record else None) != expected:
             raise ConversationConflict(id)
         return revision
 

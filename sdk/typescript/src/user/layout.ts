@@ -29,7 +29,7 @@ export const namespaceOf = (root: t.Namespace, id: string) => [...root, "message
 export const latest = (namespace: t.Namespace, number: number): Wanted => ({
   list: { namespace, order: "-key", start: "0", end: ":" },
   number,
-  counts: ({ key }) => key.length === DIGITS,
+  counts: (record) => isOwn(namespace, record) && record.key.length === DIGITS,
 });
 
 export const heads = (root: t.Namespace) =>
@@ -51,8 +51,13 @@ export function recordsOf(message: unknown, position: number): { key: string; va
 }
 
 /** Leaves out what else a program keeps in or below the thread. */
-export const own = (namespace: t.Namespace, records: t.Memory[]) =>
-  records.filter((record) => record.namespace.length === namespace.length && KEY.test(record.key));
+export const own = (namespace: t.Namespace, records: t.Memory[]) => records.filter((each) => isOwn(namespace, each));
+
+const isOwn = (namespace: t.Namespace, record: t.Memory) =>
+  record.namespace.length === namespace.length && KEY.test(record.key);
+
+/** A re-key may rename a value's fields, but keeps their order. */
+export const firstField = (record: t.Memory): unknown => Object.values(record.value as object)[0];
 
 export const positionAfter = ([last]: t.Memory[]) => (last ? Number(last.key.slice(0, DIGITS)) + 1 : 0);
 
@@ -60,12 +65,13 @@ export const positionAfter = ([last]: t.Memory[]) => (last ? Number(last.key.sli
 export function messagesIn(records: t.Memory[]): Message[] {
   const messages: Message[] = [];
   const pieces = new Map<string, string[]>();
-  for (const { key, revision, value } of records as t.Memory<Value>[]) {
-    const position = key.slice(0, DIGITS);
-    if ("message" in value) messages.push({ content: value.message, key, revision });
-    else if ("text" in value) pieces.set(position, [value.text, ...(pieces.get(position) ?? [])]);
-    else if (pieces.get(key)?.length === value.pieces)
-      messages.push({ content: parse(pieces.get(key)!.join("")), key, revision });
+  for (const record of records as t.Memory<Value>[]) {
+    const { key, revision, value } = record;
+    const [position, content] = [key.slice(0, DIGITS), firstField(record)];
+    const texts = pieces.get(position) ?? [];
+    if (key !== position) pieces.set(position, [content as string, ...texts]);
+    else if (!texts.length && !("pieces" in value)) messages.push({ content, key, revision });
+    else if (texts.length === content) messages.push({ content: parse(texts.join("")), key, revision });
   }
   return messages;
 }

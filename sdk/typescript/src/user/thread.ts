@@ -107,8 +107,8 @@ export class Thread<M = unknown> {
     const wanted = layout.latest(namespace, Math.max(number, 1));
     const view = await readWhole(client, owner, { namespace, key: HEAD }, wanted, (found, listed): View => {
       const records = layout.own(namespace, listed);
-      const stored = found.memory as t.Memory<{ next: number }> | null;
-      const next = Math.max(stored?.value.next ?? 0, layout.positionAfter(records));
+      const stored = found.memory;
+      const next = Math.max(stored ? (layout.firstField(stored) as number) : 0, layout.positionAfter(records));
       const head = { revision: stored?.revision ?? NO_REVISION, next };
       return { found, head, messages: layout.messagesIn(records).slice(0, number).reverse() };
     });

@@ -39,7 +39,11 @@ def key_of(position: int) -> str:
 
 def latest(namespace: Labels, number: int) -> Wanted:
     """A message's pieces come before it, and do not count."""
-    return Wanted(List(namespace, order="-key", start="0", end=":"), number, lambda each: len(each.key) == _DIGITS)
+
+    def is_message(record: Memory) -> bool:
+        return _is_own(namespace, record) and len(record.key) == _DIGITS
+
+    return Wanted(List(namespace, order="-key", start="0", end=":"), number, is_message)
 
 
 def records_of(message: Any, position: int) -> dict[str, Json]:
@@ -55,7 +59,16 @@ def records_of(message: Any, position: int) -> dict[str, Json]:
 
 def own(namespace: Labels, records: Iterable[Memory]) -> list[Memory]:
     """Leaves out what else a program keeps in or below the thread."""
-    return [record for record in records if record.namespace == namespace and _KEY.fullmatch(record.key)]
+    return [record for record in records if _is_own(namespace, record)]
+
+
+def _is_own(namespace: Labels, record: Memory) -> bool:
+    return record.namespace == namespace and bool(_KEY.fullmatch(record.key))
+
+
+def fields(record: Memory) -> list[Any]:
+    """A re-key may rename a value's fields, but keeps their order."""
+    return [*record.value.values()]
 
 
 def position_after(records: list[Memory]) -> int:
@@ -67,11 +80,11 @@ def messages_in(records: Iterable[Memory]) -> list[Message]:
     messages = []
     pieces: dict[str, list[str]] = {}
     for record in records:
-        value = record.value
-        if "message" in value:
-            messages.append(Message(value["message"], record.key, record.revision))
-        elif "text" in value:
-            pieces.setdefault(record.key[:_DIGITS], []).append(value["text"])
-        elif len(texts := pieces.pop(record.key, [])) == value["pieces"]:
+        content = fields(record)[0]
+        if len(record.key) > _DIGITS:
+            pieces.setdefault(record.key[:_DIGITS], []).append(content)
+        elif record.key not in pieces and "pieces" not in record.value:
+            messages.append(Message(content, record.key, record.revision))
+        elif len(texts := pieces.pop(record.key, [])) == content:
             messages.append(Message(parse("".join(reversed(texts)).encode()), record.key, record.revision))
     return messages

@@ -81,7 +81,7 @@ class Log:
 
     def read(self, limit: int | None, build: Callable[[View], T], others: Sequence[List] = ()) -> Plan[T]:
         """Reads and holds so many of the latest messages, and all that some other lists find."""
-        view, result = yield from self._peek(limit, build, others)
+        view, result = yield from self.peek(limit, build, others)
         messages = [((self.namespace, each.key), each.revision) for each in view.messages]
         self._hold(view, [*messages, *((name_of(each), each.revision) for each in view.others)])
         return result
@@ -107,7 +107,7 @@ class Log:
         for rest in race():
             if rest:
                 yield rest
-            view, _ = yield from self._peek(1, lambda _: None)
+            view, _ = yield from self.peek(1, lambda _: None)
             self._hold(view, [])
             if not view.messages:
                 return None
@@ -176,14 +176,14 @@ class Log:
             for piece in pieces:
                 yield self.put(self.namespace, *piece, derived_from=[(self.namespace, key)])
 
-    def _peek(self, limit: int | None, build: Callable[[View], T], others: Sequence[List] = ()) -> Plan[tuple[View, T]]:
+    def peek(self, limit: int | None, build: Callable[[View], T], others: Sequence[List] = ()) -> Plan[tuple[View, T]]:
         """Holds nothing. It reads at least one message, since the next position must lie beyond that."""
         number = _number(limit)
 
         def built(snapshot: Snapshot) -> tuple[View, T]:
             records, stored = layout.own(self.namespace, snapshot.lists[0]), snapshot.found.memory
             end = layout.position_after(records)
-            head = Head(stored.revision, max(stored.value["next"], end)) if stored else Head(NO_REVISION, end)
+            head = Head(stored.revision, max(layout.fields(stored)[0], end)) if stored else Head(NO_REVISION, end)
             rest = [record for each in snapshot.lists[1:] for record in each]
             view = View(snapshot.found, head, layout.messages_in(records)[:number][::-1], rest)
             return view, build(view)

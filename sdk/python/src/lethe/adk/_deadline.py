@@ -13,7 +13,7 @@ from typing import Any
 from .._guard.notes import Labels
 from .._operations import Check, Get, Operation, Put
 from .._results import Memory
-from .._user.layout import HEAD
+from .._user.layout import HEAD, fields
 
 _LONGEST = "-longest"
 
@@ -42,7 +42,7 @@ class UserDeadline:
     def writes(self, puts: Sequence[Put]) -> list[Operation]:
         """Gives what saves the puts, and has the state last as long as a session that is written now."""
         head, longest = self._head, self._longest
-        if longest and longest.value["seconds"] == self._seconds:
+        if longest and fields(longest)[0] == self._seconds:
             return [Check(self._namespace, _LONGEST, if_revision=longest.revision), self._put(HEAD, {}), *puts]
         if head and self._outlasts_a_write(head):
             kept = [replace(put, **deadline_of(head)) for put in puts]

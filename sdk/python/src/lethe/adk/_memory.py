@@ -173,6 +173,7 @@ class LetheMemoryService(BaseMemoryService):
             if rest:
                 yield rest
             progress = yield from Progress.read(visit)
+            yield from progress.locate(changes)
             due = {id: event for id, event in changes.items() if not progress.has(id, is_rewound=event is None)}
             due |= dict.fromkeys(progress.unstored_of(rewound_turns))
             ops = [op for id, event in due.items() if (op := self._operation(visit, id, event, metadata))]

@@ -5,6 +5,7 @@ back each memory that was erased. So it lies in the session's thread, and lives 
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from copy import copy
 from typing import Self
 
 from google.adk.events import Event
@@ -13,10 +14,10 @@ from .. import _calls
 from .._operations import Check, Get, Operation
 from .._results import Memory
 from .._session import Plan
-from .._user.layout import HEAD
+from .._user.layout import HEAD, fields
 from .._user.work import Work
 from ._deadline import deadline_of
-from ._visits import Visit, stale
+from ._visits import Visit, keys_in, stale, times_in
 
 _KEY = "-remembered"
 
@@ -24,19 +25,28 @@ _KEY = "-remembered"
 class Progress:
     def __init__(self, visit: Visit, head: Memory, stored: Memory | None) -> None:
         self._visit, self._head, self._revision = visit, head, stored.revision if stored else 0
-        known = stored.value if stored else {}
-        self._taken = _positions_in(known.get("taken", ()))
-        self._rewound = _positions_in(known.get("rewound", ()))
+        taken, rewound, unstored = fields(stored) if stored else ([], [], {})
+        self._taken, self._rewound = _positions_in(taken), _positions_in(rewound)
         # The events that had no position, since they were buffered or made up. Each has its turn, until it is rewound.
-        self._unstored: dict[str, str | None] = known.get("unstored", {})
+        self._unstored: dict[str, str | None] = unstored
 
     @classmethod
     def read(cls, visit: Visit) -> Plan[Self]:
         work, thread = visit.log.work, visit.log.namespace
         head, stored = yield from _calls.batch(work.client, work.owner, [Get(thread, HEAD), Get(thread, _KEY)])
-        if not head.memory or head.memory.value["created"] != visit.created:  # a later session has other positions
+        if not head.memory or times_in(head.memory).created != visit.created:  # a later session has other positions
             raise stale()
         return cls(visit, head.memory, stored.memory)
+
+    def locate(self, event_ids: Iterable[str]) -> Plan[None]:
+        """The visit may have read only a window of the session, or be older than an event that was taken."""
+        visit = self._visit
+        is_any_unknown = any(id not in visit.keys and id not in self._unstored for id in event_ids)
+        if is_any_unknown and not self._taken <= {*map(int, visit.keys.values())}:
+            view, keys = yield from copy(visit.log).peek(None, keys_in)  # the visit keeps the head that it has seen
+            if not view.found.memory or times_in(view.found.memory).created != visit.created:
+                raise stale()
+            visit.keys |= keys
 
     def has(self, event_id: str, *, is_rewound: bool) -> bool:
         if event_id in self._unstored:

@@ -34,7 +34,7 @@ from .._user.reading import Snapshot, Wanted, read_whole
 from .._user.work import Work, lifetime_of
 from . import _state
 from ._deadline import UserDeadline
-from ._visits import Visit, as_stale, current, mark, marker_of, note_append, stale
+from ._visits import Visit, as_stale, current, keys_in, mark, marker_of, note_append, stale, times_in
 
 _APP_USER = "adk-app:"  # before an app's name, it stands in for the user whose owner has the app's state
 
@@ -100,7 +100,7 @@ class LetheSessionService(BaseSessionService):
             for head in snapshot.lists[0]:
                 if head.key == HEAD and head.namespace[:-1] == (*root, "messages"):
                     state = shared | _state.in_records(records.get(_state.own(head.namespace), ()))
-                    sessions.append(_session(app_name, user_id, head.namespace[-1], state, head.value))
+                    sessions.append(_session(app_name, user_id, head.namespace[-1], state, head))
             return ListSessionsResponse(sessions=sorted(sessions, key=lambda each: (each.last_update_time, each.id)))
 
         owner, heads_and_state = self._owner(app_name, user_id), List(root, order="key", start="-", end=".")
@@ -152,8 +152,8 @@ class LetheSessionService(BaseSessionService):
             if not (head := view.found.memory):
                 return None
             visit.user_deadline.see(view.others)
-            visit.created, visit.keys = head.value["created"], {each.content["id"]: each.key for each in view.messages}
-            session = _session(visit.app_name, user_id, log.id, app_state | _state.in_records(view.others), head.value)
+            visit.created, visit.keys = times_in(head).created, keys_in(view)
+            session = _session(visit.app_name, user_id, log.id, app_state | _state.in_records(view.others), head)
             events = [each.content for each in view.messages if since is None or each.content["timestamp"] >= since]
             session.events = [Event.model_validate(each) for each in events[::-1][:limit][::-1]]
             return session
@@ -239,8 +239,8 @@ def _advance(visit: Visit, events: Sequence[Json], delta: Json, updated: float) 
             deadline.see(each.memory for each in others if each)
 
 
-def _session(app_name: str, user_id: str, id: str, state: Json, head: Json) -> Session:
-    return Session(app_name=app_name, user_id=user_id, id=id, state=state, last_update_time=head["updated"])
+def _session(app_name: str, user_id: str, id: str, state: Json, head: Memory) -> Session:
+    return Session(app_name=app_name, user_id=user_id, id=id, state=state, last_update_time=times_in(head).updated)
 
 
 def _delta_of(events: Sequence[Json]) -> Json:

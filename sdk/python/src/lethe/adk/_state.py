@@ -11,7 +11,7 @@ from .._json import Json, encode
 from .._operations import Get, List, Put
 from .._results import Memory
 from .._session import Plan, Session
-from .._user.layout import HEAD
+from .._user.layout import HEAD, fields
 from .._user.log import Log
 from .._user.reading import Wanted, read_whole
 
@@ -38,7 +38,7 @@ def as_json(state: Json) -> Json:
 
 
 def in_records(records: Iterable[Memory]) -> Json:
-    return {each.key.removeprefix(_PREFIX): each.value["value"] for each in records if each.key.startswith(_PREFIX)}
+    return {each.key.removeprefix(_PREFIX): fields(each)[0] for each in records if each.key.startswith(_PREFIX)}
 
 
 def read_shared(client: Session, owner: str, app_name: str) -> Plan[Json]:

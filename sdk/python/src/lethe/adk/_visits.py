@@ -2,27 +2,49 @@
 
 The memory service finds its turn in context variables. An app can lose those, as by taking each event in a task of its
 own. So a call also belongs to each of the user's turns in this process that its context is too old to know of.
+A call that knows of a turn is spared those that have surely kept their contexts, as in parallel requests.
 """
 
+import asyncio
 import math
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Self
-from weakref import WeakValueDictionary
+from typing import Any, NamedTuple, Self
+from weakref import WeakValueDictionary, ref
 
 from google.adk.errors import StaleSessionError
 from google.adk.sessions import Session
 
 from .._clock import elapsed
 from .._errors import LetheError
-from .._user.log import Head, Log
+from .._results import Memory
+from .._user.layout import fields
+from .._user.log import Head, Log, View
 from ._deadline import UserDeadline
 
 _MOST_TURNS = 8
 _LONGEST_SILENCE = 3600.0  # seconds; ADK gives no sign of a turn's end, and an app may keep a Session for ever
+
+
+class Times(NamedTuple):
+    created: float
+    updated: float
+
+
+def times_in(head: Memory) -> Times:
+    return Times(*fields(head)[1:3])
+
+
+def keys_in(view: View) -> dict[str, str]:
+    return {each.content["id"]: each.key for each in view.messages}
+
+
+def _this_task() -> "ref[asyncio.Task[Any]] | None":
+    task = asyncio.current_task()
+    return ref(task) if task else None
 
 
 @dataclass(slots=True, eq=False)
@@ -37,6 +59,12 @@ class Visit:
     unfinished: set[str] = field(default_factory=set)  # the events that are saved, but perhaps not their "app:" state
     began: float = field(default_factory=elapsed)
     appended_at: float | None = None
+    home: "ref[asyncio.Task[Any]] | None" = field(default_factory=_this_task)  # None once another task has appended
+
+    def has_kept_its_context(self) -> bool:
+        """One task has read it, has made all its appends, and still runs. So its calls know of it."""
+        task = self.home() if self.home and self.appended_at else None
+        return task is not None and not task.done()
 
 
 class _Presence:
@@ -55,6 +83,8 @@ _present_lock = threading.Lock()
 
 def note_append(visit: Visit) -> None:
     visit.appended_at = elapsed()
+    if visit.home != _this_task():
+        visit.home = None
     current.set(visit)
     others = [each for each in _turns.get() if _session_of(each) != _session_of(visit)]  # it has overtaken the rest
     _turns.set((*others, visit)[-_MOST_TURNS:])
@@ -71,8 +101,12 @@ def possible_callers(is_of_user: Callable[[Visit], bool]) -> list[Visit]:
     with _present_lock:
         present = [*_present]
     recent = elapsed() - _LONGEST_SILENCE
-    under_way = (each for each in present if (each.appended_at or each.began) > recent)
-    return [each for each in under_way if each in known or (each.began > known_until and is_of_user(each))]
+    under_way = [each for each in present if (each.appended_at or each.began) > recent]
+    own = [each for each in under_way if each in known]
+    later = [each for each in under_way if each not in known and each.began > known_until and is_of_user(each)]
+    if any(each.appended_at for each in own):
+        later = [each for each in later if not each.has_kept_its_context()]
+    return own + later
 
 
 class _Marker(str):
