@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import http from "node:http";
@@ -102,4 +103,13 @@ export const refuse =
 /** Marks the test of a bug that is not fixed yet. It asserts the right behaviour, and must fail with that message. */
 export function openBug(name, failure, body) {
   test(name, (t) => assert.rejects(body(t), failure, "the bug is gone: take out this mark, and its known issue"));
+}
+
+export const SEEDS = Array.from({ length: Number(process.env.SEEDS ?? 3) }, (_, seed) => seed);
+
+/** Gives a function that picks one of some choices, in the same way for the same seed. */
+export function seeded(seed) {
+  let drawn = 0;
+  return (choices) =>
+    choices[createHash("sha256").update(`${seed} ${drawn++}`).digest().readUInt32BE() % choices.length];
 }
